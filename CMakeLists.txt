@@ -1,0 +1,38 @@
+cmake_minimum_required(VERSION 3.25)
+project(rpstore VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+option(RPSTORE_TESTS "Define the test and benchmark targets" ON)
+option(RPSTORE_PLANTED_BUGS "Compile the deliberate bugs that validate the simulator" OFF)
+set(RPSTORE_SANITIZE "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
+
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition)
+if(RPSTORE_SANITIZE)
+  add_compile_options(-fsanitize=${RPSTORE_SANITIZE} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${RPSTORE_SANITIZE})
+endif()
+if(RPSTORE_PLANTED_BUGS)
+  add_compile_definitions(RPSTORE_PLANTED_BUGS)
+endif()
+
+include(cmake/Dependencies.cmake)
+include(cmake/Modules.cmake)
+
+# Each module depends only on modules earlier in this list.
+foreach(module base runtime format protocol routing client raft storage membership group bucket
+               index placement server http workload transfer cli)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${module}/CMakeLists.txt)
+    add_subdirectory(src/${module})
+  endif()
+endforeach()
+
+if(RPSTORE_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

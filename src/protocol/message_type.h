@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+
+#include "runtime/network.h"
+
+namespace rpstore {
+
+// The numeric values are part of the wire format. The module named beside each interval defines
+// the bodies in its own .proto file.
+enum class MessageType : std::uint8_t {
+  // 1-15: protocol/client.proto.
+  kScan = 1,
+  kLocate = 2,
+  kReportCorruption = 3,
+  kInspect = 4,
+  kWrite = 5,
+  kAdminister = 6,
+
+  // 16-31: membership.
+  kGossip = 16,
+
+  // 32-47: group.
+  kGroupBatch = 32,
+
+  // 48-63: bucket.
+  kHandoff = 48,
+
+  // 64-79: index.
+  kPublishDescriptors = 64,
+  kFindOwners = 65,
+
+  // 80-95: server, group lifecycle and placement.
+  kCreateGroup = 80,
+
+  // 96-111: server, administration.
+  kNodeReport = 96,
+};
+
+constexpr Role GetRequiredRole(MessageType type) {
+  if (type <= MessageType::kInspect) return Role::kReader;
+  if (type == MessageType::kWrite) return Role::kWriter;
+  return type == MessageType::kAdminister ? Role::kAdmin : Role::kNode;
+}
+
+}  // namespace rpstore

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "base/ids.h"
+#include "protocol/message_type.h"
+#include "protocol/peer.h"
+#include "runtime/runtime.h"
+
+namespace rpstore {
+
+using MessageBody = google::protobuf::MessageLite;
+
+// Each lane is a separate connection, so bulk data never queues ahead of a heartbeat.
+enum class Lane : std::uint8_t { kControl, kBulk };
+
+// Identifies a call awaiting its reply. Replying after the connection closed does nothing.
+struct ReplyToken {
+  std::uint64_t connection_id = 0;
+  std::uint64_t call_id = 0;
+};
+
+// A received request, one-way message or reply.
+struct Incoming {
+  NodeId sender{};  // Zero for a client.
+  ReplyToken reply_token;
+  Slice body;
+  Slice attachment;  // The sender's attachment slices, concatenated.
+
+  [[nodiscard]] bool ParseBody(MessageBody& message) const {
+    return message.ParseFromArray(body.data(), static_cast<int>(body.size()));
+  }
+};
+
+struct SendOptions {
+  Lane lane = Lane::kControl;
+  std::span<const Slice> attachment;
+};
+
+struct TransportOptions {
+  NodeId self{};  // Zero for a client.
+  // The least recently used idle connection is closed beyond this count.
+  std::size_t max_outbound_connections = 1024;
+  std::size_t max_inbound_connections = 16384;
+  // A connection whose peer does not read is closed beyond this backlog.
+  std::size_t max_queued_bytes = std::size_t{64} << 20;
+};
+
+struct TransportStats {
+  std::uint64_t messages_sent = 0;
+  std::uint64_t messages_received = 0;
+  std::uint64_t bytes_sent = 0;
+  std::uint64_t bytes_received = 0;
+  std::uint64_t open_connections = 0;
+};
+
+// Typed messages and calls over pooled connections, for nodes and clients. Confined to one event
+// loop; never runs a callback inline; destruction drops pending callbacks. The handshake adds no
+// round trip. It negotiates the wire version and checks the recipient's node id and, when both
+// sides have one, the cluster id. Requests are checked against GetRequiredRole.
+class Transport {
+ public:
+  static std::unique_ptr<Transport> Create(Runtime& runtime, const TransportOptions& options);
+  virtual ~Transport() = default;
+
+  virtual Status Listen(const std::string& address) = 0;
+  // A client adopts the cluster id of the first initialized node that it reaches.
+  virtual void SetClusterId(ClusterId cluster_id) = 0;
+  virtual void SetHandler(MessageType type, Callback<Incoming> handler) = 0;
+  // `listener` runs when an outbound control connection to a node is reset or refused, but not
+  // when either side closes it for being idle.
+  virtual void AddDisconnectListener(Callback<NodeId> listener) = 0;
+
+  // Sends a one-way message, which may be lost.
+  virtual void Send(const Peer& peer, MessageType type, const MessageBody& body,
+                    const SendOptions& options) = 0;
+  // Runs `done` once: with the reply; with the status passed to ReplyError; with kUnavailable or
+  // kPermissionDenied if the request certainly reached no handler; or with kOutcomeUnknown after
+  // `timeout` or a broken connection. `peer` may be this node.
+  virtual void Call(const Peer& peer, MessageType type, const MessageBody& body,
+                    const SendOptions& options, Duration timeout,
+                    Callback<Result<Incoming>> done) = 0;
+  virtual void Reply(ReplyToken token, const MessageBody& body,
+                     std::span<const Slice> attachment) = 0;
+  virtual void ReplyError(ReplyToken token, const Status& status) = 0;
+
+  virtual TransportStats GetStats() const = 0;
+};
+
+}  // namespace rpstore

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/slice.h"
+#include "rpstore/status.h"
+
+namespace rpstore {
+
+// All calls in this file block and are thread-safe. Make them on a worker thread, or during
+// start-up. Errors are kNotFound, kDiskFull or kIoError, and name the path.
+
+// An open file. It stays readable after its path is removed.
+class File {
+ public:
+  virtual ~File() = default;
+  // Returns exactly `length` bytes. Reading past the end is kCorruption.
+  virtual Result<Slice> Read(std::uint64_t offset, std::size_t length) = 0;
+  // Like Read, but never waits for the disk, so the event loop may call it. Returns kUnavailable
+  // if some of the bytes are not in the page cache.
+  virtual Result<Slice> ReadCached(std::uint64_t offset, std::size_t length) = 0;
+  // A power loss before Sync may keep any subset of the written 512-byte sectors.
+  virtual Status Write(std::uint64_t offset, std::string_view bytes) = 0;
+  virtual Status Sync() = 0;
+  virtual Result<std::uint64_t> GetSize() = 0;
+};
+
+// A shared mapping of a file on tmpfs. Stores survive a process crash, but not a reboot.
+class MappedFile {
+ public:
+  virtual ~MappedFile() = default;
+  virtual std::span<char> bytes() = 0;
+};
+
+struct DiskSpace {
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t available_bytes = 0;
+};
+
+enum class OpenMode : std::uint8_t { kExisting, kCreateOrTruncate };
+
+// Creations, renames and removals are durable only after SyncDirectory on the parent.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+  virtual Result<std::shared_ptr<File>> OpenFile(const std::string& path, OpenMode mode) = 0;
+  // Creates the file, filled with zeros, if it does not exist.
+  virtual Result<std::unique_ptr<MappedFile>> MapFile(const std::string& path,
+                                                      std::size_t size_bytes) = 0;
+  // Holds an exclusive lock until the result is destroyed. kUnavailable if it is already held.
+  virtual Result<std::shared_ptr<File>> LockFile(const std::string& path) = 0;
+  // Creates `path` and its missing parents, and syncs the parent of each.
+  virtual Status CreateDirectories(const std::string& path) = 0;
+  // Returns the entries' names, sorted.
+  virtual Result<std::vector<std::string>> ListDirectory(const std::string& path) = 0;
+  virtual Status Rename(const std::string& from, const std::string& to) = 0;
+  // Removes a file or a directory tree. A missing `path` is not an error.
+  virtual Status Remove(const std::string& path) = 0;
+  virtual Status SyncDirectory(const std::string& path) = 0;
+  virtual Result<DiskSpace> GetDiskSpace(const std::string& path) = 0;
+  // Returns a value that changes at every boot of the machine.
+  virtual std::string GetBootId() = 0;
+};
+
+// Atomically and durably replaces `path` with `payload`, a format version and a checksum.
+Status WriteCheckedFile(FileSystem& file_system, const std::string& path,
+                        std::uint32_t format_version, std::string_view payload);
+// Returns the payload. kCorruption if damaged; kInvalidArgument for another format version.
+Result<std::string> ReadCheckedFile(FileSystem& file_system, const std::string& path,
+                                    std::uint32_t format_version);
+
+}  // namespace rpstore

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/callback.h"
+#include "base/slice.h"
+#include "rpstore/status.h"
+
+namespace rpstore {
+
+inline constexpr std::size_t kMaxFrameBytes = std::size_t{32} << 20;
+
+// Each role includes the rights of those before it.
+enum class Role : std::uint8_t { kReader, kWriter, kAdmin, kNode };
+
+// A bidirectional sequence of frames. Destruction closes it and stops its callbacks, and is
+// allowed inside them. The simulator also drops, duplicates and reorders frames, so no safety
+// property may depend on delivery.
+class Connection {
+ public:
+  virtual ~Connection() = default;
+  // A small frame may share its buffer with others: copy bytes that are kept for long.
+  // `on_close` runs at most once, with kUnavailable (or kPermissionDenied) if the connection was
+  // never established, so that nothing was delivered, and with kOutcomeUnknown otherwise.
+  virtual void Start(Callback<Slice> on_frame, Callback<Status> on_close) = 0;
+  // Queues one frame: a copy of `head` followed by `tail`, whose large slices are not copied. All
+  // frames queued in one loop iteration are written together.
+  virtual void Send(std::string_view head, std::span<const Slice> tail) = 0;
+  virtual std::size_t GetQueuedBytes() const = 0;
+  // Returns the role in the peer's certificate, or kNode without TLS.
+  virtual Role GetPeerRole() const = 0;
+};
+
+// An address is "HOST:PORT", or "HOST:PORT/N" for event loop N > 0 of a multi-threaded server.
+class Network {
+ public:
+  virtual ~Network() = default;
+  // Accepts connections until StopListening. One address per runtime.
+  virtual Status Listen(const std::string& address,
+                        Callback<std::unique_ptr<Connection>> on_accept) = 0;
+  virtual void StopListening() = 0;
+  // Returns at once. Frames are queued until the connection is established.
+  virtual std::unique_ptr<Connection> Connect(const std::string& address) = 0;
+};
+
+}  // namespace rpstore

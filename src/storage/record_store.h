@@ -1,0 +1,114 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/metrics.h"
+#include "format/block.h"
+#include "runtime/runtime.h"
+#include "storage/checkpoint.h"
+
+namespace rpstore {
+
+// Everything in this file is confined to one event loop and never blocks it. Callbacks may run
+// inline, and are dropped when the store is destroyed.
+
+struct ReadOptions {
+  bool reverse = false;
+  std::uint64_t limit = 0;  // If not 0, the read may stop after this many records.
+  std::uint64_t max_bytes = std::uint64_t{1} << 20;  // Approximate bound on encoded bytes.
+};
+
+struct ReadResult {
+  // A non-empty prefix (suffix, if reverse) of the requested range. `runs` hold all its records.
+  KeyRange covered;
+  std::vector<BlockRun> runs;  // Newest first.
+  // Ascending keys that cut the rest of the requested range into stripes of similar size.
+  std::vector<std::string> cut_keys;
+};
+
+// The records of a range at one instant, unaffected by any later change of the store.
+class RangeSnapshot {
+ public:
+  virtual ~RangeSnapshot() = default;
+  // `range` lies inside the pinned range. The read completes even if the snapshot is released.
+  // Large results are stored blocks, not verified; small results are cut and re-encoded.
+  virtual void Read(const KeyRange& range, const ReadOptions& options,
+                    Callback<Result<ReadResult>> done) = 0;
+};
+
+struct Lookup {
+  enum class State : std::uint8_t { kFound, kAbsent, kNotCached };
+  State state = State::kAbsent;
+  std::string_view value;  // Valid until the next call on the store.
+};
+
+// One replica's records. The key space is tiled by partitions, each a memtable plus sorted runs;
+// the caller aligns them with its buckets. Flushes and compactions run in the background, so the
+// replicas of a group have equal records but different runs, estimates and medians.
+class RecordStore {
+ public:
+  virtual ~RecordStore() = default;
+
+  // Both are idempotent, change no record and perform no I/O.
+  virtual void AddBoundary(std::string_view key) = 0;
+  virtual void RemoveBoundary(std::string_view key) = 0;
+
+  virtual void Put(std::string_view key, std::string_view value) = 0;
+  virtual void Erase(std::string_view key) = 0;
+  // Clips or drops runs without rewriting them.
+  virtual void EraseRange(const KeyRange& range) = 0;
+  // Replaces the records of `range` with `runs` (newest first), reusing their blocks. Returns
+  // kCorruption, and changes nothing, if a block fails verification.
+  virtual Status ReplaceRange(const KeyRange& range, const std::vector<BlockRun>& runs) = 0;
+
+  virtual Lookup FindCached(std::string_view key) = 0;
+  // After an ok status, FindCached(key) inside `done` does not return kNotCached.
+  virtual void LoadKey(std::string_view key, Callback<Status> done) = 0;
+  virtual std::shared_ptr<RangeSnapshot> PinRange(const KeyRange& range) = 0;
+
+  // Returns approximate uncompressed key and value bytes; in O(log partitions) for one partition.
+  virtual std::uint64_t EstimateBytes(const KeyRange& range) const = 0;
+  // Finds a key strictly inside `range` that halves its bytes, or nullopt for under two records.
+  virtual void FindMedian(const KeyRange& range, Callback<std::optional<std::string>> done) = 0;
+  virtual std::uint64_t GetDiskBytes() const = 0;
+
+  // Makes the records and boundaries as of this call durable. Later changes are excluded.
+  virtual void CreateCheckpoint(Callback<Result<Checkpoint>> done) = 0;
+  // Verifies the stored blocks of `range` now, ahead of the periodic scrub.
+  virtual void ScrubRange(const KeyRange& range) = 0;
+};
+
+struct StorageOptions {
+  std::uint64_t memtable_bytes = std::uint64_t{256} << 20;
+  std::uint64_t cache_bytes = std::uint64_t{512} << 20;
+  std::uint64_t block_bytes = std::uint64_t{32} << 10;
+  std::uint64_t scrub_bytes_per_second = std::uint64_t{2} << 20;
+};
+
+struct OpenedStore {
+  std::unique_ptr<RecordStore> store;
+  Checkpoint checkpoint;  // The checkpoint that was opened, with its files pinned.
+};
+
+// The memory budget, cache and background scheduling shared by the stores of one node.
+class StorageEngine {
+ public:
+  static std::unique_ptr<StorageEngine> Create(Runtime& runtime, Metrics& metrics,
+                                               const StorageOptions& options);
+  virtual ~StorageEngine() = default;
+
+  // Opens `manifest` (empty for a new store) in the existing `directory`, and deletes the segment
+  // files there that it does not name. `on_corruption` is posted when stored data is found damaged.
+  // Destroying a store deletes no file, and neither does releasing its pins afterwards.
+  virtual void OpenStore(const std::string& directory, const std::string& manifest,
+                         Callback<Status> on_corruption, Callback<Result<OpenedStore>> done) = 0;
+  // Returns whether flushes lag so far that new writes must be refused.
+  virtual bool IsOverloaded() const = 0;
+};
+
+}  // namespace rpstore
