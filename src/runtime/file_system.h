@@ -67,6 +67,9 @@ class FileSystem {
   virtual std::string GetBootId() = 0;
 };
 
+// Returns `path` without its last component, or "." if it has only one.
+std::string GetParentDirectory(const std::string& path);
+
 // Atomically and durably replaces `path` with `payload`, a format version and a checksum.
 Status WriteCheckedFile(FileSystem& file_system, const std::string& path,
                         std::uint32_t format_version, std::string_view payload);

@@ -1,0 +1,1 @@
+rpstore_add_module(protocol rpstore_runtime protobuf::libprotobuf-lite)

@@ -1,0 +1,1 @@
+rpstore_add_module(runtime rpstore_base Boost::headers OpenSSL::SSL)

@@ -1,0 +1,66 @@
+// Layout of a checked file: checksum (8 bytes), format version (4 bytes), payload. Integers are
+// little-endian, and the checksum covers everything after it.
+
+#include <boost/endian/conversion.hpp>
+
+#include "base/checksum.h"
+#include "base/error.h"
+#include "runtime/file_system.h"
+
+namespace rpstore {
+namespace {
+
+constexpr std::size_t kVersionOffset = 8;
+constexpr std::size_t kPayloadOffset = 12;
+
+}  // namespace
+
+std::string GetParentDirectory(const std::string& path) {
+  const std::size_t separator = path.rfind('/');
+  if (separator == std::string::npos) return ".";
+  return separator == 0 ? "/" : path.substr(0, separator);
+}
+
+Status WriteCheckedFile(FileSystem& file_system, const std::string& path,
+                        std::uint32_t format_version, std::string_view payload) {
+  std::string contents(kPayloadOffset, '\0');
+  contents.append(payload);
+  auto* header = reinterpret_cast<unsigned char*>(contents.data());
+  boost::endian::store_little_u32(header + kVersionOffset, format_version);
+  boost::endian::store_little_u64(
+      header, ComputeChecksum(std::string_view(contents).substr(kVersionOffset)));
+
+  const std::string temporary_path = path + ".tmp";
+  auto file = file_system.OpenFile(temporary_path, OpenMode::kCreateOrTruncate);
+  if (!file) return file.error();
+  RP_RETURN_IF_ERROR((*file)->Write(0, contents));
+  RP_RETURN_IF_ERROR((*file)->Sync());
+  RP_RETURN_IF_ERROR(file_system.Rename(temporary_path, path));
+  return file_system.SyncDirectory(GetParentDirectory(path));
+}
+
+Result<std::string> ReadCheckedFile(FileSystem& file_system, const std::string& path,
+                                    std::uint32_t format_version) {
+  auto file = file_system.OpenFile(path, OpenMode::kExisting);
+  if (!file) return MakeError(file.error());
+  const auto size_bytes = (*file)->GetSize();
+  if (!size_bytes) return MakeError(size_bytes.error());
+  const auto contents = (*file)->Read(0, *size_bytes);
+  if (!contents) return MakeError(contents.error());
+
+  const auto* header = reinterpret_cast<const unsigned char*>(contents->data());
+  if (contents->size() < kPayloadOffset ||
+      boost::endian::load_little_u64(header) !=
+          ComputeChecksum(contents->view().substr(kVersionOffset))) {
+    return MakeError(StatusCode::kCorruption, "{}: checksum mismatch", path);
+  }
+  const std::uint32_t stored_version = boost::endian::load_little_u32(header + kVersionOffset);
+  if (stored_version != format_version) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{} has format version {}, but this release reads version {}", path,
+                     stored_version, format_version);
+  }
+  return std::string(contents->view().substr(kPayloadOffset));
+}
+
+}  // namespace rpstore
