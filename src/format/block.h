@@ -29,10 +29,16 @@ struct BlockRun {
 struct DecodedEntries {
   std::vector<Entry> entries;
   std::vector<std::shared_ptr<const void>> buffers;
+
+  // Adds an uninitialized buffer to `buffers` and returns it.
+  char* AllocateBuffer(std::size_t size_bytes);
 };
 
 // Verifies and decodes one block. Returns kCorruption for any malformed input. Thread-safe.
 Result<DecodedEntries> DecodeBlock(const Slice& block);
+// Like DecodeBlock, for a block whose keys follow those of `output`. After an error the contents
+// of `output` are unspecified.
+Status AppendDecodedBlock(const Slice& block, DecodedEntries& output);
 
 // Returns the newest version of each key of `range` in `runs` (newest first), without tombstones.
 // Thread-safe.

@@ -1,0 +1,1 @@
+rpstore_add_module(format rpstore_base PkgConfig::lz4 PkgConfig::zstd)

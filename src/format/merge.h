@@ -1,0 +1,21 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "format/block.h"
+
+namespace rpstore {
+
+// Returns the part of ascending `entries` that lies in `range`.
+std::span<const Entry> ClipEntries(std::span<const Entry> entries, const KeyRange& range);
+
+// Merges `older` into `newer`, buffers included. For equal keys the entry of `newer` is kept.
+void MergeOlderEntries(DecodedEntries& newer, DecodedEntries older);
+
+// Like DecodeRuns, but keeps tombstones. Thread-safe.
+Result<DecodedEntries> MergeRuns(std::span<const BlockRun> runs, const KeyRange& range);
+
+void RemoveTombstones(std::vector<Entry>& entries);
+
+}  // namespace rpstore
