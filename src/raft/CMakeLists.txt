@@ -1,0 +1,1 @@
+rpstore_add_module(raft rpstore_base protobuf::libprotobuf-lite)

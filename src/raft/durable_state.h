@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/slice.h"
+#include "raft/configuration.h"
+#include "rpstore/status.h"
+
+namespace rpstore::raft {
+
+// One run of one replica.
+struct ReplicaId {
+  NodeId node{};
+  Incarnation incarnation{};
+  bool operator==(const ReplicaId&) const = default;
+};
+
+// The numeric values are part of the wire and disk formats.
+enum class EntryType : std::uint8_t {
+  kCommand = 0,        // The payload belongs to the state machine.
+  kNoOp = 1,           // The first entry of a term.
+  kConfiguration = 2,  // Takes effect in Raft when appended. See Log::GetConfigurationAt.
+  kVerification = 3,   // Verifies the ReplicaId in the payload when that replica applies it.
+};
+
+struct Entry {
+  LogPosition position;
+  EntryType type = EntryType::kCommand;
+  Slice payload;
+};
+
+struct HardState {
+  Term term{};
+  ReplicaId vote;
+  // Nodes declared permanently lost. See Raft::FenceNode.
+  std::vector<NodeId> fenced;
+  bool operator==(const HardState&) const = default;
+};
+
+// Describes a committed log prefix that a checkpoint or a snapshot replaces.
+struct LogBase {
+  LogPosition position;
+  Configuration configuration;
+  // The entry that introduced `configuration`. It increases with every membership change.
+  LogIndex configuration_index{};
+};
+
+// One WAL record. `entries` replace every stored entry at or after the index of their first.
+struct LogWrite {
+  std::uint64_t id = 0;  // The argument of Raft::OnPersisted. It is not stored.
+  std::optional<HardState> hard_state;
+  std::vector<Entry> entries;
+};
+
+// Everything that Raft keeps in a checkpoint. The default value is an empty replica (a new learner
+// or a damaged replica after its reset), which the leader always fills with a snapshot.
+struct DurableState {
+  HardState hard_state;
+  LogBase base;
+  std::vector<Entry> entries;  // Consecutive, from base.position.index + 1.
+
+  // Returns the state of a founding member, with the base at (term 1, index 1). The other founding
+  // members may start with the same state or empty.
+  static DurableState ForNewGroup(Configuration configuration);
+
+  // Applies a WAL record written after the checkpoint. Returns kCorruption if it leaves a gap.
+  Status Replay(LogWrite write);
+};
+
+}  // namespace rpstore::raft

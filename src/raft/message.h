@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "raft/durable_state.h"
+
+namespace rpstore::raft {
+
+// The numeric values are part of the wire format.
+enum class MessageKind : std::uint8_t {
+  kAppend = 0,  // A heartbeat if it has no entries.
+  kAppendReply = 1,
+  kCommitNotice = 2,  // Gets no reply.
+  kPreVote = 3,
+  kPreVoteReply = 4,
+  kVote = 5,
+  kVoteReply = 6,
+  kTimeoutNow = 7,  // Completes a leadership transfer.
+};
+
+struct Message {
+  MessageKind kind = MessageKind::kAppend;
+  ReplicaId from;
+  // A reply may go to a node outside the sender's configuration (an empty replica has none), so
+  // the driver needs the address of each node that it receives a message from.
+  NodeId to{};
+  // In kPreVote and in a granting kPreVoteReply, the proposed term.
+  Term term{};
+  // Whether the sender was verified when it produced this message.
+  bool verified = false;
+  // kAppend: the entry before `entries`. kPreVote and kVote: the candidate's last entry.
+  // kAppendReply: the last durable entry that matches the leader's log or, if rejected, the last
+  // entry that may match.
+  LogPosition position;
+  // kAppend and kCommitNotice: the leader's last committed entry.
+  LogPosition commit;
+  std::vector<Entry> entries;
+  bool rejected = false;
+  // A rejecting kAppendReply: position.index of the rejected kAppend.
+  LogIndex rejected_index{};
+  // kAppendReply: the sender is unverified, and its log has no entry that would verify it.
+  bool needs_verification = false;
+  // kPreVoteReply and kVoteReply: the only incarnation of `to` that may count this reply.
+  Incarnation candidate_incarnation{};
+  // The members that the sender has fenced. The recipient fences them too.
+  std::vector<NodeId> fenced;
+};
+
+}  // namespace rpstore::raft

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include <absl/functional/function_ref.h>
+
+#include "raft/configuration.h"
+
+namespace rpstore::raft {
+
+// A voter's answer, with the verified flag that this very answer carried.
+enum class Support : std::uint8_t { kNone, kUnverified, kVerified };
+
+constexpr Support ToSupport(bool verified) {
+  return verified ? Support::kVerified : Support::kUnverified;
+}
+
+// The quorum rule of elections, commits and read barriers. Each half of `configuration` needs a
+// majority made of verified voters, or all voters. A half that contains a node of `fenced` needs
+// all of its other voters. A configuration without voters has no quorum.
+bool IsQuorum(const Configuration& configuration, std::span<const NodeId> fenced,
+              absl::FunctionRef<Support(NodeId)> get_support);
+
+}  // namespace rpstore::raft

@@ -1,0 +1,229 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "raft/log.h"
+#include "raft/message.h"
+#include "raft/progress.h"
+#include "raft/quorum.h"
+
+namespace rpstore::raft {
+
+// Timeouts count ticks, and the driver skips missed ticks, so a stall of the local event loop is
+// not mistaken for a silent peer.
+inline constexpr std::chrono::milliseconds kTickPeriod{50};
+
+struct Options {
+  // The incarnation must be new for every Raft object of one node and group.
+  ReplicaId self;
+  // Whether the witness vouches for the durable state. False for a new or reset replica.
+  bool verified = false;
+  int heartbeat_ticks = 2;
+  int election_ticks = 6;
+  // A leader whose oldest write is pending for this long yields to a follower that has synced it.
+  int disk_stall_ticks = 20;
+  std::size_t max_append_bytes = std::size_t{256} << 10;
+  // Unacknowledged bytes per follower.
+  std::size_t max_in_flight_bytes = std::size_t{4} << 20;
+  std::size_t max_uncommitted_bytes = std::size_t{32} << 20;
+};
+
+enum class ReplicaRole : std::uint8_t { kFollower, kPreCandidate, kCandidate, kLeader };
+
+// The work that the driver owes. The parts are independent and should run in parallel: Raft itself
+// withholds each message until the state that it depends on is durable.
+struct Effects {
+  // Append to the WAL, then call OnPersisted(write->id). If the first entry's index is not above
+  // the previous last index, the log was truncated there.
+  std::optional<LogWrite> write;
+  std::vector<Message> messages;
+  // Send each a snapshot with term() and log().GetBaseAt(applied index), then call
+  // OnSnapshotFinished.
+  std::vector<Peer> snapshots_needed;
+};
+
+// One replica's consensus state machine. Performs no I/O and is confined to one event loop.
+//
+// After any batch of inputs the driver calls TakeEffects, applies the entries up to commit_index()
+// from log(), calls OnApplied, and copies verified() to the witness.
+class Raft {
+ public:
+  // The state machine must be at state.base.position.
+  Raft(const Options& options, DurableState state);
+
+  // Call every kTickPeriod.
+  void Tick();
+  void Step(Message message);
+  // Reports a reset or refused connection. If `node` is the leader, a pre-vote starts at once.
+  void OnPeerDisconnected(NodeId node);
+  // Reports that the write `write_id` and all earlier ones are durable.
+  void OnPersisted(std::uint64_t write_id);
+  void OnApplied(LogIndex index);
+  // Batches everything since the last call into one write and, normally, one message per peer.
+  [[nodiscard]] Effects TakeEffects();
+
+  // Returns why Propose would refuse: kUnavailable unless this is a leader that reaches a quorum
+  // and is not transferring leadership; kOverloaded beyond max_uncommitted_bytes.
+  Status CheckCanPropose() const;
+  // Appends a kCommand entry. The command is committed if and only if an entry with the returned
+  // position is. After an error nothing was appended.
+  Result<LogPosition> Propose(Slice command);
+  // Changes the members, through joint consensus if `voters` differ from the current ones. Raft
+  // leaves the joint configuration by itself, and a leader that was removed hands over. Returns
+  // kUnavailable during another change or before this term's first commit.
+  Result<LogPosition> ProposeConfiguration(std::vector<Peer> voters, std::vector<Peer> learners);
+  // Starts a pre-vote now, as a new group's founder does.
+  void StartCampaign();
+  // Refuses proposals until `target` has taken over or election_ticks have passed. A zero `target`
+  // selects the reachable voter with the longest log.
+  Status TransferLeadership(NodeId target);
+
+  // Commits up to `committed`, a position that any replica reported as committed, if the local log
+  // contains it.
+  void AdvanceCommit(LogPosition committed);
+  // Followers normally learn of a commit from the next append or heartbeat. This makes a leader
+  // tell `node` of each commit up to `index` at once, because a read barrier there waits for it.
+  void RequestCommitNotice(NodeId node, LogIndex index);
+
+  // Declares `node` permanently lost. Its messages are ignored, the fence spreads to the other
+  // members, a new term starts, and every quorum needs all remaining voters, verified or not, until
+  // `node` is removed. So it may lose data if a survivor is unverified. Fencing two of three voters
+  // is forced recovery: the survivor elects itself, but accepts no command until it has promoted a
+  // second voter.
+  void FenceNode(NodeId node);
+
+  // Returns what a checkpoint of the state machine at `base` must store. It supersedes every
+  // LogWrite taken so far. `base` is log().GetBaseAt(applied index), or an accepted snapshot's.
+  DurableState GetDurableState(const LogBase& base) const;
+  // Frees the entries up to `index`, which must be applied. A member that still needs them gets a
+  // snapshot. Independent of checkpoints.
+  void CompactLog(LogIndex index);
+  // Ends a transfer requested by Effects::snapshots_needed, whether it succeeded or not.
+  void OnSnapshotFinished(NodeId node);
+  // Returns whether a snapshot at `base` from `leader` is current and needed. If so, the driver
+  // stops applying, makes a checkpoint of the snapshot and GetDurableState(base) durable, and then
+  // calls InstallSnapshot. Other inputs may continue meanwhile. May be called repeatedly.
+  [[nodiscard]] bool AcceptSnapshot(NodeId leader, Term leader_term, const LogBase& base);
+  void InstallSnapshot(const LogBase& base);
+
+  ReplicaRole role() const { return role_; }
+  bool IsLeader() const { return role_ == ReplicaRole::kLeader; }
+  // Zero if unknown.
+  NodeId leader() const { return leader_; }
+  Term term() const { return hard_state_.term; }
+  bool verified() const { return verified_; }
+  const std::vector<NodeId>& fenced() const { return hard_state_.fenced; }
+  bool IsFenced(NodeId node) const;
+  const Log& log() const { return log_; }
+  LogIndex commit_index() const { return commit_index_; }
+  LogPosition GetCommitPosition() const { return log_.GetPosition(commit_index_); }
+  // The other members, on a leader. A learner is ready for promotion once its verified_match_index
+  // is near commit_index().
+  const std::vector<Progress>& followers() const { return followers_; }
+  bool IsDiskStalled() const;
+
+ private:
+  struct PendingWrite {
+    std::uint64_t id = 0;
+    LogIndex last_index{};
+    std::int64_t start_tick = 0;
+  };
+
+  // raft.cc: terms, persistence and verification.
+  NodeId self() const { return options_.self.node; }
+  Message MakeMessage(MessageKind kind, NodeId to) const;
+  bool ObserveTerm(const Message& message);
+  void BecomeFollower(Term term, NodeId leader);
+  void MarkHardStateChanged();
+  bool IsHardStateDurable() const { return hard_state_write_id_ <= persisted_write_id_; }
+  void AppendToLog(Entry entry);
+  void ForgetEntriesFrom(LogIndex first);
+  void UpdateVerified();
+  std::optional<LogWrite> TakeWrite();
+
+  // election.cc
+  bool CanCampaign() const;
+  bool HasLiveLeader() const;
+  void RequestVotes(MessageKind kind, Term term);
+  void BecomeCandidate();
+  void HandlePreVote(const Message& request);
+  void HandleVote(const Message& request);
+  void HandleVoteReply(const Message& reply);
+  void CountVotes();
+
+  // follower.cc
+  void HandleAppend(Message request);
+  void FlushAppendReply();
+
+  // leader.cc: proposals, commits, membership and transfer.
+  void BecomeLeader();
+  void TickLeader();
+  LogPosition AppendAsLeader(EntryType type, Slice payload);
+  bool HasActiveQuorum(int max_silent_ticks) const;
+  Status CheckActiveLeader() const;
+  void UpdateLeaderCommit();
+  void FinishConfigurationChange();
+  void AddMissingFollowers();
+  Progress* FindFollower(NodeId node);
+  bool IsEligibleSuccessor(const Progress& follower) const;
+  const Progress* FindBestSuccessor() const;
+
+  // replication.cc: the leader's exchange with one follower.
+  void HandleAppendReply(const Message& reply);
+  void HandleAppendRejection(Progress& follower, const Message& reply);
+  void FlushFollower(Progress& follower);
+  void SendAppend(Progress& follower, std::vector<Entry> entries);
+  void SendCommitNotice(Progress& follower);
+
+  Options options_;
+  std::minstd_rand random_;
+  HardState hard_state_;
+  Log log_;
+  Effects effects_;
+  ReplicaRole role_ = ReplicaRole::kFollower;
+  NodeId leader_{};
+  LogIndex commit_index_{};
+  LogIndex applied_index_{};
+  bool verified_ = false;
+  // The first entry in the log that carries options_.self, or zero.
+  LogIndex verification_index_{};
+
+  // persisted_index_ <= written_index_, the last entry handed to the driver.
+  LogIndex persisted_index_{};
+  LogIndex written_index_{};
+  std::uint64_t next_write_id_ = 1;
+  std::uint64_t persisted_write_id_ = 0;
+  std::uint64_t hard_state_write_id_ = 0;
+  std::deque<PendingWrite> pending_writes_;
+
+  std::int64_t tick_count_ = 0;
+  std::int64_t leader_contact_tick_ = 0;
+  std::int64_t campaign_start_tick_ = 0;
+  std::int64_t election_deadline_tick_ = 0;
+  int failed_election_count_ = 0;
+  std::map<NodeId, Support> votes_;
+  // A grant that waits for the vote to become durable.
+  std::optional<Message> pending_vote_reply_;
+
+  // Follower: the prefix known to match this term's leader, and how much of it was acknowledged.
+  LogIndex matched_index_{};
+  LogIndex acknowledged_index_{};
+  bool append_reply_due_ = false;
+
+  // Leader.
+  std::vector<Progress> followers_;
+  LogIndex term_start_index_{};
+  std::size_t uncommitted_bytes_ = 0;
+  std::int64_t quorum_contact_tick_ = 0;
+  NodeId transfer_target_{};
+  std::int64_t transfer_deadline_tick_ = 0;
+  bool timeout_now_sent_ = false;
+};
+
+}  // namespace rpstore::raft

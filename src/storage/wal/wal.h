@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/metrics.h"
+#include "runtime/runtime.h"
+#include "storage/wal/witness.h"
+
+namespace rpstore {
+
+struct WalOptions {
+  std::string directory;
+  // The size of new files doubles, up to max_file_bytes, while files fill within seconds.
+  std::uint64_t initial_file_bytes = std::uint64_t{4} << 20;
+  std::uint64_t max_file_bytes = std::uint64_t{32} << 20;
+  // A group is under pressure once the log has grown by this much since its oldest unreleased
+  // record. This bounds disk use and recovery time.
+  std::uint64_t pressure_bytes = std::uint64_t{256} << 20;
+};
+
+struct WalRecovery {
+  // Each group's records after its checkpoint, oldest first.
+  std::map<GroupId, std::vector<Slice>> records;
+  // Damage other than a torn tail was found. `records` stop before it, as on an old disk, and every
+  // verified bit is cleared, so the replicas need no reset.
+  bool damaged = false;
+};
+
+// The write-ahead log that a node's groups share. Records are opaque. Confined to one event loop.
+// Destruction drops pending callbacks. docs/wal-format.md describes the files.
+//
+// A group's checkpoint stores GetLastSequence() as of the instant that its state was captured. A
+// new group needs a durable checkpoint before its first Append.
+class Wal {
+ public:
+  // Recovers the log, checks `witness` against it and starts a new incarnation of both. Blocks.
+  // `checkpoints` has the sequence in each group's checkpoint; other groups' records are dropped.
+  static Result<std::unique_ptr<Wal>> Open(Runtime& runtime, Metrics& metrics, Witness& witness,
+                                           const WalOptions& options,
+                                           const std::map<GroupId, WalSequence>& checkpoints,
+                                           WalRecovery& recovery);
+  virtual ~Wal() = default;
+
+  // Appends the concatenation of `parts` as one record. Records of one loop iteration, or appended
+  // during one sync, share a sync. The `on_durable` callbacks run in order and never inline. A
+  // failed write or sync stops the process; on a full disk the record waits for space.
+  virtual void Append(GroupId group, std::vector<Slice> parts, Task on_durable) = 0;
+  virtual WalSequence GetLastSequence() const = 0;
+  // Declares the records of `group` up to `sequence` obsolete, once the checkpoint that covers
+  // them, or the group's deletion, is durable.
+  virtual void Release(GroupId group, WalSequence sequence) = 0;
+
+  // Returns the groups that should checkpoint now, the one with the oldest record first. Cheap
+  // enough to poll at every tick.
+  virtual std::vector<GroupId> GetGroupsUnderPressure() const = 0;
+  // Returns whether the log cannot allocate its next file. Refuse client writes meanwhile.
+  virtual bool IsDiskFull() const = 0;
+  // Returns the bytes appended but not yet durable.
+  virtual std::uint64_t GetPendingBytes() const = 0;
+};
+
+}  // namespace rpstore

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "base/ids.h"
+#include "runtime/file_system.h"
+
+namespace rpstore {
+
+// Numbers a node's WAL records. It increases, also across restarts.
+using WalSequence = std::uint64_t;
+
+// A memory-mapped file on tmpfs that survives a process crash but not a reboot, and so can prove
+// that the disk is not an old copy. Confined to one event loop. Every store takes effect at once.
+class Witness {
+ public:
+  // Groups beyond this count restart unverified.
+  static constexpr std::size_t kMaxGroups = 500;
+
+  // Creates `directory` and the file of `node` in it if they are missing.
+  static Result<std::unique_ptr<Witness>> Open(FileSystem& file_system,
+                                               const std::string& directory, NodeId node);
+  explicit Witness(std::unique_ptr<MappedFile> file) : file_(std::move(file)) {}
+
+  // Meaningful only after Wal::Open, which clears every bit unless the disk is current.
+  bool IsVerified(GroupId group) const;
+  // Clear the bit before resetting or deleting a replica.
+  void SetVerified(GroupId group, bool verified);
+
+  // The remaining methods are for Wal.
+  // Returns whether a disk with this last incarnation and sequence has every acknowledged record.
+  bool IsDiskCurrent(Incarnation incarnation, WalSequence sequence) const;
+  void ClearVerifiedBits();
+  void SetIncarnation(Incarnation incarnation);
+  void SetSequence(WalSequence sequence);
+
+ private:
+  std::unique_ptr<MappedFile> file_;
+};
+
+}  // namespace rpstore
