@@ -1,0 +1,271 @@
+#include "simulated_runtime/network.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "simulated_runtime/process.h"
+#include "simulated_runtime/world.h"
+
+namespace rpstore {
+namespace {
+
+constexpr Duration kConnectRetryInterval = std::chrono::milliseconds(250);
+constexpr int kConnectAttempts = 12;
+constexpr Duration kTransmissionTimePerByte{1};
+
+Status MakeResetStatus() { return {StatusCode::kOutcomeUnknown, "connection reset by peer"}; }
+
+}  // namespace
+
+// One end of a connection. A closed socket keeps only a weak reference to its peer, which breaks
+// the cycle.
+struct SimulatedNetwork::Socket {
+  std::uint64_t id = 0;
+  SimulatedProcess* process = nullptr;
+  SimulatedMachine* peer_machine = nullptr;
+  SocketPointer peer;  // Set while the socket is established and open.
+  std::weak_ptr<Socket> weak_peer;
+  bool closed = false;
+  Callback<Slice> on_frame;
+  Callback<Status> on_close;
+  std::vector<Slice> frames_before_connect;
+  std::size_t unread_bytes = 0;
+  TimePoint last_arrival_time;
+};
+
+class SimulatedNetwork::SocketHandle final : public Connection {
+ public:
+  SocketHandle(SimulatedNetwork& network, SocketPointer socket)
+      : network_(network), socket_(std::move(socket)) {}
+  ~SocketHandle() override { network_.CloseSocket(socket_); }
+
+  void Start(Callback<Slice> on_frame, Callback<Status> on_close) override {
+    socket_->on_frame = std::move(on_frame);
+    socket_->on_close = std::move(on_close);
+  }
+
+  void Send(std::string_view head, std::span<const Slice> tail) override {
+    std::string frame(head);
+    for (const Slice& slice : tail) frame.append(slice.view());
+    RP_CHECK(frame.size() <= kMaxFrameBytes);
+    network_.SendFrame(socket_, Slice(std::move(frame)));
+  }
+
+  std::size_t GetQueuedBytes() const override {
+    return socket_->peer ? socket_->peer->unread_bytes : 0;
+  }
+
+  Role GetPeerRole() const override {
+    if (socket_->peer_machine == nullptr) return Role::kNode;
+    const auto role = network_.roles_.find(socket_->peer_machine->index());
+    return role == network_.roles_.end() ? Role::kNode : role->second;
+  }
+
+ private:
+  SimulatedNetwork& network_;
+  SocketPointer socket_;
+};
+
+void SimulatedNetwork::SetFrameFilter(FrameFilter filter) {
+  filter_ = filter ? std::make_shared<FrameFilter>(std::move(filter)) : nullptr;
+}
+
+void SimulatedNetwork::CutOneWayLink(const SimulatedMachine& from, const SimulatedMachine& to,
+                                     LinkCutMode mode) {
+  if (&from != &to) cuts_[{from.index(), to.index()}].mode = mode;
+}
+
+void SimulatedNetwork::CutLink(const SimulatedMachine& first, const SimulatedMachine& second,
+                               LinkCutMode mode) {
+  CutOneWayLink(first, second, mode);
+  CutOneWayLink(second, first, mode);
+}
+
+void SimulatedNetwork::IsolateMachine(const SimulatedMachine& machine, LinkCutMode mode) {
+  for (std::size_t index = 0; index < machine.world().machine_count(); ++index) {
+    CutLink(machine, machine.world().machine(index), mode);
+  }
+}
+
+void SimulatedNetwork::HealOneWayLink(Link link) {
+  auto cut = cuts_.extract(link);
+  if (!cut) return;
+  for (Task& arrival : cut.mapped().held_arrivals) {
+    events_.ScheduleAt(events_.Now(), std::move(arrival));
+  }
+}
+
+void SimulatedNetwork::HealLink(const SimulatedMachine& first, const SimulatedMachine& second) {
+  HealOneWayLink({first.index(), second.index()});
+  HealOneWayLink({second.index(), first.index()});
+}
+
+void SimulatedNetwork::HealAllLinks() {
+  while (!cuts_.empty()) HealOneWayLink(cuts_.begin()->first);
+}
+
+Status SimulatedNetwork::Listen(SimulatedProcess& process, const std::string& address,
+                                Callback<std::unique_ptr<Connection>> on_accept) {
+  if (listeners_.contains(address)) {
+    return MakeStatus(StatusCode::kUnavailable, "cannot listen on {}: address in use", address);
+  }
+  listeners_[address] = std::make_shared<Listener>(Listener{&process, std::move(on_accept)});
+  address_owners_[address] = &process.machine();
+  return Status::Ok();
+}
+
+void SimulatedNetwork::StopListening(const SimulatedProcess& process) {
+  std::erase_if(listeners_, [&](const auto& entry) { return entry.second->process == &process; });
+}
+
+SimulatedNetwork::SocketPointer SimulatedNetwork::CreateSocket(SimulatedProcess& process) {
+  auto socket = std::make_shared<Socket>(Socket{.id = next_socket_id_++, .process = &process});
+  open_sockets_[socket->id] = socket;
+  return socket;
+}
+
+std::unique_ptr<Connection> SimulatedNetwork::Connect(SimulatedProcess& process,
+                                                      const std::string& address) {
+  SocketPointer socket = CreateSocket(process);
+  if (process.IsRunning()) {
+    const Duration latency = events_.DrawDuration(conditions_.min_latency, conditions_.max_latency);
+    ScheduleConnectAttempt(socket, address, 2 * latency, kConnectAttempts);
+  }
+  return std::make_unique<SocketHandle>(*this, std::move(socket));
+}
+
+bool SimulatedNetwork::IsReachable(const SimulatedMachine& from, const std::string& address) const {
+  const auto owner = address_owners_.find(address);
+  if (owner == address_owners_.end()) return true;
+  const SimulatedMachine& to = *owner->second;
+  return to.IsPoweredOn() && !cuts_.contains({from.index(), to.index()}) &&
+         !cuts_.contains({to.index(), from.index()});
+}
+
+void SimulatedNetwork::ScheduleConnectAttempt(const SocketPointer& socket,
+                                              const std::string& address, Duration delay,
+                                              int remaining_attempts) {
+  events_.ScheduleAt(events_.Now() + delay, [this, socket, address, remaining_attempts] {
+    if (socket->closed) return;
+    const bool reachable = IsReachable(socket->process->machine(), address);
+    if (const auto listener = listeners_.find(address); reachable && listener != listeners_.end()) {
+      Establish(socket, listener->second);
+    } else if (!reachable && remaining_attempts > 0) {
+      ScheduleConnectAttempt(socket, address, kConnectRetryInterval, remaining_attempts - 1);
+    } else {
+      ReportClose(socket, MakeStatus(StatusCode::kUnavailable, "cannot connect to {}: {}", address,
+                                     reachable ? "connection refused" : "timed out"));
+    }
+  });
+}
+
+void SimulatedNetwork::Establish(const SocketPointer& socket,
+                                 const std::shared_ptr<Listener>& listener) {
+  const SocketPointer accepted = CreateSocket(*listener->process);
+  for (const auto& [local, remote] : {std::pair(socket, accepted), std::pair(accepted, socket)}) {
+    local->weak_peer = local->peer = remote;
+    local->peer_machine = &remote->process->machine();
+  }
+  listener->process->Post([reference = std::weak_ptr(listener),
+                           handle = std::make_unique<SocketHandle>(*this, accepted)]() mutable {
+    if (const auto current = reference.lock()) current->on_accept(std::move(handle));
+  });
+  for (const Slice& frame : std::exchange(socket->frames_before_connect, {})) {
+    SendFrame(socket, frame);
+  }
+}
+
+FrameFault SimulatedNetwork::DrawFault(SimulatedMachine& from, SimulatedMachine& to,
+                                       const Slice& frame) {
+  FrameFault fault;
+  if (const auto filter = filter_) {
+    from.world().RunInsideProcess([&] { fault = (*filter)(from, to, frame); });
+  }
+  if (&from == &to) return fault;
+  fault.drop |= events_.DrawBoolean(conditions_.drop_probability);
+  fault.duplicate |= events_.DrawBoolean(conditions_.duplicate_probability);
+  if (events_.DrawBoolean(conditions_.delay_probability)) {
+    fault.extra_delay += events_.DrawDuration({}, conditions_.max_extra_delay);
+  }
+  return fault;
+}
+
+TimePoint SimulatedNetwork::DrawArrivalTime(Socket& sender, std::size_t size_bytes) {
+  const Duration latency = events_.DrawDuration(conditions_.min_latency, conditions_.max_latency);
+  sender.last_arrival_time = std::max(sender.last_arrival_time, events_.Now() + latency) +
+                             kTransmissionTimePerByte * static_cast<std::int64_t>(size_bytes);
+  return sender.last_arrival_time;
+}
+
+void SimulatedNetwork::SendFrame(const SocketPointer& socket, const Slice& frame) {
+  if (socket->closed) return;
+  if (!socket->peer) return socket->frames_before_connect.push_back(frame);
+  ++sent_frame_count_;
+  sent_bytes_ += frame.size();
+  const SocketPointer peer = socket->peer;  // The filter may crash the sender.
+  const FrameFault fault = DrawFault(socket->process->machine(), *socket->peer_machine, frame);
+  if (fault.reset_connection) {
+    ReportClose(socket, MakeResetStatus());
+    ReportClose(peer, MakeResetStatus());
+  }
+  if (fault.drop || fault.reset_connection) return;
+  const TimePoint arrival_time = DrawArrivalTime(*socket, frame.size()) + fault.extra_delay;
+  const auto receive = [this, peer, frame] { ReceiveFrame(peer, frame); };
+  Transmit(*socket, arrival_time, receive);
+  if (fault.duplicate) {
+    Transmit(*socket, arrival_time + events_.DrawDuration({}, conditions_.max_extra_delay),
+             receive);
+  }
+}
+
+// A cut affects what is sent during it. Frames already in flight still arrive.
+void SimulatedNetwork::Transmit(const Socket& sender, TimePoint arrival_time, Task on_arrival) {
+  const auto cut = cuts_.find({sender.process->machine().index(), sender.peer_machine->index()});
+  if (cut == cuts_.end()) {
+    events_.ScheduleAt(arrival_time, std::move(on_arrival));
+  } else if (cut->second.mode == LinkCutMode::kHold) {
+    cut->second.held_arrivals.push_back(std::move(on_arrival));
+  }
+}
+
+void SimulatedNetwork::ReceiveFrame(const SocketPointer& socket, const Slice& frame) {
+  if (socket->closed) return SendReset(socket);
+  socket->unread_bytes += frame.size();
+  socket->process->Dispatch([socket, frame] {
+    socket->unread_bytes -= frame.size();
+    if (!socket->closed && socket->on_frame) socket->on_frame(frame);
+  });
+}
+
+void SimulatedNetwork::SendReset(const SocketPointer& socket) {
+  const SocketPointer peer = socket->weak_peer.lock();
+  if (!peer || peer->closed || !socket->process->machine().IsPoweredOn()) return;
+  Transmit(*socket, DrawArrivalTime(*socket, 0),
+           [this, peer] { ReportClose(peer, MakeResetStatus()); });
+}
+
+void SimulatedNetwork::CloseSocket(const SocketPointer& socket) {
+  if (std::exchange(socket->closed, true)) return;
+  SendReset(socket);
+  socket->peer = nullptr;
+  open_sockets_.erase(socket->id);
+}
+
+void SimulatedNetwork::ReportClose(const SocketPointer& socket, Status status) {
+  if (socket->closed) return;
+  socket->process->Post([this, socket, status = std::move(status)] {
+    if (socket->closed) return;
+    CloseSocket(socket);
+    if (socket->on_close) socket->on_close(status);
+  });
+}
+
+void SimulatedNetwork::CloseSockets(const SimulatedProcess& process) {
+  StopListening(process);
+  for (auto entry = open_sockets_.begin(); entry != open_sockets_.end();) {
+    const SocketPointer socket = (entry++)->second;
+    if (socket->process == &process) CloseSocket(socket);
+  }
+}
+
+}  // namespace rpstore
