@@ -22,6 +22,7 @@ enum class Lane : std::uint8_t { kControl, kBulk };
 struct ReplyToken {
   std::uint64_t connection_id = 0;
   std::uint64_t call_id = 0;
+  MessageType type{};
 };
 
 // A received request, one-way message or reply.
@@ -29,7 +30,8 @@ struct Incoming {
   NodeId sender{};  // Zero for a client.
   ReplyToken reply_token;
   Slice body;
-  Slice attachment;  // The sender's attachment slices, concatenated.
+  // The sender's attachment slices, concatenated. The frame checksum covers only their size.
+  Slice attachment;
 
   [[nodiscard]] bool ParseBody(MessageBody& message) const {
     return message.ParseFromArray(body.data(), static_cast<int>(body.size()));
@@ -45,6 +47,9 @@ struct TransportOptions {
   NodeId self{};  // Zero for a client.
   // The least recently used idle connection is closed beyond this count.
   std::size_t max_outbound_connections = 1024;
+  // An outbound connection is closed after this long without a message.
+  Duration idle_timeout = std::chrono::seconds(60);
+  // The least recently used client connection is closed beyond this count.
   std::size_t max_inbound_connections = 16384;
   // A connection whose peer does not read is closed beyond this backlog.
   std::size_t max_queued_bytes = std::size_t{64} << 20;

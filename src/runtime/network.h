@@ -9,13 +9,11 @@
 #include "base/callback.h"
 #include "base/slice.h"
 #include "rpstore/status.h"
+#include "runtime/role.h"
 
 namespace rpstore {
 
 inline constexpr std::size_t kMaxFrameBytes = std::size_t{32} << 20;
-
-// Each role includes the rights of those before it.
-enum class Role : std::uint8_t { kReader, kWriter, kAdmin, kNode };
 
 // A bidirectional sequence of frames. Destruction closes it and stops its callbacks, and is
 // allowed inside them. The simulator also drops, duplicates and reorders frames, so no safety
@@ -33,6 +31,8 @@ class Connection {
   virtual std::size_t GetQueuedBytes() const = 0;
   // Returns the role in the peer's certificate, or kNode without TLS.
   virtual Role GetPeerRole() const = 0;
+  // For logs and error messages only.
+  virtual std::string GetPeerAddress() const = 0;
 };
 
 // An address is "HOST:PORT", or "HOST:PORT/N" for event loop N > 0 of a multi-threaded server.

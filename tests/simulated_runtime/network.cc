@@ -55,6 +55,10 @@ class SimulatedNetwork::SocketHandle final : public Connection {
     return socket_->peer ? socket_->peer->unread_bytes : 0;
   }
 
+  std::string GetPeerAddress() const override {
+    return socket_->peer_machine == nullptr ? "" : socket_->peer_machine->name();
+  }
+
   Role GetPeerRole() const override {
     if (socket_->peer_machine == nullptr) return Role::kNode;
     const auto role = network_.roles_.find(socket_->peer_machine->index());

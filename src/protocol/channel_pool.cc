@@ -1,0 +1,58 @@
+#include "protocol/channel_pool.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace rpstore {
+
+Channel& ChannelPool::Add(Channel channel) {
+  channel.id = ++last_id_;
+  Channel& added = *(channels_[last_id_] = std::make_unique<Channel>(std::move(channel)));
+  if (added.outbound) {
+    outbound_[{added.destination.id, added.lane, added.destination.address}] = &added;
+  }
+  return added;
+}
+
+void ChannelPool::Remove(const Channel& channel) {
+  if (channel.outbound) {
+    outbound_.erase({channel.destination.id, channel.lane, channel.destination.address});
+  }
+  channels_.erase(channels_.find(channel.id));
+}
+
+Channel* ChannelPool::Find(std::uint64_t id) const {
+  const auto entry = channels_.find(id);
+  return entry == channels_.end() ? nullptr : entry->second.get();
+}
+
+Channel* ChannelPool::FindOutbound(const Peer& peer, Lane lane) const {
+  const auto entry = outbound_.find({peer.id, lane, peer.address});
+  return entry == outbound_.end() ? nullptr : entry->second;
+}
+
+std::vector<Channel*> ChannelPool::SelectChannels(
+    absl::FunctionRef<bool(const Channel&)> predicate) const {
+  std::vector<Channel*> selected;
+  for (const auto& [id, channel] : channels_) {
+    if (predicate(*channel)) selected.push_back(channel.get());
+  }
+  std::sort(selected.begin(), selected.end(),
+            [](const Channel* left, const Channel* right) { return left->id < right->id; });
+  return selected;
+}
+
+Channel* ChannelPool::FindLeastRecentlyUsed(
+    absl::FunctionRef<bool(const Channel&)> predicate) const {
+  Channel* oldest = nullptr;
+  for (const auto& [id, channel] : channels_) {
+    if (predicate(*channel) &&
+        (oldest == nullptr ||
+         std::tie(channel->last_used_time, id) < std::tie(oldest->last_used_time, oldest->id))) {
+      oldest = channel.get();
+    }
+  }
+  return oldest;
+}
+
+}  // namespace rpstore

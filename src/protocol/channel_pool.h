@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+#include <tuple>
+#include <vector>
+
+#include "protocol/frame.h"
+#include "protocol/replay_window.h"
+#include "protocol/transport.h"
+
+namespace rpstore {
+
+// A connection and the transport's state for it.
+struct Channel {
+  std::uint64_t id = 0;
+  bool outbound = false;
+  Peer destination;  // Outbound only.
+  Lane lane = Lane::kControl;
+  std::unique_ptr<Connection> connection;
+  TimePoint last_used_time;
+
+  // The handshake.
+  bool received_hello = false;
+  bool peer_has_hello = false;
+  NodeId peer_id{};
+  std::uint8_t version = kMinWireVersion;
+
+  // Outbound: why the last attempt to connect failed; `connection` is then null.
+  // Inbound: why every frame is refused.
+  Status failure;
+
+  std::uint64_t last_call_id = 0;      // Outbound only.
+  std::size_t pending_call_count = 0;  // Outbound only.
+  ReplayWindow replay_window;          // Inbound only.
+};
+
+// Owns a transport's channels, and finds them by id or by destination.
+class ChannelPool {
+ public:
+  // Assigns an id that is never reused.
+  Channel& Add(Channel channel);
+  void Remove(const Channel& channel);
+
+  Channel* Find(std::uint64_t id) const;
+  Channel* FindOutbound(const Peer& peer, Lane lane) const;
+  // Returns the matching channels in order of id.
+  std::vector<Channel*> SelectChannels(absl::FunctionRef<bool(const Channel&)> predicate) const;
+  Channel* FindLeastRecentlyUsed(absl::FunctionRef<bool(const Channel&)> predicate) const;
+
+  std::size_t GetOutboundCount() const { return outbound_.size(); }
+  std::size_t GetInboundCount() const { return channels_.size() - outbound_.size(); }
+
+ private:
+  using Destination = std::tuple<NodeId, Lane, std::string_view>;  // Views Channel::destination.
+
+  std::uint64_t last_id_ = 0;
+  absl::flat_hash_map<std::uint64_t, std::unique_ptr<Channel>> channels_;
+  absl::flat_hash_map<Destination, Channel*> outbound_;
+};
+
+}  // namespace rpstore

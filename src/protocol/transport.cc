@@ -1,0 +1,377 @@
+#include "protocol/transport.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "base/error.h"
+#include "protocol/channel_pool.h"
+#include "protocol/frame.h"
+#include "protocol/pending_calls.h"
+
+namespace rpstore {
+namespace {
+
+// After a failed attempt to connect, calls to that peer fail at once for this long.
+constexpr Duration kReconnectDelay = std::chrono::milliseconds(20);
+// Also the time within which an inbound connection must send a valid frame.
+constexpr Duration kSweepInterval = std::chrono::seconds(10);
+constexpr std::size_t kMaxStackHeadBytes = 8192;
+
+// Whether the disconnect listeners are told of a closed channel.
+enum class CloseCause : std::uint8_t { kIdle, kFailure };
+
+// A body to encode: a message, or else raw bytes.
+struct OutgoingBody {
+  const MessageBody* message = nullptr;
+  std::span<const Slice> attachment;
+  std::string_view raw_bytes;
+};
+
+class PooledTransport final : public Transport {
+ public:
+  PooledTransport(Runtime& runtime, const TransportOptions& options)
+      : runtime_(runtime),
+        options_(options),
+        pending_calls_(runtime, [this](PendingCalls::Key key) { FailExpiredCall(key); }),
+        sweep_timer_(runtime.ScheduleRepeating(kSweepInterval, [this] { CloseIdleChannels(); })) {}
+
+  ~PooledTransport() override {
+    if (listening_) runtime_.network().StopListening();
+  }
+
+  Status Listen(const std::string& address) override {
+    RP_RETURN_IF_ERROR(runtime_.network().Listen(
+        address,
+        [this](std::unique_ptr<Connection> connection) { Accept(std::move(connection)); }));
+    listening_ = true;
+    return Status::Ok();
+  }
+
+  void SetClusterId(ClusterId cluster_id) override { cluster_id_ = cluster_id; }
+
+  void SetHandler(MessageType type, Callback<Incoming> handler) override {
+    handlers_[type] = std::move(handler);
+  }
+
+  void AddDisconnectListener(Callback<NodeId> listener) override {
+    disconnect_listeners_.push_back(std::move(listener));
+  }
+
+  void Send(const Peer& peer, MessageType type, const MessageBody& body,
+            const SendOptions& options) override {
+    Channel& channel = OpenChannel(peer, options.lane, runtime_.Now());
+    if (!channel.connection) return;
+    std::ignore = SendFrame(channel, {FrameKind::kMessage, type}, {&body, options.attachment});
+  }
+
+  void Call(const Peer& peer, MessageType type, const MessageBody& body, const SendOptions& options,
+            Duration timeout, Callback<Result<Incoming>> done) override {
+    const TimePoint now = runtime_.Now();
+    Channel& channel = OpenChannel(peer, options.lane, now);
+    if (!channel.connection) return PostFailure(std::move(done), channel.failure);
+    Status status = SendFrame(channel, {FrameKind::kRequest, type, ++channel.last_call_id},
+                              {&body, options.attachment});
+    if (!status.ok()) return PostFailure(std::move(done), std::move(status));
+    ++channel.pending_call_count;
+    pending_calls_.Add({channel.id, channel.last_call_id}, now + timeout, std::move(done));
+  }
+
+  void Reply(ReplyToken token, const MessageBody& body,
+             std::span<const Slice> attachment) override {
+    const Status status = SendReply(token, FrameKind::kReply, {&body, attachment});
+    if (!status.ok()) ReplyError(token, {StatusCode::kOutcomeUnknown, status.message()});
+  }
+
+  void ReplyError(ReplyToken token, const Status& status) override {
+    std::ignore = SendReply(token, FrameKind::kErrorReply, {.raw_bytes = EncodeStatus(status)});
+  }
+
+  TransportStats GetStats() const override { return stats_; }
+
+ private:
+  // Returns the channel to `peer`. Its connection is null during the reconnect delay.
+  Channel& OpenChannel(const Peer& peer, Lane lane, TimePoint now) {
+    Channel* channel = channels_.FindOutbound(peer, lane);
+    if (channel == nullptr || (channel->connection && CloseIfBacklogged(*channel))) {
+      if (channels_.GetOutboundCount() >= options_.max_outbound_connections) {
+        Channel* idle_channel = channels_.FindLeastRecentlyUsed(
+            [](const Channel& other) { return other.outbound && other.pending_call_count == 0; });
+        if (idle_channel != nullptr) RemoveChannel(*idle_channel);
+      }
+      channel = &channels_.Add({.outbound = true, .destination = peer, .lane = lane});
+    }
+    if (!channel->connection) {
+      if (now < channel->last_used_time + kReconnectDelay) return *channel;
+      StartConnection(*channel, runtime_.network().Connect(peer.address));
+    }
+    channel->last_used_time = now;
+    return *channel;
+  }
+
+  void Accept(std::unique_ptr<Connection> connection) {
+    Channel& channel = channels_.Add({.last_used_time = runtime_.Now()});
+    StartConnection(channel, std::move(connection));
+    if (channels_.GetInboundCount() <= options_.max_inbound_connections) return;
+    // Clients give way, so that they cannot lock nodes out. The new channel is a candidate too.
+    Channel& evicted = *channels_.FindLeastRecentlyUsed(
+        [](const Channel& other) { return !other.outbound && other.peer_id == NodeId{}; });
+    SendGoodbye(evicted, MakeStatus(StatusCode::kOverloaded, "at the limit of {} connections",
+                                    options_.max_inbound_connections));
+    RemoveChannel(evicted);
+    runtime_.HitProbe("transport.inbound_evicted");
+  }
+
+  void StartConnection(Channel& channel, std::unique_ptr<Connection> connection) {
+    ++stats_.open_connections;
+    channel.failure = Status::Ok();
+    channel.connection = std::move(connection);
+    channel.connection->Start(
+        [this, &channel](Slice bytes) { ReceiveFrame(channel, bytes); },
+        [this, &channel](Status status) { FailChannel(channel, status, CloseCause::kFailure); });
+  }
+
+  void RemoveChannel(const Channel& channel) {
+    if (channel.connection) --stats_.open_connections;
+    channels_.Remove(channel);
+  }
+
+  // Fails the channel's calls. An outbound channel that never completed its handshake stays in the
+  // pool without a connection, to enforce the reconnect delay.
+  void FailChannel(Channel& channel, const Status& status, CloseCause cause) {
+    FailCalls(channel, channel.last_call_id, status);
+    const NodeId node = channel.received_hello ? channel.peer_id : channel.destination.id;
+    if (cause == CloseCause::kFailure && channel.outbound && channel.lane == Lane::kControl &&
+        node != NodeId{}) {
+      for (std::size_t index = 0; index < disconnect_listeners_.size(); ++index) {
+        runtime_.Post(guard_.Wrap([this, index, node] { disconnect_listeners_[index](node); }));
+      }
+    }
+    if (!channel.outbound || channel.received_hello ||
+        status.code() == StatusCode::kOutcomeUnknown) {
+      return RemoveChannel(channel);
+    }
+    --stats_.open_connections;
+    channel.failure = status;
+    channel.last_used_time = runtime_.Now();
+    channel.connection = nullptr;
+  }
+
+  void AbortChannel(Channel& channel, const std::string& reason) {
+    const std::string message = fmt::format("closed the connection with {}: {}",
+                                            channel.connection->GetPeerAddress(), reason);
+    spdlog::error("{}", message);
+    const Status status(StatusCode::kOutcomeUnknown, message);
+    if (!channel.outbound) SendGoodbye(channel, status);
+    FailChannel(channel, status, CloseCause::kFailure);
+  }
+
+  bool CloseIfBacklogged(Channel& channel) {
+    if (channel.connection->GetQueuedBytes() <= options_.max_queued_bytes) return false;
+    AbortChannel(channel, fmt::format("over {} bytes are unread", options_.max_queued_bytes));
+    return true;
+  }
+
+  void CloseIdleChannels() {
+    const TimePoint now = runtime_.Now();
+    const auto is_idle = [&](const Channel& channel) {
+      const Duration idle_time = now - channel.last_used_time;
+      if (channel.outbound) {
+        return channel.pending_call_count == 0 && idle_time >= options_.idle_timeout;
+      }
+      return (!channel.received_hello || !channel.failure.ok()) && idle_time >= kSweepInterval;
+    };
+    for (const Channel* channel : channels_.SelectChannels(is_idle)) RemoveChannel(*channel);
+  }
+
+  void PostFailure(PendingCalls::Completion done, Status status) {
+    runtime_.Post(guard_.Wrap([done = std::move(done), status = std::move(status)]() mutable {
+      done(MakeError(std::move(status)));
+    }));
+  }
+
+  PendingCalls::Completion ExtractCall(Channel& channel, std::uint64_t call_id) {
+    PendingCalls::Completion done = pending_calls_.Extract({channel.id, call_id});
+    if (done) --channel.pending_call_count;
+    return done;
+  }
+
+  void FailCalls(Channel& channel, std::uint64_t max_call_id, const Status& status) {
+    if (channel.pending_call_count == 0) return;
+    for (const auto& [channel_id, call_id] : pending_calls_.ListCalls(channel.id)) {
+      if (call_id <= max_call_id) PostFailure(ExtractCall(channel, call_id), status);
+    }
+  }
+
+  void FailExpiredCall(PendingCalls::Key key) {
+    Channel& channel = *channels_.Find(key.first);
+    PostFailure(ExtractCall(channel, key.second),
+                MakeStatus(StatusCode::kOutcomeUnknown, "no reply from {} before the timeout",
+                           channel.destination.address));
+  }
+
+  Status SendFrame(Channel& channel, FrameHeader header, const OutgoingBody& body) {
+    header.version = channel.version;
+    header.cluster_id = cluster_id_;
+    if (!channel.peer_has_hello) header.hello = {options_.self, channel.destination.id};
+    const std::size_t body_offset = header.GetEncodedSize();
+    const std::size_t head_bytes =
+        body_offset + (body.message ? body.message->ByteSizeLong() : body.raw_bytes.size());
+    std::size_t frame_bytes = head_bytes;
+    for (const Slice& slice : body.attachment) frame_bytes += slice.size();
+    if (frame_bytes > kMaxFrameBytes) {
+      Status status =
+          MakeStatus(StatusCode::kUnavailable, "a type {} message of {} bytes exceeds {} bytes",
+                     ToInteger(header.type), frame_bytes, kMaxFrameBytes);
+      spdlog::error("{}", status.message());
+      return status;
+    }
+    const auto encode_head = [&](char* buffer) {
+      body.raw_bytes.copy(buffer + body_offset, body.raw_bytes.size());
+      auto* body_start = reinterpret_cast<std::uint8_t*>(buffer + body_offset);
+      if (body.message) body.message->SerializeWithCachedSizesToArray(body_start);
+      EncodeFrameHeader(header, frame_bytes - head_bytes, {buffer, head_bytes});
+      return std::string_view(buffer, head_bytes);
+    };
+    if (head_bytes <= kMaxStackHeadBytes) {
+      char buffer[kMaxStackHeadBytes];
+      channel.connection->Send(encode_head(buffer), body.attachment);
+    } else {
+      const auto buffer = std::make_shared_for_overwrite<char[]>(head_bytes);
+      std::vector<Slice> slices = {Slice(buffer, encode_head(buffer.get()))};
+      slices.insert(slices.end(), body.attachment.begin(), body.attachment.end());
+      channel.connection->Send({}, slices);
+    }
+    ++stats_.messages_sent;
+    stats_.bytes_sent += frame_bytes;
+    return Status::Ok();
+  }
+
+  Status SendReply(ReplyToken token, FrameKind kind, const OutgoingBody& body) {
+    Channel* channel = channels_.Find(token.connection_id);
+    if (channel == nullptr || CloseIfBacklogged(*channel)) return Status::Ok();
+    return SendFrame(*channel, {kind, token.type, token.call_id}, body);
+  }
+
+  void SendGoodbye(Channel& channel, const Status& reason) {
+    std::ignore = SendFrame(channel, {FrameKind::kGoodbye, {}, channel.replay_window.highest_id()},
+                            {.raw_bytes = EncodeStatus(reason)});
+  }
+
+  // A handler or completion may destroy the transport, so each runs as the last step.
+  void ReceiveFrame(Channel& channel, const Slice& bytes) {
+    ++stats_.messages_received;
+    stats_.bytes_received += bytes.size();
+    Result<Frame> frame = DecodeFrame(bytes);
+    if (!frame) return AbortChannel(channel, frame.error().message());
+    const FrameKind kind = frame->header.kind;
+    const bool is_expected = channel.outbound
+                                 ? kind >= FrameKind::kReply && kind <= FrameKind::kGoodbye
+                                 : kind == FrameKind::kMessage || kind == FrameKind::kRequest;
+    if (!is_expected || (!channel.received_hello && !frame->header.hello)) {
+      return AbortChannel(channel, fmt::format("unexpected frame of kind {}", ToInteger(kind)));
+    }
+    if (kind == FrameKind::kGoodbye) return ReceiveGoodbye(channel, *frame);
+    if (channel.outbound) return ReceiveReply(channel, std::move(*frame));
+    ReceiveRequest(channel, std::move(*frame));
+  }
+
+  // Checks the identities in `header` and, if they match, completes the handshake.
+  Status AcceptHeader(Channel& channel, const FrameHeader& header) {
+    if (options_.self == NodeId{} && cluster_id_ == ClusterId{}) cluster_id_ = header.cluster_id;
+    if (header.cluster_id != cluster_id_ && header.cluster_id != ClusterId{} &&
+        cluster_id_ != ClusterId{}) {
+      return MakeStatus(StatusCode::kUnavailable,
+                        "the two sides belong to different clusters, {:016x} and {:016x}",
+                        ToInteger(cluster_id_), ToInteger(header.cluster_id));
+    }
+    if (header.hello && !channel.received_hello) {
+      const FrameHello& hello = *header.hello;
+      if (hello.recipient != NodeId{} && hello.recipient != options_.self) {
+        return MakeStatus(StatusCode::kUnavailable, "the node there is {:016x}, not {:016x}",
+                          ToInteger(options_.self), ToInteger(hello.recipient));
+      }
+      channel.received_hello = true;
+      channel.version = std::clamp(hello.max_version, header.version, kMaxWireVersion);
+      if (channel.connection->GetPeerRole() == Role::kNode) channel.peer_id = hello.sender;
+    }
+    // The accepting side sends only in answer to a hello. The other side stops sending its hello
+    // once it has received one.
+    channel.peer_has_hello |= channel.outbound || !header.hello;
+    return Status::Ok();
+  }
+
+  void ReceiveGoodbye(Channel& channel, const Frame& frame) {
+    const Status reason = DecodeStatus(frame.body.view()).AddContext(channel.destination.address);
+    FailCalls(channel, frame.header.call_id, {StatusCode::kOutcomeUnknown, reason.message()});
+    FailChannel(
+        channel, {StatusCode::kUnavailable, reason.message()},
+        reason.code() == StatusCode::kOverloaded ? CloseCause::kIdle : CloseCause::kFailure);
+  }
+
+  void ReceiveReply(Channel& channel, Frame frame) {
+    if (const Status status = AcceptHeader(channel, frame.header); !status.ok()) {
+      return AbortChannel(channel, status.message());
+    }
+    PendingCalls::Completion done = ExtractCall(channel, frame.header.call_id);
+    if (!done) return;
+    if (frame.header.kind != FrameKind::kReply) {
+      return done(MakeError(DecodeStatus(frame.body.view())));
+    }
+    done(Incoming{channel.peer_id, {}, std::move(frame.body), std::move(frame.attachment)});
+  }
+
+  void ReceiveRequest(Channel& channel, Frame frame) {
+    const FrameHeader& header = frame.header;
+    if (CloseIfBacklogged(channel)) return;
+    if (channel.failure.ok()) {
+      if (Status status = AcceptHeader(channel, header); !status.ok()) {
+        channel.failure = std::move(status);
+      }
+    }
+    if (!channel.failure.ok()) return SendGoodbye(channel, channel.failure);
+    if (!channel.peer_has_hello) std::ignore = SendFrame(channel, {FrameKind::kWelcome}, {});
+    channel.last_used_time = runtime_.Now();
+
+    ReplyToken token;
+    if (header.kind == FrameKind::kRequest) {
+      if (!channel.replay_window.Admit(header.call_id)) {
+        return runtime_.HitProbe("transport.duplicate_request");
+      }
+      token = {channel.id, header.call_id, header.type};
+    }
+    const Role role = channel.connection->GetPeerRole();
+    if (role < GetRequiredRole(header.type)) {
+      return ReplyError(token, MakeRoleError(role, GetRequiredRole(header.type)));
+    }
+    const auto handler = handlers_.find(header.type);
+    if (handler == handlers_.end() || !handler->second) {
+      return ReplyError(token,
+                        MakeStatus(StatusCode::kUnavailable, "no handler for message type {}",
+                                   ToInteger(header.type)));
+    }
+    handler->second({channel.peer_id, token, std::move(frame.body), std::move(frame.attachment)});
+  }
+
+  Runtime& runtime_;
+  const TransportOptions options_;
+  ClusterId cluster_id_{};
+  bool listening_ = false;
+  std::map<MessageType, Callback<Incoming>> handlers_;
+  std::vector<Callback<NodeId>> disconnect_listeners_;
+  ChannelPool channels_;
+  PendingCalls pending_calls_;  // Invariant: the channel of every call is in `channels_`.
+  TransportStats stats_;
+  std::unique_ptr<Timer> sweep_timer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace
+
+std::unique_ptr<Transport> Transport::Create(Runtime& runtime, const TransportOptions& options) {
+  return std::make_unique<PooledTransport>(runtime, options);
+}
+
+}  // namespace rpstore

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "rpstore/status.h"
+
+namespace rpstore {
+
+// Each role includes the rights of those before it.
+enum class Role : std::uint8_t { kReader, kWriter, kAdmin, kNode };
+
+// Returns "reader", "writer", "admin" or "node".
+std::string_view GetRoleName(Role role);
+std::optional<Role> ParseRole(std::string_view name);
+// Returns the kPermissionDenied status for a request that `role` may not make.
+Status MakeRoleError(Role role, Role required_role);
+
+}  // namespace rpstore
