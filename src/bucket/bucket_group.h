@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "group/replica.h"
+#include "protocol/client.pb.h"
+#include "routing/descriptor.h"
+#include "storage/record_store.h"
+
+namespace rpstore {
+
+struct BucketStats {
+  BucketDescriptor descriptor;
+  std::uint64_t size_bytes = 0;
+  double writes_per_second = 0;   // Smoothed over about two seconds.
+  Duration time_since_arrival{};  // Since a handoff brought the range to this group.
+  bool in_handoff = false;
+};
+
+struct GroupCounters {
+  std::uint64_t splits = 0;
+  std::uint64_t merges = 0;
+  std::uint64_t handoffs = 0;  // Committed, as the source.
+  std::uint64_t moved_bytes = 0;
+  std::uint64_t ingested_bytes = 0;
+};
+
+// An owned interval of a read, made of one or more adjacent buckets, pinned after the barrier.
+struct PinnedInterval {
+  KeyRange range;
+  std::shared_ptr<RangeSnapshot> snapshot;
+};
+
+// One replica's view of an RP* server: the buckets that its group owns. Confined to the event
+// loop. Callbacks may run inline; they always run, with an error if the replica goes away, unless
+// the whole node is being destroyed. The leader splits full buckets at the median by itself.
+class BucketGroup {
+ public:
+  virtual ~BucketGroup() = default;
+
+  virtual Replica& replica() = 0;
+  // These report the applied state, without a barrier.
+  virtual const BucketDescriptor* FindBucket(std::string_view key) const = 0;
+  // Returns the first (last, if `reverse`) `max_count` buckets that overlap `range`, in scan order.
+  virtual std::vector<BucketDescriptor> ListBuckets(const KeyRange& range, std::size_t max_count,
+                                                    bool reverse) const = 0;
+  virtual std::vector<BucketStats> ListBucketStats(const KeyRange& range) const = 0;
+  virtual std::size_t GetBucketCount() const = 0;
+  // Returns a bounded sample of recently written keys, oldest first. Leader only.
+  virtual std::vector<std::string> SampleRecentKeys() const = 0;
+  virtual double GetWritesPerSecond() const = 0;
+  virtual GroupCounters GetCounters() const = 0;
+  virtual std::uint64_t GetDiskBytes() const = 0;
+  virtual bool IsRetired() const = 0;
+
+  // Executes a validated request, and fills the reply's codes, message and server_time_us. Requests
+  // of one loop iteration share a log entry. Mutations of a frozen or prepared range wait for the
+  // handoff's decision. `encoded` is the serialized `request`; neither is used after the call.
+  virtual void Write(const wire::WriteRequest& request, std::string_view encoded,
+                     Callback<wire::WriteReply&> done) = 0;
+  // Passes a read barrier, then pins the owned parts of `intervals` (ascending and disjoint).
+  virtual void PinIntervals(std::vector<KeyRange> intervals, Duration timeout,
+                            Callback<Result<std::vector<PinnedInterval>>> done) = 0;
+  virtual void ScrubRange(const KeyRange& range) = 0;
+
+  // The remaining methods, but GetHash, are for the leader. `done` runs when the change is applied.
+
+  // Makes this group the owner of the whole key space. Takes effect at most once per group; the
+  // caller ensures that only one group of a cluster receives it.
+  virtual void CreateFirstBucket(Callback<Status> done) = 0;
+  virtual void SplitAt(std::string key, Callback<Status> done) = 0;
+  // Merges the two buckets of this group that meet at `key`.
+  virtual void MergeAt(std::string key, Callback<Status> done) = 0;
+  // Moves `range`, one or more whole adjacent buckets, to `target`. Several may run at once.
+  virtual void HandOff(KeyRange range, GroupRoute target, Callback<Status> done) = 0;
+  // Logs Retired if the group owns nothing and has no open handoff. It then refuses every offer.
+  virtual void Retire(Callback<Status> done) = 0;
+
+  // Logs an entry at which every replica hashes its buckets and records.
+  virtual void StartHash(std::uint64_t hash_id, Callback<Status> done) = 0;
+  // Returns this replica's hash for a recent `hash_id`, or nullopt if it is not ready.
+  virtual std::optional<Result<std::uint64_t>> GetHash(std::uint64_t hash_id) const = 0;
+};
+
+}  // namespace rpstore

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "bucket/bucket_group.h"
+#include "membership/membership.h"
+
+namespace rpstore {
+
+// A change of ownership, reported on each replica that applies it.
+struct BucketEvent {
+  enum class Kind : std::uint8_t { kCreated, kSplit, kMerged, kReceived, kHandedOff };
+  Kind kind = Kind::kCreated;
+  GroupId group{};
+  bool is_leader = false;
+  // The resulting buckets, ascending. For kHandedOff they name the target and its new epochs.
+  std::vector<BucketDescriptor> buckets;
+};
+
+// The bucket state machines of one node, and the handoff messages between groups. Confined to one
+// event loop. Pointers are valid until control returns to the loop. Outlives the GroupHost.
+class BucketHost {
+ public:
+  // Inserts and puts are refused with kDiskFull while `data_directory` is nearly full.
+  static std::unique_ptr<BucketHost> Create(Runtime& runtime, Transport& transport,
+                                            Membership& membership, StorageEngine& storage,
+                                            Metrics& metrics, std::string data_directory);
+  virtual ~BucketHost() = default;
+
+  virtual std::unique_ptr<StateMachine> CreateStateMachine(Replica& replica) = 0;
+
+  // These return only state machines that have finished opening.
+  virtual BucketGroup* FindGroup(GroupId group) = 0;
+  virtual const std::vector<BucketGroup*>& groups() const = 0;
+  // Returns the local group that owns `key` with the highest epoch, or that holds it prepared.
+  virtual BucketGroup* FindOwner(std::string_view key) = 0;
+  // Returns the local groups that own, or hold prepared, some part of `range`.
+  virtual std::vector<BucketGroup*> FindOwners(const KeyRange& range) = 0;
+
+  // `listener` runs outside Apply.
+  virtual void AddListener(Callback<const BucketEvent&> listener) = 0;
+};
+
+}  // namespace rpstore

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/key_range.h"
+#include "rpstore/types.h"
+#include "runtime/runtime.h"
+
+namespace rpstore {
+
+// The client's logic, confined to one event loop. Client wraps it for threads; the simulator uses
+// it directly. Semantics are those of Client. Callbacks never run inline, and destruction drops
+// the pending ones.
+class ClientCore {
+ public:
+  // Receives a batch, and a continuation to call with true for the next batch or false to stop.
+  using BatchConsumer = Callback<ScanResult, Callback<bool>>;
+
+  static std::unique_ptr<ClientCore> Create(Runtime& runtime, const ClientOptions& options);
+  virtual ~ClientCore() = default;
+
+  virtual void Write(std::vector<Mutation> mutations, Callback<std::vector<Status>> done) = 0;
+  virtual void EraseRange(KeyRange range, Callback<Status> done) = 0;
+  virtual void Get(std::string key, Callback<Result<std::string>> done) = 0;
+  virtual void Scan(ScanOptions options, Callback<Result<ScanResult>> done) = 0;
+  virtual void ScanStream(ScanOptions options, BatchConsumer consume, Callback<ScanEnd> done) = 0;
+  virtual void Locate(std::string key, Callback<Result<Location>> done) = 0;
+  // "status", "buckets" and "config-get" are sent as kInspect, other commands as kAdminister.
+  virtual void Administer(std::string command, std::string arguments_json,
+                          Callback<Result<std::string>> done) = 0;
+  virtual ClientStats GetStats() const = 0;
+};
+
+}  // namespace rpstore

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/metrics.h"
+#include "group/replica.h"
+#include "protocol/transport.h"
+
+namespace rpstore {
+
+struct GroupLimits {
+  std::uint64_t initial_wal_file_bytes = std::uint64_t{4} << 20;
+  // Above this much live WAL, the group that pins the oldest file checkpoints.
+  std::uint64_t max_wal_bytes = std::uint64_t{256} << 20;
+  std::uint64_t snapshot_bytes_per_second = std::uint64_t{64} << 20;
+};
+
+struct GroupHostOptions {
+  Peer self;
+  std::string data_directory;
+  std::string runtime_directory;  // On tmpfs; holds the witness.
+  GroupLimits limits;
+  absl::AnyInvocable<std::unique_ptr<StateMachine>(Replica&)> create_state_machine;
+  // Returns a node's current address, or nullptr to use the one in the group's configuration.
+  absl::AnyInvocable<const Peer*(NodeId)> find_peer;
+  // Posted when a replica's leader or configuration changes.
+  Callback<GroupId> on_route_changed;
+};
+
+// The replicas of one node, with their shared WAL and per-peer message batching. Confined to one
+// event loop. A learner is created by its leader's first message, and a replica deletes itself once
+// it learns of its committed removal. Pointers are valid until control returns to the loop.
+class GroupHost {
+ public:
+  // Recovers the WAL and checkpoints, blocking. State machines are created later, on the loop.
+  static Result<std::unique_ptr<GroupHost>> Open(Runtime& runtime, Transport& transport,
+                                                 Metrics& metrics, GroupHostOptions options);
+  virtual ~GroupHost() = default;
+
+  // Creates a group of three `members`, with this node as one of them and as its first leader. The
+  // other members are contacted from here. `group` is a new random id that is never passed again.
+  // After an error the group may or may not exist; one that can never start is deleted.
+  virtual void FoundGroup(GroupId group, std::vector<Peer> members, Callback<Status> done) = 0;
+  // Deletes this node's replica of a retired group.
+  virtual void DeleteReplica(GroupId group) = 0;
+
+  virtual Replica* FindReplica(GroupId group) = 0;
+  virtual std::vector<Replica*> ListReplicas() = 0;
+};
+
+}  // namespace rpstore

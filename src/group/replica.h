@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "group/state_machine.h"
+#include "routing/descriptor.h"
+#include "runtime/runtime.h"
+
+namespace rpstore {
+
+struct MemberStatus {
+  Peer peer;
+  bool learner = false;
+  bool caught_up = false;  // Verified and close to the end of the log. Known on the leader only.
+  Duration silence{};      // Time since this replica last heard from the member.
+};
+
+struct ReplicaStatus {
+  bool verified = false;
+  bool changing_members = false;
+  LogPosition applied;
+  std::vector<MemberStatus> members;
+  // Empty if this replica has a leader with a quorum; otherwise names the nodes that it waits for.
+  std::string waiting_for;
+};
+
+// This node's member of one group. Confined to the event loop. No method calls into the state
+// machine, or runs a callback, inline.
+class Replica {
+ public:
+  virtual ~Replica() = default;
+
+  virtual GroupId group() const = 0;
+  // The latest value passed to StateMachine::OnLeadershipChanged.
+  virtual bool IsLeader() const = 0;
+  virtual GroupRoute GetRoute() const = 0;
+  virtual ReplicaStatus GetStatus() const = 0;
+
+  // Appends `command`, which succeeds if an entry is applied at exactly the returned position. An
+  // error (kNotLeader, kUnavailable, kOverloaded, kDiskFull) means that nothing was appended.
+  virtual Result<LogPosition> Propose(Slice command) = 0;
+  virtual void ResumeApply() = 0;
+  // Runs `done` with ok once the state machine reflects every entry affecting `ranges` or ownership
+  // that was committed before this call, or with kUnavailable or kOverloaded. It never runs while
+  // an entry is suspended.
+  virtual void StartReadBarrier(std::vector<KeyRange> ranges, Duration timeout,
+                                Callback<Status> done) = 0;
+  // The state machine's files are damaged: the replica stops serving and is repaired from peers.
+  virtual void ReportCorruption(const Status& cause) = 0;
+
+  // Leader only. Adds `replacement` as a learner, then swaps it for `member` by joint consensus.
+  // An attempt that stalls or loses its leader is abandoned, and the learner removed.
+  virtual Status ReplaceMember(NodeId member, const Peer& replacement) = 0;
+  // Leader only. A zero `target` selects the most up-to-date voter.
+  virtual void TransferLeadership(NodeId target) = 0;
+  // Declares `dead_members` lost for good. Called repeatedly on every survivor; idempotent. Without
+  // `accept_data_loss`, refused if this replica is unverified or is the only survivor.
+  virtual Status FenceMembers(const std::vector<NodeId>& dead_members, bool accept_data_loss) = 0;
+};
+
+}  // namespace rpstore

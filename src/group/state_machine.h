@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "base/callback.h"
+#include "base/ids.h"
+#include "base/key_range.h"
+#include "base/slice.h"
+#include "rpstore/status.h"
+#include "storage/checkpoint.h"
+
+namespace rpstore {
+
+// The replicated state of one replica, driven by that replica on the event loop. Installing a
+// snapshot or repairing damage destroys the object and opens a new one in a new directory; that
+// never happens inside a call from the state machine. Callbacks may run inline.
+class StateMachine {
+ public:
+  enum class ApplyResult : std::uint8_t { kApplied, kSuspended };
+
+  virtual ~StateMachine() = default;
+
+  // The first call. `manifest` is from CreateCheckpoint on any replica, or empty for the initial
+  // state; its files are in `directory`. `done` receives the same checkpoint, pinned.
+  virtual void Open(const std::string& directory, const std::string& manifest,
+                    Callback<Result<Checkpoint>> done) = 0;
+  // Captures the state as of this call. Not called while an entry is suspended.
+  virtual void CreateCheckpoint(Callback<Result<Checkpoint>> done) = 0;
+
+  // Applies a committed command. After kSuspended the state machine calls Replica::ResumeApply, and
+  // receives the same entry again.
+  virtual ApplyResult Apply(LogPosition position, const Slice& command) = 0;
+  // Returns whether `command` may change a record in `ranges`, or any ownership.
+  virtual bool IsAffecting(const Slice& command, std::span<const KeyRange> ranges) const = 0;
+
+  // Called with true once this replica leads and has applied every entry of earlier terms, and
+  // with false when it stops leading. The outcome of its unapplied proposals is then unknown.
+  virtual void OnLeadershipChanged(bool is_leader) = 0;
+};
+
+}  // namespace rpstore

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "runtime/runtime.h"
+
+namespace rpstore {
+
+enum class PlacementPolicy : std::uint8_t { kBalanced, kScatter };
+
+enum class Addressing : std::uint8_t {
+  kBroadcast,  // RP*N: every request is broadcast.
+  kImage,      // RP*C: a client image, and a broadcast on a miss.
+  kIndex,      // RP*S: a client image, and index pages on a miss.
+};
+
+struct ClusterSettings {
+  std::uint64_t bucket_capacity_bytes = std::uint64_t{32} << 20;
+  PlacementPolicy placement = PlacementPolicy::kBalanced;
+  Addressing addressing = Addressing::kIndex;
+  Duration replace_after = std::chrono::seconds(60);
+  std::optional<Duration> retention;
+
+  // Sets "bucket-capacity", "placement", "addressing", "replace-after" or "retention" from its
+  // text form, such as "32MiB", "scatter", "index", "60s" or "none".
+  Status SetValue(const std::string& name, const std::string& value);
+  std::map<std::string, std::string> ListValues() const;
+};
+
+}  // namespace rpstore

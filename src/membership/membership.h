@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/metrics.h"
+#include "membership/cluster_settings.h"
+#include "protocol/transport.h"
+#include "routing/descriptor.h"
+
+namespace rpstore {
+
+// Set by operators. A node's mode only advances, except that draining can be cancelled.
+enum class NodeMode : std::uint8_t {
+  kActive,
+  kDraining,
+  kRemoved,
+  kDead,  // `node remove --dead`: its groups fence it.
+  kDeadAcceptingDataLoss,
+};
+
+struct NodeLoad {
+  std::uint64_t disk_bytes = 0;
+  std::uint64_t disk_available_bytes = 0;
+  std::uint64_t writes_per_second = 0;
+  std::uint32_t group_count = 0;
+  std::uint32_t leader_count = 0;
+};
+
+struct NodeInfo {
+  Peer peer;
+  HostId host{};
+  std::string zone;
+  std::string http_address;
+  NodeMode mode = NodeMode::kActive;
+  bool up = true;
+  NodeLoad load;  // The latest sample that reached this node.
+};
+
+enum class MembershipChange : std::uint8_t {
+  kClusterId,
+  kNodes,  // A node joined, or its address, `up` or `mode` changed. Not raised for load.
+  kGroups,
+  kSettings,
+  kPageBounds,
+};
+
+struct MembershipOptions {
+  NodeInfo self;
+  std::vector<std::string> join_addresses;
+  // Holds the cluster id, settings and peers, so that a restart needs no seed node.
+  std::string directory;
+};
+
+// This node's gossiped view of the cluster. All of it is a hint, and none of it decides safety.
+// Confined to one event loop. References are valid until control returns to the loop.
+class Membership {
+ public:
+  // Loads the saved view, passes the cluster id to `transport` once known, and starts gossiping.
+  static Result<std::unique_ptr<Membership>> Start(Runtime& runtime, Transport& transport,
+                                                   Metrics& metrics, MembershipOptions options);
+  virtual ~Membership() = default;
+
+  virtual const NodeInfo& self() const = 0;
+  virtual ClusterId cluster_id() const = 0;  // Zero before `rpstore init`.
+  virtual const ClusterSettings& settings() const = 0;
+  virtual const std::map<NodeId, NodeInfo>& nodes() const = 0;      // Includes this node.
+  virtual const std::map<GroupId, GroupRoute>& groups() const = 0;  // Excludes retired groups.
+  // The low bounds of the index pages. Always contains "".
+  virtual const std::set<std::string, std::less<>>& page_bounds() const = 0;
+
+  // `listener` is posted, once for any number of changes of one kind.
+  virtual void AddListener(Callback<MembershipChange> listener) = 0;
+
+  virtual Status PublishSetting(const std::string& name, const std::string& value) = 0;
+  virtual void PublishNodeMode(NodeId node, NodeMode mode) = 0;
+  virtual void PublishLoad(const NodeLoad& load) = 0;
+  // Merges `route` by version and term. Does nothing, cheaply, if it is not newer.
+  virtual void PublishGroup(const GroupRoute& route) = 0;
+  virtual void PublishGroupRetired(GroupId group) = 0;
+  virtual void PublishPageBound(const std::string& key, bool present) = 0;
+};
+
+}  // namespace rpstore

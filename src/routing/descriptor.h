@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/key_range.h"
+#include "protocol/peer.h"
+
+namespace rpstore {
+
+// A hint that `group` owns `range`. For each key, the descriptor with the higher epoch wins.
+struct BucketDescriptor {
+  KeyRange range;
+  Epoch epoch{};
+  GroupId group{};
+  bool operator==(const BucketDescriptor&) const = default;
+};
+
+// A hint of where a group runs. `members` is ordered by `version`, and `leader` by `term`.
+struct GroupRoute {
+  GroupId group{};
+  std::uint64_t version = 0;  // Increases with every change of the configuration.
+  std::vector<Peer> members;  // The voters.
+  NodeId leader{};
+  Term term{};
+  bool operator==(const GroupRoute&) const = default;
+};
+
+}  // namespace rpstore

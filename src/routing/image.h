@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+
+#include "routing/descriptor.h"
+
+namespace rpstore {
+
+// A partial, bounded, possibly stale map from key intervals to groups: a client's image, or the
+// content of an index page. Not thread-safe.
+class Image {
+ public:
+  // Beyond `max_entries`, inserting evicts other entries.
+  explicit Image(std::size_t max_entries) : max_entries_(max_entries) {}
+
+  // Overlays `descriptor` on every part of its range that has no entry with an epoch as high.
+  void Insert(const BucketDescriptor& descriptor);
+  // Forgets `range`, clipping the entries that cross its bounds.
+  void Erase(const KeyRange& range);
+
+  // Returns the entry that contains `key`, or nullptr. Valid until the next change.
+  const BucketDescriptor* Find(std::string_view key) const;
+  // Returns the first (last, if `reverse`) `max_count` entries that overlap `range`, unclipped,
+  // in scan order.
+  std::vector<BucketDescriptor> List(const KeyRange& range, std::size_t max_count,
+                                     bool reverse = false) const;
+  std::size_t size() const { return entries_.size(); }
+
+ private:
+  std::size_t max_entries_;
+  absl::btree_map<std::string, BucketDescriptor, std::less<>> entries_;  // By range.high.
+};
+
+}  // namespace rpstore

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "server/lifecycle/lifecycle.h"
+#include "server/node_context.h"
+
+namespace rpstore {
+
+struct NodeOptions {
+  std::string data_directory;
+  std::string runtime_directory;  // May be shared by the nodes of a machine.
+  std::string listen_address;
+  std::string advertise_address;  // Defaults to listen_address.
+  std::vector<std::string> join_addresses;
+  std::string zone;
+  std::string http_address;  // Only advertised.
+  HostId host{};  // Defaults to the node id. Further event loops pass the host of the first.
+  StorageOptions storage;
+  GroupLimits group_limits;
+
+  // Divides `limit_bytes` among memtables, caches and Raft logs.
+  void SetMemoryLimit(std::uint64_t limit_bytes);
+};
+
+// A whole node on one event loop. Destroying it is equivalent to a crash.
+class Node {
+ public:
+  // Locks and recovers `data_directory`, blocking, then listens and joins the cluster.
+  static Result<std::unique_ptr<Node>> Start(Runtime& runtime, NodeOptions options);
+  virtual ~Node() = default;
+
+  virtual const NodeContext& context() const = 0;
+  virtual Lifecycle& lifecycle() = 0;
+};
+
+}  // namespace rpstore

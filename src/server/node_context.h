@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "bucket/bucket_host.h"
+#include "group/group_host.h"
+#include "membership/membership.h"
+
+namespace rpstore {
+
+// The layers of one node. They outlive the services that receive this context.
+struct NodeContext {
+  Runtime& runtime;
+  Metrics& metrics;
+  Transport& transport;
+  Membership& membership;
+  GroupHost& groups;
+  BucketHost& buckets;
+  std::string data_directory;
+};
+
+}  // namespace rpstore
