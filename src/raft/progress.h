@@ -32,8 +32,7 @@ struct Progress {
   // The flag of the latest reply, or kNone after a connection reset. Never used for safety.
   Support last_support = Support::kNone;
   std::int64_t ticks_since_reply = 0;
-  std::int64_t ticks_since_heartbeat = 0;
-  bool heartbeat_due = true;
+  bool heartbeat_due = false;
   // The latest kVerification entry that this leader appended for `incarnation`.
   LogIndex verification_index{};
   // The member is told of every commit up to `awaited_commit_index` at once.
@@ -49,5 +48,14 @@ struct Progress {
   void StartProbing(LogIndex new_next_index);
   Support GetSupportFor(LogIndex index) const;
 };
+
+// Returns the element of `followers` for `node`, or null.
+template <typename Followers>
+auto FindProgress(Followers& followers, NodeId node) -> decltype(followers.data()) {
+  for (auto& follower : followers) {
+    if (follower.node == node) return &follower;
+  }
+  return nullptr;
+}
 
 }  // namespace rpstore::raft

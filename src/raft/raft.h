@@ -46,6 +46,8 @@ struct Effects {
   // Send each a snapshot with term() and log().GetBaseAt(applied index), then call
   // OnSnapshotFinished.
   std::vector<Peer> snapshots_needed;
+  // A recovery with data loss discarded entries that this replica has committed. Reset it to empty.
+  bool diverged = false;
 };
 
 // One replica's consensus state machine. Performs no I/O and is confined to one event loop.
@@ -139,7 +141,7 @@ class Raft {
   NodeId self() const { return options_.self.node; }
   Message MakeMessage(MessageKind kind, NodeId to) const;
   bool ObserveTerm(const Message& message);
-  void BecomeFollower(Term term, NodeId leader);
+  void BecomeFollower(Term new_term, NodeId leader);
   void MarkHardStateChanged();
   bool IsHardStateDurable() const { return hard_state_write_id_ <= persisted_write_id_; }
   void AppendToLog(Entry entry);
@@ -148,29 +150,35 @@ class Raft {
   std::optional<LogWrite> TakeWrite();
 
   // election.cc
+  void ResetElectionDeadline();
   bool CanCampaign() const;
   bool HasLiveLeader() const;
-  void RequestVotes(MessageKind kind, Term term);
+  void RequestVotes(MessageKind kind, Term proposed_term);
   void BecomeCandidate();
+  Message MakeVoteReply(MessageKind kind, const Message& request, bool granted) const;
   void HandlePreVote(const Message& request);
   void HandleVote(const Message& request);
   void HandleVoteReply(const Message& reply);
   void CountVotes();
 
   // follower.cc
+  void FollowLeader(Term leader_term, NodeId leader);
+  bool ContradictsCommittedPrefix(LogPosition position) const;
   void HandleAppend(Message request);
+  void RejectAppend(const Message& request);
   void FlushAppendReply();
 
   // leader.cc: proposals, commits, membership and transfer.
   void BecomeLeader();
   void TickLeader();
   LogPosition AppendAsLeader(EntryType type, Slice payload);
-  bool HasActiveQuorum(int max_silent_ticks) const;
+  bool IsReachable(const Progress& follower) const;
+  bool HasActiveQuorum() const;
+  bool IsDurableOnQuorum(LogIndex index) const;
   Status CheckActiveLeader() const;
   void UpdateLeaderCommit();
   void FinishConfigurationChange();
   void AddMissingFollowers();
-  Progress* FindFollower(NodeId node);
   bool IsEligibleSuccessor(const Progress& follower) const;
   const Progress* FindBestSuccessor() const;
 

@@ -17,16 +17,16 @@ struct WalOptions {
   // The size of new files doubles, up to max_file_bytes, while files fill within seconds.
   std::uint64_t initial_file_bytes = std::uint64_t{4} << 20;
   std::uint64_t max_file_bytes = std::uint64_t{32} << 20;
-  // A group is under pressure once the log has grown by this much since its oldest unreleased
-  // record. This bounds disk use and recovery time.
+  // A group is under pressure once the log has grown by this much, or by eight times the size of a
+  // new file, since its oldest unreleased record. This bounds disk use and recovery time.
   std::uint64_t pressure_bytes = std::uint64_t{256} << 20;
 };
 
 struct WalRecovery {
   // Each group's records after its checkpoint, oldest first.
   std::map<GroupId, std::vector<Slice>> records;
-  // Damage other than a torn tail was found. `records` stop before it, as on an old disk, and every
-  // verified bit is cleared, so the replicas need no reset.
+  // Damage other than a torn tail was found. The affected groups' records stop before it, as on an
+  // old disk, and their verified bits are cleared, so the replicas need no reset.
   bool damaged = false;
 };
 

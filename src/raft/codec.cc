@@ -1,0 +1,257 @@
+#include "raft/codec.h"
+
+#include <boost/endian/conversion.hpp>
+
+#include "base/error.h"
+
+namespace rpstore::raft {
+namespace {
+
+using EncodedPeers = google::protobuf::RepeatedPtrField<wire::RaftConfiguration::Peer>;
+using EncodedIds = google::protobuf::RepeatedField<std::uint64_t>;
+
+constexpr int kNumbersPerEntry = 3;
+// A stored record is a 32-bit little-endian header size, a RaftRecord and the entries' payloads.
+constexpr std::size_t kHeaderSizeBytes = 4;
+
+tl::unexpected<Status> MakeMalformedError(std::string_view part) {
+  return MakeError(StatusCode::kCorruption, "malformed Raft {}", part);
+}
+
+void EncodePeers(const std::vector<Peer>& peers, EncodedPeers& encoded) {
+  for (const Peer& peer : peers) {
+    wire::RaftConfiguration::Peer& added = *encoded.Add();
+    added.set_id(ToInteger(peer.id));
+    added.set_address(peer.address);
+  }
+}
+
+std::vector<Peer> DecodePeers(const EncodedPeers& encoded) {
+  std::vector<Peer> peers;
+  for (const auto& peer : encoded) peers.push_back({NodeId{peer.id()}, peer.address()});
+  return peers;
+}
+
+std::vector<NodeId> DecodeNodeIds(const EncodedIds& encoded) {
+  std::vector<NodeId> nodes;
+  for (const std::uint64_t id : encoded) nodes.push_back(NodeId{id});
+  return nodes;
+}
+
+wire::RaftConfiguration ToWire(const Configuration& configuration) {
+  wire::RaftConfiguration encoded;
+  EncodePeers(configuration.voters, *encoded.mutable_voters());
+  EncodePeers(configuration.outgoing_voters, *encoded.mutable_outgoing_voters());
+  EncodePeers(configuration.learners, *encoded.mutable_learners());
+  return encoded;
+}
+
+Configuration FromWire(const wire::RaftConfiguration& encoded) {
+  return {DecodePeers(encoded.voters()), DecodePeers(encoded.outgoing_voters()),
+          DecodePeers(encoded.learners())};
+}
+
+wire::RaftReplicaId ToWire(const ReplicaId& replica) {
+  wire::RaftReplicaId encoded;
+  encoded.set_node(ToInteger(replica.node));
+  encoded.set_incarnation(ToInteger(replica.incarnation));
+  return encoded;
+}
+
+wire::RaftHardState ToWire(const HardState& state) {
+  wire::RaftHardState encoded;
+  encoded.set_term(ToInteger(state.term));
+  *encoded.mutable_vote() = ToWire(state.vote);
+  for (const NodeId node : state.fenced) encoded.add_fenced(ToInteger(node));
+  return encoded;
+}
+
+HardState FromWire(const wire::RaftHardState& encoded) {
+  return {Term{encoded.term()},
+          {NodeId{encoded.vote().node()}, Incarnation{encoded.vote().incarnation()}},
+          DecodeNodeIds(encoded.fenced())};
+}
+
+// `Parent` is RaftMessage or RaftRecord.
+template <typename Parent>
+void EncodeEntries(const std::vector<Entry>& entries, Parent& parent,
+                   std::vector<Slice>& payloads) {
+  if (entries.empty()) return;
+  wire::RaftEntries& encoded = *parent.mutable_entries();
+  encoded.set_first_index(ToInteger(entries.front().position.index));
+  encoded.mutable_headers()->Reserve(kNumbersPerEntry * static_cast<int>(entries.size()));
+  for (const Entry& entry : entries) {
+    encoded.add_headers(ToInteger(entry.position.term));
+    encoded.add_headers(ToInteger(entry.type));
+    encoded.add_headers(entry.payload.size());
+    if (!entry.payload.empty()) payloads.push_back(entry.payload);
+  }
+}
+
+Result<std::vector<Entry>> DecodeEntries(const wire::RaftEntries& encoded,
+                                         std::string_view& payloads) {
+  if (encoded.headers_size() % kNumbersPerEntry != 0) return MakeMalformedError("entry list");
+  std::vector<Entry> entries;
+  entries.reserve(encoded.headers_size() / kNumbersPerEntry);
+  for (int offset = 0; offset < encoded.headers_size(); offset += kNumbersPerEntry) {
+    const std::uint64_t type = encoded.headers(offset + 1);
+    const std::uint64_t size = encoded.headers(offset + 2);
+    if (type > ToInteger(EntryType::kVerification) || size > payloads.size()) {
+      return MakeMalformedError("entry header");
+    }
+    Entry entry{{Term{encoded.headers(offset)}, LogIndex{encoded.first_index() + entries.size()}},
+                static_cast<EntryType>(type),
+                Slice(std::string(payloads.substr(0, size)))};
+    payloads.remove_prefix(size);
+    if (entry.type == EntryType::kConfiguration && !DecodeConfiguration(entry.payload.view())) {
+      return MakeMalformedError("configuration entry");
+    }
+    entries.push_back(std::move(entry));
+  }
+  return entries;
+}
+
+bool StartsAfter(const std::vector<Entry>& entries, LogPosition previous) {
+  return entries.empty() || entries.front().position.index == previous.index + 1;
+}
+
+std::vector<Slice> EncodeRecord(wire::RaftRecord& header, const std::vector<Entry>& entries) {
+  std::vector<Slice> parts;
+  parts.reserve(1 + entries.size());
+  parts.emplace_back();
+  EncodeEntries(entries, header, parts);
+  std::string prefix(kHeaderSizeBytes, '\0');
+  header.AppendToString(&prefix);
+  boost::endian::store_little_u32(reinterpret_cast<unsigned char*>(prefix.data()),
+                                  prefix.size() - kHeaderSizeBytes);
+  parts.front() = Slice(std::move(prefix));
+  return parts;
+}
+
+Result<std::vector<Entry>> DecodeRecord(std::string_view bytes, wire::RaftRecord& header) {
+  if (bytes.size() < kHeaderSizeBytes) return MakeMalformedError("record size");
+  const std::uint32_t header_bytes =
+      boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(bytes.data()));
+  bytes.remove_prefix(kHeaderSizeBytes);
+  if (header_bytes > bytes.size() ||
+      !header.ParseFromArray(bytes.data(), static_cast<int>(header_bytes))) {
+    return MakeMalformedError("record header");
+  }
+  bytes.remove_prefix(header_bytes);
+  return DecodeEntries(header.entries(), bytes);
+}
+
+}  // namespace
+
+void EncodeMessage(const Message& message, wire::RaftMessage& encoded,
+                   std::vector<Slice>& attachment) {
+  encoded.set_kind(ToInteger(message.kind));
+  encoded.set_from_node(ToInteger(message.from.node));
+  encoded.set_from_incarnation(ToInteger(message.from.incarnation));
+  encoded.set_to(ToInteger(message.to));
+  encoded.set_term(ToInteger(message.term));
+  encoded.set_verified(message.verified);
+  encoded.set_position_term(ToInteger(message.position.term));
+  encoded.set_position_index(ToInteger(message.position.index));
+  encoded.set_commit_term(ToInteger(message.commit.term));
+  encoded.set_commit_index(ToInteger(message.commit.index));
+  EncodeEntries(message.entries, encoded, attachment);
+  encoded.set_rejected(message.rejected);
+  encoded.set_rejected_index(ToInteger(message.rejected_index));
+  encoded.set_needs_verification(message.needs_verification);
+  encoded.set_candidate_incarnation(ToInteger(message.candidate_incarnation));
+  for (const NodeId node : message.fenced) encoded.add_fenced(ToInteger(node));
+}
+
+Result<Message> DecodeMessage(const wire::RaftMessage& encoded, std::string_view& attachment) {
+  Result<std::vector<Entry>> entries = DecodeEntries(encoded.entries(), attachment);
+  if (!entries) return MakeError(entries.error());
+  const LogPosition position{Term{encoded.position_term()}, LogIndex{encoded.position_index()}};
+  if (encoded.kind() > ToInteger(MessageKind::kTimeoutNow) || !StartsAfter(*entries, position)) {
+    return MakeMalformedError("message");
+  }
+  return Message{
+      .kind = static_cast<MessageKind>(encoded.kind()),
+      .from = {NodeId{encoded.from_node()}, Incarnation{encoded.from_incarnation()}},
+      .to = NodeId{encoded.to()},
+      .term = Term{encoded.term()},
+      .verified = encoded.verified(),
+      .position = position,
+      .commit = {Term{encoded.commit_term()}, LogIndex{encoded.commit_index()}},
+      .entries = std::move(*entries),
+      .rejected = encoded.rejected(),
+      .rejected_index = LogIndex{encoded.rejected_index()},
+      .needs_verification = encoded.needs_verification(),
+      .candidate_incarnation = Incarnation{encoded.candidate_incarnation()},
+      .fenced = DecodeNodeIds(encoded.fenced()),
+  };
+}
+
+std::vector<Slice> EncodeLogWrite(const LogWrite& write) {
+  wire::RaftRecord header;
+  if (write.hard_state) *header.mutable_hard_state() = ToWire(*write.hard_state);
+  return EncodeRecord(header, write.entries);
+}
+
+Result<LogWrite> DecodeLogWrite(std::string_view record) {
+  wire::RaftRecord header;
+  return DecodeRecord(record, header).map([&](std::vector<Entry> entries) {
+    LogWrite write{.entries = std::move(entries)};
+    if (header.has_hard_state()) write.hard_state = FromWire(header.hard_state());
+    return write;
+  });
+}
+
+std::string EncodeDurableState(const DurableState& state) {
+  wire::RaftRecord header;
+  *header.mutable_hard_state() = ToWire(state.hard_state);
+  *header.mutable_base() = EncodeLogBase(state.base);
+  std::string bytes;
+  for (const Slice& part : EncodeRecord(header, state.entries)) bytes += part.view();
+  return bytes;
+}
+
+Result<DurableState> DecodeDurableState(std::string_view bytes) {
+  wire::RaftRecord header;
+  Result<std::vector<Entry>> entries = DecodeRecord(bytes, header);
+  Result<LogBase> base = DecodeLogBase(header.base());
+  if (!entries || !base || !StartsAfter(*entries, base->position)) {
+    return MakeMalformedError("checkpoint");
+  }
+  return DurableState{FromWire(header.hard_state()), std::move(*base), std::move(*entries)};
+}
+
+wire::RaftLogBase EncodeLogBase(const LogBase& base) {
+  wire::RaftLogBase encoded;
+  encoded.mutable_position()->set_term(ToInteger(base.position.term));
+  encoded.mutable_position()->set_index(ToInteger(base.position.index));
+  *encoded.mutable_configuration() = ToWire(base.configuration);
+  encoded.set_configuration_index(ToInteger(base.configuration_index));
+  return encoded;
+}
+
+Result<LogBase> DecodeLogBase(const wire::RaftLogBase& encoded) {
+  const wire::RaftPosition& position = encoded.position();
+  if (encoded.configuration_index() > position.index()) return MakeMalformedError("log base");
+  return LogBase{{Term{position.term()}, LogIndex{position.index()}},
+                 FromWire(encoded.configuration()),
+                 LogIndex{encoded.configuration_index()}};
+}
+
+Slice EncodeConfiguration(const Configuration& configuration) {
+  return Slice(ToWire(configuration).SerializeAsString());
+}
+
+Result<Configuration> DecodeConfiguration(std::string_view payload) {
+  wire::RaftConfiguration encoded;
+  if (!encoded.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+    return MakeMalformedError("configuration");
+  }
+  return FromWire(encoded);
+}
+
+Slice EncodeReplicaId(const ReplicaId& replica) {
+  return Slice(ToWire(replica).SerializeAsString());
+}
+
+}  // namespace rpstore::raft

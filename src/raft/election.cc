@@ -1,0 +1,137 @@
+// Pre-votes and votes (sections 3.4 and 9.6 of Ongaro's dissertation).
+#include <algorithm>
+#include <utility>
+
+#include "raft/raft.h"
+
+namespace rpstore::raft {
+namespace {
+
+// Simultaneous pre-votes are resolved by rank, so the timeout needs little randomness.
+constexpr int kElectionJitterTicks = 3;
+// For this long a pre-candidate refuses rivals of lower rank. Afterwards it yields to them, since
+// it may itself be unable to reach a quorum.
+constexpr int kTieBreakTicks = 2;
+// Each failed election doubles the next one's timeout, in case syncing a vote takes longer.
+constexpr int kMaxBackoffExponent = 4;
+
+}  // namespace
+
+void Raft::ResetElectionDeadline() {
+  const int exponent =
+      role_ == ReplicaRole::kCandidate ? std::min(failed_election_count_, kMaxBackoffExponent) : 0;
+  election_deadline_tick_ = tick_count_ + (options_.election_ticks << exponent) +
+                            static_cast<int>(random_() % kElectionJitterTicks);
+}
+
+bool Raft::CanCampaign() const {
+  // A replica whose removal is uncommitted may hold the only log that can win an election.
+  const bool is_voter = log_.configuration().IsVoter(self()) ||
+                        (log_.configuration_index() > commit_index_ &&
+                         log_.GetConfigurationAt(log_.configuration_index() - 1).IsVoter(self()));
+  return is_voter && !IsLeader() && IsHardStateDurable() && !IsDiskStalled();
+}
+
+bool Raft::HasLiveLeader() const {
+  // One tick less than the timeout, because the replicas' ticks are not aligned.
+  return IsLeader() ||
+         (leader_ != NodeId{} && tick_count_ - leader_contact_tick_ < options_.election_ticks - 1);
+}
+
+void Raft::StartCampaign() {
+  if (IsLeader()) return;
+  BecomeFollower(term(), NodeId{});
+  if (!CanCampaign()) return;
+  role_ = ReplicaRole::kPreCandidate;
+  campaign_start_tick_ = tick_count_;
+  votes_.clear();
+  RequestVotes(MessageKind::kPreVote, term() + 1);
+  CountVotes();
+}
+
+void Raft::BecomeCandidate() {
+  BecomeFollower(term() + 1, NodeId{});
+  role_ = ReplicaRole::kCandidate;
+  hard_state_.vote = options_.self;
+  ResetElectionDeadline();
+  votes_.clear();
+  // The requests leave while the own vote is being synced. CountVotes waits for the sync.
+  RequestVotes(MessageKind::kVote, term());
+}
+
+void Raft::RequestVotes(MessageKind kind, Term proposed_term) {
+  for (const Peer& peer : log_.configuration().GetMembers()) {
+    if (peer.id == self() || !log_.configuration().IsVoter(peer.id) || IsFenced(peer.id)) continue;
+    Message request = MakeMessage(kind, peer.id);
+    request.term = proposed_term;
+    request.position = log_.GetLastPosition();
+    effects_.messages.push_back(std::move(request));
+  }
+}
+
+Message Raft::MakeVoteReply(MessageKind kind, const Message& request, bool granted) const {
+  Message reply = MakeMessage(kind, request.from.node);
+  if (granted) reply.term = request.term;
+  reply.rejected = !granted;
+  reply.candidate_incarnation = request.from.incarnation;
+  return reply;
+}
+
+// When a leader dies, both followers start a pre-vote in the same instant. They are ranked by (last
+// position, node id): the lower one yields, and the higher one repeats its request, which the other
+// may have refused before it noticed the failure.
+void Raft::HandlePreVote(const Message& request) {
+  const LogPosition last = log_.GetLastPosition();
+  const bool is_timely = request.term > term() && !HasLiveLeader();
+  const bool is_competing =
+      role_ == ReplicaRole::kPreCandidate && tick_count_ - campaign_start_tick_ < kTieBreakTicks;
+  const bool wins_tie = is_competing && request.term == term() + 1 && self() > request.from.node;
+  const bool outranks_sender = last > request.position || (last == request.position && wins_tie);
+  effects_.messages.push_back(
+      MakeVoteReply(MessageKind::kPreVoteReply, request, is_timely && !outranks_sender));
+  if (!is_timely || role_ == ReplicaRole::kCandidate) return;
+
+  if (!outranks_sender) {
+    role_ = ReplicaRole::kFollower;
+    election_deadline_tick_ = std::max(election_deadline_tick_, tick_count_ + kTieBreakTicks);
+  } else if (is_competing) {
+    RequestVotes(MessageKind::kPreVote, term() + 1);
+  } else {
+    StartCampaign();
+  }
+}
+
+void Raft::HandleVote(const Message& request) {
+  const bool can_vote =
+      hard_state_.vote == request.from || (hard_state_.vote == ReplicaId{} && leader_ == NodeId{});
+  if (!can_vote || request.position < log_.GetLastPosition()) {
+    effects_.messages.push_back(MakeVoteReply(MessageKind::kVoteReply, request, false));
+    return;
+  }
+  BecomeFollower(term(), leader_);
+  if (std::exchange(hard_state_.vote, request.from) != request.from) MarkHardStateChanged();
+  pending_vote_reply_ = MakeVoteReply(MessageKind::kVoteReply, request, true);
+}
+
+void Raft::HandleVoteReply(const Message& reply) {
+  const bool is_awaited = reply.kind == MessageKind::kVoteReply
+                              ? role_ == ReplicaRole::kCandidate
+                              : role_ == ReplicaRole::kPreCandidate && reply.term == term() + 1;
+  if (!is_awaited || reply.rejected || reply.candidate_incarnation != options_.self.incarnation) {
+    return;
+  }
+  votes_[reply.from.node] = ToSupport(reply.verified);
+  CountVotes();
+}
+
+void Raft::CountVotes() {
+  votes_[self()] = ToSupport(verified_);
+  if (!IsQuorum(log_.configuration(), fenced(), [&](NodeId node) { return votes_[node]; })) return;
+  if (role_ == ReplicaRole::kPreCandidate) {
+    BecomeCandidate();
+  } else if (IsHardStateDurable()) {
+    BecomeLeader();
+  }
+}
+
+}  // namespace rpstore::raft

@@ -1,0 +1,103 @@
+// The receiving side of log replication and snapshots.
+#include <algorithm>
+#include <utility>
+
+#include <absl/algorithm/container.h>
+
+#include "raft/raft.h"
+
+namespace rpstore::raft {
+
+void Raft::FollowLeader(Term leader_term, NodeId leader) {
+  BecomeFollower(leader_term, leader);
+  leader_contact_tick_ = tick_count_;
+  failed_election_count_ = 0;
+}
+
+bool Raft::ContradictsCommittedPrefix(LogPosition position) const {
+  const LogPosition compacted = log_.compaction_point();
+  if (position.index < compacted.index) return position.term > compacted.term;
+  return position.index <= commit_index_ && !log_.Contains(position);
+}
+
+void Raft::HandleAppend(Message request) {
+  if (ContradictsCommittedPrefix(request.position) ||
+      absl::c_any_of(request.entries, [&](const Entry& entry) {
+        return ContradictsCommittedPrefix(entry.position);
+      })) {
+    // Without a fence the sender is a deposed leader: AdvanceCommit conveys a later term's commit
+    // but not the term.
+    effects_.diverged |= !request.fenced.empty();
+    return;
+  }
+  FollowLeader(request.term, request.from.node);
+  if (request.position.index > commit_index_ && !log_.Contains(request.position)) {
+    return RejectAppend(request);
+  }
+
+  append_reply_due_ |= request.entries.empty();
+  matched_index_ = std::max(matched_index_, request.position.index + request.entries.size());
+  for (Entry& entry : request.entries) {
+    const LogIndex index = entry.position.index;
+    if (index <= commit_index_ || log_.Contains(entry.position)) continue;
+    if (index <= log_.GetLastIndex()) {
+      log_.TruncateFrom(index);
+      ForgetEntriesFrom(index);
+    }
+    AppendToLog(std::move(entry));
+  }
+  const LogIndex committed = std::min(request.commit.index, matched_index_);
+  if (committed > commit_index_) AdvanceCommit(log_.GetPosition(committed));
+}
+
+void Raft::RejectAppend(const Message& request) {
+  Message reply = MakeMessage(MessageKind::kAppendReply, request.from.node);
+  reply.rejected = true;
+  reply.rejected_index = request.position.index;
+  reply.position = log_.FindLastPossibleMatch(request.position);
+  effects_.messages.push_back(std::move(reply));
+}
+
+// Entries are acknowledged once, after their sync. A heartbeat is answered without waiting for the
+// disk, so that a slow disk is not mistaken for a dead node.
+void Raft::FlushAppendReply() {
+  if (role_ != ReplicaRole::kFollower || leader_ == NodeId{}) return;
+  const LogIndex durable_index = std::min(matched_index_, persisted_index_);
+  if (!std::exchange(append_reply_due_, false) && durable_index <= acknowledged_index_) return;
+  acknowledged_index_ = std::max(durable_index, log_.compaction_point().index);
+  Message reply = MakeMessage(MessageKind::kAppendReply, leader_);
+  reply.position = log_.GetPosition(acknowledged_index_);
+  reply.needs_verification = !verified_ && verification_index_ == LogIndex{};
+  effects_.messages.push_back(std::move(reply));
+}
+
+bool Raft::AcceptSnapshot(NodeId leader, Term leader_term, const LogBase& base) {
+  if (leader_term < term() || IsFenced(leader)) return false;
+  FollowLeader(leader_term, leader);
+  AdvanceCommit(base.position);
+  if (base.position.index <= commit_index_) return false;
+  // These entries contradict the snapshot. None may reach the WAL after the snapshot's checkpoint.
+  log_.TruncateFrom(base.position.index);
+  ForgetEntriesFrom(base.position.index);
+  return true;
+}
+
+void Raft::InstallSnapshot(const LogBase& base) {
+  const LogIndex index = base.position.index;
+  if (index <= log_.compaction_point().index) return;
+  if (log_.Contains(base.position)) {
+    AdvanceCommit(base.position);
+    log_.CompactThrough(index);
+  } else {
+    ForgetEntriesFrom(LogIndex{1});
+    log_ = Log(base, {});
+    BecomeFollower(term(), leader_);
+  }
+  for (LogIndex* bound : {&commit_index_, &applied_index_, &persisted_index_, &written_index_}) {
+    *bound = std::max(*bound, index);
+  }
+  append_reply_due_ = true;
+  UpdateVerified();
+}
+
+}  // namespace rpstore::raft

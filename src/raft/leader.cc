@@ -1,0 +1,226 @@
+// A leader's decisions: proposals, commits, membership changes and handing over.
+#include <algorithm>
+#include <set>
+#include <tuple>
+#include <utility>
+
+#include <absl/algorithm/container.h>
+
+#include "base/error.h"
+#include "base/planted_bug.h"
+#include "raft/codec.h"
+#include "raft/raft.h"
+
+namespace rpstore::raft {
+namespace {
+
+// A leader that has lost its quorum refuses proposals at once and steps down this much later.
+constexpr int kStepDownTicks = 4;
+
+Status MakeUnavailable(std::string message) {
+  return {StatusCode::kUnavailable, std::move(message)};
+}
+
+std::set<NodeId> CollectIds(const std::vector<Peer>& peers) {
+  std::set<NodeId> ids;
+  for (const Peer& peer : peers) ids.insert(peer.id);
+  return ids;
+}
+
+}  // namespace
+
+void Raft::BecomeLeader() {
+  role_ = ReplicaRole::kLeader;
+  leader_ = self();
+  failed_election_count_ = 0;
+  quorum_contact_tick_ = tick_count_;
+  uncommitted_bytes_ = 0;
+  for (const Entry& entry : log_.CopyEntries(commit_index_ + 1)) {
+    uncommitted_bytes_ += GetEntryBytes(entry);
+  }
+  AddMissingFollowers();
+  for (Progress& follower : followers_) {
+    follower.state = ReplicationState::kReplicating;  // Saves a round trip if the logs are equal.
+    follower.last_support = votes_[follower.node];
+  }
+  term_start_index_ = AppendAsLeader(EntryType::kNoOp, {}).index;
+  if (!verified_) AppendAsLeader(EntryType::kVerification, EncodeReplicaId(options_.self));
+}
+
+void Raft::TickLeader() {
+  for (Progress& follower : followers_) {
+    ++follower.ticks_since_reply;
+    follower.heartbeat_due |= tick_count_ % options_.heartbeat_ticks == 0;
+  }
+  if (HasActiveQuorum()) quorum_contact_tick_ = tick_count_;
+  if (tick_count_ - quorum_contact_tick_ >= kStepDownTicks) return BecomeFollower(term(), NodeId{});
+
+  if (tick_count_ >= transfer_deadline_tick_) transfer_target_ = NodeId{};
+  if (transfer_target_ == NodeId{} && IsDiskStalled()) {
+    // If every disk is stalled, an election would gain nothing.
+    const Progress* successor = FindBestSuccessor();
+    if (successor != nullptr && successor->match_index > persisted_index_) {
+      std::ignore = TransferLeadership(successor->node);
+    }
+  }
+}
+
+bool Raft::IsReachable(const Progress& follower) const {
+  return follower.last_support != Support::kNone &&
+         follower.ticks_since_reply <= options_.election_ticks;
+}
+
+bool Raft::HasActiveQuorum() const {
+  return IsQuorum(log_.configuration(), fenced(), [&](NodeId node) {
+    if (node == self()) return ToSupport(verified_);
+    const Progress& follower = *FindProgress(followers_, node);
+    return IsReachable(follower) ? follower.last_support : Support::kNone;
+  });
+}
+
+Status Raft::CheckActiveLeader() const {
+  if (!IsLeader()) return MakeUnavailable("the replica is not the leader");
+  if (transfer_target_ != NodeId{} || !log_.configuration().IsVoter(self())) {
+    return MakeUnavailable("leadership is being transferred");
+  }
+  if (!HasActiveQuorum()) return MakeUnavailable("the leader cannot reach a quorum");
+  return Status::Ok();
+}
+
+Status Raft::CheckCanPropose() const {
+  RP_RETURN_IF_ERROR(CheckActiveLeader());
+  const std::vector<Peer>& voters = log_.configuration().voters;
+  if (voters.size() > 1 &&
+      absl::c_count_if(voters, [&](const Peer& voter) { return !IsFenced(voter.id); }) < 2) {
+    return MakeUnavailable("the group is being rebuilt from its only remaining replica");
+  }
+  if (uncommitted_bytes_ >= options_.max_uncommitted_bytes) {
+    return MakeStatus(StatusCode::kOverloaded, "{} bytes are uncommitted; the limit is {}",
+                      uncommitted_bytes_, options_.max_uncommitted_bytes);
+  }
+  return Status::Ok();
+}
+
+Result<LogPosition> Raft::Propose(Slice command) {
+  if (Status status = CheckCanPropose(); !status.ok()) return MakeError(std::move(status));
+  return AppendAsLeader(EntryType::kCommand, std::move(command));
+}
+
+LogPosition Raft::AppendAsLeader(EntryType type, Slice payload) {
+  Entry entry{{term(), log_.GetLastIndex() + 1}, type, std::move(payload)};
+  uncommitted_bytes_ += GetEntryBytes(entry);
+  AppendToLog(std::move(entry));
+  if (type == EntryType::kConfiguration) AddMissingFollowers();
+  if (type != EntryType::kCommand) {
+    for (Progress& follower : followers_) RequestCommitNotice(follower.node, log_.GetLastIndex());
+  }
+  return log_.GetLastPosition();
+}
+
+bool Raft::IsDurableOnQuorum(LogIndex index) const {
+  return IsBugPlanted("commit_without_quorum") ||
+         IsQuorum(log_.configuration(), fenced(), [&](NodeId node) {
+           if (node != self()) return FindProgress(followers_, node)->GetSupportFor(index);
+           return persisted_index_ >= index ? ToSupport(verified_) : Support::kNone;
+         });
+}
+
+void Raft::UpdateLeaderCommit() {
+  if (!IsLeader()) return;
+  LogIndex committed = commit_index_;
+  const auto try_index = [&](LogIndex index) {
+    // Only entries of this term commit by counting (section 3.6.2 of Ongaro's dissertation).
+    if (index > committed && index >= term_start_index_ && IsDurableOnQuorum(index)) {
+      committed = index;
+    }
+  };
+  try_index(persisted_index_);
+  for (const Progress& follower : followers_) {
+    try_index(follower.match_index);
+    try_index(follower.verified_match_index);
+  }
+  AdvanceCommit(log_.GetPosition(committed));
+}
+
+Result<LogPosition> Raft::ProposeConfiguration(std::vector<Peer> voters,
+                                               std::vector<Peer> learners) {
+  if (Status status = CheckActiveLeader(); !status.ok()) return MakeError(std::move(status));
+  const Configuration& current = log_.configuration();
+  if (current.IsJoint() ||
+      commit_index_ < std::max(term_start_index_, log_.configuration_index())) {
+    return MakeError(MakeUnavailable("an earlier membership change may be uncommitted"));
+  }
+  Configuration next{.voters = std::move(voters), .learners = std::move(learners)};
+  if (next.voters.empty() ||
+      CollectIds(next.GetMembers()).size() != next.voters.size() + next.learners.size()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "a configuration needs at least one voter and distinct members");
+  }
+  if (CollectIds(next.voters) != CollectIds(current.voters)) next.outgoing_voters = current.voters;
+  return AppendAsLeader(EntryType::kConfiguration, EncodeConfiguration(next));
+}
+
+void Raft::AddMissingFollowers() {
+  for (const Peer& member : log_.configuration().GetMembers()) {
+    if (member.id == self() || FindProgress(followers_, member.id) != nullptr) continue;
+    followers_.push_back(
+        {.node = member.id, .next_index = log_.GetLastIndex() + 1, .heartbeat_due = true});
+  }
+}
+
+// Takes the next step once the latest configuration is committed.
+void Raft::FinishConfigurationChange() {
+  if (log_.configuration_index() > commit_index_) return;
+  const Configuration& current = log_.configuration();
+  if (current.IsJoint()) {
+    if (commit_index_ < term_start_index_) return;
+    AppendAsLeader(EntryType::kConfiguration,
+                   EncodeConfiguration({.voters = current.voters, .learners = current.learners}));
+    return;
+  }
+  const bool is_removed = !current.IsVoter(self());
+  const auto has_left = [&](const Progress& follower) {
+    return current.FindMember(follower.node) == nullptr;
+  };
+  // The last message to a follower tells it that the change is committed.
+  for (Progress& follower : followers_) {
+    if (is_removed || has_left(follower)) FlushFollower(follower);
+  }
+  std::erase_if(followers_, has_left);
+  if (!is_removed) return;
+  if (const Progress* successor = FindBestSuccessor()) {
+    effects_.messages.push_back(MakeMessage(MessageKind::kTimeoutNow, successor->node));
+  }
+  BecomeFollower(term(), NodeId{});
+}
+
+bool Raft::IsEligibleSuccessor(const Progress& follower) const {
+  return follower.state == ReplicationState::kReplicating && IsReachable(follower) &&
+         !IsFenced(follower.node) &&
+         CollectIds(log_.configuration().voters).contains(follower.node);
+}
+
+const Progress* Raft::FindBestSuccessor() const {
+  const Progress* best = nullptr;
+  for (const Progress& follower : followers_) {
+    if (!IsEligibleSuccessor(follower)) continue;
+    if (best == nullptr || follower.match_index > best->match_index) best = &follower;
+  }
+  return best;
+}
+
+Status Raft::TransferLeadership(NodeId target) {
+  RP_RETURN_IF_ERROR(CheckActiveLeader());
+  if (target == self()) return Status::Ok();
+  const Progress* successor =
+      target == NodeId{} ? FindBestSuccessor() : FindProgress(followers_, target);
+  if (successor == nullptr || !IsEligibleSuccessor(*successor)) {
+    return MakeUnavailable("the target of the leadership transfer is not a reachable voter");
+  }
+  transfer_target_ = successor->node;
+  transfer_deadline_tick_ = tick_count_ + options_.election_ticks;
+  timeout_now_sent_ = false;
+  return Status::Ok();
+}
+
+}  // namespace rpstore::raft

@@ -1,0 +1,89 @@
+#include "raft/log.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "raft/codec.h"
+
+namespace rpstore::raft {
+
+Log::Log(const LogBase& base, std::vector<Entry> entries) : compaction_point_(base.position) {
+  configurations_[base.configuration_index] = base.configuration;
+  for (Entry& entry : entries) Append(std::move(entry));
+}
+
+const Entry& Log::GetEntry(LogIndex index) const {
+  RP_CHECK(index > compaction_point_.index && index <= GetLastIndex());
+  return entries_[index - compaction_point_.index - 1];
+}
+
+LogPosition Log::GetPosition(LogIndex index) const {
+  return index == compaction_point_.index ? compaction_point_ : GetEntry(index).position;
+}
+
+const Configuration& Log::GetConfigurationAt(LogIndex index) const {
+  RP_CHECK(index >= compaction_point_.index);
+  return std::prev(configurations_.upper_bound(index))->second;
+}
+
+LogBase Log::GetBaseAt(LogIndex index) const {
+  const LogPosition position = GetPosition(index);
+  const auto current = std::prev(configurations_.upper_bound(index));
+  return {position, current->second, current->first};
+}
+
+bool Log::Contains(LogPosition position) const {
+  return position.index >= compaction_point_.index && position.index <= GetLastIndex() &&
+         GetPosition(position.index) == position;
+}
+
+std::vector<Entry> Log::CopyEntries(LogIndex first, std::size_t max_bytes) const {
+  std::vector<Entry> entries;
+  std::size_t total_bytes = 0;
+  for (LogIndex index = first; index <= GetLastIndex() && total_bytes < max_bytes;
+       index = index + 1) {
+    entries.push_back(GetEntry(index));
+    total_bytes += GetEntryBytes(entries.back());
+  }
+  return entries;
+}
+
+LogPosition Log::FindLastPossibleMatch(LogPosition limit) const {
+  const auto end = std::partition_point(entries_.begin(), entries_.end(), [&](const Entry& entry) {
+    return entry.position.term <= limit.term && entry.position.index <= limit.index;
+  });
+  return end == entries_.begin() ? compaction_point_ : std::prev(end)->position;
+}
+
+void Log::Append(Entry entry) {
+  RP_CHECK(entry.position.index == GetLastIndex() + 1);
+  if (entry.type == EntryType::kConfiguration) {
+    Result<Configuration> configuration = DecodeConfiguration(entry.payload.view());
+    RP_CHECK(configuration.has_value());  // The codec validates entries from a network or a disk.
+    configurations_[entry.position.index] = std::move(*configuration);
+  }
+  size_bytes_ += GetEntryBytes(entry);
+  entries_.push_back(std::move(entry));
+}
+
+void Log::TruncateFrom(LogIndex first) {
+  RP_CHECK(first > compaction_point_.index);
+  while (GetLastIndex() >= first) {
+    size_bytes_ -= GetEntryBytes(entries_.back());
+    entries_.pop_back();
+  }
+  configurations_.erase(configurations_.lower_bound(first), configurations_.end());
+}
+
+void Log::CompactThrough(LogIndex last) {
+  RP_CHECK(last <= GetLastIndex());
+  while (compaction_point_.index < last) {
+    compaction_point_ = entries_.front().position;
+    size_bytes_ -= GetEntryBytes(entries_.front());
+    entries_.pop_front();
+  }
+  configurations_.erase(configurations_.begin(),
+                        std::prev(configurations_.upper_bound(compaction_point_.index)));
+}
+
+}  // namespace rpstore::raft

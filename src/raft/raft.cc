@@ -1,0 +1,220 @@
+// Terms, persistence, verification and fencing: the state that every role shares.
+#include "raft/raft.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <absl/algorithm/container.h>
+
+#include "base/error.h"
+#include "base/planted_bug.h"
+#include "raft/codec.h"
+
+namespace rpstore::raft {
+namespace {
+
+// The oldest fence is dropped beyond this count. Its node has long left the configuration.
+constexpr std::size_t kMaxFencedNodes = 256;
+
+}  // namespace
+
+Raft::Raft(const Options& options, DurableState state)
+    : options_(options),
+      random_(ToInteger(options.self.incarnation) ^ ToInteger(options.self.node)),
+      hard_state_(std::move(state.hard_state)),
+      log_(state.base, std::move(state.entries)),
+      commit_index_(state.base.position.index),
+      applied_index_(commit_index_),
+      verified_(options.verified || IsBugPlanted("trust_old_disk")),
+      persisted_index_(log_.GetLastIndex()),
+      written_index_(persisted_index_) {
+  ResetElectionDeadline();
+}
+
+void Raft::Tick() {
+  ++tick_count_;
+  if (IsLeader()) {
+    TickLeader();
+  } else if (tick_count_ >= election_deadline_tick_) {
+    if (role_ == ReplicaRole::kCandidate) ++failed_election_count_;
+    StartCampaign();
+  }
+}
+
+void Raft::Step(Message message) {
+  if (message.to != self() || message.from.node == self() || IsFenced(message.from.node)) return;
+  for (const NodeId node : message.fenced) FenceNode(node);
+  if (!ObserveTerm(message)) return;
+  switch (message.kind) {
+    case MessageKind::kAppend:
+      return HandleAppend(std::move(message));
+    case MessageKind::kAppendReply:
+      return HandleAppendReply(message);
+    case MessageKind::kCommitNotice:
+      return AdvanceCommit(message.commit);
+    case MessageKind::kPreVote:
+      return HandlePreVote(message);
+    case MessageKind::kVote:
+      return HandleVote(message);
+    case MessageKind::kPreVoteReply:
+    case MessageKind::kVoteReply:
+      return HandleVoteReply(message);
+    case MessageKind::kTimeoutNow:
+      if (CanCampaign()) BecomeCandidate();
+      return;
+  }
+}
+
+// Adopts a higher term, and returns whether `message` still has to be handled.
+bool Raft::ObserveTerm(const Message& message) {
+  const bool is_proposed_term = message.kind == MessageKind::kPreVote ||
+                                (message.kind == MessageKind::kPreVoteReply && !message.rejected);
+  if (is_proposed_term) return true;
+  if (message.term > term()) BecomeFollower(message.term, NodeId{});
+  if (message.term == term()) return true;
+  if (message.kind == MessageKind::kAppend) RejectAppend(message);  // Deposes a stale leader.
+  return false;
+}
+
+void Raft::BecomeFollower(Term new_term, NodeId leader) {
+  if (new_term > term()) {
+    hard_state_.term = new_term;
+    hard_state_.vote = {};
+    MarkHardStateChanged();
+    matched_index_ = acknowledged_index_ = LogIndex{};
+    append_reply_due_ = false;
+    pending_vote_reply_.reset();
+  }
+  role_ = ReplicaRole::kFollower;
+  leader_ = leader;
+  followers_.clear();
+  transfer_target_ = NodeId{};
+  ResetElectionDeadline();
+}
+
+void Raft::OnPeerDisconnected(NodeId node) {
+  if (Progress* follower = FindProgress(followers_, node)) {
+    follower->last_support = Support::kNone;
+    if (follower->state != ReplicationState::kReplicating) return;
+    follower->StartProbing(follower->next_index);
+    follower->heartbeat_due = true;
+  } else if (node == leader_ && node != NodeId{}) {
+    StartCampaign();
+  }
+}
+
+Message Raft::MakeMessage(MessageKind kind, NodeId to) const {
+  Message message{
+      .kind = kind, .from = options_.self, .to = to, .term = term(), .verified = verified_};
+  for (const NodeId node : fenced()) {
+    if (log_.configuration().FindMember(node) != nullptr) message.fenced.push_back(node);
+  }
+  return message;
+}
+
+Effects Raft::TakeEffects() {
+  for (Progress& follower : followers_) FlushFollower(follower);
+  if (IsHardStateDurable()) {
+    if (pending_vote_reply_) effects_.messages.push_back(*std::exchange(pending_vote_reply_, {}));
+    FlushAppendReply();
+  }
+  effects_.write = TakeWrite();
+  return std::exchange(effects_, {});
+}
+
+void Raft::MarkHardStateChanged() { hard_state_write_id_ = next_write_id_; }
+
+std::optional<LogWrite> Raft::TakeWrite() {
+  const bool hard_state_changed = hard_state_write_id_ == next_write_id_;
+  if (!hard_state_changed && written_index_ == log_.GetLastIndex()) return std::nullopt;
+  LogWrite write{.id = next_write_id_++, .entries = log_.CopyEntries(written_index_ + 1)};
+  if (hard_state_changed) write.hard_state = hard_state_;
+  written_index_ = log_.GetLastIndex();
+  pending_writes_.push_back({write.id, written_index_, tick_count_});
+  return write;
+}
+
+void Raft::OnPersisted(std::uint64_t write_id) {
+  // The time spent on syncing a vote does not count against the election that it belongs to.
+  if (!IsHardStateDurable()) ResetElectionDeadline();
+  persisted_write_id_ = std::max(persisted_write_id_, write_id);
+  while (!pending_writes_.empty() && pending_writes_.front().id <= write_id) {
+    persisted_index_ = std::max(persisted_index_, pending_writes_.front().last_index);
+    pending_writes_.pop_front();
+  }
+  UpdateVerified();
+  if (role_ == ReplicaRole::kCandidate) CountVotes();
+  UpdateLeaderCommit();
+}
+
+bool Raft::IsDiskStalled() const {
+  return !pending_writes_.empty() &&
+         tick_count_ - pending_writes_.front().start_tick >= options_.disk_stall_ticks;
+}
+
+void Raft::AppendToLog(Entry entry) {
+  if (entry.type == EntryType::kVerification && verification_index_ == LogIndex{} &&
+      entry.payload.view() == EncodeReplicaId(options_.self).view()) {
+    verification_index_ = entry.position.index;
+  }
+  log_.Append(std::move(entry));
+}
+
+// Updates the indexes that refer to entries that were removed from the log.
+void Raft::ForgetEntriesFrom(LogIndex first) {
+  persisted_index_ = std::min(persisted_index_, first - 1);
+  written_index_ = std::min(written_index_, first - 1);
+  for (PendingWrite& write : pending_writes_)
+    write.last_index = std::min(write.last_index, first - 1);
+  if (verification_index_ >= first) verification_index_ = LogIndex{};
+}
+
+void Raft::AdvanceCommit(LogPosition committed) {
+  if (committed.index <= commit_index_ || !log_.Contains(committed)) return;
+  const LogIndex previous = std::exchange(commit_index_, committed.index);
+  if (!IsLeader()) return;
+  for (LogIndex index = commit_index_; index > previous; index = index - 1) {
+    uncommitted_bytes_ -= GetEntryBytes(log_.GetEntry(index));
+  }
+  FinishConfigurationChange();
+}
+
+void Raft::OnApplied(LogIndex index) {
+  RP_CHECK(index <= commit_index_);
+  applied_index_ = std::max(applied_index_, index);
+  UpdateVerified();
+}
+
+void Raft::UpdateVerified() {
+  // The entry must be durable too, or the witness would vouch for a disk that lacks its prefix.
+  if (verified_ || verification_index_ == LogIndex{} ||
+      verification_index_ > std::min(applied_index_, persisted_index_)) {
+    return;
+  }
+  verified_ = true;
+  append_reply_due_ = true;
+  UpdateLeaderCommit();
+}
+
+bool Raft::IsFenced(NodeId node) const { return absl::c_linear_search(fenced(), node); }
+
+void Raft::FenceNode(NodeId node) {
+  if (node == self() || IsFenced(node)) return;
+  if (fenced().size() >= kMaxFencedNodes) hard_state_.fenced.erase(hard_state_.fenced.begin());
+  hard_state_.fenced.push_back(node);
+  MarkHardStateChanged();
+  if (log_.configuration().IsVoter(node)) BecomeFollower(term(), NodeId{});
+}
+
+DurableState Raft::GetDurableState(const LogBase& base) const {
+  DurableState state{.hard_state = hard_state_, .base = base};
+  if (log_.Contains(base.position)) state.entries = log_.CopyEntries(base.position.index + 1);
+  return state;
+}
+
+void Raft::CompactLog(LogIndex index) {
+  RP_CHECK(index <= commit_index_);
+  log_.CompactThrough(std::min(index, persisted_index_));
+}
+
+}  // namespace rpstore::raft

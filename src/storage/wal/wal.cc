@@ -1,0 +1,240 @@
+#include "storage/wal/wal.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <deque>
+#include <utility>
+
+#include <absl/algorithm/container.h>
+
+#include "base/error.h"
+#include "base/planted_bug.h"
+#include "storage/wal/wal_file_pool.h"
+#include "storage/wal/wal_reader.h"
+
+namespace rpstore {
+namespace {
+
+// A restart skips this many sequences, so that it never reuses those of a lost tail.
+constexpr WalSequence kRestartSequenceGap = WalSequence{1} << 32;
+constexpr std::chrono::milliseconds kDiskFullRetryDelay{100};
+
+// Returns kDiskFull only if the write may be repeated. After a failed sync nothing is known about
+// the file's pages, whatever the cause.
+Status WriteBatch(const WalFile& file, std::uint64_t offset, const WalBatch& batch) {
+  RP_RETURN_IF_ERROR(file.handle->Write(offset, batch.Encode(file.id, offset)));
+  if (IsBugPlanted("ack_before_fsync")) return Status::Ok();
+  const Status status = file.handle->Sync();
+  return status.ok() ? status : Status(StatusCode::kIoError, status.message());
+}
+
+// Clears the verified bits that `contents` do not justify.
+void CheckWitness(Runtime& runtime, const WalContents& contents, Witness& witness) {
+  const auto& newest = contents.newest_batch;
+  if (!newest || !witness.IsDiskCurrent(newest->batch.incarnation, newest->batch.last_sequence)) {
+    witness.ClearVerifiedBits();
+  }
+  for (const auto& [group, chain] : contents.chains) {
+    if (!chain.damaged) continue;
+    spdlog::error("WAL records of group {:016x} are damaged; its peers will repair the replica",
+                  ToInteger(group));
+    runtime.HitProbe("wal.damage_detected");
+    witness.SetVerified(group, false);
+  }
+}
+
+// Ensures that there is a file to write to, and that everything that was read is durable.
+Status PrepareForWriting(Runtime& runtime, const WalOptions& options, WalContents& contents) {
+  if (const auto& newest = contents.newest_batch) {
+    // After a crash or a failed sync the batch may be only in the page cache, even in clean pages.
+    return WriteBatch(contents.files.back(), newest->offset, newest->batch);
+  }
+  if (!contents.files.empty()) return Status::Ok();
+  Result<WalFile> file = CreateWalFile(runtime.file_system(), options.directory, runtime.random()(),
+                                       options.initial_file_bytes);
+  if (!file) return file.error();
+  contents.files.push_back(std::move(*file));
+  return Status::Ok();
+}
+
+class GroupCommitWal final : public Wal {
+ public:
+  GroupCommitWal(Runtime& runtime, Metrics& metrics, Witness& witness, const WalOptions& options,
+                 WalContents contents)
+      : runtime_(runtime),
+        witness_(witness),
+        written_bytes_(metrics.GetCounter("wal_written_bytes_total", "Bytes written to the WAL.")),
+        sync_latency_(metrics.GetLatencyHistogram("wal_sync_seconds",
+                                                  "Time to write and sync one WAL batch.")),
+        incarnation_(Incarnation{runtime.random()()}),
+        files_(runtime, options, std::move(contents.files)),
+        last_sequence_(files_.current().last_sequence) {
+    for (const auto& [group, chain] : contents.chains) {
+      last_sequence_ = std::max(last_sequence_, chain.checkpoint_sequence);
+      if (!chain.sequences.empty())
+        groups_[group] = {chain.sequences.front(), chain.sequences.back()};
+    }
+    last_sequence_ += kRestartSequenceGap;
+    ReleaseFiles();
+  }
+
+  // Writes an empty batch with the new incarnation. On a full disk the first real batch does it.
+  Status StartIncarnation() {
+    const WalBatch batch = TakeBatch();
+    const Status status = WriteBatch(files_.current(), files_.current().write_offset, batch);
+    if (status.ok()) RecordDurableBatch(batch);
+    return status.code() == StatusCode::kDiskFull ? Status::Ok() : status;
+  }
+
+  void Append(GroupId group, std::vector<Slice> parts, Task on_durable) override {
+    ++last_sequence_;
+    Unreleased& unreleased =
+        groups_.try_emplace(group, Unreleased{last_sequence_, 0}).first->second;
+    queued_records_.push_back(
+        {{group, std::exchange(unreleased.last, last_sequence_)}, std::move(parts)});
+    pending_bytes_ += queued_records_.back().GetPayloadBytes();
+    callbacks_.push_back(std::move(on_durable));
+    if (!std::exchange(writing_, true)) runtime_.Defer(guard_.Wrap([this] { StartWrite(); }));
+  }
+
+  WalSequence GetLastSequence() const override { return last_sequence_; }
+
+  void Release(GroupId group, WalSequence sequence) override {
+    const auto found = groups_.find(group);
+    if (found == groups_.end()) return;
+    if (sequence >= found->second.last) {
+      groups_.erase(found);
+    } else {
+      found->second.first = std::max(found->second.first, sequence + 1);
+    }
+    ReleaseFiles();
+  }
+
+  std::vector<GroupId> GetGroupsUnderPressure() const override {
+    const WalSequence pressure_sequence = files_.GetPressureSequence();
+    std::vector<GroupId> groups;
+    for (const auto& [group, unreleased] : groups_) {
+      if (unreleased.first <= pressure_sequence) groups.push_back(group);
+    }
+    absl::c_stable_sort(groups, [&](GroupId left, GroupId right) {
+      return groups_.at(left).first < groups_.at(right).first;
+    });
+    return groups;
+  }
+
+  bool IsDiskFull() const override { return retry_timer_ != nullptr || files_.IsOutOfSpace(); }
+  std::uint64_t GetPendingBytes() const override { return pending_bytes_; }
+
+ private:
+  // Bounds of one group's unreleased records. `last` is exact.
+  struct Unreleased {
+    WalSequence first;
+    WalSequence last;
+  };
+
+  // Takes all queued records, and makes the file that they go to the current one.
+  WalBatch TakeBatch() {
+    WalBatch batch{incarnation_, last_sequence_, {}, std::exchange(queued_records_, {})};
+    batch.group_tails.reserve(groups_.size());
+    for (const auto& [group, unreleased] : groups_)
+      batch.group_tails.push_back({group, unreleased.last});
+    files_.ReserveSpace(batch.GetStoredBytes());
+    return batch;
+  }
+
+  void StartWrite() {
+    auto batch = std::make_shared<WalBatch>(TakeBatch());
+    RunOnWorker(
+        runtime_, WorkClass::kLog,
+        [file = files_.current(), batch] { return WriteBatch(file, file.write_offset, *batch); },
+        guard_.Wrap([this, batch, start = runtime_.Now()](const Status& status) {
+          if (status.code() == StatusCode::kDiskFull) return RetryWrite(*batch);
+          if (!status.ok()) return runtime_.StopProcess(status.AddContext("cannot write the WAL"));
+          sync_latency_.Observe(std::chrono::duration<double>(runtime_.Now() - start).count());
+          FinishWrite(*batch);
+        }));
+  }
+
+  void RetryWrite(const WalBatch& batch) {
+    runtime_.HitProbe("wal.disk_full");
+    queued_records_.insert(queued_records_.begin(), batch.records.begin(), batch.records.end());
+    files_.PrepareSpareFile();
+    retry_timer_ = runtime_.Schedule(kDiskFullRetryDelay, [this] { StartWrite(); });
+  }
+
+  void FinishWrite(const WalBatch& batch) {
+    RecordDurableBatch(batch);
+    retry_timer_.reset();
+    writing_ = !queued_records_.empty();
+    if (writing_) StartWrite();
+    files_.PrepareSpareFile();
+    for (const WalRecord& record : batch.records) {
+      pending_bytes_ -= record.GetPayloadBytes();
+      Task on_durable = std::move(callbacks_.front());
+      callbacks_.pop_front();
+      on_durable();
+    }
+  }
+
+  void RecordDurableBatch(const WalBatch& batch) {
+    files_.current().RecordBatch(batch, files_.current().write_offset);
+    written_bytes_.Increment(static_cast<double>(batch.GetStoredBytes()));
+    witness_.SetSequence(batch.last_sequence);
+    witness_.SetIncarnation(incarnation_);
+  }
+
+  void ReleaseFiles() {
+    WalSequence first_needed = last_sequence_ + 1;
+    for (const auto& [group, unreleased] : groups_)
+      first_needed = std::min(first_needed, unreleased.first);
+    files_.ReleaseFilesBefore(first_needed);
+  }
+
+  Runtime& runtime_;
+  Witness& witness_;
+  prometheus::Counter& written_bytes_;
+  prometheus::Histogram& sync_latency_;
+  const Incarnation incarnation_;
+  WalFilePool files_;
+  WalSequence last_sequence_;
+  std::map<GroupId, Unreleased> groups_;
+  std::vector<WalRecord> queued_records_;
+  // One for each record of the batch being written, then one for each of queued_records_.
+  std::deque<Task> callbacks_;
+  std::uint64_t pending_bytes_ = 0;
+  // A write is scheduled, running, or waiting for retry_timer_.
+  bool writing_ = false;
+  std::unique_ptr<Timer> retry_timer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Wal>> Wal::Open(Runtime& runtime, Metrics& metrics, Witness& witness,
+                                       const WalOptions& options,
+                                       const std::map<GroupId, WalSequence>& checkpoints,
+                                       WalRecovery& recovery) {
+  FileSystem& file_system = runtime.file_system();
+  Status status = file_system.CreateDirectories(options.directory);
+  // The previous process may have crashed between creating a file and syncing its name.
+  if (status.ok()) status = file_system.SyncDirectory(options.directory);
+  if (!status.ok()) return MakeError(status);
+  Result<WalContents> contents = ReadWal(file_system, options.directory, checkpoints);
+  if (!contents) return MakeError(contents.error());
+  CheckWitness(runtime, *contents, witness);
+  if (status = PrepareForWriting(runtime, options, *contents); !status.ok())
+    return MakeError(status);
+
+  recovery = {};
+  for (auto& [group, chain] : contents->chains) {
+    recovery.damaged |= chain.damaged;
+    recovery.records[group] = std::move(chain.records);
+  }
+  auto wal =
+      std::make_unique<GroupCommitWal>(runtime, metrics, witness, options, std::move(*contents));
+  if (status = wal->StartIncarnation(); !status.ok()) return MakeError(status);
+  return wal;
+}
+
+}  // namespace rpstore

@@ -1,0 +1,108 @@
+#include "storage/wal/wal_file_pool.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <tuple>
+
+namespace rpstore {
+namespace {
+
+constexpr std::chrono::seconds kFastFillTime{2};
+constexpr std::chrono::milliseconds kCreationRetryDelay{500};
+constexpr std::uint64_t kFilesUntilPressure = 8;
+
+}  // namespace
+
+WalFilePool::WalFilePool(Runtime& runtime, const WalOptions& options, std::vector<WalFile> files)
+    : runtime_(runtime),
+      options_(options),
+      live_files_(std::make_move_iterator(files.begin()), std::make_move_iterator(files.end())),
+      new_file_bytes_(options.initial_file_bytes),
+      last_switch_time_(runtime.Now()) {}
+
+void WalFilePool::ReserveSpace(std::uint64_t batch_bytes) {
+  if (current().write_offset == 0 || current().write_offset + batch_bytes <= current().size_bytes) {
+    return;
+  }
+  if (free_files_.empty()) return runtime_.HitProbe("wal.file_extended");
+
+  const Duration fill_time = runtime_.Now() - std::exchange(last_switch_time_, runtime_.Now());
+  if (fill_time * (1.0 * new_file_bytes_ / current().size_bytes) < kFastFillTime) {
+    new_file_bytes_ = std::min(2 * new_file_bytes_, options_.max_file_bytes);
+  }
+  live_files_.push_back(std::move(free_files_.back()));
+  free_files_.pop_back();
+  if (std::exchange(current().write_offset, 0) > 0) runtime_.HitProbe("wal.file_recycled");
+}
+
+void WalFilePool::PrepareSpareFile() {
+  if (creating_file_ || !free_files_.empty() || current().write_offset < current().size_bytes / 4) {
+    return;
+  }
+  CreateSpareFile();
+}
+
+void WalFilePool::CreateSpareFile() {
+  creating_file_ = free_files_.empty();
+  if (!creating_file_) return retry_timer_.reset();
+  RunOnWorker(
+      runtime_, WorkClass::kBackground,
+      [&file_system = runtime_.file_system(), directory = options_.directory,
+       id = runtime_.random()(), size_bytes = new_file_bytes_] {
+        return CreateWalFile(file_system, directory, id, size_bytes);
+      },
+      guard_.Wrap([this](Result<WalFile> file) {
+        if (file) {
+          free_files_.push_back(std::move(*file));
+          creating_file_ = false;
+          return retry_timer_.reset();
+        }
+        if (!retry_timer_) spdlog::warn("Cannot create a WAL file: {}", file.error().ToString());
+        new_file_bytes_ = options_.initial_file_bytes;
+        retry_timer_ = runtime_.Schedule(kCreationRetryDelay, [this] { CreateSpareFile(); });
+      }));
+}
+
+void WalFilePool::ReleaseFilesBefore(WalSequence sequence) {
+  // The newest batch must survive until the current file holds a newer one.
+  const std::size_t min_live_count = current().write_offset == 0 ? 2 : 1;
+  while (live_files_.size() > min_live_count && live_files_.front().last_sequence < sequence) {
+    free_files_.push_back(std::move(live_files_.front()));
+    live_files_.pop_front();
+  }
+  while (free_files_.size() > 1 && GetTotalBytes() > GetPressureBytes() + 3 * new_file_bytes_) {
+    // A file whose removal fails is recycled after the next restart.
+    runtime_.RunBlocking(
+        WorkClass::kBackground,
+        [&file_system = runtime_.file_system(), file = std::move(free_files_.back())]() mutable {
+          file.handle.reset();
+          std::ignore = file_system.Remove(file.path);
+        },
+        [] {});
+    free_files_.pop_back();
+  }
+}
+
+WalSequence WalFilePool::GetPressureSequence() const {
+  const std::uint64_t limit_bytes = IsOutOfSpace() ? 0 : GetPressureBytes();
+  std::uint64_t used_bytes = live_files_.back().write_offset;
+  for (auto file = std::next(live_files_.rbegin()); file != live_files_.rend(); ++file) {
+    used_bytes += file->size_bytes;
+    if (used_bytes > limit_bytes) return file->last_sequence;
+  }
+  return 0;
+}
+
+std::uint64_t WalFilePool::GetPressureBytes() const {
+  return std::min(options_.pressure_bytes, kFilesUntilPressure * new_file_bytes_);
+}
+
+std::uint64_t WalFilePool::GetTotalBytes() const {
+  std::uint64_t total_bytes = 0;
+  for (const WalFile& file : live_files_) total_bytes += file.size_bytes;
+  for (const WalFile& file : free_files_) total_bytes += file.size_bytes;
+  return total_bytes;
+}
+
+}  // namespace rpstore

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "storage/wal/wal_file.h"
+
+namespace rpstore {
+
+// One group's unbroken run of records after its checkpoint.
+struct WalChain {
+  WalSequence checkpoint_sequence = 0;
+  std::vector<WalSequence> sequences;
+  std::vector<Slice> records;
+  // The newest batch names a later record of the group than the last one here.
+  bool damaged = false;
+};
+
+struct WalContents {
+  // Ordered by last_sequence, so the last one holds newest_batch.
+  std::vector<WalFile> files;
+  std::optional<StoredWalBatch> newest_batch;
+  std::map<GroupId, WalChain> chains;
+};
+
+// Reads the WAL in `directory` and returns a chain for each group in `checkpoints`. Blocks, and
+// modifies nothing.
+Result<WalContents> ReadWal(FileSystem& file_system, const std::string& directory,
+                            const std::map<GroupId, WalSequence>& checkpoints);
+
+}  // namespace rpstore

@@ -1,0 +1,79 @@
+#include "storage/wal/witness.h"
+
+#include <array>
+#include <atomic>
+
+#include "base/checksum.h"
+#include "base/error.h"
+
+namespace rpstore {
+namespace {
+
+constexpr std::uint64_t kWitnessFormatVersion = 1;
+
+// The process may be killed between any two stores, so each is atomic and they stay in order.
+struct WitnessLayout {
+  // A hash of the boot id and the format version.
+  std::atomic<std::uint64_t> boot_hash;
+  std::atomic<Incarnation> incarnation;
+  std::atomic<WalSequence> sequence;
+  // A zero marks a free slot.
+  std::array<std::atomic<GroupId>, Witness::kMaxGroups> verified_groups;
+};
+
+WitnessLayout& GetLayout(MappedFile& file) {
+  return *reinterpret_cast<WitnessLayout*>(file.bytes().data());
+}
+
+std::atomic<GroupId>* FindSlot(MappedFile& file, GroupId group) {
+  for (std::atomic<GroupId>& slot : GetLayout(file).verified_groups) {
+    if (slot == group) return &slot;
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Witness>> Witness::Open(FileSystem& file_system,
+                                               const std::string& directory, NodeId node) {
+  if (Status status = file_system.CreateDirectories(directory); !status.ok()) {
+    return MakeError(std::move(status));
+  }
+  auto file = file_system.MapFile(fmt::format("{}/{:016x}.witness", directory, ToInteger(node)),
+                                  sizeof(WitnessLayout));
+  if (!file) return MakeError(file.error());
+  WitnessLayout& layout = GetLayout(**file);
+  auto witness = std::make_unique<Witness>(std::move(*file));
+  const std::uint64_t boot_hash = ComputeChecksum(file_system.GetBootId(), kWitnessFormatVersion);
+  if (layout.boot_hash != boot_hash) {
+    witness->ClearVerifiedBits();
+    layout.boot_hash = boot_hash;
+  }
+  return witness;
+}
+
+bool Witness::IsVerified(GroupId group) const { return FindSlot(*file_, group) != nullptr; }
+
+void Witness::SetVerified(GroupId group, bool verified) {
+  std::atomic<GroupId>* slot = FindSlot(*file_, group);
+  if ((slot != nullptr) == verified) return;
+  if (verified) slot = FindSlot(*file_, GroupId{});
+  if (slot != nullptr) *slot = verified ? group : GroupId{};
+}
+
+bool Witness::IsDiskCurrent(Incarnation incarnation, WalSequence sequence) const {
+  const WitnessLayout& layout = GetLayout(*file_);
+  return layout.incarnation == incarnation && layout.sequence <= sequence;
+}
+
+void Witness::ClearVerifiedBits() {
+  for (std::atomic<GroupId>& slot : GetLayout(*file_).verified_groups) slot = GroupId{};
+}
+
+void Witness::SetIncarnation(Incarnation incarnation) {
+  GetLayout(*file_).incarnation = incarnation;
+}
+
+void Witness::SetSequence(WalSequence sequence) { GetLayout(*file_).sequence = sequence; }
+
+}  // namespace rpstore
