@@ -27,4 +27,8 @@ struct GroupRoute {
   bool operator==(const GroupRoute&) const = default;
 };
 
+// Updates `route` with the parts of `update`, a route of the same group, that are newer. Returns
+// whether `route` changed. A default-constructed `route` adopts `update`.
+bool MergeGroupRoute(GroupRoute& route, const GroupRoute& update);
+
 }  // namespace rpstore

@@ -33,7 +33,10 @@ class Image {
   std::size_t size() const { return entries_.size(); }
 
  private:
+  void EvictOneEntry(const KeyRange& protected_range);
+
   std::size_t max_entries_;
+  std::string eviction_cursor_;  // Eviction sweeps the key space cyclically.
   absl::btree_map<std::string, BucketDescriptor, std::less<>> entries_;  // By range.high.
 };
 

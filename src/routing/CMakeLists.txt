@@ -1,0 +1,1 @@
+rpstore_add_module(routing rpstore_protocol)

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/key_range.h"
+
+namespace rpstore {
+
+// A set of keys, stored as disjoint intervals that do not touch. Not thread-safe.
+class CoverageSet {
+ public:
+  CoverageSet() = default;
+  explicit CoverageSet(const KeyRange& range) { Add(range); }
+
+  void Add(const KeyRange& range);
+  void Remove(const KeyRange& range);
+
+  bool empty() const { return lows_by_high_.empty(); }
+  bool Covers(const KeyRange& range) const;
+  bool Overlaps(const KeyRange& range) const;
+  // These return the parts of `range` that are in the set, or not in it, in ascending order.
+  std::vector<KeyRange> ListCovered(const KeyRange& range) const;
+  std::vector<KeyRange> ListGaps(const KeyRange& range) const;
+
+ private:
+  std::map<std::string, std::string, std::less<>> lows_by_high_;
+};
+
+}  // namespace rpstore

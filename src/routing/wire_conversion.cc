@@ -1,0 +1,48 @@
+#include "routing/wire_conversion.h"
+
+namespace rpstore {
+
+void ToWire(const KeyRange& range, wire::Range& message) {
+  message.set_low(range.low);
+  message.set_high(range.high);
+}
+
+void ToWire(const Peer& peer, wire::Member& message) {
+  message.set_node(ToInteger(peer.id));
+  message.set_address(peer.address);
+}
+
+void ToWire(const BucketDescriptor& descriptor, wire::Bucket& message) {
+  ToWire(descriptor.range, *message.mutable_range());
+  message.set_epoch(ToInteger(descriptor.epoch));
+  message.set_group(ToInteger(descriptor.group));
+}
+
+void ToWire(const GroupRoute& route, wire::Route& message) {
+  message.set_group(ToInteger(route.group));
+  message.set_version(route.version);
+  message.clear_members();
+  for (const Peer& member : route.members) ToWire(member, *message.add_members());
+  message.set_leader(ToInteger(route.leader));
+  message.set_term(ToInteger(route.term));
+}
+
+KeyRange FromWire(const wire::Range& message) { return {message.low(), message.high()}; }
+
+Peer FromWire(const wire::Member& message) { return {NodeId{message.node()}, message.address()}; }
+
+BucketDescriptor FromWire(const wire::Bucket& message) {
+  return {FromWire(message.range()), Epoch{message.epoch()}, GroupId{message.group()}};
+}
+
+GroupRoute FromWire(const wire::Route& message) {
+  GroupRoute route{.group = GroupId{message.group()},
+                   .version = message.version(),
+                   .leader = NodeId{message.leader()},
+                   .term = Term{message.term()}};
+  route.members.reserve(message.members_size());
+  for (const wire::Member& member : message.members()) route.members.push_back(FromWire(member));
+  return route;
+}
+
+}  // namespace rpstore
