@@ -76,6 +76,9 @@ class RecordStore {
   // Finds a key strictly inside `range` that halves its bytes, or nullopt for under two records.
   virtual void FindMedian(const KeyRange& range, Callback<std::optional<std::string>> done) = 0;
   virtual std::uint64_t GetDiskBytes() const = 0;
+  // Returns the part of GetDiskBytes in files that only earlier checkpoints and snapshots still
+  // pin, as of about a second ago. Replacing the pinned checkpoint with a new one frees it.
+  virtual std::uint64_t GetObsoleteBytes() const = 0;
 
   // Makes the records and boundaries as of this call durable. Later changes are excluded.
   virtual void CreateCheckpoint(Callback<Result<Checkpoint>> done) = 0;
@@ -88,6 +91,8 @@ struct StorageOptions {
   std::uint64_t cache_bytes = std::uint64_t{512} << 20;
   std::uint64_t block_bytes = std::uint64_t{32} << 10;
   std::uint64_t scrub_bytes_per_second = std::uint64_t{2} << 20;
+  Duration scrub_interval = std::chrono::minutes(1);  // The pause before each pass over a store.
+  std::size_t max_open_files = 512;
 };
 
 struct OpenedStore {
