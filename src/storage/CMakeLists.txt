@@ -1,0 +1,1 @@
+rpstore_add_module(storage rpstore_format rpstore_runtime protobuf::libprotobuf-lite)

@@ -1,0 +1,1 @@
+rpstore_add_test(raft rpstore_raft)

@@ -1,0 +1,132 @@
+#include <gtest/gtest.h>
+
+#include "unit/raft/test_group.h"
+
+namespace rpstore::raft {
+namespace {
+
+class ElectionTest : public testing::Test, public TestGroup {
+ protected:
+  ElectionTest() { ElectFounder(); }
+};
+
+TEST_F(ElectionTest, FounderIsElectedAndEveryMemberVerifiedWithoutATick) {
+  EXPECT_EQ(FindLeader(), kA);
+  for (const NodeId node : {kA, kB, kC}) EXPECT_TRUE(GetRaft(node).verified());
+}
+
+TEST_F(ElectionTest, SilenceElectsANewLeaderWithinEightTicks) {
+  Isolate(kA);
+  RunTicks(5);
+  EXPECT_EQ(FindLeader(), kA);
+  RunTicks(3);
+  EXPECT_NE(FindLeader(), kA);
+  EXPECT_TRUE(CommitCommand());
+}
+
+TEST_F(ElectionTest, IsolatedLeaderRefusesProposalsAndStepsDown) {
+  Isolate(kA);
+  const LogIndex last_index = GetRaft(kA).log().GetLastIndex();
+  RunTicks(7);
+  EXPECT_EQ(GetRaft(kA).Propose(Slice("x")).error().code(), StatusCode::kUnavailable);
+  EXPECT_EQ(GetRaft(kA).log().GetLastIndex(), last_index);
+  RunTicks(4);
+  EXPECT_FALSE(GetRaft(kA).IsLeader());
+}
+
+TEST_F(ElectionTest, SpuriousResetKeepsTheLeader) {
+  GetRaft(kC).OnPeerDisconnected(kA);
+  RunTicks(20);
+  EXPECT_EQ(GetRaft(kC).leader(), kA);
+  EXPECT_EQ(GetRaft(kC).term(), Term{2});
+}
+
+TEST_F(ElectionTest, OneDeadLinkForMinutesKeepsTheTermAndCommits) {
+  CutOneWayLink(kA, kC);
+  CutOneWayLink(kC, kA);
+  for (int second = 0; second < 300; ++second) {
+    RunTicks(20);
+    ASSERT_TRUE(CommitCommand());
+  }
+  for (const NodeId node : {kA, kB, kC}) EXPECT_EQ(GetRaft(node).term(), Term{2});
+}
+
+TEST_F(ElectionTest, TransferNeedsNoTickAndRefusesProposalsMeanwhile) {
+  ASSERT_TRUE(GetRaft(kA).TransferLeadership(kB).ok());
+  EXPECT_FALSE(GetRaft(kA).CheckCanPropose().ok());
+  RunUntilIdle();
+  EXPECT_EQ(FindLeader(), kB);
+}
+
+TEST_F(ElectionTest, TransferToAnUnreachableTargetTimesOut) {
+  Isolate(kB);
+  ASSERT_TRUE(GetRaft(kA).TransferLeadership(kB).ok());
+  RunTicks(7);
+  EXPECT_TRUE(GetRaft(kA).CheckCanPropose().ok());
+  EXPECT_FALSE(GetRaft(kA).TransferLeadership(kB).ok());
+}
+
+TEST_F(ElectionTest, LeaderWithAStalledDiskCommitsAndThenHandsOver) {
+  SetDiskStalled(kA, true);
+  EXPECT_TRUE(CommitCommand());
+  RunTicks(Options{}.disk_stall_ticks);
+  EXPECT_NE(FindLeader(), kA);
+  EXPECT_TRUE(CommitCommand());
+}
+
+TEST_F(ElectionTest, StallOfEveryDiskCausesNoElection) {
+  for (const NodeId node : {kA, kB, kC}) SetDiskStalled(node, true);
+  EXPECT_FALSE(CommitCommand());
+  RunTicks(200);
+  EXPECT_TRUE(GetRaft(kA).IsLeader());
+}
+
+// Parameters: the follower that notices first, whether the other notices before any message
+// arrives, and the node that lacks the last entry (D is not a member).
+using ConnectionResetTest = testing::TestWithParam<std::tuple<NodeId, bool, NodeId>>;
+
+TEST_P(ConnectionResetTest, ElectsInOneTermWithoutATick) {
+  const auto [first, simultaneous, lagging] = GetParam();
+  TestGroup group;
+  group.ElectFounder();
+  group.CutOneWayLink(kA, lagging);
+  ASSERT_TRUE(group.CommitCommand());
+  group.Isolate(kA);
+  group.GetRaft(first).OnPeerDisconnected(kA);
+  if (!simultaneous) group.RunUntilIdle();
+  group.GetRaft(first == kB ? kC : kB).OnPeerDisconnected(kA);
+  group.RunUntilIdle();
+  EXPECT_TRUE(group.CommitCommand());
+  EXPECT_EQ(group.GetRaft(kB).term(), Term{3});
+}
+
+INSTANTIATE_TEST_SUITE_P(EveryOrder, ConnectionResetTest,
+                         testing::Combine(testing::Values(kB, kC), testing::Bool(),
+                                          testing::Values(kB, kC, kD)));
+
+TEST(OneWayLinkTest, All64StatesCommitExactlyWhenTwoReplicasReachEachOther) {
+  const std::vector<std::pair<NodeId, NodeId>> pairs = {{kA, kB}, {kB, kC}, {kC, kA}};
+  for (unsigned cut_mask = 0; cut_mask < 64; ++cut_mask) {
+    SCOPED_TRACE(cut_mask);
+    TestGroup group(cut_mask);
+    group.ElectFounder();
+    bool has_connected_pair = false;
+    for (std::size_t index = 0; index < pairs.size(); ++index) {
+      const unsigned cuts = (cut_mask >> (2 * index)) & 3U;
+      if ((cuts & 1U) != 0) group.CutOneWayLink(pairs[index].first, pairs[index].second);
+      if ((cuts & 2U) != 0) group.CutOneWayLink(pairs[index].second, pairs[index].first);
+      has_connected_pair |= cuts == 0;
+    }
+    group.RunTicks(40);
+    for (int tick = 0; tick < 100; ++tick) {
+      group.RunTicks(1);
+      ASSERT_EQ(group.CommitCommand(), has_connected_pair);
+    }
+    group.HealLinks();
+    group.RunTicks(20);
+    EXPECT_TRUE(group.CommitCommand());
+  }
+}
+
+}  // namespace
+}  // namespace rpstore::raft

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "simulated_runtime/world.h"
+#include "storage/wal/wal.h"
+
+namespace rpstore {
+
+inline constexpr GroupId kFirstGroup{1};
+inline constexpr GroupId kSecondGroup{2};
+inline constexpr std::uint64_t kTestFileBytes = 8192;
+
+// A WAL with tiny files and its witness, on a simulated machine.
+struct WalFixture {
+  explicit WalFixture(std::uint64_t seed = 1) : world(seed) { Open(); }
+
+  void Open() {
+    Runtime& runtime = machine.StartProcess();
+    witness = &machine.Own(Witness::Open(runtime.file_system(), "/run", NodeId{1}).value());
+    const WalOptions options{"/data/wal", kTestFileBytes, 2 * kTestFileBytes, 4 * kTestFileBytes};
+    wal =
+        &machine.Own(Wal::Open(runtime, metrics, *witness, options, checkpoints, recovery).value());
+  }
+
+  void CrashAndOpen() {
+    machine.Crash();
+    Open();
+  }
+
+  void Append(GroupId group, const std::string& payload) {
+    wal->Append(group, {Slice(payload)}, [this, group] { ++durable_counts[group]; });
+  }
+
+  void AppendAndSync(GroupId group, const std::string& payload) {
+    Append(group, payload);
+    world.RunFor(std::chrono::milliseconds(10));
+  }
+
+  void Checkpoint(GroupId group) {
+    checkpoints[group] = wal->GetLastSequence();
+    wal->Release(group, checkpoints[group]);
+  }
+
+  std::vector<std::string> GetRecovered(GroupId group) const {
+    std::vector<std::string> payloads;
+    for (const Slice& record : recovery.records.at(group)) payloads.emplace_back(record.view());
+    return payloads;
+  }
+
+  Metrics metrics;
+  SimulatedWorld world;
+  SimulatedMachine& machine = world.AddMachine();
+  std::map<GroupId, WalSequence> checkpoints = {{kFirstGroup, 0}, {kSecondGroup, 0}};
+  std::map<GroupId, std::size_t> durable_counts;
+  WalRecovery recovery;
+  Witness* witness = nullptr;
+  Wal* wal = nullptr;
+};
+
+}  // namespace rpstore
