@@ -18,15 +18,25 @@ enum class Addressing : std::uint8_t {
   kIndex,      // RP*S: a client image, and index pages on a miss.
 };
 
+// Where `balanced` placement cuts a bucket to move the load of its tail.
+enum class LoadSplit : std::uint8_t {
+  kTail,  // Just below the insertion point, so that almost no data moves.
+  // At the bucket's bounds, which come from median splits. It creates fewer small buckets, but is
+  // off because every move copies half a bucket or more. Use it if bucket count matters more than
+  // network traffic. See journal/placement.md.
+  kMedian,
+};
+
 struct ClusterSettings {
   std::uint64_t bucket_capacity_bytes = std::uint64_t{32} << 20;
   PlacementPolicy placement = PlacementPolicy::kBalanced;
   Addressing addressing = Addressing::kIndex;
+  LoadSplit load_split = LoadSplit::kTail;
   Duration replace_after = std::chrono::seconds(60);
   std::optional<Duration> retention;
 
-  // Sets "bucket-capacity", "placement", "addressing", "replace-after" or "retention" from its
-  // text form, such as "32MiB", "scatter", "index", "60s" or "none".
+  // Sets "bucket-capacity", "placement", "addressing", "load-split", "replace-after" or "retention"
+  // from its text form, such as "32MiB", "scatter", "index", "tail", "60s" or "none".
   Status SetValue(const std::string& name, const std::string& value);
   std::map<std::string, std::string> ListValues() const;
 };

@@ -29,6 +29,11 @@ struct NodeLoad {
   std::uint64_t writes_per_second = 0;
   std::uint32_t group_count = 0;
   std::uint32_t leader_count = 0;
+  std::uint64_t reads_per_second = 0;
+  // Uncompressed key and value bytes of all replicas. Unlike `disk_bytes`, it follows a write or a
+  // handoff at once.
+  std::uint64_t data_bytes = 0;
+  bool operator==(const NodeLoad&) const = default;
 };
 
 struct NodeInfo {
@@ -40,6 +45,9 @@ struct NodeInfo {
   bool up = true;
   NodeLoad load;  // The latest sample that reached this node.
 };
+
+// Returns whether `node` is down and another node of `nodes` is up at its address.
+bool IsNodeSuperseded(const std::map<NodeId, NodeInfo>& nodes, const NodeInfo& node);
 
 enum class MembershipChange : std::uint8_t {
   kClusterId,
@@ -73,12 +81,23 @@ class Membership {
   // The low bounds of the index pages. Always contains "".
   virtual const std::set<std::string, std::less<>>& page_bounds() const = 0;
 
+  // Retirement is permanent, but only the most recent few thousand are remembered.
+  virtual bool IsGroupRetired(GroupId /*group*/) const { return false; }
+  virtual std::vector<std::string> GetJoinAddresses() const { return {}; }
+
   // `listener` is posted, once for any number of changes of one kind.
   virtual void AddListener(Callback<MembershipChange> listener) = 0;
 
+  // Sets the cluster id, which init has decided, unless one is known. `done` runs once the view is
+  // saved.
+  virtual void PublishClusterId(ClusterId /*cluster_id*/, Callback<Status> done) {
+    done(Status::Ok());
+  }
   virtual Status PublishSetting(const std::string& name, const std::string& value) = 0;
   virtual void PublishNodeMode(NodeId node, NodeMode mode) = 0;
   virtual void PublishLoad(const NodeLoad& load) = 0;
+  // Sends the published load straight to `peer`, which needs it fresher than sampling provides.
+  virtual void SendLoad(const Peer& /*peer*/) {}
   // Merges `route` by version and term. Does nothing, cheaply, if it is not newer.
   virtual void PublishGroup(const GroupRoute& route) = 0;
   virtual void PublishGroupRetired(GroupId group) = 0;

@@ -1,0 +1,87 @@
+#include "membership/cluster_settings.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <span>
+#include <string_view>
+
+#include "base/error.h"
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace rpstore {
+namespace {
+
+constexpr std::uint64_t kMinBucketCapacityBytes = std::uint64_t{4} << 10;
+constexpr std::uint64_t kMaxBucketCapacityBytes = std::uint64_t{1} << 30;
+constexpr Duration kMinPeriod = std::chrono::seconds(1);
+
+// Indexed by enumerator.
+constexpr std::array<std::string_view, 2> kPlacementNames = {"balanced", "scatter"};
+constexpr std::array<std::string_view, 3> kAddressingNames = {"broadcast", "image", "index"};
+constexpr std::array<std::string_view, 2> kLoadSplitNames = {"tail", "median"};
+
+template <typename Enum>
+Result<Enum> ParseEnumerator(std::span<const std::string_view> names, const std::string& text) {
+  const auto found = std::find(names.begin(), names.end(), text);
+  if (found != names.end()) return static_cast<Enum>(found - names.begin());
+  return MakeError(StatusCode::kInvalidArgument, "\"{}\" is not one of: {}", text,
+                   fmt::join(names, ", "));
+}
+
+Result<std::uint64_t> ParseBucketCapacity(const std::string& text) {
+  Result<std::uint64_t> size = ParseSize(text);
+  if (!size || (*size >= kMinBucketCapacityBytes && *size <= kMaxBucketCapacityBytes)) return size;
+  return MakeError(StatusCode::kInvalidArgument, "\"{}\" is outside the range {} to {}", text,
+                   FormatSize(kMinBucketCapacityBytes), FormatSize(kMaxBucketCapacityBytes));
+}
+
+Result<Duration> ParsePeriod(const std::string& text) {
+  Result<Duration> period = ParseDuration(text);
+  if (!period || *period >= kMinPeriod) return period;
+  return MakeError(StatusCode::kInvalidArgument, "\"{}\" is below the minimum of {}", text,
+                   FormatDuration(kMinPeriod));
+}
+
+}  // namespace
+
+Status ClusterSettings::SetValue(const std::string& name, const std::string& value) {
+  const auto assign = [&name](auto& field, const auto& parsed) {
+    if (!parsed) return parsed.error().AddContext(name);
+    field = *parsed;
+    return Status::Ok();
+  };
+  if (name == "bucket-capacity") return assign(bucket_capacity_bytes, ParseBucketCapacity(value));
+  if (name == "placement") {
+    return assign(placement, ParseEnumerator<PlacementPolicy>(kPlacementNames, value));
+  }
+  if (name == "addressing") {
+    return assign(addressing, ParseEnumerator<Addressing>(kAddressingNames, value));
+  }
+  if (name == "load-split") {
+    return assign(load_split, ParseEnumerator<LoadSplit>(kLoadSplitNames, value));
+  }
+  if (name == "replace-after") return assign(replace_after, ParsePeriod(value));
+  if (name == "retention") {
+    if (value != "none") return assign(retention, ParsePeriod(value));
+    retention.reset();
+    return Status::Ok();
+  }
+  return MakeStatus(StatusCode::kInvalidArgument,
+                    "unknown setting \"{}\"; the settings are addressing, bucket-capacity, "
+                    "load-split, placement, replace-after and retention",
+                    name);
+}
+
+std::map<std::string, std::string> ClusterSettings::ListValues() const {
+  return {{"addressing", std::string(kAddressingNames[ToInteger(addressing)])},
+          {"bucket-capacity", FormatSize(bucket_capacity_bytes)},
+          {"load-split", std::string(kLoadSplitNames[ToInteger(load_split)])},
+          {"placement", std::string(kPlacementNames[ToInteger(placement)])},
+          {"replace-after", FormatDuration(replace_after)},
+          {"retention", retention ? FormatDuration(*retention) : "none"}};
+}
+
+}  // namespace rpstore

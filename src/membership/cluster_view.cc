@@ -1,0 +1,340 @@
+#include "membership/cluster_view.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <bit>
+#include <boost/endian/conversion.hpp>
+#include <limits>
+#include <utility>
+
+#include "base/error.h"
+#include "routing/wire_conversion.h"
+
+namespace rpstore {
+namespace {
+
+using std::chrono::milliseconds;
+
+// The first byte of a key. The rest is a big-endian id, a setting's name or a page's low bound.
+enum class EntryKind : char {
+  kNode = 'n',          // NodeDescription. The version is a counter and a Liveness.
+  kNodeMode = 'm',      // One byte. The version is a counter, or kFinalModeVersion plus the mode.
+  kGroupMembers = 'g',  // Route. The version is the route's.
+  kGroupLeader = 'l',   // Route. The version is the term.
+  kSetting = 's',       // The text form.
+  kPageBound = 'p',     // No value.
+};
+
+// A node entry's version modulo kLivenessCount.
+enum Liveness : std::uint64_t { kAlive, kSuspected, kForgotten, kLivenessCount };
+
+constexpr std::uint64_t kFinalModeVersion = std::uint64_t{1} << 62;
+constexpr std::uint64_t kRetiredVersion = std::numeric_limits<std::uint64_t>::max();
+constexpr std::size_t kIdKeyBytes = 9;
+constexpr milliseconds kMaxSampleAge = std::chrono::hours(24);
+
+std::string MakeKey(EntryKind kind, const std::string& name) { return ToInteger(kind) + name; }
+
+template <typename Id>
+std::string MakeKey(EntryKind kind, Id id) {
+  std::string key(kIdKeyBytes, ToInteger(kind));
+  boost::endian::store_big_u64(reinterpret_cast<unsigned char*>(&key[1]), ToInteger(id));
+  return key;
+}
+
+// Returns zero for a malformed `key`.
+template <typename Id>
+Id ParseId(const std::string& key) {
+  if (key.size() != kIdKeyBytes) return {};
+  return Id{boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(&key[1]))};
+}
+
+std::uint64_t ReplaceLiveness(std::uint64_t version, Liveness liveness) {
+  return version - version % kLivenessCount + liveness;
+}
+
+// Allows for a suspicion to reach the suspect, and for its refutation to return.
+Duration GetSuspicionTimeout(std::size_t node_count) {
+  return milliseconds(300) * static_cast<int>(std::bit_width(node_count));
+}
+
+void AddLoadSample(const NodeInfo& node, Duration age, wire::GossipMessage& message) {
+  wire::LoadSample& sample = *message.add_loads();
+  sample.set_node(ToInteger(node.peer.id));
+  sample.set_age_ms(std::min(std::chrono::ceil<milliseconds>(age), kMaxSampleAge).count());
+  sample.set_disk_bytes(node.load.disk_bytes);
+  sample.set_disk_available_bytes(node.load.disk_available_bytes);
+  sample.set_writes_per_second(node.load.writes_per_second);
+  sample.set_reads_per_second(node.load.reads_per_second);
+  sample.set_group_count(node.load.group_count);
+  sample.set_leader_count(node.load.leader_count);
+  sample.set_data_bytes(node.load.data_bytes);
+}
+
+}  // namespace
+
+void ToWire(const GossipTable::Entry& entry, wire::GossipEntry& message) {
+  message.set_key(entry.first);
+  message.set_version(entry.second.value.version);
+  message.set_value(entry.second.value.bytes);
+  message.set_deletion_time_s(entry.second.value.deletion_time_s);
+}
+
+GossipValue FromWire(const wire::GossipEntry& message) {
+  return {message.version(), message.value(), message.deletion_time_s()};
+}
+
+ClusterView::ClusterView(Runtime& runtime, const NodeInfo& self,
+                         Callback<MembershipChange> on_change)
+    : runtime_(runtime),
+      on_change_(std::move(on_change)),
+      self_(nodes_[self.peer.id] = self),
+      last_sampled_node_(self.peer.id) {
+  AnnounceSelf();
+}
+
+bool ClusterView::IsGroupRetired(GroupId group) const {
+  return GetVersion(MakeKey(EntryKind::kGroupMembers, group)) == kRetiredVersion;
+}
+
+void ClusterView::MergeMessage(const wire::GossipMessage& message, NodeId sender) {
+  AdoptClusterId(ClusterId{message.cluster_id()});
+  for (const auto& entry : message.entries()) MergeEntry(entry.key(), FromWire(entry), sender);
+  const TimePoint now = runtime_.Now();
+  for (const wire::LoadSample& sample : message.loads()) MergeLoadSample(sample, now);
+}
+
+void ClusterView::MergeLoadSample(const wire::LoadSample& sample, TimePoint now) {
+  const auto node = nodes_.find(NodeId{sample.node()});
+  if (node == nodes_.end() || node->first == self_.peer.id) return;
+  const TimePoint sample_time = now - milliseconds(sample.age_ms());
+  TimePoint& load_time = load_times_.try_emplace(node->first, sample_time).first->second;
+  if (sample_time < load_time) return;
+  load_time = sample_time;
+  node->second.load = {.disk_bytes = sample.disk_bytes(),
+                       .disk_available_bytes = sample.disk_available_bytes(),
+                       .writes_per_second = sample.writes_per_second(),
+                       .group_count = sample.group_count(),
+                       .leader_count = sample.leader_count(),
+                       .reads_per_second = sample.reads_per_second(),
+                       .data_bytes = sample.data_bytes()};
+}
+
+void ClusterView::AddLoadSamples(std::size_t other_count, wire::GossipMessage& message) {
+  AddLoadSample(self_, Duration::zero(), message);
+  const TimePoint now = runtime_.Now();
+  auto position = load_times_.upper_bound(last_sampled_node_);
+  for (std::size_t count = std::min(other_count, load_times_.size()); count > 0; --count) {
+    if (position == load_times_.end()) position = load_times_.begin();
+    AddLoadSample(nodes_.at(position->first), now - position->second, message);
+    last_sampled_node_ = position++->first;
+  }
+}
+
+wire::SavedView ClusterView::Save() const {
+  wire::SavedView saved;
+  saved.set_cluster_id(ToInteger(cluster_id_));
+  table_.VisitChanges(0, [&saved](const GossipTable::Entry& entry) {
+    const EntryKind kind{entry.first[0]};
+    if (kind == EntryKind::kNode || kind == EntryKind::kNodeMode || kind == EntryKind::kSetting) {
+      ToWire(entry, *saved.add_entries());
+    }
+    return true;
+  });
+  return saved;
+}
+
+void ClusterView::Restore(const wire::SavedView& saved) {
+  AdoptClusterId(ClusterId{saved.cluster_id()});
+  for (const wire::GossipEntry& entry : saved.entries()) MergeEntry(entry.key(), FromWire(entry));
+}
+
+void ClusterView::AdoptClusterId(ClusterId cluster_id) {
+  if (cluster_id_ != ClusterId{} || cluster_id == ClusterId{}) return;
+  cluster_id_ = cluster_id;
+  on_change_(MembershipChange::kClusterId);
+}
+
+Status ClusterView::SetSetting(const std::string& name, const std::string& value) {
+  RP_RETURN_IF_ERROR(ClusterSettings().SetValue(name, value));
+  const std::string key = MakeKey(EntryKind::kSetting, name);
+  // The wall time orders two changes made on different nodes before gossip connects them.
+  const std::uint64_t time_ms = runtime_.GetWallTime().time_since_epoch() / milliseconds(1);
+  MergeEntry(key, {std::max(GetVersion(key) + 1, time_ms), value});
+  return Status::Ok();
+}
+
+void ClusterView::SetNodeMode(NodeId node, NodeMode mode) {
+  const std::string key = MakeKey(EntryKind::kNodeMode, node);
+  const std::string bytes(1, static_cast<char>(mode));
+  if (const GossipValue* current = table_.Find(key); current && current->bytes == bytes) return;
+  const bool is_final = mode >= NodeMode::kRemoved;
+  MergeEntry(key, {is_final ? kFinalModeVersion + ToInteger(mode) : GetVersion(key) + 1, bytes});
+}
+
+void ClusterView::SetGroup(const GroupRoute& route) {
+  const auto known = groups_.find(route.group);
+  const bool is_new = known == groups_.end();
+  if (route.leader != NodeId{} && (is_new || route.term > known->second.term)) {
+    wire::Route message;
+    ToWire(GroupRoute{.leader = route.leader, .term = route.term}, message);
+    MergeEntry(MakeKey(EntryKind::kGroupLeader, route.group),
+               {ToInteger(route.term), message.SerializeAsString()});
+  }
+  if (!route.members.empty() && (is_new || route.version > known->second.version)) {
+    wire::Route message;
+    ToWire(GroupRoute{.version = route.version, .members = route.members}, message);
+    MergeEntry(MakeKey(EntryKind::kGroupMembers, route.group),
+               {route.version, message.SerializeAsString()});
+  }
+}
+
+void ClusterView::RetireGroup(GroupId group) {
+  if (IsGroupRetired(group)) return;
+  for (const EntryKind kind : {EntryKind::kGroupMembers, EntryKind::kGroupLeader}) {
+    MergeEntry(MakeKey(kind, group), {kRetiredVersion, "", GetDeletionTime()});
+  }
+}
+
+void ClusterView::SetPageBound(const std::string& key, bool present) {
+  if (key.empty() || page_bounds_.contains(key) == present) return;
+  const std::string entry_key = MakeKey(EntryKind::kPageBound, key);
+  MergeEntry(entry_key, {GetVersion(entry_key) + 1, "", present ? 0 : GetDeletionTime()});
+}
+
+void ClusterView::SuspectNode(NodeId node) {
+  const std::string key = MakeKey(EntryKind::kNode, node);
+  if (const GossipValue* current = table_.Find(key)) {
+    MergeEntry(key, {ReplaceLiveness(current->version, kSuspected), current->bytes});
+  }
+}
+
+void ClusterView::ForgetNode(NodeId node) {
+  const std::string key = MakeKey(EntryKind::kNode, node);
+  MergeEntry(key, {ReplaceLiveness(GetVersion(key), kForgotten), "", GetDeletionTime()});
+  // The mode keeps its value, in case the node returns, but becomes subject to eviction.
+  const std::string mode_key = MakeKey(EntryKind::kNodeMode, node);
+  if (const GossipValue* mode = table_.Find(mode_key)) {
+    MergeEntry(mode_key, {mode->version, mode->bytes, GetDeletionTime()});
+  }
+}
+
+void ClusterView::MarkExpiredSuspectsDown() {
+  const TimePoint cutoff = runtime_.Now() - GetSuspicionTimeout(nodes_.size());
+  for (const auto& [id, suspicion_time] : suspects_) {
+    NodeInfo& node = nodes_.at(id);
+    if (!node.up || suspicion_time > cutoff) continue;
+    node.up = false;
+    spdlog::info("node {:016x} at {} is down", ToInteger(id), node.peer.address);
+    runtime_.HitProbe("membership.node_down");
+    on_change_(MembershipChange::kNodes);
+  }
+}
+
+// An entry of an unknown kind is stored and relayed, so that a later release can add kinds.
+void ClusterView::MergeEntry(const std::string& key, const GossipValue& value, NodeId source) {
+  if (key.empty() || !table_.Merge(key, value, source)) return;
+  switch (EntryKind{key[0]}) {
+    case EntryKind::kNode:
+      return ApplyNode(ParseId<NodeId>(key), value);
+    case EntryKind::kNodeMode:
+      return ApplyNodeMode(ParseId<NodeId>(key));
+    case EntryKind::kGroupMembers:
+    case EntryKind::kGroupLeader:
+      return ApplyGroup(ParseId<GroupId>(key));
+    case EntryKind::kPageBound:
+      return ApplyPageBound(key.substr(1), !value.IsTombstone());
+    case EntryKind::kSetting:
+      if (const Status status = settings_.SetValue(key.substr(1), value.bytes); !status.ok()) {
+        return spdlog::warn("ignored a gossiped setting: {}", status.message());
+      }
+      return on_change_(MembershipChange::kSettings);
+  }
+}
+
+void ClusterView::ApplyNode(NodeId node, const GossipValue& value) {
+  if (node == self_.peer.id) return AnnounceSelf();
+  wire::NodeDescription description;
+  if (node == NodeId{} || !description.ParseFromString(value.bytes)) return;
+  if (value.IsTombstone()) {
+    suspects_.erase(node);
+    load_times_.erase(node);
+    if (nodes_.erase(node) > 0) on_change_(MembershipChange::kNodes);
+    return;
+  }
+  NodeInfo& info = nodes_[node];
+  bool changed = info.peer.address != description.address();
+  info.peer = {node, description.address()};
+  info.host = HostId{description.host()};
+  info.zone = description.zone();
+  info.http_address = description.http_address();
+  if (value.version % kLivenessCount == kAlive) {
+    suspects_.erase(node);
+    if (!info.up) spdlog::info("node {:016x} at {} is up", ToInteger(node), info.peer.address);
+    changed |= !std::exchange(info.up, true);
+  } else {
+    suspects_[node] = runtime_.Now();
+  }
+  ApplyNodeMode(node);
+  if (changed) on_change_(MembershipChange::kNodes);
+}
+
+void ClusterView::ApplyNodeMode(NodeId node) {
+  const GossipValue* value = table_.Find(MakeKey(EntryKind::kNodeMode, node));
+  const auto info = nodes_.find(node);
+  if (value == nullptr || value->bytes.size() != 1 || info == nodes_.end()) return;
+  const auto mode = static_cast<NodeMode>(value->bytes[0]);
+  if (mode > NodeMode::kDeadAcceptingDataLoss || mode == info->second.mode) return;
+  info->second.mode = mode;
+  on_change_(MembershipChange::kNodes);
+}
+
+void ClusterView::ApplyGroup(GroupId group) {
+  const GossipValue* members = table_.Find(MakeKey(EntryKind::kGroupMembers, group));
+  if (members == nullptr || members->IsTombstone()) {
+    if (groups_.erase(group) > 0) on_change_(MembershipChange::kGroups);
+    return;
+  }
+  // The two entries hold disjoint fields of one message.
+  const GossipValue* leader = table_.Find(MakeKey(EntryKind::kGroupLeader, group));
+  wire::Route route;
+  if (!route.ParseFromString(members->bytes + (leader ? leader->bytes : ""))) return;
+  route.set_group(ToInteger(group));
+  groups_[group] = FromWire(route);
+  on_change_(MembershipChange::kGroups);
+}
+
+void ClusterView::ApplyPageBound(const std::string& key, bool present) {
+  if (key.empty()) return;
+  const bool changed = present ? page_bounds_.insert(key).second : page_bounds_.erase(key) > 0;
+  if (changed) on_change_(MembershipChange::kPageBounds);
+}
+
+void ClusterView::AnnounceSelf() {
+  wire::NodeDescription description;
+  description.set_address(self_.peer.address);
+  description.set_host(ToInteger(self_.host));
+  description.set_zone(self_.zone);
+  description.set_http_address(self_.http_address);
+  const std::string key = MakeKey(EntryKind::kNode, self_.peer.id);
+  GossipValue value{ReplaceLiveness(GetVersion(key), kAlive), description.SerializeAsString()};
+  if (const GossipValue* current = table_.Find(key)) {
+    if (*current == value) return;
+    runtime_.HitProbe("membership.refuted");
+    value.version += kLivenessCount;
+  }
+  table_.Merge(key, value, NodeId{});
+}
+
+std::uint64_t ClusterView::GetVersion(const std::string& key) const {
+  const GossipValue* value = table_.Find(key);
+  return value == nullptr ? 0 : value->version;
+}
+
+std::uint64_t ClusterView::GetDeletionTime() const {
+  return std::max<std::int64_t>(
+      1, runtime_.GetWallTime().time_since_epoch() / std::chrono::seconds(1));
+}
+
+}  // namespace rpstore

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "membership/gossip.pb.h"
+#include "membership/gossip_table.h"
+#include "membership/membership.h"
+
+namespace rpstore {
+
+void ToWire(const GossipTable::Entry& entry, wire::GossipEntry& message);
+GossipValue FromWire(const wire::GossipEntry& message);
+
+// The gossip table and its decoded form: nodes, groups, settings and page bounds. Performs no I/O.
+//
+// Only suspicion is gossiped. Each node marks a suspect as down by its own timer, so suspicions
+// that a partitioned node brings back are refuted before any other node acts on them.
+class ClusterView {
+ public:
+  // `on_change` runs inline and must not modify the view.
+  ClusterView(Runtime& runtime, const NodeInfo& self, Callback<MembershipChange> on_change);
+
+  const GossipTable& table() const { return table_; }
+  const NodeInfo& self() const { return self_; }
+  ClusterId cluster_id() const { return cluster_id_; }
+  const ClusterSettings& settings() const { return settings_; }
+  const std::map<NodeId, NodeInfo>& nodes() const { return nodes_; }
+  const std::map<GroupId, GroupRoute>& groups() const { return groups_; }
+  const std::set<std::string, std::less<>>& page_bounds() const { return page_bounds_; }
+  // The suspected and down nodes, with the time at which this node learned of the suspicion.
+  const std::map<NodeId, TimePoint>& suspects() const { return suspects_; }
+  bool IsGroupRetired(GroupId group) const;
+
+  // Merges the cluster id, entries and load samples of `message`.
+  void MergeMessage(const wire::GossipMessage& message, NodeId sender);
+  // Adds this node's load, and that of the next `other_count` nodes in rotation.
+  void AddLoadSamples(std::size_t other_count, wire::GossipMessage& message);
+  // The saved view omits groups and page bounds, which their owners publish again.
+  wire::SavedView Save() const;
+  void Restore(const wire::SavedView& saved);
+
+  void AdoptClusterId(ClusterId cluster_id);
+  void SetOwnLoad(const NodeLoad& load) { self_.load = load; }
+  Status SetSetting(const std::string& name, const std::string& value);
+  void SetNodeMode(NodeId node, NodeMode mode);
+  void SetGroup(const GroupRoute& route);
+  void RetireGroup(GroupId group);
+  void SetPageBound(const std::string& key, bool present);
+  // A running node refutes both.
+  void SuspectNode(NodeId node);
+  void ForgetNode(NodeId node);
+  void MarkExpiredSuspectsDown();
+
+ private:
+  void MergeEntry(const std::string& key, const GossipValue& value, NodeId source = {});
+  void ApplyNode(NodeId node, const GossipValue& value);
+  void ApplyNodeMode(NodeId node);
+  void ApplyGroup(GroupId group);
+  void ApplyPageBound(const std::string& key, bool present);
+  // Publishes this node's description, unless the table already holds it as alive.
+  void AnnounceSelf();
+  void MergeLoadSample(const wire::LoadSample& sample, TimePoint now);
+  std::uint64_t GetVersion(const std::string& key) const;
+  std::uint64_t GetDeletionTime() const;
+
+  Runtime& runtime_;
+  Callback<MembershipChange> on_change_;
+  GossipTable table_;
+  ClusterId cluster_id_{};
+  ClusterSettings settings_;
+  std::map<NodeId, NodeInfo> nodes_;
+  NodeInfo& self_;  // In `nodes_`.
+  std::map<GroupId, GroupRoute> groups_;
+  std::set<std::string, std::less<>> page_bounds_ = {""};
+  std::map<NodeId, TimePoint> suspects_;    // Its keys are in `nodes_`.
+  std::map<NodeId, TimePoint> load_times_;  // When each load was measured. Keys are in `nodes_`.
+  NodeId last_sampled_node_;
+};
+
+}  // namespace rpstore

@@ -1,0 +1,321 @@
+#include "membership/gossiper.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kNeighborCount = 4;
+constexpr Duration kRoundInterval = 1s;
+constexpr std::uint64_t kRoundsPerRotation = 30;
+constexpr Duration kMinPushDelay = 5ms;
+constexpr Duration kPushInterval = 200ms;
+constexpr Duration kCallTimeout = 1500ms;
+// The first packet to an idle peer can take seconds on a large virtual network.
+constexpr Duration kFirstCallTimeout = 5s;
+constexpr int kFailuresBeforeSuspicion = 2;
+// Bounds the cycle of suspicion and refutation that one broken link causes.
+constexpr Duration kRepeatedSuspicionDelay = 30s;
+// Root digests differ briefly whenever a change is in transit, so one mismatch means nothing.
+constexpr int kIdleMismatchesBeforeReconciliation = 2;
+constexpr Duration kMaxDisagreementTime = 15s;
+// The probes that one unreachable address receives per round, from the whole cluster.
+constexpr double kProbesPerAddress = 4;
+constexpr std::size_t kMaxProbesPerRound = 3;
+constexpr std::size_t kLoadSamplesPerMessage = 32;
+constexpr std::size_t kMaxEntryBytesPerMessage = std::size_t{1} << 20;
+constexpr Duration kWarningInterval = 30s;
+
+// Returns the approximate encoded size of `entry`.
+std::size_t AddEntry(const GossipTable::Entry& entry, wire::GossipMessage& message) {
+  ToWire(entry, *message.add_entries());
+  return entry.first.size() + entry.second.value.bytes.size() + 16;
+}
+
+}  // namespace
+
+Gossiper::Gossiper(Runtime& runtime, Transport& transport, Metrics& metrics, ClusterView& view,
+                   const std::vector<std::string>& join_addresses)
+    : runtime_(runtime),
+      transport_(transport),
+      view_(view),
+      sent_messages_(metrics.GetCounter("gossip_sent_messages_total", "Gossip messages sent.")),
+      sent_bytes_(metrics.GetCounter("gossip_sent_bytes_total", "Bytes of gossip messages sent.")),
+      entry_count_(metrics.GetGauge("gossip_entries", "Entries in the gossip table.")),
+      last_push_time_(runtime.Now() - kPushInterval),
+      next_warning_time_(runtime.Now() + 2 * kRoundInterval),
+      round_timer_(runtime.ScheduleRepeating(kRoundInterval, [this] { RunRound(); })) {
+  for (const std::string& address : join_addresses) {
+    if (address != view_.self().peer.address) seeds_[address] = NodeId{};
+  }
+  transport_.SetHandler(MessageType::kGossip,
+                        [this](const Incoming& incoming) { HandleRequest(incoming); });
+  transport_.AddDisconnectListener(guard_.Wrap([this](NodeId node) {
+    const auto neighbor = neighbors_.find(node);
+    if (neighbor == neighbors_.end() || neighbor->second.failure_count > 0) return;
+    neighbor->second.heartbeat_due = true;
+    SchedulePush();
+  }));
+  runtime_.Post(guard_.Wrap([this] { RunRound(); }));
+}
+
+Gossiper::~Gossiper() { transport_.SetHandler(MessageType::kGossip, nullptr); }
+
+void Gossiper::SchedulePush() {
+  if (push_timer_) return;
+  const std::size_t candidate_count = view_.nodes().size() - view_.suspects().size() - 1;
+  if (neighbors_.size() >= std::min(kNeighborCount, candidate_count) &&
+      std::none_of(neighbors_.begin(), neighbors_.end(),
+                   [this](const auto& entry) { return NeedsCall(entry.second); })) {
+    return;
+  }
+  const Duration delay = last_push_time_ + kPushInterval - runtime_.Now();
+  push_timer_ = runtime_.Schedule(std::max(delay, kMinPushDelay), [this] {
+    push_timer_.reset();
+    last_push_time_ = runtime_.Now();
+    CallNeighbors();
+  });
+}
+
+void Gossiper::HandleRequest(const Incoming& incoming) {
+  wire::GossipMessage request;
+  if (!incoming.ParseBody(request) || (!request.shard_digests().empty() &&
+                                       request.shard_digests_size() != GossipTable::kShardCount)) {
+    return transport_.ReplyError(incoming.reply_token,
+                                 {StatusCode::kInvalidArgument, "malformed GossipMessage"});
+  }
+  view_.MergeMessage(request, incoming.sender);
+  SchedulePush();
+  if (incoming.reply_token.call_id == 0) return;
+
+  wire::GossipMessage reply;
+  const GossipTable& table = view_.table();
+  std::size_t entry_bytes = 0;
+  for (int index = 0; index < request.shard_digests_size(); ++index) {
+    if (request.shard_digests(index) == table.shard_digests()[index]) continue;
+    reply.add_listed_shards(index);
+    for (const auto& entry : table.shard(index)) entry_bytes += AddEntry(entry, reply);
+    if (entry_bytes >= kMaxEntryBytesPerMessage) break;
+  }
+  if (!request.loads().empty()) view_.AddLoadSamples(kLoadSamplesPerMessage, reply);
+  reply.set_root_digest(table.root_digest());
+  FinishMessage(reply);
+  transport_.Reply(incoming.reply_token, reply, {});
+}
+
+void Gossiper::RunRound() {
+  view_.MarkExpiredSuspectsDown();
+  const TimePoint cutoff = runtime_.Now() - kRepeatedSuspicionDelay;
+  std::erase_if(suspicion_times_, [cutoff](const auto& entry) { return entry.second < cutoff; });
+  if (++round_count_ % kRoundsPerRotation == 0 && neighbors_.size() == kNeighborCount) {
+    const auto neighbor = std::next(neighbors_.begin(), runtime_.random()() % kNeighborCount);
+    if (neighbor->first != successor_ && !neighbor->second.call_pending) neighbors_.erase(neighbor);
+  }
+  for (auto& [node, neighbor] : neighbors_) neighbor.heartbeat_due = true;
+  CallNeighbors();
+  ProbeUnreachableAddresses();
+  entry_count_.Set(static_cast<double>(view_.table().size()));
+}
+
+void Gossiper::SelectNeighbors() {
+  const auto& nodes = view_.nodes();
+  const NodeId self = view_.self().peer.id;
+  std::erase_if(neighbors_, [&](const auto& entry) {
+    return !nodes.contains(entry.first) || view_.suspects().contains(entry.first);
+  });
+  const Neighbor new_neighbor{view_.table().last_sequence(), runtime_.Now()};
+
+  auto successor = nodes.find(self);
+  do {
+    if (++successor == nodes.end()) successor = nodes.begin();
+  } while (view_.suspects().contains(successor->first));
+  if (successor->first != self) neighbors_.try_emplace(successor->first, new_neighbor);
+  if (neighbors_.size() > kNeighborCount) neighbors_.erase(successor_);
+  successor_ = successor->first;
+  if (neighbors_.size() >= kNeighborCount) return;
+
+  std::vector<NodeId> candidates;
+  for (const auto& [node, info] : nodes) {
+    if (node != self && !view_.suspects().contains(node)) candidates.push_back(node);
+  }
+  std::shuffle(candidates.begin(), candidates.end(), runtime_.random());
+  for (const NodeId node : candidates) {
+    if (neighbors_.size() < kNeighborCount) neighbors_.try_emplace(node, new_neighbor);
+  }
+}
+
+bool Gossiper::NeedsCall(const Neighbor& neighbor) const {
+  if (neighbor.call_pending) return false;
+  if (neighbor.heartbeat_due) return true;
+  if (neighbor.failure_count > 0) return neighbor.failure_count < kFailuresBeforeSuspicion;
+  return neighbor.reconciliation_due ||
+         neighbor.acknowledged_sequence < view_.table().last_sequence();
+}
+
+void Gossiper::CallNeighbors() {
+  SelectNeighbors();
+  for (auto& [node, neighbor] : neighbors_) {
+    if (NeedsCall(neighbor)) CallNeighbor(node, neighbor);
+  }
+}
+
+void Gossiper::CallNeighbor(NodeId node, Neighbor& neighbor) {
+  wire::GossipMessage request;
+  std::uint64_t sequence = neighbor.acknowledged_sequence;
+  // A failing neighbor is sent no entries, which would only pile up in its connection.
+  if (neighbor.failure_count == 0) {
+    std::size_t entry_bytes = 0;
+    view_.table().VisitChanges(sequence, [&](const GossipTable::Entry& entry) {
+      if (entry.second.source != node) entry_bytes += AddEntry(entry, request);
+      sequence = entry.second.sequence;
+      return entry_bytes < kMaxEntryBytesPerMessage;
+    });
+    if (entry_bytes < kMaxEntryBytesPerMessage) sequence = view_.table().last_sequence();
+    if (entry_bytes == 0) neighbor.acknowledged_sequence = sequence;
+    if (!NeedsCall(neighbor)) return;
+  }
+  if (neighbor.reconciliation_due) AddShardDigests(request);
+  if (std::exchange(neighbor.heartbeat_due, false)) {
+    view_.AddLoadSamples(kLoadSamplesPerMessage, request);
+  }
+  neighbor.call_pending = true;
+  const bool was_idle = request.entries().empty();
+  Exchange(view_.nodes().at(node).peer, request,
+           neighbor.has_replied ? kCallTimeout : kFirstCallTimeout,
+           [this, node, sequence, was_idle](NodeId replier, std::uint64_t root_digest) {
+             const auto found = neighbors_.find(node);
+             if (found == neighbors_.end()) return;
+             Neighbor& called = found->second;
+             called.call_pending = false;
+             if (replier == NodeId{}) return RecordFailure(node, called);
+             suspicion_times_.erase(node);
+             called.has_replied = true;
+             called.failure_count = 0;
+             called.acknowledged_sequence = std::max(called.acknowledged_sequence, sequence);
+             CompareRootDigests(called, root_digest, was_idle);
+           });
+}
+
+void Gossiper::CompareRootDigests(Neighbor& neighbor, std::uint64_t root_digest, bool was_idle) {
+  const TimePoint now = runtime_.Now();
+  if (std::exchange(neighbor.reconciliation_due, false) ||
+      root_digest == view_.table().root_digest()) {
+    neighbor.last_agreement_time = now;
+    neighbor.idle_mismatch_count = 0;
+    return;
+  }
+  neighbor.idle_mismatch_count = was_idle ? neighbor.idle_mismatch_count + 1 : 0;
+  if (neighbor.idle_mismatch_count >= kIdleMismatchesBeforeReconciliation ||
+      now - neighbor.last_agreement_time >= kMaxDisagreementTime) {
+    neighbor.reconciliation_due = true;
+    runtime_.HitProbe("membership.digest_mismatch");
+  }
+}
+
+void Gossiper::RecordFailure(NodeId node, Neighbor& neighbor) {
+  neighbor.failure_count = std::min(neighbor.failure_count + 1, kFailuresBeforeSuspicion);
+  if (neighbor.failure_count < kFailuresBeforeSuspicion || !view_.nodes().contains(node) ||
+      !suspicion_times_.try_emplace(node, runtime_.Now()).second) {
+    return;
+  }
+  runtime_.HitProbe("membership.suspected");
+  view_.SuspectNode(node);
+  ProbeAddress(view_.nodes().at(node).peer.address);
+}
+
+void Gossiper::ProbeUnreachableAddresses() {
+  std::vector<std::string> addresses;
+  for (const auto& [address, node] : seeds_) {
+    if (!view_.nodes().contains(node) || view_.suspects().contains(node)) {
+      addresses.push_back(address);
+    }
+  }
+  for (const auto& [node, suspicion_time] : view_.suspects()) {
+    const NodeInfo& info = view_.nodes().at(node);
+    if (info.mode < NodeMode::kRemoved) addresses.push_back(info.peer.address);
+  }
+  const bool is_isolated =
+      std::none_of(neighbors_.begin(), neighbors_.end(), [](const auto& entry) {
+        return entry.second.has_replied && entry.second.failure_count == 0;
+      });
+  const std::size_t prober_count = is_isolated ? 1 : view_.nodes().size() - view_.suspects().size();
+  // Rounds the expected count up or down at random.
+  const auto probe_count =
+      static_cast<std::size_t>(kProbesPerAddress * addresses.size() / prober_count +
+                               std::uniform_real_distribution<>()(runtime_.random()));
+  std::vector<std::string> selected;
+  std::sample(addresses.begin(), addresses.end(), std::back_inserter(selected),
+              std::min(probe_count, kMaxProbesPerRound), runtime_.random());
+  for (const std::string& address : selected) ProbeAddress(address);
+}
+
+// The probe accepts any node at `address`, so that one with a wiped disk rejoins the cluster even
+// if it knows no other member.
+void Gossiper::ProbeAddress(const std::string& address) {
+  wire::GossipMessage request;
+  AddShardDigests(request);
+  Exchange({NodeId{}, address}, request, kFirstCallTimeout,
+           [this, address](NodeId replier, std::uint64_t /*root_digest*/) {
+             if (seeds_.contains(address)) seeds_[address] = replier;
+           });
+}
+
+void Gossiper::Exchange(const Peer& peer, wire::GossipMessage& request, Duration timeout,
+                        Callback<NodeId, std::uint64_t> done) {
+  FinishMessage(request);
+  auto handle_reply = [this, peer, done = std::move(done)](Result<Incoming> incoming) mutable {
+    wire::GossipMessage reply;
+    if (incoming && incoming->ParseBody(reply)) {
+      view_.MergeMessage(reply, incoming->sender);
+      SendMissingEntries(peer, reply);
+      done(incoming->sender, reply.root_digest());
+    } else {
+      if (!incoming && seeds_.contains(peer.address) && runtime_.Now() >= next_warning_time_) {
+        next_warning_time_ = runtime_.Now() + kWarningInterval;
+        spdlog::warn("cannot reach seed {}: {}", peer.address, incoming.error().message());
+      }
+      done(NodeId{}, 0);
+    }
+    SchedulePush();
+  };
+  transport_.Call(peer, MessageType::kGossip, request, {}, timeout,
+                  guard_.Wrap(std::move(handle_reply)));
+}
+
+void Gossiper::SendMissingEntries(const Peer& peer, const wire::GossipMessage& reply) {
+  std::map<std::string_view, const wire::GossipEntry*> peer_entries;
+  for (const wire::GossipEntry& entry : reply.entries()) peer_entries[entry.key()] = &entry;
+  wire::GossipMessage message;
+  std::size_t entry_bytes = 0;
+  for (const std::uint32_t index : reply.listed_shards()) {
+    if (index >= GossipTable::kShardCount || entry_bytes >= kMaxEntryBytesPerMessage) break;
+    for (const GossipTable::Entry& entry : view_.table().shard(index)) {
+      const auto found = peer_entries.find(entry.first);
+      if (found == peer_entries.end() || FromWire(*found->second) != entry.second.value) {
+        entry_bytes += AddEntry(entry, message);
+      }
+    }
+  }
+  if (message.entries().empty()) return;
+  FinishMessage(message);
+  transport_.Send(peer, MessageType::kGossip, message, {});
+}
+
+void Gossiper::AddShardDigests(wire::GossipMessage& request) const {
+  const auto& digests = view_.table().shard_digests();
+  request.mutable_shard_digests()->Add(digests.begin(), digests.end());
+}
+
+void Gossiper::FinishMessage(wire::GossipMessage& message) {
+  message.set_cluster_id(ToInteger(view_.cluster_id()));
+  sent_messages_.Increment();
+  sent_bytes_.Increment(static_cast<double>(message.ByteSizeLong()));
+}
+
+}  // namespace rpstore

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "membership/cluster_view.h"
+
+namespace rpstore {
+
+// Keeps a ClusterView in step with those of other nodes, and detects their failures.
+//
+// A node calls four neighbors: its successor in id order, which makes the graph connected and
+// leaves no node unmonitored, and three random nodes, which make its diameter logarithmic. Each
+// neighbor is sent the changes that it has not acknowledged, in batches, and a heartbeat with load
+// samples every second. Digests are compared shard by shard only with a new neighbor, or when the
+// root digests keep differing. Suspected nodes and unknown seeds are probed, which heals
+// partitions.
+class Gossiper {
+ public:
+  Gossiper(Runtime& runtime, Transport& transport, Metrics& metrics, ClusterView& view,
+           const std::vector<std::string>& join_addresses);
+  ~Gossiper();
+
+  // Schedules a batch if the view has changes that some neighbor lacks.
+  void SchedulePush();
+
+ private:
+  struct Neighbor {
+    std::uint64_t acknowledged_sequence = 0;
+    TimePoint last_agreement_time;  // When the root digests last matched or were reconciled.
+    bool call_pending = false;
+    bool heartbeat_due = true;
+    bool reconciliation_due = true;
+    bool has_replied = false;
+    int failure_count = 0;        // Consecutive failed calls.
+    int idle_mismatch_count = 0;  // Consecutive differing root digests with nothing to push.
+  };
+
+  void HandleRequest(const Incoming& incoming);
+  void RunRound();
+  void SelectNeighbors();
+  bool NeedsCall(const Neighbor& neighbor) const;
+  void CallNeighbors();
+  void CallNeighbor(NodeId node, Neighbor& neighbor);
+  void CompareRootDigests(Neighbor& neighbor, std::uint64_t root_digest, bool was_idle);
+  void RecordFailure(NodeId node, Neighbor& neighbor);
+  void ProbeUnreachableAddresses();
+  void ProbeAddress(const std::string& address);
+  // Sends `request`, merges the reply, and sends back what the reply's shards lacked. `done`
+  // receives the replier and its root digest, or a zero id after a failure.
+  void Exchange(const Peer& peer, wire::GossipMessage& request, Duration timeout,
+                Callback<NodeId, std::uint64_t> done);
+  void SendMissingEntries(const Peer& peer, const wire::GossipMessage& reply);
+  void AddShardDigests(wire::GossipMessage& request) const;
+  void FinishMessage(wire::GossipMessage& message);
+
+  Runtime& runtime_;
+  Transport& transport_;
+  ClusterView& view_;
+  prometheus::Counter& sent_messages_;
+  prometheus::Counter& sent_bytes_;
+  prometheus::Gauge& entry_count_;
+  std::map<std::string, NodeId> seeds_;  // The node that last answered at each join address.
+  std::map<NodeId, Neighbor> neighbors_;
+  NodeId successor_{};
+  // The nodes that this one has suspected recently and has not reached since.
+  std::map<NodeId, TimePoint> suspicion_times_;
+  std::uint64_t round_count_ = 0;
+  TimePoint last_push_time_;
+  TimePoint next_warning_time_;
+  std::unique_ptr<Timer> push_timer_;
+  std::unique_ptr<Timer> round_timer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace rpstore

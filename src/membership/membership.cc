@@ -1,0 +1,190 @@
+#include "membership/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <deque>
+#include <utility>
+
+#include "base/error.h"
+#include "membership/cluster_view.h"
+#include "membership/gossiper.h"
+#include "membership/state_file.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t kViewFormatVersion = 1;
+// Node changes are saved at most this often. The cluster id and settings are saved at once.
+constexpr Duration kSaveInterval = 5s;
+constexpr Duration kForgetInterval = 2s;
+// A removed node stays listed for this long after it went down.
+constexpr Duration kRemovedNodeRetention = 60s;
+
+class GossipMembership final : public Membership {
+ public:
+  GossipMembership(Runtime& runtime, Transport& transport, Metrics& metrics,
+                   MembershipOptions options)
+      : runtime_(runtime),
+        transport_(transport),
+        join_addresses_(std::move(options.join_addresses)),
+        file_(runtime, options.directory + "/membership", kViewFormatVersion),
+        view_(runtime, options.self, [this](MembershipChange change) { RecordChange(change); }),
+        gossiper_(runtime, transport, metrics, view_, join_addresses_),
+        next_save_time_(runtime.Now()),
+        forget_timer_(
+            runtime.ScheduleRepeating(kForgetInterval, [this] { ForgetDepartedNodes(); })) {}
+
+  Status LoadView() {
+    wire::SavedView saved;
+    RP_RETURN_IF_ERROR(file_.Read(saved));
+    view_.Restore(saved);
+    return Status::Ok();
+  }
+
+  const NodeInfo& self() const override { return view_.self(); }
+  ClusterId cluster_id() const override { return view_.cluster_id(); }
+  const ClusterSettings& settings() const override { return view_.settings(); }
+  const std::map<NodeId, NodeInfo>& nodes() const override { return view_.nodes(); }
+  const std::map<GroupId, GroupRoute>& groups() const override { return view_.groups(); }
+  const std::set<std::string, std::less<>>& page_bounds() const override {
+    return view_.page_bounds();
+  }
+  bool IsGroupRetired(GroupId group) const override { return view_.IsGroupRetired(group); }
+  std::vector<std::string> GetJoinAddresses() const override { return join_addresses_; }
+
+  void AddListener(Callback<MembershipChange> listener) override {
+    listeners_.push_back(std::move(listener));
+  }
+
+  void PublishClusterId(ClusterId cluster_id, Callback<Status> done) override {
+    view_.AdoptClusterId(cluster_id);
+    file_.Write(view_.Save(), std::move(done));
+  }
+
+  Status PublishSetting(const std::string& name, const std::string& value) override {
+    RP_RETURN_IF_ERROR(view_.SetSetting(name, value));
+    gossiper_.SchedulePush();
+    return Status::Ok();
+  }
+
+  void PublishNodeMode(NodeId node, NodeMode mode) override {
+    view_.SetNodeMode(node, mode);
+    gossiper_.SchedulePush();
+    SaveView();
+  }
+
+  void PublishLoad(const NodeLoad& load) override { view_.SetOwnLoad(load); }
+
+  void SendLoad(const Peer& peer) override {
+    wire::GossipMessage message;
+    view_.AddLoadSamples(0, message);
+    transport_.Send(peer, MessageType::kGossip, message, {});
+  }
+
+  void PublishGroup(const GroupRoute& route) override {
+    view_.SetGroup(route);
+    gossiper_.SchedulePush();
+  }
+
+  void PublishGroupRetired(GroupId group) override {
+    view_.RetireGroup(group);
+    gossiper_.SchedulePush();
+  }
+
+  void PublishPageBound(const std::string& key, bool present) override {
+    view_.SetPageBound(key, present);
+    gossiper_.SchedulePush();
+  }
+
+ private:
+  void RecordChange(MembershipChange change) {
+    if (change == MembershipChange::kClusterId) transport_.SetClusterId(view_.cluster_id());
+    if (!pending_changes_.insert(change).second) return;
+    runtime_.Post(guard_.Wrap([this, change] {
+      pending_changes_.erase(change);
+      if (change == MembershipChange::kClusterId || change == MembershipChange::kSettings) {
+        SaveView();
+      } else if (change == MembershipChange::kNodes) {
+        ScheduleSave();
+      }
+      for (std::size_t index = 0; index < listeners_.size(); ++index) listeners_[index](change);
+    }));
+  }
+
+  void ScheduleSave() {
+    if (save_timer_) return;
+    const Duration delay = std::max(next_save_time_ - runtime_.Now(), Duration::zero());
+    save_timer_ = runtime_.Schedule(delay, [this] { SaveView(); });
+  }
+
+  void SaveView() {
+    next_save_time_ = runtime_.Now() + kSaveInterval;
+    file_.Write(view_.Save(), [this](const Status& status) {
+      if (status.ok()) return;
+      spdlog::warn("cannot save the membership view: {}", status.message());
+      ScheduleSave();
+    });
+    save_timer_.reset();
+  }
+
+  // Drops the down nodes that no group names and that were removed or lost their address to
+  // another node. Only the up node with the lowest id does so, to publish each tombstone once.
+  void ForgetDepartedNodes() {
+    const auto is_up = [](const auto& entry) { return entry.second.up; };
+    if (view_.suspects().empty() ||
+        std::find_if(nodes().begin(), nodes().end(), is_up)->first != self().peer.id ||
+        (cluster_id() != ClusterId{} && groups().empty())) {
+      return;
+    }
+    std::set<NodeId> departed;
+    for (const auto& [id, suspicion_time] : view_.suspects()) {
+      const NodeInfo& node = nodes().at(id);
+      const bool has_departed = node.mode >= NodeMode::kRemoved
+                                    ? runtime_.Now() - suspicion_time >= kRemovedNodeRetention
+                                    : IsNodeSuperseded(nodes(), node);
+      if (has_departed) departed.insert(id);
+    }
+    for (const auto& [group, route] : groups()) {
+      for (const Peer& member : route.members) departed.erase(member.id);
+    }
+    for (const NodeId node : departed) view_.ForgetNode(node);
+    gossiper_.SchedulePush();
+  }
+
+  Runtime& runtime_;
+  Transport& transport_;
+  const std::vector<std::string> join_addresses_;
+  std::deque<Callback<MembershipChange>> listeners_;
+  std::set<MembershipChange> pending_changes_;
+  CallbackGuard guard_;
+  StateFile file_;
+  ClusterView view_;
+  Gossiper gossiper_;
+  TimePoint next_save_time_;
+  std::unique_ptr<Timer> save_timer_;
+  std::unique_ptr<Timer> forget_timer_;
+};
+
+}  // namespace
+
+bool IsNodeSuperseded(const std::map<NodeId, NodeInfo>& nodes, const NodeInfo& node) {
+  return !node.up && std::any_of(nodes.begin(), nodes.end(), [&node](const auto& entry) {
+    return entry.second.up && entry.second.peer.address == node.peer.address;
+  });
+}
+
+Result<std::unique_ptr<Membership>> Membership::Start(Runtime& runtime, Transport& transport,
+                                                      Metrics& metrics, MembershipOptions options) {
+  Status status = runtime.file_system().CreateDirectories(options.directory);
+  if (!status.ok()) return MakeError(std::move(status));
+  auto membership =
+      std::make_unique<GossipMembership>(runtime, transport, metrics, std::move(options));
+  status = membership->LoadView();
+  if (!status.ok()) return MakeError(std::move(status));
+  return membership;
+}
+
+}  // namespace rpstore
