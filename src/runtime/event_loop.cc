@@ -1,0 +1,139 @@
+#include "runtime/event_loop.h"
+
+#include <spdlog/spdlog.h>
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/signal_set.hpp>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <cstdlib>
+#include <optional>
+#include <utility>
+
+#include "base/error.h"
+#include "runtime/posix_file_system.h"
+#include "runtime/reactor.h"
+#include "runtime/tcp/tcp_network.h"
+#include "runtime/worker_pool.h"
+
+namespace rpstore {
+namespace {
+
+// At nice 5 a background thread gets a quarter of a contended core: it yields to requests, but
+// flushes cannot starve.
+constexpr int kBackgroundNiceIncrement = 5;
+
+std::mt19937_64 CreateSeededGenerator() {
+  std::random_device device;
+  std::seed_seq seeds{device(), device(), device(), device(), device(), device()};
+  return std::mt19937_64(seeds);
+}
+
+class AsioEventLoop final : public EventLoop {
+ public:
+  AsioEventLoop(const EventLoopOptions& options, std::shared_ptr<const TlsContext> tls,
+                std::shared_ptr<TcpNetwork::Group> group)
+      : network_(reactor_, std::move(tls), std::move(group)),
+        pools_{
+            CreatePool("rpstore-log", 1, 0),
+            CreatePool("rpstore-read", options.foreground_workers, 0),
+            CreatePool("rpstore-compact", options.background_workers, kBackgroundNiceIncrement)} {}
+
+  ~AsioEventLoop() override {
+    for (auto& pool : pools_) pool = nullptr;
+    reactor_.DiscardTasks();
+  }
+
+  void Run() override {
+    const auto work_guard = boost::asio::make_work_guard(reactor_.get_executor());
+    reactor_.restart();
+    reactor_.run();
+  }
+
+  void Stop() override {
+    Post([this] {
+      reactor_.FinishIteration();
+      reactor_.stop();
+    });
+  }
+
+  void SetTerminationHandler(Task handler) override {
+    termination_handler_ = std::move(handler);
+    signals_.emplace(reactor_.get_executor(), SIGTERM, SIGINT);
+    WaitForSignal();
+  }
+
+  TimePoint Now() const override { return std::chrono::steady_clock::now(); }
+  WallTime GetWallTime() const override { return std::chrono::system_clock::now(); }
+  std::mt19937_64& random() override { return random_; }
+
+  void Post(Task task) override { boost::asio::post(reactor_.get_executor(), std::move(task)); }
+  void Defer(Task task) override { reactor_.Defer(std::move(task)); }
+
+  std::unique_ptr<Timer> Schedule(Duration delay, Task task) override {
+    return reactor_.StartTimer(delay, Duration::zero(), std::move(task));
+  }
+
+  std::unique_ptr<Timer> ScheduleRepeating(Duration period, Task task) override {
+    RP_CHECK(period > Duration::zero());
+    return reactor_.StartTimer(period, period, std::move(task));
+  }
+
+  void RunBlocking(WorkClass work_class, Task work, Task done) override {
+    const auto& pool = pools_[static_cast<std::size_t>(work_class)];
+    if (pool) pool->Submit(std::move(work), std::move(done));
+  }
+
+  FileSystem& file_system() override { return GetPosixFileSystem(); }
+  Network& network() override { return network_; }
+  void HitProbe(std::string_view /*name*/) override {}
+
+  void StopProcess(const Status& reason) override {
+    spdlog::critical("stopping the process: {}", reason.ToString());
+    spdlog::default_logger()->flush();
+    std::_Exit(EXIT_FAILURE);
+  }
+
+ private:
+  std::unique_ptr<WorkerPool> CreatePool(const char* name, std::size_t max_threads, int nice) {
+    return std::make_unique<WorkerPool>(*this, name, std::max<std::size_t>(max_threads, 1), nice);
+  }
+
+  void WaitForSignal() {
+    signals_->async_wait([this](boost::system::error_code error, int /*signal_number*/) {
+      if (error) return;
+      WaitForSignal();
+      termination_handler_();
+    });
+  }
+
+  Reactor reactor_;
+  std::mt19937_64 random_ = CreateSeededGenerator();
+  TcpNetwork network_;
+  std::optional<boost::asio::signal_set> signals_;
+  Task termination_handler_;
+  std::array<std::unique_ptr<WorkerPool>, 3> pools_;  // By WorkClass. Null during destruction.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<EventLoop>> EventLoop::Create(const EventLoopOptions& options) {
+  auto loops = CreateGroup(options, 1);
+  if (!loops) return MakeError(loops.error());
+  return std::move(loops->front());
+}
+
+Result<std::vector<std::unique_ptr<EventLoop>>> EventLoop::CreateGroup(
+    const EventLoopOptions& options, std::size_t loop_count) {
+  Result<std::shared_ptr<const TlsContext>> tls;
+  if (!options.tls_directory.empty()) tls = TlsContext::Load(options.tls_directory);
+  if (!tls) return MakeError(tls.error());
+  const auto group = std::make_shared<TcpNetwork::Group>();
+  std::vector<std::unique_ptr<EventLoop>> loops(loop_count);
+  for (auto& loop : loops) loop = std::make_unique<AsioEventLoop>(options, *tls, group);
+  return loops;
+}
+
+}  // namespace rpstore

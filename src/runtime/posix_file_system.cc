@@ -1,0 +1,200 @@
+#include "runtime/posix_file_system.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <filesystem>
+#include <fstream>
+#include <utility>
+
+#include "base/error.h"
+
+namespace rpstore {
+namespace {
+
+Status MakeFileStatus(std::string_view action, const std::string& path, std::error_code error) {
+  if (!error) return Status::Ok();
+  StatusCode code = StatusCode::kIoError;
+  if (error.value() == ENOENT) code = StatusCode::kNotFound;
+  if (error.value() == ENOSPC || error.value() == EDQUOT) code = StatusCode::kDiskFull;
+  return MakeStatus(code, "cannot {} {}: {}", action, path, error.message());
+}
+
+Status MakeErrnoStatus(std::string_view action, const std::string& path, int number = errno) {
+  return MakeFileStatus(action, path, {number, std::generic_category()});
+}
+
+class PosixFile final : public File {
+ public:
+  static Result<std::shared_ptr<PosixFile>> Open(const std::string& path, int flags) {
+    const int descriptor = TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, 0640));
+    if (descriptor < 0) return MakeError(MakeErrnoStatus("open", path));
+    return std::make_shared<PosixFile>(descriptor, path);
+  }
+
+  PosixFile(int descriptor, std::string path) : descriptor_(descriptor), path_(std::move(path)) {}
+  PosixFile(const PosixFile&) = delete;
+  PosixFile& operator=(const PosixFile&) = delete;
+  ~PosixFile() override { close(descriptor_); }
+
+  int descriptor() const { return descriptor_; }
+
+  Result<Slice> Read(std::uint64_t offset, std::size_t length) override {
+    const auto buffer = std::make_shared_for_overwrite<char[]>(length);
+    for (std::size_t filled = 0; filled < length;) {
+      const ssize_t count = TEMP_FAILURE_RETRY(
+          pread(descriptor_, buffer.get() + filled, length - filled, offset + filled));
+      if (count < 0) return MakeError(MakeErrnoStatus("read", path_));
+      if (count == 0) {
+        return MakeError(StatusCode::kCorruption, "{} ends before byte {}", path_, offset + length);
+      }
+      filled += count;
+    }
+    return Slice(buffer, {buffer.get(), length});
+  }
+
+  // Any failure is reported as a cache miss, so that the caller's Read diagnoses it.
+  Result<Slice> ReadCached(std::uint64_t offset, std::size_t length) override {
+    const auto buffer = std::make_shared_for_overwrite<char[]>(length);
+    const iovec target{buffer.get(), length};
+    if (preadv2(descriptor_, &target, 1, offset, RWF_NOWAIT) != static_cast<ssize_t>(length)) {
+      return MakeError(Status(StatusCode::kUnavailable, "not cached"));
+    }
+    return Slice(buffer, {buffer.get(), length});
+  }
+
+  Status Write(std::uint64_t offset, std::string_view bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t count =
+          TEMP_FAILURE_RETRY(pwrite(descriptor_, bytes.data(), bytes.size(), offset));
+      if (count < 0) return MakeErrnoStatus("write", path_);
+      bytes.remove_prefix(count);
+      offset += count;
+    }
+    return Status::Ok();
+  }
+
+  Status Sync() override {
+    return fdatasync(descriptor_) == 0 ? Status::Ok() : MakeErrnoStatus("sync", path_);
+  }
+
+  Result<std::uint64_t> GetSize() override {
+    struct stat attributes {};
+    if (fstat(descriptor_, &attributes) != 0) return MakeError(MakeErrnoStatus("stat", path_));
+    return attributes.st_size;
+  }
+
+ private:
+  const int descriptor_;
+  const std::string path_;
+};
+
+class PosixMapping final : public MappedFile {
+ public:
+  explicit PosixMapping(std::span<char> bytes) : bytes_(bytes) {}
+  PosixMapping(const PosixMapping&) = delete;
+  PosixMapping& operator=(const PosixMapping&) = delete;
+  ~PosixMapping() override { munmap(bytes_.data(), bytes_.size()); }
+
+  std::span<char> bytes() override { return bytes_; }
+
+ private:
+  const std::span<char> bytes_;
+};
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  Result<std::shared_ptr<File>> OpenFile(const std::string& path, OpenMode mode) override {
+    return PosixFile::Open(path, mode == OpenMode::kExisting ? O_RDWR : O_RDWR | O_CREAT | O_TRUNC);
+  }
+
+  Result<std::unique_ptr<MappedFile>> MapFile(const std::string& path,
+                                              std::size_t size_bytes) override {
+    const auto file = PosixFile::Open(path, O_RDWR | O_CREAT | O_NOFOLLOW);
+    if (!file) return MakeError(file.error());
+    const int descriptor = (*file)->descriptor();
+    // A store to an unallocated page of a full file system would raise SIGBUS.
+    if (const int error = posix_fallocate(descriptor, 0, size_bytes); error != 0) {
+      return MakeError(MakeErrnoStatus("allocate", path, error));
+    }
+    void* start = mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+    if (start == MAP_FAILED) {  // NOLINT(performance-no-int-to-ptr)
+      return MakeError(MakeErrnoStatus("map", path));
+    }
+    return std::make_unique<PosixMapping>(std::span(static_cast<char*>(start), size_bytes));
+  }
+
+  Result<std::shared_ptr<File>> LockFile(const std::string& path) override {
+    const auto file = PosixFile::Open(path, O_RDWR | O_CREAT);
+    if (!file || flock((*file)->descriptor(), LOCK_EX | LOCK_NB) == 0) return file;
+    if (errno != EWOULDBLOCK) return MakeError(MakeErrnoStatus("lock", path));
+    return MakeError(StatusCode::kUnavailable, "{} is locked by another process", path);
+  }
+
+  Status CreateDirectories(const std::string& path) override {
+    std::error_code error;
+    if (std::filesystem::is_directory(path, error)) return Status::Ok();
+    const std::string parent = GetParentDirectory(path);
+    if (parent != path) RP_RETURN_IF_ERROR(CreateDirectories(parent));
+    std::filesystem::create_directory(path, error);
+    RP_RETURN_IF_ERROR(MakeFileStatus("create directory", path, error));
+    return SyncDirectory(parent);
+  }
+
+  Result<std::vector<std::string>> ListDirectory(const std::string& path) override {
+    std::error_code error;
+    std::vector<std::string> names;
+    for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
+         entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+    if (error) return MakeError(MakeFileStatus("list", path, error));
+    std::sort(names.begin(), names.end());
+    return names;
+  }
+
+  Status Rename(const std::string& from, const std::string& to) override {
+    return rename(from.c_str(), to.c_str()) == 0 ? Status::Ok() : MakeErrnoStatus("rename", from);
+  }
+
+  Status Remove(const std::string& path) override {
+    std::error_code error;
+    std::filesystem::remove_all(path, error);
+    return MakeFileStatus("remove", path, error);
+  }
+
+  Status SyncDirectory(const std::string& path) override {
+    const auto directory = PosixFile::Open(path, O_RDONLY | O_DIRECTORY);
+    if (!directory) return directory.error();
+    return fsync((*directory)->descriptor()) == 0 ? Status::Ok() : MakeErrnoStatus("sync", path);
+  }
+
+  Result<DiskSpace> GetDiskSpace(const std::string& path) override {
+    std::error_code error;
+    const std::filesystem::space_info space = std::filesystem::space(path, error);
+    if (error) return MakeError(MakeFileStatus("measure", path, error));
+    return DiskSpace{space.capacity, space.available};
+  }
+
+  std::string GetBootId() override {
+    std::string boot_id;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+    RP_CHECK(!boot_id.empty());
+    return boot_id;
+  }
+};
+
+}  // namespace
+
+FileSystem& GetPosixFileSystem() {
+  static auto* const file_system = new PosixFileSystem();
+  return *file_system;
+}
+
+}  // namespace rpstore

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+
+#include <memory>
+#include <vector>
+
+#include "runtime/runtime.h"
+
+namespace rpstore {
+
+// An Asio event loop that works in iterations: the ready events, then the deferred tasks, then one
+// write per connection. Confined to one thread, except for boost::asio::post.
+class Reactor : public boost::asio::io_context {
+ public:
+  Reactor() : io_context(BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO) {}
+
+  void Defer(Task task);
+  // Runs `flush` after the deferred tasks of this iteration.
+  void DeferFlush(Task flush);
+  void FinishIteration();
+  // A zero `period` makes a one-shot timer.
+  std::unique_ptr<Timer> StartTimer(Duration delay, Duration period, Task task);
+  // Destroys every pending task and handler. The reactor cannot run afterwards.
+  void DiscardTasks();
+
+ private:
+  void ScheduleFinish();
+
+  bool finish_scheduled_ = false;
+  std::vector<Task> deferred_tasks_;
+  std::vector<Task> flush_tasks_;
+};
+
+}  // namespace rpstore

@@ -1,0 +1,68 @@
+#include "runtime/tcp/send_queue.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace rpstore {
+namespace {
+
+constexpr std::size_t kMinReferencedBytes = 1024;
+// Growing the tail beyond this size would copy too much.
+constexpr std::size_t kMaxTailBytes = 16384;
+// An empty queue keeps at most this much memory in each of its two buffers.
+constexpr std::size_t kMaxIdleCapacityBytes = 1024;
+
+}  // namespace
+
+void SendQueue::AppendCopy(std::string_view bytes) {
+  if (tail_.size() + bytes.size() > kMaxTailBytes) SealTail();
+  tail_.append(bytes);
+  size_bytes_ += bytes.size();
+}
+
+void SendQueue::AppendSlice(const Slice& slice) {
+  if (slice.size() < kMinReferencedBytes) return AppendCopy(slice.view());
+  SealTail();
+  slices_.push_back(slice);
+  size_bytes_ += slice.size();
+}
+
+void SendQueue::SealTail() {
+  if (!tail_.empty()) slices_.emplace_back(std::exchange(tail_, {}));
+}
+
+std::span<iovec> SendQueue::Peek(std::span<iovec> vectors) const {
+  const std::size_t slice_count = slices_.size() - first_slice_;
+  vectors = vectors.first(std::min(vectors.size(), slice_count + (tail_.empty() ? 0 : 1)));
+  for (std::size_t index = 0; index < vectors.size(); ++index) {
+    const std::string_view bytes =
+        index < slice_count ? slices_[first_slice_ + index].view() : std::string_view(tail_);
+    vectors[index] = {const_cast<char*>(bytes.data()), bytes.size()};
+  }
+  return vectors;
+}
+
+void SendQueue::Consume(std::size_t byte_count) {
+  size_bytes_ -= byte_count;
+  if (empty()) {
+    first_slice_ = 0;
+    slices_.clear();
+    tail_.clear();
+    if (slices_.capacity() * sizeof(Slice) > kMaxIdleCapacityBytes) slices_.shrink_to_fit();
+    if (tail_.capacity() > kMaxIdleCapacityBytes) tail_.shrink_to_fit();
+    return;
+  }
+  while (byte_count > 0) {
+    if (first_slice_ == slices_.size()) SealTail();
+    Slice& slice = slices_[first_slice_];
+    const std::size_t count = std::min(byte_count, slice.size());
+    byte_count -= count;
+    slice = count < slice.size() ? slice.GetSubslice(count) : Slice();
+    if (slice.empty()) ++first_slice_;
+  }
+  if (2 * first_slice_ > slices_.size()) {
+    slices_.erase(slices_.begin(), slices_.begin() + std::exchange(first_slice_, 0));
+  }
+}
+
+}  // namespace rpstore

@@ -1,0 +1,163 @@
+#include "runtime/tcp/tcp_network.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+#include <boost/asio/post.hpp>
+#include <boost/asio/read.hpp>
+
+#include <utility>
+
+#include "base/error.h"
+#include "runtime/address.h"
+
+namespace rpstore {
+namespace {
+
+using boost::asio::ip::tcp;
+using boost::system::error_code;
+
+constexpr Duration kPreambleTimeout = std::chrono::seconds(10);
+constexpr std::size_t kMaxSocketsAwaitingPreamble = 4096;
+constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
+
+class TcpConnection final : public Connection {
+ public:
+  explicit TcpConnection(std::shared_ptr<TcpStream> stream) : stream_(std::move(stream)) {}
+  ~TcpConnection() override { stream_->Close(); }
+
+  void Start(Callback<Slice> on_frame, Callback<Status> on_close) override {
+    stream_->SetCallbacks(std::move(on_frame), std::move(on_close));
+  }
+  void Send(std::string_view head, std::span<const Slice> tail) override {
+    stream_->Send(head, tail);
+  }
+  std::size_t GetQueuedBytes() const override { return stream_->GetQueuedBytes(); }
+  Role GetPeerRole() const override { return stream_->GetPeerRole(); }
+  std::string GetPeerAddress() const override { return stream_->peer_address(); }
+
+ private:
+  std::shared_ptr<TcpStream> stream_;
+};
+
+void RefuseSocket(TcpSocket socket, Preamble::Kind reason) {
+  error_code ignored;
+  socket.send(boost::asio::buffer(Preamble{.kind = reason}.GetBytes()), 0, ignored);
+}
+
+}  // namespace
+
+TcpNetwork::TcpNetwork(Reactor& reactor, std::shared_ptr<const TlsContext> tls,
+                       std::shared_ptr<Group> group)
+    : context_{reactor, std::move(tls)},
+      group_(std::move(group)),
+      acceptor_(reactor.get_executor()) {
+  group_->push_back(this);
+}
+
+Status TcpNetwork::Listen(const std::string& address,
+                          Callback<std::unique_ptr<Connection>> on_accept) {
+  const Result<NetworkAddress> parsed = ParseAddress(address);
+  if (!parsed) return parsed.error();
+  if (this == group_->front()) {
+    try {
+      const auto executor = context_.reactor.get_executor();
+      const auto endpoints = tcp::resolver(executor).resolve(
+          parsed->host, std::to_string(parsed->port), tcp::resolver::numeric_service);
+      acceptor_ = {executor, endpoints.begin()->endpoint()};
+    } catch (const boost::system::system_error& error) {
+      return MakeStatus(StatusCode::kUnavailable, "cannot listen on {}: {}", address,
+                        error.code().message());
+    }
+    fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
+    AcceptNext();
+  }
+  on_accept_ = std::move(on_accept);
+  return Status::Ok();
+}
+
+void TcpNetwork::StopListening() {
+  error_code ignored;
+  acceptor_.close(ignored);
+  accept_retry_timer_ = nullptr;
+  on_accept_ = nullptr;
+}
+
+std::unique_ptr<Connection> TcpNetwork::Connect(const std::string& address) {
+  auto stream = std::make_shared<TcpStream>(context_, /*accepted=*/false);
+  stream->Connect(address);
+  return std::make_unique<TcpConnection>(std::move(stream));
+}
+
+void TcpNetwork::AcceptNext() {
+  acceptor_.async_accept([this](error_code error, TcpSocket socket) {
+    if (error == boost::asio::error::operation_aborted || !acceptor_.is_open()) return;
+    if (error) {
+      spdlog::error("cannot accept a connection: {}", error.message());
+    } else {
+      ReadPreamble(std::move(socket));
+      if (sockets_awaiting_preamble_ < kMaxSocketsAwaitingPreamble) return AcceptNext();
+    }
+    accept_retry_timer_ =
+        context_.reactor.StartTimer(kAcceptRetryDelay, Duration::zero(), [this] { AcceptNext(); });
+  });
+}
+
+void TcpNetwork::ReadPreamble(TcpSocket socket) {
+  struct PendingSocket {
+    TcpSocket socket;
+    Preamble preamble;
+    std::unique_ptr<Timer> timer;
+  };
+  auto pending = std::make_shared<PendingSocket>(PendingSocket{std::move(socket)});
+  pending->timer =
+      context_.reactor.StartTimer(kPreambleTimeout, Duration::zero(), [&expired = pending->socket] {
+        error_code ignored;
+        expired.cancel(ignored);
+        expired.shutdown(tcp::socket::shutdown_both, ignored);
+      });
+  ++sockets_awaiting_preamble_;
+  boost::asio::async_read(pending->socket,
+                          boost::asio::buffer(&pending->preamble, sizeof(Preamble)),
+                          [this, pending](error_code error, std::size_t /*byte_count*/) {
+                            --sockets_awaiting_preamble_;
+                            if (!error) RouteSocket(std::move(pending->socket), pending->preamble);
+                          });
+}
+
+void TcpNetwork::RouteSocket(TcpSocket socket, const Preamble& preamble) {
+  using Kind = Preamble::Kind;
+  error_code error;
+  const tcp::endpoint peer = socket.remote_endpoint(error);
+  if (error) return;
+  if (preamble.magic != Preamble::kMagic) {
+    return spdlog::error("closed the connection with {}: it does not use the rpstore protocol",
+                         peer.address().to_string());
+  }
+  if (preamble.kind != (context_.tls ? Kind::kTlsRequest : Kind::kPlainRequest)) {
+    return RefuseSocket(std::move(socket),
+                        context_.tls ? Kind::kTlsRequired : Kind::kTlsUnsupported);
+  }
+  if (preamble.loop_index >= group_->size()) {
+    return RefuseSocket(std::move(socket), Kind::kNoSuchLoop);
+  }
+  TcpNetwork* target = (*group_)[preamble.loop_index];
+  if (target == this) return AdoptSocket(std::move(socket));
+  const auto executor = target->context_.reactor.get_executor();
+  boost::asio::post(executor, [target, executor, peer, descriptor = socket.release(error)] {
+    TcpSocket moved_socket(executor);
+    error_code assign_error;
+    moved_socket.assign(peer.protocol(), descriptor, assign_error);
+    if (!assign_error) return target->AdoptSocket(std::move(moved_socket));
+    close(descriptor);
+  });
+}
+
+void TcpNetwork::AdoptSocket(TcpSocket socket) {
+  if (!on_accept_) return RefuseSocket(std::move(socket), Preamble::Kind::kNoSuchLoop);
+  auto stream = std::make_shared<TcpStream>(context_, /*accepted=*/true);
+  stream->Adopt(std::move(socket));
+  on_accept_(std::make_unique<TcpConnection>(std::move(stream)));
+}
+
+}  // namespace rpstore

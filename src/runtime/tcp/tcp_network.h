@@ -1,0 +1,43 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "runtime/network.h"
+#include "runtime/tcp/tcp_stream.h"
+
+namespace rpstore {
+
+// The Network of one event loop. The first loop of a group owns the listening socket: it reads each
+// connection's preamble, and passes the socket to the loop that the preamble names.
+class TcpNetwork final : public Network {
+ public:
+  // Constant once the loops run.
+  using Group = std::vector<TcpNetwork*>;
+
+  // Appends this network to `group`. `tls` may be null.
+  TcpNetwork(Reactor& reactor, std::shared_ptr<const TlsContext> tls, std::shared_ptr<Group> group);
+
+  Status Listen(const std::string& address,
+                Callback<std::unique_ptr<Connection>> on_accept) override;
+  void StopListening() override;
+  std::unique_ptr<Connection> Connect(const std::string& address) override;
+
+ private:
+  void AcceptNext();
+  void ReadPreamble(TcpSocket socket);
+  void RouteSocket(TcpSocket socket, const Preamble& preamble);
+  void AdoptSocket(TcpSocket socket);
+
+  TcpContext context_;
+  std::shared_ptr<Group> group_;
+  boost::asio::basic_socket_acceptor<boost::asio::ip::tcp, Reactor::executor_type> acceptor_;
+  Callback<std::unique_ptr<Connection>> on_accept_;
+  std::unique_ptr<Timer> accept_retry_timer_;
+  std::size_t sockets_awaiting_preamble_ = 0;
+};
+
+}  // namespace rpstore

@@ -1,0 +1,278 @@
+#include "runtime/tcp/tcp_stream.h"
+
+#include <fcntl.h>
+#include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+#include <boost/asio/post.hpp>
+
+#include <array>
+#include <cerrno>
+#include <cstring>
+#include <system_error>
+#include <utility>
+
+#include "base/error.h"
+#include "runtime/address.h"
+
+namespace rpstore {
+namespace {
+
+using boost::asio::ip::tcp;
+using boost::system::error_code;
+
+constexpr Duration kConnectTimeout = std::chrono::seconds(3);
+constexpr std::chrono::seconds kIncompleteFrameTimeout{60};
+constexpr std::size_t kMaxIncompleteFrameBytes = std::size_t{512} << 20;
+// Encrypting in steps lets the peer decrypt one step while this side encrypts the next.
+constexpr std::size_t kEncryptionStepBytes = std::size_t{128} << 10;
+
+void ConfigureSocket(int descriptor) {
+  const auto set_option = [descriptor](int level, int name, int value) {
+    setsockopt(descriptor, level, name, &value, sizeof(value));
+  };
+  fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  // A restarting server can then bind its port even if this socket took it as an ephemeral port.
+  set_option(SOL_SOCKET, SO_REUSEADDR, 1);
+  // Ends a connection whose peer neither acknowledges nor reads. It also caps the retransmission
+  // backoff, which would otherwise outlast a partition by minutes.
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, 6000);
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 120);
+}
+
+}  // namespace
+
+TcpStream::TcpStream(TcpContext& context, bool accepted)
+    : context_(context), accepted_(accepted), socket_(context.reactor.get_executor()) {
+  if (!context.tls) return;
+  tls_.emplace(*context.tls, accepted,
+               [this](std::string_view ciphertext) { socket_queue_.AppendCopy(ciphertext); });
+}
+
+void TcpStream::Connect(const std::string& address) {
+  peer_address_ = address;
+  const Result<NetworkAddress> parsed = ParseAddress(address);
+  deadline_timer_ = context_.reactor.StartTimer(
+      parsed ? kConnectTimeout : Duration::zero(), Duration::zero(),
+      [this, reason = parsed ? "Connection timed out" : parsed.error().message()] {
+        Fail(StatusCode::kUnavailable, reason);
+      });
+  if (!parsed) return;
+  const auto kind = tls_ ? Preamble::Kind::kTlsRequest : Preamble::Kind::kPlainRequest;
+  socket_queue_.AppendCopy(Preamble{.kind = kind, .loop_index = parsed->loop_index}.GetBytes());
+
+  error_code not_numeric;
+  const auto ip_address = boost::asio::ip::make_address(parsed->host, not_numeric);
+  if (!not_numeric) return ConnectToEndpoint({tcp::endpoint(ip_address, parsed->port)});
+  auto resolver = std::make_shared<tcp::resolver>(context_.reactor.get_executor());
+  resolver->async_resolve(
+      parsed->host, std::to_string(parsed->port), tcp::resolver::numeric_service,
+      [self = shared_from_this(), resolver](error_code error,
+                                            const tcp::resolver::results_type& results) {
+        if (self->state_ == State::kClosed) return;
+        if (error) return self->Fail(StatusCode::kUnavailable, error.message());
+        self->ConnectToEndpoint(std::vector<tcp::endpoint>(results.begin(), results.end()));
+      });
+}
+
+// Tries the first of `endpoints`, and the others if that fails.
+void TcpStream::ConnectToEndpoint(std::vector<tcp::endpoint> endpoints) {
+  const tcp::endpoint endpoint = endpoints.front();
+  endpoints.erase(endpoints.begin());
+  error_code open_error;  // async_connect opens the socket again and reports the error.
+  socket_.close(open_error);
+  socket_.open(endpoint.protocol(), open_error);
+  if (!open_error) ConfigureSocket(socket_.native_handle());
+  socket_.async_connect(
+      endpoint, [self = shared_from_this(), endpoints = std::move(endpoints)](error_code error) {
+        if (self->state_ == State::kClosed) return;
+        if (!error) return self->StartTransfer();
+        if (!endpoints.empty()) return self->ConnectToEndpoint(endpoints);
+        self->Fail(StatusCode::kUnavailable, error.message());
+      });
+}
+
+void TcpStream::Adopt(TcpSocket socket) {
+  socket_ = std::move(socket);
+  error_code ignored;
+  const tcp::endpoint peer = socket_.remote_endpoint(ignored);
+  peer_address_ = NetworkAddress{peer.address().to_string(), peer.port()}.ToString();
+  ConfigureSocket(socket_.native_handle());
+  socket_queue_.AppendCopy(Preamble{.kind = Preamble::Kind::kAccepted}.GetBytes());
+  StartTransfer();
+}
+
+void TcpStream::StartTransfer() {
+  state_ = State::kOpen;
+  deadline_timer_ = nullptr;
+  if (tls_ && !accepted_) {
+    const Result<std::size_t> started = tls_->Decrypt({});  // Queues the ClientHello.
+    if (!started) return Fail(started.error().code(), started.error().message());
+  }
+  ScheduleFlush();
+  WaitUntilReadable();
+}
+
+void TcpStream::SetCallbacks(Callback<Slice> on_frame, Callback<Status> on_close) {
+  on_frame_ = std::move(on_frame);
+  on_close_ = std::move(on_close);
+}
+
+// Waiting for readiness, rather than for data, leaves an idle connection without a buffer.
+void TcpStream::WaitUntilReadable() {
+  socket_.async_wait(tcp::socket::wait_read, [self = shared_from_this()](error_code) {
+    if (self->state_ == State::kOpen) self->ReadSocket();
+    if (self->state_ == State::kOpen) self->WaitUntilReadable();
+  });
+}
+
+void TcpStream::ReadSocket() {
+  const std::span<char> buffer =
+      tls_ ? std::span(context_.ciphertext_scratch.get(), TcpContext::kScratchBytes)
+           : reader_.SelectBuffer({context_.plaintext_scratch.get(), TcpContext::kScratchBytes});
+  const ssize_t count = recv(socket_.native_handle(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
+  if (count <= 0) {
+    const bool never_established = tls_ && !tls_->IsEstablished();
+    return Fail(never_established ? StatusCode::kUnavailable : StatusCode::kOutcomeUnknown,
+                count == 0 ? "Connection closed by peer" : std::generic_category().message(errno));
+  }
+  Status status = ConsumeBytes(std::string_view(buffer.data(), count));
+  if (status.ok() && accepted_) status = TrackIncompleteFrame();
+  for (Slice& frame : context_.received_frames) {
+    if (state_ == State::kOpen) on_frame_(std::move(frame));
+  }
+  context_.received_frames.clear();
+  if (status.ok()) return;
+  if (accepted_)
+    spdlog::error("closed the connection with {}: {}", peer_address_, status.message());
+  Fail(status.code(), status.message());
+}
+
+Status TcpStream::ConsumeBytes(std::string_view bytes) {
+  if (!accepted_ && received_preamble_.size() < sizeof(Preamble)) {
+    RP_RETURN_IF_ERROR(ConsumePreamble(bytes));
+  }
+  if (!tls_) return reader_.Consume(bytes, context_.received_frames);
+  if (!tls_->IsEstablished()) ScheduleFlush();
+  tls_->SetReceivedCiphertext(bytes);
+  while (true) {
+    const std::span<char> buffer =
+        reader_.SelectBuffer({context_.plaintext_scratch.get(), TcpContext::kScratchBytes});
+    const Result<std::size_t> count = tls_->Decrypt(buffer);
+    if (!count) return count.error();
+    if (*count == 0) return Status::Ok();
+    RP_RETURN_IF_ERROR(reader_.Consume({buffer.data(), *count}, context_.received_frames));
+  }
+}
+
+Status TcpStream::ConsumePreamble(std::string_view& bytes) {
+  const std::string_view part = bytes.substr(0, sizeof(Preamble) - received_preamble_.size());
+  received_preamble_.append(part);
+  bytes.remove_prefix(part.size());
+  if (received_preamble_.size() < sizeof(Preamble)) return Status::Ok();
+  const auto has_kind = [this](Preamble::Kind kind) {
+    return received_preamble_ == Preamble{.kind = kind}.GetBytes();
+  };
+  if (has_kind(Preamble::Kind::kAccepted)) return Status::Ok();
+  if (has_kind(Preamble::Kind::kTlsRequired)) {
+    return {StatusCode::kPermissionDenied, "the server requires TLS: give a TLS directory"};
+  }
+  if (has_kind(Preamble::Kind::kTlsUnsupported)) {
+    return {StatusCode::kPermissionDenied, "the server does not use TLS"};
+  }
+  return {StatusCode::kUnavailable, has_kind(Preamble::Kind::kNoSuchLoop)
+                                        ? "the server has no such event loop"
+                                        : "the peer is not an rpstore server"};
+}
+
+// Bounds the time and the memory that slow senders can occupy.
+Status TcpStream::TrackIncompleteFrame() {
+  context_.incomplete_frame_bytes += reader_.GetBufferBytes();
+  context_.incomplete_frame_bytes -=
+      std::exchange(incomplete_frame_bytes_, reader_.GetBufferBytes());
+  if (!context_.received_frames.empty()) deadline_timer_ = nullptr;
+  if (incomplete_frame_bytes_ == 0 || deadline_timer_) return Status::Ok();
+  if (context_.incomplete_frame_bytes > kMaxIncompleteFrameBytes) {
+    return MakeStatus(StatusCode::kOutcomeUnknown, "incomplete frames exceed {} bytes in total",
+                      kMaxIncompleteFrameBytes);
+  }
+  deadline_timer_ = context_.reactor.StartTimer(kIncompleteFrameTimeout, Duration::zero(), [this] {
+    Fail(StatusCode::kOutcomeUnknown, "a frame stayed incomplete past its timeout");
+  });
+  return Status::Ok();
+}
+
+void TcpStream::Send(std::string_view head, std::span<const Slice> tail) {
+  if (state_ == State::kClosed) return;
+  std::size_t frame_bytes = head.size();
+  for (const Slice& slice : tail) frame_bytes += slice.size();
+  RP_CHECK(frame_bytes <= kMaxFrameBytes);
+  const boost::endian::little_uint32_t prefix = frame_bytes;
+  SendQueue& queue = tls_ ? plaintext_queue_ : socket_queue_;
+  queue.AppendCopy({reinterpret_cast<const char*>(prefix.data()), sizeof(prefix)});
+  queue.AppendCopy(head);
+  for (const Slice& slice : tail) queue.AppendSlice(slice);
+  ScheduleFlush();
+}
+
+void TcpStream::ScheduleFlush() {
+  if (state_ != State::kOpen || std::exchange(flush_pending_, true)) return;
+  context_.reactor.DeferFlush([self = shared_from_this()] { self->Flush(); });
+}
+
+// After an error, only shuts the socket down. The read side then delivers what the peer had already
+// sent, which may explain the error, and reports the failure.
+void TcpStream::Flush() {
+  while (state_ == State::kOpen) {
+    if (tls_ && !EncryptQueuedBytes().ok()) break;
+    if (socket_queue_.empty()) {
+      flush_pending_ = false;
+      return;
+    }
+    std::array<iovec, IOV_MAX> storage;
+    const std::span<iovec> vectors = socket_queue_.Peek(storage);
+    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+    const ssize_t count = sendmsg(socket_.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (count < 0 && errno != EAGAIN && errno != EINTR) break;
+    if (count < 0) {
+      return socket_.async_wait(tcp::socket::wait_write,
+                                [self = shared_from_this()](error_code) { self->Flush(); });
+    }
+    socket_queue_.Consume(count);
+  }
+  error_code ignored;
+  socket_.shutdown(tcp::socket::shutdown_both, ignored);
+}
+
+Status TcpStream::EncryptQueuedBytes() {
+  while (tls_->IsEstablished() && !plaintext_queue_.empty() &&
+         socket_queue_.size() < kEncryptionStepBytes) {
+    iovec first;
+    plaintext_queue_.Peek({&first, 1});
+    const std::size_t count = std::min(first.iov_len, kEncryptionStepBytes);
+    RP_RETURN_IF_ERROR(tls_->Encrypt({static_cast<const char*>(first.iov_base), count}));
+    plaintext_queue_.Consume(count);
+  }
+  return Status::Ok();
+}
+
+void TcpStream::Close() {
+  if (state_ == State::kOpen) Flush();
+  state_ = State::kClosed;
+  deadline_timer_ = nullptr;
+  context_.incomplete_frame_bytes -= std::exchange(incomplete_frame_bytes_, 0);
+  error_code ignored;
+  socket_.close(ignored);
+}
+
+void TcpStream::Fail(StatusCode code, std::string_view reason) {
+  if (state_ == State::kClosed) return;
+  const auto self = shared_from_this();  // `on_close_` may release the last other reference.
+  Close();
+  if (on_close_) on_close_(MakeStatus(code, "{}: {}", peer_address_, reason));
+}
+
+}  // namespace rpstore

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "runtime/reactor.h"
+#include "runtime/tcp/frame_reader.h"
+#include "runtime/tcp/preamble.h"
+#include "runtime/tcp/send_queue.h"
+#include "runtime/tls/tls_session.h"
+
+namespace rpstore {
+
+using TcpSocket = boost::asio::basic_stream_socket<boost::asio::ip::tcp, Reactor::executor_type>;
+
+// What the streams of one event loop share.
+struct TcpContext {
+  static constexpr std::size_t kScratchBytes = std::size_t{128} << 10;
+
+  Reactor& reactor;
+  std::shared_ptr<const TlsContext> tls;  // Null without TLS.
+  std::unique_ptr<char[]> plaintext_scratch = std::make_unique_for_overwrite<char[]>(kScratchBytes);
+  std::unique_ptr<char[]> ciphertext_scratch =
+      std::make_unique_for_overwrite<char[]>(kScratchBytes);
+  std::vector<Slice> received_frames;
+  // The total size of the incomplete frames of accepted connections.
+  std::size_t incomplete_frame_bytes = 0;
+};
+
+// The state of one Connection over TCP, with or without TLS. Pending socket operations share its
+// ownership. The public methods follow the contract of Connection.
+class TcpStream : public std::enable_shared_from_this<TcpStream> {
+ public:
+  TcpStream(TcpContext& context, bool accepted);
+
+  // Exactly one of these two is called. The client's preamble has been read from `socket`.
+  void Connect(const std::string& address);
+  void Adopt(TcpSocket socket);
+
+  void SetCallbacks(Callback<Slice> on_frame, Callback<Status> on_close);
+  void Send(std::string_view head, std::span<const Slice> tail);
+  // Writes what the socket takes without blocking, closes it and stops the callbacks.
+  void Close();
+
+  std::size_t GetQueuedBytes() const { return plaintext_queue_.size() + socket_queue_.size(); }
+  Role GetPeerRole() const { return tls_ ? tls_->GetPeerRole() : Role::kNode; }
+  const std::string& peer_address() const { return peer_address_; }
+
+ private:
+  enum class State : std::uint8_t { kConnecting, kOpen, kClosed };
+
+  void ConnectToEndpoint(std::vector<boost::asio::ip::tcp::endpoint> endpoints);
+  void StartTransfer();
+  void WaitUntilReadable();
+  void ReadSocket();
+  Status ConsumeBytes(std::string_view bytes);
+  Status ConsumePreamble(std::string_view& bytes);
+  Status TrackIncompleteFrame();
+  void ScheduleFlush();
+  void Flush();
+  Status EncryptQueuedBytes();
+  void Fail(StatusCode code, std::string_view reason);
+
+  TcpContext& context_;
+  const bool accepted_;
+  TcpSocket socket_;
+  std::string peer_address_;
+  State state_ = State::kConnecting;
+  Callback<Slice> on_frame_;
+  Callback<Status> on_close_;
+  std::unique_ptr<Timer> deadline_timer_;  // For connecting, then for an incomplete frame.
+  std::optional<TlsSession> tls_;
+
+  std::string received_preamble_;
+  FrameReader reader_;
+  std::size_t incomplete_frame_bytes_ = 0;  // This stream's share of the context's total.
+
+  SendQueue plaintext_queue_;  // Awaits encryption. Unused without TLS.
+  SendQueue socket_queue_;
+  bool flush_pending_ = false;  // A flush is deferred, or waits for the socket.
+};
+
+}  // namespace rpstore

@@ -1,0 +1,78 @@
+#include "runtime/tls/tls_context.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <array>
+#include <system_error>
+
+#include "base/error.h"
+
+namespace rpstore {
+namespace {
+
+void ConfigurePolicy(SSL_CTX* context) {
+  RP_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
+  RP_CHECK(SSL_CTX_set_ciphersuites(context,
+                                    "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:"
+                                    "TLS_CHACHA20_POLY1305_SHA256") == 1);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  // Both sides already have the authority's certificate, so it is not sent.
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context, 0);
+}
+
+}  // namespace
+
+Result<std::shared_ptr<const TlsContext>> TlsContext::Load(const std::string& directory) {
+  auto result = std::make_shared<TlsContext>();
+  result->context_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = result->native_handle();
+  RP_CHECK(context != nullptr);
+  ConfigurePolicy(context);
+
+  const std::string authority_path = directory + "/" + kAuthorityCertificateFile;
+  const std::string certificate_path = directory + "/" + kCertificateFile;
+  const std::string key_path = directory + "/" + kPrivateKeyFile;
+  const auto make_error = [](const std::string& path, const std::string& reason) {
+    return MakeError(StatusCode::kInvalidArgument, "cannot use {}: {}", path, reason);
+  };
+  if (SSL_CTX_load_verify_file(context, authority_path.c_str()) != 1) {
+    return make_error(authority_path, TakeOpenSslError());
+  }
+  if (SSL_CTX_use_certificate_chain_file(context, certificate_path.c_str()) != 1 ||
+      SSL_CTX_build_cert_chain(
+          context, SSL_BUILD_CHAIN_FLAG_UNTRUSTED | SSL_BUILD_CHAIN_FLAG_NO_ROOT) != 1) {
+    return make_error(certificate_path, TakeOpenSslError());
+  }
+  if (SSL_CTX_use_PrivateKey_file(context, key_path.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context) != 1) {
+    return make_error(key_path, TakeOpenSslError());
+  }
+  const std::optional<Role> role = GetCertificateRole(SSL_CTX_get0_certificate(context));
+  if (!role) return make_error(certificate_path, "its OU is not node, admin, writer or reader");
+  result->role_ = *role;
+  return result;
+}
+
+std::optional<Role> GetCertificateRole(const X509* certificate) {
+  if (certificate == nullptr) return std::nullopt;
+  std::array<char, 64> unit{};
+  const int length = X509_NAME_get_text_by_NID(
+      X509_get_subject_name(certificate), NID_organizationalUnitName, unit.data(), unit.size());
+  return length < 0 ? std::nullopt : ParseRole(std::string_view(unit.data(), length));
+}
+
+std::string TakeOpenSslError() {
+  const char* detail = "";
+  const auto code = ERR_peek_error_data(&detail, nullptr);
+  const char* reason = ERR_reason_error_string(code);
+  std::string message = reason == nullptr ? "the TLS session ended" : reason;
+  if (*detail != '\0') message += fmt::format(" ({})", detail);
+  if (ERR_SYSTEM_ERROR(code)) message = std::generic_category().message(ERR_GET_REASON(code));
+  ERR_clear_error();
+  return message;
+}
+
+}  // namespace rpstore

@@ -1,0 +1,101 @@
+#include "runtime/tls/tls_session.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <utility>
+
+#include "base/error.h"
+
+namespace rpstore {
+namespace {
+
+// In TLS 1.3 the client finishes its handshake before the server has checked its certificate, so a
+// rejection arrives later, as one of these alerts.
+bool IsCertificateAlert(int reason) {
+  return (reason >= SSL_R_SSLV3_ALERT_BAD_CERTIFICATE &&
+          reason <= SSL_R_SSLV3_ALERT_CERTIFICATE_UNKNOWN) ||
+         reason == SSL_R_TLSV1_ALERT_UNKNOWN_CA || reason == SSL_R_TLSV1_ALERT_DECRYPT_ERROR;
+}
+
+}  // namespace
+
+// Unlike a memory BIO, this one holds no buffer of its own.
+const BIO_METHOD* TlsSession::GetBioMethod() {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* created = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "rpstore");
+    BIO_meth_set_write(created, [](BIO* bio, const char* bytes, int length) {
+      static_cast<TlsSession*>(BIO_get_data(bio))->write_ciphertext_({bytes, bytes + length});
+      return length;
+    });
+    BIO_meth_set_read(created, [](BIO* bio, char* buffer, int capacity) {
+      std::string_view& received = static_cast<TlsSession*>(BIO_get_data(bio))->received_;
+      const std::size_t count = received.copy(buffer, capacity);
+      received.remove_prefix(count);
+      BIO_clear_retry_flags(bio);
+      if (count > 0) return static_cast<int>(count);
+      BIO_set_retry_read(bio);
+      return -1;
+    });
+    BIO_meth_set_ctrl(created, [](BIO*, int command, long, void*) {
+      return command == BIO_CTRL_FLUSH ? 1L : 0L;
+    });
+    return created;
+  }();
+  return method;
+}
+
+TlsSession::TlsSession(const TlsContext& context, bool is_server,
+                       Callback<std::string_view> write_ciphertext)
+    : ssl_(SSL_new(context.native_handle()), SSL_free),
+      write_ciphertext_(std::move(write_ciphertext)) {
+  BIO* bio = BIO_new(GetBioMethod());
+  RP_CHECK(ssl_ && bio != nullptr);
+  BIO_set_data(bio, this);
+  SSL_set_bio(ssl_.get(), bio, bio);
+  (is_server ? SSL_set_accept_state : SSL_set_connect_state)(ssl_.get());
+}
+
+Status TlsSession::AdvanceHandshake() {
+  ERR_clear_error();
+  if (const int result = SSL_do_handshake(ssl_.get()); result != 1) {
+    if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return Status::Ok();
+    std::string reason = TakeOpenSslError();
+    if (const auto verdict = SSL_get_verify_result(ssl_.get()); verdict != X509_V_OK) {
+      reason += fmt::format(": {}", X509_verify_cert_error_string(verdict));
+    }
+    return MakeStatus(StatusCode::kPermissionDenied, "TLS handshake failed: {}", reason);
+  }
+  const std::optional<Role> role = GetCertificateRole(SSL_get0_peer_certificate(ssl_.get()));
+  if (!role) return {StatusCode::kPermissionDenied, "the peer's certificate names no role"};
+  if (SSL_is_server(ssl_.get()) == 0 && role != Role::kNode) {
+    return {StatusCode::kPermissionDenied, "the server's certificate does not have the role node"};
+  }
+  peer_role_ = role;
+  return Status::Ok();
+}
+
+Result<std::size_t> TlsSession::Decrypt(std::span<char> buffer) {
+  if (!IsEstablished()) {
+    if (Status status = AdvanceHandshake(); !status.ok()) return MakeError(std::move(status));
+  }
+  if (!IsEstablished() || (received_.empty() && SSL_pending(ssl_.get()) == 0)) return 0;
+  ERR_clear_error();
+  if (std::size_t count = 0; SSL_read_ex(ssl_.get(), buffer.data(), buffer.size(), &count) == 1) {
+    received_plaintext_ = true;
+    return count;
+  }
+  if (SSL_get_error(ssl_.get(), 0) == SSL_ERROR_WANT_READ) return 0;
+  const bool rejected =
+      !received_plaintext_ && IsCertificateAlert(ERR_GET_REASON(ERR_peek_error()));
+  return MakeError(rejected ? StatusCode::kPermissionDenied : StatusCode::kOutcomeUnknown,
+                   "TLS error: {}", TakeOpenSslError());
+}
+
+Status TlsSession::Encrypt(std::string_view plaintext) {
+  std::size_t count = 0;
+  if (SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &count) == 1) return {};
+  return MakeStatus(StatusCode::kOutcomeUnknown, "TLS error: {}", TakeOpenSslError());
+}
+
+}  // namespace rpstore

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <openssl/bio.h>
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "base/callback.h"
+#include "runtime/tls/tls_context.h"
+
+namespace rpstore {
+
+// One end of a TLS connection. Performs no I/O, so the caller batches system calls as it does
+// without TLS.
+class TlsSession {
+ public:
+  // `write_ciphertext` receives the bytes to send to the peer.
+  TlsSession(const TlsContext& context, bool is_server,
+             Callback<std::string_view> write_ciphertext);
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
+
+  // `bytes` must stay valid until Decrypt returns 0 or fails.
+  void SetReceivedCiphertext(std::string_view bytes) { received_ = bytes; }
+  // Advances the handshake, then decrypts into `buffer`. Returns the number of bytes, which is 0
+  // once the ciphertext is used up. Fails with kPermissionDenied if either side rejected the
+  // handshake, so that no plaintext was delivered, and with kOutcomeUnknown otherwise.
+  Result<std::size_t> Decrypt(std::span<char> buffer);
+  // Requires IsEstablished().
+  Status Encrypt(std::string_view plaintext);
+
+  // Whether the peer has proved a certificate with a role. A server's role must be kNode.
+  bool IsEstablished() const { return peer_role_.has_value(); }
+  Role GetPeerRole() const { return peer_role_.value_or(Role::kReader); }
+
+ private:
+  static const BIO_METHOD* GetBioMethod();
+  Status AdvanceHandshake();
+
+  std::shared_ptr<SSL> ssl_;
+  Callback<std::string_view> write_ciphertext_;
+  std::string_view received_;
+  std::optional<Role> peer_role_;
+  bool received_plaintext_ = false;
+};
+
+}  // namespace rpstore

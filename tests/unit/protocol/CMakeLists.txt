@@ -1,0 +1,1 @@
+rpstore_add_test(protocol rpstore_protocol rpstore_simulated_runtime)

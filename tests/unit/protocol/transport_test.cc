@@ -1,0 +1,241 @@
+#include "protocol/transport.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <optional>
+
+#include "protocol/client.pb.h"
+#include "protocol/frame.h"
+#include "simulated_runtime/recording_endpoint.h"
+#include "simulated_runtime/world.h"
+
+namespace rpstore {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+constexpr NodeId kServerId{11};
+
+wire::Range MakeBody(const std::string& text) {
+  wire::Range body;
+  body.set_low(text);
+  return body;
+}
+
+class TransportTest : public testing::Test {
+ protected:
+  TransportTest() {
+    StartServer({.self = kServerId});
+    client_.AddDisconnectListener([this](NodeId node) { disconnected_nodes_.push_back(node); });
+  }
+
+  static Transport& StartTransport(SimulatedMachine& machine, const TransportOptions& options) {
+    return machine.Own(Transport::Create(machine.StartProcess(), options));
+  }
+
+  // The server echoes the body and attachment of every kWrite.
+  void StartServer(const TransportOptions& options) {
+    server_machine_.Crash();
+    server_ = &StartTransport(server_machine_, options);
+    ASSERT_TRUE(server_->Listen(peer_.address).ok());
+    server_->SetHandler(MessageType::kWrite, [this](Incoming request) {
+      wire::Range body;
+      ASSERT_TRUE(request.ParseBody(body));
+      ++delivery_counts_[body.low()];
+      last_sender_ = request.sender;
+      server_->Reply(request.reply_token, body, {&request.attachment, 1});
+    });
+  }
+
+  Result<Incoming> CallServer(Transport& caller, const std::string& text = "request",
+                              const SendOptions& options = {}) {
+    std::optional<Result<Incoming>> result;
+    caller.Call(peer_, MessageType::kWrite, MakeBody(text), options, seconds(1),
+                [&](Result<Incoming> reply) { result = std::move(reply); });
+    EXPECT_FALSE(result) << "the callback ran inline";
+    EXPECT_TRUE(world_.RunUntil([&] { return result.has_value(); }));
+    return result.value();
+  }
+
+  std::string GetCallStatus(Transport& caller) {
+    const Result<Incoming> reply = CallServer(caller);
+    return reply ? "ok" : reply.error().ToString();
+  }
+
+  void SetFaultOnReplies(FrameFault fault) {
+    world_.network().SetFrameFilter([fault](auto&, auto&, const Slice& frame) {
+      return DecodeFrame(frame)->header.kind == FrameKind::kReply ? fault : FrameFault{};
+    });
+  }
+
+  SimulatedWorld world_{1};
+  SimulatedMachine& server_machine_ = world_.AddMachine();
+  SimulatedMachine& client_machine_ = world_.AddMachine();
+  Peer peer_{kServerId, server_machine_.address()};
+  Transport* server_ = nullptr;
+  Transport& client_ = StartTransport(client_machine_, {});
+  std::map<std::string, int> delivery_counts_;
+  NodeId last_sender_{};
+  std::vector<NodeId> disconnected_nodes_;
+};
+
+TEST_F(TransportTest, SeedRepliesWithItsIdBodyAndAttachment) {
+  peer_.id = NodeId{};
+  const std::vector<Slice> attachment = {Slice(std::string("ab")), Slice(std::string("cd"))};
+  for (const std::string& text : {std::string("small"), std::string(100000, 'x')}) {
+    const Incoming reply = CallServer(client_, text, {Lane::kBulk, attachment}).value();
+    EXPECT_EQ(reply.sender, kServerId);
+    EXPECT_TRUE(reply.body.view() == MakeBody(text).SerializeAsString());
+    EXPECT_EQ(reply.attachment.view(), "abcd");
+  }
+}
+
+TEST_F(TransportTest, NodeCanCallItself) {
+  EXPECT_EQ(GetCallStatus(*server_), "ok");
+  EXPECT_EQ(last_sender_, kServerId);
+}
+
+TEST_F(TransportTest, ErrorReplyKeepsCodeAndMessage) {
+  server_->SetHandler(MessageType::kWrite, [this](Incoming request) {
+    server_->ReplyError(request.reply_token, {StatusCode::kDiskFull, "0 bytes free"});
+  });
+  EXPECT_EQ(GetCallStatus(client_), "disk_full: 0 bytes free");
+}
+
+TEST_F(TransportTest, RequestsExecuteAtMostOnceOnFaultyNetwork) {
+  world_.network().SetConditions(
+      {.drop_probability = 0.2, .duplicate_probability = 0.5, .delay_probability = 0.3});
+  int completed_count = 0;
+  int reply_count = 0;
+  for (int index = 0; index < 1000; ++index) {
+    if (index % 20 == 0) world_.RunFor(seconds(100));  // Forces a new handshake.
+    client_.Call(peer_, MessageType::kWrite, MakeBody(std::to_string(index)), {}, seconds(1),
+                 [&](Result<Incoming> reply) {
+                   ++completed_count;
+                   reply_count += reply.has_value();
+                   EXPECT_TRUE(reply || reply.error().code() == StatusCode::kOutcomeUnknown);
+                 });
+    world_.RunFor(milliseconds(1));
+  }
+  world_.RunFor(seconds(2));
+  EXPECT_EQ(completed_count, 1000);
+  EXPECT_GT(reply_count, 550);  // 64% are expected to survive both directions.
+  EXPECT_THAT(delivery_counts_, testing::Each(testing::Pair(testing::_, 1)));
+  EXPECT_GT(world_.GetProbeCount("transport.duplicate_request"), 0);
+  EXPECT_TRUE(disconnected_nodes_.empty());
+}
+
+TEST_F(TransportTest, LostReplyOrBrokenConnectionIsOutcomeUnknown) {
+  for (const FrameFault fault : {FrameFault{.drop = true}, {.reset_connection = true}}) {
+    SetFaultOnReplies(fault);
+    EXPECT_THAT(GetCallStatus(client_), StartsWith("outcome_unknown"));
+  }
+  EXPECT_EQ(delivery_counts_["request"], 2);
+}
+
+TEST_F(TransportTest, CallsExpireInDeadlineOrder) {
+  server_machine_.Pause();
+  std::vector<int> expired;
+  for (const int timeout_ms : {300, 100, 200}) {
+    client_.Call(peer_, MessageType::kWrite, MakeBody(""), {}, milliseconds(timeout_ms),
+                 [&, timeout_ms](Result<Incoming>) { expired.push_back(timeout_ms); });
+  }
+  world_.RunFor(milliseconds(250));
+  EXPECT_THAT(expired, ElementsAre(100, 200));
+}
+
+TEST_F(TransportTest, CrashNotifiesListenersAndRestartReconnects) {
+  ASSERT_EQ(GetCallStatus(client_), "ok");
+  server_machine_.Crash();
+  world_.RunFor(milliseconds(10));
+  EXPECT_THAT(disconnected_nodes_, ElementsAre(kServerId));
+  EXPECT_THAT(GetCallStatus(client_), StartsWith("unavailable"));
+
+  StartServer({.self = kServerId});
+  world_.RunFor(milliseconds(100));
+  EXPECT_EQ(GetCallStatus(client_), "ok");
+}
+
+TEST_F(TransportTest, NewNodeAtOldAddressRefusesRequests) {
+  StartServer({.self = NodeId{12}});
+  EXPECT_THAT(GetCallStatus(client_), StartsWith("unavailable"));
+  EXPECT_TRUE(delivery_counts_.empty());
+}
+
+TEST_F(TransportTest, ClientStaysWithTheFirstClusterItReaches) {
+  server_->SetClusterId(ClusterId{1});
+  ASSERT_EQ(GetCallStatus(client_), "ok");
+  server_->SetClusterId(ClusterId{2});
+  EXPECT_THAT(GetCallStatus(client_), HasSubstr("different clusters"));
+  EXPECT_EQ(delivery_counts_["request"], 1);
+}
+
+TEST_F(TransportTest, RoleLimitsRequestsAndSenderIds) {
+  SimulatedMachine& machine = world_.AddMachine();
+  Transport& caller = StartTransport(machine, {.self = NodeId{5}});
+  world_.network().SetRole(machine, Role::kReader);
+  EXPECT_THAT(GetCallStatus(caller), StartsWith("permission_denied"));
+  EXPECT_TRUE(delivery_counts_.empty());
+
+  world_.network().SetRole(machine, Role::kWriter);
+  EXPECT_EQ(GetCallStatus(caller), "ok");
+  EXPECT_EQ(last_sender_, NodeId{});
+}
+
+TEST_F(TransportTest, MalformedFrameClosesOnlyItsConnection) {
+  RecordingEndpoint endpoint;
+  endpoint.Connect(client_machine_.runtime(), peer_.address);
+  endpoint.Send(std::string(100, '\1'));
+  ASSERT_TRUE(world_.RunUntil([&] { return endpoint.IsClosed(); }, seconds(1)));
+  EXPECT_EQ(GetCallStatus(client_), "ok");
+}
+
+TEST_F(TransportTest, ConnectionWithoutHandshakeIsClosed) {
+  RecordingEndpoint endpoint;
+  endpoint.Connect(client_machine_.runtime(), peer_.address);
+  EXPECT_TRUE(world_.RunUntil([&] { return endpoint.IsClosed(); }));
+}
+
+TEST_F(TransportTest, OversizedRequestIsRefusedLocally) {
+  EXPECT_THAT(CallServer(client_, std::string(kMaxFrameBytes, 'x')).error().message(),
+              HasSubstr("exceeds 33554432 bytes"));
+  EXPECT_EQ(GetCallStatus(client_), "ok");
+}
+
+TEST_F(TransportTest, InboundLimitEvictsClientsButNotNodes) {
+  StartServer({.self = kServerId, .max_inbound_connections = 1});
+  Transport& node = StartTransport(world_.AddMachine(), {.self = NodeId{5}});
+  EXPECT_EQ(GetCallStatus(client_), "ok");
+  EXPECT_EQ(GetCallStatus(node), "ok");
+  EXPECT_THAT(GetCallStatus(client_), HasSubstr("limit of 1 connections"));
+  EXPECT_EQ(server_->GetStats().open_connections, 1);
+  EXPECT_TRUE(disconnected_nodes_.empty());
+}
+
+TEST_F(TransportTest, OutboundLimitClosesIdleConnections) {
+  Transport& caller = StartTransport(world_.AddMachine(), {.max_outbound_connections = 1});
+  EXPECT_TRUE(CallServer(caller, "", {Lane::kControl}));
+  EXPECT_TRUE(CallServer(caller, "", {Lane::kBulk}));
+  EXPECT_EQ(caller.GetStats().open_connections, 1);
+}
+
+TEST_F(TransportTest, BacklogClosesTheConnection) {
+  Transport& caller = StartTransport(world_.AddMachine(), {.max_queued_bytes = 1000});
+  server_machine_.Pause();
+  Status first_status;
+  caller.Call(peer_, MessageType::kWrite, MakeBody(std::string(2000, 'x')), {}, seconds(100),
+              [&](Result<Incoming> reply) { first_status = reply.error(); });
+  world_.RunFor(seconds(1));
+  caller.Send(peer_, MessageType::kWrite, MakeBody(""), {});
+  world_.RunFor(seconds(1));
+  EXPECT_EQ(first_status.code(), StatusCode::kOutcomeUnknown);
+  EXPECT_THAT(first_status.message(), HasSubstr("1000 bytes are unread"));
+}
+
+}  // namespace
+}  // namespace rpstore

@@ -1,0 +1,81 @@
+#include <gmock/gmock.h>
+
+#include "unit/runtime/runtime_fixture.h"
+
+namespace rpstore {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+TEST_P(RuntimeContractTest, FileReadsBackAfterItsPathIsRemoved) {
+  FileSystem& files = runtime().file_system();
+  const std::string path = MakePath("data");
+  const auto file = files.OpenFile(path, OpenMode::kCreateOrTruncate).value();
+  ASSERT_TRUE(file->Write(4094, "abcdef").ok());
+  ASSERT_TRUE(file->Sync().ok());
+  ASSERT_TRUE(files.Remove(path).ok());
+
+  EXPECT_EQ(file->GetSize().value(), 4100);
+  EXPECT_EQ(file->Read(4092, 8)->view(), std::string_view("\0\0abcdef", 8));
+  EXPECT_EQ(file->Read(4092, 9).error().code(), StatusCode::kCorruption);
+  const Status missing = files.OpenFile(path, OpenMode::kExisting).error();
+  EXPECT_EQ(missing.code(), StatusCode::kNotFound);
+  EXPECT_THAT(missing.message(), HasSubstr(path));
+}
+
+TEST_P(RuntimeContractTest, ReadCachedReturnsAllBytesOrUnavailable) {
+  const auto file = runtime().file_system().OpenFile(MakePath("data"), OpenMode::kCreateOrTruncate);
+  ASSERT_TRUE(file.value()->Write(0, "abcdef").ok());
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    const Result<Slice> bytes = file.value()->ReadCached(1, 3);
+    EXPECT_TRUE(bytes ? bytes->view() == "bcd" : bytes.error().code() == StatusCode::kUnavailable);
+  }
+  EXPECT_FALSE(file.value()->ReadCached(4, 3));
+}
+
+TEST_P(RuntimeContractTest, DirectoriesAreListedRenamedAndRemoved) {
+  FileSystem& files = runtime().file_system();
+  const std::string root = MakePath("root");
+  ASSERT_TRUE(files.CreateDirectories(root + "/b/nested").ok());
+  ASSERT_TRUE(WriteCheckedFile(files, root + "/c", 1, "").ok());
+  ASSERT_TRUE(files.Rename(root + "/b", root + "/a").ok());
+  EXPECT_THAT(files.ListDirectory(root).value(), ElementsAre("a", "c"));
+  EXPECT_THAT(files.ListDirectory(root + "/a").value(), ElementsAre("nested"));
+
+  ASSERT_TRUE(files.Remove(root).ok());
+  EXPECT_TRUE(files.Remove(root).ok());
+  EXPECT_EQ(files.ListDirectory(root).error().code(), StatusCode::kNotFound);
+}
+
+TEST_P(RuntimeContractTest, LockIsExclusiveUntilReleased) {
+  FileSystem& files = runtime().file_system();
+  auto lock = files.LockFile(MakePath("lock")).value();
+  EXPECT_EQ(files.LockFile(MakePath("lock")).error().code(), StatusCode::kUnavailable);
+  lock = nullptr;
+  EXPECT_TRUE(files.LockFile(MakePath("lock")));
+}
+
+TEST_P(RuntimeContractTest, MappedFileStartsZeroedAndKeepsStores) {
+  FileSystem& files = runtime().file_system();
+  files.MapFile(MakePath("witness"), 3).value()->bytes()[1] = 'x';
+  const auto mapping = files.MapFile(MakePath("witness"), 3).value();
+  EXPECT_EQ(std::string_view(mapping->bytes().data(), 3), std::string_view("\0x\0", 3));
+}
+
+TEST_P(RuntimeContractTest, CheckedFileDetectsDamageAndOtherVersions) {
+  FileSystem& files = runtime().file_system();
+  const std::string path = MakePath("checked");
+  ASSERT_TRUE(WriteCheckedFile(files, path, 3, "old payload").ok());
+  ASSERT_TRUE(WriteCheckedFile(files, path, 3, "new").ok());
+  EXPECT_EQ(ReadCheckedFile(files, path, 3).value(), "new");
+  EXPECT_EQ(ReadCheckedFile(files, path, 4).error().code(), StatusCode::kInvalidArgument);
+
+  ASSERT_TRUE(files.OpenFile(path, OpenMode::kExisting).value()->Write(13, "x").ok());
+  EXPECT_EQ(ReadCheckedFile(files, path, 3).error().code(), StatusCode::kCorruption);
+  ASSERT_TRUE(files.OpenFile(path, OpenMode::kCreateOrTruncate));
+  EXPECT_EQ(ReadCheckedFile(files, path, 3).error().code(), StatusCode::kCorruption);
+}
+
+}  // namespace
+}  // namespace rpstore

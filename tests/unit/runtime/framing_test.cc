@@ -1,0 +1,57 @@
+#include <gmock/gmock.h>
+
+#include <array>
+#include <random>
+
+#include "runtime/tcp/frame_reader.h"
+#include "runtime/tcp/send_queue.h"
+
+namespace rpstore {
+namespace {
+
+// Returns a size whose logarithm is about uniform, up to 128 KiB.
+std::uint32_t DrawSize(std::mt19937& random) { return random() % (1U << random() % 18); }
+
+TEST(FramingTest, FramesSurviveArbitraryShortWritesAndReads) {
+  std::mt19937 random(1);
+  SendQueue queue;
+  FrameReader reader;
+  std::array<char, 20000> scratch;
+  std::vector<Slice> sent;
+  std::vector<Slice> received;
+  while (sent.size() < 2000 || !queue.empty()) {
+    if (sent.size() < 2000 && random() % 8 == 0) {
+      const std::uint32_t size = DrawSize(random);
+      std::string payload(size, '\0');
+      for (char& byte : payload) byte = static_cast<char>(random());
+      queue.AppendCopy({reinterpret_cast<const char*>(&size), sizeof(size)});
+      queue.AppendSlice(sent.emplace_back(std::move(payload)));
+    }
+    const std::span<char> buffer = reader.SelectBuffer(scratch);
+    const std::size_t limit = std::min<std::size_t>(buffer.size(), DrawSize(random));
+    std::array<iovec, 3> vectors;
+    std::size_t count = 0;
+    for (const iovec& vector : queue.Peek(vectors)) {
+      count += std::string_view(static_cast<char*>(vector.iov_base), vector.iov_len)
+                   .copy(buffer.data() + count, limit - count);
+    }
+    queue.Consume(count);
+    ASSERT_TRUE(reader.Consume({buffer.data(), count}, received).ok());
+  }
+  ASSERT_EQ(received.size(), sent.size());
+  for (std::size_t index = 0; index < sent.size(); ++index) {
+    ASSERT_TRUE(received[index].view() == sent[index].view()) << "frame " << index;
+  }
+  EXPECT_EQ(reader.GetBufferBytes(), 0);
+}
+
+TEST(FramingTest, OversizedLengthIsRejectedBeforeAllocation) {
+  FrameReader reader;
+  std::vector<Slice> frames;
+  EXPECT_THAT(reader.Consume("\xff\xff\xff\xff", frames).message(),
+              testing::HasSubstr("4294967295 bytes exceeds the limit of 33554432"));
+  EXPECT_EQ(reader.GetBufferBytes(), 0);
+}
+
+}  // namespace
+}  // namespace rpstore

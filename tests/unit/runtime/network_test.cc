@@ -1,0 +1,120 @@
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "runtime/address.h"
+#include "simulated_runtime/recording_endpoint.h"
+#include "unit/runtime/runtime_fixture.h"
+
+namespace rpstore {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+TEST_P(RuntimeContractTest, FramesOfEverySizeArriveInOrder) {
+  const std::string address = PickFreeAddress();
+  RecordingEndpoint server;
+  RecordingEndpoint client;
+  server.Listen(runtime(), address);
+  client.Connect(runtime(), address);
+  std::vector<std::string> expected;
+  for (const std::size_t size : {0, 1, 1023, 70000, 5, 12 << 20, 3}) {
+    const std::vector<Slice> tail = {Slice(std::string(size, 'a')), Slice(std::string(size, 'b'))};
+    client.connection->Send("head", tail);
+    expected.push_back(fmt::format("head{}{}", tail[0].view(), tail[1].view()));
+  }
+  ASSERT_TRUE(RunUntil([&] { return server.frames.size() == expected.size(); }));
+  EXPECT_TRUE(server.frames == expected);
+  EXPECT_EQ(client.connection->GetQueuedBytes(), 0);
+
+  server.Send("last frame");
+  server.connection = nullptr;
+  ASSERT_TRUE(RunUntil([&] { return client.IsClosed(); }));
+  EXPECT_THAT(client.frames, ElementsAre("last frame"));
+  EXPECT_EQ(client.close_status->code(), StatusCode::kOutcomeUnknown);
+}
+
+TEST_P(RuntimeContractTest, ConnectingAfterStopListeningIsUnavailable) {
+  const std::string address = PickFreeAddress();
+  RecordingEndpoint endpoint;
+  endpoint.Listen(runtime(), address);
+  runtime().network().StopListening();
+  endpoint.Connect(runtime(), address);
+  ASSERT_TRUE(RunUntil([&] { return endpoint.IsClosed(); }));
+  EXPECT_EQ(endpoint.close_status->code(), StatusCode::kUnavailable);
+  EXPECT_THAT(endpoint.close_status->message(), HasSubstr(address));
+}
+
+TEST_P(RuntimeContractTest, DestroyingConnectionInCallbackStopsDelivery) {
+  const std::string address = PickFreeAddress();
+  std::unique_ptr<Connection> accepted;
+  int frame_count = 0;
+  const auto on_frame = [&](const Slice&) {
+    ++frame_count;
+    accepted = nullptr;
+  };
+  const auto on_accept = [&](std::unique_ptr<Connection> connection) {
+    accepted = std::move(connection);
+    accepted->Start(on_frame, [](const Status&) { ADD_FAILURE() << "on_close ran"; });
+  };
+  ASSERT_TRUE(runtime().network().Listen(address, on_accept).ok());
+  RecordingEndpoint client;
+  client.Connect(runtime(), address);
+  client.Send("first");
+  client.Send("second");
+  ASSERT_TRUE(RunUntil([&] { return client.IsClosed(); }));
+  EXPECT_EQ(frame_count, 1);
+}
+
+TEST(TcpNetworkTest, PreambleSelectsTheLoopBehindOnePort) {
+  const auto loops = EventLoop::CreateGroup({}, 2).value();
+  const std::string address = fmt::format("localhost:{}", ParseAddress(PickFreeAddress())->port);
+  std::array<RecordingEndpoint, 2> servers;
+  servers[0].Listen(*loops[0], address);
+  const auto send_greeting = [&](std::unique_ptr<Connection> connection) {
+    servers[1].Attach(std::move(connection));
+    servers[1].Send("loop 1");
+  };
+  ASSERT_TRUE(loops[1]->network().Listen(address + "/1", send_greeting).ok());
+  const std::jthread second_thread([&] { loops[1]->Run(); });
+
+  std::array<RecordingEndpoint, 2> clients;
+  clients[0].Connect(*loops[0], address + "/1");
+  clients[1].Connect(*loops[0], address + "/2");
+  const bool answered =
+      RunLoopUntil(*loops[0], [&] { return !clients[0].frames.empty() && clients[1].IsClosed(); });
+  loops[1]->Stop();
+  ASSERT_TRUE(answered);
+  EXPECT_THAT(clients[0].frames, ElementsAre("loop 1"));
+  EXPECT_EQ(clients[1].close_status->code(), StatusCode::kUnavailable);
+  EXPECT_EQ(servers[0].connection, nullptr);
+}
+
+TEST(TcpNetworkTest, ListeningOnUsedPortFails) {
+  const std::string address = PickFreeAddress();
+  const auto loop = EventLoop::Create({}).value();
+  RecordingEndpoint server;
+  server.Listen(*loop, address);
+  const Status status = EventLoop::Create({}).value()->network().Listen(address, nullptr);
+  EXPECT_THAT(status.message(), HasSubstr("cannot listen on " + address));
+}
+
+TEST(AddressTest, ParsesAndFormatsValidAddresses) {
+  for (const char* text : {"depot:7000", "10.0.0.1:1/3", "[::1]:65535"}) {
+    EXPECT_EQ(ParseAddress(text).value().ToString(), text);
+  }
+  EXPECT_TRUE(ParseAddress("[::1]:1")->IsLoopback());
+  EXPECT_FALSE(ParseAddress("depot:1")->IsLoopback());
+  EXPECT_TRUE(ParseAddress("0.0.0.0:1")->IsWildcard());
+  EXPECT_FALSE(ParseAddress("depot:1")->IsWildcard());
+}
+
+TEST(AddressTest, RejectsMalformedAddresses) {
+  for (const char* text : {"", "7000", ":1", "a:", "a:0", "a:65536", "a:1x", "a:1/", "::1:1"}) {
+    EXPECT_FALSE(ParseAddress(text)) << text;
+  }
+}
+
+}  // namespace
+}  // namespace rpstore

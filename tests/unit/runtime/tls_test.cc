@@ -1,0 +1,120 @@
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "runtime/tls/certificate_authority.h"
+#include "simulated_runtime/recording_endpoint.h"
+#include "unit/runtime/runtime_fixture.h"
+
+namespace rpstore {
+namespace {
+
+using std::chrono::days;
+using testing::HasSubstr;
+
+class TlsTest : public testing::Test {
+ protected:
+  // Returns a TLS directory for `role`, and creates `authority` on first use.
+  std::string IssueDirectory(const std::string& authority, Role role, days validity = days(1)) {
+    const std::string authority_path = directory_.path() + "/" + authority;
+    if (!std::filesystem::exists(authority_path)) {
+      EXPECT_TRUE(CreateCertificateAuthority(authority_path, days(1)).ok());
+    }
+    std::string path = fmt::format("{}-{}", authority_path, GetRoleName(role));
+    const CertificateRequest request{role, "test", {"localhost", "127.0.0.1"}, validity};
+    EXPECT_EQ(IssueCertificate(authority_path, request, path).ToString(), "ok");
+    return path;
+  }
+
+  void ConnectAndSend(const std::string& client_directory, const std::string& server_directory) {
+    client_loop_ = EventLoop::Create({client_directory}).value();
+    server_loop_ = EventLoop::Create({server_directory}).value();
+    const std::string address = PickFreeAddress();
+    server_.Listen(*server_loop_, address);
+    client_.Connect(*client_loop_, address);
+    client_.Send("request");
+  }
+
+  // Alternates between the two loops on this thread.
+  bool RunUntil(absl::FunctionRef<bool()> condition) {
+    return RunLoopUntil(*client_loop_, [&] {
+      int poll_count = 0;
+      return RunLoopUntil(*server_loop_, [&] { return ++poll_count > 1; }) && condition();
+    });
+  }
+
+  void ExpectRefusal(const std::string& expected_reason) {
+    ASSERT_TRUE(RunUntil([&] { return client_.IsClosed(); }));
+    EXPECT_EQ(client_.close_status->code(), StatusCode::kPermissionDenied);
+    EXPECT_THAT(client_.close_status->message(), HasSubstr(expected_reason));
+    EXPECT_TRUE(server_.frames.empty());
+  }
+
+  TemporaryDirectory directory_;
+  std::unique_ptr<EventLoop> client_loop_;
+  std::unique_ptr<EventLoop> server_loop_;
+  RecordingEndpoint client_;
+  RecordingEndpoint server_;
+};
+
+TEST_F(TlsTest, CarriesFramesAndRoles) {
+  ConnectAndSend(IssueDirectory("ca", Role::kWriter), IssueDirectory("ca", Role::kNode));
+  ASSERT_TRUE(RunUntil([&] { return !server_.frames.empty(); }));
+  EXPECT_EQ(server_.frames[0], "request");
+  EXPECT_EQ(server_.connection->GetPeerRole(), Role::kWriter);
+  EXPECT_EQ(client_.connection->GetPeerRole(), Role::kNode);
+
+  const Slice reply(std::string(9 << 20, 'r'));
+  server_.connection->Send("", {&reply, 1});
+  ASSERT_TRUE(RunUntil([&] { return !client_.frames.empty(); }));
+  EXPECT_TRUE(client_.frames[0] == reply.view());
+}
+
+TEST_F(TlsTest, ServerRefusesPlaintextClient) {
+  ConnectAndSend("", IssueDirectory("ca", Role::kNode));
+  ExpectRefusal("requires TLS");
+}
+
+TEST_F(TlsTest, ClientRefusesPlaintextServer) {
+  ConnectAndSend(IssueDirectory("ca", Role::kAdmin), "");
+  ExpectRefusal("does not use TLS");
+}
+
+TEST_F(TlsTest, ClientRefusesServerOfAnotherAuthority) {
+  ConnectAndSend(IssueDirectory("other", Role::kAdmin), IssueDirectory("ca", Role::kNode));
+  ExpectRefusal("certificate verify failed");
+}
+
+TEST_F(TlsTest, ServerRefusesClientOfAnotherAuthority) {
+  const std::string client_directory = IssueDirectory("other", Role::kAdmin);
+  const std::string server_directory = IssueDirectory("ca", Role::kNode);
+  std::ofstream(client_directory + "/ca.crt", std::ios::app)
+      << std::ifstream(server_directory + "/ca.crt").rdbuf();
+  ConnectAndSend(client_directory, server_directory);
+  ExpectRefusal("unknown ca");
+}
+
+TEST_F(TlsTest, ClientCertificateCannotServe) {
+  ConnectAndSend(IssueDirectory("ca", Role::kReader), IssueDirectory("ca", Role::kAdmin));
+  ExpectRefusal("certificate purpose");
+}
+
+TEST_F(TlsTest, UnusableFilesAreReportedAtStart) {
+  EXPECT_THAT(EventLoop::Create({directory_.path()}).error().message(),
+              HasSubstr("ca.crt: No such file"));
+  EXPECT_THAT(EventLoop::Create({IssueDirectory("ca", Role::kNode, days(-1))}).error().message(),
+              HasSubstr("expired"));
+}
+
+TEST_F(TlsTest, KeysArePrivateAndNeverOverwritten) {
+  using std::filesystem::perms;
+  const std::string path = IssueDirectory("ca", Role::kNode);
+  EXPECT_EQ(std::filesystem::status(path + "/tls.key").permissions(),
+            perms::owner_read | perms::owner_write);
+  EXPECT_EQ(CreateCertificateAuthority(directory_.path() + "/ca", days(1)).code(),
+            StatusCode::kAlreadyExists);
+}
+
+}  // namespace
+}  // namespace rpstore

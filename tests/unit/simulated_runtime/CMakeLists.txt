@@ -1,0 +1,1 @@
+rpstore_add_test(simulated_runtime rpstore_simulated_runtime)
