@@ -1,0 +1,1 @@
+rpstore_add_module(workload rpstore_base PkgConfig::zstd)

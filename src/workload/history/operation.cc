@@ -1,0 +1,82 @@
+#include "workload/history/operation.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/checksum.h"
+#include "base/ids.h"
+#include "base/key_range.h"
+
+namespace rpstore::history {
+
+ValueHash HashValue(std::string_view value) {
+  return ValueHash{std::max(ComputeChecksum(value), ToInteger(ValueHash::kUnobserved) + 1)};
+}
+
+Operation Operation::BeginWrite(std::uint64_t client, std::int64_t now_ns,
+                                const Mutation& mutation) {
+  Operation operation{
+      .kind = OperationKind::kErase, .client = client, .start_ns = now_ns, .key = mutation.key};
+  if (mutation.kind != Mutation::Kind::kErase) {
+    operation.kind =
+        mutation.kind == Mutation::Kind::kPut ? OperationKind::kPut : OperationKind::kInsert;
+    operation.value = HashValue(mutation.value);
+  }
+  return operation;
+}
+
+Operation Operation::BeginEraseRange(std::uint64_t client, std::int64_t now_ns, std::string from,
+                                     const std::optional<std::string>& to) {
+  return {.kind = OperationKind::kEraseRange,
+          .client = client,
+          .start_ns = now_ns,
+          .key = std::move(from),
+          .end_key = to.value_or(GetEndKey())};
+}
+
+Operation Operation::BeginGet(std::uint64_t client, std::int64_t now_ns, std::string key) {
+  return {.kind = OperationKind::kGet, .client = client, .start_ns = now_ns, .key = std::move(key)};
+}
+
+Operation Operation::BeginScan(std::uint64_t client, std::int64_t now_ns,
+                               const ScanOptions& options) {
+  return {.kind = OperationKind::kScan,
+          .client = client,
+          .start_ns = now_ns,
+          .key = options.from,
+          .end_key = options.to.value_or(GetEndKey()),
+          .limit = options.limit,
+          .reverse = options.reverse};
+}
+
+void Operation::Complete(std::int64_t now_ns, const Status& result) {
+  end_ns = now_ns;
+  status = result.code();
+}
+
+void Operation::Complete(std::int64_t now_ns, const Result<std::string>& result) {
+  Complete(now_ns, result ? Status::Ok() : result.error());
+  if (result) value = HashValue(*result);
+}
+
+void Operation::Complete(std::int64_t now_ns, const Result<ScanResult>& result) {
+  Complete(now_ns, result ? Status::Ok() : result.error());
+  if (result) AddRecords(*result);
+}
+
+void Operation::AddRecords(const ScanResult& batch) {
+  for (const Record& record : batch.records) {
+    records.push_back({std::string(record.key), HashValue(record.value)});
+  }
+}
+
+std::string_view GetOperationKindName(OperationKind kind) {
+  constexpr std::array kNames = {"insert", "put", "erase", "erase_range", "get", "scan"};
+  return kNames.at(ToInteger(kind));
+}
+
+bool IsRefusal(StatusCode status) {
+  return status != StatusCode::kOk && status != StatusCode::kOutcomeUnknown;
+}
+
+}  // namespace rpstore::history
