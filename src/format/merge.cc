@@ -60,6 +60,11 @@ std::span<const Entry> ClipEntries(std::span<const Entry> entries, const KeyRang
   return entries.subspan(CountEntriesBelow(entries, range.low));
 }
 
+const Entry* FindEntry(std::span<const Entry> entries, std::string_view key) {
+  const std::size_t index = CountEntriesBelow(entries, key);
+  return index < entries.size() && entries[index].key == key ? &entries[index] : nullptr;
+}
+
 void MergeOlderEntries(DecodedEntries& newer, DecodedEntries older) {
   if (older.entries.empty()) return;
   if (newer.entries.empty()) {
@@ -85,13 +90,18 @@ void MergeOlderEntries(DecodedEntries& newer, DecodedEntries older) {
 }
 
 Result<DecodedEntries> MergeRuns(std::span<const BlockRun> runs, const KeyRange& range) {
-  DecodedEntries merged;
-  for (const BlockRun& run : runs) {
-    auto decoded =
-        DecodeRun(run, IsBugPlanted("ignore_clip_bounds") ? range : run.clip.Intersect(range));
-    if (!decoded) return decoded;
-    MergeOlderEntries(merged, std::move(*decoded));
+  if (runs.empty()) return {};
+  if (runs.size() == 1) {
+    const BlockRun& run = runs.front();
+    return DecodeRun(run, IsBugPlanted("ignore_clip_bounds") ? range : run.clip.Intersect(range));
   }
+  // The oldest run is usually the largest, so it takes part in the fewest merges.
+  const std::size_t newer_count = (runs.size() + 1) / 2;
+  auto merged = MergeRuns(runs.first(newer_count), range);
+  if (!merged) return merged;
+  auto older = MergeRuns(runs.subspan(newer_count), range);
+  if (!older) return older;
+  MergeOlderEntries(*merged, std::move(*older));
   return merged;
 }
 

@@ -9,6 +9,7 @@
 
 #include "base/metrics.h"
 #include "format/block.h"
+#include "rpstore/key_codec.h"
 #include "runtime/runtime.h"
 #include "storage/checkpoint.h"
 
@@ -65,6 +66,10 @@ class RecordStore {
   // Replaces the records of `range` with `runs` (newest first), reusing their blocks. Returns
   // kCorruption, and changes nothing, if a block fails verification.
   virtual Status ReplaceRange(const KeyRange& range, const std::vector<BlockRun>& runs) = 0;
+  // Hides, from FindCached and from later snapshots, every codec key whose time is before `cutoff`,
+  // and frees their space in the background. An earlier `cutoff` than the last is ignored. It is
+  // not part of a checkpoint: set it again after OpenStore.
+  virtual void SetExpiryCutoff(Timestamp cutoff) = 0;
 
   virtual Lookup FindCached(std::string_view key) = 0;
   // After an ok status, FindCached(key) inside `done` does not return kNotCached.

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "storage/table_contents.h"
+
+namespace rpstore::storage {
+
+// Collects the encoded blocks of several sources that overlap a range: it reads stored blocks and
+// encodes memtable leaves. If a source has leaves, only Fetch may be called off the event loop.
+class BlockFetch {
+ public:
+  // The contents of `sources` (newest first) must be loaded.
+  BlockFetch(std::span<const ReadSource> sources, const KeyRange& range);
+
+  // Fetches the blocks that are still missing. With kCachedOnly it returns kUnavailable if that
+  // would wait for the disk or take too long for the event loop.
+  Status Fetch(IoMode mode);
+  // Returns the runs, newest first, after a successful Fetch. Leaves keep their encoded blocks for
+  // later scans.
+  std::vector<BlockRun> TakeRuns();
+
+  // The raw bytes of all blocks, and of those that lie entirely in the range.
+  std::uint64_t raw_bytes() const { return raw_bytes_; }
+  std::uint64_t inner_raw_bytes() const { return inner_raw_bytes_; }
+
+ private:
+  struct Part {
+    std::shared_ptr<const TableContents> contents;
+    BlockInterval interval;
+    BlockRun run;  // Has an empty slice for each leaf that is not encoded yet.
+  };
+
+  static void EncodeLeaves(Part& part);
+
+  std::vector<Part> parts_;
+  std::uint64_t raw_bytes_ = 0;
+  std::uint64_t inner_raw_bytes_ = 0;
+  std::uint64_t unencoded_bytes_ = 0;
+};
+
+}  // namespace rpstore::storage

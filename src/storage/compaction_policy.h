@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "storage/compaction_task.h"
+#include "storage/partition_map.h"
+
+namespace rpstore::storage {
+
+// Trades write amplification for read cost and disk space.
+struct CompactionLimits {
+  std::size_t max_runs;      // A partition with more runs is merged down to this many.
+  std::size_t ignored_runs;  // A partition with at most this many runs is not merged.
+  std::uint64_t size_ratio;  // A merge includes a run up to this many times all newer runs.
+  std::uint64_t max_garbage_percent;  // Of the bytes in the files that are still in use.
+};
+
+// While a store flushes frequently, runs are likely to be merged again soon.
+inline constexpr CompactionLimits kBusyLimits{5, 5, 2, 25};
+inline constexpr CompactionLimits kSettledLimits{3, 1, 4, 4};
+
+// Chooses the next job: merges of runs, rewrites of tables that are half expired, or the
+// relocation of live tables out of files with much garbage. A table that a merge would not change
+// joins the output run here, without I/O. Returns no task if the store is within `limits`.
+std::vector<CompactionTask> PlanCompaction(PartitionMap& partitions, const CompactionLimits& limits,
+                                           Timestamp expiry_cutoff);
+
+}  // namespace rpstore::storage

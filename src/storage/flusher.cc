@@ -1,0 +1,109 @@
+#include "storage/flusher.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+
+namespace rpstore::storage {
+namespace {
+
+// Received blocks are kept as they are, so cached decoded blocks keep their indexes. They are
+// decoded only to build the filter.
+Status CopyBlocks(const TableContents& contents, SegmentWriter& writer) {
+  const auto blocks = contents.ReadBlocks({0, contents.block_count()}, IoMode::kBlocking);
+  for (const Slice& block : blocks.value()) {
+    const auto decoded = DecodeBlock(block);
+    if (!decoded) return decoded.error();
+    writer.AddBlock(block, decoded->entries);
+  }
+  return {};
+}
+
+Result<std::vector<WrittenTable>> WriteTable(const TableContents& contents, SegmentWriter& writer) {
+  if (contents.has_leaves()) {
+    std::vector<Entry> entries;
+    for (const auto& leaf : contents.leaves()) {
+      leaf->AppendEntries(0, leaf->records.size(), entries);
+    }
+    writer.AddEntries(entries);
+  } else if (Status status = CopyBlocks(contents, writer); !status.ok()) {
+    return MakeError(std::move(status));
+  }
+  return writer.FinishTable().map(
+      [](WrittenTable table) { return std::vector<WrittenTable>{std::move(table)}; });
+}
+
+}  // namespace
+
+void Flusher::AddTables(std::span<const TableRef> tables) {
+  for (const TableRef& table : tables) queued_.tables.push_back(table.table);
+}
+
+void Flusher::Flush(std::uint64_t memory_bytes, Callback<Status> done) {
+  queued_.memory_bytes += memory_bytes;
+  queued_.requested = true;
+  if (done) queued_.waiters.push_back(std::move(done));
+  if (!running_) StartJob();
+}
+
+void Flusher::RetryFailedFlush() {
+  if (failing_ && !running_) StartJob();
+}
+
+void Flusher::StartJob() {
+  Batch batch = std::exchange(queued_, {});
+  std::vector<SegmentSet::WriteTask> tasks;
+  std::erase_if(batch.tables, [&](const std::weak_ptr<Table>& entry) {
+    const std::shared_ptr<Table> table = entry.lock();
+    if (table == nullptr) return true;
+    tasks.emplace_back([contents = table->contents](SegmentWriter& writer) {
+      return WriteTable(*contents, writer);
+    });
+    return false;
+  });
+  running_ = true;
+  context_.runtime().HitProbe("storage.flush_started");
+  segments_.WriteTables(
+      std::move(tasks), context_.engine().flushed_bytes,
+      [this, batch = std::move(batch)](Result<SegmentSet::JobOutput> output) mutable {
+        FinishJob(std::move(batch), std::move(output));
+      });
+}
+
+void Flusher::InstallTables(const Batch& batch, SegmentSet::JobOutput output) {
+  std::vector<std::shared_ptr<const TableContents>> released;
+  for (std::size_t index = 0; index < batch.tables.size(); ++index) {
+    const std::shared_ptr<Table> table = batch.tables[index].lock();
+    if (table == nullptr) continue;
+    released.push_back(std::move(table->contents));
+    context_.engine().cache.InstallWrittenTable(table, std::move(output[index].front()));
+  }
+  // Freeing an arena takes milliseconds, so a worker thread does it.
+  context_.runtime().RunBlocking(
+      WorkClass::kBackground, [released = std::move(released)]() mutable { released.clear(); },
+      [] {});
+}
+
+void Flusher::FinishJob(Batch batch, Result<SegmentSet::JobOutput> output) {
+  running_ = false;
+  const Status status = output ? Status::Ok() : output.error();
+  if (output) {
+    if (failing_) spdlog::info("flushes to {} succeed again", context_.directory());
+    InstallTables(batch, std::move(*output));
+    on_flushed_(batch.memory_bytes);
+  } else {
+    if (!failing_) spdlog::warn("flush failed and will be retried: {}", status.ToString());
+    queued_.tables.insert(queued_.tables.begin(), batch.tables.begin(), batch.tables.end());
+    queued_.memory_bytes += batch.memory_bytes;
+  }
+  failing_ = !status.ok();
+  context_.runtime().HitProbe(failing_ ? "storage.flush_failed" : "storage.flush_finished");
+  // Waiters are posted because one of them may destroy the store.
+  for (Callback<Status>& waiter : batch.waiters) {
+    context_.runtime().Post(
+        guard_.Wrap([waiter = std::move(waiter), status]() mutable { waiter(status); }));
+  }
+  if (queued_.requested && !running_) StartJob();
+}
+
+}  // namespace rpstore::storage

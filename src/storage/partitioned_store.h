@@ -1,0 +1,80 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "storage/compactor.h"
+#include "storage/flusher.h"
+#include "storage/key_lookup.h"
+#include "storage/manifest.h"
+#include "storage/record_store.h"
+#include "storage/scrubber.h"
+#include "storage/store_scheduler.h"
+
+namespace rpstore::storage {
+
+// The implementation of RecordStore: it applies writes and connects the other components.
+class PartitionedStore final : public RecordStore, private ScheduledStore {
+ public:
+  PartitionedStore(std::shared_ptr<StoreScheduler> scheduler, const std::string& directory,
+                   const StoredState& state, Callback<Status> on_corruption);
+  ~PartitionedStore() override;
+
+  void AddBoundary(std::string_view key) override { partitions_.AddBoundary(key); }
+  void RemoveBoundary(std::string_view key) override;
+
+  void Put(std::string_view key, std::string_view value) override { Write({key, value}); }
+  void Erase(std::string_view key) override { Write({.key = key, .tombstone = true}); }
+  void EraseRange(const KeyRange& range) override { ReplaceContents(range, {}); }
+  Status ReplaceRange(const KeyRange& range, const std::vector<BlockRun>& runs) override;
+  void SetExpiryCutoff(Timestamp cutoff) override;
+
+  Lookup FindCached(std::string_view key) override { return lookup_.FindCached(key); }
+  void LoadKey(std::string_view key, Callback<Status> done) override {
+    lookup_.LoadKey(key, std::move(done));
+  }
+  std::shared_ptr<RangeSnapshot> PinRange(const KeyRange& range) override;
+
+  std::uint64_t EstimateBytes(const KeyRange& range) const override {
+    return partitions_.EstimateBytes(range);
+  }
+  void FindMedian(const KeyRange& range, Callback<std::optional<std::string>> done) override;
+  std::uint64_t GetDiskBytes() const override { return segments_.disk_bytes(); }
+  std::uint64_t GetObsoleteBytes() const override { return obsolete_bytes_; }
+
+  void CreateCheckpoint(Callback<Result<Checkpoint>> done) override;
+  void ScrubRange(const KeyRange& range) override { scrubber_.ScrubRange(range); }
+
+ private:
+  std::uint64_t GetFlushableBytes() const override { return flushable_bytes_; }
+  void StartFlush() override;
+  bool IsCompacting() const override { return compactor_.is_running(); }
+  void StartCompactionIfDue() override { compactor_.StartJobIfDue(); }
+  void RunMaintenance(std::uint64_t scrub_bytes) override;
+
+  void Write(const Entry& entry);
+  void ReplaceContents(const KeyRange& range, std::span<const Run> runs);
+  void ChargeMemory(std::uint64_t bytes);
+  // Turns every memtable into an in-memory run, and starts a new arena.
+  void FreezeMemtables();
+  void FlushTables(Callback<Status> done);
+  void HandleFlushed(std::uint64_t memory_bytes);
+  void HandleTablesReplaced();
+
+  const std::shared_ptr<StoreScheduler> scheduler_;
+  const std::shared_ptr<StoreContext> context_;
+  std::shared_ptr<RecordArena> arena_ = std::make_shared<RecordArena>();
+  PartitionMap partitions_;
+  SegmentSet segments_;
+  KeyLookup lookup_;
+  Flusher flusher_;
+  Compactor compactor_;
+  Scrubber scrubber_;
+  std::uint64_t flushable_bytes_ = 0;
+  Timestamp first_unflushed_time_;  // When `flushable_bytes_` last rose from 0.
+  std::uint64_t flushing_bytes_ = 0;
+  std::uint64_t obsolete_bytes_ = 0;
+  bool tables_changed_ = false;  // Since `obsolete_bytes_` was computed.
+};
+
+}  // namespace rpstore::storage

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <utility>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "runtime/file_system.h"
+
+namespace rpstore::storage {
+
+inline constexpr std::string_view kSegmentSuffix = ".seg";
+
+enum class IoMode : std::uint8_t {
+  kCachedOnly,  // For the event loop: fails with kUnavailable instead of waiting for the disk.
+  kBlocking,    // For worker threads.
+};
+
+class SegmentFile;
+
+// Keeps the most recently used segment files of a node open. Thread-safe.
+class OpenFileCache {
+ public:
+  OpenFileCache(FileSystem& file_system, std::size_t capacity)
+      : file_system_(file_system), capacity_(capacity) {}
+
+  // Returns nullptr if `segment` is not open.
+  std::shared_ptr<File> Find(const SegmentFile* segment);
+  void Insert(const SegmentFile* segment, std::shared_ptr<File> file);
+  void Erase(const SegmentFile* segment);
+
+  FileSystem& file_system() const { return file_system_; }
+
+ private:
+  using FileList = std::list<std::pair<const SegmentFile*, std::shared_ptr<File>>>;
+
+  FileSystem& file_system_;
+  const std::size_t capacity_;
+  std::mutex mutex_;
+  FileList files_;  // Most recently used first.
+  absl::flat_hash_map<const SegmentFile*, FileList::iterator> positions_;
+};
+
+// An immutable file of tables, opened on demand. A reference to it prevents the file's deletion.
+// Thread-safe once its writer has published it.
+class SegmentFile {
+ public:
+  SegmentFile(std::shared_ptr<OpenFileCache> open_files, const std::string& directory,
+              std::uint64_t id);
+  SegmentFile(const SegmentFile&) = delete;
+  SegmentFile& operator=(const SegmentFile&) = delete;
+  ~SegmentFile() { open_files_->Erase(this); }
+
+  // A missing, short or unreadable file is kCorruption. Every other failure is transient.
+  Result<Slice> Read(std::uint64_t offset, std::size_t length, IoMode mode) const;
+  // Returns kCorruption unless the file exists and has size_bytes() bytes. It blocks.
+  Status VerifySize() const;
+  // Closes and deletes the file, and logs a failure. It blocks.
+  void Remove() const;
+
+  std::uint64_t id() const { return id_; }
+  std::string GetName() const;
+  const std::string& path() const { return path_; }
+  std::uint64_t size_bytes() const { return size_bytes_; }
+  void set_size_bytes(std::uint64_t size_bytes) { size_bytes_ = size_bytes; }
+
+ private:
+  Result<std::shared_ptr<File>> Open(IoMode mode) const;
+
+  const std::shared_ptr<OpenFileCache> open_files_;
+  const std::uint64_t id_;
+  const std::string path_;
+  std::uint64_t size_bytes_ = 0;
+};
+
+using SegmentFiles = std::vector<std::shared_ptr<const SegmentFile>>;
+
+}  // namespace rpstore::storage

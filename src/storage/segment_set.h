@@ -1,0 +1,41 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "storage/segment_writer.h"
+#include "storage/store_context.h"
+
+namespace rpstore::storage {
+
+// The segment files of one store: it creates them, and deletes those that nothing refers to.
+class SegmentSet {
+ public:
+  // The tables that each task of a job wrote.
+  using JobOutput = std::vector<std::vector<WrittenTable>>;
+  using WriteTask = absl::AnyInvocable<Result<std::vector<WrittenTable>>(SegmentWriter&)>;
+
+  SegmentSet(StoreContext& context, const SegmentFiles& files);
+  ~SegmentSet() { *closed_ = true; }
+
+  // Runs `tasks` in order on a worker thread, with one writer. On success the tables are durable,
+  // and their size is added to `written_bytes`. A failure leaves no file.
+  void WriteTables(std::vector<WriteTask> tasks, prometheus::Counter& written_bytes,
+                   Callback<Result<JobOutput>> done);
+  // Deletes the files that no table, checkpoint or running job refers to. Returns their size.
+  std::uint64_t DeleteUnreferencedFiles();
+
+  std::uint64_t disk_bytes() const { return disk_bytes_; }
+
+ private:
+  void AddFiles(const SegmentFiles& files);
+
+  StoreContext& context_;
+  SegmentFiles files_;
+  std::uint64_t disk_bytes_ = 0;
+  const std::shared_ptr<std::atomic<bool>> closed_ = std::make_shared<std::atomic<bool>>(false);
+};
+
+}  // namespace rpstore::storage

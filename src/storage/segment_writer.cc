@@ -1,0 +1,121 @@
+#include "storage/segment_writer.h"
+
+#include "base/error.h"
+#include "format/block_builder.h"
+#include "storage/bloom_filter.h"
+#include "storage/expiry.h"
+
+namespace rpstore::storage {
+namespace {
+
+constexpr std::uint64_t kSegmentBytes = std::uint64_t{16} << 20;
+constexpr std::size_t kWriteBufferBytes = std::size_t{512} << 10;
+constexpr std::size_t kKeyTimeSamplePeriod = 16;
+
+// Small tables are mostly overlay runs. They hold few of the keys but receive most of the filter
+// queries, so a lower false-positive rate (0.1% instead of 1%) costs little memory there.
+std::size_t ChooseFilterBitsPerKey(const TableStats& stats) {
+  return stats.raw_bytes < kTableRawBytes / 2 ? 16 : 11;
+}
+
+Timestamp ComputeMedian(std::vector<Timestamp> times) {
+  const auto median = times.begin() + std::ssize(times) / 2;
+  std::nth_element(times.begin(), median, times.end());
+  return *median;
+}
+
+}  // namespace
+
+void SegmentWriter::AddEntries(std::span<const Entry> entries) {
+  for (const auto group : DivideIntoBlocks(entries, options_.block_bytes)) {
+    AddBlock(EncodeBlock(group, kStoredCodec), group);
+  }
+}
+
+void SegmentWriter::AddBlock(const Slice& block, std::span<const Entry> entries) {
+  const BlockHeader header = ParseBlockHeader(block.view()).value();
+  table_.index.AddBlock(header, block.size());
+  table_.stats.AddBlock(header);
+  table_.data_bytes += block.size();
+  buffer_.append(block.view());
+  for (const Entry& entry : entries) {
+    const Timestamp key_time = GetKeyTime(entry.key);
+    table_.stats.max_key_time = std::max(table_.stats.max_key_time, key_time);
+    if (key_hashes_.size() % kKeyTimeSamplePeriod == 0) key_times_.push_back(key_time);
+    key_hashes_.push_back(HashFilterKey(entry.key));
+  }
+}
+
+Result<WrittenTable> SegmentWriter::FinishTable() {
+  if (*options_.cancelled) return MakeError(StatusCode::kUnavailable, "the store was closed");
+  if (file_ == nullptr) {
+    if (Status status = CreateFile(); !status.ok()) return MakeError(std::move(status));
+  }
+  PendingTable table = std::exchange(table_, {});
+  table.stats.median_key_time = ComputeMedian(std::exchange(key_times_, {}));
+  const SegmentFile& segment = *segments_.back();
+  TableLocation location{.file = segments_.back(),
+                         .offset = segment.size_bytes() + buffer_.size() - table.data_bytes,
+                         .data_bytes = table.data_bytes};
+  const std::uint64_t seed = location.GetChecksumSeed();
+  const Slice index =
+      table.index.Serialize(BuildFilter(key_hashes_, ChooseFilterBitsPerKey(table.stats)), seed);
+  key_hashes_.clear();
+  location.index_bytes = static_cast<std::uint32_t>(index.size());
+  buffer_.append(index.view());
+
+  Status status;
+  if (segment.size_bytes() + buffer_.size() >= kSegmentBytes) {
+    status = SyncAndCloseFile();
+  } else if (buffer_.size() >= kWriteBufferBytes) {
+    status = WriteBuffer();
+  }
+  if (!status.ok()) return MakeError(std::move(status));
+  return WrittenTable{
+      table.stats, location,
+      std::make_shared<const TableContents>(TableIndex::Parse(index, seed).value(), location)};
+}
+
+Result<SegmentFiles> SegmentWriter::Commit() {
+  Status status = file_ == nullptr ? Status::Ok() : SyncAndCloseFile();
+  if (status.ok() && !segments_.empty()) {
+    status = options_.open_files->file_system().SyncDirectory(options_.directory);
+  }
+  if (!status.ok()) return MakeError(std::move(status));
+  return SegmentFiles(segments_.begin(), segments_.end());
+}
+
+void SegmentWriter::Abort() {
+  file_.reset();
+  for (const auto& segment : segments_) segment->Remove();
+  segments_.clear();
+}
+
+Status SegmentWriter::CreateFile() {
+  segments_.push_back(std::make_shared<SegmentFile>(options_.open_files, options_.directory,
+                                                    options_.first_file_id + segments_.size()));
+  auto file = options_.open_files->file_system().OpenFile(segments_.back()->path(),
+                                                          OpenMode::kCreateOrTruncate);
+  if (!file) return file.error();
+  file_ = std::move(*file);
+  return {};
+}
+
+Status SegmentWriter::WriteBuffer() {
+  SegmentFile& segment = *segments_.back();
+  if (!buffer_.empty()) RP_RETURN_IF_ERROR(file_->Write(segment.size_bytes(), buffer_));
+  segment.set_size_bytes(segment.size_bytes() + buffer_.size());
+  buffer_.clear();
+  return {};
+}
+
+// A failed sync is safe to survive here: the file is discarded, and its entries are written again
+// from memory or from the compaction's inputs.
+Status SegmentWriter::SyncAndCloseFile() {
+  RP_RETURN_IF_ERROR(WriteBuffer());
+  RP_RETURN_IF_ERROR(file_->Sync());
+  options_.open_files->Insert(segments_.back().get(), std::exchange(file_, nullptr));
+  return {};
+}
+
+}  // namespace rpstore::storage

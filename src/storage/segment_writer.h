@@ -1,0 +1,60 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "storage/table.h"
+
+namespace rpstore::storage {
+
+// Writes tables into new segment files. It blocks, so it is used on one worker thread.
+class SegmentWriter {
+ public:
+  struct Options {
+    std::shared_ptr<OpenFileCache> open_files;
+    std::string directory;
+    std::uint64_t first_file_id = 0;  // Further files have consecutive ids.
+    std::size_t block_bytes = 0;
+    std::shared_ptr<const std::atomic<bool>> cancelled;  // Once set, FinishTable fails.
+  };
+
+  explicit SegmentWriter(Options options) : options_(std::move(options)) {}
+
+  // Both extend the current table, whose keys must ascend. `block` is the encoding of `entries`.
+  void AddEntries(std::span<const Entry> entries);
+  void AddBlock(const Slice& block, std::span<const Entry> entries);
+  // Ends the current table, which must not be empty. It is readable only after Commit.
+  Result<WrittenTable> FinishTable();
+
+  // Makes the files and their directory entries durable, and returns them.
+  Result<SegmentFiles> Commit();
+  // Removes the files after a failure.
+  void Abort();
+
+  const Options& options() const { return options_; }
+
+ private:
+  struct PendingTable {
+    TableIndexBuilder index;
+    TableStats stats{.max_key_time = Timestamp::min()};
+    std::uint32_t data_bytes = 0;
+  };
+
+  Status CreateFile();
+  Status WriteBuffer();
+  Status SyncAndCloseFile();
+
+  const Options options_;
+  std::vector<std::shared_ptr<SegmentFile>> segments_;
+  std::shared_ptr<File> file_;  // The open file of segments_.back(), or null.
+  std::string buffer_;          // The bytes that follow those written to `file_`.
+  PendingTable table_;
+  std::vector<std::uint64_t> key_hashes_;
+  std::vector<Timestamp> key_times_;
+};
+
+}  // namespace rpstore::storage

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "storage/expiry.h"
+#include "storage/record_store.h"
+#include "storage/table_cache.h"
+
+namespace rpstore::storage {
+
+// What the stores of one node share.
+struct EngineResources {
+  EngineResources(Runtime& node_runtime, Metrics& metrics, const StorageOptions& node_options);
+
+  Runtime& runtime;
+  const StorageOptions options;
+  TableCache cache;
+  const std::shared_ptr<OpenFileCache> open_files;
+
+  prometheus::Counter& flushed_bytes;
+  prometheus::Counter& compacted_bytes;
+  prometheus::Counter& blocking_reads;
+  prometheus::Counter& lookup_blocks;
+  prometheus::Counter& corruptions;
+};
+
+// What the components of one store share. Only the store owns it, so a weak pointer to it expires
+// when the store is destroyed.
+class StoreContext {
+ public:
+  StoreContext(EngineResources& engine, std::string directory, Callback<Status> on_corruption)
+      : engine_(engine),
+        directory_(std::move(directory)),
+        on_corruption_(std::make_shared<Callback<Status>>(std::move(on_corruption))) {}
+
+  // Posts the corruption callback if `status` is kCorruption. Returns `status`.
+  const Status& ReportIfCorrupt(const Status& status);
+
+  // Like RunOnWorker, but drops `done` if the store is destroyed first.
+  template <typename Work, typename Done>
+  void RunJob(WorkClass work_class, Work work, Done done) {
+    RunOnWorker(engine_.runtime, work_class, std::move(work), guard_.Wrap(std::move(done)));
+  }
+
+  EngineResources& engine() const { return engine_; }
+  Runtime& runtime() const { return engine_.runtime; }
+  const std::string& directory() const { return directory_; }
+  const ExpiryFilter& expiry() const { return expiry_; }
+  void set_expiry(ExpiryFilter expiry) { expiry_ = expiry; }
+
+ private:
+  EngineResources& engine_;
+  const std::string directory_;
+  // Shared with the posted task, because the callback may destroy the store.
+  const std::shared_ptr<Callback<Status>> on_corruption_;
+  ExpiryFilter expiry_;
+  bool report_posted_ = false;
+  CallbackGuard guard_;
+};
+
+}  // namespace rpstore::storage

@@ -1,0 +1,70 @@
+#include "storage/store_scheduler.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace rpstore::storage {
+
+StoreScheduler::StoreScheduler(Runtime& runtime, Metrics& metrics, const StorageOptions& options)
+    : resources_(runtime, metrics, options),
+      memtable_bytes_gauge_(metrics.GetGauge("storage_memtable_bytes",
+                                             "Memory of records that are not flushed yet.")),
+      cache_bytes_gauge_(metrics.GetGauge(
+          "storage_cache_bytes", "Memory of cached table indexes, filters and decoded blocks.")),
+      maintenance_timer_(
+          runtime.ScheduleRepeating(std::chrono::seconds(1), [this] { RunMaintenance(); })) {}
+
+void StoreScheduler::ChargeMemory(std::uint64_t bytes) {
+  flushable_bytes_ += bytes;
+  if (NeedsFlush() && !std::exchange(flush_scheduled_, true)) {
+    resources_.runtime.Defer(guard_.Wrap([this] { FlushLargestStores(); }));
+  }
+}
+
+void StoreScheduler::MarkMemoryFlushing(std::uint64_t bytes) {
+  flushable_bytes_ -= bytes;
+  flushing_bytes_ += bytes;
+}
+
+bool StoreScheduler::IsOverloaded() const {
+  return flushing_bytes_ > 0 &&
+         flushable_bytes_ + flushing_bytes_ > resources_.options.memtable_bytes;
+}
+
+void StoreScheduler::RequestCompaction() {
+  resources_.runtime.Post(guard_.Wrap([this] { StartNextCompaction(); }));
+}
+
+void StoreScheduler::FlushLargestStores() {
+  flush_scheduled_ = false;
+  while (NeedsFlush()) {
+    const auto largest =
+        std::max_element(stores_.begin(), stores_.end(), [](const auto* left, const auto* right) {
+          return left->GetFlushableBytes() < right->GetFlushableBytes();
+        });
+    (*largest)->StartFlush();
+  }
+}
+
+// One job at a time leaves the other background threads, and most of the disk, to flushes.
+void StoreScheduler::StartNextCompaction() {
+  if (std::any_of(stores_.begin(), stores_.end(), std::mem_fn(&ScheduledStore::IsCompacting))) {
+    return;
+  }
+  for (std::size_t attempt = 0; attempt < stores_.size(); ++attempt) {
+    ScheduledStore& store = *stores_[next_compaction_index_++ % stores_.size()];
+    store.StartCompactionIfDue();
+    if (store.IsCompacting()) return;
+  }
+}
+
+void StoreScheduler::RunMaintenance() {
+  for (ScheduledStore* store : stores_) {
+    store->RunMaintenance(resources_.options.scrub_bytes_per_second / stores_.size());
+  }
+  StartNextCompaction();
+  memtable_bytes_gauge_.Set(static_cast<double>(flushable_bytes_ + flushing_bytes_));
+  cache_bytes_gauge_.Set(static_cast<double>(resources_.cache.GetUsedBytes()));
+}
+
+}  // namespace rpstore::storage

@@ -1,0 +1,1 @@
+rpstore_add_test(storage rpstore_storage rpstore_simulated_runtime)

@@ -1,0 +1,166 @@
+#include "storage/record_store.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/storage/store_harness.h"
+
+namespace rpstore {
+namespace {
+
+using std::chrono::seconds;
+
+constexpr std::uint64_t kRecordBytes = 111;  // Of StoreHarness::PutRecords, by default.
+
+KeyRange MakeNumberedRange(std::uint64_t begin, std::uint64_t end) {
+  return {MakeNumberedKey(begin), MakeNumberedKey(end)};
+}
+
+TEST(RecordStoreTest, SplitHalvesTheEstimateAndWritesNothing) {
+  for (const std::uint64_t record_count : {2, 40, 50000}) {
+    for (const bool flushed : {false, true}) {
+      StoreHarness harness;
+      const RecordMap records = harness.PutRecords(0, record_count);
+      if (flushed) harness.SettleCompaction();
+      const std::uint64_t total_bytes = record_count * kRecordBytes;
+      ASSERT_EQ(harness.store().EstimateBytes(KeyRange::All()), total_bytes);
+      const KeyRange left{"", harness.FindMedian(KeyRange::All()).value()};
+      EXPECT_NEAR(ClipRecords(records, left).size(), record_count * 0.5, record_count * 0.02);
+      harness.store().AddBoundary(left.high);
+      EXPECT_NEAR(harness.store().EstimateBytes(left), total_bytes * 0.5, total_bytes * 0.02);
+      harness.SettleCompaction();
+      EXPECT_EQ(harness.GetCounter("storage_compacted_bytes_total"), 0);
+    }
+  }
+}
+
+TEST(RecordStoreTest, OneOverwrittenRecordHasNoMedian) {
+  StoreHarness harness;
+  for (int round = 0; round < 3; ++round) {
+    harness.PutRecords(0, 1, /*step=*/1, /*value_bytes=*/1 << 20);
+    ASSERT_TRUE(harness.CreateAndCommitCheckpoint().ok());
+  }
+  EXPECT_EQ(harness.FindMedian(KeyRange::All()), std::nullopt);
+}
+
+TEST(RecordStoreTest, LargeReadIsBoundedAndProposesEqualStripes) {
+  StoreHarness harness;
+  const RecordMap records = harness.PutRecords(0, 50000);
+  harness.SettleCompaction();
+  const KeyRange all = KeyRange::All();
+  ReadResult result = harness.ReadOnce(*harness.store().PinRange(all), all, {}).value();
+  const double stripe_records = ClipRecords(records, result.covered).size();
+  EXPECT_NEAR(stripe_records * kRecordBytes, ReadOptions().max_bytes, 200000);
+  result.cut_keys.push_back(GetEndKey());
+  std::string low = result.covered.high;
+  for (const std::string& high : result.cut_keys) {
+    EXPECT_NEAR(ClipRecords(records, {std::exchange(low, high), high}).size(), stripe_records,
+                stripe_records / 4);
+  }
+}
+
+TEST(RecordStoreTest, LimitedReadReturnsAtLeastTheLimitAndLittleMore) {
+  StoreHarness harness;
+  harness.PutRecords(0, 9000);
+  harness.SettleCompaction();
+  const KeyRange range = MakeNumberedRange(1234, 8765);
+  for (const std::uint64_t limit : {1, 100, 2000}) {
+    for (const bool reverse : {false, true}) {
+      const ReadResult result =
+          harness.ReadOnce(*harness.store().PinRange(range), range, {reverse, limit}).value();
+      const std::size_t count = DecodeRuns(result.runs, result.covered).value().entries.size();
+      EXPECT_GE(count, limit);
+      EXPECT_LE(count, limit * 3 / 2);
+    }
+  }
+}
+
+TEST(RecordStoreTest, ExistenceChecksOfNewKeysRarelyDecodeABlock) {
+  StoreHarness harness({.cache_bytes = 1 << 20, .block_bytes = 1 << 10});
+  harness.PutRecords(0, 40000, /*step=*/2);
+  harness.SettleCompaction();
+  for (std::uint64_t number = 1; number < 40000; number += 2) {
+    ASSERT_EQ(harness.GetValue(MakeNumberedKey(number)).value(), std::nullopt);
+  }
+  EXPECT_LT(harness.GetCounter("storage_lookup_blocks_total"), 20000 * 0.02);
+}
+
+TEST(RecordStoreTest, LateRecordsDoNotRewriteTheBaseRun) {
+  StoreHarness harness;
+  RecordMap records = harness.PutRecords(0, 100000, /*step=*/2);
+  harness.SettleCompaction();
+  const double base_bytes = harness.store().GetDiskBytes();
+  for (std::uint64_t round = 0; round < 20; ++round) {
+    records.merge(harness.PutRecords(2 * round + 1, 100000, /*step=*/2000));
+    harness.SettleCompaction();
+  }
+  EXPECT_GT(harness.GetCounter("storage_compacted_bytes_total"), 0);
+  EXPECT_LT(harness.GetCounter("storage_compacted_bytes_total"), base_bytes / 5);
+  EXPECT_EQ(harness.ScanRange().value(), records);
+}
+
+TEST(RecordStoreTest, AppendedRunsAreJoinedWithoutRewriting) {
+  StoreHarness harness;
+  RecordMap records;
+  for (std::uint64_t round = 0; round < 8; ++round) {
+    records.merge(harness.PutRecords(round * 6000, (round + 1) * 6000));
+    harness.SettleCompaction();
+  }
+  EXPECT_EQ(harness.GetCounter("storage_compacted_bytes_total"), 0);
+  EXPECT_EQ(harness.ScanRange().value(), records);
+}
+
+TEST(RecordStoreTest, ManyTinyPartitionsShareOneFile) {
+  StoreHarness harness;
+  for (std::uint64_t number = 0; number < 40000; number += 2) {
+    harness.store().AddBoundary(MakeNumberedKey(number));
+  }
+  const RecordMap records = harness.PutRecords(0, 40000);
+  harness.SettleCompaction();
+  ASSERT_TRUE(harness.Restart().ok());
+  EXPECT_EQ(harness.machine().disk().ListFiles(".seg").size(), 1);
+  EXPECT_EQ(harness.store().EstimateBytes(MakeNumberedRange(100, 102)), 2 * kRecordBytes);
+  EXPECT_EQ(harness.ScanRange().value(), records);
+}
+
+TEST(RecordStoreTest, RangeErasureFreesDiskOnceNoSnapshotNeedsIt) {
+  StoreHarness harness;
+  const RecordMap records = harness.PutRecords(0, 10000);
+  harness.SettleCompaction();
+  const std::uint64_t initial_bytes = harness.store().GetDiskBytes();
+  auto snapshot = harness.store().PinRange(KeyRange::All());
+  harness.store().EraseRange(MakeNumberedRange(500, 9500));
+  harness.SettleCompaction();
+  EXPECT_EQ(harness.store().GetObsoleteBytes(), initial_bytes);
+  EXPECT_EQ(harness.ScanSnapshot(*snapshot, KeyRange::All()).value(), records);
+
+  snapshot.reset();
+  harness.world().RunFor(seconds(2));
+  EXPECT_EQ(harness.store().GetObsoleteBytes(), 0);
+  EXPECT_LT(harness.machine().disk().GetUsedBytes(), initial_bytes / 8);
+}
+
+TEST(RecordStoreTest, ExpiryFreesDiskAndMemoryWithoutFurtherWrites) {
+  StoreHarness harness;
+  const auto start = std::chrono::time_point_cast<seconds>(harness.machine().GetWallTime());
+  for (const char* route : {"R1", "R2", "R3"}) {
+    harness.SettleCompaction();
+    for (int second = 0; second < 1000; ++second) {
+      harness.store().Put(*EncodeKey(route, start + seconds(second), "id"), "value");
+    }
+  }
+  const std::uint64_t initial_bytes = harness.store().EstimateBytes(KeyRange::All());
+  harness.store().SetExpiryCutoff(start + seconds(900));
+  EXPECT_EQ(harness.ScanRange().value().size(), 300);
+  harness.world().RunFor(seconds(15));
+  EXPECT_EQ(harness.store().EstimateBytes(KeyRange::All()), initial_bytes / 10);
+
+  const std::uint64_t compaction_count =
+      harness.world().GetProbeCount("storage.compaction_started");
+  harness.store().SetExpiryCutoff(start + seconds(1000));
+  harness.SettleCompaction();
+  EXPECT_EQ(harness.world().GetProbeCount("storage.compaction_started"), compaction_count);
+  EXPECT_EQ(harness.store().GetDiskBytes(), 0);
+}
+
+}  // namespace
+}  // namespace rpstore

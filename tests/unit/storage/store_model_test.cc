@@ -1,0 +1,233 @@
+// Applies random operations and faults to a store and to a std::map, and compares the two.
+
+#include <deque>
+
+#include <gtest/gtest.h>
+
+#include "format/block_builder.h"
+#include "unit/storage/store_harness.h"
+
+namespace rpstore {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr int kSeedsPerTest = 25;
+constexpr int kStepsPerSeed = 500;
+constexpr std::uint64_t kRouteCount = 3;
+
+class ModelRun {
+ public:
+  explicit ModelRun(std::uint64_t seed)
+      : random_(seed), time_count_(4 << DrawBelow(8)), harness_(DrawOptions(), seed) {
+    harness_.machine().disk().SetLatency(milliseconds(0), milliseconds(1 + DrawBelow(20)));
+  }
+
+  void RunSteps() {
+    using Step = void (ModelRun::*)();
+    const std::vector<Step> steps = {
+        &ModelRun::WriteKeys,      &ModelRun::AdvanceTime,     &ModelRun::CheckKey,
+        &ModelRun::CheckSnapshot,  &ModelRun::CheckMedian,     &ModelRun::AddBoundary,
+        &ModelRun::RemoveBoundary, &ModelRun::StartCheckpoint, &ModelRun::EraseRange,
+        &ModelRun::ReplaceRange,   &ModelRun::AdvanceExpiry,   &ModelRun::InjectDiskFault,
+        &ModelRun::LosePower};
+    std::discrete_distribution<std::size_t> weights{60, 40, 20, 20, 4, 8, 6, 8, 3, 4, 1, 3, 1};
+    for (int step = 0; step < kStepsPerSeed && !testing::Test::HasFailure(); ++step) {
+      (this->*steps[weights(random_)])();
+    }
+    harness_.machine().disk().SetFull(false);
+    // An injected sync failure may still be pending.
+    if (!harness_.CreateAndCommitCheckpoint().ok()) harness_.SettleCompaction();
+    durable_model_ = model_;
+    RecoverAndCompare();
+  }
+
+  const SimulatedWorld::ProbeCounts& probe_counts() { return harness_.world().probe_counts(); }
+
+ private:
+  struct Model {
+    RecordMap records;
+    Timestamp cutoff = Timestamp::min();
+  };
+  struct PinnedRange {
+    KeyRange range;
+    std::shared_ptr<RangeSnapshot> snapshot;
+    RecordMap expected;
+  };
+
+  std::uint64_t DrawBelow(std::uint64_t bound) { return random_() % bound; }
+  StorageOptions DrawOptions() {
+    return {.memtable_bytes = std::uint64_t{512} << DrawBelow(11),
+            .cache_bytes = DrawBelow(2) << DrawBelow(22),
+            .block_bytes = std::uint64_t{64} << DrawBelow(8),
+            .scrub_interval = std::chrono::seconds(5),
+            .max_open_files = std::size_t{1} << DrawBelow(8)};
+  }
+  // Draws codec keys, and keys between them that never expire.
+  std::string DrawKey() {
+    const Timestamp time(std::chrono::seconds(DrawBelow(time_count_)));
+    std::string key = *EncodeKey(fmt::format("R{}", DrawBelow(kRouteCount)), time, "id");
+    if (DrawBelow(16) == 0) key.resize(key.find('.'));
+    if (DrawBelow(16) == 0) key.push_back('\0');
+    return key;
+  }
+  std::string DrawValue() {
+    if (DrawBelow(10) == 0) return "";
+    const std::size_t padding = DrawBelow(DrawBelow(200) == 0 ? 50000 : 8);
+    return fmt::format("value={},padding={}", random_(), std::string(padding, 'x'));
+  }
+  KeyRange DrawRange() {
+    KeyRange range{DrawBelow(8) == 0 ? "" : DrawKey(), DrawBelow(8) == 0 ? GetEndKey() : DrawKey()};
+    if (range.low > range.high) std::swap(range.low, range.high);
+    return range.empty() ? KeyRange::ForKey(range.low) : range;
+  }
+
+  RecordStore& store() { return harness_.store(); }
+  bool IsExpired(const std::string& key) const {
+    const auto decoded = DecodeKey(key);
+    return decoded && decoded->time < model_.cutoff;
+  }
+  void WriteModel(const std::string& key, const std::optional<std::string>& value) {
+    model_.records.erase(key);
+    if (value && !IsExpired(key)) model_.records[key] = *value;
+  }
+  void EraseModelRange(const KeyRange& range) {
+    RecordMap& records = model_.records;
+    records.erase(records.lower_bound(range.low), records.lower_bound(range.high));
+  }
+
+  void WriteKeys() {
+    for (std::uint64_t count = 1 << DrawBelow(8); count > 0; --count) {
+      const std::string key = DrawKey();
+      const auto value = DrawBelow(8) == 0 ? std::nullopt : std::optional(DrawValue());
+      value ? store().Put(key, *value) : store().Erase(key);
+      WriteModel(key, value);
+    }
+  }
+  void AdvanceTime() {
+    harness_.world().RunFor(milliseconds(DrawBelow(DrawBelow(30) == 0 ? 20000 : 10)));
+  }
+  void AddBoundary() { store().AddBoundary(boundaries_.emplace_back(DrawKey())); }
+  void RemoveBoundary() {
+    if (!boundaries_.empty()) store().RemoveBoundary(boundaries_[DrawBelow(boundaries_.size())]);
+  }
+  void EraseRange() {
+    const KeyRange range = DrawRange();
+    store().EraseRange(range);
+    EraseModelRange(range);
+    EXPECT_EQ(store().EstimateBytes(range), 0);
+  }
+  void ReplaceRange() {
+    const KeyRange range = DrawRange();
+    EraseModelRange(range);
+    std::vector<BlockRun> runs(DrawBelow(4));
+    for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
+      run->clip = DrawRange();
+      RecordMap records;
+      for (std::uint64_t count = DrawBelow(100); count > 0; --count) {
+        records[DrawKey()] = DrawValue();
+      }
+      std::vector<Entry> entries;
+      for (const auto& [key, value] : records) {
+        entries.push_back({key, value, /*tombstone=*/value.empty()});
+        if (!range.Contains(key) || !run->clip.Contains(key)) continue;
+        WriteModel(key, value.empty() ? std::nullopt : std::optional(value));
+      }
+      run->blocks = EncodeBlocks(entries, {.block_bytes = 500});
+    }
+    EXPECT_TRUE(store().ReplaceRange(range, runs).ok());
+  }
+  void AdvanceExpiry() {
+    const Timestamp cutoff(std::chrono::seconds(DrawBelow(time_count_ * 3 / 4)));
+    store().SetExpiryCutoff(cutoff);
+    model_.cutoff = std::max(model_.cutoff, cutoff);
+    std::erase_if(model_.records, [this](const auto& record) { return IsExpired(record.first); });
+  }
+  void StartCheckpoint() {
+    if (std::exchange(checkpoint_running_, true)) return;
+    store().CreateCheckpoint([this, model = model_](Result<Checkpoint> checkpoint) {
+      checkpoint_running_ = false;
+      if (!checkpoint) return;
+      harness_.CommitCheckpoint(std::move(*checkpoint));
+      durable_model_ = model;
+    });
+  }
+  void InjectDiskFault() {
+    harness_.machine().disk().SetFull(DrawBelow(5) == 0);
+    if (DrawBelow(3) == 0) harness_.machine().disk().FailNextSync();
+  }
+  void LosePower() {
+    StartCheckpoint();
+    harness_.machine().CutPowerAtFileOperation(DrawBelow(10));
+    harness_.world().RunFor(milliseconds(DrawBelow(1500)));
+    harness_.machine().CutPowerAtFileOperation(0);
+    RecoverAndCompare();
+  }
+  void RecoverAndCompare() {
+    ASSERT_EQ(harness_.Restart().ToString(), "ok");
+    pinned_.clear();
+    checkpoint_running_ = false;
+    model_ = durable_model_;
+    store().SetExpiryCutoff(model_.cutoff);
+    CheckKey();
+    EXPECT_EQ(harness_.ScanRange().value(), model_.records);
+    EXPECT_EQ(harness_.corruption_count(), 0);
+  }
+
+  void CheckKey() {
+    const std::string key = DrawKey();
+    const auto record = model_.records.find(key);
+    EXPECT_EQ(harness_.GetValue(key).value(),
+              record == model_.records.end() ? std::nullopt : std::optional(record->second));
+  }
+  // Reads either a new snapshot or one that has outlived many changes.
+  void CheckSnapshot() {
+    const KeyRange range = DrawRange();
+    pinned_.push_back({range, store().PinRange(range), ClipRecords(model_.records, range)});
+    if (pinned_.size() > 3) pinned_.pop_front();
+    const PinnedRange& pinned = pinned_[DrawBelow(pinned_.size())];
+    const ReadOptions options{.reverse = DrawBelow(2) == 0,
+                              .limit = DrawBelow(2) * DrawBelow(300),
+                              .max_bytes = std::uint64_t{256} << DrawBelow(12)};
+    EXPECT_EQ(harness_.ScanSnapshot(*pinned.snapshot, pinned.range, options).value(),
+              pinned.expected);
+  }
+  void CheckMedian() {
+    const KeyRange range = DrawRange();
+    const std::optional<std::string> median = harness_.FindMedian(range);
+    EXPECT_TRUE(median ? range.low < *median && *median < range.high
+                       : ClipRecords(model_.records, range).size() < 2);
+  }
+
+  std::mt19937_64 random_;
+  const std::uint64_t time_count_;
+  StoreHarness harness_;
+  Model model_;
+  Model durable_model_;
+  std::vector<std::string> boundaries_;
+  std::deque<PinnedRange> pinned_;
+  bool checkpoint_running_ = false;
+};
+
+class StoreModelTest : public testing::TestWithParam<int> {};
+
+TEST_P(StoreModelTest, MatchesModelThroughFaults) {
+  SimulatedWorld::ProbeCounts probe_counts;
+  for (int index = 0; index < kSeedsPerTest && !HasFailure(); ++index) {
+    const std::uint64_t seed = GetParam() * kSeedsPerTest + index;
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    ModelRun run(seed);
+    run.RunSteps();
+    for (const auto& [name, count] : run.probe_counts()) probe_counts[name] += count;
+  }
+  for (const char* probe :
+       {"storage.flush_failed", "storage.compaction_finished", "storage.compaction_failed",
+        "storage.erased_during_compaction", "storage.segments_deleted", "storage.scrub_passed"}) {
+    EXPECT_GT(probe_counts[probe], 0) << probe;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StoreModelTest, testing::Range(0, 8));
+
+}  // namespace
+}  // namespace rpstore
