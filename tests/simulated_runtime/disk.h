@@ -50,6 +50,11 @@ class SimulatedDisk {
   void SetFull(bool full) { full_ = full; }
   // The next File::Sync fails with kIoError and discards that file's unsynced writes.
   void FailNextSync() { fail_next_sync_ = true; }
+  // Undoes SetLatency, SetHung, SetFull and FailNextSync.
+  void ClearFaults() {
+    SetLatency(kDefaultMinLatency, kDefaultMaxLatency);
+    hung_ = full_ = fail_next_sync_ = false;
+  }
 
   // Inspection.
 
@@ -75,6 +80,9 @@ class SimulatedDisk {
   Status SyncDirectory(const std::string& path);
 
  private:
+  static constexpr std::chrono::microseconds kDefaultMinLatency{50};
+  static constexpr std::chrono::microseconds kDefaultMaxLatency{1000};
+
   // An atomic creation, removal or rename in `directory`. An unused path is empty.
   struct DirectoryOperation {
     std::string directory;
@@ -95,8 +103,8 @@ class SimulatedDisk {
   DiskImage durable_entries_;
   std::vector<DirectoryOperation> unsynced_operations_;
   std::map<std::string, std::shared_ptr<std::string>> mapped_files_;
-  Duration min_latency_ = std::chrono::microseconds(50);
-  Duration max_latency_ = std::chrono::microseconds(1000);
+  Duration min_latency_ = kDefaultMinLatency;
+  Duration max_latency_ = kDefaultMaxLatency;
   std::uint64_t capacity_bytes_ = std::uint64_t{100} << 30;
   bool hung_ = false;
   bool full_ = false;

@@ -66,6 +66,7 @@ void SimulatedProcess::ScheduleIteration() {
 }
 
 void SimulatedProcess::RunIteration() {
+  machine_.world().set_running_machine(&machine_);
   iteration_pending_ = true;
   RunTasks(ready_tasks_, ready_tasks_.size());
   RunTasks(deferred_tasks_, std::numeric_limits<std::size_t>::max());

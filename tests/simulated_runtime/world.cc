@@ -36,6 +36,7 @@ bool SimulatedWorld::RunUntil(absl::FunctionRef<bool()> condition, Duration time
     inside_event_ = true;
     has_run_event = events_.RunNextEvent(deadline);
     inside_event_ = false;
+    running_machine_ = nullptr;
   }
 }
 

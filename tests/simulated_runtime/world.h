@@ -57,6 +57,10 @@ class SimulatedWorld {
   void SetProbeHook(ProbeHook hook);
   void RecordProbe(SimulatedMachine& machine, std::string_view name);
 
+  // The machine whose event loop is running, or null. For log lines.
+  const SimulatedMachine* running_machine() const { return running_machine_; }
+  void set_running_machine(const SimulatedMachine* machine) { running_machine_ = machine; }
+
   // Runs `action` at once, or after the current event if one is running.
   void RunBetweenEvents(Task action);
   // Runs `action` while process code is on the stack, so that a crash destroys no object yet.
@@ -68,6 +72,7 @@ class SimulatedWorld {
   std::vector<std::unique_ptr<SimulatedMachine>> machines_;
   ProbeCounts probe_counts_;
   std::shared_ptr<ProbeHook> probe_hook_;  // Shared, so that a hook can replace itself.
+  const SimulatedMachine* running_machine_ = nullptr;
   bool inside_event_ = false;
   std::vector<Task> actions_after_event_;
 };

@@ -1,0 +1,94 @@
+// When faults start and end.
+#include "simulation/simulator/fault_injector.h"
+
+#include <spdlog/spdlog.h>
+
+namespace rpstore {
+
+using namespace std::chrono_literals;
+
+FaultInjector::FaultInjector(SimCluster& cluster, std::uint64_t seed)
+    : cluster_(cluster),
+      random_(seed),
+      mean_gap_(random_.DrawDuration(300ms, 3s)),
+      max_fault_duration_(random_.DrawOneOf({500ms, 2000ms, 8000ms})),
+      probe_fault_probability_(random_.DrawOneOf({0.0, 0.03, 0.15})) {
+  // A few kinds at a high rate reach deeper states than all kinds at a low rate (swarm testing).
+  const double enabled_fraction = random_.DrawOneOf({0.1, 0.25, 0.5, 1.0});
+  for (const FaultKind& kind : ListFaultKinds()) {
+    if (random_.DrawBoolean(enabled_fraction)) enabled_kinds_.push_back(kind);
+  }
+}
+
+void FaultInjector::Start() {
+  for (std::size_t index = 0; index < cluster_.node_count(); ++index) RestartOnExit(index);
+  cluster_.world().SetProbeHook(guard_.Wrap(
+      [this](SimulatedMachine& machine, std::string_view name) { OnProbe(machine, name); }));
+  if (!enabled_kinds_.empty()) ScheduleNextFault();
+}
+
+Status FaultInjector::Stop() {
+  spdlog::warn("FAULTS END");
+  guard_.CancelAll();
+  cluster_.world().network().SetFrameFilter(nullptr);
+  return cluster_.HealAll();
+}
+
+void FaultInjector::ScheduleNextFault() {
+  const Duration gap(random_.DrawIndex(2 * mean_gap_.count()));
+  cluster_.world().ScheduleAction(gap, guard_.Wrap([this] {
+    const FaultKind& kind = enabled_kinds_[random_.DrawIndex(enabled_kinds_.size())];
+    const std::size_t node_index = random_.DrawIndex(cluster_.node_count());
+    spdlog::warn("FAULT {} node{}", kind.name, node_index);
+    (this->*kind.inject)(node_index);
+    ScheduleNextFault();
+  }));
+}
+
+void FaultInjector::OnProbe(SimulatedMachine& machine, std::string_view name) {
+  spdlog::trace("probe {}", name);
+  // The probability falls with each hit, so rare steps get as many faults as frequent ones.
+  const auto hit_count = static_cast<double>(cluster_.world().GetProbeCount(name));
+  if (!random_.DrawBoolean(probe_fault_probability_ / (hit_count + 1))) return;
+  for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
+    if (&cluster_.machine(index) != &machine) continue;
+    const FaultKind kind =
+        random_.DrawOneOf<FaultKind>({{"crash", &FaultInjector::CrashProcess},
+                                      {"power_loss", &FaultInjector::CutPower},
+                                      {"pause", &FaultInjector::PauseProcess},
+                                      {"isolation", &FaultInjector::IsolateNode}});
+    spdlog::warn("FAULT {} node{} at probe {}", kind.name, index, name);
+    (this->*kind.inject)(index);
+  }
+}
+
+void FaultInjector::ScheduleUndo(Task undo) {
+  const Duration delay = random_.DrawDuration(20ms, max_fault_duration_);
+  spdlog::info("FAULT lasts {} ms", delay / 1ms);
+  cluster_.world().ScheduleAction(delay, guard_.Wrap(std::move(undo)));
+}
+
+void FaultInjector::RestartOnExit(std::size_t node_index) {
+  cluster_.machine(node_index).SetExitHandler(guard_.Wrap([this, node_index](const Status& reason) {
+    spdlog::warn("node{} exited: {}", node_index, reason.ToString());
+    // A failed start is another exit, so it is retried. In Stop it fails the seed.
+    ScheduleUndo([this, node_index] { std::ignore = cluster_.StartNode(node_index); });
+  }));
+}
+
+LinkCutMode FaultInjector::DrawCutMode() {
+  return random_.DrawOneOf({LinkCutMode::kDrop, LinkCutMode::kHold});
+}
+
+std::size_t FaultInjector::SelectVictim(std::size_t node_index) {
+  // The leaders need a moment to notice a loss before their view of the members means anything.
+  const bool is_repaired = !has_corrupted_disk_ && !victim_image_ &&
+                           cluster_.world().Now() - last_data_loss_time_ > 2s &&
+                           cluster_.CheckFullyReplicated().ok();
+  if (!victim_ || is_repaired) victim_ = node_index;
+  last_data_loss_time_ = cluster_.world().Now();
+  spdlog::warn("FAULT victim is node{}", *victim_);
+  return *victim_;
+}
+
+}  // namespace rpstore

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <string_view>
+#include <vector>
+
+#include "simulation/harness/sim_cluster.h"
+#include "simulation/simulator/random_source.h"
+
+namespace rpstore {
+
+// Injects a random subset of the fault kinds, within the fault model: any number of transient
+// faults, but loss of durable data (an empty, old or corrupt disk, or a lost machine) on only one
+// node, the victim, until the cluster has repaired it.
+class FaultInjector {
+ public:
+  FaultInjector(SimCluster& cluster, std::uint64_t seed);
+
+  void Start();
+  // Ends all transient faults and starts every node whose machine was not destroyed.
+  Status Stop();
+  // The ids that will never return, which an operator would declare dead.
+  const std::set<NodeId>& lost_nodes() const { return lost_nodes_; }
+
+ private:
+  struct FaultKind {
+    std::string_view name;
+    void (FaultInjector::*inject)(std::size_t node_index);
+  };
+
+  void ScheduleNextFault();
+  void OnProbe(SimulatedMachine& machine, std::string_view name);
+  // Runs `undo` after a random delay, unless Stop comes first.
+  void ScheduleUndo(Task undo);
+  void RestartOnExit(std::size_t node_index);
+  LinkCutMode DrawCutMode();
+  // Makes `node_index` the victim if the previous one is repaired, and returns the victim.
+  std::size_t SelectVictim(std::size_t node_index);
+
+  // fault_kinds.cc
+  static std::vector<FaultKind> ListFaultKinds();
+  void CrashProcess(std::size_t node_index);
+  void ShutDownProcess(std::size_t node_index);
+  void CutPower(std::size_t node_index);
+  void CutPowerAtFileOperation(std::size_t node_index);
+  void CutAllPower(std::size_t node_index);
+  void PauseProcess(std::size_t node_index);
+  void IsolateNode(std::size_t node_index);
+  void PartitionMachines(std::size_t node_index);
+  void CutOneWayLinks(std::size_t node_index);
+  void DegradeNetwork(std::size_t node_index);
+  void JumpClock(std::size_t node_index);
+  void SlowDisk(std::size_t node_index);
+  void HangDisk(std::size_t node_index);
+  void FillDisk(std::size_t node_index);
+  void FailSync(std::size_t node_index);
+  void AddNode(std::size_t node_index);
+  void DrainNode(std::size_t node_index);
+  void RollBackDisk(std::size_t node_index);
+  void CorruptDisk(std::size_t node_index);
+  void WipeDisk(std::size_t node_index);
+  void DestroyMachine(std::size_t node_index);
+
+  SimCluster& cluster_;
+  RandomSource random_;
+  std::vector<FaultKind> enabled_kinds_;
+  Duration mean_gap_;
+  Duration max_fault_duration_;
+  double probe_fault_probability_;
+
+  std::optional<std::size_t> victim_;
+  std::optional<DiskImage> victim_image_;
+  TimePoint last_data_loss_time_;
+  // A flipped bit may stay undetected, so the victim never changes after one.
+  bool has_corrupted_disk_ = false;
+  std::set<NodeId> lost_nodes_;
+  // Nodes that are draining or destroyed.
+  std::set<std::size_t> departed_nodes_;
+  CallbackGuard guard_;
+};
+
+}  // namespace rpstore

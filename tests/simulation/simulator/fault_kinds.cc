@@ -1,0 +1,220 @@
+// What each kind of fault does.
+#include <spdlog/spdlog.h>
+
+#include <array>
+
+#include "simulation/simulator/fault_injector.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMinActiveNodeCount = 3;
+constexpr std::size_t kMaxGrownNodeCount = 10;
+
+}  // namespace
+
+std::vector<FaultInjector::FaultKind> FaultInjector::ListFaultKinds() {
+  return {{"crash", &FaultInjector::CrashProcess},
+          {"shutdown", &FaultInjector::ShutDownProcess},
+          {"power_loss", &FaultInjector::CutPower},
+          {"power_loss_at_file_operation", &FaultInjector::CutPowerAtFileOperation},
+          {"total_power_loss", &FaultInjector::CutAllPower},
+          {"pause", &FaultInjector::PauseProcess},
+          {"isolation", &FaultInjector::IsolateNode},
+          {"partition", &FaultInjector::PartitionMachines},
+          {"one_way_cuts", &FaultInjector::CutOneWayLinks},
+          {"degraded_network", &FaultInjector::DegradeNetwork},
+          {"clock_jump", &FaultInjector::JumpClock},
+          {"slow_disk", &FaultInjector::SlowDisk},
+          {"hung_disk", &FaultInjector::HangDisk},
+          {"full_disk", &FaultInjector::FillDisk},
+          {"failed_sync", &FaultInjector::FailSync},
+          {"join", &FaultInjector::AddNode},
+          {"drain", &FaultInjector::DrainNode},
+          {"old_disk", &FaultInjector::RollBackDisk},
+          {"corrupt_disk", &FaultInjector::CorruptDisk},
+          {"empty_disk", &FaultInjector::WipeDisk},
+          {"lost_machine", &FaultInjector::DestroyMachine}};
+}
+
+void FaultInjector::CrashProcess(std::size_t node_index) { cluster_.machine(node_index).Crash(); }
+
+void FaultInjector::ShutDownProcess(std::size_t node_index) {
+  if (Node* node = cluster_.node(node_index)) {
+    node->context().runtime.Post([this, node, node_index] {
+      // Not guarded: a node that has prepared its shutdown must not keep running.
+      node->lifecycle().PrepareShutdown([this, node_index] {
+        CrashProcess(node_index);
+        cluster_.world().ScheduleAction(
+            100ms, [this, node_index] { std::ignore = cluster_.StartNode(node_index); });
+      });
+    });
+  }
+}
+
+void FaultInjector::CutPower(std::size_t node_index) { cluster_.machine(node_index).CutPower(); }
+
+void FaultInjector::CutPowerAtFileOperation(std::size_t node_index) {
+  cluster_.machine(node_index).CutPowerAtFileOperation(1 + random_.DrawIndex(60));
+}
+
+void FaultInjector::CutAllPower(std::size_t /*node_index*/) {
+  for (std::size_t index = 0; index < cluster_.node_count(); ++index) CutPower(index);
+}
+
+void FaultInjector::PauseProcess(std::size_t node_index) {
+  SimulatedMachine& machine = cluster_.machine(node_index);
+  machine.Pause();
+  if (random_.DrawBoolean(0.3)) machine.FreezeClocks();
+  ScheduleUndo([&machine] {
+    machine.UnfreezeClocks();
+    machine.Resume();
+  });
+}
+
+void FaultInjector::IsolateNode(std::size_t node_index) {
+  SimulatedNetwork& network = cluster_.world().network();
+  const LinkCutMode mode = DrawCutMode();
+  // Clients still reach the node, so it has the chance to give them stale answers.
+  for (std::size_t other = 0; other < cluster_.node_count(); ++other) {
+    if (other != node_index)
+      network.CutLink(cluster_.machine(node_index), cluster_.machine(other), mode);
+  }
+  ScheduleUndo([&network] { network.HealAllLinks(); });
+}
+
+void FaultInjector::PartitionMachines(std::size_t /*node_index*/) {
+  SimulatedWorld& world = cluster_.world();
+  std::array<std::vector<SimulatedMachine*>, 2> sides;
+  for (std::size_t index = 0; index < world.machine_count(); ++index) {
+    sides[random_.DrawIndex(sides.size())].push_back(&world.machine(index));
+  }
+  const LinkCutMode mode = DrawCutMode();
+  for (const SimulatedMachine* first : sides[0]) {
+    for (const SimulatedMachine* second : sides[1]) world.network().CutLink(*first, *second, mode);
+  }
+  ScheduleUndo([&world] { world.network().HealAllLinks(); });
+}
+
+void FaultInjector::CutOneWayLinks(std::size_t node_index) {
+  SimulatedWorld& world = cluster_.world();
+  for (std::size_t index = 0; index < world.machine_count(); ++index) {
+    SimulatedMachine* from = &cluster_.machine(node_index);
+    SimulatedMachine* to = &world.machine(index);
+    if (random_.DrawBoolean()) std::swap(from, to);
+    if (from != to && random_.DrawBoolean(0.7))
+      world.network().CutOneWayLink(*from, *to, DrawCutMode());
+  }
+  ScheduleUndo([&world] { world.network().HealAllLinks(); });
+}
+
+void FaultInjector::DegradeNetwork(std::size_t /*node_index*/) {
+  SimulatedNetwork& network = cluster_.world().network();
+  const auto draw_probability = [this] { return random_.DrawOneOf({0.0, 0.01, 0.15}); };
+  network.SetConditions({.max_latency = random_.DrawDuration(200us, 50ms),
+                         .drop_probability = draw_probability(),
+                         .duplicate_probability = draw_probability(),
+                         .delay_probability = draw_probability(),
+                         .max_extra_delay = random_.DrawDuration(1ms, 5s)});
+  network.SetFrameFilter([this, probability = draw_probability() / 5](auto&&...) {
+    return FrameFault{.reset_connection = random_.DrawBoolean(probability)};
+  });
+  if (random_.DrawBoolean(0.3)) return;  // The conditions last until the next change.
+  ScheduleUndo([&network] {
+    network.SetConditions({});
+    network.SetFrameFilter(nullptr);
+  });
+}
+
+void FaultInjector::JumpClock(std::size_t node_index) {
+  SimulatedMachine& machine = cluster_.machine(node_index);
+  Duration offset = random_.DrawDuration(100ms, 24h);
+  if (random_.DrawBoolean(0.3)) {
+    machine.JumpClocksForward(offset);
+  } else {
+    offset *= random_.DrawOneOf({-1, 1});
+    machine.JumpWallClock(offset);
+  }
+  ScheduleUndo([&machine, offset] { machine.JumpWallClock(-offset); });
+}
+
+void FaultInjector::SlowDisk(std::size_t node_index) {
+  SimulatedDisk& disk = cluster_.machine(node_index).disk();
+  disk.SetLatency(1ms, random_.DrawDuration(10ms, 800ms));
+  ScheduleUndo([&disk] { disk.ClearFaults(); });
+}
+
+void FaultInjector::HangDisk(std::size_t node_index) {
+  cluster_.machine(node_index).disk().SetHung(true);
+  ScheduleUndo([this, node_index] { cluster_.machine(node_index).disk().SetHung(false); });
+}
+
+void FaultInjector::FillDisk(std::size_t node_index) {
+  cluster_.machine(node_index).disk().SetFull(true);
+  ScheduleUndo([this, node_index] { cluster_.machine(node_index).disk().SetFull(false); });
+}
+
+void FaultInjector::FailSync(std::size_t node_index) {
+  cluster_.machine(node_index).disk().FailNextSync();
+}
+
+void FaultInjector::AddNode(std::size_t /*node_index*/) {
+  if (cluster_.node_count() < kMaxGrownNodeCount) RestartOnExit(cluster_.AddNode());
+}
+
+void FaultInjector::DrainNode(std::size_t node_index) {
+  const Node* node = cluster_.node(random_.DrawIndex(cluster_.node_count()));
+  if (node == nullptr || cluster_.node_count() - departed_nodes_.size() <= kMinActiveNodeCount)
+    return;
+  departed_nodes_.insert(node_index);
+  node->context().runtime.Post([node, id = cluster_.node_id(node_index)] {
+    node->context().membership.PublishNodeMode(id, NodeMode::kDraining);
+  });
+}
+
+// Copies the disk now and restores the copy later.
+void FaultInjector::RollBackDisk(std::size_t node_index) {
+  SimulatedMachine& machine = cluster_.machine(SelectVictim(node_index));
+  if (!victim_image_) victim_image_ = machine.disk().CopyImage();
+  // Unless another member misses the same writes, the rollback cannot do harm.
+  if (random_.DrawBoolean()) IsolateNode(random_.DrawIndex(cluster_.node_count()));
+  ScheduleUndo([this, &machine] {
+    if (!victim_image_) return;
+    random_.DrawBoolean() ? machine.Crash() : machine.CutPower();
+    machine.disk().RestoreImage(*std::exchange(victim_image_, {}));
+    last_data_loss_time_ = cluster_.world().Now();
+    if (random_.DrawBoolean()) return;
+    cluster_.world().network().HealAllLinks();
+    IsolateNode(random_.DrawIndex(cluster_.node_count()));
+  });
+}
+
+void FaultInjector::CorruptDisk(std::size_t node_index) {
+  const std::size_t victim = SelectVictim(node_index);
+  const std::optional<std::string> path =
+      cluster_.machine(victim).disk().FlipRandomBit(random_.DrawOneOf({".wal", "/groups/"}));
+  if (!path) return;
+  spdlog::warn("FAULT flipped a bit in {}", *path);
+  has_corrupted_disk_ = true;
+  if (random_.DrawBoolean()) CrashProcess(victim);
+}
+
+void FaultInjector::WipeDisk(std::size_t node_index) {
+  const std::size_t victim = SelectVictim(node_index);
+  CrashProcess(victim);
+  cluster_.machine(victim).disk().Wipe();
+  victim_image_.reset();
+  lost_nodes_.insert(cluster_.node_id(victim));
+}
+
+void FaultInjector::DestroyMachine(std::size_t node_index) {
+  if (cluster_.node_count() - departed_nodes_.size() <= kMinActiveNodeCount) return;
+  const std::size_t victim = SelectVictim(node_index);
+  departed_nodes_.insert(victim);
+  lost_nodes_.insert(cluster_.node_id(victim));
+  cluster_.DestroyNode(victim);
+}
+
+}  // namespace rpstore

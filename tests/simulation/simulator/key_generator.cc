@@ -1,0 +1,52 @@
+#include "simulation/simulator/key_generator.h"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+#include "rpstore/limits.h"
+
+namespace rpstore {
+
+KeyGenerator::KeyGenerator(RandomSource& random)
+    : random_(random),
+      shape_(static_cast<Shape>(random.DrawIndex(static_cast<std::size_t>(Shape::kCount)))) {}
+
+std::string KeyGenerator::MakeKey() {
+  switch (shape_) {
+    case Shape::kFewKeys:
+      return fmt::format("k{}", random_.DrawIndex(30));
+    case Shape::kUniform:
+      return fmt::format("{:016x}", random_.engine()());
+    case Shape::kRouteTails:
+      return fmt::format("R{}/2027-01-08T06:00:00.{:06}Z/P1", random_.DrawOneOf({1, 17, 17, 170}),
+                         used_keys_.size());
+    case Shape::kDescending:
+      return fmt::format("{}", 999999 - used_keys_.size());
+    case Shape::kLong:
+      return fmt::format("{:p>{}}", random_.DrawIndex(200), kMaxKeyBytes);
+    default: {
+      std::string key(random_.DrawOneOf<std::size_t>({1, 2, 3, 4, 5}), '\0');
+      for (char& byte : key) byte = random_.DrawOneOf({'\0', '\1', '\x7f', '\x80', '\xff'});
+      return random_.DrawBoolean(0.01) ? std::string(kMaxKeyBytes, key.front()) : key;
+    }
+  }
+}
+
+std::string KeyGenerator::DrawNewKey() { return used_keys_.emplace_back(MakeKey()); }
+
+std::string KeyGenerator::DrawUsedKey() {
+  if (used_keys_.empty()) return DrawNewKey();
+  const std::size_t window =
+      std::min(used_keys_.size(), random_.DrawOneOf<std::size_t>({3, 20, SIZE_MAX}));
+  return used_keys_[used_keys_.size() - 1 - random_.DrawIndex(window)];
+}
+
+std::string KeyGenerator::DrawBound() {
+  std::string key = DrawUsedKey();
+  if (random_.DrawBoolean(0.3))
+    key.resize(std::min(random_.DrawIndex(key.size() + 2), kMaxKeyBytes));
+  return key;
+}
+
+}  // namespace rpstore

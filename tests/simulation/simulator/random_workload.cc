@@ -1,0 +1,131 @@
+#include "simulation/simulator/random_workload.h"
+
+#include <algorithm>
+#include <set>
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Operations arrive in bursts, so that they race with each other even at a low mean rate.
+constexpr std::size_t kMeanBurstSize = 3;
+
+}  // namespace
+
+RandomWorkload::RandomWorkload(SimCluster& cluster, std::uint64_t seed)
+    : cluster_(cluster),
+      random_(seed),
+      keys_(random_),
+      max_value_bytes_(random_.DrawOneOf({60, 300, 300, 1500})),
+      overwrite_probability_(random_.DrawOneOf({0.1, 0.4, 0.8})) {
+  for (std::size_t count = 2 + random_.DrawIndex(4); count > 0; --count) {
+    clients_.push_back(&cluster.AddClient(
+        {.timeout = random_.DrawOneOf({300ms, 2000ms, 5000ms, 5000ms}),
+         .max_image_entries = random_.DrawOneOf<std::size_t>({8, 65536, 65536})}));
+  }
+  std::vector<double> weights;
+  for (const auto& [weight, issuer] :
+       std::initializer_list<std::pair<double, Issuer>>{{50, &RandomWorkload::IssueWrite},
+                                                        {4, &RandomWorkload::IssueBatch},
+                                                        {0.3, &RandomWorkload::IssueEraseRange},
+                                                        {15, &RandomWorkload::IssueGet},
+                                                        {10, &RandomWorkload::IssueScan},
+                                                        {2, &RandomWorkload::IssueScanStream},
+                                                        {0.5, &RandomWorkload::RestartClient}}) {
+    weights.push_back(weight * random_.DrawOneOf({0.3, 1.0, 2.0}));
+    issuers_.push_back(issuer);
+  }
+  issuer_distribution_ = {weights.begin(), weights.end()};
+}
+
+void RandomWorkload::Start(Duration duration, std::size_t operation_count) {
+  end_time_ = cluster_.world().Now() + duration;
+  mean_gap_ = duration * kMeanBurstSize / operation_count;
+  ScheduleNextBurst();
+}
+
+void RandomWorkload::ScheduleNextBurst() {
+  const Duration gap(random_.DrawIndex(2 * mean_gap_.count()));
+  if (cluster_.world().Now() + gap >= end_time_) return;
+  cluster_.world().ScheduleAction(gap, [this] {
+    for (std::size_t count = random_.DrawIndex(2 * kMeanBurstSize + 1); count > 0; --count) {
+      const Issuer issuer = issuers_[issuer_distribution_(random_.engine())];
+      (this->*issuer)(DrawClient());
+    }
+    ScheduleNextBurst();
+  });
+}
+
+SimClient& RandomWorkload::DrawClient() { return *clients_[random_.DrawIndex(clients_.size())]; }
+
+Mutation RandomWorkload::DrawMutation() {
+  using Kind = Mutation::Kind;
+  Mutation mutation;
+  if (random_.DrawBoolean(overwrite_probability_)) {
+    mutation = {random_.DrawOneOf({Kind::kInsert, Kind::kPut, Kind::kPut, Kind::kErase}),
+                keys_.DrawUsedKey()};
+  } else {
+    mutation = {random_.DrawOneOf({Kind::kInsert, Kind::kInsert, Kind::kPut}), keys_.DrawNewKey()};
+  }
+  if (mutation.kind == Kind::kErase) return mutation;
+  // Unique values tell the checker which write a read observed.
+  mutation.value = fmt::format("v{}:", ++value_count_);
+  for (const std::size_t size = random_.DrawIndex(max_value_bytes_);
+       mutation.value.size() < size;) {
+    mutation.value += std::to_string(random_.engine()());
+  }
+  return mutation;
+}
+
+ScanOptions RandomWorkload::DrawScanOptions() {
+  ScanOptions options{.from = keys_.DrawBound(), .to = keys_.DrawBound()};
+  if (options.from > *options.to && random_.DrawBoolean(0.95)) options.from.swap(*options.to);
+  if (random_.DrawBoolean(0.1)) options.from.clear();
+  if (random_.DrawBoolean(0.2)) options.to.reset();
+  if (random_.DrawBoolean(0.4)) options.limit = random_.DrawOneOf({1, 2, 10, 100});
+  options.reverse = random_.DrawBoolean(0.3);
+  return options;
+}
+
+void RandomWorkload::IssueWrite(SimClient& client) {
+  const Mutation mutation = DrawMutation();
+  // A stale replica is most likely to show just after an acknowledgment.
+  client.StartWrite({mutation}, [this, key = mutation.key](const std::vector<Status>&) {
+    if (random_.DrawBoolean(0.7)) return;
+    cluster_.world().ScheduleAction(
+        1us, [this, key] { DrawClient().StartGet(key, [](const auto&) {}); });
+  });
+}
+
+void RandomWorkload::IssueBatch(SimClient& client) {
+  std::vector<Mutation> mutations(2 + random_.DrawIndex(20));
+  for (Mutation& mutation : mutations) mutation = DrawMutation();
+  client.StartWrite(std::move(mutations), [](const auto&) {});
+}
+
+void RandomWorkload::IssueEraseRange(SimClient& client) {
+  KeyRange range{keys_.DrawBound(), keys_.DrawBound()};
+  if (range.empty()) range.low.swap(range.high);
+  client.StartEraseRange(std::move(range), [](const auto&) {});
+}
+
+void RandomWorkload::IssueGet(SimClient& client) {
+  client.StartGet(keys_.DrawUsedKey(), [](const auto&) {});
+}
+
+void RandomWorkload::IssueScan(SimClient& client) {
+  client.StartScan(DrawScanOptions(), [](const auto&) {});
+}
+
+void RandomWorkload::IssueScanStream(SimClient& client) {
+  const Duration batch_delay = random_.DrawDuration(100us, 200ms);
+  client.StartScanStream(DrawScanOptions(), batch_delay, [](const auto&) {});
+}
+
+void RandomWorkload::RestartClient(SimClient& client) {
+  client.Restart();
+  if (random_.DrawBoolean(0.2)) client.machine().JumpWallClock(random_.DrawOneOf({-2h, 2h}));
+}
+
+}  // namespace rpstore

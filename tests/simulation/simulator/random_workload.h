@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <random>
+#include <vector>
+
+#include "simulation/harness/sim_cluster.h"
+#include "simulation/simulator/key_generator.h"
+
+namespace rpstore {
+
+// Open-loop clients that issue every kind of operation, in a mix drawn from the seed.
+class RandomWorkload {
+ public:
+  RandomWorkload(SimCluster& cluster, std::uint64_t seed);
+
+  // Issues about `operation_count` operations over the next `duration`.
+  void Start(Duration duration, std::size_t operation_count);
+
+ private:
+  using Issuer = void (RandomWorkload::*)(SimClient&);
+
+  void ScheduleNextBurst();
+  SimClient& DrawClient();
+  Mutation DrawMutation();
+  ScanOptions DrawScanOptions();
+
+  void IssueWrite(SimClient& client);
+  void IssueBatch(SimClient& client);
+  void IssueEraseRange(SimClient& client);
+  void IssueGet(SimClient& client);
+  void IssueScan(SimClient& client);
+  void IssueScanStream(SimClient& client);
+  void RestartClient(SimClient& client);
+
+  SimCluster& cluster_;
+  RandomSource random_;
+  KeyGenerator keys_;
+  std::vector<SimClient*> clients_;
+  std::vector<Issuer> issuers_;
+  std::discrete_distribution<std::size_t> issuer_distribution_;
+  std::size_t max_value_bytes_;
+  double overwrite_probability_;
+  std::uint64_t value_count_ = 0;
+  Duration mean_gap_{};
+  TimePoint end_time_;
+};
+
+}  // namespace rpstore

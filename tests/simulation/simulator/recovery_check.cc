@@ -1,0 +1,57 @@
+#include "simulation/simulator/recovery_check.h"
+
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Longer than the longest replace-after that a seed draws.
+constexpr Duration kOperatorDelay = 20s;
+constexpr Duration kRecoveryTimeout = 120s;
+constexpr std::size_t kMaxProbeWrites = 200;
+
+void DeclareNodesDead(SimClient& client, const std::set<NodeId>& nodes) {
+  for (const NodeId node : nodes) {
+    spdlog::warn("OPERATOR declares {:016x} dead", ToInteger(node));
+    // No survivor's disk is old, so the checker still demands every acknowledged write.
+    const auto reply =
+        client.Administer("node-remove", {{"node", fmt::format("{:016x}", ToInteger(node))},
+                                          {"dead", true},
+                                          {"accept_data_loss", true}});
+    if (!reply) spdlog::warn("OPERATOR got {}", reply.error().ToString());
+  }
+}
+
+// Overwrites a sample of the keys that is dense enough to reach nearly every bucket.
+Status CheckReadsAndWrites(SimClient& client) {
+  const Result<ScanResult> scan = client.Scan();
+  if (!scan) return scan.error().AddContext("final scan");
+  std::vector<Mutation> mutations = {{Mutation::Kind::kPut, "final", "final"}};
+  const std::size_t stride = 1 + scan->records.size() / kMaxProbeWrites;
+  for (std::size_t index = 0; index < scan->records.size(); index += stride) {
+    mutations.push_back({Mutation::Kind::kPut, std::string(scan->records[index].key), "final"});
+  }
+  for (const Status& status : client.Write(std::move(mutations))) {
+    RP_RETURN_IF_ERROR(status.AddContext("final write"));
+  }
+  const Result<ScanResult> rescan = client.Scan({.reverse = true});
+  return rescan ? Status::Ok() : rescan.error().AddContext("final reverse scan");
+}
+
+}  // namespace
+
+Status CheckRecovery(SimCluster& cluster, const std::set<NodeId>& lost_nodes) {
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  if (!cluster.WaitUntilFullyReplicated(kOperatorDelay).ok()) {
+    DeclareNodesDead(client, lost_nodes);
+    RP_RETURN_IF_ERROR(cluster.WaitUntilFullyReplicated(kRecoveryTimeout).AddContext("recovery"));
+  }
+  RP_RETURN_IF_ERROR(CheckReadsAndWrites(client));
+  return cluster.CheckReplicasAgree();
+}
+
+}  // namespace rpstore

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <set>
+
+#include "simulation/harness/sim_cluster.h"
+
+namespace rpstore {
+
+// The liveness phase, after all transient faults have ended. Every group must regain three
+// replicas, a new client must read and write every bucket, and the replicas must agree. If a
+// group waits for one of `lost_nodes`, they are declared dead, as an operator would.
+Status CheckRecovery(SimCluster& cluster, const std::set<NodeId>& lost_nodes);
+
+}  // namespace rpstore

@@ -1,0 +1,102 @@
+#include "simulation/simulator/seed_run.h"
+
+#include <spdlog/spdlog.h>
+
+#include <absl/strings/escaping.h>
+#include <fmt/ranges.h>
+
+#include "base/checksum.h"
+#include "simulation/simulator/fault_injector.h"
+#include "simulation/simulator/random_workload.h"
+#include "simulation/simulator/recovery_check.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+SimClusterOptions DrawClusterOptions(RandomSource& random) {
+  SimClusterOptions options{.seed = random.engine()()};
+  options.node_count =
+      random.DrawBoolean(0.02) ? 10 + random.DrawIndex(30) : random.DrawOneOf({3, 3, 4, 4, 5, 7});
+  options.zone_count = random.DrawOneOf({0, 0, 3, 4});
+  options.settings = {
+      {"bucket-capacity", random.DrawOneOf({"4KiB", "4KiB", "16KiB", "64KiB", "32MiB"})},
+      {"placement", random.DrawOneOf({"scatter", "scatter", "balanced"})},
+      {"addressing", random.DrawOneOf({"index", "index", "index", "index", "image", "broadcast"})},
+      {"replace-after", random.DrawOneOf({"1s", "3s", "10s"})}};
+  const std::uint64_t memtable_bytes = random.DrawOneOf({16 << 10, 64 << 10, 4 << 20});
+  const std::uint64_t cache_bytes = random.DrawOneOf({4 << 10, 1 << 20});
+  const std::uint64_t block_bytes = random.DrawOneOf({256, 1 << 10, 32 << 10});
+  const std::uint64_t wal_file_bytes = random.DrawOneOf({16 << 10, 64 << 10, 256 << 10});
+  options.configure_node = [=](NodeOptions& node) {
+    node.storage.memtable_bytes = memtable_bytes;
+    node.storage.cache_bytes = cache_bytes;
+    node.storage.block_bytes = block_bytes;
+    node.storage.scrub_interval = 5s;
+    node.group_limits.initial_wal_file_bytes = wal_file_bytes;
+    node.group_limits.max_wal_bytes = 4 * wal_file_bytes;
+  };
+  return options;
+}
+
+std::uint64_t ComputeFingerprint(SimCluster& cluster) {
+  SimulatedWorld& world = cluster.world();
+  return ComputeChecksum(fmt::format("{} {} {} {}", world.Now().time_since_epoch().count(),
+                                     world.network().sent_bytes(), world.random()(),
+                                     world.probe_counts()));
+}
+
+void LogHistory(const SimCluster& cluster) {
+  if (!spdlog::should_log(spdlog::level::debug)) return;
+  for (const history::Operation& operation : cluster.history()) {
+    spdlog::debug("HISTORY {:.6f}-{:.6f} machine {} {} '{}' '{}' value {:x}: {}, {} records",
+                  operation.start_ns / 1e9, operation.end_ns / 1e9, operation.client,
+                  GetOperationKindName(operation.kind), absl::CHexEscape(operation.key),
+                  absl::CHexEscape(operation.end_key.substr(0, 64)), ToInteger(operation.value),
+                  GetStatusCodeName(operation.status), operation.records.size());
+  }
+}
+
+}  // namespace
+
+SeedResult RunSeed(std::uint64_t seed) {
+  RandomSource random(seed);
+  const SimClusterOptions options = DrawClusterOptions(random);
+  SimCluster cluster(options);
+  spdlog::warn("seed {}: {} nodes, {} zones, {}", seed, options.node_count, options.zone_count,
+               options.settings);
+  const TimePoint start_time = cluster.world().Now();
+  if (const Status status = cluster.Initialize(); !status.ok())
+    return {"init: " + status.ToString()};
+
+  RandomWorkload workload(cluster, random.engine()());
+  FaultInjector faults(cluster, random.engine()());
+  const Duration calm_duration = random.DrawDuration(10ms, 5s);
+  const Duration fault_duration = random.DrawDuration(5s, 40s);
+  workload.Start(calm_duration + fault_duration + 1s, random.DrawOneOf({500, 1500, 3000}));
+  cluster.world().RunFor(calm_duration);
+  faults.Start();
+  cluster.world().RunFor(fault_duration);
+  Status recovery = faults.Stop().AddContext("restart");
+  // Lets the workload end and its last operations time out.
+  cluster.world().RunFor(6s);
+  if (recovery.ok()) recovery = CheckRecovery(cluster, faults.lost_nodes());
+
+  LogHistory(cluster);
+  const history::CheckReport report = cluster.CheckHistory();
+  SeedResult result{.fingerprint = ComputeFingerprint(cluster)};
+  if (!report.ok()) {
+    result.failure = "history: " + report.ToString();
+  } else if (!recovery.ok()) {
+    result.failure = recovery.message();
+  }
+  result.counts = {{"total.operations", report.operation_count},
+                   {"total.failed_operations", report.failed_count + report.unknown_count},
+                   {"total.simulated_seconds", (cluster.world().Now() - start_time) / 1s}};
+  result.counts.insert(cluster.world().probe_counts().begin(),
+                       cluster.world().probe_counts().end());
+  return result;
+}
+
+}  // namespace rpstore
