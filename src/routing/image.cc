@@ -45,6 +45,16 @@ const BucketDescriptor* Image::Find(std::string_view key) const {
   return entry != entries_.end() && entry->second.range.low <= key ? &entry->second : nullptr;
 }
 
+const BucketDescriptor* Image::FindFirst(std::string_view low, std::string_view high,
+                                         bool reverse) const {
+  if (low >= high) return nullptr;
+  auto entry = reverse ? entries_.lower_bound(high) : entries_.upper_bound(low);
+  if (entry != entries_.end() && entry->second.range.low < high) return &entry->second;
+  if (!reverse || entry == entries_.begin()) return nullptr;
+  --entry;
+  return low < entry->first ? &entry->second : nullptr;
+}
+
 std::vector<BucketDescriptor> Image::List(const KeyRange& range, std::size_t max_count,
                                           bool reverse) const {
   std::vector<BucketDescriptor> descriptors;

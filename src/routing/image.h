@@ -26,6 +26,9 @@ class Image {
 
   // Returns the entry that contains `key`, or nullptr. Valid until the next change.
   const BucketDescriptor* Find(std::string_view key) const;
+  // Returns the first (last, if `reverse`) entry that overlaps [low, high), or nullptr.
+  const BucketDescriptor* FindFirst(std::string_view low, std::string_view high,
+                                    bool reverse) const;
   // Returns the first (last, if `reverse`) `max_count` entries that overlap `range`, unclipped,
   // in scan order.
   std::vector<BucketDescriptor> List(const KeyRange& range, std::size_t max_count,

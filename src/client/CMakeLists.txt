@@ -1,0 +1,1 @@
+rpstore_add_module(client rpstore_routing rpstore_format)

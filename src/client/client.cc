@@ -1,0 +1,306 @@
+#include "rpstore/client.h"
+
+#include <atomic>
+#include <future>
+#include <thread>
+#include <variant>
+
+#include "base/error.h"
+#include "client/client_core.h"
+#include "runtime/address.h"
+#include "runtime/event_loop.h"
+
+namespace rpstore {
+namespace {
+
+class EventLoopThread final : public IoThread {
+ public:
+  explicit EventLoopThread(std::unique_ptr<EventLoop> loop)
+      : loop_(std::move(loop)), thread_([this] { loop_->Run(); }) {}
+
+  ~EventLoopThread() override {
+    loop_->Stop();
+    thread_.join();
+  }
+
+  EventLoop& loop() { return *loop_; }
+  bool IsCurrentThread() const { return thread_.get_id() == std::this_thread::get_id(); }
+
+ private:
+  std::unique_ptr<EventLoop> loop_;
+  std::thread thread_;
+};
+
+Status ValidateOptions(const ClientOptions& options) {
+  if (options.seeds.empty()) {
+    return {StatusCode::kInvalidArgument,
+            "seeds is empty; give the HOST:PORT of at least one node"};
+  }
+  for (const std::string& seed : options.seeds) {
+    if (const auto address = ParseAddress(seed); !address)
+      return address.error().AddContext("seed");
+  }
+  if (options.timeout.count() <= 0) {
+    return MakeStatus(StatusCode::kInvalidArgument, "timeout is {} ms; it must be positive",
+                      options.timeout.count());
+  }
+  if (options.max_connections == 0) {
+    return {StatusCode::kInvalidArgument, "max_connections is 0; it must be at least 1"};
+  }
+  return Status::Ok();
+}
+
+}  // namespace
+
+// Passes calls from any thread to a ClientCore that lives on the I/O thread.
+class Client::Implementation {
+ public:
+  Implementation(ClientOptions options, std::shared_ptr<EventLoopThread> io_thread)
+      : io_thread_(std::move(io_thread)) {
+    loop().Post(
+        [this, options = std::move(options)] { core_ = ClientCore::Create(loop(), options); });
+  }
+
+  // Waits for the pending operations and destroys the core.
+  void Close() {
+    CheckMayBlock();
+    const std::future<void> closed = closed_.get_future();
+    loop().Post([this] { ReleaseReference(); });
+    closed.wait();
+  }
+
+  EventLoop& loop() { return io_thread_->loop(); }
+
+  void CheckMayBlock() const {
+    const bool is_outside_callback = !io_thread_->IsCurrentThread();
+    RP_CHECK(is_outside_callback);
+  }
+
+  // Calls `start(core, completion)` on the I/O thread, where `completion` runs `done`.
+  template <typename T, typename Start>
+  void Submit(std::function<void(T)> done, Start start) {
+    ++reference_count_;
+    loop().Post([this, done = std::move(done), start = std::move(start)]() mutable {
+      start(*core_, [this, done = std::move(done)](T result) mutable {
+        if (done) std::exchange(done, nullptr)(std::move(result));
+        ReleaseReference();
+      });
+    });
+  }
+
+  // Submits `(core.*method)(arguments..., completion)`.
+  template <typename T, typename Method, typename... Arguments>
+  void SubmitCall(std::function<void(T)> done, Method method, Arguments... arguments) {
+    Submit(std::move(done), [method, ... arguments = std::move(arguments)](
+                                ClientCore& core, auto completion) mutable {
+      (core.*method)(std::move(arguments)..., std::move(completion));
+    });
+  }
+
+  void SubmitMutation(Mutation mutation, std::function<void(Status)> done) {
+    Submit(std::move(done),
+           [mutation = std::move(mutation)](ClientCore& core, auto completion) mutable {
+             std::vector<Mutation> mutations;
+             mutations.push_back(std::move(mutation));
+             core.Write(std::move(mutations),
+                        [completion = std::move(completion)](std::vector<Status> statuses) mutable {
+                          completion(std::move(statuses.front()));
+                        });
+           });
+  }
+
+  // Calls `start(done)` and blocks until `done` has received a value.
+  template <typename T, typename Start>
+  T Await(Start start) const {
+    CheckMayBlock();
+    const auto promise = std::make_shared<std::promise<T>>();
+    std::future<T> future = promise->get_future();
+    start(std::function<void(T)>([promise](T result) { promise->set_value(std::move(result)); }));
+    return future.get();
+  }
+
+ private:
+  // Runs on the I/O thread.
+  void ReleaseReference() {
+    if (--reference_count_ > 0) return;
+    loop().Post([this, closed = std::move(closed_)]() mutable {
+      core_ = nullptr;
+      closed.set_value();
+    });
+  }
+
+  const std::shared_ptr<EventLoopThread> io_thread_;
+  std::unique_ptr<ClientCore> core_;
+  // One for the Client and one for each pending operation.
+  std::atomic<std::size_t> reference_count_ = 1;
+  std::promise<void> closed_;
+};
+
+Result<std::shared_ptr<IoThread>> IoThread::Start(const IoThreadOptions& options) {
+  if (options.decode_threads == 0) {
+    return MakeError(StatusCode::kInvalidArgument, "decode_threads is 0; it must be at least 1");
+  }
+  auto loop = EventLoop::Create(
+      {.tls_directory = options.tls_directory, .foreground_workers = options.decode_threads});
+  if (!loop) return MakeError(loop.error());
+  return std::make_shared<EventLoopThread>(std::move(*loop));
+}
+
+Result<std::unique_ptr<Client>> Client::Open(ClientOptions options,
+                                             std::shared_ptr<IoThread> io_thread) {
+  if (Status status = ValidateOptions(options); !status.ok()) return MakeError(std::move(status));
+  if (!io_thread) {
+    auto started = IoThread::Start();
+    if (!started) return MakeError(started.error());
+    io_thread = std::move(*started);
+  }
+  auto loop_thread = std::dynamic_pointer_cast<EventLoopThread>(io_thread);
+  if (!loop_thread) {
+    return MakeError(StatusCode::kInvalidArgument, "io_thread was not created by IoThread::Start");
+  }
+  return std::unique_ptr<Client>(
+      new Client(std::make_unique<Implementation>(std::move(options), std::move(loop_thread))));
+}
+
+Client::Client(std::unique_ptr<Implementation> implementation)
+    : implementation_(std::move(implementation)) {}
+
+// `implementation_` must stay usable while it waits, since a callback may start another operation.
+Client::~Client() { implementation_->Close(); }
+
+void Client::InsertAsync(std::string key, std::string value, std::function<void(Status)> done) {
+  implementation_->SubmitMutation({Mutation::Kind::kInsert, std::move(key), std::move(value)},
+                                  std::move(done));
+}
+
+void Client::PutAsync(std::string key, std::string value, std::function<void(Status)> done) {
+  implementation_->SubmitMutation({Mutation::Kind::kPut, std::move(key), std::move(value)},
+                                  std::move(done));
+}
+
+void Client::EraseAsync(std::string key, std::function<void(Status)> done) {
+  implementation_->SubmitMutation({Mutation::Kind::kErase, std::move(key)}, std::move(done));
+}
+
+void Client::EraseRangeAsync(std::string from, std::optional<std::string> to,
+                             std::function<void(Status)> done) {
+  implementation_->SubmitCall(std::move(done), &ClientCore::EraseRange,
+                              KeyRange{std::move(from), std::move(to).value_or(GetEndKey())});
+}
+
+void Client::WriteAsync(std::vector<Mutation> mutations,
+                        std::function<void(std::vector<Status>)> done) {
+  implementation_->SubmitCall(std::move(done), &ClientCore::Write, std::move(mutations));
+}
+
+void Client::GetAsync(std::string key, std::function<void(Result<std::string>)> done) {
+  implementation_->SubmitCall(std::move(done), &ClientCore::Get, std::move(key));
+}
+
+void Client::ScanAsync(ScanOptions options, std::function<void(Result<ScanResult>)> done) {
+  implementation_->SubmitCall(std::move(done), &ClientCore::Scan, std::move(options));
+}
+
+void Client::ScanStreamAsync(ScanOptions options, std::function<bool(ScanResult)> consume,
+                             std::function<void(ScanEnd)> done) {
+  implementation_->SubmitCall(
+      std::move(done), &ClientCore::ScanStream, std::move(options),
+      [consume = std::move(consume)](ScanResult batch, Callback<bool> resume) {
+        resume(consume(std::move(batch)));
+      });
+}
+
+Status Client::Insert(std::string key, std::string value) {
+  return implementation_->Await<Status>(
+      [&](auto done) { InsertAsync(std::move(key), std::move(value), std::move(done)); });
+}
+
+Status Client::Put(std::string key, std::string value) {
+  return implementation_->Await<Status>(
+      [&](auto done) { PutAsync(std::move(key), std::move(value), std::move(done)); });
+}
+
+Status Client::Erase(std::string key) {
+  return implementation_->Await<Status>(
+      [&](auto done) { EraseAsync(std::move(key), std::move(done)); });
+}
+
+Status Client::EraseRange(std::string from, std::optional<std::string> to) {
+  return implementation_->Await<Status>(
+      [&](auto done) { EraseRangeAsync(std::move(from), std::move(to), std::move(done)); });
+}
+
+std::vector<Status> Client::Write(std::vector<Mutation> mutations) {
+  return implementation_->Await<std::vector<Status>>(
+      [&](auto done) { WriteAsync(std::move(mutations), std::move(done)); });
+}
+
+Result<std::string> Client::Get(std::string key) {
+  return implementation_->Await<Result<std::string>>(
+      [&](auto done) { GetAsync(std::move(key), std::move(done)); });
+}
+
+Result<ScanResult> Client::Scan(ScanOptions options) {
+  return implementation_->Await<Result<ScanResult>>(
+      [&](auto done) { ScanAsync(std::move(options), std::move(done)); });
+}
+
+ScanEnd Client::ScanStream(ScanOptions options, const std::function<bool(ScanResult)>& consume) {
+  using Event = std::variant<ScanResult, ScanEnd>;
+  // Confined to the I/O thread. Each call of `resume` leads to exactly one call of `deliver`.
+  struct Stream {
+    std::function<void(Event)> deliver;
+    Callback<bool> resume;
+  };
+  const auto stream = std::make_shared<Stream>();
+  const auto resume_scan = [&](bool should_continue) {
+    return implementation_->Await<Event>([&](auto deliver) {
+      implementation_->loop().Post([stream, deliver, should_continue] {
+        stream->deliver = deliver;
+        std::exchange(stream->resume, nullptr)(should_continue);
+      });
+    });
+  };
+  Event event = implementation_->Await<Event>([&](auto deliver) {
+    stream->deliver = std::move(deliver);
+    implementation_->SubmitCall<ScanEnd>([stream](ScanEnd end) { stream->deliver(std::move(end)); },
+                                         &ClientCore::ScanStream, std::move(options),
+                                         [stream](ScanResult batch, Callback<bool> resume) {
+                                           stream->resume = std::move(resume);
+                                           stream->deliver(std::move(batch));
+                                         });
+  });
+  while (auto* batch = std::get_if<ScanResult>(&event)) {
+    bool should_continue = false;
+    try {
+      should_continue = consume(std::move(*batch));
+    } catch (...) {
+      resume_scan(false);  // Otherwise the destructor would wait for the scan forever.
+      throw;
+    }
+    event = resume_scan(should_continue);
+  }
+  return std::get<ScanEnd>(std::move(event));
+}
+
+Result<Location> Client::Locate(std::string key) {
+  return implementation_->Await<Result<Location>>([&](auto done) {
+    implementation_->SubmitCall(std::move(done), &ClientCore::Locate, std::move(key));
+  });
+}
+
+Result<std::string> Client::Administer(std::string command, std::string arguments_json) {
+  return implementation_->Await<Result<std::string>>([&](auto done) {
+    implementation_->SubmitCall(std::move(done), &ClientCore::Administer, std::move(command),
+                                std::move(arguments_json));
+  });
+}
+
+ClientStats Client::GetStats() {
+  return implementation_->Await<ClientStats>([&](auto done) {
+    implementation_->Submit(std::move(done),
+                            [](ClientCore& core, auto completion) { completion(core.GetStats()); });
+  });
+}
+
+}  // namespace rpstore

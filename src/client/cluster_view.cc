@@ -1,0 +1,141 @@
+#include "client/cluster_view.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/error.h"
+#include "routing/wire_conversion.h"
+
+namespace rpstore::client {
+namespace {
+
+constexpr std::size_t kMaxLearnedContacts = 16;
+constexpr std::size_t kMaxInvalidatedEntries = 1024;
+constexpr int kMaxJoinedEntries = 1024;
+// All members of a cached route may have been replaced, so every Nth attempt goes to another node.
+// N is odd because every second attempt of a write goes to the presumed leader.
+constexpr std::uint32_t kContactRetryPeriod = 5;
+
+}  // namespace
+
+ClusterView::ClusterView(Runtime& runtime, const NodeHealth& health, const ClientOptions& options)
+    : runtime_(runtime),
+      health_(health),
+      max_routes_(std::max<std::size_t>(options.max_image_entries, 1)),
+      seed_count_(options.seeds.size()),
+      image_(options.max_image_entries) {
+  RP_CHECK(!options.seeds.empty());
+  contacts_.reserve(seed_count_);
+  for (const std::string& address : options.seeds) contacts_.push_back({NodeId{}, address});
+}
+
+void ClusterView::ApplyAdjustment(const wire::ImageAdjustment& adjustment) {
+  is_transient_ = adjustment.transient();
+  if (is_transient_) return image_.Erase(KeyRange::All());
+  for (const wire::Route& route : adjustment.routes()) MergeRoute(FromWire(route));
+  for (const wire::Bucket& bucket : adjustment.buckets()) image_.Insert(FromWire(bucket));
+}
+
+void ClusterView::InvalidateOwner(const KeyRange& range, const OwnerHint& stale_owner) {
+  if (stale_owner.group == GroupId{}) return;
+  for (const BucketDescriptor& entry : image_.List(range, kMaxInvalidatedEntries)) {
+    if (entry.group == stale_owner.group && entry.epoch <= stale_owner.max_epoch) {
+      image_.Erase(entry.range);
+      runtime_.HitProbe("client.image_entry_invalidated");
+    }
+  }
+}
+
+OwnerHint ClusterView::FindOwner(std::string_view key) const {
+  const BucketDescriptor* entry = image_.Find(key);
+  return entry ? OwnerHint{entry->group, entry->epoch, entry->epoch} : OwnerHint{};
+}
+
+OwnerHint ClusterView::ClipToFirstOwner(KeyRange& range, bool reverse) const {
+  const BucketDescriptor* entry = image_.FindFirst(range.low, range.high, reverse);
+  if (entry == nullptr) return {};
+  std::string_view low = range.low;
+  std::string_view high = range.high;
+  std::string_view& cursor = reverse ? high : low;
+  std::string& end = reverse ? range.low : range.high;
+  const auto starts_at_cursor = [&] {
+    return reverse ? entry->range.high >= high : entry->range.low <= low;
+  };
+  if (!starts_at_cursor()) {
+    end = reverse ? entry->range.high : entry->range.low;
+    return {};
+  }
+  OwnerHint owner{entry->group, entry->epoch, entry->epoch};
+  for (int count = 0; count < kMaxJoinedEntries; ++count) {
+    owner.max_epoch = std::max(owner.max_epoch, entry->epoch);
+    cursor = reverse ? entry->range.low : entry->range.high;
+    entry = image_.FindFirst(low, high, reverse);
+    if (entry == nullptr || entry->group != owner.group || !starts_at_cursor()) break;
+  }
+  if (low < high) end = cursor;
+  return owner;
+}
+
+const Peer* ClusterView::FindLeader(GroupId group) const {
+  const auto route = routes_.find(group);
+  if (route == routes_.end()) return nullptr;
+  for (const Peer& member : route->second.members) {
+    if (member.id == route->second.leader) return &member;
+  }
+  return nullptr;
+}
+
+const Peer& ClusterView::ChooseNode(GroupId group, const RetryState& retry,
+                                    std::uint64_t rotation) const {
+  const auto route = routes_.find(group);
+  if (route != routes_.end() && (retry.failure_count + 1) % kContactRetryPeriod != 0) {
+    return ChooseBestPeer(route->second.members, retry, rotation);
+  }
+  return ChooseBestPeer(contacts_, retry, runtime_.random()());
+}
+
+void ClusterView::MergeRoute(const GroupRoute& update) {
+  if (update.members.empty()) return;
+  if (routes_.size() >= max_routes_ && !routes_.contains(update.group)) {
+    // Group ids are random, so the neighbour is a random victim.
+    const auto neighbour = routes_.upper_bound(update.group);
+    routes_.erase(neighbour == routes_.end() ? routes_.begin() : neighbour);
+  }
+  if (!MergeGroupRoute(routes_[update.group], update)) return;
+  for (const Peer& member : update.members) AddContact(member);
+}
+
+void ClusterView::AddContact(const Peer& peer) {
+  const auto known = std::find_if(contacts_.begin() + seed_count_, contacts_.end(),
+                                  [&](const Peer& other) { return other.address == peer.address; });
+  if (known != contacts_.end()) {
+    known->id = peer.id;
+  } else if (contacts_.size() < seed_count_ + kMaxLearnedContacts) {
+    contacts_.push_back(peer);
+  } else {
+    contacts_[seed_count_ + runtime_.random()() % kMaxLearnedContacts] = peer;
+  }
+}
+
+const Peer& ClusterView::ChooseBestPeer(std::span<const Peer> peers, const RetryState& retry,
+                                        std::uint64_t rotation) const {
+  constexpr std::size_t kFailurePenalty = ToInteger(Suspicion::kUnreachable) + 1;
+  const Peer* best = nullptr;
+  std::size_t best_penalty = std::numeric_limits<std::size_t>::max();
+  for (std::size_t offset = 0; offset < peers.size() && best_penalty > 0; ++offset) {
+    const Peer& peer = peers[(rotation % peers.size() + offset) % peers.size()];
+    std::size_t penalty = ToInteger(health_.GetSuspicion(peer));
+    for (std::size_t index = 0; index < retry.failed_peers.size(); ++index) {
+      if (retry.failed_peers[index].address == peer.address) {
+        penalty += (index + 1) * kFailurePenalty;
+      }
+    }
+    if (penalty < best_penalty) {
+      best = &peer;
+      best_penalty = penalty;
+    }
+  }
+  return *best;
+}
+
+}  // namespace rpstore::client

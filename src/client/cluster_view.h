@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <span>
+#include <vector>
+
+#include "client/node_health.h"
+#include "routing/image.h"
+#include "rpstore/types.h"
+
+namespace rpstore::client {
+
+// What the image says of some keys. `group` is zero on a miss.
+struct OwnerHint {
+  GroupId group{};
+  Epoch epoch{};      // Of the first key.
+  Epoch max_epoch{};  // Of all keys.
+};
+
+// A client's hints: the image, the groups' routes, and nodes to ask on a miss. References and
+// pointers that it returns are valid until the next change.
+class ClusterView {
+ public:
+  // Requires at least one seed.
+  ClusterView(Runtime& runtime, const NodeHealth& health, const ClientOptions& options);
+
+  void ApplyAdjustment(const wire::ImageAdjustment& adjustment);
+  // Forgets the entries that overlap `range` and are no newer than `stale_owner`.
+  void InvalidateOwner(const KeyRange& range, const OwnerHint& stale_owner);
+
+  OwnerHint FindOwner(std::string_view key) const;
+  // Shrinks `range` to its longest first (last, if `reverse`) part that has one owner, or none.
+  OwnerHint ClipToFirstOwner(KeyRange& range, bool reverse) const;
+  // Returns nullptr if the leader is not known.
+  const Peer* FindLeader(GroupId group) const;
+
+  // Returns the healthiest member of `group` that `retry` has not tried, or any node if the group
+  // is unknown. Consecutive values of `rotation` break ties in favour of different members.
+  const Peer& ChooseNode(GroupId group, const RetryState& retry, std::uint64_t rotation) const;
+
+  // Whether the cluster forbids keeping an image (RP*N).
+  bool is_transient() const { return is_transient_; }
+  const Image& image() const { return image_; }
+
+ private:
+  void MergeRoute(const GroupRoute& update);
+  void AddContact(const Peer& peer);
+  const Peer& ChooseBestPeer(std::span<const Peer> peers, const RetryState& retry,
+                             std::uint64_t rotation) const;
+
+  Runtime& runtime_;
+  const NodeHealth& health_;
+  const std::size_t max_routes_;
+  const std::size_t seed_count_;
+  Image image_;
+  absl::btree_map<GroupId, GroupRoute> routes_;
+  std::vector<Peer> contacts_;  // The seeds, then a sample of the learned members.
+  bool is_transient_ = false;
+};
+
+}  // namespace rpstore::client

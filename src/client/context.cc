@@ -1,0 +1,56 @@
+#include "client/context.h"
+
+#include "base/error.h"
+
+namespace rpstore::client {
+namespace {
+
+// Keeps deadlines from overflowing, and timeouts within the 32 bits of `timeout_ms`.
+constexpr std::chrono::milliseconds kMaxTimeout = std::chrono::hours(24 * 30);
+
+}  // namespace
+
+Context::Context(Runtime& runtime, const ClientOptions& options)
+    : runtime(runtime),
+      timeout(std::min(options.timeout, kMaxTimeout)),
+      transport(Transport::Create(runtime, {.max_outbound_connections = options.max_connections})),
+      health(runtime),
+      view(runtime, health, options) {}
+
+Context::~Context() = default;
+
+void Context::FillRequestHeader(Epoch epoch, Duration attempt_timeout, Suspicion min_suspicion,
+                                wire::RequestHeader& header) {
+  header.set_epoch(ToInteger(epoch));
+  header.set_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(attempt_timeout).count());
+  health.ListUnresponsiveNodes(min_suspicion, header);
+}
+
+Status Context::ParseReply(const Peer& peer, const Result<Incoming>& answer, MessageBody& reply) {
+  if (!answer) {
+    const StatusCode code = answer.error().code();
+    if (code == StatusCode::kUnavailable || code == StatusCode::kOutcomeUnknown) {
+      health.SuspectNode(peer, Suspicion::kUnreachable);
+    }
+    return answer.error();
+  }
+  health.ClearSuspicion(peer, Suspicion::kUnreachable);
+  if (answer->ParseBody(reply)) return Status::Ok();
+  return MakeStatus(StatusCode::kOutcomeUnknown, "malformed reply from {}", peer.address);
+}
+
+void Context::ApplyReplyHeader(const wire::ReplyHeader& header) {
+  stats.forwards += header.forwards();
+  if (header.broadcast()) ++stats.broadcasts;
+  if (!header.has_adjustment()) return;
+  ++stats.iams;
+  view.ApplyAdjustment(header.adjustment());
+}
+
+void Context::StartOperation(std::unique_ptr<Operation> operation) {
+  Operation& started = *operation;
+  started.position_ = operations.insert(operations.end(), std::move(operation));
+  started.Start();
+}
+
+}  // namespace rpstore::client

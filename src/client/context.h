@@ -1,0 +1,80 @@
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "client/cluster_view.h"
+#include "protocol/transport.h"
+
+namespace rpstore::client {
+
+class Operation;
+
+// The state that the operations of one client share. Confined to the event loop.
+struct Context {
+  Context(Runtime& runtime, const ClientOptions& options);
+  ~Context();
+
+  void FillRequestHeader(Epoch epoch, Duration attempt_timeout, Suspicion min_suspicion,
+                         wire::RequestHeader& header);
+
+  // Parses the answer of `peer` into `reply` and applies its IAM. Otherwise returns the call's
+  // error, or kOutcomeUnknown for a malformed reply, and suspects `peer` if it did not answer.
+  template <typename Reply>
+  Status ReceiveReply(const Peer& peer, const Result<Incoming>& answer, Reply& reply) {
+    Status status = ParseReply(peer, answer, reply);
+    if (status.ok()) ApplyReplyHeader(reply.header());
+    return status;
+  }
+  Status ParseReply(const Peer& peer, const Result<Incoming>& answer, MessageBody& reply);
+  void ApplyReplyHeader(const wire::ReplyHeader& header);
+
+  // Takes ownership of `operation` and starts it.
+  void StartOperation(std::unique_ptr<Operation> operation);
+
+  // Runs `done` with `result` from the event loop, so that it may use or destroy the client.
+  template <typename T>
+  void DeferCompletion(Callback<T> done, std::type_identity_t<T> result) {
+    runtime.Defer(guard.Wrap([done = std::move(done), result = std::move(result)]() mutable {
+      done(std::move(result));
+    }));
+  }
+
+  Runtime& runtime;
+  const Duration timeout;
+  const std::unique_ptr<Transport> transport;
+  NodeHealth health;
+  ClusterView view;
+  RequestBudget retry_budget;
+  RequestBudget hedge_budget;
+  HedgeDelayEstimator hedge_delay;
+  ClientStats stats;
+  std::list<std::unique_ptr<Operation>> operations;
+  CallbackGuard guard;
+};
+
+// An asynchronous operation, owned by its Context until it finishes.
+class Operation {
+ public:
+  explicit Operation(Context& context) : context_(context) {}
+  virtual ~Operation() = default;
+
+ protected:
+  virtual void Start() = 0;
+
+  // Destroys this operation, and then runs `done`.
+  template <typename T>
+  void Finish(Callback<T>& done, std::type_identity_t<T> result) {
+    context_.DeferCompletion(std::move(done), std::move(result));
+    context_.operations.erase(position_);
+  }
+
+  Context& context_;
+  CallbackGuard guard_;
+
+ private:
+  friend struct Context;
+  std::list<std::unique_ptr<Operation>>::iterator position_;
+};
+
+}  // namespace rpstore::client

@@ -1,0 +1,79 @@
+#include "client/erase_range.h"
+
+#include "base/error.h"
+#include "client/hedged_call.h"
+#include "client/scan.h"
+
+namespace rpstore::client {
+namespace {
+
+class EraseRangeOperation final : public Operation {
+ public:
+  EraseRangeOperation(Context& context, Writer& writer, KeyRange range, Callback<Status> done)
+      : Operation(context), writer_(writer), remaining_(std::move(range)), done_(std::move(done)) {}
+
+ private:
+  void Start() override { LocateNextInterval(); }
+
+  void LocateNextInterval() {
+    if (remaining_.empty()) return Finish(done_, Status::Ok());
+    StartLocate(context_, remaining_.low, guard_.Wrap([this](Result<Location> location) {
+      if (!location) return Fail(location.error());
+      EraseInterval(location->high.value_or(GetEndKey()));
+    }));
+  }
+
+  void EraseInterval(const std::string& bucket_high) {
+    KeyRange interval = remaining_;
+    const OwnerHint owner = context_.view.ClipToFirstOwner(interval, /*reverse=*/false);
+    if (owner.group == GroupId{} || retry_.failure_count > 0) {
+      interval.high = std::min(remaining_.high, bucket_high);
+    }
+    writer_.Write({{kEraseRangeKind, interval.low, interval.high}},
+                  guard_.Wrap([this, interval, owner](const std::vector<Status>& statuses) {
+                    HandleStatus(statuses.front(), interval, owner);
+                  }));
+  }
+
+  void HandleStatus(const Status& status, const KeyRange& interval, const OwnerHint& owner) {
+    if (status.ok()) {
+      has_erased_ = true;
+      retry_ = {};
+      remaining_ = NormalizeRange(interval.high, remaining_.high);
+      return LocateNextInterval();
+    }
+    if (status.code() != StatusCode::kMisdirected) return Fail(status);
+    context_.view.InvalidateOwner(interval, owner);
+    const Backoff backoff =
+        ComputeBackoff(context_.runtime, context_.retry_budget, status.code(), retry_);
+    if (context_.runtime.Now() + backoff.delay >= retry_.first_failure_time + context_.timeout) {
+      return Fail({StatusCode::kUnavailable, "no owner accepted the erasure before the timeout"});
+    }
+    backoff_timer_ = context_.runtime.Schedule(backoff.delay, [this] { LocateNextInterval(); });
+  }
+
+  void Fail(const Status& error) {
+    if (!has_erased_) return Finish(done_, error);
+    Finish(done_, MakeStatus(StatusCode::kOutcomeUnknown, "the range is erased except for {}: {}",
+                             remaining_.ToString(), error.ToString()));
+  }
+
+  Writer& writer_;
+  KeyRange remaining_;
+  Callback<Status> done_;
+  bool has_erased_ = false;
+  RetryState retry_;
+  std::unique_ptr<Timer> backoff_timer_;
+};
+
+}  // namespace
+
+void StartEraseRange(Context& context, Writer& writer, KeyRange range, Callback<Status> done) {
+  // The low bound routes the mutation, so it must be a valid key.
+  if (range.low.empty()) range.low.push_back('\0');
+  context.StartOperation(std::make_unique<EraseRangeOperation>(
+      context, writer, NormalizeRange(std::move(range.low), std::move(range.high)),
+      std::move(done)));
+}
+
+}  // namespace rpstore::client

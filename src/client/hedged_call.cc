@@ -1,0 +1,157 @@
+#include "client/hedged_call.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/units.h"
+#include "routing/wire_conversion.h"
+
+namespace rpstore::client {
+namespace {
+
+constexpr Duration kFirstHedgeDelay = std::chrono::milliseconds(50);
+constexpr Duration kMaxHedgeDelay = std::chrono::seconds(1);
+constexpr Duration kAttemptTimeout = std::chrono::seconds(3);
+
+// Repeats an idempotent call on different nodes, whenever an attempt fails or is slow, until one
+// succeeds or the client's timeout passes.
+template <typename T>
+class HedgedCall final : public Operation {
+ public:
+  using Sender = Callback<const Peer&, Callback<Result<T>>>;
+
+  // The first attempts go to the members of `group`, if it is known.
+  HedgedCall(Context& context, GroupId group, Sender send, Callback<Result<T>> done)
+      : Operation(context), group_(group), send_(std::move(send)), done_(std::move(done)) {}
+
+ private:
+  void Start() override {
+    deadline_timer_ = context_.runtime.Schedule(context_.timeout, [this] {
+      Finish(done_, MakeError(StatusCode::kUnavailable, "no answer within {} (last error: {})",
+                              FormatDuration(context_.timeout), last_error_));
+    });
+    SendAttempt();
+  }
+
+  void SendAttempt() {
+    const Peer peer = context_.view.ChooseNode(group_, retry_, context_.runtime.random()());
+    retry_.AddFailedPeer(peer);
+    send_(peer, guard_.Wrap([this](Result<T> result) { HandleResult(std::move(result)); }));
+    attempt_timer_ = context_.runtime.Schedule(hedge_delay_, [this, peer] {
+      context_.health.SuspectNode(peer, Suspicion::kSlow);
+      retry_.CountFailure(context_.runtime.Now());
+      hedge_delay_ = std::min(2 * hedge_delay_, kMaxHedgeDelay);
+      SendAttempt();
+    });
+  }
+
+  void HandleResult(Result<T> result) {
+    if (result || IsPermanentError(result.error().code())) return Finish(done_, std::move(result));
+    last_error_ = result.error().ToString();
+    ++context_.stats.retries;
+    const Backoff backoff =
+        ComputeBackoff(context_.runtime, context_.retry_budget, result.error().code(), retry_);
+    attempt_timer_ = context_.runtime.Schedule(backoff.delay, [this] { SendAttempt(); });
+  }
+
+  const GroupId group_;
+  Sender send_;
+  Callback<Result<T>> done_;
+  RetryState retry_;
+  Duration hedge_delay_ = kFirstHedgeDelay;
+  std::string last_error_ = "no reply";
+  std::unique_ptr<Timer> attempt_timer_;
+  std::unique_ptr<Timer> deadline_timer_;
+};
+
+Result<Location> FindLocation(const wire::ImageAdjustment& adjustment, const std::string& key) {
+  std::optional<BucketDescriptor> bucket;
+  for (const wire::Bucket& message : adjustment.buckets()) {
+    BucketDescriptor candidate = FromWire(message);
+    if (candidate.range.Contains(key) &&
+        (!bucket || candidate.epoch > bucket->epoch ||
+         (candidate.epoch == bucket->epoch && bucket->range.Covers(candidate.range)))) {
+      bucket = std::move(candidate);
+    }
+  }
+  if (!bucket) return MakeError(StatusCode::kMisdirected, "the reply names no owner of the key");
+  GroupRoute route;
+  for (const wire::Route& message : adjustment.routes()) {
+    if (GroupId{message.group()} == bucket->group) MergeGroupRoute(route, FromWire(message));
+  }
+  Location location{.low = bucket->range.low,
+                    .epoch = ToInteger(bucket->epoch),
+                    .group = ToInteger(bucket->group)};
+  if (bucket->range.high != GetEndKey()) location.high = bucket->range.high;
+  for (const Peer& member : route.members) {
+    auto& replicas = location.replicas;
+    replicas.insert(member.id == route.leader ? replicas.begin() : replicas.end(), member.address);
+  }
+  return location;
+}
+
+void CallCommand(Context& context, const Peer& peer, wire::AdminRequest request, Duration timeout,
+                 Callback<Result<std::string>> done) {
+  const std::string& command = request.command();
+  const bool is_read_only =
+      command == "ping" || command == "status" || command == "buckets" || command == "config-get";
+  request.set_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
+  context.transport->Call(
+      peer, is_read_only ? MessageType::kInspect : MessageType::kAdminister, request, {}, timeout,
+      [&context, peer, is_read_only, done = std::move(done)](Result<Incoming> answer) mutable {
+        wire::AdminReply reply;
+        const Status status = context.ParseReply(peer, answer, reply);
+        if (status.ok()) return done(std::move(*reply.mutable_result_json()));
+        const bool had_no_effect = is_read_only && status.code() == StatusCode::kOutcomeUnknown;
+        done(
+            MakeError(had_no_effect ? Status(StatusCode::kUnavailable, status.message()) : status));
+      });
+}
+
+}  // namespace
+
+void StartLocate(Context& context, std::string key, Callback<Result<Location>> done) {
+  const GroupId group = context.view.FindOwner(key).group;
+  auto send = [&context, key = std::move(key)](const Peer& peer,
+                                               Callback<Result<Location>> on_result) {
+    wire::LocateRequest request;
+    context.FillRequestHeader(Epoch{}, kAttemptTimeout, Suspicion::kSlow,
+                              *request.mutable_header());
+    request.set_key(key);
+    context.transport->Call(
+        peer, MessageType::kLocate, request, {}, kAttemptTimeout,
+        [&context, key, peer, on_result = std::move(on_result)](Result<Incoming> answer) mutable {
+          wire::LocateReply reply;
+          const Status status = context.ReceiveReply(peer, answer, reply);
+          on_result(status.ok() ? FindLocation(reply.header().adjustment(), key)
+                                : MakeError(status));
+        });
+  };
+  context.StartOperation(
+      std::make_unique<HedgedCall<Location>>(context, group, std::move(send), std::move(done)));
+}
+
+void StartAdminister(Context& context, const std::string& command,
+                     const std::string& arguments_json, Callback<Result<std::string>> done) {
+  auto ping = [&context](const Peer& peer, Callback<Result<Peer>> on_result) {
+    wire::AdminRequest request;
+    request.set_command("ping");
+    request.set_arguments_json("{}");
+    CallCommand(context, peer, std::move(request), kAttemptTimeout,
+                [peer, on_result = std::move(on_result)](Result<std::string> result) mutable {
+                  on_result(result.map([&](const std::string&) { return peer; }));
+                });
+  };
+  wire::AdminRequest request;
+  request.set_command(command);
+  request.set_arguments_json(arguments_json);
+  auto run_command = [&context, request = std::move(request),
+                      done = std::move(done)](Result<Peer> peer) mutable {
+    if (!peer) return done(MakeError(peer.error()));
+    CallCommand(context, *peer, std::move(request), context.timeout, std::move(done));
+  };
+  context.StartOperation(
+      std::make_unique<HedgedCall<Peer>>(context, GroupId{}, ping, std::move(run_command)));
+}
+
+}  // namespace rpstore::client

@@ -1,0 +1,49 @@
+#include "client/node_health.h"
+
+#include <algorithm>
+
+namespace rpstore::client {
+namespace {
+
+constexpr Duration kSuspicionLifetime = std::chrono::seconds(3);
+constexpr std::size_t kMaxSuspects = 256;
+constexpr int kMaxListedNodes = 8;
+
+}  // namespace
+
+void NodeHealth::SuspectNode(const Peer& peer, Suspicion suspicion) {
+  RemoveExpiredSuspects();
+  if (suspects_.size() == kMaxSuspects) suspects_.erase(suspects_.begin());
+  Suspect& suspect = suspects_[peer.address];
+  if (peer.id != NodeId{}) suspect.id = peer.id;
+  suspect.suspicion = std::max(suspect.suspicion, suspicion);
+  suspect.expiry_time = runtime_.Now() + kSuspicionLifetime;
+}
+
+void NodeHealth::ClearSuspicion(const Peer& peer, Suspicion min_suspicion) {
+  if (GetSuspicion(peer) >= min_suspicion) suspects_.erase(peer.address);
+}
+
+Suspicion NodeHealth::GetSuspicion(const Peer& peer) const {
+  const auto entry = suspects_.find(peer.address);
+  const bool is_suspected = entry != suspects_.end() && runtime_.Now() < entry->second.expiry_time;
+  return is_suspected ? entry->second.suspicion : Suspicion::kNone;
+}
+
+void NodeHealth::ListUnresponsiveNodes(Suspicion min_suspicion, wire::RequestHeader& header) {
+  RemoveExpiredSuspects();
+  for (const auto& [address, suspect] : suspects_) {
+    if (header.unresponsive_nodes_size() == kMaxListedNodes) return;
+    if (suspect.suspicion >= min_suspicion && suspect.id != NodeId{}) {
+      header.add_unresponsive_nodes(ToInteger(suspect.id));
+    }
+  }
+}
+
+void NodeHealth::RemoveExpiredSuspects() {
+  if (suspects_.empty()) return;
+  const TimePoint now = runtime_.Now();
+  std::erase_if(suspects_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
+}
+
+}  // namespace rpstore::client

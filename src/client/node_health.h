@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "client/retry.h"
+#include "protocol/client.pb.h"
+
+namespace rpstore::client {
+
+// In ascending severity.
+enum class Suspicion : std::uint8_t {
+  kNone,
+  kSlow,         // A read was hedged or refused.
+  kUnreachable,  // A call timed out or its connection failed.
+};
+
+// Remembers for a few seconds which nodes failed, so that only the first request pays for a fault.
+class NodeHealth {
+ public:
+  explicit NodeHealth(const Runtime& runtime) : runtime_(runtime) {}
+
+  void SuspectNode(const Peer& peer, Suspicion suspicion);
+  // Clears the suspicion of `peer` if it is at least `min_suspicion`.
+  void ClearSuspicion(const Peer& peer, Suspicion min_suspicion);
+  Suspicion GetSuspicion(const Peer& peer) const;
+  // Adds some of the nodes with at least `min_suspicion` to `header`.
+  void ListUnresponsiveNodes(Suspicion min_suspicion, wire::RequestHeader& header);
+
+ private:
+  struct Suspect {
+    NodeId id{};
+    Suspicion suspicion = Suspicion::kNone;
+    TimePoint expiry_time;
+  };
+
+  void RemoveExpiredSuspects();
+
+  const Runtime& runtime_;
+  std::map<std::string, Suspect> suspects_;  // By address, since a seed has no known id.
+};
+
+}  // namespace rpstore::client

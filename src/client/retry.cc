@@ -1,0 +1,70 @@
+#include "client/retry.h"
+
+#include <algorithm>
+
+namespace rpstore::client {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr std::size_t kMaxFailedPeers = 2;
+constexpr double kTokensPerSuccess = 0.1;
+constexpr double kTokensPerSecond = 10;
+// Enough to try each member of a group without waiting.
+constexpr std::uint32_t kImmediateRetryCount = 2;
+constexpr Duration kMinFastBackoff = milliseconds(3);
+constexpr Duration kMinSlowBackoff = milliseconds(20);
+constexpr Duration kMaxBackoff = milliseconds(1000);
+constexpr Duration kMinHedgeDelay = milliseconds(10);
+
+}  // namespace
+
+void RetryState::CountFailure(TimePoint now) {
+  if (failure_count++ == 0) first_failure_time = now;
+}
+
+void RetryState::AddFailedPeer(const Peer& peer) {
+  std::erase(failed_peers, peer);
+  if (failed_peers.size() == kMaxFailedPeers) failed_peers.erase(failed_peers.begin());
+  failed_peers.push_back(peer);
+}
+
+void RequestBudget::RecordSuccess() { tokens_ = std::min(kMaxTokens, tokens_ + kTokensPerSuccess); }
+
+bool RequestBudget::TryWithdraw(TimePoint now) {
+  const std::chrono::duration<double> elapsed = now - refill_time_;
+  refill_time_ = now;
+  tokens_ = std::min(kMaxTokens, tokens_ + elapsed.count() * kTokensPerSecond);
+  if (tokens_ < 1) return false;
+  --tokens_;
+  return true;
+}
+
+Backoff ComputeBackoff(Runtime& runtime, RequestBudget& budget, StatusCode code,
+                       RetryState& retry) {
+  const TimePoint now = runtime.Now();
+  retry.CountFailure(now);
+  const bool overloaded = code == StatusCode::kOverloaded;
+  if (!overloaded && retry.failure_count <= kImmediateRetryCount) return {};
+
+  const bool over_budget = !budget.TryWithdraw(now);
+  const Duration elapsed = now - retry.first_failure_time;
+  const Duration ceiling = overloaded || over_budget
+                               ? std::clamp(elapsed, kMinSlowBackoff, kMaxBackoff)
+                               : std::clamp(elapsed / 4, kMinFastBackoff, kMaxBackoff);
+  const Duration jitter(runtime.random()() % (ceiling.count() / 2));
+  return {ceiling - jitter, over_budget};
+}
+
+void HedgeDelayEstimator::RecordLatency(Duration latency) {
+  // The cap keeps the late replies of a paused node from disabling hedging.
+  const Duration error = std::min(latency, 2 * GetDelay()) - mean_;
+  mean_ += error / 16;
+  deviation_ += (std::chrono::abs(error) - deviation_) / 16;
+}
+
+Duration HedgeDelayEstimator::GetDelay() const {
+  return std::max(kMinHedgeDelay, mean_ + 4 * deviation_);
+}
+
+}  // namespace rpstore::client

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "client/client_core.h"
+#include "client/context.h"
+
+namespace rpstore::client {
+
+// Returns a range with the same valid keys as [from, to), whose bounds are valid keys, the empty
+// string or GetEndKey().
+KeyRange NormalizeRange(std::string from, std::optional<std::string> to);
+
+// These implement the ClientCore methods of the same name.
+void StartScan(Context& context, ScanOptions options, Callback<Result<ScanResult>> done);
+void StartScanStream(Context& context, ScanOptions options, ClientCore::BatchConsumer consume,
+                     Callback<ScanEnd> done);
+
+}  // namespace rpstore::client

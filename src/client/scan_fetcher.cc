@@ -1,0 +1,339 @@
+#include "client/scan_fetcher.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/planted_bug.h"
+#include "routing/wire_conversion.h"
+
+namespace rpstore::client {
+namespace {
+
+using State = ScanSegment::State;
+
+constexpr std::size_t kMaxRequests = 256;
+// The reply bytes that a scan's concurrent requests share.
+constexpr std::size_t kReplyWindowBytes = std::size_t{32} << 20;
+constexpr std::size_t kMinReplyBytes = std::size_t{64} << 10;
+// The first reply carries the cut keys, so striping starts only once it has arrived.
+constexpr std::size_t kFirstReplyBytes = std::size_t{768} << 10;
+constexpr std::size_t kStripeReplyBytes = std::size_t{2} << 20;
+constexpr std::uint32_t kMaxHedgeDoublings = 6;
+// A request whose hedge the budget has postponed this often is hedged regardless.
+constexpr std::uint32_t kMaxHedgePostponements = 3;
+constexpr std::size_t kEstimateSampleCount = 8;
+
+Status GetPieceError(const wire::ScanPiece& piece) {
+  const bool is_known = piece.code() <= ToInteger(StatusCode::kIoError);
+  return {is_known ? static_cast<StatusCode>(piece.code()) : StatusCode::kUnavailable,
+          piece.message()};
+}
+
+bool HasCoveringPiece(const wire::ScanReply& reply) {
+  return std::any_of(reply.pieces().begin(), reply.pieces().end(),
+                     [](const wire::ScanPiece& piece) { return piece.code() == 0; });
+}
+
+Duration GetHedgeDelay(const Context& context, std::uint32_t hedge_count) {
+  return std::min(context.hedge_delay.GetDelay() * (1 << std::min(hedge_count, kMaxHedgeDoublings)),
+                  context.timeout / 8);
+}
+
+}  // namespace
+
+ScanFetcher::ScanFetcher(Context& context, ScanSegments& segments, bool reverse, Task on_change)
+    : context_(context),
+      segments_(segments),
+      reverse_(reverse),
+      on_change_(std::move(on_change)),
+      rotation_(context.runtime.random()()) {}
+
+bool ScanFetcher::CanPlanRequest() const { return requests_.size() < kMaxRequests; }
+
+void ScanFetcher::PlanRequest(ScanSegment& segment) {
+  KeyRange interval = segment.range;
+  const OwnerHint owner = context_.view.ClipToFirstOwner(interval, reverse_);
+  segments_.SplitAt(segments_.GetEnd(interval));
+  const bool is_miss = owner.group == GroupId{};
+  const Peer& target =
+      context_.view.ChooseNode(owner.group, segment.retry, rotation_ + segment.stripe);
+
+  // A node forwards a request by its first key only, so each miss needs its own request.
+  auto entry = std::find_if(requests_.lower_bound(first_planned_id_), requests_.end(),
+                            [&](const auto& planned) {
+                              const Request& request = planned.second;
+                              return !is_miss && !request.is_miss &&
+                                     request.stripe == segment.stripe && request.target == target;
+                            });
+  if (entry == requests_.end()) {
+    entry = requests_.emplace_hint(entry, next_request_id_++,
+                                   Request{target, segment.stripe, is_miss, owner.epoch});
+  }
+  Request& request = entry->second;
+  request.hedge_count = std::max(request.hedge_count, segment.hedge_count);
+  request.intervals.push_back(std::move(interval));
+  segment.state = State::kRequested;
+  segment.request_id = entry->first;
+  segment.owner = owner;
+}
+
+void ScanFetcher::SendPlannedRequests(std::uint64_t record_limit) {
+  for (auto entry = requests_.lower_bound(first_planned_id_); entry != requests_.end(); ++entry) {
+    SendRequest(entry->first, entry->second, record_limit);
+  }
+  first_planned_id_ = next_request_id_;
+}
+
+void ScanFetcher::SendRequest(std::uint64_t request_id, Request& request,
+                              std::uint64_t record_limit) {
+  const Duration timeout = std::max<Duration>(
+      context_.timeout / 2, std::min<Duration>(context_.timeout, std::chrono::seconds(1)));
+  wire::ScanRequest message;
+  context_.FillRequestHeader(request.epoch, timeout, Suspicion::kSlow, *message.mutable_header());
+  const std::size_t interval_count = request.intervals.size();
+  for (std::size_t index = 0; index < interval_count; ++index) {
+    ToWire(request.intervals[reverse_ ? interval_count - 1 - index : index],
+           *message.add_intervals());
+  }
+  message.set_reverse(reverse_);
+  message.set_limit(record_limit);
+  message.set_max_bytes(std::clamp(kReplyWindowBytes / requests_.size(), kMinReplyBytes,
+                                   request.stripe == 0 ? kFirstReplyBytes : kStripeReplyBytes));
+  const TimePoint send_time = context_.runtime.Now();
+  request.hedge_time = send_time + GetHedgeDelay(context_, request.hedge_count);
+
+  // A reply that arrives after the scan has ended still updates the client's hints.
+  auto handle_reply = guard_.Wrap(
+      [this, request_id](const auto&... arguments) { HandleReply(request_id, arguments...); });
+  context_.transport->Call(
+      request.target, MessageType::kScan, message, {}, timeout,
+      [&context = context_, target = request.target, send_time,
+       handle_reply = std::move(handle_reply)](Result<Incoming> answer) mutable {
+        wire::ScanReply reply;
+        const Status status = context.ReceiveReply(target, answer, reply);
+        if (status.ok() && HasCoveringPiece(reply)) {
+          context.health.ClearSuspicion(target, Suspicion::kSlow);
+          context.hedge_delay.RecordLatency(context.runtime.Now() - send_time);
+          context.hedge_budget.RecordSuccess();
+          context.retry_budget.RecordSuccess();
+        }
+        handle_reply(target, status, reply, answer);
+      });
+}
+
+std::vector<ScanSegment*> ScanFetcher::ListUnanswered(std::uint64_t request_id,
+                                                      const KeyRange& range) {
+  std::vector<ScanSegment*> unanswered = segments_.IsolateMissing(range);
+  std::erase_if(unanswered, [request_id](const ScanSegment* segment) {
+    return segment->state != State::kRequested || segment->request_id != request_id;
+  });
+  return unanswered;
+}
+
+std::vector<ScanSegment*> ScanFetcher::ListUnanswered(std::uint64_t request_id,
+                                                      const Request& request) {
+  std::vector<ScanSegment*> unanswered;
+  for (const KeyRange& interval : request.intervals) {
+    for (ScanSegment* segment : ListUnanswered(request_id, interval)) unanswered.push_back(segment);
+  }
+  return unanswered;
+}
+
+// While other replies keep arriving, a late one is probably queued behind them on the client's own
+// link, and a hedge would only add to that queue.
+TimePoint ScanFetcher::GetHedgeTime(const Request& request) const {
+  const Duration delay = GetHedgeDelay(context_, 0);
+  return std::clamp(last_reply_time_ + delay / 2, request.hedge_time,
+                    request.hedge_time + 4 * delay);
+}
+
+TimePoint ScanFetcher::GetNextHedgeTime() const {
+  TimePoint next_time = TimePoint::max();
+  for (const auto& [id, request] : requests_)
+    next_time = std::min(next_time, GetHedgeTime(request));
+  return next_time;
+}
+
+void ScanFetcher::HedgeSlowRequests(TimePoint now) {
+  for (auto next = requests_.begin(); next != requests_.end();) {
+    const auto entry = next++;
+    Request& request = entry->second;
+    if (now < GetHedgeTime(request)) continue;
+    const std::vector<ScanSegment*> unanswered = ListUnanswered(entry->first, request);
+    if (!unanswered.empty()) {
+      context_.health.SuspectNode(request.target, Suspicion::kSlow);
+      if (request.hedge_count < kMaxHedgePostponements && !context_.hedge_budget.TryWithdraw(now)) {
+        request.hedge_time = now + GetHedgeDelay(context_, ++request.hedge_count);
+        continue;
+      }
+      ++context_.stats.hedges;
+      context_.runtime.HitProbe("client.scan_hedged");
+    }
+    for (ScanSegment* segment : unanswered) {
+      segment->state = State::kQueued;
+      segment->hedge_count = request.hedge_count + 1;
+      segment->retry.AddFailedPeer(request.target);
+      segment->retry.CountFailure(now);
+    }
+    requests_.erase(entry);
+  }
+}
+
+void ScanFetcher::HandleReply(std::uint64_t request_id, const Peer& target, Status status,
+                              const wire::ScanReply& reply, const Result<Incoming>& answer) {
+  const auto entry = requests_.extract(request_id);
+  const Request request = entry ? std::move(entry.mapped()) : Request{};
+  bool made_progress = false;
+  if (status.ok()) {
+    stats_.wire_bytes += answer->body.size() + answer->attachment.size();
+    if (reply.header().has_adjustment()) ++stats_.iams;
+    stats_.forwards = std::max<std::uint64_t>(stats_.forwards, reply.header().forwards());
+    if (reply.header().forwards() > 0) {
+      for (ScanSegment* segment : ListUnanswered(request_id, request)) {
+        segment->forward_count += reply.header().forwards();
+        stats_.forwards = std::max<std::uint64_t>(stats_.forwards, segment->forward_count);
+      }
+    }
+    const Result<bool> accepted = AcceptPieces(target, reply, answer->attachment);
+    made_progress = accepted.value_or(false);
+    if (!accepted) status = accepted.error();
+  }
+  if (status.ok()) RequeueRefusedPieces(request_id, target, reply, made_progress);
+  if (made_progress) {
+    last_reply_time_ = context_.runtime.Now();
+    RequeueAsStripes(request_id, request, reply);
+  } else {
+    if (status.ok()) status = {StatusCode::kMisdirected, "the reply covered no missing key"};
+    RequeueFailed(ListUnanswered(request_id, request), &target, status);
+  }
+  on_change_();
+}
+
+Result<bool> ScanFetcher::AcceptPieces(const Peer& target, const wire::ScanReply& reply,
+                                       const Slice& attachment) {
+  const auto pieces = ExtractPieces(reply, attachment, target);
+  if (!pieces) return MakeError(pieces.error());
+  bool made_progress = false;
+  for (int index = 0; index < reply.pieces_size(); ++index) {
+    const wire::ScanPiece& message = reply.pieces(index);
+    if (message.code() == 0) made_progress |= AcceptPiece((*pieces)[index], message);
+  }
+  return made_progress;
+}
+
+bool ScanFetcher::AcceptPiece(const std::shared_ptr<const ScanPiece>& piece,
+                              const wire::ScanPiece& message) {
+  bool is_used = false;
+  double raw_bytes = 0;
+  double record_count = 0;
+  for (const DecodeChunk& chunk : DivideIntoChunks(*piece, kDecodeChunkBytes)) {
+    raw_bytes += chunk.raw_bytes;
+    record_count += chunk.record_count;
+    for (ScanSegment* segment : segments_.IsolateMissing(chunk.range)) {
+      segment->state = State::kReceived;
+      segment->piece = piece;
+      segment->raw_bytes = chunk.raw_bytes;
+      segment->record_count = chunk.record_count;
+      is_used = true;
+    }
+  }
+  if (!is_used) {
+    context_.runtime.HitProbe("client.duplicate_piece");
+    return false;
+  }
+  const double weight = 1.0 / std::min(++estimate_.sample_count, kEstimateSampleCount);
+  estimate_.raw_bytes += weight * (raw_bytes - estimate_.raw_bytes);
+  estimate_.record_count += weight * (record_count - estimate_.record_count);
+
+  groups_.insert(piece->group);
+  stats_.buckets += message.bucket_starts();
+  if (!lowest_covered_key_ || piece->range.low < *lowest_covered_key_) {
+    lowest_covered_key_ = piece->range.low;
+    starts_inside_bucket_ = !message.starts_at_bucket();
+  }
+  return true;
+}
+
+void ScanFetcher::RequeueRefusedPieces(std::uint64_t request_id, const Peer& target,
+                                       const wire::ScanReply& reply, bool made_progress) {
+  for (const wire::ScanPiece& piece : reply.pieces()) {
+    if (piece.code() == 0) continue;
+    context_.runtime.HitProbe("client.piece_refused");
+    const Status error = GetPieceError(piece);
+    const std::vector<ScanSegment*> refused = ListUnanswered(request_id, FromWire(piece.range()));
+    if (error.code() == StatusCode::kMisdirected) {
+      for (ScanSegment* segment : refused) {
+        context_.view.InvalidateOwner(segment->range, segment->owner);
+        if (!made_progress) continue;
+        // The request reached the owner of other keys, so this segment starts a new chain.
+        segment->retry = {};
+        segment->forward_count = segment->hedge_count = 0;
+      }
+      RequeueFailed(refused, made_progress ? nullptr : &target, error);
+    } else {
+      if (reply.header().forwards() == 0) context_.health.SuspectNode(target, Suspicion::kSlow);
+      RequeueFailed(refused, &target, error);
+    }
+  }
+}
+
+void ScanFetcher::RequeueAsStripes(std::uint64_t request_id, const Request& request,
+                                   const wire::ScanReply& reply) {
+  std::vector<std::string> cut_keys(reply.cut_keys().begin(), reply.cut_keys().end());
+  std::sort(cut_keys.begin(), cut_keys.end());
+  for (const std::string& key : cut_keys) segments_.SplitAt(key);
+  for (ScanSegment* segment : ListUnanswered(request_id, request)) {
+    context_.runtime.HitProbe("client.gap_requested");
+    const auto stripe_index =
+        std::upper_bound(cut_keys.begin(), cut_keys.end(), segment->range.low) - cut_keys.begin();
+    *segment = {.range = std::move(segment->range), .stripe = next_stripe_ + stripe_index};
+    if (IsBugPlanted("ignore_coverage_gap")) segment->state = State::kDecoded;
+  }
+  if (!cut_keys.empty()) next_stripe_ += cut_keys.size() + 1;
+}
+
+void ScanFetcher::RequeueFailed(const std::vector<ScanSegment*>& failed, const Peer* culprit,
+                                const Status& error) {
+  if (failed.empty()) return;
+  ++context_.stats.retries;
+  last_error_ = error;
+  RetryState retry = failed.front()->retry;
+  if (culprit != nullptr) retry.AddFailedPeer(*culprit);
+  const Backoff backoff =
+      ComputeBackoff(context_.runtime, context_.retry_budget, error.code(), retry);
+  if (IsPermanentError(error.code()) ||
+      (error.code() == StatusCode::kOverloaded && backoff.over_budget)) {
+    fatal_error_ = error;
+  }
+  const bool ignores_gap =
+      IsBugPlanted("ignore_coverage_gap") && error.code() == StatusCode::kMisdirected;
+  const TimePoint retry_time = context_.runtime.Now() + backoff.delay;
+  for (ScanSegment* segment : failed) {
+    segment->state = ignores_gap ? State::kDecoded : State::kQueued;
+    segment->retry = retry;
+    segment->retry_time = retry_time;
+  }
+}
+
+void ScanFetcher::RejectSegment(ScanSegment& segment, const Status& error) {
+  context_.runtime.HitProbe("client.corrupt_block");
+  const std::shared_ptr<const ScanPiece> piece = std::move(segment.piece);
+  segment.raw_bytes = segment.record_count = 0;
+  if (piece->source) {
+    wire::CorruptionReport report;
+    report.set_group(ToInteger(piece->group));
+    ToWire(piece->range, *report.mutable_range());
+    context_.transport->Send(*piece->source, MessageType::kReportCorruption, report, {});
+    context_.health.SuspectNode(*piece->source, Suspicion::kSlow);
+  }
+  RequeueFailed({&segment}, piece->source ? &*piece->source : nullptr, error);
+}
+
+ScanStats ScanFetcher::GetStats() const {
+  ScanStats stats = stats_;
+  stats.groups = groups_.size();
+  if (starts_inside_bucket_) ++stats.buckets;
+  return stats;
+}
+
+}  // namespace rpstore::client

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "client/context.h"
+#include "client/scan_segments.h"
+
+namespace rpstore::client {
+
+// The network half of a scan: moves segments from queued to received. It cuts them by the image,
+// sends one request per node and stripe, hedges slow requests, and queues again whatever a reply
+// left out or refused.
+class ScanFetcher {
+ public:
+  // The mean size of recent pieces, which predicts that of a missing segment.
+  struct PieceEstimate {
+    std::size_t sample_count = 0;
+    double raw_bytes = 0;
+    double record_count = 0;
+  };
+
+  // `on_change` runs after each reply, and must not destroy the fetcher.
+  ScanFetcher(Context& context, ScanSegments& segments, bool reverse, Task on_change);
+
+  bool CanPlanRequest() const;
+  // Clips the queued `segment` to its first owner and adds it to a request.
+  void PlanRequest(ScanSegment& segment);
+  // Sends the planned requests. `record_limit` is 0 for none.
+  void SendPlannedRequests(std::uint64_t record_limit);
+  // Queues the segments of overdue requests again. Their replies are still accepted.
+  void HedgeSlowRequests(TimePoint now);
+  TimePoint GetNextHedgeTime() const;
+  // Queues `segment`, which failed to decode, for another replica, and tells its source.
+  void RejectSegment(ScanSegment& segment, const Status& error);
+
+  const PieceEstimate& estimate() const { return estimate_; }
+  // Not ok if the scan must end without further retries.
+  const Status& fatal_error() const { return fatal_error_; }
+  const Status& last_error() const { return last_error_; }
+  ScanStats GetStats() const;
+
+ private:
+  struct Request {
+    Peer target;
+    std::uint64_t stripe = 0;
+    bool is_miss = false;
+    Epoch epoch{};
+    std::uint32_t hedge_count = 0;
+    std::vector<KeyRange> intervals;  // In scan order.
+    TimePoint hedge_time;
+  };
+
+  void SendRequest(std::uint64_t request_id, Request& request, std::uint64_t record_limit);
+  // Returns the segments that are still missing and were last requested by `request_id`.
+  std::vector<ScanSegment*> ListUnanswered(std::uint64_t request_id, const KeyRange& range);
+  std::vector<ScanSegment*> ListUnanswered(std::uint64_t request_id, const Request& request);
+  TimePoint GetHedgeTime(const Request& request) const;
+
+  void HandleReply(std::uint64_t request_id, const Peer& target, Status status,
+                   const wire::ScanReply& reply, const Result<Incoming>& answer);
+  // Returns whether the pieces covered any missing key.
+  Result<bool> AcceptPieces(const Peer& target, const wire::ScanReply& reply,
+                            const Slice& attachment);
+  bool AcceptPiece(const std::shared_ptr<const ScanPiece>& piece, const wire::ScanPiece& message);
+  void RequeueRefusedPieces(std::uint64_t request_id, const Peer& target,
+                            const wire::ScanReply& reply, bool made_progress);
+  void RequeueAsStripes(std::uint64_t request_id, const Request& request,
+                        const wire::ScanReply& reply);
+  void RequeueFailed(const std::vector<ScanSegment*>& failed, const Peer* culprit,
+                     const Status& error);
+
+  Context& context_;
+  ScanSegments& segments_;
+  const bool reverse_;
+  Task on_change_;
+  const std::uint64_t rotation_;
+  // Invariant: every requested segment has its request here. Hedged requests are removed.
+  std::map<std::uint64_t, Request> requests_;
+  std::uint64_t next_request_id_ = 1;
+  std::uint64_t first_planned_id_ = 1;  // Requests from this id on have not been sent.
+  std::uint64_t next_stripe_ = 1;
+  TimePoint last_reply_time_;
+  PieceEstimate estimate_;
+  Status fatal_error_;
+  Status last_error_;
+
+  ScanStats stats_;
+  std::set<GroupId> groups_;
+  std::optional<std::string> lowest_covered_key_;
+  bool starts_inside_bucket_ = false;
+  CallbackGuard guard_;
+};
+
+// The raw size of the records that one worker job decodes.
+inline constexpr std::size_t kDecodeChunkBytes = std::size_t{256} << 10;
+
+}  // namespace rpstore::client

@@ -1,0 +1,95 @@
+#include "client/scan_piece.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "format/block_header.h"
+#include "routing/wire_conversion.h"
+
+namespace rpstore::client {
+namespace {
+
+// A damaged header could wrongly exclude blocks. Blocks ascend, so verifying the nearest excluded
+// block on each side proves that all excluded blocks lie outside `range`.
+Result<BlockRun> SelectOverlappingBlocks(const BlockRun& run, const KeyRange& range) {
+  const auto begin = std::find_if(run.blocks.begin(), run.blocks.end(), [&](const Slice& block) {
+    const auto header = ParseBlockHeader(block.view());
+    return !header || header->last_key >= range.low;
+  });
+  const auto end = std::find_if(begin, run.blocks.end(), [&](const Slice& block) {
+    const auto header = ParseBlockHeader(block.view());
+    return header && header->first_key >= range.high;
+  });
+  if (begin != run.blocks.begin()) {
+    if (auto header = VerifyBlock((begin - 1)->view()); !header) return MakeError(header.error());
+  }
+  if (end != run.blocks.end()) {
+    if (auto header = VerifyBlock(end->view()); !header) return MakeError(header.error());
+  }
+  return BlockRun{run.clip, {begin, end}};
+}
+
+std::vector<BlockHeader> ListHeadersByFirstKey(const ScanPiece& piece) {
+  std::vector<BlockHeader> headers;
+  for (const BlockRun& run : piece.runs) {
+    for (const Slice& block : run.blocks) {
+      if (const auto header = ParseBlockHeader(block.view())) headers.push_back(*header);
+    }
+  }
+  std::sort(headers.begin(), headers.end(), [](const BlockHeader& left, const BlockHeader& right) {
+    return left.first_key < right.first_key;
+  });
+  return headers;
+}
+
+}  // namespace
+
+Result<std::vector<std::shared_ptr<const ScanPiece>>> ExtractPieces(const wire::ScanReply& reply,
+                                                                    const Slice& attachment,
+                                                                    const Peer& target) {
+  std::vector<std::shared_ptr<const ScanPiece>> pieces;
+  std::size_t offset = 0;
+  for (const wire::ScanPiece& message : reply.pieces()) {
+    ScanPiece piece{.range = FromWire(message.range()), .group = GroupId{message.group()}};
+    if (reply.header().forwards() == 0) piece.source = target;
+    for (const wire::Run& run : message.runs()) {
+      piece.runs.push_back({.clip = FromWire(run.clip())});
+      for (const std::uint32_t block_size : run.block_sizes()) {
+        piece.runs.back().blocks.push_back(
+            attachment.GetSubslice(std::min(offset, attachment.size()), block_size));
+        offset += block_size;
+      }
+    }
+    pieces.push_back(std::make_shared<const ScanPiece>(std::move(piece)));
+  }
+  if (offset == attachment.size()) return pieces;
+  return MakeError(StatusCode::kCorruption, "{} declared {} bytes of blocks but sent {}",
+                   target.address, offset, attachment.size());
+}
+
+std::vector<DecodeChunk> DivideIntoChunks(const ScanPiece& piece, std::size_t chunk_bytes) {
+  std::vector<DecodeChunk> chunks = {{piece.range}};
+  for (const BlockHeader& header : ListHeadersByFirstKey(piece)) {
+    if (chunks.back().raw_bytes >= chunk_bytes && chunks.back().range.low < header.first_key &&
+        header.first_key < piece.range.high) {
+      chunks.back().range.high = header.first_key;
+      chunks.push_back({{std::string(header.first_key), piece.range.high}});
+    }
+    chunks.back().raw_bytes += header.raw_bytes;
+    chunks.back().record_count += header.entry_count;
+  }
+  return chunks;
+}
+
+Result<DecodedEntries> DecodePiece(const ScanPiece& piece, const KeyRange& range) {
+  std::vector<BlockRun> runs;
+  runs.reserve(piece.runs.size());
+  for (const BlockRun& run : piece.runs) {
+    Result<BlockRun> selected = SelectOverlappingBlocks(run, range);
+    if (!selected) return MakeError(selected.error());
+    runs.push_back(std::move(*selected));
+  }
+  return DecodeRuns(runs, range);
+}
+
+}  // namespace rpstore::client

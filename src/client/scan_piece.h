@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "format/block.h"
+#include "protocol/client.pb.h"
+#include "protocol/peer.h"
+
+namespace rpstore::client {
+
+// A piece of a scan reply, still encoded. Immutable, so worker threads can share it.
+struct ScanPiece {
+  KeyRange range;
+  std::vector<BlockRun> runs;
+  GroupId group{};
+  std::optional<Peer> source;  // Not known if the request was forwarded.
+};
+
+// Returns one piece for each of `reply`, or kCorruption if they do not match `attachment`.
+Result<std::vector<std::shared_ptr<const ScanPiece>>> ExtractPieces(const wire::ScanReply& reply,
+                                                                    const Slice& attachment,
+                                                                    const Peer& target);
+
+// A part of a piece that one thread decodes. The sizes are estimates.
+struct DecodeChunk {
+  KeyRange range;
+  std::size_t raw_bytes = 0;
+  std::size_t record_count = 0;
+};
+
+// Returns ascending chunks of about `chunk_bytes` that tile the range of `piece`, even if its
+// blocks are corrupt.
+std::vector<DecodeChunk> DivideIntoChunks(const ScanPiece& piece, std::size_t chunk_bytes);
+
+// Returns the records of `piece` in `range`, decoding only the blocks that overlap it.
+Result<DecodedEntries> DecodePiece(const ScanPiece& piece, const KeyRange& range);
+
+}  // namespace rpstore::client
