@@ -13,7 +13,8 @@ namespace rpstore {
 
 struct GroupLimits {
   std::uint64_t initial_wal_file_bytes = std::uint64_t{4} << 20;
-  // Above this much live WAL, the group that pins the oldest file checkpoints.
+  // Above this much live WAL, the group that pins the oldest file checkpoints. The Raft logs
+  // in memory take up to 1.5 times as much.
   std::uint64_t max_wal_bytes = std::uint64_t{256} << 20;
   std::uint64_t snapshot_bytes_per_second = std::uint64_t{64} << 20;
 };
@@ -28,6 +29,12 @@ struct GroupHostOptions {
   absl::AnyInvocable<const Peer*(NodeId)> find_peer;
   // Posted when a replica's leader or configuration changes.
   Callback<GroupId> on_route_changed;
+  // Optional. Returns a hint of a group's current route, or nullptr. A replica whose former peers
+  // have all left the group learns of its own removal from these members.
+  absl::AnyInvocable<const GroupRoute*(GroupId)> find_route;
+  // Optional. Checks a file of a received snapshot, on a worker thread, so that damage in the
+  // source's copy does not spread. Returns kCorruption if the file is damaged.
+  Status (*verify_state_file)(FileSystem& file_system, const std::string& path) = nullptr;
 };
 
 // The replicas of one node, with their shared WAL and per-peer message batching. Confined to one

@@ -43,11 +43,12 @@ class Replica {
   virtual Result<LogPosition> Propose(Slice command) = 0;
   virtual void ResumeApply() = 0;
   // Runs `done` with ok once the state machine reflects every entry affecting `ranges` or ownership
-  // that was committed before this call, or with kUnavailable or kOverloaded. It never runs while
-  // an entry is suspended.
+  // that was committed before this call, or with kUnavailable or kOverloaded. It never runs with
+  // ok while an entry is suspended.
   virtual void StartReadBarrier(std::vector<KeyRange> ranges, Duration timeout,
                                 Callback<Status> done) = 0;
   // The state machine's files are damaged: the replica stops serving and is repaired from peers.
+  // An entry whose Apply calls this counts as not applied.
   virtual void ReportCorruption(const Status& cause) = 0;
 
   // Leader only. Adds `replacement` as a learner, then swaps it for `member` by joint consensus.
@@ -56,7 +57,7 @@ class Replica {
   // Leader only. A zero `target` selects the most up-to-date voter.
   virtual void TransferLeadership(NodeId target) = 0;
   // Declares `dead_members` lost for good. Called repeatedly on every survivor; idempotent. Without
-  // `accept_data_loss`, refused if this replica is unverified or is the only survivor.
+  // `accept_data_loss`, refused unless two survivors remain and all are known to be verified.
   virtual Status FenceMembers(const std::vector<NodeId>& dead_members, bool accept_data_loss) = 0;
 };
 

@@ -28,6 +28,8 @@ class StateMachine {
                     Callback<Result<Checkpoint>> done) = 0;
   // Captures the state as of this call. Not called while an entry is suspended.
   virtual void CreateCheckpoint(Callback<Result<Checkpoint>> done) = 0;
+  // Returns whether a new checkpoint would release much disk space. Polled every few seconds.
+  virtual bool NeedsCheckpoint() const { return false; }
 
   // Applies a committed command. After kSuspended the state machine calls Replica::ResumeApply, and
   // receives the same entry again.

@@ -22,6 +22,8 @@ enum class MessageType : std::uint8_t {
 
   // 32-47: group.
   kGroupBatch = 32,
+  kOpenSnapshot = 33,
+  kReadSnapshot = 34,
 
   // 48-63: bucket.
   kHandoff = 48,

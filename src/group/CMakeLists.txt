@@ -1,0 +1,1 @@
+rpstore_add_module(group rpstore_protocol rpstore_raft rpstore_storage)

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <string>
+
+#include "group/applier.h"
+#include "group/group_directory.h"
+#include "group/host_context.h"
+
+namespace rpstore::replication {
+
+// Writes a replica's checkpoints, one at a time, and pins the files of the durable one. The log in
+// memory always reaches back to base(), so that checkpoint can be sent as a snapshot, reopened, or
+// rewritten with a longer log at any time.
+class Checkpointer {
+ public:
+  // `stored` is the durable checkpoint; its entries are not used.
+  Checkpointer(HostContext& context, GroupId group, GroupDirectory& directory,
+               const StoredReplica& stored);
+
+  // Makes a checkpoint due, unless one is in progress. Repeat it for as long as the reason lasts.
+  void Request() { requested_ |= IsIdle(); }
+  // Starts a checkpoint if one is due. Without a state machine only the log is saved.
+  void StartIfDue(const raft::Raft& raft, const Applier& applier);
+  void OnStateOpened(Checkpoint checkpoint) { checkpoint_ = std::move(checkpoint); }
+  void OnStateClosed();
+
+  bool IsIdle() const { return phase_ == Phase::kIdle; }
+  const raft::LogBase& base() const { return base_; }
+  // Its files are listed and pinned only while the state machine is open.
+  const Checkpoint& checkpoint() const { return checkpoint_; }
+  std::string GetStatePath() const { return directory_.GetStatePath(state_directory_); }
+  LogPosition join_position() const { return join_position_; }
+  std::int64_t GetAgeTicks() const { return context_.tick_count - finish_tick_; }
+
+ private:
+  enum class Phase : std::uint8_t { kIdle, kCapturing, kWriting };
+
+  void WriteFile(StoredReplica stored, Checkpoint checkpoint);
+  void Finish(const Status& status);
+
+  HostContext& context_;
+  const GroupId group_;
+  GroupDirectory& directory_;
+  const std::string state_directory_;
+  const LogPosition join_position_;
+  raft::LogBase base_;
+  Checkpoint checkpoint_;
+  Checkpoint unwritten_checkpoint_;
+  Phase phase_ = Phase::kIdle;
+  bool requested_ = false;
+  bool last_attempt_failed_ = false;
+  std::int64_t finish_tick_;
+  CallbackGuard guard_;
+};
+
+}  // namespace rpstore::replication

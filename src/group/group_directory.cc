@@ -1,0 +1,150 @@
+#include "group/group_directory.h"
+
+#include <absl/strings/numbers.h>
+
+#include "base/error.h"
+#include "group/group.pb.h"
+#include "group/wire_position.h"
+#include "raft/codec.h"
+
+namespace rpstore::replication {
+namespace {
+
+constexpr std::uint32_t kCheckpointFormatVersion = 1;
+constexpr std::string_view kStatePrefix = "state-";
+
+std::string GetGroupsPath(const std::string& data_directory) { return data_directory + "/groups"; }
+std::string GetCheckpointPath(const std::string& group_path) { return group_path + "/checkpoint"; }
+
+Status WriteCheckpointFile(FileSystem& file_system, const std::string& group_path,
+                           const StoredReplica& stored) {
+  wire::GroupCheckpointFile file;
+  file.set_wal_sequence(stored.wal_sequence);
+  file.set_removal_index(ToInteger(stored.removal_index));
+  std::string directory = group_path;
+  if (!stored.IsTombstone()) {
+    file.set_raft_state(raft::EncodeDurableState(stored.raft_state));
+    file.set_state_directory(stored.state_directory);
+    file.set_manifest(stored.manifest);
+    EncodePosition(stored.join_position, *file.mutable_join_position());
+    directory += "/" + stored.state_directory;
+  }
+  RP_RETURN_IF_ERROR(file_system.CreateDirectories(directory));
+  return WriteCheckedFile(file_system, GetCheckpointPath(group_path), kCheckpointFormatVersion,
+                          file.SerializeAsString());
+}
+
+Status RemoveOtherStates(FileSystem& file_system, const std::string& group_path,
+                         const std::string& used_state_directory) {
+  const auto names = file_system.ListDirectory(group_path);
+  if (!names) return names.error();
+  for (const std::string& name : *names) {
+    if (!name.starts_with(kStatePrefix) || name == used_state_directory) continue;
+    RP_RETURN_IF_ERROR(file_system.Remove(fmt::format("{}/{}", group_path, name)));
+  }
+  return Status::Ok();
+}
+
+}  // namespace
+
+GroupDirectory::GroupDirectory(Runtime& runtime, const std::string& data_directory, GroupId group)
+    : runtime_(runtime),
+      path_(fmt::format("{}/{:016x}", GetGroupsPath(data_directory), ToInteger(group))) {}
+
+Result<std::vector<GroupId>> GroupDirectory::ListGroups(FileSystem& file_system,
+                                                        const std::string& data_directory) {
+  const std::string path = GetGroupsPath(data_directory);
+  if (Status status = file_system.CreateDirectories(path); !status.ok()) return MakeError(status);
+  const auto names = file_system.ListDirectory(path);
+  if (!names) return MakeError(names.error());
+  std::vector<GroupId> groups;
+  for (const std::string& name : *names) {
+    std::uint64_t id = 0;
+    if (name.size() == 16 && absl::SimpleHexAtoi(name, &id)) groups.push_back(GroupId{id});
+  }
+  return groups;
+}
+
+Result<StoredReplica> GroupDirectory::ReadCheckpoint() const {
+  // After a process crash the last rename may be visible but not yet durable.
+  FileSystem& file_system = runtime_.file_system();
+  if (Status status = file_system.SyncDirectory(path_); !status.ok()) return MakeError(status);
+  const std::string path = GetCheckpointPath(path_);
+  const auto bytes = ReadCheckedFile(file_system, path, kCheckpointFormatVersion);
+  if (!bytes) return MakeError(bytes.error());
+  wire::GroupCheckpointFile file;
+  if (!file.ParseFromString(*bytes)) {
+    return MakeError(StatusCode::kCorruption, "{} is malformed", path);
+  }
+  StoredReplica stored{.wal_sequence = file.wal_sequence(),
+                       .removal_index = LogIndex{file.removal_index()},
+                       .state_directory = file.state_directory(),
+                       .manifest = file.manifest(),
+                       .join_position = DecodePosition(file.join_position())};
+  if (stored.IsTombstone()) return stored;
+  auto raft_state = raft::DecodeDurableState(file.raft_state());
+  if (!raft_state) return MakeError(raft_state.error().AddContext(path));
+  stored.raft_state = std::move(*raft_state);
+  return stored;
+}
+
+Status GroupDirectory::WriteCheckpointNow(const StoredReplica& stored) const {
+  return WriteCheckpointFile(runtime_.file_system(), path_, stored);
+}
+
+Status GroupDirectory::RemoveUnusedStatesNow(const std::string& used_state_directory) const {
+  return RemoveOtherStates(runtime_.file_system(), path_, used_state_directory);
+}
+
+void GroupDirectory::WriteCheckpoint(StoredReplica stored, Callback<Status> done) {
+  EnqueueWork(
+      [path = path_, stored = std::move(stored)](FileSystem& file_system) {
+        return WriteCheckpointFile(file_system, path, stored);
+      },
+      [this, done = std::move(done)](Status status) mutable {
+        if (status.ok() || status.code() == StatusCode::kDiskFull) return done(std::move(status));
+        runtime_.StopProcess(status.AddContext("writing a checkpoint"));
+      });
+}
+
+void GroupDirectory::RemoveUnusedStates(std::string used_state_directory) {
+  EnqueueWork([path = path_, used = std::move(used_state_directory)](
+                  FileSystem& file_system) { return RemoveOtherStates(file_system, path, used); },
+              nullptr);
+}
+
+void GroupDirectory::RemoveState(const std::string& state_directory) {
+  EnqueueWork([path = GetStatePath(state_directory)](
+                  FileSystem& file_system) { return file_system.Remove(path); },
+              nullptr);
+}
+
+void GroupDirectory::RemoveAll() {
+  EnqueueWork([path = path_](FileSystem& file_system) { return file_system.Remove(path); },
+              nullptr);
+}
+
+std::string GroupDirectory::GenerateStateName() const {
+  return fmt::format("{}{:016x}", kStatePrefix, runtime_.random()());
+}
+
+void GroupDirectory::EnqueueWork(Work work, Callback<Status> done) {
+  jobs_.push_back({std::move(work), std::move(done)});
+  if (jobs_.size() == 1) StartFirstJob();
+}
+
+void GroupDirectory::StartFirstJob() {
+  RunOnWorker(
+      runtime_, WorkClass::kBackground,
+      [&file_system = runtime_.file_system(), work = std::move(jobs_.front().work)]() mutable {
+        return work(file_system);
+      },
+      guard_.Wrap([this](Status status) {
+        Callback<Status> done = std::move(jobs_.front().done);
+        jobs_.pop_front();
+        if (!jobs_.empty()) StartFirstJob();
+        if (done) done(std::move(status));
+      }));
+}
+
+}  // namespace rpstore::replication

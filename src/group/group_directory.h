@@ -1,0 +1,74 @@
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "raft/durable_state.h"
+#include "runtime/runtime.h"
+#include "storage/wal/witness.h"
+
+namespace rpstore::replication {
+
+// The removal index of a retired group, which no snapshot can reach.
+inline constexpr LogIndex kRetiredIndex{UINT64_MAX};
+
+// The contents of a group's checkpoint file: a replica, or the tombstone of a deleted one.
+struct StoredReplica {
+  // The group's WAL records up to this sequence are obsolete.
+  WalSequence wal_sequence = 0;
+  // Not zero in a tombstone. The node rejoins only from a snapshot at or after this index, so a
+  // stale member cannot bring an old configuration back to life.
+  LogIndex removal_index{};
+  raft::DurableState raft_state;
+  std::string state_directory;  // A name inside the group's directory.
+  std::string manifest;
+  // The configurations before this position say nothing about this replica's removal.
+  LogPosition join_position;
+
+  bool IsTombstone() const { return removal_index != LogIndex{}; }
+};
+
+// The directory groups/<id>: a checkpoint file, and the state directories of the replica and of a
+// snapshot being fetched. Replacing the checkpoint file is the commit point of every change. The
+// asynchronous operations run on a worker thread, one at a time and in order.
+class GroupDirectory {
+ public:
+  GroupDirectory(Runtime& runtime, const std::string& data_directory, GroupId group);
+
+  // Returns the groups that have a directory. Blocks, like the next three methods.
+  static Result<std::vector<GroupId>> ListGroups(FileSystem& file_system,
+                                                 const std::string& data_directory);
+  Result<StoredReplica> ReadCheckpoint() const;
+  Status WriteCheckpointNow(const StoredReplica& stored) const;
+  Status RemoveUnusedStatesNow(const std::string& used_state_directory) const;
+
+  // `done` receives ok, or kDiskFull with the old file intact. Other errors stop the process.
+  void WriteCheckpoint(StoredReplica stored, Callback<Status> done);
+  void RemoveUnusedStates(std::string used_state_directory);
+  void RemoveState(const std::string& state_directory);
+  void RemoveAll();
+  // Runs `work` after every earlier operation. `done` may be null.
+  using Work = absl::AnyInvocable<Status(FileSystem&)>;
+  void EnqueueWork(Work work, Callback<Status> done);
+  bool IsIdle() const { return jobs_.empty(); }
+
+  std::string GenerateStateName() const;
+  std::string GetStatePath(const std::string& state_directory) const {
+    return path_ + "/" + state_directory;
+  }
+
+ private:
+  struct Job {
+    Work work;
+    Callback<Status> done;
+  };
+
+  void StartFirstJob();
+
+  Runtime& runtime_;
+  const std::string path_;
+  std::deque<Job> jobs_;  // The first is running.
+  CallbackGuard guard_;
+};
+
+}  // namespace rpstore::replication

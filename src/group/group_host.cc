@@ -1,0 +1,198 @@
+#include "group/group_host.h"
+
+#include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
+
+#include <map>
+#include <set>
+
+#include "base/error.h"
+#include "group/recovery.h"
+#include "group/replica_slot.h"
+
+namespace rpstore {
+namespace replication {
+namespace {
+
+// The oldest tombstone is removed beyond this count.
+constexpr std::size_t kMaxDormantSlots = 1024;
+
+class RaftGroupHost final : public GroupHost {
+ public:
+  RaftGroupHost(Runtime& runtime, Transport& transport, Metrics& metrics, GroupHostOptions options)
+      : context_{runtime, transport, {metrics}, std::move(options), [this] { ScheduleFlush(); }} {}
+
+  ~RaftGroupHost() override {
+    flush_scheduled_ = true;
+    active_slots_.clear();
+    slots_.clear();
+  }
+
+  Status Start() {
+    Result<RecoveredGroups> groups = RecoverGroups(context_);
+    if (!groups) return groups.error();
+    for (auto& [group, stored] : *groups) ActivateSlot(group).Recover(std::move(stored));
+
+    context_.transport.SetHandler(
+        MessageType::kGroupBatch,
+        guard_.Wrap([this](const Incoming& incoming) { HandleBatch(incoming); }));
+    RouteRequests<wire::OpenSnapshotRequest>(MessageType::kOpenSnapshot);
+    RouteRequests<wire::ReadSnapshotRequest>(MessageType::kReadSnapshot);
+    context_.transport.AddDisconnectListener(guard_.Wrap([this](NodeId node) {
+      ForEachReplica([node](RaftReplica& replica) { replica.OnPeerDisconnected(node); });
+    }));
+    tick_timer_ = context_.runtime.ScheduleRepeating(raft::kTickPeriod, [this] { Tick(); });
+    return Status::Ok();
+  }
+
+  void FoundGroup(GroupId group, std::vector<Peer> members, Callback<Status> done) override {
+    std::set<NodeId> ids;
+    for (const Peer& member : members) ids.insert(member.id);
+    if (!slots_.contains(group) && ids.size() == members.size() && ids.contains(context_.self())) {
+      return ActivateSlot(group).Found(std::move(members), std::move(done));
+    }
+    context_.runtime.Post(guard_.Wrap([group, done = std::move(done)]() mutable {
+      done(MakeStatus(StatusCode::kInvalidArgument,
+                      "group {:016x} must be new and have distinct members, including this node",
+                      ToInteger(group)));
+    }));
+  }
+
+  void DeleteReplica(GroupId group) override {
+    if (slots_.contains(group)) ActivateSlot(group).Retire();
+  }
+
+  RaftReplica* FindReplica(GroupId group) override {
+    const auto found = active_slots_.find(group);
+    return found == active_slots_.end() ? nullptr : found->second->replica();
+  }
+
+  std::vector<Replica*> ListReplicas() override {
+    std::vector<Replica*> replicas;
+    ForEachReplica([&](RaftReplica& replica) { replicas.push_back(&replica); });
+    return replicas;
+  }
+
+ private:
+  template <typename Visitor>
+  void ForEachReplica(Visitor visitor) {
+    for (const auto& entry : active_slots_) {
+      if (RaftReplica* replica = entry.second->replica()) visitor(*replica);
+    }
+  }
+
+  ReplicaSlot& ActivateSlot(GroupId group) {
+    ReplicaSlot*& slot = active_slots_[group];
+    if (slot == nullptr) slot = &slots_.try_emplace(group, context_, group).first->second;
+    return *slot;
+  }
+
+  template <typename Request>
+  void RouteRequests(MessageType type) {
+    context_.transport.SetHandler(type, guard_.Wrap([this](const Incoming& call) {
+      Request request;
+      RaftReplica* replica =
+          call.ParseBody(request) ? FindReplica(GroupId{request.group()}) : nullptr;
+      if (replica != nullptr) return replica->HandleRequest(call, request);
+      context_.transport.ReplyError(call.reply_token,
+                                    {StatusCode::kNotFound, "the node has no such replica"});
+    }));
+  }
+
+  void HandleBatch(const Incoming& incoming) {
+    if (incoming.sender == NodeId{} || !incoming.ParseBody(received_batch_)) return;
+    sender_.id = incoming.sender;
+    sender_.address = received_batch_.sender_address();
+    context_.batcher.RecordSenderAddress(sender_.id, sender_.address);
+    std::string_view attachment = incoming.attachment.view();
+    for (const wire::GroupRaftMessage& encoded : received_batch_.raft_messages()) {
+      Result<raft::Message> message = DecodeRaftMessage(encoded, attachment);
+      if (!message) {
+        return spdlog::error("dropped a batch from {}: {}", sender_.address,
+                             message.error().ToString());
+      }
+      ActivateSlot(GroupId{encoded.group()}).HandleRaftMessage(sender_, std::move(*message));
+    }
+    for (const wire::GroupControlMessage& message : received_batch_.control_messages()) {
+      const auto found = slots_.find(GroupId{message.group()});
+      if (found != slots_.end()) found->second.HandleControlMessage(sender_, message);
+    }
+  }
+
+  void ScheduleFlush() {
+    if (std::exchange(flush_scheduled_, true)) return;
+    context_.runtime.Defer(guard_.Wrap([this] {
+      flush_scheduled_ = false;
+      ForEachReplica([](RaftReplica& replica) { replica.Process(); });
+      context_.batcher.Flush();
+    }));
+  }
+
+  void Tick() {
+    ++context_.tick_count;
+    context_.batcher.Tick();
+    for (const GroupId group : context_.wal->GetGroupsUnderPressure()) {
+      if (RaftReplica* replica = FindReplica(group)) replica->OnWalPressure();
+    }
+    for (const auto& entry : active_slots_) entry.second->Tick();
+    LimitLogMemory();
+    DeactivateDormantSlots();
+  }
+
+  // The entries after the checkpoints are bounded by the WAL. Earlier ones are kept for lagging
+  // members only while they fit in half as much again.
+  void LimitLogMemory() {
+    std::uint64_t total_bytes = 0;
+    RaftReplica* largest = nullptr;
+    ForEachReplica([&](RaftReplica& replica) {
+      const raft::Log& log = replica.raft().log();
+      total_bytes += log.size_bytes();
+      if (log.compaction_point().index < replica.GetCheckpointIndex() &&
+          (largest == nullptr || log.size_bytes() > largest->raft().log().size_bytes())) {
+        largest = &replica;
+      }
+    });
+    context_.metrics.log_bytes.Set(static_cast<double>(total_bytes));
+    if (largest != nullptr && total_bytes > context_.options.limits.max_wal_bytes / 2 * 3) {
+      largest->CompactLog(/*force=*/true);
+    }
+  }
+
+  void DeactivateDormantSlots() {
+    std::erase_if(active_slots_, [this](const auto& entry) {
+      if (!entry.second->IsDormant()) return false;
+      if (entry.second->purged()) slots_.erase(entry.first);
+      return true;
+    });
+    if (slots_.size() - active_slots_.size() <= kMaxDormantSlots) return;
+    const auto oldest = absl::c_min_element(slots_, [](const auto& left, const auto& right) {
+      return std::pair(!left.second.IsDormant(), left.second.tombstone_sequence()) <
+             std::pair(!right.second.IsDormant(), right.second.tombstone_sequence());
+    });
+    ActivateSlot(oldest->first).Purge();
+  }
+
+  HostContext context_;
+  std::map<GroupId, ReplicaSlot> slots_;
+  // Includes every slot that is not dormant. Entries are removed only at the end of a tick.
+  std::map<GroupId, ReplicaSlot*> active_slots_;
+  bool flush_scheduled_ = false;
+  // Reused for every batch, to keep their allocations.
+  wire::GroupBatch received_batch_;
+  Peer sender_;
+  std::unique_ptr<Timer> tick_timer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace
+}  // namespace replication
+
+Result<std::unique_ptr<GroupHost>> GroupHost::Open(Runtime& runtime, Transport& transport,
+                                                   Metrics& metrics, GroupHostOptions options) {
+  auto host =
+      std::make_unique<replication::RaftGroupHost>(runtime, transport, metrics, std::move(options));
+  if (Status status = host->Start(); !status.ok()) return MakeError(std::move(status));
+  return host;
+}
+
+}  // namespace rpstore

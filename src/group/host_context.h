@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+
+#include "group/group_host.h"
+#include "group/peer_batcher.h"
+#include "raft/raft.h"
+#include "storage/wal/wal.h"
+
+namespace rpstore::replication {
+
+// Timeouts count ticks, so that a pause of this process is not mistaken for silence of its peers.
+constexpr std::int64_t ToTicks(Duration duration) { return duration / raft::kTickPeriod; }
+
+struct ReplicationMetrics {
+  Metrics& registry;
+  prometheus::Counter& elections =
+      registry.GetCounter("elections_total", "Elections won, including leadership transfers.");
+  prometheus::Counter& checkpoints =
+      registry.GetCounter("checkpoints_total", "Group checkpoints written.");
+  prometheus::Counter& snapshots_installed =
+      registry.GetCounter("snapshots_installed_total", "Snapshots fetched and installed.");
+  prometheus::Counter& snapshot_sent_bytes =
+      registry.GetCounter("snapshot_sent_bytes_total", "Snapshot bytes sent to other nodes.");
+  prometheus::Counter& corruptions =
+      registry.GetCounter("replica_corruptions_total", "Times that a replica was found damaged.");
+  prometheus::Counter& replacements = registry.GetCounter(
+      "member_replacements_total", "Group members replaced under this node's leadership.");
+  prometheus::Gauge& log_bytes =
+      registry.GetGauge("raft_log_bytes", "Memory held by the Raft logs of all groups.");
+  prometheus::Histogram& barrier_latency =
+      registry.GetLatencyHistogram("read_barrier_seconds", "Duration of successful read barriers.");
+};
+
+// What the replicas of one node share. It outlives them.
+struct HostContext {
+  Runtime& runtime;
+  Transport& transport;
+  ReplicationMetrics metrics;
+  GroupHostOptions options;
+  // Makes the host process its changed replicas and flush `batcher` in this loop iteration.
+  Task schedule_flush;
+  PeerBatcher batcher{transport, options};
+  std::unique_ptr<Witness> witness;
+  std::unique_ptr<Wal> wal;
+  std::int64_t tick_count = 0;
+  // The rate limit's earliest time for the next snapshot chunk of any group.
+  TimePoint next_snapshot_chunk_time;
+
+  NodeId self() const { return options.self.id; }
+
+  // Returns an empty message to fill. It is sent in this loop iteration.
+  wire::GroupControlMessage& AddControlMessage(GroupId group, NodeId recipient) {
+    schedule_flush();
+    return batcher.AddControlMessage(group, recipient);
+  }
+  wire::GroupControlMessage& AddControlMessage(GroupId group, const Peer& recipient) {
+    batcher.SuggestAddress(recipient);
+    return AddControlMessage(group, recipient.id);
+  }
+};
+
+}  // namespace rpstore::replication

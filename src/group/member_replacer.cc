@@ -1,0 +1,77 @@
+#include "group/member_replacer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace rpstore::replication {
+namespace {
+
+constexpr std::int64_t kStallTicks = ToTicks(std::chrono::seconds(5));
+
+}  // namespace
+
+bool MemberReplacer::IsChangingMembers() const {
+  const raft::Log& log = raft_.log();
+  return attempt_.has_value() || log.configuration().IsJoint() ||
+         !log.configuration().learners.empty() || log.configuration_index() > raft_.commit_index();
+}
+
+Status MemberReplacer::Start(NodeId member, const Peer& replacement) {
+  if (IsChangingMembers()) {
+    return {StatusCode::kUnavailable, "another membership change is in progress"};
+  }
+  const raft::Configuration& configuration = raft_.log().configuration();
+  if (!configuration.IsVoter(member) || configuration.IsVoter(replacement.id) ||
+      raft_.IsFenced(replacement.id)) {
+    return MakeStatus(StatusCode::kInvalidArgument,
+                      "member {:016x} must be a voter, and replacement {:016x} neither a voter nor "
+                      "fenced",
+                      ToInteger(member), ToInteger(replacement.id));
+  }
+  const auto proposed = raft_.ProposeConfiguration(configuration.voters, {replacement});
+  if (!proposed) return proposed.error();
+  attempt_ = {member, replacement, raft_.term(), LogIndex{}, context_.tick_count};
+  spdlog::info("group {:016x} is replacing node {:016x} with {}", ToInteger(group_),
+               ToInteger(member), replacement.address);
+  context_.runtime.HitProbe("group.learner_proposed");
+  return Status::Ok();
+}
+
+void MemberReplacer::Tick(const MemberTracker& members, const SnapshotSource& snapshots) {
+  if (attempt_ && (!raft_.IsLeader() || attempt_->term != raft_.term())) attempt_.reset();
+  if (attempt_) return AdvanceLearner(members, snapshots);
+  const raft::Configuration& configuration = raft_.log().configuration();
+  if (raft_.IsLeader() && !configuration.learners.empty() &&
+      raft_.ProposeConfiguration(configuration.voters, {})) {
+    context_.runtime.HitProbe("group.learner_abandoned");
+  }
+}
+
+void MemberReplacer::AdvanceLearner(const MemberTracker& members, const SnapshotSource& snapshots) {
+  const Peer& learner = attempt_->replacement;
+  if (members.IsCaughtUp(learner.id)) {
+    std::vector<Peer> voters = raft_.log().configuration().voters;
+    std::replace_if(
+        voters.begin(), voters.end(),
+        [this](const Peer& voter) { return voter.id == attempt_->member; }, learner);
+    if (raft_.ProposeConfiguration(std::move(voters), {})) {
+      context_.runtime.HitProbe("group.swap_proposed");
+      context_.metrics.replacements.Increment();
+      return attempt_.reset();
+    }
+  }
+  const LogIndex match_index = raft::FindProgress(raft_.followers(), learner.id)->match_index;
+  if (std::exchange(attempt_->match_index, match_index) < match_index ||
+      snapshots.HasSession(learner.id)) {
+    attempt_->progress_tick = context_.tick_count;
+  } else if (context_.tick_count - attempt_->progress_tick >= kStallTicks) {
+    spdlog::warn("group {:016x} abandons the learner {}, which makes no progress",
+                 ToInteger(group_), learner.address);
+    attempt_.reset();
+  }
+}
+
+}  // namespace rpstore::replication

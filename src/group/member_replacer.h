@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+
+#include "group/member_tracker.h"
+#include "group/snapshot_source.h"
+
+namespace rpstore::replication {
+
+// A leader's replacement of one voter: add a learner, wait until it has caught up, then swap the
+// two by joint consensus. A learner that belongs to no attempt is removed.
+class MemberReplacer {
+ public:
+  MemberReplacer(HostContext& context, GroupId group, raft::Raft& raft)
+      : context_(context), group_(group), raft_(raft) {}
+
+  Status Start(NodeId member, const Peer& replacement);
+  void Tick(const MemberTracker& members, const SnapshotSource& snapshots);
+  bool IsChangingMembers() const;
+
+ private:
+  struct Attempt {
+    NodeId member{};
+    Peer replacement;
+    Term term{};
+    LogIndex match_index{};
+    std::int64_t progress_tick = 0;
+  };
+
+  void AdvanceLearner(const MemberTracker& members, const SnapshotSource& snapshots);
+
+  HostContext& context_;
+  const GroupId group_;
+  raft::Raft& raft_;
+  std::optional<Attempt> attempt_;
+};
+
+}  // namespace rpstore::replication

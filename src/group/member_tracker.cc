@@ -1,0 +1,160 @@
+#include "group/member_tracker.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+#include "base/error.h"
+#include "group/wire_position.h"
+
+namespace rpstore::replication {
+namespace {
+
+constexpr std::int64_t kProbeTicks = ToTicks(std::chrono::milliseconds(500));
+constexpr std::int64_t kRecentContactTicks = ToTicks(std::chrono::seconds(2));
+constexpr std::int64_t kCommitSampleTicks = 4;
+constexpr std::int64_t kNeverStartedTicks = ToTicks(std::chrono::seconds(30));
+constexpr LogIndex kFoundingIndex{1};
+
+std::string DescribePeer(const Peer& peer) {
+  return fmt::format("node {:016x} ({})", ToInteger(peer.id), peer.address);
+}
+
+}  // namespace
+
+MemberTracker::MemberTracker(HostContext& context, GroupId group, const raft::Raft& raft,
+                             LogPosition join_position)
+    : context_(context),
+      group_(group),
+      raft_(raft),
+      join_position_(join_position),
+      silence_origin_tick_(context.tick_count),
+      newer_commit_sample_(raft.commit_index()),
+      older_commit_sample_(raft.commit_index()) {}
+
+void MemberTracker::RecordContact(NodeId node, bool verified) {
+  contacts_[node] = {context_.tick_count, verified};
+}
+
+const MemberTracker::Contact* MemberTracker::FindRecentContact(NodeId node) const {
+  const auto found = contacts_.find(node);
+  const bool is_recent =
+      found != contacts_.end() && context_.tick_count - found->second.tick <= kRecentContactTicks;
+  return is_recent ? &found->second : nullptr;
+}
+
+bool MemberTracker::IsCommittedMember(NodeId node) const {
+  return raft_.log().GetConfigurationAt(raft_.commit_index()).FindMember(node) != nullptr;
+}
+
+void MemberTracker::SendProbes(const std::vector<Peer>& peers) {
+  for (const Peer& peer : peers) {
+    if (peer.id != context_.self()) context_.AddControlMessage(group_, peer).mutable_probe();
+  }
+}
+
+void MemberTracker::HandleProbe(NodeId sender) {
+  wire::MemberProbeReply& reply = *context_.AddControlMessage(group_, sender).mutable_probe_reply();
+  EncodePosition(raft_.GetCommitPosition(), *reply.mutable_commit());
+  reply.set_is_member(IsCommittedMember(sender));
+  reply.set_verified(raft_.verified());
+}
+
+void MemberTracker::HandleProbeReply(NodeId sender, const wire::MemberProbeReply& reply) {
+  RecordContact(sender, reply.verified());
+  if (!reply.is_member()) ObserveExclusion(DecodePosition(reply.commit()));
+}
+
+// The configuration at `commit` excludes this replica. That is a removal unless it predates the
+// replica's joining or any entry of its log.
+void MemberTracker::ObserveExclusion(LogPosition commit) {
+  if (commit >= std::max(join_position_, raft_.log().GetLastPosition())) {
+    removal_index_ = commit.index;
+  }
+}
+
+void MemberTracker::Tick() {
+  if (context_.tick_count % kCommitSampleTicks == 0) {
+    older_commit_sample_ = std::exchange(newer_commit_sample_, raft_.commit_index());
+    std::erase_if(contacts_, [this](const auto& entry) {
+      return raft_.log().configuration().FindMember(entry.first) == nullptr;
+    });
+  }
+  if (!IsCommittedMember(context_.self())) ObserveExclusion(raft_.GetCommitPosition());
+
+  leaderless_ticks_ = raft_.leader() == NodeId{} ? leaderless_ticks_ + 1 : 0;
+  if (leaderless_ticks_ == 0 || leaderless_ticks_ % kProbeTicks != 0) return;
+  SendProbes(raft_.log().configuration().GetMembers());
+  const GroupRoute* route =
+      context_.options.find_route ? context_.options.find_route(group_) : nullptr;
+  if (route != nullptr && route->members != raft_.log().configuration().voters) {
+    SendProbes(route->members);
+  }
+  if (leaderless_ticks_ >= kNeverStartedTicks &&
+      std::max(join_position_.index, raft_.log().GetLastIndex()) == kFoundingIndex) {
+    context_.runtime.HitProbe("group.never_started");
+    removal_index_ = kFoundingIndex;
+  }
+}
+
+bool MemberTracker::IsCaughtUp(NodeId node) const {
+  if (node == context_.self()) return raft_.IsLeader() && raft_.verified();
+  const raft::Progress* follower = raft::FindProgress(raft_.followers(), node);
+  return follower != nullptr && follower->last_support == raft::Support::kVerified &&
+         follower->verified_match_index >= older_commit_sample_ &&
+         FindRecentContact(node) != nullptr;
+}
+
+std::vector<MemberStatus> MemberTracker::ListMembers() const {
+  const raft::Configuration& configuration = raft_.log().configuration();
+  std::vector<MemberStatus> members;
+  for (const Peer& peer : configuration.GetMembers()) {
+    std::int64_t contact_tick =
+        peer.id == context_.self() ? context_.tick_count : silence_origin_tick_;
+    if (const auto found = contacts_.find(peer.id); found != contacts_.end()) {
+      contact_tick = std::max(contact_tick, found->second.tick);
+    }
+    members.push_back({.peer = peer,
+                       .learner = !configuration.IsVoter(peer.id),
+                       .caught_up = IsCaughtUp(peer.id),
+                       .silence = (context_.tick_count - contact_tick) * raft::kTickPeriod});
+  }
+  return members;
+}
+
+std::string MemberTracker::DescribeMissingQuorum() const {
+  if (raft_.leader() != NodeId{}) return "";
+  std::vector<std::string> silent_voters;
+  for (const MemberStatus& member : ListMembers()) {
+    const NodeId node = member.peer.id;
+    if (member.learner || node == context_.self() || raft_.IsFenced(node)) continue;
+    if (FindRecentContact(node) == nullptr) silent_voters.push_back(DescribePeer(member.peer));
+  }
+  return silent_voters.empty() ? "an election" : fmt::format("{}", fmt::join(silent_voters, ", "));
+}
+
+Status MemberTracker::CheckLosslessFence(const std::vector<NodeId>& dead_members) {
+  const raft::Configuration& configuration = raft_.log().configuration();
+  for (std::vector<Peer> survivors : {configuration.voters, configuration.outgoing_voters}) {
+    const std::size_t voter_count = survivors.size();
+    std::erase_if(survivors, [&](const Peer& peer) {
+      return raft_.IsFenced(peer.id) || absl::c_linear_search(dead_members, peer.id);
+    });
+    if (survivors.size() == voter_count) continue;
+    if (2 * survivors.size() <= voter_count) {
+      return MakeStatus(StatusCode::kUnavailable, "only {} of {} replicas survive",
+                        survivors.size(), voter_count);
+    }
+    // A fence spreads to the other survivors, so it must be safe for each of them.
+    SendProbes(survivors);
+    RecordContact(context_.self(), raft_.verified());
+    for (const Peer& survivor : survivors) {
+      const Contact* contact = FindRecentContact(survivor.id);
+      if (contact != nullptr && contact->verified) continue;
+      return MakeStatus(StatusCode::kUnavailable, "the disk of {} is not known to be current",
+                        DescribePeer(survivor));
+    }
+  }
+  return Status::Ok();
+}
+
+}  // namespace rpstore::replication

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "group/host_context.h"
+
+namespace rpstore::replication {
+
+// What one replica knows about the other members, and about its own membership.
+class MemberTracker {
+ public:
+  MemberTracker(HostContext& context, GroupId group, const raft::Raft& raft,
+                LogPosition join_position);
+
+  void RecordContact(NodeId node, bool verified);
+  // Followers do not hear from each other, so a new leader measures silence from its election.
+  void ResetSilence() { silence_origin_tick_ = context_.tick_count; }
+  void HandleProbe(NodeId sender);
+  void HandleProbeReply(NodeId sender, const wire::MemberProbeReply& reply);
+  // While there is no leader, asks the members whether this replica is still one of them.
+  void Tick();
+
+  // Set once this replica is known to be removed: the index for its tombstone.
+  std::optional<LogIndex> removal_index() const { return removal_index_; }
+  // Leader only. Returns whether `node` is verified and at most a few ticks behind.
+  bool IsCaughtUp(NodeId node) const;
+  std::vector<MemberStatus> ListMembers() const;
+  // Returns the value of ReplicaStatus::waiting_for.
+  std::string DescribeMissingQuorum() const;
+  // Returns an error unless the voters outside `dead_members` provably hold every committed entry.
+  // It asks them for their state, so a later call may succeed.
+  Status CheckLosslessFence(const std::vector<NodeId>& dead_members);
+
+ private:
+  struct Contact {
+    std::int64_t tick = 0;
+    bool verified = false;
+  };
+
+  const Contact* FindRecentContact(NodeId node) const;
+  bool IsCommittedMember(NodeId node) const;
+  void SendProbes(const std::vector<Peer>& peers);
+  void ObserveExclusion(LogPosition commit);
+
+  HostContext& context_;
+  const GroupId group_;
+  const raft::Raft& raft_;
+  const LogPosition join_position_;
+  std::map<NodeId, Contact> contacts_;
+  std::int64_t silence_origin_tick_;
+  std::int64_t leaderless_ticks_ = 0;
+  // The commit index at the last two sampling ticks.
+  LogIndex newer_commit_sample_{};
+  LogIndex older_commit_sample_{};
+  std::optional<LogIndex> removal_index_;
+};
+
+}  // namespace rpstore::replication

@@ -1,0 +1,279 @@
+// The normal operation of a replica. Snapshots and repair are in raft_replica_state.cc.
+#include "group/raft_replica.h"
+
+#include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+#include "raft/codec.h"
+
+namespace rpstore::replication {
+namespace {
+
+// A long backlog is applied in slices of this size, with the loop's other work in between.
+constexpr std::size_t kMaxApplyBytesPerIteration = std::size_t{512} << 10;
+// Beyond this many unapplied or unsynced bytes, a replica accepts no further entries.
+constexpr std::size_t kMaxBacklogBytes = std::size_t{64} << 20;
+constexpr std::int64_t kCheckpointPollTicks = ToTicks(std::chrono::seconds(5));
+
+Status MakeNotLeaderError() { return {StatusCode::kNotLeader, "the replica is not the leader"}; }
+
+}  // namespace
+
+RaftReplica::RaftReplica(HostContext& context, GroupId group, GroupDirectory& directory,
+                         StoredReplica stored)
+    : context_(context),
+      group_(group),
+      start_tick_(context.tick_count),
+      checkpointer_(context, group, directory, stored),
+      snapshots_(context, checkpointer_),
+      raft_({.self = {context.self(), Incarnation{context.runtime.random()()}},
+             .verified = context.witness->IsVerified(group)},
+            std::move(stored.raft_state)),
+      applier_(raft_),
+      barriers_(context, group, raft_, applier_),
+      members_(context, group, raft_, checkpointer_.join_position()),
+      replacer_(context, group, raft_),
+      witness_verified_(context.witness->IsVerified(group)) {
+  context_.runtime.Post(guard_.Wrap([this] { OpenStateMachine(); }));
+}
+
+RaftReplica::~RaftReplica() {
+  // The state machine goes first: it may still call this object, and releasing a pin while it
+  // exists would delete the checkpoint's files.
+  destroying_ = true;
+  checkpointer_.OnStateClosed();
+  applier_.DestroyStateMachine();
+}
+
+GroupRoute RaftReplica::GetRoute() const {
+  raft::LogBase committed = raft_.log().GetBaseAt(raft_.commit_index());
+  GroupRoute route{group_, ToInteger(committed.configuration_index),
+                   std::move(committed.configuration.voters), raft_.leader(), raft_.term()};
+  if (!context_.options.find_peer) return route;
+  for (Peer& member : route.members) {
+    if (const Peer* current = context_.options.find_peer(member.id)) member = *current;
+  }
+  return route;
+}
+
+ReplicaStatus RaftReplica::GetStatus() const {
+  return {.verified = raft_.verified() && applier_.is_open(),
+          .changing_members = replacer_.IsChangingMembers(),
+          .applied = applier_.applied(),
+          .members = members_.ListMembers(),
+          .waiting_for = members_.DescribeMissingQuorum()};
+}
+
+Result<LogPosition> RaftReplica::Propose(Slice command) {
+  if (!raft_.IsLeader() || applier_.leader_term() != raft_.term() || !applier_.is_open()) {
+    return MakeError(MakeNotLeaderError());
+  }
+  // While the WAL still has room, the commands that free space must pass.
+  if (raft_.IsDiskStalled() && context_.wal->IsDiskFull()) {
+    return MakeError(StatusCode::kDiskFull, "the write-ahead log has no space");
+  }
+  if (applier_.GetUnappliedBytes() >= kMaxBacklogBytes ||
+      context_.wal->GetPendingBytes() >= kMaxBacklogBytes) {
+    context_.runtime.HitProbe("group.proposal_overloaded");
+    return MakeError(StatusCode::kOverloaded, "over {} bytes of the log are unapplied or unsynced",
+                     kMaxBacklogBytes);
+  }
+  MarkChanged();
+  return raft_.Propose(std::move(command));
+}
+
+void RaftReplica::ResumeApply() {
+  applier_.Resume();
+  MarkChanged();
+}
+
+void RaftReplica::StartReadBarrier(std::vector<KeyRange> ranges, Duration timeout,
+                                   Callback<Status> done) {
+  barriers_.Start(std::move(ranges), timeout, std::move(done));
+  MarkChanged();
+}
+
+Status RaftReplica::ReplaceMember(NodeId member, const Peer& replacement) {
+  if (!raft_.IsLeader()) return MakeNotLeaderError();
+  MarkChanged();
+  return replacer_.Start(member, replacement);
+}
+
+void RaftReplica::TransferLeadership(NodeId target) {
+  if (raft_.TransferLeadership(target).ok()) MarkChanged();
+}
+
+Status RaftReplica::FenceMembers(const std::vector<NodeId>& dead_members, bool accept_data_loss) {
+  std::vector<NodeId> unfenced = dead_members;
+  std::erase_if(unfenced, [this](NodeId node) {
+    return node == context_.self() || raft_.IsFenced(node) ||
+           raft_.log().configuration().FindMember(node) == nullptr;
+  });
+  if (unfenced.empty()) return Status::Ok();
+  if (!accept_data_loss) {
+    RP_RETURN_IF_ERROR(members_.CheckLosslessFence(unfenced).AddContext(
+        fmt::format("group {:016x} needs --accept-data-loss", ToInteger(group_))));
+  }
+  for (const NodeId node : unfenced) {
+    spdlog::warn("group {:016x} fences node {:016x}", ToInteger(group_), ToInteger(node));
+    raft_.FenceNode(node);
+  }
+  context_.runtime.HitProbe("group.member_fenced");
+  MarkChanged();
+  return Status::Ok();
+}
+
+void RaftReplica::HandleRaftMessage(raft::Message message) {
+  if (removal_index()) return;  // It must acknowledge nothing that its deletion would then lose.
+  members_.RecordContact(message.from.node, message.verified);
+  if (!message.entries.empty() && applier_.GetUnappliedBytes() >= kMaxBacklogBytes &&
+      applier_.applied().index < raft_.commit_index()) {
+    return context_.runtime.HitProbe("group.append_dropped");  // The leader repeats it.
+  }
+  raft_.Step(std::move(message));
+  MarkChanged();
+}
+
+void RaftReplica::HandleControlMessage(NodeId sender, const wire::GroupControlMessage& message) {
+  if (message.has_probe()) return members_.HandleProbe(sender);
+  if (raft_.IsFenced(sender)) return;
+  if (message.has_probe_reply()) members_.HandleProbeReply(sender, message.probe_reply());
+  if (message.has_barrier_request()) barriers_.HandleRequest(sender, message.barrier_request());
+  if (message.has_barrier_reply()) {
+    barriers_.HandleReply(sender, message.barrier_reply());
+    MarkChanged();
+  }
+}
+
+void RaftReplica::OnPeerDisconnected(NodeId node) {
+  raft_.OnPeerDisconnected(node);
+  MarkChanged();
+}
+
+void RaftReplica::StartFounding(Callback<Status> done) {
+  on_founded_ = std::move(done);
+  raft_.StartCampaign();
+  MarkChanged();
+}
+
+void RaftReplica::TickFounding() {
+  const bool is_founded =
+      IsLeader() && absl::c_all_of(raft_.log().configuration().voters, [this](const Peer& voter) {
+        return members_.IsCaughtUp(voter.id);
+      });
+  if (is_founded) {
+    context_.runtime.HitProbe("group.founded");
+    std::exchange(on_founded_, nullptr)(Status::Ok());
+  } else if (context_.tick_count - start_tick_ >= ToTicks(kFoundingTimeout)) {
+    std::exchange(on_founded_, nullptr)(
+        Status(StatusCode::kUnavailable, "a founding member did not join before the timeout"));
+  } else if (raft_.role() == raft::ReplicaRole::kPreCandidate && context_.tick_count % 2 == 0) {
+    raft_.StartCampaign();  // The previous request only made the members create their replicas.
+  }
+}
+
+void RaftReplica::Tick() {
+  // The first election is left to the founder.
+  const bool awaits_founder = raft_.term() == Term{1} && !on_founded_ &&
+                              context_.tick_count - start_tick_ < ToTicks(kFoundingTimeout);
+  if (!awaits_founder) raft_.Tick();
+  if (on_founded_) TickFounding();
+  if (raft_.IsLeader() && needs_repair_ && !applier_.is_open()) TransferLeadership(NodeId{});
+  if ((checkpointer_.GetAgeTicks() + 1) % kCheckpointPollTicks == 0 && applier_.is_open() &&
+      applier_.state_machine()->NeedsCheckpoint()) {
+    checkpointer_.Request();
+  }
+  barriers_.Tick();
+  snapshots_.Tick();
+  members_.Tick();
+  replacer_.Tick(members_, snapshots_);
+  MarkChanged();
+}
+
+void RaftReplica::MarkChanged() {
+  if (!std::exchange(changed_, true) && !destroying_) context_.schedule_flush();
+}
+
+void RaftReplica::Process() {
+  if (!std::exchange(changed_, false)) return;
+  applier_.UpdateLeadership();
+  ApplyCommittedEntries();
+  applier_.UpdateLeadership();
+  ServeEntryBoundary();
+  if (raft_.verified() && !std::exchange(witness_verified_, true)) {
+    context_.witness->SetVerified(group_, true);
+    context_.runtime.HitProbe("group.verified");
+  }
+  ExecuteEffects();
+  PublishRouteChange();
+}
+
+void RaftReplica::ApplyCommittedEntries() {
+  for (std::size_t applied_bytes = 0; applied_bytes < kMaxApplyBytesPerIteration;) {
+    const bool was_suspended = !applier_.IsAtEntryBoundary();
+    const raft::Entry* entry = applier_.ApplyNextEntry();
+    if (entry == nullptr) return;
+    applied_bytes += raft::GetEntryBytes(*entry);
+    if (entry->type == raft::EntryType::kConfiguration) {
+      const bool is_joint = raft_.log().GetConfigurationAt(entry->position.index).IsJoint();
+      context_.runtime.HitProbe(is_joint ? "group.joint_applied" : "group.configuration_applied");
+      barriers_.RestartAll();
+    }
+    // If every entry suspends, this is the only moment at which none is partly applied.
+    if (was_suspended) ServeEntryBoundary();
+  }
+  context_.runtime.Post(guard_.Wrap([this] { MarkChanged(); }));
+}
+
+void RaftReplica::ServeEntryBoundary() {
+  barriers_.CompleteSatisfied();
+  checkpointer_.StartIfDue(raft_, applier_);
+}
+
+void RaftReplica::ExecuteEffects() {
+  const raft::Effects effects = raft_.TakeEffects();
+  if (effects.write) {
+    context_.wal->Append(group_, raft::EncodeLogWrite(*effects.write),
+                         guard_.Wrap([this, write_id = effects.write->id] {
+                           raft_.OnPersisted(write_id);
+                           MarkChanged();
+                         }));
+  }
+  for (const raft::Message& message : effects.messages) {
+    const Peer* recipient = raft_.log().configuration().FindMember(message.to);
+    if (recipient != nullptr) context_.batcher.SuggestAddress(*recipient);
+    context_.batcher.AddRaftMessage(group_, message);
+  }
+  for (const Peer& follower : effects.snapshots_needed) {
+    // The follower drives the transfer. Until it is done, each heartbeat repeats the offer.
+    context_.AddControlMessage(group_, follower)
+        .mutable_snapshot_offer()
+        ->set_min_index(ToInteger(raft_.log().compaction_point().index));
+    raft_.OnSnapshotFinished(follower.id);
+  }
+  if (effects.diverged && !std::exchange(diverged_, true)) {
+    ReportCorruption({StatusCode::kCorruption, "a forced recovery discarded committed entries"});
+  }
+}
+
+void RaftReplica::PublishRouteChange() {
+  const LogIndex latest_index = raft_.log().configuration_index();
+  const std::tuple route(raft_.leader(), raft_.term(),
+                         latest_index <= raft_.commit_index()
+                             ? latest_index
+                             : raft_.log().GetBaseAt(raft_.commit_index()).configuration_index);
+  if (route == published_route_) return;
+  const auto [previous_leader, previous_term, previous_index] =
+      std::exchange(published_route_, route);
+  if (raft_.IsLeader() && (previous_leader != context_.self() || previous_term != raft_.term())) {
+    spdlog::info("leading group {:016x} in term {}", ToInteger(group_), ToInteger(raft_.term()));
+    context_.metrics.elections.Increment();
+    context_.runtime.HitProbe("group.leader_elected");
+    members_.ResetSilence();
+  }
+  if (!context_.options.on_route_changed) return;
+  context_.runtime.Post(guard_.Wrap([this] { context_.options.on_route_changed(group_); }));
+}
+
+}  // namespace rpstore::replication

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <optional>
+
+#include "group/member_replacer.h"
+#include "group/read_barriers.h"
+
+namespace rpstore::replication {
+
+// One run of one replica: connects Raft to the WAL, the peers and the state machine. Installing a
+// snapshot replaces the whole object, like a restart. Inputs only change state; Process acts on
+// them, once per loop iteration.
+class RaftReplica final : public Replica {
+ public:
+  static constexpr Duration kFoundingTimeout = std::chrono::seconds(10);
+
+  // `stored` must be durable. The replica starts verified if the witness says so.
+  RaftReplica(HostContext& context, GroupId group, GroupDirectory& directory, StoredReplica stored);
+  ~RaftReplica() override;
+
+  GroupId group() const override { return group_; }
+  bool IsLeader() const override { return applier_.leader_term() != Term{}; }
+  GroupRoute GetRoute() const override;
+  ReplicaStatus GetStatus() const override;
+  Result<LogPosition> Propose(Slice command) override;
+  void ResumeApply() override;
+  void StartReadBarrier(std::vector<KeyRange> ranges, Duration timeout,
+                        Callback<Status> done) override;
+  void ReportCorruption(const Status& cause) override;
+  Status ReplaceMember(NodeId member, const Peer& replacement) override;
+  void TransferLeadership(NodeId target) override;
+  Status FenceMembers(const std::vector<NodeId>& dead_members, bool accept_data_loss) override;
+
+  // Inputs from the host.
+  void HandleRaftMessage(raft::Message message);
+  void HandleControlMessage(NodeId sender, const wire::GroupControlMessage& message);
+  void HandleRequest(const Incoming& call, const wire::OpenSnapshotRequest& request);
+  void HandleRequest(const Incoming& call, const wire::ReadSnapshotRequest& request);
+  void OnPeerDisconnected(NodeId node);
+  void OnWalPressure() { checkpointer_.Request(); }
+  // Campaigns until this replica leads a new group whose members are all verified.
+  void StartFounding(Callback<Status> done);
+  void Tick();
+  // Frees a bounded part of the log before the checkpoint. Unless `force` is set, it keeps what
+  // another member may still need.
+  void CompactLog(bool force);
+  void Process();
+  // Fails the pending callbacks and destroys the state machine, before a deletion or replacement.
+  void Shutdown();
+
+  // Repair. The log and the vote are intact, so the replica keeps voting meanwhile.
+  bool needs_repair() const { return needs_repair_; }
+  // Whether a forced recovery discarded entries that this replica had committed.
+  bool diverged() const { return diverged_; }
+  // Returns each of the other members in turn.
+  std::optional<Peer> SelectRepairSource();
+  void OnRepairFailed();
+
+  const raft::Raft& raft() const { return raft_; }
+  LogIndex GetCheckpointIndex() const { return checkpointer_.base().position.index; }
+  std::optional<LogIndex> removal_index() const { return members_.removal_index(); }
+
+ private:
+  void MarkChanged();
+  void OpenStateMachine();
+  void CloseStateMachine();
+  void ApplyCommittedEntries();
+  void ServeEntryBoundary();
+  void ExecuteEffects();
+  void PublishRouteChange();
+  void TickFounding();
+  Status CheckCanServeSnapshot(NodeId requester, const wire::OpenSnapshotRequest& request);
+
+  HostContext& context_;
+  const GroupId group_;
+  const std::int64_t start_tick_;
+  Checkpointer checkpointer_;
+  SnapshotSource snapshots_;
+  raft::Raft raft_;
+  Applier applier_;
+  ReadBarriers barriers_;
+  MemberTracker members_;
+  MemberReplacer replacer_;
+
+  bool changed_ = false;
+  bool destroying_ = false;
+  bool witness_verified_;
+  // The leader, term and committed configuration index of the latest route change.
+  std::tuple<NodeId, Term, LogIndex> published_route_;
+  Callback<Status> on_founded_;
+
+  bool needs_repair_ = false;
+  bool diverged_ = false;
+  bool closing_ = false;
+  std::size_t repair_attempt_count_ = 0;
+  std::int64_t damage_tick_ = 0;
+  CallbackGuard guard_;
+};
+
+}  // namespace rpstore::replication

@@ -1,0 +1,149 @@
+// The life cycle of a replica's state: opening, log compaction, serving snapshots and repair.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "group/raft_replica.h"
+#include "group/wire_position.h"
+
+namespace rpstore::replication {
+namespace {
+
+// Both bound the time for which one tick frees memory.
+constexpr std::uint64_t kMaxCompactedEntries = 4096;
+constexpr std::size_t kMaxCompactedBytes = std::size_t{32} << 20;
+// A follower keeps its log this long after a checkpoint, in case it must lead a slower member.
+constexpr std::int64_t kCompactionDelayTicks = ToTicks(std::chrono::seconds(2));
+// A damaged state that no member could replace is reopened after this long.
+constexpr std::int64_t kReopenDelayTicks = ToTicks(std::chrono::seconds(3));
+
+}  // namespace
+
+void RaftReplica::OpenStateMachine() {
+  const std::string manifest = checkpointer_.checkpoint().manifest;
+  applier_.Open(context_.options.create_state_machine(*this), checkpointer_.GetStatePath(),
+                manifest, checkpointer_.base().position, [this](Result<Checkpoint> opened) {
+                  if (!opened) return ReportCorruption(opened.error());
+                  checkpointer_.OnStateOpened(std::move(*opened));
+                  if (closing_) applier_.Disable();
+                  MarkChanged();
+                });
+}
+
+void RaftReplica::CloseStateMachine() {
+  applier_.Disable();
+  checkpointer_.OnStateClosed();
+  barriers_.FailAll({StatusCode::kUnavailable, "the replica is being rebuilt or deleted"});
+  applier_.UpdateLeadership();
+  applier_.DestroyStateMachine();
+  snapshots_.Reset();
+  closing_ = false;
+}
+
+void RaftReplica::Shutdown() {
+  CloseStateMachine();
+  ExecuteEffects();
+  if (on_founded_) {
+    std::exchange(on_founded_, nullptr)(Status(StatusCode::kUnavailable, "the replica stopped"));
+  }
+}
+
+void RaftReplica::CompactLog(bool force) {
+  const raft::Log& log = raft_.log();
+  LogIndex index = log.compaction_point().index;
+  LogIndex limit = std::min(GetCheckpointIndex(), index + kMaxCompactedEntries);
+  if (!force) {
+    if (checkpointer_.GetAgeTicks() < kCompactionDelayTicks) return;
+    limit = snapshots_.GetOldestSessionIndex(limit);
+    for (const raft::Progress& follower : raft_.followers()) {
+      // A zero match index is unknown. Any other one before the log already requires a snapshot.
+      if (follower.match_index == LogIndex{} || follower.match_index >= index) {
+        limit = std::min(limit, follower.match_index);
+      }
+    }
+  }
+  for (std::size_t freed_bytes = 0; index < limit && freed_bytes < kMaxCompactedBytes;) {
+    index = index + 1;
+    freed_bytes += raft::GetEntryBytes(log.GetEntry(index));
+  }
+  applier_.CompactLog(index);
+}
+
+// kOverloaded makes the requester retry.
+Status RaftReplica::CheckCanServeSnapshot(NodeId requester,
+                                          const wire::OpenSnapshotRequest& request) {
+  if (raft_.log().configuration().FindMember(requester) == nullptr || raft_.IsFenced(requester)) {
+    return {StatusCode::kNotFound, "the requester is not a member of the group"};
+  }
+  if (needs_repair_ && (request.for_repair() || !applier_.is_open())) {
+    return {StatusCode::kUnavailable, "the source replica is damaged"};
+  }
+  if (!applier_.is_open()) return {StatusCode::kOverloaded, "the source replica is opening"};
+  const LogIndex min_index{request.min_index()};
+  if (GetCheckpointIndex() >= min_index) return Status::Ok();
+  if (applier_.applied().index < min_index) {
+    return MakeStatus(StatusCode::kUnavailable, "the source replica has not applied index {}",
+                      request.min_index());
+  }
+  checkpointer_.Request();
+  MarkChanged();
+  return {StatusCode::kOverloaded, "the source replica is writing a checkpoint"};
+}
+
+void RaftReplica::HandleRequest(const Incoming& call, const wire::OpenSnapshotRequest& request) {
+  if (const Status status = CheckCanServeSnapshot(call.sender, request); !status.ok()) {
+    return context_.transport.ReplyError(call.reply_token, status);
+  }
+  wire::OpenSnapshotReply reply = snapshots_.OpenSession(call.sender);
+  EncodePosition(raft_.log().GetLastPosition(), *reply.mutable_join_position());
+  for (const NodeId node : raft_.fenced()) reply.add_fenced(ToInteger(node));
+  reply.set_damaged(needs_repair_);
+  context_.transport.Reply(call.reply_token, reply, {});
+}
+
+void RaftReplica::HandleRequest(const Incoming& call, const wire::ReadSnapshotRequest& request) {
+  members_.RecordContact(call.sender, /*verified=*/false);
+  snapshots_.ReadChunk(call.sender, request, call.reply_token,
+                       [this](const Status& cause) { ReportCorruption(cause); });
+}
+
+void RaftReplica::ReportCorruption(const Status& cause) {
+  if (applier_.state_machine() == nullptr || std::exchange(closing_, true)) return;
+  spdlog::error("group {:016x} is damaged and will be repaired from a peer: {}", ToInteger(group_),
+                cause.ToString());
+  context_.runtime.HitProbe("group.corruption_reported");
+  context_.metrics.corruptions.Increment();
+  needs_repair_ = true;
+  repair_attempt_count_ = 0;
+  damage_tick_ = context_.tick_count;
+  applier_.Disable();
+  context_.runtime.Post(guard_.Wrap([this] {
+    CloseStateMachine();
+    TransferLeadership(NodeId{});
+  }));
+}
+
+std::optional<Peer> RaftReplica::SelectRepairSource() {
+  std::vector<Peer> sources = raft_.log().configuration().GetMembers();
+  std::erase_if(sources, [this](const Peer& peer) {
+    return peer.id == context_.self() || raft_.IsFenced(peer.id);
+  });
+  if (sources.empty()) return std::nullopt;
+  return sources[repair_attempt_count_ % sources.size()];
+}
+
+// If no member can supply a copy, the local one may be the last, and most of it is still readable.
+// Checksums keep the damaged part from being served, and the attempts to repair it continue.
+void RaftReplica::OnRepairFailed() {
+  if (++repair_attempt_count_ < raft_.log().configuration().GetMembers().size() ||
+      context_.tick_count - damage_tick_ < kReopenDelayTicks ||
+      applier_.state_machine() != nullptr || !checkpointer_.IsIdle() || diverged_) {
+    return;
+  }
+  spdlog::warn("group {:016x} has no intact peer and reopens its damaged copy", ToInteger(group_));
+  context_.runtime.HitProbe("group.damaged_state_reopened");
+  OpenStateMachine();
+}
+
+}  // namespace rpstore::replication

@@ -1,0 +1,217 @@
+#include "group/read_barriers.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/planted_bug.h"
+#include "group/wire_position.h"
+
+namespace rpstore::replication {
+namespace {
+
+constexpr std::size_t kMaxRangesPerBarrier = 16;
+// An answer inspects this much of the log's end, and assumes that the entry before it is affecting.
+constexpr std::size_t kMaxInspectedBytes = std::size_t{1} << 20;
+constexpr std::int64_t kResendTicks = 3;
+
+void MergeExcessRanges(std::vector<KeyRange>& ranges) {
+  if (ranges.size() <= kMaxRangesPerBarrier) return;
+  KeyRange hull = ranges.front();
+  for (const KeyRange& range : ranges) {
+    if (range.low < hull.low) hull.low = range.low;
+    if (range.high > hull.high) hull.high = range.high;
+  }
+  ranges = {std::move(hull)};
+}
+
+}  // namespace
+
+const ReadBarriers::Answer* ReadBarriers::Barrier::FindAnswer(NodeId node) const {
+  const auto* found =
+      absl::c_find_if(answers, [node](const Answer& answer) { return answer.node == node; });
+  return found == answers.end() ? nullptr : found;
+}
+
+ReadBarriers::ReadBarriers(HostContext& context, GroupId group, raft::Raft& raft,
+                           const Applier& applier)
+    : context_(context),
+      group_(group),
+      raft_(raft),
+      applier_(applier),
+      incarnation_(context.runtime.random()()) {}
+
+void ReadBarriers::Start(std::vector<KeyRange> ranges, Duration timeout, Callback<Status> done) {
+  if (pending_.size() >= kMaxPendingBarriers) return refused_.push_back(std::move(done));
+  MergeExcessRanges(ranges);
+  Register({.ranges = std::move(ranges),
+            .start_time = context_.runtime.Now(),
+            .timeout = timeout,
+            .done = std::move(done)});
+}
+
+const raft::Configuration& ReadBarriers::GetAppliedConfiguration() const {
+  return raft_.log().GetConfigurationAt(applier_.applied().index);
+}
+
+ReadBarriers::Answer ReadBarriers::ComputeAnswer(std::span<const KeyRange> ranges) const {
+  Answer answer{
+      .node = context_.self(),
+      .required = applier_.applied(),
+      .term = raft_.term(),
+      .verified = raft_.verified(),
+      .established_leader = raft_.IsLeader() && raft_.GetCommitPosition().term == raft_.term()};
+  if (IsBugPlanted("barrier_ignores_unapplied")) return answer;
+
+  const raft::Log& log = raft_.log();
+  std::size_t inspected_bytes = 0;
+  for (LogIndex index = answer.established_leader ? raft_.commit_index() : log.GetLastIndex();
+       index > answer.required.index; index = index - 1) {
+    const raft::Entry& entry = log.GetEntry(index);
+    if (inspected_bytes > kMaxInspectedBytes || applier_.IsAffecting(entry, ranges)) {
+      answer.required = entry.position;
+      break;
+    }
+    inspected_bytes += raft::GetEntryBytes(entry);
+  }
+  return answer;
+}
+
+void ReadBarriers::Register(Barrier barrier) {
+  barrier.answers = {ComputeAnswer(barrier.ranges)};
+  SendRequests(++last_id_, barrier);
+  pending_.emplace_hint(pending_.end(), last_id_, std::move(barrier));
+  checked_position_ = {};
+}
+
+void ReadBarriers::SendRequests(std::uint64_t id, Barrier& barrier) {
+  barrier.request_tick = context_.tick_count;
+  const raft::Configuration& configuration = GetAppliedConfiguration();
+  for (const auto* voters : {&configuration.voters, &configuration.outgoing_voters}) {
+    for (const Peer& voter : *voters) {
+      if (barrier.FindAnswer(voter.id) != nullptr || raft_.IsFenced(voter.id)) continue;
+      wire::BarrierRequest& request =
+          *context_.AddControlMessage(group_, voter).mutable_barrier_request();
+      request.set_incarnation(incarnation_);
+      request.set_id(id);
+      for (const KeyRange& range : barrier.ranges) {
+        request.add_bounds(range.low);
+        request.add_bounds(range.high);
+      }
+    }
+  }
+}
+
+void ReadBarriers::HandleRequest(NodeId sender, const wire::BarrierRequest& request) {
+  std::vector<KeyRange> ranges;
+  for (int index = 0; index + 1 < request.bounds_size(); index += 2) {
+    ranges.push_back({request.bounds(index), request.bounds(index + 1)});
+  }
+  const Answer answer = ComputeAnswer(ranges);
+  wire::BarrierReply& reply = *context_.AddControlMessage(group_, sender).mutable_barrier_reply();
+  reply.set_incarnation(request.incarnation());
+  reply.set_id(request.id());
+  EncodePosition(answer.required, *reply.mutable_required());
+  EncodePosition(raft_.GetCommitPosition(), *reply.mutable_commit());
+  reply.set_term(ToInteger(answer.term));
+  reply.set_verified(answer.verified);
+  reply.set_established_leader(answer.established_leader);
+}
+
+void ReadBarriers::HandleReply(NodeId sender, const wire::BarrierReply& reply) {
+  const auto found = pending_.find(reply.id());
+  if (reply.incarnation() != incarnation_ || found == pending_.end() ||
+      found->second.FindAnswer(sender) != nullptr) {
+    return;
+  }
+  const LogPosition required = DecodePosition(reply.required());
+  const LogPosition commit = DecodePosition(reply.commit());
+  found->second.answers.push_back(
+      {sender, required, Term{reply.term()}, reply.verified(), reply.established_leader()});
+  checked_position_ = {};
+  // The local log may contain the first position but not yet the second.
+  raft_.AdvanceCommit(std::min(required, commit));
+  raft_.AdvanceCommit(commit);
+}
+
+void ReadBarriers::RestartAll() {
+  for (auto& entry : std::exchange(pending_, {})) {
+    context_.runtime.HitProbe("group.barrier_restarted");
+    Register(std::move(entry.second));
+  }
+}
+
+bool ReadBarriers::IsSatisfied(const Barrier& barrier) const {
+  if (IsBugPlanted("skip_read_barrier")) return true;
+  const LogPosition applied = applier_.applied();
+  // An established leader's answer covers every commit of its own and earlier terms, and a member
+  // that has seen no later term has taken part in no other commit.
+  Term covered_term{};
+  for (const Answer& answer : barrier.answers) {
+    if (answer.established_leader && answer.required <= applied) {
+      covered_term = std::max(covered_term, answer.term);
+    }
+  }
+  return raft::IsQuorum(GetAppliedConfiguration(), raft_.fenced(), [&](NodeId node) {
+    const Answer* answer = barrier.FindAnswer(node);
+    const bool is_satisfied =
+        answer != nullptr && (answer->required <= applied || answer->term <= covered_term);
+    return is_satisfied ? raft::ToSupport(answer->verified) : raft::Support::kNone;
+  });
+}
+
+void ReadBarriers::CompleteSatisfied() {
+  for (Callback<Status>& done : std::exchange(refused_, {})) {
+    done(MakeStatus(StatusCode::kOverloaded, "{} read barriers are pending", kMaxPendingBarriers));
+  }
+  if (pending_.empty()) return;
+  if (!raft_.verified() || !applier_.is_open()) {
+    return FailAll({StatusCode::kUnavailable, "the replica is catching up"});
+  }
+  if (!applier_.IsAtEntryBoundary() ||
+      std::exchange(checked_position_, applier_.applied()) == applier_.applied()) {
+    return;
+  }
+  FinishIf([this](const Barrier& barrier) { return IsSatisfied(barrier); }, Status::Ok());
+}
+
+void ReadBarriers::Tick() {
+  if (pending_.empty()) return;
+  const TimePoint now = context_.runtime.Now();
+  FinishIf([now](const Barrier& barrier) { return now - barrier.start_time >= barrier.timeout; },
+           {StatusCode::kUnavailable, "the read barrier reached no quorum before its timeout"});
+  for (auto& [id, barrier] : pending_) {
+    if (context_.tick_count - barrier.request_tick < kResendTicks) continue;
+    // A member may have become verified since it answered.
+    barrier.answers.erase(std::remove_if(barrier.answers.begin(), barrier.answers.end(),
+                                         [](const Answer& answer) { return !answer.verified; }),
+                          barrier.answers.end());
+    SendRequests(id, barrier);
+  }
+}
+
+void ReadBarriers::FailAll(const Status& status) {
+  for (Callback<Status>& done : std::exchange(refused_, {})) done(status);
+  FinishIf([](const Barrier&) { return true; }, status);
+}
+
+// The callbacks run last, because they may start new barriers.
+void ReadBarriers::FinishIf(absl::FunctionRef<bool(const Barrier&)> predicate,
+                            const Status& status) {
+  absl::InlinedVector<decltype(pending_)::node_type, 4> finished;
+  for (auto next = pending_.begin(); next != pending_.end();) {
+    const auto current = next++;
+    if (predicate(current->second)) finished.push_back(pending_.extract(current));
+  }
+  for (auto& node : finished) {
+    Barrier& barrier = node.mapped();
+    if (status.ok()) {
+      const std::chrono::duration<double> elapsed = context_.runtime.Now() - barrier.start_time;
+      context_.metrics.barrier_latency.Observe(elapsed.count());
+    }
+    barrier.done(status);
+  }
+}
+
+}  // namespace rpstore::replication

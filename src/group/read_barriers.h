@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+#include <vector>
+
+#include "group/applier.h"
+#include "group/host_context.h"
+
+namespace rpstore::replication {
+
+// One replica's pending read barriers, and its answers to those of the other members.
+// docs/replication.md states the rule and why it is safe.
+class ReadBarriers {
+ public:
+  static constexpr std::size_t kMaxPendingBarriers = 8192;
+
+  ReadBarriers(HostContext& context, GroupId group, raft::Raft& raft, const Applier& applier);
+
+  // `done` runs from CompleteSatisfied, Tick or FailAll.
+  void Start(std::vector<KeyRange> ranges, Duration timeout, Callback<Status> done);
+  void HandleRequest(NodeId sender, const wire::BarrierRequest& request);
+  void HandleReply(NodeId sender, const wire::BarrierReply& reply);
+
+  // Discards all answers, because a configuration entry was applied.
+  void RestartAll();
+  void CompleteSatisfied();
+  // Fails the barriers that timed out, and repeats unanswered requests.
+  void Tick();
+  void FailAll(const Status& status);
+
+ private:
+  struct Answer {
+    NodeId node{};
+    LogPosition required;
+    Term term{};
+    bool verified = false;
+    bool established_leader = false;
+  };
+  struct Barrier {
+    std::vector<KeyRange> ranges;
+    TimePoint start_time;
+    Duration timeout{};
+    std::int64_t request_tick = 0;
+    absl::InlinedVector<Answer, 3> answers;
+    Callback<Status> done;
+
+    const Answer* FindAnswer(NodeId node) const;
+  };
+
+  const raft::Configuration& GetAppliedConfiguration() const;
+  Answer ComputeAnswer(std::span<const KeyRange> ranges) const;
+  void Register(Barrier barrier);
+  void SendRequests(std::uint64_t id, Barrier& barrier);
+  bool IsSatisfied(const Barrier& barrier) const;
+  void FinishIf(absl::FunctionRef<bool(const Barrier&)> predicate, const Status& status);
+
+  HostContext& context_;
+  const GroupId group_;
+  raft::Raft& raft_;
+  const Applier& applier_;
+  const std::uint64_t incarnation_;
+  std::uint64_t last_id_ = 0;
+  std::map<std::uint64_t, Barrier> pending_;
+  std::vector<Callback<Status>> refused_;  // Emptied in every loop iteration.
+  // CompleteSatisfied has nothing to do until the applied position differs from this one.
+  LogPosition checked_position_;
+};
+
+}  // namespace rpstore::replication

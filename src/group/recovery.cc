@@ -1,0 +1,103 @@
+// | Found on disk                        | Result                                               |
+// |--------------------------------------|------------------------------------------------------|
+// | A checkpoint and consecutive records | A replica, verified if the witness vouches for it    |
+// | A checkpoint and a damaged WAL       | An unverified replica with a shorter log             |
+// | A damaged checkpoint                 | No replica; the files stay until a snapshot arrives  |
+// | No checkpoint                        | An interrupted first snapshot; the files are removed |
+#include "group/recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "raft/codec.h"
+
+namespace rpstore::replication {
+namespace {
+
+Status ReadCheckpoints(HostContext& context, RecoveredGroups& groups) {
+  const std::string& data_directory = context.options.data_directory;
+  const auto ids = GroupDirectory::ListGroups(context.runtime.file_system(), data_directory);
+  if (!ids) return ids.error();
+  for (const GroupId group : *ids) {
+    const GroupDirectory directory(context.runtime, data_directory, group);
+    Result<StoredReplica> stored = directory.ReadCheckpoint();
+    if (stored) {
+      RP_RETURN_IF_ERROR(directory.RemoveUnusedStatesNow(stored->state_directory));
+      groups[group] = std::move(*stored);
+    } else if (stored.error().code() == StatusCode::kNotFound) {
+      RP_RETURN_IF_ERROR(directory.RemoveUnusedStatesNow(""));
+    } else if (stored.error().code() == StatusCode::kInvalidArgument) {
+      return stored.error();  // Another release wrote the file.
+    } else {
+      spdlog::error("group {:016x} will be rebuilt from a peer: {}", ToInteger(group),
+                    stored.error().ToString());
+      context.runtime.HitProbe("group.checkpoint_damaged");
+      context.metrics.corruptions.Increment();
+      groups[group] = std::nullopt;
+    }
+  }
+  return Status::Ok();
+}
+
+Status OpenWal(HostContext& context, const RecoveredGroups& groups, WalRecovery& recovery) {
+  auto witness = Witness::Open(context.runtime.file_system(), context.options.runtime_directory,
+                               context.self());
+  if (!witness) return witness.error();
+  context.witness = std::move(*witness);
+
+  std::map<GroupId, WalSequence> sequences;
+  for (const auto& [group, stored] : groups) {
+    if (stored && !stored->IsTombstone()) sequences[group] = stored->wal_sequence;
+  }
+  const GroupLimits& limits = context.options.limits;
+  WalOptions options{.directory = context.options.data_directory + "/wal",
+                     .initial_file_bytes = limits.initial_wal_file_bytes,
+                     .pressure_bytes = limits.max_wal_bytes};
+  options.max_file_bytes = std::max(options.initial_file_bytes,
+                                    std::min(options.max_file_bytes, limits.max_wal_bytes / 8));
+  auto wal = Wal::Open(context.runtime, context.metrics.registry, *context.witness, options,
+                       sequences, recovery);
+  if (!wal) return wal.error();
+  context.wal = std::move(*wal);
+  return Status::Ok();
+}
+
+Status ReplayRecords(const std::vector<Slice>& records, raft::DurableState& state) {
+  for (const Slice& record : records) {
+    Result<raft::LogWrite> write = raft::DecodeLogWrite(record.view());
+    if (!write) return write.error();
+    RP_RETURN_IF_ERROR(state.Replay(std::move(*write)));
+  }
+  return Status::Ok();
+}
+
+Status RecoverInto(HostContext& context, RecoveredGroups& groups) {
+  RP_RETURN_IF_ERROR(ReadCheckpoints(context, groups));
+  WalRecovery recovery;
+  RP_RETURN_IF_ERROR(OpenWal(context, groups, recovery));
+  for (auto& [group, stored] : groups) {
+    if (!stored || stored->IsTombstone()) continue;
+    const Status status = ReplayRecords(recovery.records[group], stored->raft_state);
+    if (status.ok()) continue;
+    spdlog::error("group {:016x} lost the end of its log: {}", ToInteger(group), status.ToString());
+    context.runtime.HitProbe("group.log_damaged");
+    context.witness->SetVerified(group, false);
+    // The unusable records must not hide later ones from the next recovery.
+    stored->wal_sequence = context.wal->GetLastSequence();
+    RP_RETURN_IF_ERROR(GroupDirectory(context.runtime, context.options.data_directory, group)
+                           .WriteCheckpointNow(*stored));
+  }
+  return Status::Ok();
+}
+
+}  // namespace
+
+Result<RecoveredGroups> RecoverGroups(HostContext& context) {
+  RecoveredGroups groups;
+  if (Status status = RecoverInto(context, groups); !status.ok()) return MakeError(status);
+  return groups;
+}
+
+}  // namespace rpstore::replication

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "group/group_directory.h"
+#include "group/host_context.h"
+
+namespace rpstore::replication {
+
+// Each group's checkpoint with its WAL records replayed, or nullopt if the checkpoint is damaged.
+using RecoveredGroups = std::map<GroupId, std::optional<StoredReplica>>;
+
+// Opens context.witness and context.wal and recovers every group of the data directory. Blocks.
+Result<RecoveredGroups> RecoverGroups(HostContext& context);
+
+}  // namespace rpstore::replication

@@ -1,0 +1,196 @@
+#include "group/replica_slot.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "group/wire_position.h"
+#include "raft/codec.h"
+
+namespace rpstore::replication {
+namespace {
+
+constexpr Duration kDiskFullRetryDelay = std::chrono::milliseconds(500);
+constexpr std::int64_t kMaxFetchBackoffTicks = ToTicks(std::chrono::seconds(1));
+
+}  // namespace
+
+ReplicaSlot::ReplicaSlot(HostContext& context, GroupId group)
+    : context_(context),
+      group_(group),
+      directory_(context.runtime, context.options.data_directory, group) {}
+
+void ReplicaSlot::Recover(std::optional<StoredReplica> stored) {
+  if (!stored) {
+    tombstone_sequence_ = UINT64_MAX;
+  } else if (stored->IsTombstone()) {
+    removal_index_ = stored->removal_index;
+    tombstone_sequence_ = stored->wal_sequence;
+  } else {
+    replica_ = std::make_unique<RaftReplica>(context_, group_, directory_, std::move(*stored));
+  }
+}
+
+void ReplicaSlot::Found(std::vector<Peer> members, Callback<Status> done) {
+  on_founded_ = std::move(done);
+  Commit({.raft_state = raft::DurableState::ForNewGroup({.voters = std::move(members)}),
+          .state_directory = directory_.GenerateStateName()});
+}
+
+void ReplicaSlot::HandleRaftMessage(const Peer& sender, raft::Message message) {
+  if (replica_) return replica_->HandleRaftMessage(std::move(message));
+  // The sender counts this node as a member. It need not lead: the election may need this node.
+  const bool is_invitation =
+      message.kind == raft::MessageKind::kAppend || message.kind == raft::MessageKind::kPreVote;
+  if (is_invitation && std::max(message.position.index, message.commit.index) > removal_index_) {
+    FetchSnapshot(sender, removal_index_);
+  }
+}
+
+void ReplicaSlot::HandleControlMessage(const Peer& sender,
+                                       const wire::GroupControlMessage& message) {
+  if (!replica_) {
+    if (!message.has_probe() || removal_index_ != kRetiredIndex) return;
+    auto& reply = *context_.AddControlMessage(group_, sender).mutable_probe_reply();
+    EncodePosition({Term{UINT64_MAX}, kRetiredIndex}, *reply.mutable_commit());
+  } else if (message.has_snapshot_offer()) {
+    const LogIndex min_index{message.snapshot_offer().min_index()};
+    const raft::Raft& raft = replica_->raft();
+    if (sender.id == raft.leader() && min_index > raft.commit_index()) {
+      FetchSnapshot(sender, min_index);
+    }
+  } else {
+    replica_->HandleControlMessage(sender.id, message);
+  }
+}
+
+void ReplicaSlot::Tick() {
+  if (pending_) return;
+  if (std::exchange(retirement_pending_, false)) return Delete(kRetiredIndex);
+  if (!replica_) return;
+  if (const std::optional<LogIndex> index = replica_->removal_index()) return Delete(*index);
+  replica_->Tick();
+  if (fetcher_) return;
+  replica_->CompactLog(/*force=*/false);
+  if (!replica_->needs_repair()) return;
+  const std::optional<Peer> source = replica_->SelectRepairSource();
+  if (!source) return replica_->OnRepairFailed();
+  const Peer* current =
+      context_.options.find_peer ? context_.options.find_peer(source->id) : nullptr;
+  FetchSnapshot(current != nullptr ? *current : *source,
+                replica_->diverged() ? LogIndex{} : replica_->GetCheckpointIndex());
+}
+
+bool ReplicaSlot::IsDormant() const {
+  return !replica_ && !pending_ && !fetcher_ && !retirement_pending_ && directory_.IsIdle();
+}
+
+void ReplicaSlot::Purge() {
+  purged_ = true;
+  directory_.RemoveAll();
+}
+
+void ReplicaSlot::FetchSnapshot(const Peer& source, LogIndex min_index) {
+  if (fetcher_ || pending_ || purged_ || context_.tick_count < next_fetch_tick_) return;
+  wire::OpenSnapshotRequest request;
+  request.set_group(ToInteger(group_));
+  request.set_min_index(ToInteger(min_index));
+  request.set_for_repair(replica_ && min_index <= replica_->raft().commit_index());
+  fetcher_ = std::make_unique<SnapshotFetcher>(
+      context_, directory_, source, std::move(request),
+      [this](Result<StoredReplica> fetched) { HandleFetchResult(std::move(fetched)); });
+}
+
+void ReplicaSlot::HandleFetchResult(Result<StoredReplica> fetched) {
+  fetcher_.reset();
+  if (fetched) {
+    failed_fetch_count_ = 0;
+    return InstallSnapshot(std::move(*fetched));
+  }
+  if (std::has_single_bit(static_cast<unsigned>(++failed_fetch_count_))) {
+    spdlog::warn("group {:016x} failed to fetch a snapshot (attempt {}): {}", ToInteger(group_),
+                 failed_fetch_count_, fetched.error().ToString());
+  }
+  context_.runtime.HitProbe("group.snapshot_failed");
+  next_fetch_tick_ =
+      context_.tick_count + std::min<std::int64_t>(failed_fetch_count_, kMaxFetchBackoffTicks);
+  if (replica_ && replica_->needs_repair()) replica_->OnRepairFailed();
+}
+
+// A snapshot is committed state, so it is valid whichever member supplied it. A replica keeps its
+// vote, its verified flag and the entries that follow the snapshot.
+void ReplicaSlot::InstallSnapshot(StoredReplica snapshot) {
+  const raft::LogBase base = snapshot.raft_state.base;
+  if (replica_ && !replica_->diverged()) {
+    if (base.position.index < replica_->raft().log().compaction_point().index) {
+      return directory_.RemoveState(snapshot.state_directory);
+    }
+    snapshot.raft_state = replica_->raft().GetDurableState(base);
+  } else {
+    if (replica_)
+      snapshot.raft_state.hard_state = replica_->raft().GetDurableState(base).hard_state;
+    context_.witness->SetVerified(group_, false);
+  }
+  raft::HardState& hard_state = snapshot.raft_state.hard_state;
+  if (hard_state.term < base.position.term)
+    hard_state = {base.position.term, {}, hard_state.fenced};
+  spdlog::info("group {:016x} installs a snapshot at index {}", ToInteger(group_),
+               ToInteger(base.position.index));
+  context_.runtime.HitProbe(replica_ ? "group.snapshot_replaces_replica" : "group.replica_created");
+  context_.metrics.snapshots_installed.Increment();
+  StopReplica();
+  Commit(std::move(snapshot));
+}
+
+void ReplicaSlot::Delete(LogIndex removal_index) {
+  spdlog::info("deleting the replica of group {:016x}", ToInteger(group_));
+  context_.runtime.HitProbe("group.replica_deleted");
+  fetcher_.reset();
+  StopReplica();
+  context_.witness->SetVerified(group_, false);
+  Commit({.removal_index = removal_index});
+}
+
+void ReplicaSlot::StopReplica() {
+  if (!replica_) return;
+  replica_->Shutdown();
+  replica_.reset();
+  context_.schedule_flush();
+}
+
+void ReplicaSlot::Commit(StoredReplica stored) {
+  stored.wal_sequence = tombstone_sequence_ = context_.wal->GetLastSequence();
+  removal_index_ = stored.removal_index;
+  pending_ = std::move(stored);
+  WritePendingCheckpoint();
+}
+
+void ReplicaSlot::WritePendingCheckpoint() {
+  directory_.WriteCheckpoint(*pending_, [this](const Status& status) {
+    if (!status.ok() && on_founded_) {
+      pending_.reset();
+      return std::exchange(on_founded_, nullptr)(status);
+    }
+    if (!status.ok()) {
+      retry_timer_ =
+          context_.runtime.Schedule(kDiskFullRetryDelay, [this] { WritePendingCheckpoint(); });
+      return;
+    }
+    context_.runtime.HitProbe("group.checkpoint_replaced");
+    context_.wal->Release(group_, pending_->wal_sequence);
+    directory_.RemoveUnusedStates(pending_->state_directory);
+    if (pending_->IsTombstone()) return pending_.reset();
+    // The witness tracks only the WAL. This record exposes a disk from before the checkpoint.
+    context_.wal->Append(group_, raft::EncodeLogWrite({}),
+                         guard_.Wrap([this] { StartPendingReplica(); }));
+  });
+}
+
+void ReplicaSlot::StartPendingReplica() {
+  replica_ = std::make_unique<RaftReplica>(context_, group_, directory_,
+                                           *std::exchange(pending_, std::nullopt));
+  if (on_founded_) replica_->StartFounding(std::exchange(on_founded_, nullptr));
+}
+
+}  // namespace rpstore::replication

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "group/raft_replica.h"
+#include "group/snapshot_fetcher.h"
+
+namespace rpstore::replication {
+
+// Everything that a node has of one group, and the transitions between its forms:
+//
+//   nothing, a tombstone or a damaged checkpoint --founding or a snapshot--> a replica
+//   a replica that lags or is damaged            --a snapshot-------------> a new replica
+//   a replica that was removed or retired        --deletion---------------> a tombstone
+//
+// A node without a replica neither votes nor answers read barriers.
+class ReplicaSlot {
+ public:
+  ReplicaSlot(HostContext& context, GroupId group);
+
+  // `stored` is nullopt for a damaged checkpoint.
+  void Recover(std::optional<StoredReplica> stored);
+  void Found(std::vector<Peer> members, Callback<Status> done);
+  // Deletes the replica at the next tick and never accepts the group again.
+  void Retire() { retirement_pending_ = removal_index_ != kRetiredIndex; }
+
+  void HandleRaftMessage(const Peer& sender, raft::Message message);
+  void HandleControlMessage(const Peer& sender, const wire::GroupControlMessage& message);
+  void Tick();
+
+  RaftReplica* replica() const { return replica_.get(); }
+  // Returns whether the slot has no replica and no work in progress, and so needs no ticks.
+  bool IsDormant() const;
+  // Orders dormant slots by age. A slot with a damaged checkpoint is the newest.
+  WalSequence tombstone_sequence() const { return tombstone_sequence_; }
+  // Removes the files of a dormant slot. It can be destroyed once it is dormant again.
+  void Purge();
+  bool purged() const { return purged_; }
+
+ private:
+  void FetchSnapshot(const Peer& source, LogIndex min_index);
+  void HandleFetchResult(Result<StoredReplica> fetched);
+  void InstallSnapshot(StoredReplica snapshot);
+  void Delete(LogIndex removal_index);
+  void StopReplica();
+  // Makes `stored` the durable checkpoint and, unless it is a tombstone, starts a replica from it.
+  void Commit(StoredReplica stored);
+  void WritePendingCheckpoint();
+  void StartPendingReplica();
+
+  HostContext& context_;
+  const GroupId group_;
+  GroupDirectory directory_;
+  LogIndex removal_index_{};
+  WalSequence tombstone_sequence_ = 0;
+  bool retirement_pending_ = false;
+  bool purged_ = false;
+  // The checkpoint being committed. There is no replica meanwhile.
+  std::optional<StoredReplica> pending_;
+  Callback<Status> on_founded_;
+  std::unique_ptr<Timer> retry_timer_;
+  std::unique_ptr<SnapshotFetcher> fetcher_;
+  int failed_fetch_count_ = 0;
+  std::int64_t next_fetch_tick_ = 0;
+  std::unique_ptr<RaftReplica> replica_;
+  CallbackGuard guard_;
+};
+
+}  // namespace rpstore::replication

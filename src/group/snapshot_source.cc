@@ -1,0 +1,120 @@
+#include "group/snapshot_source.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/error.h"
+#include "raft/codec.h"
+
+namespace rpstore::replication {
+namespace {
+
+constexpr std::int64_t kSessionTimeoutTicks = ToTicks(std::chrono::seconds(10));
+constexpr std::uint64_t kMaxChunkBytes = std::uint64_t{1} << 20;
+constexpr std::uint64_t kMinChunksPerSecond = 32;
+
+struct Chunk {
+  Slice bytes;
+  wire::ReadSnapshotReply reply;
+};
+
+Result<Chunk> ReadFileChunk(FileSystem& file_system, const std::string& path, std::uint64_t offset,
+                            std::uint64_t max_bytes) {
+  const auto file = file_system.OpenFile(path, OpenMode::kExisting);
+  if (!file) return MakeError(file.error());
+  const auto file_bytes = (*file)->GetSize();
+  if (!file_bytes) return MakeError(file_bytes.error());
+  offset = std::min(offset, *file_bytes);
+  auto bytes = (*file)->Read(offset, std::min(max_bytes, *file_bytes - offset));
+  if (!bytes) return MakeError(bytes.error());
+  Chunk chunk{std::move(*bytes)};
+  chunk.reply.set_file_bytes(*file_bytes);
+  chunk.reply.set_checksum(ComputeChecksum(chunk.bytes.view(), offset));
+  return chunk;
+}
+
+}  // namespace
+
+wire::OpenSnapshotReply SnapshotSource::OpenSession(NodeId requester) {
+  const Checkpoint& checkpoint = checkpointer_.checkpoint();
+  sessions_[requester] = {checkpoint, checkpointer_.base().position.index, context_.tick_count};
+  wire::OpenSnapshotReply reply;
+  reply.set_store_id(store_id_);
+  *reply.mutable_base() = raft::EncodeLogBase(checkpointer_.base());
+  reply.set_manifest(checkpoint.manifest);
+  for (const std::string& name : checkpoint.file_names) reply.add_file_names(name);
+  context_.runtime.HitProbe("group.snapshot_opened");
+  return reply;
+}
+
+void SnapshotSource::ReadChunk(NodeId requester, const wire::ReadSnapshotRequest& request,
+                               ReplyToken token, Callback<Status> on_damage) {
+  const auto found = sessions_.find(requester);
+  if (found == sessions_.end() || request.store_id() != store_id_ ||
+      !absl::c_linear_search(found->second.checkpoint.file_names, request.file_name())) {
+    return context_.transport.ReplyError(token, {StatusCode::kNotFound, "the snapshot expired"});
+  }
+  std::string path = checkpointer_.GetStatePath() + "/" + request.file_name();
+  if (request.report_damage()) {
+    return on_damage(MakeStatus(StatusCode::kCorruption, "a copy of {} failed verification", path));
+  }
+  // A whole chunk is charged now, and SendChunk refunds the unused part.
+  const TimePoint now = context_.runtime.Now();
+  const TimePoint start_time = std::max(now, context_.next_snapshot_chunk_time);
+  context_.next_snapshot_chunk_time = start_time + GetTransferTime(GetChunkBytes());
+  found->second.last_request_tick = context_.tick_count;
+  found->second.rate_limit_timer = context_.runtime.Schedule(
+      start_time - now, [this, path = std::move(path), offset = request.offset(), token,
+                         on_damage = std::move(on_damage)]() mutable {
+        SendChunk(std::move(path), offset, token, std::move(on_damage));
+      });
+}
+
+void SnapshotSource::SendChunk(std::string path, std::uint64_t offset, ReplyToken token,
+                               Callback<Status> on_damage) {
+  RunOnWorker(
+      context_.runtime, WorkClass::kBackground,
+      [&file_system = context_.runtime.file_system(), path = std::move(path), offset,
+       max_bytes = GetChunkBytes()] { return ReadFileChunk(file_system, path, offset, max_bytes); },
+      guard_.Wrap([this, token, on_damage = std::move(on_damage)](Result<Chunk> chunk) mutable {
+        if (!chunk) {
+          context_.transport.ReplyError(token, chunk.error());
+          return on_damage(chunk.error());
+        }
+        const std::uint64_t size_bytes = chunk->bytes.size();
+        context_.next_snapshot_chunk_time -= GetTransferTime(GetChunkBytes() - size_bytes);
+        context_.metrics.snapshot_sent_bytes.Increment(static_cast<double>(size_bytes));
+        context_.transport.Reply(token, chunk->reply, {&chunk->bytes, 1});
+      }));
+}
+
+void SnapshotSource::Reset() {
+  guard_.CancelAll();
+  sessions_.clear();
+  store_id_ = context_.runtime.random()();
+}
+
+void SnapshotSource::Tick() {
+  std::erase_if(sessions_, [this](const auto& entry) {
+    return context_.tick_count - entry.second.last_request_tick >= kSessionTimeoutTicks;
+  });
+}
+
+LogIndex SnapshotSource::GetOldestSessionIndex(LogIndex limit) const {
+  for (const auto& entry : sessions_) limit = std::min(limit, entry.second.base_index);
+  return limit;
+}
+
+std::uint64_t SnapshotSource::GetChunkBytes() const {
+  const std::uint64_t rate = context_.options.limits.snapshot_bytes_per_second;
+  return std::clamp<std::uint64_t>(rate / kMinChunksPerSecond, 1, kMaxChunkBytes);
+}
+
+Duration SnapshotSource::GetTransferTime(std::uint64_t size_bytes) const {
+  return Duration(std::chrono::seconds(1)) * size_bytes /
+         context_.options.limits.snapshot_bytes_per_second;
+}
+
+}  // namespace rpstore::replication
