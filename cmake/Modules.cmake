@@ -1,3 +1,5 @@
+add_custom_target(rpstore_generated_headers)
+
 # Defines the static library rpstore_<name> from every .cc and .proto file below the current
 # directory, except main.cc. The remaining arguments are its link dependencies.
 function(rpstore_add_module name)
@@ -12,9 +14,12 @@ function(rpstore_add_module name)
       OUTPUT ${stem}.cc ${stem}.h
       COMMAND protobuf::protoc --cpp_out=lite:${generated} -I ${PROJECT_SOURCE_DIR}/src ${schema}
       DEPENDS ${PROJECT_SOURCE_DIR}/src/${schema})
-    list(APPEND sources ${stem}.cc ${stem}.h)
+    list(APPEND outputs ${stem}.cc ${stem}.h)
   endforeach()
-  add_library(rpstore_${name} STATIC ${sources})
+  add_custom_target(rpstore_${name}_schemas DEPENDS ${outputs})
+  add_dependencies(rpstore_generated_headers rpstore_${name}_schemas)
+  add_library(rpstore_${name} STATIC ${sources} ${outputs})
+  add_dependencies(rpstore_${name} rpstore_${name}_schemas)
   target_include_directories(rpstore_${name} PUBLIC ${PROJECT_SOURCE_DIR}/include
                                                     ${PROJECT_SOURCE_DIR}/src)
   target_include_directories(rpstore_${name} SYSTEM PUBLIC ${generated})

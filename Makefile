@@ -1,0 +1,42 @@
+# Entry points. Each installs the Debian packages that it needs.
+
+PYTHON := /usr/bin/python3
+JOBS := $(shell nproc)
+
+.PHONY: all demo test test-unit test-cluster test-sanitizers lint format clean \
+        build-packages test-packages
+.NOTPARALLEL:
+
+all: build-packages
+	cmake --preset release --log-level=WARNING
+	cmake --build build/release --target rpstore
+
+demo: all
+	scripts/demo.sh
+
+test: test-unit test-cluster test-sanitizers
+
+test-unit: test-packages
+	scripts/run_ctest.sh release
+
+test-cluster: all test-packages
+	$(PYTHON) -m pytest -q -n $$(( ($(JOBS) + 7) / 8 )) tests
+
+test-sanitizers: test-packages
+	scripts/run_ctest.sh asan
+	scripts/run_ctest.sh tsan
+
+lint: test-packages
+	scripts/lint.sh
+
+format: test-packages
+	git ls-files '*.cc' '*.h' | xargs clang-format -i
+
+clean:
+	rm -rf build dist
+
+build-packages:
+	@scripts/install_packages.sh scripts/build_packages.txt
+
+test-packages:
+	@scripts/install_packages.sh scripts/build_packages.txt scripts/test_packages.txt

@@ -1,0 +1,37 @@
+# Index pages are soft state, not replicated buckets
+
+## Problem
+
+A page maps about a hundred bucket ranges to groups. It must split, spread over the cluster and come
+back after all its copies are lost, and no answer may depend on it.
+
+## Options
+
+1. **Pages as buckets** in an internal key space, replicated by Raft and moved by handoff. This was
+   the initial plan, because it reuses the bucket code.
+2. **Pages in memory** on the three live nodes that rendezvous hashing picks for the page's low
+   bound. Gossip carries only the bounds.
+
+Option 1 was rejected on paper, not built, for four reasons:
+
+- It needs all of option 2 anyway. A page whose three replicas are down must be recreated elsewhere
+  and refilled by the owners, and then reconciled, by generation, with the old copy when that
+  returns.
+- It reuses less than it seems to. Overlaying intervals by epoch is not a put, so the bucket state
+  machine would need a second kind of write, and every key would need a key-space prefix.
+- It syncs a hint to two disks. With 32 KiB buckets the customer's load makes about 3,700 splits a
+  second (60 MB/s over 16 KiB), each an extra replicated write on the page of a hot route.
+- A page would be unwritable during its group's election, just when owners change.
+
+## What option 2 costs
+
+- A holder that restarts faster than gossip notices has an empty page. Its first miss sends one
+  broadcast, which refills the whole page.
+- A joining or leaving node changes the holders of about 3/N of the pages. Owners notice within
+  their one-second maintenance period; a miss in between broadcasts.
+- A page split races with gossip. The splitting holder fills the new page before it publishes the
+  bound, and relays entries from owners that do not know the bound yet.
+
+Pages hold at most 128 entries, half of the planned 256. Twice as many pages spread the look-ups of
+a young file over twice as many nodes, and the bounds of 8 TB (400,000 buckets) are still only about
+5,000 keys of gossip.

@@ -1,0 +1,1 @@
+rpstore_add_module(index rpstore_bucket rpstore_membership rpstore_routing)

@@ -1,0 +1,34 @@
+#include "index/adjustment_builder.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "routing/wire_conversion.h"
+
+namespace rpstore {
+
+std::optional<GroupRoute> AdjustmentBuilder::FindRoute(GroupId group) const {
+  const auto gossiped = membership_.groups().find(group);
+  BucketGroup* local = buckets_.FindGroup(group);
+  GroupRoute route = local != nullptr ? local->replica().GetRoute() : GroupRoute{.group = group};
+  if (gossiped != membership_.groups().end()) MergeGroupRoute(route, gossiped->second);
+  if (route.members.empty()) return std::nullopt;
+  return route;
+}
+
+void AdjustmentBuilder::Append(std::span<const BucketDescriptor> descriptors,
+                               wire::ImageAdjustment& adjustment) const {
+  absl::flat_hash_set<GroupId> included;
+  for (const wire::Route& route : adjustment.routes()) included.insert(GroupId{route.group()});
+  for (const BucketDescriptor& descriptor : descriptors) {
+    if (!included.contains(descriptor.group)) {
+      const std::optional<GroupRoute> route = FindRoute(descriptor.group);
+      if (!route) continue;
+      ToWire(*route, *adjustment.add_routes());
+      included.insert(descriptor.group);
+    }
+    ToWire(descriptor, *adjustment.add_buckets());
+  }
+  adjustment.set_transient(membership_.settings().addressing == Addressing::kBroadcast);
+}
+
+}  // namespace rpstore

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "index/index_context.h"
+
+namespace rpstore {
+
+// Sends `descriptors` to every holder of `page`.
+void PublishToPage(IndexContext& context, const KeyRange& page,
+                   std::span<const BucketDescriptor> descriptors, bool relayed);
+
+// Keeps the index pages informed of the buckets that this node leads: at every change of
+// ownership, when a page's bounds or holders change, and periodically in case a message was lost.
+class DescriptorPublisher {
+ public:
+  explicit DescriptorPublisher(IndexContext& context) : context_(context) {}
+
+  void PublishEvent(const BucketEvent& event);
+  // Publishes to the pages that changed or whose refresh is due.
+  void RefreshPages();
+
+ private:
+  struct Publication {
+    std::string page_high;
+    std::vector<NodeId> holders;
+    TimePoint refresh_time;
+  };
+
+  void RefreshPage(BucketGroup& group, const KeyRange& page, Publication& publication);
+
+  IndexContext& context_;
+  std::map<std::pair<GroupId, std::string>, Publication> publications_;  // By group and page.
+};
+
+}  // namespace rpstore

@@ -1,0 +1,151 @@
+#include "index/locator.h"
+
+#include <absl/algorithm/container.h>
+
+#include "routing/wire_conversion.h"
+
+namespace rpstore {
+namespace {
+
+constexpr Duration kMaintenancePeriod = std::chrono::seconds(1);
+// The number of a page's entries on each side of a request that its IAM also carries.
+constexpr std::size_t kNeighborCount = 8;
+
+}  // namespace
+
+Locator::Locator(Runtime& runtime, Transport& transport, Membership& membership,
+                 BucketHost& buckets, Metrics& metrics)
+    : context_{runtime, transport, membership, buckets},
+      broadcast_(context_, metrics),
+      lookups_(metrics.GetCounter("index_lookups_total",
+                                  "Requests routed by an index page on this node.")),
+      entry_count_(
+          metrics.GetGauge("index_entries", "Descriptors in the index pages on this node.")),
+      maintenance_timer_(
+          runtime.ScheduleRepeating(kMaintenancePeriod, [this] { RunMaintenance(); })) {
+  transport.SetHandler(MessageType::kPublishDescriptors,
+                       [this](const Incoming& incoming) { OnPublication(incoming); });
+  buckets.AddListener([this](const BucketEvent& event) { OnBucketEvent(event); });
+  membership.AddListener([this](MembershipChange change) {
+    if (change == MembershipChange::kNodes || change == MembershipChange::kPageBounds)
+      context_.pages.ClearCache();
+  });
+}
+
+bool Locator::IsIndexEnabled() const {
+  return context_.membership.settings().addressing == Addressing::kIndex;
+}
+
+void Locator::FindNextHop(const RoutingTarget& target, std::span<const NodeId> unresponsive_nodes,
+                          Callback<NextHop> done) {
+  const bool use_index = IsIndexEnabled();
+  const KeyRange page =
+      use_index ? context_.pages.FindPage(target.range, target.reverse) : target.range;
+  std::vector<NodeId> holders;
+  if (use_index) {
+    holders = context_.pages.GetHolders(page);
+    std::erase_if(holders,
+                  [&](NodeId node) { return absl::c_linear_search(unresponsive_nodes, node); });
+    if (holders.empty()) {
+      // Every node picks the same substitute, so that one broadcast serves all of them.
+      context_.runtime.HitProbe("index.all_holders_unresponsive");
+      holders = context_.pages.ComputeHolders(page, unresponsive_nodes);
+      holders.resize(1, context_.membership.self().peer.id);
+    }
+  }
+  const bool is_holder = absl::c_linear_search(holders, context_.membership.self().peer.id);
+  if (is_holder) lookups_.Increment();
+
+  NextHop hop = SelectOwner(target, ListKnownDescriptors(target, is_holder));
+  if (hop.owner != GroupId{}) return done(std::move(hop));
+  if (use_index && !is_holder) return done({.page_holders = std::move(holders)});
+  broadcast_.FindOwners(
+      page, page.Intersect(target.range), target.reverse, /*share=*/use_index,
+      [this, target, done = std::move(done)](std::vector<BucketDescriptor> found) mutable {
+        NextHop found_hop = SelectOwner(target, std::move(found));
+        found_hop.broadcast = true;
+        done(std::move(found_hop));
+      });
+}
+
+std::vector<BucketDescriptor> Locator::ListHints(const RoutingTarget& target) {
+  return ListKnownDescriptors(
+      target, IsIndexEnabled() && context_.pages.IsHeldLocally(
+                                      context_.pages.FindPage(target.range, target.reverse)));
+}
+
+void Locator::ReportWrongOwner(const RoutingTarget& target) {
+  if (!IsIndexEnabled() || page_store_.entries().List(target.range, 1).empty()) return;
+  const KeyRange page = context_.pages.FindPage(target.range, target.reverse);
+  broadcast_.FindOwners(page, {}, target.reverse, /*share=*/true, [](const auto&) {});
+}
+
+std::vector<BucketDescriptor> Locator::ListKnownDescriptors(const RoutingTarget& target,
+                                                            bool from_page) const {
+  std::vector<BucketDescriptor> descriptors;
+  const auto append = [&](const Image& image, const KeyRange& range, std::size_t max_count,
+                          bool reverse) {
+    if (!range.empty())
+      absl::c_move(image.List(range, max_count, reverse), std::back_inserter(descriptors));
+  };
+  if (from_page) {
+    const KeyRange page = context_.pages.FindPage(target.range, target.reverse);
+    append(page_store_.entries(), page.Intersect(target.range), kMaxDescriptorsPerMessage,
+           target.reverse);
+    if (!descriptors.empty()) {
+      const KeyRange before{page.low,
+                            std::min(descriptors.front().range.low, descriptors.back().range.low)};
+      const KeyRange after{std::max(descriptors.front().range.high, descriptors.back().range.high),
+                           page.high};
+      append(page_store_.entries(), before, kNeighborCount, true);
+      append(page_store_.entries(), after, kNeighborCount, false);
+    }
+  }
+  for (const Image& handoffs : recent_handoffs_) {
+    append(handoffs, target.range, kMaxDescriptorsPerMessage, target.reverse);
+  }
+  return descriptors;
+}
+
+NextHop Locator::SelectOwner(const RoutingTarget& target,
+                             std::vector<BucketDescriptor> descriptors) const {
+  const BucketDescriptor* newest = nullptr;
+  for (const BucketDescriptor& descriptor : descriptors) {
+    if (!target.StartsIn(descriptor.range)) continue;
+    if (newest == nullptr || descriptor.epoch > newest->epoch) newest = &descriptor;
+  }
+  const bool routable = newest != nullptr && context_.adjustments.FindRoute(newest->group);
+  return {.owner = routable ? newest->group : GroupId{}, .descriptors = std::move(descriptors)};
+}
+
+void Locator::OnBucketEvent(const BucketEvent& event) {
+  if (event.kind == BucketEvent::Kind::kHandedOff) {
+    for (const BucketDescriptor& descriptor : event.buckets) recent_handoffs_[0].Insert(descriptor);
+  }
+  if (IsIndexEnabled()) publisher_.PublishEvent(event);
+}
+
+void Locator::OnPublication(const Incoming& incoming) {
+  wire::DescriptorPublication message;
+  if (!incoming.ParseBody(message)) return;
+  for (const wire::Route& route : message.descriptors().routes()) {
+    context_.membership.PublishGroup(FromWire(route));
+  }
+  std::vector<BucketDescriptor> descriptors;
+  for (const wire::Bucket& bucket : message.descriptors().buckets()) {
+    if (bucket.range().low() < bucket.range().high()) descriptors.push_back(FromWire(bucket));
+  }
+  if (IsIndexEnabled())
+    page_store_.Insert(descriptors, /*relay=*/!message.relayed() && message.query_id() == 0);
+  broadcast_.OnAnswer(message.query_id(), descriptors);
+}
+
+void Locator::RunMaintenance() {
+  recent_handoffs_[1] = std::exchange(recent_handoffs_[0], Image(kMaxRecentHandoffs));
+  if (!IsIndexEnabled()) return;
+  page_store_.MaintainPages();
+  publisher_.RefreshPages();
+  entry_count_.Set(static_cast<double>(page_store_.entries().size()));
+}
+
+}  // namespace rpstore

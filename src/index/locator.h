@@ -1,0 +1,73 @@
+#pragma once
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "index/descriptor_publisher.h"
+#include "index/owner_broadcast.h"
+#include "index/page_store.h"
+
+namespace rpstore {
+
+// The keys of a request. It is routed by the first key (the last, if `reverse`) of `range`.
+struct RoutingTarget {
+  KeyRange range;
+  bool reverse = false;
+
+  bool StartsIn(const KeyRange& other) const {
+    return reverse ? other.low < range.high && range.high <= other.high : other.Contains(range.low);
+  }
+};
+
+// Where a misdirected request goes next: to `owner`, or else to one of `page_holders`. With
+// neither, no owner was found.
+struct NextHop {
+  GroupId owner{};
+  std::vector<NodeId> page_holders;
+  std::vector<BucketDescriptor> descriptors;  // For the reply's IAM.
+  bool broadcast = false;
+};
+
+// One node's part in addressing: finds the owner of keys that this node does not own, by the
+// cluster's RP* variant. Confined to the event loop.
+class Locator {
+ public:
+  Locator(Runtime& runtime, Transport& transport, Membership& membership, BucketHost& buckets,
+          Metrics& metrics);
+
+  // `done` may run inline.
+  void FindNextHop(const RoutingTarget& target, std::span<const NodeId> unresponsive_nodes,
+                   Callback<NextHop> done);
+  // Returns what this node knows of `target` without asking another.
+  std::vector<BucketDescriptor> ListHints(const RoutingTarget& target);
+  // The owner named for `target` was wrong or unreachable: refills its page if this node holds it.
+  void ReportWrongOwner(const RoutingTarget& target);
+
+  const AdjustmentBuilder& adjustments() const { return context_.adjustments; }
+  const PageDirectory& pages() const { return context_.pages; }
+
+ private:
+  static constexpr std::size_t kMaxRecentHandoffs = 4096;
+
+  bool IsIndexEnabled() const;
+  std::vector<BucketDescriptor> ListKnownDescriptors(const RoutingTarget& target,
+                                                     bool from_page) const;
+  NextHop SelectOwner(const RoutingTarget& target, std::vector<BucketDescriptor> descriptors) const;
+  void OnBucketEvent(const BucketEvent& event);
+  void OnPublication(const Incoming& incoming);
+  void RunMaintenance();
+
+  IndexContext context_;
+  DescriptorPublisher publisher_{context_};
+  PageStore page_store_{context_};
+  OwnerBroadcast broadcast_;
+  // The ranges that left this node's groups in the current and the previous maintenance period.
+  // Older hints are dropped, since following them would retrace the history of a hot tail.
+  std::array<Image, 2> recent_handoffs_{Image(kMaxRecentHandoffs), Image(kMaxRecentHandoffs)};
+  prometheus::Counter& lookups_;
+  prometheus::Gauge& entry_count_;
+  std::unique_ptr<Timer> maintenance_timer_;
+};
+
+}  // namespace rpstore

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "index/index.pb.h"
+#include "index/index_context.h"
+#include "routing/image.h"
+
+namespace rpstore {
+
+// RP*N: asks every node who owns a range, over a fan-out tree that is drawn anew for each query.
+// Owners answer the origin directly, so no node waits for a slow child.
+class OwnerBroadcast {
+ public:
+  OwnerBroadcast(IndexContext& context, Metrics& metrics);
+
+  // Asks for the owners of `range`, and passes `done` the descriptors of `needed`, in scan order,
+  // once they cover it or at a timeout. With `share`, a recent query of the same range is joined
+  // instead, which limits the rate of broadcasts per range. `done` may run inline.
+  void FindOwners(const KeyRange& range, const KeyRange& needed, bool reverse, bool share,
+                  Callback<std::vector<BucketDescriptor>> done);
+  void OnAnswer(std::uint64_t query_id, std::span<const BucketDescriptor> descriptors);
+
+ private:
+  struct Waiter {
+    KeyRange needed;
+    KeyRange uncovered;  // A suffix of `needed`.
+    bool reverse = false;
+    Callback<std::vector<BucketDescriptor>> done;
+  };
+  struct Query {
+    KeyRange range;
+    Image answers{16 * kMaxDescriptorsPerMessage};
+    std::vector<Waiter> waiters;
+    std::unique_ptr<Timer> timer;
+  };
+
+  std::uint64_t StartQuery(const KeyRange& range, bool reverse);
+  void HandleQuery(wire::OwnerQuery query);
+  void CompleteWaiters(std::uint64_t query_id, bool timed_out);
+
+  IndexContext& context_;
+  prometheus::Counter& broadcasts_;
+  std::map<std::uint64_t, Query> queries_;
+};
+
+}  // namespace rpstore

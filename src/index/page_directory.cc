@@ -1,0 +1,57 @@
+#include "index/page_directory.h"
+
+#include <algorithm>
+
+#include <absl/algorithm/container.h>
+
+#include "base/checksum.h"
+
+namespace rpstore {
+
+KeyRange PageDirectory::FindPage(const KeyRange& range, bool reverse) const {
+  const auto& bounds = membership_.page_bounds();
+  const auto next = reverse ? bounds.lower_bound(range.high) : bounds.upper_bound(range.low);
+  return {*std::prev(next), next == bounds.end() ? GetEndKey() : *next};
+}
+
+std::vector<KeyRange> PageDirectory::ListPages(KeyRange range, std::size_t max_count,
+                                               bool reverse) const {
+  std::vector<KeyRange> pages;
+  while (!range.empty() && pages.size() < max_count) {
+    pages.push_back(FindPage(range, reverse));
+    if (reverse) {
+      range.high = pages.back().low;
+    } else {
+      range.low = pages.back().high;
+    }
+  }
+  return pages;
+}
+
+const std::vector<NodeId>& PageDirectory::GetHolders(const KeyRange& page) {
+  const auto [entry, inserted] = holders_.try_emplace(page.low);
+  if (inserted) entry->second = ComputeHolders(page, {});
+  return entry->second;
+}
+
+bool PageDirectory::IsHeldLocally(const KeyRange& page) {
+  return absl::c_linear_search(GetHolders(page), membership_.self().peer.id);
+}
+
+std::vector<NodeId> PageDirectory::ComputeHolders(const KeyRange& page,
+                                                  std::span<const NodeId> excluded) const {
+  std::vector<std::pair<std::uint64_t, const NodeInfo*>> scores;
+  for (const auto& [id, node] : membership_.nodes()) {
+    if (!node.up || node.mode != NodeMode::kActive || absl::c_linear_search(excluded, id)) continue;
+    scores.emplace_back(ComputeChecksum(page.low, ToInteger(id)), &node);
+  }
+  std::vector<NodeId> holders;
+  while (holders.size() < kHolderCount && !scores.empty()) {
+    const NodeInfo* best = absl::c_max_element(scores)->second;
+    holders.push_back(best->peer.id);
+    std::erase_if(scores, [best](const auto& score) { return score.second->host == best->host; });
+  }
+  return holders;
+}
+
+}  // namespace rpstore

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "membership/membership.h"
+
+namespace rpstore {
+
+// Maps keys to index pages, and pages to the nodes that hold them. Both follow from gossip alone:
+// the bounds are gossiped, and the holders are chosen by rendezvous hashing over the live nodes.
+class PageDirectory {
+ public:
+  static constexpr std::size_t kHolderCount = 3;
+
+  explicit PageDirectory(const Membership& membership) : membership_(membership) {}
+
+  // Returns the page with the first (last, if `reverse`) key of `range`, which is not empty.
+  KeyRange FindPage(const KeyRange& range, bool reverse = false) const;
+  // Returns the first (last, if `reverse`) `max_count` pages that overlap `range`, in scan order.
+  std::vector<KeyRange> ListPages(KeyRange range, std::size_t max_count = SIZE_MAX,
+                                  bool reverse = false) const;
+
+  // Returns the holders of `page`, on distinct hosts. The first one splits and merges the page.
+  const std::vector<NodeId>& GetHolders(const KeyRange& page);
+  bool IsHeldLocally(const KeyRange& page);
+  // Returns the nodes that would hold `page` if `excluded` were down.
+  std::vector<NodeId> ComputeHolders(const KeyRange& page, std::span<const NodeId> excluded) const;
+  // Call after the nodes or the page bounds change.
+  void ClearCache() { holders_.clear(); }
+
+ private:
+  const Membership& membership_;
+  std::map<std::string, std::vector<NodeId>> holders_;  // By the page's low bound.
+};
+
+}  // namespace rpstore

@@ -1,0 +1,74 @@
+#include "index/page_store.h"
+
+#include "index/descriptor_publisher.h"
+
+namespace rpstore {
+namespace {
+
+constexpr std::size_t kMinPageEntries = PageStore::kMaxPageEntries / 8;
+// Longer than gossip needs to reach every node, so that a sender with an old view is still served.
+constexpr Duration kGracePeriod = std::chrono::seconds(10);
+
+}  // namespace
+
+void PageStore::Insert(std::span<const BucketDescriptor> descriptors, bool relay) {
+  std::map<std::string, std::vector<BucketDescriptor>> foreign;
+  for (const BucketDescriptor& descriptor : descriptors) {
+    entries_.Insert(descriptor);
+    if (!relay) continue;
+    for (const KeyRange& page : context_.pages.ListPages(descriptor.range)) {
+      if (!context_.pages.IsHeldLocally(page)) foreign[page.low].push_back(descriptor);
+    }
+  }
+  for (const auto& [low, page_descriptors] : foreign) {
+    PublishToPage(context_, KeyRange::ForKey(low), page_descriptors, /*relayed=*/true);
+  }
+}
+
+void PageStore::MaintainPages() {
+  const TimePoint now = context_.runtime.Now();
+  auto previous = std::exchange(obsolete_since_, {});
+  for (KeyRange remaining = KeyRange::All(); !remaining.empty();) {
+    const std::vector<BucketDescriptor> first = entries_.List(remaining, 1);
+    if (first.empty()) break;
+    const KeyRange page = context_.pages.FindPage(first.front().range.Intersect(remaining));
+    remaining.low = page.high;
+
+    const bool held = context_.pages.IsHeldLocally(page);
+    std::vector<BucketDescriptor> descriptors;
+    if (held) {
+      if (context_.pages.GetHolders(page).front() != context_.membership.self().peer.id) continue;
+      descriptors = entries_.List(page, kMaxEntries);
+      if (descriptors.size() > kMaxPageEntries) SplitPage(page, descriptors);
+      if (descriptors.size() >= kMinPageEntries || page.low.empty()) continue;
+    }
+
+    const TimePoint since = previous.try_emplace(page.low, now).first->second;
+    if (now - since < kGracePeriod) {
+      obsolete_since_.emplace(page.low, since);
+    } else if (held) {
+      context_.runtime.HitProbe("index.page_merged");
+      PublishToPage(context_, context_.pages.FindPage({"", page.low}, /*reverse=*/true),
+                    descriptors, /*relayed=*/true);
+      context_.membership.PublishPageBound(page.low, false);
+    } else {
+      entries_.Erase(page);
+    }
+  }
+}
+
+// Each new page is filled before its bound is gossiped, so that a split causes no broadcast.
+void PageStore::SplitPage(const KeyRange& page, std::span<const BucketDescriptor> descriptors) {
+  const std::size_t part_count = descriptors.size() / (kMaxPageEntries / 2);
+  for (std::size_t part = 1; part < part_count; ++part) {
+    const std::size_t begin = descriptors.size() * part / part_count;
+    const std::size_t end = descriptors.size() * (part + 1) / part_count;
+    const std::string& bound = descriptors[begin].range.low;
+    context_.runtime.HitProbe("index.page_split");
+    PublishToPage(context_, {bound, page.high}, descriptors.subspan(begin, end - begin),
+                  /*relayed=*/true);
+    context_.membership.PublishPageBound(bound, true);
+  }
+}
+
+}  // namespace rpstore

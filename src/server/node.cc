@@ -1,0 +1,154 @@
+#include "server/node.h"
+
+#include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+#include "server/admin/admin_service.h"
+#include "server/requests/locate_service.h"
+#include "server/requests/scan_service.h"
+#include "server/requests/write_service.h"
+
+namespace rpstore {
+namespace {
+
+constexpr std::uint32_t kIdentityFormatVersion = 1;
+
+// An empty directory gets a new id, so a node that lost its disk is never taken for its old self.
+Result<NodeId> LoadOrCreateNodeId(Runtime& runtime, const std::string& data_directory) {
+  FileSystem& file_system = runtime.file_system();
+  const std::string path = data_directory + "/identity";
+  const Result<std::string> stored = ReadCheckedFile(file_system, path, kIdentityFormatVersion);
+  std::uint64_t id = 0;
+  if (stored && absl::SimpleHexAtoi(*stored, &id)) return NodeId{id};
+  if (stored) return MakeError(StatusCode::kCorruption, "{} holds no node id", path);
+  if (stored.error().code() != StatusCode::kNotFound) return MakeError(stored.error());
+  if (file_system.ListDirectory(data_directory + "/wal")) {
+    return MakeError(StatusCode::kCorruption,
+                     "{} is missing although the directory holds a WAL; move the directory away to "
+                     "start as a new node",
+                     path);
+  }
+  id = runtime.random()() | 1;
+  const Status status =
+      WriteCheckedFile(file_system, path, kIdentityFormatVersion, fmt::format("{:016x}", id));
+  if (!status.ok()) return MakeError(status);
+  return NodeId{id};
+}
+
+// Moves the value of `result` into `target`, or returns its error.
+template <typename T>
+Status AssignResult(Result<T> result, T& target) {
+  if (!result) return result.error();
+  target = std::move(*result);
+  return Status::Ok();
+}
+
+// The services above a node's layers.
+struct NodeServices {
+  explicit NodeServices(NodeContext layers) : context(std::move(layers)) {
+    RegisterLocateHandler(context, locator, forwarder);
+  }
+
+  NodeContext context;
+  Locator locator{context.runtime, context.transport, context.membership, context.buckets,
+                  context.metrics};
+  Forwarder forwarder{context, locator};
+  WriteService writes{context, locator, forwarder};
+  ScanService scans{context, locator, forwarder};
+  std::unique_ptr<Lifecycle> lifecycle = Lifecycle::Start(context);
+  std::unique_ptr<AdminService> admin = AdminService::Start(context, *lifecycle);
+};
+
+class AssembledNode : public Node {
+ public:
+  AssembledNode(Runtime& runtime, NodeOptions options)
+      : runtime_(runtime), options_(std::move(options)) {}
+
+  Status Open() {
+    FileSystem& file_system = runtime_.file_system();
+    const std::string& directory = options_.data_directory;
+    RP_RETURN_IF_ERROR(file_system.CreateDirectories(directory));
+    RP_RETURN_IF_ERROR(file_system.CreateDirectories(options_.runtime_directory));
+    RP_RETURN_IF_ERROR(AssignResult(file_system.LockFile(directory + "/lock"), lock_)
+                           .AddContext("cannot lock the data directory"));
+    Peer self{.address = options_.advertise_address.empty() ? options_.listen_address
+                                                            : options_.advertise_address};
+    RP_RETURN_IF_ERROR(AssignResult(LoadOrCreateNodeId(runtime_, directory), self.id));
+
+    transport_ = Transport::Create(runtime_, {.self = self.id});
+    RP_RETURN_IF_ERROR(AssignResult(
+        Membership::Start(runtime_, *transport_, metrics_, MakeMembershipOptions(self)),
+        membership_));
+    storage_ = StorageEngine::Create(runtime_, metrics_, options_.storage);
+    buckets_ =
+        BucketHost::Create(runtime_, *transport_, *membership_, *storage_, metrics_, directory);
+    RP_RETURN_IF_ERROR(AssignResult(
+        GroupHost::Open(runtime_, *transport_, metrics_, MakeGroupHostOptions(self)), groups_));
+    services_ = std::make_unique<NodeServices>(
+        NodeContext{runtime_, metrics_, *transport_, *membership_, *groups_, *buckets_, directory});
+    RP_RETURN_IF_ERROR(transport_->Listen(options_.listen_address));
+    spdlog::info("node {:016x} listens on {} with data in {}", ToInteger(self.id),
+                 options_.listen_address, directory);
+    return Status::Ok();
+  }
+
+  const NodeContext& context() const override { return services_->context; }
+  Lifecycle& lifecycle() override { return *services_->lifecycle; }
+
+ private:
+  MembershipOptions MakeMembershipOptions(const Peer& self) const {
+    const HostId host = options_.host == HostId{} ? HostId{ToInteger(self.id)} : options_.host;
+    return {.self = {.peer = self,
+                     .host = host,
+                     .zone = options_.zone,
+                     .http_address = options_.http_address},
+            .join_addresses = options_.join_addresses,
+            .directory = options_.data_directory};
+  }
+
+  GroupHostOptions MakeGroupHostOptions(const Peer& self) {
+    GroupHostOptions options{self, options_.data_directory, options_.runtime_directory,
+                             options_.group_limits};
+    options.create_state_machine = [this](Replica& replica) {
+      return buckets_->CreateStateMachine(replica);
+    };
+    options.find_peer = [this](NodeId node) -> const Peer* {
+      const auto entry = membership_->nodes().find(node);
+      return entry == membership_->nodes().end() ? nullptr : &entry->second.peer;
+    };
+    options.on_route_changed = [this](GroupId group) {
+      services_->lifecycle->OnRouteChanged(group);
+    };
+    return options;
+  }
+
+  Runtime& runtime_;
+  const NodeOptions options_;
+  Metrics metrics_;
+  std::shared_ptr<File> lock_;
+  std::unique_ptr<Transport> transport_;
+  std::unique_ptr<Membership> membership_;
+  std::unique_ptr<StorageEngine> storage_;
+  std::unique_ptr<BucketHost> buckets_;
+  std::unique_ptr<GroupHost> groups_;
+  std::unique_ptr<NodeServices> services_;
+};
+
+}  // namespace
+
+// The remainder is for connections, replies in flight and allocator overhead. The live WAL is also
+// held in memory, as Raft logs.
+void NodeOptions::SetMemoryLimit(std::uint64_t limit_bytes) {
+  storage.memtable_bytes = limit_bytes / 8;
+  storage.cache_bytes = limit_bytes / 4;
+  group_limits.max_wal_bytes = std::min(limit_bytes / 8, GroupLimits{}.max_wal_bytes);
+}
+
+Result<std::unique_ptr<Node>> Node::Start(Runtime& runtime, NodeOptions options) {
+  auto node = std::make_unique<AssembledNode>(runtime, std::move(options));
+  if (const Status status = node->Open(); !status.ok()) return MakeError(status);
+  return node;
+}
+
+}  // namespace rpstore

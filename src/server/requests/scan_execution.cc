@@ -1,0 +1,156 @@
+#include "server/requests/scan_execution.h"
+
+#include <absl/algorithm/container.h>
+
+#include "routing/wire_conversion.h"
+
+namespace rpstore {
+namespace {
+
+constexpr std::uint64_t kMaxReplyBytes = std::uint64_t{8} << 20;
+constexpr std::size_t kMaxPartsPerReply = 4096;
+
+}  // namespace
+
+void AddFailedPiece(const KeyRange& range, const Status& status, wire::ScanReply& reply) {
+  wire::ScanPiece& piece = *reply.add_pieces();
+  ToWire(range, *piece.mutable_range());
+  piece.set_code(ToInteger(status.code()));
+  piece.set_message(status.message());
+}
+
+ScanExecution::ScanExecution(const NodeContext& context, Locator& locator,
+                             const wire::ScanRequest& request, std::vector<KeyRange> intervals,
+                             Completion done)
+    : context_(context),
+      locator_(locator),
+      intervals_(std::move(intervals)),
+      client_epoch_(Epoch{request.header().epoch()}),
+      budget_{request.reverse(), request.limit(),
+              request.max_bytes() == 0 ? kMaxReplyBytes
+                                       : std::min(request.max_bytes(), kMaxReplyBytes)},
+      stale_image_(request.header().forwards() > 0),
+      done_(std::move(done)) {
+  if (stale_image_) reply_.mutable_header()->set_forwards(request.header().forwards());
+}
+
+void ScanExecution::Start(const std::vector<BucketGroup*>& groups, Duration timeout) {
+  pending_barrier_count_ = groups.size();
+  for (BucketGroup* group : groups) {
+    group->PinIntervals(intervals_, timeout,
+                        [self = shared_from_this(), id = group->replica().group()](auto pinned) {
+                          self->OnPinned(id, std::move(pinned));
+                        });
+  }
+}
+
+void ScanExecution::OnPinned(GroupId group, Result<std::vector<PinnedInterval>> pinned) {
+  if (pinned) {
+    for (PinnedInterval& interval : *pinned) parts_.push_back({std::move(interval), group});
+  } else if (const BucketGroup* owner = context_.buckets.FindGroup(group)) {
+    for (const KeyRange& interval : intervals_) {
+      for (const auto& bucket :
+           owner->ListBuckets(interval, kMaxDescriptorsPerMessage, budget_.reverse)) {
+        parts_.push_back({{bucket.range.Intersect(interval)}, group, pinned.error()});
+      }
+    }
+  }
+  if (--pending_barrier_count_ > 0) return;
+  absl::c_stable_sort(parts_, [](const Part& left, const Part& right) {
+    return left.interval.range.low < right.interval.range.low;
+  });
+  ReportUnownedIntervals();
+  if (budget_.reverse) absl::c_reverse(parts_);
+  ReadParts();
+}
+
+void ScanExecution::ReportUnownedIntervals() {
+  const auto report = [this](const KeyRange& gap) {
+    if (gap.empty()) return;
+    context_.runtime.HitProbe("scan.interval_not_owned");
+    stale_image_ = true;
+    AddFailedPiece(gap, {StatusCode::kMisdirected, "the node does not own the range"}, reply_);
+    if (std::cmp_less(reply_.header().adjustment().buckets_size(), kMaxDescriptorsPerMessage)) {
+      AddAdjustment(locator_.ListHints({gap, budget_.reverse}));
+    }
+  };
+  auto part = parts_.begin();
+  for (KeyRange remaining : intervals_) {
+    for (; part != parts_.end() && part->interval.range.low < remaining.high; ++part) {
+      report({remaining.low, part->interval.range.low});
+      remaining.low = std::max(remaining.low, part->interval.range.high);
+    }
+    report(remaining);
+  }
+}
+
+// A loop rather than recursion, since cached reads complete inline.
+void ScanExecution::ReadParts() {
+  in_read_loop_ = true;
+  while (!read_pending_ && next_part_index_ < parts_.size()) {
+    const Part& part = parts_[next_part_index_++];
+    if (budget_spent_ || next_part_index_ > kMaxPartsPerReply) {
+      if (stale_image_) DescribeBuckets(part, {}, nullptr);
+    } else if (!part.status.ok()) {
+      AddFailedPiece(part.interval.range, part.status, reply_);
+      DescribeBuckets(part, {}, nullptr);
+    } else {
+      read_pending_ = true;
+      part.interval.snapshot->Read(part.interval.range, budget_,
+                                   [self = shared_from_this(), &part](Result<ReadResult> result) {
+                                     self->OnRead(part, std::move(result));
+                                     self->read_pending_ = false;
+                                     if (!self->in_read_loop_) self->ReadParts();
+                                   });
+    }
+  }
+  in_read_loop_ = false;
+  if (!read_pending_) done_(reply_, attachment_);
+}
+
+void ScanExecution::OnRead(const Part& part, Result<ReadResult> result) {
+  if (!result) return AddFailedPiece(part.interval.range, result.error(), reply_);
+  wire::ScanPiece& piece = *reply_.add_pieces();
+  ToWire(result->covered, *piece.mutable_range());
+  piece.set_group(ToInteger(part.group));
+  std::uint64_t size_bytes = 0;
+  for (BlockRun& run : result->runs) {
+    wire::Run& message = *piece.add_runs();
+    ToWire(run.clip, *message.mutable_clip());
+    for (Slice& block : run.blocks) {
+      size_bytes += block.size();
+      message.add_block_sizes(block.size());
+      attachment_.push_back(std::move(block));
+    }
+  }
+  for (std::string& key : result->cut_keys) reply_.add_cut_keys(std::move(key));
+  DescribeBuckets(part, result->covered, &piece);
+
+  budget_.max_bytes -= std::min(size_bytes, budget_.max_bytes);
+  budget_spent_ = budget_.max_bytes == 0 || result->covered != part.interval.range;
+}
+
+void ScanExecution::DescribeBuckets(const Part& part, const KeyRange& covered,
+                                    wire::ScanPiece* piece) {
+  const BucketGroup* group = context_.buckets.FindGroup(part.group);
+  if (group == nullptr) return;
+  const auto buckets =
+      group->ListBuckets(part.interval.range, kMaxDescriptorsPerMessage, budget_.reverse);
+  if (&part == &parts_.front() && !buckets.empty())
+    stale_image_ |= buckets.front().epoch != client_epoch_;
+  if (stale_image_ &&
+      std::cmp_less(reply_.header().adjustment().buckets_size(), 2 * kMaxDescriptorsPerMessage))
+    AddAdjustment(buckets);
+  if (piece == nullptr) return;
+  for (const BucketDescriptor& bucket : buckets) {
+    if (covered.Contains(bucket.range.low)) piece->set_bucket_starts(piece->bucket_starts() + 1);
+    if (bucket.range.low == covered.low) piece->set_starts_at_bucket(true);
+  }
+}
+
+void ScanExecution::AddAdjustment(std::span<const BucketDescriptor> descriptors) {
+  if (!descriptors.empty())
+    locator_.adjustments().Append(descriptors, *reply_.mutable_header()->mutable_adjustment());
+}
+
+}  // namespace rpstore

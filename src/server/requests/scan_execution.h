@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "index/locator.h"
+#include "server/node_context.h"
+
+namespace rpstore {
+
+// Adds a piece that reports `status`, which is not ok, for `range`.
+void AddFailedPiece(const KeyRange& range, const Status& status, wire::ScanReply& reply);
+
+// One scan request on the node that owns some of it: passes the read barriers of the local groups
+// in parallel, then reads their intervals in scan order until the request's budget is spent.
+class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
+ public:
+  using Completion = Callback<wire::ScanReply&, const std::vector<Slice>&>;
+
+  ScanExecution(const NodeContext& context, Locator& locator, const wire::ScanRequest& request,
+                std::vector<KeyRange> intervals, Completion done);
+
+  // `groups` is not empty.
+  void Start(const std::vector<BucketGroup*>& groups, Duration timeout);
+
+ private:
+  // A part of the request. Without a snapshot, `status` tells why it cannot be read.
+  struct Part {
+    PinnedInterval interval;
+    GroupId group{};
+    Status status;
+  };
+
+  void OnPinned(GroupId group, Result<std::vector<PinnedInterval>> pinned);
+  void ReportUnownedIntervals();
+  void ReadParts();
+  void OnRead(const Part& part, Result<ReadResult> result);
+  void DescribeBuckets(const Part& part, const KeyRange& covered, wire::ScanPiece* piece);
+  void AddAdjustment(std::span<const BucketDescriptor> descriptors);
+
+  const NodeContext& context_;
+  Locator& locator_;
+  const std::vector<KeyRange> intervals_;
+  const Epoch client_epoch_;
+  ReadOptions budget_;
+  bool budget_spent_ = false;
+  bool stale_image_;
+  Completion done_;
+
+  std::size_t pending_barrier_count_ = 0;
+  std::vector<Part> parts_;
+  std::size_t next_part_index_ = 0;
+  bool read_pending_ = false;
+  bool in_read_loop_ = false;
+  wire::ScanReply reply_;
+  std::vector<Slice> attachment_;
+};
+
+}  // namespace rpstore

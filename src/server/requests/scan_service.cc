@@ -1,0 +1,147 @@
+#include "server/requests/scan_service.h"
+
+#include <absl/algorithm/container.h>
+
+#include "base/error.h"
+#include "routing/wire_conversion.h"
+#include "server/requests/scan_execution.h"
+
+namespace rpstore {
+namespace {
+
+constexpr int kMaxIntervals = 8192;
+constexpr int kMaxExecutions = 2048;
+// A forwarded reply crosses up to four nodes, so it carries few records; with its IAM the client
+// fetches the rest directly.
+constexpr std::uint64_t kMaxForwardedReplyBytes = std::uint64_t{64} << 10;
+constexpr std::size_t kMaxPageCutKeys = 16;
+
+class ForwardedScan
+    : public TypedForwardedRequest<MessageType::kScan, wire::ScanRequest, wire::ScanReply> {
+ public:
+  using TypedForwardedRequest::TypedForwardedRequest;
+
+  void SetFailure(const Status& status) override {
+    for (const wire::Range& interval : request().intervals())
+      AddFailedPiece(FromWire(interval), status, reply());
+  }
+  bool IsMisdirected() const override {
+    return absl::c_all_of(reply().pieces(), [](const wire::ScanPiece& piece) {
+      return piece.code() == ToInteger(StatusCode::kMisdirected);
+    });
+  }
+  void FinishReply() override {
+    for (const std::string& key : page_bounds) reply().add_cut_keys(key);
+    absl::c_sort(*reply().mutable_cut_keys());
+  }
+
+  // Sent as cut keys, so that the client looks up the remaining index pages in parallel.
+  std::vector<std::string> page_bounds;
+};
+
+Result<std::vector<KeyRange>> ParseScan(const Incoming& incoming, wire::ScanRequest& request) {
+  if (!incoming.ParseBody(request))
+    return MakeError(StatusCode::kInvalidArgument, "malformed scan request");
+  if (request.intervals().empty() || request.intervals_size() > kMaxIntervals) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "scan request has {} intervals; the limit is 1 to {}",
+                     request.intervals_size(), kMaxIntervals);
+  }
+  std::vector<KeyRange> intervals;
+  for (const wire::Range& message : request.intervals()) {
+    KeyRange interval = FromWire(message);
+    if (interval.empty() || interval.high > GetEndKey() ||
+        (!intervals.empty() && interval.low < intervals.back().high)) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "scan interval {} is empty, out of order or outside the key space",
+                       intervals.size());
+    }
+    intervals.push_back(std::move(interval));
+  }
+  return intervals;
+}
+
+RoutingTarget GetRoutingTarget(const wire::ScanRequest& request,
+                               const std::vector<KeyRange>& intervals) {
+  return {request.reverse() ? intervals.back() : intervals.front(), request.reverse()};
+}
+
+}  // namespace
+
+ScanService::ScanService(const NodeContext& context, Locator& locator, Forwarder& forwarder)
+    : context_(context),
+      locator_(locator),
+      forwarder_(forwarder),
+      latency_(context.metrics.GetLatencyHistogram(
+          "scan_request_duration_seconds",
+          "Time from a scan request's arrival at a replica to the reply.")),
+      sent_bytes_(context.metrics.GetCounter("scan_sent_bytes_total",
+                                             "Encoded block bytes in scan replies.")) {
+  context.transport.SetHandler(MessageType::kScan,
+                               [this](const Incoming& incoming) { HandleScan(incoming); });
+}
+
+void ScanService::HandleScan(const Incoming& incoming) {
+  const ReplyToken token = incoming.reply_token;
+  wire::ScanRequest request;
+  Result<std::vector<KeyRange>> intervals = ParseScan(incoming, request);
+  if (!intervals) return context_.transport.ReplyError(token, intervals.error());
+
+  const std::vector<BucketGroup*> groups = SelectGroups(request, *intervals);
+  if (groups.empty()) {
+    const RoutingTarget target = GetRoutingTarget(request, *intervals);
+    const std::size_t max_page_count = request.header().forwards() == 0 ? kMaxPageCutKeys : 0;
+    if (request.max_bytes() == 0 || request.max_bytes() > kMaxForwardedReplyBytes)
+      request.set_max_bytes(kMaxForwardedReplyBytes);
+    auto forwarded = std::make_unique<ForwardedScan>(std::move(request), target, token);
+    for (const KeyRange& page :
+         locator_.pages().ListPages(target.range, max_page_count, target.reverse)) {
+      if (page.low > target.range.low) forwarded->page_bounds.push_back(page.low);
+    }
+    return forwarder_.ForwardToOwner(std::move(forwarded));
+  }
+
+  if (execution_token_.use_count() > kMaxExecutions) {
+    wire::ScanReply reply;
+    for (const KeyRange& interval : *intervals) {
+      AddFailedPiece(
+          interval, MakeStatus(StatusCode::kOverloaded, "{} scans are in progress", kMaxExecutions),
+          reply);
+    }
+    return context_.transport.Reply(token, reply, {});
+  }
+  auto send_reply = [this, token, start_time = context_.runtime.Now(),
+                     execution_token = execution_token_](wire::ScanReply& reply,
+                                                         const std::vector<Slice>& attachment) {
+    context_.transport.Reply(token, reply, attachment);
+    std::size_t size_bytes = 0;
+    for (const Slice& block : attachment) size_bytes += block.size();
+    sent_bytes_.Increment(static_cast<double>(size_bytes));
+    latency_.Observe(std::chrono::duration<double>(context_.runtime.Now() - start_time).count());
+  };
+  std::make_shared<ScanExecution>(context_, locator_, request, std::move(*intervals),
+                                  std::move(send_reply))
+      ->Start(groups, GetRequestTimeout(request.header()));
+}
+
+std::vector<BucketGroup*> ScanService::SelectGroups(const wire::ScanRequest& request,
+                                                    const std::vector<KeyRange>& intervals) {
+  std::vector<BucketGroup*> groups;
+  for (const KeyRange& interval : intervals) {
+    for (BucketGroup* group : context_.buckets.FindOwners(interval)) {
+      if (!absl::c_linear_search(groups, group)) groups.push_back(group);
+    }
+  }
+  if (request.header().epoch() != 0) return groups;
+
+  // The client has no image of the range. Answering whichever parts happen to be here would teach
+  // it little, so the request goes through the index page to the owner of its first key.
+  const RoutingTarget target = GetRoutingTarget(request, intervals);
+  for (const BucketGroup* group : groups) {
+    const auto first = group->ListBuckets(target.range, 1, target.reverse);
+    if (first.empty() || target.StartsIn(first.front().range)) return groups;
+  }
+  return {};
+}
+
+}  // namespace rpstore

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "server/requests/forwarder.h"
+
+namespace rpstore {
+
+// Answers kScan: validates the request, then executes it on the local replicas or forwards it.
+class ScanService {
+ public:
+  ScanService(const NodeContext& context, Locator& locator, Forwarder& forwarder);
+
+ private:
+  void HandleScan(const Incoming& incoming);
+  // Returns the local groups to read; none if the request should be forwarded.
+  std::vector<BucketGroup*> SelectGroups(const wire::ScanRequest& request,
+                                         const std::vector<KeyRange>& intervals);
+
+  const NodeContext& context_;
+  Locator& locator_;
+  Forwarder& forwarder_;
+  prometheus::Histogram& latency_;
+  prometheus::Counter& sent_bytes_;
+  // Each execution holds a copy, so the use count also falls when one is dropped unfinished.
+  std::shared_ptr<char> execution_token_ = std::make_shared<char>();
+};
+
+}  // namespace rpstore
