@@ -18,6 +18,7 @@ struct BucketStats {
   double writes_per_second = 0;   // Smoothed over about two seconds.
   Duration time_since_arrival{};  // Since a handoff brought the range to this group.
   bool in_handoff = false;
+  double reads_per_second = 0;  // Of this replica only.
 };
 
 struct GroupCounters {
@@ -52,6 +53,10 @@ class BucketGroup {
   // Returns a bounded sample of recently written keys, oldest first. Leader only.
   virtual std::vector<std::string> SampleRecentKeys() const = 0;
   virtual double GetWritesPerSecond() const = 0;
+  // Counts the intervals that this replica pins.
+  virtual double GetReadsPerSecond() const = 0;
+  // Returns approximate uncompressed key and value bytes, those of open handoffs included.
+  virtual std::uint64_t EstimateBytes(const KeyRange& range) const = 0;
   virtual GroupCounters GetCounters() const = 0;
   virtual std::uint64_t GetDiskBytes() const = 0;
   virtual bool IsRetired() const = 0;

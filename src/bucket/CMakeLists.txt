@@ -1,0 +1,1 @@
+rpstore_add_module(bucket rpstore_group rpstore_membership rpstore_routing rpstore_storage)

@@ -1,0 +1,162 @@
+#include "bucket/bucket_host.h"
+
+#include "bucket/bucket_state_machine.h"
+#include "routing/wire_conversion.h"
+
+namespace rpstore {
+namespace bucket {
+namespace {
+
+constexpr Duration kTickInterval = std::chrono::seconds(1);
+
+class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
+ public:
+  BucketHostImpl(Runtime& runtime, Transport& transport, Membership& membership,
+                 StorageEngine& storage, Metrics& metrics, std::string data_directory)
+      : context_{runtime,
+                 transport,
+                 membership,
+                 storage,
+                 BucketMetrics(metrics),
+                 {runtime, std::move(data_directory)}},
+        tick_timer_(runtime.ScheduleRepeating(kTickInterval, [this] { Tick(); })) {
+    transport.SetHandler(
+        MessageType::kHandoff,
+        context_.guard.Wrap([this](const Incoming& incoming) { HandleHandoffRequest(incoming); }));
+    transport.SetHandler(MessageType::kReadClock,
+                         context_.guard.Wrap([this](const Incoming& incoming) {
+                           wire::ClockReading reading;
+                           reading.set_time_us(context_.GetWallTimeUs());
+                           context_.transport.Reply(incoming.reply_token, reading, {});
+                         }));
+    context_.disk_space.StartMeasurement();
+  }
+
+  std::unique_ptr<StateMachine> CreateStateMachine(Replica& replica) override {
+    StateMachineRegistry& registry = *this;
+    return std::make_unique<BucketStateMachine>(context_, registry, replica);
+  }
+
+  BucketStateMachine* FindGroup(GroupId group) override {
+    for (BucketStateMachine* state_machine : state_machines_) {
+      if (state_machine->state().group == group) return state_machine;
+    }
+    return nullptr;
+  }
+
+  const std::vector<BucketGroup*>& groups() const override { return groups_; }
+
+  BucketGroup* FindOwner(std::string_view key) override {
+    BucketGroup* owner = nullptr;
+    Epoch highest_epoch{};
+    for (BucketStateMachine* state_machine : state_machines_) {
+      const BucketDescriptor* descriptor = state_machine->FindBucket(key);
+      if (descriptor == nullptr || descriptor->epoch <= highest_epoch) continue;
+      owner = state_machine;
+      highest_epoch = descriptor->epoch;
+    }
+    if (owner != nullptr) return owner;
+    for (BucketStateMachine* state_machine : state_machines_) {
+      if (state_machine->state().IsKeyPrepared(key)) return state_machine;
+    }
+    return nullptr;
+  }
+
+  std::vector<BucketGroup*> FindOwners(const KeyRange& range) override {
+    std::vector<BucketGroup*> owners;
+    for (BucketStateMachine* state_machine : state_machines_) {
+      const GroupState& state = state_machine->state();
+      if (!state.buckets.GetOverlapping(range).empty() || state.IsAnyKeyPrepared(range)) {
+        owners.push_back(state_machine);
+      }
+    }
+    return owners;
+  }
+
+  void AddListener(Callback<const BucketEvent&> listener) override {
+    listeners_.push_back(std::move(listener));
+  }
+
+ private:
+  void AddOpened(BucketStateMachine& state_machine) override {
+    state_machines_.push_back(&state_machine);
+    groups_.push_back(&state_machine);
+  }
+
+  void RemoveOpened(BucketStateMachine& state_machine) override {
+    std::erase(state_machines_, &state_machine);
+    std::erase(groups_, &state_machine);
+  }
+
+  void PublishEvent(BucketEvent event) override {
+    context_.DeferCallback(
+        [this](const BucketEvent& deferred) {
+          for (auto& listener : listeners_) listener(deferred);
+        },
+        std::move(event));
+  }
+
+  void HandleHandoffRequest(const Incoming& incoming) {
+    wire::HandoffRequest request;
+    if (!incoming.ParseBody(request)) {
+      return context_.transport.ReplyError(
+          incoming.reply_token, {StatusCode::kInvalidArgument, "malformed handoff request"});
+    }
+    const GroupId group{request.target()};
+    auto reply = [this, group, token = incoming.reply_token](const Status& status) {
+      SendHandoffReply(token, group, status);
+    };
+    BucketStateMachine* state_machine = FindGroup(group);
+    if (state_machine == nullptr || state_machine->leader() == nullptr) {
+      return reply(MakeNotLeaderStatus(group));
+    }
+    state_machine->leader()->ReceiveHandoffCommand(request.command(), incoming.attachment, reply);
+  }
+
+  void SendHandoffReply(ReplyToken token, GroupId group, const Status& status) {
+    wire::HandoffReply reply;
+    reply.set_code(ToInteger(status.code()));
+    reply.set_message(status.message());
+    BucketStateMachine* state_machine = FindGroup(group);
+    if (status.code() == StatusCode::kNotLeader && state_machine != nullptr) {
+      ToWire(state_machine->replica().GetRoute(), *reply.mutable_route());
+    }
+    context_.transport.Reply(token, reply, {});
+  }
+
+  void Tick() {
+    context_.disk_space.StartMeasurement();
+    std::size_t bucket_count = 0;
+    std::size_t handoff_count = 0;
+    std::size_t deduplication_bytes = 0;
+    for (BucketStateMachine* state_machine : state_machines_) {
+      deduplication_bytes += state_machine->state().deduplication.size_bytes();
+      if (state_machine->leader() == nullptr) continue;
+      state_machine->leader()->Tick(state_machine->GetWritesPerSecond());
+      bucket_count += state_machine->GetBucketCount();
+      handoff_count += state_machine->state().outgoing.size();
+    }
+    context_.metrics.buckets.Set(static_cast<double>(bucket_count));
+    context_.metrics.open_handoffs.Set(static_cast<double>(handoff_count));
+    context_.metrics.deduplication_bytes.Set(static_cast<double>(deduplication_bytes));
+  }
+
+  HostContext context_;
+  // The same objects, in the order in which they finished opening.
+  std::vector<BucketStateMachine*> state_machines_;
+  std::vector<BucketGroup*> groups_;
+  std::vector<Callback<const BucketEvent&>> listeners_;
+  std::unique_ptr<Timer> tick_timer_;
+};
+
+}  // namespace
+}  // namespace bucket
+
+std::unique_ptr<BucketHost> BucketHost::Create(Runtime& runtime, Transport& transport,
+                                               Membership& membership, StorageEngine& storage,
+                                               Metrics& metrics, std::string data_directory) {
+  return std::make_unique<bucket::BucketHostImpl>(runtime, transport, membership, storage, metrics,
+                                                  std::move(data_directory));
+}
+
+}  // namespace rpstore

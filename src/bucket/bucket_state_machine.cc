@@ -1,0 +1,227 @@
+#include "bucket/bucket_state_machine.h"
+
+#include "base/error.h"
+#include "bucket/state/commands.h"
+#include "bucket/state/state_codec.h"
+
+namespace rpstore::bucket {
+namespace {
+
+constexpr std::size_t kMaxRetainedHashes = 4;
+
+}  // namespace
+
+Status MakeNotLeaderStatus(GroupId group) {
+  return MakeStatus(StatusCode::kNotLeader, "this node does not lead group {:016x}",
+                    ToInteger(group));
+}
+
+BucketStateMachine::BucketStateMachine(HostContext& host, StateMachineRegistry& registry,
+                                       Replica& replica)
+    : host_(host), registry_(registry), replica_(replica) {
+  state_.group = replica.group();
+}
+
+BucketStateMachine::~BucketStateMachine() { registry_.RemoveOpened(*this); }
+
+void BucketStateMachine::Open(const std::string& directory, const std::string& manifest,
+                              Callback<Result<Checkpoint>> done) {
+  const Result<std::string> store_manifest = DecodeState(manifest, state_);
+  if (!store_manifest) return done(MakeError(store_manifest.error()));
+  host_.storage.OpenStore(
+      directory, *store_manifest,
+      guard_.Wrap([this](const Status& cause) { replica_.ReportCorruption(cause); }),
+      guard_.Wrap([this, manifest, done = std::move(done)](Result<OpenedStore> opened) mutable {
+        if (!opened) return done(MakeError(opened.error()));
+        state_.store = std::move(opened->store);
+        state_.RaiseRetentionCutoff(state_.retention_cutoff_us);
+        registry_.AddOpened(*this);
+        opened->checkpoint.manifest = manifest;
+        done(std::move(opened->checkpoint));
+      }));
+}
+
+void BucketStateMachine::CreateCheckpoint(Callback<Result<Checkpoint>> done) {
+  state_.store->CreateCheckpoint([message = EncodeState(state_),
+                                  done = std::move(done)](Result<Checkpoint> checkpoint) mutable {
+    if (checkpoint) {
+      message.set_store_manifest(std::move(checkpoint->manifest));
+      checkpoint->manifest = message.SerializeAsString();
+    }
+    done(std::move(checkpoint));
+  });
+}
+
+bool BucketStateMachine::NeedsCheckpoint() const {
+  return state_.store->GetObsoleteBytes() > state_.store->GetDiskBytes() / 20;
+}
+
+StateMachine::ApplyResult BucketStateMachine::Apply(LogPosition position, const Slice& command) {
+  host_.disk_space.AddWrittenBytes(command.size());
+  return IsWriteEntry(command) ? ApplyWrites(position, command)
+                               : ApplyControlCommand(position, command);
+}
+
+StateMachine::ApplyResult BucketStateMachine::ApplyWrites(LogPosition position,
+                                                          const Slice& entry) {
+  apply_time_ = host_.runtime.Now();
+  if (!write_applier_.ApplyEntry(entry.view())) {
+    host_.metrics.suspensions.Increment();
+    return ApplyResult::kSuspended;
+  }
+  if (leader_) leader_->writes().OnEntryApplied(position, entry, write_applier_.outcomes());
+  return ApplyResult::kApplied;
+}
+
+StateMachine::ApplyResult BucketStateMachine::ApplyControlCommand(LogPosition position,
+                                                                  const Slice& entry) {
+  wire::BucketCommand command;
+  const Result<Slice> payload = DecodeCommand(entry, command);
+  if (!payload) {
+    // Skipping the entry would make this replica diverge from those that know it.
+    host_.runtime.StopProcess(payload.error());
+    return ApplyResult::kSuspended;
+  }
+  ApplyContext context{host_.runtime, state_};
+  Status result = ApplyCommand(context, command, *payload);
+  if (command.has_hash_id()) {
+    if (hashers_.size() == kMaxRetainedHashes) hashers_.pop_front();
+    hashers_.emplace_back(command.hash_id(), std::make_unique<StateHasher>(host_.runtime, state_));
+  }
+  // Listeners learn of a new owner before any held request is redirected to it.
+  if (context.event) {
+    context.event->is_leader = leader_ != nullptr;
+    if (leader_) leader_->OnBucketsChanged(*context.event);
+    registry_.PublishEvent(std::move(*context.event));
+  }
+  if (leader_) leader_->proposer().OnCommandApplied(position, std::move(result));
+  if (command.has_decision()) read_gate_.OnHandoffDecided();
+  if (leader_ &&
+      (command.has_decision() || command.has_commit_attempt() || command.has_abort_attempt())) {
+    leader_->writes().OnHandoffDecided();
+  }
+  return ApplyResult::kApplied;
+}
+
+bool BucketStateMachine::IsAffecting(const Slice& command, std::span<const KeyRange> ranges) const {
+  return IsEntryAffecting(command, ranges);
+}
+
+void BucketStateMachine::OnLeadershipChanged(bool is_leader) {
+  leader_.reset();
+  if (is_leader) leader_ = std::make_unique<Leader>(host_, replica_, state_);
+}
+
+void BucketStateMachine::OnRecordsChanged(OwnedBucket& bucket, const MutationView& mutation) {
+  write_rate_.AddEvent(apply_time_);
+  bucket.write_rate.AddEvent(apply_time_);
+  if (leader_) leader_->OnRecordsChanged(bucket, mutation);
+}
+
+void BucketStateMachine::OnKeyLoaded(const Status& status) {
+  if (status.ok()) return replica_.ResumeApply();
+  host_.runtime.HitProbe("bucket.insert_read_failed");
+  replica_.ReportCorruption(status);
+}
+
+const BucketDescriptor* BucketStateMachine::FindBucket(std::string_view key) const {
+  const OwnedBucket* bucket = state_.buckets.FindBucket(key);
+  return bucket == nullptr ? nullptr : &bucket->descriptor;
+}
+
+std::vector<BucketDescriptor> BucketStateMachine::ListBuckets(const KeyRange& range,
+                                                              std::size_t max_count,
+                                                              bool reverse) const {
+  std::vector<BucketDescriptor> descriptors;
+  auto buckets = state_.buckets.GetOverlapping(range);
+  while (!buckets.empty() && descriptors.size() < max_count) {
+    descriptors.push_back(reverse ? buckets.back().descriptor : buckets.front().descriptor);
+    reverse ? buckets.drop_back() : buckets.drop_front();
+  }
+  return descriptors;
+}
+
+std::vector<BucketStats> BucketStateMachine::ListBucketStats(const KeyRange& range) const {
+  const TimePoint now = host_.runtime.Now();
+  std::vector<BucketStats> stats;
+  for (const OwnedBucket& bucket : state_.buckets.GetOverlapping(range)) {
+    stats.push_back({bucket.descriptor, state_.store->EstimateBytes(bucket.descriptor.range),
+                     bucket.write_rate.GetRatePerSecond(now),
+                     bucket.arrival_time ? now - *bucket.arrival_time : Duration::max(),
+                     bucket.attempt != 0, bucket.read_rate.GetRatePerSecond(now)});
+  }
+  return stats;
+}
+
+std::vector<std::string> BucketStateMachine::SampleRecentKeys() const {
+  return leader_ ? leader_->key_sampler().ListKeys() : std::vector<std::string>();
+}
+
+double BucketStateMachine::GetWritesPerSecond() const {
+  return write_rate_.GetRatePerSecond(host_.runtime.Now());
+}
+
+void BucketStateMachine::Write(const wire::WriteRequest& request, std::string_view /*encoded*/,
+                               Callback<wire::WriteReply&> done) {
+  if (leader_) return leader_->writes().Write(request, std::move(done));
+  wire::WriteReply reply;
+  reply.mutable_codes()->Resize(request.mutations_size(), ToInteger(StatusCode::kNotLeader));
+  reply.set_message(MakeNotLeaderStatus(state_.group).message());
+  done(reply);
+}
+
+void BucketStateMachine::PinIntervals(std::vector<KeyRange> intervals, Duration timeout,
+                                      Callback<Result<std::vector<PinnedInterval>>> done) {
+  read_gate_.PinIntervals(std::move(intervals), timeout, std::move(done));
+}
+
+void BucketStateMachine::Propose(const wire::BucketCommand& command, Callback<Status> done) {
+  if (!leader_) return done(MakeNotLeaderStatus(state_.group));
+  leader_->proposer().Propose(command, std::move(done));
+}
+
+void BucketStateMachine::CreateFirstBucket(Callback<Status> done) {
+  wire::BucketCommand command;
+  command.set_create_first_bucket(true);
+  Propose(command, std::move(done));
+}
+
+void BucketStateMachine::SplitAt(std::string key, Callback<Status> done) {
+  wire::BucketCommand command;
+  command.mutable_split()->set_key(std::move(key));
+  Propose(command, std::move(done));
+  host_.runtime.HitProbe("bucket.split_proposed");
+}
+
+void BucketStateMachine::MergeAt(std::string key, Callback<Status> done) {
+  wire::BucketCommand command;
+  command.set_merge_at(std::move(key));
+  Propose(command, std::move(done));
+  host_.runtime.HitProbe("bucket.merge_proposed");
+}
+
+void BucketStateMachine::HandOff(KeyRange range, GroupRoute target, Callback<Status> done) {
+  if (!leader_) return done(MakeNotLeaderStatus(state_.group));
+  leader_->HandOff(range, target, std::move(done));
+}
+
+void BucketStateMachine::Retire(Callback<Status> done) {
+  wire::BucketCommand command;
+  command.set_retire(true);
+  Propose(command, std::move(done));
+}
+
+void BucketStateMachine::StartHash(std::uint64_t hash_id, Callback<Status> done) {
+  wire::BucketCommand command;
+  command.set_hash_id(hash_id);
+  Propose(command, std::move(done));
+}
+
+std::optional<Result<std::uint64_t>> BucketStateMachine::GetHash(std::uint64_t hash_id) const {
+  for (const auto& [id, hasher] : hashers_) {
+    if (id == hash_id) return hasher->result();
+  }
+  return std::nullopt;
+}
+
+}  // namespace rpstore::bucket

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <utility>
+
+#include "bucket/leader/leader.h"
+#include "bucket/read_gate.h"
+#include "bucket/state/write_applier.h"
+#include "bucket/state_hasher.h"
+
+namespace rpstore::bucket {
+
+class BucketStateMachine;
+
+class StateMachineRegistry {
+ public:
+  virtual ~StateMachineRegistry() = default;
+  virtual void AddOpened(BucketStateMachine& state_machine) = 0;
+  virtual void RemoveOpened(BucketStateMachine& state_machine) = 0;
+  // Called inside Apply.
+  virtual void PublishEvent(BucketEvent event) = 0;
+};
+
+// Connects one replica with its replicated state (state/), its reads and, while it leads, the
+// leader's tasks (leader/).
+class BucketStateMachine final : public StateMachine, public BucketGroup, private WriteObserver {
+ public:
+  BucketStateMachine(HostContext& host, StateMachineRegistry& registry, Replica& replica);
+  ~BucketStateMachine() override;
+
+  const GroupState& state() const { return state_; }
+  // Null unless this replica leads.
+  Leader* leader() { return leader_.get(); }
+
+  // StateMachine.
+  void Open(const std::string& directory, const std::string& manifest,
+            Callback<Result<Checkpoint>> done) override;
+  void CreateCheckpoint(Callback<Result<Checkpoint>> done) override;
+  bool NeedsCheckpoint() const override;
+  ApplyResult Apply(LogPosition position, const Slice& command) override;
+  bool IsAffecting(const Slice& command, std::span<const KeyRange> ranges) const override;
+  void OnLeadershipChanged(bool is_leader) override;
+
+  // BucketGroup.
+  Replica& replica() override { return replica_; }
+  const BucketDescriptor* FindBucket(std::string_view key) const override;
+  std::vector<BucketDescriptor> ListBuckets(const KeyRange& range, std::size_t max_count,
+                                            bool reverse) const override;
+  std::vector<BucketStats> ListBucketStats(const KeyRange& range) const override;
+  std::size_t GetBucketCount() const override { return state_.buckets.size(); }
+  std::vector<std::string> SampleRecentKeys() const override;
+  double GetWritesPerSecond() const override;
+  double GetReadsPerSecond() const override { return read_gate_.GetReadsPerSecond(); }
+  std::uint64_t EstimateBytes(const KeyRange& range) const override {
+    return state_.store->EstimateBytes(range);
+  }
+  GroupCounters GetCounters() const override { return state_.counters; }
+  std::uint64_t GetDiskBytes() const override { return state_.store->GetDiskBytes(); }
+  bool IsRetired() const override { return state_.retired; }
+  void Write(const wire::WriteRequest& request, std::string_view encoded,
+             Callback<wire::WriteReply&> done) override;
+  void PinIntervals(std::vector<KeyRange> intervals, Duration timeout,
+                    Callback<Result<std::vector<PinnedInterval>>> done) override;
+  void ScrubRange(const KeyRange& range) override { state_.store->ScrubRange(range); }
+  void CreateFirstBucket(Callback<Status> done) override;
+  void SplitAt(std::string key, Callback<Status> done) override;
+  void MergeAt(std::string key, Callback<Status> done) override;
+  void HandOff(KeyRange range, GroupRoute target, Callback<Status> done) override;
+  void Retire(Callback<Status> done) override;
+  void StartHash(std::uint64_t hash_id, Callback<Status> done) override;
+  std::optional<Result<std::uint64_t>> GetHash(std::uint64_t hash_id) const override;
+
+ private:
+  // WriteObserver.
+  void OnRecordsChanged(OwnedBucket& bucket, const MutationView& mutation) override;
+  void OnKeyLoaded(const Status& status) override;
+
+  ApplyResult ApplyWrites(LogPosition position, const Slice& entry);
+  ApplyResult ApplyControlCommand(LogPosition position, const Slice& entry);
+  void Propose(const wire::BucketCommand& command, Callback<Status> done);
+
+  HostContext& host_;
+  StateMachineRegistry& registry_;
+  Replica& replica_;
+  GroupState state_;
+  WriteApplier write_applier_{host_.runtime, state_, *this};
+  ReadGate read_gate_{host_, replica_, state_};
+  std::deque<std::pair<std::uint64_t, std::unique_ptr<StateHasher>>> hashers_;  // By hash id.
+  std::unique_ptr<Leader> leader_;
+  RateMeter write_rate_;
+  TimePoint apply_time_;  // Read once for each write entry.
+  CallbackGuard guard_;
+};
+
+Status MakeNotLeaderStatus(GroupId group);
+
+}  // namespace rpstore::bucket

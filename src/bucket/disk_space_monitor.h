@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "runtime/runtime.h"
+
+namespace rpstore::bucket {
+
+// Reports a disk as full while a reserve is still free, so that the log, compaction, erasures and
+// outgoing handoffs continue to work.
+class DiskSpaceMonitor {
+ public:
+  DiskSpaceMonitor(Runtime& runtime, std::string directory)
+      : runtime_(runtime), directory_(std::move(directory)) {}
+
+  bool IsFull() const { return full_; }
+  // Measures the free space on a worker thread.
+  void StartMeasurement();
+  // Starts a measurement if the writes since the last one may have consumed much of the reserve.
+  void AddWrittenBytes(std::size_t size_bytes) {
+    bytes_until_measurement_ -= static_cast<std::int64_t>(size_bytes);
+    if (bytes_until_measurement_ < 0) StartMeasurement();
+  }
+
+ private:
+  Runtime& runtime_;
+  const std::string directory_;
+  bool full_ = false;
+  bool measuring_ = false;
+  std::int64_t bytes_until_measurement_ = 0;
+  CallbackGuard guard_;
+};
+
+}  // namespace rpstore::bucket

@@ -1,0 +1,62 @@
+#include "bucket/leader/deduplication_floor.h"
+
+namespace rpstore::bucket {
+namespace {
+
+using std::chrono::minutes;
+using std::chrono::seconds;
+
+// How long after its first attempt a mutation can still be retried.
+constexpr Duration kRetryWindow = minutes(2);
+constexpr Duration kRetryWindowUnderPressure = seconds(10);
+constexpr Duration kSampleInterval = seconds(5);
+constexpr Duration kMaxClockLead = minutes(10);
+// A handoff sends a part of the table in one frame.
+constexpr std::size_t kMaxTableBytes = std::size_t{16} << 20;
+
+}  // namespace
+
+// The floor is the lower of two bounds, so that neither a leader nor a client whose clock is ahead
+// can raise it above the time of the other clients.
+void DeduplicationFloor::Tick() {
+  const DeduplicationTable& table = context_.state.deduplication;
+  if (table.client_count() == 0) {
+    samples_.clear();
+    return;
+  }
+  const TimePoint now = context_.host.runtime.Now();
+  if (!samples_.empty() && now - samples_.back().time < kSampleInterval) return;
+  samples_.push_back({now, table.FindNewestSendTime()});
+
+  const Duration window =
+      table.size_bytes() > kMaxTableBytes / 2 ? kRetryWindowUnderPressure : kRetryWindow;
+  std::uint64_t client_bound_us = 0;
+  for (; now - samples_.front().time >= window; samples_.pop_front()) {
+    client_bound_us = samples_.front().newest_send_time_us + 1;
+  }
+  if (client_bound_us == 0) return;
+  const std::uint64_t window_us = ToMicroseconds(window);
+  const std::uint64_t clock_bound_us =
+      std::max(context_.host.GetWallTimeUs(), window_us) - window_us;
+  wire::BucketCommand command;
+  command.set_deduplication_floor_us(std::min(client_bound_us, clock_bound_us));
+  // The next sample supersedes a failed proposal.
+  context_.proposer.Propose(command, [](const Status& /*status*/) {});
+}
+
+std::uint64_t DeduplicationFloor::GetGroupTimeUs() const {
+  return std::max(context_.host.GetWallTimeUs(), context_.state.deduplication.floor_us() +
+                                                     ToMicroseconds(kRetryWindowUnderPressure));
+}
+
+bool DeduplicationFloor::IsTooFarInFuture(std::uint64_t send_time_us) {
+  if (send_time_us <= max_accepted_time_us_) return false;
+  max_accepted_time_us_ = GetGroupTimeUs() + ToMicroseconds(kMaxClockLead);
+  return send_time_us > max_accepted_time_us_;
+}
+
+bool DeduplicationFloor::IsTableFull() const {
+  return context_.state.deduplication.size_bytes() > kMaxTableBytes;
+}
+
+}  // namespace rpstore::bucket

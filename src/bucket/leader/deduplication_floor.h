@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+
+#include "bucket/leader/leader_context.h"
+
+namespace rpstore::bucket {
+
+// Bounds the deduplication table: raises its floor behind the clients that have gone silent, and
+// decides which first-send times are acceptable. Clocks affect only availability here.
+class DeduplicationFloor {
+ public:
+  explicit DeduplicationFloor(LeaderContext& context) : context_(context) {}
+
+  // Called about once a second.
+  void Tick();
+  // Returns the wall time, corrected so that it lies well above the floor.
+  std::uint64_t GetGroupTimeUs() const;
+  // A result with such a time would stay in the table for too long.
+  bool IsTooFarInFuture(std::uint64_t send_time_us);
+  bool IsTableFull() const;
+
+ private:
+  struct Sample {
+    TimePoint time;
+    std::uint64_t newest_send_time_us = 0;
+  };
+
+  LeaderContext& context_;
+  std::deque<Sample> samples_;  // Of the last retry window, oldest first.
+  // Later times make IsTooFarInFuture read the clock.
+  std::uint64_t max_accepted_time_us_ = 0;
+};
+
+}  // namespace rpstore::bucket

@@ -1,0 +1,92 @@
+#include "bucket/leader/leader.h"
+
+#include "bucket/state/source_commands.h"
+#include "routing/wire_conversion.h"
+
+namespace rpstore::bucket {
+
+Leader::Leader(HostContext& host, Replica& replica, const GroupState& state)
+    : context_{host, replica, state}, last_proposed_attempt_(state.last_attempt) {
+  for (const auto& [attempt, handoff] : state.outgoing) {
+    host.runtime.HitProbe(handoff.IsDecided() ? "handoff.decided_attempt_recovered"
+                                              : "handoff.undecided_attempt_recovered");
+    AddDriver(attempt, nullptr).Abort({StatusCode::kUnavailable, "the source's leader changed"});
+  }
+  splitter_.Tick();
+}
+
+void Leader::HandOff(const KeyRange& range, const GroupRoute& target, Callback<Status> done) {
+  if (Status status = ValidateBegin(context_.state, range, target.group); !status.ok()) {
+    return context_.host.DeferCallback(std::move(done), std::move(status));
+  }
+  const AttemptNumber attempt = ++last_proposed_attempt_;
+  wire::BucketCommand command;
+  command.mutable_begin()->set_attempt(attempt);
+  ToWire(range, *command.mutable_begin()->mutable_range());
+  ToWire(target, *command.mutable_begin()->mutable_target());
+  proposer().Propose(command, [this, lifetime = std::weak_ptr(lifetime_), attempt,
+                               done = std::move(done)](Status status) mutable {
+    if (!status.ok()) return done(std::move(status));
+    if (lifetime.expired()) return done({StatusCode::kNotLeader, "the source's leader changed"});
+    AddDriver(attempt, std::move(done)).StartTransfer();
+  });
+  context_.host.runtime.HitProbe("handoff.begin_proposed");
+}
+
+HandoffDriver& Leader::AddDriver(AttemptNumber attempt, Callback<Status> on_decided) {
+  Task remove_driver = [this, attempt] { drivers_.erase(attempt); };
+  return drivers_
+      .try_emplace(attempt, context_, attempt, std::move(on_decided), std::move(remove_driver))
+      .first->second;
+}
+
+void Leader::ReceiveHandoffCommand(const wire::BucketCommand& command, const Slice& payload,
+                                   Callback<Status> done) {
+  if (!command.has_chunk() && !command.has_decision()) {
+    return done({StatusCode::kInvalidArgument, "a handoff request holds a chunk or a decision"});
+  }
+  if (command.has_chunk() && !payload.empty()) {
+    if (context_.host.disk_space.IsFull()) {
+      return done({StatusCode::kDiskFull, "the disk of the target's leader is nearly full"});
+    }
+    if (context_.host.storage.IsOverloaded()) {
+      return done({StatusCode::kOverloaded, "the target's memtable flushes lag"});
+    }
+  }
+  proposer().Propose(command, std::move(done), payload.view());
+  Runtime& runtime = context_.host.runtime;
+  if (command.has_decision()) return runtime.HitProbe("handoff.decision_proposed");
+  runtime.HitProbe(command.chunk().has_preparation() ? "handoff.prepare_proposed"
+                                                     : "handoff.chunk_proposed");
+}
+
+void Leader::OnRecordsChanged(OwnedBucket& bucket, const MutationView& mutation) {
+  if (bucket.attempt != 0) {
+    // Without a driver, the snapshot is not pinned yet and will include the mutation.
+    const auto driver = drivers_.find(bucket.attempt);
+    if (driver != drivers_.end()) driver->second.RecordMutation(mutation);
+  }
+  if (mutation.IsStoring()) {
+    key_sampler_.AddKey(mutation.key);
+    splitter_.AddWrittenBytes(bucket, mutation.key.size() + mutation.value.size());
+  }
+}
+
+void Leader::OnBucketsChanged(const BucketEvent& event) {
+  BucketMetrics& metrics = context_.host.metrics;
+  if (event.kind == BucketEvent::Kind::kHandedOff) return metrics.committed_handoffs.Increment();
+  if (event.kind == BucketEvent::Kind::kSplit) metrics.splits.Increment();
+  if (event.kind == BucketEvent::Kind::kMerged) metrics.merges.Increment();
+  for (const BucketDescriptor& descriptor : event.buckets) {
+    splitter_.QueueSizeCheck(*context_.state.buckets.FindBucket(descriptor.range.low));
+  }
+}
+
+void Leader::Tick(double writes_per_second) {
+  key_sampler_.SetRate(writes_per_second);
+  splitter_.Tick();
+  floor_.Tick();
+  retention_cutoff_.Tick();
+}
+
+}  // namespace rpstore::bucket

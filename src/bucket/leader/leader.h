@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "bucket/leader/handoff_driver.h"
+#include "bucket/leader/key_sampler.h"
+#include "bucket/leader/retention_cutoff.h"
+#include "bucket/leader/splitter.h"
+#include "bucket/leader/write_queue.h"
+
+namespace rpstore::bucket {
+
+// Everything that a replica does only while it leads. The object lives for one term, so nothing
+// that one leader started continues under the next; its destruction completes every pending
+// callback.
+class Leader {
+ public:
+  Leader(HostContext& host, Replica& replica, const GroupState& state);
+
+  Proposer& proposer() { return context_.proposer; }
+  WriteQueue& writes() { return writes_; }
+  const KeySampler& key_sampler() const { return key_sampler_; }
+
+  void HandOff(const KeyRange& range, const GroupRoute& target, Callback<Status> done);
+  // Logs a chunk or a decision that the source of a handoff has sent.
+  void ReceiveHandoffCommand(const wire::BucketCommand& command, const Slice& payload,
+                             Callback<Status> done);
+
+  void OnRecordsChanged(OwnedBucket& bucket, const MutationView& mutation);
+  void OnBucketsChanged(const BucketEvent& event);
+  // Called about once a second.
+  void Tick(double writes_per_second);
+
+ private:
+  HandoffDriver& AddDriver(AttemptNumber attempt, Callback<Status> on_decided);
+
+  LeaderContext context_;
+  DeduplicationFloor floor_{context_};
+  WriteQueue writes_{context_, floor_};
+  Splitter splitter_{context_};
+  RetentionCutoff retention_cutoff_{context_};
+  KeySampler key_sampler_;
+  std::map<AttemptNumber, HandoffDriver> drivers_;
+  AttemptNumber last_proposed_attempt_;
+  // Expires with this object. Unlike a CallbackGuard, it lets a late callback report an error.
+  std::shared_ptr<char> lifetime_ = std::make_shared<char>();
+};
+
+}  // namespace rpstore::bucket

@@ -1,0 +1,75 @@
+#include "bucket/leader/splitter.h"
+
+namespace rpstore::bucket {
+namespace {
+
+constexpr int kMaxRunningSplits = 64;
+
+}  // namespace
+
+void Splitter::QueueSizeCheck(OwnedBucket& bucket) {
+  bucket.size_check_pending = true;
+  queued_low_bounds_.push_back(bucket.descriptor.range.low);
+  if (std::exchange(checks_deferred_, true)) return;
+  context_.host.runtime.Defer(guard_.Wrap([this] {
+    checks_deferred_ = false;
+    RunSizeChecks();
+  }));
+}
+
+void Splitter::Tick() {
+  const std::uint64_t capacity_bytes = context_.host.membership.settings().bucket_capacity_bytes;
+  if (capacity_bytes == capacity_bytes_ && !split_failed_) return RunSizeChecks();
+  capacity_bytes_ = capacity_bytes;
+  split_failed_ = false;
+  queued_low_bounds_.clear();
+  for (OwnedBucket& bucket : context_.state.buckets.GetAll()) QueueSizeCheck(bucket);
+}
+
+void Splitter::RunSizeChecks() {
+  while (!queued_low_bounds_.empty() && running_split_count_ < kMaxRunningSplits) {
+    OwnedBucket* bucket = context_.state.buckets.FindBucket(queued_low_bounds_.front());
+    queued_low_bounds_.pop_front();
+    if (bucket != nullptr) CheckSize(*bucket);
+  }
+}
+
+void Splitter::CheckSize(OwnedBucket& bucket) {
+  RecordStore& store = *context_.state.store;
+  const std::uint64_t capacity_bytes = context_.host.membership.settings().bucket_capacity_bytes;
+  const std::uint64_t size_bytes = store.EstimateBytes(bucket.descriptor.range);
+  if (size_bytes <= capacity_bytes) {
+    bucket.bytes_until_size_check = static_cast<std::int64_t>(capacity_bytes - size_bytes);
+    bucket.size_check_pending = false;
+    return;
+  }
+  ++running_split_count_;
+  store.FindMedian(
+      bucket.descriptor.range,
+      guard_.Wrap([this, descriptor = bucket.descriptor](const std::optional<std::string>& median) {
+        ProposeSplit(descriptor, median);
+      }));
+}
+
+void Splitter::ProposeSplit(const BucketDescriptor& descriptor,
+                            const std::optional<std::string>& median) {
+  if (!median) return EndSplit(descriptor);
+  wire::BucketCommand command;
+  command.mutable_split()->set_key(*median);
+  command.mutable_split()->set_expected_epoch(ToInteger(descriptor.epoch));
+  context_.proposer.Propose(command, guard_.Wrap([this, descriptor](const Status& status) {
+    split_failed_ |= !status.ok();
+    EndSplit(descriptor);
+    RunSizeChecks();
+  }));
+  context_.host.runtime.HitProbe("bucket.split_proposed");
+}
+
+void Splitter::EndSplit(const BucketDescriptor& descriptor) {
+  --running_split_count_;
+  // If the bucket was not split, its next write makes another attempt.
+  OwnedBucket* bucket = context_.state.buckets.FindBucket(descriptor.range.low);
+  if (bucket != nullptr && bucket->descriptor == descriptor) bucket->size_check_pending = false;
+}
+
+}  // namespace rpstore::bucket

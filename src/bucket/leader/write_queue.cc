@@ -1,0 +1,273 @@
+#include "bucket/leader/write_queue.h"
+
+namespace rpstore::bucket {
+namespace {
+
+// An entry is proposed early at this size, so that replication is pipelined.
+constexpr std::size_t kTargetEntryBytes = std::size_t{256} << 10;
+constexpr std::size_t kMaxProposedBytes = std::size_t{16} << 20;
+constexpr std::size_t kMaxHeldBytes = std::size_t{16} << 20;
+constexpr Duration kHoldTimeout = std::chrono::milliseconds(200);
+constexpr Duration kHoldReviewInterval = std::chrono::milliseconds(50);
+
+bool IsRefusal(StatusCode code) {
+  return code >= StatusCode::kUnavailable && code <= StatusCode::kDiskFull;
+}
+
+}  // namespace
+
+std::size_t WriteQueue::PendingWrite::FindUndecided(std::size_t index) const {
+  while (index < codes.size() && codes[index]) ++index;
+  return index;
+}
+
+void WriteQueue::PendingWrite::Decide(std::size_t index, const Verdict& verdict) {
+  codes[index] = verdict.code;
+  if (verdict.code == StatusCode::kOk) return;
+  reports_time |= verdict.reports_time;
+  if (message == nullptr || index < message_index) {
+    message = verdict.message;
+    message_index = index;
+  }
+}
+
+void WriteQueue::PendingWrite::DecideRemaining(const Verdict& verdict) {
+  for (std::size_t index = 0; (index = FindUndecided(index)) < codes.size();) {
+    Decide(index, verdict);
+  }
+}
+
+void WriteQueue::PendingWrite::FillReply(wire::WriteReply& reply) const {
+  for (const std::optional<StatusCode>& code : codes) reply.add_codes(ToInteger(*code));
+  if (message != nullptr) reply.set_message(message);
+}
+
+WriteQueue::Verdict WriteQueue::GetVerdict(MutationOutcome outcome) {
+  switch (outcome) {
+    case MutationOutcome::kOk:
+      break;
+    case MutationOutcome::kAlreadyExists:
+      return {StatusCode::kAlreadyExists, "the key exists with another value"};
+    case MutationOutcome::kHeld:
+      return {StatusCode::kUnavailable, "the key's bucket is in a handoff that is not decided yet"};
+    case MutationOutcome::kMisdirected:
+      return {StatusCode::kMisdirected, "the group does not own the key"};
+    case MutationOutcome::kBelowLowWaterMark:
+      return {StatusCode::kUnavailable, "the sequence number is below the client's low_water_mark"};
+    case MutationOutcome::kBelowFloor:
+      return {StatusCode::kUnavailable, "first_send_time_us is too old to be deduplicated", true};
+    case MutationOutcome::kExpired:
+      return {StatusCode::kInvalidArgument, "the key's time is older than the retention cutoff"};
+  }
+  return {};
+}
+
+WriteQueue::~WriteQueue() {
+  const auto abandon = [this](PendingWrite& write, StatusCode code) {
+    write.DecideRemaining({code, "the group's leader changed"});
+    wire::WriteReply reply;
+    write.FillReply(reply);
+    context_.host.DeferCallback(
+        [done = std::move(write.done)](wire::WriteReply deferred) mutable { done(deferred); },
+        std::move(reply));
+  };
+  for (ProposedEntry& entry : proposed_) {
+    for (PendingWrite& write : entry.writes) abandon(write, StatusCode::kOutcomeUnknown);
+  }
+  for (PendingWrite& write : open_writes_) abandon(write, StatusCode::kNotLeader);
+  for (HeldWrite& held : held_) abandon(held.write, StatusCode::kNotLeader);
+}
+
+void WriteQueue::Write(const wire::WriteRequest& request, Callback<wire::WriteReply&> done) {
+  PendingWrite write{std::move(done)};
+  write.codes.resize(request.mutations_size());
+  const RequestStamp stamp{request.client_id(), request.low_water_mark(),
+                           request.first_send_time_us(),
+                           request.first_send_time_us() + request.first_send_span_us()};
+  if (const std::optional<Verdict> refusal = AdmitRequest(stamp)) {
+    write.DecideRemaining(*refusal);
+    SendReply(write);
+    return;
+  }
+  // The stamp is logged even if every mutation is refused: its low-water mark is what shrinks a
+  // full deduplication table.
+  BeginRequest(stamp);
+  for (int index = 0; index < request.mutations_size(); ++index) {
+    const MutationView mutation = MutationView::FromWire(request.mutations(index));
+    if (const std::optional<Verdict> refusal = AdmitMutation(mutation, index == 0)) {
+      write.Decide(index, *refusal);
+    } else {
+      AppendMutation(open_entry_, mutation);
+    }
+  }
+  EndRequest(std::move(write));
+}
+
+std::optional<WriteQueue::Verdict> WriteQueue::AdmitRequest(const RequestStamp& stamp) {
+  if (proposed_bytes_ > kMaxProposedBytes) {
+    context_.host.runtime.HitProbe("bucket.write_queue_full");
+    return Verdict{StatusCode::kOverloaded, "the group has too many unapplied writes"};
+  }
+  if (stamp.newest_send_time_us < stamp.oldest_send_time_us ||
+      floor_.IsTooFarInFuture(stamp.newest_send_time_us)) {
+    context_.host.runtime.HitProbe("bucket.write_from_future");
+    return Verdict{StatusCode::kUnavailable, "first_send_time_us is far in the future", true};
+  }
+  return std::nullopt;
+}
+
+std::optional<WriteQueue::Verdict> WriteQueue::AdmitMutation(const MutationView& mutation,
+                                                             bool is_routing_key) const {
+  // Apply checks ownership too. This check only keeps a stale batch out of the log.
+  if (!is_routing_key && context_.state.GetWriteAccess(mutation) == WriteAccess::kMisdirected) {
+    return GetVerdict(MutationOutcome::kMisdirected);
+  }
+  if (mutation.IsStoring() && context_.host.disk_space.IsFull()) {
+    return Verdict{StatusCode::kDiskFull, "the disk of the group's leader is nearly full"};
+  }
+  if (mutation.kind != wire::Mutation::ERASE_RANGE && context_.host.storage.IsOverloaded()) {
+    return Verdict{StatusCode::kOverloaded, "memtable flushes lag behind the writes"};
+  }
+  if (floor_.IsTableFull()) {
+    return Verdict{StatusCode::kOverloaded, "the group's deduplication table is full"};
+  }
+  return std::nullopt;
+}
+
+void WriteQueue::BeginRequest(const RequestStamp& stamp) {
+  if (open_entry_.empty()) {
+    open_entry_.push_back(static_cast<char>(EntryKind::kWrites));
+    context_.host.runtime.Defer(guard_.Wrap([this] { ProposeOpenEntry(); }));
+  }
+  AppendStamp(open_entry_, stamp);
+}
+
+void WriteQueue::EndRequest(PendingWrite write) {
+  open_entry_.push_back(static_cast<char>(kEndOfRequest));
+  open_writes_.push_back(std::move(write));
+  if (open_entry_.size() >= kTargetEntryBytes) ProposeOpenEntry();
+}
+
+void WriteQueue::ProposeOpenEntry() {
+  if (open_entry_.empty()) return;
+  const std::size_t size_bytes = open_entry_.size();
+  // The log retains the entry, so it gets a copy of the exact size and the buffer is reused.
+  const Result<LogPosition> position = context_.replica.Propose(Slice(open_entry_));
+  open_entry_.clear();
+  if (size_bytes > 2 * kTargetEntryBytes) open_entry_.shrink_to_fit();
+  std::vector<PendingWrite> writes = std::exchange(open_writes_, {});
+  open_writes_.reserve(writes.size());
+  if (position) {
+    proposed_bytes_ += size_bytes;
+    proposed_.push_back({*position, size_bytes, std::move(writes)});
+    return;
+  }
+  for (PendingWrite& write : writes) {
+    write.DecideRemaining({position.error().code(), position.error().message().c_str()});
+    SendReply(write);
+  }
+}
+
+void WriteQueue::OnEntryApplied(LogPosition position, const Slice& entry,
+                                std::span<const MutationOutcome> outcomes) {
+  if (proposed_.empty() || proposed_.front().position != position) return;
+  ProposedEntry proposed = std::move(proposed_.front());
+  proposed_.pop_front();
+  proposed_bytes_ -= proposed.size_bytes;
+
+  format::ByteReader reader(entry.view().substr(1));
+  auto outcome = outcomes.begin();
+  for (PendingWrite& write : proposed.writes) {
+    const RequestStamp stamp = ReadStamp(reader);
+    std::string held_mutations;
+    std::size_t index = 0;
+    for (MutationView mutation; ReadMutation(reader, mutation); ++outcome, ++index) {
+      index = write.FindUndecided(index);
+      if (*outcome == MutationOutcome::kHeld) {
+        AppendMutation(held_mutations, mutation);
+      } else {
+        write.Decide(index, GetVerdict(*outcome));
+      }
+    }
+    if (held_mutations.empty()) {
+      SendReply(write);
+    } else {
+      HoldWrite({std::move(write), stamp, std::move(held_mutations)});
+    }
+  }
+}
+
+void WriteQueue::HoldWrite(HeldWrite held) {
+  Runtime& runtime = context_.host.runtime;
+  const TimePoint now = runtime.Now();
+  if (!held.write.held_since) held.write.held_since = now;
+  if (now - *held.write.held_since >= kHoldTimeout || held_bytes_ > kMaxHeldBytes) {
+    runtime.HitProbe("handoff.held_write_refused");
+    held.write.DecideRemaining(GetVerdict(MutationOutcome::kHeld));
+    SendReply(held.write);
+    return;
+  }
+  held_bytes_ += sizeof(HeldWrite) + held.mutations.size();
+  held_.push_back(std::move(held));
+  if (!hold_timer_) {
+    hold_timer_ = runtime.Schedule(kHoldReviewInterval, [this] { ReviewHeldWrites(); });
+  }
+}
+
+void WriteQueue::OnHandoffDecided() {
+  if (!held_.empty()) context_.host.runtime.Defer(guard_.Wrap([this] { ReviewHeldWrites(); }));
+}
+
+void WriteQueue::ReviewHeldWrites() {
+  hold_timer_.reset();
+  held_bytes_ = 0;
+  for (HeldWrite& held : std::exchange(held_, {})) ReviewHeldWrite(std::move(held));
+}
+
+void WriteQueue::ReviewHeldWrite(HeldWrite held) {
+  const std::string mutations = std::exchange(held.mutations, {});
+  format::ByteReader reader(mutations);
+  bool is_any_allowed = false;
+  std::size_t index = 0;
+  for (MutationView mutation; ReadMutation(reader, mutation); ++index) {
+    index = held.write.FindUndecided(index);
+    const WriteAccess access = context_.state.GetWriteAccess(mutation);
+    is_any_allowed |= access == WriteAccess::kAllowed;
+    if (access == WriteAccess::kMisdirected) {
+      held.write.Decide(index, GetVerdict(MutationOutcome::kMisdirected));
+    } else {
+      AppendMutation(held.mutations, mutation);
+    }
+  }
+  if (held.mutations.empty()) {
+    SendReply(held.write);
+  } else if (is_any_allowed) {
+    BeginRequest(held.stamp);
+    open_entry_.append(held.mutations);
+    EndRequest(std::move(held.write));
+  } else {
+    HoldWrite(std::move(held));
+  }
+}
+
+void WriteQueue::SendReply(PendingWrite& write) {
+  BucketMetrics& metrics = context_.host.metrics;
+  metrics.mutations.Increment(static_cast<double>(write.codes.size()));
+  if (write.message != nullptr) {
+    for (const std::optional<StatusCode>& code : write.codes) {
+      if (IsRefusal(*code)) metrics.refused_mutations.Increment();
+    }
+  }
+  if (write.held_since) {
+    context_.host.ObserveTimeSince(metrics.write_hold_duration, *write.held_since);
+  }
+  // `done` may call Write, so a nested reply must not find this one in `reply_`.
+  wire::WriteReply reply = std::move(reply_);
+  reply.Clear();
+  write.FillReply(reply);
+  if (write.reports_time) reply.set_server_time_us(floor_.GetGroupTimeUs());
+  write.done(reply);
+  reply_ = std::move(reply);
+}
+
+}  // namespace rpstore::bucket

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include <absl/container/inlined_vector.h>
+
+#include "bucket/leader/deduplication_floor.h"
+#include "bucket/state/write_applier.h"
+
+namespace rpstore::bucket {
+
+// A leader's write requests, from admission to the reply. The requests of one loop iteration share
+// a log entry. Mutations that Apply reports as held are kept here, and proposed again after the
+// handoff's decision; the other mutations of their request do not wait for them.
+class WriteQueue {
+ public:
+  WriteQueue(LeaderContext& context, DeduplicationFloor& floor)
+      : context_(context), floor_(floor) {}
+  // Answers every request: kOutcomeUnknown for appended mutations, kNotLeader for the others.
+  ~WriteQueue();
+
+  void Write(const wire::WriteRequest& request, Callback<wire::WriteReply&> done);
+  void OnEntryApplied(LogPosition position, const Slice& entry,
+                      std::span<const MutationOutcome> outcomes);
+  // A handoff was decided, so held mutations may be able to continue.
+  void OnHandoffDecided();
+
+ private:
+  // A mutation's code, with the static text that explains it.
+  struct Verdict {
+    StatusCode code = StatusCode::kOk;
+    const char* message = nullptr;
+    bool reports_time = false;
+  };
+
+  struct PendingWrite {
+    Callback<wire::WriteReply&> done;
+    // One for each mutation of the client's request; nullopt while it is undecided.
+    absl::InlinedVector<std::optional<StatusCode>, 8> codes;
+    const char* message = nullptr;
+    std::size_t message_index = 0;
+    bool reports_time = false;
+    std::optional<TimePoint> held_since;
+
+    // Returns the first undecided mutation at or after `index`.
+    std::size_t FindUndecided(std::size_t index) const;
+    void Decide(std::size_t index, const Verdict& verdict);
+    void DecideRemaining(const Verdict& verdict);
+    void FillReply(wire::WriteReply& reply) const;
+  };
+
+  struct ProposedEntry {
+    LogPosition position;
+    std::size_t size_bytes = 0;
+    std::vector<PendingWrite> writes;
+  };
+
+  struct HeldWrite {
+    PendingWrite write;
+    RequestStamp stamp;
+    std::string mutations;  // The undecided ones, encoded.
+  };
+
+  static Verdict GetVerdict(MutationOutcome outcome);
+
+  std::optional<Verdict> AdmitRequest(const RequestStamp& stamp);
+  std::optional<Verdict> AdmitMutation(const MutationView& mutation, bool is_routing_key) const;
+  // Between these two calls, the undecided mutations of `write` are appended to `open_entry_`.
+  void BeginRequest(const RequestStamp& stamp);
+  void EndRequest(PendingWrite write);
+  void ProposeOpenEntry();
+
+  void HoldWrite(HeldWrite held);
+  void ReviewHeldWrites();
+  void ReviewHeldWrite(HeldWrite held);
+  void SendReply(PendingWrite& write);
+
+  LeaderContext& context_;
+  DeduplicationFloor& floor_;
+  std::string open_entry_;
+  std::vector<PendingWrite> open_writes_;
+  std::deque<ProposedEntry> proposed_;
+  std::size_t proposed_bytes_ = 0;
+  std::vector<HeldWrite> held_;
+  std::size_t held_bytes_ = 0;
+  std::unique_ptr<Timer> hold_timer_;  // Set while `held_` is not empty.
+  wire::WriteReply reply_;             // Reused, to avoid allocations.
+  CallbackGuard guard_;
+};
+
+}  // namespace rpstore::bucket

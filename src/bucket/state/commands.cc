@@ -1,0 +1,132 @@
+#include "bucket/state/commands.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+#include "bucket/state/source_commands.h"
+#include "bucket/state/target_commands.h"
+
+namespace rpstore::bucket {
+namespace {
+
+Status ApplyCreateFirstBucket(ApplyContext& context) {
+  GroupState& state = context.state;
+  if (state.has_owned_keys) return Status::Ok();
+  if (state.retired || !state.sources.empty()) {
+    return {StatusCode::kInvalidArgument, "the group is retired, or the file already exists"};
+  }
+  state.has_owned_keys = true;
+  const OwnedBucket& bucket = state.buckets.AddBucket({{KeyRange::All(), Epoch{1}, state.group}});
+  context.SetEvent(BucketEvent::Kind::kCreated, {bucket.descriptor});
+  return Status::Ok();
+}
+
+Status ApplySplit(ApplyContext& context, const wire::SplitBucket& split) {
+  GroupState& state = context.state;
+  OwnedBucket* right = state.buckets.FindBucket(split.key());
+  if (right == nullptr) return {StatusCode::kMisdirected, "the group does not own the split key"};
+  if (right->descriptor.range.low == split.key()) return Status::Ok();
+  if (right->frozen) return {StatusCode::kUnavailable, "the bucket is frozen by a handoff"};
+  if (split.expected_epoch() != 0 && Epoch{split.expected_epoch()} != right->descriptor.epoch) {
+    return {StatusCode::kUnavailable, "the bucket changed after its median was found"};
+  }
+  right->descriptor.epoch = right->descriptor.epoch + 1;
+  right->write_rate.Halve();
+  right->read_rate.Halve();
+  right->size_check_pending = false;
+  OwnedBucket left = *right;
+  left.descriptor.range.high = split.key();
+  left.descriptor.range.high.shrink_to_fit();  // The previous bound may be the 1 KiB end key.
+  right->descriptor.range.low = split.key();
+  context.SetEvent(BucketEvent::Kind::kSplit, {left.descriptor, right->descriptor});
+  state.buckets.AddBucket(std::move(left));
+  state.store->AddBoundary(split.key());
+  ++state.counters.splits;
+  context.runtime.HitProbe("bucket.split_applied");
+  if (right->attempt != 0) context.runtime.HitProbe("handoff.split_while_streaming");
+  return Status::Ok();
+}
+
+Status ApplyMerge(ApplyContext& context, const std::string& key) {
+  GroupState& state = context.state;
+  OwnedBucket* right = state.buckets.FindBucket(key);
+  const auto lower_buckets = state.buckets.GetOverlapping({"", key});
+  if (right == nullptr || lower_buckets.empty() ||
+      lower_buckets.back().descriptor.range.high != key) {
+    return {StatusCode::kMisdirected, "no two buckets of the group meet at the merge key"};
+  }
+  const OwnedBucket left = lower_buckets.back();
+  if (left.attempt != 0 || right->attempt != 0) {
+    return {StatusCode::kUnavailable, "a bucket at the merge key is in a handoff"};
+  }
+  state.buckets.RemoveBuckets(left.descriptor.range);
+  right->descriptor.range.low = left.descriptor.range.low;
+  right->descriptor.epoch = std::max(left.descriptor.epoch, right->descriptor.epoch) + 1;
+  right->write_rate.Merge(left.write_rate);
+  right->read_rate.Merge(left.read_rate);
+  right->arrival_time = std::max(left.arrival_time, right->arrival_time);
+  right->size_check_pending = false;
+  state.store->RemoveBoundary(key);
+  ++state.counters.merges;
+  context.SetEvent(BucketEvent::Kind::kMerged, {right->descriptor});
+  context.runtime.HitProbe("bucket.merge_applied");
+  return Status::Ok();
+}
+
+Status ApplyRetire(ApplyContext& context) {
+  GroupState& state = context.state;
+  const std::size_t handoff_count = state.outgoing.size() + state.incoming.size();
+  if (state.buckets.size() != 0 || handoff_count != 0) {
+    return MakeStatus(StatusCode::kUnavailable, "the group has {} buckets and {} open handoffs",
+                      state.buckets.size(), handoff_count);
+  }
+  if (!std::exchange(state.retired, true)) {
+    spdlog::info("group {:016x} is retired", ToInteger(state.group));
+  }
+  context.runtime.HitProbe("bucket.retire_applied");
+  return Status::Ok();
+}
+
+}  // namespace
+
+Status ApplyCommand(ApplyContext& context, const wire::BucketCommand& command,
+                    const Slice& payload) {
+  switch (command.command_case()) {
+    case wire::BucketCommand::kCreateFirstBucket:
+      return ApplyCreateFirstBucket(context);
+    case wire::BucketCommand::kSplit:
+      return ApplySplit(context, command.split());
+    case wire::BucketCommand::kMergeAt:
+      return ApplyMerge(context, command.merge_at());
+    case wire::BucketCommand::kRetire:
+      return ApplyRetire(context);
+    case wire::BucketCommand::kBegin:
+      return ApplyBegin(context, command.begin());
+    case wire::BucketCommand::kFreezeAttempt:
+      return ApplyFreeze(context, command.freeze_attempt());
+    case wire::BucketCommand::kCommitAttempt:
+      return ApplyCommit(context, command.commit_attempt());
+    case wire::BucketCommand::kAbortAttempt:
+      return ApplyAbort(context, command.abort_attempt());
+    case wire::BucketCommand::kFinishAttempt:
+      return ApplyFinish(context, command.finish_attempt());
+    case wire::BucketCommand::kChunk:
+      return ApplyChunk(context, command.chunk(), payload);
+    case wire::BucketCommand::kDecision:
+      return ApplyDecision(context, command.decision());
+    case wire::BucketCommand::kDeduplicationFloorUs:
+      context.state.deduplication.RaiseFloor(command.deduplication_floor_us());
+      context.runtime.HitProbe("bucket.floor_applied");
+      break;
+    case wire::BucketCommand::kRetentionCutoffUs:
+      context.state.RaiseRetentionCutoff(command.retention_cutoff_us());
+      context.runtime.HitProbe("bucket.retention_cutoff_applied");
+      break;
+    case wire::BucketCommand::kHashId:  // Changes no state.
+    case wire::BucketCommand::COMMAND_NOT_SET:
+      break;
+  }
+  return Status::Ok();
+}
+
+}  // namespace rpstore::bucket

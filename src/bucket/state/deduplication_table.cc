@@ -1,0 +1,176 @@
+#include "bucket/state/deduplication_table.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "format/byte_coding.h"
+
+namespace rpstore::bucket {
+namespace {
+
+using MutationResult = ClientResults::MutationResult;
+
+// Follows a client's results in the exported form, where each result starts with its code.
+constexpr std::uint8_t kEndOfResults = 0xFF;
+// A client keeps buffers up to this size for its next requests.
+constexpr std::size_t kMaxRetainedKeyBytes = std::size_t{16} << 10;
+
+bool HasLowerSequence(const MutationResult& left, const MutationResult& right) {
+  return left.sequence < right.sequence;
+}
+
+}  // namespace
+
+std::span<const MutationResult> ClientResults::FindResults(std::uint64_t sequence) const {
+  const auto live = GetLiveResults();
+  if (live.empty() || live.back().sequence < sequence) return {};
+  const auto bounds =
+      std::equal_range(live.begin(), live.end(), MutationResult{sequence}, HasLowerSequence);
+  return {bounds.first, bounds.second};
+}
+
+KeyRange ClientResults::GetRange(const MutationResult& result) const {
+  if (result.high_size == 0) return KeyRange::ForKey(GetKey(result));
+  return {std::string(GetKey(result)), std::string(GetHigh(result))};
+}
+
+std::string_view ClientResults::GetKey(const MutationResult& result) const {
+  return std::string_view(keys_).substr(result.key_offset, result.key_size);
+}
+
+std::string_view ClientResults::GetHigh(const MutationResult& result) const {
+  return std::string_view(keys_).substr(result.key_offset + result.key_size, result.high_size);
+}
+
+std::size_t ClientResults::GetSizeBytes() const {
+  return sizeof(ClientResults) + results_.size() * sizeof(MutationResult) + keys_.size();
+}
+
+void ClientResults::RaiseLowWaterMark(std::uint64_t low_water_mark) {
+  if (low_water_mark <= low_water_mark_) return;
+  low_water_mark_ = low_water_mark;
+  while (pruned_count_ < results_.size() && results_[pruned_count_].sequence < low_water_mark) {
+    ++pruned_count_;
+  }
+  if (pruned_count_ * 4 < results_.size() * 3) return;
+  results_.erase(results_.begin(), results_.begin() + pruned_count_);
+  pruned_count_ = 0;
+  if (results_.empty() && keys_.capacity() <= kMaxRetainedKeyBytes) {
+    keys_.clear();
+    return;
+  }
+  std::string live_keys;
+  for (MutationResult& result : results_) {
+    const std::size_t offset = std::exchange(result.key_offset, live_keys.size());
+    live_keys.append(keys_, offset, result.key_size + result.high_size);
+  }
+  keys_.swap(live_keys);
+  if (results_.empty()) results_.shrink_to_fit();
+}
+
+ClientResults& DeduplicationTable::UpdateClient(std::uint64_t client_id,
+                                                std::uint64_t low_water_mark,
+                                                std::uint64_t newest_send_time_us) {
+  const auto [position, inserted] = clients_.try_emplace(client_id);
+  ClientResults& client = position->second;
+  if (!inserted) size_bytes_ -= client.GetSizeBytes();
+  client.newest_send_time_us_ = std::max(client.newest_send_time_us_, newest_send_time_us);
+  client.RaiseLowWaterMark(low_water_mark);
+  size_bytes_ += client.GetSizeBytes();
+  return client;
+}
+
+void DeduplicationTable::AddResult(ClientResults& client, std::uint64_t sequence,
+                                   std::string_view key, std::string_view high, StatusCode code) {
+  const MutationResult result{sequence, static_cast<std::uint32_t>(client.keys_.size()),
+                              static_cast<std::uint16_t>(key.size()),
+                              static_cast<std::uint16_t>(high.size()), code};
+  client.keys_.append(key);
+  if (!high.empty()) client.keys_.append(high);
+  auto& results = client.results_;
+  if (results.empty() || results.back().sequence <= sequence) {
+    results.push_back(result);
+  } else {
+    results.insert(std::upper_bound(results.begin(), results.end(), result, HasLowerSequence),
+                   result);
+  }
+  size_bytes_ += sizeof(MutationResult) + key.size() + high.size();
+}
+
+void DeduplicationTable::RaiseFloor(std::uint64_t floor_us) {
+  floor_us_ = std::max(floor_us_, floor_us);
+  boost::unordered::erase_if(clients_, [this](const auto& entry) {
+    if (entry.second.newest_send_time_us_ >= floor_us_) return false;
+    size_bytes_ -= entry.second.GetSizeBytes();
+    return true;
+  });
+}
+
+std::uint64_t DeduplicationTable::FindNewestSendTime() const {
+  std::uint64_t newest_us = 0;
+  for (const auto& entry : clients_) {
+    newest_us = std::max(newest_us, entry.second.newest_send_time_us_);
+  }
+  return newest_us;
+}
+
+void DeduplicationTable::ExportClient(std::uint64_t client_id, const ClientResults& client,
+                                      const KeyRange& range, std::string& output) {
+  format::AppendVarint(output, client_id);
+  format::AppendVarint(output, client.low_water_mark_);
+  format::AppendVarint(output, client.newest_send_time_us_);
+  for (const MutationResult& result : client.GetLiveResults()) {
+    const std::string_view key = client.GetKey(result);
+    const std::string_view high = client.GetHigh(result);
+    if (high.empty() ? !range.Contains(key) : !range.Overlaps(client.GetRange(result))) continue;
+    output.push_back(static_cast<char>(result.code));
+    format::AppendVarint(output, result.sequence);
+    format::AppendSizedBytes(output, key);
+    format::AppendSizedBytes(output, high);
+  }
+  output.push_back(static_cast<char>(kEndOfResults));
+}
+
+std::string DeduplicationTable::Export(const KeyRange& range) const {
+  std::string output;
+  format::AppendVarint(output, floor_us_);
+  for (const auto& [client_id, client] : clients_) ExportClient(client_id, client, range, output);
+  return output;
+}
+
+Status DeduplicationTable::Merge(std::string_view exported) {
+  format::ByteReader reader(exported);
+  floor_us_ = std::max(floor_us_, reader.ReadVarint());
+  while (!reader.remaining().empty() && !reader.failed()) {
+    const std::uint64_t client_id = reader.ReadVarint();
+    const std::uint64_t low_water_mark = reader.ReadVarint();
+    ClientResults& client = UpdateClient(client_id, low_water_mark, reader.ReadVarint());
+    for (std::uint8_t code = 0; !reader.failed() && (code = reader.ReadByte()) != kEndOfResults;) {
+      const std::uint64_t sequence = reader.ReadVarint();
+      const std::string_view key = reader.ReadSizedBytes();
+      const std::string_view high = reader.ReadSizedBytes();
+      const auto known = client.FindResults(sequence);
+      const bool is_known = std::any_of(known.begin(), known.end(), [&](const auto& result) {
+        return client.GetKey(result) == key && client.GetHigh(result) == high;
+      });
+      if (sequence < client.low_water_mark_ || is_known) continue;
+      AddResult(client, sequence, key, high, static_cast<StatusCode>(code));
+    }
+  }
+  if (reader.failed()) return {StatusCode::kCorruption, "truncated deduplication table"};
+  return Status::Ok();
+}
+
+std::uint64_t DeduplicationTable::ComputeHash() const {
+  const KeyRange all_keys = KeyRange::All();
+  std::uint64_t hash = floor_us_;
+  std::string encoded;
+  for (const auto& [client_id, client] : clients_) {
+    encoded.clear();
+    ExportClient(client_id, client, all_keys, encoded);
+    hash += ComputeChecksum(encoded);
+  }
+  return hash;
+}
+
+}  // namespace rpstore::bucket

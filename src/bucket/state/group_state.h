@@ -1,0 +1,93 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "bucket/bucket_host.h"
+#include "bucket/state/bucket_table.h"
+#include "bucket/state/deduplication_table.h"
+#include "bucket/state/log_entry.h"
+
+namespace rpstore::bucket {
+
+// A handoff from this group, from Begin until the target has confirmed the decision.
+struct OutgoingHandoff {
+  // The numeric values are part of the checkpoint format.
+  enum class Phase : std::uint8_t { kStreaming = 0, kFrozen = 1, kCommitted = 2, kAborted = 3 };
+
+  KeyRange range;
+  GroupRoute target;
+  Phase phase = Phase::kStreaming;
+  // Set by Freeze: the buckets as the target will own them.
+  std::vector<BucketDescriptor> buckets;
+
+  bool IsDecided() const { return phase >= Phase::kCommitted; }
+};
+
+// A handoff to this group, from its first chunk until the decision. Its records are staged in the
+// group's store, where no owned bucket overlaps them.
+struct IncomingHandoff {
+  KeyRange range;
+  std::uint64_t chunk_count = 0;
+  std::uint64_t checksum = 0;
+  std::vector<BucketDescriptor> buckets;  // Set by the last chunk.
+
+  bool IsPrepared() const { return !buckets.empty(); }
+};
+
+// The attempts of one source group whose offers must not be accepted again.
+struct SourceHistory {
+  AttemptNumber settled_below = 0;
+  std::set<AttemptNumber> seen_attempts;  // At or above `settled_below`.
+};
+
+enum class WriteAccess : std::uint8_t {
+  kAllowed,
+  kHeld,  // The keys are frozen or prepared, so a handoff's decision determines their owner.
+  kMisdirected,
+};
+
+// The state of one group: a function of its applied log entries alone. The code in this directory
+// therefore lets no setting, clock or size estimate affect a result; only a leader reads those,
+// when it proposes.
+struct GroupState {
+  GroupId group{};
+  std::unique_ptr<RecordStore> store;
+  BucketTable buckets;
+  DeduplicationTable deduplication;
+  std::map<AttemptNumber, OutgoingHandoff> outgoing;
+  std::map<std::pair<GroupId, AttemptNumber>, IncomingHandoff> incoming;
+  std::map<GroupId, SourceHistory> sources;
+  AttemptNumber last_attempt = 0;
+  // Codec keys with an earlier time are expired, unless this is 0. Never decreases.
+  std::uint64_t retention_cutoff_us = 0;
+  bool has_owned_keys = false;
+  bool retired = false;
+  GroupCounters counters;
+
+  void RaiseRetentionCutoff(std::uint64_t cutoff_us);
+  Timestamp GetRetentionCutoff() const {
+    return Timestamp(std::chrono::microseconds(retention_cutoff_us));
+  }
+  bool IsKeyPrepared(std::string_view key) const;
+  bool IsAnyKeyPrepared(const KeyRange& range) const;
+  WriteAccess GetWriteAccess(const MutationView& mutation) const;
+};
+
+// What a command needs beside the state.
+struct ApplyContext {
+  Runtime& runtime;
+  GroupState& state;
+  // Set by a command that changes the group's buckets.
+  std::optional<BucketEvent> event;
+
+  void SetEvent(BucketEvent::Kind kind, std::vector<BucketDescriptor> buckets) {
+    event = BucketEvent{.kind = kind, .group = state.group, .buckets = std::move(buckets)};
+  }
+};
+
+}  // namespace rpstore::bucket

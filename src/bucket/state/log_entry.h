@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/key_range.h"
+#include "base/slice.h"
+#include "bucket/bucket.pb.h"
+#include "format/byte_coding.h"
+
+namespace rpstore::bucket {
+
+// The first byte of a log entry. A new encoding gets a new value.
+enum class EntryKind : std::uint8_t {
+  // A sequence of requests, each a RequestStamp followed by its mutations and kEndOfRequest.
+  kWrites = 1,
+  // Both are a sized BucketCommand followed by its payload. Read barriers wait only for the first.
+  kVisibleCommand = 2,
+  kInternalCommand = 3,
+};
+
+inline constexpr std::uint8_t kEndOfRequest = 0xFF;
+
+// The fields of a wire::WriteRequest that deduplication needs.
+struct RequestStamp {
+  std::uint64_t client_id = 0;
+  std::uint64_t low_water_mark = 0;
+  std::uint64_t oldest_send_time_us = 0;
+  std::uint64_t newest_send_time_us = 0;
+};
+
+// For ERASE_RANGE, the range is [key, value).
+struct MutationView {
+  wire::Mutation::Kind kind = wire::Mutation::INSERT;
+  std::uint64_t sequence = 0;
+  std::string_view key;
+  std::string_view value;
+
+  static MutationView FromWire(const wire::Mutation& mutation) {
+    return {mutation.kind(), mutation.sequence(), mutation.key(), mutation.value()};
+  }
+  bool IsStoring() const { return kind == wire::Mutation::INSERT || kind == wire::Mutation::PUT; }
+  KeyRange GetErasedRange() const { return {std::string(key), std::string(value)}; }
+};
+
+void AppendStamp(std::string& output, const RequestStamp& stamp);
+RequestStamp ReadStamp(format::ByteReader& reader);
+
+void AppendMutation(std::string& output, const MutationView& mutation);
+// Returns false after kEndOfRequest or the end of the input.
+inline bool ReadMutation(format::ByteReader& reader, MutationView& mutation) {
+  const std::uint8_t kind = reader.ReadByte();
+  if (kind > wire::Mutation::ERASE_RANGE) return false;
+  mutation.kind = static_cast<wire::Mutation::Kind>(kind);
+  mutation.sequence = reader.ReadVarint();
+  mutation.key = reader.ReadSizedBytes();
+  mutation.value = reader.ReadSizedBytes();
+  return !reader.failed();
+}
+
+inline bool IsWriteEntry(const Slice& entry) {
+  return entry.view().starts_with(static_cast<char>(EntryKind::kWrites));
+}
+
+Slice EncodeCommand(const wire::BucketCommand& command, std::string_view payload);
+// Returns the payload, or kInvalidArgument if `entry` is no command that this version knows.
+Result<Slice> DecodeCommand(const Slice& entry, wire::BucketCommand& command);
+
+// Returns whether `entry` may change a record in `ranges`, or any ownership.
+bool IsEntryAffecting(const Slice& entry, std::span<const KeyRange> ranges);
+
+}  // namespace rpstore::bucket

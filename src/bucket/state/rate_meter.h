@@ -1,0 +1,42 @@
+#pragma once
+
+#include <chrono>
+#include <cmath>
+
+#include "runtime/runtime.h"
+
+namespace rpstore::bucket {
+
+// An exponentially weighted rate of events.
+class RateMeter {
+ public:
+  void AddEvent(TimePoint now) {
+    if (now - decayed_at_ > kDecayInterval) Decay(now);
+    weight_ += 1;
+  }
+  double GetRatePerSecond(TimePoint now) const { return GetWeight(now) / kTimeConstant.count(); }
+
+  void Halve() { weight_ /= 2; }
+  void Merge(const RateMeter& other) {
+    Decay(std::max(decayed_at_, other.decayed_at_));
+    weight_ += other.GetWeight(decayed_at_);
+  }
+
+ private:
+  static constexpr std::chrono::duration<double> kTimeConstant{2};
+  // Limits the calls of std::exp on the write path.
+  static constexpr std::chrono::milliseconds kDecayInterval{50};
+
+  double GetWeight(TimePoint now) const {
+    return weight_ * std::exp((decayed_at_ - now) / kTimeConstant);
+  }
+  void Decay(TimePoint now) {
+    weight_ = GetWeight(now);
+    decayed_at_ = now;
+  }
+
+  double weight_ = 0;
+  TimePoint decayed_at_;
+};
+
+}  // namespace rpstore::bucket

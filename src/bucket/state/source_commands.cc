@@ -1,0 +1,128 @@
+#include "bucket/state/source_commands.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "bucket/state/stored_ranges.h"
+#include "routing/wire_conversion.h"
+
+namespace rpstore::bucket {
+namespace {
+
+using Phase = OutgoingHandoff::Phase;
+
+constexpr std::size_t kMaxOutgoingHandoffs = 1024;
+// Attempts addressed to an unreachable group stay open, and must leave room for the others.
+constexpr std::ptrdiff_t kMaxHandoffsPerTarget = 64;
+
+OutgoingHandoff* FindInPhases(GroupState& state, AttemptNumber attempt, Phase first, Phase last) {
+  const auto position = state.outgoing.find(attempt);
+  if (position == state.outgoing.end()) return nullptr;
+  const Phase phase = position->second.phase;
+  return first <= phase && phase <= last ? &position->second : nullptr;
+}
+
+Status RefuseStep(ApplyContext& context, std::string_view step, AttemptNumber attempt) {
+  context.runtime.HitProbe("handoff.step_out_of_phase");
+  return MakeStatus(StatusCode::kInvalidArgument, "handoff {} is not in a phase that allows {}",
+                    attempt, step);
+}
+
+}  // namespace
+
+void SetHandoffPhase(GroupState& state, AttemptNumber attempt, Phase phase) {
+  OutgoingHandoff& handoff = state.outgoing.at(attempt);
+  handoff.phase = phase;
+  for (OwnedBucket& bucket : state.buckets.GetOverlapping(handoff.range)) {
+    // A later attempt may include the buckets of an aborted one that is not finished yet.
+    if (handoff.IsDecided() && bucket.attempt != attempt) continue;
+    bucket.attempt = handoff.IsDecided() ? 0 : attempt;
+    bucket.frozen = phase == Phase::kFrozen;
+  }
+}
+
+Status ValidateBegin(const GroupState& state, const KeyRange& range, GroupId target) {
+  if (target == state.group || target == GroupId{}) {
+    return {StatusCode::kInvalidArgument, "the target of a handoff must be another group"};
+  }
+  const auto buckets = state.buckets.GetOverlapping(range);
+  if (!state.buckets.IsOwned(range) || buckets.front().descriptor.range.low != range.low ||
+      buckets.back().descriptor.range.high != range.high) {
+    return MakeStatus(StatusCode::kMisdirected, "{} is not a sequence of this group's buckets",
+                      range.ToString());
+  }
+  for (const OwnedBucket& bucket : buckets) {
+    if (bucket.attempt == 0) continue;
+    return MakeStatus(StatusCode::kUnavailable, "{} is already in a handoff", range.ToString());
+  }
+  const auto count_for_target =
+      std::count_if(state.outgoing.begin(), state.outgoing.end(),
+                    [&](const auto& entry) { return entry.second.target.group == target; });
+  if (state.outgoing.size() >= kMaxOutgoingHandoffs || count_for_target >= kMaxHandoffsPerTarget) {
+    return MakeStatus(StatusCode::kOverloaded, "the limit is {} open handoffs, and {} per target",
+                      kMaxOutgoingHandoffs, kMaxHandoffsPerTarget);
+  }
+  return Status::Ok();
+}
+
+Status ApplyBegin(ApplyContext& context, const wire::BeginHandoff& begin) {
+  GroupState& state = context.state;
+  if (begin.attempt() <= state.last_attempt) return RefuseStep(context, "Begin", begin.attempt());
+  OutgoingHandoff handoff{FromWire(begin.range()), FromWire(begin.target())};
+  RP_RETURN_IF_ERROR(ValidateBegin(state, handoff.range, handoff.target.group));
+  state.last_attempt = begin.attempt();
+  state.outgoing[begin.attempt()] = std::move(handoff);
+  SetHandoffPhase(state, begin.attempt(), Phase::kStreaming);
+  context.runtime.HitProbe("handoff.begin_applied");
+  return Status::Ok();
+}
+
+Status ApplyFreeze(ApplyContext& context, AttemptNumber attempt) {
+  GroupState& state = context.state;
+  OutgoingHandoff* handoff = FindInPhases(state, attempt, Phase::kStreaming, Phase::kStreaming);
+  if (handoff == nullptr) return RefuseStep(context, "Freeze", attempt);
+  for (const OwnedBucket& bucket : state.buckets.GetOverlapping(handoff->range)) {
+    handoff->buckets.push_back(
+        {bucket.descriptor.range, bucket.descriptor.epoch + 1, handoff->target.group});
+  }
+  SetHandoffPhase(state, attempt, Phase::kFrozen);
+  context.runtime.HitProbe("handoff.freeze_applied");
+  return Status::Ok();
+}
+
+Status ApplyCommit(ApplyContext& context, AttemptNumber attempt) {
+  GroupState& state = context.state;
+  const OutgoingHandoff* handoff = FindInPhases(state, attempt, Phase::kFrozen, Phase::kFrozen);
+  if (handoff == nullptr) return RefuseStep(context, "Commit", attempt);
+  state.buckets.RemoveBuckets(handoff->range);
+  SetHandoffPhase(state, attempt, Phase::kCommitted);
+  ++state.counters.handoffs;
+  // Only a statistic, so replicas may disagree on it.
+  state.counters.moved_bytes += state.store->EstimateBytes(handoff->range);
+  context.SetEvent(BucketEvent::Kind::kHandedOff, handoff->buckets);
+  context.runtime.HitProbe("handoff.commit_applied");
+  return Status::Ok();
+}
+
+Status ApplyAbort(ApplyContext& context, AttemptNumber attempt) {
+  if (FindInPhases(context.state, attempt, Phase::kStreaming, Phase::kFrozen) == nullptr) {
+    return RefuseStep(context, "Abort", attempt);
+  }
+  SetHandoffPhase(context.state, attempt, Phase::kAborted);
+  context.runtime.HitProbe("handoff.abort_applied");
+  return Status::Ok();
+}
+
+Status ApplyFinish(ApplyContext& context, AttemptNumber attempt) {
+  GroupState& state = context.state;
+  if (FindInPhases(state, attempt, Phase::kCommitted, Phase::kAborted) == nullptr) {
+    return RefuseStep(context, "Finish", attempt);
+  }
+  const OutgoingHandoff handoff = std::move(state.outgoing.extract(attempt).mapped());
+  // Offers that overlap the copy were refused until now, so the range has not come back.
+  if (handoff.phase == Phase::kCommitted) DeleteRange(state, handoff.range, handoff.buckets);
+  context.runtime.HitProbe("handoff.finish_applied");
+  return Status::Ok();
+}
+
+}  // namespace rpstore::bucket

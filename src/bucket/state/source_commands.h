@@ -1,0 +1,30 @@
+#pragma once
+
+#include "bucket/state/group_state.h"
+
+namespace rpstore::bucket {
+
+// The entries that the source of a handoff logs:
+//
+//   Begin -> Freeze -> Commit -> Finish
+//     \________\_____> Abort ----^
+//
+// Each is refused unless its attempt is in the preceding phase, so the first of Commit and Abort is
+// the decision.
+
+// Returns whether a handoff of `range` to `target` may begin now.
+Status ValidateBegin(const GroupState& state, const KeyRange& range, GroupId target);
+
+Status ApplyBegin(ApplyContext& context, const wire::BeginHandoff& begin);
+// Holds writes to the range, and fixes its buckets.
+Status ApplyFreeze(ApplyContext& context, AttemptNumber attempt);
+// Gives up ownership, but keeps the records.
+Status ApplyCommit(ApplyContext& context, AttemptNumber attempt);
+Status ApplyAbort(ApplyContext& context, AttemptNumber attempt);
+// The target has logged the decision. Removes the attempt and, if it committed, its records.
+Status ApplyFinish(ApplyContext& context, AttemptNumber attempt);
+
+// Sets the phase of an existing attempt, and the marks on its buckets that derive from it.
+void SetHandoffPhase(GroupState& state, AttemptNumber attempt, OutgoingHandoff::Phase phase);
+
+}  // namespace rpstore::bucket

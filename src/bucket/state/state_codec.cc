@@ -1,0 +1,116 @@
+#include "bucket/state/state_codec.h"
+
+#include "base/error.h"
+#include "bucket/state/source_commands.h"
+#include "routing/wire_conversion.h"
+
+namespace rpstore::bucket {
+namespace {
+
+constexpr std::uint32_t kCheckpointFormatVersion = 1;
+
+void EncodeHandoffs(const GroupState& state, wire::BucketCheckpoint& checkpoint) {
+  checkpoint.set_last_attempt(state.last_attempt);
+  for (const auto& [attempt, handoff] : state.outgoing) {
+    auto& message = *checkpoint.add_outgoing();
+    message.mutable_begin()->set_attempt(attempt);
+    ToWire(handoff.range, *message.mutable_begin()->mutable_range());
+    ToWire(handoff.target, *message.mutable_begin()->mutable_target());
+    message.set_phase(ToInteger(handoff.phase));
+    EncodeBuckets(handoff.buckets, *message.mutable_buckets());
+  }
+  for (const auto& [id, handoff] : state.incoming) {
+    auto& message = *checkpoint.add_incoming();
+    message.mutable_id()->set_source(ToInteger(id.first));
+    message.mutable_id()->set_attempt(id.second);
+    ToWire(handoff.range, *message.mutable_range());
+    message.set_chunk_count(handoff.chunk_count);
+    message.set_checksum(handoff.checksum);
+    EncodeBuckets(handoff.buckets, *message.mutable_buckets());
+  }
+  for (const auto& [group, history] : state.sources) {
+    auto& message = *checkpoint.add_sources();
+    message.set_group(ToInteger(group));
+    message.set_settled_below(history.settled_below);
+    for (const AttemptNumber attempt : history.seen_attempts) message.add_seen_attempts(attempt);
+  }
+}
+
+void DecodeHandoffs(const wire::BucketCheckpoint& checkpoint, GroupState& state) {
+  state.last_attempt = checkpoint.last_attempt();
+  for (const auto& message : checkpoint.outgoing()) {
+    const wire::BeginHandoff& begin = message.begin();
+    state.outgoing[begin.attempt()] = {.range = FromWire(begin.range()),
+                                       .target = FromWire(begin.target()),
+                                       .buckets = DecodeBuckets(message.buckets())};
+    SetHandoffPhase(state, begin.attempt(), static_cast<OutgoingHandoff::Phase>(message.phase()));
+  }
+  for (const auto& message : checkpoint.incoming()) {
+    state.incoming[{GroupId{message.id().source()}, message.id().attempt()}] = {
+        FromWire(message.range()), message.chunk_count(), message.checksum(),
+        DecodeBuckets(message.buckets())};
+  }
+  for (const auto& message : checkpoint.sources()) {
+    state.sources[GroupId{message.group()}] = {
+        message.settled_below(), {message.seen_attempts().begin(), message.seen_attempts().end()}};
+  }
+}
+
+}  // namespace
+
+void EncodeBuckets(const std::vector<BucketDescriptor>& buckets, WireBuckets& messages) {
+  for (const BucketDescriptor& bucket : buckets) ToWire(bucket, *messages.Add());
+}
+
+std::vector<BucketDescriptor> DecodeBuckets(const WireBuckets& messages) {
+  std::vector<BucketDescriptor> buckets;
+  for (const wire::Bucket& message : messages) buckets.push_back(FromWire(message));
+  return buckets;
+}
+
+wire::BucketCheckpoint EncodeState(const GroupState& state) {
+  wire::BucketCheckpoint checkpoint;
+  checkpoint.set_format_version(kCheckpointFormatVersion);
+  for (const OwnedBucket& bucket : state.buckets.GetAll()) {
+    ToWire(bucket.descriptor, *checkpoint.add_buckets());
+  }
+  EncodeHandoffs(state, checkpoint);
+  checkpoint.set_deduplication(state.deduplication.Export(KeyRange::All()));
+  checkpoint.set_retention_cutoff_us(state.retention_cutoff_us);
+  checkpoint.set_has_owned_keys(state.has_owned_keys);
+  checkpoint.set_retired(state.retired);
+  checkpoint.set_splits(state.counters.splits);
+  checkpoint.set_merges(state.counters.merges);
+  checkpoint.set_handoffs(state.counters.handoffs);
+  checkpoint.set_moved_bytes(state.counters.moved_bytes);
+  checkpoint.set_ingested_bytes(state.counters.ingested_bytes);
+  return checkpoint;
+}
+
+Result<std::string> DecodeState(const std::string& manifest, GroupState& state) {
+  if (manifest.empty()) return manifest;
+  wire::BucketCheckpoint checkpoint;
+  if (!checkpoint.ParseFromString(manifest)) {
+    return MakeError(StatusCode::kCorruption, "malformed bucket checkpoint");
+  }
+  if (checkpoint.format_version() != kCheckpointFormatVersion) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "bucket checkpoint has format version {}; this build reads version {}",
+                     checkpoint.format_version(), kCheckpointFormatVersion);
+  }
+  if (Status status = state.deduplication.Merge(checkpoint.deduplication()); !status.ok()) {
+    return MakeError(std::move(status));
+  }
+  for (const wire::Bucket& message : checkpoint.buckets()) {
+    state.buckets.AddBucket({FromWire(message)});
+  }
+  DecodeHandoffs(checkpoint, state);
+  state.retention_cutoff_us = checkpoint.retention_cutoff_us();
+  state.has_owned_keys = checkpoint.has_owned_keys();
+  state.retired = checkpoint.retired();
+  state.counters = {checkpoint.splits(), checkpoint.merges(), checkpoint.handoffs(),
+                    checkpoint.moved_bytes(), checkpoint.ingested_bytes()};
+  return checkpoint.store_manifest();
+}
+
+}  // namespace rpstore::bucket

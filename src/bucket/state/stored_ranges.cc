@@ -1,0 +1,47 @@
+#include "bucket/state/stored_ranges.h"
+
+#include "base/error.h"
+
+namespace rpstore::bucket {
+namespace {
+
+template <typename Predicate>
+bool HasUnownedRange(const GroupState& state, Predicate predicate) {
+  for (const auto& [id, handoff] : state.incoming) {
+    if (predicate(handoff.range)) return true;
+  }
+  for (const auto& [attempt, handoff] : state.outgoing) {
+    if (handoff.phase == OutgoingHandoff::Phase::kCommitted && predicate(handoff.range))
+      return true;
+  }
+  return false;
+}
+
+bool IsBoundOfStoredRange(const GroupState& state, const std::string& key) {
+  const auto lower_buckets = state.buckets.GetOverlapping({"", key});
+  return state.buckets.FindBucket(key) != nullptr ||
+         (!lower_buckets.empty() && lower_buckets.back().descriptor.range.high == key) ||
+         HasUnownedRange(
+             state, [&](const KeyRange& range) { return range.low == key || range.high == key; });
+}
+
+}  // namespace
+
+bool IsAnyKeyStored(const GroupState& state, const KeyRange& range) {
+  return !state.buckets.GetOverlapping(range).empty() ||
+         HasUnownedRange(state, [&](const KeyRange& stored) { return stored.Overlaps(range); });
+}
+
+void DeleteRange(GroupState& state, const KeyRange& range,
+                 const std::vector<BucketDescriptor>& buckets) {
+  RP_CHECK(!IsAnyKeyStored(state, range));
+  state.store->EraseRange(range);
+  for (const BucketDescriptor& bucket : buckets) {
+    if (bucket.range.low != range.low) state.store->RemoveBoundary(bucket.range.low);
+  }
+  for (const std::string* bound : {&range.low, &range.high}) {
+    if (!IsBoundOfStoredRange(state, *bound)) state.store->RemoveBoundary(*bound);
+  }
+}
+
+}  // namespace rpstore::bucket

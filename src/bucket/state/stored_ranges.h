@@ -1,0 +1,17 @@
+#pragma once
+
+#include "bucket/state/group_state.h"
+
+namespace rpstore::bucket {
+
+// A group's store holds three kinds of ranges, all disjoint: owned buckets, the staged records of
+// incoming handoffs, and the copies of committed outgoing handoffs.
+
+bool IsAnyKeyStored(const GroupState& state, const KeyRange& range);
+
+// Deletes the records and partitions of `range`, which is no longer a stored range. `buckets` gives
+// its inner partition boundaries.
+void DeleteRange(GroupState& state, const KeyRange& range,
+                 const std::vector<BucketDescriptor>& buckets);
+
+}  // namespace rpstore::bucket

@@ -1,0 +1,164 @@
+#include "bucket/state/target_commands.h"
+
+#include "base/checksum.h"
+#include "base/error.h"
+#include "bucket/state/state_codec.h"
+#include "bucket/state/stored_ranges.h"
+#include "routing/wire_conversion.h"
+
+namespace rpstore::bucket {
+namespace {
+
+constexpr std::size_t kMaxIncomingHandoffs = 1024;
+
+// Records the attempt as seen. Returns false if it was seen or settled before.
+bool RegisterAttempt(GroupState& state, const wire::HandoffId& id) {
+  SourceHistory& history = state.sources[GroupId{id.source()}];
+  history.settled_below = std::max(history.settled_below, id.settled_below());
+  auto& seen = history.seen_attempts;
+  seen.erase(seen.begin(), seen.lower_bound(history.settled_below));
+  return id.attempt() >= history.settled_below && seen.insert(id.attempt()).second;
+}
+
+Status AcceptOffer(ApplyContext& context, const wire::HandoffChunk& chunk) {
+  GroupState& state = context.state;
+  const wire::HandoffId& id = chunk.id();
+  KeyRange range = FromWire(chunk.range());
+  if (chunk.index() != 0 || range.empty() || !RegisterAttempt(state, id)) {
+    context.runtime.HitProbe("handoff.stale_chunk_refused");
+    return MakeStatus(StatusCode::kInvalidArgument, "handoff {} is not open", id.attempt());
+  }
+  if (state.retired) return {StatusCode::kInvalidArgument, "the target group is retired"};
+  if (IsAnyKeyStored(state, range)) {
+    context.runtime.HitProbe("handoff.overlapping_offer_refused");
+    return MakeStatus(StatusCode::kAlreadyExists, "the target group still stores a part of {}",
+                      range.ToString());
+  }
+  if (state.incoming.size() >= kMaxIncomingHandoffs) {
+    return MakeStatus(StatusCode::kOverloaded, "the limit is {} incoming handoffs",
+                      kMaxIncomingHandoffs);
+  }
+  state.store->AddBoundary(range.low);
+  state.store->AddBoundary(range.high);
+  state.incoming[{GroupId{id.source()}, id.attempt()}].range = std::move(range);
+  context.runtime.HitProbe("handoff.offer_applied");
+  return Status::Ok();
+}
+
+Status StageSnapshot(RecordStore& store, const KeyRange& range,
+                     const wire::HandoffChunk::Snapshot& snapshot, const Slice& payload) {
+  std::vector<BlockRun> runs;
+  std::size_t offset = 0;
+  for (const wire::Run& message : snapshot.runs()) {
+    runs.push_back({FromWire(message.clip())});
+    for (const std::uint32_t size : message.block_sizes()) {
+      // A truncated block fails verification in ReplaceRange.
+      runs.back().blocks.push_back(payload.GetSubslice(offset, size));
+      offset += runs.back().blocks.back().size();
+    }
+  }
+  return store.ReplaceRange(FromWire(snapshot.covered()).Intersect(range), runs);
+}
+
+void StageDelta(RecordStore& store, const KeyRange& range, const Slice& payload) {
+  format::ByteReader reader(payload.view());
+  for (MutationView mutation; ReadMutation(reader, mutation);) {
+    if (mutation.kind == wire::Mutation::ERASE_RANGE) {
+      store.EraseRange(mutation.GetErasedRange().Intersect(range));
+    } else if (!range.Contains(mutation.key)) {
+      continue;
+    } else if (mutation.IsStoring()) {
+      store.Put(mutation.key, mutation.value);
+    } else {
+      store.Erase(mutation.key);
+    }
+  }
+}
+
+bool IsTiling(const std::vector<BucketDescriptor>& buckets, const KeyRange& range, GroupId group) {
+  std::string_view next_low = range.low;
+  for (const BucketDescriptor& bucket : buckets) {
+    if (bucket.range.low != next_low || bucket.range.empty() || bucket.group != group) return false;
+    next_low = bucket.range.high;
+  }
+  return next_low == range.high;
+}
+
+Status Prepare(ApplyContext& context, IncomingHandoff& handoff,
+               const wire::HandoffChunk::Preparation& preparation) {
+  std::vector<BucketDescriptor> buckets = DecodeBuckets(preparation.buckets());
+  if (!IsTiling(buckets, handoff.range, context.state.group)) {
+    return MakeStatus(StatusCode::kInvalidArgument, "the buckets of the handoff do not tile {}",
+                      handoff.range.ToString());
+  }
+  // The entries state facts about the past, so they need not be removed if the handoff aborts.
+  RP_RETURN_IF_ERROR(context.state.deduplication.Merge(preparation.deduplication()));
+  handoff.buckets = std::move(buckets);
+  context.runtime.HitProbe("handoff.prepare_applied");
+  return Status::Ok();
+}
+
+void Activate(ApplyContext& context, std::vector<BucketDescriptor> buckets) {
+  GroupState& state = context.state;
+  for (const BucketDescriptor& descriptor : buckets) {
+    state.store->AddBoundary(descriptor.range.low);
+    state.buckets.AddBucket({descriptor}).arrival_time = context.runtime.Now();
+  }
+  state.has_owned_keys = true;
+  context.SetEvent(BucketEvent::Kind::kReceived, std::move(buckets));
+  context.runtime.HitProbe("handoff.activate_applied");
+}
+
+}  // namespace
+
+Status ApplyChunk(ApplyContext& context, const wire::HandoffChunk& chunk, const Slice& payload) {
+  GroupState& state = context.state;
+  const std::pair key(GroupId{chunk.id().source()}, chunk.id().attempt());
+  if (!state.incoming.contains(key)) RP_RETURN_IF_ERROR(AcceptOffer(context, chunk));
+  IncomingHandoff& handoff = state.incoming.at(key);
+  if (chunk.index() < handoff.chunk_count) {
+    context.runtime.HitProbe("handoff.duplicate_chunk");
+    return Status::Ok();
+  }
+  if (chunk.index() != handoff.chunk_count || handoff.IsPrepared() ||
+      ComputeChecksum(payload.view(), handoff.checksum) != chunk.checksum()) {
+    return MakeStatus(StatusCode::kCorruption, "chunk {} does not continue the {} staged chunks",
+                      chunk.index(), handoff.chunk_count);
+  }
+  if (chunk.has_snapshot()) {
+    RP_RETURN_IF_ERROR(StageSnapshot(*state.store, handoff.range, chunk.snapshot(), payload));
+  } else {
+    StageDelta(*state.store, handoff.range, payload);
+  }
+  if (chunk.has_preparation()) RP_RETURN_IF_ERROR(Prepare(context, handoff, chunk.preparation()));
+  ++handoff.chunk_count;
+  handoff.checksum = chunk.checksum();
+  return Status::Ok();
+}
+
+Status ApplyDecision(ApplyContext& context, const wire::HandoffDecision& decision) {
+  GroupState& state = context.state;
+  const wire::HandoffId& id = decision.id();
+  const auto position = state.incoming.find({GroupId{id.source()}, id.attempt()});
+  if (position == state.incoming.end()) {
+    // A repeated decision, or an abort that overtook its offer and must make that offer stale.
+    const bool is_new = RegisterAttempt(state, id);
+    context.runtime.HitProbe(is_new ? "handoff.abort_before_offer" : "handoff.duplicate_decision");
+    return Status::Ok();
+  }
+  if (decision.committed() && !position->second.IsPrepared()) {
+    return MakeStatus(StatusCode::kInvalidArgument, "handoff {} is not prepared", id.attempt());
+  }
+  IncomingHandoff handoff = std::move(state.incoming.extract(position).mapped());
+  if (decision.committed()) {
+    // A record that has expired at the source must not reappear here.
+    state.RaiseRetentionCutoff(decision.retention_cutoff_us());
+    Activate(context, std::move(handoff.buckets));
+  } else {
+    DeleteRange(state, handoff.range, {});
+    context.runtime.HitProbe("handoff.discard_applied");
+  }
+  return Status::Ok();
+}
+
+}  // namespace rpstore::bucket

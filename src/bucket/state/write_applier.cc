@@ -1,0 +1,177 @@
+#include "bucket/state/write_applier.h"
+
+#include <algorithm>
+
+#include "base/planted_bug.h"
+#include "rpstore/key_codec.h"
+
+namespace rpstore::bucket {
+namespace {
+
+constexpr int kMaxPrefetchedKeys = 256;
+
+}  // namespace
+
+bool WriteApplier::ApplyEntry(std::string_view entry) {
+  format::ByteReader reader(entry.substr(suspension_ ? suspension_->offset : 1));
+  if (suspension_) {
+    const RequestStamp stamp = std::exchange(suspension_, std::nullopt)->stamp;
+    if (!ApplyRequest(entry, stamp, reader)) return false;
+  } else {
+    outcomes_.clear();
+    unexamined_bytes_ = entry.size();
+  }
+  while (!reader.remaining().empty()) {
+    if (!ApplyRequest(entry, ReadStamp(reader), reader)) return false;
+  }
+  return true;
+}
+
+bool WriteApplier::ApplyRequest(std::string_view entry, const RequestStamp& stamp,
+                                format::ByteReader& reader) {
+  ClientResults& client = state_.deduplication.UpdateClient(stamp.client_id, stamp.low_water_mark,
+                                                            stamp.newest_send_time_us);
+  while (true) {
+    const std::size_t offset = entry.size() - reader.remaining().size();
+    MutationView mutation;
+    if (!ReadMutation(reader, mutation)) return true;
+    const std::optional<MutationOutcome> outcome = ApplyMutation(stamp, client, mutation);
+    if (!outcome) [[unlikely]] {
+      runtime_.HitProbe("bucket.insert_suspended");
+      suspension_ = {offset, stamp};
+      PrefetchInserts(reader);
+      return false;
+    }
+    outcomes_.push_back(*outcome);
+  }
+}
+
+std::optional<MutationOutcome> WriteApplier::ApplyMutation(const RequestStamp& stamp,
+                                                           ClientResults& client,
+                                                           const MutationView& mutation) {
+  if (mutation.sequence < client.low_water_mark()) [[unlikely]] {
+    runtime_.HitProbe("bucket.write_below_low_water_mark");
+    return MutationOutcome::kBelowLowWaterMark;
+  }
+  if (mutation.kind == wire::Mutation::ERASE_RANGE) [[unlikely]] {
+    return ApplyRangeErasure(stamp, client, mutation);
+  }
+  // A recorded result is the right answer whichever group owns the key now.
+  const auto results = client.FindResults(mutation.sequence);
+  if (!results.empty() && !IsBugPlanted("skip_deduplication")) [[unlikely]] {
+    runtime_.HitProbe("bucket.write_deduplicated");
+    return results.front().code == StatusCode::kOk ? MutationOutcome::kOk
+                                                   : MutationOutcome::kAlreadyExists;
+  }
+  OwnedBucket* bucket = state_.buckets.FindBucket(mutation.key);
+  if (bucket == nullptr || (bucket->frozen && !IsBugPlanted("write_ignores_freeze"))) [[unlikely]] {
+    return GetRefusal(mutation);
+  }
+  if (stamp.oldest_send_time_us < state_.deduplication.floor_us()) [[unlikely]] {
+    runtime_.HitProbe("bucket.write_below_floor");
+    return MutationOutcome::kBelowFloor;
+  }
+  if (mutation.IsStoring() && IsExpired(mutation.key)) return MutationOutcome::kExpired;
+
+  std::optional comparison = Comparison::kAbsent;
+  if (mutation.kind == wire::Mutation::INSERT) comparison = CompareWithStored(mutation);
+  if (!comparison) return std::nullopt;
+  if (comparison == Comparison::kAbsent) {
+    if (mutation.IsStoring()) {
+      state_.store->Put(mutation.key, mutation.value);
+      state_.counters.ingested_bytes += mutation.key.size() + mutation.value.size();
+    } else {
+      state_.store->Erase(mutation.key);
+    }
+    observer_.OnRecordsChanged(*bucket, mutation);
+  }
+  const bool conflicts = comparison == Comparison::kDifferent;
+  state_.deduplication.AddResult(client, mutation.sequence, mutation.key, {},
+                                 conflicts ? StatusCode::kAlreadyExists : StatusCode::kOk);
+  return conflicts ? MutationOutcome::kAlreadyExists : MutationOutcome::kOk;
+}
+
+MutationOutcome WriteApplier::GetRefusal(const MutationView& mutation) {
+  if (state_.GetWriteAccess(mutation) != WriteAccess::kHeld) return MutationOutcome::kMisdirected;
+  runtime_.HitProbe("handoff.write_held");
+  return MutationOutcome::kHeld;
+}
+
+// A client cuts one erasure at the bounds in its image, which differ between retries. So each key
+// is deduplicated by itself: only the parts that no earlier attempt covered are erased.
+MutationOutcome WriteApplier::ApplyRangeErasure(const RequestStamp& stamp, ClientResults& client,
+                                                const MutationView& mutation) {
+  if (state_.GetWriteAccess(mutation) != WriteAccess::kAllowed) return GetRefusal(mutation);
+  std::vector<KeyRange> parts = {mutation.GetErasedRange()};
+  for (const auto& result : client.FindResults(mutation.sequence)) {
+    runtime_.HitProbe("bucket.write_deduplicated");
+    const KeyRange erased = client.GetRange(result);
+    for (const KeyRange& part : std::exchange(parts, {})) {
+      if (part.low < erased.low) parts.push_back({part.low, std::min(part.high, erased.low)});
+      if (erased.high < part.high) parts.push_back({std::max(part.low, erased.high), part.high});
+    }
+  }
+  if (parts.empty() || parts.front().empty()) return MutationOutcome::kOk;
+  if (stamp.oldest_send_time_us < state_.deduplication.floor_us()) {
+    return MutationOutcome::kBelowFloor;
+  }
+  for (const KeyRange& part : parts) EraseRange(part);
+  state_.deduplication.AddResult(client, mutation.sequence, mutation.key, mutation.value,
+                                 StatusCode::kOk);
+  return MutationOutcome::kOk;
+}
+
+void WriteApplier::EraseRange(const KeyRange& range) {
+  state_.store->EraseRange(range);
+  for (OwnedBucket& bucket : state_.buckets.GetOverlapping(range)) {
+    const KeyRange clipped = range.Intersect(bucket.descriptor.range);
+    observer_.OnRecordsChanged(bucket, {wire::Mutation::ERASE_RANGE, 0, clipped.low, clipped.high});
+  }
+}
+
+bool WriteApplier::IsExpired(std::string_view key) const {
+  if (state_.retention_cutoff_us == 0) return false;
+  const std::optional<DecodedKey> decoded = DecodeKey(key);
+  return decoded && decoded->time < state_.GetRetentionCutoff();
+}
+
+std::optional<WriteApplier::Comparison> WriteApplier::CompareWithCached(std::string_view key,
+                                                                        std::string_view value) {
+  const Lookup lookup = state_.store->FindCached(key);
+  if (lookup.state == Lookup::State::kAbsent) return Comparison::kAbsent;
+  if (lookup.state == Lookup::State::kNotCached) return std::nullopt;
+  return lookup.value == value ? Comparison::kEqual : Comparison::kDifferent;
+}
+
+std::optional<WriteApplier::Comparison> WriteApplier::CompareWithStored(
+    const MutationView& insert) {
+  if (!loaded_comparison_) [[likely]] {
+    if (const auto comparison = CompareWithCached(insert.key, insert.value)) return comparison;
+    state_.store->LoadKey(insert.key,
+                          guard_.Wrap([this, key = std::string(insert.key),
+                                       value = std::string(insert.value)](const Status& status) {
+                            if (status.ok()) loaded_comparison_ = CompareWithCached(key, value);
+                            // A successful inline completion needs no suspension.
+                            if (suspension_ || !status.ok()) observer_.OnKeyLoaded(status);
+                          }));
+  }
+  return std::exchange(loaded_comparison_, std::nullopt);
+}
+
+void WriteApplier::PrefetchInserts(format::ByteReader reader) {
+  if (reader.remaining().size() > unexamined_bytes_) return;
+  for (int count = 0; count < kMaxPrefetchedKeys && !reader.remaining().empty();) {
+    MutationView mutation;
+    if (!ReadMutation(reader, mutation)) {
+      ReadStamp(reader);
+    } else if (mutation.kind == wire::Mutation::INSERT &&
+               state_.store->FindCached(mutation.key).state == Lookup::State::kNotCached) {
+      // The insert repeats a failed read, and reports the error.
+      state_.store->LoadKey(mutation.key, [](const Status& /*status*/) {});
+      ++count;
+    }
+  }
+  unexamined_bytes_ = reader.remaining().size();
+}
+
+}  // namespace rpstore::bucket

@@ -1,0 +1,66 @@
+#include "bucket/state_hasher.h"
+
+#include "base/checksum.h"
+#include "base/error.h"
+
+namespace rpstore::bucket {
+namespace {
+
+Result<std::uint64_t> HashRecords(const ReadResult& read, std::uint64_t hash) {
+  const Result<DecodedEntries> decoded = DecodeRuns(read.runs, read.covered);
+  if (!decoded) return MakeError(decoded.error());
+  for (const Entry& entry : decoded->entries) {
+    hash = ComputeChecksum(entry.value, ComputeChecksum(entry.key, hash));
+  }
+  return hash;
+}
+
+}  // namespace
+
+StateHasher::StateHasher(Runtime& runtime, const GroupState& state)
+    : runtime_(runtime),
+      store_(*state.store),
+      hash_(state.deduplication.ComputeHash() + state.retention_cutoff_us) {
+  for (const OwnedBucket& bucket : state.buckets.GetAll()) {
+    const KeyRange& range = bucket.descriptor.range;
+    hash_ += ToInteger(bucket.descriptor.epoch);
+    hash_ = ComputeChecksum(range.high, ComputeChecksum(range.low, hash_));
+  }
+  for (const KeyRange& interval : state.buckets.ListOwnedIntervals(KeyRange::All())) {
+    unread_.push_back({interval, store_.PinRange(interval)});
+  }
+  ReadNextChunk();
+}
+
+void StateHasher::ReadNextChunk() {
+  if (unread_.empty()) {
+    result_ = hash_;
+    return;
+  }
+  const PinnedInterval interval = unread_.front();
+  interval.snapshot->Read(interval.range, {}, guard_.Wrap([this](Result<ReadResult> read) {
+    read ? HashChunk(std::move(*read)) : Fail(read.error());
+  }));
+}
+
+void StateHasher::HashChunk(ReadResult read) {
+  auto advance = [this, high = read.covered.high](const Result<std::uint64_t>& hash) {
+    if (!hash) return Fail(hash.error());
+    hash_ = *hash;
+    unread_.front().range.low = high;
+    if (unread_.front().range.empty()) unread_.pop_front();
+    ReadNextChunk();
+  };
+  RunOnWorker(
+      runtime_, WorkClass::kBackground,
+      [read = std::move(read), hash = hash_] { return HashRecords(read, hash); },
+      guard_.Wrap(std::move(advance)));
+}
+
+void StateHasher::Fail(const Status& status) {
+  store_.ScrubRange(unread_.front().range);
+  unread_.clear();
+  result_ = MakeError(status);
+}
+
+}  // namespace rpstore::bucket
