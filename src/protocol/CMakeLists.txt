@@ -1,1 +1,2 @@
-rpstore_add_module(protocol rpstore_runtime protobuf::libprotobuf-lite)
+rpstore_add_module(protocol rpstore_runtime nlohmann_json::nlohmann_json
+                   protobuf::libprotobuf-lite)

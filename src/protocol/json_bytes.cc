@@ -1,0 +1,60 @@
+#include "protocol/json_bytes.h"
+
+#include <absl/strings/escaping.h>
+#include <boost/locale/utf.hpp>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+
+namespace rpstore {
+
+bool IsValidUtf8(std::string_view bytes) {
+  namespace utf = boost::locale::utf;
+  for (const auto* position = bytes.begin(); position != bytes.end();) {
+    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(position, bytes.end())))
+      return false;
+  }
+  return true;
+}
+
+void SetBytesField(nlohmann::json& object, const std::string& name, std::string_view bytes) {
+  if (IsValidUtf8(bytes)) {
+    object[name] = bytes;
+  } else {
+    object[name + "_base64"] = absl::Base64Escape({bytes.data(), bytes.size()});
+  }
+}
+
+Result<std::optional<std::string>> GetBytesField(const nlohmann::json& object,
+                                                 const std::string& name) {
+  for (const std::string& field_name : {name, name + "_base64"}) {
+    const auto field = object.find(field_name);
+    if (field == object.end() || field->is_null()) continue;
+    if (!field->is_string()) {
+      return MakeError(StatusCode::kInvalidArgument, "\"{}\" is not a string", field_name);
+    }
+    const auto& text = field->get_ref<const std::string&>();
+    if (field_name == name) return text;
+    if (std::string bytes; absl::Base64Unescape(text, &bytes)) return bytes;
+    return MakeError(StatusCode::kInvalidArgument, "\"{}\" is not valid Base64", field_name);
+  }
+  return std::nullopt;
+}
+
+void SetRangeFields(nlohmann::json& object, const KeyRange& range) {
+  SetBytesField(object, "low", range.low);
+  if (range.high == GetEndKey()) {
+    object["high"] = nullptr;
+  } else {
+    SetBytesField(object, "high", range.high);
+  }
+}
+
+Result<KeyRange> GetRangeFields(const nlohmann::json& object) {
+  const auto low = GetBytesField(object, "low");
+  const auto high = GetBytesField(object, "high");
+  if (!low || !high) return MakeError(low ? high.error() : low.error());
+  return KeyRange{low->value_or(""), high->value_or(GetEndKey())};
+}
+
+}  // namespace rpstore

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/key_range.h"
+#include "rpstore/status.h"
+
+namespace rpstore {
+
+// JSON carries bytes in the field `name` if they are UTF-8, and in "<name>_base64" otherwise.
+
+bool IsValidUtf8(std::string_view bytes);
+void SetBytesField(nlohmann::json& object, const std::string& name, std::string_view bytes);
+// Returns nullopt if both fields are absent or null, and kInvalidArgument if one is malformed.
+Result<std::optional<std::string>> GetBytesField(const nlohmann::json& object,
+                                                 const std::string& name);
+
+// A range is the fields "low" and "high". A null "high" is the end of the key space.
+void SetRangeFields(nlohmann::json& object, const KeyRange& range);
+Result<KeyRange> GetRangeFields(const nlohmann::json& object);
+
+}  // namespace rpstore
