@@ -1,0 +1,160 @@
+// init, status, buckets, verify and config.
+
+#include <fmt/format.h>
+
+#include "base/error.h"
+#include "cli/connection_flags.h"
+#include "cli/operator/admin_client.h"
+#include "cli/operator/report_format.h"
+#include "membership/cluster_settings.h"
+#include "protocol/json_bytes.h"
+
+namespace rpstore {
+namespace {
+
+using nlohmann::json;
+
+void AddInitCommand(Command& root) {
+  Command command = root.AddSubcommand("init", "Create the cluster, once three nodes are up");
+  auto settings = std::make_shared<SettingFlags>();
+  settings->AddTo(command);
+  const auto action = [settings](Client& client) {
+    RP_RETURN_IF_ERROR(settings->Validate());
+    json result;
+    RP_RETURN_IF_ERROR(CallAdmin(client, "init", settings->GetArguments(), result));
+    fmt::print(
+        "Cluster {} {}.\n", result.value("cluster_id", ""),
+        result["created"] == true ? "is initialized" : "was already initialized; nothing changed");
+    return Status::Ok();
+  };
+  SetClientAction(command, action, std::chrono::seconds(60));
+}
+
+void PrintStatus(json& status) {
+  const auto get_count = [&](const char* name) { return status.value(name, std::uint64_t{0}); };
+  fmt::print("Cluster  {}\n", status["initialized"] == true
+                                  ? status.value("cluster_id", "")
+                                  : "not initialized: run `rpstore init`");
+  fmt::print("Nodes    {} up, {} down\n", get_count("nodes_up"), get_count("nodes_down"));
+  fmt::print("Groups   {} ({} under-replicated, {} unavailable)\n", get_count("groups"),
+             get_count("groups_under_replicated"), get_count("groups_unavailable"));
+  fmt::print("Buckets  {} (splits {}, merges {}, handoffs {}, index pages {})\n\n",
+             get_count("buckets"), get_count("splits"), get_count("merges"), get_count("handoffs"),
+             get_count("index_pages"));
+  for (json& node : status["nodes"]) node["state"] = node["up"] == true ? "up" : "down";
+  PrintJsonTable(status["nodes"], {"address", "id", "zone", "state", "mode", "groups", "leaders",
+                                   "disk_bytes", "writes_per_second"});
+  PrintRangeList(status, "unavailable_ranges", "Unavailable ranges:");
+}
+
+void AddStatusCommand(Command& root) {
+  Command command = root.AddSubcommand("status", "Show nodes, groups and unavailable ranges");
+  auto as_json = std::make_shared<bool>();
+  command.AddFlag("--json", as_json.get(), "Print a JSON object");
+  const auto action = [as_json](Client& client) {
+    json status;
+    RP_RETURN_IF_ERROR(CallAdmin(client, "status", {}, status));
+    *as_json ? fmt::print("{}\n", status.dump()) : PrintStatus(status);
+    return Status::Ok();
+  };
+  SetClientAction(command, action, kSurveyCommandTimeout);
+}
+
+struct BucketsFlags {
+  std::string from;
+  std::optional<std::string> to;
+  bool as_json = false;
+};
+
+Status PrintBuckets(Client& client, const BucketsFlags& flags) {
+  json arguments;
+  SetRangeFields(arguments, {flags.from, flags.to.value_or(GetEndKey())});
+  const char* separator = "";
+  for (bool is_first_page = true; !arguments.is_null(); is_first_page = false) {
+    json page;
+    RP_RETURN_IF_ERROR(CallAdmin(client, "buckets", arguments, page));
+    arguments = page["next"];
+    if (flags.as_json) {
+      if (is_first_page) fmt::print("[");
+      for (const json& bucket : page["buckets"]) {
+        fmt::print("{}{}", std::exchange(separator, ",\n"), bucket.dump());
+      }
+    } else {
+      for (json& bucket : page["buckets"]) bucket["leader"] = bucket["replicas"][0];
+      PrintJsonTable(page["buckets"], {"group", "leader", "epoch", "size_bytes",
+                                       "writes_per_second", "low", "high"});
+    }
+  }
+  if (flags.as_json) fmt::print("]\n");
+  return Status::Ok();
+}
+
+void AddBucketsCommand(Command& root) {
+  Command command = root.AddSubcommand("buckets", "List the buckets in key order");
+  auto flags = std::make_shared<BucketsFlags>();
+  command.AddOption("--from", &flags->from, "Start at the bucket that holds this key");
+  command.AddOption("--to", &flags->to, "List only buckets with keys below this one");
+  command.AddFlag("--json", &flags->as_json, "Print a JSON array");
+  SetClientAction(
+      command, [flags](Client& client) { return PrintBuckets(client, *flags); },
+      kSurveyCommandTimeout);
+}
+
+Status VerifyCluster(Client& client) {
+  json result;
+  RP_RETURN_IF_ERROR(CallAdmin(client, "verify", {}, result));
+  if (result["ok"] != true) {
+    return MakeStatus(StatusCode::kUnavailable, "verification failed:\n  {}",
+                      fmt::join(result.value("problems", std::vector<std::string>()), "\n  "));
+  }
+  fmt::print("{} buckets tile the key space, and the replicas of all {} groups agree.\n",
+             result["buckets"].dump(), result["groups"].dump());
+  return Status::Ok();
+}
+
+Status PrintSettings(Client& client, const std::string& name) {
+  json settings;
+  RP_RETURN_IF_ERROR(CallAdmin(client, "config-get", {}, settings));
+  if (name.empty()) {
+    for (const auto& entry : settings.items()) {
+      fmt::print("{} = {}\n", entry.key(), settings.value(entry.key(), ""));
+    }
+    return Status::Ok();
+  }
+  if (!settings.contains(name)) return ClusterSettings().SetValue(name, "");  // Lists the names.
+  fmt::print("{}\n", settings.value(name, ""));
+  return Status::Ok();
+}
+
+void AddConfigCommands(Command& root) {
+  Command config = root.AddSubcommand("config", "Show or change the cluster settings");
+  auto name = std::make_shared<std::string>();
+  auto value = std::make_shared<std::string>();
+
+  Command get = config.AddSubcommand("get", "Print one setting, or all");
+  get.AddOption("NAME", name.get(), "The setting");
+  SetClientAction(get, [name](Client& client) { return PrintSettings(client, *name); });
+
+  Command set = config.AddSubcommand("set", "Change a setting on every node");
+  set.AddRequiredOption("NAME", name.get(), "The setting; `rpstore init --help` describes them");
+  set.AddRequiredOption("VALUE", value.get(), "Its new value");
+  SetClientAction(set, [name, value](Client& client) {
+    json settings;
+    RP_RETURN_IF_ERROR(CallAdmin(client, "config-set", {{*name, *value}}, settings));
+    fmt::print("{} = {}\n", *name, settings.value(*name, ""));
+    return Status::Ok();
+  });
+}
+
+const CommandRegistration kRegistration([](Command& root) {
+  AddInitCommand(root);
+  AddStatusCommand(root);
+  AddBucketsCommand(root);
+  Command verify =
+      root.AddSubcommand("verify", "Check that buckets tile the key space and replicas agree");
+  SetClientAction(verify, VerifyCluster, std::chrono::hours(1));
+  AddConfigCommands(root);
+});
+
+}  // namespace
+}  // namespace rpstore

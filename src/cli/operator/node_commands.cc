@@ -1,0 +1,118 @@
+// node drain, node remove and node safe-to-stop.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "cli/connection_flags.h"
+#include "cli/operator/admin_client.h"
+#include "cli/operator/report_format.h"
+
+namespace rpstore {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::chrono::milliseconds kPollInterval{500};
+
+struct NodeFlags {
+  ConnectionFlags connection;  // Its timeout limits the whole wait.
+  std::vector<std::string> nodes;
+  bool cancel = false;
+  bool dead = false;
+  bool accept_data_loss = false;
+
+  json GetArguments() const {
+    return {{"nodes", nodes},
+            {"cancel", cancel},
+            {"dead", dead},
+            {"accept_data_loss", accept_data_loss}};
+  }
+};
+
+// Repeats `command` until the nodes belong to no group.
+Status WaitUntilDone(Client& client, const std::string& command, const NodeFlags& flags,
+                     json& result) {
+  std::string last_progress;
+  return RetryWhileUnavailable(flags.connection.timeout, kPollInterval, [&] {
+    RP_RETURN_IF_ERROR(CallAdmin(client, command, flags.GetArguments(), result));
+    if (result["done"] == true) return Status::Ok();
+    const std::string progress = fmt::format("replicas left to move: {}", result["groups"].dump());
+    if (std::exchange(last_progress, progress) != progress) fmt::print(stderr, "{}\n", progress);
+    return Status(StatusCode::kUnavailable, progress + "; the cluster continues to move them");
+  });
+}
+
+Status DrainNodes(Client& client, const NodeFlags& flags) {
+  json result;
+  RP_RETURN_IF_ERROR(WaitUntilDone(client, "node-drain", flags, result));
+  fmt::print("{}: {}\n", fmt::join(flags.nodes, ", "), flags.cancel ? "active" : "drained");
+  return Status::Ok();
+}
+
+Status RemoveNodes(Client& client, const NodeFlags& flags) {
+  json result;
+  RP_RETURN_IF_ERROR(WaitUntilDone(client, "node-remove", flags, result));
+  fmt::print("{}: {}\n", fmt::join(flags.nodes, ", "),
+             flags.dead ? "declared dead; `rpstore status` shows the rebuild" : "removed");
+  if (flags.dead) {
+    PrintRangeList(result, "affected_ranges", "These ranges may have lost acknowledged writes:");
+  }
+  return Status::Ok();
+}
+
+Status WaitUntilSafeToStop(Client& client, const NodeFlags& flags) {
+  return RetryWhileUnavailable(flags.connection.timeout, kPollInterval, [&] {
+    json result;
+    RP_RETURN_IF_ERROR(CallAdmin(client, "node-safe-to-stop", flags.GetArguments(), result));
+    if (result["safe"] != true) {
+      return MakeStatus(StatusCode::kUnavailable, "not safe to stop:\n  {}",
+                        fmt::join(result.value("reasons", std::vector<std::string>()), "\n  "));
+    }
+    fmt::print("{}: safe to stop\n", fmt::join(flags.nodes, ", "));
+    return Status::Ok();
+  });
+}
+
+std::shared_ptr<NodeFlags> SetNodeAction(Command& command, std::chrono::nanoseconds default_timeout,
+                                         Status (*action)(Client&, const NodeFlags&)) {
+  auto flags = std::make_shared<NodeFlags>();
+  command.AddRequiredOption("NODE", &flags->nodes, "Addresses or ids, as `rpstore status` shows");
+  flags->connection.timeout = default_timeout;
+  flags->connection.AddTo(command);
+  command.SetAction([flags, action] {
+    if (flags->accept_data_loss && !flags->dead) {
+      return Status(StatusCode::kInvalidArgument, "--accept-data-loss needs --dead");
+    }
+    ConnectionFlags per_request = flags->connection;
+    per_request.timeout = kSurveyCommandTimeout;
+    const auto client = per_request.OpenClient();
+    if (!client) return client.error();
+    json settings;  // An unreachable cluster is reported now, not after the whole wait.
+    RP_RETURN_IF_ERROR(CallAdmin(**client, "config-get", {}, settings));
+    return action(**client, *flags);
+  });
+  return flags;
+}
+
+const CommandRegistration kRegistration([](Command& root) {
+  Command node = root.AddSubcommand("node", "Take nodes out of service");
+
+  Command drain = node.AddSubcommand("drain", "Move all replicas off the nodes, and wait");
+  auto flags = SetNodeAction(drain, std::chrono::hours(1), DrainNodes);
+  drain.AddFlag("--cancel", &flags->cancel, "Let drained nodes take replicas again");
+
+  Command remove = node.AddSubcommand("remove", "Drain the nodes, then remove them permanently");
+  flags = SetNodeAction(remove, std::chrono::hours(1), RemoveNodes);
+  remove.AddFlag("--dead", &flags->dead, "The nodes are lost: fence them instead of draining");
+  remove.AddFlag("--accept-data-loss", &flags->accept_data_loss,
+                 "With --dead: recover groups even from one replica or an unverified one");
+
+  Command safe =
+      node.AddSubcommand("safe-to-stop", "Wait until every group keeps a quorum without the nodes");
+  SetNodeAction(safe, std::chrono::seconds(5), WaitUntilSafeToStop);
+});
+
+}  // namespace
+}  // namespace rpstore

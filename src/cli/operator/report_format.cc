@@ -1,0 +1,62 @@
+#include "cli/operator/report_format.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+
+#include "protocol/json_bytes.h"
+
+namespace rpstore {
+namespace {
+
+std::string FormatRoundedSize(double size) {
+  if (size < 1024) return fmt::format("{} B", size);
+  for (const char* unit : {"KiB", "MiB", "GiB"}) {
+    if ((size /= 1024) < 1024) return fmt::format("{:.1f} {}", size, unit);
+  }
+  return fmt::format("{:.1f} TiB", size / 1024);
+}
+
+std::string FormatCell(const nlohmann::json& row, const std::string& column) {
+  const auto bytes = GetBytesField(row, column);
+  if (bytes) return bytes->value_or("").empty() ? "-" : absl::CHexEscape(**bytes);
+  return column.ends_with("_bytes") ? FormatRoundedSize(row.at(column)) : row.at(column).dump();
+}
+
+}  // namespace
+
+void PrintJsonTable(const nlohmann::json& rows, const std::vector<std::string>& columns) {
+  std::vector<std::string> lines(rows.size() + 1);
+  for (const std::string& column : columns) {
+    std::vector<std::string> cells = {absl::AsciiStrToUpper(
+        absl::StrReplaceAll(column, {{"_bytes", ""}, {"_per_second", "/s"}}))};
+    std::size_t width = cells.front().size();
+    for (const nlohmann::json& row : rows) {
+      width = std::max(width, cells.emplace_back(FormatCell(row, column)).size());
+    }
+    for (std::size_t index = 0; index < lines.size(); ++index) {
+      lines[index] += fmt::format("{:{}}  ", cells[index], width);
+    }
+  }
+  for (std::string& line : lines) {
+    absl::StripTrailingAsciiWhitespace(&line);
+    fmt::print("{}\n", line);
+  }
+}
+
+void PrintRangeList(const nlohmann::json& result, const std::string& name,
+                    const std::string& heading) {
+  if (result.at(name).empty()) return;
+  fmt::print("\n{}\n", heading);
+  for (const nlohmann::json& entry : result.at(name)) {
+    fmt::print("  {} waits for {}\n", GetRangeFields(entry).value_or(KeyRange()).ToString(),
+               FormatCell(entry, "waiting_for"));
+  }
+  if (!result.value(name + "_complete", true)) fmt::print("  (later keys were not searched)\n");
+}
+
+}  // namespace rpstore

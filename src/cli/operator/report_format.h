@@ -1,0 +1,19 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include <string>
+#include <vector>
+
+namespace rpstore {
+
+// Prints the fields `columns` of the objects `rows` as an aligned table. Sizes (fields ending in
+// "_bytes") get a unit, and control characters are escaped.
+void PrintJsonTable(const nlohmann::json& rows, const std::vector<std::string>& columns);
+
+// Prints the array `name` of `result`, whose elements are ranges, below `heading` unless it is
+// empty.
+void PrintRangeList(const nlohmann::json& result, const std::string& name,
+                    const std::string& heading);
+
+}  // namespace rpstore

@@ -1,0 +1,153 @@
+// Runs one node on each event loop. The nodes share a port and a host id, and nothing else.
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+#include <cstdlib>
+#include <thread>
+#include <utility>
+
+#include "base/error.h"
+#include "cli/operator/server_flags.h"
+#include "runtime/event_loop.h"
+#include "runtime/posix_file_system.h"
+#include "server/node.h"
+
+namespace rpstore {
+namespace {
+
+std::string GetLoopDirectory(const ServerFlags& flags, std::size_t index) {
+  return index == 0 ? flags.data_directory
+                    : fmt::format("{}/thread-{}", flags.data_directory, index);
+}
+
+NodeOptions MakeNodeOptions(const ServerFlags& flags, std::size_t index, HostId host) {
+  const std::string suffix = index == 0 ? "" : fmt::format("/{}", index);
+  NodeOptions options{.data_directory = GetLoopDirectory(flags, index),
+                      .runtime_directory = flags.runtime_directory,
+                      .listen_address = flags.listen_address + suffix,
+                      .advertise_address = flags.advertise_address + suffix,
+                      .join_addresses = flags.join_addresses,
+                      .zone = flags.zone,
+                      .http_address = flags.http_address,
+                      .host = host};
+  if (index > 0) options.join_addresses.push_back(flags.advertise_address);
+  options.SetMemoryLimit(flags.memory_limit.bytes / flags.thread_count);
+  return options;
+}
+
+Status CheckDirectories(const ServerFlags& flags) {
+  FileSystem& file_system = GetPosixFileSystem();
+  const std::string surplus_directory = GetLoopDirectory(flags, flags.thread_count);
+  if (file_system.ListDirectory(surplus_directory)) {
+    return MakeStatus(StatusCode::kInvalidArgument,
+                      "--threads {} would abandon the replicas in {}; to use fewer threads, remove "
+                      "the node and start it with an empty directory",
+                      flags.thread_count, surplus_directory);
+  }
+  // The witness vouches for the disk, so no other user may control its directory.
+  RP_RETURN_IF_ERROR(file_system.CreateDirectories(flags.runtime_directory));
+  struct stat attributes {};
+  if (lstat(flags.runtime_directory.c_str(), &attributes) != 0 ||
+      (attributes.st_uid != geteuid() && attributes.st_uid != 0)) {
+    return MakeStatus(StatusCode::kInvalidArgument, "--runtime-dir {} belongs to another user",
+                      flags.runtime_directory);
+  }
+  return Status::Ok();
+}
+
+void ConfigureProcess() {
+  std::signal(SIGPIPE, SIG_IGN);  // A closed log pipe must not stop the node.
+  rlimit descriptors{};
+  RP_CHECK(getrlimit(RLIMIT_NOFILE, &descriptors) == 0);
+  descriptors.rlim_cur = descriptors.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &descriptors);
+}
+
+Status WritePidFile(const std::string& path) {
+  const auto file = GetPosixFileSystem().OpenFile(path, OpenMode::kCreateOrTruncate);
+  return file ? (*file)->Write(0, fmt::format("{}\n", getpid())) : file.error();
+}
+
+class ServerProcess {
+ public:
+  Status Start(const ServerFlags& flags) {
+    auto loops = EventLoop::CreateGroup({.tls_directory = flags.tls_directory}, flags.thread_count);
+    if (!loops) return loops.error();
+    loops_ = std::move(*loops);
+    HostId host{};
+    for (std::size_t index = 0; index < loops_.size(); ++index) {
+      auto node = Node::Start(*loops_[index], MakeNodeOptions(flags, index, host));
+      if (!node) return node.error();
+      host = nodes_.emplace_back(std::move(*node))->context().membership.self().host;
+    }
+    loops_.front()->SetTerminationHandler([this] { BeginShutdown(); });
+    return Status::Ok();
+  }
+
+  // Returns after SIGTERM or SIGINT, once every leadership has been handed over.
+  void Run() {
+    std::vector<std::jthread> threads;
+    for (std::size_t index = 1; index < loops_.size(); ++index) {
+      threads.emplace_back([this, index] {
+        pthread_setname_np(pthread_self(), fmt::format("rpstore-loop{}", index).c_str());
+        loops_[index]->Run();
+      });
+    }
+    loops_.front()->Run();
+  }
+
+ private:
+  void BeginShutdown() {
+    if (std::exchange(shutting_down_, true)) return StopLoops();
+    spdlog::info("shutting down: handing leaderships over; a second signal stops at once");
+    for (std::size_t index = 0; index < loops_.size(); ++index) {
+      loops_[index]->Post([this, index] {
+        nodes_[index]->lifecycle().PrepareShutdown([this] {
+          if (++prepared_count_ == loops_.size()) StopLoops();
+        });
+      });
+    }
+  }
+
+  void StopLoops() {
+    for (const auto& loop : loops_) loop->Stop();
+  }
+
+  std::vector<std::unique_ptr<EventLoop>> loops_;
+  std::vector<std::unique_ptr<Node>> nodes_;  // By loop index.
+  bool shutting_down_ = false;                // Confined to the first loop.
+  std::atomic<std::size_t> prepared_count_ = 0;
+};
+
+Status RunServer(const ServerFlags& flags) {
+  RP_RETURN_IF_ERROR(CheckDirectories(flags));
+  ConfigureProcess();
+  ServerProcess server;
+  RP_RETURN_IF_ERROR(server.Start(flags));
+  if (!flags.pid_path.empty()) RP_RETURN_IF_ERROR(WritePidFile(flags.pid_path));
+  server.Run();
+  if (!flags.pid_path.empty()) unlink(flags.pid_path.c_str());
+  spdlog::info("stopped");
+  // Destructors would release the directory lock while a worker may still write, and would wait
+  // for a hung disk. Every acknowledged write is already durable.
+  std::_Exit(EXIT_SUCCESS);
+}
+
+const CommandRegistration kRegistration([](Command& root) {
+  Command command = root.AddSubcommand("server", "Run a node");
+  auto flags = std::make_shared<ServerFlags>();
+  flags->AddTo(command);
+  command.SetAction([flags, command] {
+    RP_RETURN_IF_ERROR(flags->Resolve(command));
+    return RunServer(*flags);
+  });
+});
+
+}  // namespace
+}  // namespace rpstore

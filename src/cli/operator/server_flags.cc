@@ -1,0 +1,177 @@
+#include "cli/operator/server_flags.h"
+
+#include <toml++/toml.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/units.h"
+#include "cli/connection_flags.h"
+#include "runtime/address.h"
+#include "runtime/tls/tls_context.h"
+
+namespace rpstore {
+namespace {
+
+constexpr std::uint64_t kMaxThreads = 64;
+constexpr std::uint64_t kMinMemoryPerThreadBytes = std::uint64_t{32} << 20;
+
+struct OptionDefinition {
+  std::string name;
+  Command::Target target;
+  std::string help;
+};
+
+std::vector<OptionDefinition> ListOptions(ServerFlags& flags) {
+  return {
+      {"--data-dir", &flags.data_directory, "Directory of this node's data (required)"},
+      {"--listen", &flags.listen_address, "HOST:PORT for clients and other nodes"},
+      {"--join", &flags.join_addresses, "HOST:PORT,... of any nodes, which may include this one"},
+      {"--advertise", &flags.advertise_address, "HOST:PORT at which others reach this node"},
+      {"--zone", &flags.zone, "Failure domain; replicas are placed in different zones"},
+      {"--http", &flags.http_address, "HOST:PORT for the HTTP API, metrics and dashboard"},
+      {"--runtime-dir", &flags.runtime_directory, "Directory on tmpfs for the restart witness"},
+      {"--memory-limit", &flags.memory_limit, "Memory budget of the process"},
+      {"--threads", &flags.thread_count, "Event loops; use one for each core"},
+      {"--tls-dir", &flags.tls_directory, "Directory from `rpstore cert issue --role node`"},
+      {"--pid-file", &flags.pid_path, "File that receives the process id once the node listens"},
+  };
+}
+
+// Stores a TOML value in an option's target.
+struct TomlAssigner {
+  Status operator()(std::string* target) const { return Assign<std::string>(target, "a string"); }
+  Status operator()(bool* target) const { return Assign<bool>(target, "true or false"); }
+
+  Status operator()(std::uint64_t* target) const {
+    if (value.value_or(std::int64_t{0}) < 0) return MakeTypeError("a positive integer");
+    return Assign<std::int64_t>(target, "an integer");
+  }
+
+  Status operator()(ByteSize* target) const {
+    if (value.is_integer()) return (*this)(&target->bytes);
+    const Result<std::uint64_t> size = ParseSize(value.value_or(std::string()));
+    if (size) target->bytes = *size;
+    return size ? Status::Ok() : size.error();
+  }
+
+  Status operator()(std::vector<std::string>* target) const {
+    if (!value.is_array()) return MakeTypeError("an array of strings");
+    for (const toml::node& element : *value.as_array()) {
+      RP_RETURN_IF_ERROR(TomlAssigner{element}(&target->emplace_back()));
+    }
+    return Status::Ok();
+  }
+
+  Status operator()(const void* /*target*/) const { return MakeTypeError("no such key"); }
+
+  template <typename TomlType, typename Target>
+  Status Assign(Target* target, const char* expected) const {
+    const std::optional<TomlType> parsed = value.value_exact<TomlType>();
+    if (parsed) *target = *parsed;
+    return parsed ? Status::Ok() : MakeTypeError(expected);
+  }
+
+  static Status MakeTypeError(const char* expected) {
+    return MakeStatus(StatusCode::kInvalidArgument, "expected {}", expected);
+  }
+
+  const toml::node& value;
+};
+
+Status AssignOption(ServerFlags& flags, const std::string& name, const toml::node& value) {
+  if (name == "--insecure") return TomlAssigner{value}(&flags.insecure);
+  for (const OptionDefinition& option : ListOptions(flags)) {
+    if (option.name == name) return std::visit(TomlAssigner{value}, option.target);
+  }
+  return {StatusCode::kInvalidArgument, "unknown key; `rpstore server --help` lists the options"};
+}
+
+Status ReadConfigurationFile(const Command& command, ServerFlags& flags) {
+  toml::table table;
+  try {
+    table = toml::parse_file(flags.config_path);
+  } catch (const toml::parse_error& error) {
+    return MakeStatus(StatusCode::kInvalidArgument, "{}:{}: {}", flags.config_path,
+                      error.source().begin.line, error.description());
+  }
+  for (const auto& [key, value] : table) {
+    const std::string name = fmt::format("--{}", key.str());
+    ServerFlags validated;
+    RP_RETURN_IF_ERROR(AssignOption(validated, name, value)
+                           .AddContext(fmt::format("{}:{}: {}", flags.config_path,
+                                                   key.source().begin.line, key.str())));
+    if (!command.HasOption(name)) RP_RETURN_IF_ERROR(AssignOption(flags, name, value));
+  }
+  return Status::Ok();
+}
+
+Status ValidateListener(const ServerFlags& flags, const char* option, const std::string& text) {
+  const Result<NetworkAddress> address = ParseAddress(text);
+  if (!address) return address.error().AddContext(option);
+  if (address->IsLoopback() || flags.insecure || !flags.tls_directory.empty()) return Status::Ok();
+  return MakeStatus(StatusCode::kInvalidArgument,
+                    "{} {} is reachable from other machines: give --tls-dir, or --insecure to let "
+                    "anyone who can connect read and change all data",
+                    option, text);
+}
+
+Status ValidateAddresses(const ServerFlags& flags) {
+  RP_RETURN_IF_ERROR(ValidateListener(flags, "--listen", flags.listen_address));
+  if (!flags.http_address.empty()) {
+    RP_RETURN_IF_ERROR(ValidateListener(flags, "--http", flags.http_address));
+  }
+  for (const std::string& text : flags.join_addresses) {
+    const Result<NetworkAddress> address = ParseAddress(text);
+    if (!address) return address.error().AddContext("--join");
+  }
+  const Result<NetworkAddress> advertised = ParseAddress(flags.advertise_address);
+  if (!advertised) return advertised.error().AddContext("--advertise");
+  if (!advertised->IsWildcard() && advertised->loop_index == 0) return Status::Ok();
+  return MakeStatus(StatusCode::kInvalidArgument,
+                    "other nodes cannot connect to {}: give --advertise HOST:PORT",
+                    flags.advertise_address);
+}
+
+Status ValidateTls(const ServerFlags& flags) {
+  if (flags.tls_directory.empty()) return Status::Ok();
+  if (flags.insecure) return {StatusCode::kInvalidArgument, "--tls-dir excludes --insecure"};
+  const auto tls = TlsContext::Load(flags.tls_directory);
+  if (!tls) return tls.error();
+  if ((*tls)->role() == Role::kNode) return Status::Ok();
+  return MakeStatus(StatusCode::kInvalidArgument,
+                    "the certificate in {} has the role {}, but a server needs the role node",
+                    flags.tls_directory, GetRoleName((*tls)->role()));
+}
+
+}  // namespace
+
+ServerFlags::ServerFlags()
+    : runtime_directory(fmt::format("/dev/shm/rpstore-{}", geteuid())),
+      listen_address(fmt::format("127.0.0.1:{}", kDefaultPort)) {}
+
+void ServerFlags::AddTo(Command& command) {
+  for (const auto& [name, target, help] : ListOptions(*this)) command.AddOption(name, target, help);
+  command.AddFlag("--insecure", &insecure, "Allow plain TCP on an address other than loopback");
+  command.AddOption("--config", &config_path, "TOML file of these options; flags take precedence");
+}
+
+Status ServerFlags::Resolve(const Command& command) {
+  if (!config_path.empty()) RP_RETURN_IF_ERROR(ReadConfigurationFile(command, *this));
+  if (advertise_address.empty()) advertise_address = listen_address;
+  if (data_directory.empty()) return {StatusCode::kInvalidArgument, "--data-dir is required"};
+  if (thread_count < 1 || thread_count > kMaxThreads) {
+    return MakeStatus(StatusCode::kInvalidArgument, "--threads is {}; the limit is 1 to {}",
+                      thread_count, kMaxThreads);
+  }
+  if (memory_limit.bytes / thread_count < kMinMemoryPerThreadBytes) {
+    return MakeStatus(StatusCode::kInvalidArgument,
+                      "--memory-limit is {}; the minimum is {} for each thread",
+                      FormatSize(memory_limit.bytes), FormatSize(kMinMemoryPerThreadBytes));
+  }
+  RP_RETURN_IF_ERROR(ValidateTls(*this));
+  return ValidateAddresses(*this);
+}
+
+}  // namespace rpstore

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "cli/command.h"
+
+namespace rpstore {
+
+// The options of `rpstore server`. A key of the configuration file is an option without its dashes.
+struct ServerFlags {
+  ServerFlags();
+
+  void AddTo(Command& command);
+  // Takes the options that the command line did not give from the configuration file, then checks
+  // them all. Fails with kInvalidArgument.
+  Status Resolve(const Command& command);
+
+  std::string config_path;
+  std::string data_directory;
+  std::string runtime_directory;
+  std::string listen_address;
+  std::string advertise_address;  // Resolve defaults it to `listen_address`.
+  std::vector<std::string> join_addresses;
+  std::string zone;
+  std::string http_address;
+  ByteSize memory_limit{std::uint64_t{2} << 30};
+  std::uint64_t thread_count = 1;
+  std::string tls_directory;
+  bool insecure = false;
+  std::string pid_path;
+};
+
+}  // namespace rpstore

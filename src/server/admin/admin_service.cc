@@ -1,0 +1,133 @@
+#include "server/admin/admin_service.h"
+
+#include <algorithm>
+#include <array>
+#include <list>
+#include <string_view>
+#include <utility>
+
+#include "base/error.h"
+#include "server/admin/commands.h"
+#include "server/admin/node_report.h"
+
+namespace rpstore {
+namespace {
+
+constexpr std::size_t kMaxRunningCommands = 32;
+// Read-only commands cannot take the last slots, so dashboards never lock an operator out.
+constexpr std::size_t kMaxRunningInspections = 24;
+
+struct CommandDefinition {
+  std::string_view name;
+  void (*run)(const admin::InvocationPointer&);
+  bool read_only = false;
+  bool allowed_before_init = false;
+};
+
+constexpr std::array<CommandDefinition, 9> kCommands = {{
+    {.name = "status", .run = admin::RunStatus, .read_only = true, .allowed_before_init = true},
+    {.name = "buckets", .run = admin::RunBuckets, .read_only = true},
+    {.name = "config-get", .run = admin::RunConfigGet, .read_only = true},
+    {.name = "config-set", .run = admin::RunConfigSet},
+    {.name = "init", .run = admin::RunInit, .allowed_before_init = true},
+    {.name = "verify", .run = admin::RunVerify},
+    {.name = "node-drain", .run = admin::RunNodeDrain},
+    {.name = "node-remove", .run = admin::RunNodeRemove},
+    {.name = "node-safe-to-stop", .run = admin::RunNodeSafeToStop},
+}};
+
+class CommandDispatcher final : public AdminService {
+ public:
+  CommandDispatcher(NodeContext context, Lifecycle& lifecycle)
+      : context_(std::move(context)), lifecycle_(lifecycle) {
+    RegisterNodeReportHandler(context_);
+    for (const MessageType type : {MessageType::kInspect, MessageType::kAdminister}) {
+      context_.transport.SetHandler(type, [this, type](Incoming incoming) {
+        const Status status = DispatchRequest(incoming, type == MessageType::kInspect);
+        if (!status.ok()) context_.transport.ReplyError(incoming.reply_token, status);
+      });
+    }
+  }
+
+ private:
+  Status DispatchRequest(const Incoming& incoming, bool is_inspection) {
+    wire::AdminRequest request;
+    if (!incoming.ParseBody(request))
+      return {StatusCode::kInvalidArgument, "malformed AdminRequest"};
+    if (request.command() == "ping") {  // A client selects a responsive node with it.
+      SendResult(incoming.reply_token, "{}");
+      return Status::Ok();
+    }
+    const auto* command = std::find_if(kCommands.begin(), kCommands.end(), [&](const auto& entry) {
+      return entry.name == request.command();
+    });
+    if (command == kCommands.end()) {
+      return MakeStatus(StatusCode::kInvalidArgument, "unknown command \"{}\"", request.command());
+    }
+    if (is_inspection && !command->read_only) {
+      return MakeStatus(StatusCode::kPermissionDenied, "{} needs the role admin", command->name);
+    }
+    if (!command->allowed_before_init && context_.membership.cluster_id() == ClusterId{}) {
+      return {StatusCode::kUnavailable, "the cluster is not initialized: run `rpstore init`"};
+    }
+    if (step_timers_.size() >= (is_inspection ? kMaxRunningInspections : kMaxRunningCommands)) {
+      return MakeStatus(StatusCode::kOverloaded, "{} operator commands are running on this node",
+                        step_timers_.size());
+    }
+    Result<nlohmann::json> arguments = ParseArguments(request.arguments_json());
+    if (!arguments) return arguments.error();
+    // A tenth of the timeout is left for the reply to arrive.
+    const Duration timeout = std::chrono::milliseconds(request.timeout_ms());
+    RunCommand(*command, std::move(*arguments), timeout * 9 / 10, incoming.reply_token);
+    return Status::Ok();
+  }
+
+  static Result<nlohmann::json> ParseArguments(const std::string& text) {
+    constexpr std::size_t kMaxArgumentBytes = 16384;
+    if (text.empty()) return Result<nlohmann::json>(tl::in_place, nlohmann::json::object());
+    if (text.size() <= kMaxArgumentBytes) {
+      auto arguments = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+      if (arguments.is_object()) return Result<nlohmann::json>(tl::in_place, std::move(arguments));
+    }
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the arguments are not a JSON object of at most {} bytes", kMaxArgumentBytes);
+  }
+
+  void RunCommand(const CommandDefinition& command, nlohmann::json arguments, Duration timeout,
+                  ReplyToken token) {
+    const auto step_timer = step_timers_.emplace(step_timers_.end());
+    const auto send_reply = [this, step_timer, token](Result<std::string> result) {
+      step_timers_.erase(step_timer);
+      SendResult(token, std::move(result));
+    };
+    try {
+      command.run(std::make_shared<admin::Invocation>(
+          admin::Invocation{context_, lifecycle_, *step_timer, std::move(arguments),
+                            context_.runtime.Now() + timeout, guard_.Wrap(send_reply)}));
+    } catch (const nlohmann::json::exception& error) {
+      send_reply(MakeError(StatusCode::kInvalidArgument, "invalid arguments for {}: {}",
+                           command.name, error.what()));
+    }
+  }
+
+  void SendResult(ReplyToken token, Result<std::string> result) {
+    if (!result) return context_.transport.ReplyError(token, result.error());
+    wire::AdminReply reply;
+    reply.set_result_json(std::move(*result));
+    context_.transport.Reply(token, reply, {});
+  }
+
+  const NodeContext context_;
+  Lifecycle& lifecycle_;
+  std::list<std::unique_ptr<Timer>> step_timers_;  // One per running command.
+  CallbackGuard guard_;
+};
+
+}  // namespace
+
+std::unique_ptr<AdminService> AdminService::Start(const NodeContext& context,
+                                                  Lifecycle& lifecycle) {
+  return std::make_unique<CommandDispatcher>(context, lifecycle);
+}
+
+}  // namespace rpstore

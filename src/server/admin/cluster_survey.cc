@@ -1,0 +1,149 @@
+#include "server/admin/cluster_survey.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+#include <utility>
+
+#include "routing/wire_conversion.h"
+
+namespace rpstore {
+namespace {
+
+constexpr Duration kReportTimeout = std::chrono::seconds(2);
+// Gossip is only a hint, so a node that it calls down is asked too, but delays the survey less.
+constexpr Duration kDownNodeReportTimeout = std::chrono::milliseconds(250);
+
+bool HasQuorum(const wire::ReplicaReport& replica) {
+  return replica.leader() && replica.waiting_for().empty();
+}
+
+// Keeps the reports of the current voters, the most current first.
+void RankReplicas(GroupSurvey& group) {
+  std::erase_if(group.replicas, [&](const wire::ReplicaReport& replica) {
+    return std::none_of(group.route.members.begin(), group.route.members.end(),
+                        [&](const Peer& member) { return member.id == NodeId{replica.node()}; });
+  });
+  const auto get_rank = [](const wire::ReplicaReport& replica) {
+    return std::tuple(HasQuorum(replica), replica.applied_index(), replica.node());
+  };
+  std::sort(group.replicas.begin(), group.replicas.end(),
+            [&](const auto& left, const auto& right) { return get_rank(left) > get_rank(right); });
+}
+
+ClusterSurvey AssembleSurvey(const Membership& membership,
+                             std::map<NodeId, wire::NodeReport> reports) {
+  ClusterSurvey survey{membership.nodes(), std::move(reports)};
+  for (const auto& [group, route] : membership.groups()) survey.groups[group].route = route;
+  for (const auto& [node, report] : survey.reports) {
+    for (const wire::ReplicaReport& replica : report.replicas()) {
+      GroupSurvey& group = survey.groups[GroupId{replica.route().group()}];
+      MergeGroupRoute(group.route, FromWire(replica.route()));
+      group.replicas.push_back(replica);
+    }
+  }
+  for (auto& [id, group] : survey.groups) {
+    RankReplicas(group);
+    for (Peer& member : group.route.members) {
+      const auto node = survey.nodes.find(member.id);
+      if (node != survey.nodes.end()) member = node->second.peer;
+    }
+  }
+  std::erase_if(survey.groups, [&](const auto& entry) {
+    const wire::ReplicaReport& best = entry.second.GetBestReplica();
+    const bool has_started =
+        membership.groups().contains(entry.first) || best.leader() || best.bucket_count() > 0;
+    return !has_started || best.retired() || membership.IsGroupRetired(entry.first);
+  });
+  return survey;
+}
+
+}  // namespace
+
+const wire::ReplicaReport& GroupSurvey::GetBestReplica() const {
+  return replicas.empty() ? wire::ReplicaReport::default_instance() : replicas.front();
+}
+
+const wire::ReplicaReport* GroupSurvey::FindReplica(NodeId node) const {
+  for (const wire::ReplicaReport& replica : replicas) {
+    if (NodeId{replica.node()} == node) return &replica;
+  }
+  return nullptr;
+}
+
+std::vector<std::string> GroupSurvey::ListAddresses() const {
+  std::vector<std::string> addresses;
+  for (const Peer& member : route.members) {
+    addresses.insert(member.id == route.leader ? addresses.begin() : addresses.end(),
+                     member.address);
+  }
+  return addresses;
+}
+
+bool GroupSurvey::IsAvailable() const { return HasQuorum(GetBestReplica()); }
+
+bool GroupSurvey::IsHealthy(NodeId node) const {
+  const wire::ReplicaReport* replica = FindReplica(node);
+  const auto& lagging = GetBestReplica().lagging_members();
+  return replica != nullptr && replica->verified() &&
+         std::count(lagging.begin(), lagging.end(), ToInteger(node)) == 0;
+}
+
+bool GroupSurvey::IsUnderReplicated() const {
+  return std::count_if(route.members.begin(), route.members.end(),
+                       [this](const Peer& member) { return IsHealthy(member.id); }) < 3;
+}
+
+std::string GroupSurvey::DescribeWait() const {
+  std::vector<std::string> missing;
+  for (const Peer& member : route.members) {
+    if (FindReplica(member.id) != nullptr) continue;
+    missing.push_back(fmt::format("node {} at {}", FormatHexId(member.id), member.address));
+  }
+  if (!missing.empty()) return fmt::to_string(fmt::join(missing, ", "));
+  return GetBestReplica().waiting_for().empty() ? "an election" : GetBestReplica().waiting_for();
+}
+
+void CollectReports(const NodeContext& context,
+                    const std::map<NodeId, wire::NodeReportRequest>& requests,
+                    Callback<std::map<NodeId, wire::NodeReport>> done) {
+  struct Collection {
+    void FinishCall() {
+      if (--pending_count == 0) done(std::move(reports));
+    }
+
+    Callback<std::map<NodeId, wire::NodeReport>> done;
+    std::map<NodeId, wire::NodeReport> reports;
+    std::size_t pending_count = 1;
+  };
+  const auto collection = std::make_shared<Collection>(Collection{std::move(done)});
+  for (const auto& [id, node] : context.membership.nodes()) {
+    const auto request = requests.find(id);
+    if (request == requests.end()) continue;
+    ++collection->pending_count;
+    // The control lane usually has a connection already, but a bucket list can be large.
+    const Lane lane = request->second.max_buckets() > 0 ? Lane::kBulk : Lane::kControl;
+    context.transport.Call(node.peer, MessageType::kNodeReport, request->second, {lane},
+                           node.up ? kReportTimeout : kDownNodeReportTimeout,
+                           [collection](Result<Incoming> reply) {
+                             if (wire::NodeReport report; reply && reply->ParseBody(report)) {
+                               collection->reports[reply->sender] = std::move(report);
+                             }
+                             collection->FinishCall();
+                           });
+  }
+  collection->FinishCall();
+}
+
+void SurveyCluster(const NodeContext& context, Callback<ClusterSurvey> done,
+                   const wire::NodeReportRequest& request) {
+  std::map<NodeId, wire::NodeReportRequest> requests;
+  for (const auto& [id, node] : context.membership.nodes()) requests[id] = request;
+  CollectReports(context, requests, [&context, done = std::move(done)](auto reports) mutable {
+    done(AssembleSurvey(context.membership, std::move(reports)));
+  });
+}
+
+}  // namespace rpstore

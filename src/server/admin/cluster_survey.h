@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "server/admin/admin.pb.h"
+#include "server/node_context.h"
+
+namespace rpstore {
+
+// Returns `id` as operators see it: 16 hexadecimal digits.
+template <typename Id>
+std::string FormatHexId(Id id) {
+  return fmt::format("{:016x}", ToInteger(id));
+}
+
+// One group, as reported by those of its voters that answered.
+struct GroupSurvey {
+  GroupRoute route;
+  // The most current first: a leader with a quorum, then by applied index.
+  std::vector<wire::ReplicaReport> replicas;
+
+  // Returns the first of `replicas`, or an empty report.
+  const wire::ReplicaReport& GetBestReplica() const;
+  const wire::ReplicaReport* FindReplica(NodeId node) const;
+  // Returns the voters' addresses, leader first.
+  std::vector<std::string> ListAddresses() const;
+  bool IsAvailable() const;
+  // Whether `node` answered, is verified and is not lagging.
+  bool IsHealthy(NodeId node) const;
+  bool IsUnderReplicated() const;
+  // Says what an unavailable group waits for.
+  std::string DescribeWait() const;
+};
+
+// The gossiped view joined with a fresh report from every node that answered. The reports are not
+// one atomic snapshot.
+struct ClusterSurvey {
+  std::map<NodeId, NodeInfo> nodes;
+  std::map<NodeId, wire::NodeReport> reports;
+  std::map<GroupId, GroupSurvey> groups;  // Excludes retired groups.
+};
+
+// Sends each node its request, and passes the replies that arrive within two seconds to `done`.
+void CollectReports(const NodeContext& context,
+                    const std::map<NodeId, wire::NodeReportRequest>& requests,
+                    Callback<std::map<NodeId, wire::NodeReport>> done);
+
+// Sends `request` to every node.
+void SurveyCluster(const NodeContext& context, Callback<ClusterSurvey> done,
+                   const wire::NodeReportRequest& request = {});
+
+}  // namespace rpstore

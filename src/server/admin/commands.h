@@ -1,0 +1,46 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include <memory>
+
+#include "server/lifecycle/lifecycle.h"
+#include "server/node_context.h"
+
+namespace rpstore::admin {
+
+// One operator command in progress. Its callbacks share ownership of it. docs/operations.md
+// describes the arguments and results.
+struct Invocation {
+  // Runs `task` after `delay`, unless the node is destroyed first.
+  void ScheduleStep(Duration delay, Task task) const {
+    step_timer = context.runtime.Schedule(delay, std::move(task));
+  }
+
+  const NodeContext& context;
+  Lifecycle& lifecycle;
+  std::unique_ptr<Timer>& step_timer;   // Owned by the service.
+  nlohmann::json arguments;             // An object.
+  TimePoint deadline;                   // For the reply.
+  Callback<Result<std::string>> reply;  // Called exactly once, with JSON text.
+};
+using InvocationPointer = std::shared_ptr<Invocation>;
+
+// Text from other nodes, such as a zone name, need not be valid UTF-8.
+inline std::string FormatJson(const nlohmann::json& value) {
+  return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+// A command reads its arguments before it starts any work, and throws nlohmann::json::exception if
+// one is missing or has the wrong type.
+void RunInit(const InvocationPointer& invocation);
+void RunConfigGet(const InvocationPointer& invocation);
+void RunConfigSet(const InvocationPointer& invocation);
+void RunStatus(const InvocationPointer& invocation);
+void RunBuckets(const InvocationPointer& invocation);
+void RunVerify(const InvocationPointer& invocation);
+void RunNodeDrain(const InvocationPointer& invocation);
+void RunNodeRemove(const InvocationPointer& invocation);
+void RunNodeSafeToStop(const InvocationPointer& invocation);
+
+}  // namespace rpstore::admin

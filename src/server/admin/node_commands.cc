@@ -1,0 +1,192 @@
+// The commands take {"nodes": [ADDRESS or ID, ...]}, and act on every event loop of those hosts.
+// Drain and remove are idempotent and return at once: the caller repeats them until "done".
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "runtime/address.h"
+#include "server/admin/commands.h"
+#include "server/admin/unavailable_ranges.h"
+
+namespace rpstore::admin {
+namespace {
+
+using NodeSet = std::set<NodeId>;
+
+// A node that lost its disk shares its address with its successor. An address names the one that is
+// up if `prefer_up`, and otherwise those that are down.
+Result<NodeSet> ResolveNodes(const ClusterSurvey& survey, const std::vector<std::string>& names,
+                             bool prefer_up) {
+  NodeSet resolved;
+  for (const std::string& name : names) {
+    NodeSet preferred;
+    NodeSet others;
+    for (const auto& [id, node] : survey.nodes) {
+      if (GetHostAddress(node.peer.address) == GetHostAddress(name) ||
+          FormatHexId(node.host) == name || FormatHexId(id) == name) {
+        (survey.reports.contains(id) == prefer_up ? preferred : others).insert(id);
+      }
+    }
+    if (preferred.empty() && others.empty()) {
+      return MakeError(StatusCode::kNotFound,
+                       "no node has the address or id \"{}\"; `rpstore status` lists them", name);
+    }
+    resolved.merge(preferred.empty() ? others : preferred);
+  }
+  return resolved;
+}
+
+void SurveyNodes(const InvocationPointer& invocation, bool prefer_up,
+                 Callback<const ClusterSurvey&, const NodeSet&> then) {
+  auto names = invocation->arguments.at("nodes").get<std::vector<std::string>>();
+  SurveyCluster(invocation->context, [invocation, prefer_up, names = std::move(names),
+                                      then = std::move(then)](const ClusterSurvey& survey) mutable {
+    const Result<NodeSet> nodes = ResolveNodes(survey, names, prefer_up);
+    if (!nodes) return invocation->reply(MakeError(nodes.error()));
+    then(survey, *nodes);
+  });
+}
+
+std::vector<const GroupSurvey*> FindGroupsOn(const ClusterSurvey& survey, const NodeSet& nodes) {
+  std::vector<const GroupSurvey*> groups;
+  for (const auto& [id, group] : survey.groups) {
+    if (std::any_of(group.route.members.begin(), group.route.members.end(),
+                    [&](const Peer& member) { return nodes.contains(member.id); })) {
+      groups.push_back(&group);
+    }
+  }
+  return groups;
+}
+
+void SetMode(const Invocation& invocation, const NodeSet& nodes, NodeMode mode) {
+  for (const NodeId node : nodes) invocation.context.membership.PublishNodeMode(node, mode);
+}
+
+// Drains `nodes`, and gives them `final_mode` once they belong to no group.
+void DrainNodes(Invocation& invocation, const ClusterSurvey& survey, const NodeSet& nodes,
+                NodeMode final_mode) {
+  const std::size_t group_count = FindGroupsOn(survey, nodes).size();
+  std::set<HostId> remaining_hosts;
+  for (const auto& [id, node] : survey.nodes) {
+    if (!nodes.contains(id) && node.mode == NodeMode::kActive && survey.reports.contains(id)) {
+      remaining_hosts.insert(node.host);
+    }
+  }
+  if (group_count > 0 && remaining_hosts.size() < 3) {
+    return invocation.reply(MakeError(
+        StatusCode::kInvalidArgument,
+        "only {} other nodes are up and active, but three replicas need 3: add a node first",
+        remaining_hosts.size()));
+  }
+  SetMode(invocation, nodes, group_count == 0 ? final_mode : NodeMode::kDraining);
+  invocation.reply(FormatJson({{"done", group_count == 0}, {"groups", group_count}}));
+}
+
+// Two verified survivors hold every acknowledged write between them. Fewer may not.
+std::set<GroupId> FindGroupsAtRisk(const ClusterSurvey& survey, const NodeSet& dead_nodes) {
+  std::set<GroupId> groups;
+  for (const GroupSurvey* group : FindGroupsOn(survey, dead_nodes)) {
+    if (std::count_if(group->replicas.begin(), group->replicas.end(),
+                      [](const auto& replica) { return replica.verified(); }) < 2) {
+      groups.insert(group->replicas.empty() ? GroupId{} : group->route.group);
+    }
+  }
+  return groups;
+}
+
+Status MakeDataLossRefusal(const std::vector<UnavailableRange>& ranges) {
+  constexpr std::size_t kMaxListedRanges = 20;
+  std::string message = fmt::format(
+      "some groups have fewer than two verified replicas left, so acknowledged writes may be lost. "
+      "Restart the missing nodes, or repeat with --accept-data-loss. Affected ranges: {}",
+      ranges.size());
+  for (std::size_t index = 0; index < std::min(ranges.size(), kMaxListedRanges); ++index) {
+    message += "\n  " + ranges[index].range.ToString();
+  }
+  return {StatusCode::kInvalidArgument, message};
+}
+
+void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& survey,
+                      const NodeSet& nodes, bool accept_data_loss) {
+  for (const NodeId node : nodes) {
+    if (!survey.reports.contains(node)) continue;
+    return invocation->reply(MakeError(StatusCode::kInvalidArgument,
+                                       "{} is up: stop it first, or remove it without --dead",
+                                       survey.nodes.at(node).peer.address));
+  }
+  const std::set<GroupId> groups_at_risk = FindGroupsAtRisk(survey, nodes);
+  FindUnavailableRanges(invocation->context, survey, [=](UnavailableRanges affected) {
+    std::erase_if(affected.ranges,
+                  [&](const auto& range) { return !groups_at_risk.contains(range.group); });
+    if (!groups_at_risk.empty() && !accept_data_loss) {
+      return invocation->reply(MakeError(MakeDataLossRefusal(affected.ranges)));
+    }
+    for (const UnavailableRange& entry : affected.ranges) {
+      spdlog::warn("an operator accepted the loss of writes in {}", entry.range.ToString());
+    }
+    SetMode(*invocation, nodes,
+            accept_data_loss ? NodeMode::kDeadAcceptingDataLoss : NodeMode::kDead);
+    invocation->reply(FormatJson({{"done", true},
+                                  {"affected_ranges", affected.ranges},
+                                  {"affected_ranges_complete", affected.complete}}));
+  });
+}
+
+// Returns an empty string if `group` keeps a quorum without `nodes`.
+std::string FindStopObstacle(const GroupSurvey& group, const NodeSet& nodes) {
+  if (!group.IsAvailable()) return "waits for " + group.DescribeWait();
+  if (group.GetBestReplica().changing_members()) return "is changing its members";
+  std::size_t remaining_count = 0;
+  for (const Peer& member : group.route.members) {
+    if (nodes.contains(member.id)) continue;
+    if (!group.IsHealthy(member.id))
+      return "has a replica that is down or behind on " + member.address;
+    ++remaining_count;
+  }
+  return remaining_count < 2 ? "would have fewer than two replicas" : "";
+}
+
+}  // namespace
+
+void RunNodeDrain(const InvocationPointer& invocation) {
+  const bool cancel = invocation->arguments.value("cancel", false);
+  SurveyNodes(invocation, /*prefer_up=*/true, [=](const auto& survey, const NodeSet& nodes) {
+    if (!cancel) return DrainNodes(*invocation, survey, nodes, NodeMode::kDraining);
+    for (const NodeId node : nodes) {
+      if (survey.nodes.at(node).mode < NodeMode::kRemoved) continue;
+      return invocation->reply(
+          MakeError(StatusCode::kInvalidArgument,
+                    "{} was removed: it can rejoin with an empty data directory",
+                    survey.nodes.at(node).peer.address));
+    }
+    SetMode(*invocation, nodes, NodeMode::kActive);
+    invocation->reply(FormatJson({{"done", true}}));
+  });
+}
+
+void RunNodeRemove(const InvocationPointer& invocation) {
+  const bool dead = invocation->arguments.value("dead", false);
+  const bool accept_data_loss = invocation->arguments.value("accept_data_loss", false);
+  SurveyNodes(invocation, /*prefer_up=*/!dead, [=](const auto& survey, const NodeSet& nodes) {
+    if (dead) return DeclareNodesDead(invocation, survey, nodes, accept_data_loss);
+    DrainNodes(*invocation, survey, nodes, NodeMode::kRemoved);
+  });
+}
+
+void RunNodeSafeToStop(const InvocationPointer& invocation) {
+  SurveyNodes(invocation, /*prefer_up=*/true, [=](const auto& survey, const NodeSet& nodes) {
+    std::vector<std::string> reasons;
+    for (const GroupSurvey* group : FindGroupsOn(survey, nodes)) {
+      const std::string obstacle = FindStopObstacle(*group, nodes);
+      if (obstacle.empty()) continue;
+      reasons.push_back(fmt::format("group {} {}", FormatHexId(group->route.group), obstacle));
+    }
+    invocation->reply(FormatJson({{"safe", reasons.empty()}, {"reasons", reasons}}));
+  });
+}
+
+}  // namespace rpstore::admin

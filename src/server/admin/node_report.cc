@@ -1,0 +1,123 @@
+#include "server/admin/node_report.h"
+
+#include <algorithm>
+
+#include "protocol/frame.h"
+#include "routing/wire_conversion.h"
+#include "server/admin/admin.pb.h"
+
+namespace rpstore {
+namespace {
+
+// Keeps a report with the longest keys, for dozens of groups, below the frame limit.
+constexpr std::size_t kMaxKeyBytesPerGroup = std::size_t{512} << 10;
+
+void DescribeReplica(const Replica& replica, NodeId self, wire::ReplicaReport& report) {
+  const ReplicaStatus status = replica.GetStatus();
+  ToWire(replica.GetRoute(), *report.mutable_route());
+  report.set_node(ToInteger(self));
+  report.set_leader(replica.IsLeader());
+  report.set_verified(status.verified);
+  report.set_changing_members(status.changing_members);
+  report.set_applied_index(ToInteger(status.applied.index));
+  report.set_waiting_for(status.waiting_for);
+  for (const MemberStatus& member : status.members) {
+    if (replica.IsLeader() && member.peer.id != self && !member.caught_up) {
+      report.add_lagging_members(ToInteger(member.peer.id));
+    }
+  }
+}
+
+void DescribeData(const BucketGroup& group, wire::ReplicaReport& report) {
+  const GroupCounters counters = group.GetCounters();
+  report.set_retired(group.IsRetired());
+  report.set_bucket_count(group.GetBucketCount());
+  report.set_disk_bytes(group.GetDiskBytes());
+  report.set_writes_per_second(group.GetWritesPerSecond());
+  report.set_splits(counters.splits);
+  report.set_merges(counters.merges);
+  report.set_handoffs(counters.handoffs);
+  report.set_moved_bytes(counters.moved_bytes);
+  report.set_ingested_bytes(counters.ingested_bytes);
+}
+
+void DescribeBuckets(const BucketGroup& group, const wire::NodeReportRequest& request,
+                     wire::ReplicaReport& report) {
+  const KeyRange range = FromWire(request.bucket_range());
+  const auto descriptors = group.ListBuckets(range, request.max_buckets() + 1, /*reverse=*/false);
+  if (descriptors.empty()) return;
+  std::size_t key_bytes = 0;
+  for (const BucketStats& stats :
+       group.ListBucketStats({range.low, descriptors.back().range.high})) {
+    if (report.buckets_size() >= static_cast<int>(request.max_buckets()) ||
+        key_bytes > kMaxKeyBytesPerGroup) {
+      return report.set_has_more_buckets(true);
+    }
+    key_bytes += stats.descriptor.range.low.size() + stats.descriptor.range.high.size();
+    wire::BucketReport& bucket = *report.add_buckets();
+    ToWire(stats.descriptor.range, *bucket.mutable_range());
+    bucket.set_epoch(ToInteger(stats.descriptor.epoch));
+    bucket.set_size_bytes(stats.size_bytes);
+    bucket.set_writes_per_second(stats.writes_per_second);
+    bucket.set_in_handoff(stats.in_handoff);
+  }
+}
+
+void DescribeHash(const BucketGroup& group, std::uint64_t hash_id, wire::ReplicaReport& report) {
+  const std::optional<Result<std::uint64_t>> hash = group.GetHash(hash_id);
+  if (hash && *hash) report.set_hash(**hash);
+  if (hash && !*hash) report.set_hash_error(EncodeStatus(hash->error()));
+}
+
+wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportRequest& request) {
+  const NodeInfo& self = context.membership.self();
+  wire::NodeReport report;
+  report.set_connections(context.transport.GetStats().open_connections);
+  report.set_messages_received(context.transport.GetStats().messages_received);
+  report.set_disk_available_bytes(self.load.disk_available_bytes);
+  report.set_data_bytes(self.load.data_bytes);
+  report.set_reads_per_second(self.load.reads_per_second);
+  const auto& selection = request.groups();
+  for (const Replica* replica : context.groups.ListReplicas()) {
+    if (!selection.empty() &&
+        std::count(selection.begin(), selection.end(), ToInteger(replica->group())) == 0) {
+      continue;
+    }
+    const BucketGroup* group = context.buckets.FindGroup(replica->group());
+    if (group == nullptr) continue;  // Still opening.
+    wire::ReplicaReport& entry = *report.add_replicas();
+    DescribeReplica(*replica, self.peer.id, entry);
+    DescribeData(*group, entry);
+    if (request.max_buckets() > 0) DescribeBuckets(*group, request, entry);
+    if (request.hash_id() != 0) DescribeHash(*group, request.hash_id(), entry);
+  }
+  return report;
+}
+
+void StartHash(const NodeContext& context, const wire::NodeReportRequest& request,
+               ReplyToken token) {
+  const auto reply = [&transport = context.transport, token](const Status& status) {
+    if (!status.ok()) return transport.ReplyError(token, status);
+    transport.Reply(token, wire::NodeReport(), {});
+  };
+  BucketGroup* group =
+      request.groups().empty() ? nullptr : context.buckets.FindGroup(GroupId{request.groups(0)});
+  if (group == nullptr) return reply({StatusCode::kNotLeader, "the node has no such replica"});
+  group->StartHash(request.hash_id(), reply);
+}
+
+}  // namespace
+
+void RegisterNodeReportHandler(const NodeContext& context) {
+  context.transport.SetHandler(MessageType::kNodeReport, [&context](Incoming incoming) {
+    wire::NodeReportRequest request;
+    if (!incoming.ParseBody(request)) {
+      return context.transport.ReplyError(
+          incoming.reply_token, {StatusCode::kInvalidArgument, "malformed NodeReportRequest"});
+    }
+    if (request.start_hash()) return StartHash(context, request, incoming.reply_token);
+    context.transport.Reply(incoming.reply_token, BuildReport(context, request), {});
+  });
+}
+
+}  // namespace rpstore

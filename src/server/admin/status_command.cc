@@ -1,0 +1,137 @@
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <utility>
+
+#include "protocol/json_bytes.h"
+#include "runtime/address.h"
+#include "server/admin/bucket_listing.h"
+#include "server/admin/commands.h"
+#include "server/admin/unavailable_ranges.h"
+
+namespace rpstore::admin {
+namespace {
+
+using nlohmann::json;
+
+// Indexed by NodeMode.
+constexpr std::array kModeNames = {"active", "draining", "removed", "dead", "dead"};
+
+void AddToField(json& object, const char* name, std::uint64_t amount) {
+  object[name] = object.value(name, std::uint64_t{0}) + amount;
+}
+
+void AddGroups(const ClusterSurvey& survey, json& status) {
+  const auto add_totals = [&status](const wire::ReplicaReport& replica) {
+    AddToField(status, "buckets", replica.bucket_count());
+    AddToField(status, "splits", replica.splits());
+    AddToField(status, "merges", replica.merges());
+    AddToField(status, "handoffs", replica.handoffs());
+    AddToField(status, "moved_bytes", replica.moved_bytes());
+    AddToField(status, "ingested_bytes", replica.ingested_bytes());
+    AddToField(status, "writes_per_second", std::llround(replica.writes_per_second()));
+  };
+  add_totals({});
+  status["groups"] = survey.groups.size();
+  status["groups_unavailable"] = status["groups_under_replicated"] = 0;
+  json& entries = status["group_details"] = json::array();
+  for (const auto& [id, group] : survey.groups) {
+    const wire::ReplicaReport& best = group.GetBestReplica();
+    add_totals(best);
+    AddToField(status, "groups_unavailable", group.IsAvailable() ? 0 : 1);
+    AddToField(status, "groups_under_replicated", group.IsUnderReplicated() ? 1 : 0);
+    entries.push_back({{"id", FormatHexId(id)},
+                       {"replicas", group.ListAddresses()},
+                       {"term", ToInteger(group.route.term)},
+                       {"available", group.IsAvailable()},
+                       {"under_replicated", group.IsUnderReplicated()},
+                       {"changing_members", best.changing_members()},
+                       {"waiting_for", group.IsAvailable() ? "" : group.DescribeWait()},
+                       {"buckets", best.bucket_count()},
+                       {"disk_bytes", best.disk_bytes()},
+                       {"writes_per_second", std::llround(best.writes_per_second())}});
+  }
+}
+
+// Adds the figures of one event loop to the entry of its process.
+void AddEventLoop(const wire::NodeReport& report, std::size_t membership_count, json& host) {
+  std::uint64_t leader_count = 0;
+  std::uint64_t disk_bytes = 0;
+  double writes_per_second = 0;
+  for (const wire::ReplicaReport& replica : report.replicas()) {
+    leader_count += replica.leader() ? 1 : 0;
+    disk_bytes += replica.disk_bytes();
+    writes_per_second += replica.writes_per_second();
+  }
+  AddToField(host, "threads", 1);
+  AddToField(host, "groups", membership_count);
+  AddToField(host, "leaders", leader_count);
+  AddToField(host, "disk_bytes", disk_bytes);
+  AddToField(host, "data_bytes", report.data_bytes());
+  AddToField(host, "writes_per_second", std::llround(writes_per_second));
+  AddToField(host, "reads_per_second", report.reads_per_second());
+  AddToField(host, "connections", report.connections());
+  AddToField(host, "messages_received", report.messages_received());
+  host["disk_available_bytes"] = report.disk_available_bytes();
+}
+
+// To an operator a node is a process, so the event loops of one host share an entry.
+void AddNodes(const ClusterSurvey& survey, json& status) {
+  std::map<NodeId, std::size_t> membership_counts;
+  for (const auto& [id, group] : survey.groups) {
+    for (const Peer& member : group.route.members) ++membership_counts[member.id];
+  }
+  std::map<std::pair<std::string_view, HostId>, json> hosts;
+  for (const auto& [id, node] : survey.nodes) {
+    const auto report = survey.reports.find(id);
+    const bool up = report != survey.reports.end();
+    const bool has_departed =
+        !up && membership_counts[id] == 0 &&
+        (node.mode >= NodeMode::kRemoved || IsNodeSuperseded(survey.nodes, node));
+    if (has_departed) continue;
+    const std::string_view address = GetHostAddress(node.peer.address);
+    json& host = hosts[{address, node.host}];
+    host.update({{"id", FormatHexId(node.host)},
+                 {"address", address},
+                 {"zone", node.zone},
+                 {"http_address", node.http_address},
+                 {"mode", kModeNames.at(ToInteger(node.mode))},
+                 {"up", up && (host.is_null() || host["up"] == true)}});
+    AddEventLoop(up ? report->second : wire::NodeReport::default_instance(), membership_counts[id],
+                 host);
+  }
+  status["nodes_up"] = status["nodes_down"] = 0;
+  json& entries = status["nodes"] = json::array();
+  for (auto& [key, host] : hosts) {
+    AddToField(status, host["up"] == true ? "nodes_up" : "nodes_down", 1);
+    AddToField(status, "disk_bytes", host["disk_bytes"]);
+    entries.push_back(std::move(host));
+  }
+}
+
+json DescribeCluster(const Membership& membership, const ClusterSurvey& survey) {
+  json status = {{"initialized", membership.cluster_id() != ClusterId{}},
+                 {"cluster_id", FormatHexId(membership.cluster_id())},
+                 {"index_pages", membership.page_bounds().size()},
+                 {"settings", membership.settings().ListValues()}};
+  AddNodes(survey, status);
+  AddGroups(survey, status);
+  return status;
+}
+
+}  // namespace
+
+void RunStatus(const InvocationPointer& invocation) {
+  SurveyCluster(invocation->context, [invocation](ClusterSurvey survey) {
+    json status = DescribeCluster(invocation->context.membership, survey);
+    FindUnavailableRanges(
+        invocation->context, std::move(survey),
+        [invocation, status = std::move(status)](UnavailableRanges found) mutable {
+          status["unavailable_ranges"] = found.ranges;
+          status["unavailable_ranges_complete"] = found.complete;
+          invocation->reply(FormatJson(status));
+        });
+  });
+}
+
+}  // namespace rpstore::admin

@@ -1,0 +1,99 @@
+#include "server/admin/unavailable_ranges.h"
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include <memory>
+#include <set>
+#include <utility>
+
+#include "protocol/json_bytes.h"
+#include "server/admin/bucket_listing.h"
+
+namespace rpstore {
+namespace {
+
+constexpr std::size_t kMaxRanges = 5000;
+constexpr Duration kMaxSearchTime = std::chrono::seconds(1);
+constexpr std::size_t kMaxNamedAddresses = 12;
+
+struct RangeSearch {
+  void AddRange(KeyRange range, GroupId group) {
+    if (!found.ranges.empty() && found.ranges.back().group == group &&
+        found.ranges.back().range.high == range.low) {
+      found.ranges.back().range.high = std::move(range.high);
+    } else if (found.ranges.size() == kMaxRanges) {
+      found.complete = false;
+    } else {
+      found.ranges.push_back({std::move(range), group, waits[group]});
+    }
+  }
+
+  void AddPage(const BucketPage& page) {
+    std::map<std::string, BucketDescriptor> parts;
+    for (const BucketStats& bucket : page.buckets) {
+      parts[bucket.descriptor.range.low] = bucket.descriptor;
+    }
+    for (const KeyRange& gap : page.FindGaps()) parts[gap.low] = {gap};
+    for (const auto& [low, part] : parts) {
+      if (waits.contains(part.group)) AddRange(part.range.Intersect(page.range), part.group);
+    }
+  }
+
+  const NodeContext& context;
+  ClusterSurvey survey;
+  // What each unavailable group waits for. Group zero stands for those with no reachable replica.
+  std::map<GroupId, std::string> waits;
+  Callback<UnavailableRanges> done;
+  TimePoint deadline = context.runtime.Now() + kMaxSearchTime;
+  UnavailableRanges found;
+};
+
+void SearchFrom(const std::shared_ptr<RangeSearch>& search, const std::string& key) {
+  ListBucketPage(search->context, search->survey, {key, GetEndKey()}, kMaxBucketsPerPage,
+                 [search](const BucketPage& page) {
+                   search->AddPage(page);
+                   if (page.range.high != GetEndKey()) {
+                     search->found.complete &= search->context.runtime.Now() < search->deadline;
+                     if (search->found.complete) return SearchFrom(search, page.range.high);
+                   }
+                   search->done(std::move(search->found));
+                 });
+}
+
+}  // namespace
+
+void to_json(nlohmann::json& object, const UnavailableRange& range) {
+  object = {{"group", nullptr}, {"waiting_for", range.waiting_for}};
+  if (range.group != GroupId{}) object["group"] = FormatHexId(range.group);
+  SetRangeFields(object, range.range);
+}
+
+void FindUnavailableRanges(const NodeContext& context, ClusterSurvey survey,
+                           Callback<UnavailableRanges> done) {
+  std::map<GroupId, std::string> waits;
+  std::set<std::string> unreachable_addresses;
+  for (const auto& [id, group] : survey.groups) {
+    if (!group.IsAvailable()) waits[id] = group.DescribeWait();
+    if (!group.replicas.empty() || unreachable_addresses.size() >= kMaxNamedAddresses) continue;
+    for (const Peer& member : group.route.members) unreachable_addresses.insert(member.address);
+  }
+  // After a restart, a node knows of no group whose replicas have all stayed down.
+  for (const auto& [id, node] : survey.nodes) {
+    if (!survey.reports.contains(id) && survey.reports.size() + 3 <= survey.nodes.size() &&
+        unreachable_addresses.size() < kMaxNamedAddresses) {
+      unreachable_addresses.insert(node.peer.address);
+    }
+  }
+  if (unreachable_addresses.empty()) {
+    std::erase_if(survey.groups, [](const auto& entry) { return entry.second.IsAvailable(); });
+  } else {
+    // The keys of a group with no reachable replica are those that no other group owns.
+    waits[GroupId{}] = fmt::format("nodes among {}", fmt::join(unreachable_addresses, ", "));
+  }
+  SearchFrom(std::make_shared<RangeSearch>(
+                 RangeSearch{context, std::move(survey), std::move(waits), std::move(done)}),
+             "");
+}
+
+}  // namespace rpstore

@@ -1,0 +1,168 @@
+// Checks, online, that the replicas of each group hold the same data at one log position, and that
+// the buckets tile the key space.
+
+#include <fmt/format.h>
+
+#include <deque>
+#include <set>
+#include <utility>
+
+#include "protocol/frame.h"
+#include "server/admin/bucket_listing.h"
+#include "server/admin/commands.h"
+
+namespace rpstore::admin {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(200);
+// A handoff or an election causes anomalies that disappear. Only one that is seen this many times
+// in a row is reported.
+constexpr int kMaxAttempts = 15;
+
+class Verification : public std::enable_shared_from_this<Verification> {
+ public:
+  explicit Verification(InvocationPointer invocation)
+      : invocation_(std::move(invocation)), context_(invocation_->context) {
+    hash_request_.set_hash_id(context_.runtime.random()() | 1);
+  }
+
+  void Start() {
+    SurveyThen({}, [this] {
+      for (const auto& [id, group] : survey_.groups) unchecked_groups_[id] = {};
+      CheckHashes();
+    });
+  }
+
+ private:
+  struct GroupProgress {
+    bool hash_requested = false;
+    int failed_attempts = 0;
+  };
+
+  void SurveyThen(Duration delay, Task next_step) {
+    auto on_survey = [self = shared_from_this(),
+                      next_step = std::move(next_step)](ClusterSurvey survey) mutable {
+      self->survey_ = std::move(survey);
+      next_step();
+    };
+    invocation_->ScheduleStep(delay, [this, on_survey = std::move(on_survey)]() mutable {
+      if (!ReplyIfExpired()) SurveyCluster(context_, std::move(on_survey), hash_request_);
+    });
+  }
+
+  bool ReplyIfExpired() {
+    if (context_.runtime.Now() < invocation_->deadline) return false;
+    problems_.push_back(fmt::format("the timeout expired before the end, with {} groups unchecked",
+                                    unchecked_groups_.size()));
+    Reply();
+    return true;
+  }
+
+  void CheckHashes() {
+    for (auto entry = unchecked_groups_.begin(); entry != unchecked_groups_.end();) {
+      const auto group = survey_.groups.find(entry->first);  // Absent if it retired meanwhile.
+      const bool checked =
+          group == survey_.groups.end() || CheckGroup(group->second, entry->second);
+      entry = checked ? unchecked_groups_.erase(entry) : std::next(entry);
+    }
+    if (unchecked_groups_.empty()) return CheckTiling();
+    SurveyThen(kPollInterval, [this] { CheckHashes(); });
+  }
+
+  // Returns whether the check of `group` is finished.
+  bool CheckGroup(const GroupSurvey& group, GroupProgress& progress) {
+    if (!group.IsAvailable() || group.replicas.size() < group.route.members.size()) {
+      if (++progress.failed_attempts < kMaxAttempts) return false;
+      problems_.push_back(fmt::format("group {} cannot be checked: it waits for {}",
+                                      FormatHexId(group.route.group), group.DescribeWait()));
+      return true;
+    }
+    progress.failed_attempts = 0;
+    if (!std::exchange(progress.hash_requested, true)) RequestHash(group);
+    std::vector<std::string> descriptions;
+    bool agree = true;
+    for (const Peer& member : group.route.members) {
+      const wire::ReplicaReport& replica = *group.FindReplica(member.id);
+      if (!replica.has_hash() && !replica.has_hash_error()) return false;
+      agree &= replica.has_hash() && replica.hash() == group.GetBestReplica().hash();
+      descriptions.push_back(member.address + " has " +
+                             (replica.has_hash() ? fmt::format("hash {:016x}", replica.hash())
+                                                 : DecodeStatus(replica.hash_error()).ToString()));
+    }
+    if (!agree) {
+      problems_.push_back(fmt::format("the replicas of group {} differ: {}",
+                                      FormatHexId(group.route.group),
+                                      fmt::join(descriptions, "; ")));
+    }
+    return true;
+  }
+
+  void RequestHash(const GroupSurvey& group) {
+    wire::NodeReportRequest request = hash_request_;
+    request.add_groups(ToInteger(group.route.group));
+    request.set_start_hash(true);
+    CollectReports(context_, {{NodeId{group.GetBestReplica().node()}, request}},
+                   [self = shared_from_this(), id = group.route.group](const auto& reports) {
+                     const auto progress = self->unchecked_groups_.find(id);
+                     if (progress == self->unchecked_groups_.end()) return;
+                     progress->second.hash_requested = !reports.empty();
+                   });
+  }
+
+  // Each pass lists `unchecked_ranges_`, and the next pass lists the anomalies that it found.
+  void CheckTiling() {
+    if (unchecked_ranges_.empty()) return FinishPass();
+    if (ReplyIfExpired()) return;
+    ListBucketPage(context_, survey_, unchecked_ranges_.front(), kMaxBucketsPerPage,
+                   [self = shared_from_this()](const BucketPage& page) {
+                     self->CheckPage(page);
+                     self->invocation_->ScheduleStep({}, [self] { self->CheckTiling(); });
+                   });
+  }
+
+  void CheckPage(const BucketPage& page) {
+    if (pass_count_ == 0) bucket_count_ += page.buckets.size();
+    for (const KeyRange& gap : page.FindGaps()) anomalies_.emplace_back(gap, "no reachable owner");
+    for (const KeyRange& part : page.FindOverlaps()) anomalies_.emplace_back(part, "two owners");
+    unchecked_ranges_.front().low = page.range.high;
+    if (unchecked_ranges_.front().empty()) unchecked_ranges_.pop_front();
+  }
+
+  void FinishPass() {
+    const bool is_last_pass = anomalies_.empty() || ++pass_count_ == kMaxAttempts;
+    for (const auto& [range, description] : std::exchange(anomalies_, {})) {
+      unchecked_ranges_.push_back(range);
+      if (is_last_pass) problems_.push_back(range.ToString() + " has " + description);
+    }
+    if (is_last_pass) return Reply();
+    SurveyThen(kPollInterval, [this] { CheckTiling(); });
+  }
+
+  void Reply() {
+    constexpr std::size_t kMaxListedProblems = 1000;
+    problems_.resize(std::min(problems_.size(), kMaxListedProblems));
+    invocation_->reply(FormatJson({{"ok", problems_.empty()},
+                                   {"groups", survey_.groups.size()},
+                                   {"buckets", bucket_count_},
+                                   {"problems", problems_}}));
+  }
+
+  const InvocationPointer invocation_;
+  const NodeContext& context_;
+  wire::NodeReportRequest hash_request_;
+  ClusterSurvey survey_;
+  std::map<GroupId, GroupProgress> unchecked_groups_;
+  std::deque<KeyRange> unchecked_ranges_ = {KeyRange::All()};
+  std::vector<std::pair<KeyRange, const char*>> anomalies_;
+  int pass_count_ = 0;
+  std::size_t bucket_count_ = 0;
+  std::vector<std::string> problems_;
+};
+
+}  // namespace
+
+void RunVerify(const InvocationPointer& invocation) {
+  std::make_shared<Verification>(invocation)->Start();
+}
+
+}  // namespace rpstore::admin
