@@ -63,9 +63,8 @@ class BucketGroup {
 
   // Executes a validated request, and fills the reply's codes, message and server_time_us. Requests
   // of one loop iteration share a log entry. Mutations of a frozen or prepared range wait for the
-  // handoff's decision. `encoded` is the serialized `request`; neither is used after the call.
-  virtual void Write(const wire::WriteRequest& request, std::string_view encoded,
-                     Callback<wire::WriteReply&> done) = 0;
+  // handoff's decision. `request` is not used after the call.
+  virtual void Write(const wire::WriteRequest& request, Callback<wire::WriteReply&> done) = 0;
   // Passes a read barrier, then pins the owned parts of `intervals` (ascending and disjoint).
   virtual void PinIntervals(std::vector<KeyRange> intervals, Duration timeout,
                             Callback<Result<std::vector<PinnedInterval>>> done) = 0;

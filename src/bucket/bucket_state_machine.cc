@@ -161,7 +161,7 @@ double BucketStateMachine::GetWritesPerSecond() const {
   return write_rate_.GetRatePerSecond(host_.runtime.Now());
 }
 
-void BucketStateMachine::Write(const wire::WriteRequest& request, std::string_view /*encoded*/,
+void BucketStateMachine::Write(const wire::WriteRequest& request,
                                Callback<wire::WriteReply&> done) {
   if (leader_) return leader_->writes().Write(request, std::move(done));
   wire::WriteReply reply;

@@ -58,8 +58,7 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   GroupCounters GetCounters() const override { return state_.counters; }
   std::uint64_t GetDiskBytes() const override { return state_.store->GetDiskBytes(); }
   bool IsRetired() const override { return state_.retired; }
-  void Write(const wire::WriteRequest& request, std::string_view encoded,
-             Callback<wire::WriteReply&> done) override;
+  void Write(const wire::WriteRequest& request, Callback<wire::WriteReply&> done) override;
   void PinIntervals(std::vector<KeyRange> intervals, Duration timeout,
                     Callback<Result<std::vector<PinnedInterval>>> done) override;
   void ScrubRange(const KeyRange& range) override { state_.store->ScrubRange(range); }

@@ -53,12 +53,7 @@ Result<std::vector<std::shared_ptr<const ScanPiece>>> ExtractPieces(const wire::
     ScanPiece piece{.range = FromWire(message.range()), .group = GroupId{message.group()}};
     if (reply.header().forwards() == 0) piece.source = target;
     for (const wire::Run& run : message.runs()) {
-      piece.runs.push_back({.clip = FromWire(run.clip())});
-      for (const std::uint32_t block_size : run.block_sizes()) {
-        piece.runs.back().blocks.push_back(
-            attachment.GetSubslice(std::min(offset, attachment.size()), block_size));
-        offset += block_size;
-      }
+      piece.runs.push_back(FromWire(run, attachment, offset));
     }
     pieces.push_back(std::make_shared<const ScanPiece>(std::move(piece)));
   }

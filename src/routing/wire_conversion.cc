@@ -45,4 +45,18 @@ GroupRoute FromWire(const wire::Route& message) {
   return route;
 }
 
+void ToWire(const BlockRun& run, wire::Run& message) {
+  ToWire(run.clip, *message.mutable_clip());
+  for (const Slice& block : run.blocks) message.add_block_sizes(block.size());
+}
+
+BlockRun FromWire(const wire::Run& message, const Slice& attachment, std::size_t& offset) {
+  BlockRun run{.clip = FromWire(message.clip())};
+  for (const std::uint32_t block_size : message.block_sizes()) {
+    run.blocks.push_back(attachment.GetSubslice(std::min(offset, attachment.size()), block_size));
+    offset += block_size;
+  }
+  return run;
+}
+
 }  // namespace rpstore

@@ -86,15 +86,13 @@ void HandoffDriver::SendSnapshotChunk(const ReadResult& read) {
   ToWire(read.covered, *snapshot.mutable_covered());
   std::string payload;
   for (const BlockRun& run : read.runs) {
-    wire::Run& message = *snapshot.add_runs();
-    ToWire(run.clip, *message.mutable_clip());
+    ToWire(run, *snapshot.add_runs());
     for (const Slice& block : run.blocks) {
       if (const Result<BlockHeader> header = VerifyBlock(block.view()); !header) {
         context_.host.runtime.HitProbe("handoff.corrupt_block");
         context_.state.store->ScrubRange(read.covered);
         return Abort(header.error());
       }
-      message.add_block_sizes(block.size());
       payload.append(block.view());
     }
   }

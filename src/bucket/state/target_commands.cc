@@ -50,12 +50,7 @@ Status StageSnapshot(RecordStore& store, const KeyRange& range,
   std::vector<BlockRun> runs;
   std::size_t offset = 0;
   for (const wire::Run& message : snapshot.runs()) {
-    runs.push_back({FromWire(message.clip())});
-    for (const std::uint32_t size : message.block_sizes()) {
-      // A truncated block fails verification in ReplaceRange.
-      runs.back().blocks.push_back(payload.GetSubslice(offset, size));
-      offset += runs.back().blocks.back().size();
-    }
+    runs.push_back(FromWire(message, payload, offset));
   }
   return store.ReplaceRange(FromWire(snapshot.covered()).Intersect(range), runs);
 }

@@ -115,11 +115,9 @@ void ScanExecution::OnRead(const Part& part, Result<ReadResult> result) {
   piece.set_group(ToInteger(part.group));
   std::uint64_t size_bytes = 0;
   for (BlockRun& run : result->runs) {
-    wire::Run& message = *piece.add_runs();
-    ToWire(run.clip, *message.mutable_clip());
+    ToWire(run, *piece.add_runs());
     for (Slice& block : run.blocks) {
       size_bytes += block.size();
-      message.add_block_sizes(block.size());
       attachment_.push_back(std::move(block));
     }
   }

@@ -91,19 +91,16 @@ void WriteService::ExecuteWrite(const Incoming& incoming, BucketGroup& group) {
   const bool stale_image =
       forwards > 0 || bucket == nullptr || ToInteger(bucket->epoch) != request_.header().epoch();
   std::string last_key = request_.mutations_size() > 1 ? request_.mutations().rbegin()->key() : "";
-  group.Write(
-      request_, incoming.body.view(),
-      [this, token = incoming.reply_token, start_time = context_.runtime.Now(), forwards,
-       stale_image, first_key = first_key,
-       last_key = std::move(last_key)](wire::WriteReply& reply) {
-        if (stale_image || absl::c_any_of(reply.codes(), IsRoutingFailure)) {
-          reply.mutable_header()->set_forwards(forwards);
-          AddAdjustment({first_key, std::max(first_key, last_key) + '\0'}, *reply.mutable_header());
-        }
-        context_.transport.Reply(token, reply, {});
-        latency_.Observe(
-            std::chrono::duration<double>(context_.runtime.Now() - start_time).count());
-      });
+  group.Write(request_, [this, token = incoming.reply_token, start_time = context_.runtime.Now(),
+                         forwards, stale_image, first_key = first_key,
+                         last_key = std::move(last_key)](wire::WriteReply& reply) {
+    if (stale_image || absl::c_any_of(reply.codes(), IsRoutingFailure)) {
+      reply.mutable_header()->set_forwards(forwards);
+      AddAdjustment({first_key, std::max(first_key, last_key) + '\0'}, *reply.mutable_header());
+    }
+    context_.transport.Reply(token, reply, {});
+    latency_.Observe(std::chrono::duration<double>(context_.runtime.Now() - start_time).count());
+  });
 }
 
 void WriteService::AddAdjustment(const KeyRange& range, wire::ReplyHeader& header) {
