@@ -1,0 +1,1 @@
+rpstore_add_test(group rpstore_group rpstore_simulated_runtime)

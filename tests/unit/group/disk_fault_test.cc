@@ -1,0 +1,152 @@
+#include <gmock/gmock.h>
+
+#include "unit/group/toy_cluster.h"
+
+namespace rpstore {
+namespace {
+
+using GroupDiskTest = GroupFixture;
+
+TEST_F(GroupDiskTest, CrashedProcessRestartsVerifiedAndFormsAQuorum) {
+  a.machine->CutPower();
+  b.machine->Crash();
+  StartNode(b);
+  EXPECT_TRUE(Write("key", "new"));
+}
+
+TEST_F(GroupDiskTest, CheckpointsBoundTheWal) {
+  for (int count = 0; count < 5; ++count) OverflowLog();
+  EXPECT_LE(a.machine->disk().ListFiles("/wal/").size(), 10);
+  for (ToyNode* node : {&a, &b, &c}) RebootNode(*node);
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(Read(c, "key"), "old");
+}
+
+enum class DiskLoss { kOldCopy, kOldCopyWithWitness, kEmpty, kDamagedCheckpoint };
+
+class LostWriteTest : public GroupFixture, public testing::WithParamInterface<DiskLoss> {};
+
+TEST_P(LostWriteTest, ReplicaThatLostAWriteDoesNotHelpToElectALeaderWithoutIt) {
+  SimulatedDisk& disk = b.machine->disk();
+  const DiskImage old_image = disk.CopyImage();
+  IsolateNode(c);
+  ASSERT_TRUE(Write("key", "new"));
+  b.machine->Crash();
+  if (GetParam() == DiskLoss::kDamagedCheckpoint) {
+    ASSERT_TRUE(disk.FlipRandomBit("/checkpoint"));
+  } else {
+    disk.RestoreImage(GetParam() == DiskLoss::kEmpty ? DiskImage{} : old_image);
+  }
+  if (GetParam() == DiskLoss::kOldCopy) disk.RemoveMappedFiles();
+  world.network().HealAllLinks();
+  IsolateNode(a);
+  StartNode(b);
+
+  world.RunFor(10s);
+  EXPECT_EQ(FindLeader(), nullptr);
+  EXPECT_EQ(Read(c, "key"), "error: unavailable");
+  EXPECT_THAT(c.FindReplica()->GetStatus().waiting_for, testing::HasSubstr(a.peer.address));
+  world.network().HealAllLinks();
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(Read(b, "key"), "new");
+}
+
+INSTANTIATE_TEST_SUITE_P(DiskLosses, LostWriteTest,
+                         testing::Values(DiskLoss::kOldCopy, DiskLoss::kOldCopyWithWitness,
+                                         DiskLoss::kEmpty, DiskLoss::kDamagedCheckpoint));
+
+TEST(GroupPowerLossTest, SimultaneousPowerLossAtEveryFileOperationLosesNothing) {
+  std::uint64_t checkpoint_count = 0;
+  for (std::uint64_t operation_count = 1; operation_count <= 120; ++operation_count) {
+    SCOPED_TRACE(operation_count);
+    ToyCluster cluster(operation_count);
+    ASSERT_TRUE(cluster.FoundGroup().ok());
+    SimulatedMachine& machine = *cluster.nodes[operation_count % 2].machine;
+    machine.CutPowerAtFileOperation(operation_count);
+    const std::string value(12 << 10, 'v');
+    std::vector<std::string> acknowledged_keys;
+    for (int index = 0; machine.IsRunning(); ++index) {
+      const auto result = cluster.StartWrite(cluster.a, std::to_string(index), value);
+      std::ignore = cluster.world.RunUntil([&] { return !machine.IsRunning(); }, 30ms);
+      if (*result && (*result)->ok()) acknowledged_keys.push_back(std::to_string(index));
+    }
+    checkpoint_count += cluster.world.GetProbeCount("group.checkpoint_written");
+    for (ToyNode& node : cluster.nodes) cluster.RebootNode(node);
+    ASSERT_TRUE(cluster.WaitUntilConverged());
+    for (const std::string& key : acknowledged_keys) ASSERT_EQ(cluster.Read(cluster.c, key), value);
+  }
+  EXPECT_GT(checkpoint_count, 0);
+}
+
+TEST_F(GroupDiskTest, LeaderWithAHungDiskHandsOver) {
+  a.machine->disk().SetHung(true);
+  EXPECT_TRUE(Await(StartWrite(a, "key", "new")).ok());
+  ToyNode& leader = WaitForLeader(&a);
+  EXPECT_EQ(Read(leader, "key"), "new");
+  a.machine->disk().SetHung(false);
+  EXPECT_TRUE(WaitUntilConverged());
+}
+
+TEST_F(GroupDiskTest, ProposalsAreRefusedOnceTheBacklogReachesItsBound) {
+  for (ToyNode& node : nodes) node.machine->disk().SetHung(true);
+  const Slice command("key=" + std::string(1 << 20, 'v'));
+  Result<LogPosition> result;
+  for (int count = 0; count < 100 && result; ++count) result = a.FindReplica()->Propose(command);
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code(), StatusCode::kOverloaded);
+}
+
+TEST_F(GroupDiskTest, FullDisksRefuseWritesButServeReads) {
+  for (ToyNode& node : nodes) node.machine->disk().SetFull(true);
+  for (int count = 0; count < 30; ++count) {
+    StartWrite(a, "filler", std::string(8 << 10, 'v'));
+    world.RunFor(100ms);
+  }
+  EXPECT_EQ(Await(StartWrite(a, "key", "refused")).code(), StatusCode::kDiskFull);
+  EXPECT_EQ(Read(b, "key"), "old");
+  for (ToyNode& node : nodes) node.machine->disk().SetFull(false);
+  EXPECT_TRUE(Write("key", "new"));
+  EXPECT_TRUE(WaitUntilConverged());
+}
+
+TEST_F(GroupDiskTest, DamagedLeaderIsRepairedWhileAThirdReplicaIsDown) {
+  OverflowLog();
+  c.machine->CutPower();
+  const std::vector<std::string> damaged_files = a.machine->disk().ListFiles(".toy");
+  a.FindReplica()->ReportCorruption({StatusCode::kCorruption, "injected"});
+  EXPECT_EQ(Read(a, "key"), "error: unavailable");
+  EXPECT_TRUE(Write("other", "new"));
+  ASSERT_TRUE(world.RunUntil([&] { return a.IsVerified(); }));
+  EXPECT_EQ(Read(a, "key"), "old");
+  world.RunFor(1s);
+  EXPECT_THAT(a.machine->disk().ListFiles(damaged_files.at(0)), testing::IsEmpty());
+}
+
+TEST_F(GroupDiskTest, LastCopyIsKeptAndReopenedWhenEveryReplicaIsDamaged) {
+  OverflowLog();
+  ASSERT_TRUE(Write("key", "new"));
+  for (ToyNode* node : {&a, &b, &c}) {
+    node->FindReplica()->ReportCorruption({StatusCode::kCorruption, "injected"});
+  }
+  world.RunFor(10ms);
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(Read(b, "key"), "new");
+  EXPECT_EQ(world.GetProbeCount("group.damaged_state_reopened"), 3);
+  EXPECT_EQ(world.GetProbeCount("group.snapshot_replaces_replica"), 0);
+}
+
+TEST_F(GroupDiskTest, DamageInASnapshotSourceIsRepairedInsteadOfCopied) {
+  c.machine->Crash();
+  OverflowLog();
+  SimulatedDisk& disk = a.machine->disk();
+  for (const std::string& path : disk.ListFiles(".toy")) disk.FlipBit(path, 14);
+  StartNode(c);
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_GT(world.GetProbeCount("group.snapshot_file_damaged"), 0);
+  for (ToyNode* node : {&a, &b, &c}) RebootNode(*node);
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(world.GetProbeCount("group.corruption_reported"), 1);
+}
+
+}  // namespace
+}  // namespace rpstore

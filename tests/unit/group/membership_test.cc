@@ -1,0 +1,184 @@
+#include <gmock/gmock.h>
+
+#include "unit/group/toy_cluster.h"
+
+namespace rpstore {
+namespace {
+
+class GroupMembershipTest : public GroupFixture {
+ protected:
+  // Calls FenceMembers twice, since the first call may only ask the other survivor for its state.
+  Status FenceNodes(ToyNode& survivor, const std::vector<NodeId>& dead, bool accept_data_loss) {
+    std::ignore = survivor.FindReplica()->FenceMembers(dead, accept_data_loss);
+    world.RunFor(100ms);
+    return survivor.FindReplica()->FenceMembers(dead, accept_data_loss);
+  }
+};
+
+TEST(GroupFoundingTest, GroupThatCannotStartIsDeleted) {
+  ToyCluster cluster;
+  cluster.c.machine->CutPower();
+  EXPECT_EQ(cluster.FoundGroup().code(), StatusCode::kUnavailable);
+  cluster.world.RunFor(60s);
+  EXPECT_EQ(cluster.world.GetProbeCount("group.never_started"), 2);
+  for (const ToyNode& node : cluster.nodes) EXPECT_EQ(node.FindReplica(), nullptr);
+}
+
+TEST_F(GroupMembershipTest, IdleGroupKeepsItsFounderAsLeader) {
+  world.RunFor(10min);
+  EXPECT_EQ(FindLeader(), &a);
+  EXPECT_EQ(world.GetProbeCount("group.leader_elected"), 1);
+}
+
+TEST_F(GroupMembershipTest, FollowerThatMissedACheckpointCatchesUpFromTheLog) {
+  c.machine->Crash();
+  ASSERT_TRUE(Write("key", "new"));
+  ASSERT_TRUE(
+      world.RunUntil([&] { return world.GetProbeCount("group.checkpoint_written") >= 2; }, 2min));
+  world.RunFor(10s);
+  StartNode(c);
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(world.GetProbeCount("group.snapshot_replaces_replica"), 0);
+}
+
+TEST_F(GroupMembershipTest, SlowFollowerRestoresTheQuorumAfterLogTruncationAndASecondFailure) {
+  IsolateNode(c);
+  ASSERT_TRUE(Write("key", "new"));
+  OverflowLog();
+  a.machine->CutPower();
+  world.network().HealAllLinks();
+  EXPECT_TRUE(Write("other", "value"));
+  EXPECT_EQ(Read(c, "key"), "new");
+  EXPECT_EQ(world.GetProbeCount("group.snapshot_replaces_replica"), 1);
+}
+
+TEST_F(GroupMembershipTest, RateLimitedSnapshotOutlastsTheLogWithoutStartingOver) {
+  const std::string value(16 << 10, 'v');
+  for (int index = 0; index < 100; ++index) ASSERT_TRUE(Write(std::to_string(index), value));
+  OverflowLog();
+  ASSERT_TRUE(a.FindReplica()->ReplaceMember(c.peer.id, d.peer).ok());
+  int overflow_count = 0;
+  for (; !d.IsVerified() && overflow_count < 20; ++overflow_count) OverflowLog();
+  EXPECT_TRUE(d.IsVerified());
+  EXPECT_GE(overflow_count, 3);
+  EXPECT_GT(world.GetProbeCount("group.snapshot_extra_round"), 0);
+  EXPECT_EQ(world.GetProbeCount("group.snapshot_replaces_replica"), 0);
+}
+
+TEST_F(GroupMembershipTest, ReplacedLeaderDeletesItsFilesAndMayRejoin) {
+  OverflowLog();
+  ASSERT_TRUE(ReplaceMember(a, d));
+  ASSERT_TRUE(Write("key", "new"));
+  ASSERT_TRUE(WaitUntilConverged());
+  world.RunFor(1s);
+  EXPECT_THAT(a.machine->disk().ListFiles(".toy"), testing::IsEmpty());
+  RebootNode(a);
+  ASSERT_TRUE(ReplaceMember(b, a));
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(Read(a, "key"), "new");
+}
+
+TEST_F(GroupMembershipTest, UnreachableLearnerIsRemovedAndNobodyIsEvicted) {
+  d.machine->CutPower();
+  ASSERT_TRUE(a.FindReplica()->ReplaceMember(c.peer.id, d.peer).ok());
+  EXPECT_FALSE(a.FindReplica()->ReplaceMember(b.peer.id, e.peer).ok());
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_THAT(a.FindReplica()->GetRoute().members, testing::ElementsAre(a.peer, b.peer, c.peer));
+  EXPECT_EQ(world.GetProbeCount("group.learner_abandoned"), 1);
+}
+
+TEST_F(GroupMembershipTest, StaleLeaderCannotReviveTheGroupOnItsFormerMembers) {
+  a.machine->Pause();
+  IsolateNode(a);
+  WaitForLeader(&a);
+  ASSERT_TRUE(ReplaceMember(a, d) && ReplaceMember(b, e) && ReplaceMember(c, f));
+  world.RunFor(5s);
+  const std::uint64_t creation_count = world.GetProbeCount("group.replica_created");
+  world.network().HealAllLinks();
+  a.machine->Resume();
+  EXPECT_FALSE(Await(StartWrite(a, "key", "stale")).ok());
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(a.FindReplica(), nullptr);
+  EXPECT_EQ(world.GetProbeCount("group.replica_created"), creation_count);
+}
+
+TEST_F(GroupMembershipTest, ReplicaThatMissedTheRetirementDeletesItself) {
+  c.machine->Crash();
+  for (ToyNode* node : {&a, &b}) node->host->DeleteReplica(kGroup);
+  world.RunFor(1s);
+  StartNode(c);
+  world.RunFor(5s);
+  for (const ToyNode& node : nodes) EXPECT_EQ(node.FindReplica(), nullptr);
+}
+
+TEST_F(GroupMembershipTest, VerifiedSurvivorsFenceADeadNodeWithoutAcceptingDataLoss) {
+  a.machine->Pause();
+  ASSERT_TRUE(FenceNodes(b, {a.peer.id}, /*accept_data_loss=*/false).ok());
+  WaitForLeader(&a);
+  ASSERT_TRUE(Write("key", "new"));
+  a.machine->Resume();  // The operator was wrong.
+  EXPECT_FALSE(Await(StartWrite(a, "key", "stale")).ok());
+  EXPECT_EQ(Read(a, "key"), "error: unavailable");
+  ASSERT_TRUE(ReplaceMember(a, d));
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(Read(d, "key"), "new");
+}
+
+TEST_F(GroupMembershipTest, UnverifiedSurvivorMakesBothSurvivorsRequireAcceptDataLoss) {
+  a.machine->CutPower();
+  RebootNode(b);
+  ASSERT_FALSE(Write("key", "refused"));
+  for (ToyNode* survivor : {&b, &c}) {
+    EXPECT_THAT(FenceNodes(*survivor, {a.peer.id}, /*accept_data_loss=*/false).message(),
+                testing::HasSubstr("--accept-data-loss"));
+  }
+  ASSERT_TRUE(FenceNodes(c, {a.peer.id}, /*accept_data_loss=*/true).ok());
+  ASSERT_TRUE(ReplaceMember(a, d));
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(Read(d, "key"), "old");
+}
+
+TEST_F(GroupMembershipTest, OnlySurvivorRebuildsTheGroup) {
+  a.machine->CutPower();
+  b.machine->CutPower();
+  EXPECT_FALSE(FenceNodes(c, {a.peer.id, b.peer.id}, /*accept_data_loss=*/false).ok());
+  ASSERT_TRUE(FenceNodes(c, {a.peer.id, b.peer.id}, /*accept_data_loss=*/true).ok());
+  EXPECT_FALSE(Write("key", "stored once"));
+  EXPECT_EQ(Read(c, "key"), "old");
+  ASSERT_TRUE(ReplaceMember(a, d) && ReplaceMember(b, e));
+  EXPECT_TRUE(Write("key", "new"));
+  EXPECT_TRUE(WaitUntilConverged());
+}
+
+TEST(GroupReplacementTest, SurvivesAPowerLossOfAnyNodeAtEveryStep) {
+  for (const std::string_view step :
+       {"group.learner_proposed", "group.snapshot_opened", "group.snapshot_chunk_received",
+        "group.replica_created", "group.checkpoint_replaced", "group.verified",
+        "group.swap_proposed", "group.joint_applied", "group.replica_deleted"}) {
+    for (std::size_t index = 0; index < 4; ++index) {
+      SCOPED_TRACE(testing::Message() << step << ", node " << index);
+      ToyCluster cluster(index);
+      ASSERT_TRUE(cluster.FoundGroup().ok() && cluster.Write("key", "value"));
+      cluster.OverflowLog();
+      ToyNode& victim = cluster.nodes[index];
+      bool restarted = false;
+      cluster.world.SetProbeHook([&](SimulatedMachine&, std::string_view probe) {
+        if (probe != step || restarted || !victim.machine->IsRunning()) return;
+        victim.machine->CutPower();
+        cluster.world.ScheduleAction(1s, [&] {
+          cluster.StartNode(victim);
+          restarted = true;
+        });
+      });
+      cluster.a.machine->runtime().Post([&] {
+        EXPECT_TRUE(cluster.a.FindReplica()->ReplaceMember(cluster.c.peer.id, cluster.d.peer).ok());
+      });
+      ASSERT_TRUE(cluster.world.RunUntil([&] { return restarted; }));
+      ASSERT_TRUE(cluster.ReplaceMember(cluster.c, cluster.d) && cluster.WaitUntilConverged());
+      EXPECT_EQ(cluster.Read(cluster.d, "key"), "value");
+    }
+  }
+}
+
+}  // namespace
+}  // namespace rpstore

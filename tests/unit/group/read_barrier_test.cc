@@ -1,0 +1,128 @@
+#include "group/read_barriers.h"
+#include "unit/group/toy_cluster.h"
+
+namespace rpstore {
+namespace {
+
+using ReadBarrierTest = GroupFixture;
+
+TEST_F(ReadBarrierTest, EveryReplicaSeesAnAcknowledgedWriteAtOnce) {
+  for (ToyNode* reader : {&b, &c, &a}) {
+    ASSERT_TRUE(Write("key", reader->peer.address));
+    EXPECT_EQ(Read(*reader, "key"), reader->peer.address);
+  }
+}
+
+TEST_F(ReadBarrierTest, FollowersWaitForAWriteWhoseCommitOnlyTheDeadLeaderKnew) {
+  ASSERT_TRUE(Write("key", "new"));
+  a.machine->CutPower();
+  ASSERT_EQ(b.GetLocalValue("key"), "old");
+  ASSERT_EQ(c.GetLocalValue("key"), "old");
+  EXPECT_EQ(Read(b, "key"), "new");
+}
+
+TEST_F(ReadBarrierTest, ReadsOfOtherKeysNeedNoLeader) {
+  ASSERT_TRUE(Write("other", "new"));
+  a.machine->CutPower();
+  EXPECT_EQ(Read(b, "key"), "old");
+  EXPECT_EQ(FindLeader(), nullptr);
+}
+
+TEST_F(ReadBarrierTest, ReadDoesNotWaitForTheSyncOfAConcurrentWrite) {
+  for (ToyNode& node : nodes) node.machine->disk().SetHung(true);
+  const Future<Status> write = StartWrite(a, "key", "new");
+  world.RunFor(10ms);
+  for (ToyNode* reader : {&a, &b, &c}) EXPECT_EQ(Read(*reader, "key"), "old");
+  EXPECT_FALSE(write->has_value());
+}
+
+TEST_F(ReadBarrierTest, IsolatedReplicasServeNothing) {
+  IsolateNode(a);
+  EXPECT_EQ(Read(a, "key"), "error: unavailable");
+}
+
+TEST_F(ReadBarrierTest, ReplyFromAPeerThatCompactedTheWriteStillCoversIt) {
+  IsolateNode(c);
+  ASSERT_TRUE(Write("key", "new"));
+  OverflowLog();
+  world.network().HealLink(*b.machine, *c.machine);
+  EXPECT_EQ(Read(c, "key"), "error: unavailable");
+  world.network().HealAllLinks();
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(Read(c, "key"), "new");
+  EXPECT_EQ(world.GetProbeCount("group.snapshot_replaces_replica"), 1);
+}
+
+TEST_F(ReadBarrierTest, ReadCompletesInAnIdleGroupAfterItsAwaitedEntryIsTruncated) {
+  IsolateNode(a);
+  for (int count = 0; count < 10; ++count) StartWrite(a, "key", "uncommitted");
+  WaitForLeader(&a);
+  ASSERT_TRUE(world.RunUntil([&] { return !a.FindReplica()->IsLeader(); }));
+  // Without the answer of `c`, every quorum includes the answer that names a truncated entry.
+  SetBatchFilter([&](const ToyNode& from, const ToyNode&, const wire::GroupBatch& batch) {
+    return FrameFault{.drop = &from == &c && batch.control_messages_size() > 0};
+  });
+  const Future<std::string> read = StartRead(a, "key");
+  world.network().HealAllLinks();
+  EXPECT_EQ(Await(read), "old");
+}
+
+TEST_F(ReadBarrierTest, BarrierRestartsWhenTheConfigurationChanges) {
+  // `b` and `c` store the joint configuration, then miss a write that `a` and `d` commit.
+  const auto drop_entries_to_followers = [&](const ToyNode&, const ToyNode& to,
+                                             const wire::GroupBatch& batch) {
+    return FrameFault{.drop = (&to == &b || &to == &c) && batch.raft_messages_size() > 0};
+  };
+  world.SetProbeHook([&](SimulatedMachine& machine, std::string_view probe) {
+    if (probe == "group.joint_applied" && &machine == a.machine) {
+      SetBatchFilter(drop_entries_to_followers);
+      world.network().CutLink(*a.machine, *b.machine);
+      world.network().CutLink(*a.machine, *c.machine);
+    }
+  });
+  ASSERT_TRUE(ReplaceMember(c, d));
+  ASSERT_TRUE(Write("key", "new"));
+  const Future<std::string> read = StartRead(b, "key");
+  world.RunFor(50ms);
+  ASSERT_FALSE(read->has_value());
+  world.network().SetFrameFilter(nullptr);
+  world.network().HealLink(*a.machine, *b.machine);
+  EXPECT_EQ(Await(read), "new");
+  EXPECT_GT(world.GetProbeCount("group.barrier_restarted"), 0);
+}
+
+TEST_F(ReadBarrierTest, ResumedLeaderWithOldRepliesAndAFrozenClockServesNoStaleValue) {
+  for (ToyNode* peer : {&b, &c}) {
+    world.network().CutOneWayLink(*peer->machine, *a.machine, LinkCutMode::kHold);
+  }
+  StartRead(a, "key");
+  world.RunFor(10ms);
+  a.machine->Pause();
+  a.machine->FreezeClocks();
+  WaitForLeader(&a);
+  ASSERT_TRUE(Write("key", "new"));
+  a.machine->Resume();
+  ASSERT_TRUE(a.FindReplica()->IsLeader());
+  const Future<std::string> read = StartRead(a, "key");
+  world.network().HealAllLinks();
+  EXPECT_EQ(Await(read), "new");
+}
+
+TEST_F(ReadBarrierTest, ReadsAreNotStarvedWhileEveryEntrySuspends) {
+  Future<Status> last_write;
+  for (int count = 0; count < 100; ++count) last_write = StartWrite(a, "suspend", "value");
+  world.RunFor(20ms);
+  EXPECT_EQ(Read(a, "key"), "old");
+  EXPECT_FALSE(last_write->has_value());
+  EXPECT_TRUE(Await(last_write).ok());
+}
+
+TEST_F(ReadBarrierTest, PendingBarriersAreBounded) {
+  for (std::size_t count = 0; count < replication::ReadBarriers::kMaxPendingBarriers; ++count) {
+    StartRead(b, "key");
+  }
+  EXPECT_EQ(Read(b, "key"), "error: overloaded");
+}
+
+}  // namespace
+}  // namespace rpstore
