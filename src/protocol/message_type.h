@@ -34,7 +34,11 @@ enum class MessageType : std::uint8_t {
   kFindOwners = 65,
 
   // 80-95: server, group lifecycle and placement.
-  kCreateGroup = 80,
+  kDecideCluster = 80,
+  kCreateFirstBucket = 81,
+  kOfferReplica = 82,
+  kLeaveGroup = 83,
+  kOfferRange = 84,
 
   // 96-111: server, administration.
   kNodeReport = 96,

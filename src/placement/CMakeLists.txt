@@ -1,0 +1,1 @@
+rpstore_add_module(placement rpstore_membership rpstore_format)

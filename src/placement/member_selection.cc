@@ -1,0 +1,151 @@
+#include "placement/member_selection.h"
+
+#include <algorithm>
+#include <string_view>
+#include <tuple>
+#include <utility>
+
+#include "base/checksum.h"
+
+namespace rpstore::placement {
+namespace {
+
+// The width of the random term added to a candidate's membership count.
+constexpr double kRepairNoise = 4;
+constexpr double kBalancingNoise = 1;
+
+// Lower is better.
+struct CandidateRank {
+  std::size_t zone_conflicts = 0;
+  double memberships = 0;
+  bool operator<(const CandidateRank& other) const {
+    return std::tie(zone_conflicts, memberships) <
+           std::tie(other.zone_conflicts, other.memberships);
+  }
+};
+
+using NodeList = std::vector<const NodeInfo*>;
+
+NodeList ListRemainingMembers(const NodeMap& nodes, const std::vector<Peer>& members,
+                              NodeId leaving) {
+  NodeList remaining;
+  for (const Peer& member : members) {
+    const auto node = nodes.find(member.id);
+    if (member.id != leaving && node != nodes.end()) remaining.push_back(&node->second);
+  }
+  return remaining;
+}
+
+std::size_t CountZoneConflicts(const NodeInfo& node, const NodeList& members) {
+  return std::count_if(members.begin(), members.end(),
+                       [&node](const NodeInfo* member) { return member->zone == node.zone; });
+}
+
+// Returns the first of the best `candidates` that may join `members`, or nullptr.
+template <typename CountFunction>
+const NodeInfo* SelectBest(const NodeList& candidates, const NodeList& members,
+                           const Topology& topology, CountFunction adjust_count) {
+  const NodeInfo* best = nullptr;
+  CandidateRank best_rank;
+  for (const NodeInfo* node : candidates) {
+    const std::size_t count = topology.GetMembershipCount(node->peer.id);
+    const auto shares_host = [node](const NodeInfo* member) { return member->host == node->host; };
+    if (count >= kMaxMembershipsPerNode ||
+        std::any_of(members.begin(), members.end(), shares_host)) {
+      continue;
+    }
+    const CandidateRank rank{CountZoneConflicts(*node, members), adjust_count(count)};
+    if (best == nullptr || rank < best_rank) std::tie(best, best_rank) = std::pair(node, rank);
+  }
+  return best;
+}
+
+// Orders the eligible nodes pseudo-randomly, with the nodes of each zone evenly spaced.
+NodeList BuildRing(const NodeMap& nodes, std::uint64_t ordinal) {
+  const std::string salt = std::to_string(ordinal);
+  std::map<std::string_view, std::map<std::uint64_t, const NodeInfo*>> zones;
+  for (const auto& [id, node] : nodes) {
+    if (IsEligible(node)) zones[node.zone][ComputeChecksum(salt, ToInteger(id))] = &node;
+  }
+  std::multimap<double, const NodeInfo*> positions;
+  for (const auto& [zone, members] : zones) {
+    double rank = 0.5;
+    for (const auto& [hash, node] : members) positions.emplace(rank++ / members.size(), node);
+  }
+  NodeList ring;
+  for (const auto& [position, node] : positions) ring.push_back(node);
+  return ring;
+}
+
+const NodeInfo* SelectRandomizedReplacement(const NodeMap& nodes, const Topology& topology,
+                                            const std::vector<Peer>& members, NodeId leaving,
+                                            double noise, std::mt19937_64& random) {
+  NodeList candidates;
+  for (const auto& [id, node] : nodes) {
+    if (IsEligible(node) && FindMember(members, id) == nullptr) candidates.push_back(&node);
+  }
+  std::uniform_real_distribution<> distribution(0, noise);
+  return SelectBest(candidates, ListRemainingMembers(nodes, members, leaving), topology,
+                    [&](std::size_t count) { return count + distribution(random); });
+}
+
+}  // namespace
+
+std::vector<Peer> SelectFoundingMembers(const NodeMap& nodes, const Topology& topology,
+                                        NodeId founder, std::uint64_t ordinal) {
+  NodeList members = {&nodes.at(founder)};
+  NodeList ring = BuildRing(nodes, ordinal);
+  std::rotate(ring.begin(), std::find(ring.begin(), ring.end(), members[0]), ring.end());
+  std::vector<Peer> peers = {members[0]->peer};
+  while (members.size() < kReplicasPerGroup) {
+    const NodeInfo* next = SelectBest(ring, members, topology, [](std::size_t count) {
+      return static_cast<double>(std::max(count + 1, kMembershipsPerNode));
+    });
+    if (next == nullptr) return {};
+    members.push_back(next);
+    peers.push_back(next->peer);
+  }
+  return peers;
+}
+
+std::optional<Peer> SelectReplacement(const NodeMap& nodes, const Topology& topology,
+                                      const std::vector<Peer>& members, NodeId leaving,
+                                      std::mt19937_64& random) {
+  const NodeInfo* node =
+      SelectRandomizedReplacement(nodes, topology, members, leaving, kRepairNoise, random);
+  return node == nullptr ? std::nullopt : std::optional(node->peer);
+}
+
+std::optional<Peer> SelectBalancingReplacement(const NodeMap& nodes, const Topology& topology,
+                                               const std::vector<Peer>& members, NodeId leaving,
+                                               std::mt19937_64& random) {
+  const NodeInfo* node =
+      SelectRandomizedReplacement(nodes, topology, members, leaving, kBalancingNoise, random);
+  if (node == nullptr) return std::nullopt;
+  const NodeList remaining = ListRemainingMembers(nodes, members, leaving);
+  const std::size_t old_conflicts = CountZoneConflicts(nodes.at(leaving), remaining);
+  const std::size_t new_conflicts = CountZoneConflicts(*node, remaining);
+  const std::size_t count = topology.GetMembershipCount(leaving);
+  const bool evens_counts = count > topology.mean_membership_count &&
+                            count >= topology.GetMembershipCount(node->peer.id) + 2;
+  if (new_conflicts < old_conflicts || (new_conflicts == old_conflicts && evens_counts)) {
+    return node->peer;
+  }
+  return std::nullopt;
+}
+
+NodeId SelectNewLeader(const NodeMap& nodes, const Topology& topology, NodeId leader,
+                       const std::vector<NodeId>& followers) {
+  NodeId best{};
+  for (const NodeId follower : followers) {
+    if (IsEligible(nodes, follower) &&
+        (best == NodeId{} || topology.GetLeaderCount(follower) < topology.GetLeaderCount(best))) {
+      best = follower;
+    }
+  }
+  const bool should_transfer = !IsEligible(nodes, leader) ||
+                               topology.GetLeaderCount(leader) >= topology.GetLeaderCount(best) + 2;
+  return should_transfer ? best : NodeId{};
+}
+
+}  // namespace rpstore::placement

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "placement/topology.h"
+
+namespace rpstore::placement {
+
+// The members of a group are always on distinct hosts, and in distinct zones whenever a node of an
+// unused zone is eligible and has fewer than kMaxMembershipsPerNode memberships.
+inline constexpr std::size_t kMaxMembershipsPerNode = 4 * kMembershipsPerNode;
+
+// Returns `founder` and two more members for its group number `ordinal`, or an empty vector if
+// there are no three hosts. Members are consecutive on a ring that depends only on `nodes` and
+// `ordinal`, so nodes that all found groups at once receive equal numbers of memberships.
+std::vector<Peer> SelectFoundingMembers(const NodeMap& nodes, const Topology& topology,
+                                        NodeId founder, std::uint64_t ordinal);
+
+// Returns a node to replace `leaving` in `members`. Nodes with few memberships are likelier, but
+// not certain, because the groups of a failed node all choose at once.
+std::optional<Peer> SelectReplacement(const NodeMap& nodes, const Topology& topology,
+                                      const std::vector<Peer>& members, NodeId leaving,
+                                      std::mt19937_64& random);
+
+// Returns a node to replace the healthy member `leaving`, if that adds a zone to the group or
+// evens out the membership counts.
+std::optional<Peer> SelectBalancingReplacement(const NodeMap& nodes, const Topology& topology,
+                                               const std::vector<Peer>& members, NodeId leaving,
+                                               std::mt19937_64& random);
+
+// Returns the one of `followers` that should take over from `leader`, or zero for none.
+NodeId SelectNewLeader(const NodeMap& nodes, const Topology& topology, NodeId leader,
+                       const std::vector<NodeId>& followers);
+
+}  // namespace rpstore::placement

@@ -1,0 +1,66 @@
+#include "server/lifecycle/bucket_merger.h"
+
+#include <utility>
+#include <vector>
+
+#include "placement/move_planning.h"
+#include "routing/wire_conversion.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kRoundInterval = 5s;
+constexpr Duration kMinStrandedTime = 30s;
+constexpr std::size_t kMaxHandoffsPerRound = 16;
+
+}  // namespace
+
+void BucketMerger::RunRound() {
+  const TimePoint now = context_.runtime.Now();
+  if (now < next_round_time_) return;
+  next_round_time_ = now + kRoundInterval;
+  const std::uint64_t capacity_bytes = context_.membership.settings().bucket_capacity_bytes;
+  std::map<std::string, TimePoint> previous = std::exchange(stranded_since_, {});
+  for (BucketGroup* group : context_.buckets.groups()) {
+    if (!group->replica().IsLeader()) continue;
+    const GroupId id = group->replica().group();
+    const std::vector<BucketStats> buckets = group->ListBucketStats(KeyRange::All());
+    for (std::string& key : placement::PlanMerges(buckets, capacity_bytes)) {
+      if (mover_.IsMoveBound(key)) continue;
+      context_.runtime.HitProbe("placement.merge");
+      group->MergeAt(std::move(key), [](const Status& /*status*/) {});
+    }
+    std::size_t handoff_count = 0;
+    for (const KeyRange& range : placement::FindStrandedBuckets(buckets, capacity_bytes)) {
+      const TimePoint since = previous.try_emplace(range.high, now).first->second;
+      stranded_since_[range.high] = since;
+      // If every bucket of a stranded run moved up at once, none would meet its neighbor.
+      if (now - since >= kMinStrandedTime && context_.runtime.random()() % 2 == 0 &&
+          handoff_count++ < kMaxHandoffsPerRound) {
+        HandToUpperNeighbor(id, range);
+      }
+    }
+  }
+}
+
+void BucketMerger::HandToUpperNeighbor(GroupId source, const KeyRange& range) {
+  wire::LocateRequest request;
+  request.set_key(range.high);
+  request.mutable_header()->set_timeout_ms(LifecycleContext::kCallTimeout / 1ms);
+  auto move_range = [this, source, range](const Result<Incoming>& incoming) {
+    wire::LocateReply reply;
+    if (!incoming || !incoming->ParseBody(reply)) return;
+    for (const wire::Bucket& message : reply.header().adjustment().buckets()) {
+      const BucketDescriptor neighbor = FromWire(message);
+      if (!neighbor.range.Contains(range.high) || neighbor.group == source) continue;
+      context_.runtime.HitProbe("placement.merge_handoff");
+      return mover_.MoveRange(source, range, neighbor.group, [](const Status& /*status*/) {});
+    }
+  };
+  context_.transport.Call(context_.membership.self().peer, MessageType::kLocate, request, {},
+                          LifecycleContext::kCallTimeout, context_.Guard(std::move(move_range)));
+}
+
+}  // namespace rpstore

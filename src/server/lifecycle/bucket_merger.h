@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "server/lifecycle/range_mover.h"
+
+namespace rpstore {
+
+// Merges the underfull neighbors of the groups that this node leads. A nearly empty bucket whose
+// neighbors have other owners is handed to the owner of its upper neighbor, which merges it; but
+// only after it has been idle for a while, so that merges do not undo splits by load.
+class BucketMerger {
+ public:
+  BucketMerger(LifecycleContext& context, RangeMover& mover)
+      : context_(context), mover_(mover), next_round_time_(context.runtime.Now()) {}
+
+  // Called every second.
+  void RunRound();
+
+ private:
+  void HandToUpperNeighbor(GroupId source, const KeyRange& range);
+
+  LifecycleContext& context_;
+  RangeMover& mover_;
+  TimePoint next_round_time_;
+  std::map<std::string, TimePoint> stranded_since_;  // By the bucket's high bound.
+};
+
+}  // namespace rpstore

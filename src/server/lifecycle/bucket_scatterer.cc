@@ -1,0 +1,78 @@
+#include "server/lifecycle/bucket_scatterer.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "placement/move_planning.h"
+
+namespace rpstore {
+namespace {
+
+constexpr std::size_t kMaxQueuedBuckets = 4096;
+constexpr std::size_t kMaxConcurrentHandoffs = 16;
+// Two choices even out the data, yet do not herd onto one group while load samples are stale.
+constexpr std::size_t kSampledGroups = 2;
+
+}  // namespace
+
+BucketScatterer::BucketScatterer(LifecycleContext& context, RangeMover& mover)
+    : context_(context), mover_(mover) {
+  context_.buckets.AddListener(
+      context_.Guard([this](const BucketEvent& event) { HandleEvent(event); }));
+}
+
+void BucketScatterer::HandleEvent(const BucketEvent& event) {
+  if (context_.membership.settings().placement != PlacementPolicy::kScatter) return;
+  const BucketGroup* group = context_.FindLedGroup(event.group);
+  if (group == nullptr || event.buckets.size() < 2) return;
+  if (event.kind == BucketEvent::Kind::kSplit) {
+    const std::string& right = event.buckets.back().range.low;
+    const std::vector<BucketStats> stats = group->ListBucketStats(KeyRange::ForKey(right));
+    const bool holds_right =
+        !stats.empty() && stats[0].time_since_arrival < placement::kMoveHoldTime;
+    if (!holds_right || !EnqueueBucket({event.group, event.buckets.front().range.low})) {
+      EnqueueBucket({event.group, right});
+    }
+  } else if (event.kind == BucketEvent::Kind::kReceived) {
+    // The range split while it was moving, and those splits have not handed anything off yet.
+    for (std::size_t index = 0; index + 1 < event.buckets.size(); ++index) {
+      EnqueueBucket({event.group, event.buckets[index].range.low});
+    }
+  }
+  StartHandoffs();
+}
+
+bool BucketScatterer::EnqueueBucket(BucketReference bucket) {
+  if (std::find(queue_.rbegin(), queue_.rend(), bucket) != queue_.rend()) return false;
+  if (queue_.size() == kMaxQueuedBuckets) queue_.pop_front();
+  queue_.push_back(std::move(bucket));
+  return true;
+}
+
+void BucketScatterer::StartHandoffs() {
+  while (!queue_.empty() && handoff_count_ < kMaxConcurrentHandoffs) {
+    const BucketReference bucket = std::move(queue_.front());
+    queue_.pop_front();
+    StartHandoff(bucket.first, bucket.second);
+  }
+}
+
+void BucketScatterer::StartHandoff(GroupId source, const std::string& key) {
+  BucketGroup* group = context_.FindLedGroup(source);
+  if (group == nullptr) return;
+  const std::vector<BucketStats> stats = group->ListBucketStats(KeyRange::ForKey(key));
+  if (stats.empty() || stats[0].in_handoff) return;
+  const std::vector<GroupId> targets = placement::RankTargets(
+      context_.membership.nodes(), context_.membership.groups(), context_.GetTopology(),
+      context_.GetMeans(), group->replica().GetRoute(), placement::MoveReason::kScatter,
+      kSampledGroups, context_.runtime.random());
+  if (targets.empty()) return;
+  ++handoff_count_;
+  mover_.MoveRange(source, stats[0].descriptor.range, targets[0], [this](const Status& status) {
+    if (status.ok()) context_.runtime.HitProbe("placement.scatter");
+    --handoff_count_;
+    context_.runtime.Post(context_.Guard([this] { StartHandoffs(); }));
+  });
+}
+
+}  // namespace rpstore

@@ -1,0 +1,139 @@
+#include "server/lifecycle/cluster_initializer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A live cluster probes the addresses of its unreachable nodes every second. A node waits for two
+// such rounds, so that wiped seed nodes rejoin their cluster instead of starting another.
+constexpr Duration kRejoinGracePeriod = 2s;
+constexpr Duration kMinRetryDelay = 50ms;
+constexpr std::size_t kMaxRequests = 64;
+
+}  // namespace
+
+ClusterInitializer::ClusterInitializer(LifecycleContext& context, GroupFounder& founder)
+    : context_(context),
+      founder_(founder),
+      agreement_(context),
+      start_time_(context.runtime.Now()) {
+  context_.SetHandler<wire::EmptyBody>(
+      MessageType::kCreateFirstBucket, [this](const auto& /*request*/, const Incoming& incoming) {
+        CreateFirstBucket([this, token = incoming.reply_token](const Status& status) {
+          context_.ReplyWithStatus(token, status);
+        });
+      });
+}
+
+void ClusterInitializer::Initialize(const std::map<std::string, std::string>& settings,
+                                    Duration timeout, Callback<Result<bool>> done) {
+  if (requests_.size() >= kMaxRequests) {
+    return done(MakeError(StatusCode::kOverloaded, "{} init requests are pending", kMaxRequests));
+  }
+  wire::ClusterProposal proposal;
+  for (const auto& [name, value] : settings) {
+    const Status status = ClusterSettings().SetValue(name, value);
+    if (!status.ok()) return done(MakeError(status));
+    wire::ClusterProposal::Setting& setting = *proposal.add_settings();
+    setting.set_name(name);
+    setting.set_value(value);
+  }
+  requests_.push_back({std::move(proposal), context_.runtime.Now() + timeout, std::move(done)});
+  if (!step_running_) Advance();
+}
+
+void ClusterInitializer::CreateFirstBucket(Callback<Status> done) {
+  if (first_bucket_exists_) return done(Status::Ok());
+  BucketGroup* group = context_.FindLedGroup(GroupId{ToInteger(context_.membership.cluster_id())});
+  if (group == nullptr) return done({StatusCode::kNotLeader, "the first group has no leader"});
+  group->CreateFirstBucket(context_.Guard([this, done = std::move(done)](Status status) mutable {
+    first_bucket_exists_ |= status.ok();
+    done(std::move(status));
+  }));
+}
+
+void ClusterInitializer::Advance() {
+  step_running_ = !requests_.empty();
+  if (!step_running_) return;
+  if (context_.membership.cluster_id() != ClusterId{}) return AwaitFirstBucket();
+  if (context_.runtime.Now() < start_time_ + kRejoinGracePeriod) {
+    return FinishStep({StatusCode::kUnavailable,
+                       "the node has just started and may belong to an existing cluster"});
+  }
+  if (context_.groups.FindReplica(candidate_group_) == nullptr) return FoundCandidateGroup();
+  ProposeCluster();
+}
+
+// A candidate that is not chosen becomes an ordinary, empty group.
+void ClusterInitializer::FoundCandidateGroup() {
+  founder_.FoundGroup([this](Result<GroupId> group) {
+    if (!group) return FinishStep(group.error());
+    candidate_group_ = *group;
+    context_.runtime.HitProbe("init.group_founded");
+    FinishStep(Status::Ok());
+  });
+}
+
+void ClusterInitializer::ProposeCluster() {
+  wire::ClusterProposal& proposal = requests_.front().proposal;
+  proposal.set_first_group(ToInteger(candidate_group_));
+  agreement_.Propose(proposal, [this](Result<wire::ClusterProposal> decided) {
+    if (!decided) return FinishStep(decided.error());
+    context_.runtime.HitProbe("init.decided");
+    PublishDecision(*decided);
+  });
+}
+
+void ClusterInitializer::PublishDecision(const wire::ClusterProposal& decided) {
+  if (context_.membership.cluster_id() != ClusterId{}) return FinishStep(Status::Ok());
+  for (const wire::ClusterProposal::Setting& setting : decided.settings()) {
+    const Status status = context_.membership.PublishSetting(setting.name(), setting.value());
+    if (!status.ok()) return FinishStep(status);
+  }
+  spdlog::info("initialized cluster {:016x}", decided.first_group());
+  context_.membership.PublishClusterId(ClusterId{decided.first_group()},
+                                       context_.Guard([this](const Status& status) {
+                                         context_.runtime.HitProbe("init.published");
+                                         FinishStep(status);
+                                       }));
+}
+
+void ClusterInitializer::AwaitFirstBucket() {
+  const GroupId first_group{ToInteger(context_.membership.cluster_id())};
+  auto finish = [this, first_group](const Status& status) {
+    if (status.ok()) {
+      for (Request& request : std::exchange(requests_, {})) {
+        request.done(request.proposal.first_group() == ToInteger(first_group));
+      }
+    }
+    FinishStep(status);
+  };
+  const auto& groups = context_.membership.groups();
+  const auto route = groups.find(first_group);
+  // The first group is absent from a view that has others only if it has retired.
+  if (route == groups.end() && !groups.empty()) return finish(Status::Ok());
+  const Peer* leader = route == groups.end()
+                           ? nullptr
+                           : placement::FindMember(route->second.members, route->second.leader);
+  if (leader == nullptr) return CreateFirstBucket(finish);
+  context_.CallForStatus(*leader, MessageType::kCreateFirstBucket, wire::EmptyBody(), finish);
+}
+
+void ClusterInitializer::FinishStep(const Status& status) {
+  // The random delay separates competing proposers.
+  const Duration delay =
+      status.ok() ? 0s : kMinRetryDelay * static_cast<int>(1 + context_.runtime.random()() % 4);
+  std::erase_if(requests_, [&](Request& request) {
+    if (status.ok() || context_.runtime.Now() + delay < request.deadline) return false;
+    request.done(MakeError(StatusCode::kUnavailable, "init timed out: {}", status.message()));
+    return true;
+  });
+  retry_timer_ = context_.runtime.Schedule(delay, [this] { Advance(); });
+}
+
+}  // namespace rpstore

@@ -1,0 +1,76 @@
+#include "server/lifecycle/group_founder.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "placement/member_selection.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMinShortageTime = 10s;
+constexpr std::uint64_t kShortageJitterSeconds = 20;
+
+}  // namespace
+
+GroupFounder::GroupFounder(LifecycleContext& context)
+    : context_(context), started_empty_(context.groups.ListReplicas().empty()) {}
+
+void GroupFounder::FoundGroup(Callback<Result<GroupId>> done) {
+  const placement::Topology& topology = context_.GetTopology();
+  std::vector<Peer> members = placement::SelectFoundingMembers(
+      context_.membership.nodes(), topology, context_.GetSelfId(), attempt_count_);
+  if (members.empty()) {
+    return done(MakeError(StatusCode::kUnavailable,
+                          "a group needs nodes in {} separate server processes, and {} nodes are "
+                          "up; start more servers with --join {}",
+                          placement::kReplicasPerGroup, topology.eligible_node_count,
+                          context_.membership.self().peer.address));
+  }
+  ++attempt_count_;
+  founding_ = true;
+  const GroupId group{context_.runtime.random()() | 1};
+  auto finish = [this, group, done = std::move(done)](const Status& status) mutable {
+    founding_ = false;
+    if (!status.ok()) {
+      spdlog::info("cannot found group {:016x}: {}", ToInteger(group), status.message());
+      return done(MakeError(status));
+    }
+    ++founded_count_;
+    context_.runtime.HitProbe("lifecycle.group_founded");
+    done(group);
+  };
+  context_.groups.FoundGroup(group, std::move(members), context_.Guard(std::move(finish)));
+}
+
+void GroupFounder::FoundMissingGroups() {
+  if (founding_ || !IsShortOfGroups()) return founding_time_.reset();
+  if (!started_empty_ || founded_count_ >= placement::kGroupsPerNode) {
+    if (!founding_time_) {
+      const std::chrono::seconds jitter(context_.runtime.random()() % kShortageJitterSeconds);
+      founding_time_ = context_.runtime.Now() + kMinShortageTime + jitter;
+    }
+    if (context_.runtime.Now() < *founding_time_) return;
+  }
+  founding_time_.reset();
+  FoundGroup([this](const Result<GroupId>& group) {
+    if (group) FoundMissingGroups();
+  });
+}
+
+bool GroupFounder::IsShortOfGroups() {
+  const Membership& membership = context_.membership;
+  if (membership.cluster_id() == ClusterId{} || membership.groups().empty() ||
+      !placement::IsEligible(membership.self())) {
+    return false;
+  }
+  const placement::Topology& topology = context_.GetTopology();
+  return membership.groups().size() < placement::kGroupsPerNode * topology.eligible_node_count &&
+         topology.GetLeaderCount(context_.GetSelfId()) < placement::kGroupsPerNode &&
+         context_.groups.ListReplicas().size() < placement::kMaxMembershipsPerNode;
+}
+
+}  // namespace rpstore

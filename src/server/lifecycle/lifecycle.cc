@@ -1,0 +1,104 @@
+#include "server/lifecycle/lifecycle.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+#include <vector>
+
+#include "server/lifecycle/bucket_merger.h"
+#include "server/lifecycle/bucket_scatterer.h"
+#include "server/lifecycle/cluster_initializer.h"
+#include "server/lifecycle/leader_balancer.h"
+#include "server/lifecycle/load_reporter.h"
+#include "server/lifecycle/member_manager.h"
+#include "server/lifecycle/range_balancer.h"
+
+namespace rpstore {
+namespace {
+
+constexpr Duration kRoundInterval = std::chrono::seconds(1);
+
+class NodeLifecycle final : public Lifecycle {
+ public:
+  explicit NodeLifecycle(const NodeContext& context)
+      : context_(context),
+        round_timer_(context.runtime.ScheduleRepeating(kRoundInterval, [this] { RunRound(); })) {
+    context_.membership.AddListener(context_.Guard([this](MembershipChange change) {
+      if (change == MembershipChange::kClusterId) founder_.FoundMissingGroups();
+    }));
+    PublishRoutes();
+  }
+
+  void InitializeCluster(std::map<std::string, std::string> settings, Duration timeout,
+                         Callback<Result<bool>> done) override {
+    initializer_.Initialize(settings, timeout, std::move(done));
+  }
+
+  // A group that has never had a leader is not published, because its founding may still fail.
+  void OnRouteChanged(GroupId group) override {
+    const Replica* replica = context_.groups.FindReplica(group);
+    if (replica == nullptr) return;
+    const GroupRoute route = replica->GetRoute();
+    if (replica->IsLeader() || replica->GetStatus().applied != LogPosition{}) {
+      context_.membership.PublishGroup(route);
+    }
+  }
+
+  void PrepareShutdown(Task done) override {
+    round_timer_.reset();
+    leader_balancer_.ReleaseLeaderships(std::move(done));
+  }
+
+ private:
+  void RunRound() {
+    DeleteRetiredReplicas();
+    PublishRoutes();
+    load_reporter_.ReportLoad();
+    if (context_.membership.cluster_id() == ClusterId{}) return;
+    initializer_.CreateFirstBucket([](const Status& /*status*/) {});
+    founder_.FoundMissingGroups();
+    member_manager_.RunRound();
+    leader_balancer_.RunRound();
+    range_balancer_.RunRound();
+    merger_.RunRound();
+  }
+
+  void PublishRoutes() {
+    for (const Replica* replica : context_.groups.ListReplicas()) OnRouteChanged(replica->group());
+  }
+
+  void DeleteRetiredReplicas() {
+    for (BucketGroup* group : context_.buckets.groups()) {
+      if (group->IsRetired()) context_.membership.PublishGroupRetired(group->replica().group());
+    }
+    std::vector<GroupId> retired;
+    for (const Replica* replica : context_.groups.ListReplicas()) {
+      if (context_.membership.IsGroupRetired(replica->group())) retired.push_back(replica->group());
+    }
+    for (const GroupId group : retired) {
+      spdlog::info("deleting the replica of retired group {:016x}", ToInteger(group));
+      context_.runtime.HitProbe("lifecycle.group_retired");
+      context_.groups.DeleteReplica(group);
+    }
+  }
+
+  LifecycleContext context_;
+  LoadReporter load_reporter_{context_};
+  GroupFounder founder_{context_};
+  ClusterInitializer initializer_{context_, founder_};
+  MemberManager member_manager_{context_};
+  LeaderBalancer leader_balancer_{context_};
+  RangeMover mover_{context_};
+  RangeBalancer range_balancer_{context_, mover_};
+  BucketScatterer scatterer_{context_, mover_};
+  BucketMerger merger_{context_, mover_};
+  std::unique_ptr<Timer> round_timer_;
+};
+
+}  // namespace
+
+std::unique_ptr<Lifecycle> Lifecycle::Start(const NodeContext& context) {
+  return std::make_unique<NodeLifecycle>(context);
+}
+
+}  // namespace rpstore

@@ -1,0 +1,50 @@
+#include "server/lifecycle/lifecycle_context.h"
+
+namespace rpstore {
+namespace {
+
+constexpr Duration kMeansLifetime = std::chrono::milliseconds(500);
+
+}  // namespace
+
+LifecycleContext::LifecycleContext(const NodeContext& context)
+    : NodeContext(context), means_expiry_time_(runtime.Now()) {
+  membership.AddListener(Guard([this](MembershipChange change) {
+    if (change == MembershipChange::kNodes || change == MembershipChange::kGroups) {
+      topology_.reset();
+    }
+  }));
+}
+
+const placement::Topology& LifecycleContext::GetTopology() {
+  if (!topology_) topology_ = placement::ComputeTopology(membership.nodes(), membership.groups());
+  return *topology_;
+}
+
+const placement::ClusterMeans& LifecycleContext::GetMeans() {
+  if (runtime.Now() >= means_expiry_time_) {
+    means_ = placement::ComputeClusterMeans(membership.nodes(), GetTopology());
+    means_expiry_time_ = runtime.Now() + kMeansLifetime;
+  }
+  return means_;
+}
+
+BucketGroup* LifecycleContext::FindLedGroup(GroupId group) const {
+  BucketGroup* found = buckets.FindGroup(group);
+  return found != nullptr && found->replica().IsLeader() ? found : nullptr;
+}
+
+void LifecycleContext::CallForStatus(const Peer& peer, MessageType type, const MessageBody& request,
+                                     Callback<Status> done) {
+  transport.Call(peer, type, request, {}, kCallTimeout,
+                 Guard([done = std::move(done)](const Result<Incoming>& reply) mutable {
+                   done(reply ? Status::Ok() : reply.error());
+                 }));
+}
+
+void LifecycleContext::ReplyWithStatus(ReplyToken token, const Status& status) const {
+  if (!status.ok()) return transport.ReplyError(token, status);
+  transport.Reply(token, wire::EmptyBody(), {});
+}
+
+}  // namespace rpstore

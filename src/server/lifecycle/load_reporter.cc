@@ -1,0 +1,51 @@
+#include "server/lifecycle/load_reporter.h"
+
+#include <set>
+#include <utility>
+
+namespace rpstore {
+namespace {
+
+// Free space is measured, and an unchanged load is sent again, once in this many reports.
+constexpr std::uint64_t kReportsPerRefresh = 10;
+
+}  // namespace
+
+void LoadReporter::ReportLoad() {
+  NodeLoad load{.disk_available_bytes = disk_available_bytes_};
+  std::set<NodeId> leaders;
+  for (BucketGroup* group : context_.buckets.groups()) {
+    load.disk_bytes += group->GetDiskBytes();
+    load.data_bytes += group->EstimateBytes(KeyRange::All());
+    load.writes_per_second += static_cast<std::uint64_t>(group->GetWritesPerSecond());
+    load.reads_per_second += static_cast<std::uint64_t>(group->GetReadsPerSecond());
+    ++load.group_count;
+    if (group->replica().IsLeader()) ++load.leader_count;
+    leaders.insert(group->replica().GetRoute().leader);
+  }
+  const bool refreshes = ++report_count_ % kReportsPerRefresh == 0;
+  if (refreshes) MeasureDiskSpace();
+  Membership& membership = context_.membership;
+  if (load == membership.self().load && !refreshes) return;
+  membership.PublishLoad(load);
+  leaders.erase(context_.GetSelfId());
+  for (const NodeId leader : leaders) {
+    const auto node = membership.nodes().find(leader);
+    if (node != membership.nodes().end()) membership.SendLoad(node->second.peer);
+  }
+}
+
+void LoadReporter::MeasureDiskSpace() {
+  if (std::exchange(measuring_disk_, true)) return;
+  RunOnWorker(
+      context_.runtime, WorkClass::kBackground,
+      [&file_system = context_.runtime.file_system(), path = context_.data_directory] {
+        return file_system.GetDiskSpace(path);
+      },
+      context_.Guard([this](const Result<DiskSpace>& space) {
+        measuring_disk_ = false;
+        disk_available_bytes_ = space ? space->available_bytes : 0;
+      }));
+}
+
+}  // namespace rpstore

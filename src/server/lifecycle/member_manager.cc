@@ -1,0 +1,219 @@
+#include "server/lifecycle/member_manager.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "placement/member_selection.h"
+#include "routing/wire_conversion.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Replicas that one node sends, and receives, at once.
+constexpr std::size_t kMaxOutgoingRebuilds = 2;
+constexpr std::size_t kMaxIncomingRebuilds = 3;
+// A mass failure usually ends by itself, and rebuilding its replicas would load the survivors just
+// when they carry the most.
+constexpr int kMassFailureDelayFactor = 3;
+constexpr Duration kStartupBalancingDelay = 10s;
+constexpr Duration kBalancingInterval = 2s;
+constexpr Duration kIdleBalancingInterval = 5s;
+constexpr Duration kWarningInterval = 30s;
+
+}  // namespace
+
+MemberManager::MemberManager(LifecycleContext& context)
+    : context_(context),
+      replacements_(context.metrics.GetCounter("member_replacements_started_total",
+                                               "Member replacements started as a leader.")),
+      next_balancing_time_(context.runtime.Now() + kStartupBalancingDelay),
+      next_warning_time_(context.runtime.Now()) {
+  context_.SetHandler<wire::ReplicaOffer>(
+      MessageType::kOfferReplica, [this](const auto& offer, const Incoming& incoming) {
+        context_.ReplyWithStatus(incoming.reply_token, AdmitReplica(offer));
+      });
+  context_.SetHandler<wire::LeaveRequest>(
+      MessageType::kLeaveGroup, [this](const auto& request, const Incoming& incoming) {
+        ReplaceMember(GroupId{request.group()}, request.route_version(), incoming.sender,
+                      FromWire(request.replacement()));
+      });
+}
+
+void MemberManager::RunRound() {
+  std::size_t rebuild_count = offering_groups_.size();
+  std::vector<std::pair<GroupRoute, NodeId>> repairs;
+  bool is_settled = offering_groups_.empty();
+  for (Replica* replica : context_.groups.ListReplicas()) {
+    const ReplicaStatus status = replica->GetStatus();
+    FenceDeadMembers(*replica, status);
+    is_settled &= !status.changing_members;
+    if (!replica->IsLeader() || offering_groups_.contains(replica->group())) continue;
+    if (status.changing_members) {
+      ++rebuild_count;
+    } else if (const NodeId leaving = FindMemberToReplace(status); leaving != NodeId{}) {
+      repairs.emplace_back(replica->GetRoute(), leaving);
+    }
+  }
+  std::shuffle(repairs.begin(), repairs.end(), context_.runtime.random());
+  for (const auto& [route, leaving] : repairs) {
+    const std::size_t limit = context_.GetTopology().is_mass_failure ? 1 : kMaxOutgoingRebuilds;
+    if (rebuild_count++ < limit) StartRepair(route, leaving);
+  }
+  const TimePoint now = context_.runtime.Now();
+  if (!is_settled || !repairs.empty()) {
+    next_balancing_time_ = std::max(next_balancing_time_, now + kBalancingInterval);
+  } else if (now >= next_balancing_time_) {
+    LeaveOneGroup();
+  }
+}
+
+void MemberManager::FenceDeadMembers(Replica& replica, const ReplicaStatus& status) {
+  std::vector<NodeId> dead_members;
+  bool accept_data_loss = false;
+  for (const MemberStatus& member : status.members) {
+    const auto node = context_.membership.nodes().find(member.peer.id);
+    if (node == context_.membership.nodes().end() || node->second.mode < NodeMode::kDead) continue;
+    if (member.peer.id == context_.GetSelfId()) return;
+    dead_members.push_back(member.peer.id);
+    accept_data_loss |= node->second.mode == NodeMode::kDeadAcceptingDataLoss;
+  }
+  if (dead_members.empty()) return;
+  const Status result = replica.FenceMembers(dead_members, accept_data_loss);
+  if (result.ok() || context_.runtime.Now() < next_warning_time_) return;
+  next_warning_time_ = context_.runtime.Now() + kWarningInterval;
+  spdlog::warn("group {:016x} cannot fence its dead members: {}", ToInteger(replica.group()),
+               result.message());
+}
+
+NodeId MemberManager::FindMemberToReplace(const ReplicaStatus& status) {
+  const auto& nodes = context_.membership.nodes();
+  const Duration replace_after = context_.membership.settings().replace_after;
+  NodeId departing{};
+  for (const MemberStatus& member : status.members) {
+    if (member.learner) continue;
+    if (member.silence >= replace_after &&
+        (member.silence >= kMassFailureDelayFactor * replace_after ||
+         !context_.GetTopology().is_mass_failure)) {
+      return member.peer.id;
+    }
+    const auto node = nodes.find(member.peer.id);
+    if (node == nodes.end() || node->first == context_.GetSelfId()) continue;
+    const bool is_departing = node->second.mode != NodeMode::kActive;
+    if (!node->second.up && (is_departing || IsNodeSuperseded(nodes, node->second))) {
+      return member.peer.id;
+    }
+    if (is_departing) departing = member.peer.id;
+  }
+  return departing;
+}
+
+void MemberManager::StartRepair(const GroupRoute& route, NodeId leaving) {
+  const std::optional<Peer> replacement =
+      placement::SelectReplacement(context_.membership.nodes(), context_.GetTopology(),
+                                   route.members, leaving, context_.runtime.random());
+  if (!replacement) return;
+  OfferReplica(route.group, *replacement, placement::kMaxMembershipsPerNode,
+               [this, route, leaving, replacement] {
+                 ReplaceMember(route.group, route.version, leaving, *replacement);
+               });
+}
+
+void MemberManager::LeaveOneGroup() {
+  next_balancing_time_ = context_.runtime.Now() + kIdleBalancingInterval;
+  const auto& nodes = context_.membership.nodes();
+  const auto is_eligible = [&nodes](const Peer& member) {
+    return placement::IsEligible(nodes, member.id);
+  };
+  // The group with the least data is the cheapest to rebuild elsewhere.
+  std::multimap<std::uint64_t, GroupRoute> routes_by_size;
+  for (BucketGroup* group : context_.buckets.groups()) {
+    routes_by_size.emplace(group->EstimateBytes(KeyRange::All()), group->replica().GetRoute());
+  }
+  const placement::Topology& topology = context_.GetTopology();
+  for (const auto& [size_bytes, route] : routes_by_size) {
+    if (route.leader == context_.GetSelfId() || !nodes.contains(route.leader) ||
+        placement::FindMember(route.members, context_.GetSelfId()) == nullptr ||
+        topology.surplus_groups.contains(route.group) ||
+        !std::all_of(route.members.begin(), route.members.end(), is_eligible)) {
+      continue;
+    }
+    const std::optional<Peer> replacement = placement::SelectBalancingReplacement(
+        nodes, topology, route.members, context_.GetSelfId(), context_.runtime.random());
+    if (!replacement) continue;
+    wire::LeaveRequest request;
+    request.set_group(ToInteger(route.group));
+    request.set_route_version(route.version);
+    ToWire(*replacement, *request.mutable_replacement());
+    next_balancing_time_ = context_.runtime.Now() + kBalancingInterval;
+    const std::size_t membership_limit =
+        std::max(topology.GetMembershipCount(replacement->id) + 1,
+                 static_cast<std::size_t>(topology.mean_membership_count));
+    return OfferReplica(route.group, *replacement, membership_limit,
+                        [this, request, leader = nodes.at(route.leader).peer] {
+                          context_.runtime.HitProbe("lifecycle.leave_requested");
+                          context_.transport.Send(leader, MessageType::kLeaveGroup, request, {});
+                        });
+  }
+}
+
+void MemberManager::OfferReplica(GroupId group, const Peer& node, std::size_t membership_limit,
+                                 Task on_accepted) {
+  const BucketGroup* buckets = context_.buckets.FindGroup(group);
+  wire::ReplicaOffer offer;
+  offer.set_group(ToInteger(group));
+  offer.set_disk_bytes(buckets == nullptr ? 0 : buckets->GetDiskBytes());
+  offer.set_membership_limit(membership_limit);
+  offering_groups_.insert(group);
+  context_.CallForStatus(
+      node, MessageType::kOfferReplica, offer,
+      [this, group, on_accepted = std::move(on_accepted)](const Status& status) mutable {
+        offering_groups_.erase(group);
+        if (status.ok()) on_accepted();
+      });
+}
+
+Status MemberManager::AdmitReplica(const wire::ReplicaOffer& offer) {
+  const NodeInfo& self = context_.membership.self();
+  if (!placement::IsEligible(self)) return {StatusCode::kUnavailable, "the node is not active"};
+  if (self.load.disk_available_bytes < 2 * offer.disk_bytes()) {
+    return MakeStatus(StatusCode::kDiskFull, "{} bytes are free for a replica of {} bytes",
+                      self.load.disk_available_bytes, offer.disk_bytes());
+  }
+  const TimePoint now = context_.runtime.Now();
+  std::erase_if(reservations_, [&](const auto& entry) {
+    return entry.second <= now || context_.groups.FindReplica(entry.first) != nullptr;
+  });
+  const std::vector<Replica*> replicas = context_.groups.ListReplicas();
+  const auto is_learner = [&self](const Replica* replica) {
+    return placement::FindMember(replica->GetRoute().members, self.peer.id) == nullptr;
+  };
+  const std::size_t incoming_count =
+      reservations_.size() + std::count_if(replicas.begin(), replicas.end(), is_learner);
+  if (incoming_count >= kMaxIncomingRebuilds ||
+      replicas.size() + reservations_.size() >= offer.membership_limit()) {
+    return MakeStatus(StatusCode::kOverloaded, "the node has {} replicas and is receiving {}",
+                      replicas.size(), incoming_count);
+  }
+  reservations_[GroupId{offer.group()}] = now + LifecycleContext::kCallTimeout;
+  return Status::Ok();
+}
+
+void MemberManager::ReplaceMember(GroupId group, std::uint64_t route_version, NodeId leaving,
+                                  const Peer& replacement) {
+  Replica* replica = context_.groups.FindReplica(group);
+  if (replica == nullptr || !replica->IsLeader() || replica->GetRoute().version != route_version ||
+      !replica->ReplaceMember(leaving, replacement).ok()) {
+    return;
+  }
+  replacements_.Increment();
+  spdlog::info("group {:016x} is replacing node {:016x} with {}", ToInteger(group),
+               ToInteger(leaving), replacement.address);
+  context_.runtime.HitProbe("lifecycle.replacement_started");
+}
+
+}  // namespace rpstore

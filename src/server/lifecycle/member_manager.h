@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "server/lifecycle/lifecycle_context.h"
+
+namespace rpstore {
+
+// Changes the members of this node's groups. A leader replaces members that are silent, superseded,
+// draining or dead. A node with too many memberships, or in a zone that its group already has, asks
+// to be replaced in one group at a time. Either way the new member is asked first, and refuses
+// while it is receiving other replicas, which limits the rate of rebuilds.
+class MemberManager {
+ public:
+  explicit MemberManager(LifecycleContext& context);
+
+  // Called every second.
+  void RunRound();
+
+ private:
+  void FenceDeadMembers(Replica& replica, const ReplicaStatus& status);
+  // Returns the member that most needs replacing, or zero.
+  NodeId FindMemberToReplace(const ReplicaStatus& status);
+  void StartRepair(const GroupRoute& route, NodeId leaving);
+  void LeaveOneGroup();
+  // Runs `on_accepted` if `node` agrees to take a replica of `group`.
+  void OfferReplica(GroupId group, const Peer& node, std::size_t membership_limit,
+                    Task on_accepted);
+  Status AdmitReplica(const wire::ReplicaOffer& offer);
+  // Does nothing if the group's members are no longer those of `route_version`.
+  void ReplaceMember(GroupId group, std::uint64_t route_version, NodeId leaving,
+                     const Peer& replacement);
+
+  LifecycleContext& context_;
+  prometheus::Counter& replacements_;
+  std::set<GroupId> offering_groups_;
+  // The accepted offers whose replicas have not appeared yet, with their expiry times.
+  std::map<GroupId, TimePoint> reservations_;
+  TimePoint next_balancing_time_;
+  TimePoint next_warning_time_;
+};
+
+}  // namespace rpstore
