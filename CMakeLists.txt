@@ -32,7 +32,11 @@ foreach(module base runtime format protocol routing client raft storage membersh
   endif()
 endforeach()
 
+add_subdirectory(python)
+add_subdirectory(packaging)
+
 if(RPSTORE_TESTS)
+  add_subdirectory(examples/cpp)
   enable_testing()
   add_subdirectory(tests)
 endif()

@@ -117,6 +117,10 @@ class AssembledNode : public Node {
       const auto entry = membership_->nodes().find(node);
       return entry == membership_->nodes().end() ? nullptr : &entry->second.peer;
     };
+    options.find_route = [this](GroupId group) -> const GroupRoute* {
+      const auto entry = membership_->groups().find(group);
+      return entry == membership_->groups().end() ? nullptr : &entry->second;
+    };
     options.on_route_changed = [this](GroupId group) {
       services_->lifecycle->OnRouteChanged(group);
     };

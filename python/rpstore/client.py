@@ -1,0 +1,162 @@
+"""The blocking client."""
+
+import os
+from collections.abc import Iterable, Iterator
+from datetime import datetime, timedelta
+from typing import NamedTuple
+
+from rpstore import _native
+from rpstore.errors import Error, InvalidArgumentError
+from rpstore.key_codec import encode_key
+
+Data = bytes | str
+Record = tuple[bytes, bytes]
+
+_LOCAL_SEEDS = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
+
+
+class Mutation(NamedTuple):
+    """One element of a batch for `Client.write`."""
+
+    kind: _native.MutationKind
+    key: Data
+    value: Data
+
+    @classmethod
+    def insert(cls, key: Data, value: Data) -> "Mutation":
+        return cls(_native.MutationKind.INSERT, key, value)
+
+    @classmethod
+    def put(cls, key: Data, value: Data) -> "Mutation":
+        return cls(_native.MutationKind.PUT, key, value)
+
+    @classmethod
+    def erase(cls, key: Data) -> "Mutation":
+        return cls(_native.MutationKind.ERASE, key, b"")
+
+
+class Location(NamedTuple):
+    """A bucket. `high` is None for the last one; `replicas` lists the leader first."""
+
+    low: bytes
+    high: bytes | None
+    epoch: int
+    group: int
+    replicas: list[str]
+
+
+class Client:
+    """A thread-safe connection to a cluster. Every call releases the GIL.
+
+    Keys and values are bytes; a str argument is encoded as UTF-8. `seeds` and `tls_dir` default to
+    the environment variables RPSTORE_SEEDS and RPSTORE_TLS_DIR. `timeout` is in seconds.
+    """
+
+    def __init__(
+        self,
+        seeds: str | Iterable[str] | None = None,
+        *,
+        timeout: float = 5.0,
+        tls_dir: str | os.PathLike[str] | None = None,
+    ) -> None:
+        if seeds is None:
+            seeds = os.environ.get("RPSTORE_SEEDS", _LOCAL_SEEDS)
+        if isinstance(seeds, str):
+            seeds = seeds.split(",")
+        if tls_dir is None:
+            tls_dir = os.environ.get("RPSTORE_TLS_DIR", "")
+        self._process_id = os.getpid()
+        self._handle: _native.Client | None = _native.Client(
+            [seed.strip() for seed in seeds], timedelta(seconds=timeout), os.fspath(tls_dir)
+        )
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes the connections once the calls in progress have returned."""
+        self._handle = None
+
+    def insert(self, key: Data, value: Data) -> None:
+        """Stores a new record. Raises AlreadyExistsError if `key` has another value."""
+        self._get_handle().insert(key, value)
+
+    def put(self, key: Data, value: Data) -> None:
+        """Stores a record, replacing any previous value."""
+        self._get_handle().put(key, value)
+
+    def erase(self, key: Data) -> None:
+        """Erases the record of `key`, if there is one."""
+        self._get_handle().erase(key)
+
+    def erase_range(self, start: Data, end: Data | None) -> None:
+        """Erases [start, end). None is the end of the key space."""
+        self._get_handle().erase_range(start, end)
+
+    def write(self, mutations: Iterable[Mutation]) -> list[Error | None]:
+        """Applies a batch, not atomically. Returns None or an error for each mutation."""
+        return self._get_handle().write(list(mutations))
+
+    def get(self, key: Data) -> bytes:
+        """Returns the value of `key`, or raises NotFoundError."""
+        return self._get_handle().get(key)
+
+    def scan(
+        self, start: Data = b"", end: Data | None = None, *,
+        prefix: Data | None = None, limit: int | None = None, reverse: bool = False,
+    ) -> list[Record]:
+        """Returns every (key, value) in [start, end), or with `prefix`, in key order."""
+        return self._get_handle().scan(_build_options(start, end, prefix, limit, reverse))
+
+    def scan_stream(
+        self, start: Data = b"", end: Data | None = None, *,
+        prefix: Data | None = None, limit: int | None = None, reverse: bool = False,
+    ) -> Iterator[Record]:
+        """Like `scan`, in bounded memory. The iterator raises if the scan is incomplete."""
+        options: _native.ScanOptions | None = _build_options(start, end, prefix, limit, reverse)
+        while options is not None:
+            records, options = self._get_handle().scan_page(options)
+            yield from records
+
+    def scan_route(
+        self, route: str, since: datetime, until: datetime, *,
+        limit: int | None = None, reverse: bool = False,
+    ) -> list[Record]:
+        """Returns the records of `route` with a time in [since, until)."""
+        start, end = encode_key(route, since, ""), encode_key(route, until, "")
+        return self.scan(start, end, limit=limit, reverse=reverse)
+
+    def locate(self, key: Data) -> Location:
+        """Returns the bucket that contains `key`."""
+        return Location(*self._get_handle().locate(key))
+
+    def get_stats(self) -> dict[str, int]:
+        """Returns the counters of this client, such as retries and forwards."""
+        return self._get_handle().get_stats()
+
+    def _get_handle(self) -> _native.Client:
+        handle = self._handle
+        if handle is None:
+            raise InvalidArgumentError("the client is closed")
+        if os.getpid() != self._process_id:
+            raise InvalidArgumentError("the client was opened before fork(); open a new one")
+        return handle
+
+
+def _build_options(
+    start: Data, end: Data | None, prefix: Data | None, limit: int | None, reverse: bool
+) -> _native.ScanOptions:
+    if limit is not None and limit < 0:
+        raise InvalidArgumentError(f"limit {limit} is negative")
+    if prefix is None:
+        options = _native.ScanOptions(start, end)
+    elif start or end is not None:
+        raise InvalidArgumentError("prefix cannot be combined with start or end")
+    else:
+        options = _native.ScanOptions.for_prefix(prefix)
+    options.limit = limit
+    options.reverse = reverse
+    return options

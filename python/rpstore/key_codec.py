@@ -1,0 +1,39 @@
+"""Keys of the form R17/2027-01-08T06:00:00.000000Z/ID, ordered by route, time and id."""
+
+from datetime import datetime, timedelta, timezone
+from typing import NamedTuple
+
+from rpstore import _native
+from rpstore.errors import InvalidArgumentError
+
+_UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
+_MICROSECOND = timedelta(microseconds=1)
+
+
+class DecodedKey(NamedTuple):
+    route: str
+    time: datetime
+    record_id: str
+
+
+def encode_key(route: str, time: datetime, record_id: str) -> bytes:
+    """Returns a record's key. An empty `record_id` gives the scan bound for `time`."""
+    if time.utcoffset() is None:
+        raise InvalidArgumentError(
+            f"time {time.isoformat()} has no time zone; set tzinfo or call astimezone()"
+        )
+    return _native.encode_key(route, (time - _UNIX_EPOCH) // _MICROSECOND, record_id)
+
+
+def compute_default_id(value: bytes | str) -> str:
+    """Returns the id of a record that has none: a hash of `value`."""
+    return _native.compute_default_id(value)
+
+
+def decode_key(key: bytes | str) -> DecodedKey:
+    """Returns the parts of a key from `encode_key`, with the time in UTC."""
+    parts = _native.decode_key(key)
+    if parts is None:
+        raise InvalidArgumentError(f"key {key!r} does not have the form ROUTE/TIME/ID")
+    route, time_us, record_id = parts
+    return DecodedKey(route, _UNIX_EPOCH + time_us * _MICROSECOND, record_id)
