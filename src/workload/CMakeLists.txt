@@ -1,1 +1,1 @@
-rpstore_add_module(workload rpstore_base PkgConfig::zstd)
+rpstore_add_module(workload rpstore_client rpstore_format nlohmann_json::nlohmann_json)

@@ -17,11 +17,6 @@ KeyRange GetCoveredRange(const Operation& scan) {
   return scan.reverse ? KeyRange{last_key, scan.end_key} : KeyRange{scan.key, last_key + '\0'};
 }
 
-bool IsAnswer(StatusCode status) {
-  return status == StatusCode::kOk || status == StatusCode::kNotFound ||
-         status == StatusCode::kAlreadyExists;
-}
-
 }  // namespace
 
 void CheckReport::AddViolation(Violation violation) {

@@ -75,6 +75,11 @@ std::string_view GetOperationKindName(OperationKind kind) {
   return kNames.at(ToInteger(kind));
 }
 
+bool IsAnswer(StatusCode status) {
+  return status == StatusCode::kOk || status == StatusCode::kNotFound ||
+         status == StatusCode::kAlreadyExists;
+}
+
 bool IsRefusal(StatusCode status) {
   return status != StatusCode::kOk && status != StatusCode::kOutcomeUnknown;
 }

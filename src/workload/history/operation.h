@@ -63,6 +63,8 @@ struct Operation {
 
 std::string_view GetOperationKindName(OperationKind kind);
 
+// Returns whether the store executed an operation that ended with `status`.
+bool IsAnswer(StatusCode status);
 // Returns whether a write that ended with `status` is guaranteed to have had no effect.
 bool IsRefusal(StatusCode status);
 

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "workload/bench/insert_ledger.h"
+#include "workload/bench/store_client.h"
+
+namespace rpstore::workload {
+
+// Sends this shard's inserts through `writers`, one per writer that it owns, from the start of the
+// run to its end. Returns when all have completed.
+Measurements RunInserts(const RunContext& context, InsertLedger& ledger,
+                        const StoreClients& writers);
+
+}  // namespace rpstore::workload

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <memory>
+#include <mutex>
+
+#include "workload/bench/report.h"
+#include "workload/bench/run_context.h"
+#include "workload/parcel/arrival_schedule.h"
+
+namespace rpstore::workload {
+
+// Other shards assume that an insert is acknowledged this long after its scheduled time, unless
+// the report of its shard lists it as an exception.
+inline constexpr std::int64_t kAssumedAcknowledgeDelayNs = kSecondNs;
+inline constexpr std::int64_t kNotAcknowledged = std::numeric_limits<std::int64_t>::max();
+
+struct LedgerEntry {
+  Arrival arrival;
+  std::int64_t scheduled_ns = 0;
+  StatusCode status = StatusCode::kOk;
+  std::atomic<std::int64_t> end_ns = kNotAcknowledged;  // Publishes the other fields.
+};
+
+// The inserts of this shard, from scheduled to completed. It keeps an entry per insert for a few
+// seconds, and then one acknowledgment time per slice and the exceptions. Thread-safe.
+class InsertLedger {
+ public:
+  explicit InsertLedger(const RunContext& context)
+      : context_(context), position_(context.start_position) {}
+
+  // Appends the sorted arrivals from the end of the previous slice to `end_position`.
+  void AddSlice(const std::vector<Arrival>& arrivals, DatasetTime end_position);
+  // Waits until fewer than `count` slices have untaken entries. Returns false after `timeout`.
+  bool WaitForDemand(std::size_t count, std::chrono::nanoseconds timeout);
+  // Declares that no slice follows.
+  void Close();
+  // Also discards the entries that have not been taken.
+  void Abort();
+
+  // Waits for the next `count` entries. Returns fewer at the end. Each must be completed.
+  std::vector<LedgerEntry*> TakeEntries(std::size_t count);
+  void CompleteEntry(LedgerEntry& entry, const Status& status);
+  // Measures and frees the slices that completed `min_age_ns` ago. Returns whether any remain.
+  // Call from one thread only.
+  bool RetireSlices(std::int64_t min_age_ns);
+  // Requires that every slice is retired.
+  Measurements GetMeasurements() const;
+
+  // Every arrival before the returned position has been taken, and none after it.
+  DatasetTime GetPosition() const { return position_; }
+  std::uint64_t CountPending() const { return pending_count_; }
+  std::uint64_t CountExceptions() const;
+  std::vector<std::uint64_t> ListExceptions() const;
+  // Returns a time by which this shard's `arrival` was acknowledged, or kNotAcknowledged.
+  std::int64_t FindAcknowledgeTime(const Arrival& arrival) const;
+  // Returns the packed ids in [first, last] of the inserts that were refused, ascending.
+  std::vector<std::uint64_t> ListRefused(std::uint64_t first, std::uint64_t last) const;
+
+ private:
+  struct Slice {
+    DatasetTime end_position = 0;
+    std::unique_ptr<LedgerEntry[]> entries;  // Null once retired.
+    std::size_t size = 0;
+    std::int64_t last_acknowledge_ns = 0;  // Set when retired.
+  };
+
+  void MeasureEntry(const LedgerEntry& entry);
+
+  const RunContext& context_;
+  std::atomic<DatasetTime> position_;
+  std::atomic<std::uint64_t> pending_count_ = 0;
+
+  mutable std::mutex slices_mutex_;
+  std::condition_variable slices_changed_;
+  std::deque<Slice> slices_;
+  std::size_t next_slice_ = 0;  // With next_entry_, the first untaken entry.
+  std::size_t next_entry_ = 0;
+  bool is_closed_ = false;
+
+  mutable std::mutex exceptions_mutex_;
+  Measurements exceptions_;
+
+  // Owned by the thread that calls RetireSlices.
+  std::size_t retired_count_ = 0;
+  Measurements latencies_;
+  std::uint64_t acknowledged_count_ = 0;
+  std::uint64_t measured_count_ = 0;
+};
+
+}  // namespace rpstore::workload

@@ -1,0 +1,119 @@
+#include "workload/bench/options.h"
+
+#include <random>
+
+#include "workload/option_range.h"
+#include "workload/run_clock.h"
+
+namespace rpstore::workload {
+namespace {
+
+constexpr double kMaxRate = 1e7;
+constexpr double kMinRate = 0.01;
+constexpr double kMaxSeconds = 30 * 86400;
+constexpr double kMaxUnixSeconds = 4e9;
+constexpr std::uint64_t kMaxClients = 100'000;
+constexpr std::uint64_t kMaxThreads = 256;
+
+Status ValidateLoad(const BenchOptions& options) {
+  if (options.insert_rate != 0) {
+    RP_RETURN_IF_ERROR(ValidateRange("--insert-rate", options.insert_rate, 1, kMaxRate));
+  }
+  if (options.scan_rate != 0) {
+    RP_RETURN_IF_ERROR(ValidateRange("--scan-rate", options.scan_rate, kMinRate, kMaxRate));
+  }
+  RP_RETURN_IF_ERROR(ValidateRange("--scan-size", options.scan_size, 0, 1'000'000));
+  RP_RETURN_IF_ERROR(ValidateRange("--batch", options.batch_size, 1, 10'000));
+  RP_RETURN_IF_ERROR(ValidateRange("--pipeline", options.pipeline_depth, 1, 10'000));
+  RP_RETURN_IF_ERROR(
+      ValidateRange("--warmup in seconds", ToSeconds(options.warmup), 0, kMaxSeconds));
+  RP_RETURN_IF_ERROR(
+      ValidateRange("--duration in seconds", ToSeconds(options.duration), 0, kMaxSeconds));
+  RP_RETURN_IF_ERROR(
+      ValidateRange("--clock-error in seconds", ToSeconds(options.clock_error), 0, 60));
+  RP_RETURN_IF_ERROR(ValidateRange("--start-time", options.start_unix_seconds, 0, kMaxUnixSeconds));
+  if (options.shard.count == 1) return Status::Ok();
+  if (options.start_unix_seconds == 0) {
+    return {StatusCode::kInvalidArgument,
+            "--shard requires the same --start-time in every process"};
+  }
+  if (options.closed_loop && options.read_back) {
+    return {StatusCode::kInvalidArgument,
+            "closed-loop shards end at different records; use --read-back with --resume of the "
+            "merged report"};
+  }
+  return Status::Ok();
+}
+
+void DeriveCount(std::uint64_t& count, double load, std::uint64_t minimum) {
+  if (count == 0) count = std::max(minimum, static_cast<std::uint64_t>(std::ceil(load)));
+}
+
+}  // namespace
+
+Status ResolveOptions(BenchOptions& options) {
+  constexpr double kInsertRatePerWriter = 60;
+  constexpr double kInsertRatePerThread = 40'000;
+  constexpr double kScanRatePerClient = 10;
+  constexpr double kScanRatePerThread = 500;
+  RP_RETURN_IF_ERROR(ValidateLoad(options));
+  if (options.duration.count() == 0) options.warmup = {};
+  const std::uint64_t shard_count = options.shard.count;
+  const double share = 1 / static_cast<double>(shard_count);
+  if (options.closed_loop) {
+    DeriveCount(options.writer_count, 256, shard_count);
+    DeriveCount(options.insert_thread_count, 4, 1);
+  }
+  DeriveCount(options.writer_count, options.insert_rate / kInsertRatePerWriter / options.batch_size,
+              shard_count);
+  DeriveCount(options.scanner_count, options.scan_rate / kScanRatePerClient, shard_count);
+  DeriveCount(options.insert_thread_count,
+              share * options.insert_rate / kInsertRatePerThread / std::sqrt(options.batch_size),
+              1);
+  DeriveCount(options.scan_thread_count, share * options.scan_rate / kScanRatePerThread, 2);
+  RP_RETURN_IF_ERROR(ValidateRange("--writers", options.writer_count, shard_count, kMaxClients));
+  RP_RETURN_IF_ERROR(ValidateRange("--scanners", options.scanner_count, shard_count, kMaxClients));
+  RP_RETURN_IF_ERROR(ValidateRange(
+      "--writers x --pipeline x --batch per shard",
+      options.shard.CountOwned(options.writer_count) * options.pipeline_depth * options.batch_size,
+      1, 1'000'000));
+  RP_RETURN_IF_ERROR(
+      ValidateRange("--insert-threads", options.insert_thread_count, 1, kMaxThreads));
+  RP_RETURN_IF_ERROR(ValidateRange("--scan-threads", options.scan_thread_count, 1, kMaxThreads));
+  return ValidateRange("--preload-threads", options.preload_thread_count, 1, kMaxThreads);
+}
+
+DatasetOptions MakeDatasetOptions(const BenchOptions& options) {
+  const std::uint64_t seed = options.seed.value_or(std::random_device()());
+  const std::int64_t origin_unix_us = options.start_unix_seconds == 0
+                                          ? GetUnixTimeNs() / 1000
+                                          : std::llround(options.start_unix_seconds * 1e6);
+  // Scans are checked against one dataset, so two datasets must not share a route.
+  const std::string unique_prefix = fmt::format("{:05X}-R", DeriveSeed(seed, origin_unix_us) >> 44);
+  return {.seed = seed,
+          .route_prefix = options.route_prefix.value_or(unique_prefix),
+          .route_count = options.route_count,
+          .history_records = options.preload_records,
+          .history_span = options.history_span.count() / 1000,
+          .live_rate = options.insert_rate > 0 ? options.insert_rate : DatasetOptions().live_rate,
+          .origin_unix_us = origin_unix_us,
+          .incompressible = options.incompressible};
+}
+
+Status ValidateDatasetOptions(const DatasetOptions& options) {
+  if (options.route_prefix.find('/') != std::string::npos) {
+    return MakeStatus(StatusCode::kInvalidArgument, "--route-prefix \"{}\" contains '/'",
+                      options.route_prefix);
+  }
+  RP_RETURN_IF_ERROR(
+      ValidateRange("the length of --route-prefix", options.route_prefix.size(), 0, 256));
+  RP_RETURN_IF_ERROR(ValidateRange("--routes", options.route_count, 1, kMaxRouteCount));
+  RP_RETURN_IF_ERROR(ValidateRange("--preload", options.history_records, 0, 100'000'000'000));
+  RP_RETURN_IF_ERROR(
+      ValidateRange("--history-span in seconds", options.history_span / 1e6, 60, kMaxSeconds));
+  RP_RETURN_IF_ERROR(ValidateRange("--insert-rate", options.live_rate, 1, kMaxRate));
+  return ValidateRange("--start-time", options.origin_unix_us / 1e6, 2 * kMaxSeconds,
+                       kMaxUnixSeconds);
+}
+
+}  // namespace rpstore::workload

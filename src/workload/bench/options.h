@@ -1,0 +1,52 @@
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+
+#include "workload/parcel/dataset.h"
+#include "workload/shard.h"
+
+namespace rpstore::workload {
+
+// The options of `rpstore bench`; docs/benchmarking.md describes them. Rates and client counts are
+// totals over all shards. ResolveOptions derives the counts that are zero from the rates.
+struct BenchOptions {
+  std::optional<std::uint64_t> seed;
+  std::optional<std::string> route_prefix;
+  std::uint64_t route_count = 1000;
+  std::uint64_t preload_records = 1'000'000;
+  std::chrono::nanoseconds history_span = std::chrono::hours(6);
+  bool incompressible = false;
+
+  double insert_rate = 2000;
+  std::uint64_t writer_count = 0;
+  std::uint64_t batch_size = 1;
+  bool closed_loop = false;
+  std::uint64_t pipeline_depth = 1;
+  double scan_rate = 100;
+  std::uint64_t scanner_count = 0;
+  std::uint64_t scan_size = 0;  // Log-uniform if zero.
+
+  std::chrono::nanoseconds warmup = std::chrono::seconds(5);
+  std::chrono::nanoseconds duration = std::chrono::seconds(30);
+  bool read_back = false;
+
+  Shard shard;
+  double start_unix_seconds = 0;  // After the preload if zero.
+  std::chrono::nanoseconds clock_error = std::chrono::milliseconds(250);
+
+  std::uint64_t insert_thread_count = 0;
+  std::uint64_t scan_thread_count = 0;
+  std::uint64_t preload_thread_count = 2;
+  std::chrono::nanoseconds preload_timeout = std::chrono::seconds(30);  // Without any progress.
+};
+
+// Validates `options` and fills in the derived values.
+Status ResolveOptions(BenchOptions& options);
+
+// Returns the options of a new dataset.
+DatasetOptions MakeDatasetOptions(const BenchOptions& options);
+Status ValidateDatasetOptions(const DatasetOptions& options);
+
+}  // namespace rpstore::workload

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "rpstore/status.h"
+#include "workload/bench/latency_histogram.h"
+#include "workload/parcel/dataset.h"
+
+namespace rpstore::workload {
+
+// An insert that failed, or that other shards would wrongly assume acknowledged.
+struct InsertException {
+  StatusCode status = StatusCode::kOk;
+  std::int64_t end_ns = 0;
+};
+
+// Keyed by packed record id.
+using InsertExceptions = absl::btree_map<std::uint64_t, InsertException>;
+using HistogramsByName = std::map<std::string, LatencyHistogram>;
+
+// What one thread, one process or all processes of a run observed. Times count from the run's
+// start.
+struct Measurements {
+  HistogramsByName latencies;              // Of the requests scheduled after the warm-up.
+  std::vector<HistogramsByName> timeline;  // By scheduled second, with the warm-up.
+  std::map<std::string, std::uint64_t> counters;
+  std::map<std::string, std::uint64_t> scans_by_forwards;
+  std::map<std::string, std::string> error_examples;  // By operation and status code.
+  std::uint64_t violation_count = 0;
+  std::vector<std::string> violations;  // The first few.
+  InsertExceptions insert_exceptions;
+  // Other shards' records that scans lacked: packed id -> the latest start of such a scan.
+  absl::btree_map<std::uint64_t, std::int64_t> unresolved_records;
+
+  HistogramsByName& GetTimelineEntry(std::int64_t time_ns);
+  void AddError(std::string_view operation, const Status& status);
+  void AddViolation(std::string description);
+  void Merge(const Measurements& other);
+};
+
+// What all shards of a run have in common.
+struct RunDescription {
+  DatasetOptions dataset;
+  std::uint64_t shard_count = 1;
+  double start_unix_seconds = 0;
+  double warmup_seconds = 0;
+  double duration_seconds = 0;
+  double clock_error_seconds = 0;
+  double insert_rate = 0;
+  double scan_rate = 0;
+  std::uint64_t writers = 0;
+  std::uint64_t batch = 1;
+  bool closed_loop = false;
+
+  bool operator==(const RunDescription&) const = default;
+};
+
+struct Report {
+  RunDescription run;
+  std::set<std::uint64_t> shards;
+  // Every arrival before attempted_position was sent, and none at or after end_position.
+  DatasetTime attempted_position = 0;
+  DatasetTime end_position = 0;
+  double preload_seconds = 0;
+  Measurements measurements;
+
+  bool HasAllShards() const { return shards.size() == run.shard_count; }
+  std::uint64_t GetCounter(const std::string& name) const;
+  // Returns a counter divided by the measured duration.
+  double GetRate(const std::string& name) const;
+};
+
+// Combines the reports of all shards of one run, and decides each unresolved record: it is a
+// violation unless its writer reports that it was not acknowledged before the scan began.
+Result<Report> MergeReports(const std::vector<Report>& reports);
+
+// Returns an error if `report` has a violation or an incomplete read-back.
+Status GetVerdict(const Report& report);
+
+}  // namespace rpstore::workload

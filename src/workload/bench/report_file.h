@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+
+#include "workload/bench/report.h"
+
+namespace rpstore::workload {
+
+// The JSON format is described in docs/benchmarking.md.
+Status WriteReportFile(const std::string& path, const Report& report);
+Result<Report> ReadReportFile(const std::string& path);
+
+}  // namespace rpstore::workload

@@ -1,0 +1,98 @@
+#include "workload/bench/report_text.h"
+
+#include <fmt/core.h>
+
+namespace rpstore::workload {
+namespace {
+
+constexpr std::pair<const char*, const char*> kRowLabels[] = {
+    {"insert", "insert"},
+    {"scan_100", "scan 1-100"},
+    {"scan_10000", "scan 101-10,000"},
+    {"scan_40000", "scan 10,001-40,000"},
+    {"scan_50000", "scan 40,001-50,000"},
+    {"scan_larger", "scan over 50,000"},
+    {"scan_tail", "scans of a live tail"},
+    {"scan_history", "scans of history"},
+    {"scan_forwarded", "scans with a forward"},
+    {"send_delay", "generator's own delay"}};
+
+std::string FormatQuantile(const LatencyHistogram& histogram, double quantile) {
+  const double latency_ms = histogram.GetQuantileMs(quantile);
+  return std::isinf(latency_ms) ? "error" : fmt::format("{:.2f}", latency_ms);
+}
+
+std::string FormatLatencies(const HistogramsByName& latencies) {
+  constexpr std::string_view kRow = "{:<22}{:>11}{:>9}{:>10}{:>10}{:>10}{:>10}\n";
+  std::string text =
+      fmt::format(kRow, "", "count", "errors", "p50 ms", "p99 ms", "p99.9 ms", "max ms");
+  for (const auto& [name, label] : kRowLabels) {
+    const auto found = latencies.find(name);
+    if (found == latencies.end()) continue;
+    const LatencyHistogram& histogram = found->second;
+    text += fmt::format(kRow, label, histogram.count, histogram.errors,
+                        FormatQuantile(histogram, 0.5), FormatQuantile(histogram, 0.99),
+                        FormatQuantile(histogram, 0.999), fmt::format("{:.2f}", histogram.max_ms));
+  }
+  if (const auto inserts = latencies.find("insert"); inserts != latencies.end()) {
+    text += fmt::format("longest write stall: {:.1f} ms\n", inserts->second.max_ms);
+  }
+  return text;
+}
+
+std::string FormatTraffic(const Report& report) {
+  std::string text = FormatLatencies(report.measurements.latencies);
+  text += fmt::format(
+      "throughput: {:.0f} inserts/s ({} loop, {} writers, {}), {:.1f} scans/s\n",
+      report.GetRate("measured_inserts"), report.run.closed_loop ? "closed" : "open",
+      report.run.writers,
+      report.run.batch == 1 ? "unbatched" : fmt::format("batches of {}", report.run.batch),
+      report.GetRate("measured_scans"));
+  for (const std::string role : {"writer", "scanner"}) {
+    if (report.GetCounter(role + "_messages") == 0) continue;
+    text += fmt::format("{}s:", role);
+    for (const char* name : {"messages", "forwards", "broadcasts", "retries", "hedges"}) {
+      text += fmt::format(" {} {},", report.GetCounter(role + "_" + name), name);
+    }
+    text.back() = '\n';
+  }
+  return text;
+}
+
+std::string FormatChecks(const Report& report) {
+  const Measurements& measurements = report.measurements;
+  std::string text;
+  for (const auto& [name, message] : measurements.error_examples) {
+    text += fmt::format("error: {} x {}, such as: {}\n", report.GetCounter(name), name, message);
+  }
+  if (measurements.counters.contains("read_back_records")) {
+    text += fmt::format("read back: {} records\n", report.GetCounter("read_back_records"));
+  }
+  if (!measurements.unresolved_records.empty()) {
+    text += fmt::format("unresolved: scans lack {} records of other shards; run `bench merge`\n",
+                        measurements.unresolved_records.size());
+  }
+  for (const std::string& violation : measurements.violations) {
+    text += fmt::format("VIOLATION: {}\n", violation);
+  }
+  return text + fmt::format("checked: {} scans, {} records, {} violations\n",
+                            report.GetCounter("checked_scans"),
+                            report.GetCounter("checked_records"), measurements.violation_count);
+}
+
+}  // namespace
+
+std::string FormatReport(const Report& report) {
+  const DatasetOptions& dataset = report.run.dataset;
+  std::string text = fmt::format("dataset: routes {0}1 to {0}{1}, seed {2}\n", dataset.route_prefix,
+                                 dataset.route_count, dataset.seed);
+  if (const std::uint64_t count = report.GetCounter("preloaded_records"); count > 0) {
+    text +=
+        fmt::format("preload: {} records in {:.1f} s ({:.0f}/s, batched)\n", count,
+                    report.preload_seconds, static_cast<double>(count) / report.preload_seconds);
+  }
+  if (report.run.duration_seconds > 0) text += FormatTraffic(report);
+  return text + FormatChecks(report);
+}
+
+}  // namespace rpstore::workload

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <algorithm>
+
+#include "workload/bench/options.h"
+#include "workload/run_clock.h"
+
+namespace rpstore::workload {
+
+// The constants of one run. An open-loop run replays the arrivals of the dataset from
+// `start_position` on, at the speed that gives the requested insert rate.
+struct RunContext {
+  const BenchOptions& options;
+  const Dataset& dataset;
+  RunClock clock;
+  DatasetTime start_position = 0;  // Every earlier arrival is already stored.
+
+  std::int64_t GetEndNs() const { return (options.warmup + options.duration).count(); }
+  bool IsMeasured(std::int64_t time_ns) const {
+    return time_ns >= options.warmup.count() && time_ns < GetEndNs();
+  }
+  // Returns dataset microseconds per nanosecond.
+  double GetSpeed() const { return options.insert_rate / dataset.options().live_rate / 1e3; }
+  DatasetTime GetScheduledPosition(std::int64_t time_ns) const {
+    return start_position + std::llround(std::min(time_ns, GetEndNs()) * GetSpeed());
+  }
+  std::int64_t GetScheduledTimeNs(DatasetTime position) const {
+    return std::llround((position - start_position) / GetSpeed());
+  }
+};
+
+}  // namespace rpstore::workload

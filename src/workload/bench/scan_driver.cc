@@ -1,0 +1,102 @@
+#include "workload/bench/scan_driver.h"
+
+#include <sys/prctl.h>
+
+#include "workload/bench/scan_pipeline.h"
+
+namespace rpstore::workload {
+namespace {
+
+const char* GetSizeClassName(std::uint64_t record_count) {
+  if (record_count <= 100) return "scan_100";
+  if (record_count <= 10'000) return "scan_10000";
+  if (record_count <= 40'000) return "scan_40000";
+  return record_count <= kMaxScanSize ? "scan_50000" : "scan_larger";
+}
+
+void RecordScan(const RunContext& context, const CompletedScan& scan, Measurements& measurements) {
+  std::vector<std::string> names = {GetSizeClassName(scan.plan.record_count),
+                                    scan.plan.ends_at_tail ? "scan_tail" : "scan_history"};
+  if (!scan.result) measurements.AddError("scan", scan.result.error());
+  if (scan.result && scan.result->stats.forwards > 0) names.emplace_back("scan_forwarded");
+  const bool is_measured = context.IsMeasured(scan.scheduled_ns);
+  const std::int64_t latency_ns = scan.end_ns - scan.scheduled_ns;
+  for (const std::string& name : names) {
+    measurements.GetTimelineEntry(scan.scheduled_ns)[name].AddSample(latency_ns,
+                                                                     scan.result.has_value());
+    if (is_measured) measurements.latencies[name].AddSample(latency_ns, scan.result.has_value());
+  }
+  if (!is_measured || !scan.result) return;
+  measurements.latencies["send_delay"].AddSample(scan.start_ns - scan.scheduled_ns);
+  const ScanStats& stats = scan.result->stats;
+  ++measurements.scans_by_forwards[std::to_string(stats.forwards)];
+  ++measurements.counters["measured_scans"];
+  measurements.counters["measured_scan_records"] += scan.result->records.size();
+  measurements.counters["measured_scan_buckets"] += stats.buckets;
+  measurements.counters["measured_scan_groups"] += stats.groups;
+  measurements.counters["measured_scan_wire_bytes"] += stats.wire_bytes;
+}
+
+DatasetTime GetPosition(const RunContext& context, const InsertLedger& ledger,
+                        std::int64_t time_ns) {
+  return context.options.closed_loop ? ledger.GetPosition() : context.GetScheduledPosition(time_ns);
+}
+
+}  // namespace
+
+Measurements RunScans(const RunContext& context, const InsertLedger& ledger,
+                      const StoreClients& scanners) {
+  constexpr std::uint64_t kMaxPendingRecords = 10'000'000;
+  const BenchOptions& options = context.options;
+  ScanPipeline pipeline(context, ledger, scanners, kMaxPendingRecords,
+                        std::bind_front(RecordScan, std::cref(context)));
+  // The default timer slack of 50 us would count as latency.
+  prctl(PR_SET_TIMERSLACK, 1000);
+  RandomStream random(DeriveSeed(context.dataset.options().seed + context.start_position,
+                                 kMaxRouteCount + options.shard.index));
+  const double rate = options.scan_rate / static_cast<double>(options.shard.count);
+  for (std::int64_t time_ns = random.DrawIntervalNs(rate); time_ns < context.GetEndNs();
+       time_ns += random.DrawIntervalNs(rate)) {
+    const std::uint64_t size = options.scan_size > 0 ? options.scan_size : DrawScanSize(random);
+    const DatasetTime position = GetPosition(context, ledger, time_ns);
+    pipeline.SendScan(PlanScan(context.dataset, position, size, random), time_ns);
+  }
+  return pipeline.Finish();
+}
+
+Measurements ReadBackRecords(const RunContext& context, const InsertLedger& ledger,
+                             const StoreClients& scanners) {
+  const BenchOptions& options = context.options;
+  std::atomic<bool> has_failed = false;
+  ScanPipeline pipeline(context, ledger, scanners, 2 * kMaxScanSize * options.scan_thread_count,
+                        [&](const CompletedScan& scan, Measurements& measurements) {
+                          if (scan.result) {
+                            if (!options.shard.Owns(scan.plan.interval.route)) return;
+                            measurements.counters["read_back_records"] +=
+                                scan.result->records.size();
+                          } else {
+                            measurements.AddError("read_back", scan.result.error());
+                            has_failed = true;
+                          }
+                        });
+  // From then on, every missing record of another shard is reported as unresolved.
+  const std::int64_t start_ns =
+      options.shard.count == 1
+          ? 0
+          : context.GetEndNs() + kAssumedAcknowledgeDelayNs + options.clock_error.count();
+  const DatasetTime position = GetPosition(context, ledger, context.GetEndNs()) + 1;
+  for (std::uint32_t route = 0; route < context.dataset.options().route_count; ++route) {
+    if (!options.shard.Owns(route)) continue;
+    for (const ScanPlan& plan : PlanRouteReadBack(context.dataset, route, position)) {
+      if (!has_failed) pipeline.SendScan(plan, start_ns);
+    }
+  }
+  for (const std::uint64_t packed_id : ledger.ListExceptions()) {
+    const ParcelRecord record = context.dataset.GetRecord(RecordId::Unpack(packed_id));
+    if (has_failed || options.shard.Owns(record.id.route)) continue;
+    pipeline.SendScan({{record.id.route, record.key_time, record.key_time + 1}}, start_ns);
+  }
+  return pipeline.Finish();
+}
+
+}  // namespace rpstore::workload

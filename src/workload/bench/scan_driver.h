@@ -1,0 +1,18 @@
+#pragma once
+
+#include "workload/bench/insert_ledger.h"
+#include "workload/bench/store_client.h"
+
+namespace rpstore::workload {
+
+// Sends this shard's scans as a Poisson process from the start of the run to its end.
+Measurements RunScans(const RunContext& context, const InsertLedger& ledger,
+                      const StoreClients& scanners);
+
+// Scans every record of the routes that this shard owns, and each of its own inserts that failed or
+// was slow, since the owner of the route cannot judge those. Requires that its inserts have
+// completed. Stops at the first failed scan.
+Measurements ReadBackRecords(const RunContext& context, const InsertLedger& ledger,
+                             const StoreClients& scanners);
+
+}  // namespace rpstore::workload

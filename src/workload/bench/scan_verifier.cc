@@ -1,0 +1,119 @@
+#include "workload/bench/scan_verifier.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+
+#include "workload/parcel/record_formatter.h"
+
+namespace rpstore::workload {
+namespace {
+
+class ScanVerifier {
+ public:
+  ScanVerifier(const RunContext& context, const InsertLedger& ledger, const ScanAnswer& answer,
+               Measurements& measurements)
+      : context_(context),
+        options_(context.options),
+        ledger_(ledger),
+        answer_(answer),
+        measurements_(measurements),
+        formatter_(context.dataset) {}
+
+  // Returns the first problem of the answer.
+  std::optional<std::string> FindProblem() {
+    const DatasetTime horizon = GetHorizon();
+    const std::vector<ParcelRecord> candidates =
+        context_.dataset.ListRecords(answer_.interval, horizon);
+    const std::vector<std::uint64_t> refused = ListRefused(candidates);
+    auto next = answer_.records.begin();
+    std::uint64_t missing_count = 0;
+    std::string first_missing;
+    for (const ParcelRecord& candidate : candidates) {
+      if (candidate.arrival_time >= horizon) continue;
+      const std::string_view key = formatter_.FormatKey(candidate);
+      const int order = next == answer_.records.end() ? 1 : next->key.compare(key);
+      if (order < 0) break;
+      if (order > 0) {
+        if (!AcceptOmission(candidate) && missing_count++ == 0) {
+          first_missing = fmt::format("{} at index {}", key, next - answer_.records.begin());
+        }
+        continue;
+      }
+      if (next->value != formatter_.FormatValue(candidate)) {
+        return fmt::format("has a wrong value for {}", key);
+      }
+      if (std::binary_search(refused.begin(), refused.end(), candidate.id.Pack())) {
+        return fmt::format("contains refused record {}", key);
+      }
+      ++next;
+    }
+    if (next == answer_.records.end()) {
+      if (missing_count == 0) return std::nullopt;
+      return fmt::format("lacks acknowledged record {} and {} more", first_missing,
+                         missing_count - 1);
+    }
+    return fmt::format(
+        "has an unwritten, repeated, out-of-order or out-of-bounds key {} at index {}",
+        absl::CHexEscape(std::string(next->key)), next - answer_.records.begin());
+  }
+
+ private:
+  // Returns a position that no shard had reached when the scan ended.
+  DatasetTime GetHorizon() const {
+    if (!options_.closed_loop) {
+      const std::int64_t allowance_ns = options_.shard.count > 1 ? options_.clock_error.count() : 0;
+      return std::min(context_.GetScheduledPosition(answer_.end_ns + allowance_ns) + 1,
+                      context_.GetScheduledPosition(context_.GetEndNs()));
+    }
+    return options_.shard.count > 1 ? std::numeric_limits<DatasetTime>::max()
+                                    : ledger_.GetPosition() + 1;
+  }
+
+  std::vector<std::uint64_t> ListRefused(const std::vector<ParcelRecord>& candidates) const {
+    if (candidates.empty()) return {};
+    const auto bounds = std::minmax_element(
+        candidates.begin(), candidates.end(),
+        [](const auto& left, const auto& right) { return left.id.index < right.id.index; });
+    return ledger_.ListRefused(bounds.first->id.Pack(), bounds.second->id.Pack());
+  }
+
+  bool AcceptOmission(const ParcelRecord& record) {
+    if (record.arrival_time < context_.start_position) return false;
+    const Arrival arrival = AssignWriter(context_.dataset, record, options_.writer_count);
+    if (options_.shard.Owns(arrival.writer)) {
+      return ledger_.FindAcknowledgeTime(arrival) >= answer_.start_ns;
+    }
+    // A closed loop has no schedule from which to infer the progress of another shard.
+    if (options_.closed_loop) return true;
+    if (context_.GetScheduledTimeNs(arrival.time) + kAssumedAcknowledgeDelayNs +
+            options_.clock_error.count() <
+        answer_.start_ns) {
+      std::int64_t& latest_ns = measurements_.unresolved_records[arrival.packed_id];
+      latest_ns = std::max(latest_ns, answer_.start_ns);
+    }
+    return true;
+  }
+
+  const RunContext& context_;
+  const BenchOptions& options_;
+  const InsertLedger& ledger_;
+  const ScanAnswer& answer_;
+  Measurements& measurements_;
+  RecordFormatter formatter_;
+};
+
+}  // namespace
+
+void VerifyScan(const RunContext& context, const InsertLedger& ledger, const ScanAnswer& answer,
+                Measurements& measurements) {
+  ++measurements.counters["checked_scans"];
+  measurements.counters["checked_records"] += answer.records.size();
+  const auto problem = ScanVerifier(context, ledger, answer, measurements).FindProblem();
+  if (!problem) return;
+  const ScanOptions range = RecordFormatter(context.dataset).MakeScan(answer.interval);
+  measurements.AddViolation(fmt::format(
+      "the scan of [{}, {}) from {:.3f} s to {:.3f} s, with {} records, {}", range.from, *range.to,
+      answer.start_ns / 1e9, answer.end_ns / 1e9, answer.records.size(), *problem));
+}
+
+}  // namespace rpstore::workload

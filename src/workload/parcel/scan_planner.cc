@@ -1,0 +1,105 @@
+#include "workload/parcel/scan_planner.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace rpstore::workload {
+namespace {
+
+std::uint32_t DrawRoute(const Dataset& dataset, DatasetTime time, std::uint64_t size,
+                        RandomStream& random) {
+  constexpr int kMaxAttempts = 256;
+  for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+    // If no popular route has enough records yet, fall back to the popularity of the history.
+    const std::uint32_t route =
+        dataset.FindRoute(random.DrawFraction(), attempt < kMaxAttempts / 2 ? time : -1);
+    if (dataset.CountProduced(route, time) >= size) return route;
+  }
+  return 0;
+}
+
+// Estimates the number of stored records in intervals that have one upper bound.
+class SizeEstimator {
+ public:
+  SizeEstimator(const Dataset& dataset, const ScanPlan& plan, DatasetTime position)
+      : dataset_(dataset),
+        route_(plan.interval.route),
+        position_(position),
+        count_before_end_(dataset.CountKeysBefore(route_, plan.interval.to, position)),
+        arriving_count_(plan.ends_at_tail ? CountKeys(position - kMaxUploadDelay) : 0) {}
+
+  std::uint64_t EstimateSize(DatasetTime from) const {
+    const std::uint64_t count = CountKeys(from);
+    // A record of age `a` < kMaxUploadDelay has arrived with probability a / kMaxUploadDelay.
+    const DatasetTime max_age = position_ - from;
+    return max_age < kMaxUploadDelay ? count * max_age / (2 * kMaxUploadDelay)
+                                     : count - arriving_count_ / 2;
+  }
+
+ private:
+  std::uint64_t CountKeys(DatasetTime from) const {
+    return count_before_end_ - dataset_.CountKeysBefore(route_, from, position_);
+  }
+
+  const Dataset& dataset_;
+  std::uint32_t route_;
+  DatasetTime position_;
+  std::uint64_t count_before_end_;
+  std::uint64_t arriving_count_;
+};
+
+}  // namespace
+
+std::uint64_t DrawScanSize(RandomStream& random) {
+  return static_cast<std::uint64_t>(std::pow(kMaxScanSize + 1, random.DrawFraction()));
+}
+
+ScanPlan PlanScan(const Dataset& dataset, DatasetTime position, std::uint64_t size,
+                  RandomStream& random) {
+  // This many consecutive records include `size` whose key timestamps are not skewed.
+  const std::uint64_t index_span = size + size / 32 + 2;
+  const DatasetTime settled_time = position - kMaxUploadDelay;
+  const std::uint32_t route = DrawRoute(dataset, settled_time, index_span, random);
+  const std::uint64_t settled_count = dataset.CountProduced(route, settled_time);
+  std::uint64_t first_index = settled_count - std::min(settled_count, index_span);
+
+  ScanPlan plan{.interval = {route, 0, position}, .ends_at_tail = random.DrawBelow(2) == 0};
+  DatasetTime& from = plan.interval.from;
+  if (!plan.ends_at_tail) {
+    first_index = random.DrawBelow(first_index + 1);
+    plan.interval.to =
+        std::min(settled_time, dataset.GetProductionTime({route, first_index + index_span}));
+  }
+  from = std::min(dataset.GetProductionTime({route, first_index}), plan.interval.to - 1);
+
+  const SizeEstimator estimator(dataset, plan, position);
+  plan.record_count = estimator.EstimateSize(from);
+  for (DatasetTime upper = plan.interval.to; plan.record_count > size && upper - from > 1;) {
+    const DatasetTime middle = std::midpoint(from, upper);
+    if (const std::uint64_t estimate = estimator.EstimateSize(middle); estimate >= size) {
+      from = middle;
+      plan.record_count = estimate;
+    } else {
+      upper = middle;
+    }
+  }
+  plan.record_count = std::min(plan.record_count, size);
+  return plan;
+}
+
+std::vector<ScanPlan> PlanRouteReadBack(const Dataset& dataset, std::uint32_t route,
+                                        DatasetTime position) {
+  std::vector<ScanPlan> plans;
+  RouteInterval remaining = dataset.GetRouteExtent(route, position);
+  std::uint64_t count = dataset.CountProduced(route, position);
+  for (std::uint64_t end = kMaxScanSize; count > kMaxScanSize; end += kMaxScanSize) {
+    const DatasetTime cut = dataset.GetProductionTime({route, end});
+    plans.push_back({{route, remaining.from, cut}, kMaxScanSize});
+    remaining.from = cut;
+    count -= kMaxScanSize;
+  }
+  plans.push_back({remaining, count});
+  return plans;
+}
+
+}  // namespace rpstore::workload

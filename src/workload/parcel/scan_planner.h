@@ -1,0 +1,31 @@
+#pragma once
+
+#include <vector>
+
+#include "workload/parcel/dataset.h"
+
+namespace rpstore::workload {
+
+inline constexpr std::uint64_t kMaxScanSize = 50'000;
+
+struct ScanPlan {
+  RouteInterval interval;
+  // An expected value, since records are still arriving.
+  std::uint64_t record_count = 0;
+  bool ends_at_tail = false;
+};
+
+// Draws a size that is log-uniform from 1 to kMaxScanSize.
+std::uint64_t DrawScanSize(RandomStream& random);
+
+// Draws a scan of `size` records, given that the arrivals before `position` are stored. The route
+// is drawn by popularity among those with enough records; if there is none, the scan is smaller.
+// Half of the scans end at the live tail.
+ScanPlan PlanScan(const Dataset& dataset, DatasetTime position, std::uint64_t size,
+                  RandomStream& random);
+
+// Returns scans of about kMaxScanSize records that tile `route` up to `position`.
+std::vector<ScanPlan> PlanRouteReadBack(const Dataset& dataset, std::uint32_t route,
+                                        DatasetTime position);
+
+}  // namespace rpstore::workload

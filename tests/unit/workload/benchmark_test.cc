@@ -1,0 +1,224 @@
+#include "workload/bench/benchmark.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <future>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+
+#include "base/checksum.h"
+#include "workload/bench/report_file.h"
+#include "workload/bench/report_text.h"
+#include "workload/bench/scan_verifier.h"
+
+namespace rpstore::workload {
+namespace {
+
+using std::chrono::milliseconds;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// An in-memory store with injectable faults.
+struct FakeStore {
+  std::mutex mutex;
+  std::map<std::string, std::string> records;
+  // What happens to one unbatched insert in ten.
+  bool stores_faulty_insert = true;
+  StatusCode faulty_insert_status = StatusCode::kOk;
+  std::function<void(std::vector<Record>&)> damage_answer;
+};
+
+class FakeClient final : public StoreClient {
+ public:
+  explicit FakeClient(FakeStore& store) : store_(store) {}
+  ~FakeClient() override { thread_.join(); }
+
+  void Insert(Mutation record, std::function<void(Status)> done) override {
+    const std::lock_guard lock(store_.mutex);
+    const bool is_faulty = ComputeChecksum(record.key) % 10 == 0;
+    if (!is_faulty || store_.stores_faulty_insert) store_.records.emplace(record.key, record.value);
+    Reply(done, Status(is_faulty ? store_.faulty_insert_status : StatusCode::kOk, ""));
+  }
+
+  void InsertBatch(std::vector<Mutation> records,
+                   std::function<void(std::vector<Status>)> done) override {
+    const std::lock_guard lock(store_.mutex);
+    for (const Mutation& record : records) store_.records.emplace(record.key, record.value);
+    Reply(done, std::vector<Status>(records.size()));
+  }
+
+  void Scan(ScanOptions range, std::function<void(Result<ScanResult>)> done) override {
+    const std::lock_guard lock(store_.mutex);
+    ScanResult result;
+    const auto end = store_.records.lower_bound(*range.to);
+    for (auto next = store_.records.lower_bound(range.from); next != end; ++next) {
+      result.records.push_back({next->first, next->second});
+    }
+    if (store_.damage_answer && result.records.size() > 2) store_.damage_answer(result.records);
+    Reply(done, result);
+  }
+
+ private:
+  template <typename Done, typename Value>
+  void Reply(const Done& done, const Value& value) {
+    boost::asio::post(thread_, [done, value] { done(value); });
+  }
+
+  FakeStore& store_;
+  boost::asio::thread_pool thread_{1};
+};
+
+class BenchmarkTest : public testing::Test {
+ protected:
+  Result<Report> RunWith(const BenchOptions& options, const std::optional<Report>& previous = {}) {
+    return RunBenchmark(options, previous, [this](std::size_t client_count, std::size_t) {
+      StoreClients clients(client_count);
+      for (auto& client : clients) client = std::make_unique<FakeClient>(store_);
+      return clients;
+    });
+  }
+
+  std::vector<std::string> FindViolations() {
+    return RunWith(options_).value().measurements.violations;
+  }
+
+  Report RunShards() {
+    options_.start_unix_seconds = static_cast<double>(GetUnixTimeNs()) / kSecondNs + 3;
+    std::vector<std::future<Result<Report>>> futures;
+    for (std::uint64_t index = 0; index < 2; ++index) {
+      options_.shard = {index, 2};
+      futures.push_back(
+          std::async(std::launch::async, [this, options = options_] { return RunWith(options); }));
+    }
+    return MergeReports({futures[0].get().value(), futures[1].get().value()}).value();
+  }
+
+  FakeStore store_;
+  BenchOptions options_{.seed = 1,
+                        .route_count = 20,
+                        .preload_records = 3000,
+                        .insert_rate = 2000,
+                        .writer_count = 4,
+                        .scan_rate = 200,
+                        .scanner_count = 2,
+                        .warmup = {},
+                        .duration = milliseconds(300),
+                        .read_back = true,
+                        .clock_error = milliseconds(10)};
+};
+
+TEST_F(BenchmarkTest, AcceptsCorrectStoreAndReadsEverythingBack) {
+  const Report report = RunWith(options_).value();
+  EXPECT_TRUE(GetVerdict(report).ok()) << FormatReport(report);
+  EXPECT_NEAR(report.GetCounter("acknowledged_inserts"), 600, 100);
+  EXPECT_NEAR(report.GetCounter("measured_scans"), 60, 30);
+  EXPECT_EQ(report.GetCounter("read_back_records"), store_.records.size());
+  EXPECT_EQ(report.GetCounter("preloaded_records") + report.GetCounter("acknowledged_inserts"),
+            store_.records.size());
+}
+
+TEST_F(BenchmarkTest, ResumesThroughReportFileInEveryMode) {
+  store_.stores_faulty_insert = false;
+  store_.faulty_insert_status = StatusCode::kOutcomeUnknown;
+  const std::string path = testing::TempDir() + "report" + std::to_string(getpid());
+  std::optional<Report> previous;
+  for (int mode = 0; mode < 5; ++mode) {
+    options_.closed_loop = mode % 2 == 1;
+    options_.batch_size = mode / 2 == 1 ? 7 : 1;
+    options_.insert_rate += 1000;
+    const Report report = RunWith(options_, previous).value();
+    ASSERT_THAT(report.measurements.violations, IsEmpty());
+    ASSERT_EQ(report.GetCounter("read_back_records"), store_.records.size());
+    ASSERT_TRUE(WriteReportFile(path, report).ok());
+    previous = ReadReportFile(path).value();
+    ASSERT_EQ(FormatReport(*previous), FormatReport(report));
+  }
+  std::filesystem::remove(path);
+}
+
+TEST_F(BenchmarkTest, DetectsEachKindOfWrongAnswer) {
+  using Records = std::vector<Record>;
+  const std::pair<void (*)(Records&), const char*> cases[] = {
+      {[](Records& records) { records.erase(records.begin() + 1); }, "lacks acknowledged"},
+      {[](Records& records) { records.pop_back(); }, "lacks acknowledged"},
+      {[](Records& records) { std::swap(records[0], records[1]); }, "out-of-order"},
+      {[](Records& records) { records.insert(records.begin(), records[0]); }, "repeated"},
+      {[](Records& records) {
+         records.push_back({"~", ""});
+       },
+       "out-of-bounds key ~"},
+      {[](Records& records) { records[1].value = records[0].value; }, "wrong value"}};
+  for (const auto& [damage, message] : cases) {
+    store_.damage_answer = damage;
+    EXPECT_THAT(FindViolations(), Contains(HasSubstr(message)));
+  }
+}
+
+TEST_F(BenchmarkTest, DetectsLostInsert) {
+  store_.stores_faulty_insert = false;
+  EXPECT_THAT(FindViolations(), Contains(HasSubstr("lacks acknowledged")));
+}
+
+TEST_F(BenchmarkTest, DetectsStoredRefusal) {
+  store_.faulty_insert_status = StatusCode::kOverloaded;
+  EXPECT_THAT(FindViolations(), Contains(HasSubstr("contains refused")));
+}
+
+TEST_F(BenchmarkTest, RequiresRecordFromTheInstantOfItsAcknowledgment) {
+  const Dataset dataset({.route_count = 1});
+  const RunContext context{options_, dataset, RunClock(GetUnixTimeNs() - kSecondNs)};
+  InsertLedger ledger(context);
+  ledger.AddSlice(
+      ArrivalSchedule(dataset, options_.writer_count, {}, 0).TakeArrivals(kDatasetSecond),
+      kDatasetSecond);
+  LedgerEntry& entry = *ledger.TakeEntries(1)[0];
+  ledger.CompleteEntry(entry, Status::Ok());
+  for (const int delay_ns : {0, 1}) {
+    Measurements measurements;
+    VerifyScan(
+        context, ledger,
+        {dataset.GetRouteExtent(0, kDatasetSecond), entry.end_ns + delay_ns, entry.end_ns + 1},
+        measurements);
+    EXPECT_EQ(measurements.violation_count, delay_ns);
+  }
+}
+
+TEST_F(BenchmarkTest, MergeExcusesFailedInsertsOfOtherShards) {
+  store_.stores_faulty_insert = false;
+  store_.faulty_insert_status = StatusCode::kUnavailable;
+  const Report merged = RunShards();
+  EXPECT_THAT(merged.measurements.violations, IsEmpty());
+  EXPECT_GT(merged.GetCounter("insert_errors"), 0);
+  EXPECT_EQ(merged.GetCounter("read_back_records"), store_.records.size());
+}
+
+TEST_F(BenchmarkTest, MergeDetectsLostInsertsOfOtherShards) {
+  store_.stores_faulty_insert = false;
+  options_.route_count = 1;
+  options_.scan_rate = 0;
+  EXPECT_THAT(RunShards().measurements.violations, Contains(HasSubstr("of another shard")));
+}
+
+TEST_F(BenchmarkTest, RejectsOptionOutOfRange) {
+  options_.route_count = 0;
+  EXPECT_EQ(RunWith(options_).error().message(), "--routes is 0; it must be from 1 to 1000000");
+}
+
+TEST(LatencyHistogramTest, MergedQuantilesCountErrorsAsMisses) {
+  LatencyHistogram first;
+  LatencyHistogram second;
+  for (int latency_ms = 1; latency_ms <= 1000; ++latency_ms) {
+    (latency_ms % 2 == 0 ? first : second).AddSample(latency_ms * 1'000'000, latency_ms > 5);
+  }
+  first.Merge(second);
+  EXPECT_NEAR(first.GetQuantileMs(0.5), 510, 5.1);
+  EXPECT_NEAR(first.GetQuantileMs(0.99), 998, 3);
+  EXPECT_TRUE(std::isinf(first.GetQuantileMs(0.999)));
+}
+
+}  // namespace
+}  // namespace rpstore::workload
