@@ -59,8 +59,9 @@ sees one tick, not a silent leader.
 
 A commit costs four messages for any number of entries: two appends and two acknowledgments.
 Broadcasting the new commit index would make it six, or eight with replies. Followers learn it from
-the next append or heartbeat instead, and a follower whose read barrier waits for an entry gets a
-notice that needs no reply.
+the next append or heartbeat instead, or from the leader's reply to their read barrier. A first
+version also had a commit notice that a waiting follower could request; the barrier reply made it
+unnecessary.
 
 ## Testing
 

@@ -250,7 +250,6 @@ void RaftReplica::ExecuteEffects() {
     context_.AddControlMessage(group_, follower)
         .mutable_snapshot_offer()
         ->set_min_index(ToInteger(raft_.log().compaction_point().index));
-    raft_.OnSnapshotFinished(follower.id);
   }
   if (effects.diverged && !std::exchange(diverged_, true)) {
     ReportCorruption({StatusCode::kCorruption, "a forced recovery discarded committed entries"});

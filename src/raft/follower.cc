@@ -8,12 +8,6 @@
 
 namespace rpstore::raft {
 
-void Raft::FollowLeader(Term leader_term, NodeId leader) {
-  BecomeFollower(leader_term, leader);
-  leader_contact_tick_ = tick_count_;
-  failed_election_count_ = 0;
-}
-
 bool Raft::ContradictsCommittedPrefix(LogPosition position) const {
   const LogPosition compacted = log_.compaction_point();
   if (position.index < compacted.index) return position.term > compacted.term;
@@ -30,7 +24,9 @@ void Raft::HandleAppend(Message request) {
     effects_.diverged |= !request.fenced.empty();
     return;
   }
-  FollowLeader(request.term, request.from.node);
+  BecomeFollower(request.term, request.from.node);
+  leader_contact_tick_ = tick_count_;
+  failed_election_count_ = 0;
   if (request.position.index > commit_index_ && !log_.Contains(request.position)) {
     return RejectAppend(request);
   }
@@ -40,10 +36,7 @@ void Raft::HandleAppend(Message request) {
   for (Entry& entry : request.entries) {
     const LogIndex index = entry.position.index;
     if (index <= commit_index_ || log_.Contains(entry.position)) continue;
-    if (index <= log_.GetLastIndex()) {
-      log_.TruncateFrom(index);
-      ForgetEntriesFrom(index);
-    }
+    if (index <= log_.GetLastIndex()) TruncateLogFrom(index);
     AppendToLog(std::move(entry));
   }
   const LogIndex committed = std::min(request.commit.index, matched_index_);
@@ -69,35 +62,6 @@ void Raft::FlushAppendReply() {
   reply.position = log_.GetPosition(acknowledged_index_);
   reply.needs_verification = !verified_ && verification_index_ == LogIndex{};
   effects_.messages.push_back(std::move(reply));
-}
-
-bool Raft::AcceptSnapshot(NodeId leader, Term leader_term, const LogBase& base) {
-  if (leader_term < term() || IsFenced(leader)) return false;
-  FollowLeader(leader_term, leader);
-  AdvanceCommit(base.position);
-  if (base.position.index <= commit_index_) return false;
-  // These entries contradict the snapshot. None may reach the WAL after the snapshot's checkpoint.
-  log_.TruncateFrom(base.position.index);
-  ForgetEntriesFrom(base.position.index);
-  return true;
-}
-
-void Raft::InstallSnapshot(const LogBase& base) {
-  const LogIndex index = base.position.index;
-  if (index <= log_.compaction_point().index) return;
-  if (log_.Contains(base.position)) {
-    AdvanceCommit(base.position);
-    log_.CompactThrough(index);
-  } else {
-    ForgetEntriesFrom(LogIndex{1});
-    log_ = Log(base, {});
-    BecomeFollower(term(), leader_);
-  }
-  for (LogIndex* bound : {&commit_index_, &applied_index_, &persisted_index_, &written_index_}) {
-    *bound = std::max(*bound, index);
-  }
-  append_reply_due_ = true;
-  UpdateVerified();
 }
 
 }  // namespace rpstore::raft

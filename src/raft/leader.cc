@@ -111,9 +111,6 @@ LogPosition Raft::AppendAsLeader(EntryType type, Slice payload) {
   uncommitted_bytes_ += GetEntryBytes(entry);
   AppendToLog(std::move(entry));
   if (type == EntryType::kConfiguration) AddMissingFollowers();
-  if (type != EntryType::kCommand) {
-    for (Progress& follower : followers_) RequestCommitNotice(follower.node, log_.GetLastIndex());
-  }
   return log_.GetLastPosition();
 }
 

@@ -11,12 +11,11 @@ namespace rpstore::raft {
 enum class MessageKind : std::uint8_t {
   kAppend = 0,  // A heartbeat if it has no entries.
   kAppendReply = 1,
-  kCommitNotice = 2,  // Gets no reply.
-  kPreVote = 3,
-  kPreVoteReply = 4,
-  kVote = 5,
-  kVoteReply = 6,
-  kTimeoutNow = 7,  // Completes a leadership transfer.
+  kPreVote = 2,
+  kPreVoteReply = 3,
+  kVote = 4,
+  kVoteReply = 5,
+  kTimeoutNow = 6,  // Completes a leadership transfer.
 };
 
 struct Message {
@@ -33,7 +32,7 @@ struct Message {
   // kAppendReply: the last durable entry that matches the leader's log or, if rejected, the last
   // entry that may match.
   LogPosition position;
-  // kAppend and kCommitNotice: the leader's last committed entry.
+  // kAppend: the leader's last committed entry.
   LogPosition commit;
   std::vector<Entry> entries;
   bool rejected = false;

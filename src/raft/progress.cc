@@ -6,11 +6,9 @@ namespace rpstore::raft {
 
 void Progress::RecordReply(const Message& reply) {
   if (incarnation != Incarnation{} && incarnation != reply.from.incarnation) {
-    match_index = verified_match_index = verification_index = sent_commit_index = LogIndex{};
-    if (state == ReplicationState::kReplicating) {
-      StartProbing(next_index);
-      heartbeat_due = true;
-    }
+    match_index = verified_match_index = verification_index = LogIndex{};
+    StartProbing(next_index);
+    heartbeat_due = true;
   }
   incarnation = reply.from.incarnation;
   last_support = ToSupport(reply.verified);

@@ -11,7 +11,6 @@ namespace rpstore::raft {
 enum class ReplicationState : std::uint8_t {
   kProbing,      // The matching prefix is unknown. Only heartbeats are sent.
   kReplicating,  // Entries are pipelined within a window of bytes.
-  kSnapshot,     // The driver is sending a snapshot.
 };
 
 // What a leader knows about one other member.
@@ -35,9 +34,6 @@ struct Progress {
   bool heartbeat_due = false;
   // The latest kVerification entry that this leader appended for `incarnation`.
   LogIndex verification_index{};
-  // The member is told of every commit up to `awaited_commit_index` at once.
-  LogIndex awaited_commit_index{};
-  LogIndex sent_commit_index{};
   std::deque<InFlightAppend> in_flight;
   std::size_t in_flight_bytes = 0;
 

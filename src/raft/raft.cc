@@ -50,8 +50,6 @@ void Raft::Step(Message message) {
       return HandleAppend(std::move(message));
     case MessageKind::kAppendReply:
       return HandleAppendReply(message);
-    case MessageKind::kCommitNotice:
-      return AdvanceCommit(message.commit);
     case MessageKind::kPreVote:
       return HandlePreVote(message);
     case MessageKind::kVote:
@@ -160,8 +158,8 @@ void Raft::AppendToLog(Entry entry) {
   log_.Append(std::move(entry));
 }
 
-// Updates the indexes that refer to entries that were removed from the log.
-void Raft::ForgetEntriesFrom(LogIndex first) {
+void Raft::TruncateLogFrom(LogIndex first) {
+  log_.TruncateFrom(first);
   persisted_index_ = std::min(persisted_index_, first - 1);
   written_index_ = std::min(written_index_, first - 1);
   for (PendingWrite& write : pending_writes_)
@@ -174,7 +172,11 @@ void Raft::AdvanceCommit(LogPosition committed) {
   const LogIndex previous = std::exchange(commit_index_, committed.index);
   if (!IsLeader()) return;
   for (LogIndex index = commit_index_; index > previous; index = index - 1) {
-    uncommitted_bytes_ -= GetEntryBytes(log_.GetEntry(index));
+    const Entry& entry = log_.GetEntry(index);
+    uncommitted_bytes_ -= GetEntryBytes(entry);
+    if (entry.type == EntryType::kCommand) continue;
+    // Verification and membership changes are rare, and followers act on their commit.
+    for (Progress& follower : followers_) follower.heartbeat_due = true;
   }
   FinishConfigurationChange();
 }

@@ -43,8 +43,8 @@ struct Effects {
   // the previous last index, the log was truncated there.
   std::optional<LogWrite> write;
   std::vector<Message> messages;
-  // Send each a snapshot with term() and log().GetBaseAt(applied index), then call
-  // OnSnapshotFinished.
+  // Members that need entries from before the compaction point. Each is named again after every
+  // heartbeat until it has a snapshot.
   std::vector<Peer> snapshots_needed;
   // A recovery with data loss discarded entries that this replica has committed. Reset it to empty.
   bool diverged = false;
@@ -87,11 +87,8 @@ class Raft {
   Status TransferLeadership(NodeId target);
 
   // Commits up to `committed`, a position that any replica reported as committed, if the local log
-  // contains it.
+  // contains it. Otherwise followers learn of a commit only from the next append or heartbeat.
   void AdvanceCommit(LogPosition committed);
-  // Followers normally learn of a commit from the next append or heartbeat. This makes a leader
-  // tell `node` of each commit up to `index` at once, because a read barrier there waits for it.
-  void RequestCommitNotice(NodeId node, LogIndex index);
 
   // Declares `node` permanently lost. Its messages are ignored, the fence spreads to the other
   // members, a new term starts, and every quorum needs all remaining voters, verified or not, until
@@ -101,18 +98,12 @@ class Raft {
   void FenceNode(NodeId node);
 
   // Returns what a checkpoint of the state machine at `base` must store. It supersedes every
-  // LogWrite taken so far. `base` is log().GetBaseAt(applied index), or an accepted snapshot's.
+  // LogWrite taken so far. `base` is log().GetBaseAt(applied index), or that of a received
+  // snapshot, which is installed by starting a new Raft object from the result.
   DurableState GetDurableState(const LogBase& base) const;
   // Frees the entries up to `index`, which must be applied. A member that still needs them gets a
   // snapshot. Independent of checkpoints.
   void CompactLog(LogIndex index);
-  // Ends a transfer requested by Effects::snapshots_needed, whether it succeeded or not.
-  void OnSnapshotFinished(NodeId node);
-  // Returns whether a snapshot at `base` from `leader` is current and needed. If so, the driver
-  // stops applying, makes a checkpoint of the snapshot and GetDurableState(base) durable, and then
-  // calls InstallSnapshot. Other inputs may continue meanwhile. May be called repeatedly.
-  [[nodiscard]] bool AcceptSnapshot(NodeId leader, Term leader_term, const LogBase& base);
-  void InstallSnapshot(const LogBase& base);
 
   ReplicaRole role() const { return role_; }
   bool IsLeader() const { return role_ == ReplicaRole::kLeader; }
@@ -145,7 +136,7 @@ class Raft {
   void MarkHardStateChanged();
   bool IsHardStateDurable() const { return hard_state_write_id_ <= persisted_write_id_; }
   void AppendToLog(Entry entry);
-  void ForgetEntriesFrom(LogIndex first);
+  void TruncateLogFrom(LogIndex first);
   void UpdateVerified();
   std::optional<LogWrite> TakeWrite();
 
@@ -162,7 +153,6 @@ class Raft {
   void CountVotes();
 
   // follower.cc
-  void FollowLeader(Term leader_term, NodeId leader);
   bool ContradictsCommittedPrefix(LogPosition position) const;
   void HandleAppend(Message request);
   void RejectAppend(const Message& request);
@@ -187,7 +177,6 @@ class Raft {
   void HandleAppendRejection(Progress& follower, const Message& reply);
   void FlushFollower(Progress& follower);
   void SendAppend(Progress& follower, std::vector<Entry> entries);
-  void SendCommitNotice(Progress& follower);
 
   Options options_;
   std::minstd_rand random_;

@@ -1,4 +1,4 @@
-// A leader's exchange with one follower: probing, pipelining, snapshots and commit notices.
+// A leader's exchange with one follower: probing, pipelining and requests for snapshots.
 #include <algorithm>
 #include <utility>
 
@@ -28,30 +28,14 @@ void Raft::HandleAppendRejection(Progress& follower, const Message& reply) {
   const bool is_current = follower.state == ReplicationState::kReplicating
                               ? reply.rejected_index > follower.match_index
                               : reply.rejected_index == follower.next_index - 1;
-  if (!is_current || follower.state == ReplicationState::kSnapshot) return;
+  if (!is_current) return;
 
   follower.StartProbing(log_.FindLastPossibleMatch(reply.position).index + 1);
   const LogIndex compacted = log_.compaction_point().index;
   if (reply.position.index >= compacted && reply.rejected_index > compacted) {
     follower.heartbeat_due = true;
   } else if (const Peer* peer = log_.configuration().FindMember(follower.node)) {
-    follower.state = ReplicationState::kSnapshot;
     effects_.snapshots_needed.push_back(*peer);
-  }
-}
-
-void Raft::OnSnapshotFinished(NodeId node) {
-  Progress* follower = FindProgress(followers_, node);
-  if (follower == nullptr || follower->state != ReplicationState::kSnapshot) return;
-  follower->StartProbing(follower->next_index);
-  // After a failure the next regular heartbeat paces the retry.
-  follower->heartbeat_due |= follower->match_index >= log_.compaction_point().index;
-}
-
-void Raft::RequestCommitNotice(NodeId node, LogIndex index) {
-  if (Progress* follower = FindProgress(followers_, node)) {
-    follower->awaited_commit_index =
-        std::max(follower->awaited_commit_index, std::min(index, log_.GetLastIndex()));
   }
 }
 
@@ -59,9 +43,7 @@ void Raft::FlushFollower(Progress& follower) {
   if (IsFenced(follower.node)) return;
   if (follower.next_index <= log_.compaction_point().index) {
     // The follower's rejection of a heartbeat at the compaction point starts a snapshot.
-    follower.next_index = log_.compaction_point().index + 1;
-    if (follower.state == ReplicationState::kReplicating)
-      follower.StartProbing(follower.next_index);
+    follower.StartProbing(log_.compaction_point().index + 1);
   }
   while (follower.state == ReplicationState::kReplicating &&
          follower.next_index <= log_.GetLastIndex() &&
@@ -69,7 +51,6 @@ void Raft::FlushFollower(Progress& follower) {
     SendAppend(follower, log_.CopyEntries(follower.next_index, options_.max_append_bytes));
   }
   if (std::exchange(follower.heartbeat_due, false)) SendAppend(follower, {});
-  if (follower.sent_commit_index < follower.awaited_commit_index) SendCommitNotice(follower);
   if (follower.node == transfer_target_ && follower.match_index == log_.GetLastIndex() &&
       !std::exchange(timeout_now_sent_, true)) {
     effects_.messages.push_back(MakeMessage(MessageKind::kTimeoutNow, follower.node));
@@ -85,19 +66,8 @@ void Raft::SendAppend(Progress& follower, std::vector<Entry> entries) {
     for (const Entry& entry : entries) size_bytes += GetEntryBytes(entry);
     follower.RecordAppend(entries.back().position.index, size_bytes);
   }
-  follower.sent_commit_index = std::min(commit_index_, follower.next_index - 1);
   request.entries = std::move(entries);
   effects_.messages.push_back(std::move(request));
-}
-
-void Raft::SendCommitNotice(Progress& follower) {
-  const LogIndex index = std::min(commit_index_, follower.next_index - 1);
-  if (index <= follower.sent_commit_index || follower.state != ReplicationState::kReplicating)
-    return;
-  follower.sent_commit_index = index;
-  Message notice = MakeMessage(MessageKind::kCommitNotice, follower.node);
-  notice.commit = log_.GetPosition(index);
-  effects_.messages.push_back(std::move(notice));
 }
 
 }  // namespace rpstore::raft

@@ -32,7 +32,12 @@ Status SimCluster::CheckGroupFullyReplicated(GroupId group) const {
   std::string problem = "no leader";
   for (const Node* running : ListRunningNodes()) {
     const Replica* replica = running->context().groups.FindReplica(group);
-    if (replica == nullptr || !replica->IsLeader()) continue;
+    if (replica == nullptr) continue;
+    problem += fmt::format("; {} applied {}, verified {}, waits for '{}'",
+                           running->context().membership.self().peer.address,
+                           ToInteger(replica->GetStatus().applied.index),
+                           replica->GetStatus().verified, replica->GetStatus().waiting_for);
+    if (!replica->IsLeader()) continue;
     std::size_t healthy_count = 0;
     for (const MemberStatus& member : replica->GetStatus().members) {
       const std::optional<std::size_t> index = FindNodeIndex(member.peer.id);

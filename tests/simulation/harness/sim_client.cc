@@ -71,6 +71,7 @@ void SimClient::StartScanStream(ScanOptions options, Duration batch_delay, Callb
       [this, &recorded, batch_delay, timer = std::unique_ptr<Timer>()](
           const ScanResult& batch, Callback<bool> resume) mutable {
         recorded.AddRecords(batch);
+        recorded.end_ns = GetTimeNs();  // In case the client restarts before the scan ends.
         timer = machine_.runtime().Schedule(
             batch_delay, [resume = std::move(resume)]() mutable { resume(true); });
       },

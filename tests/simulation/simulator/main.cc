@@ -3,12 +3,15 @@
 #include <cstdlib>
 #include <optional>
 
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
 #include "simulation/simulator/seed_pool.h"
 
 namespace rpstore {
 namespace {
+
+constexpr std::size_t kMaxSummaryBytes = 240;
 
 struct SimulatorFlags {
   std::optional<std::uint64_t> seed;
@@ -41,7 +44,12 @@ int RunSimulator(const SimulatorFlags& flags) {
   std::map<std::string, std::uint64_t> totals;
   const auto report = [&](std::uint64_t seed, const SeedResult& result) {
     ++(result.failure.empty() ? passed_count : failed_count);
-    if (!result.failure.empty()) fmt::print("seed {} FAILED: {}\n", seed, result.failure);
+    if (!result.failure.empty()) {
+      fmt::print("seed {} FAILED: {}\n", seed,
+                 flags.seed ? result.failure
+                            : absl::StrReplaceAll(result.failure.substr(0, kMaxSummaryBytes),
+                                                  {{"\n", " "}}));
+    }
     for (const auto& [name, count] : result.counts) totals[name] += count;
     return failed_count < flags.max_failure_count;
   };

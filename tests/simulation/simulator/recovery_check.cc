@@ -19,7 +19,7 @@ void DeclareNodesDead(SimClient& client, const std::set<NodeId>& nodes) {
     spdlog::warn("OPERATOR declares {:016x} dead", ToInteger(node));
     // No survivor's disk is old, so the checker still demands every acknowledged write.
     const auto reply =
-        client.Administer("node-remove", {{"node", fmt::format("{:016x}", ToInteger(node))},
+        client.Administer("node-remove", {{"nodes", {fmt::format("{:016x}", ToInteger(node))}},
                                           {"dead", true},
                                           {"accept_data_loss", true}});
     if (!reply) spdlog::warn("OPERATOR got {}", reply.error().ToString());

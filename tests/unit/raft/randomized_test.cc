@@ -39,7 +39,7 @@ class RandomSchedule : public TestGroup {
     AddAction(1000, [this](NodeId node) { ProcessEffects(node); });
     AddAction(500, [this](NodeId node) { SyncOneWrite(node); });
     AddAction(100, [this](NodeId node) { GetRaft(node).Tick(); });
-    AddAction(50, [this](NodeId node) { AdvanceSnapshot(node); });
+    AddAction(50, [this](NodeId node) { InstallOneSnapshot(node); });
     AddAction(60, [this](NodeId node) { std::ignore = GetRaft(node).Propose(Slice("x")); });
     AddAction(10, [this](NodeId node) { CompactLog(node); });
     AddAction(3, [this](NodeId node) { std::ignore = GetRaft(node).TransferLeadership({}); });

@@ -29,14 +29,6 @@ TEST_F(ReplicationTest, CommitOfABatchCostsFourMessages) {
   EXPECT_EQ(sent_message_count() - initial_count, 4);
 }
 
-TEST_F(ReplicationTest, OnlyAFollowerThatAskedGetsACommitNotice) {
-  const LogPosition position = GetRaft(kA).Propose(Slice("x")).value();
-  GetRaft(kA).RequestCommitNotice(kB, position.index);
-  RunUntilIdle();
-  EXPECT_EQ(GetRaft(kB).commit_index(), position.index);
-  EXPECT_LT(GetRaft(kC).commit_index(), position.index);
-}
-
 TEST_F(ReplicationTest, AdvanceCommitNeedsAMatchingTerm) {
   ASSERT_TRUE(CommitCommand());
   const LogPosition committed = GetRaft(kA).GetCommitPosition();

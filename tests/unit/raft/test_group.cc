@@ -54,9 +54,6 @@ void TestGroup::Start(NodeId node, bool verified) {
   replica.raft.emplace(options_, CopyThroughCodec(replica.disk));
   replica.unsynced_writes.clear();
   replica.applied_index = replica.disk.base.position.index;
-  if (const auto snapshot = std::exchange(replica.accepted_snapshot, {})) {
-    GetRaft(snapshot->sender).OnSnapshotFinished(node);
-  }
 }
 
 void TestGroup::Restart(NodeId node, bool witness_survives) {
@@ -90,7 +87,7 @@ bool TestGroup::IsCommitted(LogPosition position) const {
 
 void TestGroup::ApplyCommittedEntries(TestReplica& replica) {
   Raft& raft = *replica.raft;
-  while (!replica.accepted_snapshot && replica.applied_index < raft.commit_index()) {
+  while (replica.applied_index < raft.commit_index()) {
     replica.applied_index = replica.applied_index + 1;
     const LogPosition position = raft.log().GetPosition(replica.applied_index);
     committed_terms_.emplace(position.index, position.term);
@@ -113,8 +110,7 @@ void TestGroup::ProcessEffects(NodeId node) {
     if (!cut_links_.contains({node, message.to})) messages_.push_back(CopyThroughCodec(message));
   }
   for (const Peer& peer : effects.snapshots_needed) {
-    replicas_.at(peer.id).offered_snapshots.push_back(
-        {node, raft.term(), raft.log().GetBaseAt(replica.applied_index)});
+    replicas_.at(peer.id).offered_snapshots.push_back(raft.log().GetBaseAt(replica.applied_index));
   }
   if (effects.diverged) RestartWithDisk(node, {});
 }
@@ -134,25 +130,15 @@ void TestGroup::SyncOneWrite(NodeId node) {
   replica.raft->OnPersisted(write.id);
 }
 
-void TestGroup::AdvanceSnapshot(NodeId node) {
+void TestGroup::InstallOneSnapshot(NodeId node) {
   TestReplica& replica = replicas_.at(node);
-  if (const auto accepted = std::exchange(replica.accepted_snapshot, {})) {
-    replica.raft->InstallSnapshot(accepted->base);
-    ++installed_snapshot_count_;
-    replica.applied_index = accepted->base.position.index;
-    return GetRaft(accepted->sender).OnSnapshotFinished(node);
-  }
   if (replica.offered_snapshots.empty()) return;
-  const Snapshot offer = std::move(replica.offered_snapshots.front());
+  const LogBase base = std::move(replica.offered_snapshots.front());
   replica.offered_snapshots.pop_front();
-  if (cut_links_.contains({offer.sender, node}) ||
-      !replica.raft->AcceptSnapshot(offer.sender, offer.term, offer.base)) {
-    return GetRaft(offer.sender).OnSnapshotFinished(node);
-  }
-  replica.accepted_snapshot = offer;
-  replica.disk = replica.raft->GetDurableState(offer.base);
-  // The checkpoint supersedes the writes before it, which still complete.
-  for (LogWrite& write : replica.unsynced_writes) write = {.id = write.id};
+  if (base.position.index <= replica.raft->commit_index()) return;
+  replica.disk = replica.raft->GetDurableState(base);
+  Restart(node, /*witness_survives=*/true);
+  ++installed_snapshot_count_;
 }
 
 void TestGroup::CompactLog(NodeId node) {
@@ -163,7 +149,7 @@ bool TestGroup::HasPendingWork() const {
   return !messages_.empty() || absl::c_any_of(replicas_, [](const auto& entry) {
     const TestReplica& replica = entry.second;
     return (!replica.unsynced_writes.empty() && !replica.disk_stalled) ||
-           !replica.offered_snapshots.empty() || replica.accepted_snapshot;
+           !replica.offered_snapshots.empty();
   });
 }
 
@@ -172,7 +158,7 @@ void TestGroup::RunUntilIdle() {
     while (!messages_.empty()) DeliverMessage(0);
     for (const auto& [node, replica] : replicas_) {
       SyncOneWrite(node);
-      AdvanceSnapshot(node);
+      InstallOneSnapshot(node);
       ProcessEffects(node);
     }
   } while (HasPendingWork());

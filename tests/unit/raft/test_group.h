@@ -53,8 +53,7 @@ class TestGroup {
   void DeliverMessage(std::size_t message_index);
   void SyncOneWrite(NodeId node);
   void CompactLog(NodeId node);
-  // Installs the snapshot that `node` has accepted, or else offers it the next one sent to it.
-  void AdvanceSnapshot(NodeId node);
+  void InstallOneSnapshot(NodeId node);
 
   // Takes steps, in order and without ticks, until nothing is pending.
   void RunUntilIdle();
@@ -65,19 +64,13 @@ class TestGroup {
   bool CommitCommand();
 
  private:
-  struct Snapshot {
-    NodeId sender{};
-    Term term{};
-    LogBase base;
-  };
   struct TestReplica {
     std::optional<Raft> raft;
     DurableState disk;
     std::deque<LogWrite> unsynced_writes;
     LogIndex applied_index{};
     bool disk_stalled = false;
-    std::deque<Snapshot> offered_snapshots;
-    std::optional<Snapshot> accepted_snapshot;
+    std::deque<LogBase> offered_snapshots;
   };
 
   void Start(NodeId node, bool verified);
