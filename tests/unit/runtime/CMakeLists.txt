@@ -1,1 +1,1 @@
-rpstore_add_test(runtime rpstore_runtime rpstore_simulated_runtime)
+rpstore_add_test(runtime rpstore_simulated_runtime rpstore_test_support)

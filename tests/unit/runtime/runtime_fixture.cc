@@ -1,27 +1,8 @@
 #include "unit/runtime/runtime_fixture.h"
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
-
-#include <cstdlib>
-#include <filesystem>
-
 #include "base/error.h"
 
 namespace rpstore {
-
-TemporaryDirectory::TemporaryDirectory() : path_(testing::TempDir() + "rpstore-XXXXXX") {
-  RP_CHECK(mkdtemp(path_.data()) != nullptr);
-}
-
-TemporaryDirectory::~TemporaryDirectory() { std::filesystem::remove_all(path_); }
-
-std::string PickFreeAddress() {
-  boost::asio::io_context context;
-  const boost::asio::ip::tcp::acceptor acceptor(context,
-                                                {boost::asio::ip::address_v4::loopback(), 0});
-  return fmt::format("127.0.0.1:{}", acceptor.local_endpoint().port());
-}
 
 bool RunLoopUntil(EventLoop& loop, absl::FunctionRef<bool()> condition) {
   const TimePoint deadline = loop.Now() + std::chrono::minutes(1);

@@ -8,22 +8,9 @@
 
 #include "runtime/event_loop.h"
 #include "simulated_runtime/world.h"
+#include "support/local_resources.h"
 
 namespace rpstore {
-
-// Created empty, and removed with its contents.
-class TemporaryDirectory {
- public:
-  TemporaryDirectory();
-  ~TemporaryDirectory();
-  const std::string& path() const { return path_; }
-
- private:
-  std::string path_;
-};
-
-// Returns a loopback address whose port was free at the time of the call.
-std::string PickFreeAddress();
 
 // Runs `loop` until `condition` holds. Returns false if it still does not after a minute.
 [[nodiscard]] bool RunLoopUntil(EventLoop& loop, absl::FunctionRef<bool()> condition);

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+
+namespace rpstore {
+
+// Created empty, and removed with its contents.
+class TemporaryDirectory {
+ public:
+  TemporaryDirectory();
+  ~TemporaryDirectory();
+  const std::string& path() const { return path_; }
+
+ private:
+  std::string path_;
+};
+
+// Returns a loopback address whose port was free at the time of the call.
+std::string PickFreeAddress();
+
+}  // namespace rpstore
