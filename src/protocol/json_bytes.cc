@@ -10,6 +10,10 @@ namespace rpstore {
 
 bool IsValidUtf8(std::string_view bytes) {
   namespace utf = boost::locale::utf;
+  // A vectorizable test for ASCII, which most keys and values are.
+  unsigned char all_bits = 0;
+  for (const char byte : bytes) all_bits |= static_cast<unsigned char>(byte);
+  if (all_bits < 0x80) return true;
   for (const auto* position = bytes.begin(); position != bytes.end();) {
     if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(position, bytes.end())))
       return false;

@@ -1,0 +1,86 @@
+// The commands backup and restore.
+
+#include "base/error.h"
+#include "cli/connection_flags.h"
+#include "cli/console.h"
+#include "transfer/backup.h"
+#include "transfer/bulk_writer.h"
+#include "transfer/time_parsing.h"
+
+namespace rpstore {
+namespace {
+
+std::string DescribeBackup(const BackupSummary& summary) {
+  return fmt::format("{} records in {} parts, begun at {}", summary.record_count,
+                     summary.part_count, FormatTimestamp(summary.start_time, absl::UTCTimeZone()));
+}
+
+struct BackupArguments {
+  std::string directory;
+  ByteSize part_size{BackupOptions().part_bytes};
+};
+
+Status RunBackup(Client& client, const BackupArguments& arguments) {
+  const auto report_resume = [](const BackupSummary& summary) {
+    fmt::print(stderr, "Resuming a backup of {}\n", DescribeBackup(summary));
+  };
+  const Result<BackupSummary> summary =
+      CreateBackup(client, arguments.directory,
+                   {arguments.part_size.bytes, report_resume, ProgressPrinter("copied")});
+  if (!summary) return summary.error();
+  fmt::print("Backup complete: {}\n", DescribeBackup(*summary));
+  return Status::Ok();
+}
+
+struct RestoreArguments {
+  std::string directory;
+  bool verify_only = false;
+  RestoreOptions options;
+};
+
+Status RunRestore(Client& client, RestoreArguments arguments) {
+  if (arguments.verify_only) {
+    const Result<BackupSummary> backup = VerifyBackup(arguments.directory);
+    if (!backup) return backup.error();
+    fmt::print("Backup intact: {}\n", DescribeBackup(*backup));
+    return Status::Ok();
+  }
+  arguments.options.report_progress = ProgressPrinter("restored");
+  const Result<RestoreSummary> summary =
+      RestoreBackup(client, arguments.directory, arguments.options);
+  if (!summary) return summary.error();
+  fmt::print("Restored {} records\n", summary->stored_count);
+  if (summary->expired_count > 0) {
+    fmt::print("Skipped {} records older than the retention cutoff\n", summary->expired_count);
+  }
+  return MakeConflictStatus(summary->conflict_count);
+}
+
+void AddBackupCommand(Command command) {
+  const auto arguments = std::make_shared<BackupArguments>();
+  command.AddRequiredOption("DIR", &arguments->directory,
+                            "A new directory, or one with an incomplete backup to resume");
+  command.AddOption("--part-size", &arguments->part_size, "Uncompressed size of each file");
+  SetClientAction(command, [arguments](Client& client) { return RunBackup(client, *arguments); });
+}
+
+void AddRestoreCommand(Command command) {
+  const auto arguments = std::make_shared<RestoreArguments>();
+  command.AddRequiredOption("DIR", &arguments->directory, "The directory of a complete backup");
+  command.AddOption("--from-part", &arguments->options.first_part, "Resume at this part");
+  command.AddFlag("--overwrite", &arguments->options.overwrite,
+                  "Replace the values of existing keys");
+  command.AddFlag("--verify-only", &arguments->verify_only,
+                  "Check the backup without contacting a cluster");
+  SetClientAction(command, [arguments](Client& client) { return RunRestore(client, *arguments); });
+}
+
+void AddBackupCommands(Command& root) {
+  AddBackupCommand(root.AddSubcommand("backup", "Copy all records into a directory, online"));
+  AddRestoreCommand(root.AddSubcommand("restore", "Store the records of a backup"));
+}
+
+const CommandRegistration kRegistration(AddBackupCommands);
+
+}  // namespace
+}  // namespace rpstore

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "rpstore/status.h"
+
+namespace rpstore {
+
+// Writes and flushes `bytes`, so that a full disk or a closed pipe is never taken for success.
+Status WriteStandardOutput(std::string_view bytes);
+
+// Prints a record count to standard error every few seconds.
+class ProgressPrinter {
+ public:
+  // `verb` is a past participle, such as "imported".
+  explicit ProgressPrinter(std::string verb) : verb_(std::move(verb)) {}
+
+  void operator()(std::uint64_t record_count);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  std::string verb_;
+  Clock::time_point start_time_ = Clock::now();
+  Clock::time_point print_time_ = start_time_;
+};
+
+}  // namespace rpstore

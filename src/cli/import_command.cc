@@ -1,0 +1,109 @@
+// The import command.
+
+#include <absl/strings/ascii.h>
+
+#include <cerrno>
+#include <cstring>
+
+#include "base/error.h"
+#include "cli/connection_flags.h"
+#include "cli/console.h"
+#include "transfer/import.h"
+#include "transfer/record_output.h"
+
+namespace rpstore {
+namespace {
+
+struct ImportArguments {
+  std::string path;
+  std::string format = "auto";
+  std::optional<std::string> time_zone;
+  std::string time_format = "auto";
+  bool dry_run = false;
+  ImportOptions options;
+};
+
+ImportFormat ChooseFormat(const ImportArguments& arguments) {
+  const std::string path = absl::AsciiStrToLower(arguments.path);
+  const bool has_csv_name = path.ends_with(".csv") || path.ends_with(".tsv");
+  const bool is_csv = arguments.format == "auto" ? has_csv_name : arguments.format == "csv";
+  return is_csv ? ImportFormat::kCsv : ImportFormat::kJsonLines;
+}
+
+Result<ImportOptions> ResolveOptions(const ImportArguments& arguments) {
+  ImportOptions options = arguments.options;
+  options.format = ChooseFormat(arguments);
+  const Result<TimeFormat> time_format = ParseTimeFormat(arguments.time_format);
+  if (!time_format) return MakeError(time_format.error());
+  options.mapping.time.format = *time_format;
+  if (arguments.time_zone) {
+    const Result<absl::TimeZone> zone = ParseTimeZone(*arguments.time_zone);
+    if (!zone) return MakeError(zone.error());
+    options.mapping.time.zone = *zone;
+  }
+  options.report_line = [](const Status& error) {
+    fmt::print(stderr, "skipped {}\n", error.message());
+  };
+  options.report_progress = ProgressPrinter("imported");
+  return options;
+}
+
+Status PrintRecord(const InputRecord& record) {
+  std::string line;
+  AppendJsonRecord({record.key, record.value}, line);
+  return WriteStandardOutput(line + '\n');
+}
+
+Status RunImport(Client& client, const ImportArguments& arguments) {
+  const Result<ImportOptions> options = ResolveOptions(arguments);
+  if (!options) return options.error();
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(
+      arguments.path == "-" ? stdin : std::fopen(arguments.path.c_str(), "rb"), std::fclose);
+  if (!file) {
+    return MakeStatus(StatusCode::kInvalidArgument, "cannot open {}: {}", arguments.path,
+                      std::strerror(errno));
+  }
+  if (arguments.dry_run) return PreviewImport(file.get(), *options, PrintRecord).status;
+
+  const ImportSummary summary = ImportFile(client, file.get(), *options);
+  if (!summary.status.ok() && summary.status.code() != StatusCode::kAlreadyExists) {
+    fmt::print(stderr, "Stopped after {} records. Importing them again is harmless.\n",
+               summary.stored_count);
+    return summary.status;
+  }
+  const std::uint64_t skipped_count = summary.skipped_count + summary.conflict_count;
+  fmt::print("Imported {} records{}\n", summary.stored_count,
+             skipped_count > 0 ? fmt::format(", skipped {}", skipped_count) : "");
+  return summary.status;
+}
+
+void AddImportCommand(Command& root) {
+  Command command = root.AddSubcommand("import", "Store the records of a CSV or JSON Lines file");
+  const auto arguments = std::make_shared<ImportArguments>();
+  ImportOptions& options = arguments->options;
+  ColumnMapping& mapping = options.mapping;
+  command.AddRequiredOption("FILE", &arguments->path, "The file, or - for standard input");
+  command.AddChoice("--format", &arguments->format, {"auto", "jsonl", "csv"},
+                    "auto means csv for *.csv and *.tsv, and otherwise jsonl");
+  command.AddOption("--route-column", &mapping.route_column, "Column with the key's route");
+  command.AddOption("--time-column", &mapping.time_column, "Column with the key's time");
+  command.AddOption("--id-column", &mapping.id_column,
+                    "Column with the key's id; the default id is a hash of the value");
+  command.AddOption("--key-column", &mapping.key_column, "Column with the whole key");
+  command.AddOption("--value-column", &mapping.value_column,
+                    "Store only this column instead of the whole row as JSON");
+  command.AddOption("--time-zone", &arguments->time_zone,
+                    "Zone of times that state none: UTC, local, +02:00 or Europe/Berlin");
+  command.AddOption("--time-format", &arguments->time_format,
+                    "auto, dmy, mdy, unix, unix-ms, unix-us or excel");
+  command.AddOption("--encoding", &options.encoding, "Such as windows-1252 or utf-16");
+  command.AddFlag("--overwrite", &options.overwrite, "Replace the values of existing keys");
+  command.AddFlag("--skip-invalid", &options.skip_invalid, "Report invalid lines and continue");
+  command.AddFlag("--dry-run", &arguments->dry_run, "Print the records instead of storing them");
+  SetClientAction(command, [arguments](Client& client) { return RunImport(client, *arguments); });
+}
+
+const CommandRegistration kRegistration(AddImportCommand);
+
+}  // namespace
+}  // namespace rpstore

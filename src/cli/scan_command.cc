@@ -1,0 +1,161 @@
+// The scan command.
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "cli/connection_flags.h"
+#include "cli/console.h"
+#include "transfer/record_output.h"
+#include "transfer/scan_query.h"
+
+namespace rpstore {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// A result with at most this many key and value bytes is printed only if it is complete.
+constexpr std::size_t kMaxWithheldBytes = std::size_t{64} << 20;
+constexpr std::size_t kOutputChunkBytes = std::size_t{64} << 10;
+constexpr std::size_t kMaxKeyColumnWidth = 72;
+
+struct ScanArguments {
+  ScanQuery query;
+  std::string format = "table";
+  bool count = false;
+  bool stats = false;
+};
+
+class ScanPrinter {
+ public:
+  explicit ScanPrinter(const std::string& format)
+      : is_csv_(format == "csv"), is_table_(format == "table") {}
+
+  Status AddBatch(ScanResult batch) {
+    for (const Record& record : batch.records) {
+      total_bytes_ += record.key.size() + record.value.size();
+      if (!has_printed_) key_width_ = std::max(key_width_, record.key.size());
+    }
+    withheld_batches_.push_back(std::move(batch));
+    return total_bytes_ > kMaxWithheldBytes ? PrintWithheldBatches() : Status::Ok();
+  }
+
+  Status PrintWithheldBatches() {
+    if (!std::exchange(has_printed_, true)) {
+      key_width_ = std::min(key_width_, kMaxKeyColumnWidth);
+      if (is_csv_) AppendRecord({"key", "value"});
+      if (is_table_ && total_bytes_ > 0) AppendRecord({"KEY", "VALUE"});
+    }
+    for (const ScanResult& batch : std::exchange(withheld_batches_, {})) {
+      for (const Record& record : batch.records) {
+        AppendRecord(record);
+        if (buffer_.size() >= kOutputChunkBytes) RP_RETURN_IF_ERROR(FlushBuffer());
+      }
+    }
+    return FlushBuffer();
+  }
+
+  bool has_printed() const { return has_printed_; }
+
+ private:
+  void AppendRecord(const Record& record) {
+    if (is_csv_) return AppendCsvRow(record, buffer_);
+    if (is_table_) {
+      const std::size_t value_offset = buffer_.size() + key_width_;
+      AppendPrintable(record.key, buffer_);
+      buffer_.resize(std::max(buffer_.size(), value_offset) + 2, ' ');
+      AppendPrintable(record.value, buffer_);
+    } else {
+      AppendJsonRecord(record, buffer_);
+    }
+    buffer_ += '\n';
+  }
+
+  Status FlushBuffer() {
+    Status status = WriteStandardOutput(buffer_);
+    buffer_.clear();
+    return status;
+  }
+
+  const bool is_csv_;
+  const bool is_table_;
+  std::vector<ScanResult> withheld_batches_;
+  std::size_t total_bytes_ = 0;
+  std::size_t key_width_ = std::string_view("KEY").size();
+  bool has_printed_ = false;
+  std::string buffer_;
+};
+
+// Returns the options to add to the command line, with the key in the shell's $'...' quoting.
+std::string FormatResumeOptions(const ScanOptions& resume) {
+  std::string text = resume.reverse ? "--to $'" : "--from $'";
+  for (const unsigned char byte : resume.reverse ? resume.to.value_or("") : resume.from) {
+    const bool is_literal = byte >= ' ' && byte <= '~' && byte != '\'' && byte != '\\';
+    text += is_literal ? std::string(1, static_cast<char>(byte)) : fmt::format("\\x{:02x}", byte);
+  }
+  return text + (resume.limit ? fmt::format("' --limit {}", *resume.limit) : "'");
+}
+
+void PrintStats(const ScanStats& stats, std::chrono::duration<double, std::milli> elapsed) {
+  fmt::print(stderr,
+             R"({{"records":{},"buckets":{},"groups":{},"forwards":{},"iams":{},"wire_bytes":{},)"
+             "\"elapsed_ms\":{:.3f}}}\n",
+             stats.records, stats.buckets, stats.groups, stats.forwards, stats.iams,
+             stats.wire_bytes, elapsed.count());
+}
+
+Status RunScan(Client& client, const ScanArguments& arguments) {
+  const Result<ResolvedScanQuery> resolved = ResolveScanQuery(
+      arguments.query, std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now()));
+  if (!resolved) return resolved.error();
+  if (!resolved->time_range_description.empty()) {
+    fmt::print(stderr, "Scanning {}\n", resolved->time_range_description);
+  }
+  ScanPrinter printer(arguments.format);
+  Status output_status;
+  Clock::duration output_duration{};
+  const Clock::time_point start_time = Clock::now();
+  const ScanEnd end = client.ScanStream(resolved->options, [&](ScanResult batch) {
+    const Clock::time_point output_start_time = Clock::now();
+    if (!arguments.count) output_status = printer.AddBatch(std::move(batch));
+    if (printer.has_printed()) output_duration += Clock::now() - output_start_time;
+    return output_status.ok();
+  });
+  const Clock::duration elapsed = Clock::now() - start_time - output_duration;
+  RP_RETURN_IF_ERROR(output_status);
+  if (!end.status.ok() && printer.has_printed() && end.resume) {
+    return end.status.AddContext("the output is incomplete; resume with " +
+                                 FormatResumeOptions(*end.resume));
+  }
+  RP_RETURN_IF_ERROR(end.status);
+  RP_RETURN_IF_ERROR(arguments.count ? WriteStandardOutput(fmt::format("{}\n", end.stats.records))
+                                     : printer.PrintWithheldBatches());
+  if (arguments.stats) PrintStats(end.stats, elapsed);
+  return Status::Ok();
+}
+
+void AddScanCommand(Command& root) {
+  Command command = root.AddSubcommand("scan", "Print the records of a range, in key order");
+  const auto arguments = std::make_shared<ScanArguments>();
+  ScanQuery& query = arguments->query;
+  command.AddOption("--from", &query.from, "First key of the range");
+  command.AddOption("--to", &query.to, "First key after the range");
+  command.AddOption("--prefix", &query.prefix, "Only keys that start with this prefix");
+  command.AddOption("--route", &query.route, "Only the codec keys of this route");
+  command.AddOption("--since", &query.since,
+                    "First time of --route, such as 06:00, \"yesterday 22:00\" or \"2h ago\"");
+  command.AddOption("--until", &query.until, "First time after the range");
+  command.AddOption("--time-zone", &query.time_zone, "Zone of times that state none");
+  command.AddOption("--time-format", &query.time_format,
+                    "auto, dmy, mdy, unix, unix-ms, unix-us or excel");
+  command.AddOption("--limit", &query.limit, "Maximum number of records");
+  command.AddFlag("--reverse", &query.reverse, "Start at the highest key");
+  command.AddChoice("--format", &arguments->format, {"table", "jsonl", "csv"}, "Output format");
+  command.AddFlag("--count", &arguments->count, "Print only the number of records");
+  command.AddFlag("--stats", &arguments->stats, "End standard error with statistics as JSON");
+  SetClientAction(command, [arguments](Client& client) { return RunScan(client, *arguments); });
+}
+
+const CommandRegistration kRegistration(AddScanCommand);
+
+}  // namespace
+}  // namespace rpstore

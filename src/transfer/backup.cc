@@ -1,0 +1,227 @@
+#include "transfer/backup.h"
+
+#include <algorithm>
+#include <deque>
+#include <future>
+
+#include "base/error.h"
+#include "format/block_builder.h"
+#include "runtime/posix_file_system.h"
+#include "transfer/backup.pb.h"
+#include "transfer/bulk_writer.h"
+
+namespace rpstore {
+namespace {
+
+constexpr std::uint32_t kBackupFormatVersion = 1;
+constexpr std::string_view kPartSuffix = ".rpbackup";
+constexpr std::size_t kMaxCompressingParts = 4;
+
+std::string GetPartPath(const std::string& directory, std::uint64_t index) {
+  return fmt::format("{}/part-{:08}{}", directory, index, kPartSuffix);
+}
+
+// To the caller, a missing or damaged backup is a bad argument and not a fault of the cluster.
+tl::unexpected<Status> MakeUnreadableError(const Status& cause) {
+  return MakeError(StatusCode::kInvalidArgument, "cannot read the backup: {}", cause.message());
+}
+
+Result<wire::BackupPart> ReadPart(const std::string& directory, std::uint64_t index) {
+  const std::string path = GetPartPath(directory, index);
+  const auto payload = ReadCheckedFile(GetPosixFileSystem(), path, kBackupFormatVersion);
+  if (!payload) return MakeUnreadableError(payload.error());
+  if (wire::BackupPart part; part.ParseFromString(*payload)) return part;
+  return MakeError(StatusCode::kInvalidArgument, "{} is not a part of a backup", path);
+}
+
+// The parts that exist in a directory.
+struct BackupPrefix {
+  BackupSummary summary;
+  std::string high;  // They hold the records below this key.
+
+  bool IsComplete() const { return high == GetEndKey(); }
+};
+
+Result<BackupPrefix> VerifyParts(const std::string& directory) {
+  const auto names = GetPosixFileSystem().ListDirectory(directory);
+  if (!names) return MakeUnreadableError(names.error());
+  const std::uint64_t part_count = std::count_if(
+      names->begin(), names->end(), [](const auto& name) { return name.ends_with(kPartSuffix); });
+  BackupPrefix prefix;
+  for (std::uint64_t index = 0; index < part_count; ++index) {
+    const Result<wire::BackupPart> part = ReadPart(directory, index);
+    if (!part) return MakeError(part.error());
+    const Timestamp start_time(std::chrono::microseconds(part->start_time_us()));
+    if (part->low() != prefix.high || (index > 0 && start_time != prefix.summary.start_time)) {
+      return MakeError(StatusCode::kInvalidArgument, "{} does not continue the previous part",
+                       GetPartPath(directory, index));
+    }
+    prefix = {{start_time, part->total_record_count(), index + 1}, part->high()};
+  }
+  return prefix;
+}
+
+// Appends parts to a backup. They are compressed in parallel but written in order, so that the
+// files always form a prefix that a later run can continue.
+class PartWriter {
+ public:
+  PartWriter(std::string directory, BackupPrefix prefix, std::uint64_t part_bytes)
+      : directory_(std::move(directory)), part_bytes_(part_bytes), prefix_(std::move(prefix)) {}
+
+  Status AddBatch(ScanResult batch) {
+    const auto shared_batch = std::make_shared<const ScanResult>(std::move(batch));
+    open_part_.buffers.push_back(shared_batch);
+    for (const Record& record : shared_batch->records) {
+      if (open_bytes_ > 0 && open_bytes_ >= part_bytes_) {
+        RP_RETURN_IF_ERROR(ClosePart(std::string(record.key)));
+        open_part_.buffers.push_back(shared_batch);
+      }
+      open_part_.entries.push_back({record.key, record.value});
+      open_bytes_ += record.key.size() + record.value.size();
+      ++prefix_.summary.record_count;
+    }
+    return Status::Ok();
+  }
+
+  // Writes all added records, which are those below `high`.
+  Status Flush(std::string high) {
+    if (high > prefix_.high && (open_bytes_ > 0 || high == GetEndKey())) {
+      RP_RETURN_IF_ERROR(ClosePart(std::move(high)));
+    }
+    while (!payloads_.empty()) RP_RETURN_IF_ERROR(WriteOldestPart());
+    return Status::Ok();
+  }
+
+  const BackupSummary& summary() const { return prefix_.summary; }
+
+ private:
+  static std::string EncodePart(wire::BackupPart part, const DecodedEntries& records) {
+    for (const Slice& block : EncodeBlocks(records.entries, {.codec = BlockCodec::kZstd})) {
+      part.add_blocks(block.data(), block.size());
+    }
+    return part.SerializeAsString();
+  }
+
+  Status ClosePart(std::string high) {
+    wire::BackupPart part;
+    part.set_start_time_us(prefix_.summary.start_time.time_since_epoch().count());
+    part.set_low(prefix_.high);
+    part.set_high(high);
+    part.set_total_record_count(prefix_.summary.record_count);
+    prefix_.high = std::move(high);
+    open_bytes_ = 0;
+    payloads_.push_back(
+        std::async(std::launch::async, EncodePart, std::move(part), std::exchange(open_part_, {})));
+    return payloads_.size() < kMaxCompressingParts ? Status::Ok() : WriteOldestPart();
+  }
+
+  Status WriteOldestPart() {
+    const std::string payload = payloads_.front().get();
+    payloads_.pop_front();
+    return WriteCheckedFile(GetPosixFileSystem(),
+                            GetPartPath(directory_, prefix_.summary.part_count++),
+                            kBackupFormatVersion, payload);
+  }
+
+  const std::string directory_;
+  const std::uint64_t part_bytes_;
+  BackupPrefix prefix_;
+  DecodedEntries open_part_;
+  std::uint64_t open_bytes_ = 0;
+  std::deque<std::future<std::string>> payloads_;
+};
+
+Status CopyRecords(Client& client, std::string from, PartWriter& writer,
+                   const BackupOptions& options) {
+  Status write_status;
+  const ScanEnd end = client.ScanStream({.from = std::move(from)}, [&](ScanResult batch) {
+    write_status = writer.AddBatch(std::move(batch));
+    options.report_progress(writer.summary().record_count);
+    return write_status.ok();
+  });
+  RP_RETURN_IF_ERROR(write_status);
+  RP_RETURN_IF_ERROR(writer.Flush(end.resume ? end.resume->from : GetEndKey()));
+  return end.status;
+}
+
+Status RestorePart(const std::string& directory, std::uint64_t index, BulkWriter& writer) {
+  Result<wire::BackupPart> part = ReadPart(directory, index);
+  if (!part) return part.error();
+  for (std::string& block : *part->mutable_blocks()) {
+    const Result<DecodedEntries> decoded = DecodeBlock(Slice(std::move(block)));
+    if (!decoded) return decoded.error().AddContext(GetPartPath(directory, index));
+    for (const Entry& entry : decoded->entries) {
+      RP_RETURN_IF_ERROR(writer.Add(std::string(entry.key), std::string(entry.value), index));
+    }
+  }
+  return writer.Flush();
+}
+
+}  // namespace
+
+Result<BackupSummary> CreateBackup(Client& client, const std::string& directory,
+                                   const BackupOptions& options) {
+  FileSystem& file_system = GetPosixFileSystem();
+  if (Status status = file_system.CreateDirectories(directory); !status.ok()) {
+    return MakeError(StatusCode::kInvalidArgument, "{}", status.message());
+  }
+  const auto lock = file_system.LockFile(directory + "/backup.lock");
+  if (!lock) return MakeError(lock.error());
+  Result<BackupPrefix> prefix = VerifyParts(directory);
+  if (!prefix) return MakeError(prefix.error());
+  if (prefix->IsComplete()) {
+    return MakeError(StatusCode::kAlreadyExists,
+                     "{} already holds a complete backup; choose another directory", directory);
+  }
+  if (prefix->summary.part_count > 0) {
+    options.report_resume(prefix->summary);
+  } else {
+    prefix->summary.start_time =
+        std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now());
+  }
+  PartWriter writer(directory, *prefix, options.part_bytes);
+  const Status status = CopyRecords(client, prefix->high, writer, options);
+  if (status.ok()) return writer.summary();
+  return MakeError(status.AddContext("the backup is incomplete; repeat the command to resume it"));
+}
+
+Result<BackupSummary> VerifyBackup(const std::string& directory) {
+  const Result<BackupPrefix> prefix = VerifyParts(directory);
+  if (!prefix) return MakeError(prefix.error());
+  if (prefix->IsComplete()) return prefix->summary;
+  return MakeError(StatusCode::kInvalidArgument, "the backup is incomplete: {} is missing",
+                   GetPartPath(directory, prefix->summary.part_count));
+}
+
+Result<RestoreSummary> RestoreBackup(Client& client, const std::string& directory,
+                                     const RestoreOptions& options) {
+  const Result<BackupSummary> backup = VerifyBackup(directory);
+  if (!backup) return MakeError(backup.error());
+  if (options.first_part >= backup->part_count) {
+    return MakeError(StatusCode::kInvalidArgument, "--from-part is {}, but the last part is {}",
+                     options.first_part, backup->part_count - 1);
+  }
+  RestoreSummary summary;
+  BulkWriter writer(client, options.overwrite ? Mutation::Kind::kPut : Mutation::Kind::kInsert,
+                    [&](std::uint64_t /*part_index*/, const Status& error) {
+                      if (error.code() == StatusCode::kAlreadyExists) {
+                        ++summary.conflict_count;
+                      } else if (error.code() == StatusCode::kInvalidArgument) {
+                        ++summary.expired_count;
+                      } else {
+                        return error;
+                      }
+                      return Status::Ok();
+                    });
+  for (std::uint64_t index = options.first_part; index < backup->part_count; ++index) {
+    if (const Status status = RestorePart(directory, index, writer); !status.ok()) {
+      return MakeError(status.AddContext(
+          fmt::format("the restore is incomplete; resume it with --from-part {}", index)));
+    }
+    options.report_progress(writer.stored_count());
+  }
+  summary.stored_count = writer.stored_count();
+  return summary;
+}
+
+}  // namespace rpstore

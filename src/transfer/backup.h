@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "rpstore/client.h"
+
+namespace rpstore {
+
+struct BackupSummary {
+  Timestamp start_time;  // The backup holds every record acknowledged before this time.
+  std::uint64_t record_count = 0;
+  std::uint64_t part_count = 0;
+};
+
+struct BackupOptions {
+  std::uint64_t part_bytes = std::uint64_t{64} << 20;  // Of keys and values, before compression.
+  std::function<void(const BackupSummary&)> report_resume = [](const BackupSummary&) {};
+  std::function<void(std::uint64_t record_count)> report_progress = [](std::uint64_t) {};
+};
+
+// Copies all records into `directory` while the cluster keeps serving. If `directory` holds an
+// incomplete backup, that one is continued. It is not a point-in-time snapshot.
+Result<BackupSummary> CreateBackup(Client& client, const std::string& directory,
+                                   const BackupOptions& options);
+
+// Checks that the backup in `directory` is complete and that every part passes its checksum.
+Result<BackupSummary> VerifyBackup(const std::string& directory);
+
+struct RestoreOptions {
+  std::uint64_t first_part = 0;  // Resumes an interrupted restore.
+  bool overwrite = false;
+  std::function<void(std::uint64_t record_count)> report_progress = [](std::uint64_t) {};
+};
+
+struct RestoreSummary {
+  std::uint64_t stored_count = 0;
+  std::uint64_t conflict_count = 0;  // Keys that already had a different value, and keep it.
+  std::uint64_t expired_count = 0;   // Refused as older than the cluster's retention cutoff.
+};
+
+// Verifies the whole backup, and only then stores its records.
+Result<RestoreSummary> RestoreBackup(Client& client, const std::string& directory,
+                                     const RestoreOptions& options);
+
+}  // namespace rpstore

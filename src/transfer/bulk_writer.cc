@@ -1,0 +1,102 @@
+#include "transfer/bulk_writer.h"
+
+#include <thread>
+
+#include "base/error.h"
+
+namespace rpstore {
+namespace {
+
+constexpr std::size_t kBatchBytes = std::size_t{512} << 10;
+constexpr std::size_t kBatchRecords = 2048;
+constexpr std::size_t kMaxSentInsertBatches = 8;
+constexpr std::chrono::milliseconds kFirstRetryDelay{50};
+constexpr std::chrono::milliseconds kMaxRetryDelay{30'000};
+
+}  // namespace
+
+Status BulkWriter::Add(std::string key, std::string value, std::uint64_t tag) {
+  open_batch_.size_bytes += key.size() + value.size();
+  open_batch_.mutations.push_back({kind_, std::move(key), std::move(value)});
+  open_batch_.tags.push_back(tag);
+  const bool is_full =
+      open_batch_.size_bytes >= kBatchBytes || open_batch_.mutations.size() == kBatchRecords;
+  return is_full ? SendOpenBatch() : Status::Ok();
+}
+
+Status BulkWriter::Flush() {
+  if (!open_batch_.mutations.empty()) RP_RETURN_IF_ERROR(SendOpenBatch());
+  while (!sent_batches_.empty()) RP_RETURN_IF_ERROR(AwaitOldestBatch());
+  return Status::Ok();
+}
+
+Status BulkWriter::SendOpenBatch() {
+  // Concurrent batches may apply in any order, which matters only for puts.
+  const std::size_t max_sent_batches = kind_ == Mutation::Kind::kPut ? 1 : kMaxSentInsertBatches;
+  while (sent_batches_.size() >= max_sent_batches) RP_RETURN_IF_ERROR(AwaitOldestBatch());
+  const auto promise = std::make_shared<std::promise<std::vector<Status>>>();
+  open_batch_.statuses = promise->get_future();
+  client_.WriteAsync(open_batch_.mutations, [promise](std::vector<Status> statuses) {
+    promise->set_value(std::move(statuses));
+  });
+  sent_batches_.push_back(std::exchange(open_batch_, {}));
+  return Status::Ok();
+}
+
+Status BulkWriter::AwaitOldestBatch() {
+  Batch batch = std::move(sent_batches_.front());
+  sent_batches_.pop_front();
+  std::vector<Status> statuses = batch.statuses.get();
+  RetryRefusedMutations(batch, statuses);
+  Status first_error;
+  for (std::size_t index = 0; index < statuses.size(); ++index) {
+    if (statuses[index].ok()) {
+      ++stored_count_;
+    } else if (first_error.ok()) {
+      first_error = on_failure_(batch.tags[index], statuses[index]);
+    }
+  }
+  return first_error;
+}
+
+// Overload is waited out. Timeouts are retried only while each round stores some record.
+void BulkWriter::RetryRefusedMutations(const Batch& batch, std::vector<Status>& statuses) {
+  std::size_t sent_count = statuses.size();
+  for (auto delay = kFirstRetryDelay; delay <= kMaxRetryDelay; delay *= 2) {
+    std::vector<std::size_t> indexes;
+    std::vector<Mutation> mutations;
+    bool is_overloaded = false;
+    for (std::size_t index = 0; index < statuses.size(); ++index) {
+      const StatusCode code = statuses[index].code();
+      is_overloaded |= code == StatusCode::kOverloaded;
+      if (code == StatusCode::kOverloaded || code == StatusCode::kUnavailable ||
+          code == StatusCode::kOutcomeUnknown ||
+          // The later puts are repeated too, so that the last value of each key still wins.
+          (kind_ == Mutation::Kind::kPut && !indexes.empty())) {
+        indexes.push_back(index);
+        mutations.push_back(batch.mutations[index]);
+      }
+    }
+    if (indexes.empty() || (!is_overloaded && indexes.size() == sent_count)) return;
+    sent_count = indexes.size();
+    std::this_thread::sleep_for(delay);
+    std::vector<Status> retried = client_.Write(std::move(mutations));
+    for (std::size_t position = 0; position < indexes.size(); ++position) {
+      Status& status = statuses[indexes[position]];
+      const bool may_be_stored = status.ok() || status.code() == StatusCode::kOutcomeUnknown;
+      const bool is_refusal = retried[position].code() > StatusCode::kAlreadyExists;
+      status = may_be_stored && is_refusal
+                   ? Status(StatusCode::kOutcomeUnknown, retried[position].message())
+                   : std::move(retried[position]);
+    }
+  }
+}
+
+Status MakeConflictStatus(std::uint64_t conflict_count) {
+  if (conflict_count == 0) return Status::Ok();
+  return MakeStatus(StatusCode::kAlreadyExists,
+                    "{} of the keys kept a different value; --overwrite replaces them",
+                    conflict_count);
+}
+
+}  // namespace rpstore

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <future>
+#include <vector>
+
+#include "rpstore/client.h"
+
+namespace rpstore {
+
+// Writes a stream of records in pipelined batches, and slows down when the cluster is overloaded.
+// Blocks the calling thread. Not thread-safe.
+class BulkWriter {
+ public:
+  // Receives a record that failed, by the `tag` passed to Add. An error that it returns is returned
+  // by Add or Flush.
+  using FailureHandler = std::function<Status(std::uint64_t tag, const Status& error)>;
+
+  // `kind` is kInsert or kPut. Puts of one key apply in the order of Add.
+  BulkWriter(Client& client, Mutation::Kind kind, FailureHandler on_failure)
+      : client_(client), kind_(kind), on_failure_(std::move(on_failure)) {}
+
+  Status Add(std::string key, std::string value, std::uint64_t tag);
+  // Waits for the outcome of every record added so far.
+  Status Flush();
+
+  std::uint64_t stored_count() const { return stored_count_; }
+
+ private:
+  struct Batch {
+    std::vector<Mutation> mutations;
+    std::vector<std::uint64_t> tags;
+    std::size_t size_bytes = 0;
+    std::future<std::vector<Status>> statuses;
+  };
+
+  Status SendOpenBatch();
+  Status AwaitOldestBatch();
+  void RetryRefusedMutations(const Batch& batch, std::vector<Status>& statuses);
+
+  Client& client_;
+  const Mutation::Kind kind_;
+  const FailureHandler on_failure_;
+  Batch open_batch_;
+  std::deque<Batch> sent_batches_;
+  std::uint64_t stored_count_ = 0;
+};
+
+// Returns ok for no conflicts, and otherwise kAlreadyExists with their number.
+Status MakeConflictStatus(std::uint64_t conflict_count);
+
+}  // namespace rpstore

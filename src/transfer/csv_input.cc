@@ -1,0 +1,197 @@
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/error.h"
+#include "transfer/csv_parser.h"
+#include "transfer/record_input.h"
+#include "transfer/record_output.h"
+
+namespace rpstore {
+namespace {
+
+constexpr std::uint64_t kMaxLinesBeforeHeader = 50;
+constexpr std::string_view kDelimiters = ",;\t|";
+
+// Makes "Scanned At", "scanned_at" and "SCANNED-AT" equal.
+std::string NormalizeName(std::string_view name) {
+  std::string normalized(TrimCell(name));
+  std::erase_if(normalized, [](char byte) { return byte == ' ' || byte == '_' || byte == '-'; });
+  absl::AsciiStrToLower(&normalized);
+  return normalized;
+}
+
+std::vector<std::size_t> FindColumns(const CsvRow& names, const std::string& name) {
+  std::vector<std::size_t> exact_matches;
+  std::vector<std::size_t> matches;
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    if (names[index] == name) exact_matches.push_back(index);
+    if (NormalizeName(names[index]) == NormalizeName(name)) matches.push_back(index);
+  }
+  return exact_matches.empty() ? matches : exact_matches;
+}
+
+std::vector<std::string> ListRequiredColumns(const ColumnMapping& mapping) {
+  std::vector<std::string> names = {mapping.route_column.value_or(mapping.key_column)};
+  for (const auto& name : {mapping.time_column, mapping.id_column, mapping.value_column}) {
+    if (name) names.push_back(*name);
+  }
+  return names;
+}
+
+std::size_t CountCellsWithoutBlankTail(const CsvRow& row) {
+  std::size_t count = row.size();
+  while (count > 0 && TrimCell(row[count - 1]).empty()) --count;
+  return count;
+}
+
+struct CsvHeader {
+  CsvDialect dialect;
+  CsvRow names;  // Trimmed, without trailing empty ones.
+};
+
+// The delimiter is the one under which `line` has all `required` columns.
+std::optional<CsvHeader> MatchHeader(std::string_view line,
+                                     const std::vector<std::string>& required) {
+  for (const char delimiter : kDelimiters) {
+    std::optional<CsvRow> names =
+        CsvParser({delimiter, true}).ParseLine(line).value_or(std::nullopt);
+    if (!names) continue;
+    // A header that pads its cells shows that padding is layout and not data.
+    const bool is_padded = CsvParser({delimiter}).ParseLine(line).value_or(std::nullopt) != names;
+    names->resize(CountCellsWithoutBlankTail(*names));
+    for (std::string& name : *names) name = std::string(TrimCell(name));
+    if (std::none_of(required.begin(), required.end(),
+                     [&](const std::string& name) { return FindColumns(*names, name).empty(); })) {
+      return CsvHeader{{delimiter, is_padded}, std::move(*names)};
+    }
+  }
+  return std::nullopt;
+}
+
+// Skips the titles and notes above the header. Returns nullopt for a blank file.
+Result<std::optional<CsvHeader>> FindHeader(LineReader& lines, const ColumnMapping& mapping) {
+  const std::vector<std::string> required = ListRequiredColumns(mapping);
+  std::string first_line;
+  while (lines.line_number() < kMaxLinesBeforeHeader || first_line.empty()) {
+    const Result<std::string_view> line = lines.ReadLine();
+    if (!line) return MakeError(line.error());
+    if (line->empty()) break;
+    if (first_line.empty()) first_line = TrimCell(*line);
+    std::optional<CsvHeader> header = MatchHeader(*line, required);
+    if (!header) continue;
+    for (const std::string& name : required) {
+      if (FindColumns(header->names, name).size() == 1) continue;
+      return MakeError(StatusCode::kInvalidArgument, "line {}: several columns are named \"{}\"",
+                       lines.line_number(), name);
+    }
+    return header;
+  }
+  if (first_line.empty()) return std::nullopt;
+  std::string excerpt;
+  AppendPrintable(first_line.substr(0, 200), excerpt);
+  return MakeError(StatusCode::kInvalidArgument,
+                   "line 1: no header has the column \"{}\"; the file starts with \"{}\". Name the "
+                   "columns with --key-column, or with --route-column and --time-column",
+                   fmt::join(required, "\" and \""), excerpt);
+}
+
+// Converts the rows below one header to records.
+class CsvRowMapper {
+ public:
+  CsvRowMapper(CsvRow names, const ColumnMapping& mapping)
+      : names_(std::move(names)),
+        time_options_(mapping.time),
+        key_or_route_(*FindColumn(mapping.route_column.value_or(mapping.key_column))),
+        time_(FindColumn(mapping.time_column)),
+        id_(FindColumn(mapping.id_column)),
+        value_(FindColumn(mapping.value_column)) {
+    if (!value_ && !time_ && names_.size() == 2) value_ = FindColumn("value");
+    std::set<std::string> used_names;
+    for (const std::string& column_name : names_) {
+      const std::string suffix = fmt::format("_{}", member_prefixes_.size() + 1);
+      std::string name = column_name.empty() ? "column" + suffix : column_name;
+      while (!used_names.insert(name).second) name += suffix;
+      std::string prefix = member_prefixes_.empty() ? "{" : ",";
+      AppendJsonString(name, prefix);
+      member_prefixes_.push_back(prefix + ':');
+    }
+  }
+
+  // Returns false for a blank row or a repeated header.
+  bool IsDataRow(const CsvRow& row) const {
+    const std::size_t cell_count = CountCellsWithoutBlankTail(row);
+    return cell_count > 0 &&
+           !std::equal(names_.begin(), names_.end(), row.begin(), row.begin() + cell_count,
+                       [](const auto& name, const auto& cell) { return name == TrimCell(cell); });
+  }
+
+  Result<InputRecord> MapRow(CsvRow row) {
+    if (row.size() < names_.size() || CountCellsWithoutBlankTail(row) > names_.size()) {
+      return MakeError(StatusCode::kInvalidArgument, "the row has {} cells but the header has {}",
+                       row.size(), names_.size());
+    }
+    std::string value = value_ ? row[*value_] : FormatAsJson(row);
+    if (!time_) return InputRecord{std::move(row[key_or_route_]), std::move(value)};
+    CodecKeyCells cells{row[key_or_route_], row[*time_]};
+    if (id_) cells.id = row[*id_];
+    return MakeCodecRecord(cells, std::move(value), time_options_);
+  }
+
+ private:
+  std::optional<std::size_t> FindColumn(const std::optional<std::string>& name) const {
+    if (!name) return std::nullopt;
+    const std::vector<std::size_t> indexes = FindColumns(names_, *name);
+    return indexes.empty() ? std::nullopt : std::optional(indexes.front());
+  }
+
+  const std::string& FormatAsJson(const CsvRow& row) {
+    json_buffer_.clear();
+    for (std::size_t index = 0; index < names_.size(); ++index) {
+      json_buffer_ += member_prefixes_[index];
+      AppendJsonString(row[index], json_buffer_);
+    }
+    return json_buffer_ += '}';
+  }
+
+  const CsvRow names_;
+  const TimeParsingOptions time_options_;
+  // Column indexes.
+  const std::size_t key_or_route_;
+  const std::optional<std::size_t> time_;
+  const std::optional<std::size_t> id_;
+  std::optional<std::size_t> value_;
+  std::vector<std::string> member_prefixes_;  // The JSON text before each cell.
+  std::string json_buffer_;
+};
+
+}  // namespace
+
+Status ReadCsvRecords(LineReader& lines, const ColumnMapping& mapping, const RecordSink& sink) {
+  const Result<std::optional<CsvHeader>> header = FindHeader(lines, mapping);
+  if (!header) return header.error();
+  if (!*header) return Status::Ok();
+  CsvParser parser((*header)->dialect);
+  CsvRowMapper mapper((*header)->names, mapping);
+  std::uint64_t row_line_number = lines.line_number() + 1;
+  while (true) {
+    const Result<std::string_view> line = lines.ReadLine();
+    if (!line) return line.error();
+    if (line->empty()) break;
+    Result<std::optional<CsvRow>> row = parser.ParseLine(*line);
+    if (row && !*row) continue;
+    if (!row) {
+      RP_RETURN_IF_ERROR(sink(row_line_number, MakeError(row.error())));
+    } else if (mapper.IsDataRow(**row)) {
+      RP_RETURN_IF_ERROR(sink(row_line_number, mapper.MapRow(std::move(**row))));
+    }
+    row_line_number = lines.line_number() + 1;
+  }
+  if (row_line_number > lines.line_number()) return Status::Ok();
+  return sink(row_line_number,
+              MakeError(StatusCode::kInvalidArgument, "the file ends inside a quoted cell"));
+}
+
+}  // namespace rpstore

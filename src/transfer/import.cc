@@ -1,0 +1,79 @@
+#include "transfer/import.h"
+
+#include "base/error.h"
+#include "base/key_range.h"
+#include "transfer/bulk_writer.h"
+
+namespace rpstore {
+namespace {
+
+// Returns ok if the import continues despite `error`.
+Status HandleLineError(std::uint64_t line_number, const Status& error, const ImportOptions& options,
+                       ImportSummary& summary) {
+  Status located_error = error.AddContext(fmt::format("line {}", line_number));
+  if (error.code() == StatusCode::kAlreadyExists) {
+    ++summary.conflict_count;
+  } else if (error.code() == StatusCode::kInvalidArgument && options.skip_invalid) {
+    ++summary.skipped_count;
+  } else {
+    return located_error;
+  }
+  options.report_line(located_error);
+  return Status::Ok();
+}
+
+Status ValidateRecord(const Result<InputRecord>& record) {
+  if (!record) return record.error();
+  RP_RETURN_IF_ERROR(ValidateKey(record->key));
+  return ValidateValue(record->value);
+}
+
+Status ReadValidRecords(std::FILE* file, const ImportOptions& options, ImportSummary& summary,
+                        const std::function<Status(std::uint64_t, InputRecord&)>& consume) {
+  RP_RETURN_IF_ERROR(options.mapping.Validate());
+  Result<LineReader> lines = LineReader::Create(file, options.encoding);
+  if (!lines) return lines.error();
+  const auto read_records = options.format == ImportFormat::kCsv ? ReadCsvRecords : ReadJsonRecords;
+  return read_records(*lines, options.mapping,
+                      [&](std::uint64_t line_number, Result<InputRecord> record) {
+                        const Status status = ValidateRecord(record);
+                        return status.ok() ? consume(line_number, *record)
+                                           : HandleLineError(line_number, status, options, summary);
+                      });
+}
+
+}  // namespace
+
+ImportSummary ImportFile(Client& client, std::FILE* file, const ImportOptions& options) {
+  ImportSummary summary;
+  BulkWriter writer(client, options.overwrite ? Mutation::Kind::kPut : Mutation::Kind::kInsert,
+                    [&](std::uint64_t line_number, const Status& error) {
+                      return HandleLineError(line_number, error, options, summary);
+                    });
+  Status write_status;
+  const Status read_status =
+      ReadValidRecords(file, options, summary, [&](std::uint64_t line_number, InputRecord& record) {
+        const std::uint64_t previous_count = writer.stored_count();
+        write_status = writer.Add(std::move(record.key), std::move(record.value), line_number);
+        if (writer.stored_count() != previous_count) options.report_progress(writer.stored_count());
+        return write_status;
+      });
+  if (write_status.ok()) write_status = writer.Flush();
+  summary.stored_count = writer.stored_count();
+  summary.status = write_status.ok() ? read_status : write_status;
+  if (summary.status.ok()) summary.status = MakeConflictStatus(summary.conflict_count);
+  return summary;
+}
+
+ImportSummary PreviewImport(std::FILE* file, const ImportOptions& options,
+                            const std::function<Status(const InputRecord&)>& consume) {
+  ImportSummary summary;
+  summary.status =
+      ReadValidRecords(file, options, summary, [&](std::uint64_t, const InputRecord& record) {
+        ++summary.stored_count;
+        return consume(record);
+      });
+  return summary;
+}
+
+}  // namespace rpstore

@@ -1,0 +1,48 @@
+#include "transfer/record_input.h"
+
+#include <absl/strings/ascii.h>
+
+#include "base/error.h"
+
+namespace rpstore {
+
+Status ColumnMapping::Validate() const {
+  if (route_column.has_value() != time_column.has_value()) {
+    return {StatusCode::kInvalidArgument, "--route-column and --time-column require each other"};
+  }
+  if (id_column && !route_column) {
+    return {StatusCode::kInvalidArgument, "--id-column requires --route-column and --time-column"};
+  }
+  if (route_column && key_column != ColumnMapping().key_column) {
+    return {StatusCode::kInvalidArgument, "--key-column and --route-column cannot be combined"};
+  }
+  return Status::Ok();
+}
+
+std::string_view TrimCell(std::string_view cell) {
+  constexpr std::string_view kSpaces[] = {" ", "\t", "\r", "\n", "\u00a0", "\u200b", "\ufeff"};
+  if (cell.empty() || (absl::ascii_isgraph(cell.front()) && absl::ascii_isgraph(cell.back()))) {
+    return cell;
+  }
+  for (std::size_t previous_size = 0; previous_size != cell.size();) {
+    previous_size = cell.size();
+    for (const std::string_view space : kSpaces) {
+      if (cell.starts_with(space)) cell.remove_prefix(space.size());
+      if (cell.ends_with(space)) cell.remove_suffix(space.size());
+    }
+  }
+  return cell;
+}
+
+Result<InputRecord> MakeCodecRecord(const CodecKeyCells& cells, std::string value,
+                                    const TimeParsingOptions& options) {
+  const Result<Timestamp> time = ParseTimestamp(TrimCell(cells.time), options);
+  if (!time) return MakeError(time.error());
+  const std::string id = cells.id ? std::string(TrimCell(*cells.id)) : ComputeDefaultId(value);
+  if (id.empty()) return MakeError(StatusCode::kInvalidArgument, "the id is empty");
+  Result<std::string> key = EncodeKey(TrimCell(cells.route), *time, id);
+  if (!key) return MakeError(key.error());
+  return InputRecord{std::move(*key), std::move(value)};
+}
+
+}  // namespace rpstore

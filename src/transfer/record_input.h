@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "transfer/line_reader.h"
+#include "transfer/time_parsing.h"
+
+namespace rpstore {
+
+// How the columns of a CSV row, or the members of a JSON object, become a record.
+struct ColumnMapping {
+  // If set, the key codec builds the key. Otherwise `key_column` holds it.
+  std::optional<std::string> route_column;
+  std::optional<std::string> time_column;
+  std::optional<std::string> id_column;  // If not set, the id is a hash of the value.
+  std::string key_column = "key";
+  // If not set, the value is the whole row as a JSON object, unless the row has only the key
+  // column and "value".
+  std::optional<std::string> value_column;
+  TimeParsingOptions time;
+
+  Status Validate() const;
+};
+
+struct InputRecord {
+  std::string key;
+  std::string value;
+};
+
+// Receives the record that starts on a line, or the reason why that line is invalid. An error that
+// it returns stops the reader.
+using RecordSink = std::function<Status(std::uint64_t line_number, Result<InputRecord> record)>;
+
+// These return the error of `sink`, or kInvalidArgument if the rest of the input is unreadable.
+Status ReadCsvRecords(LineReader& lines, const ColumnMapping& mapping, const RecordSink& sink);
+Status ReadJsonRecords(LineReader& lines, const ColumnMapping& mapping, const RecordSink& sink);
+
+// Removes the surrounding whitespace, including no-break and zero-width spaces.
+std::string_view TrimCell(std::string_view cell);
+
+struct CodecKeyCells {
+  std::string_view route;
+  std::string_view time;
+  std::optional<std::string_view> id;
+};
+// Returns the record with `value` whose codec key consists of the trimmed `cells`.
+Result<InputRecord> MakeCodecRecord(const CodecKeyCells& cells, std::string value,
+                                    const TimeParsingOptions& options);
+
+}  // namespace rpstore

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "rpstore/types.h"
+
+namespace rpstore {
+
+// Appends `text`, which must be UTF-8, as a JSON string.
+void AppendJsonString(std::string_view text, std::string& output);
+// Appends `"name":"text"`, or `"name_base64":"..."` if `bytes` is not UTF-8.
+void AppendJsonMember(std::string_view name, std::string_view bytes, std::string& output);
+// Appends an object with the members for the key and the value, and no line break. Lossless.
+void AppendJsonRecord(const Record& record, std::string& output);
+
+// Appends the key and the value as one RFC 4180 row. A cell that a spreadsheet would evaluate as a
+// formula gets a leading apostrophe.
+void AppendCsvRow(const Record& record, std::string& output);
+
+// Appends `bytes` for a terminal: control characters and bytes that are not UTF-8 become \xNN.
+void AppendPrintable(std::string_view bytes, std::string& output);
+
+}  // namespace rpstore

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "rpstore/key_codec.h"
+#include "rpstore/types.h"
+
+namespace rpstore {
+
+// A scan as a user states it: by keys, by prefix, or by route and time. `from` and `to` narrow a
+// prefix or a route, which is how a failed scan is resumed.
+struct ScanQuery {
+  std::optional<std::string> from;
+  std::optional<std::string> to;
+  std::optional<std::string> prefix;
+  std::optional<std::string> route;
+  std::optional<std::string> since;
+  std::optional<std::string> until;
+  std::string time_zone = "local";
+  std::string time_format = "auto";
+  std::optional<std::uint64_t> limit;
+  bool reverse = false;
+};
+
+struct ResolvedScanQuery {
+  ScanOptions options;
+  // States the full times that `since` and `until` resolved to. Empty if neither is set.
+  std::string time_range_description;
+};
+
+// A time without a date means the day of `now`. Errors are kInvalidArgument.
+Result<ResolvedScanQuery> ResolveScanQuery(const ScanQuery& query, Timestamp now);
+
+}  // namespace rpstore
