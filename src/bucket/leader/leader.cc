@@ -50,7 +50,8 @@ void Leader::ReceiveHandoffCommand(const wire::BucketCommand& command, const Sli
       return done({StatusCode::kDiskFull, "the disk of the target's leader is nearly full"});
     }
     if (context_.host.storage.IsOverloaded()) {
-      return done({StatusCode::kOverloaded, "the target's memtable flushes lag"});
+      // Backpressure: unlike kOverloaded, this code makes the source retry.
+      return done({StatusCode::kUnavailable, "the target's memtable flushes lag"});
     }
   }
   proposer().Propose(command, std::move(done), payload.view());

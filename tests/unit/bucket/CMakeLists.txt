@@ -1,0 +1,1 @@
+rpstore_add_test(bucket rpstore_bucket rpstore_simulated_runtime)

@@ -1,0 +1,33 @@
+#include "unit/bucket/bucket_node.h"
+
+#include "base/error.h"
+
+namespace rpstore::bucket {
+
+BucketNode::BucketNode(Runtime& runtime, const Peer& self,
+                       const std::map<std::string, std::string>& settings)
+    : transport(Transport::Create(runtime, {.self = self.id})) {
+  RP_CHECK(runtime.file_system().CreateDirectories("/data").ok());
+  RP_CHECK(runtime.file_system().CreateDirectories("/run").ok());
+  membership =
+      Membership::Start(runtime, *transport, metrics, {.self = {self}, .directory = "/data"})
+          .value();
+  for (const auto& [name, value] : settings) RP_CHECK(membership->PublishSetting(name, value).ok());
+  storage = StorageEngine::Create(runtime, metrics,
+                                  {.memtable_bytes = 256 << 10,
+                                   .cache_bytes = 64 << 10,
+                                   .block_bytes = 1 << 10,
+                                   .scrub_interval = std::chrono::hours(1)});
+  buckets = BucketHost::Create(runtime, *transport, *membership, *storage, metrics, "/data");
+  GroupHostOptions options{
+      self, "/data", "/run", {.initial_wal_file_bytes = 64 << 10, .max_wal_bytes = 256 << 10}};
+  options.create_state_machine = [this](Replica& replica) {
+    return buckets->CreateStateMachine(replica);
+  };
+  options.find_peer = [](NodeId /*node*/) -> const Peer* { return nullptr; };
+  options.on_route_changed = [](GroupId /*group*/) {};
+  groups = GroupHost::Open(runtime, *transport, metrics, std::move(options)).value();
+  RP_CHECK(transport->Listen(self.address).ok());
+}
+
+}  // namespace rpstore::bucket

@@ -1,0 +1,79 @@
+#include "rpstore/key_codec.h"
+#include "unit/bucket/bucket_fixture.h"
+
+namespace rpstore::bucket {
+namespace {
+
+using enum StatusCode;
+
+class RetentionTest : public BucketFixture {
+ protected:
+  std::string MakeKey(std::string_view route, Duration age, std::string_view id = "id") {
+    const WallTime time = world_.machine(nodes_.size() - 1).GetWallTime() - age;
+    return EncodeKey(route, std::chrono::floor<std::chrono::microseconds>(time), id).value();
+  }
+};
+
+TEST_F(RetentionTest, ExpiresOnlyOldCodecKeys) {
+  const std::string old_key = MakeKey("R1", 2h);
+  // Both sort among the expired keys, but the codec cannot have produced them.
+  Records expected = InsertRecords(kSource, old_key.substr(0, old_key.find('Z')), 1);
+  expected.merge(InsertRecords(kSource, "R1/2001-02-31T00:00:00.000000Z/", 1));
+  InsertRecords(kSource, old_key, 2000);
+  InsertRecords(kSource, MakeKey("R1", 3h), 2000);
+  expected.merge(InsertRecords(kSource, MakeKey("R1", 50min), 100));
+  InsertRecords(kSource, MakeKey("R2", 61min), 10);
+  SetSetting("retention", "1h");
+  WaitForProbe("bucket.retention_cutoff_applied");
+  EXPECT_EQ(VerifyFile(), expected);
+  world_.RunFor(60s);
+  EXPECT_EQ(VerifyFile(), expected);
+}
+
+TEST_F(RetentionTest, WriteOlderThanTheCutoffIsRefused) {
+  SetSetting("retention", "1h");
+  WaitForProbe("bucket.retention_cutoff_applied");
+  const std::string old_key = MakeKey("R1", 2h);
+  const wire::WriteReply reply = Await(StartWrite(
+      kSource, MakeRequest({MakeInsert(old_key, "1"), MakePut(old_key, "1"), MakeErase(old_key),
+                            MakeInsert(MakeKey("R1", 59min), "1")})));
+  EXPECT_THAT(ListCodes(reply), testing::ElementsAre(kInvalidArgument, kInvalidArgument, kOk, kOk));
+  EXPECT_THAT(reply.message(), testing::HasSubstr("retention cutoff"));
+}
+
+TEST_F(RetentionTest, CutoffSurvivesUnsettingRestartAndHandoff) {
+  const std::string old_key = MakeKey("R1", 2h);
+  ASSERT_EQ(Write(kSource, MakePut(old_key, "1")), kOk);
+  SetSetting("retention", "1h");
+  WaitForProbe("bucket.retention_cutoff_applied");
+  SetSetting("retention", "none");
+  const Records expected = InsertRecords(kSource, "plain", 5000);  // Causes checkpoints.
+  RestartAll();
+  EXPECT_EQ(VerifyFile(), expected);
+  ASSERT_TRUE(HandOff(kSource, kTarget, KeyRange::All()).ok());
+  EXPECT_EQ(Write(kTarget, MakePut(old_key, "1")), kInvalidArgument);
+}
+
+TEST_F(RetentionTest, IdleRangeFreesItsDiskSpace) {
+  SetSetting("retention", "60s");
+  InsertRecords(kSource, MakeKey("R1", 0s), 10000);
+  ASSERT_GT(GetLeader(kSource).GetDiskBytes(), 500'000);
+  world_.RunFor(120s);
+  EXPECT_TRUE(WasProbeHit("storage.expired_tables_dropped"));
+  for (const std::size_t index : ListMembers(kSource)) {
+    EXPECT_EQ(FindReplica(index, kSource)->GetDiskBytes(), 0);
+    EXPECT_EQ(FindReplica(index, kSource)->EstimateBytes(KeyRange::All()), 0);
+  }
+}
+
+TEST_F(RetentionTest, LeaderWithAClockFarAheadExpiresNothingEarly) {
+  const Records expected = InsertRecords(kSource, MakeKey("R1", 0s), 10);
+  GetLeaderMachine(kSource).JumpWallClock(24h);
+  SetSetting("retention", "1h");
+  world_.RunFor(30s);
+  ASSERT_TRUE(WasProbeHit("bucket.retention_cutoff_applied"));
+  EXPECT_EQ(VerifyFile(), expected);
+}
+
+}  // namespace
+}  // namespace rpstore::bucket
