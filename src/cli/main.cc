@@ -2,10 +2,18 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <sys/resource.h>
+
+#include "base/error.h"
 #include "cli/command.h"
 
 int main(int argc, char** argv) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("rpstore"));
   spdlog::cfg::load_env_levels();
+  // A server, or a benchmark with thousands of clients, needs many sockets.
+  rlimit descriptors{};
+  RP_CHECK(getrlimit(RLIMIT_NOFILE, &descriptors) == 0);
+  descriptors.rlim_cur = descriptors.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &descriptors);
   return rpstore::RunCommandLine(argc, argv);
 }

@@ -2,7 +2,6 @@
 
 #include <pthread.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -63,10 +62,6 @@ Status CheckDirectories(const ServerFlags& flags) {
 
 void ConfigureProcess() {
   std::signal(SIGPIPE, SIG_IGN);  // A closed log pipe must not stop the node.
-  rlimit descriptors{};
-  RP_CHECK(getrlimit(RLIMIT_NOFILE, &descriptors) == 0);
-  descriptors.rlim_cur = descriptors.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &descriptors);
 }
 
 Status WritePidFile(const std::string& path) {

@@ -1,7 +1,7 @@
 #include "workload/bench/scan_verifier.h"
 
 #include <absl/strings/escaping.h>
-#include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "workload/parcel/record_formatter.h"
 
@@ -114,6 +114,8 @@ void VerifyScan(const RunContext& context, const InsertLedger& ledger, const Sca
   measurements.AddViolation(fmt::format(
       "the scan of [{}, {}) from {:.3f} s to {:.3f} s, with {} records, {}", range.from, *range.to,
       answer.start_ns / 1e9, answer.end_ns / 1e9, answer.records.size(), *problem));
+  // The report appears only at the end of the run.
+  if (measurements.violation_count == 1) spdlog::error("{}", measurements.violations.front());
 }
 
 }  // namespace rpstore::workload

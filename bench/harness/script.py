@@ -1,0 +1,32 @@
+"""What the command-line scripts have in common."""
+
+import argparse
+import shutil
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+
+def make_parser(description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--directory", type=Path, default=Path("/var/tmp"),
+                        help="parent of the run's directory, on a real disk")
+    return parser
+
+
+def log_progress(message: str) -> None:
+    print(time.strftime("%H:%M:%S"), message, file=sys.stderr, flush=True)
+
+
+@contextmanager
+def create_run_directory(parent: Path) -> Iterator[Path]:
+    """Yields a new directory, which is deleted unless the run fails."""
+    parent.mkdir(parents=True, exist_ok=True)
+    directory = Path(tempfile.mkdtemp(prefix="rpstore-", dir=parent.resolve()))
+    log_progress(f"data and logs are in {directory}, and are kept if the run fails")
+    yield directory
+    shutil.rmtree(directory)
