@@ -1,0 +1,227 @@
+// The operator commands, against real nodes in the simulator.
+
+#include <gmock/gmock.h>
+#include <nlohmann/json.hpp>
+
+#include "protocol/json_bytes.h"
+#include "simulation/harness/sim_cluster.h"
+
+namespace rpstore {
+namespace {
+
+using nlohmann::json;
+using std::chrono::seconds;
+using testing::HasSubstr;
+
+constexpr int kRecordCount = 400;
+constexpr char kKey[] = "key0200";
+
+class AdminTest : public testing::Test {
+ protected:
+  void StartCluster(std::size_t node_count) {
+    cluster_.emplace(SimClusterOptions{
+        .node_count = node_count,
+        .settings = {
+            {"bucket-capacity", "4KiB"}, {"placement", "scatter"}, {"replace-after", "1h"}}});
+    ASSERT_EQ(cluster_->Initialize().ToString(), "ok");
+    client_ = &cluster_->AddClient({.timeout = seconds(30)});
+    cluster_->world().RunFor(seconds(10));
+    for (int index = 0; index < kRecordCount; ++index) {
+      ASSERT_TRUE(client_->Put(fmt::format("key{:04}", index), std::string(100, 'v')).ok());
+    }
+    cluster_->world().RunFor(seconds(30));
+    ASSERT_EQ(cluster_->WaitUntilFullyReplicated().ToString(), "ok");
+  }
+
+  json RunCommand(const std::string& command, const json& arguments = json::object()) {
+    const Result<json> result = client_->Administer(command, arguments);
+    EXPECT_TRUE(result) << command << ": " << result.error().ToString();
+    return result.value();
+  }
+
+  std::string GetRefusal(const std::string& command, const json& arguments) {
+    const Result<json> result = client_->Administer(command, arguments);
+    return result ? "accepted" : result.error().ToString();
+  }
+
+  json NameNodes(const std::vector<std::size_t>& indexes, json arguments = json::object()) {
+    for (const auto index : indexes) arguments["nodes"] += cluster_->machine(index).address();
+    return arguments;
+  }
+
+  // Destroys `count` replicas of the group that owns kKey.
+  std::vector<std::size_t> DestroyReplicas(std::size_t count) {
+    std::vector<std::size_t> indexes = cluster_->FindReplicaNodes(kKey);
+    indexes.resize(count);
+    for (const std::size_t index : indexes) cluster_->DestroyNode(index);
+    cluster_->world().RunFor(seconds(10));
+    return indexes;
+  }
+
+  static bool ListsKey(const json& ranges, const std::string& key) {
+    return std::any_of(ranges.begin(), ranges.end(),
+                       [&](const json& range) { return GetRangeFields(range)->Contains(key); });
+  }
+
+  void ExpectAllRecords() {
+    const Result<ScanResult> result = client_->Scan();
+    ASSERT_TRUE(result) << result.error().ToString();
+    EXPECT_EQ(result->records.size(), kRecordCount);
+  }
+
+  std::optional<SimCluster> cluster_;
+  SimClient* client_ = nullptr;
+};
+
+TEST_F(AdminTest, BucketPagesTileTheKeySpaceAndMatchStatus) {
+  StartCluster(5);
+  std::string covered_until;
+  std::size_t bucket_count = 0;
+  for (json arguments = json::object(); !arguments.is_null();) {
+    arguments["limit"] = 3;
+    json page = RunCommand("buckets", arguments);
+    EXPECT_LE(page["buckets"].size(), 3);
+    for (const json& bucket : page["buckets"]) {
+      EXPECT_EQ(bucket["low"], std::exchange(covered_until, GetRangeFields(bucket)->high));
+      ++bucket_count;
+    }
+    arguments = page["next"];
+  }
+  EXPECT_EQ(covered_until, GetEndKey());
+  EXPECT_GT(bucket_count, 10);
+
+  json status = RunCommand("status");
+  EXPECT_EQ(status["buckets"], bucket_count);
+  EXPECT_EQ(status["nodes_up"], 5);
+  EXPECT_EQ(status["groups_under_replicated"], 0);
+  EXPECT_GT(status["handoffs"], 0);
+  EXPECT_EQ(status["unavailable_ranges"], json::array());
+}
+
+TEST_F(AdminTest, StatusListsExactlyTheUnreadableKeys) {
+  for (const std::size_t destroyed_count : {2, 3}) {
+    StartCluster(8);
+    const std::vector<std::size_t> destroyed = DestroyReplicas(destroyed_count);
+    json status = RunCommand("status");
+    EXPECT_EQ(status["nodes_down"], destroyed_count);
+    const json& ranges = status["unavailable_ranges"];
+    EXPECT_TRUE(ListsKey(ranges, kKey));
+    EXPECT_THAT(ranges.dump(), HasSubstr(cluster_->machine(destroyed[0]).address()));
+    for (int index = 0; index < kRecordCount; index += 20) {
+      const std::string key = fmt::format("key{:04}", index);
+      EXPECT_NE(ListsKey(ranges, key), client_->Get(key).has_value()) << key;
+    }
+  }
+}
+
+TEST_F(AdminTest, VerifyPassesWhileBucketsSplitAndMove) {
+  StartCluster(5);
+  const json handoffs_before = RunCommand("status")["handoffs"];
+  int write_count = 0;
+  const auto writer =
+      client_->machine().runtime().ScheduleRepeating(std::chrono::milliseconds(1), [&] {
+        client_->StartWrite({{.key = fmt::format("{}/{}", write_count % 50, write_count),
+                              .value = std::string(500, 'v')}},
+                            [](const auto&) {});
+        ++write_count;
+      });
+  for (int round = 0; round < 5; ++round)
+    EXPECT_EQ(RunCommand("verify")["problems"], json::array());
+  EXPECT_GT(RunCommand("status")["handoffs"], handoffs_before.get<int>() + 20);
+}
+
+TEST_F(AdminTest, VerifyReportsKeysWithoutOwnerOrWithTwo) {
+  StartCluster(8);
+  DestroyReplicas(3);
+  EXPECT_THAT(RunCommand("verify")["problems"].dump(), HasSubstr("no reachable owner"));
+
+  // CreateFirstBucket on a second group is the misuse that its contract forbids.
+  cluster_.emplace(SimClusterOptions{});
+  ASSERT_TRUE(cluster_->Initialize().ok());
+  client_ = &cluster_->AddClient({.timeout = seconds(30)});
+  cluster_->world().RunFor(seconds(10));
+  for (BucketGroup* group : cluster_->node(0)->context().buckets.groups()) {
+    if (group->replica().IsLeader()) group->CreateFirstBucket([](const Status&) {});
+  }
+  EXPECT_THAT(RunCommand("verify")["problems"].dump(), HasSubstr("two owners"));
+}
+
+TEST_F(AdminTest, ConfigSetReachesEveryNodeOrChangesNothing) {
+  StartCluster(3);
+  EXPECT_THAT(GetRefusal("config-set", {{"addressing", "image"}, {"placement", "random"}}),
+              HasSubstr("invalid_argument: placement"));
+  RunCommand("config-set", {{"replace-after", "5m"}});
+  cluster_->world().RunFor(seconds(5));
+  for (Node* node : cluster_->ListRunningNodes()) {
+    EXPECT_EQ(node->context().membership.settings().replace_after, seconds(300));
+    EXPECT_EQ(node->context().membership.settings().addressing, Addressing::kIndex);
+  }
+}
+
+TEST_F(AdminTest, MalformedCommandsAreRefusedWithoutLeakingSlots) {
+  StartCluster(3);
+  for (int repetition = 0; repetition < 50; ++repetition) {
+    for (const char* command : {"config-set", "node-drain", "buckets", "no-such-command"}) {
+      EXPECT_THAT(GetRefusal(command, {{"limit", {1}}}), HasSubstr("invalid_argument")) << command;
+    }
+  }
+  EXPECT_THAT(GetRefusal("node-drain", {{"nodes", {"absent:1"}}}), HasSubstr("not_found"));
+  EXPECT_EQ(RunCommand("status")["nodes_up"], 3);
+}
+
+TEST_F(AdminTest, WriterMayInspectButNotAdminister) {
+  StartCluster(3);
+  cluster_->world().network().SetRole(client_->machine(), Role::kWriter);
+  EXPECT_EQ(RunCommand("config-get")["placement"], "scatter");
+  EXPECT_THAT(GetRefusal("config-set", {{"retention", "1s"}}), HasSubstr("permission_denied"));
+}
+
+TEST_F(AdminTest, StoppingIsUnsafeWhileAnotherReplicaIsDown) {
+  StartCluster(3);
+  EXPECT_EQ(RunCommand("node-safe-to-stop", NameNodes({0}))["safe"], true);
+  EXPECT_EQ(RunCommand("node-safe-to-stop", NameNodes({0, 1}))["safe"], false);
+  cluster_->machine(1).Pause();
+  json verdict = RunCommand("node-safe-to-stop", NameNodes({0}));
+  EXPECT_EQ(verdict["safe"], false);
+  EXPECT_THAT(verdict["reasons"].dump(), HasSubstr(cluster_->machine(1).address()));
+}
+
+TEST_F(AdminTest, RemoveMovesReplicasButNeverBelowThreeNodes) {
+  StartCluster(4);
+  for (int attempt = 0; RunCommand("node-remove", NameNodes({0}))["done"] != true; ++attempt) {
+    ASSERT_LT(attempt, 120);
+    cluster_->world().RunFor(seconds(1));
+  }
+  cluster_->DestroyNode(0);
+  cluster_->world().RunFor(seconds(5));
+  json status = RunCommand("status");
+  EXPECT_EQ(status["nodes_down"], 0);
+  EXPECT_EQ(status["groups_under_replicated"], 0);
+  EXPECT_THAT(GetRefusal("node-drain", NameNodes({1})), HasSubstr("add a node first"));
+  ExpectAllRecords();
+}
+
+TEST_F(AdminTest, DeadNodeIsReplacedWithoutWaiting) {
+  StartCluster(5);
+  EXPECT_THAT(GetRefusal("node-remove", NameNodes({0}, {{"dead", true}})), HasSubstr("is up"));
+  json result = RunCommand("node-remove", NameNodes(DestroyReplicas(1), {{"dead", true}}));
+  EXPECT_EQ(result["affected_ranges"], json::array());
+  EXPECT_EQ(cluster_->WaitUntilFullyReplicated().ToString(), "ok");
+  ExpectAllRecords();
+}
+
+TEST_F(AdminTest, RecoveryFromOneReplicaNeedsAcceptDataLoss) {
+  StartCluster(5);
+  json arguments = NameNodes(DestroyReplicas(2), {{"dead", true}});
+  EXPECT_THAT(GetRefusal("node-remove", arguments), HasSubstr("--accept-data-loss"));
+  EXPECT_FALSE(client_->Get(kKey));
+
+  arguments["accept_data_loss"] = true;
+  EXPECT_TRUE(ListsKey(RunCommand("node-remove", arguments)["affected_ranges"], kKey));
+  EXPECT_EQ(cluster_->WaitUntilFullyReplicated().ToString(), "ok");
+  ExpectAllRecords();
+  EXPECT_EQ(RunCommand("verify")["problems"], json::array());
+}
+
+}  // namespace
+}  // namespace rpstore
