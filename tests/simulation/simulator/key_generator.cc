@@ -15,7 +15,8 @@ KeyGenerator::KeyGenerator(RandomSource& random)
 std::string KeyGenerator::MakeKey() {
   switch (shape_) {
     case Shape::kFewKeys:
-      return fmt::format("k{}", random_.DrawIndex(30));
+      // The set slides, or one outage leaves more unknown writes on a key than can be checked.
+      return fmt::format("k{}", used_keys_.size() / 8 + random_.DrawIndex(20));
     case Shape::kUniform:
       return fmt::format("{:016x}", random_.engine()());
     case Shape::kRouteTails:
