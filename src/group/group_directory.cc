@@ -20,7 +20,7 @@ Status WriteCheckpointFile(FileSystem& file_system, const std::string& group_pat
                            const StoredReplica& stored) {
   wire::GroupCheckpointFile file;
   file.set_wal_sequence(stored.wal_sequence);
-  file.set_removal_index(ToInteger(stored.removal_index));
+  EncodePosition(stored.removal_position, *file.mutable_removal_position());
   std::string directory = group_path;
   if (!stored.IsTombstone()) {
     file.set_raft_state(raft::EncodeDurableState(stored.raft_state));
@@ -77,7 +77,7 @@ Result<StoredReplica> GroupDirectory::ReadCheckpoint() const {
     return MakeError(StatusCode::kCorruption, "{} is malformed", path);
   }
   StoredReplica stored{.wal_sequence = file.wal_sequence(),
-                       .removal_index = LogIndex{file.removal_index()},
+                       .removal_position = DecodePosition(file.removal_position()),
                        .state_directory = file.state_directory(),
                        .manifest = file.manifest(),
                        .join_position = DecodePosition(file.join_position())};

@@ -9,23 +9,23 @@
 
 namespace rpstore::replication {
 
-// The removal index of a retired group, which no snapshot can reach.
-inline constexpr LogIndex kRetiredIndex{UINT64_MAX};
+// The removal position of a retired group, which no snapshot can reach.
+inline constexpr LogPosition kRetiredPosition{Term{UINT64_MAX}, LogIndex{UINT64_MAX}};
 
 // The contents of a group's checkpoint file: a replica, or the tombstone of a deleted one.
 struct StoredReplica {
   // The group's WAL records up to this sequence are obsolete.
   WalSequence wal_sequence = 0;
-  // Not zero in a tombstone. The node rejoins only from a snapshot at or after this index, so a
+  // Not zero in a tombstone. The node rejoins only from a snapshot at or after it, so a
   // stale member cannot bring an old configuration back to life.
-  LogIndex removal_index{};
+  LogPosition removal_position;
   raft::DurableState raft_state;
   std::string state_directory;  // A name inside the group's directory.
   std::string manifest;
   // The configurations before this position say nothing about this replica's removal.
   LogPosition join_position;
 
-  bool IsTombstone() const { return removal_index != LogIndex{}; }
+  bool IsTombstone() const { return removal_position != LogPosition{}; }
 };
 
 // The directory groups/<id>: a checkpoint file, and the state directories of the replica and of a

@@ -147,7 +147,7 @@ class RaftGroupHost final : public GroupHost {
     ForEachReplica([&](RaftReplica& replica) {
       const raft::Log& log = replica.raft().log();
       total_bytes += log.size_bytes();
-      if (log.compaction_point().index < replica.GetCheckpointIndex() &&
+      if (log.compaction_point().index < replica.GetCheckpointPosition().index &&
           (largest == nullptr || log.size_bytes() > largest->raft().log().size_bytes())) {
         largest = &replica;
       }

@@ -52,7 +52,9 @@ void MemberReplacer::Tick(const MemberTracker& members, const SnapshotSource& sn
 
 void MemberReplacer::AdvanceLearner(const MemberTracker& members, const SnapshotSource& snapshots) {
   const Peer& learner = attempt_->replacement;
-  if (members.IsCaughtUp(learner.id)) {
+  const LogIndex match_index = raft::FindProgress(raft_.followers(), learner.id)->match_index;
+  // Until a former member stores the entry that adds it again, it may still delete its replica.
+  if (members.IsCaughtUp(learner.id) && match_index >= raft_.log().configuration_index()) {
     std::vector<Peer> voters = raft_.log().configuration().voters;
     std::replace_if(
         voters.begin(), voters.end(),
@@ -63,7 +65,6 @@ void MemberReplacer::AdvanceLearner(const MemberTracker& members, const Snapshot
       return attempt_.reset();
     }
   }
-  const LogIndex match_index = raft::FindProgress(raft_.followers(), learner.id)->match_index;
   if (std::exchange(attempt_->match_index, match_index) < match_index ||
       snapshots.HasSession(learner.id)) {
     attempt_->progress_tick = context_.tick_count;

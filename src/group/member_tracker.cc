@@ -13,7 +13,7 @@ constexpr std::int64_t kProbeTicks = ToTicks(std::chrono::milliseconds(500));
 constexpr std::int64_t kRecentContactTicks = ToTicks(std::chrono::seconds(2));
 constexpr std::int64_t kCommitSampleTicks = 4;
 constexpr std::int64_t kNeverStartedTicks = ToTicks(std::chrono::seconds(30));
-constexpr LogIndex kFoundingIndex{1};
+constexpr LogPosition kFoundingPosition{Term{1}, LogIndex{1}};
 
 std::string DescribePeer(const Peer& peer) {
   return fmt::format("node {:016x} ({})", ToInteger(peer.id), peer.address);
@@ -68,7 +68,7 @@ void MemberTracker::HandleProbeReply(NodeId sender, const wire::MemberProbeReply
 // replica's joining or any entry of its log.
 void MemberTracker::ObserveExclusion(LogPosition commit) {
   if (commit >= std::max(join_position_, raft_.log().GetLastPosition())) {
-    removal_index_ = commit.index;
+    removal_position_ = commit;
   }
 }
 
@@ -90,9 +90,9 @@ void MemberTracker::Tick() {
     SendProbes(route->members);
   }
   if (leaderless_ticks_ >= kNeverStartedTicks &&
-      std::max(join_position_.index, raft_.log().GetLastIndex()) == kFoundingIndex) {
+      std::max(join_position_, raft_.log().GetLastPosition()) == kFoundingPosition) {
     context_.runtime.HitProbe("group.never_started");
-    removal_index_ = kFoundingIndex;
+    removal_position_ = kFoundingPosition;
   }
 }
 

@@ -22,8 +22,8 @@ class MemberTracker {
   // While there is no leader, asks the members whether this replica is still one of them.
   void Tick();
 
-  // Set once this replica is known to be removed: the index for its tombstone.
-  std::optional<LogIndex> removal_index() const { return removal_index_; }
+  // Set once this replica is known to be removed: the position for its tombstone.
+  std::optional<LogPosition> removal_position() const { return removal_position_; }
   // Leader only. Returns whether `node` is verified and at most a few ticks behind.
   bool IsCaughtUp(NodeId node) const;
   std::vector<MemberStatus> ListMembers() const;
@@ -54,7 +54,7 @@ class MemberTracker {
   // The commit index at the last two sampling ticks.
   LogIndex newer_commit_sample_{};
   LogIndex older_commit_sample_{};
-  std::optional<LogIndex> removal_index_;
+  std::optional<LogPosition> removal_position_;
 };
 
 }  // namespace rpstore::replication

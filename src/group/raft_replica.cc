@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "group/wire_position.h"
 #include "raft/codec.h"
 
 namespace rpstore::replication {
@@ -125,7 +126,7 @@ Status RaftReplica::FenceMembers(const std::vector<NodeId>& dead_members, bool a
 }
 
 void RaftReplica::HandleRaftMessage(raft::Message message) {
-  if (removal_index()) return;  // It must acknowledge nothing that its deletion would then lose.
+  if (removal_position()) return;  // It must acknowledge nothing that its deletion would then lose.
   members_.RecordContact(message.from.node, message.verified);
   if (!message.entries.empty() && applier_.GetUnappliedBytes() >= kMaxBacklogBytes &&
       applier_.applied().index < raft_.commit_index()) {
@@ -247,9 +248,8 @@ void RaftReplica::ExecuteEffects() {
   }
   for (const Peer& follower : effects.snapshots_needed) {
     // The follower drives the transfer. Until it is done, each heartbeat repeats the offer.
-    context_.AddControlMessage(group_, follower)
-        .mutable_snapshot_offer()
-        ->set_min_index(ToInteger(raft_.log().compaction_point().index));
+    auto& offer = *context_.AddControlMessage(group_, follower).mutable_snapshot_offer();
+    EncodePosition(raft_.log().compaction_point(), *offer.mutable_min_position());
   }
   if (effects.diverged && !std::exchange(diverged_, true)) {
     ReportCorruption({StatusCode::kCorruption, "a forced recovery discarded committed entries"});

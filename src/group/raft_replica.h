@@ -57,8 +57,8 @@ class RaftReplica final : public Replica {
   void OnRepairFailed();
 
   const raft::Raft& raft() const { return raft_; }
-  LogIndex GetCheckpointIndex() const { return checkpointer_.base().position.index; }
-  std::optional<LogIndex> removal_index() const { return members_.removal_index(); }
+  LogPosition GetCheckpointPosition() const { return checkpointer_.base().position; }
+  std::optional<LogPosition> removal_position() const { return members_.removal_position(); }
 
  private:
   void MarkChanged();

@@ -52,7 +52,7 @@ void RaftReplica::Shutdown() {
 void RaftReplica::CompactLog(bool force) {
   const raft::Log& log = raft_.log();
   LogIndex index = log.compaction_point().index;
-  LogIndex limit = std::min(GetCheckpointIndex(), index + kMaxCompactedEntries);
+  LogIndex limit = std::min(GetCheckpointPosition().index, index + kMaxCompactedEntries);
   if (!force) {
     if (checkpointer_.GetAgeTicks() < kCompactionDelayTicks) return;
     limit = snapshots_.GetOldestSessionIndex(limit);
@@ -80,13 +80,14 @@ Status RaftReplica::CheckCanServeSnapshot(NodeId requester,
     return {StatusCode::kUnavailable, "the source replica is damaged"};
   }
   if (!applier_.is_open()) return {StatusCode::kOverloaded, "the source replica is opening"};
-  const LogIndex min_index{request.min_index()};
-  if (GetCheckpointIndex() >= min_index) return Status::Ok();
-  if (applier_.applied().index < min_index) {
-    return MakeStatus(StatusCode::kUnavailable, "the source replica has not applied index {}",
-                      request.min_index());
+  const LogPosition min_position = DecodePosition(request.min_position());
+  if (GetCheckpointPosition() >= min_position) return Status::Ok();
+  raft_.AdvanceCommit(min_position);
+  if (raft_.GetCommitPosition() < min_position) {
+    return MakeStatus(StatusCode::kUnavailable, "the source replica lacks index {}",
+                      ToInteger(min_position.index));
   }
-  checkpointer_.Request();
+  if (applier_.applied() >= min_position) checkpointer_.Request();
   MarkChanged();
   return {StatusCode::kOverloaded, "the source replica is writing a checkpoint"};
 }

@@ -25,7 +25,7 @@ void ReplicaSlot::Recover(std::optional<StoredReplica> stored) {
   if (!stored) {
     tombstone_sequence_ = UINT64_MAX;
   } else if (stored->IsTombstone()) {
-    removal_index_ = stored->removal_index;
+    removal_position_ = stored->removal_position;
     tombstone_sequence_ = stored->wal_sequence;
   } else {
     replica_ = std::make_unique<RaftReplica>(context_, group_, directory_, std::move(*stored));
@@ -43,22 +43,23 @@ void ReplicaSlot::HandleRaftMessage(const Peer& sender, raft::Message message) {
   // The sender counts this node as a member. It need not lead: the election may need this node.
   const bool is_invitation =
       message.kind == raft::MessageKind::kAppend || message.kind == raft::MessageKind::kPreVote;
-  if (is_invitation && std::max(message.position.index, message.commit.index) > removal_index_) {
-    FetchSnapshot(sender, removal_index_);
+  if (is_invitation && std::max(message.position, message.commit) > removal_position_) {
+    FetchSnapshot(sender, removal_position_);
   }
 }
 
 void ReplicaSlot::HandleControlMessage(const Peer& sender,
                                        const wire::GroupControlMessage& message) {
   if (!replica_) {
-    if (!message.has_probe() || removal_index_ != kRetiredIndex) return;
+    if (!message.has_probe() || removal_position_ != kRetiredPosition) return;
     auto& reply = *context_.AddControlMessage(group_, sender).mutable_probe_reply();
-    EncodePosition({Term{UINT64_MAX}, kRetiredIndex}, *reply.mutable_commit());
+    EncodePosition(kRetiredPosition, *reply.mutable_commit());
   } else if (message.has_snapshot_offer()) {
-    const LogIndex min_index{message.snapshot_offer().min_index()};
+    const LogPosition min_position = DecodePosition(message.snapshot_offer().min_position());
     const raft::Raft& raft = replica_->raft();
-    if (sender.id == raft.leader() && min_index > raft.commit_index()) {
-      FetchSnapshot(sender, min_index);
+    if (sender.id == raft.leader() && min_position > raft.GetCommitPosition()) {
+      offer_expiry_tick_ = context_.tick_count + kMaxFetchBackoffTicks;
+      FetchSnapshot(sender, min_position);
     }
   } else {
     replica_->HandleControlMessage(sender.id, message);
@@ -67,19 +68,20 @@ void ReplicaSlot::HandleControlMessage(const Peer& sender,
 
 void ReplicaSlot::Tick() {
   if (pending_) return;
-  if (std::exchange(retirement_pending_, false)) return Delete(kRetiredIndex);
+  if (std::exchange(retirement_pending_, false)) return Delete(kRetiredPosition);
   if (!replica_) return;
-  if (const std::optional<LogIndex> index = replica_->removal_index()) return Delete(*index);
+  if (const auto position = replica_->removal_position()) return Delete(*position);
   replica_->Tick();
   if (fetcher_) return;
   replica_->CompactLog(/*force=*/false);
-  if (!replica_->needs_repair()) return;
+  // Catching up comes first: it succeeds even if every member is damaged, and repairs otherwise.
+  if (!replica_->needs_repair() || context_.tick_count < offer_expiry_tick_) return;
   const std::optional<Peer> source = replica_->SelectRepairSource();
   if (!source) return replica_->OnRepairFailed();
   const Peer* current =
       context_.options.find_peer ? context_.options.find_peer(source->id) : nullptr;
   FetchSnapshot(current != nullptr ? *current : *source,
-                replica_->diverged() ? LogIndex{} : replica_->GetCheckpointIndex());
+                replica_->diverged() ? LogPosition{} : replica_->GetCheckpointPosition());
 }
 
 bool ReplicaSlot::IsDormant() const {
@@ -91,12 +93,12 @@ void ReplicaSlot::Purge() {
   directory_.RemoveAll();
 }
 
-void ReplicaSlot::FetchSnapshot(const Peer& source, LogIndex min_index) {
+void ReplicaSlot::FetchSnapshot(const Peer& source, LogPosition min_position) {
   if (fetcher_ || pending_ || purged_ || context_.tick_count < next_fetch_tick_) return;
   wire::OpenSnapshotRequest request;
   request.set_group(ToInteger(group_));
-  request.set_min_index(ToInteger(min_index));
-  request.set_for_repair(replica_ && min_index <= replica_->raft().commit_index());
+  EncodePosition(min_position, *request.mutable_min_position());
+  request.set_for_repair(replica_ && min_position <= replica_->raft().GetCommitPosition());
   fetcher_ = std::make_unique<SnapshotFetcher>(
       context_, directory_, source, std::move(request),
       [this](Result<StoredReplica> fetched) { HandleFetchResult(std::move(fetched)); });
@@ -143,13 +145,13 @@ void ReplicaSlot::InstallSnapshot(StoredReplica snapshot) {
   Commit(std::move(snapshot));
 }
 
-void ReplicaSlot::Delete(LogIndex removal_index) {
+void ReplicaSlot::Delete(LogPosition removal_position) {
   spdlog::info("deleting the replica of group {:016x}", ToInteger(group_));
   context_.runtime.HitProbe("group.replica_deleted");
   fetcher_.reset();
   StopReplica();
   context_.witness->SetVerified(group_, false);
-  Commit({.removal_index = removal_index});
+  Commit({.removal_position = removal_position});
 }
 
 void ReplicaSlot::StopReplica() {
@@ -161,7 +163,7 @@ void ReplicaSlot::StopReplica() {
 
 void ReplicaSlot::Commit(StoredReplica stored) {
   stored.wal_sequence = tombstone_sequence_ = context_.wal->GetLastSequence();
-  removal_index_ = stored.removal_index;
+  removal_position_ = stored.removal_position;
   pending_ = std::move(stored);
   WritePendingCheckpoint();
 }

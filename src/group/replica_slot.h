@@ -23,7 +23,7 @@ class ReplicaSlot {
   void Recover(std::optional<StoredReplica> stored);
   void Found(std::vector<Peer> members, Callback<Status> done);
   // Deletes the replica at the next tick and never accepts the group again.
-  void Retire() { retirement_pending_ = removal_index_ != kRetiredIndex; }
+  void Retire() { retirement_pending_ = removal_position_ != kRetiredPosition; }
 
   void HandleRaftMessage(const Peer& sender, raft::Message message);
   void HandleControlMessage(const Peer& sender, const wire::GroupControlMessage& message);
@@ -39,10 +39,10 @@ class ReplicaSlot {
   bool purged() const { return purged_; }
 
  private:
-  void FetchSnapshot(const Peer& source, LogIndex min_index);
+  void FetchSnapshot(const Peer& source, LogPosition min_position);
   void HandleFetchResult(Result<StoredReplica> fetched);
   void InstallSnapshot(StoredReplica snapshot);
-  void Delete(LogIndex removal_index);
+  void Delete(LogPosition removal_position);
   void StopReplica();
   // Makes `stored` the durable checkpoint and, unless it is a tombstone, starts a replica from it.
   void Commit(StoredReplica stored);
@@ -52,7 +52,7 @@ class ReplicaSlot {
   HostContext& context_;
   const GroupId group_;
   GroupDirectory directory_;
-  LogIndex removal_index_{};
+  LogPosition removal_position_;
   WalSequence tombstone_sequence_ = 0;
   bool retirement_pending_ = false;
   bool purged_ = false;
@@ -63,6 +63,7 @@ class ReplicaSlot {
   std::unique_ptr<SnapshotFetcher> fetcher_;
   int failed_fetch_count_ = 0;
   std::int64_t next_fetch_tick_ = 0;
+  std::int64_t offer_expiry_tick_ = 0;
   std::unique_ptr<RaftReplica> replica_;
   CallbackGuard guard_;
 };

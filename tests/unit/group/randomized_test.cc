@@ -33,7 +33,7 @@ class RandomizedRun : public ToyCluster {
     world.network().SetConditions({});
     HealFaults();
     world.RunFor(10s);
-    ASSERT_TRUE(WaitUntilConverged());
+    ASSERT_TRUE(WaitUntilConverged()) << DescribeReplicas();
     ASSERT_TRUE(Write("final", "value"));
     for (const auto& [key, value] : observed_values_) {
       EXPECT_GE(WaitForLeader().GetLocalValue(key), value);

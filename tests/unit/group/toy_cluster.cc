@@ -142,6 +142,23 @@ bool ToyCluster::WaitUntilConverged() {
   return PollUntil(is_converged, 60s);
 }
 
+std::string ToyCluster::DescribeReplicas() const {
+  std::string text;
+  for (const ToyNode& node : nodes) {
+    if (node.FindReplica() == nullptr) continue;
+    const GroupRoute route = node.FindReplica()->GetRoute();
+    const ReplicaStatus status = node.FindReplica()->GetStatus();
+    text += fmt::format("\nnode {}: term {}, leader {}, verified {}, applied {}/{}, members",
+                        ToInteger(node.peer.id), ToInteger(route.term), ToInteger(route.leader),
+                        status.verified, ToInteger(status.applied.term),
+                        ToInteger(status.applied.index));
+    for (const MemberStatus& member : status.members) {
+      text += fmt::format(" {}{}", ToInteger(member.peer.id), member.learner ? " (learner)" : "");
+    }
+  }
+  return text;
+}
+
 void ToyCluster::SetBatchFilter(BatchFilter filter) {
   world.network().SetFrameFilter([this, filter = std::move(filter)](SimulatedMachine& from,
                                                                     SimulatedMachine& to,

@@ -60,6 +60,7 @@ class ToyCluster {
   [[nodiscard]] bool ReplaceMember(const ToyNode& member, const ToyNode& replacement);
   // Waits until exactly the three voters have a replica, all verified and with equal records.
   [[nodiscard]] bool WaitUntilConverged();
+  std::string DescribeReplicas() const;
   void SetBatchFilter(BatchFilter filter);
   void IsolateNode(const ToyNode& node) { world.network().IsolateMachine(*node.machine); }
 
