@@ -162,6 +162,7 @@ std::optional<absl::Duration> ConsumeTimeOfDay(Scanner& scanner) {
   if (is_afternoon || scanner.ConsumePrefix("am") || scanner.ConsumePrefix("a.m.")) {
     if (fields[0] < 1 || fields[0] > 12) return std::nullopt;
     fields[0] = fields[0] % 12 + (is_afternoon ? 12 : 0);
+    scanner.ConsumeAnyOf(" ");
   } else if (field_count == 1) {
     return std::nullopt;
   }
@@ -214,6 +215,11 @@ std::optional<absl::CivilDay> ConsumeRelativeDate(Scanner& scanner,
   if (scanner.ConsumePrefix("today")) return today;
   if (scanner.ConsumePrefix("yesterday")) return today - 1;
   if (scanner.ConsumePrefix("tomorrow")) return today + 1;
+  // "08.01.27" and "270108" are more likely dates than times.
+  const bool could_be_date =
+      scanner.text.size() > 5 &&
+      scanner.text.find_first_not_of("0123456789.-") == std::string_view::npos;
+  if (could_be_date) return std::nullopt;
   Scanner rest = scanner;
   if (ConsumeTimeOfDay(rest) && (rest.text.empty() || ParseUtcOffset(rest.text))) return today;
   return std::nullopt;

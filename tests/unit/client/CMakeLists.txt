@@ -1,0 +1,1 @@
+rpstore_add_test(client rpstore_client rpstore_simulated_runtime rpstore_test_support)

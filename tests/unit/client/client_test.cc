@@ -1,0 +1,133 @@
+// Tests of the thread-safe wrapper, against a scripted node on a real socket.
+
+#include "rpstore/client.h"
+
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <thread>
+
+#include "base/error.h"
+#include "format/block_builder.h"
+#include "protocol/transport.h"
+#include "routing/wire_conversion.h"
+#include "runtime/event_loop.h"
+#include "support/local_resources.h"
+
+namespace rpstore {
+namespace {
+
+// The node acknowledges every write, and holds the keys "a" to "z", which it sends one per reply.
+class ThreadedClientTest : public testing::Test {
+ protected:
+  ThreadedClientTest() {
+    RP_CHECK(transport_->Listen(address_).ok());
+    transport_->SetHandler(MessageType::kWrite, [this](const Incoming& incoming) {
+      wire::WriteReply reply;
+      reply.add_codes(ToInteger(StatusCode::kOk));
+      transport_->Reply(incoming.reply_token, reply, {});
+    });
+    transport_->SetHandler(MessageType::kScan,
+                           [this](const Incoming& incoming) { ReplyWithOneRecord(incoming); });
+    thread_ = std::thread([this] { loop_->Run(); });
+  }
+
+  ~ThreadedClientTest() override {
+    loop_->Stop();
+    thread_.join();
+  }
+
+  std::unique_ptr<Client> OpenClient(std::shared_ptr<IoThread> io_thread = nullptr) {
+    return Client::Open({.seeds = {address_}, .timeout = std::chrono::minutes(1)},
+                        std::move(io_thread))
+        .value();
+  }
+
+ private:
+  void ReplyWithOneRecord(const Incoming& incoming) {
+    wire::ScanRequest request;
+    RP_CHECK(incoming.ParseBody(request));
+    KeyRange range = FromWire(request.intervals(0));
+    const std::string key = std::max<std::string>(range.low, "a");
+    if (key < "z") range.high = std::string(1, static_cast<char>(key[0] + 1));
+    const Entry entry{key, "value"};
+    const BlockRun run{range, EncodeBlocks({&entry, 1})};
+    wire::ScanReply reply;
+    ToWire(range, *reply.add_pieces()->mutable_range());
+    ToWire(run, *reply.mutable_pieces(0)->add_runs());
+    transport_->Reply(incoming.reply_token, reply, run.blocks);
+  }
+
+  const std::string address_ = PickFreeAddress();
+  const std::unique_ptr<EventLoop> loop_ = EventLoop::Create({}).value();
+  const std::unique_ptr<Transport> transport_ = Transport::Create(*loop_, {.self = NodeId{1}});
+  std::thread thread_;
+};
+
+TEST(ClientOptionsTest, InvalidOptionsAreRefused) {
+  for (const ClientOptions& options :
+       {ClientOptions{}, ClientOptions{.seeds = {"no-port"}},
+        ClientOptions{.seeds = {"127.0.0.1:7400"}, .timeout = {}},
+        ClientOptions{.seeds = {"127.0.0.1:7400"}, .max_connections = 0}}) {
+    const auto client = Client::Open(options);
+    ASSERT_FALSE(client);
+    EXPECT_EQ(client.error().code(), StatusCode::kInvalidArgument);
+  }
+}
+
+TEST(ScanOptionsTest, PrefixBoundCarriesOverMaximalBytes) {
+  EXPECT_EQ(ScanOptions::ForPrefix("R1/").to, "R10");
+  EXPECT_EQ(ScanOptions::ForPrefix("a\x7f\xff\xff").to, "a\x80");
+  EXPECT_EQ(ScanOptions::ForPrefix("\xff").to, std::nullopt);
+  EXPECT_EQ(ScanOptions::ForPrefix("").to, std::nullopt);
+}
+
+TEST_F(ThreadedClientTest, ThreadsShareAClient) {
+  const std::unique_ptr<Client> client = OpenClient();
+  {
+    std::vector<std::jthread> threads(4);
+    for (std::jthread& thread : threads) {
+      thread = std::jthread([&] {
+        for (int round = 0; round < 50; ++round) {
+          EXPECT_TRUE(client->Insert("a", "value").ok());
+          EXPECT_EQ(client->Get("a").value(), "value");
+        }
+      });
+    }
+  }
+  EXPECT_EQ(client->GetStats().operations, 400);
+}
+
+TEST_F(ThreadedClientTest, DestructorWaitsForOperationsThatCallbacksStart) {
+  const std::shared_ptr<IoThread> io_thread = IoThread::Start().value();
+  std::atomic<int> success_count = 0;
+  for (int round = 1; round <= 20; ++round) {
+    std::unique_ptr<Client> owner = OpenClient(io_thread);
+    owner->InsertAsync("a", "1", [&, client = owner.get()](const Status&) {
+      client->PutAsync("a", "2", [&](const Status& status) { success_count += status.ok(); });
+    });
+    owner = nullptr;
+    EXPECT_EQ(success_count, round);
+  }
+}
+
+TEST_F(ThreadedClientTest, StreamRunsOnTheCallingThreadAndCanStopOrThrow) {
+  const std::unique_ptr<Client> client = OpenClient();
+  const std::thread::id caller = std::this_thread::get_id();
+  std::string keys;
+  const auto collect_keys = [&](const ScanResult& batch) {
+    EXPECT_EQ(std::this_thread::get_id(), caller);
+    for (const Record& record : batch.records) keys += record.key;
+    return keys.size() > 1;
+  };
+  const ScanEnd stopped = client->ScanStream({}, collect_keys);
+  ASSERT_TRUE(stopped.status.ok());
+  EXPECT_EQ(keys, "a");
+  EXPECT_FALSE(client->ScanStream(stopped.resume.value(), collect_keys).resume);
+  EXPECT_EQ(keys, "abcdefghijklmnopqrstuvwxyz");
+  EXPECT_THROW(client->ScanStream({}, [](const ScanResult&) -> bool { throw std::exception(); }),
+               std::exception);
+}
+
+}  // namespace
+}  // namespace rpstore

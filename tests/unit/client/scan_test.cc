@@ -1,0 +1,324 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "protocol/frame.h"
+#include "routing/wire_conversion.h"
+#include "rpstore/limits.h"
+#include "unit/client/mock_cluster.h"
+
+namespace rpstore {
+namespace {
+
+using Exchange = MockCluster::ScanExchange;
+using std::chrono::milliseconds;
+using testing::HasSubstr;
+
+void ExpectExactScan(MockCluster& cluster, const ScanOptions& options = {}) {
+  const Result<ScanResult> result = cluster.Scan(options);
+  ASSERT_TRUE(result) << result.error().ToString();
+  ASSERT_TRUE(CopyRecords(*result) == cluster.ListExpectedRecords(options))
+      << "from " << options.from << " to " << options.to.value_or("end") << " reverse "
+      << options.reverse << " returned " << result->records.size() << " records";
+}
+
+KeyRange DrawRange(MockCluster& cluster) {
+  const auto draw_key = [&] { return MakeKey(cluster.world.random()() % cluster.records.size()); };
+  return {draw_key(), draw_key()};
+}
+
+ScanOptions DrawScanOptions(MockCluster& cluster) {
+  std::mt19937_64& random = cluster.world.random();
+  const KeyRange range = DrawRange(cluster);
+  ScanOptions options{.reverse = random() % 2 == 0};
+  if (random() % 3 != 0) options.from = range.low;
+  if (random() % 3 != 0) options.to = range.high;
+  if (random() % 2 == 0) options.limit = random() % 100;
+  return options;
+}
+
+// Streams with a consumer that never stops, and appends the records to `received`.
+ScanEnd StreamRecords(MockCluster& cluster, const ScanOptions& options, RecordList& received) {
+  const auto consume = [&](const ScanResult& batch, Callback<bool> resume) {
+    for (auto& record : CopyRecords(batch)) received.push_back(std::move(record));
+    resume(true);
+  };
+  return cluster.Await<ScanEnd>(
+      [&](auto done) { cluster.client->ScanStream(options, consume, done); });
+}
+
+void FailPiecesWithKey(MockCluster& cluster, const std::string& key, std::uint32_t code) {
+  cluster.scan_hook = [key, code](Exchange& exchange) {
+    for (int index = 0; index < exchange.reply.pieces_size(); ++index) {
+      if (FromWire(exchange.reply.pieces(index).range()).Contains(key)) {
+        exchange.FailPiece(index, code);
+      }
+    }
+  };
+}
+
+class ClientScanTest : public testing::Test {
+ protected:
+  ClientScanTest() {
+    cluster.AddRecords(300);
+    cluster.SpreadRecords(30);
+  }
+
+  MockCluster cluster;
+};
+
+TEST_F(ClientScanTest, NewClientIsForwardedOnceAndThenGoesDirect) {
+  const ScanStats first = cluster.Scan().value().stats;
+  EXPECT_GE(first.iams, 1);
+  const ScanStats second = cluster.Scan({.from = MakeKey(45)}).value().stats;
+  EXPECT_EQ(second.records, 255);
+  EXPECT_EQ(second.buckets, 9);
+  EXPECT_EQ(second.groups, 6);
+  EXPECT_EQ(second.forwards, 0);
+  EXPECT_EQ(second.iams, 0);
+}
+
+TEST_F(ClientScanTest, SendsOneRequestPerNodeForHundredsOfBuckets) {
+  cluster.SpreadRecords(1);
+  ExpectExactScan(cluster);
+  std::multiset<std::size_t> nodes;
+  cluster.scan_hook = [&](Exchange& exchange) { nodes.insert(exchange.node_index); };
+  ExpectExactScan(cluster);
+  for (const std::size_t node : nodes) EXPECT_EQ(nodes.count(node), 1);
+}
+
+TEST_F(ClientScanTest, SmallLimitReadsOnlyTheFirstBucket) {
+  ExpectExactScan(cluster);
+  int interval_count = 0;
+  cluster.scan_hook = [&](Exchange& exchange) {
+    interval_count += exchange.request.intervals_size();
+  };
+  ExpectExactScan(cluster, {.limit = 5, .reverse = true});
+  EXPECT_EQ(interval_count, 1);
+}
+
+TEST_F(ClientScanTest, EmptyRangesAndLimitZeroSendNothing) {
+  ExpectExactScan(cluster, {.from = MakeKey(30), .to = MakeKey(30)});
+  ExpectExactScan(cluster, {.from = MakeKey(31), .to = MakeKey(30), .reverse = true});
+  ExpectExactScan(cluster, {.limit = 0});
+  EXPECT_EQ(cluster.client->GetStats().messages, 0);
+}
+
+TEST_F(ClientScanTest, BoundsMayBeLongerThanAnyKey) {
+  for (const char byte : {'k', '\xff'}) {
+    const std::string key(kMaxKeyBytes, byte);
+    cluster.records[key] = "longest";
+    ExpectExactScan(cluster, {.from = key, .to = key + std::string(5000, byte)});
+    ExpectExactScan(cluster, {.from = key + '\0'});
+    EXPECT_EQ(cluster.Await<Result<std::string>>([&](auto done) { cluster.client->Get(key, done); })
+                  .value(),
+              "longest");
+  }
+}
+
+TEST_F(ClientScanTest, TransientAdjustmentsAreNotKept) {
+  cluster.transient = true;
+  ExpectExactScan(cluster);
+  EXPECT_EQ(cluster.client->GetStats().image_entries, 0);
+}
+
+TEST(ClientScanFaultTest, ImageWithGapsAndReorderedDuplicatedAdjustmentsGivesExactResults) {
+  std::uint64_t invalidation_count = 0;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    MockCluster cluster(seed, {.max_image_entries = seed % 2 == 0 ? 3U : 1000U});
+    cluster.AddRecords(300);
+    std::vector<wire::ImageAdjustment> earlier_adjustments;
+    cluster.scan_hook = [&](Exchange& exchange) {
+      std::mt19937_64& random = cluster.world.random();
+      wire::ImageAdjustment& adjustment = *exchange.reply.mutable_header()->mutable_adjustment();
+      earlier_adjustments.push_back(adjustment);
+      if (random() % 2 == 0) adjustment.Clear();
+      adjustment.MergeFrom(earlier_adjustments[random() % earlier_adjustments.size()]);
+      if (random() % 3 == 0) {
+        cluster.AssignRange(DrawRange(cluster), 1 + random() % MockCluster::kNodeCount);
+      }
+    };
+    for (int round = 0; round < 50; ++round) ExpectExactScan(cluster, DrawScanOptions(cluster));
+    invalidation_count += cluster.world.GetProbeCount("client.image_entry_invalidated");
+  }
+  EXPECT_GT(invalidation_count, 0);
+}
+
+TEST(ClientScanFaultTest, NoErrorCodeAtAnyPieceReadsAsAShortResult) {
+  constexpr std::uint32_t kUnknownCode = 256;  // Its low byte is that of ok.
+  for (const std::uint32_t code :
+       {1U, 2U, 3U, 4U, 5U, 6U, 7U, 8U, 9U, 10U, 11U, 12U, kUnknownCode}) {
+    for (int bucket = 0; bucket < 4; ++bucket) {
+      SCOPED_TRACE(fmt::format("code {} at bucket {}", code, bucket));
+      MockCluster cluster;
+      cluster.AddRecords(40);
+      cluster.SpreadRecords(10);
+      const std::string key = MakeKey(10 * bucket);
+      FailPiecesWithKey(cluster, key, code);
+      const auto is_explicit_failure =
+          testing::AnyOf(StatusCode::kUnavailable, StatusCode::kOverloaded,
+                         StatusCode::kInvalidArgument, StatusCode::kPermissionDenied);
+      const Result<ScanResult> result = cluster.Scan({.reverse = bucket % 2 == 0});
+      ASSERT_FALSE(result);
+      EXPECT_THAT(result.error().code(), is_explicit_failure);
+      const auto value =
+          cluster.Await<Result<std::string>>([&](auto done) { cluster.client->Get(key, done); });
+      ASSERT_FALSE(value);
+      EXPECT_THAT(value.error().code(), is_explicit_failure);
+      RecordList received;
+      EXPECT_THAT(StreamRecords(cluster, {}, received).status.code(), is_explicit_failure);
+    }
+  }
+}
+
+TEST_F(ClientScanTest, TimeoutNamesTheMissingInterval) {
+  FailPiecesWithKey(cluster, MakeKey(100), ToInteger(StatusCode::kUnavailable));
+  EXPECT_THAT(cluster.Scan().error().message(),
+              HasSubstr(R"(missing ["key000090", "key000120") )"));
+}
+
+TEST_F(ClientScanTest, FailedStreamResumesWithoutGapOrRepeat) {
+  for (const bool reverse : {false, true}) {
+    const ScanOptions options{.limit = 250, .reverse = reverse};
+    FailPiecesWithKey(cluster, MakeKey(100), ToInteger(StatusCode::kIoError));
+    RecordList received;
+    const ScanEnd failed = StreamRecords(cluster, options, received);
+    ASSERT_EQ(failed.status.code(), StatusCode::kUnavailable);
+    EXPECT_EQ(received.size(), reverse ? 180 : 90);
+    cluster.scan_hook = [](Exchange&) {};
+    const ScanEnd resumed = StreamRecords(cluster, failed.resume.value(), received);
+    EXPECT_TRUE(resumed.status.ok());
+    EXPECT_FALSE(resumed.resume);
+    EXPECT_EQ(received, cluster.ListExpectedRecords(options));
+  }
+}
+
+TEST(ClientScanFaultTest, DroppedDelayedAndDuplicatedPiecesGiveExactResults) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    MockCluster cluster(seed, {.timeout = std::chrono::seconds(30)});
+    cluster.AddRecords(300);
+    cluster.SpreadRecords(7);
+    cluster.scan_hook = [&](Exchange& exchange) {
+      std::mt19937_64& random = cluster.world.random();
+      const int index = static_cast<int>(random() % exchange.blocks.size());
+      if (random() % 2 == 0) {
+        *exchange.reply.add_pieces() = wire::ScanPiece(exchange.reply.pieces(index));
+        exchange.blocks.push_back(exchange.blocks[index]);
+      }
+      if (random() % 3 == 0) {
+        exchange.reply.mutable_pieces()->DeleteSubrange(index, 1);
+        exchange.blocks.erase(exchange.blocks.begin() + index);
+      }
+      exchange.drop_reply = random() % 8 == 0;
+      if (random() % 4 == 0) exchange.delay = milliseconds(random() % 100);
+    };
+    for (int round = 0; round < 40; ++round) ExpectExactScan(cluster, DrawScanOptions(cluster));
+    for (const char* probe :
+         {"client.scan_hedged", "client.duplicate_piece", "client.gap_requested"}) {
+      EXPECT_GT(cluster.world.GetProbeCount(probe), 0) << probe;
+    }
+  }
+}
+
+// The records end at key 299, but an empty bucket follows whose owner resets every connection.
+TEST_F(ClientScanTest, BrokenConnectionAfterTheLastRecordFailsUnlessTheLimitIsReached) {
+  cluster.AssignRange({"", MakeKey(300)}, 1);
+  cluster.AssignRange({MakeKey(300), GetEndKey()}, 4);
+  ExpectExactScan(cluster);
+  int reset_count = 0;
+  cluster.world.network().SetFrameFilter([&](auto&, auto&, const Slice& bytes) {
+    const Frame frame = DecodeFrame(bytes).value();
+    wire::ScanReply reply;
+    const bool ends_range = frame.header.kind == FrameKind::kReply &&
+                            reply.ParseFromString(std::string(frame.body.view())) &&
+                            reply.pieces().rbegin()->range().high() == GetEndKey();
+    reset_count += ends_range ? 1 : 0;
+    return FrameFault{.reset_connection = ends_range};
+  });
+  EXPECT_EQ(cluster.Scan().error().code(), StatusCode::kUnavailable);
+  EXPECT_EQ(cluster.Scan({.limit = 301}).error().code(), StatusCode::kUnavailable);
+  ExpectExactScan(cluster, {.limit = 300});
+  EXPECT_GT(reset_count, 0);
+}
+
+TEST_F(ClientScanTest, TruncatedAttachmentIsRetried) {
+  int reply_count = 0;
+  cluster.scan_hook = [&](Exchange& exchange) {
+    if (++reply_count == 1) exchange.blocks.front().clear();
+  };
+  ExpectExactScan(cluster, {.to = MakeKey(30)});
+  EXPECT_EQ(reply_count, 2);
+}
+
+TEST_F(ClientScanTest, PausedNodeIsHedgedOnceAndThenAvoided) {
+  ExpectExactScan(cluster);
+  cluster.world.machine(2).Pause();
+  for (int round = 0; round < 50; ++round) ExpectExactScan(cluster);
+  EXPECT_EQ(cluster.client->GetStats().hedges, 1);
+}
+
+TEST(ClientLargeScanTest, OneBucketIsStripedOverItsThreeReplicas) {
+  for (const bool reverse : {false, true}) {
+    MockCluster cluster;
+    cluster.AddRecords(5000, 1000);
+    ExpectExactScan(cluster, {.limit = 1});
+    std::set<std::size_t> nodes;
+    cluster.scan_hook = [&](Exchange& exchange) { nodes.insert(exchange.node_index); };
+    ExpectExactScan(cluster, {.reverse = reverse});
+    EXPECT_THAT(nodes, testing::ElementsAre(0, 1, 2));
+    ExpectExactScan(cluster, {.limit = 3333, .reverse = reverse});
+  }
+}
+
+// The first 60 bytes include the header's keys, by which the client skips blocks.
+TEST(ClientLargeScanTest, CorruptBlockIsReportedAndReadFromAnotherReplica) {
+  MockCluster cluster;
+  cluster.AddRecords(600, 1000);
+  ExpectExactScan(cluster);
+  for (std::size_t offset = 0; offset < 60; ++offset) {
+    for (const std::size_t block_index : {7, 8, 9}) {
+      std::optional<std::size_t> corrupt_node;
+      cluster.scan_hook = [&](Exchange& exchange) {
+        EXPECT_NE(corrupt_node, exchange.node_index);
+        if (corrupt_node) return;
+        corrupt_node = exchange.node_index;
+        std::string bytes(exchange.blocks[0].at(block_index).view());
+        bytes[offset] = static_cast<char>(bytes[offset] ^ (offset % 2 == 0 ? 0x40 : 0x10));
+        exchange.blocks[0][block_index] = Slice(std::move(bytes));
+      };
+      const auto earlier_counts = cluster.world.probe_counts();
+      ExpectExactScan(cluster);
+      cluster.world.RunFor(milliseconds(5));
+      const std::string probe = fmt::format("corruption_reported_to_machine{}", *corrupt_node);
+      EXPECT_GT(cluster.world.GetProbeCount(probe),
+                earlier_counts.contains(probe) ? earlier_counts.at(probe) : 0);
+    }
+  }
+}
+
+TEST(ClientLargeScanTest, StalledConsumerBoundsPrefetchAndDoesNotTimeOut) {
+  MockCluster cluster;
+  cluster.AddRecords(1500, 100'000);
+  Callback<bool> resume_scan;
+  std::size_t delivered_count = 0;
+  std::optional<ScanEnd> end;
+  cluster.client->ScanStream(
+      {},
+      [&](const ScanResult& batch, Callback<bool> resume) {
+        delivered_count += batch.records.size();
+        resume_scan = std::move(resume);
+      },
+      [&](ScanEnd result) { end = std::move(result); });
+  cluster.world.RunFor(std::chrono::minutes(1));
+  ASSERT_FALSE(end);
+  EXPECT_LT(cluster.client->GetStats().wire_bytes, 50'000'000);
+
+  resume_scan(false);
+  ASSERT_TRUE(cluster.world.RunUntil([&] { return end.has_value(); }));
+  EXPECT_TRUE(end->status.ok());
+  EXPECT_EQ(cluster.records.lower_bound(end->resume.value().from)->first, MakeKey(delivered_count));
+}
+
+}  // namespace
+}  // namespace rpstore

@@ -1,0 +1,236 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "rpstore/limits.h"
+#include "unit/client/mock_cluster.h"
+
+namespace rpstore {
+namespace {
+
+using Kind = Mutation::Kind;
+using Script = MockCluster::WriteScript;
+using std::chrono::milliseconds;
+using testing::Each;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+std::vector<StatusCode> ListCodes(const std::vector<Status>& statuses) {
+  std::vector<StatusCode> codes;
+  codes.reserve(statuses.size());
+  for (const Status& status : statuses) codes.push_back(status.code());
+  return codes;
+}
+
+// The last script applies to all further requests.
+void ScriptWrites(MockCluster& cluster, const std::vector<Script>& scripts) {
+  cluster.write_hook = [scripts, index = std::size_t{0}](auto&&...) mutable {
+    return scripts[std::min(index++, scripts.size() - 1)];
+  };
+}
+
+Status EraseRange(MockCluster& cluster, const KeyRange& range) {
+  return cluster.Await<Status>([&](auto done) { cluster.client->EraseRange(range, done); });
+}
+
+TEST(ClientWriteTest, BatchHasOneStatusPerMutation) {
+  MockCluster cluster;
+  const std::vector<Status> statuses =
+      cluster.Write({{Kind::kInsert, "a", "1"},
+                     {Kind::kInsert, "", "1"},
+                     {Kind::kInsert, "a", "2"},
+                     {Kind::kPut, "b", std::string(kMaxValueBytes + 1, 'v')},
+                     {Kind::kInsert, "a", "1"}});
+  EXPECT_THAT(ListCodes(statuses),
+              ElementsAre(StatusCode::kOk, StatusCode::kInvalidArgument, StatusCode::kAlreadyExists,
+                          StatusCode::kInvalidArgument, StatusCode::kOk));
+  EXPECT_THAT(cluster.Write({}), testing::IsEmpty());
+}
+
+TEST(ClientWriteTest, LargeBatchIsSplitByOwnerAndSize) {
+  MockCluster cluster;
+  cluster.AddRecords(3000, 4000);
+  cluster.SpreadRecords(100);
+  const auto expected = std::exchange(cluster.records, {});
+  std::vector<Mutation> mutations;
+  mutations.reserve(expected.size());
+  for (const auto& [key, value] : expected) mutations.push_back({Kind::kInsert, key, value});
+  std::shuffle(mutations.begin(), mutations.end(), cluster.world.random());
+  cluster.write_hook = [](std::size_t, const wire::WriteRequest& request) {
+    EXPECT_LT(request.ByteSizeLong(), 600'000);
+    return Script{};
+  };
+  EXPECT_THAT(ListCodes(cluster.Write(mutations)), Each(StatusCode::kOk));
+  EXPECT_TRUE(cluster.records == expected);
+
+  const std::uint64_t retry_count = cluster.client->GetStats().retries;
+  EXPECT_THAT(ListCodes(cluster.Write(mutations)), Each(StatusCode::kOk));
+  EXPECT_EQ(cluster.client->GetStats().retries, retry_count);
+}
+
+TEST(ClientWriteTest, MutationsOfOneKeyApplyOnceAndInOrderDespiteRetries) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    MockCluster cluster(seed, {.timeout = std::chrono::seconds(50)});
+    cluster.AddRecords(10);
+    cluster.SpreadRecords(2);
+    std::mt19937_64& random = cluster.world.random();
+    cluster.write_hook = [&](auto&&...) {
+      if (random() % 4 == 0) return Script{.refusal = StatusCode::kUnavailable};
+      return Script{.drop_reply = random() % 8 == 0};
+    };
+    auto expected = cluster.records;
+    std::vector<Mutation> mutations;
+    for (int index = 0; index < 60; ++index) {
+      mutations.push_back({Kind::kPut, MakeKey(random() % 10), std::to_string(index)});
+      expected[mutations.back().key] = mutations.back().value;
+    }
+    EXPECT_THAT(ListCodes(cluster.Write(mutations)), Each(StatusCode::kOk));
+    EXPECT_EQ(cluster.records, expected);
+    EXPECT_EQ(cluster.execution_count, mutations.size());
+    EXPECT_GT(cluster.client->GetStats().retries, 0);
+  }
+}
+
+TEST(ClientWriteTest, LowWaterMarkWaitsForTheOldestUnfinishedWrite) {
+  MockCluster cluster;
+  ASSERT_TRUE(cluster.Put("a", "0").ok());
+  ScriptWrites(cluster, {{.drop_reply = true}, {}});
+  std::vector<Status> first;
+  cluster.client->Write({{Kind::kPut, "a", "1"}}, [&](auto statuses) { first = statuses; });
+  ASSERT_TRUE(cluster.Put("a", "2").ok());
+  ASSERT_TRUE(cluster.world.RunUntil([&] { return !first.empty(); }));
+  EXPECT_TRUE(first.front().ok());
+  EXPECT_EQ(cluster.records["a"], "2");
+}
+
+class ClientRefusalTest : public testing::TestWithParam<StatusCode> {};
+
+TEST_P(ClientRefusalTest, RefusalOfEveryAttemptIsCertain) {
+  MockCluster cluster;
+  ScriptWrites(cluster, {{.refusal = GetParam()}});
+  const bool is_internal = GetParam() > StatusCode::kOutcomeUnknown;
+  EXPECT_EQ(cluster.Put("a", "1").code(), is_internal ? StatusCode::kUnavailable : GetParam());
+  EXPECT_LT(cluster.client->GetStats().messages, 60);
+}
+
+TEST_P(ClientRefusalTest, RefusalAfterACommitWithoutReplyIsOutcomeUnknown) {
+  MockCluster cluster;
+  ASSERT_TRUE(cluster.Put("a", "0").ok());
+  ScriptWrites(cluster, {{.drop_reply = true}, {.refusal = GetParam()}});
+  EXPECT_EQ(cluster.Put("a", "1").code(), StatusCode::kOutcomeUnknown);
+  EXPECT_EQ(cluster.records["a"], "1");
+  EXPECT_EQ(cluster.world.GetProbeCount("client.refusal_after_unanswered_attempt"), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Codes, ClientRefusalTest,
+                         testing::Values(StatusCode::kInvalidArgument, StatusCode::kUnavailable,
+                                         StatusCode::kOverloaded, StatusCode::kDiskFull,
+                                         StatusCode::kPermissionDenied, StatusCode::kMisdirected,
+                                         StatusCode::kNotLeader),
+                         [](const auto& info) {
+                           return std::string(GetStatusCodeName(info.param));
+                         });
+
+TEST(ClientWriteTest, UnreachableClusterIsACertainRefusal) {
+  MockCluster cluster;
+  for (std::size_t index = 0; index < MockCluster::kNodeCount; ++index) {
+    cluster.world.machine(index).Crash();
+  }
+  EXPECT_EQ(cluster.Put("a", "1").code(), StatusCode::kUnavailable);
+}
+
+// Returns the simulated time that a write takes if a new leader is elected after `election_delay`.
+Duration MeasureFailover(std::uint64_t seed, Duration election_delay,
+                         const std::function<void(SimulatedMachine&)>& inject_fault) {
+  MockCluster cluster(seed);
+  EXPECT_TRUE(cluster.Put("a", "0").ok());
+  inject_fault(cluster.world.machine(0));
+  cluster.world.ScheduleAction(election_delay, [&] { cluster.ElectLeader(1, 2); });
+  const TimePoint start_time = cluster.world.Now();
+  EXPECT_TRUE(cluster.Put("a", "1").ok());
+  return cluster.world.Now() - start_time;
+}
+
+TEST(ClientWriteTest, FollowsAnElectionAfterACrashWithinTwoBackoffs) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    EXPECT_LT(MeasureFailover(seed, milliseconds(40), [](auto& machine) { machine.Crash(); }),
+              milliseconds(70));
+  }
+}
+
+TEST(ClientWriteTest, FollowsAnElectionAfterAPauseWithinOnePollInterval) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    const Duration election_delay = milliseconds(300 + 7 * seed);
+    EXPECT_LT(MeasureFailover(seed, election_delay, [](auto& machine) { machine.Pause(); }),
+              election_delay + milliseconds(60));
+  }
+}
+
+TEST(ClientWriteTest, SlowLeaderReceivesNoDuplicate) {
+  MockCluster cluster;
+  ASSERT_TRUE(cluster.Put("a", "0").ok());
+  int request_count = 0;
+  cluster.write_hook = [&](auto&&...) {
+    ++request_count;
+    return Script{.delay = milliseconds(700)};
+  };
+  EXPECT_TRUE(cluster.Put("a", "1").ok());
+  EXPECT_EQ(request_count, 1);
+}
+
+TEST(ClientWriteTest, RetryBudgetBoundsTheLoadOnAnOverloadedLeader) {
+  constexpr std::size_t kWriteCount = 2000;
+  MockCluster cluster;
+  ScriptWrites(cluster, {{.refusal = StatusCode::kOverloaded}});
+  std::vector<Status> statuses;
+  for (std::size_t index = 0; index < kWriteCount; ++index) {
+    cluster.client->Write(
+        {{Kind::kPut, MakeKey(index), ""}},
+        [&](const std::vector<Status>& result) { statuses.push_back(result[0]); });
+  }
+  ASSERT_TRUE(cluster.world.RunUntil([&] { return statuses.size() == kWriteCount; }));
+  EXPECT_THAT(ListCodes(statuses), Each(StatusCode::kOverloaded));
+  EXPECT_LT(cluster.client->GetStats().messages, kWriteCount * 11 / 10);
+}
+
+TEST(ClientWriteTest, WrongClockIsCorrectedOnce) {
+  for (const int offset_hours : {-30, 30}) {
+    MockCluster cluster;
+    cluster.world.machine(MockCluster::kNodeCount).JumpWallClock(std::chrono::hours(offset_hours));
+    EXPECT_TRUE(cluster.Put("a", "1").ok());
+    EXPECT_TRUE(cluster.Put("a", "2").ok());
+    EXPECT_EQ(cluster.world.GetProbeCount("client.clock_corrected"), 1);
+  }
+}
+
+TEST(ClientWriteTest, UnansweredWriteKeepsItsFirstSendTime) {
+  MockCluster cluster;
+  cluster.world.machine(MockCluster::kNodeCount).JumpWallClock(-std::chrono::hours(1));
+  ScriptWrites(cluster, {{.drop_reply = true}, {}});
+  EXPECT_EQ(cluster.Put("a", "1").code(), StatusCode::kOutcomeUnknown);
+  EXPECT_EQ(cluster.execution_count, 0);
+}
+
+TEST(ClientEraseRangeTest, ErasesAcrossOwnersWithAStaleImage) {
+  MockCluster cluster;
+  cluster.AddRecords(100);
+  ASSERT_TRUE(cluster.Scan());
+  cluster.SpreadRecords(7);
+  ASSERT_TRUE(EraseRange(cluster, {MakeKey(1), MakeKey(99)}).ok());
+  EXPECT_THAT(cluster.records, ElementsAre(testing::Key(MakeKey(0)), testing::Key(MakeKey(99))));
+  ASSERT_TRUE(EraseRange(cluster, KeyRange::All()).ok());
+  EXPECT_THAT(cluster.records, testing::IsEmpty());
+}
+
+TEST(ClientEraseRangeTest, PartialErasureIsOutcomeUnknownAndNamesTheRest) {
+  MockCluster cluster;
+  cluster.AddRecords(20);
+  cluster.SpreadRecords(10);
+  ScriptWrites(cluster, {{}, {.refusal = StatusCode::kUnavailable}});
+  const Status status = EraseRange(cluster, KeyRange::All());
+  EXPECT_EQ(status.code(), StatusCode::kOutcomeUnknown);
+  EXPECT_THAT(status.message(), HasSubstr(R"(["key000010", end))"));
+  EXPECT_EQ(cluster.records.size(), 10);
+}
+
+}  // namespace
+}  // namespace rpstore

@@ -1,0 +1,155 @@
+#include "transfer/import.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "transfer/record_output.h"
+
+namespace rpstore {
+namespace {
+
+using std::string_literals::operator""s;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Pair;
+
+struct Preview {
+  std::vector<std::pair<std::string, std::string>> records;
+  std::string error;
+};
+
+Preview PreviewText(std::string text, const ImportOptions& options) {
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(
+      fmemopen(text.data(), text.size(), "r"), std::fclose);
+  Preview preview;
+  const ImportSummary summary = PreviewImport(file.get(), options, [&](const InputRecord& record) {
+    preview.records.emplace_back(record.key, record.value);
+    return Status::Ok();
+  });
+  preview.error = summary.status.message();
+  return preview;
+}
+
+const ImportOptions kCsv{.format = ImportFormat::kCsv};
+const ImportOptions kJsonLines{.format = ImportFormat::kJsonLines};
+const ColumnMapping kParcelMapping{
+    .route_column = "route", .time_column = "scanned_at", .id_column = "parcel"};
+
+TEST(CsvImportTest, WaysOfSavingOneTableAgree) {
+  for (const char* text :
+       {"key,value\na,1\nb,2\n", "key,value\r\na,1\r\nb,2", "key,value\ra,1\rb,2\r",
+        "\ufeff\"key\";\"value\"\r\n\"a\";\"1\"\r\nb;2\r\n", "sep=;\nKey;VALUE\na;1\nb;2\n",
+        "value\tkey\n1\ta\n2\tb\n", "key | value\na   | 1\nb   | \"2\"\n",
+        "Report \"Q1\",,\n,,\nkey,value,\na,1,\n\n,,\nkey,value,\nb,2,\n"}) {
+    const Preview preview = PreviewText(text, kCsv);
+    EXPECT_EQ(preview.error, "") << text;
+    EXPECT_THAT(preview.records, ElementsAre(Pair("a", "1"), Pair("b", "2"))) << text;
+  }
+}
+
+TEST(CsvImportTest, CellsAreKeptExactly) {
+  EXPECT_THAT(PreviewText("key,value\n007, x \nq,\"a,\"\"b\"\"\r\n\nc\"\ne,\n", kCsv).records,
+              ElementsAre(Pair("007", " x "), Pair("q", "a,\"b\"\r\n\nc"), Pair("e", "")));
+}
+
+TEST(CsvImportTest, RowBecomesACodecKeyAndAJsonValue) {
+  EXPECT_THAT(
+      PreviewText("Route;Scanned At;Parcel;;Note;Note\nR17 ;2027-01-08T06:00Z;0042;x;1,5;ü\n",
+                  {.format = ImportFormat::kCsv, .mapping = kParcelMapping})
+          .records,
+      ElementsAre(Pair("R17/2027-01-08T06:00:00.000000Z/0042",
+                       R"({"Route":"R17 ","Scanned At":"2027-01-08T06:00Z","Parcel":"0042",)"
+                       R"("column_4":"x","Note":"1,5","Note_6":"ü"})")));
+}
+
+TEST(CsvImportTest, FurtherColumnsAreNotDropped) {
+  EXPECT_THAT(PreviewText("key,value,note\na,1,x\n", kCsv).records,
+              ElementsAre(Pair("a", R"({"key":"a","value":"1","note":"x"})")));
+}
+
+TEST(CsvImportTest, ErrorsNameTheLine) {
+  const std::string start = "key,value\na,\"1\n\"\n";
+  for (const std::string& bad_row :
+       {"b\n"s, "b,2,3\n"s, "b,\"2\n"s, "b,\"2\"x\n"s, ",2\n"s, "b,\xfc\n"s,
+        std::string(1025, 'k') + ",2\n", "b," + std::string(9 << 20, 'v')}) {
+    const Preview preview = PreviewText(start + bad_row, kCsv);
+    EXPECT_THAT(preview.error, testing::StartsWith("line 4: ")) << bad_row.substr(0, 20);
+    EXPECT_EQ(preview.records.size(), 1);
+  }
+  EXPECT_THAT(PreviewText("a,1\n", kCsv).error, HasSubstr("--key-column"));
+}
+
+TEST(CsvImportTest, SkipInvalidReportsAndContinues) {
+  std::vector<std::string> reports;
+  ImportOptions options{.format = ImportFormat::kCsv, .skip_invalid = true};
+  options.report_line = [&](const Status& error) { reports.push_back(error.message()); };
+  EXPECT_THAT(PreviewText("key,value\na,\"5\" box\nb,2\nTotal\n", options).records,
+              ElementsAre(Pair("b", "2")));
+  EXPECT_THAT(reports, ElementsAre(HasSubstr("line 2"), HasSubstr("line 4")));
+}
+
+TEST(CsvImportTest, EncodingIsConverted) {
+  EXPECT_THAT(
+      PreviewText("key,value\na,\x80\n", {.format = ImportFormat::kCsv, .encoding = "windows-1252"})
+          .records,
+      ElementsAre(Pair("a", "€")));
+}
+
+TEST(CsvImportTest, CharactersAndLineEndsMayStraddleReadChunks) {
+  std::string text = "key,value\r\n";
+  for (int row = 0; row < 300'000; ++row) text += "a,€\r\n";
+  const Preview preview = PreviewText(text + "b\r\n", kCsv);
+  EXPECT_THAT(preview.records, testing::Each(Pair("a", "€")));
+  EXPECT_THAT(preview.error, HasSubstr("line 300002:"));
+}
+
+TEST(JsonImportTest, ExportOfArbitraryBytesImportsExactly) {
+  std::mt19937_64 random(1);
+  std::vector<std::pair<std::string, std::string>> expected;
+  std::string text;
+  for (int index = 0; index < 5000; ++index) {
+    std::string bytes(1 + random() % 80, '\0');
+    for (char& byte : bytes) byte = static_cast<char>(random() % (index % 2 == 0 ? 128 : 256));
+    expected.emplace_back(bytes.substr(0, 3), bytes.substr(1));
+    AppendJsonRecord({expected.back().first, expected.back().second}, text);
+    text += '\n';
+  }
+  EXPECT_EQ(PreviewText(text, kJsonLines).records, expected);
+}
+
+TEST(JsonImportTest, ObjectIsStoredVerbatimUnderACodecKey) {
+  const std::string line = R"({"route": "R1", "scanned_at": "2027-01-08T06:00Z", "parcel": 7})";
+  EXPECT_THAT(PreviewText("\n" + line + "\r\n", {.mapping = kParcelMapping}).records,
+              ElementsAre(Pair("R1/2027-01-08T06:00:00.000000Z/7", line)));
+}
+
+TEST(JsonImportTest, ErrorsNameTheLine) {
+  const std::string nested = std::string(100'000, '[') + std::string(100'000, ']');
+  for (const std::string& bad_line :
+       {"{"s, "[1]"s, "key,value"s, R"({"key":"b"})"s, R"({"key":null,"value":""})"s,
+        R"({"key_base64":"*","value":""})"s, R"({"key":"b","value":1e999})"s,
+        R"({"value":)" + nested + R"(,"key":"b"})"}) {
+    EXPECT_THAT(PreviewText("{\"key\":\"a\",\"value\":\"1\"}\n" + bad_line, kJsonLines).error,
+                testing::StartsWith("line 2: "))
+        << bad_line.substr(0, 40);
+  }
+}
+
+TEST(RecordOutputTest, CsvCellsCannotBecomeFormulas) {
+  std::string text;
+  AppendCsvRow({"=1+1", "-5.5"}, text);
+  AppendCsvRow({"-1+A1", "@SUM(\"a\",1)"}, text);
+  AppendCsvRow({"a;=1", ""}, text);
+  EXPECT_EQ(text, "'=1+1,-5.5\n'-1+A1,\"'@SUM(\"\"a\"\",1)\"\n\"a;=1\",\n");
+}
+
+TEST(RecordOutputTest, TerminalOutputHasNoControlCharacters) {
+  std::string text;
+  AppendPrintable("ü\x1b[2J\n\xff\u009b", text);
+  EXPECT_EQ(text, R"(ü\x1b[2J\x0a\xff\xc2\x9b)");
+}
+
+}  // namespace
+}  // namespace rpstore
