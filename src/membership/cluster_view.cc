@@ -170,6 +170,7 @@ void ClusterView::SetNodeMode(NodeId node, NodeMode mode) {
   const std::string bytes(1, static_cast<char>(mode));
   if (const GossipValue* current = table_.Find(key); current && current->bytes == bytes) return;
   const bool is_final = mode >= NodeMode::kRemoved;
+  if (!is_final && GetVersion(key) >= kFinalModeVersion) return;
   MergeEntry(key, {is_final ? kFinalModeVersion + ToInteger(mode) : GetVersion(key) + 1, bytes});
 }
 
@@ -269,7 +270,11 @@ void ClusterView::ApplyNode(NodeId node, const GossipValue& value) {
   info.host = HostId{description.host()};
   info.zone = description.zone();
   info.http_address = description.http_address();
-  if (value.version % kLivenessCount == kAlive) {
+  if (info.peer.address == self_.peer.address) {
+    // An earlier node at this address is certainly not there any more.
+    suspects_[node] = runtime_.Now();
+    changed |= std::exchange(info.up, false);
+  } else if (value.version % kLivenessCount == kAlive) {
     suspects_.erase(node);
     if (!info.up) spdlog::info("node {:016x} at {} is up", ToInteger(node), info.peer.address);
     changed |= !std::exchange(info.up, true);

@@ -113,23 +113,35 @@ void Gossiper::RunRound() {
   view_.MarkExpiredSuspectsDown();
   const TimePoint cutoff = runtime_.Now() - kRepeatedSuspicionDelay;
   std::erase_if(suspicion_times_, [cutoff](const auto& entry) { return entry.second < cutoff; });
-  if (++round_count_ % kRoundsPerRotation == 0 && neighbors_.size() == kNeighborCount) {
-    const auto neighbor = std::next(neighbors_.begin(), runtime_.random()() % kNeighborCount);
-    if (neighbor->first != successor_ && !neighbor->second.call_pending) neighbors_.erase(neighbor);
-  }
+  RotateNeighbors();
   for (auto& [node, neighbor] : neighbors_) neighbor.heartbeat_due = true;
   CallNeighbors();
   ProbeUnreachableAddresses();
   entry_count_.Set(static_cast<double>(view_.table().size()));
 }
 
+// A neighbor drawn when the cluster was much smaller is replaced early. Otherwise the oldest nodes
+// would have most of the callers, and the newest only their predecessors.
+void Gossiper::RotateNeighbors() {
+  if (neighbors_.size() < kNeighborCount) return;
+  const auto neighbor = std::next(neighbors_.begin(), runtime_.random()() % kNeighborCount);
+  const bool is_due = ++round_count_ % kRoundsPerRotation == 0 ||
+                      4 * view_.nodes().size() > 5 * neighbor->second.node_count_when_selected;
+  if (is_due && neighbor->first != successor_ && !neighbor->second.call_pending) {
+    neighbors_.erase(neighbor);
+  }
+}
+
 void Gossiper::SelectNeighbors() {
   const auto& nodes = view_.nodes();
   const NodeId self = view_.self().peer.id;
   std::erase_if(neighbors_, [&](const auto& entry) {
-    return !nodes.contains(entry.first) || view_.suspects().contains(entry.first);
+    if (!view_.suspects().contains(entry.first)) return !nodes.contains(entry.first);
+    // The probe tells the suspect of the suspicion, so that it can refute it.
+    ProbeAddress(nodes.at(entry.first).peer.address);
+    return true;
   });
-  const Neighbor new_neighbor{view_.table().last_sequence(), runtime_.Now()};
+  const Neighbor new_neighbor{view_.table().last_sequence(), runtime_.Now(), nodes.size()};
 
   auto successor = nodes.find(self);
   do {
@@ -220,13 +232,12 @@ void Gossiper::CompareRootDigests(Neighbor& neighbor, std::uint64_t root_digest,
 
 void Gossiper::RecordFailure(NodeId node, Neighbor& neighbor) {
   neighbor.failure_count = std::min(neighbor.failure_count + 1, kFailuresBeforeSuspicion);
-  if (neighbor.failure_count < kFailuresBeforeSuspicion || !view_.nodes().contains(node) ||
+  if (neighbor.failure_count < kFailuresBeforeSuspicion ||
       !suspicion_times_.try_emplace(node, runtime_.Now()).second) {
     return;
   }
   runtime_.HitProbe("membership.suspected");
   view_.SuspectNode(node);
-  ProbeAddress(view_.nodes().at(node).peer.address);
 }
 
 void Gossiper::ProbeUnreachableAddresses() {

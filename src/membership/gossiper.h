@@ -30,6 +30,7 @@ class Gossiper {
   struct Neighbor {
     std::uint64_t acknowledged_sequence = 0;
     TimePoint last_agreement_time;  // When the root digests last matched or were reconciled.
+    std::size_t node_count_when_selected = 0;
     bool call_pending = false;
     bool heartbeat_due = true;
     bool reconciliation_due = true;
@@ -40,6 +41,7 @@ class Gossiper {
 
   void HandleRequest(const Incoming& incoming);
   void RunRound();
+  void RotateNeighbors();
   void SelectNeighbors();
   bool NeedsCall(const Neighbor& neighbor) const;
   void CallNeighbors();

@@ -82,22 +82,20 @@ class Membership {
   virtual const std::set<std::string, std::less<>>& page_bounds() const = 0;
 
   // Retirement is permanent, but only the most recent few thousand are remembered.
-  virtual bool IsGroupRetired(GroupId /*group*/) const { return false; }
-  virtual std::vector<std::string> GetJoinAddresses() const { return {}; }
+  virtual bool IsGroupRetired(GroupId group) const = 0;
+  virtual std::vector<std::string> GetJoinAddresses() const = 0;
 
   // `listener` is posted, once for any number of changes of one kind.
   virtual void AddListener(Callback<MembershipChange> listener) = 0;
 
   // Sets the cluster id, which init has decided, unless one is known. `done` runs once the view is
   // saved.
-  virtual void PublishClusterId(ClusterId /*cluster_id*/, Callback<Status> done) {
-    done(Status::Ok());
-  }
+  virtual void PublishClusterId(ClusterId cluster_id, Callback<Status> done) = 0;
   virtual Status PublishSetting(const std::string& name, const std::string& value) = 0;
   virtual void PublishNodeMode(NodeId node, NodeMode mode) = 0;
   virtual void PublishLoad(const NodeLoad& load) = 0;
   // Sends the published load straight to `peer`, which needs it fresher than sampling provides.
-  virtual void SendLoad(const Peer& /*peer*/) {}
+  virtual void SendLoad(const Peer& peer) = 0;
   // Merges `route` by version and term. Does nothing, cheaply, if it is not newer.
   virtual void PublishGroup(const GroupRoute& route) = 0;
   virtual void PublishGroupRetired(GroupId group) = 0;

@@ -1,7 +1,7 @@
 #include "placement/balance.h"
 
 #include <algorithm>
-#include <iterator>
+#include <cmath>
 #include <utility>
 
 namespace rpstore::placement {
@@ -22,6 +22,8 @@ constexpr double kTypicalRecordBytes = 200;
 // A target must stay below this fraction of the source, so that noise cannot move a range back.
 constexpr double kRequiredImprovement = 0.9;
 constexpr double kSecondaryScoreWeight = 0.1;
+// The worst member dominates a score, and the others order the groups that share that member.
+constexpr double kScoreExponent = 4;
 
 double GetNodeLoad(const NodeLoad& load) {
   return load.writes_per_second + kWritesPerRead * load.reads_per_second;
@@ -156,10 +158,13 @@ std::vector<GroupId> RankTargets(const NodeMap& nodes, const GroupMap& groups,
     if (group == groups.end() || group->first == source.group) continue;
     const std::vector<Peer>& members = group->second.members;
     if (!std::all_of(members.begin(), members.end(), is_eligible)) continue;
-    const NodeMaxima maxima = ComputeNodeMaxima(nodes, members, source.members);
-    const NodeMaxima all = ComputeNodeMaxima(nodes, members, {});
-    const NodeMaxima& worst = maxima.node_count > 0 ? maxima : all;
-    by_score.emplace(load_weight * worst.load + data_weight * worst.data_bytes, group->first);
+    double score = 0;
+    for (const Peer& member : members) {
+      const NodeLoad& load = nodes.at(member.id).load;
+      score +=
+          std::pow(load_weight * GetNodeLoad(load) + data_weight * load.data_bytes, kScoreExponent);
+    }
+    by_score.emplace(score, group->first);
   }
   std::vector<GroupId> ranked;
   for (const auto& [score, group] : by_score) ranked.push_back(group);

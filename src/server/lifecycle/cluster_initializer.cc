@@ -116,7 +116,9 @@ void ClusterInitializer::AwaitFirstBucket() {
   const auto& groups = context_.membership.groups();
   const auto route = groups.find(first_group);
   // The first group is absent from a view that has others only if it has retired.
-  if (route == groups.end() && !groups.empty()) return finish(Status::Ok());
+  if (route == groups.end() && !groups.empty() && first_group != candidate_group_) {
+    return finish(Status::Ok());
+  }
   const Peer* leader = route == groups.end()
                            ? nullptr
                            : placement::FindMember(route->second.members, route->second.leader);

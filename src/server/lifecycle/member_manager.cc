@@ -29,8 +29,6 @@ constexpr Duration kWarningInterval = 30s;
 
 MemberManager::MemberManager(LifecycleContext& context)
     : context_(context),
-      replacements_(context.metrics.GetCounter("member_replacements_started_total",
-                                               "Member replacements started as a leader.")),
       next_balancing_time_(context.runtime.Now() + kStartupBalancingDelay),
       next_warning_time_(context.runtime.Now()) {
   context_.SetHandler<wire::ReplicaOffer>(
@@ -210,9 +208,6 @@ void MemberManager::ReplaceMember(GroupId group, std::uint64_t route_version, No
       !replica->ReplaceMember(leaving, replacement).ok()) {
     return;
   }
-  replacements_.Increment();
-  spdlog::info("group {:016x} is replacing node {:016x} with {}", ToInteger(group),
-               ToInteger(leaving), replacement.address);
   context_.runtime.HitProbe("lifecycle.replacement_started");
 }
 

@@ -33,7 +33,6 @@ class MemberManager {
                      const Peer& replacement);
 
   LifecycleContext& context_;
-  prometheus::Counter& replacements_;
   std::set<GroupId> offering_groups_;
   // The accepted offers whose replicas have not appeared yet, with their expiry times.
   std::map<GroupId, TimePoint> reservations_;

@@ -1,0 +1,37 @@
+#include "simulation/harness/route_load.h"
+
+#include "rpstore/key_codec.h"
+
+namespace rpstore {
+namespace {
+
+constexpr std::size_t kValueBytes = 60;
+
+}  // namespace
+
+RouteLoad::RouteLoad(SimCluster& cluster, int inserts_per_second, int route_count)
+    : client_(cluster.AddClient()),
+      route_distribution_(route_count, 0.5, route_count + 0.5,
+                          [](double rank) { return 1 / rank; }),
+      timer_(client_.machine().runtime().ScheduleRepeating(
+          Duration(std::chrono::seconds(1)) / inserts_per_second, [this] { StartInsert(); })) {}
+
+void RouteLoad::Stop() {
+  timer_.reset();
+  RP_CHECK(client_.machine().world().RunUntil(
+      [this] { return acknowledged_count_ + failed_count_ == started_count_; }));
+}
+
+void RouteLoad::StartInsert() {
+  Runtime& runtime = client_.machine().runtime();
+  const Result<std::string> key =
+      EncodeKey(fmt::format("R{}", route_distribution_(runtime.random())),
+                std::chrono::floor<Timestamp::duration>(runtime.GetWallTime()),
+                std::to_string(++started_count_));
+  client_.StartWrite({{Mutation::Kind::kInsert, key.value(), std::string(kValueBytes, 'v')}},
+                     guard_.Wrap([this](const std::vector<Status>& statuses) {
+                       ++(statuses.at(0).ok() ? acknowledged_count_ : failed_count_);
+                     }));
+}
+
+}  // namespace rpstore

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <random>
+#include <vector>
+
+#include "simulation/harness/sim_cluster.h"
+
+namespace rpstore {
+
+// An open-loop stream of inserts at the tails of routes with Zipf popularity, from its own client.
+class RouteLoad {
+ public:
+  RouteLoad(SimCluster& cluster, int inserts_per_second, int route_count);
+
+  // Starts no more inserts, and runs the world until the pending ones have ended.
+  void Stop();
+
+  SimClient& client() const { return client_; }
+  std::uint64_t acknowledged_count() const { return acknowledged_count_; }
+  std::uint64_t failed_count() const { return failed_count_; }
+
+ private:
+  void StartInsert();
+
+  SimClient& client_;
+  std::discrete_distribution<int> route_distribution_;
+  std::uint64_t started_count_ = 0;
+  std::uint64_t acknowledged_count_ = 0;
+  std::uint64_t failed_count_ = 0;
+  std::unique_ptr<Timer> timer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace rpstore

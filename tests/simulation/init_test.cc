@@ -1,0 +1,117 @@
+// `rpstore init` creates exactly one first bucket, however it is repeated or interrupted.
+#include <gmock/gmock.h>
+
+#include "simulation/harness/sim_cluster.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+Result<bool> RunInit(SimCluster& cluster, std::size_t node_index,
+                     const std::map<std::string, std::string>& settings = {}) {
+  return AwaitResult<Result<bool>>(cluster.world(), [&](auto done) {
+    cluster.node(node_index)->lifecycle().InitializeCluster(settings, 30s, done);
+  });
+}
+
+void ExpectOneClusterWithOneBucket(SimCluster& cluster) {
+  cluster.world().RunFor(5s);
+  std::set<ClusterId> cluster_ids;
+  std::set<GroupId> owners;
+  for (const Node* node : cluster.ListRunningNodes()) {
+    cluster_ids.insert(node->context().membership.cluster_id());
+    for (BucketGroup* group : node->context().buckets.groups()) {
+      if (group->GetBucketCount() > 0) owners.insert(group->replica().group());
+    }
+  }
+  EXPECT_EQ(cluster_ids.size(), 1);
+  EXPECT_EQ(owners.size(), 1);
+  EXPECT_TRUE(cluster.AddClient().Put("key", "value").ok());
+}
+
+TEST(InitTest, SecondInitChangesNothing) {
+  SimCluster cluster({.node_count = 4});
+  EXPECT_EQ(RunInit(cluster, 0), true);
+  EXPECT_EQ(RunInit(cluster, 3, {{"placement", "scatter"}}), false);
+  ExpectOneClusterWithOneBucket(cluster);
+  EXPECT_EQ(cluster.node(3)->context().membership.settings().placement, PlacementPolicy::kBalanced);
+}
+
+TEST(InitTest, WaitsForThreeNodesAndRejectsInvalidSettings) {
+  SimCluster cluster({.node_count = 2});
+  EXPECT_EQ(RunInit(cluster, 0, {{"placement", "x"}}).error().code(), StatusCode::kInvalidArgument);
+  EXPECT_THAT(RunInit(cluster, 0).error().message(), testing::HasSubstr("2 nodes are up"));
+  cluster.world().ScheduleAction(10s, [&] { cluster.AddNode(); });
+  EXPECT_EQ(RunInit(cluster, 0), true);
+  ExpectOneClusterWithOneBucket(cluster);
+}
+
+TEST(InitTest, ExactlyOneOfConcurrentInitsCreatesTheCluster) {
+  std::uint64_t lost_ballot_count = 0;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    SimCluster cluster({.seed = seed, .node_count = 7});
+    cluster.world().RunFor(3s);
+    std::vector<Result<bool>> results;
+    for (Node* node : cluster.ListRunningNodes()) {
+      node->lifecycle().InitializeCluster({}, 30s, [&](auto result) { results.push_back(result); });
+    }
+    ASSERT_TRUE(cluster.world().RunUntil([&] { return results.size() == 7; }));
+    EXPECT_EQ(std::count(results.begin(), results.end(), true), 1);
+    EXPECT_EQ(std::count(results.begin(), results.end(), false), 6);
+    ExpectOneClusterWithOneBucket(cluster);
+    lost_ballot_count += cluster.world().GetProbeCount("init.ballot_lost");
+  }
+  EXPECT_GT(lost_ballot_count, 0);
+}
+
+TEST(InitTest, MinorityOfAPartitionCannotInitialize) {
+  SimCluster cluster({.node_count = 7});
+  cluster.world().RunFor(3s);
+  for (std::size_t left = 0; left < 4; ++left) {
+    for (std::size_t right = 4; right < 7; ++right) {
+      cluster.world().network().CutLink(cluster.machine(left), cluster.machine(right));
+    }
+  }
+  EXPECT_EQ(RunInit(cluster, 0), true);
+  EXPECT_THAT(RunInit(cluster, 6).error().message(), testing::HasSubstr("a majority must agree"));
+  ASSERT_TRUE(cluster.HealAll().ok());
+  ExpectOneClusterWithOneBucket(cluster);
+}
+
+TEST(InitTest, PowerLossAtEachStepIsCompletedByAnotherInit) {
+  for (const std::string_view step :
+       {"init.group_founded", "init.promised", "init.decided", "init.published"}) {
+    SCOPED_TRACE(step);
+    SimCluster cluster({.node_count = 5});
+    cluster.world().SetProbeHook([step](SimulatedMachine& machine, std::string_view probe) {
+      if (probe == step && machine.index() == 0) machine.CutPower();
+    });
+    cluster.node(0)->lifecycle().InitializeCluster({}, 30s, [](auto /*result*/) {});
+    ASSERT_TRUE(cluster.world().RunUntil([&] { return cluster.node(0) == nullptr; }));
+    cluster.world().ScheduleAction(15s, [&] { EXPECT_TRUE(cluster.StartNode(0).ok()); });
+    EXPECT_TRUE(RunInit(cluster, 1).has_value());
+    cluster.world().RunFor(15s);
+    ExpectOneClusterWithOneBucket(cluster);
+  }
+}
+
+TEST(InitTest, WipedSeedNodesRejoinTheLiveCluster) {
+  SimCluster cluster({.node_count = 9});
+  ASSERT_EQ(RunInit(cluster, 5), true);
+  ASSERT_TRUE(cluster.AddClient().Put("old", "value").ok());
+  cluster.world().RunFor(5s);
+  const ClusterId cluster_id = cluster.node(5)->context().membership.cluster_id();
+  for (std::size_t index = 0; index < 3; ++index) {
+    cluster.machine(index).Crash();
+    cluster.machine(index).disk().Wipe();
+  }
+  ASSERT_TRUE(cluster.HealAll().ok());
+  EXPECT_NE(RunInit(cluster, 0), true);
+  EXPECT_EQ(cluster.node(0)->context().membership.cluster_id(), cluster_id);
+  EXPECT_EQ(cluster.world().GetProbeCount("init.decided"), 1);
+}
+
+}  // namespace
+}  // namespace rpstore

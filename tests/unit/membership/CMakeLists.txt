@@ -1,0 +1,1 @@
+rpstore_add_test(membership rpstore_membership rpstore_simulated_runtime)

@@ -1,0 +1,34 @@
+#include "membership/cluster_settings.h"
+
+#include <gmock/gmock.h>
+
+namespace rpstore {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+
+TEST(ClusterSettingsTest, ListsTheValuesThatWereSet) {
+  const std::map<std::string, std::string> values = {
+      {"addressing", "image"},  {"bucket-capacity", "4KiB"}, {"load-split", "median"},
+      {"placement", "scatter"}, {"replace-after", "5s"},     {"retention", "30s"}};
+  ClusterSettings settings;
+  for (const auto& [name, value] : values) EXPECT_TRUE(settings.SetValue(name, value).ok()) << name;
+  EXPECT_EQ(settings.ListValues(), values);
+  ASSERT_TRUE(settings.SetValue("retention", "none").ok());
+  EXPECT_FALSE(settings.retention.has_value());
+}
+
+TEST(ClusterSettingsTest, InvalidValueNamesTheLimitAndChangesNothing) {
+  ClusterSettings settings;
+  EXPECT_THAT(settings.SetValue("bucket-capacity", "4095").message(),
+              AllOf(HasSubstr("bucket-capacity"), HasSubstr("4095"), HasSubstr("4KiB")));
+  EXPECT_THAT(settings.SetValue("bucket-capacity", "2GiB").message(), HasSubstr("1GiB"));
+  EXPECT_THAT(settings.SetValue("placement", "random").message(), HasSubstr("balanced, scatter"));
+  EXPECT_THAT(settings.SetValue("retention", "0s").message(), HasSubstr("1s"));
+  EXPECT_THAT(settings.SetValue("colour", "red").message(), HasSubstr("unknown setting"));
+  EXPECT_EQ(settings.ListValues(), ClusterSettings().ListValues());
+}
+
+}  // namespace
+}  // namespace rpstore

@@ -1,0 +1,210 @@
+#include "membership/membership.h"
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "simulated_runtime/world.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr ClusterId kClusterId{77};
+
+std::size_t CountUpNodes(const Membership& membership) {
+  return std::count_if(membership.nodes().begin(), membership.nodes().end(),
+                       [](const auto& entry) { return entry.second.up; });
+}
+
+class MembershipTest : public testing::Test {
+ protected:
+  MembershipTest() { spdlog::set_level(spdlog::level::err); }
+
+  // A zero `id` draws a new one.
+  void StartNode(std::size_t index, const std::vector<std::size_t>& seeds, NodeId id = {}) {
+    SimulatedMachine& machine = world_.machine(index);
+    Runtime& runtime = machine.StartProcess();
+    if (id == NodeId{}) id = NodeId{world_.random()()};
+    MembershipOptions options{.self = {.peer = {id, machine.address()}}, .directory = "/data"};
+    for (const std::size_t seed : seeds) {
+      options.join_addresses.push_back(fmt::format("machine{}:7000", seed));
+    }
+    Metrics& metrics = machine.Own(std::make_unique<Metrics>());
+    Transport& transport = machine.Own(Transport::Create(runtime, {.self = id}));
+    RP_CHECK(transport.Listen(machine.address()).ok());
+    nodes_[index] = &machine.Own(Membership::Start(runtime, transport, metrics, options).value());
+    ids_[index] = id;
+  }
+
+  void AddNodes(std::size_t count, const std::vector<std::size_t>& seeds = {0}) {
+    for (; count > 0; --count) StartNode(world_.AddMachine().index(), seeds);
+  }
+
+  void StartCluster(std::size_t node_count) {
+    AddNodes(node_count);
+    nodes_[0]->PublishClusterId(kClusterId, [](const Status& /*status*/) {});
+    ASSERT_TRUE(WaitUntilUpCount(node_count, 10s));
+    world_.RunFor(6s);
+  }
+
+  // Waits until `condition` holds on every running node.
+  bool WaitUntilAll(absl::FunctionRef<bool(const Membership&)> condition, Duration timeout) {
+    const auto holds = [&](const auto& entry) {
+      return !world_.machine(entry.first).IsRunning() || condition(*entry.second);
+    };
+    for (const TimePoint deadline = world_.Now() + timeout; world_.Now() < deadline;) {
+      world_.RunFor(50ms);
+      if (std::all_of(nodes_.begin(), nodes_.end(), holds)) return true;
+    }
+    return false;
+  }
+
+  bool WaitUntilUpCount(std::size_t count, Duration timeout) {
+    return WaitUntilAll([count](const auto& node) { return CountUpNodes(node) == count; }, timeout);
+  }
+
+  SimulatedWorld world_{/*seed=*/1};
+  std::map<std::size_t, Membership*> nodes_;
+  std::map<std::size_t, NodeId> ids_;
+};
+
+TEST_F(MembershipTest, NodesWithDifferentAndLateSeedsConverge) {
+  AddNodes(4, {0, 12});
+  AddNodes(4, {4});
+  AddNodes(4, {5, 12});
+  world_.RunFor(10s);
+  EXPECT_EQ(nodes_[0]->nodes().size(), 4);
+  AddNodes(1, {});
+  EXPECT_TRUE(WaitUntilUpCount(13, 5s));
+}
+
+TEST_F(MembershipTest, LargeClusterSpreadsChangesQuicklyAndIdlesCheaply) {
+  constexpr std::size_t kNodeCount = 300;
+  StartCluster(kNodeCount);
+  for (std::size_t index = 0; index < 2 * kNodeCount; ++index) {
+    Membership& node = *nodes_[index / 2];
+    node.PublishGroup({GroupId{index + 1}, 1, {node.self().peer}, node.self().peer.id, Term{1}});
+    node.PublishPageBound(fmt::format("key{}", index), true);
+    node.PublishLoad({.disk_bytes = 5});
+  }
+  ASSERT_TRUE(WaitUntilAll(
+      [](const Membership& node) {
+        return node.groups().size() == 2 * kNodeCount &&
+               node.page_bounds().size() == 2 * kNodeCount + 1;
+      },
+      2s));
+  world_.RunFor(2s);
+
+  const std::uint64_t frames_before = world_.network().sent_frame_count();
+  const std::uint64_t bytes_before = world_.network().sent_bytes();
+  world_.RunFor(30s);
+  EXPECT_LE((world_.network().sent_frame_count() - frames_before) / (30 * kNodeCount), 8);
+  EXPECT_LE((world_.network().sent_bytes() - bytes_before) / (30 * kNodeCount), 8000);
+  EXPECT_EQ(world_.GetProbeCount("membership.suspected"), 0);
+  for (const auto& [id, node] : nodes_[7]->nodes()) EXPECT_EQ(node.load.disk_bytes, 5);
+}
+
+TEST_F(MembershipTest, RoutesMergeByVersionAndTermUntilRetired) {
+  StartCluster(3);
+  const GroupId group{5};
+  const GroupRoute expected{group, 8, {nodes_[0]->self().peer}, ids_[1], Term{4}};
+  nodes_[0]->PublishGroup({group, 8, expected.members, ids_[0], Term{3}});
+  nodes_[1]->PublishGroup({group, 2, {nodes_[1]->self().peer}, ids_[1], Term{4}});
+  ASSERT_TRUE(WaitUntilAll(
+      [&](const Membership& node) {
+        return node.groups().contains(group) && node.groups().at(group) == expected;
+      },
+      1s));
+  nodes_[2]->PublishGroupRetired(group);
+  nodes_[0]->PublishGroup({group, 9, expected.members, ids_[0], Term{5}});
+  EXPECT_TRUE(WaitUntilAll(
+      [&](const auto& node) { return node.groups().empty() && node.IsGroupRetired(group); }, 1s));
+}
+
+TEST_F(MembershipTest, DrainingCanBeCancelledButRemovalCannot) {
+  StartCluster(3);
+  const auto publish_and_expect = [this](std::size_t index, NodeMode mode, NodeMode expected) {
+    nodes_[index]->PublishNodeMode(ids_[2], mode);
+    world_.RunFor(1s);
+    EXPECT_EQ(nodes_[2]->self().mode, expected);
+  };
+  publish_and_expect(0, NodeMode::kDraining, NodeMode::kDraining);
+  publish_and_expect(1, NodeMode::kActive, NodeMode::kActive);
+  publish_and_expect(0, NodeMode::kDead, NodeMode::kDead);
+  publish_and_expect(1, NodeMode::kActive, NodeMode::kDead);
+  publish_and_expect(1, NodeMode::kRemoved, NodeMode::kDead);
+}
+
+TEST_F(MembershipTest, RestartedNodeNeedsNoSeed) {
+  StartCluster(8);
+  ASSERT_TRUE(nodes_[3]->PublishSetting("placement", "scatter").ok());
+  nodes_[3]->PublishPageBound("m", true);
+  world_.RunFor(1s);
+  world_.machine(0).CutPower();
+  world_.machine(5).CutPower();
+  ASSERT_TRUE(WaitUntilUpCount(6, 10s));
+
+  StartNode(5, {}, ids_[5]);
+  EXPECT_EQ(nodes_[5]->cluster_id(), kClusterId);
+  EXPECT_EQ(nodes_[5]->settings().placement, PlacementPolicy::kScatter);
+  EXPECT_TRUE(WaitUntilUpCount(7, 5s));
+  EXPECT_THAT(nodes_[5]->page_bounds(), testing::ElementsAre("", "m"));
+}
+
+TEST_F(MembershipTest, WipedSeedRejoinsAndItsOldIdIsForgotten) {
+  StartCluster(5);
+  nodes_[1]->PublishGroup({GroupId{1}, 1, {nodes_[1]->self().peer}});
+  const NodeId old_id = ids_[0];
+  world_.machine(0).Crash();
+  world_.machine(0).disk().Wipe();
+  StartNode(0, {0});
+  world_.RunFor(2s);
+  EXPECT_EQ(nodes_[0]->cluster_id(), kClusterId);
+  EXPECT_TRUE(WaitUntilAll([&](const auto& node) { return !node.nodes().contains(old_id); }, 10s));
+}
+
+TEST_F(MembershipTest, HealedPartitionMergesBothSidesWithoutMarkingAnyNodeDown) {
+  StartCluster(30);
+  for (std::size_t left = 0; left < 10; ++left) {
+    for (std::size_t right = 10; right < 30; ++right) {
+      world_.network().CutLink(world_.machine(left), world_.machine(right));
+    }
+  }
+  world_.RunFor(90s);
+  EXPECT_EQ(CountUpNodes(*nodes_[1]), 10);
+  EXPECT_EQ(CountUpNodes(*nodes_[20]), 20);
+  nodes_[1]->PublishPageBound("left", true);
+  nodes_[20]->PublishPageBound("right", true);
+
+  const std::uint64_t down_count = world_.GetProbeCount("membership.node_down");
+  world_.network().HealAllLinks();
+  EXPECT_TRUE(WaitUntilUpCount(30, 5s));
+  EXPECT_TRUE(WaitUntilAll([](const auto& node) { return node.page_bounds().size() == 3; }, 1s));
+  world_.RunFor(10s);
+  EXPECT_EQ(world_.GetProbeCount("membership.node_down"), down_count);
+}
+
+TEST_F(MembershipTest, OneBrokenLinkCausesFewSuspicionsAndNoFailure) {
+  StartCluster(4);
+  world_.network().CutLink(world_.machine(1), world_.machine(2));
+  world_.RunFor(120s);
+  EXPECT_THAT(world_.GetProbeCount("membership.suspected"),
+              testing::AllOf(testing::Ge(2), testing::Le(8)));
+  EXPECT_EQ(world_.GetProbeCount("membership.node_down"), 0);
+}
+
+TEST_F(MembershipTest, NodeOfAnotherClusterIsNotAdmitted) {
+  StartCluster(3);
+  AddNodes(1);
+  nodes_[3]->PublishClusterId(ClusterId{78}, [](const Status& /*status*/) {});
+  world_.RunFor(5s);
+  EXPECT_EQ(nodes_[0]->nodes().size(), 3);
+  EXPECT_EQ(nodes_[3]->nodes().size(), 1);
+}
+
+}  // namespace
+}  // namespace rpstore

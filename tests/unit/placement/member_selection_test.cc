@@ -1,0 +1,90 @@
+#include <gmock/gmock.h>
+
+#include "unit/placement/test_cluster.h"
+
+namespace rpstore::placement {
+namespace {
+
+TEST(MemberSelectionTest, SimultaneousFoundingIsEvenAndSpansZones) {
+  for (const std::uint64_t zone_count : {1, 3}) {
+    TestCluster cluster(60, zone_count);
+    cluster.FoundGroupsAtOnce();
+    EXPECT_THAT(cluster.GetTopology().membership_counts,
+                testing::Each(testing::Pair(testing::_, kMembershipsPerNode)));
+    for (const auto& [group, route] : cluster.groups) {
+      std::set<std::string> zones;
+      for (const Peer& member : route.members) zones.insert(cluster.nodes.at(member.id).zone);
+      EXPECT_EQ(zones.size(), zone_count);
+    }
+  }
+}
+
+TEST(MemberSelectionTest, FoundingNeedsThreeHosts) {
+  TestCluster cluster(8);
+  for (auto& [id, node] : cluster.nodes) node.host = HostId{1 + ToInteger(id) % 2};
+  EXPECT_TRUE(SelectFoundingMembers(cluster.nodes, cluster.GetTopology(), NodeId{1}, 0).empty());
+}
+
+TEST(MemberSelectionTest, ReplacementIsEligibleAndPrefersTheMissingZone) {
+  TestCluster cluster(9, 3);
+  const std::vector<Peer> members = cluster.ListPeers({1, 2, 3});
+  const auto select_replacement = [&] {
+    return SelectReplacement(cluster.nodes, cluster.GetTopology(), members, NodeId{3},
+                             cluster.random);
+  };
+  cluster.GetNode(6).up = false;
+  EXPECT_EQ(select_replacement(), cluster.GetNode(9).peer);
+  for (const std::uint64_t id : {7, 8, 9}) cluster.GetNode(id).mode = NodeMode::kDraining;
+  cluster.GetNode(4).host = HostId{1};
+  EXPECT_EQ(select_replacement(), cluster.GetNode(5).peer);
+  cluster.GetNode(5).up = false;
+  EXPECT_EQ(select_replacement(), std::nullopt);
+}
+
+TEST(MemberSelectionTest, BalancingConvergesToEqualCounts) {
+  TestCluster cluster(6);
+  for (int count = 0; count < 12; ++count) cluster.AddGroup(cluster.ListPeers({1, 2, 3}));
+  int move_count = 0;
+  for (int round = 0; round < 5; ++round) {
+    for (auto& [group, route] : cluster.groups) {
+      for (Peer& member : route.members) {
+        const std::optional<Peer> replacement = SelectBalancingReplacement(
+            cluster.nodes, cluster.GetTopology(), route.members, member.id, cluster.random);
+        move_count += replacement.has_value();
+        member = replacement.value_or(member);
+      }
+    }
+  }
+  EXPECT_THAT(cluster.GetTopology().membership_counts, testing::Each(testing::Pair(testing::_, 6)));
+  EXPECT_EQ(move_count, 18);
+}
+
+TEST(MemberSelectionTest, LeadershipMovesOnlyForADifferenceOfTwoOrADrain) {
+  TestCluster cluster(3);
+  const auto select_leader = [&] {
+    return SelectNewLeader(cluster.nodes, cluster.GetTopology(), NodeId{1}, {NodeId{2}, NodeId{3}});
+  };
+  cluster.AddGroup(cluster.ListPeers({1, 2, 3}));
+  cluster.AddGroup(cluster.ListPeers({2, 1, 3}));
+  EXPECT_EQ(select_leader(), NodeId{});
+  cluster.GetNode(1).mode = NodeMode::kDraining;
+  EXPECT_EQ(select_leader(), NodeId{3});
+  cluster.GetNode(1).mode = NodeMode::kActive;
+  cluster.AddGroup(cluster.ListPeers({1, 2, 3}));
+  EXPECT_EQ(select_leader(), NodeId{3});
+}
+
+TEST(TopologyTest, OutageMakesNoGroupSurplusButDrainingDoes) {
+  TestCluster cluster(12);
+  cluster.FoundGroupsAtOnce();
+  cluster.GetNode(1).up = false;
+  EXPECT_FALSE(cluster.GetTopology().is_mass_failure);
+  for (const std::uint64_t id : {2, 3, 4}) cluster.GetNode(id).up = false;
+  EXPECT_TRUE(cluster.GetTopology().is_mass_failure);
+  EXPECT_TRUE(cluster.GetTopology().surplus_groups.empty());
+  for (const std::uint64_t id : {1, 2, 3, 4}) cluster.GetNode(id).mode = NodeMode::kDraining;
+  EXPECT_EQ(cluster.GetTopology().surplus_groups.size(), 5);
+}
+
+}  // namespace
+}  // namespace rpstore::placement
