@@ -61,6 +61,7 @@ GroupRoute RaftReplica::GetRoute() const {
 ReplicaStatus RaftReplica::GetStatus() const {
   return {.verified = raft_.verified() && applier_.is_open(),
           .changing_members = replacer_.IsChangingMembers(),
+          .has_had_leader = raft_.log().GetLastPosition().term > Term{1},
           .applied = applier_.applied(),
           .members = members_.ListMembers(),
           .waiting_for = members_.DescribeMissingQuorum()};

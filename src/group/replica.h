@@ -20,6 +20,7 @@ struct MemberStatus {
 struct ReplicaStatus {
   bool verified = false;
   bool changing_members = false;
+  bool has_had_leader = false;  // False while the founding of the group may still fail.
   LogPosition applied;
   std::vector<MemberStatus> members;
   // Empty if this replica has a leader with a quorum; otherwise names the nodes that it waits for.

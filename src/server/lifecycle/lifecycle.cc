@@ -39,7 +39,7 @@ class NodeLifecycle final : public Lifecycle {
     const Replica* replica = context_.groups.FindReplica(group);
     if (replica == nullptr) return;
     const GroupRoute route = replica->GetRoute();
-    if (replica->IsLeader() || replica->GetStatus().applied.term > Term{1}) {
+    if (replica->GetStatus().has_had_leader) {
       context_.membership.PublishGroup(route);
     }
   }

@@ -15,6 +15,9 @@ std::set<GroupId> SimCluster::ListGroups() const {
   std::set<GroupId> groups;
   for (const Node* running : ListRunningNodes()) {
     for (const auto& [group, route] : running->context().membership.groups()) groups.insert(group);
+    for (const Replica* replica : running->context().groups.ListReplicas()) {
+      if (replica->GetStatus().has_had_leader) groups.insert(replica->group());
+    }
   }
   return groups;
 }
