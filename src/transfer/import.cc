@@ -13,10 +13,12 @@ Status HandleLineError(std::uint64_t line_number, const Status& error, const Imp
   Status located_error = error.AddContext(fmt::format("line {}", line_number));
   if (error.code() == StatusCode::kAlreadyExists) {
     ++summary.conflict_count;
-  } else if (error.code() == StatusCode::kInvalidArgument && options.skip_invalid) {
+  } else if (error.code() != StatusCode::kInvalidArgument) {
+    return located_error;
+  } else if (options.skip_invalid) {
     ++summary.skipped_count;
   } else {
-    return located_error;
+    return {error.code(), located_error.message() + " (--skip-invalid skips such lines)"};
   }
   options.report_line(located_error);
   return Status::Ok();

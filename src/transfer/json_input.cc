@@ -14,6 +14,11 @@ using Json = nlohmann::ordered_json;
 constexpr int kMaxDepth = 512;
 
 Result<Json> ParseObject(std::string_view line) {
+  if (line.starts_with('[')) {
+    return MakeError(
+        StatusCode::kInvalidArgument,
+        "expected one JSON object per line, found an array; `jq -c '.[]'` converts it");
+  }
   try {
     bool is_too_deep = false;
     const Json::parser_callback_t limit_depth = [&](int depth, Json::parse_event_t, Json&) {

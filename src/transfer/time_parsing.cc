@@ -271,6 +271,7 @@ Result<absl::Time> ParseNumericTime(std::string text, const TimeParsingOptions& 
 }
 
 Result<absl::Time> ParseNormalizedTime(const std::string& text, const TimeParsingOptions& options) {
+  if (text.empty()) return MakeTimeError("is empty");
   if (options.format >= TimeFormat::kUnixSeconds) return ParseNumericTime(text, options);
   if (options.now && text == "now") return ToAbslTime(*options.now);
   if (constexpr std::string_view kSuffix = " ago"; options.now && text.ends_with(kSuffix)) {

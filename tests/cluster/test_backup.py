@@ -1,0 +1,78 @@
+"""The backup and restore commands, against real nodes."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+from harness import Cluster
+from record_files import Records, import_records, make_records, scan_records
+
+
+def create_backup(cluster: Cluster, directory: Path) -> tuple[Records, list[Path]]:
+    records = make_records("backup/", 5000)
+    import_records(cluster, records)
+    cluster.run_command("backup", directory, "--part-size", "64KiB")
+    parts = sorted(directory.glob("*.rpbackup"))
+    assert len(parts) > 5
+    return records, parts
+
+
+def test_backup_under_load_restores_into_a_larger_cluster(start_cluster: Callable[..., Cluster],
+                                                          tmp_path: Path) -> None:
+    source = start_cluster(init_options=["--bucket-capacity", "64KiB", "--placement", "scatter"])
+    load = source.start_bench("--preload", 2000, "--insert-rate", 500, "--scan-rate", 5,
+                              "--warmup", "0s", "--duration", "3s")
+    records, _ = create_backup(source, tmp_path / "backup")
+    load.wait_for_report()
+
+    target = start_cluster(4)
+    target.run_command("restore", tmp_path / "backup")
+    assert scan_records(target, "--prefix", "backup/") == records
+    source_values = {record["key"]: record["value"] for record in scan_records(source)}
+    assert all(source_values[record["key"]] == record["value"] for record in scan_records(target))
+
+
+def test_interrupted_backup_and_restore_resume(cluster: Cluster, tmp_path: Path) -> None:
+    directory = tmp_path / "backup"
+    records, parts = create_backup(cluster, directory)
+    assert cluster.run_command("backup", directory, check=False).returncode == 1
+    for part in parts[3:]:
+        part.unlink()
+    assert "incomplete" in cluster.run_command("restore", directory, check=False).stderr
+    assert "Resuming" in cluster.run_command("backup", directory).stderr
+    assert "5000 records" in cluster.run_command("restore", directory, "--verify-only").stdout
+
+    cluster.run_command("erase-range", "--from", "", "--to", "z")
+    cluster.run_command("restore", directory, "--from-part", 3)
+    restored = scan_records(cluster)
+    assert 0 < len(restored) < len(records) and restored == records[-len(restored):]
+    cluster.run_command("restore", directory)
+    assert scan_records(cluster) == records
+
+
+def test_damaged_backup_restores_nothing(cluster: Cluster, tmp_path: Path) -> None:
+    _, parts = create_backup(cluster, tmp_path / "backup")
+    _, other_parts = create_backup(cluster, tmp_path / "other")
+    cluster.run_command("erase-range", "--from", "", "--to", "z")
+    content = parts[4].read_bytes()
+    flipped = content[:1000] + bytes([content[1000] ^ 1]) + content[1001:]
+    for damaged_content in (flipped, content[:-1], other_parts[4].read_bytes(), None):
+        parts[4].unlink()
+        if damaged_content:
+            parts[4].write_bytes(damaged_content)
+        result = cluster.run_command("restore", tmp_path / "backup", check=False)
+        assert result.returncode == 2 and parts[4].name in result.stderr
+    assert scan_records(cluster) == []
+
+
+def test_restore_overwrites_only_on_request(cluster: Cluster, tmp_path: Path) -> None:
+    records, _ = create_backup(cluster, tmp_path / "backup")
+    cluster.run_command("put", records[0]["key"], "newer")
+    assert cluster.run_command("restore", tmp_path / "backup", check=False).returncode == 1
+    assert cluster.run_command("get", records[0]["key"]).stdout == "newer\n"
+    cluster.run_command("restore", tmp_path / "backup", "--overwrite")
+    assert scan_records(cluster) == records
+
+
+def test_empty_cluster_has_a_complete_backup(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.run_command("backup", tmp_path / "backup")
+    assert cluster.run_command("restore", tmp_path / "backup").stdout == "Restored 0 records\n"
