@@ -143,6 +143,10 @@ class Cluster:
         report_path = self.directory / f"report{next(self._file_numbers)}.json"
         return BenchRun(self.start_command("bench", *options, "--json", report_path), report_path)
 
+    def start_read_back(self, run: BenchRun) -> BenchRun:
+        """Checks every record of the dataset of `run`, which has ended."""
+        return self.start_bench("--resume", run.report_path, "--duration", "0s", "--read-back")
+
     def get_status(self) -> Json:
         return dict(json.loads(self.run_command("status", "--json").stdout))
 
@@ -173,7 +177,11 @@ class Cluster:
             reports.append(self.is_healthy())
             return all(reports)
 
-        wait_until(is_stable, f"the cluster in {self.directory} is healthy", timeout_seconds)
+        try:
+            wait_until(is_stable, f"the cluster in {self.directory} is healthy", timeout_seconds)
+        except TimeoutError as error:
+            status = self.run_command("status", check=False)
+            raise TimeoutError(f"{error}\n{status.stdout}{status.stderr}") from None
 
     def measure_cpu_seconds(self) -> float:
         return sum(node.measure_cpu_seconds() for node in self.nodes)

@@ -1,7 +1,5 @@
 #include "cli/bench_flags.h"
 
-#include <sys/resource.h>
-
 #include "base/error.h"
 #include "workload/bench/benchmark.h"
 #include "workload/bench/report_file.h"
@@ -80,6 +78,7 @@ Status BenchFlags::RunBenchmark(const workload::StoreConnector& connect) {
     if (!report) return report.error();
     previous = std::move(*report);
   }
+  if (!json_path.empty()) RP_RETURN_IF_ERROR(workload::CheckReportPath(json_path));
   return PublishReport(workload::RunBenchmark(options, previous, connect), json_path);
 }
 

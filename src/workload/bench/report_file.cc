@@ -70,6 +70,12 @@ Status ValidateReport(const Report& report) {
   return ValidateRange("attempted_position", report.attempted_position, 0, report.end_position);
 }
 
+Status GetWriteStatus(const std::ofstream& file, const std::string& path) {
+  if (file) return Status::Ok();
+  return MakeStatus(StatusCode::kInvalidArgument, "cannot write report {}: {}", path,
+                    std::strerror(errno));
+}
+
 Status ParseReport(const std::string& path, Report& report) {
   std::ifstream file(path);
   if (!file) return {StatusCode::kInvalidArgument, std::strerror(errno)};
@@ -77,7 +83,7 @@ Status ParseReport(const std::string& path, Report& report) {
     const nlohmann::json json = nlohmann::json::parse(file);
     RP_RETURN_IF_ERROR(ValidateRange("version", json.at("version").get<int>(), 1, kReportVersion));
     json.get_to(report);
-  } catch (const nlohmann::json::exception& error) {
+  } catch (const std::exception& error) {
     return {StatusCode::kInvalidArgument, error.what()};
   }
   return ValidateReport(report);
@@ -92,9 +98,11 @@ Status WriteReportFile(const std::string& path, const Report& report) {
   json["scans_per_second"] = report.GetRate("measured_scans");
   std::ofstream file(path);
   file << json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) << std::endl;
-  if (file) return Status::Ok();
-  return MakeStatus(StatusCode::kInvalidArgument, "cannot write report {}: {}", path,
-                    std::strerror(errno));
+  return GetWriteStatus(file, path);
+}
+
+Status CheckReportPath(const std::string& path) {
+  return GetWriteStatus(std::ofstream(path, std::ios::app), path);
 }
 
 Result<Report> ReadReportFile(const std::string& path) {
