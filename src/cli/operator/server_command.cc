@@ -13,6 +13,7 @@
 
 #include "base/error.h"
 #include "cli/operator/server_flags.h"
+#include "http/http_service.h"
 #include "runtime/event_loop.h"
 #include "runtime/posix_file_system.h"
 #include "server/node.h"
@@ -82,7 +83,7 @@ class ServerProcess {
       host = nodes_.emplace_back(std::move(*node))->context().membership.self().host;
     }
     loops_.front()->SetTerminationHandler([this] { BeginShutdown(); });
-    return Status::Ok();
+    return flags.http_address.empty() ? Status::Ok() : StartHttp(flags);
   }
 
   // Returns after SIGTERM or SIGINT, once every leadership has been handed over.
@@ -98,6 +99,16 @@ class ServerProcess {
   }
 
  private:
+  Status StartHttp(const ServerFlags& flags) {
+    std::vector<const NodeContext*> contexts;
+    contexts.reserve(nodes_.size());
+    for (const auto& node : nodes_) contexts.push_back(&node->context());
+    auto server = StartHttpService(flags.http_address, flags.tls_directory, contexts);
+    if (!server) return server.error();
+    http_server_ = std::move(*server);
+    return Status::Ok();
+  }
+
   void BeginShutdown() {
     if (std::exchange(shutting_down_, true)) return StopLoops();
     spdlog::info("shutting down: handing leaderships over; a second signal stops at once");
@@ -118,6 +129,7 @@ class ServerProcess {
   std::vector<std::unique_ptr<Node>> nodes_;  // By loop index.
   bool shutting_down_ = false;                // Confined to the first loop.
   std::atomic<std::size_t> prepared_count_ = 0;
+  std::unique_ptr<HttpServer> http_server_;
 };
 
 Status RunServer(const ServerFlags& flags) {

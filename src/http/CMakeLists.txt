@@ -1,0 +1,8 @@
+rpstore_add_module(http rpstore_server rpstore_transfer rpstore_client)
+
+# static_assets.cc embeds these files with the assembler's .incbin directive, which ccache does not
+# track and therefore never caches.
+file(GLOB assets CONFIGURE_DEPENDS assets/*)
+set_source_files_properties(
+  static_assets.cc PROPERTIES OBJECT_DEPENDS "${assets}" COMPILE_DEFINITIONS
+                              RPSTORE_ASSET_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/assets/")

@@ -1,0 +1,241 @@
+#include "http/api.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "client/bounded_scan.h"
+#include "transfer/record_input.h"
+#include "transfer/record_output.h"
+#include "transfer/scan_query.h"
+
+namespace rpstore {
+namespace {
+
+using nlohmann::json;
+using Fields = std::map<std::string, std::string>;
+
+// A response is sent only once it is complete, so it must fit in memory.
+constexpr std::size_t kMaxScanBytes = std::size_t{32} << 20;
+
+std::optional<std::string> FindField(const Fields& fields, const std::string& name) {
+  const auto field = fields.find(name);
+  return field == fields.end() ? std::nullopt : std::optional(field->second);
+}
+
+// Decodes each field NAME_base64 into NAME, and refuses names that are not in `known_names`.
+Status NormalizeFields(Fields& fields, const std::vector<std::string>& known_names) {
+  constexpr std::string_view kSuffix = "_base64";
+  for (auto& [given_name, value] : std::exchange(fields, {})) {
+    std::string name = given_name;
+    if (name.ends_with(kSuffix)) {
+      name.resize(name.size() - kSuffix.size());
+      if (!absl::Base64Unescape(std::string(value), &value)) {
+        return MakeStatus(StatusCode::kInvalidArgument, "\"{}\" is not base64", given_name);
+      }
+    }
+    if (!absl::c_linear_search(known_names, name) ||
+        !fields.emplace(name, std::move(value)).second) {
+      return MakeStatus(StatusCode::kInvalidArgument,
+                        "\"{}\" is unknown or repeated; the accepted names are [{}]", given_name,
+                        absl::StrJoin(known_names, ", "));
+    }
+  }
+  return Status::Ok();
+}
+
+std::string DumpJson(const json& value) {
+  return value.dump(-1, ' ', false, json::error_handler_t::replace);
+}
+
+Result<std::string> ResolveKey(const HttpRequest& request) {
+  const Fields& fields = request.parameters;
+  if (fields.contains("key") && fields.size() == 1) return fields.at("key");
+  const bool has_value = request.method == "POST" || request.method == "PUT";
+  if (fields.contains("key") || !fields.contains("route") || !fields.contains("time") ||
+      !(has_value || fields.contains("id"))) {
+    return MakeError(StatusCode::kInvalidArgument, "give either key, or route, time and id");
+  }
+  const std::optional<std::string> id = FindField(fields, "id");
+  return MakeCodecRecord({fields.at("route"), fields.at("time"), id}, request.body, {})
+      .map([](const InputRecord& record) { return record.key; });
+}
+
+Result<std::string> AccessRecord(Client& client, HttpRequest& request) {
+  const Result<std::string> key = ResolveKey(request);
+  if (!key) return MakeError(key.error());
+  std::string output;
+  if (request.method == "GET") {
+    const Result<std::string> value = client.Get(*key);
+    if (!value) return MakeError(value.error());
+    AppendJsonRecord({*key, *value}, output);
+    return output;
+  }
+  const auto store = request.method == "PUT" ? &Client::Put : &Client::Insert;
+  const Status status = request.method == "DELETE" ? client.Erase(*key)
+                                                   : (client.*store)(*key, std::move(request.body));
+  if (!status.ok()) return MakeError(status);
+  AppendJsonMember("key", *key, output);
+  return "{" + output + "}";
+}
+
+Result<ScanOptions> ResolveScanOptions(const Fields& fields) {
+  ScanQuery query{.from = FindField(fields, "from"),
+                  .to = FindField(fields, "to"),
+                  .prefix = FindField(fields, "prefix"),
+                  .route = FindField(fields, "route"),
+                  .since = FindField(fields, "since"),
+                  .until = FindField(fields, "until"),
+                  .time_zone = FindField(fields, "time_zone").value_or("UTC")};
+  if (fields.contains("limit") && !absl::SimpleAtoi(fields.at("limit"), &query.limit.emplace())) {
+    return MakeError(StatusCode::kInvalidArgument, "limit \"{}\" is not a non-negative integer",
+                     fields.at("limit"));
+  }
+  if (fields.contains("reverse") && !absl::SimpleAtob(fields.at("reverse"), &query.reverse)) {
+    return MakeError(StatusCode::kInvalidArgument, "reverse \"{}\" is not true or false",
+                     fields.at("reverse"));
+  }
+  const auto now = std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now());
+  return ResolveScanQuery(query, now).map([](const ResolvedScanQuery& resolved) {
+    return resolved.options;
+  });
+}
+
+Result<std::string> ScanRecords(Client& client, HttpRequest& request) {
+  const Result<ScanOptions> options = ResolveScanOptions(request.parameters);
+  if (!options) return MakeError(options.error());
+  const BoundedScan scan = ScanUpTo(client, *options, kMaxScanBytes);
+  if (!scan.end.status.ok()) return MakeError(scan.end.status);
+  if (scan.size_bytes > kMaxScanBytes) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the result exceeds {} MiB; read it in pages with limit and from",
+                     kMaxScanBytes >> 20);
+  }
+  std::string output = "{";
+  output.reserve(scan.size_bytes * 3 / 2);
+  AppendJsonMember("from", options->from, output);
+  if (options->to) AppendJsonMember("to", *options->to, output += ',');
+  output += ",\"records\":[";
+  std::size_t count = 0;
+  for (const ScanResult& batch : scan.batches) {
+    for (const Record& record : batch.records) {
+      output += count++ == 0 ? "\n" : ",\n";
+      AppendJsonRecord(record, output);
+    }
+  }
+  output += fmt::format("\n],\"count\":{}}}", count);
+  return output;
+}
+
+Result<std::string> EraseRecords(Client& client, HttpRequest& request) {
+  if (request.parameters.size() != 2)
+    return MakeError(StatusCode::kInvalidArgument, "both from and to are required");
+  const Status status =
+      client.EraseRange(request.parameters.at("from"), request.parameters.at("to"));
+  if (!status.ok()) return MakeError(status);
+  return "{}";
+}
+
+Result<Mutation> ParseMutation(Fields& fields) {
+  static const std::map<std::string, Mutation::Kind> kKinds = {{"insert", Mutation::Kind::kInsert},
+                                                               {"put", Mutation::Kind::kPut},
+                                                               {"erase", Mutation::Kind::kErase}};
+  static const std::vector<std::string> kNames = {"operation", "key", "value"};
+  if (const Status status = NormalizeFields(fields, kNames); !status.ok()) return MakeError(status);
+  const auto kind = kKinds.find(FindField(fields, "operation").value_or("insert"));
+  if (kind == kKinds.end())
+    return MakeError(StatusCode::kInvalidArgument, "operation must be insert, put or erase");
+  if (!fields.contains("key") ||
+      fields.contains("value") == (kind->second == Mutation::Kind::kErase)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "insert and put take a key and a value; erase takes a key");
+  }
+  return Mutation{kind->second, std::move(fields["key"]), std::move(fields["value"])};
+}
+
+Result<std::string> WriteRecords(Client& client, HttpRequest& request) {
+  std::vector<Fields> items;
+  try {
+    json::parse(request.body).get_to(items);
+  } catch (const json::exception& error) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the body must be a JSON array of objects with string members: {}",
+                     error.what());
+  }
+  std::vector<Mutation> mutations;
+  for (Fields& item : items) {
+    Result<Mutation> mutation = ParseMutation(item);
+    if (!mutation)
+      return MakeError(mutation.error().AddContext(fmt::format("element {}", mutations.size())));
+    mutations.push_back(std::move(*mutation));
+  }
+  json failures = json::array();
+  const std::vector<Status> statuses = client.Write(std::move(mutations));
+  for (std::size_t index = 0; index < statuses.size(); ++index) {
+    const Status& status = statuses[index];
+    if (!status.ok())
+      failures.push_back({{"index", index},
+                          {"code", GetStatusCodeName(status.code())},
+                          {"message", status.message()}});
+  }
+  return DumpJson({{"stored", statuses.size() - failures.size()}, {"failures", failures}});
+}
+
+Result<std::string> InspectCluster(Client& client, HttpRequest& request) {
+  json arguments = json::object();
+  for (const auto& [name, value] : request.parameters)
+    arguments[name + "_base64"] = absl::Base64Escape(value);
+  return client.Administer(request.path.substr(request.path.rfind('/') + 1), arguments.dump());
+}
+
+struct Endpoint {
+  std::string method;
+  std::string path;
+  Role required_role;
+  std::vector<std::string> parameter_names;
+  Result<std::string> (*handle)(Client&, HttpRequest&);
+};
+
+const std::vector<Endpoint>& GetEndpoints() {
+  static const std::vector<std::string> kKeyNames = {"key", "route", "time", "id"};
+  static const std::vector<Endpoint> kEndpoints = {
+      {"GET", "/v1/record", Role::kReader, kKeyNames, AccessRecord},
+      {"POST", "/v1/record", Role::kWriter, kKeyNames, AccessRecord},
+      {"PUT", "/v1/record", Role::kWriter, kKeyNames, AccessRecord},
+      {"DELETE", "/v1/record", Role::kWriter, kKeyNames, AccessRecord},
+      {"GET",
+       "/v1/records",
+       Role::kReader,
+       {"from", "to", "prefix", "route", "since", "until", "time_zone", "limit", "reverse"},
+       ScanRecords},
+      {"POST", "/v1/records", Role::kWriter, {}, WriteRecords},
+      {"DELETE", "/v1/records", Role::kWriter, {"from", "to"}, EraseRecords},
+      {"GET", "/v1/status", Role::kReader, {}, InspectCluster},
+      {"GET", "/v1/buckets", Role::kReader, {"low", "high"}, InspectCluster},
+  };
+  return kEndpoints;
+}
+
+}  // namespace
+
+HttpResponse HandleApiRequest(Client& client, HttpRequest request) {
+  for (const Endpoint& endpoint : GetEndpoints()) {
+    if (endpoint.method != request.method || endpoint.path != request.path) continue;
+    if (request.role < endpoint.required_role)
+      return MakeErrorResponse(MakeRoleError(request.role, endpoint.required_role));
+    if (const Status status = NormalizeFields(request.parameters, endpoint.parameter_names);
+        !status.ok())
+      return MakeErrorResponse(status);
+    Result<std::string> body = endpoint.handle(client, request);
+    return body ? HttpResponse{.body = std::move(*body += '\n')} : MakeErrorResponse(body.error());
+  }
+  // Not not_found, which would read as "the key has no record".
+  return MakeErrorResponse(MakeStatus(StatusCode::kInvalidArgument,
+                                      "there is no endpoint {} {}; see /openapi.yaml",
+                                      request.method, request.path));
+}
+
+}  // namespace rpstore

@@ -1,0 +1,147 @@
+openapi: 3.0.3
+info:
+  title: rpstore HTTP API
+  version: "1"
+  description: >
+    Any node answers for the whole cluster. Every parameter or member NAME that holds a key or a
+    value also exists as NAME_base64, for bytes that are not UTF-8. Unknown parameters are refused.
+paths:
+  /v1/record:
+    description: One record, named by key, or by route, time and id.
+    parameters:
+      - {name: key, in: query, schema: {type: string}}
+      - {name: key_base64, in: query, schema: {type: string, format: byte}}
+      - {name: route, in: query, schema: {type: string}}
+      - {name: time, in: query, schema: {type: string, format: date-time}}
+      - {name: id, in: query, schema: {type: string}, description: A write defaults to a hash of the value.}
+    get:
+      operationId: get
+      responses:
+        "200":
+          description: The record.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Record"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: insert
+      description: Never overwrites. The same value again succeeds; another value is already_exists.
+      requestBody: {$ref: "#/components/requestBodies/Value"}
+      responses: &write_responses
+        "200":
+          description: Stored on two of three replicas. The result holds the key.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Record"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: put
+      requestBody: {$ref: "#/components/requestBodies/Value"}
+      responses: *write_responses
+    delete:
+      operationId: erase
+      responses: *write_responses
+  /v1/records:
+    get:
+      operationId: scan
+      description: >
+        Returns every record of the range, in key order, or an error. A result over 32 MiB is
+        refused. To read in pages, set limit, and set from to the last key followed by %00.
+      parameters:
+        - {name: from, in: query, schema: {type: string}, description: Inclusive.}
+        - {name: to, in: query, schema: {type: string}, description: Exclusive.}
+        - {name: prefix, in: query, schema: {type: string}}
+        - {name: route, in: query, schema: {type: string}}
+        - {name: since, in: query, schema: {type: string}, example: "06:00"}
+        - {name: until, in: query, schema: {type: string}, example: "2027-01-08T09:00:00Z"}
+        - {name: time_zone, in: query, schema: {type: string, default: UTC}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0}}
+        - {name: reverse, in: query, schema: {type: boolean, default: false}}
+      responses:
+        "200":
+          description: The complete result, and the keys that the range resolved to.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records, count]
+                properties:
+                  from: {type: string}
+                  to: {type: string}
+                  records: {type: array, items: {$ref: "#/components/schemas/Record"}}
+                  count: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: write
+      description: A batch of at most 8 MiB. It is not atomic, so check failures.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: array
+              items:
+                allOf:
+                  - $ref: "#/components/schemas/Record"
+                  - properties: {operation: {type: string, enum: [insert, put, erase], default: insert}}
+      responses:
+        "200":
+          description: The number of mutations stored, and the status of every other.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  stored: {type: integer}
+                  failures:
+                    type: array
+                    items:
+                      allOf:
+                        - $ref: "#/components/schemas/Error"
+                        - properties: {index: {type: integer}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: eraseRange
+      parameters:
+        - {name: from, in: query, required: true, schema: {type: string}}
+        - {name: to, in: query, required: true, schema: {type: string}}
+      responses:
+        "200": {description: The range is erased.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      responses:
+        "200": {description: The output of `rpstore status --json`.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/buckets:
+    get:
+      operationId: listBuckets
+      parameters:
+        - {name: low, in: query, schema: {type: string}}
+        - {name: high, in: query, schema: {type: string}}
+      responses:
+        "200": {description: "One page of buckets. If present, next holds the parameters of the next page."}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  requestBodies:
+    Value:
+      required: true
+      description: The value, as raw bytes, up to 1 MiB.
+      content: {application/octet-stream: {schema: {type: string, format: binary}}}
+  responses:
+    Error:
+      description: >
+        400 invalid_argument, 403 permission_denied, 404 not_found, 409 already_exists,
+        429 overloaded, 503 unavailable, 504 outcome_unknown, 507 disk_full.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+  schemas:
+    Record:
+      type: object
+      properties:
+        key: {type: string}
+        key_base64: {type: string, format: byte}
+        value: {type: string}
+        value_base64: {type: string, format: byte}
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code: {type: string}
+        message: {type: string}

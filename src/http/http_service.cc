@@ -1,0 +1,47 @@
+#include "http/http_service.h"
+
+#include "base/error.h"
+#include "http/api.h"
+#include "http/node_monitor.h"
+#include "http/static_assets.h"
+#include "runtime/address.h"
+
+namespace rpstore {
+namespace {
+
+HttpResponse MakeCheckResponse(const Status& status) {
+  return status.ok() ? HttpResponse{.body = "{\"code\":\"ok\"}\n"} : MakeErrorResponse(status);
+}
+
+HttpResponse RouteRequest(Client& client, const NodeMonitor& monitor, HttpRequest request) {
+  if (request.path.starts_with("/v1/")) return HandleApiRequest(client, std::move(request));
+  if (request.method == "GET" || request.method == "HEAD") {
+    if (request.path == "/metrics") return monitor.RenderMetrics();
+    if (request.path == "/healthz") return MakeCheckResponse(monitor.CheckHealth());
+    if (request.path == "/readyz") return MakeCheckResponse(monitor.CheckReadiness());
+    if (std::optional<HttpResponse> asset = FindStaticAsset(request.path)) return std::move(*asset);
+  }
+  return MakeErrorResponse(
+      MakeStatus(StatusCode::kNotFound, "there is no page {} {}", request.method, request.path));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<HttpServer>> StartHttpService(const std::string& listen_address,
+                                                     const std::string& tls_directory,
+                                                     const std::vector<const NodeContext*>& nodes) {
+  const std::string& node_address = nodes.front()->membership.self().peer.address;
+  const Result<NetworkAddress> parsed_address = ParseAddress(node_address);
+  if (!parsed_address) return MakeError(parsed_address.error());
+  const auto io_thread = IoThread::Start({.tls_directory = tls_directory});
+  if (!io_thread) return MakeError(io_thread.error());
+  auto client = Client::Open({.seeds = {node_address}}, *io_thread);
+  if (!client) return MakeError(client.error());
+  return HttpServer::Start({listen_address, parsed_address->host, tls_directory},
+                           [shared_client = std::shared_ptr(std::move(*client)),
+                            monitor = std::make_shared<NodeMonitor>(nodes)](HttpRequest request) {
+                             return RouteRequest(*shared_client, *monitor, std::move(request));
+                           });
+}
+
+}  // namespace rpstore

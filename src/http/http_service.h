@@ -1,0 +1,16 @@
+#pragma once
+
+#include <vector>
+
+#include "http/http_server.h"
+#include "server/node_context.h"
+
+namespace rpstore {
+
+// Serves the JSON API, the dashboard, metrics and health checks for the `nodes` of this process.
+// Call it before their event loops run.
+Result<std::unique_ptr<HttpServer>> StartHttpService(const std::string& listen_address,
+                                                     const std::string& tls_directory,
+                                                     const std::vector<const NodeContext*>& nodes);
+
+}  // namespace rpstore

@@ -1,0 +1,101 @@
+#include "http/node_monitor.h"
+
+#include <prometheus/text_serializer.h>
+
+#include <absl/algorithm/container.h>
+
+#include "base/error.h"
+
+namespace rpstore {
+namespace {
+
+constexpr Duration kSamplePeriod = std::chrono::milliseconds(500);
+constexpr std::chrono::seconds kMaxSampleAge(5);
+
+}  // namespace
+
+NodeMonitor::Sampler::Sampler(const NodeContext& node)
+    : context(node),
+      nodes_down(node.metrics.GetGauge("nodes_down", "Active nodes that gossip reports as down.")),
+      replicas(node.metrics.GetGauge("replicas", "Groups of which this node is a member.")),
+      replicas_unverified(node.metrics.GetGauge("replicas_unverified",
+                                                "Local replicas that have not yet caught up.")),
+      replicas_without_quorum(node.metrics.GetGauge(
+          "replicas_without_quorum", "Local replicas whose group has no leader with a quorum.")),
+      disk_available_bytes(
+          node.metrics.GetGauge("disk_available_bytes", "Free space in the data directory.")),
+      connections(node.metrics.GetGauge("connections", "Open connections to nodes and clients.")),
+      sample_time(node.runtime.Now()),
+      timer(node.runtime.ScheduleRepeating(kSamplePeriod, [this] { TakeSample(); })) {}
+
+void NodeMonitor::Sampler::TakeSample() {
+  const auto& nodes = context.membership.nodes();
+  nodes_down.Set(absl::c_count_if(nodes, [&](const auto& entry) {
+    return !entry.second.up && entry.second.mode == NodeMode::kActive &&
+           !IsNodeSuperseded(nodes, entry.second);
+  }));
+  std::vector<ReplicaStatus> statuses;
+  for (const Replica* replica : context.groups.ListReplicas())
+    statuses.push_back(replica->GetStatus());
+  replicas.Set(statuses.size());
+  replicas_unverified.Set(
+      absl::c_count_if(statuses, [](const auto& status) { return !status.verified; }));
+  replicas_without_quorum.Set(
+      absl::c_count_if(statuses, [](const auto& status) { return !status.waiting_for.empty(); }));
+  disk_available_bytes.Set(context.membership.self().load.disk_available_bytes);
+  connections.Set(context.transport.GetStats().open_connections);
+  initialized = context.membership.cluster_id() != ClusterId{};
+  sample_time = context.runtime.Now();
+}
+
+NodeMonitor::NodeMonitor(const std::vector<const NodeContext*>& nodes) {
+  for (const NodeContext* node : nodes) samplers_.emplace_back(*node);
+}
+
+Status NodeMonitor::CheckHealth() const {
+  for (const Sampler& sampler : samplers_) {
+    if (sampler.context.runtime.Now() - sampler.sample_time.load() > kMaxSampleAge) {
+      return MakeStatus(StatusCode::kUnavailable, "an event loop has not run for {} s",
+                        kMaxSampleAge.count());
+    }
+  }
+  return Status::Ok();
+}
+
+Status NodeMonitor::CheckReadiness() const {
+  for (const Sampler& sampler : samplers_) {
+    if (!sampler.initialized)
+      return {StatusCode::kUnavailable, "the node has not joined an initialized cluster"};
+    const double unverified_count = sampler.replicas_unverified.Value();
+    const double without_quorum_count = sampler.replicas_without_quorum.Value();
+    if (unverified_count + without_quorum_count > 0) {
+      return MakeStatus(StatusCode::kUnavailable,
+                        "{} local replicas are catching up and {} have no quorum", unverified_count,
+                        without_quorum_count);
+    }
+  }
+  return CheckHealth();
+}
+
+HttpResponse NodeMonitor::RenderMetrics() const {
+  std::vector<prometheus::MetricFamily> families;
+  std::size_t thread_index = 0;
+  for (const Sampler& sampler : samplers_) {
+    for (prometheus::MetricFamily& family : sampler.context.metrics.registry().Collect()) {
+      for (auto& metric : family.metric)
+        metric.label.push_back({"thread", std::to_string(thread_index)});
+      const auto known =
+          absl::c_find_if(families, [&](const auto& other) { return other.name == family.name; });
+      if (known == families.end()) {
+        families.push_back(std::move(family));
+      } else {
+        absl::c_move(family.metric, std::back_inserter(known->metric));
+      }
+    }
+    ++thread_index;
+  }
+  return {.content_type = "text/plain; version=0.0.4",
+          .body = prometheus::TextSerializer().Serialize(families)};
+}
+
+}  // namespace rpstore

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <atomic>
+#include <list>
+#include <vector>
+
+#include "http/http_message.h"
+#include "server/node_context.h"
+
+namespace rpstore {
+
+// The health and metrics of the nodes of one process. Construct it before their event loops run;
+// the const methods are then thread-safe and never wait for a loop.
+class NodeMonitor {
+ public:
+  explicit NodeMonitor(const std::vector<const NodeContext*>& nodes);
+
+  // Fails if an event loop has stopped running its timers.
+  Status CheckHealth() const;
+  // Also fails until the cluster is initialized and every local replica is verified and has a
+  // leader.
+  Status CheckReadiness() const;
+  // Returns the Prometheus text format, with a "thread" label per event loop.
+  HttpResponse RenderMetrics() const;
+
+ private:
+  struct Sampler {
+    explicit Sampler(const NodeContext& node);
+    void TakeSample();
+
+    const NodeContext& context;
+    prometheus::Gauge& nodes_down;
+    prometheus::Gauge& replicas;
+    prometheus::Gauge& replicas_unverified;
+    prometheus::Gauge& replicas_without_quorum;
+    prometheus::Gauge& disk_available_bytes;
+    prometheus::Gauge& connections;
+    std::atomic<TimePoint> sample_time;
+    std::atomic<bool> initialized = false;
+    std::unique_ptr<Timer> timer;
+  };
+
+  std::list<Sampler> samplers_;
+};
+
+}  // namespace rpstore
