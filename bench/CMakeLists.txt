@@ -2,3 +2,5 @@ find_package(benchmark REQUIRED)
 add_executable(transport_benchmark transport_benchmark.cc)
 target_link_libraries(transport_benchmark PRIVATE rpstore_protocol rpstore_test_support
                                                   benchmark::benchmark_main)
+add_executable(client_benchmark client_benchmark.cc)
+target_link_libraries(client_benchmark PRIVATE rpstore_client benchmark::benchmark_main)

@@ -1,0 +1,94 @@
+// Latency and client CPU time of single operations, one at a time, against a preloaded cluster:
+//
+//   rpstore bench --preload 300000 --routes 1 --duration 0s
+//   RPSTORE_SEEDS=127.0.0.1:7400 client_benchmark
+
+#include <absl/strings/str_split.h>
+#include <benchmark/benchmark.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <latch>
+#include <random>
+
+#include "base/error.h"
+#include "rpstore/client.h"
+
+namespace rpstore {
+namespace {
+
+std::unique_ptr<Client> OpenClient(std::shared_ptr<IoThread> io_thread = nullptr) {
+  const char* seeds = std::getenv("RPSTORE_SEEDS");
+  RP_CHECK(seeds != nullptr);
+  return Client::Open({.seeds = absl::StrSplit(seeds, ',')}, std::move(io_thread)).value();
+}
+
+double CountPageFaults() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return static_cast<double>(usage.ru_minflt);
+}
+
+std::vector<std::string> ListFirstKeys(Client& client, std::uint64_t key_count) {
+  std::vector<std::string> keys;
+  const ScanEnd end = client.ScanStream({.limit = key_count}, [&](const ScanResult& batch) {
+    for (const Record& record : batch.records) keys.emplace_back(record.key);
+    return true;
+  });
+  RP_CHECK(end.status.ok() && keys.size() == key_count);
+  return keys;
+}
+
+void MeasureScan(benchmark::State& state) {
+  const std::size_t record_count = state.range(0);
+  const std::unique_ptr<Client> client = OpenClient();
+  const std::vector<std::string> keys = ListFirstKeys(*client, 250'000);
+  std::mt19937_64 random(1);
+  std::vector<std::chrono::duration<double, std::milli>> latencies;
+  const double initial_page_faults = CountPageFaults();
+  while (state.KeepRunning()) {
+    const std::size_t first = random() % (keys.size() - record_count);
+    const auto start_time = std::chrono::steady_clock::now();
+    const Result<ScanResult> result = client->Scan({keys[first], keys[first + record_count]});
+    latencies.emplace_back(std::chrono::steady_clock::now() - start_time);
+    RP_CHECK(result && result->records.size() == record_count);
+  }
+  std::sort(latencies.begin(), latencies.end());
+  state.counters["p50_ms"] = latencies[latencies.size() / 2].count();
+  state.counters["p99_ms"] = latencies[latencies.size() * 99 / 100].count();
+  state.counters["page_faults"] = (CountPageFaults() - initial_page_faults) / latencies.size();
+  state.counters["hedges"] = static_cast<double>(client->GetStats().hedges);
+}
+BENCHMARK(MeasureScan)
+    ->Arg(100)
+    ->Arg(5000)
+    ->Arg(50'000)
+    ->Iterations(500)
+    ->MeasureProcessCPUTime()
+    ->Unit(benchmark::kMillisecond);
+
+// Each iteration inserts one record through each of 1,000 clients that share an I/O thread.
+void MeasureThousandInserts(benchmark::State& state) {
+  const std::shared_ptr<IoThread> io_thread = IoThread::Start().value();
+  std::vector<std::unique_ptr<Client>> clients(1000);
+  for (std::unique_ptr<Client>& client : clients) client = OpenClient(io_thread);
+  Timestamp time = std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now());
+  while (state.KeepRunning()) {
+    const auto pending = std::make_shared<std::latch>(clients.size());
+    for (const std::unique_ptr<Client>& client : clients) {
+      client->InsertAsync(EncodeKey("~benchmark", ++time, "P1").value(), std::string(160, 'v'),
+                          [pending](const Status& status) {
+                            RP_CHECK(status.ok());
+                            pending->count_down();
+                          });
+    }
+    pending->wait();
+  }
+}
+BENCHMARK(MeasureThousandInserts)
+    ->Iterations(200)
+    ->MeasureProcessCPUTime()
+    ->Unit(benchmark::kMillisecond);
+
+}  // namespace
+}  // namespace rpstore
