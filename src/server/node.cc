@@ -8,6 +8,7 @@
 #include "server/requests/locate_service.h"
 #include "server/requests/scan_service.h"
 #include "server/requests/write_service.h"
+#include "storage/segment_checksum.h"
 
 namespace rpstore {
 namespace {
@@ -113,6 +114,7 @@ class AssembledNode : public Node {
     options.create_state_machine = [this](Replica& replica) {
       return buckets_->CreateStateMachine(replica);
     };
+    options.verify_state_file = storage::VerifySegmentFile;
     options.find_peer = [this](NodeId node) -> const Peer* {
       const auto entry = membership_->nodes().find(node);
       return entry == membership_->nodes().end() ? nullptr : &entry->second.peer;

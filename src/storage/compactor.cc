@@ -40,12 +40,11 @@ void Compactor::StartJobIfDue() {
   const bool settled = now - last_flush_time_ >= kSettleDelay;
   const State target = settled ? State::kWithinSettledLimits : State::kWithinBusyLimits;
   if (state_ >= target || now < retry_time_) return;
-  std::vector<CompactionTask> tasks = PlanCompaction(
-      partitions_, settled ? kSettledLimits : kBusyLimits, context_.expiry().cutoff());
-  if (tasks.empty()) {
-    state_ = target;
-  } else {
-    StartJob(std::move(tasks));
+  if (!reclaiming_space_) {
+    if (!StartJob(settled ? kSettledLimits : kBusyLimits)) state_ = target;
+  } else if (!StartJob(kDiskFullLimits)) {
+    reclaiming_space_ = false;
+    retry_time_ = now + kRetryDelay;
   }
 }
 
@@ -63,8 +62,11 @@ void Compactor::NotifyErased(const KeyRange& range) {
   }
 }
 
-void Compactor::StartJob(std::vector<CompactionTask> tasks) {
-  std::vector<SegmentSet::WriteTask> write_tasks(1);
+bool Compactor::StartJob(const CompactionLimits& limits) {
+  std::vector<CompactionTask> tasks =
+      PlanCompaction(partitions_, limits, context_.expiry().cutoff());
+  if (tasks.empty()) return false;
+  std::vector<SegmentSet::WriteTask> write_tasks;
   std::uint64_t raw_bytes = 0;
   for (CompactionTask& task : tasks) {
     raw_bytes += task.raw_bytes;
@@ -74,11 +76,12 @@ void Compactor::StartJob(std::vector<CompactionTask> tasks) {
           return ExecuteCompactionTask(std::move(task), expiry, writer);
         });
   }
-  write_tasks.front() = MakeDiskSpaceCheck(raw_bytes);
+  if (!reclaiming_space_) write_tasks.insert(write_tasks.begin(), MakeDiskSpaceCheck(raw_bytes));
   context_.runtime().HitProbe("storage.compaction_started");
   segments_.WriteTables(
       std::move(write_tasks), context_.engine().compacted_bytes,
       [this](Result<SegmentSet::JobOutput> output) { FinishJob(std::move(output)); });
+  return true;
 }
 
 void Compactor::FinishJob(Result<SegmentSet::JobOutput> output) {
@@ -92,7 +95,8 @@ void Compactor::FinishJob(Result<SegmentSet::JobOutput> output) {
   } else {
     spdlog::warn("compaction failed and will be retried: {}", output.error().ToString());
     context_.runtime().HitProbe("storage.compaction_failed");
-    retry_time_ = context_.runtime().Now() + kRetryDelay;
+    reclaiming_space_ = !reclaiming_space_ && output.error().code() == StatusCode::kDiskFull;
+    if (!reclaiming_space_) retry_time_ = context_.runtime().Now() + kRetryDelay;
   }
   on_finished_();
 }

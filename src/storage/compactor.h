@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "storage/compaction_task.h"
+#include "storage/compaction_policy.h"
 #include "storage/partition_map.h"
 #include "storage/segment_set.h"
 
@@ -35,7 +35,8 @@ class Compactor {
     std::vector<KeyRange> erased_ranges;
   };
 
-  void StartJob(std::vector<CompactionTask> tasks);
+  // Returns false if the store is within `limits`.
+  bool StartJob(const CompactionLimits& limits);
   void FinishJob(Result<SegmentSet::JobOutput> output);
   void InstallOutput(const RunningTask& task, std::vector<WrittenTable> tables);
 
@@ -45,6 +46,7 @@ class Compactor {
   Task on_finished_;
   std::vector<RunningTask> running_tasks_;
   State state_ = State::kChanged;
+  bool reclaiming_space_ = false;  // From a job that found the disk full until none frees space.
   TimePoint last_flush_time_;
   TimePoint retry_time_ = TimePoint::min();
 };

@@ -4,6 +4,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include "storage/segment_checksum.h"
+
 namespace rpstore::storage {
 namespace {
 
@@ -23,7 +25,8 @@ FileUsage::FileUsage(PartitionMap& partitions) {
     file.live_bytes += table.ScaleToClip(location.data_bytes + location.index_bytes);
   });
   for (const auto& [id, file] : files) {
-    files_.push_back({id, file.size_bytes, std::min(file.live_bytes, file.size_bytes)});
+    files_.push_back(
+        {id, file.size_bytes, std::min(file.live_bytes + kSegmentTrailerBytes, file.size_bytes)});
     file_bytes_ += file.size_bytes;
     garbage_bytes_ += file.size_bytes - files_.back().live_bytes;
   }

@@ -68,7 +68,7 @@ Result<WrittenTable> SegmentWriter::FinishTable() {
   if (segment.size_bytes() + buffer_.size() >= kSegmentBytes) {
     status = SyncAndCloseFile();
   } else if (buffer_.size() >= kWriteBufferBytes) {
-    status = WriteBuffer();
+    status = WriteBuffer(/*ends_file=*/false);
   }
   if (!status.ok()) return MakeError(std::move(status));
   return WrittenTable{
@@ -101,9 +101,11 @@ Status SegmentWriter::CreateFile() {
   return {};
 }
 
-Status SegmentWriter::WriteBuffer() {
+Status SegmentWriter::WriteBuffer(bool ends_file) {
   SegmentFile& segment = *segments_.back();
-  if (!buffer_.empty()) RP_RETURN_IF_ERROR(file_->Write(segment.size_bytes(), buffer_));
+  checksum_.AddBytes(buffer_);
+  if (ends_file) buffer_.append(std::exchange(checksum_, {}).GetTrailer());
+  RP_RETURN_IF_ERROR(file_->Write(segment.size_bytes(), buffer_));
   segment.set_size_bytes(segment.size_bytes() + buffer_.size());
   buffer_.clear();
   return {};
@@ -112,7 +114,7 @@ Status SegmentWriter::WriteBuffer() {
 // A failed sync is safe to survive here: the file is discarded, and its entries are written again
 // from memory or from the compaction's inputs.
 Status SegmentWriter::SyncAndCloseFile() {
-  RP_RETURN_IF_ERROR(WriteBuffer());
+  RP_RETURN_IF_ERROR(WriteBuffer(/*ends_file=*/true));
   RP_RETURN_IF_ERROR(file_->Sync());
   options_.open_files->Insert(segments_.back().get(), std::exchange(file_, nullptr));
   return {};

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "storage/segment_checksum.h"
 #include "storage/table.h"
 
 namespace rpstore::storage {
@@ -45,13 +46,14 @@ class SegmentWriter {
   };
 
   Status CreateFile();
-  Status WriteBuffer();
+  Status WriteBuffer(bool ends_file);
   Status SyncAndCloseFile();
 
   const Options options_;
   std::vector<std::shared_ptr<SegmentFile>> segments_;
   std::shared_ptr<File> file_;  // The open file of segments_.back(), or null.
   std::string buffer_;          // The bytes that follow those written to `file_`.
+  SegmentChecksum checksum_;    // Of the bytes written to `file_`.
   PendingTable table_;
   std::vector<std::uint64_t> key_hashes_;
   std::vector<Timestamp> key_times_;

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "storage/segment_checksum.h"
 #include "unit/storage/store_harness.h"
 
 namespace rpstore {
@@ -60,6 +61,15 @@ TEST_F(CorruptMiddleBlockTest, HandoffTargetRefusesTheBlocksAndKeepsItsRecords) 
   const RecordMap records = target.PutRecords(0, 10);
   EXPECT_EQ(target.store().ReplaceRange(all, result.runs).code(), StatusCode::kCorruption);
   EXPECT_EQ(target.ScanRange().value(), records);
+}
+
+TEST_F(CorruptMiddleBlockTest, SnapshotFileFailsVerificationUntilRestored) {
+  SimulatedMachine& machine = harness_.machine();
+  const std::string path = machine.disk().ListFiles(".seg").at(0);
+  FileSystem& file_system = machine.runtime().file_system();
+  EXPECT_EQ(storage::VerifySegmentFile(file_system, path).code(), StatusCode::kCorruption);
+  machine.disk().FlipBit(path, harness_.store().GetDiskBytes() / 2);
+  EXPECT_TRUE(storage::VerifySegmentFile(file_system, path).ok());
 }
 
 TEST_F(CorruptMiddleBlockTest, RequestedScrubReportsAtOnce) {
@@ -138,6 +148,18 @@ TEST(StoreFaultTest, PowerLossAtEveryFileOperationKeepsTheLastCheckpoint) {
     EXPECT_EQ(harness.ScanRange().value(), durable_records) << "operation " << operation;
     EXPECT_EQ(harness.machine().disk().ListFiles(".seg").size(), durable_file_count);
   }
+}
+
+TEST(StoreFaultTest, RangeErasureFreesANearlyFullDisk) {
+  StoreHarness harness;
+  harness.PutRecords(0, 5000);
+  harness.SettleCompaction();
+  ASSERT_TRUE(harness.Restart().ok());
+  const std::uint64_t initial_bytes = harness.store().GetDiskBytes();
+  harness.machine().disk().SetCapacity(initial_bytes * 21 / 20);
+  harness.store().EraseRange({MakeNumberedKey(50), GetEndKey()});
+  harness.SettleCompaction();
+  EXPECT_LT(harness.store().GetDiskBytes(), initial_bytes / 50);
 }
 
 TEST(StoreFaultTest, FullDiskDelaysFlushesAndLosesNothing) {

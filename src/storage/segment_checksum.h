@@ -1,0 +1,35 @@
+#pragma once
+
+#include <xxhash.h>
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "runtime/file_system.h"
+
+namespace rpstore::storage {
+
+// A segment file ends with the checksum of all its other bytes.
+inline constexpr std::size_t kSegmentTrailerBytes = sizeof(std::uint64_t);
+
+class SegmentChecksum {
+ public:
+  SegmentChecksum() { XXH3_64bits_reset(state_.get()); }
+
+  void AddBytes(std::string_view bytes) {
+    XXH3_64bits_update(state_.get(), bytes.data(), bytes.size());
+  }
+  std::string GetTrailer() const;
+
+ private:
+  std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state_{XXH3_createState(),
+                                                                  &XXH3_freeState};
+};
+
+// Verifies a copy of a segment file without its manifest. Returns kCorruption if it is damaged. It
+// blocks.
+Status VerifySegmentFile(FileSystem& file_system, const std::string& path);
+
+}  // namespace rpstore::storage
