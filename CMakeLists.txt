@@ -37,6 +37,7 @@ add_subdirectory(packaging)
 
 if(RPSTORE_TESTS)
   add_subdirectory(examples/cpp)
+  add_subdirectory(bench/micro)
   enable_testing()
   add_subdirectory(tests)
   add_subdirectory(bench)

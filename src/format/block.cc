@@ -2,14 +2,16 @@
 
 #include "base/error.h"
 #include "format/block_header.h"
+#include "format/column/column_layout.h"
 #include "format/row_layout.h"
 
 namespace rpstore {
 
 char* DecodedEntries::AllocateBuffer(std::size_t size_bytes) {
-  void* const buffer = ::operator new(size_bytes);
-  buffers.emplace_back(buffer, [](void* pointer) { ::operator delete(pointer); });
-  return static_cast<char*>(buffer);
+  std::shared_ptr<char[]> buffer = std::make_unique_for_overwrite<char[]>(size_bytes);
+  char* const start = buffer.get();
+  buffers.emplace_back(std::move(buffer));
+  return start;
 }
 
 Status AppendDecodedBlock(const Slice& block, DecodedEntries& output) {
@@ -19,8 +21,9 @@ Status AppendDecodedBlock(const Slice& block, DecodedEntries& output) {
   if (first_index > 0 && output.entries.back().key >= header->first_key) {
     return MakeStatus(StatusCode::kCorruption, "the blocks of a run are not in ascending order");
   }
-  if (!format::DecodeRowPayload(*header, output) ||
-      output.entries[first_index].key != header->first_key ||
+  const auto decode_payload = header->codec == BlockCodec::kColumns ? format::DecodeColumnPayload
+                                                                    : format::DecodeRowPayload;
+  if (!decode_payload(*header, output) || output.entries[first_index].key != header->first_key ||
       output.entries.back().key != header->last_key) {
     return MakeStatus(StatusCode::kCorruption,
                       "block of {} entries with codec {} has a malformed payload",

@@ -16,6 +16,8 @@ struct Entry {
   std::string_view key;
   std::string_view value;
   bool tombstone = false;
+
+  bool operator==(const Entry&) const = default;
 };
 
 // Encoded blocks with ascending, disjoint keys. Entries outside `clip` do not belong to the run.

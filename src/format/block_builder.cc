@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "format/column/column_layout.h"
 #include "format/row_layout.h"
 
 namespace rpstore {
@@ -17,7 +18,12 @@ Slice EncodeBlock(std::span<const Entry> entries, BlockCodec codec) {
   const std::size_t raw_bytes = CountRawBytes(entries);
   RP_CHECK(!entries.empty() && entries.size() <= kMaxBlockEntries);
   RP_CHECK(raw_bytes <= kMaxBlockRawBytes);
-  std::string payload = format::EncodeRowPayload(entries, codec);
+  if (codec == BlockCodec::kColumns &&
+      (entries.size() < format::kMinColumnRows || entries.size() > format::kMaxColumnRows)) {
+    codec = BlockCodec::kLz4;
+  }
+  std::string payload = codec == BlockCodec::kColumns ? format::EncodeColumnPayload(entries)
+                                                      : format::EncodeRowPayload(entries, codec);
   if (codec != BlockCodec::kNone && payload.size() >= raw_bytes) {
     codec = BlockCodec::kNone;
     payload = format::EncodeRowPayload(entries, codec);
@@ -42,7 +48,7 @@ std::vector<std::span<const Entry>> DivideIntoBlocks(std::span<const Entry> entr
   const std::size_t target_bytes = total_bytes / block_count + 1;
   std::vector<std::span<const Entry>> groups;
   while (!entries.empty()) {
-    const std::size_t max_count = std::min(entries.size(), kMaxBlockEntries);
+    const std::size_t max_count = std::min(entries.size(), format::kMaxColumnRows);
     std::size_t count = 0;
     for (std::size_t bytes = 0; count < max_count && bytes < target_bytes; ++count) {
       bytes += entries[count].key.size() + entries[count].value.size();

@@ -17,7 +17,7 @@ struct BlockOptions {
 };
 
 // Encodes one block of at least one entry, within the limits in block_header.h. Entries that
-// `codec` does not shrink are stored with kNone.
+// `codec` does not shrink are stored with kNone, and too few or too many for kColumns with kLz4.
 Slice EncodeBlock(std::span<const Entry> entries, BlockCodec codec);
 
 // Divides `entries` into consecutive groups of about `block_bytes` raw bytes each.

@@ -13,7 +13,7 @@ inline constexpr std::uint8_t kBlockFormatVersion = 1;
 inline constexpr std::size_t kMaxBlockRawBytes = std::size_t{4} << 20;
 inline constexpr std::size_t kMaxBlockEntries = std::size_t{1} << 16;
 
-enum class BlockCodec : std::uint8_t { kNone, kLz4, kZstd };
+enum class BlockCodec : std::uint8_t { kNone, kLz4, kZstd, kColumns };
 
 // The uncompressed part of a block. The views point into the block.
 struct BlockHeader {

@@ -73,6 +73,7 @@ class ByteReader {
   std::string_view ReadSizedBytes() { return ReadBytes(ReadVarint()); }
 
   std::string_view remaining() const { return remaining_; }
+  bool IsConsumed() const { return !failed_ && remaining_.empty(); }
   bool failed() const { return failed_; }
 
  private:

@@ -41,11 +41,8 @@ bool ParseEntries(Sections sections, std::size_t entry_count, std::span<char> ke
     entries.push_back(
         {previous, sections.values.ReadBytes(tombstone ? 0 : value_tag - 1), tombstone});
   }
-  const auto is_consumed = [](const ByteReader& reader) {
-    return !reader.failed() && reader.remaining().empty();
-  };
-  return key_buffer.empty() && is_consumed(sections.lengths) &&
-         is_consumed(sections.key_suffixes) && is_consumed(sections.values);
+  return key_buffer.empty() && sections.lengths.IsConsumed() &&
+         sections.key_suffixes.IsConsumed() && sections.values.IsConsumed();
 }
 
 }  // namespace

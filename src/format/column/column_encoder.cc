@@ -1,0 +1,114 @@
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+#include <memory>
+#include <vector>
+
+#include "format/block_builder.h"
+#include "format/column/column_layout.h"
+#include "format/column/field_splitter.h"
+
+namespace rpstore::format {
+namespace {
+
+// Memtable records are scattered in memory, so the copy would otherwise wait for each of them.
+constexpr std::size_t kPrefetchDistance = 8;
+
+// The keys and values of a block, copied into one buffer that has the padding that cells need.
+struct PaddedRows {
+  explicit PaddedRows(std::span<const Entry> entries)
+      : raw_bytes(CountRawBytes(entries)),
+        buffer(std::make_unique_for_overwrite<char[]>(raw_bytes + kCellPaddingBytes)),
+        keys(entries.size()),
+        values(entries.size()) {
+    char* position = buffer.get();
+    const auto copy_cell = [&position](std::string_view cell) {
+      const char* const start = position;
+      position = std::copy(cell.begin(), cell.end(), position);
+      return std::string_view(start, cell.size());
+    };
+    for (std::size_t row = 0; row < entries.size(); ++row) {
+      const std::string_view ahead =
+          entries[std::min(row + kPrefetchDistance, entries.size() - 1)].value;
+      for (const std::size_t offset : {std::size_t{0}, ahead.size() / 2, ahead.size()}) {
+        __builtin_prefetch(ahead.data() + offset);
+      }
+      keys[row] = copy_cell(entries[row].key);
+      values[row] = copy_cell(entries[row].value);
+    }
+    std::fill_n(position, kCellPaddingBytes, '\0');
+  }
+
+  std::size_t raw_bytes;
+  std::unique_ptr<char[]> buffer;
+  std::vector<std::string_view> keys;
+  std::vector<std::string_view> values;
+};
+
+// Returns the number of field separators in the padded `value`, modulo 256. Values with an equal
+// number probably have the same fields.
+std::uint8_t CountSeparators(std::string_view value) {
+  using Bytes = signed char __attribute__((vector_size(16)));
+  constexpr Bytes kOffsets = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+  Bytes counts = {};
+  for (std::size_t offset = 0; offset < value.size(); offset += sizeof(Bytes)) {
+    Bytes text;
+    std::memcpy(&text, value.data() + offset, sizeof(text));
+    const auto length = static_cast<signed char>(std::min(value.size() - offset, sizeof(Bytes)));
+    counts -=
+        ((text == ',') | (text == ';') | (text == '|') | (text == '\t')) & (kOffsets < length);
+  }
+  const auto words = std::bit_cast<std::array<std::uint64_t, 2>>(counts);
+  return (words[0] + words[1]) * 0x0101010101010101 >> 56;
+}
+
+// Sets the shape of each row and returns the number of shapes. A shape may have no row.
+std::size_t AssignShapes(std::span<const Entry> entries, Cells values,
+                         std::span<std::uint8_t> shape_indexes) {
+  std::array<std::uint16_t, 256> frequencies{};
+  for (std::size_t row = 0; row < values.size(); ++row) {
+    shape_indexes[row] = CountSeparators(values[row]);
+    ++frequencies[shape_indexes[row]];
+  }
+  const std::size_t min_rows = std::max(kMinColumnRows, values.size() / (4 * kMaxShapes));
+  std::array<std::uint8_t, 256> shape_of_count;
+  shape_of_count.fill(kRareShape);
+  std::uint8_t shape_count = kRareShape + 1;
+  for (std::size_t count = 0; count < frequencies.size() && shape_count < kMaxShapes; ++count) {
+    if (frequencies[count] >= min_rows) shape_of_count[count] = shape_count++;
+  }
+  for (std::size_t row = 0; row < values.size(); ++row) {
+    shape_indexes[row] =
+        entries[row].tombstone ? kTombstoneShape : shape_of_count[shape_indexes[row]];
+  }
+  return shape_count;
+}
+
+}  // namespace
+
+std::string EncodeColumnPayload(std::span<const Entry> entries) {
+  const PaddedRows rows(entries);
+  FieldWriter writer;
+  std::vector<std::string_view> keys = rows.keys;
+  WriteFields(keys, {}, writer);
+
+  std::vector<std::uint8_t> shape_indexes(entries.size());
+  const std::size_t shape_count = AssignShapes(entries, rows.values, shape_indexes);
+  writer.WriteShapes(shape_indexes);
+  std::vector<std::string_view> values(entries.size());
+  for (std::size_t shape = kTombstoneShape + 1; shape < shape_count; ++shape) {
+    std::size_t row_count = 0;
+    for (std::size_t row = 0; row < entries.size(); ++row) {
+      keys[row_count] = rows.keys[row];
+      values[row_count] = rows.values[row];
+      row_count += shape_indexes[row] == shape ? 1 : 0;
+    }
+    if (row_count > 0) {
+      WriteFields(std::span(values).first(row_count), std::span(keys).first(row_count), writer);
+    }
+  }
+  return writer.FinishPayload(rows.raw_bytes);
+}
+
+}  // namespace rpstore::format

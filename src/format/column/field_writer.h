@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "format/column/column_layout.h"
+
+namespace rpstore::format {
+
+// The encoder loads whole words, so this many readable bytes must follow every cell.
+inline constexpr std::size_t kCellPaddingBytes = 32;
+
+// One substring of each row.
+using Cells = std::span<const std::string_view>;
+
+// Serializes fields. Each TryWrite method writes `cells` as one field and returns true, or writes
+// nothing if its encoding does not suit them.
+class FieldWriter {
+ public:
+  // Extends the constant prefix of the next field.
+  void AddPrefix(std::string_view bytes);
+
+  // Succeeds if there are at least `min_ratio` times as many cells as distinct ones.
+  bool TryWriteDictionary(Cells cells, std::size_t min_ratio);
+  // Every cell must have 1 to kMaxNumberDigits digits and nothing else.
+  bool TryWriteNumber(Cells cells);
+  bool TryWriteSymbols(Cells cells);
+  bool TryWriteKeyCopy(Cells cells, Cells keys);
+  void WriteText(Cells cells);
+  void WriteEnd();
+  void WriteShapes(std::span<const std::uint8_t> shape_indexes);
+
+  // Counts the fields since the last WriteEnd.
+  std::size_t field_count() const { return field_count_; }
+  std::string FinishPayload(std::size_t raw_bytes) const;
+
+ private:
+  void StartField(FieldKind kind);
+  void WriteLengths(Cells cells);
+  void WriteStrings(Cells cells);
+
+  std::string columns_;
+  std::string strings_;  // Prefixes, dictionaries, alphabets and text, in field order.
+  std::size_t prefix_bytes_ = 0;
+  std::size_t field_count_ = 0;
+  std::vector<std::uint64_t> integers_;  // Scratch space for one column.
+};
+
+}  // namespace rpstore::format

@@ -1,0 +1,1 @@
+rpstore_add_test(format rpstore_format)
