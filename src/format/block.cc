@@ -2,13 +2,14 @@
 
 #include "base/error.h"
 #include "format/block_header.h"
+#include "format/buffer_pool.h"
 #include "format/column/column_layout.h"
 #include "format/row_layout.h"
 
 namespace rpstore {
 
 char* DecodedEntries::AllocateBuffer(std::size_t size_bytes) {
-  std::shared_ptr<char[]> buffer = std::make_unique_for_overwrite<char[]>(size_bytes);
+  std::shared_ptr<char[]> buffer = format::AllocateDecodeBuffer(size_bytes);
   char* const start = buffer.get();
   buffers.emplace_back(std::move(buffer));
   return start;
