@@ -41,5 +41,25 @@ TEST_F(BucketDiskFaultTest, InsertDoesNotTakeACorruptBlockForAnAbsentKey) {
   EXPECT_EQ(VerifyFile(), expected_);
 }
 
+TEST_F(BucketDiskFaultTest, FullGroupRefusesRecordsButErasesHandsOffAndRestarts) {
+  world_.RunFor(20s);
+  for (const std::size_t index : ListMembers(kSource)) {
+    SimulatedDisk& disk = world_.machine(index).disk();
+    disk.SetCapacity(disk.GetUsedBytes() * 6 / 5);
+  }
+  world_.RunFor(2s);
+  EXPECT_EQ(Write(kSource, MakePut("b", "refused")), kDiskFull);
+  EXPECT_EQ(ReadOwned(kSource), expected_);
+  ASSERT_TRUE(HandOff(kSource, kTarget, {"", "m"}).ok());
+  EXPECT_EQ(HandOff(kTarget, kSource, {"", "m"}).code(), kDiskFull);
+
+  RestartAll();
+  EXPECT_EQ(Write(kSource, MakeEraseRange("t", "u")), kOk);
+  expected_.erase(expected_.find("t00000"), expected_.end());
+  world_.RunFor(30s);
+  expected_.merge(InsertRecords(kSource, "s", 10));
+  EXPECT_EQ(VerifyFile(), expected_);
+}
+
 }  // namespace
 }  // namespace rpstore::bucket
