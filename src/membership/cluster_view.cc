@@ -189,6 +189,18 @@ void ClusterView::SetGroup(const GroupRoute& route) {
     MergeEntry(MakeKey(EntryKind::kGroupMembers, route.group),
                {route.version, message.SerializeAsString()});
   }
+  if (!groups_.contains(route.group)) return;
+  for (const Peer& member : groups_.at(route.group).members) {
+    if (!nodes_.contains(member.id)) RestoreForgottenNode(member.id);
+  }
+}
+
+// A node can be forgotten while the groups that name it are restarting and absent from gossip.
+void ClusterView::RestoreForgottenNode(NodeId node) {
+  const std::string key = MakeKey(EntryKind::kNode, node);
+  const GossipValue* value = table_.Find(key);
+  if (value == nullptr || !value->IsTombstone()) return;
+  MergeEntry(key, {ReplaceLiveness(value->version + kLivenessCount, kSuspected), value->bytes});
 }
 
 void ClusterView::RetireGroup(GroupId group) {
@@ -213,7 +225,9 @@ void ClusterView::SuspectNode(NodeId node) {
 
 void ClusterView::ForgetNode(NodeId node) {
   const std::string key = MakeKey(EntryKind::kNode, node);
-  MergeEntry(key, {ReplaceLiveness(GetVersion(key), kForgotten), "", GetDeletionTime()});
+  if (const GossipValue* value = table_.Find(key)) {
+    MergeEntry(key, {ReplaceLiveness(value->version, kForgotten), value->bytes, GetDeletionTime()});
+  }
   // The mode keeps its value, in case the node returns, but becomes subject to eviction.
   const std::string mode_key = MakeKey(EntryKind::kNodeMode, node);
   if (const GossipValue* mode = table_.Find(mode_key)) {

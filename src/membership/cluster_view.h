@@ -56,6 +56,7 @@ class ClusterView {
  private:
   void MergeEntry(const std::string& key, const GossipValue& value, NodeId source = {});
   void ApplyNode(NodeId node, const GossipValue& value);
+  void RestoreForgottenNode(NodeId node);
   void ApplyNodeMode(NodeId node);
   void ApplyGroup(GroupId group);
   void ApplyPageBound(const std::string& key, bool present);

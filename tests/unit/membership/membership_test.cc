@@ -165,6 +165,10 @@ TEST_F(MembershipTest, WipedSeedRejoinsAndItsOldIdIsForgotten) {
   world_.RunFor(2s);
   EXPECT_EQ(nodes_[0]->cluster_id(), kClusterId);
   EXPECT_TRUE(WaitUntilAll([&](const auto& node) { return !node.nodes().contains(old_id); }, 10s));
+
+  // A group that still names the node brings it back, so that it can be declared dead.
+  nodes_[2]->PublishGroup({GroupId{2}, 1, {{old_id, "machine0:7000"}}});
+  EXPECT_TRUE(WaitUntilAll([&](const auto& node) { return node.nodes().contains(old_id); }, 1s));
 }
 
 TEST_F(MembershipTest, HealedPartitionMergesBothSidesWithoutMarkingAnyNodeDown) {

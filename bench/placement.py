@@ -1,0 +1,118 @@
+#!/usr/bin/python3
+"""Measures start-up, the cost of an idle node, and how load and data spread from one bucket."""
+
+import argparse
+import statistics
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+from harness import Cluster, Json
+from harness.process import wait_until
+from harness.script import create_run_directory, make_parser
+
+_MEBIBYTE = 1 << 20
+_GROUPS_PER_NODE = 2
+_TIMELINE_FORMAT = "{:>6} {:>9} {:>11} {:>13} {:>13} {:>13} {:>8} {:>8} {:>9} {:>12}"
+
+
+def parse_options(arguments: Sequence[str] | None = None) -> argparse.Namespace:
+    parser = make_parser(__doc__)
+    parser.add_argument("--nodes", type=int, default=12, help="server processes")
+    parser.add_argument("--added-nodes", type=int, default=0,
+                        help="processes to add after a third of the run")
+    parser.add_argument("--set", nargs=2, action="append", default=[], metavar=("NAME", "VALUE"),
+                        help="a cluster setting, such as: placement scatter")
+    parser.add_argument("--memory-limit", default="256MiB", help="of each server process")
+    parser.add_argument("--idle-seconds", type=float, default=10, help="idle time to measure")
+    parser.add_argument("--seconds", type=int, default=60, help="time under load")
+    parser.add_argument("--sample-seconds", type=float, default=5, help="period of the timeline")
+    parser.add_argument("--preload", type=int, default=0, help="records to load first, in batches")
+    parser.add_argument("--routes", type=int, default=65_000, help="routes, at Zipf 0.99")
+    parser.add_argument("--insert-rate", type=int, default=20_000, help="records per second")
+    parser.add_argument("--batch", type=int, default=1, help="records per request")
+    parser.add_argument("--scan-rate", type=int, default=100, help="scans per second")
+    return parser.parse_args(arguments)
+
+
+def list_node_values(status: Json, field: str) -> list[float]:
+    return [node.get(field, 0) for node in status["nodes"] if node["up"]]
+
+
+def compute_max_over_mean(status: Json, field: str) -> float:
+    values = list_node_values(status, field)
+    return round(max(values) / (statistics.mean(values) or 1), 2)
+
+
+def measure_idle_cost(cluster: Cluster, seconds: float) -> None:
+    first_status = cluster.get_status()
+    first_cpu_seconds, start_time = cluster.measure_cpu_seconds(), time.monotonic()
+    time.sleep(seconds)
+    cpu_seconds = cluster.measure_cpu_seconds() - first_cpu_seconds
+    node_seconds = (time.monotonic() - start_time) * len(cluster.nodes)
+    status = cluster.get_status()
+    message_count = (sum(list_node_values(status, "messages_received"))
+                     - sum(list_node_values(first_status, "messages_received")))
+    resident_bytes = [node.get_process().measure_resident_bytes() for node in cluster.nodes]
+    print(f"idle node: {100 * cpu_seconds / node_seconds:.2f}% of a core, "
+          f"{statistics.median(resident_bytes) / _MEBIBYTE:.1f} MiB resident "
+          f"(max {max(resident_bytes) / _MEBIBYTE:.1f}), "
+          f"{statistics.median(list_node_values(status, 'connections')):.0f} connections, "
+          f"{message_count / node_seconds:.0f} messages/s received", flush=True)
+
+
+def print_timeline_row(seconds: float, status: Json) -> None:
+    rates = [group["writes_per_second"] for group in status["group_details"]]
+    busy_rate = statistics.mean(rates) / 10
+    print(_TIMELINE_FORMAT.format(
+        round(seconds), status["writes_per_second"],
+        f"{sum(rate > busy_rate for rate in rates)}/{len(rates)}",
+        *(compute_max_over_mean(status, field)
+          for field in ("writes_per_second", "data_bytes", "disk_bytes")),
+        status["buckets"], status["handoffs"], status["moved_bytes"] // _MEBIBYTE,
+        status["ingested_bytes"] // _MEBIBYTE), flush=True)
+
+
+def measure_spreading(cluster: Cluster, options: argparse.Namespace) -> list[Json]:
+    run = cluster.start_bench(
+        "--preload", options.preload, "--routes", options.routes, "--batch", options.batch,
+        "--warmup", f"{options.seconds // 2}s", "--duration", f"{options.seconds // 2}s",
+        "--insert-rate", options.insert_rate, "--scan-rate", options.scan_rate)
+    print(_TIMELINE_FORMAT.format("time s", "writes/s", "busy groups", "load max/mean",
+                                  "data max/mean", "disk max/mean", "buckets", "handoffs",
+                                  "moved MiB", "ingested MiB"))
+    start_time = time.monotonic()
+    timeline = []
+    while run.process.is_running():
+        time.sleep(options.sample_seconds)
+        timeline.append(cluster.get_status())
+        elapsed_seconds = time.monotonic() - start_time
+        print_timeline_row(elapsed_seconds, timeline[-1])
+        while (elapsed_seconds > options.seconds / 3
+               and len(cluster.nodes) < options.nodes + options.added_nodes):
+            cluster.add_node()
+    print(f"second half of the run:\n{run.process.wait_for_success()}", end="")
+    middle, last = timeline[len(timeline) // 2 - 1], timeline[-1]
+    ingested_bytes = max(last["ingested_bytes"] - middle["ingested_bytes"], 1)
+    print("bytes moved per byte ingested: "
+          f"{(last['moved_bytes'] - middle['moved_bytes']) / ingested_bytes:.3f}")
+    return timeline
+
+
+def run_placement(options: argparse.Namespace, directory: Path) -> list[Json]:
+    """Returns the status reports taken under load."""
+    settings = [f"--{name}={value}" for name, value in options.set]
+    start_time = time.monotonic()
+    with Cluster(directory, options.nodes, init_options=settings,
+                 server_options=["--memory-limit", options.memory_limit]) as cluster:
+        wait_until(lambda: cluster.get_status()["groups"] >= _GROUPS_PER_NODE * options.nodes,
+                   "every node has founded its groups")
+        print(f"{options.nodes} nodes serving after {time.monotonic() - start_time:.1f} s")
+        measure_idle_cost(cluster, options.idle_seconds)
+        return measure_spreading(cluster, options) if options.seconds else []
+
+
+if __name__ == "__main__":
+    parsed_options = parse_options()
+    with create_run_directory(parsed_options.directory) as run_directory:
+        run_placement(parsed_options, run_directory)
