@@ -14,7 +14,9 @@ set(RPSTORE_SANITIZE "" CACHE STRING "Value of -fsanitize=, such as address,unde
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition)
 if(RPSTORE_SANITIZE)
-  add_compile_options(-fsanitize=${RPSTORE_SANITIZE} -fno-sanitize-recover=all)
+  # GCC warns that TSan ignores Asio's fences. Asio synchronizes with mutexes as well.
+  add_compile_options(-fsanitize=${RPSTORE_SANITIZE} -fno-sanitize-recover=all
+                      $<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
   add_link_options(-fsanitize=${RPSTORE_SANITIZE})
 endif()
 if(RPSTORE_PLANTED_BUGS)

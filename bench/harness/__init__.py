@@ -7,11 +7,13 @@
 """
 
 from harness.cluster import BenchRun, Cluster, Json, get_binary_path
+from harness.commands import issue_certificates, run_rpstore
 from harness.network import CLIENTS, NamespaceNetwork
 from harness.node import Node
 from harness.process import CommandError, Process, measure_disk_bytes, reserve_port, wait_until
 
 __all__ = [
-    "BenchRun", "CLIENTS", "Cluster", "CommandError", "Json", "NamespaceNetwork", "Node",
-    "Process", "get_binary_path", "measure_disk_bytes", "reserve_port", "wait_until",
+    "BenchRun", "CLIENTS", "Cluster", "CommandError", "Json", "NamespaceNetwork", "Node", "Process",
+    "get_binary_path", "issue_certificates", "measure_disk_bytes", "reserve_port", "run_rpstore",
+    "wait_until",
 ]

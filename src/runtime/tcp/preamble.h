@@ -18,6 +18,7 @@ struct Preamble {
     kTlsRequired = 4,
     kTlsUnsupported = 5,
     kNoSuchLoop = 6,
+    kNoFreeDescriptors = 7,
   };
   static constexpr std::array<char, 5> kMagic = {'R', 'P', 'S', 'T', '1'};
 

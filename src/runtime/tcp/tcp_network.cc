@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 #include <unistd.h>
 #include <boost/asio/post.hpp>
 #include <boost/asio/read.hpp>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/error.h"
@@ -39,6 +41,15 @@ class TcpConnection final : public Connection {
  private:
   std::shared_ptr<TcpStream> stream_;
 };
+
+// The kernel allocates the lowest free descriptor. Keeping accepted sockets out of the highest ones
+// therefore leaves those for files and outbound connections, however many clients connect.
+bool IsReservedDescriptor(int descriptor) {
+  constexpr rlim_t kMaxReservedDescriptors = 3072;
+  rlimit limit{};
+  RP_CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  return descriptor + std::min(limit.rlim_cur / 2, kMaxReservedDescriptors) >= limit.rlim_cur;
+}
 
 void RefuseSocket(TcpSocket socket, Preamble::Kind reason) {
   error_code ignored;
@@ -94,6 +105,9 @@ void TcpNetwork::AcceptNext() {
     if (error == boost::asio::error::operation_aborted || !acceptor_.is_open()) return;
     if (error) {
       spdlog::error("cannot accept a connection: {}", error.message());
+    } else if (IsReservedDescriptor(socket.native_handle())) {
+      RefuseSocket(std::move(socket), Preamble::Kind::kNoFreeDescriptors);
+      return AcceptNext();
     } else {
       ReadPreamble(std::move(socket));
       if (sockets_awaiting_preamble_ < kMaxSocketsAwaitingPreamble) return AcceptNext();

@@ -183,6 +183,9 @@ Status TcpStream::ConsumePreamble(std::string_view& bytes) {
   if (has_kind(Preamble::Kind::kTlsUnsupported)) {
     return {StatusCode::kPermissionDenied, "the server does not use TLS"};
   }
+  if (has_kind(Preamble::Kind::kNoFreeDescriptors)) {
+    return {StatusCode::kUnavailable, "the server is at its limit of open files"};
+  }
   return {StatusCode::kUnavailable, has_kind(Preamble::Kind::kNoSuchLoop)
                                         ? "the server has no such event loop"
                                         : "the peer is not an rpstore server"};

@@ -47,8 +47,9 @@ ClusterSurvey AssembleSurvey(const Membership& membership,
   for (auto& [id, group] : survey.groups) {
     RankReplicas(group);
     for (Peer& member : group.route.members) {
-      const auto node = survey.nodes.find(member.id);
-      if (node != survey.nodes.end()) member = node->second.peer;
+      // Gossip may have forgotten a lost voter, which an operator must still be able to name.
+      const NodeInfo forgotten{.peer = member, .host = HostId{ToInteger(member.id)}, .up = false};
+      member = survey.nodes.emplace(member.id, forgotten).first->second.peer;
     }
   }
   std::erase_if(survey.groups, [&](const auto& entry) {

@@ -1,0 +1,59 @@
+"""The procedures of docs/operations.md, on real processes."""
+
+import json
+from collections.abc import Callable
+
+from harness import Cluster
+
+SCATTER_OPTIONS = ["--bucket-capacity", "64KiB", "--placement", "scatter"]
+
+
+def test_rolling_restart_and_removal_fail_no_request(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(4, init_options=SCATTER_OPTIONS)
+    preload = cluster.start_bench("--preload", 5000, "--duration", "0s")
+    preload.wait_for_report()
+    load = cluster.start_bench("--resume", preload.report_path, "--warmup", "0s", "--read-back",
+                               "--duration", "20s", "--insert-rate", 300, "--scan-rate", 30)
+    for node in cluster.nodes:
+        cluster.run_command("node", "safe-to-stop", node.address, "--timeout", "2m")
+        node.stop()
+        node.start()
+    cluster.wait_until_healthy()
+    cluster.run_command("node", "remove", cluster.nodes[0].address)
+    cluster.nodes[0].stop()
+
+    measurements = load.wait_for_report()["measurements"]
+    assert measurements["error_examples"] == {}
+    assert measurements["counters"]["acknowledged_inserts"] > 0
+    assert cluster.get_status()["nodes_down"] == 0
+    cluster.run_command("verify")
+
+
+def test_lost_quorum_is_recovered_only_on_request(cluster: Cluster) -> None:
+    cluster.run_command("put", "key", "value")
+    cluster.run_command("verify")  # All three replicas now have the record.
+    addresses = [node.address for node in cluster.nodes[:2]]
+    for node in cluster.nodes[:2]:
+        node.kill()
+    for node in cluster.nodes[:2]:
+        node.wipe_disk()
+        node.start()
+    assert cluster.run_command("get", "key", check=False).returncode == 3
+    assert '["", end) waits for node' in cluster.run_command("status").stdout
+
+    refusal = cluster.run_command("node", "remove", "--dead", *addresses, check=False)
+    assert refusal.returncode == 2 and "--accept-data-loss" in refusal.stderr
+    removal = cluster.run_command("node", "remove", "--dead", "--accept-data-loss", *addresses)
+    assert '["", end)' in removal.stdout
+    cluster.wait_until_healthy()
+    assert cluster.run_command("get", "key").stdout.strip() == "value"
+
+
+def test_bucket_listing_escapes_binary_keys(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(init_options=["--bucket-capacity", "4KiB"])
+    for index in range(10):
+        cluster.run_command("put", f"\udcff\x1b{index}", "v" * 1000)
+    assert "\\xff\\x1b" in cluster.run_command("buckets").stdout
+    buckets = json.loads(cluster.run_command("buckets", "--json").stdout)
+    assert buckets[0]["high_base64"] == buckets[1]["low_base64"]
+    assert (buckets[0]["low"], buckets[-1]["high"]) == ("", None)

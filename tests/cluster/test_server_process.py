@@ -1,0 +1,123 @@
+"""`rpstore server`: options, the configuration file, event loops, signals and bad connections."""
+
+import socket
+import struct
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, Node, run_rpstore, wait_until
+
+PLAIN_PREAMBLE = b"RPST1\x01\x00\x00"
+NO_FREE_DESCRIPTORS_PREAMBLE = b"RPST1\x07\x00\x00"
+
+
+def run_failing_server(data_directory: Path, *options: object, exit_status: int = 2) -> str:
+    result = run_rpstore("server", "--data-dir", data_directory, *options)
+    assert result.returncode == exit_status, result.stderr
+    return result.stderr
+
+
+def open_socket(node: Node) -> socket.socket:
+    host, port = node.address.split(":")
+    return socket.create_connection((host, int(port)), timeout=60)
+
+
+@pytest.mark.parametrize("options, expected_message", [
+    (["--listen", "0.0.0.0:7400"], "give --tls-dir, or --insecure"),
+    (["--listen", "0.0.0.0:7400", "--insecure"], "give --advertise"),
+    (["--http", "0.0.0.0:8400", "--join", "malformed"], "--http 0.0.0.0:8400 is reachable"),
+    (["--listen", "127.0.0.1:99999"], "port from 1 to 65535"),
+    (["--join", "depot"], '--join: address "depot"'),
+    (["--threads", "0"], "the limit is 1 to 64"),
+    (["--memory-limit", "1MiB"], "the minimum is 32MiB"),
+])
+def test_bad_option_is_refused_before_any_write(tmp_path: Path, options: list[str],
+                                                expected_message: str) -> None:
+    assert expected_message in run_failing_server(tmp_path / "data", *options)
+    assert not (tmp_path / "data").exists()
+
+
+@pytest.mark.parametrize("line, expected_message", [
+    ("thread = 2", "rpstore.toml:2: thread: unknown key"),
+    ('threads = "two"', "rpstore.toml:2: threads: expected an integer"),
+    ('join = "127.0.0.1:7400"', "expected an array of strings"),
+    ("listen = ", "rpstore.toml:2: "),
+])
+def test_configuration_error_names_its_line(tmp_path: Path, line: str,
+                                            expected_message: str) -> None:
+    config_path = tmp_path / "rpstore.toml"
+    config_path.write_text(f'zone = "north"\n{line}\n')
+    assert expected_message in run_failing_server(tmp_path / "data", "--config", config_path)
+
+
+def test_flags_override_the_configuration_file(cluster: Cluster, tmp_path: Path) -> None:
+    config_path = tmp_path / "rpstore.toml"
+    config_path.write_text('zone = "north"\nthreads = 2\nmemory-limit = "256MiB"\n')
+    node = cluster.add_node("--config", config_path, "--zone", "south")
+
+    def list_reported_settings() -> list[tuple[str, int]]:
+        return [(entry["zone"], entry["threads"]) for entry in cluster.get_status()["nodes"]
+                if entry["address"] == node.address]
+
+    wait_until(lambda: list_reported_settings() == [("south", 2)], "the node reports its settings")
+
+
+def test_directory_and_port_in_use_are_refused(cluster: Cluster, tmp_path: Path) -> None:
+    node = cluster.nodes[0]
+    options = ["--listen", node.address, "--runtime-dir", node.runtime_directory]
+    assert "locked by another process" in run_failing_server(node.data_directory, *options,
+                                                             exit_status=3)
+    assert "already in use" in run_failing_server(tmp_path / "data", *options, exit_status=3)
+
+
+def test_no_group_has_two_replicas_in_one_process(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(server_options=["--threads", 3],
+                            init_options=["--bucket-capacity", "16KiB", "--placement", "scatter"])
+    wait_until(lambda: cluster.get_status()["groups"] >= 18, "every event loop has founded groups")
+    load = cluster.start_bench("--preload", 5000, "--duration", "0s")
+    load.wait_for_report()
+    status = cluster.get_status()
+    assert [node["threads"] for node in status["nodes"]] == [3, 3, 3]
+    for group in status["group_details"]:
+        assert len({address.partition("/")[0] for address in group["replicas"]}) == 3
+
+    cluster.nodes[0].kill()
+    assert cluster.get_status()["nodes_down"] == 1
+    assert len(cluster.run_command("scan", "--format", "jsonl").stdout.splitlines()) == 5000
+    assert "would abandon the replicas" in run_failing_server(cluster.nodes[0].data_directory,
+                                                              "--threads", 2)
+    cluster.nodes[0].start()
+    cluster.wait_until_healthy()
+    cluster.run_command("verify")
+
+
+def test_malformed_input_closes_only_its_connection(cluster: Cluster) -> None:
+    node = cluster.nodes[0]
+    expected_log_messages = {
+        b"GET / HTTP/1.1\r\n\r\n": "does not use the rpstore protocol",
+        PLAIN_PREAMBLE + b"\xff" * 4: "exceeds the limit of 33554432",
+        PLAIN_PREAMBLE + struct.pack("<I", 3) + b"abc": "shorter than its header",
+        PLAIN_PREAMBLE + struct.pack("<I", 40) + b"\x01" * 40: "fails its checksum",
+        PLAIN_PREAMBLE + struct.pack("<I", 40) + b"\x09" * 40: "wire version 9",
+    }
+    for payload, expected_message in expected_log_messages.items():
+        with open_socket(node) as connection, suppress(ConnectionResetError):
+            connection.sendall(payload)
+            connection.makefile("rb").read()
+        assert expected_message in node.get_process().read_log()
+    cluster.run_command("put", "key", "value", "--seeds", node.address)
+
+
+def test_connections_cannot_take_the_descriptors_that_files_need(cluster: Cluster) -> None:
+    node = cluster.nodes[0]
+    node.command = ["prlimit", "--nofile=256", *node.command]
+    node.restart()
+    cluster.wait_until_healthy()
+    with ExitStack() as stack:
+        connections = [stack.enter_context(open_socket(node)) for _ in range(300)]
+        assert connections[-1].recv(8) == NO_FREE_DESCRIPTORS_PREAMBLE
+        assert len(list(Path(f"/proc/{node.get_process().pid}/fd").iterdir())) < 200
+    cluster.run_command("put", "key", "value", "--seeds", node.address)
