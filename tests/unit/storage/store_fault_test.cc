@@ -63,15 +63,6 @@ TEST_F(CorruptMiddleBlockTest, HandoffTargetRefusesTheBlocksAndKeepsItsRecords) 
   EXPECT_EQ(target.ScanRange().value(), records);
 }
 
-TEST_F(CorruptMiddleBlockTest, SnapshotFileFailsVerificationUntilRestored) {
-  SimulatedMachine& machine = harness_.machine();
-  const std::string path = machine.disk().ListFiles(".seg").at(0);
-  FileSystem& file_system = machine.runtime().file_system();
-  EXPECT_EQ(storage::VerifySegmentFile(file_system, path).code(), StatusCode::kCorruption);
-  machine.disk().FlipBit(path, harness_.store().GetDiskBytes() / 2);
-  EXPECT_TRUE(storage::VerifySegmentFile(file_system, path).ok());
-}
-
 TEST_F(CorruptMiddleBlockTest, RequestedScrubReportsAtOnce) {
   harness_.store().ScrubRange(KeyRange::ForKey(damaged_key_));
   EXPECT_TRUE(WaitForReport());
@@ -79,6 +70,18 @@ TEST_F(CorruptMiddleBlockTest, RequestedScrubReportsAtOnce) {
 
 TEST_F(CorruptMiddleBlockTest, PeriodicScrubReportsWithoutAnyRead) {
   EXPECT_TRUE(WaitForReport(2 * StorageOptions().scrub_interval));
+}
+
+TEST(StoreFaultTest, SnapshotFilePassesVerificationUntilABitFlips) {
+  StoreHarness harness;
+  harness.PutRecords(0, 50000);
+  ASSERT_TRUE(harness.CreateAndCommitCheckpoint().ok());
+  SimulatedMachine& machine = harness.machine();
+  const std::string path = machine.disk().ListFiles(".seg").at(0);
+  FileSystem& file_system = machine.runtime().file_system();
+  EXPECT_TRUE(storage::VerifySegmentFile(file_system, path).ok());
+  machine.disk().FlipBit(path, harness.store().GetDiskBytes() / 2);
+  EXPECT_EQ(storage::VerifySegmentFile(file_system, path).code(), StatusCode::kCorruption);
 }
 
 TEST(StoreFaultTest, CorruptIndexIsAnErrorForEveryKey) {

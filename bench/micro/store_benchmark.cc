@@ -1,0 +1,76 @@
+// The storage engine's CPU time per insert and per scan, summed over all its threads.
+
+#include <ctime>
+
+#include "micro/counters.h"
+#include "micro/store_driver.h"
+
+namespace rpstore::bench {
+namespace {
+
+constexpr std::uint64_t kScanStoreRecords = 5'000'000;
+constexpr std::uint32_t kScannedRoutes = 3;
+// Untimed inserts after this many scans keep the tails changing, as they do in production.
+constexpr std::uint64_t kScansPerInsertBatch = 12;
+
+void MeasureInserts(benchmark::State& state) {
+  StoreDriver driver;
+  const auto record_count = static_cast<double>(state.range(0)) * 1e6;
+  double loop_seconds = 0;
+  while (state.KeepRunning()) {
+    while (driver.inserted_count() < record_count) {
+      const std::vector<Mutation> inserts = driver.GenerateInserts();
+      loop_seconds -= ReadCpuSeconds(CLOCK_THREAD_CPUTIME_ID);
+      driver.InsertRecords(inserts);
+      loop_seconds += ReadCpuSeconds(CLOCK_THREAD_CPUTIME_ID);
+    }
+  }
+  state.counters["loop_ns"] = loop_seconds * 1e9 / record_count;
+  state.counters["worker_ns"] = driver.GetWorkerCpuSeconds() * 1e9 / record_count;
+  state.counters["max_stall_ms"] = driver.max_stall_seconds() * 1e3;
+  state.counters["disk_bytes"] = driver.GetDiskBytes() / record_count;
+  state.counters["write_amplification"] = 1 + driver.GetCounter("storage_compacted_bytes_total") /
+                                                  driver.GetCounter("storage_flushed_bytes_total");
+  state.counters["decoded_percent"] =
+      100 * driver.GetCounter("storage_lookup_blocks_total") / record_count;
+}
+
+void MeasureScans(benchmark::State& state) {
+  static StoreDriver driver;
+  while (driver.inserted_count() < kScanStoreRecords)
+    driver.InsertRecords(driver.GenerateInserts());
+  const std::uint64_t record_count = state.range(0);
+  const bool ends_at_tail = state.range(1) != 0;
+  workload::RandomStream random(1);
+  double cpu_seconds = 0;
+  double encoded_bytes = 0;
+  for (std::uint64_t index = 0; state.KeepRunning(); ++index) {
+    if (ends_at_tail && index % kScansPerInsertBatch == 0) {
+      driver.InsertRecords(driver.GenerateInserts());
+    }
+    if (index % kScansPerInsertBatch == 0) driver.WaitForWorkers();
+    const std::uint64_t age = ends_at_tail ? 0 : 30'000 + random.DrawBelow(10'000);
+    const KeyRange range = driver.FindScanRange(index % kScannedRoutes, record_count, age);
+    cpu_seconds -= ReadCpuSeconds(CLOCK_PROCESS_CPUTIME_ID);
+    encoded_bytes += driver.ReadRange(range);
+    cpu_seconds += ReadCpuSeconds(CLOCK_PROCESS_CPUTIME_ID);
+  }
+  state.counters["scan_us"] = cpu_seconds * 1e6 / state.iterations();
+  state.counters["wire_bytes"] = encoded_bytes / state.iterations();
+}
+
+BENCHMARK(MeasureInserts)
+    ->Name("Insert")
+    ->ArgName("millions")
+    ->Arg(10)
+    ->Arg(50)
+    ->Arg(200)
+    ->Iterations(1);
+BENCHMARK(MeasureScans)
+    ->Name("Scan")
+    ->ArgNames({"records", "tail"})
+    ->ArgsProduct({{1, 100, 5000, 50'000}, {0, 1}})
+    ->Iterations(600);
+
+}  // namespace
+}  // namespace rpstore::bench

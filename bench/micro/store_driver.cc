@@ -1,0 +1,158 @@
+#include "micro/store_driver.h"
+
+#include <unistd.h>
+
+#include <ctime>
+#include <filesystem>
+#include <thread>
+
+#include "base/checksum.h"
+#include "base/error.h"
+#include "micro/sample_records.h"
+
+namespace rpstore::bench {
+namespace {
+
+constexpr std::size_t kStoreCount = 6;
+constexpr std::uint64_t kBucketBytes = std::uint64_t{32} << 20;
+constexpr workload::DatasetTime kBatchInterval = workload::kDatasetSecond / 10;
+
+}  // namespace
+
+double ReadCpuSeconds(int clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return time.tv_sec + time.tv_nsec * 1e-9;
+}
+
+StoreDriver::StoreDriver()
+    : directory_(std::filesystem::temp_directory_path() /
+                 fmt::format("rpstore-microbench-{}", getpid())),
+      dataset_(MakeParcelDataset()) {
+  initial_worker_seconds_ = GetWorkerCpuSeconds();
+  while (stores_.size() < kStoreCount) {
+    const std::string path = fmt::format("{}/{}", directory_, stores_.size());
+    std::filesystem::create_directories(path);
+    bool done = false;
+    engine_->OpenStore(path, "", nullptr, [&](Result<OpenedStore> opened) {
+      stores_.push_back(std::move(opened.value().store));
+      done = true;
+    });
+    RunLoopUntil(done);
+    buckets_.emplace_back(stores_.back().get(), KeyRange::All());
+  }
+}
+
+StoreDriver::~StoreDriver() {
+  stores_.clear();
+  engine_.reset();
+  loop_.reset();
+  std::filesystem::remove_all(directory_);
+}
+
+std::vector<Mutation> StoreDriver::GenerateInserts() {
+  std::vector<Mutation> inserts;
+  for (const workload::Arrival& arrival : arrivals_.TakeArrivals(time_ += kBatchInterval)) {
+    const auto id = workload::RecordId::Unpack(arrival.packed_id);
+    inserts.push_back(formatter_.MakeInsert(dataset_.GetRecord(id)));
+  }
+  return inserts;
+}
+
+void StoreDriver::InsertRecords(const std::vector<Mutation>& inserts) {
+  for (const Mutation& insert : inserts) {
+    RecordStore& store = FindStore(insert.key);
+    if (store.FindCached(insert.key).state == Lookup::State::kNotCached) {
+      bool done = false;
+      store.LoadKey(insert.key, [&](const Status& status) { RP_CHECK(done = status.ok()); });
+      RunLoopUntil(done);
+    }
+    store.Put(insert.key, insert.value);
+  }
+  inserted_count_ += inserts.size();
+  SplitFullBuckets();
+  for (RunLoopUntil(true); engine_->IsOverloaded(); RunLoopUntil(true)) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+}
+
+KeyRange StoreDriver::FindScanRange(std::uint32_t route, std::uint64_t record_count,
+                                    std::uint64_t age) {
+  const std::uint64_t end = dataset_.CountProduced(route, time_ - workload::kMaxUploadDelay) - age;
+  const ScanOptions scan =
+      formatter_.MakeScan({route, dataset_.GetProductionTime({route, end - record_count}),
+                           dataset_.GetProductionTime({route, end})});
+  return {scan.from, scan.to.value()};
+}
+
+std::uint64_t StoreDriver::ReadRange(const KeyRange& range) {
+  std::uint64_t encoded_bytes = 0;
+  for (KeyRange remaining = range; !remaining.empty();) {
+    bool done = false;
+    FindStore(range.low).PinRange(remaining)->Read(remaining, {}, [&](Result<ReadResult> result) {
+      for (const BlockRun& run : result.value().runs) {
+        for (const Slice& block : run.blocks) encoded_bytes += block.size();
+      }
+      remaining.low = result->covered.high;
+      done = true;
+    });
+    if (!done) RunLoopUntil(done);
+  }
+  return encoded_bytes;
+}
+
+void StoreDriver::WaitForWorkers() {
+  constexpr double kIdleSeconds = 20e-6;
+  for (double previous = -1; GetWorkerCpuSeconds() - previous > kIdleSeconds;) {
+    previous = GetWorkerCpuSeconds();
+    RunLoopUntil(true);
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+}
+
+double StoreDriver::GetWorkerCpuSeconds() const {
+  return ReadCpuSeconds(CLOCK_PROCESS_CPUTIME_ID) - ReadCpuSeconds(CLOCK_THREAD_CPUTIME_ID) -
+         initial_worker_seconds_;
+}
+
+double StoreDriver::GetCounter(const std::string& name) {
+  return metrics_.GetCounter(name, "").Value();
+}
+
+std::uint64_t StoreDriver::GetDiskBytes() const {
+  std::uint64_t disk_bytes = 0;
+  for (const auto& store : stores_) disk_bytes += store->GetDiskBytes();
+  return disk_bytes;
+}
+
+RecordStore& StoreDriver::FindStore(std::string_view key) {
+  return *stores_[ComputeChecksum(key.substr(0, key.find('/'))) % kStoreCount];
+}
+
+void StoreDriver::SplitFullBuckets() {
+  for (std::size_t index = 0; index < buckets_.size(); ++index) {
+    RecordStore* const store = buckets_[index].first;
+    if (store->EstimateBytes(buckets_[index].second) <= kBucketBytes) continue;
+    bool done = false;
+    store->FindMedian(KeyRange(buckets_[index].second), [&](std::optional<std::string> median) {
+      store->AddBoundary(median.value());
+      buckets_.emplace_back(store,
+                            KeyRange{*median, std::exchange(buckets_[index].second.high, *median)});
+      done = true;
+    });
+    RunLoopUntil(done);
+  }
+}
+
+void StoreDriver::RunLoopUntil(const bool& done) {
+  do {
+    const double start = ReadCpuSeconds(CLOCK_THREAD_CPUTIME_ID);
+    loop_->Stop();
+    loop_->Run();
+    max_stall_seconds_ =
+        std::max(max_stall_seconds_, ReadCpuSeconds(CLOCK_THREAD_CPUTIME_ID) - start);
+    if (!done) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  } while (!done);
+}
+
+}  // namespace rpstore::bench

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "runtime/event_loop.h"
+#include "storage/record_store.h"
+#include "workload/parcel/arrival_schedule.h"
+#include "workload/parcel/record_formatter.h"
+
+namespace rpstore::bench {
+
+// One node's storage engine with default options, on a real disk under $TMPDIR. It is used as the
+// buckets use it, without Raft or a network. The calling thread acts as the event loop.
+class StoreDriver {
+ public:
+  StoreDriver();
+  ~StoreDriver();
+
+  // Returns the next records of the dataset, in order of arrival.
+  std::vector<Mutation> GenerateInserts();
+  // Checks for and writes each record, splits full buckets, and lets background jobs complete.
+  void InsertRecords(const std::vector<Mutation>& inserts);
+  // Returns the range of the `record_count` records of `route` that end `age` before the latest.
+  KeyRange FindScanRange(std::uint32_t route, std::uint64_t record_count, std::uint64_t age);
+  // Pins and reads all of `range`, and returns the size of the encoded result.
+  std::uint64_t ReadRange(const KeyRange& range);
+
+  // Returns once the worker threads are idle.
+  void WaitForWorkers();
+
+  double GetWorkerCpuSeconds() const;
+  double GetCounter(const std::string& name);
+  std::uint64_t GetDiskBytes() const;
+  std::uint64_t inserted_count() const { return inserted_count_; }
+  // The longest that flushes, compactions and splits have occupied the event loop at a time.
+  double max_stall_seconds() const { return max_stall_seconds_; }
+
+ private:
+  RecordStore& FindStore(std::string_view key);
+  void SplitFullBuckets();
+  void RunLoopUntil(const bool& done);
+
+  const std::string directory_;
+  const workload::Dataset dataset_;
+  workload::RecordFormatter formatter_{dataset_};
+  workload::ArrivalSchedule arrivals_{dataset_, /*writer_count=*/1, {}, /*start_time=*/0};
+  workload::DatasetTime time_ = 0;
+  std::unique_ptr<EventLoop> loop_ = EventLoop::Create({}).value();
+  Metrics metrics_;
+  std::unique_ptr<StorageEngine> engine_ = StorageEngine::Create(*loop_, metrics_, {});
+  std::vector<std::unique_ptr<RecordStore>> stores_;
+  std::vector<std::pair<RecordStore*, KeyRange>> buckets_;
+  std::uint64_t inserted_count_ = 0;
+  double initial_worker_seconds_ = 0;
+  double max_stall_seconds_ = 0;
+};
+
+// `clock` is CLOCK_THREAD_CPUTIME_ID or CLOCK_PROCESS_CPUTIME_ID.
+double ReadCpuSeconds(int clock);
+
+}  // namespace rpstore::bench
