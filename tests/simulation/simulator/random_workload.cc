@@ -1,7 +1,6 @@
 #include "simulation/simulator/random_workload.h"
 
 #include <algorithm>
-#include <set>
 
 namespace rpstore {
 namespace {
@@ -10,6 +9,9 @@ using namespace std::chrono_literals;
 
 // Operations arrive in bursts, so that they race with each other even at a low mean rate.
 constexpr std::size_t kMeanBurstSize = 3;
+// Checking a key takes time exponential in its number of concurrent writes.
+constexpr int kMaxUnresolvedWritesPerKey = 5;
+constexpr int kMaxUnresolvedEraseRanges = 3;
 
 }  // namespace
 
@@ -88,26 +90,43 @@ ScanOptions RandomWorkload::DrawScanOptions() {
   return options;
 }
 
-void RandomWorkload::IssueWrite(SimClient& client) {
-  const Mutation mutation = DrawMutation();
-  // A stale replica is most likely to show just after an acknowledgment.
-  client.StartWrite({mutation}, [this, key = mutation.key](const std::vector<Status>&) {
-    if (random_.DrawBoolean(0.7)) return;
-    cluster_.world().ScheduleAction(
-        1us, [this, key] { DrawClient().StartGet(key, [](const auto&) {}); });
+void RandomWorkload::StartWrite(SimClient& client, std::size_t mutation_count) {
+  std::vector<Mutation> mutations;
+  for (; mutation_count > 0; --mutation_count) {
+    Mutation mutation = DrawMutation();
+    int& unresolved_count = unresolved_write_counts_[mutation.key];
+    if (unresolved_count == kMaxUnresolvedWritesPerKey) continue;
+    ++unresolved_count;
+    mutations.push_back(std::move(mutation));
+  }
+  client.StartWrite(mutations, [this, mutations](const std::vector<Status>& statuses) {
+    for (std::size_t index = 0; index < mutations.size(); ++index) {
+      if (statuses.at(index).code() != StatusCode::kOutcomeUnknown) {
+        --unresolved_write_counts_[mutations[index].key];
+      }
+    }
+    if (mutations.empty() || random_.DrawBoolean(0.7)) return;
+    // A stale replica is most likely to show just after an acknowledgment.
+    cluster_.world().ScheduleAction(1us, [this, key = mutations.front().key] {
+      DrawClient().StartGet(key, [](const auto&) {});
+    });
   });
 }
 
+void RandomWorkload::IssueWrite(SimClient& client) { StartWrite(client, 1); }
+
 void RandomWorkload::IssueBatch(SimClient& client) {
-  std::vector<Mutation> mutations(2 + random_.DrawIndex(20));
-  for (Mutation& mutation : mutations) mutation = DrawMutation();
-  client.StartWrite(std::move(mutations), [](const auto&) {});
+  StartWrite(client, 2 + random_.DrawIndex(20));
 }
 
 void RandomWorkload::IssueEraseRange(SimClient& client) {
+  if (unresolved_erase_range_count_ == kMaxUnresolvedEraseRanges) return;
+  ++unresolved_erase_range_count_;
   KeyRange range{keys_.DrawBound(), keys_.DrawBound()};
   if (range.empty()) range.low.swap(range.high);
-  client.StartEraseRange(std::move(range), [](const auto&) {});
+  client.StartEraseRange(std::move(range), [this](const Status& status) {
+    if (status.code() != StatusCode::kOutcomeUnknown) --unresolved_erase_range_count_;
+  });
 }
 
 void RandomWorkload::IssueGet(SimClient& client) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <random>
 #include <vector>
 
@@ -24,6 +25,7 @@ class RandomWorkload {
   SimClient& DrawClient();
   Mutation DrawMutation();
   ScanOptions DrawScanOptions();
+  void StartWrite(SimClient& client, std::size_t mutation_count);
 
   void IssueWrite(SimClient& client);
   void IssueBatch(SimClient& client);
@@ -42,6 +44,9 @@ class RandomWorkload {
   std::size_t max_value_bytes_;
   double overwrite_probability_;
   std::uint64_t value_count_ = 0;
+  // Writes that are pending or ended with an unknown outcome.
+  std::map<std::string, int> unresolved_write_counts_;
+  int unresolved_erase_range_count_ = 0;
   Duration mean_gap_{};
   TimePoint end_time_;
 };

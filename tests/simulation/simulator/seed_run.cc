@@ -74,7 +74,7 @@ SeedResult RunSeed(std::uint64_t seed) {
   FaultInjector faults(cluster, random.engine()());
   const Duration calm_duration = random.DrawDuration(10ms, 5s);
   const Duration fault_duration = random.DrawDuration(5s, 40s);
-  workload.Start(calm_duration + fault_duration + 1s, random.DrawOneOf({500, 1500, 3000}));
+  workload.Start(calm_duration + fault_duration + 1s, random.DrawOneOf({400, 400, 1000, 2500}));
   cluster.world().RunFor(calm_duration);
   faults.Start();
   cluster.world().RunFor(fault_duration);
