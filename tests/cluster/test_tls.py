@@ -1,7 +1,9 @@
 """Mutual TLS and roles, with certificates from `rpstore cert`."""
 
+import itertools
+import shutil
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -59,3 +61,24 @@ def test_certificates_pass_strict_validation(certificates: dict[str, Path]) -> N
     subprocess.run(["openssl", "verify", "-x509_strict", "-purpose", "sslserver",
                     "-verify_ip", "127.0.0.1", "-CAfile", directory / "ca.crt",
                     directory / "tls.crt"], check=True)
+
+
+def test_authority_is_replaced_by_rolling_restarts(start_cluster: Callable[..., Cluster],
+                                                   tmp_path: Path) -> None:
+    current, replacement = issue_certificates(tmp_path / "a"), issue_certificates(tmp_path / "b")
+    revoked_directory = current.pop("writer")
+    cluster = start_cluster(server_options=["--tls-dir", current["node"]],
+                            client_options=["--tls-dir", current["admin"]])
+    both_authorities = "".join((directories["node"] / "ca.crt").read_text()
+                               for directories in (current, replacement))
+    for directory in [*current.values(), revoked_directory]:
+        (directory / "ca.crt").write_text(both_authorities)
+    for replaced_files in ["", "tls.crt tls.key", "ca.crt"]:
+        for role, name in itertools.product(current, replaced_files.split()):
+            shutil.copy(replacement[role] / name, current[role])
+        for node in cluster.nodes:
+            cluster.run_command("node", "safe-to-stop", node.address, "--timeout", "2m")
+            node.restart()
+        cluster.run_command("put", "key", "value")
+    result = run_rpstore("get", "key", "--seeds", cluster.seeds, "--tls-dir", revoked_directory)
+    assert "permission_denied" in result.stderr
