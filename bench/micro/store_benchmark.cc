@@ -8,7 +8,7 @@
 namespace rpstore::bench {
 namespace {
 
-constexpr std::uint64_t kScanStoreRecords = 5'000'000;
+constexpr std::uint64_t kScanStoreRecords = 10'000'000;
 constexpr std::uint32_t kScannedRoutes = 3;
 // Untimed inserts after this many scans keep the tails changing, as they do in production.
 constexpr std::uint64_t kScansPerInsertBatch = 12;

@@ -11,7 +11,7 @@ namespace rpstore::storage {
 namespace {
 
 // The encoded input of one output table: about kTableRawBytes at a typical compression ratio.
-constexpr std::uint64_t kWindowBytes = kTableRawBytes * 2 / 5;
+constexpr std::uint64_t kWindowBytes = kTableRawBytes / kTypicalCompressionRatio;
 
 // An input block that is large enough to keep, and its decoded entries.
 struct ReusableBlock {

@@ -25,7 +25,8 @@ KeyRange FindLookaheadRange(std::span<const TableRef* const> tables, const KeyRa
   std::vector<Extent> extents;
   for (const TableRef* table : tables) {
     if (!range.Covers(table->clip)) continue;
-    extents.push_back({table->clip.low, table->clip.high, table->raw_bytes / 2,
+    extents.push_back({table->clip.low, table->clip.high,
+                       table->raw_bytes / kTypicalCompressionRatio,
                        table->ScaleToClip(table->table->stats.entry_count)});
   }
   options.max_bytes = std::min(options.max_bytes, kMaxLookaheadBytes) * kLookaheadFactor;

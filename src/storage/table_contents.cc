@@ -35,7 +35,7 @@ BlockInfo TableContents::GetBlock(std::size_t index) const {
           .last_key = leaf.records.back()->key(),
           .entry_count = static_cast<std::uint32_t>(leaf.records.size()),
           .raw_bytes = static_cast<std::uint32_t>(leaf.raw_bytes),
-          .encoded_bytes = static_cast<std::uint32_t>(leaf.raw_bytes / 2)};
+          .encoded_bytes = static_cast<std::uint32_t>(leaf.raw_bytes / kTypicalCompressionRatio)};
 }
 
 std::size_t TableContents::FindBlock(std::string_view key) const {

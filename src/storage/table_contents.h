@@ -13,7 +13,9 @@ namespace rpstore::storage {
 // Tables are cut at about this size, which is the granularity of index caching and of reuse by
 // reference in compaction.
 inline constexpr std::uint64_t kTableRawBytes = std::uint64_t{4} << 20;
-inline constexpr BlockCodec kStoredCodec = BlockCodec::kLz4;
+inline constexpr BlockCodec kStoredCodec = BlockCodec::kColumns;
+// Converts between raw and encoded sizes where only one is known. It affects no result.
+inline constexpr std::uint64_t kTypicalCompressionRatio = 4;
 
 // A table in a segment file: `data_bytes` of blocks, followed by `index_bytes` of index.
 struct TableLocation {
