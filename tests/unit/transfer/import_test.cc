@@ -125,11 +125,18 @@ TEST(JsonImportTest, ObjectIsStoredVerbatimUnderACodecKey) {
               ElementsAre(Pair("R1/2027-01-08T06:00:00.000000Z/7", line)));
 }
 
+TEST(JsonImportTest, NumbersKeepTheirDigits) {
+  const std::string value = R"({"a":[1.50,-0,1e999,{},[],"\",",null],"b":{"c":true}})";
+  EXPECT_THAT(
+      PreviewText(R"({"key":9400111899223197428490,"value":)" + value + "}", kJsonLines).records,
+      ElementsAre(Pair("9400111899223197428490", value)));
+}
+
 TEST(JsonImportTest, ErrorsNameTheLine) {
   const std::string nested = std::string(100'000, '[') + std::string(100'000, ']');
   for (const std::string& bad_line :
        {"{"s, "[1]"s, "key,value"s, R"({"key":"b"})"s, R"({"key":null,"value":""})"s,
-        R"({"key_base64":"*","value":""})"s, R"({"key":"b","value":1e999})"s,
+        R"({"key_base64":"*","value":""})"s, R"({"key":"b","value":1},)"s,
         R"({"value":)" + nested + R"(,"key":"b"})"}) {
     EXPECT_THAT(PreviewText("{\"key\":\"a\",\"value\":\"1\"}\n" + bad_line, kJsonLines).error,
                 testing::StartsWith("line 2: "))

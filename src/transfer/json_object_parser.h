@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "rpstore/status.h"
+
+namespace rpstore {
+
+struct JsonMember {
+  enum class Type : std::uint8_t { kString, kNumber, kOther };
+
+  std::string name;
+  Type type = Type::kOther;
+  std::string text;  // The content of a string, and JSON text for the other types.
+};
+
+// Splits JSON objects into their top-level members. It builds no document, so it reuses its memory
+// and keeps the digits of every number. See journal/import-export.md.
+class JsonObjectParser {
+ public:
+  JsonObjectParser();
+  ~JsonObjectParser();
+
+  // Returns kInvalidArgument unless `text` is exactly one object.
+  Status ParseObject(std::string_view text);
+
+  // These describe the object parsed last. FindMember returns nullptr if there is none.
+  const JsonMember* FindMember(std::string_view name) const;
+  std::size_t GetMemberCount() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace rpstore
