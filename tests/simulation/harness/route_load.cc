@@ -9,8 +9,9 @@ constexpr std::size_t kValueBytes = 60;
 
 }  // namespace
 
-RouteLoad::RouteLoad(SimCluster& cluster, int inserts_per_second, int route_count)
-    : client_(cluster.AddClient()),
+RouteLoad::RouteLoad(SimCluster& cluster, int inserts_per_second, int route_count,
+                     ClientOptions options)
+    : client_(cluster.AddClient(std::move(options))),
       route_distribution_(route_count, 0.5, route_count + 0.5,
                           [](double rank) { return 1 / rank; }),
       timer_(client_.machine().runtime().ScheduleRepeating(

@@ -12,7 +12,8 @@ namespace rpstore {
 // An open-loop stream of inserts at the tails of routes with Zipf popularity, from its own client.
 class RouteLoad {
  public:
-  RouteLoad(SimCluster& cluster, int inserts_per_second, int route_count);
+  RouteLoad(SimCluster& cluster, int inserts_per_second, int route_count,
+            ClientOptions options = {});
 
   // Starts no more inserts, and runs the world until the pending ones have ended.
   void Stop();

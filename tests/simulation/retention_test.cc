@@ -1,0 +1,67 @@
+#include <gtest/gtest.h>
+
+#include "simulation/harness/route_load.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kRetention = 20s;
+
+using ResourceUsage = std::map<std::string, double>;
+
+// Adds the cluster's usage in each second of `period_count` retention periods.
+ResourceUsage AccumulateUsage(SimCluster& cluster, const SimClient& client, int period_count) {
+  ResourceUsage usage;
+  for (int second = 0; second < period_count * (kRetention / 1s); ++second) {
+    cluster.world().RunFor(1s);
+    usage["image_entries"] += client.core().GetStats().image_entries;
+    for (std::size_t index = 0; index < cluster.node_count(); ++index) {
+      usage["disk_bytes"] += cluster.machine(index).disk().GetUsedBytes();
+      for (const auto& family : cluster.node(index)->context().metrics.registry().Collect()) {
+        usage[family.name] += family.metric.at(0).gauge.value;
+      }
+    }
+  }
+  return usage;
+}
+
+// The parameter is the placement policy.
+using RetentionClusterTest = testing::TestWithParam<std::string>;
+
+TEST_P(RetentionClusterTest, UsageLevelsOffOverTwentyPeriodsAndFallsWhenWritesStop) {
+  SimCluster cluster(
+      {.node_count = 4,
+       .settings = {{"bucket-capacity", "4KiB"}, {"placement", GetParam()}, {"retention", "20s"}}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  // A writer never learns of the merges behind it, so its image levels off only at its bound.
+  RouteLoad load(cluster, 100, 5, {.max_image_entries = 200});
+  AccumulateUsage(cluster, load.client(), 5);
+  const ResourceUsage early = AccumulateUsage(cluster, load.client(), 5);
+  AccumulateUsage(cluster, load.client(), 5);
+  const ResourceUsage late = AccumulateUsage(cluster, load.client(), 5);
+  // Anything that grows with the ingested bytes has a ratio of 2.3.
+  for (const char* name : {"rpstore_led_buckets", "rpstore_index_entries",
+                           "rpstore_storage_memtable_bytes", "rpstore_storage_cache_bytes",
+                           "rpstore_deduplication_bytes", "disk_bytes", "image_entries"}) {
+    EXPECT_LT(late.at(name) / early.at(name), 1.3) << name;
+  }
+
+  load.Stop();
+  EXPECT_EQ(load.failed_count(), 0);
+  cluster.world().RunFor(10min);
+  EXPECT_TRUE(load.client().Scan().value().records.empty());
+  for (const Node* node : cluster.ListRunningNodes()) {
+    for (const BucketGroup* group : node->context().buckets.groups()) {
+      EXPECT_EQ(group->GetDiskBytes(), 0);
+      EXPECT_LE(group->GetBucketCount(), 1);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Placement, RetentionClusterTest, testing::Values("balanced", "scatter"),
+                         [](const auto& info) { return info.param; });
+
+}  // namespace
+}  // namespace rpstore

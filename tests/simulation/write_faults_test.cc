@@ -1,0 +1,142 @@
+// Writes of real clients while buckets split and move, nodes crash and disks fill.
+
+#include <gtest/gtest.h>
+
+#include "protocol/frame.h"
+#include "simulation/harness/route_load.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+class WriteFaultTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster_.Initialize().ok());
+    world_.RunFor(10s);
+  }
+
+  // Returns the number of acknowledged inserts.
+  std::size_t RunLoad(Duration duration) {
+    RouteLoad load(cluster_, 1000, 5);
+    world_.RunFor(duration);
+    load.Stop();
+    EXPECT_EQ(load.failed_count(), 0);
+    return load.acknowledged_count();
+  }
+
+  std::size_t CountRecords() { return cluster_.AddClient().Scan().value().records.size(); }
+
+  void TearDown() override {
+    EXPECT_EQ(cluster_.WaitUntilFullyReplicated().ToString(), "ok");
+    EXPECT_EQ(cluster_.CheckReplicasAgree().ToString(), "ok");
+    EXPECT_TRUE(cluster_.CheckHistory().ok());
+  }
+
+  SimCluster cluster_{
+      {.node_count = 5, .settings = {{"bucket-capacity", "4KiB"}, {"placement", "scatter"}}}};
+  SimulatedWorld& world_ = cluster_.world();
+};
+
+TEST_F(WriteFaultTest, RetryAfterALostAcknowledgmentAndAMoveDoesNotRestoreTheOldValue) {
+  SimClient& retrying_client = cluster_.AddClient({.timeout = 60s});
+  world_.network().SetFrameFilter([&](SimulatedMachine&, SimulatedMachine& to, const Slice& frame) {
+    if (&to != &retrying_client.machine() || DecodeFrame(frame)->header.kind != FrameKind::kReply) {
+      return FrameFault{};
+    }
+    world_.network().IsolateMachine(to);
+    world_.network().SetFrameFilter(nullptr);
+    return FrameFault{.drop = true};
+  });
+  std::vector<Status> statuses;
+  retrying_client.StartWrite(
+      {{Mutation::Kind::kInsert, "erased", "old"}, {Mutation::Kind::kPut, "overwritten", "old"}},
+      [&](std::vector<Status> result) { statuses = std::move(result); });
+  world_.RunFor(100ms);
+  SimClient& other_client = cluster_.AddClient();
+  ASSERT_EQ(other_client.Get("erased"), "old");
+
+  const GroupId first_owner = cluster_.FindLeader("erased")->replica().group();
+  RunLoad(2s);
+  for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
+    cluster_.machine(index).CutPower();
+    ASSERT_TRUE(cluster_.StartNode(index).ok());
+  }
+  ASSERT_TRUE(other_client.Erase("erased").ok());
+  ASSERT_TRUE(other_client.Put("overwritten", "new").ok());
+  ASSERT_NE(GroupId{other_client.Locate("erased")->group}, first_owner);
+  ASSERT_TRUE(statuses.empty());
+
+  const std::uint64_t duplicate_count = world_.GetProbeCount("bucket.write_deduplicated");
+  world_.network().HealAllLinks();
+  ASSERT_TRUE(world_.RunUntil([&] { return !statuses.empty(); }));
+  EXPECT_GT(world_.GetProbeCount("bucket.write_deduplicated"), duplicate_count);
+  EXPECT_TRUE(statuses[0].ok() && statuses[1].ok());
+  EXPECT_FALSE(other_client.Get("erased").has_value());
+  EXPECT_EQ(other_client.Get("overwritten"), "new");
+}
+
+TEST_F(WriteFaultTest, ConstantMovesLoseAndDuplicateNoKey) {
+  const std::size_t inserted_count = RunLoad(10s);
+  EXPECT_EQ(CountRecords(), inserted_count);
+  EXPECT_GT(world_.GetProbeCount("handoff.commit_proposed"), 200);
+  EXPECT_GT(world_.GetProbeCount("handoff.delta_sent"), 0);
+  EXPECT_GT(world_.GetProbeCount("handoff.write_held"), 0);
+}
+
+TEST_F(WriteFaultTest, ConstantMovesWithCrashesLoseAndDuplicateNoKey) {
+  RouteLoad load(cluster_, 1000, 5);
+  for (std::size_t round = 0; round < 30; ++round) {
+    const std::size_t node_index = round % cluster_.node_count();
+    cluster_.machine(node_index).Crash();
+    world_.RunFor(300ms);
+    ASSERT_TRUE(cluster_.StartNode(node_index).ok());
+    world_.RunFor(700ms);
+  }
+  load.Stop();
+  EXPECT_EQ(load.failed_count(), 0);
+  EXPECT_EQ(CountRecords(), load.acknowledged_count());
+  EXPECT_GT(world_.GetProbeCount("handoff.undecided_attempt_recovered"), 0);
+}
+
+TEST_F(WriteFaultTest, FullDisksRefuseInsertsButAllowReadsErasureHandoffAndRestart) {
+  const std::size_t inserted_count = RunLoad(5s);
+  // A large file that the nodes do not know of leaves a tenth of each disk free.
+  const auto fill_disk = [&](std::size_t node_index) {
+    SimulatedMachine& machine = cluster_.machine(node_index);
+    const auto file =
+        machine.runtime().file_system().OpenFile("/data/other", OpenMode::kCreateOrTruncate);
+    ASSERT_TRUE(file.value()->Write(0, std::string(9 << 20, 'x')).ok());
+    machine.disk().SetCapacity(machine.disk().GetUsedBytes() * 10 / 9);
+    world_.RunFor(5s);
+  };
+  SimClient& client = cluster_.AddClient();
+  const std::size_t first_full_index = cluster_.FindReplicaNodes("key").at(0);
+  fill_disk(first_full_index);
+  EXPECT_EQ(client.Insert("key", "value").code(), StatusCode::kDiskFull);
+  for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
+    if (index != first_full_index) fill_disk(index);
+  }
+  for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
+    cluster_.machine(index).Crash();
+  }
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  EXPECT_EQ(CountRecords(), inserted_count);
+  EXPECT_EQ(client.Insert("R1", "value").code(), StatusCode::kDiskFull);
+  EXPECT_EQ(client.EraseRange(KeyRange::All()).ToString(), "ok");
+  EXPECT_EQ(CountRecords(), 0);
+
+  // The emptied buckets merge, which takes handoffs between the full groups.
+  const std::uint64_t handoff_count = world_.GetProbeCount("handoff.commit_applied");
+  world_.RunFor(60s);
+  EXPECT_GT(world_.GetProbeCount("handoff.commit_applied"), handoff_count);
+  for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
+    cluster_.machine(index).disk().Remove("/data/other");
+  }
+  world_.RunFor(5s);
+  EXPECT_EQ(client.Insert("key", "value").ToString(), "ok");
+}
+
+}  // namespace
+}  // namespace rpstore
