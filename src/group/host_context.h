@@ -15,7 +15,9 @@ constexpr std::int64_t ToTicks(Duration duration) { return duration / raft::kTic
 struct ReplicationMetrics {
   Metrics& registry;
   prometheus::Counter& elections =
-      registry.GetCounter("elections_total", "Elections won, including leadership transfers.");
+      registry.GetCounter("elections_total", "Elections won in a group that had no leader.");
+  prometheus::Counter& transfers =
+      registry.GetCounter("leadership_transfers_total", "Leaderships handed to this node.");
   prometheus::Counter& checkpoints =
       registry.GetCounter("checkpoints_total", "Group checkpoints written.");
   prometheus::Counter& snapshots_installed =

@@ -133,6 +133,7 @@ void RaftReplica::HandleRaftMessage(raft::Message message) {
       applier_.applied().index < raft_.commit_index()) {
     return context_.runtime.HitProbe("group.append_dropped");  // The leader repeats it.
   }
+  if (message.kind == raft::MessageKind::kTimeoutNow) transfer_term_ = message.term + 1;
   raft_.Step(std::move(message));
   MarkChanged();
 }
@@ -268,7 +269,8 @@ void RaftReplica::PublishRouteChange() {
       std::exchange(published_route_, route);
   if (raft_.IsLeader() && (previous_leader != context_.self() || previous_term != raft_.term())) {
     spdlog::info("leading group {:016x} in term {}", ToInteger(group_), ToInteger(raft_.term()));
-    context_.metrics.elections.Increment();
+    ReplicationMetrics& metrics = context_.metrics;
+    (raft_.term() == transfer_term_ ? metrics.transfers : metrics.elections).Increment();
     context_.runtime.HitProbe("group.leader_elected");
     members_.ResetSilence();
   }

@@ -87,6 +87,7 @@ class RaftReplica final : public Replica {
   bool witness_verified_;
   // The leader, term and committed configuration index of the latest route change.
   std::tuple<NodeId, Term, LogIndex> published_route_;
+  Term transfer_term_{};  // The last term that a leader asked this replica to start.
   Callback<Status> on_founded_;
 
   bool needs_repair_ = false;

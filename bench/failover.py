@@ -1,0 +1,147 @@
+#!/usr/bin/python3
+"""Fails the leader of the busiest route under load, and measures what the clients notice."""
+
+import argparse
+import math
+import re
+import time
+import urllib.request
+from collections import Counter
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from harness import BenchRun, Cluster, Json, Node
+from harness.script import create_run_directory, make_parser
+
+PHASES = ["steady", "kill", "pause", "stop", "rebuild"]
+ROUTE_PREFIX = "R"
+FAULT_SECOND = 5
+OBSERVED_SECONDS = 5
+HISTOGRAM_BUCKET_RATIO = 1.02
+
+
+def parse_options() -> argparse.Namespace:
+    parser = make_parser(__doc__)
+    parser.add_argument("--phases", nargs="+", choices=PHASES, default=PHASES, help="may repeat")
+    parser.add_argument("--nodes", type=int, default=12, help="server processes, one core each")
+    parser.add_argument("--client-cores", type=int, default=16, help="0 disables all pinning")
+    parser.add_argument("--preload", type=int, default=5_000_000, help="records of history")
+    parser.add_argument("--insert-rate", type=int, default=150_000, help="unbatched, per second")
+    parser.add_argument("--scan-rate", type=int, default=1000, help="scans per second")
+    parser.add_argument("--steady-seconds", type=int, default=600, help="time without a fault")
+    return parser.parse_args()
+
+
+def compute_p99_ms(timeline: Sequence[Json], *names: str) -> float:
+    """An error counts as an infinite latency."""
+    counts: Counter[float] = Counter()
+    for histogram in (second[name] for second in timeline for name in names if name in second):
+        counts.update({**dict(histogram["buckets"]), math.inf: histogram["errors"]})
+    remaining_count = 0.99 * counts.total()
+    for index in sorted(counts):
+        remaining_count -= counts[index]
+        if remaining_count <= 0:
+            return float(HISTOGRAM_BUCKET_RATIO**index / 1000)
+    return math.nan
+
+
+class FailoverBenchmark:
+    def __init__(self, cluster: Cluster, options: argparse.Namespace) -> None:
+        self._cluster = cluster
+        self._options = options
+        self._run: BenchRun | None = None
+        self._start_time = 0.0
+
+    def warm_up(self) -> None:
+        """Loads the history, and lets placement spread the load."""
+        self._run = self._cluster.start_bench("--preload", self._options.preload, "--duration",
+                                              "0s", "--route-prefix", ROUTE_PREFIX,
+                                              "--insert-rate", self._options.insert_rate)
+        self._run.wait_for_report()
+        self._start_load(20).wait_for_report()
+
+    def run_phase(self, phase: str) -> None:
+        if phase == "steady":
+            election_count = self._count_elections()
+            run = self._start_load(self._options.steady_seconds)
+            self._print_row(phase, run, self._options.steady_seconds)
+            print(f"  {self._count_elections() - election_count} elections", flush=True)
+        elif phase == "rebuild":
+            self._measure_rebuild()
+        else:
+            inject, recover = {"kill": (Node.kill, Node.start), "stop": (Node.stop, Node.start),
+                               "pause": (Node.pause, Node.resume)}[phase]
+            run = self._start_load(2 * OBSERVED_SECONDS)
+            leader = self._fail_leader(inject)
+            self._sleep_until(FAULT_SECOND + OBSERVED_SECONDS)
+            recover(leader)
+            self._print_row(phase, run, OBSERVED_SECONDS)
+            self._print_row("  return", run, OBSERVED_SECONDS, FAULT_SECOND + OBSERVED_SECONDS)
+        self._cluster.wait_until_healthy()
+
+    def _measure_rebuild(self) -> None:
+        self._cluster.run_command("config", "set", "replace-after", "2s")
+        run = self._start_load(30)
+        leader = self._fail_leader(Node.kill)
+        self._sleep_until(FAULT_SECOND + 2)
+        self._cluster.wait_until_healthy()
+        rebuild_seconds = math.ceil(time.time() - self._start_time) - (FAULT_SECOND + 2)
+        self._print_row("rebuild", run, rebuild_seconds, FAULT_SECOND + 2)
+        print(f"  three replicas after {rebuild_seconds} s", flush=True)
+        self._cluster.run_command("config", "set", "replace-after", "60s")
+        leader.start()
+
+    def _start_load(self, seconds: int) -> BenchRun:
+        assert self._run is not None
+        self._start_time = time.time() + 2
+        self._run = self._cluster.start_bench(
+            "--resume", self._run.report_path, "--start-time", self._start_time,
+            "--warmup", f"{FAULT_SECOND}s", "--duration", f"{seconds}s",
+            "--insert-rate", self._options.insert_rate, "--scan-rate", self._options.scan_rate)
+        return self._run
+
+    def _sleep_until(self, second: float) -> None:
+        time.sleep(max(0.0, self._start_time + second - time.time()))
+
+    def _fail_leader(self, inject: Callable[[Node], None]) -> Node:
+        self._sleep_until(FAULT_SECOND + 0.1)
+        leader = self._cluster.find_replicas(
+            time.strftime(f"{ROUTE_PREFIX}1/%Y-%m-%dT%H:%M:%S", time.gmtime()))[0]
+        inject(leader)
+        return leader
+
+    def _count_elections(self) -> int:
+        count = 0
+        for node in self._cluster.nodes:
+            with urllib.request.urlopen(f"http://{node.http_address}/metrics") as response:
+                values = re.findall(rb"^rpstore_elections_total\S* (\d+)", response.read(), re.M)
+            count += sum(map(int, values))
+        return count
+
+    @staticmethod
+    def _print_row(title: str, run: BenchRun, seconds: int, first: int = FAULT_SECOND) -> None:
+        timeline = run.wait_for_report()["measurements"]["timeline"][first:first + seconds]
+        error_count = sum(second[name]["errors"] for second in timeline
+                          for name in ("insert", "scan_history", "scan_tail") if name in second)
+        stall_ms = max(second["insert"]["max_ms"] for second in timeline if "insert" in second)
+        print(f"{title:9} longest write {stall_ms:4.0f} ms; p99: "
+              f"inserts {compute_p99_ms(timeline, 'insert'):.1f}, "
+              f"history scans {compute_p99_ms(timeline, 'scan_history'):.1f}, "
+              f"all scans {compute_p99_ms(timeline, 'scan_history', 'scan_tail'):.1f} ms; "
+              f"{error_count} failed", flush=True)
+
+
+def run_benchmark(options: argparse.Namespace, directory: Path) -> None:
+    node_cpus = [[index] if options.client_cores else [] for index in range(options.nodes)]
+    with Cluster(directory, options.nodes, http=True, node_cpus=node_cpus,
+                 client_cpus=range(options.nodes, options.nodes + options.client_cores)) as cluster:
+        benchmark = FailoverBenchmark(cluster, options)
+        benchmark.warm_up()
+        for phase in options.phases:
+            benchmark.run_phase(phase)
+
+
+if __name__ == "__main__":
+    parsed_options = parse_options()
+    with create_run_directory(parsed_options.directory) as run_directory:
+        run_benchmark(parsed_options, run_directory)
