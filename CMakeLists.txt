@@ -10,6 +10,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
 option(RPSTORE_TESTS "Define the test and benchmark targets" ON)
 option(RPSTORE_PLANTED_BUGS "Compile the deliberate bugs that validate the simulator" OFF)
+option(RPSTORE_PEERS "Define peer_bench, which needs the client libraries of other databases" OFF)
 set(RPSTORE_SANITIZE "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition)
@@ -43,4 +44,8 @@ if(RPSTORE_TESTS)
   enable_testing()
   add_subdirectory(tests)
   add_subdirectory(bench)
+endif()
+
+if(RPSTORE_PEERS)
+  add_subdirectory(bench/peers)
 endif()

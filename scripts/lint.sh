@@ -16,5 +16,7 @@ list_files '^(?!tests/).*\.pyi?$' "$@" | xargs -r /usr/bin/python3 -m mypy
 
 cmake --preset release --log-level=WARNING >/dev/null
 cmake --build build/release --target rpstore_generated_headers
-list_files '\.cc$' "$@" | xargs -r -n 1 -P "$(nproc)" clang-tidy --quiet -p build/release 2>&1 |
+# bench/peers compiles only with the client libraries of other databases.
+list_files '^(?!bench/peers/).*\.cc$' "$@" |
+  xargs -r -n 1 -P "$(nproc)" clang-tidy --quiet -p build/release 2>&1 |
   { grep -v ' warnings\? generated\.$' || true; }

@@ -1,0 +1,21 @@
+pkg_check_modules(peer_clients REQUIRED IMPORTED_TARGET libpq libmongoc-1.0 grpc++)
+find_program(GRPC_CPP_PLUGIN grpc_cpp_plugin REQUIRED)
+
+add_custom_command(
+  OUTPUT etcd.pb.cc etcd.grpc.pb.cc
+  COMMAND protobuf::protoc --cpp_out=. --grpc_out=. --plugin=protoc-gen-grpc=${GRPC_CPP_PLUGIN}
+          -I ${CMAKE_CURRENT_SOURCE_DIR} etcd.proto
+  DEPENDS etcd.proto)
+
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(peer_bench ${sources} etcd.pb.cc etcd.grpc.pb.cc
+                          ${PROJECT_SOURCE_DIR}/src/cli/bench_flags.cc
+                          ${PROJECT_SOURCE_DIR}/src/cli/command.cc
+                          ${PROJECT_SOURCE_DIR}/src/cli/main.cc)
+target_compile_definitions(peer_bench PRIVATE RPSTORE_VERSION="${PROJECT_VERSION}")
+target_include_directories(peer_bench PRIVATE ${PROJECT_SOURCE_DIR}/bench)
+target_include_directories(peer_bench SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(peer_bench PRIVATE protobuf::libprotobuf rpstore_workload
+                                         PkgConfig::peer_clients)
+# bson_t has an alignment attribute, which is irrelevant to pointers in templates.
+target_compile_options(peer_bench PRIVATE -Wno-ignored-attributes)

@@ -1,0 +1,1 @@
+"""The databases that compare_peers.py measures."""
