@@ -29,6 +29,14 @@ struct GroupCounters {
   std::uint64_t ingested_bytes = 0;
 };
 
+// A handoff from or to a group that the group has not finished yet.
+struct OpenHandoff {
+  GroupId source{};
+  std::uint64_t attempt = 0;
+  KeyRange range;
+  bool prepared = false;  // Set only by the target.
+};
+
 // An owned interval of a read, made of one or more adjacent buckets, pinned after the barrier.
 struct PinnedInterval {
   KeyRange range;
@@ -49,6 +57,7 @@ class BucketGroup {
   virtual std::vector<BucketDescriptor> ListBuckets(const KeyRange& range, std::size_t max_count,
                                                     bool reverse) const = 0;
   virtual std::vector<BucketStats> ListBucketStats(const KeyRange& range) const = 0;
+  virtual std::vector<OpenHandoff> ListOpenHandoffs() const = 0;
   virtual std::size_t GetBucketCount() const = 0;
   // Returns a bounded sample of recently written keys, oldest first. Leader only.
   virtual std::vector<std::string> SampleRecentKeys() const = 0;

@@ -153,6 +153,17 @@ std::vector<BucketStats> BucketStateMachine::ListBucketStats(const KeyRange& ran
   return stats;
 }
 
+std::vector<OpenHandoff> BucketStateMachine::ListOpenHandoffs() const {
+  std::vector<OpenHandoff> handoffs;
+  for (const auto& [attempt, handoff] : state_.outgoing) {
+    handoffs.push_back({state_.group, attempt, handoff.range});
+  }
+  for (const auto& [id, handoff] : state_.incoming) {
+    handoffs.push_back({id.first, id.second, handoff.range, handoff.IsPrepared()});
+  }
+  return handoffs;
+}
+
 std::vector<std::string> BucketStateMachine::SampleRecentKeys() const {
   return leader_ ? leader_->key_sampler().ListKeys() : std::vector<std::string>();
 }

@@ -48,6 +48,7 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   std::vector<BucketDescriptor> ListBuckets(const KeyRange& range, std::size_t max_count,
                                             bool reverse) const override;
   std::vector<BucketStats> ListBucketStats(const KeyRange& range) const override;
+  std::vector<OpenHandoff> ListOpenHandoffs() const override;
   std::size_t GetBucketCount() const override { return state_.buckets.size(); }
   std::vector<std::string> SampleRecentKeys() const override;
   double GetWritesPerSecond() const override;

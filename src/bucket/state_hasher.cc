@@ -22,9 +22,8 @@ StateHasher::StateHasher(Runtime& runtime, const GroupState& state)
       store_(*state.store),
       hash_(state.deduplication.ComputeHash() + state.retention_cutoff_us) {
   for (const OwnedBucket& bucket : state.buckets.GetAll()) {
-    const KeyRange& range = bucket.descriptor.range;
-    hash_ += ToInteger(bucket.descriptor.epoch);
-    hash_ = ComputeChecksum(range.high, ComputeChecksum(range.low, hash_));
+    hash_ =
+        ComputeRangeChecksum(bucket.descriptor.range, hash_ + ToInteger(bucket.descriptor.epoch));
   }
   for (const KeyRange& interval : state.buckets.ListOwnedIntervals(KeyRange::All())) {
     unread_.push_back({interval, store_.PinRange(interval)});

@@ -44,6 +44,7 @@ HandoffDriver::~HandoffDriver() {
 
 void HandoffDriver::StartTransfer() {
   unsent_range_ = GetHandoff().range;
+  checksum_ = ComputeRangeChecksum(unsent_range_);
   snapshot_ = context_.state.store->PinRange(unsent_range_);
   recording_ = !IsBugPlanted("handoff_skips_delta");
   ReadSnapshotChunk();
@@ -177,9 +178,16 @@ void HandoffDriver::DeliverDecision() {
   decision.set_committed(committed);
   decision.set_retention_cutoff_us(context_.state.retention_cutoff_us);
   CallTarget(std::move(command), {}, kCallTimeout, [this](const Status& status) {
+    if (status.code() == StatusCode::kNotFound) return Reclaim();
     status.ok() ? Finish() : RetryLater([this] { DeliverDecision(); });
   });
   host.runtime.HitProbe("handoff.decision_sent");
+}
+
+void HandoffDriver::Reclaim() {
+  wire::BucketCommand command;
+  command.set_reclaim_attempt(attempt_);
+  context_.proposer.Propose(command, ContinueWith(&HandoffDriver::DeliverDecision));
 }
 
 void HandoffDriver::Finish() {

@@ -37,6 +37,7 @@ class HandoffDriver {
   void SendFrozenState();
   void Commit();
   void DeliverDecision();
+  void Reclaim();
   void Finish();
 
   std::string TakeDeltaChunk();

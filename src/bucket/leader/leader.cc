@@ -42,8 +42,9 @@ HandoffDriver& Leader::AddDriver(AttemptNumber attempt, Callback<Status> on_deci
 
 void Leader::ReceiveHandoffCommand(const wire::BucketCommand& command, const Slice& payload,
                                    Callback<Status> done) {
-  if (!command.has_chunk() && !command.has_decision()) {
-    return done({StatusCode::kInvalidArgument, "a handoff request holds a chunk or a decision"});
+  if (!command.has_chunk() && !command.has_decision() && !command.has_adopt() &&
+      !command.has_release()) {
+    return done({StatusCode::kInvalidArgument, "the command is not allowed in a handoff request"});
   }
   if (command.has_chunk() && !payload.empty()) {
     if (context_.host.disk_space.IsFull()) {

@@ -23,7 +23,7 @@ class Leader {
   const KeySampler& key_sampler() const { return key_sampler_; }
 
   void HandOff(const KeyRange& range, const GroupRoute& target, Callback<Status> done);
-  // Logs a chunk or a decision that the source of a handoff has sent.
+  // Logs a chunk or a decision from the source of a handoff, or a repair.
   void ReceiveHandoffCommand(const wire::BucketCommand& command, const Slice& payload,
                              Callback<Status> done);
 

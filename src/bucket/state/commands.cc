@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "bucket/state/repair_commands.h"
 #include "bucket/state/source_commands.h"
 #include "bucket/state/target_commands.h"
+#include "routing/wire_conversion.h"
 
 namespace rpstore::bucket {
 namespace {
@@ -110,6 +112,12 @@ Status ApplyCommand(ApplyContext& context, const wire::BucketCommand& command,
       return ApplyAbort(context, command.abort_attempt());
     case wire::BucketCommand::kFinishAttempt:
       return ApplyFinish(context, command.finish_attempt());
+    case wire::BucketCommand::kReclaimAttempt:
+      return ApplyReclaim(context, command.reclaim_attempt());
+    case wire::BucketCommand::kAdopt:
+      return ApplyAdopt(context, FromWire(command.adopt()));
+    case wire::BucketCommand::kRelease:
+      return ApplyRelease(context, FromWire(command.release()));
     case wire::BucketCommand::kChunk:
       return ApplyChunk(context, command.chunk(), payload);
     case wire::BucketCommand::kDecision:

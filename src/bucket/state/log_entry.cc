@@ -1,5 +1,6 @@
 #include "bucket/state/log_entry.h"
 
+#include "base/checksum.h"
 #include "base/error.h"
 
 namespace rpstore::bucket {
@@ -7,8 +8,8 @@ namespace {
 
 bool IsVisibleToReaders(const wire::BucketCommand& command) {
   return command.has_create_first_bucket() || command.has_retention_cutoff_us() ||
-         command.has_commit_attempt() || command.has_decision() ||
-         command.chunk().has_preparation();
+         command.has_commit_attempt() || command.has_decision() || command.has_reclaim_attempt() ||
+         command.has_adopt() || command.has_release() || command.chunk().has_preparation();
 }
 
 bool IsMutationAffecting(const MutationView& mutation, const KeyRange& range) {
@@ -62,6 +63,10 @@ Result<Slice> DecodeCommand(const Slice& entry, wire::BucketCommand& command) {
                      static_cast<int>(kind));
   }
   return entry.GetSubslice(entry.size() - reader.remaining().size());
+}
+
+std::uint64_t ComputeRangeChecksum(const KeyRange& range, std::uint64_t seed) {
+  return ComputeChecksum(range.high, ComputeChecksum(range.low, seed));
 }
 
 bool IsEntryAffecting(const Slice& entry, std::span<const KeyRange> ranges) {

@@ -68,6 +68,8 @@ Slice EncodeCommand(const wire::BucketCommand& command, std::string_view payload
 // Returns the payload, or kInvalidArgument if `entry` is no command that this version knows.
 Result<Slice> DecodeCommand(const Slice& entry, wire::BucketCommand& command);
 
+std::uint64_t ComputeRangeChecksum(const KeyRange& range, std::uint64_t seed = 0);
+
 // Returns whether `entry` may change a record in `ranges`, or any ownership.
 bool IsEntryAffecting(const Slice& entry, std::span<const KeyRange> ranges);
 

@@ -1,5 +1,7 @@
 #include "bucket/state/source_commands.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/error.h"
@@ -110,6 +112,19 @@ Status ApplyAbort(ApplyContext& context, AttemptNumber attempt) {
   }
   SetHandoffPhase(context.state, attempt, Phase::kAborted);
   context.runtime.HitProbe("handoff.abort_applied");
+  return Status::Ok();
+}
+
+Status ApplyReclaim(ApplyContext& context, AttemptNumber attempt) {
+  GroupState& state = context.state;
+  OutgoingHandoff* handoff = FindInPhases(state, attempt, Phase::kCommitted, Phase::kCommitted);
+  if (handoff == nullptr) return RefuseStep(context, "Reclaim", attempt);
+  SetHandoffPhase(state, attempt, Phase::kAborted);
+  std::vector<BucketDescriptor> buckets = std::exchange(handoff->buckets, {});
+  for (BucketDescriptor& bucket : buckets) bucket = {bucket.range, bucket.epoch + 1, state.group};
+  AddReceivedBuckets(context, std::move(buckets));
+  spdlog::warn("group {:016x} takes back {}, which group {:016x} has lost", ToInteger(state.group),
+               handoff->range.ToString(), ToInteger(handoff->target.group));
   return Status::Ok();
 }
 

@@ -32,6 +32,20 @@ bool IsAnyKeyStored(const GroupState& state, const KeyRange& range) {
          HasUnownedRange(state, [&](const KeyRange& stored) { return stored.Overlaps(range); });
 }
 
+OwnedBucket& AddBucketWithPartition(GroupState& state, const BucketDescriptor& descriptor) {
+  state.store->AddBoundary(descriptor.range.low);
+  state.store->AddBoundary(descriptor.range.high);
+  return state.buckets.AddBucket({descriptor});
+}
+
+void AddReceivedBuckets(ApplyContext& context, std::vector<BucketDescriptor> buckets) {
+  for (const BucketDescriptor& descriptor : buckets) {
+    AddBucketWithPartition(context.state, descriptor).arrival_time = context.runtime.Now();
+  }
+  context.state.has_owned_keys = true;
+  context.SetEvent(BucketEvent::Kind::kReceived, std::move(buckets));
+}
+
 void DeleteRange(GroupState& state, const KeyRange& range,
                  const std::vector<BucketDescriptor>& buckets) {
   RP_CHECK(!IsAnyKeyStored(state, range));

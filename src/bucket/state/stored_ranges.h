@@ -9,6 +9,10 @@ namespace rpstore::bucket {
 
 bool IsAnyKeyStored(const GroupState& state, const KeyRange& range);
 
+OwnedBucket& AddBucketWithPartition(GroupState& state, const BucketDescriptor& descriptor);
+// Makes the group the owner of `buckets`, with whatever records the store holds for them.
+void AddReceivedBuckets(ApplyContext& context, std::vector<BucketDescriptor> buckets);
+
 // Deletes the records and partitions of `range`, which is no longer a stored range. `buckets` gives
 // its inner partition boundaries.
 void DeleteRange(GroupState& state, const KeyRange& range,

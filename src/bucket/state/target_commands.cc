@@ -11,6 +11,11 @@ namespace {
 
 constexpr std::size_t kMaxIncomingHandoffs = 1024;
 
+bool IsAttemptKnown(GroupState& state, const wire::HandoffId& id) {
+  const SourceHistory& history = state.sources[GroupId{id.source()}];
+  return id.attempt() < history.settled_below || history.seen_attempts.contains(id.attempt());
+}
+
 // Records the attempt as seen. Returns false if it was seen or settled before.
 bool RegisterAttempt(GroupState& state, const wire::HandoffId& id) {
   SourceHistory& history = state.sources[GroupId{id.source()}];
@@ -23,7 +28,7 @@ bool RegisterAttempt(GroupState& state, const wire::HandoffId& id) {
 Status AcceptOffer(ApplyContext& context, const wire::HandoffChunk& chunk) {
   GroupState& state = context.state;
   const wire::HandoffId& id = chunk.id();
-  KeyRange range = FromWire(chunk.range());
+  const KeyRange range = FromWire(chunk.range());
   if (chunk.index() != 0 || range.empty() || !RegisterAttempt(state, id)) {
     context.runtime.HitProbe("handoff.stale_chunk_refused");
     return MakeStatus(StatusCode::kInvalidArgument, "handoff {} is not open", id.attempt());
@@ -40,7 +45,8 @@ Status AcceptOffer(ApplyContext& context, const wire::HandoffChunk& chunk) {
   }
   state.store->AddBoundary(range.low);
   state.store->AddBoundary(range.high);
-  state.incoming[{GroupId{id.source()}, id.attempt()}].range = std::move(range);
+  state.incoming[{GroupId{id.source()}, id.attempt()}] = {.range = range,
+                                                          .checksum = ComputeRangeChecksum(range)};
   context.runtime.HitProbe("handoff.offer_applied");
   return Status::Ok();
 }
@@ -93,17 +99,6 @@ Status Prepare(ApplyContext& context, IncomingHandoff& handoff,
   return Status::Ok();
 }
 
-void Activate(ApplyContext& context, std::vector<BucketDescriptor> buckets) {
-  GroupState& state = context.state;
-  for (const BucketDescriptor& descriptor : buckets) {
-    state.store->AddBoundary(descriptor.range.low);
-    state.buckets.AddBucket({descriptor}).arrival_time = context.runtime.Now();
-  }
-  state.has_owned_keys = true;
-  context.SetEvent(BucketEvent::Kind::kReceived, std::move(buckets));
-  context.runtime.HitProbe("handoff.activate_applied");
-}
-
 }  // namespace
 
 Status ApplyChunk(ApplyContext& context, const wire::HandoffChunk& chunk, const Slice& payload) {
@@ -111,7 +106,7 @@ Status ApplyChunk(ApplyContext& context, const wire::HandoffChunk& chunk, const 
   const std::pair key(GroupId{chunk.id().source()}, chunk.id().attempt());
   if (!state.incoming.contains(key)) RP_RETURN_IF_ERROR(AcceptOffer(context, chunk));
   IncomingHandoff& handoff = state.incoming.at(key);
-  if (chunk.index() < handoff.chunk_count) {
+  if (chunk.index() + 1 == handoff.chunk_count && chunk.checksum() == handoff.checksum) {
     context.runtime.HitProbe("handoff.duplicate_chunk");
     return Status::Ok();
   }
@@ -135,20 +130,23 @@ Status ApplyDecision(ApplyContext& context, const wire::HandoffDecision& decisio
   GroupState& state = context.state;
   const wire::HandoffId& id = decision.id();
   const auto position = state.incoming.find({GroupId{id.source()}, id.attempt()});
-  if (position == state.incoming.end()) {
+  const bool is_open = position != state.incoming.end();
+  if (decision.committed() &&
+      !(is_open ? position->second.IsPrepared() : IsAttemptKnown(state, id))) {
+    return MakeStatus(StatusCode::kNotFound, "the target has lost handoff {}", id.attempt());
+  }
+  if (!is_open) {
     // A repeated decision, or an abort that overtook its offer and must make that offer stale.
     const bool is_new = RegisterAttempt(state, id);
     context.runtime.HitProbe(is_new ? "handoff.abort_before_offer" : "handoff.duplicate_decision");
     return Status::Ok();
   }
-  if (decision.committed() && !position->second.IsPrepared()) {
-    return MakeStatus(StatusCode::kInvalidArgument, "handoff {} is not prepared", id.attempt());
-  }
   IncomingHandoff handoff = std::move(state.incoming.extract(position).mapped());
   if (decision.committed()) {
     // A record that has expired at the source must not reappear here.
     state.RaiseRetentionCutoff(decision.retention_cutoff_us());
-    Activate(context, std::move(handoff.buckets));
+    AddReceivedBuckets(context, std::move(handoff.buckets));
+    context.runtime.HitProbe("handoff.activate_applied");
   } else {
     DeleteRange(state, handoff.range, {});
     context.runtime.HitProbe("handoff.discard_applied");

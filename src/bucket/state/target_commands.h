@@ -9,7 +9,8 @@ namespace rpstore::bucket {
 
 // Stages the next chunk. The first is the offer, and the last makes the handoff prepared.
 Status ApplyChunk(ApplyContext& context, const wire::HandoffChunk& chunk, const Slice& payload);
-// Activates the staged buckets, or deletes them.
+// Activates the staged buckets, or deletes them. Returns kNotFound for the commit of an attempt
+// that was never prepared here.
 Status ApplyDecision(ApplyContext& context, const wire::HandoffDecision& decision);
 
 }  // namespace rpstore::bucket

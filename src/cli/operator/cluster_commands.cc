@@ -112,6 +112,16 @@ Status VerifyCluster(Client& client) {
   return Status::Ok();
 }
 
+Status RepairOwnership(Client& client, bool accept_data_loss) {
+  json result;
+  RP_RETURN_IF_ERROR(CallAdmin(client, "repair", {{"accept_data_loss", accept_data_loss}}, result));
+  for (const std::string& change : result.value("changes", std::vector<std::string>())) {
+    fmt::print("{}\n", change);
+  }
+  if (result["ok"] == true) return VerifyCluster(client);
+  return MakeStatus(StatusCode::kUnavailable, "repair stopped: {}", result.value("error", ""));
+}
+
 Status PrintSettings(Client& client, const std::string& name) {
   json settings;
   RP_RETURN_IF_ERROR(CallAdmin(client, "config-get", {}, settings));
@@ -153,6 +163,15 @@ const CommandRegistration kRegistration([](Command& root) {
   Command verify =
       root.AddSubcommand("verify", "Check that buckets tile the key space and replicas agree");
   SetClientAction(verify, VerifyCluster, std::chrono::hours(1));
+  Command repair =
+      root.AddSubcommand("repair", "Give each key one owner again after a recovery that lost data");
+  auto accept_data_loss = std::make_shared<bool>();
+  repair.AddFlag("--accept-data-loss", accept_data_loss.get(),
+                 "Required: allows deleting one of two copies of a range");
+  SetClientAction(
+      repair,
+      [accept_data_loss](Client& client) { return RepairOwnership(client, *accept_data_loss); },
+      std::chrono::hours(1));
   AddConfigCommands(root);
 });
 

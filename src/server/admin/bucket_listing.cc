@@ -18,7 +18,9 @@ std::size_t GetBucketQuota(std::size_t max_count, std::size_t group_count) {
 BucketPage AssemblePage(KeyRange range, std::size_t max_count,
                         const std::map<NodeId, wire::NodeReport>& reports) {
   std::vector<BucketStats> buckets;
+  std::size_t group_count = 0;
   for (const auto& [node, report] : reports) {
+    group_count += report.replicas_size();
     for (const wire::ReplicaReport& replica : report.replicas()) {
       for (const wire::BucketReport& bucket : replica.buckets()) {
         buckets.push_back({.descriptor = {FromWire(bucket.range()), Epoch{bucket.epoch()},
@@ -43,7 +45,7 @@ BucketPage AssemblePage(KeyRange range, std::size_t max_count,
     range.high = std::min(range.high, buckets[max_count - 1].descriptor.range.high);
     std::erase_if(buckets, is_past_page);
   }
-  return {std::move(range), std::move(buckets)};
+  return {std::move(range), std::move(buckets), group_count};
 }
 
 }  // namespace

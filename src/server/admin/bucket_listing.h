@@ -13,6 +13,7 @@ inline constexpr std::size_t kMaxBucketsPerPage = 10000;
 struct BucketPage {
   KeyRange range;
   std::vector<BucketStats> buckets;
+  std::size_t group_count = 0;  // The groups that answered.
 
   // These return the parts of `range` that no bucket covers, or that several do.
   std::vector<KeyRange> FindGaps() const;

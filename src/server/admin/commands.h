@@ -39,6 +39,7 @@ void RunConfigSet(const InvocationPointer& invocation);
 void RunStatus(const InvocationPointer& invocation);
 void RunBuckets(const InvocationPointer& invocation);
 void RunVerify(const InvocationPointer& invocation);
+void RunRepair(const InvocationPointer& invocation);
 void RunNodeDrain(const InvocationPointer& invocation);
 void RunNodeRemove(const InvocationPointer& invocation);
 void RunNodeSafeToStop(const InvocationPointer& invocation);

@@ -63,6 +63,16 @@ void DescribeBuckets(const BucketGroup& group, const wire::NodeReportRequest& re
   }
 }
 
+void DescribeHandoffs(const BucketGroup& group, wire::ReplicaReport& report) {
+  for (const OpenHandoff& handoff : group.ListOpenHandoffs()) {
+    wire::HandoffReport& message = *report.add_open_handoffs();
+    message.set_source(ToInteger(handoff.source));
+    message.set_attempt(handoff.attempt);
+    ToWire(handoff.range, *message.mutable_range());
+    message.set_prepared(handoff.prepared);
+  }
+}
+
 void DescribeHash(const BucketGroup& group, std::uint64_t hash_id, wire::ReplicaReport& report) {
   const std::optional<Result<std::uint64_t>> hash = group.GetHash(hash_id);
   if (hash && *hash) report.set_hash(**hash);
@@ -89,6 +99,7 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
     DescribeReplica(*replica, self.peer.id, entry);
     DescribeData(*group, entry);
     if (request.max_buckets() > 0) DescribeBuckets(*group, request, entry);
+    if (request.lists_handoffs()) DescribeHandoffs(*group, entry);
     if (request.hash_id() != 0) DescribeHash(*group, request.hash_id(), entry);
   }
   return report;

@@ -1,0 +1,219 @@
+// Gives every key exactly one owner again, after a recovery with --accept-data-loss has made a
+// group forget a handoff. docs/buckets.md lists the cases.
+
+#include <algorithm>
+#include <deque>
+
+#include "bucket/bucket.pb.h"
+#include "routing/wire_conversion.h"
+#include "server/admin/bucket_listing.h"
+#include "server/admin/commands.h"
+
+namespace rpstore::admin {
+namespace {
+
+// A listing is no snapshot, so a change is made only if this many listings in a row call for it.
+constexpr int kConfirmingPasses = 4;
+constexpr Duration kPassInterval = std::chrono::milliseconds(500);
+constexpr Duration kCallTimeout = std::chrono::seconds(5);
+// An adopted bucket must outrank the lost buckets that images and index pages still describe.
+constexpr std::uint64_t kEpochStep = std::uint64_t{1} << 20;
+
+struct OwnershipChange {
+  std::string description;  // Also identifies the change between passes.
+  wire::HandoffRequest request;
+};
+
+class RepairPlanner {
+ public:
+  // `listing` covers the whole key space.
+  RepairPlanner(const ClusterSurvey& survey, const BucketPage& listing)
+      : survey_(survey), listing_(listing), gaps_(listing.FindGaps()) {}
+
+  std::deque<OwnershipChange> PlanChanges() && {
+    PlanReleases();
+    for (const auto& [id, group] : survey_.groups) {
+      for (const auto& handoff : group.GetBestReplica().open_handoffs()) PlanDecision(id, handoff);
+    }
+    for (const KeyRange& gap : gaps_) PlanAdoption(gap);
+    return std::move(changes_);
+  }
+
+ private:
+  wire::BucketCommand& AddChange(GroupId group, const char* action, const KeyRange& range) {
+    changes_.push_back(
+        {fmt::format("group {} {} {}", FormatHexId(group), action, range.ToString())});
+    changes_.back().request.set_target(ToInteger(group));
+    return *changes_.back().request.mutable_command();
+  }
+
+  // Of two owners, the one with the higher epoch stays, since requests are routed to it.
+  void PlanReleases() {
+    const BucketDescriptor* highest_ending = nullptr;
+    for (const BucketStats& stats : listing_.buckets) {
+      const BucketDescriptor& bucket = stats.descriptor;
+      if (highest_ending != nullptr && highest_ending->range.Overlaps(bucket.range)) {
+        BucketDescriptor part = bucket.epoch <= highest_ending->epoch ? bucket : *highest_ending;
+        part.range = bucket.range.Intersect(highest_ending->range);
+        ToWire(part, *AddChange(part.group, "deleted its copy of", part.range).mutable_release());
+      }
+      if (highest_ending == nullptr || bucket.range.high > highest_ending->range.high) {
+        highest_ending = &bucket;
+      }
+    }
+  }
+
+  // Decides a handoff that `target` has open although its source does not know of it.
+  void PlanDecision(GroupId target, const wire::HandoffReport& handoff) {
+    if (HasOpenHandoff([&](GroupId group, const wire::HandoffReport& other) {
+          return group == GroupId{handoff.source()} && other.source() == handoff.source() &&
+                 other.attempt() == handoff.attempt();
+        })) {
+      return;
+    }
+    const KeyRange range = FromWire(handoff.range());
+    const bool activates =
+        handoff.prepared() && std::any_of(gaps_.begin(), gaps_.end(),
+                                          [&](const KeyRange& gap) { return gap.Overlaps(range); });
+    wire::HandoffDecision& decision =
+        *AddChange(target,
+                   activates ? "activated the staged copy of" : "discarded the staged copy of",
+                   range)
+             .mutable_decision();
+    decision.mutable_id()->set_source(handoff.source());
+    decision.mutable_id()->set_attempt(handoff.attempt());
+    decision.set_committed(activates);
+  }
+
+  void PlanAdoption(const KeyRange& gap) {
+    if (HasOpenHandoff([&](GroupId /*group*/, const wire::HandoffReport& handoff) {
+          return FromWire(handoff.range()).Overlaps(gap);
+        })) {
+      return;
+    }
+    Epoch highest{};
+    for (const auto& bucket : listing_.buckets)
+      highest = std::max(highest, bucket.descriptor.epoch);
+    const BucketDescriptor bucket{gap, highest + kEpochStep, survey_.groups.begin()->first};
+    ToWire(bucket, *AddChange(bucket.group, "created an empty bucket for", gap).mutable_adopt());
+  }
+
+  template <typename Predicate>
+  bool HasOpenHandoff(Predicate predicate) const {
+    for (const auto& [id, group] : survey_.groups) {
+      for (const wire::HandoffReport& handoff : group.GetBestReplica().open_handoffs()) {
+        if (predicate(id, handoff)) return true;
+      }
+    }
+    return false;
+  }
+
+  const ClusterSurvey& survey_;
+  const BucketPage& listing_;
+  const std::vector<KeyRange> gaps_;
+  std::deque<OwnershipChange> changes_;
+};
+
+// Runs rounds of confirming passes and changes, until a round changes nothing.
+class Repair : public std::enable_shared_from_this<Repair> {
+ public:
+  explicit Repair(InvocationPointer invocation) : invocation_(std::move(invocation)) {}
+
+  void StartPass() {
+    if (invocation_->context.runtime.Now() >= invocation_->deadline) {
+      return Reply("the timeout expired");
+    }
+    wire::NodeReportRequest request;
+    request.set_lists_handoffs(true);
+    SurveyCluster(
+        invocation_->context,
+        [self = shared_from_this()](ClusterSurvey survey) {
+          self->survey_ = std::move(survey);
+          self->listing_ = {};
+          self->ListNextPage();
+        },
+        request);
+  }
+
+ private:
+  void ListNextPage() {
+    if (survey_.groups.empty()) return Reply("no group is known");
+    for (const auto& [id, group] : survey_.groups) {
+      if (group.IsAvailable()) continue;
+      return Reply(fmt::format("group {} waits for {}", FormatHexId(id), group.DescribeWait()));
+    }
+    if (listing_.range.high == GetEndKey()) return FinishPass();
+    ListBucketPage(invocation_->context, survey_, {listing_.range.high, GetEndKey()},
+                   kMaxBucketsPerPage,
+                   [self = shared_from_this()](const BucketPage& page) { self->AddPage(page); });
+  }
+
+  void AddPage(const BucketPage& page) {
+    if (page.group_count != survey_.groups.size()) return Reply("a group did not list its buckets");
+    // A bucket that starts earlier was on the previous page too.
+    std::copy_if(page.buckets.begin(), page.buckets.end(), std::back_inserter(listing_.buckets),
+                 [&](const auto& bucket) { return bucket.descriptor.range.low >= page.range.low; });
+    listing_.range.high = page.range.high;
+    ListNextPage();
+  }
+
+  void FinishPass() {
+    std::deque<OwnershipChange> planned = RepairPlanner(survey_, listing_).PlanChanges();
+    std::erase_if(planned, [this](const OwnershipChange& change) {
+      return pass_count_ > 0 &&
+             std::none_of(changes_.begin(), changes_.end(), [&](const auto& earlier) {
+               return earlier.description == change.description;
+             });
+    });
+    changes_ = std::move(planned);
+    if (changes_.empty()) return Reply("");
+    if (++pass_count_ == kConfirmingPasses) return ExecuteNextChange();
+    invocation_->ScheduleStep(kPassInterval, [self = shared_from_this()] { self->StartPass(); });
+  }
+
+  void ExecuteNextChange() {
+    if (changes_.empty()) {
+      pass_count_ = 0;
+      return StartPass();
+    }
+    const wire::HandoffRequest& request = changes_.front().request;
+    const GroupSurvey& group = survey_.groups.at(GroupId{request.target()});
+    invocation_->context.transport.Call(
+        {NodeId{group.GetBestReplica().node()}, group.ListAddresses().front()},
+        MessageType::kHandoff, request, {}, kCallTimeout,
+        [self = shared_from_this()](const Result<Incoming>& incoming) {
+          // The next round plans a failed change again.
+          wire::HandoffReply reply;
+          if (incoming && incoming->ParseBody(reply) && reply.code() == 0) {
+            self->executed_.push_back(self->changes_.front().description);
+          }
+          self->changes_.pop_front();
+          self->ExecuteNextChange();
+        });
+  }
+
+  void Reply(const std::string& error) const {
+    invocation_->reply(
+        FormatJson({{"ok", error.empty()}, {"error", error}, {"changes", executed_}}));
+  }
+
+  const InvocationPointer invocation_;
+  ClusterSurvey survey_;
+  BucketPage listing_;
+  std::deque<OwnershipChange> changes_;  // Planned by every pass of this round.
+  int pass_count_ = 0;
+  std::vector<std::string> executed_;
+};
+
+}  // namespace
+
+void RunRepair(const InvocationPointer& invocation) {
+  if (!invocation->arguments.value("accept_data_loss", false)) {
+    return invocation->reply(MakeError(StatusCode::kInvalidArgument,
+                                       "repair may delete one of two copies of a range, and "
+                                       "requires --accept-data-loss"));
+  }
+  std::make_shared<Repair>(invocation)->StartPass();
+}
+
+}  // namespace rpstore::admin
