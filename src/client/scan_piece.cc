@@ -63,6 +63,8 @@ Result<std::vector<std::shared_ptr<const ScanPiece>>> ExtractPieces(const wire::
 }
 
 std::vector<DecodeChunk> DivideIntoChunks(const ScanPiece& piece, std::size_t chunk_bytes) {
+  // At each cut, one block of every other run is decoded twice.
+  chunk_bytes = chunk_bytes / 2 * std::clamp<std::size_t>(piece.runs.size(), 2, 8);
   std::vector<DecodeChunk> chunks = {{piece.range}};
   for (const BlockHeader& header : ListHeadersByFirstKey(piece)) {
     if (chunks.back().raw_bytes >= chunk_bytes && chunks.back().range.low < header.first_key &&

@@ -31,7 +31,7 @@ struct DecodeChunk {
 };
 
 // Returns ascending chunks of about `chunk_bytes` that tile the range of `piece`, even if its
-// blocks are corrupt.
+// blocks are corrupt. A piece with many runs gets chunks up to four times as large.
 std::vector<DecodeChunk> DivideIntoChunks(const ScanPiece& piece, std::size_t chunk_bytes);
 
 // Returns the records of `piece` in `range`, decoding only the blocks that overlap it.
