@@ -62,6 +62,11 @@ class RaftGroupHost final : public GroupHost {
     if (slots_.contains(group)) ActivateSlot(group).Retire();
   }
 
+  bool IsGroupRetired(GroupId group) const override {
+    const auto found = slots_.find(group);
+    return found != slots_.end() && found->second.IsRetired();
+  }
+
   RaftReplica* FindReplica(GroupId group) override {
     const auto found = active_slots_.find(group);
     return found == active_slots_.end() ? nullptr : found->second->replica();

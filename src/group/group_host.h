@@ -53,6 +53,8 @@ class GroupHost {
   virtual void FoundGroup(GroupId group, std::vector<Peer> members, Callback<Status> done) = 0;
   // Deletes this node's replica of a retired group.
   virtual void DeleteReplica(GroupId group) = 0;
+  // Returns whether this node deleted its replica because the group retired.
+  virtual bool IsGroupRetired(GroupId group) const = 0;
 
   virtual Replica* FindReplica(GroupId group) = 0;
   virtual std::vector<Replica*> ListReplicas() = 0;

@@ -51,7 +51,7 @@ void ReplicaSlot::HandleRaftMessage(const Peer& sender, raft::Message message) {
 void ReplicaSlot::HandleControlMessage(const Peer& sender,
                                        const wire::GroupControlMessage& message) {
   if (!replica_) {
-    if (!message.has_probe() || removal_position_ != kRetiredPosition) return;
+    if (!message.has_probe() || !IsRetired()) return;
     auto& reply = *context_.AddControlMessage(group_, sender).mutable_probe_reply();
     EncodePosition(kRetiredPosition, *reply.mutable_commit());
   } else if (message.has_snapshot_offer()) {

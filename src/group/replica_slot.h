@@ -23,7 +23,7 @@ class ReplicaSlot {
   void Recover(std::optional<StoredReplica> stored);
   void Found(std::vector<Peer> members, Callback<Status> done);
   // Deletes the replica at the next tick and never accepts the group again.
-  void Retire() { retirement_pending_ = removal_position_ != kRetiredPosition; }
+  void Retire() { retirement_pending_ = !IsRetired(); }
 
   void HandleRaftMessage(const Peer& sender, raft::Message message);
   void HandleControlMessage(const Peer& sender, const wire::GroupControlMessage& message);
@@ -32,6 +32,7 @@ class ReplicaSlot {
   RaftReplica* replica() const { return replica_.get(); }
   // Returns whether the slot has no replica and no work in progress, and so needs no ticks.
   bool IsDormant() const;
+  bool IsRetired() const { return removal_position_ == kRetiredPosition; }
   // Orders dormant slots by age. A slot with a damaged checkpoint is the newest.
   WalSequence tombstone_sequence() const { return tombstone_sequence_; }
   // Removes the files of a dormant slot. It can be destroyed once it is dormant again.

@@ -71,6 +71,14 @@ class NodeLifecycle final : public Lifecycle {
     for (BucketGroup* group : context_.buckets.groups()) {
       if (group->IsRetired()) context_.membership.PublishGroupRetired(group->replica().group());
     }
+    // Gossip loses its tombstones when all nodes restart, and a member that had not yet deleted its
+    // replica then publishes the route again.
+    for (const auto& [group, route] : context_.membership.groups()) {
+      if (!context_.groups.IsGroupRetired(group)) continue;
+      context_.runtime.HitProbe("lifecycle.retirement_republished");
+      context_.membership.PublishGroupRetired(group);
+      break;  // The call invalidates the iterator.
+    }
     std::vector<GroupId> retired;
     for (const Replica* replica : context_.groups.ListReplicas()) {
       if (context_.membership.IsGroupRetired(replica->group())) retired.push_back(replica->group());

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 namespace rpstore {
 namespace {
 
@@ -132,6 +134,12 @@ std::vector<std::size_t> SimCluster::FindReplicaNodes(std::string_view key) cons
     }
   }
   return indexes;
+}
+
+bool SimCluster::HasStoppedNode() const {
+  return std::any_of(nodes_.begin(), nodes_.end(), [](const NodeSlot& slot) {
+    return !slot.destroyed && !slot.machine->IsRunning();
+  });
 }
 
 std::vector<Node*> SimCluster::ListRunningNodes() const {

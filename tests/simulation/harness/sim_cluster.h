@@ -68,6 +68,8 @@ class SimCluster {
 
   // Inspection of the nodes' memory. None of it advances time.
   std::vector<Node*> ListRunningNodes() const;
+  // Destroyed nodes do not count.
+  bool HasStoppedNode() const;
   std::optional<std::size_t> FindNodeIndex(NodeId id) const;
   // Returns the leading replica of the group that owns `key`, or null if there is none now.
   BucketGroup* FindLeader(std::string_view key) const;

@@ -84,7 +84,7 @@ std::size_t FaultInjector::SelectVictim(std::size_t node_index) {
   // The leaders need a moment to notice a loss before their view of the members means anything.
   const bool is_repaired = !has_corrupted_disk_ && !victim_image_ &&
                            cluster_.world().Now() - last_data_loss_time_ > 2s &&
-                           cluster_.CheckFullyReplicated().ok();
+                           !cluster_.HasStoppedNode() && cluster_.CheckFullyReplicated().ok();
   if (!victim_ || is_repaired) victim_ = node_index;
   last_data_loss_time_ = cluster_.world().Now();
   spdlog::warn("FAULT victim is node{}", *victim_);

@@ -176,12 +176,13 @@ void FaultInjector::DrainNode(std::size_t node_index) {
 
 // Copies the disk now and restores the copy later.
 void FaultInjector::RollBackDisk(std::size_t node_index) {
-  SimulatedMachine& machine = cluster_.machine(SelectVictim(node_index));
-  if (!victim_image_) victim_image_ = machine.disk().CopyImage();
+  const std::size_t victim = SelectVictim(node_index);
+  if (!victim_image_) victim_image_ = cluster_.machine(victim).disk().CopyImage();
   // Unless another member misses the same writes, the rollback cannot do harm.
   if (random_.DrawBoolean()) IsolateNode(random_.DrawIndex(cluster_.node_count()));
-  ScheduleUndo([this, &machine] {
+  ScheduleUndo([this] {
     if (!victim_image_) return;
+    SimulatedMachine& machine = cluster_.machine(*victim_);
     random_.DrawBoolean() ? machine.Crash() : machine.CutPower();
     machine.disk().RestoreImage(*std::exchange(victim_image_, {}));
     last_data_loss_time_ = cluster_.world().Now();
