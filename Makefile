@@ -3,7 +3,7 @@
 PYTHON := /usr/bin/python3
 JOBS := $(shell nproc)
 
-.PHONY: all demo test test-unit test-cluster test-sanitizers lint format clean \
+.PHONY: all demo test test-unit test-cluster test-sanitizers test-fuzzers lint format clean \
         build-packages test-packages
 .NOTPARALLEL:
 
@@ -14,7 +14,7 @@ all: build-packages
 demo: all
 	scripts/demo.sh
 
-test: test-unit test-cluster test-sanitizers
+test: test-unit test-cluster test-sanitizers test-fuzzers
 
 test-unit: test-packages
 	scripts/run_ctest.sh release
@@ -25,6 +25,9 @@ test-cluster: all test-packages
 test-sanitizers: test-packages
 	scripts/run_ctest.sh asan
 	scripts/run_ctest.sh tsan
+
+test-fuzzers: test-packages
+	scripts/run_fuzzers.sh
 
 lint: test-packages
 	scripts/lint.sh

@@ -24,19 +24,20 @@ constexpr std::underlying_type_t<Enum> ToInteger(Enum value) {
   return static_cast<std::underlying_type_t<Enum>>(value);
 }
 
+// Not a concept: Clang 14 rejects these operators for an integer T before it checks constraints.
 template <typename T>
-concept Ordinal =
-    std::is_same_v<T, Epoch> || std::is_same_v<T, Term> || std::is_same_v<T, LogIndex>;
+using EnableIfOrdinal = std::enable_if_t<
+    std::is_same_v<T, Epoch> || std::is_same_v<T, Term> || std::is_same_v<T, LogIndex>, int>;
 
-template <Ordinal T>
+template <typename T, EnableIfOrdinal<T> = 0>
 constexpr T operator+(T value, std::uint64_t offset) {
   return T{ToInteger(value) + offset};
 }
-template <Ordinal T>
+template <typename T, EnableIfOrdinal<T> = 0>
 constexpr T operator-(T value, std::uint64_t offset) {
   return T{ToInteger(value) - offset};
 }
-template <Ordinal T>
+template <typename T, EnableIfOrdinal<T> = 0>
 constexpr std::uint64_t operator-(T left, T right) {
   return ToInteger(left) - ToInteger(right);
 }

@@ -1,0 +1,18 @@
+# Other presets only compile the fuzzers, so that they stay in step with the code and the linter.
+add_custom_target(fuzzers)
+file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cc)
+foreach(source ${sources})
+  cmake_path(GET source STEM name)
+  if(RPSTORE_SANITIZE MATCHES fuzzer)
+    add_executable(${name} ${source})
+    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+  else()
+    add_library(${name} OBJECT ${source})
+  endif()
+  target_link_libraries(${name} PRIVATE rpstore_storage rpstore_protocol)
+  add_dependencies(fuzzers ${name})
+endforeach()
+
+add_executable(write_fuzz_corpus write_fuzz_corpus.cc)
+target_link_libraries(write_fuzz_corpus PRIVATE rpstore_storage rpstore_protocol)
+add_dependencies(fuzzers write_fuzz_corpus)

@@ -1,0 +1,74 @@
+// Writes valid inputs for each fuzzer NAME into DIRECTORY/NAME. Usage: write_fuzz_corpus DIRECTORY
+
+#include <filesystem>
+#include <fstream>
+#include <map>
+
+#include "base/error.h"
+#include "format/block_builder.h"
+#include "protocol/frame.h"
+#include "storage/bloom_filter.h"
+#include "storage/table_index.h"
+#include "storage/wal/wal_batch.h"
+
+namespace rpstore {
+namespace {
+
+using Corpus = std::multimap<std::string, std::string>;
+
+void AddBlocks(Corpus& corpus) {
+  std::map<std::string, std::string> records;
+  for (std::uint32_t number = 0; number < 40; ++number) {
+    records[fmt::format("R1/{:06}/{}", number * 97, number * 7777777777)] =
+        fmt::format(R"({{"id":{},"ok":{},"hex":"{:08x}","note":"{}"}})", number * 7777777777,
+                    number % 3 == 0, number * 2654435761U, std::string(number, 'x'));
+  }
+  std::string lines;
+  std::vector<Entry> entries;
+  for (const auto& [key, value] : records) {
+    lines += fmt::format("{}={}\n", key, value);
+    entries.push_back({key, value});
+    if (entries.size() == 9) corpus.emplace("column_encoder", lines);
+  }
+  corpus.emplace("column_encoder", lines);
+  storage::TableIndexBuilder index;
+  for (const BlockCodec codec :
+       {BlockCodec::kNone, BlockCodec::kLz4, BlockCodec::kZstd, BlockCodec::kColumns}) {
+    const Slice block = EncodeBlock(entries, codec);
+    corpus.emplace("block", block.view());
+    index.AddBlock(ParseBlockHeader(block.view()).value(), block.size());
+  }
+  corpus.emplace("table_index", index.Serialize(storage::BuildFilter({}, 10), 0).view());
+}
+
+void AddFrame(Corpus& corpus) {
+  const FrameHeader header{.kind = FrameKind::kErrorReply, .call_id = 7, .hello = FrameHello{}};
+  std::string frame(header.GetEncodedSize(), '\0');
+  frame += EncodeStatus({StatusCode::kOverloaded, "queue is full"});
+  const std::string attachment = "attachment";
+  EncodeFrameHeader(header, attachment.size(), frame);
+  corpus.emplace("frame", frame + attachment);
+}
+
+void AddWalBatch(Corpus& corpus) {
+  const WalRecord record{{GroupId{1}, 0}, {Slice("payload")}};
+  const WalBatch batch{Incarnation{1}, 2, {{GroupId{1}, 2}}, {record, record}};
+  corpus.emplace("wal", batch.Encode(/*file_id=*/1, /*offset=*/0).substr(0, 2 * kWalSectorBytes));
+}
+
+}  // namespace
+}  // namespace rpstore
+
+int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
+  RP_CHECK(argc == 2);
+  rpstore::Corpus corpus;
+  rpstore::AddBlocks(corpus);
+  rpstore::AddFrame(corpus);
+  rpstore::AddWalBatch(corpus);
+  int file_number = 0;
+  for (const auto& [fuzzer, bytes] : corpus) {
+    const std::filesystem::path directory = std::filesystem::path(argv[1]) / fuzzer;
+    std::filesystem::create_directories(directory);
+    RP_CHECK(std::ofstream(directory / std::to_string(file_number++), std::ios::binary) << bytes);
+  }
+}
