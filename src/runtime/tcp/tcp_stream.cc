@@ -112,7 +112,9 @@ void TcpStream::StartTransfer() {
     if (!started) return Fail(started.error().code(), started.error().message());
   }
   ScheduleFlush();
-  WaitUntilReadable();
+  if (!context_.poller.AddSocket(socket_.native_handle(), shared_from_this())) {
+    Fail(StatusCode::kUnavailable, std::generic_category().message(errno));
+  }
 }
 
 void TcpStream::SetCallbacks(Callback<Slice> on_frame, Callback<Status> on_close) {
@@ -121,13 +123,6 @@ void TcpStream::SetCallbacks(Callback<Slice> on_frame, Callback<Status> on_close
 }
 
 // Waiting for readiness, rather than for data, leaves an idle connection without a buffer.
-void TcpStream::WaitUntilReadable() {
-  socket_.async_wait(tcp::socket::wait_read, [self = shared_from_this()](error_code) {
-    if (self->state_ == State::kOpen) self->ReadSocket();
-    if (self->state_ == State::kOpen) self->WaitUntilReadable();
-  });
-}
-
 void TcpStream::ReadSocket() {
   const std::span<char> buffer =
       tls_ ? std::span(context_.ciphertext_scratch.get(), TcpContext::kScratchBytes)
@@ -267,6 +262,7 @@ void TcpStream::Close() {
   state_ = State::kClosed;
   deadline_timer_ = nullptr;
   context_.incomplete_frame_bytes -= std::exchange(incomplete_frame_bytes_, 0);
+  context_.poller.RemoveSocket(socket_.native_handle());
   error_code ignored;
   socket_.close(ignored);
 }

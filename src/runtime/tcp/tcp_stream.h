@@ -11,6 +11,7 @@
 #include "runtime/reactor.h"
 #include "runtime/tcp/frame_reader.h"
 #include "runtime/tcp/preamble.h"
+#include "runtime/tcp/read_poller.h"
 #include "runtime/tcp/send_queue.h"
 #include "runtime/tls/tls_session.h"
 
@@ -30,11 +31,12 @@ struct TcpContext {
   std::vector<Slice> received_frames;
   // The total size of the incomplete frames of accepted connections.
   std::size_t incomplete_frame_bytes = 0;
+  ReadPoller poller{reactor};
 };
 
 // The state of one Connection over TCP, with or without TLS. Pending socket operations share its
 // ownership. The public methods follow the contract of Connection.
-class TcpStream : public std::enable_shared_from_this<TcpStream> {
+class TcpStream final : public ReadPoller::Reader, public std::enable_shared_from_this<TcpStream> {
  public:
   TcpStream(TcpContext& context, bool accepted);
 
@@ -56,8 +58,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
 
   void ConnectToEndpoint(std::vector<boost::asio::ip::tcp::endpoint> endpoints);
   void StartTransfer();
-  void WaitUntilReadable();
-  void ReadSocket();
+  void ReadSocket() override;
   Status ConsumeBytes(std::string_view bytes);
   Status ConsumePreamble(std::string_view& bytes);
   Status TrackIncompleteFrame();
