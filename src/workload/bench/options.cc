@@ -67,9 +67,8 @@ Status ResolveOptions(BenchOptions& options) {
   DeriveCount(options.writer_count, options.insert_rate / kInsertRatePerWriter / options.batch_size,
               shard_count);
   DeriveCount(options.scanner_count, options.scan_rate / kScanRatePerClient, shard_count);
-  DeriveCount(options.insert_thread_count,
-              share * options.insert_rate / kInsertRatePerThread / std::sqrt(options.batch_size),
-              1);
+  // Batches get no discount: on many groups a batch becomes almost one message per record.
+  DeriveCount(options.insert_thread_count, share * options.insert_rate / kInsertRatePerThread, 1);
   DeriveCount(options.scan_thread_count, share * options.scan_rate / kScanRatePerThread, 2);
   RP_RETURN_IF_ERROR(ValidateRange("--writers", options.writer_count, shard_count, kMaxClients));
   RP_RETURN_IF_ERROR(ValidateRange("--scanners", options.scanner_count, shard_count, kMaxClients));
