@@ -57,8 +57,7 @@ void BlockFetch::EncodeLeaves(Part& part) {
                        leaf.FindLowerBound(part.run.clip.high), entries);
     if (entries.empty()) continue;
     // Part of a leaf is used only once, which does not repay compression.
-    block = EncodeBlock(entries,
-                        entries.size() == leaf.records.size() ? kStoredCodec : BlockCodec::kNone);
+    block = EncodeBlock(entries, entries.size() == leaf.size() ? kStoredCodec : BlockCodec::kNone);
   }
 }
 

@@ -23,7 +23,7 @@ Result<std::vector<WrittenTable>> WriteTable(const TableContents& contents, Segm
   if (contents.has_leaves()) {
     std::vector<Entry> entries;
     for (const auto& leaf : contents.leaves()) {
-      leaf->AppendEntries(0, leaf->records.size(), entries);
+      leaf->AppendEntries(0, leaf->size(), entries);
     }
     writer.AddEntries(entries);
   } else if (Status status = CopyBlocks(contents, writer); !status.ok()) {

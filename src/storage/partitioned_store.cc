@@ -18,7 +18,7 @@ std::vector<TableRef> CreateLeafTables(const PinnedLeaves& leaves, std::uint64_t
   for (auto end = leaves.begin(); end != leaves.end();) {
     const auto begin = end;
     for (std::uint64_t bytes = 0; end != leaves.end() && bytes < table_bytes; ++end) {
-      bytes += (*end)->raw_bytes;
+      bytes += (*end)->raw_bytes();
     }
     tables.push_back(CreateLeafTable({begin, end}, arena));
   }

@@ -19,6 +19,11 @@ struct ArenaRecord {
   std::string_view key() const { return {reinterpret_cast<const char*>(this + 1), key_bytes}; }
   std::uint32_t raw_bytes() const { return key_bytes + value_bytes; }
   Entry ToEntry() const { return {key(), {key().data() + key_bytes, value_bytes}, tombstone != 0}; }
+  // Starts loading the header and a typical key, without reading either.
+  void PrefetchKey() const {
+    __builtin_prefetch(this);
+    __builtin_prefetch(reinterpret_cast<const char*>(this) + 48);
+  }
 };
 
 // Append-only memory for the entries that one store receives between two flushes. Records never

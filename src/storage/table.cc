@@ -65,8 +65,8 @@ std::uint64_t TableRef::ScaleToClip(std::uint64_t table_quantity) const {
 TableRef CreateLeafTable(PinnedLeaves leaves, std::shared_ptr<const RecordArena> arena) {
   auto table = std::make_shared<Table>();
   for (const auto& leaf : leaves) {
-    table->stats.entry_count += leaf->records.size();
-    table->stats.raw_bytes += leaf->raw_bytes;
+    table->stats.entry_count += leaf->size();
+    table->stats.raw_bytes += leaf->raw_bytes();
   }
   table->contents = std::make_shared<const TableContents>(std::move(leaves), std::move(arena));
   return TableRef::ForWholeTable(std::move(table));

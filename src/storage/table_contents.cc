@@ -31,11 +31,11 @@ Result<std::shared_ptr<const TableContents>> TableContents::Load(const TableLoca
 BlockInfo TableContents::GetBlock(std::size_t index) const {
   if (!has_leaves()) return index_.GetBlock(index);
   const MemtableLeaf& leaf = *leaves_[index];
-  return {.first_key = leaf.records.front()->key(),
-          .last_key = leaf.records.back()->key(),
-          .entry_count = static_cast<std::uint32_t>(leaf.records.size()),
-          .raw_bytes = static_cast<std::uint32_t>(leaf.raw_bytes),
-          .encoded_bytes = static_cast<std::uint32_t>(leaf.raw_bytes / kTypicalCompressionRatio)};
+  return {.first_key = leaf.first_key(),
+          .last_key = leaf.last_key(),
+          .entry_count = static_cast<std::uint32_t>(leaf.size()),
+          .raw_bytes = static_cast<std::uint32_t>(leaf.raw_bytes()),
+          .encoded_bytes = static_cast<std::uint32_t>(leaf.raw_bytes() / kTypicalCompressionRatio)};
 }
 
 std::size_t TableContents::FindBlock(std::string_view key) const {
@@ -72,7 +72,7 @@ std::uint64_t TableContents::EstimateRawBytes(const KeyRange& range) const {
     if (block.IsInside(range)) {
       raw_bytes += block.raw_bytes;
     } else {
-      raw_bytes += has_leaves() ? CountLeafBytes(*leaves_[index], range) : block.raw_bytes / 2;
+      raw_bytes += has_leaves() ? leaves_[index]->CountRawBytes(range) : block.raw_bytes / 2;
     }
   }
   return interval.empty() ? 0 : std::max<std::uint64_t>(raw_bytes, 1);
