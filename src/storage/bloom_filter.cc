@@ -38,6 +38,13 @@ std::string BuildFilter(std::span<const std::uint64_t> key_hashes, std::size_t b
   return filter;
 }
 
+void PrefetchFilter(std::string_view filter, std::uint64_t key_hash) {
+  if (filter.empty()) return;
+  const char* const bucket = &filter[GetBucketOffset(filter.size(), key_hash)];
+  __builtin_prefetch(bucket);
+  __builtin_prefetch(bucket + kFilterBucketBytes - 1);
+}
+
 bool MatchesFilter(std::string_view filter, std::uint64_t key_hash) {
   if (filter.empty()) return true;
   Bucket bucket;

@@ -15,6 +15,9 @@ std::uint64_t HashFilterKey(std::string_view key);
 
 std::string BuildFilter(std::span<const std::uint64_t> key_hashes, std::size_t bits_per_key);
 
+// Starts loading the bytes that MatchesFilter reads.
+void PrefetchFilter(std::string_view filter, std::uint64_t key_hash);
+
 // Returns false only if `key_hash` was not added. An empty `filter` matches every key.
 bool MatchesFilter(std::string_view filter, std::uint64_t key_hash);
 

@@ -1,5 +1,7 @@
 #include "storage/key_lookup.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/error.h"
 #include "format/merge.h"
 #include "storage/bloom_filter.h"
@@ -38,14 +40,21 @@ Result<std::shared_ptr<const DecodedEntries>> ReadDecodedBlock(const TableConten
 
 KeyLookup::SearchResult KeyLookup::Search(std::string_view key) {
   if (context_.expiry().IsExpired(key)) return {};
-  Partition& partition = partitions_.Find(key);
-  if (const ArenaRecord* record = partition.memtable.Find(key)) {
-    return {ToLookup(record->ToEntry())};
-  }
+  const Partition& partition = partitions_.Find(key);
+  // The filters' cache misses overlap with each other and with the memtable search.
   const std::uint64_t key_hash = HashFilterKey(key);
+  absl::InlinedVector<const TableRef*, 16> tables;
   for (const Run& run : partition.runs()) {
     const TableRef* table = run.FindTable(key);
     if (table == nullptr) continue;
+    tables.push_back(table);
+    if (const auto& contents = table->table->contents)
+      PrefetchFilter(contents->index().filter(), key_hash);
+  }
+  if (const ArenaRecord* record = partition.memtable.Find(key)) {
+    return {ToLookup(record->ToEntry())};
+  }
+  for (const TableRef* table : tables) {
     if (const std::optional<Lookup> lookup = SearchTable(table->table, key, key_hash)) {
       return {*lookup, lookup->state == Lookup::State::kNotCached ? table : nullptr};
     }
