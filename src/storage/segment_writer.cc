@@ -13,9 +13,9 @@ constexpr std::size_t kWriteBufferBytes = std::size_t{512} << 10;
 constexpr std::size_t kKeyTimeSamplePeriod = 16;
 
 // Small tables are mostly overlay runs. They hold few of the keys but receive most of the filter
-// queries, so a lower false-positive rate (0.1% instead of 1%) costs little memory there.
+// queries, so a lower false-positive rate (0.02% instead of 0.13%) costs little memory there.
 std::size_t ChooseFilterBitsPerKey(const TableStats& stats) {
-  return stats.raw_bytes < kTableRawBytes / 2 ? 16 : 11;
+  return stats.raw_bytes < kTableRawBytes / 2 ? 24 : 16;
 }
 
 Timestamp ComputeMedian(std::vector<Timestamp> times) {
