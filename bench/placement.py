@@ -2,6 +2,7 @@
 """Measures start-up, the cost of an idle node, and how load and data spread from one bucket."""
 
 import argparse
+import os
 import statistics
 import time
 from collections.abc import Sequence
@@ -13,6 +14,7 @@ from harness.script import create_run_directory, make_parser
 
 _MEBIBYTE = 1 << 20
 _GROUPS_PER_NODE = 2
+_INSERT_THREAD_COUNT = 4
 _TIMELINE_FORMAT = "{:>6} {:>9} {:>11} {:>13} {:>13} {:>13} {:>8} {:>8} {:>9} {:>12}"
 
 
@@ -30,6 +32,7 @@ def parse_options(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     parser.add_argument("--preload", type=int, default=0, help="records to load first, in batches")
     parser.add_argument("--routes", type=int, default=65_000, help="routes, at Zipf 0.99")
     parser.add_argument("--insert-rate", type=int, default=20_000, help="records per second")
+    parser.add_argument("--writers", type=int, default=100, help="writing clients")
     parser.add_argument("--batch", type=int, default=1, help="records per request")
     parser.add_argument("--scan-rate", type=int, default=100, help="scans per second")
     return parser.parse_args(arguments)
@@ -77,7 +80,8 @@ def measure_spreading(cluster: Cluster, options: argparse.Namespace) -> list[Jso
     run = cluster.start_bench(
         "--preload", options.preload, "--routes", options.routes, "--batch", options.batch,
         "--warmup", f"{options.seconds // 2}s", "--duration", f"{options.seconds // 2}s",
-        "--insert-rate", options.insert_rate, "--scan-rate", options.scan_rate)
+        "--insert-rate", options.insert_rate, "--scan-rate", options.scan_rate,
+        "--writers", options.writers, "--insert-threads", _INSERT_THREAD_COUNT)
     print(_TIMELINE_FORMAT.format("time s", "writes/s", "busy groups", "load max/mean",
                                   "data max/mean", "disk max/mean", "buckets", "handoffs",
                                   "moved MiB", "ingested MiB"))
@@ -102,8 +106,10 @@ def measure_spreading(cluster: Cluster, options: argparse.Namespace) -> list[Jso
 def run_placement(options: argparse.Namespace, directory: Path) -> list[Json]:
     """Returns the status reports taken under load."""
     settings = [f"--{name}={value}" for name, value in options.set]
+    # One core each, as on a fleet, and no scheduler can pack hundreds of nodes onto a few cores.
+    node_cpus = [[cpu] for cpu in os.sched_getaffinity(0)]
     start_time = time.monotonic()
-    with Cluster(directory, options.nodes, init_options=settings,
+    with Cluster(directory, options.nodes, init_options=settings, node_cpus=node_cpus,
                  server_options=["--memory-limit", options.memory_limit]) as cluster:
         wait_until(lambda: cluster.get_status()["groups"] >= _GROUPS_PER_NODE * options.nodes,
                    "every node has founded its groups")

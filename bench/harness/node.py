@@ -68,7 +68,9 @@ class Node:
 
     def measure_cpu_seconds(self) -> float:
         """Returns the total over all runs of the node."""
-        current_seconds = self.get_process().measure_cpu_seconds() if self.process else 0
+        if not self.process:
+            return self._earlier_cpu_seconds
+        current_seconds = self.get_process().measure_cpu_seconds(with_descendants=False)
         return self._earlier_cpu_seconds + current_seconds
 
     def measure_disk_bytes(self) -> int:

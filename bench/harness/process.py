@@ -60,11 +60,11 @@ class Process:
             raise CommandError(self.command, exit_status, self.read_log())
         return self.read_log()
 
-    def measure_cpu_seconds(self) -> float:
-        """Returns the user and system time of the running process and its descendants."""
+    def measure_cpu_seconds(self, with_descendants: bool = True) -> float:
+        """Returns the user and system time. Finding the descendants scans every process."""
         root = psutil.Process(self.pid)
         total_seconds = 0.0
-        for process in [root, *root.children(recursive=True)]:
+        for process in [root, *(root.children(recursive=True) if with_descendants else ())]:
             with suppress(psutil.NoSuchProcess):
                 times = process.cpu_times()
                 total_seconds += times.user + times.system

@@ -48,7 +48,7 @@ void GroupFounder::FoundGroup(Callback<Result<GroupId>> done) {
 
 void GroupFounder::FoundMissingGroups() {
   if (founding_ || !IsShortOfGroups()) return founding_time_.reset();
-  if (!started_empty_ || founded_count_ >= placement::kGroupsPerNode) {
+  if (!IsNewNode()) {
     if (!founding_time_) {
       const std::chrono::seconds jitter(context_.runtime.random()() % kShortageJitterSeconds);
       founding_time_ = context_.runtime.Now() + kMinShortageTime + jitter;
@@ -69,7 +69,8 @@ bool GroupFounder::IsShortOfGroups() {
   }
   const placement::Topology& topology = context_.GetTopology();
   return membership.groups().size() < placement::kGroupsPerNode * topology.eligible_node_count &&
-         topology.GetLeaderCount(context_.GetSelfId()) < placement::kGroupsPerNode &&
+         (IsNewNode() ||
+          topology.GetLeaderCount(context_.GetSelfId()) < placement::kGroupsPerNode) &&
          context_.groups.ListReplicas().size() < placement::kMaxMembershipsPerNode;
 }
 

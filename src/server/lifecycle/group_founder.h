@@ -19,6 +19,7 @@ class GroupFounder {
   void FoundMissingGroups();
 
  private:
+  bool IsNewNode() const { return started_empty_ && founded_count_ < placement::kGroupsPerNode; }
   bool IsShortOfGroups();
 
   LifecycleContext& context_;
