@@ -6,12 +6,17 @@
 #include <variant>
 
 #include "base/error.h"
+#include "client/admission_queue.h"
 #include "client/client_core.h"
 #include "runtime/address.h"
 #include "runtime/event_loop.h"
 
 namespace rpstore {
 namespace {
+
+// A write is refused once it has waited for the I/O thread for this fraction of its timeout.
+constexpr int kTimeoutPerQueueDelay = 5;
+constexpr std::chrono::milliseconds kMaxQueueDelay = std::chrono::seconds(10);
 
 class EventLoopThread final : public IoThread {
  public:
@@ -25,9 +30,11 @@ class EventLoopThread final : public IoThread {
 
   EventLoop& loop() { return *loop_; }
   bool IsCurrentThread() const { return thread_.get_id() == std::this_thread::get_id(); }
+  client::AdmissionQueue& write_queue() { return write_queue_; }
 
  private:
   std::unique_ptr<EventLoop> loop_;
+  client::AdmissionQueue write_queue_{*loop_};
   std::thread thread_;
 };
 
@@ -56,7 +63,8 @@ Status ValidateOptions(const ClientOptions& options) {
 class Client::Implementation {
  public:
   Implementation(ClientOptions options, std::shared_ptr<EventLoopThread> io_thread)
-      : io_thread_(std::move(io_thread)) {
+      : io_thread_(std::move(io_thread)),
+        max_queue_delay_(std::min(options.timeout / kTimeoutPerQueueDelay, kMaxQueueDelay)) {
     loop().Post(
         [this, options = std::move(options)] { core_ = ClientCore::Create(loop(), options); });
   }
@@ -76,16 +84,21 @@ class Client::Implementation {
     RP_CHECK(is_outside_callback);
   }
 
+  // Counts an operation as pending until the returned function has run `done`.
+  template <typename T>
+  auto MakeCompletion(std::function<void(T)> done) {
+    ++reference_count_;
+    return [this, done = std::move(done)](T result) mutable {
+      if (done) std::exchange(done, nullptr)(std::move(result));
+      ReleaseReference();
+    };
+  }
+
   // Calls `start(core, completion)` on the I/O thread, where `completion` runs `done`.
   template <typename T, typename Start>
   void Submit(std::function<void(T)> done, Start start) {
-    ++reference_count_;
-    loop().Post([this, done = std::move(done), start = std::move(start)]() mutable {
-      start(*core_, [this, done = std::move(done)](T result) mutable {
-        if (done) std::exchange(done, nullptr)(std::move(result));
-        ReleaseReference();
-      });
-    });
+    loop().Post([this, completion = MakeCompletion(std::move(done)),
+                 start = std::move(start)]() mutable { start(*core_, std::move(completion)); });
   }
 
   // Submits `(core.*method)(arguments..., completion)`.
@@ -97,16 +110,29 @@ class Client::Implementation {
     });
   }
 
+  // `convert` turns the statuses into the argument of `done`.
+  template <typename T, typename Convert>
+  void SubmitWrite(std::vector<Mutation> mutations, std::function<void(T)> done, Convert convert) {
+    auto complete = [convert, completion = MakeCompletion(std::move(done))](
+                        std::vector<Status> statuses) mutable {
+      completion(convert(std::move(statuses)));
+    };
+    const std::size_t mutation_count = mutations.size();
+    auto run = [this, mutations = std::move(mutations),
+                complete = std::move(complete)](bool is_admitted) mutable {
+      if (is_admitted) return core_->Write(std::move(mutations), std::move(complete));
+      const Status refusal(StatusCode::kOverloaded, "the client's I/O thread is saturated");
+      complete(std::vector(mutations.size(), refusal));
+    };
+    io_thread_->write_queue().Push(
+        {mutation_count, loop().Now() + max_queue_delay_, std::move(run)});
+  }
+
   void SubmitMutation(Mutation mutation, std::function<void(Status)> done) {
-    Submit(std::move(done),
-           [mutation = std::move(mutation)](ClientCore& core, auto completion) mutable {
-             std::vector<Mutation> mutations;
-             mutations.push_back(std::move(mutation));
-             core.Write(std::move(mutations),
-                        [completion = std::move(completion)](std::vector<Status> statuses) mutable {
-                          completion(std::move(statuses.front()));
-                        });
-           });
+    std::vector<Mutation> mutations;
+    mutations.push_back(std::move(mutation));
+    SubmitWrite(std::move(mutations), std::move(done),
+                [](std::vector<Status> statuses) { return std::move(statuses.front()); });
   }
 
   // Calls `start(done)` and blocks until `done` has received a value.
@@ -130,6 +156,7 @@ class Client::Implementation {
   }
 
   const std::shared_ptr<EventLoopThread> io_thread_;
+  const Duration max_queue_delay_;
   std::unique_ptr<ClientCore> core_;
   // One for the Client and one for each pending operation.
   std::atomic<std::size_t> reference_count_ = 1;
@@ -190,7 +217,7 @@ void Client::EraseRangeAsync(std::string from, std::optional<std::string> to,
 
 void Client::WriteAsync(std::vector<Mutation> mutations,
                         std::function<void(std::vector<Status>)> done) {
-  implementation_->SubmitCall(std::move(done), &ClientCore::Write, std::move(mutations));
+  implementation_->SubmitWrite(std::move(mutations), std::move(done), std::identity());
 }
 
 void Client::GetAsync(std::string key, std::function<void(Result<std::string>)> done) {

@@ -22,6 +22,7 @@ constexpr Duration kMinAttemptTimeout = milliseconds(200);
 constexpr Duration kStallThreshold = milliseconds(250);
 constexpr Duration kPollInterval = milliseconds(50);
 constexpr Duration kPollTimeout = milliseconds(500);
+constexpr std::size_t kMaxExaminedAttempts = 256;  // Per round of polls.
 
 // Whether the state machine decided `code`, so that every other attempt gets the same result.
 bool IsAppliedResult(StatusCode code) {
@@ -286,10 +287,10 @@ std::uint64_t Writer::GetClusterTimeMicroseconds() const {
 }
 
 void Writer::PollStalledGroups() {
-  ResendToNewLeaders();
   const TimePoint now = context_.runtime.Now();
   Duration delay = Duration::max();
   std::set<GroupId> polled_groups;
+  std::size_t stalled_count = 0;
   for (const auto& [id, attempt] : attempts_) {
     if (attempt.backoff_timer) continue;
     const Duration age = now - attempt.send_time;
@@ -299,7 +300,8 @@ void Writer::PollStalledGroups() {
     }
     // The interval grows with the stall, so that an overloaded cluster receives few polls.
     delay = std::min(delay, (now - (attempt.batch->deadline - context_.timeout)) / 8);
-    if (polled_groups.insert(attempt.owner.group).second) RequestRoute(attempt);
+    if (polled_groups.insert(attempt.owner.group).second) RequestRoute(id, attempt);
+    if (++stalled_count == kMaxExaminedAttempts) break;
   }
   stall_timer_ = delay == Duration::max()
                      ? nullptr
@@ -307,7 +309,7 @@ void Writer::PollStalledGroups() {
                                                  [this] { PollStalledGroups(); });
 }
 
-void Writer::RequestRoute(const Attempt& attempt) {
+void Writer::RequestRoute(std::uint64_t attempt_id, const Attempt& attempt) {
   if (context_.view.is_transient()) return;
   context_.runtime.HitProbe("client.leader_polled");
   context_.health.SuspectNode(attempt.target, Suspicion::kSlow);
@@ -317,13 +319,14 @@ void Writer::RequestRoute(const Attempt& attempt) {
   context_.FillRequestHeader(attempt.owner.epoch, kPollTimeout, Suspicion::kSlow,
                              *request.mutable_header());
   request.set_key(attempt.GetFirstKey());
+  auto handle_answer = [this, attempt_id, peer](Result<Incoming> answer) {
+    wire::LocateReply reply;
+    if (!context_.ReceiveReply(peer, answer, reply).ok()) return;
+    const auto stalled = attempts_.find(attempt_id);
+    if (stalled != attempts_.end() && HasNewLeader(stalled->second)) ResendToNewLeaders();
+  };
   context_.transport->Call(peer, MessageType::kLocate, request, {}, kPollTimeout,
-                           [this, peer](Result<Incoming> answer) {
-                             wire::LocateReply reply;
-                             if (context_.ReceiveReply(peer, answer, reply).ok()) {
-                               ResendToNewLeaders();
-                             }
-                           });
+                           std::move(handle_answer));
 }
 
 void Writer::ResendToNewLeaders() {

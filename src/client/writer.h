@@ -55,7 +55,8 @@ class Writer {
   std::uint64_t GetClusterTimeMicroseconds() const;
 
   void PollStalledGroups();
-  void RequestRoute(const Attempt& attempt);
+  void RequestRoute(std::uint64_t attempt_id, const Attempt& attempt);
+  // Linear in the number of attempts, so it runs only once a poll has found a new leader.
   void ResendToNewLeaders();
 
   Context& context_;

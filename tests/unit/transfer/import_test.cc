@@ -10,7 +10,7 @@
 namespace rpstore {
 namespace {
 
-using std::string_literals::operator""s;
+using std::string_literals::operator""s;  // NOLINT(misc-unused-using-decls)
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::Pair;
