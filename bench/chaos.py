@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from harness import Cluster, Json, NamespaceNetwork
-from harness.faults import DISK_FAULTS, FAULTS, FaultTarget
+from harness.faults import DISK_FAULTS, FAULTS, FaultTarget, can_overlap
 from harness.script import create_run_directory, log_progress, make_parser
 
 HISTORY_COUNT = 2
@@ -58,7 +58,7 @@ class FaultInjector:
         """Injects one or two overlapping faults, then requires the cluster to heal by itself."""
         names = [next(self._fault_names)]
         second_name = self._generator.choice(self._options.faults)
-        if second_name not in DISK_FAULTS and self._generator.random() < 0.5:
+        if can_overlap(names[0], second_name) and self._generator.random() < 0.5:
             names.append(second_name)
         nodes = self._generator.sample(self._cluster.nodes, len(self._cluster.nodes))
         seconds = self._options.max_fault_seconds * self._generator.uniform(0.1, 1) ** 2

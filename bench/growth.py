@@ -17,7 +17,7 @@ def parse_options(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     parser.add_argument("--bucket-capacity", default="2MiB", help="cluster setting")
     parser.add_argument("--nodes", type=int, default=12, help="server processes")
     parser.add_argument("--placement", default="scatter", help="cluster setting")
-    parser.add_argument("--insert-rate", type=int, default=150_000,
+    parser.add_argument("--insert-rate", type=int, default=60_000,
                         help="records per second while the file grows, in batches of 100")
     parser.add_argument("--scan-rate", type=int, default=100, help="scans per second")
     return parser.parse_args(arguments)

@@ -99,3 +99,12 @@ FAULTS: dict[str, Fault] = {
 
 # These destroy acknowledged writes, which a group tolerates on one replica at a time.
 DISK_FAULTS = {"wipe", "rollback"}
+
+
+def can_overlap(first_name: str, second_name: str) -> bool:
+    """Returns whether a group must heal by itself if the faults hit two of its replicas.
+
+    A rebooted replica cannot prove its disk current without both other members. If one of them
+    is lost for good, the group waits for `node remove --dead --accept-data-loss`, by design.
+    """
+    return second_name not in DISK_FAULTS and (first_name, second_name) != ("wipe", "reboot")
