@@ -3,9 +3,7 @@
 
 import argparse
 import math
-import re
 import time
-import urllib.request
 from collections import Counter
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -111,12 +109,7 @@ class FailoverBenchmark:
         return leader
 
     def _count_elections(self) -> int:
-        count = 0
-        for node in self._cluster.nodes:
-            with urllib.request.urlopen(f"http://{node.http_address}/metrics") as response:
-                values = re.findall(rb"^rpstore_elections_total\S* (\d+)", response.read(), re.M)
-            count += sum(map(int, values))
-        return count
+        return int(self._cluster.sum_metrics()["rpstore_elections_total"])
 
     @staticmethod
     def _print_row(title: str, run: BenchRun, seconds: int, first: int = FAULT_SECOND) -> None:

@@ -3,10 +3,12 @@
 import itertools
 import json
 import os
+import re
 import resource
 import shutil
 import subprocess
 import tempfile
+import urllib.request
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -182,6 +184,16 @@ class Cluster:
         except TimeoutError as error:
             status = self.run_command("status", check=False)
             raise TimeoutError(f"{error}\n{status.stdout}{status.stderr}") from None
+
+    def sum_metrics(self) -> dict[str, float]:
+        """Returns each Prometheus sample, summed over the started nodes. Requires `http`."""
+        totals: dict[str, float] = {}
+        for node in self.get_started_nodes():
+            with urllib.request.urlopen(f"http://{node.http_address}/metrics") as response:
+                text = re.sub(r'thread="\d+",?', "", response.read().decode()).replace("{}", "")
+            for name, value in re.findall(r"^(rpstore\S+) (\S+)$", text, re.MULTILINE):
+                totals[name] = totals.get(name, 0) + float(value)
+        return totals
 
     def measure_cpu_seconds(self) -> float:
         return sum(node.measure_cpu_seconds() for node in self.nodes)

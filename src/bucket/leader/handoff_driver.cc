@@ -124,10 +124,12 @@ void HandoffDriver::SendFrozenState() {
   const OutgoingHandoff& handoff = GetHandoff();
   wire::HandoffChunk chunk;
   EncodeBuckets(handoff.buckets, *chunk.mutable_preparation()->mutable_buckets());
+  WriterFilter writers = WriterFilter::CreateEmpty();
+  for (const OwnedBucket& bucket : context_.state.buckets.GetOverlapping(handoff.range)) {
+    if (!IsBugPlanted("handoff_drops_deduplication")) writers.Merge(bucket.writers);
+  }
   chunk.mutable_preparation()->set_deduplication(
-      IsBugPlanted("handoff_drops_deduplication")
-          ? DeduplicationTable().Export(handoff.range)
-          : context_.state.deduplication.Export(handoff.range));
+      context_.state.deduplication.Export(handoff.range, writers));
   if (delta_bytes_ != 0) context_.host.runtime.HitProbe("handoff.delta_sent");
   SendChunk(std::move(chunk), TakeDeltaChunk(), &HandoffDriver::Commit);
   context_.host.runtime.HitProbe("handoff.preparation_sent");

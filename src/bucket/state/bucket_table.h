@@ -10,6 +10,7 @@
 #include <boost/range/iterator_range.hpp>
 
 #include "bucket/state/rate_meter.h"
+#include "bucket/state/writer_filter.h"
 #include "routing/descriptor.h"
 
 namespace rpstore::bucket {
@@ -23,6 +24,7 @@ struct OwnedBucket {
   bool frozen = false;
 
   // The remaining fields are local to one replica, and never affect the result of an entry.
+  WriterFilter writers;
   RateMeter write_rate;
   RateMeter read_rate;  // Of the pinned intervals that start in this bucket.
   std::optional<TimePoint> arrival_time;

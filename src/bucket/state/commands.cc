@@ -18,7 +18,8 @@ Status ApplyCreateFirstBucket(ApplyContext& context) {
     return {StatusCode::kInvalidArgument, "the group is retired, or the file already exists"};
   }
   state.has_owned_keys = true;
-  const OwnedBucket& bucket = state.buckets.AddBucket({{KeyRange::All(), Epoch{1}, state.group}});
+  OwnedBucket& bucket = state.buckets.AddBucket({{KeyRange::All(), Epoch{1}, state.group}});
+  bucket.writers = WriterFilter::CreateEmpty();
   context.SetEvent(BucketEvent::Kind::kCreated, {bucket.descriptor});
   return Status::Ok();
 }
@@ -64,6 +65,7 @@ Status ApplyMerge(ApplyContext& context, const std::string& key) {
   state.buckets.RemoveBuckets(left.descriptor.range);
   right->descriptor.range.low = left.descriptor.range.low;
   right->descriptor.epoch = std::max(left.descriptor.epoch, right->descriptor.epoch) + 1;
+  right->writers.Merge(left.writers);
   right->write_rate.Merge(left.write_rate);
   right->read_rate.Merge(left.read_rate);
   right->arrival_time = std::max(left.arrival_time, right->arrival_time);
@@ -123,7 +125,7 @@ Status ApplyCommand(ApplyContext& context, const wire::BucketCommand& command,
     case wire::BucketCommand::kDecision:
       return ApplyDecision(context, command.decision());
     case wire::BucketCommand::kDeduplicationFloorUs:
-      context.state.deduplication.RaiseFloor(command.deduplication_floor_us());
+      context.state.RaiseDeduplicationFloor(command.deduplication_floor_us());
       context.runtime.HitProbe("bucket.floor_applied");
       break;
     case wire::BucketCommand::kRetentionCutoffUs:

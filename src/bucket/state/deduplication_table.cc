@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/error.h"
 #include "format/byte_coding.h"
 
 namespace rpstore::bucket {
@@ -131,18 +132,22 @@ void DeduplicationTable::ExportClient(std::uint64_t client_id, const ClientResul
   output.push_back(static_cast<char>(kEndOfResults));
 }
 
-std::string DeduplicationTable::Export(const KeyRange& range) const {
+std::string DeduplicationTable::Export(const KeyRange& range, const WriterFilter& writers) const {
   std::string output;
   format::AppendVarint(output, floor_us_);
-  for (const auto& [client_id, client] : clients_) ExportClient(client_id, client, range, output);
+  for (const auto& [client_id, client] : clients_) {
+    if (writers.MayContain(client_id)) ExportClient(client_id, client, range, output);
+  }
   return output;
 }
 
-Status DeduplicationTable::Merge(std::string_view exported) {
+Result<WriterFilter> DeduplicationTable::Merge(std::string_view exported) {
+  WriterFilter writers = WriterFilter::CreateEmpty();
   format::ByteReader reader(exported);
   floor_us_ = std::max(floor_us_, reader.ReadVarint());
   while (!reader.remaining().empty() && !reader.failed()) {
     const std::uint64_t client_id = reader.ReadVarint();
+    writers.AddClient(client_id);
     const std::uint64_t low_water_mark = reader.ReadVarint();
     ClientResults& client = UpdateClient(client_id, low_water_mark, reader.ReadVarint());
     for (std::uint8_t code = 0; !reader.failed() && (code = reader.ReadByte()) != kEndOfResults;) {
@@ -157,8 +162,8 @@ Status DeduplicationTable::Merge(std::string_view exported) {
       AddResult(client, sequence, key, high, static_cast<StatusCode>(code));
     }
   }
-  if (reader.failed()) return {StatusCode::kCorruption, "truncated deduplication table"};
-  return Status::Ok();
+  if (reader.failed()) return MakeError(StatusCode::kCorruption, "truncated deduplication table");
+  return writers;
 }
 
 std::uint64_t DeduplicationTable::ComputeHash() const {

@@ -9,6 +9,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/key_range.h"
+#include "bucket/state/writer_filter.h"
 
 namespace rpstore::bucket {
 
@@ -62,10 +63,11 @@ class DeduplicationTable {
   // Removes the clients that have sent nothing new since `floor_us`.
   void RaiseFloor(std::uint64_t floor_us);
 
-  // Returns the floor, every client's low-water mark, and the results for keys in `range`.
-  std::string Export(const KeyRange& range) const;
-  // Adds the output of Export to this table. Idempotent.
-  Status Merge(std::string_view exported);
+  // Returns the floor and, for each client in `writers`, the low-water mark and the results for
+  // keys in `range`.
+  std::string Export(const KeyRange& range, const WriterFilter& writers = {}) const;
+  // Adds the output of Export to this table, and returns its clients. Idempotent.
+  Result<WriterFilter> Merge(std::string_view exported);
   // Returns a hash of the contents that does not depend on the order of insertion.
   std::uint64_t ComputeHash() const;
 

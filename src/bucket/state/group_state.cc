@@ -4,6 +4,13 @@
 
 namespace rpstore::bucket {
 
+void GroupState::RaiseDeduplicationFloor(std::uint64_t floor_us) {
+  deduplication.RaiseFloor(floor_us);
+  if (deduplication.floor_us() <= writer_generation_end_us) return;
+  writer_generation_end_us = deduplication.FindNewestSendTime();
+  for (OwnedBucket& bucket : buckets.GetAll()) bucket.writers.StartGeneration();
+}
+
 void GroupState::RaiseRetentionCutoff(std::uint64_t cutoff_us) {
   retention_cutoff_us = std::max(retention_cutoff_us, cutoff_us);
   if (retention_cutoff_us != 0) store->SetExpiryCutoff(GetRetentionCutoff());

@@ -35,6 +35,7 @@ struct IncomingHandoff {
   std::uint64_t chunk_count = 0;
   std::uint64_t checksum = 0;
   std::vector<BucketDescriptor> buckets;  // Set by the last chunk.
+  WriterFilter writers;
 
   bool IsPrepared() const { return !buckets.empty(); }
 };
@@ -68,7 +69,10 @@ struct GroupState {
   bool has_owned_keys = false;
   bool retired = false;
   GroupCounters counters;
+  // The newest first-send time in the previous generation of the writer filters. Local, like them.
+  std::uint64_t writer_generation_end_us = 0;
 
+  void RaiseDeduplicationFloor(std::uint64_t floor_us);
   void RaiseRetentionCutoff(std::uint64_t cutoff_us);
   Timestamp GetRetentionCutoff() const {
     return Timestamp(std::chrono::microseconds(retention_cutoff_us));

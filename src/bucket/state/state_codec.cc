@@ -98,8 +98,8 @@ Result<std::string> DecodeState(const std::string& manifest, GroupState& state) 
                      "bucket checkpoint has format version {}; this build reads version {}",
                      checkpoint.format_version(), kCheckpointFormatVersion);
   }
-  if (Status status = state.deduplication.Merge(checkpoint.deduplication()); !status.ok()) {
-    return MakeError(std::move(status));
+  if (const auto merged = state.deduplication.Merge(checkpoint.deduplication()); !merged) {
+    return MakeError(merged.error());
   }
   for (const wire::Bucket& message : checkpoint.buckets()) {
     state.buckets.AddBucket({FromWire(message)});

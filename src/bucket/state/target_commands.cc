@@ -93,7 +93,9 @@ Status Prepare(ApplyContext& context, IncomingHandoff& handoff,
                       handoff.range.ToString());
   }
   // The entries state facts about the past, so they need not be removed if the handoff aborts.
-  RP_RETURN_IF_ERROR(context.state.deduplication.Merge(preparation.deduplication()));
+  Result<WriterFilter> writers = context.state.deduplication.Merge(preparation.deduplication());
+  if (!writers) return writers.error();
+  handoff.writers = std::move(*writers);
   handoff.buckets = std::move(buckets);
   context.runtime.HitProbe("handoff.prepare_applied");
   return Status::Ok();
@@ -146,6 +148,9 @@ Status ApplyDecision(ApplyContext& context, const wire::HandoffDecision& decisio
     // A record that has expired at the source must not reappear here.
     state.RaiseRetentionCutoff(decision.retention_cutoff_us());
     AddReceivedBuckets(context, std::move(handoff.buckets));
+    for (OwnedBucket& bucket : state.buckets.GetOverlapping(handoff.range)) {
+      bucket.writers = handoff.writers;
+    }
     context.runtime.HitProbe("handoff.activate_applied");
   } else {
     DeleteRange(state, handoff.range, {});

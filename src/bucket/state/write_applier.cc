@@ -85,6 +85,7 @@ std::optional<MutationOutcome> WriteApplier::ApplyMutation(const RequestStamp& s
     }
     observer_.OnRecordsChanged(*bucket, mutation);
   }
+  bucket->writers.AddClient(stamp.client_id);
   const bool conflicts = comparison == Comparison::kDifferent;
   state_.deduplication.AddResult(client, mutation.sequence, mutation.key, {},
                                  conflicts ? StatusCode::kAlreadyExists : StatusCode::kOk);
@@ -115,15 +116,16 @@ MutationOutcome WriteApplier::ApplyRangeErasure(const RequestStamp& stamp, Clien
   if (stamp.oldest_send_time_us < state_.deduplication.floor_us()) {
     return MutationOutcome::kBelowFloor;
   }
-  for (const KeyRange& part : parts) EraseRange(part);
+  for (const KeyRange& part : parts) EraseRange(part, stamp.client_id);
   state_.deduplication.AddResult(client, mutation.sequence, mutation.key, mutation.value,
                                  StatusCode::kOk);
   return MutationOutcome::kOk;
 }
 
-void WriteApplier::EraseRange(const KeyRange& range) {
+void WriteApplier::EraseRange(const KeyRange& range, std::uint64_t client_id) {
   state_.store->EraseRange(range);
   for (OwnedBucket& bucket : state_.buckets.GetOverlapping(range)) {
+    bucket.writers.AddClient(client_id);
     const KeyRange clipped = range.Intersect(bucket.descriptor.range);
     observer_.OnRecordsChanged(bucket, {wire::Mutation::ERASE_RANGE, 0, clipped.low, clipped.high});
   }

@@ -35,15 +35,15 @@ TEST(DeduplicationTableTest, ExportSelectsResultsByRangeAndMergeIsIdempotent) {
   source.AddResult(client, 3, "a", "n", kOk);
   const std::string exported = source.Export({"m", "z"});
   DeduplicationTable target;
-  ASSERT_TRUE(target.Merge(exported).ok());
-  ASSERT_TRUE(target.Merge(exported).ok());
+  ASSERT_TRUE(target.Merge(exported).has_value());
+  ASSERT_TRUE(target.Merge(exported).has_value());
   const ClientResults& merged = target.UpdateClient(1, 0, 0);
   EXPECT_EQ(merged.low_water_mark(), 1);
   EXPECT_EQ(merged.FindResults(1).size(), 0);
   ASSERT_EQ(merged.FindResults(2).size(), 1);
   EXPECT_EQ(merged.FindResults(2)[0].code, kAlreadyExists);
   EXPECT_EQ(merged.FindResults(3).size(), 1);
-  EXPECT_EQ(target.Merge(exported.substr(0, exported.size() - 1)).code(), kCorruption);
+  EXPECT_EQ(target.Merge(exported.substr(0, exported.size() - 1)).error().code(), kCorruption);
 }
 
 TEST_F(DeduplicationTest, RetryAfterSplitHandoffAndRestartDoesNotRestoreTheOldValue) {
@@ -99,6 +99,29 @@ TEST_F(DeduplicationTest, SilentClientIsPrunedAndItsRetryRefusedByTheNextOwner) 
   EXPECT_GT(reply.server_time_us(), request.first_send_time_us());
   EXPECT_TRUE(WasProbeHit("bucket.write_below_floor"));
   EXPECT_EQ(VerifyFile(), Records());
+}
+
+TEST_F(DeduplicationTest, HandoffCarriesOnlyTheClientsThatRecentlyWroteToItsBuckets) {
+  for (const char* key : {"m", "t"}) ASSERT_TRUE(SplitAt(kSource, key).ok());
+  wire::WriteRequest moved_on = MakeRequest({MakePut("x", "1")});
+  ASSERT_EQ(Write(kSource, moved_on), kOk);
+  std::vector<wire::WriteRequest> requests;
+  for (int round = 2; round < 40; ++round) {
+    world_.RunFor(10s);
+    ASSERT_EQ(Write(kSource, requests.emplace_back(MakeRequest({MakePut("n", "old")}))), kOk);
+    moved_on.set_first_send_time_us(requests.back().first_send_time_us());
+    moved_on.mutable_mutations(0)->set_sequence(round);
+    moved_on.mutable_mutations(0)->set_key("a");
+    ASSERT_EQ(Write(kSource, moved_on), kOk);
+  }
+  ASSERT_EQ(Write(kSource, MakePut("n", "new")), kOk);
+  ASSERT_TRUE(MergeAt(kSource, "t").ok());
+  ASSERT_TRUE(HandOff(kSource, kTarget, GetKeysFrom("m")).ok());
+
+  EXPECT_EQ(GetLeader(kTarget).state().deduplication.client_count(),
+            GetLeader(kSource).state().deduplication.client_count() - 1);
+  for (const wire::WriteRequest& request : requests) Write(kTarget, request);
+  EXPECT_EQ(VerifyFile().at("n"), "new");
 }
 
 TEST_F(DeduplicationTest, ClientWithAClockFarAheadSucceedsWithTheServerTime) {
