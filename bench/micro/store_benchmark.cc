@@ -8,13 +8,14 @@
 namespace rpstore::bench {
 namespace {
 
+constexpr std::int64_t kDefaultBucketKib = 32 << 10;
 constexpr std::uint64_t kScanStoreRecords = 10'000'000;
 constexpr std::uint32_t kScannedRoutes = 3;
 // Untimed inserts after this many scans keep the tails changing, as they do in production.
 constexpr std::uint64_t kScansPerInsertBatch = 12;
 
 void MeasureInserts(benchmark::State& state) {
-  StoreDriver driver;
+  StoreDriver driver(state.range(1) << 10);
   const auto record_count = static_cast<double>(state.range(0)) * 1e6;
   double loop_seconds = 0;
   while (state.KeepRunning()) {
@@ -36,7 +37,7 @@ void MeasureInserts(benchmark::State& state) {
 }
 
 void MeasureScans(benchmark::State& state) {
-  static StoreDriver driver;
+  static StoreDriver driver(kDefaultBucketKib << 10);
   while (driver.inserted_count() < kScanStoreRecords)
     driver.InsertRecords(driver.GenerateInserts());
   const std::uint64_t record_count = state.range(0);
@@ -61,10 +62,10 @@ void MeasureScans(benchmark::State& state) {
 
 BENCHMARK(MeasureInserts)
     ->Name("Insert")
-    ->ArgName("millions")
-    ->Arg(10)
-    ->Arg(50)
-    ->Arg(200)
+    ->ArgNames({"millions", "bucket_kib"})
+    ->Args({10, kDefaultBucketKib})
+    ->Args({80, kDefaultBucketKib})
+    ->Args({10, 32})
     ->Iterations(1);
 BENCHMARK(MeasureScans)
     ->Name("Scan")

@@ -14,7 +14,7 @@ namespace rpstore::bench {
 namespace {
 
 constexpr std::size_t kStoreCount = 6;
-constexpr std::uint64_t kBucketBytes = std::uint64_t{32} << 20;
+constexpr std::size_t kInsertsPerSplitCheck = 32;
 constexpr workload::DatasetTime kBatchInterval = workload::kDatasetSecond / 10;
 
 }  // namespace
@@ -25,8 +25,9 @@ double ReadCpuSeconds(int clock) {
   return time.tv_sec + time.tv_nsec * 1e-9;
 }
 
-StoreDriver::StoreDriver()
-    : directory_(std::filesystem::temp_directory_path() /
+StoreDriver::StoreDriver(std::uint64_t bucket_bytes)
+    : bucket_bytes_(bucket_bytes),
+      directory_(std::filesystem::temp_directory_path() /
                  fmt::format("rpstore-microbench-{}", getpid())),
       dataset_(MakeParcelDataset()) {
   initial_worker_seconds_ = GetWorkerCpuSeconds();
@@ -39,7 +40,7 @@ StoreDriver::StoreDriver()
       done = true;
     });
     RunLoopUntil(done);
-    buckets_.emplace_back(stores_.back().get(), KeyRange::All());
+    boundaries_[stores_.back().get()] = {"", GetEndKey()};
   }
 }
 
@@ -70,7 +71,9 @@ void StoreDriver::InsertRecords(const std::vector<Mutation>& inserts) {
     store.Put(insert.key, insert.value);
   }
   inserted_count_ += inserts.size();
-  SplitFullBuckets();
+  for (std::size_t index = 0; index < inserts.size(); index += kInsertsPerSplitCheck) {
+    SplitBucketIfFull(inserts[index].key);
+  }
   for (RunLoopUntil(true); engine_->IsOverloaded(); RunLoopUntil(true)) {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
@@ -129,19 +132,18 @@ RecordStore& StoreDriver::FindStore(std::string_view key) {
   return *stores_[ComputeChecksum(key.substr(0, key.find('/'))) % kStoreCount];
 }
 
-void StoreDriver::SplitFullBuckets() {
-  for (std::size_t index = 0; index < buckets_.size(); ++index) {
-    RecordStore* const store = buckets_[index].first;
-    if (store->EstimateBytes(buckets_[index].second) <= kBucketBytes) continue;
-    bool done = false;
-    store->FindMedian(KeyRange(buckets_[index].second), [&](std::optional<std::string> median) {
-      store->AddBoundary(median.value());
-      buckets_.emplace_back(store,
-                            KeyRange{*median, std::exchange(buckets_[index].second.high, *median)});
-      done = true;
-    });
-    RunLoopUntil(done);
-  }
+void StoreDriver::SplitBucketIfFull(std::string_view key) {
+  RecordStore& store = FindStore(key);
+  auto& boundaries = boundaries_[&store];
+  const auto high = boundaries.upper_bound(key);
+  const KeyRange bucket{*std::prev(high), *high};
+  if (store.EstimateBytes(bucket) <= bucket_bytes_) return;
+  bool done = false;
+  store.FindMedian(bucket, [&](std::optional<std::string> median) {
+    if (median) store.AddBoundary(*boundaries.insert(*median).first);
+    done = true;
+  });
+  if (!done) RunLoopUntil(done);
 }
 
 void StoreDriver::RunLoopUntil(const bool& done) {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,7 +18,7 @@ namespace rpstore::bench {
 // buckets use it, without Raft or a network. The calling thread acts as the event loop.
 class StoreDriver {
  public:
-  StoreDriver();
+  explicit StoreDriver(std::uint64_t bucket_bytes);
   ~StoreDriver();
 
   // Returns the next records of the dataset, in order of arrival.
@@ -40,9 +42,10 @@ class StoreDriver {
 
  private:
   RecordStore& FindStore(std::string_view key);
-  void SplitFullBuckets();
+  void SplitBucketIfFull(std::string_view key);
   void RunLoopUntil(const bool& done);
 
+  const std::uint64_t bucket_bytes_;
   const std::string directory_;
   const workload::Dataset dataset_;
   workload::RecordFormatter formatter_{dataset_};
@@ -52,7 +55,7 @@ class StoreDriver {
   Metrics metrics_;
   std::unique_ptr<StorageEngine> engine_ = StorageEngine::Create(*loop_, metrics_, {});
   std::vector<std::unique_ptr<RecordStore>> stores_;
-  std::vector<std::pair<RecordStore*, KeyRange>> buckets_;
+  std::map<const RecordStore*, std::set<std::string, std::less<>>> boundaries_;
   std::uint64_t inserted_count_ = 0;
   double initial_worker_seconds_ = 0;
   double max_stall_seconds_ = 0;
