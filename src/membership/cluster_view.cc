@@ -299,12 +299,17 @@ void ClusterView::ApplyNode(NodeId node, const GossipValue& value) {
   if (changed) on_change_(MembershipChange::kNodes);
 }
 
-void ClusterView::ApplyNodeMode(NodeId node) {
+NodeMode ClusterView::GetNodeMode(NodeId node) const {
   const GossipValue* value = table_.Find(MakeKey(EntryKind::kNodeMode, node));
-  const auto info = nodes_.find(node);
-  if (value == nullptr || value->bytes.size() != 1 || info == nodes_.end()) return;
+  if (value == nullptr || value->bytes.size() != 1) return NodeMode::kActive;
   const auto mode = static_cast<NodeMode>(value->bytes[0]);
-  if (mode > NodeMode::kDeadAcceptingDataLoss || mode == info->second.mode) return;
+  return mode <= NodeMode::kDeadAcceptingDataLoss ? mode : NodeMode::kActive;
+}
+
+void ClusterView::ApplyNodeMode(NodeId node) {
+  const auto info = nodes_.find(node);
+  const NodeMode mode = GetNodeMode(node);
+  if (info == nodes_.end() || mode == info->second.mode) return;
   info->second.mode = mode;
   on_change_(MembershipChange::kNodes);
 }

@@ -32,6 +32,7 @@ class ClusterView {
   // The suspected and down nodes, with the time at which this node learned of the suspicion.
   const std::map<NodeId, TimePoint>& suspects() const { return suspects_; }
   bool IsGroupRetired(GroupId group) const;
+  NodeMode GetNodeMode(NodeId node) const;
 
   // Merges the cluster id, entries and load samples of `message`.
   void MergeMessage(const wire::GossipMessage& message, NodeId sender);

@@ -52,6 +52,7 @@ class GossipMembership final : public Membership {
   const std::set<std::string, std::less<>>& page_bounds() const override {
     return view_.page_bounds();
   }
+  NodeMode GetNodeMode(NodeId node) const override { return view_.GetNodeMode(node); }
   bool IsGroupRetired(GroupId group) const override { return view_.IsGroupRetired(group); }
   std::vector<std::string> GetJoinAddresses() const override { return join_addresses_; }
 

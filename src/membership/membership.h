@@ -78,6 +78,8 @@ class Membership {
   virtual const ClusterSettings& settings() const = 0;
   virtual const std::map<NodeId, NodeInfo>& nodes() const = 0;      // Includes this node.
   virtual const std::map<GroupId, GroupRoute>& groups() const = 0;  // Excludes retired groups.
+  // Also answers for a node that is missing from nodes().
+  virtual NodeMode GetNodeMode(NodeId node) const = 0;
   // The low bounds of the index pages. Always contains "".
   virtual const std::set<std::string, std::less<>>& page_bounds() const = 0;
 

@@ -33,6 +33,14 @@ void RankReplicas(GroupSurvey& group) {
             [&](const auto& left, const auto& right) { return get_rank(left) > get_rank(right); });
 }
 
+// Returns `voter` with its current address.
+Peer RecordVoter(const Peer& voter, ClusterSurvey& survey, GroupSurvey& group) {
+  group.possible_voters.insert(voter.id);
+  // Gossip may have forgotten a lost voter, which an operator must still be able to name.
+  const NodeInfo forgotten{.peer = voter, .host = HostId{ToInteger(voter.id)}, .up = false};
+  return survey.nodes.emplace(voter.id, forgotten).first->second.peer;
+}
+
 ClusterSurvey AssembleSurvey(const Membership& membership,
                              std::map<NodeId, wire::NodeReport> reports) {
   ClusterSurvey survey{membership.nodes(), std::move(reports)};
@@ -46,10 +54,9 @@ ClusterSurvey AssembleSurvey(const Membership& membership,
   }
   for (auto& [id, group] : survey.groups) {
     RankReplicas(group);
-    for (Peer& member : group.route.members) {
-      // Gossip may have forgotten a lost voter, which an operator must still be able to name.
-      const NodeInfo forgotten{.peer = member, .host = HostId{ToInteger(member.id)}, .up = false};
-      member = survey.nodes.emplace(member.id, forgotten).first->second.peer;
+    for (Peer& member : group.route.members) member = RecordVoter(member, survey, group);
+    for (const wire::ReplicaReport& replica : group.replicas) {
+      for (const auto& voter : replica.latest_voters()) RecordVoter(FromWire(voter), survey, group);
     }
   }
   std::erase_if(survey.groups, [&](const auto& entry) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,8 @@ struct GroupSurvey {
   GroupRoute route;
   // The most current first: a leader with a quorum, then by applied index.
   std::vector<wire::ReplicaReport> replicas;
+  // The members of `route`, and the voters in the logs of replicas that have no leader.
+  std::set<NodeId> possible_voters;
 
   // Returns the first of `replicas`, or an empty report.
   const wire::ReplicaReport& GetBestReplica() const;

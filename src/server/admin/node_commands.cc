@@ -54,8 +54,8 @@ void SurveyNodes(const InvocationPointer& invocation, bool prefer_up,
 std::vector<const GroupSurvey*> FindGroupsOn(const ClusterSurvey& survey, const NodeSet& nodes) {
   std::vector<const GroupSurvey*> groups;
   for (const auto& [id, group] : survey.groups) {
-    if (std::any_of(group.route.members.begin(), group.route.members.end(),
-                    [&](const Peer& member) { return nodes.contains(member.id); })) {
+    if (std::any_of(group.possible_voters.begin(), group.possible_voters.end(),
+                    [&](NodeId voter) { return nodes.contains(voter); })) {
       groups.push_back(&group);
     }
   }

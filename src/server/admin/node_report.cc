@@ -22,6 +22,9 @@ void DescribeReplica(const Replica& replica, NodeId self, wire::ReplicaReport& r
   report.set_applied_index(ToInteger(status.applied.index));
   report.set_waiting_for(status.waiting_for);
   for (const MemberStatus& member : status.members) {
+    if (!status.waiting_for.empty() && !member.learner) {
+      ToWire(member.peer, *report.add_latest_voters());
+    }
     if (replica.IsLeader() && member.peer.id != self && !member.caught_up) {
       report.add_lagging_members(ToInteger(member.peer.id));
     }
