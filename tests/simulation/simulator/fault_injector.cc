@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 FaultInjector::FaultInjector(SimCluster& cluster, std::uint64_t seed)
     : cluster_(cluster),
       random_(seed),
-      mean_gap_(random_.DrawDuration(300ms, 3s)),
+      mean_gap_(random_.DrawDuration(150ms, 3s)),
       max_fault_duration_(random_.DrawOneOf({500ms, 2000ms, 8000ms})),
       probe_fault_probability_(random_.DrawOneOf({0.0, 0.03, 0.15})) {
   // A few kinds at a high rate reach deeper states than all kinds at a low rate (swarm testing).

@@ -58,6 +58,7 @@ class FaultInjector {
   void FailSync(std::size_t node_index);
   void AddNode(std::size_t node_index);
   void DrainNode(std::size_t node_index);
+  void RemoveDeadNodes(std::size_t node_index);
   void RollBackDisk(std::size_t node_index);
   void CorruptDisk(std::size_t node_index);
   void WipeDisk(std::size_t node_index);

@@ -13,6 +13,11 @@ using namespace std::chrono_literals;
 constexpr std::size_t kMinActiveNodeCount = 3;
 constexpr std::size_t kMaxGrownNodeCount = 10;
 
+void PublishNodeMode(const Node& publisher, NodeId node, NodeMode mode) {
+  const NodeContext& context = publisher.context();
+  context.runtime.Post([&context, node, mode] { context.membership.PublishNodeMode(node, mode); });
+}
+
 }  // namespace
 
 std::vector<FaultInjector::FaultKind> FaultInjector::ListFaultKinds() {
@@ -33,6 +38,7 @@ std::vector<FaultInjector::FaultKind> FaultInjector::ListFaultKinds() {
           {"failed_sync", &FaultInjector::FailSync},
           {"join", &FaultInjector::AddNode},
           {"drain", &FaultInjector::DrainNode},
+          {"remove_dead", &FaultInjector::RemoveDeadNodes},
           {"old_disk", &FaultInjector::RollBackDisk},
           {"corrupt_disk", &FaultInjector::CorruptDisk},
           {"empty_disk", &FaultInjector::WipeDisk},
@@ -169,9 +175,17 @@ void FaultInjector::DrainNode(std::size_t node_index) {
   if (node == nullptr || cluster_.node_count() - departed_nodes_.size() <= kMinActiveNodeCount)
     return;
   departed_nodes_.insert(node_index);
-  node->context().runtime.Post([node, id = cluster_.node_id(node_index)] {
-    node->context().membership.PublishNodeMode(id, NodeMode::kDraining);
-  });
+  PublishNodeMode(*node, cluster_.node_id(node_index), NodeMode::kDraining);
+}
+
+// Only the victim can have an old disk, so accepting a loss must not cause one.
+void FaultInjector::RemoveDeadNodes(std::size_t node_index) {
+  const Node* node = cluster_.node(node_index);
+  if (node == nullptr) return;
+  for (const NodeId lost : lost_nodes_) {
+    PublishNodeMode(*node, lost,
+                    random_.DrawOneOf({NodeMode::kDead, NodeMode::kDeadAcceptingDataLoss}));
+  }
 }
 
 // Copies the disk now and restores the copy later.

@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 constexpr Duration kOperatorDelay = 20s;
 constexpr Duration kRecoveryTimeout = 120s;
 constexpr std::size_t kMaxProbeWrites = 200;
+constexpr int kMaxVerifyAttempts = 5;
 
 void DeclareNodesDead(SimClient& client, const std::set<NodeId>& nodes) {
   for (const NodeId node : nodes) {
@@ -42,6 +43,19 @@ Status CheckReadsAndWrites(SimClient& client) {
   return rescan ? Status::Ok() : rescan.error().AddContext("final reverse scan");
 }
 
+// `rpstore verify` may object to a bucket that is moving, so only a lasting problem counts.
+Status CheckVerifyCommand(SimCluster& cluster, SimClient& client) {
+  for (int attempt = 1;; ++attempt) {
+    const Result<nlohmann::json> reply = client.Administer("verify");
+    if (reply && reply->at("ok").get<bool>()) return Status::Ok();
+    if (attempt == kMaxVerifyAttempts) {
+      return {StatusCode::kCorruption,
+              "verify: " + (reply ? reply->dump() : reply.error().ToString())};
+    }
+    cluster.world().RunFor(5s);
+  }
+}
+
 }  // namespace
 
 Status CheckRecovery(SimCluster& cluster, const std::set<NodeId>& lost_nodes) {
@@ -51,7 +65,8 @@ Status CheckRecovery(SimCluster& cluster, const std::set<NodeId>& lost_nodes) {
     RP_RETURN_IF_ERROR(cluster.WaitUntilFullyReplicated(kRecoveryTimeout).AddContext("recovery"));
   }
   RP_RETURN_IF_ERROR(CheckReadsAndWrites(client));
-  return cluster.CheckReplicasAgree();
+  RP_RETURN_IF_ERROR(cluster.CheckReplicasAgree());
+  return CheckVerifyCommand(cluster, client);
 }
 
 }  // namespace rpstore

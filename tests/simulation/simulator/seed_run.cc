@@ -6,6 +6,7 @@
 #include <fmt/ranges.h>
 
 #include "base/checksum.h"
+#include "simulation/simulator/bucket_shuffler.h"
 #include "simulation/simulator/fault_injector.h"
 #include "simulation/simulator/random_workload.h"
 #include "simulation/simulator/recovery_check.h"
@@ -73,8 +74,12 @@ SeedResult RunSeed(std::uint64_t seed) {
   RandomWorkload workload(cluster, random.engine()());
   FaultInjector faults(cluster, random.engine()());
   const Duration calm_duration = random.DrawDuration(10ms, 5s);
-  const Duration fault_duration = random.DrawDuration(5s, 40s);
+  const Duration fault_duration = random.DrawDuration(2s, 40s);
   workload.Start(calm_duration + fault_duration + 1s, random.DrawOneOf({400, 400, 1000, 2500}));
+  BucketShuffler shuffler(cluster, random.engine()());
+  if (random.DrawBoolean()) {
+    shuffler.Start(calm_duration + fault_duration, random.DrawDuration(5ms, 300ms));
+  }
   cluster.world().RunFor(calm_duration);
   faults.Start();
   cluster.world().RunFor(fault_duration);

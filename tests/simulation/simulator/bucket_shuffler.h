@@ -1,0 +1,24 @@
+#pragma once
+
+#include "simulation/harness/sim_cluster.h"
+#include "simulation/simulator/random_source.h"
+
+namespace rpstore {
+
+// Splits, merges and hands off random buckets far more often than a placement policy would, and
+// without its holding times, so that a range often returns before its old copy is cleaned up.
+class BucketShuffler {
+ public:
+  BucketShuffler(SimCluster& cluster, std::uint64_t seed) : cluster_(cluster), random_(seed) {}
+
+  // Takes a step about every `mean_gap` for the next `duration`.
+  void Start(Duration duration, Duration mean_gap);
+
+ private:
+  void ShuffleOneBucket(const NodeContext& node);
+
+  SimCluster& cluster_;
+  RandomSource random_;
+};
+
+}  // namespace rpstore
