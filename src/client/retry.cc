@@ -64,7 +64,7 @@ void HedgeDelayEstimator::RecordLatency(Duration latency) {
 }
 
 Duration HedgeDelayEstimator::GetDelay() const {
-  return std::max(kMinHedgeDelay, mean_ + 4 * deviation_);
+  return std::max(kMinHedgeDelay, mean_ + 2 * deviation_);
 }
 
 }  // namespace rpstore::client

@@ -47,7 +47,7 @@ inline bool IsPermanentError(StatusCode code) {
 }
 
 // Estimates how long a scan request may take before it counts as slow, as TCP estimates its
-// retransmission timeout (RFC 6298).
+// retransmission timeout (RFC 6298), but with half the margin: a needless hedge costs one request.
 class HedgeDelayEstimator {
  public:
   void RecordLatency(Duration latency);

@@ -143,7 +143,7 @@ std::vector<ScanSegment*> ScanFetcher::ListUnanswered(std::uint64_t request_id,
 // link, and a hedge would only add to that queue.
 TimePoint ScanFetcher::GetHedgeTime(const Request& request) const {
   const Duration delay = GetHedgeDelay(context_, 0);
-  return std::clamp(last_reply_time_ + delay / 2, request.hedge_time,
+  return std::clamp(last_reply_time_ + delay / 4, request.hedge_time,
                     request.hedge_time + 4 * delay);
 }
 
