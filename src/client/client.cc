@@ -64,10 +64,8 @@ class Client::Implementation {
  public:
   Implementation(ClientOptions options, std::shared_ptr<EventLoopThread> io_thread)
       : io_thread_(std::move(io_thread)),
-        max_queue_delay_(std::min(options.timeout / kTimeoutPerQueueDelay, kMaxQueueDelay)) {
-    loop().Post(
-        [this, options = std::move(options)] { core_ = ClientCore::Create(loop(), options); });
-  }
+        max_queue_delay_(std::min(options.timeout / kTimeoutPerQueueDelay, kMaxQueueDelay)),
+        options_(std::move(options)) {}
 
   // Waits for the pending operations and destroys the core.
   void Close() {
@@ -98,7 +96,7 @@ class Client::Implementation {
   template <typename T, typename Start>
   void Submit(std::function<void(T)> done, Start start) {
     loop().Post([this, completion = MakeCompletion(std::move(done)),
-                 start = std::move(start)]() mutable { start(*core_, std::move(completion)); });
+                 start = std::move(start)]() mutable { start(GetCore(), std::move(completion)); });
   }
 
   // Submits `(core.*method)(arguments..., completion)`.
@@ -120,7 +118,7 @@ class Client::Implementation {
     const std::size_t mutation_count = mutations.size();
     auto run = [this, mutations = std::move(mutations),
                 complete = std::move(complete)](bool is_admitted) mutable {
-      if (is_admitted) return core_->Write(std::move(mutations), std::move(complete));
+      if (is_admitted) return GetCore().Write(std::move(mutations), std::move(complete));
       const Status refusal(StatusCode::kOverloaded, "the client's I/O thread is saturated");
       complete(std::vector(mutations.size(), refusal));
     };
@@ -146,7 +144,12 @@ class Client::Implementation {
   }
 
  private:
-  // Runs on the I/O thread.
+  // These run on the I/O thread.
+  ClientCore& GetCore() {
+    if (!core_) core_ = ClientCore::Create(loop(), options_);
+    return *core_;
+  }
+
   void ReleaseReference() {
     if (--reference_count_ > 0) return;
     loop().Post([this, closed = std::move(closed_)]() mutable {
@@ -157,6 +160,7 @@ class Client::Implementation {
 
   const std::shared_ptr<EventLoopThread> io_thread_;
   const Duration max_queue_delay_;
+  const ClientOptions options_;
   std::unique_ptr<ClientCore> core_;
   // One for the Client and one for each pending operation.
   std::atomic<std::size_t> reference_count_ = 1;

@@ -111,6 +111,21 @@ TEST_F(ThreadedClientTest, DestructorWaitsForOperationsThatCallbacksStart) {
   }
 }
 
+TEST_F(ThreadedClientTest, NewClientMayWriteWhileOtherWritesAreQueued) {
+  const std::shared_ptr<IoThread> io_thread = IoThread::Start().value();
+  std::unique_ptr<Client> first = OpenClient(io_thread);
+  std::unique_ptr<Client> second;
+  std::atomic<bool> is_stored = false;
+  first->GetAsync("a", [&, client = first.get()](const Result<std::string>&) {
+    client->PutAsync("a", "1", nullptr);
+    second = OpenClient(io_thread);
+    second->PutAsync("a", "2", [&](const Status& status) { is_stored = status.ok(); });
+  });
+  first = nullptr;
+  second = nullptr;
+  EXPECT_TRUE(is_stored);
+}
+
 TEST_F(ThreadedClientTest, StreamRunsOnTheCallingThreadAndCanStopOrThrow) {
   const std::unique_ptr<Client> client = OpenClient();
   const std::thread::id caller = std::this_thread::get_id();
