@@ -14,31 +14,6 @@ void CoverageSet::Add(const KeyRange& range) {
   lows_by_high_.emplace_hint(interval, std::move(merged.high), std::move(merged.low));
 }
 
-void CoverageSet::Remove(const KeyRange& range) {
-  if (range.empty()) return;
-  auto interval = lows_by_high_.upper_bound(range.low);
-  while (interval != lows_by_high_.end() && interval->second < range.high) {
-    if (interval->second < range.low) {
-      lows_by_high_.emplace_hint(interval, range.low, interval->second);
-    }
-    if (interval->first > range.high) {
-      interval->second = range.high;
-      return;
-    }
-    interval = lows_by_high_.erase(interval);
-  }
-}
-
-bool CoverageSet::Covers(const KeyRange& range) const {
-  const auto interval = lows_by_high_.lower_bound(range.high);
-  return range.empty() || (interval != lows_by_high_.end() && interval->second <= range.low);
-}
-
-bool CoverageSet::Overlaps(const KeyRange& range) const {
-  const auto interval = lows_by_high_.upper_bound(range.low);
-  return !range.empty() && interval != lows_by_high_.end() && interval->second < range.high;
-}
-
 std::vector<KeyRange> CoverageSet::ListCovered(const KeyRange& range) const {
   std::vector<KeyRange> parts;
   if (range.empty()) return parts;

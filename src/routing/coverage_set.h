@@ -16,11 +16,7 @@ class CoverageSet {
   explicit CoverageSet(const KeyRange& range) { Add(range); }
 
   void Add(const KeyRange& range);
-  void Remove(const KeyRange& range);
 
-  bool empty() const { return lows_by_high_.empty(); }
-  bool Covers(const KeyRange& range) const;
-  bool Overlaps(const KeyRange& range) const;
   // These return the parts of `range` that are in the set, or not in it, in ascending order.
   std::vector<KeyRange> ListCovered(const KeyRange& range) const;
   std::vector<KeyRange> ListGaps(const KeyRange& range) const;

@@ -1,0 +1,78 @@
+# How the client runs a scan
+
+All timings here come from a 32-core machine that other jobs kept at a load average of 40 to 400.
+They rank options poorly, so counts were used where possible.
+
+## Knowing that a scan is complete
+
+Replies overlap (hedges), stop early (byte budget), refuse parts (moves) and can turn out corrupt
+after they were accepted.
+
+- **Three structures**: a set of uncovered intervals, a work queue and a map of results. This was the
+  first plan, and `CoverageSet` was written for it. It was dropped on paper, because every event must
+  keep the three consistent, and a key that is in none of them is a silent gap or a hang.
+- **One ordered map of segments that tile the range** (chosen). Each segment is queued, requested,
+  received, decoding or decoded, and leaves only from the front, decoded. Keying by the start bound in
+  scan order makes a reverse scan the same code. One walk from the front applies the byte window and
+  the record limit, and it also decides when to decode, so compressible data cannot exceed the window
+  by its compression ratio.
+
+The planted bug `ignore_coverage_gap` fails 9 of the client's unit tests.
+
+Parallel decoding has a trap: a chunk selects its blocks by their headers, before any checksum. A
+flipped bit in a first or last key would exclude a block from one chunk, which then succeeds short.
+Verifying every block on the event loop would checksum everything twice. Since blocks ascend, each
+chunk instead verifies the nearest excluded block on both sides.
+
+## Where decoding runs
+
+`client_benchmark`, three local nodes, LZ4 blocks, 500 scans per run, three alternating runs. Each row
+changes one thing. Milliseconds.
+
+| Variant | 5,000: CPU | 5,000: p50 | 50,000: CPU | 50,000: p50 |
+|---|---|---|---|---|
+| 768 KiB first reply, 256 KiB chunks, 4 threads | 1.2/1.4/1.2 | 1.5/1.7/1.6 | 10.9/11.2/10.3 | 11.0/11.9/11.1 |
+| 128 KiB first reply | 1.6/1.1/1.4 | 2.2/1.7/2.0 | 11.2/10.3/11.8 | 12.0/12.7/13.8 |
+| 512 KiB chunks | 1.1/1.4/1.4 | 1.4/1.7/1.9 | 10.7/10.6/11.4 | 11.6/11.9/8.5 |
+| 8 threads | 1.4/1.4/1.7 | 1.7/1.7/1.9 | 10.4/12.3/13.2 | 12.2/13.5/9.4 |
+| All on the event loop | 1.1/1.1/1.0 | 1.6/1.6/1.6 | 8.4/9.3/10.2 | 12.7/13.4/13.0 |
+
+Wrong guess: a small first reply starts striping earlier, but on loopback the extra round costs more.
+Workers gained only about 15% here, with no idle core to run on, and cost about 15% more CPU. They
+stay, because inline decoding also blocks every other client of the I/O thread for milliseconds.
+
+A 50,000-record scan's client CPU was 35% LZ4, 22% kernel, 9% checksums, 6% entry parsing and 3% the
+final copy into `Record`s.
+
+## Blocks decoded twice
+
+Under inserts a piece has 3 to 5 runs, and each cut between chunks falls inside a block of most of
+them. Entries decoded per record returned, for 5,000-record scans with about 3.1 runs:
+
+| Variant | Three runs |
+|---|---|
+| 256 KiB chunks | 1.18/1.22/1.24 |
+| Cut only at block bounds of the longest run | 1.20/1.24/1.22 (no gain, dropped) |
+| 128 KiB per run, from 256 KiB to 1 MiB (chosen) | 1.16/1.16/1.17 |
+
+For 50,000 records at 3.8 runs it went from 1.21 to 1.12. The effect on latency was below the noise.
+
+## When to hedge
+
+The first version used TCP's rule (mean plus four deviations, at least 10 ms), postponed by half that
+delay after each useful reply. A change elsewhere shifted the simulated timing, and the scenario with
+400 buckets and a stalled disk exceeded its 30 ms bound: a cold scan had raised the delay to 23 ms,
+and healthy replies postponed the hedge to 31 ms.
+
+| Rule | Slowest simulated scan |
+|---|---|
+| Four deviations, postponed by 1/2 | 35.5 ms |
+| Four deviations, postponed by 1/4 | 31.9 ms |
+| Two deviations, postponed by 1/4 (chosen) | under 30 ms |
+
+The constants were thus chosen on one scenario. Their cost on real nodes without faults was 13, 6 and
+0 hedges in about 2,200 requests, against 3, 4 and 1 before. They are not yet measured on a slow
+network, where a hedged stripe competes for the client's link; the 10% budget is the guard there.
+
+Pausing one of three real nodes for 5 s (first rule) left every size class at a p99 of 21 ms or less,
+with no error, because a slow node is remembered and avoided.

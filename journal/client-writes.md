@@ -1,0 +1,60 @@
+# How the client retries writes
+
+## Failover without a retry storm
+
+A paused leader must cost at most 0.6 s, of which the election takes about half.
+
+- **Attempt timeouts of 200 ms.** Rejected on paper. The stall is the election plus up to one timeout,
+  and a leader that is merely slow receives every write several times, when it can least afford to.
+- **Long timeouts and polling** (chosen). An attempt waits 750 ms. After 250 ms the client asks another
+  member for the route, once per group and not per write, and resends only when the leader has changed.
+
+Against scripted nodes a write completes within 60 ms of the election, and a leader that takes 700 ms
+receives no duplicate. With one of three real nodes paused, the longest stall was 303 ms (one run).
+
+## What keeps retries safe
+
+- Servers prune deduplication entries by first-send time, so a mutation's time must never rise after an
+  unanswered attempt. Joining retried mutations into one request under their minimum time, and
+  separating them later, would break that. Parts of a batch are therefore split but never joined.
+- Two mutations of one key are never in flight together, since a retry of the first could overtake the
+  second. The price is a round trip per duplicate.
+- A range erasure that goes unanswered and is then misdirected ends as `outcome_unknown`. Cutting it
+  again under new sequence numbers could erase a key twice.
+
+## Congestion collapse of the I/O thread
+
+An open-loop run that offered more than one I/O thread could send fell to almost no goodput and stayed
+there, with writes finishing long after their 5 s timeout.
+
+The first suspect was a walk over all attempts after every poll reply. It was wasteful, but removing
+it changed nothing. The cause was that a loop iteration started everything submitted during the
+previous one. Iterations grew to seconds, attempts timed out before their replies were read, and the
+retries added load.
+
+12 nodes, `scatter`, 2 MiB buckets, 250,000 records/s offered in batches of 20 to one I/O thread for
+8 s, on a shared machine. Each row includes those above it, except that the last replaces the third.
+
+| Variant | Goodput/s | `outcome_unknown` | Longest stall |
+|---|---|---|---|
+| Before | 1,700 | 1,857,000 | 15.4 s |
+| Walk the attempts only after a leader change | 800 | 1,835,000 | 14.9 s |
+| Refuse writes queued for over 0.5 s | 3,200 | 1,051,000 | 12.0 s |
+| Start 64 mutations per iteration; refuse after 1 s in the queue | 16,900/14,500/15,200 | 0 | 1.1 s |
+
+Refusing by age alone fails because half a second of arrivals is still several seconds of work.
+
+Goodput under overload is still not flat. At 110,000 offered it was 30,500 and 30,700 with no unknown
+outcome, against 43,800 and 28,900 for the second row, which had 75,000 and 202,000 unknown outcomes and
+stalls of 7 to 9 s. A refusal's callback runs on the same thread, and the load generator's bookkeeping
+of failed records was the largest item in the profile.
+
+The queue introduced a bug, found by reading: it could start a new client's write before the posted
+task that created that client's core. The core is now created on first use.
+
+## CPU per insert
+
+With 1,000 clients on one thread, an insert cost 29 to 33 µs of client CPU on the loaded machine: 56%
+in the kernel (one send and one receive per socket, with loopback delivery), about 13% in the
+allocator, and no other function above 2%. Removing the protobuf allocations was estimated at 3% and
+not tried. The stall timer is one per client, and is not rearmed when nothing is pending.
