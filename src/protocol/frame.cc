@@ -74,7 +74,7 @@ Result<Frame> DecodeFrame(const Slice& bytes) {
   FrameHeader header{encoded.kind, encoded.type, encoded.call_id, encoded.version,
                      ClusterId{encoded.cluster_id.value()}};
   if (encoded.has_hello != 0) header.hello.emplace();
-  const std::size_t head_bytes = header.GetEncodedSize() + encoded.body_bytes;
+  const std::size_t head_bytes = header.GetEncodedSize() + encoded.body_bytes.value();
   if (head_bytes > bytes.size() ||
       encoded.checksum !=
           ComputeFrameChecksum(bytes.view().substr(0, head_bytes), bytes.size() - head_bytes)) {

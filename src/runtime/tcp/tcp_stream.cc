@@ -112,6 +112,10 @@ void TcpStream::StartTransfer() {
     if (!started) return Fail(started.error().code(), started.error().message());
   }
   ScheduleFlush();
+  WatchSocket();
+}
+
+void TcpStream::WatchSocket() {
   if (!context_.poller.AddSocket(socket_.native_handle(), shared_from_this())) {
     Fail(StatusCode::kUnavailable, std::generic_category().message(errno));
   }
@@ -122,8 +126,18 @@ void TcpStream::SetCallbacks(Callback<Slice> on_frame, Callback<Status> on_close
   on_close_ = std::move(on_close);
 }
 
-// Waiting for readiness, rather than for data, leaves an idle connection without a buffer.
 void TcpStream::ReadSocket() {
+  if (!tls_ || tls_->IsEstablished()) return ReceiveBytes();
+  context_.poller.RemoveSocket(socket_.native_handle());
+  const auto step = [self = shared_from_this()] {
+    if (self->state_ == State::kOpen) self->WatchSocket();
+    if (self->state_ == State::kOpen) self->ReceiveBytes();
+  };
+  context_.handshakes.AddStep(step, std::exchange(handshake_begun_, true));
+}
+
+// Waiting for readiness, rather than for data, leaves an idle connection without a buffer.
+void TcpStream::ReceiveBytes() {
   const std::span<char> buffer =
       tls_ ? std::span(context_.ciphertext_scratch.get(), TcpContext::kScratchBytes)
            : reader_.SelectBuffer({context_.plaintext_scratch.get(), TcpContext::kScratchBytes});

@@ -10,6 +10,7 @@
 
 #include "runtime/reactor.h"
 #include "runtime/tcp/frame_reader.h"
+#include "runtime/tcp/handshake_queue.h"
 #include "runtime/tcp/preamble.h"
 #include "runtime/tcp/read_poller.h"
 #include "runtime/tcp/send_queue.h"
@@ -32,6 +33,7 @@ struct TcpContext {
   // The total size of the incomplete frames of accepted connections.
   std::size_t incomplete_frame_bytes = 0;
   ReadPoller poller{reactor};
+  HandshakeQueue handshakes{reactor};
 };
 
 // The state of one Connection over TCP, with or without TLS. Pending socket operations share its
@@ -58,7 +60,9 @@ class TcpStream final : public ReadPoller::Reader, public std::enable_shared_fro
 
   void ConnectToEndpoint(std::vector<boost::asio::ip::tcp::endpoint> endpoints);
   void StartTransfer();
+  void WatchSocket();
   void ReadSocket() override;
+  void ReceiveBytes();
   Status ConsumeBytes(std::string_view bytes);
   Status ConsumePreamble(std::string_view& bytes);
   Status TrackIncompleteFrame();
@@ -76,6 +80,7 @@ class TcpStream final : public ReadPoller::Reader, public std::enable_shared_fro
   Callback<Status> on_close_;
   std::unique_ptr<Timer> deadline_timer_;  // For connecting, then for an incomplete frame.
   std::optional<TlsSession> tls_;
+  bool handshake_begun_ = !accepted_;
 
   std::string received_preamble_;
   FrameReader reader_;

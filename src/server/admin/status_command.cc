@@ -126,7 +126,7 @@ void RunStatus(const InvocationPointer& invocation) {
     json status = DescribeCluster(invocation->context.membership, survey);
     FindUnavailableRanges(
         invocation->context, std::move(survey),
-        [invocation, status = std::move(status)](UnavailableRanges found) mutable {
+        [invocation, status = std::move(status)](const UnavailableRanges& found) mutable {
           status["unavailable_ranges"] = found.ranges;
           status["unavailable_ranges_complete"] = found.complete;
           invocation->reply(FormatJson(status));
