@@ -87,14 +87,15 @@ def measure_spreading(cluster: Cluster, options: argparse.Namespace) -> list[Jso
                                   "moved MiB", "ingested MiB"))
     start_time = time.monotonic()
     timeline = []
+    time.sleep(options.sample_seconds)
     while run.process.is_running():
-        time.sleep(options.sample_seconds)
         timeline.append(cluster.get_status())
         elapsed_seconds = time.monotonic() - start_time
         print_timeline_row(elapsed_seconds, timeline[-1])
         while (elapsed_seconds > options.seconds / 3
                and len(cluster.nodes) < options.nodes + options.added_nodes):
             cluster.add_node()
+        time.sleep(options.sample_seconds)
     print(f"second half of the run:\n{run.process.wait_for_success()}", end="")
     middle, last = timeline[len(timeline) // 2 - 1], timeline[-1]
     ingested_bytes = max(last["ingested_bytes"] - middle["ingested_bytes"], 1)

@@ -16,14 +16,15 @@ constexpr double kUrgentSpreadThreshold = 2;
 constexpr double kRotateThreshold = 1.1;
 constexpr double kRebalanceThreshold = 1.15;
 constexpr double kDataSlackBuckets = 4;
+// Moved per round, unless a node has over twice the mean, so that scans keep most of the disk.
+constexpr double kPacedRebalanceBytes = 32 << 20;
 // Old data stays in place if writes to other nodes will close the gap within this time.
 constexpr double kCatchUpSeconds = 60;
-constexpr double kTypicalRecordBytes = 200;
 // A target must stay below this fraction of the source, so that noise cannot move a range back.
 constexpr double kRequiredImprovement = 0.9;
 constexpr double kSecondaryScoreWeight = 0.1;
 // The worst member dominates a score, and the others order the groups that share that member.
-constexpr double kScoreExponent = 4;
+constexpr double kScoreExponent = 8;
 
 double GetNodeLoad(const NodeLoad& load) {
   return load.writes_per_second + kWritesPerRead * load.reads_per_second;
@@ -107,9 +108,12 @@ std::vector<ShedGoal> DecideShedGoals(const NodeMap& nodes, const ClusterMeans& 
   const double share_bytes = means.node_data_bytes / kMembershipsPerNode;
   if (excess_bytes > (kRebalanceThreshold - 1) * means.node_data_bytes + slack_bytes &&
       group.size_bytes > share_bytes) {
-    const double size_bytes = std::min(group.size_bytes - share_bytes, excess_bytes / 3);
-    goals.push_back(
-        {.reason = MoveReason::kRebalance, .size_bytes = static_cast<std::uint64_t>(size_bytes)});
+    const bool continuous = excess_bytes > means.node_data_bytes + slack_bytes;
+    double size_bytes = std::min(group.size_bytes - share_bytes, excess_bytes / 3);
+    if (!continuous) size_bytes = std::min(size_bytes, kPacedRebalanceBytes);
+    goals.push_back({.reason = MoveReason::kRebalance,
+                     .size_bytes = static_cast<std::uint64_t>(size_bytes),
+                     .continuous = continuous});
   }
   return goals;
 }
@@ -127,6 +131,11 @@ bool ShouldAcceptOffer(const NodeMap& nodes, const RangeOffer& offer, const Grou
       maxima.data_bytes + offer.size_bytes < kRequiredImprovement * offer.source_node_data_bytes;
   switch (offer.reason) {
     case MoveReason::kSpread:
+      // Rotation would take the load from a fuller target again, so the gain must be large.
+      if (maxima.data_bytes > kRotateThreshold * offer.source_node_data_bytes &&
+          kUrgentSpreadThreshold * (target.load + offer.load) > offer.source.load) {
+        return false;
+      }
       return target.load + offer.load < kRequiredImprovement * offer.source.load &&
              maxima.load <= kSpreadThreshold * std::max(offer.source_node_load, offer.source.load);
     case MoveReason::kRotate:

@@ -12,6 +12,7 @@
 namespace rpstore::placement {
 
 inline constexpr double kWritesPerRead = 10;
+inline constexpr double kTypicalRecordBytes = 200;
 // Bounds the data that one handoff stages in the target's log.
 inline constexpr std::uint64_t kMaxMoveBytes = std::uint64_t{64} << 20;
 
@@ -47,6 +48,8 @@ struct ShedGoal {
   std::uint64_t size_bytes = 0;
   // An urgent goal is acted on at once, with ranges that are large or have just arrived.
   bool urgent = false;
+  // The next round need not wait for rates to settle or leave the disks idle.
+  bool continuous = false;
 };
 
 // Returns the goals that apply to `group` under the `balanced` policy, most important first.

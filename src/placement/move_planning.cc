@@ -6,11 +6,22 @@
 namespace rpstore::placement {
 namespace {
 
-// What a handoff costs besides its data, in bytes of data. Less than this is not worth a cut.
-constexpr double kHandoffCostBytes = 256 << 10;
-// Bytes per unit of load; at 200 bytes a record, 5 and 30 seconds of the range's own writes.
-constexpr double kCheapBytesPerLoad = 1000;
-constexpr double kAffordableBytesPerLoad = 6000;
+// What a handoff costs besides its data, in bytes of data.
+constexpr double kHandoffCostBytes = 128 << 10;
+
+// A number of bytes that grows with a range's load: `seconds` of its writes, plus `fixed_bytes`.
+struct ByteAllowance {
+  double fixed_bytes;
+  double seconds;
+  double GetBytes(double load) const { return fixed_bytes + seconds * kTypicalRecordBytes * load; }
+};
+
+// History below a hot spot moves with it up to this size. An urgent move takes more, so that it can
+// carry many routes in one range.
+constexpr ByteAllowance kHistoryAllowance{32 << 10, 1};
+constexpr ByteAllowance kUrgentHistoryAllowance{256 << 10, 5};
+// The largest move that is not urgent.
+constexpr ByteAllowance kMoveAllowance{kHandoffCostBytes, 10};
 constexpr std::size_t kMaxDataMovesPerRound = 4;
 constexpr std::size_t kMaxBucketsPerMove = 2048;
 constexpr std::size_t kMaxMergesPerRound = 256;
@@ -35,10 +46,11 @@ std::vector<KeyRange> ListMovableSpans(const std::vector<BucketStats>& buckets, 
 class LoadPartitioner {
  public:
   LoadPartitioner(const std::vector<BucketStats>& buckets, const std::vector<HotSpot>& spots,
-                  double part_load, LoadSplit load_split, SizeEstimator estimate_bytes)
+                  const ShedGoal& goal, LoadSplit load_split, SizeEstimator estimate_bytes)
       : buckets_(buckets),
         spots_(spots),
-        part_load_(part_load),
+        part_load_(std::max(goal.part_load, goal.load / kMaxMovesPerRound)),
+        allowance_(goal.urgent ? kUrgentHistoryAllowance : kHistoryAllowance),
         load_split_(load_split),
         estimate_bytes_(estimate_bytes) {
     double load = 0;
@@ -55,7 +67,7 @@ class LoadPartitioner {
         AddSpot(*spot, span, parts_.size() > old_part_count);
       }
       if (parts_.size() > old_part_count &&
-          EstimateBytes({parts_.back().range.high, span.high}) <= kHandoffCostBytes) {
+          EstimateBytes({parts_.back().range.high, span.high}) <= allowance_.fixed_bytes) {
         parts_.back().range.high = span.high;
       }
     }
@@ -71,11 +83,10 @@ class LoadPartitioner {
     const KeyRange& bucket = FindBucketStats(buckets_, spot.cut_key)->descriptor.range;
     KeyRange range{span_has_part ? parts_.back().range.high : span.low,
                    std::min(spot.range.high, span.high)};
-    const double bytes_per_load =
-        std::max(kCheapBytesPerLoad, spot.diffuse ? 4 * mean_bytes_per_load_ : 0);
-    const bool includes_gap =
-        EstimateBytes({range.low, spot.cut_key}) <= kHandoffCostBytes + bytes_per_load * spot.load;
-    if (!includes_gap) {
+    // The load of a diffuse spot lies in the gap below it, unless that is a hot route's history.
+    const double neighborhood_bytes = spot.diffuse ? 4 * mean_bytes_per_load_ * spot.load : 0;
+    if (EstimateBytes({range.low, spot.cut_key}) >
+        allowance_.GetBytes(spot.load) + neighborhood_bytes) {
       const bool cuts_tail = load_split_ == LoadSplit::kTail && !spot.diffuse;
       range.low = cuts_tail ? spot.cut_key : std::max(range.low, bucket.low);
     }
@@ -94,6 +105,7 @@ class LoadPartitioner {
   const std::vector<BucketStats>& buckets_;
   const std::vector<HotSpot>& spots_;
   const double part_load_;
+  const ByteAllowance allowance_;
   const LoadSplit load_split_;
   const SizeEstimator estimate_bytes_;
   double mean_bytes_per_load_ = 0;
@@ -117,10 +129,8 @@ std::vector<RangeMove> PlanLoadMoves(const std::vector<BucketStats>& buckets,
   const HotSpot& busiest = *std::max_element(
       spots.begin(), spots.end(),
       [](const HotSpot& left, const HotSpot& right) { return left.load < right.load; });
-  const double part_load = std::max(goal.part_load, goal.load / kMaxMovesPerRound);
-  std::vector<RangeMove> parts =
-      LoadPartitioner(buckets, spots, part_load, load_split, estimate_bytes)
-          .PartitionSpans(ListMovableSpans(buckets, goal.urgent));
+  std::vector<RangeMove> parts = LoadPartitioner(buckets, spots, goal, load_split, estimate_bytes)
+                                     .PartitionSpans(ListMovableSpans(buckets, goal.urgent));
   std::stable_sort(parts.begin(), parts.end(), [](const RangeMove& left, const RangeMove& right) {
     return GetLoadPerByte(left) > GetLoadPerByte(right);
   });
@@ -130,9 +140,8 @@ std::vector<RangeMove> PlanLoadMoves(const std::vector<BucketStats>& buckets,
   double remaining_load = goal.load;
   for (RangeMove& part : parts) {
     if (moves.size() == kMaxMovesPerRound || remaining_load <= 0) break;
-    const bool affordable =
-        goal.urgent || load_split == LoadSplit::kMedian ||
-        part.size_bytes <= kHandoffCostBytes + kAffordableBytesPerLoad * part.load;
+    const bool affordable = goal.urgent || load_split == LoadSplit::kMedian ||
+                            part.size_bytes <= kMoveAllowance.GetBytes(part.load);
     if (!affordable || part.load < goal.part_load / 8) continue;
     if (spreads && (part.range.Contains(busiest.cut_key) || part.load / 2 > remaining_load)) {
       continue;

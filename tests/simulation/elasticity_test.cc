@@ -88,6 +88,22 @@ TEST(ElasticityTest, LoadSpreadsFromOneBucketAndThenStaysInPlace) {
   ExpectEveryRecordStored(cluster, load);
 }
 
+TEST(ElasticityTest, ReadsAloneSpreadBuckets) {
+  SimCluster cluster({.node_count = 3});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  RouteLoad load(cluster, 30, 20);
+  cluster.world().RunFor(30s);
+  load.Stop();
+  ASSERT_EQ(SumCounter(cluster, &GroupCounters::handoffs), 0);
+  for (int index = 0; index < 3000; ++index) {
+    ScanOptions options = ScanOptions::ForPrefix(fmt::format("R{}/", index % 20));
+    options.limit = 1;
+    ASSERT_TRUE(load.client().Scan(options).has_value());
+    cluster.world().RunFor(3ms);
+  }
+  EXPECT_GT(cluster.world().GetProbeCount("placement.spread"), 2);
+}
+
 TEST(ElasticityTest, HotTailRotatesToBalanceData) {
   SimCluster cluster({.node_count = 9, .settings = {{"bucket-capacity", "32KiB"}}});
   ASSERT_TRUE(cluster.Initialize().ok());
@@ -182,6 +198,20 @@ TEST(ElasticityTest, LostNodeIsReplacedInItsZoneAfterReplaceAfter) {
   cluster.world().RunFor(19s);
   EXPECT_EQ(cluster.world().GetProbeCount("lifecycle.replacement_started"), 0);
   EXPECT_TRUE(cluster.WaitUntilFullyReplicated(10s).ok());
+  ExpectThreeZonesPerGroup(cluster.node(1)->context().membership);
+  EXPECT_EQ(load.failed_count(), 0);
+  ExpectEveryRecordStored(cluster, load);
+}
+
+TEST(ElasticityTest, ZoneThatReturnsAfterBeingReplacedGetsItsReplicasBack) {
+  SimCluster cluster({.node_count = 9, .zone_count = 3, .settings = {{"replace-after", "5s"}}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  RouteLoad load(cluster, 100, 100);
+  cluster.world().RunFor(10s);
+  for (const std::size_t index : {0, 3, 6}) cluster.machine(index).CutPower();
+  ASSERT_TRUE(cluster.WaitUntilFullyReplicated().ok());
+  ASSERT_TRUE(cluster.HealAll().ok());
+  cluster.world().RunFor(90s);
   ExpectThreeZonesPerGroup(cluster.node(1)->context().membership);
   EXPECT_EQ(load.failed_count(), 0);
   ExpectEveryRecordStored(cluster, load);

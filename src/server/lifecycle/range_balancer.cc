@@ -61,7 +61,7 @@ void RangeBalancer::BalanceGroup(BucketGroup& group, GroupState& state) {
 std::vector<placement::ShedGoal> RangeBalancer::DecideGoals(GroupId group,
                                                             const placement::GroupLoad& load) {
   if (context_.GetTopology().surplus_groups.contains(group)) {
-    return {{.reason = MoveReason::kEvacuate, .size_bytes = load.size_bytes}};
+    return {{.reason = MoveReason::kEvacuate, .size_bytes = load.size_bytes, .continuous = true}};
   }
   const ClusterSettings& settings = context_.membership.settings();
   if (settings.placement != PlacementPolicy::kBalanced || load.size_bytes == 0) return {};
@@ -85,15 +85,16 @@ void RangeBalancer::PlanMoves(BucketGroup& group, placement::GroupLoad load, boo
             : placement::PlanLoadMoves(
                   buckets, spots, goal, context_.membership.settings().load_split,
                   [&group](const KeyRange& range) { return group.EstimateBytes(range); });
-    if (!moves.empty()) return StartMoves(route, load, goal.reason, moves);
+    if (!moves.empty()) return StartMoves(route, load, goal, moves);
   }
 }
 
 void RangeBalancer::StartMoves(const GroupRoute& source, placement::GroupLoad load,
-                               MoveReason reason, const std::vector<placement::RangeMove>& moves) {
+                               const placement::ShedGoal& goal,
+                               const std::vector<placement::RangeMove>& moves) {
   const std::vector<GroupId> targets =
       placement::RankTargets(context_.membership.nodes(), context_.membership.groups(),
-                             context_.GetTopology(), context_.GetMeans(), source, reason,
+                             context_.GetTopology(), context_.GetMeans(), source, goal.reason,
                              kSampledGroupsPerMove * moves.size(), context_.runtime.random());
   for (std::size_t index = 0; index < moves.size(); ++index) {
     // Each move starts at a different target, and moves share no target if there are enough.
@@ -103,19 +104,19 @@ void RangeBalancer::StartMoves(const GroupRoute& source, placement::GroupLoad lo
       candidates.push_back(targets[(index + rank * stride) % targets.size()]);
     }
     const placement::RangeMove& move = moves[index];
-    mover_.OfferRange(source.group, move.range, {reason, load, move.load, move.size_bytes},
+    mover_.OfferRange(source.group, move.range, {goal.reason, load, move.load, move.size_bytes},
                       std::move(candidates),
-                      [this, group = source.group, reason, move](const Status& status) {
-                        FinishMove(group, reason, move, status);
+                      [this, group = source.group, goal, move](const Status& status) {
+                        FinishMove(group, goal, move, status);
                       });
     load.load -= move.load;
     load.size_bytes -= std::min(load.size_bytes, move.size_bytes);
   }
 }
 
-void RangeBalancer::FinishMove(GroupId group, MoveReason reason, const placement::RangeMove& move,
-                               const Status& status) {
-  const std::string_view name = kReasonNames.at(ToInteger(reason));
+void RangeBalancer::FinishMove(GroupId group, const placement::ShedGoal& goal,
+                               const placement::RangeMove& move, const Status& status) {
+  const std::string_view name = kReasonNames.at(ToInteger(goal.reason));
   spdlog::debug("group {:016x}: {} of {} (load {:.0f}, {} bytes): {}", ToInteger(group), name,
                 move.range.ToString(), move.load, move.size_bytes, status.ToString());
   if (!status.ok()) return;
@@ -126,8 +127,7 @@ void RangeBalancer::FinishMove(GroupId group, MoveReason reason, const placement
   if (const auto state = states_.find(group); state != states_.end()) {
     state->second.failed_round_count = 0;
     state->second.next_round_time = context_.runtime.Now();
-    // Sizes, unlike rates, follow a move at once.
-    if (reason <= MoveReason::kRotate) state->second.last_balanced_time = context_.runtime.Now();
+    if (!goal.continuous) state->second.last_balanced_time = context_.runtime.Now();
   }
   context_.runtime.HitProbe(fmt::format("placement.{}", name));
 }

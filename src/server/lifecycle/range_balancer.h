@@ -29,9 +29,9 @@ class RangeBalancer {
   void BalanceGroup(BucketGroup& group, GroupState& state);
   std::vector<placement::ShedGoal> DecideGoals(GroupId group, const placement::GroupLoad& load);
   void PlanMoves(BucketGroup& group, placement::GroupLoad load, bool only_urgent);
-  void StartMoves(const GroupRoute& source, placement::GroupLoad load, placement::MoveReason reason,
-                  const std::vector<placement::RangeMove>& moves);
-  void FinishMove(GroupId group, placement::MoveReason reason, const placement::RangeMove& move,
+  void StartMoves(const GroupRoute& source, placement::GroupLoad load,
+                  const placement::ShedGoal& goal, const std::vector<placement::RangeMove>& moves);
+  void FinishMove(GroupId group, const placement::ShedGoal& goal, const placement::RangeMove& move,
                   const Status& status);
 
   LifecycleContext& context_;
