@@ -5,6 +5,7 @@
 
 #include "bucket/bucket_host.h"
 #include "bucket/disk_space_monitor.h"
+#include "bucket/proposal_pacer.h"
 
 namespace rpstore::bucket {
 
@@ -35,6 +36,7 @@ struct HostContext {
   StorageEngine& storage;
   BucketMetrics metrics;
   DiskSpaceMonitor disk_space;
+  ProposalPacer pacer{runtime};
   CallbackGuard guard;
 
   // Runs `done(value)` later in this loop iteration: outside Apply, and even if the state machine

@@ -137,13 +137,15 @@ std::optional<WriteQueue::Verdict> WriteQueue::AdmitMutation(const MutationView&
 void WriteQueue::BeginRequest(const RequestStamp& stamp) {
   if (open_entry_.empty()) {
     open_entry_.push_back(static_cast<char>(EntryKind::kWrites));
-    context_.host.runtime.Defer(guard_.Wrap([this] { ProposeOpenEntry(); }));
+    context_.host.pacer.ScheduleProposal(/*is_concurrent=*/!proposed_.empty(),
+                                         guard_.Wrap([this] { ProposeOpenEntry(); }));
   }
   AppendStamp(open_entry_, stamp);
 }
 
 void WriteQueue::EndRequest(PendingWrite write) {
   open_entry_.push_back(static_cast<char>(kEndOfRequest));
+  context_.host.pacer.CountRequest(write.codes.size());
   open_writes_.push_back(std::move(write));
   if (open_entry_.size() >= kTargetEntryBytes) ProposeOpenEntry();
 }

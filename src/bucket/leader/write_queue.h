@@ -13,9 +13,9 @@
 
 namespace rpstore::bucket {
 
-// A leader's write requests, from admission to the reply. The requests of one loop iteration share
-// a log entry. Mutations that Apply reports as held are kept here, and proposed again after the
-// handoff's decision; the other mutations of their request do not wait for them.
+// A leader's write requests, from admission to the reply. The requests of one ProposalPacer round
+// share a log entry. Mutations that Apply reports as held are kept here, and proposed again after
+// the handoff's decision; the other mutations of their request do not wait for them.
 class WriteQueue {
  public:
   WriteQueue(LeaderContext& context, DeduplicationFloor& floor)
