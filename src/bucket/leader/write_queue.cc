@@ -6,6 +6,12 @@ namespace {
 // An entry is proposed early at this size, so that replication is pipelined.
 constexpr std::size_t kTargetEntryBytes = std::size_t{256} << 10;
 constexpr std::size_t kMaxProposedBytes = std::size_t{16} << 20;
+// Shedding starts below a client's attempt timeout, since a longer queue would execute writes that
+// were already sent again, but above the length of an ordinary disk stall. Once started, it keeps
+// the queue shorter. See journal/write-admission.md.
+constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(400);
+constexpr Duration kMaxQueueDelayWhileShedding = std::chrono::milliseconds(100);
+constexpr Duration kSheddingHoldTime = std::chrono::seconds(2);
 constexpr std::size_t kMaxHeldBytes = std::size_t{16} << 20;
 constexpr Duration kHoldTimeout = std::chrono::milliseconds(200);
 constexpr Duration kHoldReviewInterval = std::chrono::milliseconds(50);
@@ -103,8 +109,17 @@ void WriteQueue::Write(const wire::WriteRequest& request, Callback<wire::WriteRe
   EndRequest(std::move(write));
 }
 
+bool WriteQueue::IsQueueDelayExceeded() {
+  if (proposed_.empty()) return false;
+  const TimePoint now = context_.host.runtime.Now();
+  const Duration limit = now < shedding_end_time_ ? kMaxQueueDelayWhileShedding : kMaxQueueDelay;
+  if (now - proposed_.front().time <= limit) return false;
+  shedding_end_time_ = now + kSheddingHoldTime;
+  return true;
+}
+
 std::optional<WriteQueue::Verdict> WriteQueue::AdmitRequest(const RequestStamp& stamp) {
-  if (proposed_bytes_ > kMaxProposedBytes) {
+  if (proposed_bytes_ > kMaxProposedBytes || IsQueueDelayExceeded()) {
     context_.host.runtime.HitProbe("bucket.write_queue_full");
     return Verdict{StatusCode::kOverloaded, "the group has too many unapplied writes"};
   }
@@ -161,7 +176,7 @@ void WriteQueue::ProposeOpenEntry() {
   open_writes_.reserve(writes.size());
   if (position) {
     proposed_bytes_ += size_bytes;
-    proposed_.push_back({*position, size_bytes, std::move(writes)});
+    proposed_.push_back({*position, size_bytes, std::move(writes), context_.host.runtime.Now()});
     return;
   }
   for (PendingWrite& write : writes) {

@@ -57,6 +57,7 @@ class WriteQueue {
     LogPosition position;
     std::size_t size_bytes = 0;
     std::vector<PendingWrite> writes;
+    TimePoint time;
   };
 
   struct HeldWrite {
@@ -67,6 +68,7 @@ class WriteQueue {
 
   static Verdict GetVerdict(MutationOutcome outcome);
 
+  bool IsQueueDelayExceeded();
   std::optional<Verdict> AdmitRequest(const RequestStamp& stamp);
   std::optional<Verdict> AdmitMutation(const MutationView& mutation, bool is_routing_key) const;
   // Between these two calls, the undecided mutations of `write` are appended to `open_entry_`.
@@ -85,6 +87,7 @@ class WriteQueue {
   std::vector<PendingWrite> open_writes_;
   std::deque<ProposedEntry> proposed_;
   std::size_t proposed_bytes_ = 0;
+  TimePoint shedding_end_time_;
   std::vector<HeldWrite> held_;
   std::size_t held_bytes_ = 0;
   std::unique_ptr<Timer> hold_timer_;  // Set while `held_` is not empty.
