@@ -113,7 +113,8 @@ class FailoverBenchmark:
 
     @staticmethod
     def _print_row(title: str, run: BenchRun, seconds: int, first: int = FAULT_SECOND) -> None:
-        timeline = run.wait_for_report()["measurements"]["timeline"][first:first + seconds]
+        measurements = run.wait_for_report()["measurements"]
+        timeline = measurements["timeline"][first:first + seconds]
         error_count = sum(second[name]["errors"] for second in timeline
                           for name in ("insert", "scan_history", "scan_tail") if name in second)
         stall_ms = max(second["insert"]["max_ms"] for second in timeline if "insert" in second)
@@ -121,7 +122,7 @@ class FailoverBenchmark:
               f"inserts {compute_p99_ms(timeline, 'insert'):.1f}, "
               f"history scans {compute_p99_ms(timeline, 'scan_history'):.1f}, "
               f"all scans {compute_p99_ms(timeline, 'scan_history', 'scan_tail'):.1f} ms; "
-              f"{error_count} failed", flush=True)
+              f"{error_count} failed", *measurements["error_examples"].values(), flush=True)
 
 
 def run_benchmark(options: argparse.Namespace, directory: Path) -> None:

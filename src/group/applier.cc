@@ -57,6 +57,11 @@ bool Applier::IsAffecting(const raft::Entry& entry, std::span<const KeyRange> ra
   return !open_ || state_machine_->IsAffecting(entry.payload, ranges);
 }
 
+bool Applier::IsLagging() const {
+  constexpr std::size_t kMaxLagBytes = std::size_t{8} << 20;
+  return !open_ || (applied_.index < raft_.commit_index() && GetUnappliedBytes() > kMaxLagBytes);
+}
+
 void Applier::CompactLog(LogIndex index) {
   const std::size_t previous_bytes = raft_.log().size_bytes();
   raft_.CompactLog(index);

@@ -37,6 +37,8 @@ class Applier {
   bool IsAtEntryBoundary() const { return open_ && !suspended_; }
   LogPosition applied() const { return applied_; }
   std::size_t GetUnappliedBytes() const { return raft_.log().size_bytes() - applied_log_bytes_; }
+  // Returns whether the state machine is closed, or needs long to apply the committed entries.
+  bool IsLagging() const;
   // The term in which the state machine was told that it leads, or zero.
   Term leader_term() const { return leader_term_; }
 

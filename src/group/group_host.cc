@@ -116,7 +116,8 @@ class RaftGroupHost final : public GroupHost {
         return spdlog::error("dropped a batch from {}: {}", sender_.address,
                              message.error().ToString());
       }
-      ActivateSlot(GroupId{encoded.group()}).HandleRaftMessage(sender_, std::move(*message));
+      ActivateSlot(GroupId{encoded.group()})
+          .HandleRaftMessage(sender_, std::move(*message), encoded.apply_lagging());
     }
     for (const wire::GroupControlMessage& message : received_batch_.control_messages()) {
       const auto found = slots_.find(GroupId{message.group()});

@@ -31,8 +31,8 @@ MemberTracker::MemberTracker(HostContext& context, GroupId group, const raft::Ra
       newer_commit_sample_(raft.commit_index()),
       older_commit_sample_(raft.commit_index()) {}
 
-void MemberTracker::RecordContact(NodeId node, bool verified) {
-  contacts_[node] = {context_.tick_count, verified};
+void MemberTracker::RecordContact(NodeId node, bool verified, bool apply_lagging) {
+  contacts_[node] = {context_.tick_count, verified, apply_lagging};
 }
 
 const MemberTracker::Contact* MemberTracker::FindRecentContact(NodeId node) const {
@@ -101,7 +101,23 @@ bool MemberTracker::IsCaughtUp(NodeId node) const {
   const raft::Progress* follower = raft::FindProgress(raft_.followers(), node);
   return follower != nullptr && follower->last_support == raft::Support::kVerified &&
          follower->verified_match_index >= older_commit_sample_ &&
-         FindRecentContact(node) != nullptr;
+         FindRecentContact(node) != nullptr && !IsApplyLagging(node);
+}
+
+bool MemberTracker::IsApplyLagging(NodeId node) const {
+  const Contact* contact = FindRecentContact(node);
+  return contact != nullptr && contact->apply_lagging;
+}
+
+NodeId MemberTracker::FindPreferredSuccessor() const {
+  std::pair<LogIndex, NodeId> best;
+  for (const Peer& voter : raft_.log().configuration().voters) {
+    if (voter.id == context_.self() || !IsCaughtUp(voter.id)) continue;
+    const raft::Progress& follower = *raft::FindProgress(raft_.followers(), voter.id);
+    if (raft_.IsEligibleSuccessor(follower))
+      best = std::max(best, {follower.match_index, voter.id});
+  }
+  return best.second;
 }
 
 std::vector<MemberStatus> MemberTracker::ListMembers() const {

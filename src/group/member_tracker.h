@@ -14,7 +14,7 @@ class MemberTracker {
   MemberTracker(HostContext& context, GroupId group, const raft::Raft& raft,
                 LogPosition join_position);
 
-  void RecordContact(NodeId node, bool verified);
+  void RecordContact(NodeId node, bool verified, bool apply_lagging = false);
   // Followers do not hear from each other, so a new leader measures silence from its election.
   void ResetSilence() { silence_origin_tick_ = context_.tick_count; }
   void HandleProbe(NodeId sender);
@@ -26,6 +26,9 @@ class MemberTracker {
   std::optional<LogPosition> removal_position() const { return removal_position_; }
   // Leader only. Returns whether `node` is verified and at most a few ticks behind.
   bool IsCaughtUp(NodeId node) const;
+  bool IsApplyLagging(NodeId node) const;
+  // Leader only. Returns the caught-up voter with the longest log, or zero.
+  NodeId FindPreferredSuccessor() const;
   std::vector<MemberStatus> ListMembers() const;
   // Returns the value of ReplicaStatus::waiting_for.
   std::string DescribeMissingQuorum() const;
@@ -37,6 +40,7 @@ class MemberTracker {
   struct Contact {
     std::int64_t tick = 0;
     bool verified = false;
+    bool apply_lagging = false;
   };
 
   const Contact* FindRecentContact(NodeId node) const;

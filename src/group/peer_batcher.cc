@@ -35,10 +35,11 @@ void PeerBatcher::SuggestAddress(const Peer& peer) {
   if (queue.peer.address.empty()) queue.peer.address = peer.address;
 }
 
-void PeerBatcher::AddRaftMessage(GroupId group, const raft::Message& message) {
+void PeerBatcher::AddRaftMessage(GroupId group, const raft::Message& message, bool apply_lagging) {
   PeerQueue& queue = PrepareQueue(message.to);
   wire::GroupRaftMessage& encoded = *queue.batch.add_raft_messages();
   encoded.set_group(ToInteger(group));
+  encoded.set_apply_lagging(apply_lagging);
   encoded.set_payload_checksum(ComputePayloadChecksum(message));
   raft::EncodeMessage(message, *encoded.mutable_message(), queue.attachment);
   for (const raft::Entry& entry : message.entries) queue.attachment_bytes += entry.payload.size();

@@ -21,7 +21,7 @@ class PeerBatcher {
   // Supplies the address to use if no other is known.
   void SuggestAddress(const Peer& peer);
 
-  void AddRaftMessage(GroupId group, const raft::Message& message);
+  void AddRaftMessage(GroupId group, const raft::Message& message, bool apply_lagging);
   // The result is valid until the next call.
   wire::GroupControlMessage& AddControlMessage(GroupId group, NodeId recipient);
   void Flush();

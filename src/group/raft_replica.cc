@@ -103,6 +103,12 @@ Status RaftReplica::ReplaceMember(NodeId member, const Peer& replacement) {
 }
 
 void RaftReplica::TransferLeadership(NodeId target) {
+  // A successor accepts no write until it has applied its whole log.
+  if (target == NodeId{}) {
+    target = members_.FindPreferredSuccessor();
+  } else if (members_.IsApplyLagging(target)) {
+    return;
+  }
   if (raft_.TransferLeadership(target).ok()) MarkChanged();
 }
 
@@ -126,9 +132,9 @@ Status RaftReplica::FenceMembers(const std::vector<NodeId>& dead_members, bool a
   return Status::Ok();
 }
 
-void RaftReplica::HandleRaftMessage(raft::Message message) {
+void RaftReplica::HandleRaftMessage(raft::Message message, bool apply_lagging) {
   if (removal_position()) return;  // It must acknowledge nothing that its deletion would then lose.
-  members_.RecordContact(message.from.node, message.verified);
+  members_.RecordContact(message.from.node, message.verified, apply_lagging);
   if (!message.entries.empty() && applier_.GetUnappliedBytes() >= kMaxBacklogBytes &&
       applier_.applied().index < raft_.commit_index()) {
     return context_.runtime.HitProbe("group.append_dropped");  // The leader repeats it.
@@ -246,7 +252,7 @@ void RaftReplica::ExecuteEffects() {
   for (const raft::Message& message : effects.messages) {
     const Peer* recipient = raft_.log().configuration().FindMember(message.to);
     if (recipient != nullptr) context_.batcher.SuggestAddress(*recipient);
-    context_.batcher.AddRaftMessage(group_, message);
+    context_.batcher.AddRaftMessage(group_, message, applier_.IsLagging());
   }
   for (const Peer& follower : effects.snapshots_needed) {
     // The follower drives the transfer. Until it is done, each heartbeat repeats the offer.

@@ -32,7 +32,7 @@ class RaftReplica final : public Replica {
   Status FenceMembers(const std::vector<NodeId>& dead_members, bool accept_data_loss) override;
 
   // Inputs from the host.
-  void HandleRaftMessage(raft::Message message);
+  void HandleRaftMessage(raft::Message message, bool apply_lagging);
   void HandleControlMessage(NodeId sender, const wire::GroupControlMessage& message);
   void HandleRequest(const Incoming& call, const wire::OpenSnapshotRequest& request);
   void HandleRequest(const Incoming& call, const wire::ReadSnapshotRequest& request);

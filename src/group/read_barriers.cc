@@ -166,7 +166,7 @@ void ReadBarriers::CompleteSatisfied() {
     done(MakeStatus(StatusCode::kOverloaded, "{} read barriers are pending", kMaxPendingBarriers));
   }
   if (pending_.empty()) return;
-  if (!raft_.verified() || !applier_.is_open()) {
+  if (!raft_.verified() || !applier_.is_open() || (applier_.IsLagging() && !raft_.IsLeader())) {
     return FailAll({StatusCode::kUnavailable, "the replica is catching up"});
   }
   if (!applier_.IsAtEntryBoundary() ||

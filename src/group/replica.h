@@ -13,7 +13,7 @@ namespace rpstore {
 struct MemberStatus {
   Peer peer;
   bool learner = false;
-  bool caught_up = false;  // Verified and close to the end of the log. Known on the leader only.
+  bool caught_up = false;  // Verified, and has applied nearly all entries. Known on the leader.
   Duration silence{};      // Time since this replica last heard from the member.
 };
 

@@ -38,8 +38,8 @@ void ReplicaSlot::Found(std::vector<Peer> members, Callback<Status> done) {
           .state_directory = directory_.GenerateStateName()});
 }
 
-void ReplicaSlot::HandleRaftMessage(const Peer& sender, raft::Message message) {
-  if (replica_) return replica_->HandleRaftMessage(std::move(message));
+void ReplicaSlot::HandleRaftMessage(const Peer& sender, raft::Message message, bool apply_lagging) {
+  if (replica_) return replica_->HandleRaftMessage(std::move(message), apply_lagging);
   // The sender counts this node as a member. It need not lead: the election may need this node.
   const bool is_invitation =
       message.kind == raft::MessageKind::kAppend || message.kind == raft::MessageKind::kPreVote;

@@ -85,6 +85,7 @@ class Raft {
   // Refuses proposals until `target` has taken over or election_ticks have passed. A zero `target`
   // selects the reachable voter with the longest log.
   Status TransferLeadership(NodeId target);
+  bool IsEligibleSuccessor(const Progress& follower) const;
 
   // Commits up to `committed`, a position that any replica reported as committed, if the local log
   // contains it. Otherwise followers learn of a commit only from the next append or heartbeat.
@@ -169,7 +170,6 @@ class Raft {
   void UpdateLeaderCommit();
   void FinishConfigurationChange();
   void AddMissingFollowers();
-  bool IsEligibleSuccessor(const Progress& follower) const;
   const Progress* FindBestSuccessor() const;
 
   // replication.cc: the leader's exchange with one follower.

@@ -41,6 +41,21 @@ TEST_F(GroupMembershipTest, FollowerThatMissedACheckpointCatchesUpFromTheLog) {
   EXPECT_EQ(world.GetProbeCount("group.snapshot_replaces_replica"), 0);
 }
 
+TEST_F(GroupMembershipTest, ReplicaThatIsStillApplyingItsLogGetsNoLeadershipAndNoReads) {
+  Future<Status> last_write;
+  for (int count = 0; count < 600; ++count) {
+    last_write = StartWrite(a, "suspend", std::string(32 << 10, 'v'));
+  }
+  world.RunFor(300ms);
+  EXPECT_FALSE(a.FindReplica()->GetStatus().members.at(1).caught_up);
+  EXPECT_EQ(Read(b, "key"), "error: unavailable");
+  a.FindReplica()->TransferLeadership(b.peer.id);
+  EXPECT_TRUE(Await(last_write).ok());
+  world.RunFor(1s);
+  a.FindReplica()->TransferLeadership(b.peer.id);
+  EXPECT_EQ(&WaitForLeader(&a), &b);
+}
+
 TEST_F(GroupMembershipTest, SlowFollowerRestoresTheQuorumAfterLogTruncationAndASecondFailure) {
   IsolateNode(c);
   ASSERT_TRUE(Write("key", "new"));
