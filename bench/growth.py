@@ -17,8 +17,10 @@ def parse_options(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     parser.add_argument("--bucket-capacity", default="2MiB", help="cluster setting")
     parser.add_argument("--nodes", type=int, default=12, help="server processes")
     parser.add_argument("--placement", default="scatter", help="cluster setting")
-    parser.add_argument("--insert-rate", type=int, default=60_000,
-                        help="records per second while the file grows, in batches of 100")
+    parser.add_argument("--insert-rate", type=int, default=5000,
+                        help="unbatched inserts per second while nodes are killed")
+    parser.add_argument("--writers", type=int, default=32,
+                        help="closed-loop writers that grow the file, in batches of 100")
     parser.add_argument("--scan-rate", type=int, default=100, help="scans per second")
     return parser.parse_args(arguments)
 
@@ -34,10 +36,27 @@ def finish_phase(title: str, cluster: Cluster, run: BenchRun) -> Json:
     return {**counters, "splits": status["splits"]}
 
 
+def grow_file(cluster: Cluster, options: argparse.Namespace) -> BenchRun:
+    """Inserts in a closed loop, in runs whose length follows from the rate of the previous one."""
+    dataset_options: list[object] = ["--preload", 0, "--insert-rate", options.insert_rate]
+    seconds = 1
+    while True:
+        run = cluster.start_bench(
+            *dataset_options, "--closed-loop", "--writers", options.writers, "--batch", 100,
+            "--scan-rate", options.scan_rate, "--warmup", "0s", "--duration", f"{seconds}s",
+            "--read-back")
+        counters = finish_phase("growth", cluster, run)
+        remaining_count = options.records - counters["read_back_records"]
+        if remaining_count <= 0:
+            return run
+        dataset_options = ["--resume", run.report_path]
+        seconds = min(60, math.ceil(seconds * remaining_count / counters["acknowledged_inserts"]))
+
+
 def kill_each_node(cluster: Cluster, previous: BenchRun, options: argparse.Namespace) -> BenchRun:
     run = cluster.start_bench("--resume", previous.report_path, "--read-back", "--warmup", "1s",
                               "--duration", f"{4 * options.nodes}s",
-                              "--insert-rate", options.insert_rate // 20,
+                              "--insert-rate", options.insert_rate,
                               "--scan-rate", options.scan_rate)
     for node in cluster.nodes:
         time.sleep(1)
@@ -52,12 +71,7 @@ def run_growth(options: argparse.Namespace, directory: Path) -> Json:
     """Returns the counters of the final read-back."""
     settings = ["--bucket-capacity", options.bucket_capacity, "--placement", options.placement]
     with Cluster(directory, options.nodes, init_options=settings) as cluster:
-        run = cluster.start_bench(
-            "--preload", 0, "--batch", 100, "--warmup", "0s", "--read-back",
-            "--duration", f"{math.ceil(options.records / options.insert_rate)}s",
-            "--insert-rate", options.insert_rate, "--scan-rate", options.scan_rate)
-        finish_phase("growth from one bucket", cluster, run)
-
+        run = grow_file(cluster, options)
         run = kill_each_node(cluster, run, options)
         finish_phase("SIGKILL of each node in turn", cluster, run)
 
