@@ -5,7 +5,6 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/planted_bug.h"
-#include "storage/file_usage.h"
 
 namespace rpstore::storage {
 namespace {
@@ -16,8 +15,6 @@ constexpr std::size_t kMaxJobTasks = 1024;
 // A smaller table is rewritten with its neighbours, which bounds the size of the manifest.
 constexpr std::uint64_t kMinReusedTableBytes = kTableRawBytes / 8;
 constexpr std::uint64_t kMaxTombstonePercent = 20;
-// Above this, reclaiming space takes priority over merging runs.
-constexpr std::uint64_t kUrgentGarbagePercent = 50;
 
 struct JobBuilder {
   bool IsFull() const { return raw_bytes >= kMaxJobRawBytes || tasks.size() >= kMaxJobTasks; }
@@ -114,11 +111,12 @@ void PlanMerge(Partition& partition, std::span<const Run> runs, JobBuilder& job)
 }
 
 // Merges the partitions with the most runs first.
-void PlanMerges(PartitionMap& partitions, const CompactionLimits& limits, JobBuilder& job) {
+void PlanMerges(std::span<Partition* const> partitions, const CompactionLimits& limits,
+                JobBuilder& job) {
   std::vector<std::pair<Partition*, std::span<const Run>>> candidates;
-  for (Partition& partition : partitions.GetAll()) {
-    const std::span<const Run> runs = SelectRunsToMerge(GetStoredRuns(partition), limits);
-    if (!runs.empty()) candidates.emplace_back(&partition, runs);
+  for (Partition* partition : partitions) {
+    const std::span<const Run> runs = SelectRunsToMerge(GetStoredRuns(*partition), limits);
+    if (!runs.empty()) candidates.emplace_back(partition, runs);
   }
   std::stable_sort(candidates.begin(), candidates.end(), [](const auto& left, const auto& right) {
     return left.first->runs().size() > right.first->runs().size();
@@ -130,15 +128,15 @@ void PlanMerges(PartitionMap& partitions, const CompactionLimits& limits, JobBui
 }
 
 // Rewrites the selected tables, each within its run.
-void PlanRewrites(PartitionMap& partitions, absl::FunctionRef<bool(const TableRef&)> is_selected,
-                  JobBuilder& job) {
-  for (const Partition& partition : partitions.GetAll()) {
-    for (const Run& run : partition.runs()) {
+void PlanRewrites(std::span<Partition* const> partitions,
+                  absl::FunctionRef<bool(const TableRef&)> is_selected, JobBuilder& job) {
+  for (const Partition* partition : partitions) {
+    for (const Run& run : partition->runs()) {
       auto begin = run.tables.begin();
       while ((begin = std::find_if(begin, run.tables.end(), is_selected)) != run.tables.end()) {
         if (job.IsFull()) return;
         const auto end = std::find_if_not(begin, run.tables.end(), is_selected);
-        job.AddTask(partition, {begin->clip.low, std::prev(end)->clip.high},
+        job.AddTask(*partition, {begin->clip.low, std::prev(end)->clip.high},
                     {run.sequence, run.sequence});
         begin = end;
       }
@@ -148,20 +146,19 @@ void PlanRewrites(PartitionMap& partitions, absl::FunctionRef<bool(const TableRe
 
 }  // namespace
 
-std::vector<CompactionTask> PlanCompaction(PartitionMap& partitions, const CompactionLimits& limits,
-                                           Timestamp expiry_cutoff) {
-  const FileUsage usage(partitions);
+std::vector<CompactionTask> PlanCompaction(std::span<Partition* const> partitions,
+                                           const CompactionLimits& limits,
+                                           const FileRewrites& rewrites, Timestamp expiry_cutoff) {
+  const auto is_rewritten = [&](const TableRef& reference) {
+    const Table& table = *reference.table;
+    return table.is_on_disk() && (table.stats.median_key_time < expiry_cutoff ||
+                                  rewrites.files.contains(table.location.file->id()));
+  };
+  // A job has only one kind of task, so that no two of its tasks share an input.
   JobBuilder job;
-  if (!usage.HasGarbageAbove(kUrgentGarbagePercent)) PlanMerges(partitions, limits, job);
-  if (job.tasks.empty()) {
-    const FileIdSet files = usage.SelectFilesToRewrite(limits.max_garbage_percent);
-    const auto is_selected = [&](const TableRef& reference) {
-      const Table& table = *reference.table;
-      return table.is_on_disk() && (table.stats.median_key_time < expiry_cutoff ||
-                                    files.contains(table.location.file->id()));
-    };
-    PlanRewrites(partitions, is_selected, job);
-  }
+  if (rewrites.urgent) PlanRewrites(partitions, is_rewritten, job);
+  if (job.tasks.empty()) PlanMerges(partitions, limits, job);
+  if (job.tasks.empty()) PlanRewrites(partitions, is_rewritten, job);
   return std::move(job.tasks);
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "storage/compaction_task.h"
+#include "storage/file_usage.h"
 #include "storage/partition_map.h"
 
 namespace rpstore::storage {
@@ -22,10 +23,11 @@ inline constexpr CompactionLimits kSettledLimits{3, 1, 4, 4};
 // Selects only the jobs that free space.
 inline constexpr CompactionLimits kDiskFullLimits{SIZE_MAX, SIZE_MAX, 0, 4};
 
-// Chooses the next job: merges of runs, rewrites of tables that are half expired, or the
-// relocation of live tables out of files with much garbage. A table that a merge would not change
-// joins the output run here, without I/O. Returns no task if the store is within `limits`.
-std::vector<CompactionTask> PlanCompaction(PartitionMap& partitions, const CompactionLimits& limits,
-                                           Timestamp expiry_cutoff);
+// Chooses the next job for `partitions`: merges of runs, or else rewrites of the tables that are
+// half expired or in one of the files of `rewrites`. A table that a merge would not change joins
+// the output run here, without I/O. Returns no task if nothing is due.
+std::vector<CompactionTask> PlanCompaction(std::span<Partition* const> partitions,
+                                           const CompactionLimits& limits,
+                                           const FileRewrites& rewrites, Timestamp expiry_cutoff);
 
 }  // namespace rpstore::storage

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
-#include "storage/compaction_policy.h"
 
 namespace rpstore::storage {
 namespace {
@@ -11,6 +10,7 @@ namespace {
 // A store without a flush for this long is compacted to kSettledLimits.
 constexpr Duration kSettleDelay = std::chrono::seconds(10);
 constexpr Duration kRetryDelay = std::chrono::seconds(5);
+constexpr std::size_t kMaxSmallFiles = 32;
 
 // Returns a task that fails unless `required_bytes` are available, so that compaction does not take
 // the last free space from the WAL and from flushes.
@@ -28,33 +28,39 @@ SegmentSet::WriteTask MakeDiskSpaceCheck(std::uint64_t required_bytes) {
 }  // namespace
 
 Compactor::Compactor(StoreContext& context, PartitionMap& partitions, SegmentSet& segments,
-                     Task on_finished)
+                     Task request_step)
     : context_(context),
       partitions_(partitions),
       segments_(segments),
-      on_finished_(std::move(on_finished)),
+      request_step_(std::move(request_step)),
       last_flush_time_(context.runtime().Now()) {}
 
-void Compactor::StartJobIfDue() {
-  const TimePoint now = context_.runtime().Now();
-  const bool settled = now - last_flush_time_ >= kSettleDelay;
-  const State target = settled ? State::kWithinSettledLimits : State::kWithinBusyLimits;
-  if (state_ >= target || now < retry_time_) return;
-  if (!reclaiming_space_) {
-    if (!StartJob(settled ? kSettledLimits : kBusyLimits)) state_ = target;
-  } else if (!StartJob(kDiskFullLimits)) {
-    reclaiming_space_ = false;
-    retry_time_ = now + kRetryDelay;
+bool Compactor::RunStep() {
+  if (context_.runtime().Now() < retry_time_) return false;
+  if (!sweep_) {
+    if (satisfied_limits_ == ChooseLimits()) return false;
+    satisfied_limits_ = ChooseLimits();
+    sweep_ = Sweep{satisfied_limits_, FileUsage(segments_.files())};
   }
+  const std::vector<Partition*> partitions = partitions_.ListBatchFrom(sweep_->step_range.high);
+  sweep_->step_range = {sweep_->step_range.high, partitions.back()->range.high};
+  std::vector<CompactionTask> tasks =
+      PlanCompaction(partitions, *sweep_->limits, rewrites_, context_.expiry().cutoff());
+  if (tasks.empty()) {
+    FinishStep();
+  } else {
+    StartJob(std::move(tasks));
+  }
+  return true;
 }
 
 void Compactor::NotifyFlushed() {
-  state_ = State::kChanged;
+  NotifyChanged();
   last_flush_time_ = context_.runtime().Now();
 }
 
 void Compactor::NotifyErased(const KeyRange& range) {
-  state_ = State::kChanged;
+  NotifyChanged();
   for (RunningTask& task : running_tasks_) {
     if (!task.range.Overlaps(range)) continue;
     context_.runtime().HitProbe("storage.erased_during_compaction");
@@ -62,10 +68,33 @@ void Compactor::NotifyErased(const KeyRange& range) {
   }
 }
 
-bool Compactor::StartJob(const CompactionLimits& limits) {
-  std::vector<CompactionTask> tasks =
-      PlanCompaction(partitions_, limits, context_.expiry().cutoff());
-  if (tasks.empty()) return false;
+const CompactionLimits* Compactor::ChooseLimits() const {
+  if (reclaiming_space_) return &kDiskFullLimits;
+  return context_.runtime().Now() - last_flush_time_ < kSettleDelay ? &kBusyLimits
+                                                                    : &kSettledLimits;
+}
+
+void Compactor::FinishStep() {
+  partitions_.VisitTables(sweep_->step_range,
+                          [this](const TableRef& table) { sweep_->usage.AddTable(table); });
+  ++sweep_->step_count;
+  request_step_();
+  if (sweep_->step_range.high != GetEndKey()) return;
+  const Sweep sweep = *std::exchange(sweep_, std::nullopt);
+  segments_.SetObsoleteFiles(sweep.usage.ListUnusedFiles());
+  // Each step's job writes a file of its own, so a lower limit might never be reached.
+  rewrites_ = sweep.usage.SelectRewrites(sweep.limits->max_garbage_percent,
+                                         kMaxSmallFiles + 2 * sweep.step_count);
+  if (sweep.started_job || !rewrites_.files.empty()) {
+    NotifyChanged();
+  } else if (sweep.limits == &kDiskFullLimits) {
+    reclaiming_space_ = false;
+    retry_time_ = context_.runtime().Now() + kRetryDelay;
+  }
+}
+
+void Compactor::StartJob(std::vector<CompactionTask> tasks) {
+  sweep_->started_job = true;
   std::vector<SegmentSet::WriteTask> write_tasks;
   std::uint64_t raw_bytes = 0;
   for (CompactionTask& task : tasks) {
@@ -76,12 +105,13 @@ bool Compactor::StartJob(const CompactionLimits& limits) {
           return ExecuteCompactionTask(std::move(task), expiry, writer);
         });
   }
-  if (!reclaiming_space_) write_tasks.insert(write_tasks.begin(), MakeDiskSpaceCheck(raw_bytes));
+  if (sweep_->limits != &kDiskFullLimits) {
+    write_tasks.insert(write_tasks.begin(), MakeDiskSpaceCheck(raw_bytes));
+  }
   context_.runtime().HitProbe("storage.compaction_started");
   segments_.WriteTables(
       std::move(write_tasks), context_.engine().compacted_bytes,
       [this](Result<SegmentSet::JobOutput> output) { FinishJob(std::move(output)); });
-  return true;
 }
 
 void Compactor::FinishJob(Result<SegmentSet::JobOutput> output) {
@@ -95,10 +125,14 @@ void Compactor::FinishJob(Result<SegmentSet::JobOutput> output) {
   } else {
     spdlog::warn("compaction failed and will be retried: {}", output.error().ToString());
     context_.runtime().HitProbe("storage.compaction_failed");
-    reclaiming_space_ = !reclaiming_space_ && output.error().code() == StatusCode::kDiskFull;
-    if (!reclaiming_space_) retry_time_ = context_.runtime().Now() + kRetryDelay;
+    reclaiming_space_ = output.error().code() == StatusCode::kDiskFull;
+    if (reclaiming_space_ && sweep_->limits != &kDiskFullLimits) {
+      sweep_->limits = &kDiskFullLimits;
+    } else {
+      retry_time_ = context_.runtime().Now() + kRetryDelay;
+    }
   }
-  on_finished_();
+  FinishStep();
 }
 
 void Compactor::InstallOutput(const RunningTask& task, std::vector<WrittenTable> tables) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "storage/compaction_policy.h"
@@ -9,43 +10,56 @@
 
 namespace rpstore::storage {
 
-// Runs the compaction jobs of one store, one at a time, and installs their output.
+// Runs the compaction jobs of one store, one at a time, and installs their output. After a change
+// it sweeps over the partitions in steps of bounded size, so that a store with tens of thousands of
+// them does not stall the event loop. Each sweep also measures the garbage in the segment files.
 class Compactor {
  public:
-  // `on_finished` runs after every job, successful or not.
+  // `request_step` is called whenever the next step may be due.
   Compactor(StoreContext& context, PartitionMap& partitions, SegmentSet& segments,
-            Task on_finished);
+            Task request_step);
 
-  // Starts a job if one is due. Requires !is_running().
-  void StartJobIfDue();
+  // Inspects the next partitions and starts a job for them if one is due. Returns false if there is
+  // nothing to inspect. Requires !is_running().
+  bool RunStep();
 
   // The store calls these after each change of its runs.
   void NotifyFlushed();
-  void NotifyChanged() { state_ = State::kChanged; }
+  void NotifyChanged() { satisfied_limits_ = nullptr; }
   // Also removes `range` from the output of the running job.
   void NotifyErased(const KeyRange& range);
 
   bool is_running() const { return !running_tasks_.empty(); }
 
  private:
-  enum class State : std::uint8_t { kChanged, kWithinBusyLimits, kWithinSettledLimits };
+  struct Sweep {
+    const CompactionLimits* limits = nullptr;
+    FileUsage usage;
+    KeyRange step_range;  // Of the latest step.
+    std::size_t step_count = 0;
+    bool started_job = false;
+  };
   struct RunningTask {
     KeyRange range;
     SequenceInterval sequences;
     std::vector<KeyRange> erased_ranges;
   };
 
-  // Returns false if the store is within `limits`.
-  bool StartJob(const CompactionLimits& limits);
+  const CompactionLimits* ChooseLimits() const;
+  void FinishStep();
+  void StartJob(std::vector<CompactionTask> tasks);
   void FinishJob(Result<SegmentSet::JobOutput> output);
   void InstallOutput(const RunningTask& task, std::vector<WrittenTable> tables);
 
   StoreContext& context_;
   PartitionMap& partitions_;
   SegmentSet& segments_;
-  Task on_finished_;
+  Task request_step_;
   std::vector<RunningTask> running_tasks_;
-  State state_ = State::kChanged;
+  std::optional<Sweep> sweep_;
+  FileRewrites rewrites_;  // As selected by the last sweep.
+  // The limits that the store is within once the current sweep ends, if any.
+  const CompactionLimits* satisfied_limits_ = nullptr;
   bool reclaiming_space_ = false;  // From a job that found the disk full until none frees space.
   TimePoint last_flush_time_;
   TimePoint retry_time_ = TimePoint::min();

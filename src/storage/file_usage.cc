@@ -1,8 +1,7 @@
 #include "storage/file_usage.h"
 
 #include <algorithm>
-
-#include <absl/container/btree_map.h>
+#include <vector>
 
 #include "storage/segment_checksum.h"
 
@@ -11,50 +10,59 @@ namespace {
 
 constexpr std::uint64_t kMaxRelocatedBytes = std::uint64_t{8} << 20;
 constexpr std::uint64_t kSmallFileBytes = std::uint64_t{64} << 10;
-constexpr std::size_t kMaxSmallFiles = 32;
+constexpr std::uint64_t kUrgentGarbagePercent = 50;
 
 }  // namespace
 
-FileUsage::FileUsage(PartitionMap& partitions) {
-  absl::btree_map<std::uint64_t, UsedFile> files;
-  partitions.VisitTables(KeyRange::All(), [&](const TableRef& table) {
-    if (!table.table->is_on_disk()) return;
-    const TableLocation& location = table.table->location;
-    UsedFile& file = files[location.file->id()];
-    file.size_bytes = location.file->size_bytes();
-    file.live_bytes += table.ScaleToClip(location.data_bytes + location.index_bytes);
-  });
-  for (const auto& [id, file] : files) {
-    files_.push_back(
-        {id, file.size_bytes, std::min(file.live_bytes + kSegmentTrailerBytes, file.size_bytes)});
-    file_bytes_ += file.size_bytes;
-    garbage_bytes_ += file.size_bytes - files_.back().live_bytes;
-  }
-  std::stable_sort(files_.begin(), files_.end(), [](const UsedFile& left, const UsedFile& right) {
-    return left.live_bytes * right.size_bytes < right.live_bytes * left.size_bytes;
-  });
+FileUsage::FileUsage(const SegmentFiles& files) {
+  for (const auto& file : files) files_[file->id()] = {file->id(), file->size_bytes()};
 }
 
-FileIdSet FileUsage::SelectFilesToRewrite(std::uint64_t max_garbage_percent) const {
-  FileIdSet selected;
-  if (HasGarbageAbove(max_garbage_percent)) {
-    std::uint64_t relocated_bytes = 0;
-    for (const UsedFile& file : files_) {
-      const std::uint64_t garbage_bytes = file.size_bytes - file.live_bytes;
-      if (relocated_bytes >= kMaxRelocatedBytes ||
-          garbage_bytes * 100 <= file.size_bytes * max_garbage_percent) {
-        break;
-      }
-      selected.insert(file.id);
-      relocated_bytes += file.live_bytes;
-    }
-    return selected;
+void FileUsage::AddTable(const TableRef& table) {
+  if (!table.table->is_on_disk()) return;
+  const TableLocation& location = table.table->location;
+  const auto position = files_.find(location.file->id());
+  if (position == files_.end()) return;
+  Usage& usage = position->second;
+  const std::uint64_t table_bytes = table.ScaleToClip(location.data_bytes + location.index_bytes);
+  usage.live_bytes =
+      std::min(usage.size_bytes, std::max(usage.live_bytes, kSegmentTrailerBytes) + table_bytes);
+}
+
+FileIdSet FileUsage::ListUnusedFiles() const {
+  FileIdSet unused;
+  for (const auto& [id, usage] : files_) {
+    if (usage.live_bytes == 0) unused.insert(id);
   }
-  for (const UsedFile& file : files_) {
-    if (file.size_bytes < kSmallFileBytes) selected.insert(file.id);
-    if (selected.size() > kMaxSmallFiles) return selected;
+  return unused;
+}
+
+FileRewrites FileUsage::SelectRewrites(std::uint64_t max_garbage_percent,
+                                       std::size_t max_small_files) const {
+  Usage total;
+  std::vector<Usage> candidates;
+  FileIdSet small_files;
+  for (const auto& [id, usage] : files_) {
+    if (usage.live_bytes == 0) continue;
+    total.size_bytes += usage.size_bytes;
+    total.live_bytes += usage.live_bytes;
+    if (usage.HasGarbageAbove(max_garbage_percent)) candidates.push_back(usage);
+    if (usage.size_bytes < kSmallFileBytes) small_files.insert(id);
   }
-  return {};
+  if (!total.HasGarbageAbove(max_garbage_percent)) {
+    return {small_files.size() > max_small_files ? std::move(small_files) : FileIdSet()};
+  }
+  std::stable_sort(candidates.begin(), candidates.end(), [](const Usage& left, const Usage& right) {
+    return left.live_bytes * right.size_bytes < right.live_bytes * left.size_bytes;
+  });
+  FileRewrites rewrites{.urgent = total.HasGarbageAbove(kUrgentGarbagePercent)};
+  std::uint64_t relocated_bytes = 0;
+  for (const Usage& usage : candidates) {
+    if (relocated_bytes >= kMaxRelocatedBytes) break;
+    rewrites.files.insert(usage.id);
+    relocated_bytes += usage.live_bytes;
+  }
+  return rewrites;
 }
 
 }  // namespace rpstore::storage

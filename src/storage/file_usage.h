@@ -1,41 +1,50 @@
 #pragma once
 
-#include <cstdint>
-#include <vector>
-
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include "storage/partition_map.h"
+#include <cstdint>
+
+#include "storage/table.h"
 
 namespace rpstore::storage {
 
 using FileIdSet = absl::flat_hash_set<std::uint64_t>;
 
-// The estimated live bytes of each segment file that a store's partitions refer to. The rest of
-// such a file is garbage: tables that compaction replaced, and parts outside every clip.
+// The files whose live tables compaction should relocate.
+struct FileRewrites {
+  FileIdSet files;
+  bool urgent = false;  // Whether that takes priority over merging runs.
+};
+
+// Estimates the live bytes of segment files. The rest of a file is garbage: tables that compaction
+// replaced, and parts outside every clip. References to an existing file are never added, so they
+// may be counted in several steps while the store changes.
 class FileUsage {
  public:
-  explicit FileUsage(PartitionMap& partitions);
+  FileUsage() = default;
+  explicit FileUsage(const SegmentFiles& files);
 
-  bool HasGarbageAbove(std::uint64_t percent) const {
-    return garbage_bytes_ * 100 > file_bytes_ * percent;
-  }
-  // Returns the files whose live tables the next job should relocate: those with the most garbage
-  // if the total exceeds `max_garbage_percent`, or else small files if there are too many.
-  FileIdSet SelectFilesToRewrite(std::uint64_t max_garbage_percent) const;
+  // Ignores a table in any other file than those given.
+  void AddTable(const TableRef& table);
 
-  std::uint64_t file_bytes() const { return file_bytes_; }
+  FileIdSet ListUnusedFiles() const;
+  // Selects the used files with the most garbage if their total exceeds `max_garbage_percent`, or
+  // else small files if there are more than `max_small_files`.
+  FileRewrites SelectRewrites(std::uint64_t max_garbage_percent, std::size_t max_small_files) const;
 
  private:
-  struct UsedFile {
+  struct Usage {
     std::uint64_t id = 0;
     std::uint64_t size_bytes = 0;
     std::uint64_t live_bytes = 0;
+
+    bool HasGarbageAbove(std::uint64_t percent) const {
+      return (size_bytes - live_bytes) * 100 > size_bytes * percent;
+    }
   };
 
-  std::vector<UsedFile> files_;  // By ascending fraction of live bytes.
-  std::uint64_t file_bytes_ = 0;
-  std::uint64_t garbage_bytes_ = 0;
+  absl::btree_map<std::uint64_t, Usage> files_;
 };
 
 }  // namespace rpstore::storage

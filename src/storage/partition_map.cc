@@ -57,6 +57,16 @@ void PartitionMap::RemoveBoundary(std::string_view key) {
   last_found_ = nullptr;
 }
 
+std::vector<Partition*> PartitionMap::ListBatchFrom(const std::string& key) {
+  constexpr std::size_t kBatchSize = 256;
+  std::vector<Partition*> batch;
+  for (Partition& partition : FindOverlapping({key, GetEndKey()})) {
+    batch.push_back(&partition);
+    if (batch.size() == kBatchSize) break;
+  }
+  return batch;
+}
+
 void PartitionMap::VisitTables(const KeyRange& range,
                                const std::function<void(const TableRef&)>& visit) {
   for (const Partition& partition : FindOverlapping(range)) {

@@ -57,6 +57,8 @@ class PartitionMap {
     const auto begin = range.empty() ? end : std::prev(partitions_.upper_bound(range.low));
     return boost::make_iterator_range(begin, end) | boost::adaptors::transformed(&GetPartition);
   }
+  // Returns the partition of `key` and as many successors as the event loop can inspect at once.
+  std::vector<Partition*> ListBatchFrom(const std::string& key);
   // Calls `visit` for each table reference that overlaps `range`.
   void VisitTables(const KeyRange& range, const std::function<void(const TableRef&)>& visit);
 

@@ -1,7 +1,6 @@
 #include "storage/partitioned_store.h"
 
 #include "base/error.h"
-#include "storage/file_usage.h"
 #include "storage/store_snapshot.h"
 
 namespace rpstore::storage {
@@ -37,7 +36,7 @@ PartitionedStore::PartitionedStore(std::shared_ptr<StoreScheduler> scheduler,
       segments_(*context_, state.files),
       lookup_(*context_, partitions_),
       flusher_(*context_, segments_, [this](std::uint64_t bytes) { HandleFlushed(bytes); }),
-      compactor_(*context_, partitions_, segments_, [this] { HandleTablesReplaced(); }),
+      compactor_(*context_, partitions_, segments_, [this] { scheduler_->RequestCompaction(); }),
       scrubber_(*context_, partitions_) {
   scheduler_->AddStore(this);
 }
@@ -75,7 +74,6 @@ void PartitionedStore::SetExpiryCutoff(Timestamp cutoff) {
     if (partition.run_list().HasExpiredTables(cutoff)) {
       partition.GetMutableRuns().DropExpiredTables(cutoff);
       context_->runtime().HitProbe("storage.expired_tables_dropped");
-      tables_changed_ = true;
     }
   }
   compactor_.NotifyChanged();
@@ -114,10 +112,7 @@ void PartitionedStore::StartFlush() {
 void PartitionedStore::RunMaintenance(std::uint64_t scrub_bytes) {
   flusher_.RetryFailedFlush();
   scrubber_.ContinuePass(scrub_bytes);
-  if (std::exchange(tables_changed_, false)) {
-    obsolete_bytes_ = segments_.disk_bytes() - FileUsage(partitions_).file_bytes();
-  }
-  obsolete_bytes_ -= std::min(obsolete_bytes_, segments_.DeleteUnreferencedFiles());
+  segments_.DeleteUnreferencedFiles();
 }
 
 void PartitionedStore::Write(const Entry& entry) {
@@ -131,7 +126,6 @@ void PartitionedStore::ReplaceContents(const KeyRange& range, std::span<const Ru
   }
   partitions_.ReplaceRuns(range, SequenceInterval(), runs);
   compactor_.NotifyErased(range);
-  tables_changed_ = true;
 }
 
 void PartitionedStore::ChargeMemory(std::uint64_t bytes) {
@@ -168,11 +162,6 @@ void PartitionedStore::HandleFlushed(std::uint64_t memory_bytes) {
   flushing_bytes_ -= memory_bytes;
   scheduler_->ReleaseFlushedMemory(memory_bytes);
   compactor_.NotifyFlushed();
-  HandleTablesReplaced();
-}
-
-void PartitionedStore::HandleTablesReplaced() {
-  tables_changed_ = true;
   scheduler_->RequestCompaction();
 }
 

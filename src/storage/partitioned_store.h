@@ -40,7 +40,7 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   }
   void FindMedian(const KeyRange& range, Callback<std::optional<std::string>> done) override;
   std::uint64_t GetDiskBytes() const override { return segments_.disk_bytes(); }
-  std::uint64_t GetObsoleteBytes() const override { return obsolete_bytes_; }
+  std::uint64_t GetObsoleteBytes() const override { return segments_.CountObsoleteBytes(); }
 
   void CreateCheckpoint(Callback<Result<Checkpoint>> done) override;
   void ScrubRange(const KeyRange& range) override { scrubber_.ScrubRange(range); }
@@ -49,7 +49,7 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   std::uint64_t GetFlushableBytes() const override { return flushable_bytes_; }
   void StartFlush() override;
   bool IsCompacting() const override { return compactor_.is_running(); }
-  void StartCompactionIfDue() override { compactor_.StartJobIfDue(); }
+  bool RunCompactionStep() override { return compactor_.RunStep(); }
   void RunMaintenance(std::uint64_t scrub_bytes) override;
 
   void Write(const Entry& entry);
@@ -59,7 +59,6 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   void FreezeMemtables();
   void FlushTables(Callback<Status> done);
   void HandleFlushed(std::uint64_t memory_bytes);
-  void HandleTablesReplaced();
 
   const std::shared_ptr<StoreScheduler> scheduler_;
   const std::shared_ptr<StoreContext> context_;
@@ -73,8 +72,6 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   std::uint64_t flushable_bytes_ = 0;
   Timestamp first_unflushed_time_;  // When `flushable_bytes_` last rose from 0.
   std::uint64_t flushing_bytes_ = 0;
-  std::uint64_t obsolete_bytes_ = 0;
-  bool tables_changed_ = false;  // Since `obsolete_bytes_` was computed.
 };
 
 }  // namespace rpstore::storage

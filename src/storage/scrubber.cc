@@ -38,8 +38,10 @@ void Scrubber::ContinuePass(std::uint64_t budget_bytes) {
   }
   const TimePoint now = context_.runtime().Now();
   if (periodic_queue_.empty()) {
-    if (now < next_pass_time_) return;
-    EnqueueTables(KeyRange::All(), periodic_queue_);
+    if (next_key_.empty() && now < next_pass_time_) return;
+    const std::string& high = partitions_.ListBatchFrom(next_key_).back()->range.high;
+    EnqueueTables({next_key_, high}, periodic_queue_);
+    next_key_ = high == GetEndKey() ? "" : high;
   }
   next_pass_time_ = now + context_.engine().options.scrub_interval;
   const std::uint64_t allowed_bytes = budget_bytes - excess_bytes_;

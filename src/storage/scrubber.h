@@ -34,6 +34,7 @@ class Scrubber {
   PartitionMap& partitions_;
   TableQueue periodic_queue_;
   TableQueue urgent_queue_;
+  std::string next_key_;  // Where the pass continues after `periodic_queue_`; empty between passes.
   TimePoint next_pass_time_;
   std::uint64_t excess_bytes_ = 0;  // Verified beyond the budgets so far.
   bool running_ = false;

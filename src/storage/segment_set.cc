@@ -57,16 +57,14 @@ void SegmentSet::WriteTables(std::vector<WriteTask> tasks, prometheus::Counter& 
       });
 }
 
-std::uint64_t SegmentSet::DeleteUnreferencedFiles() {
+void SegmentSet::DeleteUnreferencedFiles() {
   // A count of 1 is final: no other holder is left that could copy the pointer.
   const auto first_unreferenced = std::stable_partition(
       files_.begin(), files_.end(), [](const auto& file) { return file.use_count() > 1; });
-  if (first_unreferenced == files_.end()) return 0;
+  if (first_unreferenced == files_.end()) return;
   SegmentFiles unreferenced(first_unreferenced, files_.end());
   files_.erase(first_unreferenced, files_.end());
-  std::uint64_t deleted_bytes = 0;
-  for (const auto& file : unreferenced) deleted_bytes += file->size_bytes();
-  disk_bytes_ -= deleted_bytes;
+  for (const auto& file : unreferenced) disk_bytes_ -= file->size_bytes();
   context_.runtime().HitProbe("storage.segments_deleted");
   // The directory is not synced: OpenStore deletes a file that reappears after a power loss.
   context_.runtime().RunBlocking(
@@ -77,7 +75,14 @@ std::uint64_t SegmentSet::DeleteUnreferencedFiles() {
         }
       },
       [] {});
-  return deleted_bytes;
+}
+
+std::uint64_t SegmentSet::CountObsoleteBytes() const {
+  std::uint64_t obsolete_bytes = 0;
+  for (const auto& file : files_) {
+    if (obsolete_ids_.contains(file->id())) obsolete_bytes += file->size_bytes();
+  }
+  return obsolete_bytes;
 }
 
 void SegmentSet::AddFiles(const SegmentFiles& files) {

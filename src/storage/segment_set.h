@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "storage/file_usage.h"
 #include "storage/segment_writer.h"
 #include "storage/store_context.h"
 
@@ -24,9 +25,13 @@ class SegmentSet {
   // and their size is added to `written_bytes`. A failure leaves no file.
   void WriteTables(std::vector<WriteTask> tasks, prometheus::Counter& written_bytes,
                    Callback<Result<JobOutput>> done);
-  // Deletes the files that no table, checkpoint or running job refers to. Returns their size.
-  std::uint64_t DeleteUnreferencedFiles();
+  // Deletes the files that no table, checkpoint or running job refers to.
+  void DeleteUnreferencedFiles();
+  // Records the files that the store's partitions no longer refer to.
+  void SetObsoleteFiles(FileIdSet ids) { obsolete_ids_ = std::move(ids); }
+  std::uint64_t CountObsoleteBytes() const;
 
+  const SegmentFiles& files() const { return files_; }
   std::uint64_t disk_bytes() const { return disk_bytes_; }
 
  private:
@@ -34,6 +39,7 @@ class SegmentSet {
 
   StoreContext& context_;
   SegmentFiles files_;
+  FileIdSet obsolete_ids_;
   std::uint64_t disk_bytes_ = 0;
   const std::shared_ptr<std::atomic<bool>> closed_ = std::make_shared<std::atomic<bool>>(false);
 };

@@ -32,7 +32,12 @@ bool StoreScheduler::IsOverloaded() const {
 }
 
 void StoreScheduler::RequestCompaction() {
-  resources_.runtime.Post(guard_.Wrap([this] { StartNextCompaction(); }));
+  if (compaction_timer_ != nullptr) return;
+  // Unlike a posted task, a timer lets the loop serve its sockets between two steps.
+  compaction_timer_ = resources_.runtime.Schedule(std::chrono::milliseconds(1), [this] {
+    compaction_timer_.reset();
+    StartNextCompaction();
+  });
 }
 
 void StoreScheduler::FlushLargestStores() {
@@ -52,9 +57,7 @@ void StoreScheduler::StartNextCompaction() {
     return;
   }
   for (std::size_t attempt = 0; attempt < stores_.size(); ++attempt) {
-    ScheduledStore& store = *stores_[next_compaction_index_++ % stores_.size()];
-    store.StartCompactionIfDue();
-    if (store.IsCompacting()) return;
+    if (stores_[next_compaction_index_++ % stores_.size()]->RunCompactionStep()) return;
   }
 }
 

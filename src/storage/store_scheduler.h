@@ -16,7 +16,8 @@ class ScheduledStore {
   virtual std::uint64_t GetFlushableBytes() const = 0;
   virtual void StartFlush() = 0;
   virtual bool IsCompacting() const = 0;
-  virtual void StartCompactionIfDue() = 0;
+  // Returns false if the store has no compaction work.
+  virtual bool RunCompactionStep() = 0;
   // Runs once a second. The store may verify `scrub_bytes` more bytes.
   virtual void RunMaintenance(std::uint64_t scrub_bytes) = 0;
 };
@@ -36,7 +37,7 @@ class StoreScheduler {
   void ReleaseFlushedMemory(std::uint64_t bytes) { flushing_bytes_ -= bytes; }
   bool IsOverloaded() const;
 
-  // Starts the next compaction job soon, unless one is running.
+  // Runs the next compaction step soon, unless a job is running.
   void RequestCompaction();
 
   EngineResources& resources() { return resources_; }
@@ -56,6 +57,7 @@ class StoreScheduler {
   std::size_t next_compaction_index_ = 0;
   prometheus::Gauge& memtable_bytes_gauge_;
   prometheus::Gauge& cache_bytes_gauge_;
+  std::unique_ptr<Timer> compaction_timer_;
   std::unique_ptr<Timer> maintenance_timer_;
   CallbackGuard guard_;
 };

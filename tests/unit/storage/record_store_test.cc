@@ -122,6 +122,23 @@ TEST(RecordStoreTest, ManyTinyPartitionsShareOneFile) {
   EXPECT_EQ(harness.ScanRange().value(), records);
 }
 
+TEST(RecordStoreTest, CompactionOfManyPartitionsReclaimsOverwritesAndEnds) {
+  StoreHarness harness;
+  for (std::uint64_t number = 0; number < 12000; ++number) {
+    harness.store().AddBoundary(MakeNumberedKey(number));
+  }
+  harness.PutRecords(0, 12000, /*step=*/1, /*value_bytes=*/1);
+  harness.SettleCompaction();
+  const double initial_bytes = harness.store().GetDiskBytes();
+  const RecordMap records = harness.PutRecords(0, 12000, /*step=*/1, /*value_bytes=*/1);
+  harness.SettleCompaction();
+  const std::uint64_t job_count = harness.world().GetProbeCount("storage.compaction_started");
+  harness.SettleCompaction();
+  EXPECT_EQ(harness.world().GetProbeCount("storage.compaction_started"), job_count);
+  EXPECT_LT(harness.store().GetDiskBytes(), initial_bytes * 1.01);
+  EXPECT_EQ(harness.ScanRange().value(), records);
+}
+
 TEST(RecordStoreTest, RangeErasureFreesDiskOnceNoSnapshotNeedsIt) {
   StoreHarness harness;
   const RecordMap records = harness.PutRecords(0, 10000);
