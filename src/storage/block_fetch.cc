@@ -46,7 +46,7 @@ Status BlockFetch::Fetch(IoMode mode) {
   return {};
 }
 
-void BlockFetch::EncodeLeaves(Part& part) {
+void BlockFetch::EncodeLeaves(Part& part) const {
   std::vector<Entry> entries;
   for (std::size_t index = part.interval.begin; index < part.interval.end; ++index) {
     Slice& block = part.run.blocks[index - part.interval.begin];
@@ -57,7 +57,7 @@ void BlockFetch::EncodeLeaves(Part& part) {
                        leaf.FindLowerBound(part.run.clip.high), entries);
     if (entries.empty()) continue;
     // Part of a leaf is used only once, which does not repay compression.
-    block = EncodeBlock(entries, entries.size() == leaf.size() ? kStoredCodec : BlockCodec::kNone);
+    block = EncodeBlock(entries, entries.size() == leaf.size() ? leaf_codec_ : BlockCodec::kNone);
   }
 }
 
@@ -70,7 +70,8 @@ std::vector<BlockRun> BlockFetch::TakeRuns() {
     if (contents.has_leaves()) {
       for (std::size_t index = part.interval.begin; index < part.interval.end; ++index) {
         Slice& encoded = contents.leaves()[index]->encoded;
-        if (encoded.empty() && contents.GetBlock(index).IsInside(run.clip)) {
+        if (leaf_codec_ == kStoredCodec && encoded.empty() &&
+            contents.GetBlock(index).IsInside(run.clip)) {
           encoded = run.blocks[index - part.interval.begin];
         }
       }

@@ -16,6 +16,8 @@ class BlockFetch {
   // The contents of `sources` (newest first) must be loaded.
   BlockFetch(std::span<const ReadSource> sources, const KeyRange& range);
 
+  // For blocks that are decoded at once, by the same process.
+  void DisableLeafCompression() { leaf_codec_ = BlockCodec::kNone; }
   // Fetches the blocks that are still missing. With kCachedOnly it returns kUnavailable if that
   // would wait for the disk or take too long for the event loop.
   Status Fetch(IoMode mode);
@@ -34,9 +36,10 @@ class BlockFetch {
     BlockRun run;  // Has an empty slice for each leaf that is not encoded yet.
   };
 
-  static void EncodeLeaves(Part& part);
+  void EncodeLeaves(Part& part) const;
 
   std::vector<Part> parts_;
+  BlockCodec leaf_codec_ = kStoredCodec;
   std::uint64_t raw_bytes_ = 0;
   std::uint64_t inner_raw_bytes_ = 0;
   std::uint64_t unencoded_bytes_ = 0;

@@ -68,6 +68,7 @@ void ReadMedian(StoreContext& context, BlockFetch fetch, const KeyRange& range, 
     done(median.value_or(std::nullopt));
   };
   const bool is_small = fetch.raw_bytes() <= kMaxInlineDecodeBytes;
+  fetch.DisableLeafCompression();
   FetchRuns(context, std::move(fetch), expiry,
             [&context, range, is_small,
              finish = std::move(finish)](Result<std::vector<BlockRun>> runs) mutable {

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "format/block_builder.h"
+#include "storage/bloom_filter.h"
 #include "storage/read_plan.h"
 
 namespace rpstore::storage {
@@ -52,6 +53,14 @@ Status CutResult(ReadResult& result, const ReadOptions& options) {
     result.runs.push_back({result.covered, EncodeBlocks(entries, {.codec = BlockCodec::kNone})});
   }
   return {};
+}
+
+// A Get is a read of one key, which the filters usually confine to one table.
+void ApplyFiltersToPointRead(const KeyRange& range, std::vector<ReadSource>& sources) {
+  if (range.high.size() != range.low.size() + 1 || range != KeyRange::ForKey(range.low)) return;
+  std::erase_if(sources, [key_hash = HashFilterKey(range.low)](const ReadSource& source) {
+    return !MatchesFilter(source.contents->index().filter(), key_hash);
+  });
 }
 
 void ReadSources(StoreContext& context, std::span<const ReadSource> sources, const KeyRange& range,
@@ -134,6 +143,7 @@ void ReadTables(StoreContext& context, std::vector<const TableRef*> tables, cons
              [&context, lookahead = std::move(lookahead), expiry, options,
               done = std::move(done)](Result<std::vector<ReadSource>> sources) mutable {
                if (!sources) return done(MakeError(sources.error()));
+               ApplyFiltersToPointRead(lookahead, *sources);
                ReadSources(context, *sources, lookahead, expiry, options, std::move(done));
              });
 }

@@ -179,6 +179,8 @@ class ModelRun {
     const auto record = model_.records.find(key);
     EXPECT_EQ(harness_.GetValue(key).value(),
               record == model_.records.end() ? std::nullopt : std::optional(record->second));
+    const KeyRange range = KeyRange::ForKey(key);
+    EXPECT_EQ(harness_.ScanRange(range).value(), ClipRecords(model_.records, range));
   }
   // Reads either a new snapshot or one that has outlived many changes.
   void CheckSnapshot() {
