@@ -1,0 +1,79 @@
+# Transport and event loop
+
+## Problem
+
+The real traffic is 5,000 clients that each send one small insert at a time, so the cost per message
+and per idle connection matters more than bandwidth. The transport also decides a promise: a write
+that is reported as refused must certainly not be stored.
+
+All figures are from a 32-core VM that other jobs were using (load average 30 to 90). Differences
+under 1.5x are unresolved.
+
+## Design choices
+
+These were decided by argument. The rejected options were not built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Handshake | Every frame carries the hello until the peer is known to have one | A hello frame, then requests: costs a round trip, or else a lost hello strands the requests behind it |
+| Cluster id | 8 bytes in every frame | Only in the hello: nodes connect before `init`, when neither has an id, and would never be checked again |
+| Duplicated request | A 64-bit replay window per connection | Leaving it to handlers: the copy can be refused after the original was stored, and the refusal can arrive first |
+| Closing | A goodbye names the highest call handled | A bare close: every pending write becomes `outcome_unknown` |
+| Timeouts | One timer for the earliest deadline, and a scan when it fires | A timer or heap entry per call: paid by every call, though nearly none expires |
+| Receiving | Read into one scratch buffer per loop, copy to an exact allocation; large frames are read in place | A buffer per connection: 5,000 x 128 KiB. Slices of a shared buffer: one slow request pins all of it |
+| TLS | OpenSSL behind a BIO with no buffer | A socket BIO: a system call per record, and SIGPIPE in the client library |
+
+An idle inbound connection takes 1,145 bytes of resident memory (5,000 plain connections to one
+node, before their first frame).
+
+## Cost per call
+
+`transport_benchmark`, server CPU in microseconds per call, three runs. The floor is a throwaway
+program with only `epoll_wait`, `recv` and `send`, run alternately with it.
+
+| Scenario | Floor | Plain | TLS |
+|---|---|---|---|
+| One call at a time | 11.6, 13.3, 10.5 | 16.8, 18.7, 23.4 | 22.4, 20.1, 29.2 |
+| 400 connections, one call each | 12.1, 12.3, 11.1 | 17.5, 15.3, 15.1 | 30.2, 30.0, 28.9 |
+| 64 calls in flight on one connection | | 1.0, 0.5, 0.6 | 1.4, 0.7, 0.9 |
+| 4 MiB reply | | 1,449, 1,116, 1,015 | 4,133, 5,044, 4,513 |
+| New connection and one call | | 99, 71, 108 | 5,335, 4,690, 4,741 |
+
+The TLS figure for 400 connections includes their handshakes, about 6.5 µs per call.
+
+In a profile of the plain 400-connection case, `sendmsg` took 61% (on loopback it includes the
+receiver's TCP work), `recv` 9%, `epoll_ctl` 7% and `epoll_wait` 4%. Asio calls `epoll_ctl` each time
+a readiness wait is renewed. `ReadPoller` replaced that by one level-triggered epoll set, after which
+the case measured 15.1, 12.7 and 14.7 against a floor of 11.3, 11.3 and 11.7. That gain is within the
+noise, and agrees with the profile. What remains is the kernel's cost per packet, so only batching
+helps further: it is worth 15 to 30 times.
+
+## Bursts of TLS handshakes
+
+One loop iteration handles up to 128 sockets. At 5 ms a handshake, that can outlast the election
+timeout. The test: three nodes, one established writer at 200 inserts/s, and then 1,000 new clients
+at once, which offer 60,000 inserts in 10 s.
+
+| Handshake work per iteration | Established writer's worst latency, ms | Elections | New clients' failed inserts |
+|---|---|---|---|
+| Unlimited | 1,000, 178, 657, 318, 158 | 3, 0, 0, 0, 0 | 12,944, 7,958, 10,258, 8,796, 10,849 |
+| One step | 123, 134 | 0, 0 | 39,315, 22,362 |
+| 15 ms (chosen) | 93, 122, 107 | 0, 0, 0 | 16,232, 17,810, 10,576 |
+
+One step per iteration was the first guess, and wrong: a busy loop then starves the handshakes. The
+time limit protects running traffic, and costs the new clients about half as many failures again.
+None of the three serves such a burst within the default timeout on this machine.
+
+The next wrong guess was that certificate parsing, which is slow in OpenSSL 3.0, made the handshake
+expensive. The profile gives it about a tenth, and generic elliptic-curve multiplication over half.
+This machine's OpenSSL configuration prefers P-384 for key exchange, and rpstore follows the system's
+policy. `openssl speed` gives 43 µs for an X25519 operation, so a system that prefers X25519 should be
+several times faster. That was not measured. Session resumption and handshakes on worker threads were
+not tried.
+
+## Descriptors
+
+The first version limited connections only by count. With a low `RLIMIT_NOFILE`, clients could take
+every descriptor, and the next WAL file would fail to open. Accepted sockets are now refused when
+their descriptor is among the highest 3,072. The kernel hands out the lowest free one, so this needs
+no counter shared between loops.
