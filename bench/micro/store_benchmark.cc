@@ -70,7 +70,7 @@ BENCHMARK(MeasureInserts)
 BENCHMARK(MeasureScans)
     ->Name("Scan")
     ->ArgNames({"records", "tail"})
-    ->ArgsProduct({{1, 100, 5000, 50'000}, {0, 1}})
+    ->ArgsProduct({{1, 10, 100, 5000, 50'000}, {0, 1}})
     ->Iterations(600);
 
 }  // namespace

@@ -82,6 +82,8 @@ void StoreDriver::InsertRecords(const std::vector<Mutation>& inserts) {
 KeyRange StoreDriver::FindScanRange(std::uint32_t route, std::uint64_t record_count,
                                     std::uint64_t age) {
   const std::uint64_t end = dataset_.CountProduced(route, time_ - workload::kMaxUploadDelay) - age;
+  if (record_count == 1)
+    return KeyRange::ForKey(formatter_.FormatKey(dataset_.GetRecord({route, end - 1})));
   const ScanOptions scan =
       formatter_.MakeScan({route, dataset_.GetProductionTime({route, end - record_count}),
                            dataset_.GetProductionTime({route, end})});

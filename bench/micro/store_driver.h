@@ -26,6 +26,7 @@ class StoreDriver {
   // Checks for and writes each record, splits full buckets, and lets background jobs complete.
   void InsertRecords(const std::vector<Mutation>& inserts);
   // Returns the range of the `record_count` records of `route` that end `age` before the latest.
+  // The range of one record is that of a Get.
   KeyRange FindScanRange(std::uint32_t route, std::uint64_t record_count, std::uint64_t age);
   // Pins and reads all of `range`, and returns the size of the encoded result.
   std::uint64_t ReadRange(const KeyRange& range);

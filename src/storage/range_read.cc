@@ -71,6 +71,7 @@ void ReadSources(StoreContext& context, std::span<const ReadSource> sources, con
   const bool is_small = fetch.raw_bytes() <= kMaxCutInputBytes &&
                         (fetch.inner_raw_bytes() <= kMaxCutInnerBytes ||
                          (options.limit != 0 && options.limit <= kMaxCutRecords));
+  if (is_small) fetch.DisableLeafCompression();
   FetchRuns(
       context, std::move(fetch), expiry,
       [&context, plan = std::move(plan), options, is_small,
