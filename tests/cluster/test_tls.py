@@ -42,7 +42,8 @@ def test_role_limits_commands_at_every_node(tls_cluster: Cluster, certificates: 
 def test_client_without_trusted_certificate_stores_nothing(tls_cluster: Cluster,
                                                            tmp_path: Path) -> None:
     foreign_options = ["--tls-dir", issue_certificates(tmp_path)["admin"]]
-    options_by_reason = {"certificate verify failed": foreign_options, "requires TLS": []}
+    options_by_reason: dict[str, list[object]] = {
+        "certificate verify failed": foreign_options, "requires TLS": []}
     for reason, options in options_by_reason.items():
         result = run_rpstore("put", "untrusted", "value", "--seeds", tls_cluster.seeds, *options)
         assert result.returncode == 3
