@@ -23,6 +23,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--phases", nargs="+", choices=PHASES, default=PHASES, help="may repeat")
     parser.add_argument("--nodes", type=int, default=12, help="server processes, one core each")
     parser.add_argument("--client-cores", type=int, default=16, help="0 disables all pinning")
+    parser.add_argument("--insert-threads", type=int, default=8, help="I/O threads of the writers")
     parser.add_argument("--preload", type=int, default=5_000_000, help="records of history")
     parser.add_argument("--insert-rate", type=int, default=150_000, help="unbatched, per second")
     parser.add_argument("--scan-rate", type=int, default=1000, help="scans per second")
@@ -95,6 +96,7 @@ class FailoverBenchmark:
         self._run = self._cluster.start_bench(
             "--resume", self._run.report_path, "--start-time", self._start_time,
             "--warmup", f"{FAULT_SECOND}s", "--duration", f"{seconds}s",
+            "--insert-threads", self._options.insert_threads,
             "--insert-rate", self._options.insert_rate, "--scan-rate", self._options.scan_rate)
         return self._run
 

@@ -30,7 +30,9 @@ void RouteLoad::StartInsert() {
                 std::chrono::floor<Timestamp::duration>(runtime.GetWallTime()),
                 std::to_string(++started_count_));
   client_.StartWrite({{Mutation::Kind::kInsert, key.value(), std::string(kValueBytes, 'v')}},
-                     guard_.Wrap([this](const std::vector<Status>& statuses) {
+                     guard_.Wrap([this, &runtime,
+                                  start_time = runtime.Now()](const std::vector<Status>& statuses) {
+                       max_latency_ = std::max(max_latency_, runtime.Now() - start_time);
                        ++(statuses.at(0).ok() ? acknowledged_count_ : failed_count_);
                      }));
 }

@@ -21,6 +21,7 @@ class RouteLoad {
   SimClient& client() const { return client_; }
   std::uint64_t acknowledged_count() const { return acknowledged_count_; }
   std::uint64_t failed_count() const { return failed_count_; }
+  Duration max_latency() const { return max_latency_; }
 
  private:
   void StartInsert();
@@ -30,6 +31,7 @@ class RouteLoad {
   std::uint64_t started_count_ = 0;
   std::uint64_t acknowledged_count_ = 0;
   std::uint64_t failed_count_ = 0;
+  Duration max_latency_{};
   std::unique_ptr<Timer> timer_;
   CallbackGuard guard_;
 };

@@ -1,0 +1,81 @@
+// How long clients wait when a leader fails and when it returns. The times are simulated, so they
+// measure the protocol's timeouts and round trips, and not the machine that runs the test.
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "simulation/harness/route_load.h"
+
+namespace rpstore {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+using FaultInjector = absl::FunctionRef<void(SimCluster&, std::size_t node_index)>;
+
+// Returns the longest latency of any insert.
+Duration RunFailover(std::uint64_t seed, FaultInjector inject_fault) {
+  SimCluster cluster({.seed = seed, .node_count = 6, .settings = {}});
+  EXPECT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(seconds(10));
+  std::deque<RouteLoad> loads;
+  for (const int inserts_per_second : {5, 60, 60, 500}) {
+    loads.emplace_back(cluster, inserts_per_second, /*route_count=*/20);
+  }
+  cluster.world().RunFor(seconds(1) + milliseconds(13 * seed));
+  inject_fault(cluster, cluster.FindReplicaNodes("R0/2").at(0));
+  cluster.world().RunFor(seconds(2));
+  EXPECT_TRUE(cluster.HealAll().ok());
+  cluster.world().RunFor(seconds(2));
+
+  Duration max_latency{};
+  for (RouteLoad& load : loads) {
+    load.Stop();
+    EXPECT_EQ(load.failed_count(), 0);
+    max_latency = std::max(max_latency, load.max_latency());
+  }
+  return max_latency;
+}
+
+void ExpectStallsBelow(milliseconds limit, FaultInjector inject_fault) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    const auto stall = std::chrono::ceil<milliseconds>(RunFailover(seed, inject_fault));
+    testing::Test::RecordProperty(fmt::format("stall_ms_{}", seed), std::to_string(stall.count()));
+    EXPECT_LT(stall, limit) << "seed " << seed;
+  }
+}
+
+TEST(FailoverTest, KilledLeaderCostsNoTimeout) {
+  ExpectStallsBelow(milliseconds(100),
+                    [](SimCluster& cluster, std::size_t index) { cluster.machine(index).Crash(); });
+}
+
+TEST(FailoverTest, StoppedLeaderCostsNoTimeout) {
+  ExpectStallsBelow(milliseconds(100), [](SimCluster& cluster, std::size_t index) {
+    cluster.node(index)->lifecycle().PrepareShutdown(
+        [&machine = cluster.machine(index)] { machine.Crash(); });
+  });
+}
+
+TEST(FailoverTest, PausedLeaderCostsOneElectionTimeout) {
+  ExpectStallsBelow(milliseconds(600),
+                    [](SimCluster& cluster, std::size_t index) { cluster.machine(index).Pause(); });
+}
+
+TEST(FailoverTest, LeaderWithoutPowerCostsOneElectionTimeout) {
+  ExpectStallsBelow(milliseconds(600), [](SimCluster& cluster, std::size_t index) {
+    cluster.machine(index).CutPower();
+  });
+}
+
+TEST(FailoverTest, LeaderThatOnlyClientsReachCostsOneElectionTimeout) {
+  ExpectStallsBelow(milliseconds(600), [](SimCluster& cluster, std::size_t index) {
+    for (std::size_t peer = 0; peer < cluster.node_count(); ++peer) {
+      if (peer == index) continue;
+      cluster.world().network().CutLink(cluster.machine(index), cluster.machine(peer));
+    }
+  });
+}
+
+}  // namespace
+}  // namespace rpstore
