@@ -16,6 +16,8 @@ namespace {
 
 // The oldest tombstone is removed beyond this count.
 constexpr std::size_t kMaxDormantSlots = 1024;
+// Applied entries may occupy this much memory beyond twice the size of the WAL.
+constexpr std::uint64_t kLogMemoryReserveBytes = std::uint64_t{32} << 20;
 
 class RaftGroupHost final : public GroupHost {
  public:
@@ -145,23 +147,30 @@ class RaftGroupHost final : public GroupHost {
     DeactivateDormantSlots();
   }
 
-  // The entries after the checkpoints are bounded by the WAL. Earlier ones are kept for lagging
-  // members only while they fit in half as much again.
+  // The entries after the checkpoints are bounded by the WAL, as long as checkpoints keep up.
+  // Earlier ones are kept for lagging members only while they fit in half as much again.
   void LimitLogMemory() {
     std::uint64_t total_bytes = 0;
+    std::uint64_t unapplied_bytes = 0;
     RaftReplica* largest = nullptr;
     ForEachReplica([&](RaftReplica& replica) {
       const raft::Log& log = replica.raft().log();
       total_bytes += log.size_bytes();
+      unapplied_bytes += replica.GetUnappliedBytes();
       if (log.compaction_point().index < replica.GetCheckpointPosition().index &&
           (largest == nullptr || log.size_bytes() > largest->raft().log().size_bytes())) {
         largest = &replica;
       }
     });
     context_.metrics.log_bytes.Set(static_cast<double>(total_bytes));
-    if (largest != nullptr && total_bytes > context_.options.limits.max_wal_bytes / 2 * 3) {
-      largest->CompactLog(/*force=*/true);
-    }
+    const std::uint64_t wal_bytes = context_.options.limits.max_wal_bytes;
+    if (largest != nullptr && total_bytes > wal_bytes / 2 * 3) largest->CompactLog(/*force=*/true);
+
+    // Unapplied entries do not count, because committing them may take a further entry.
+    context_.log_memory_exhausted =
+        total_bytes - unapplied_bytes > 2 * wal_bytes + kLogMemoryReserveBytes;
+    if (!context_.log_memory_exhausted) return;
+    ForEachReplica([](RaftReplica& replica) { replica.OnWalPressure(); });
   }
 
   void DeactivateDormantSlots() {

@@ -46,6 +46,8 @@ struct HostContext {
   std::unique_ptr<Witness> witness;
   std::unique_ptr<Wal> wal;
   std::int64_t tick_count = 0;
+  // Checkpoints lag so far behind that the node accepts no entries, as a leader or as a follower.
+  bool log_memory_exhausted = false;
   // The rate limit's earliest time for the next snapshot chunk of any group.
   TimePoint next_snapshot_chunk_time;
 

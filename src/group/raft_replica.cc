@@ -75,6 +75,9 @@ Result<LogPosition> RaftReplica::Propose(Slice command) {
   if (raft_.IsDiskStalled() && context_.wal->IsDiskFull()) {
     return MakeError(StatusCode::kDiskFull, "the write-ahead log has no space");
   }
+  if (context_.log_memory_exhausted) {
+    return MakeError(StatusCode::kOverloaded, "checkpoints lag behind the writes");
+  }
   if (applier_.GetUnappliedBytes() >= kMaxBacklogBytes ||
       context_.wal->GetPendingBytes() >= kMaxBacklogBytes) {
     context_.runtime.HitProbe("group.proposal_overloaded");
@@ -135,8 +138,9 @@ Status RaftReplica::FenceMembers(const std::vector<NodeId>& dead_members, bool a
 void RaftReplica::HandleRaftMessage(raft::Message message, bool apply_lagging) {
   if (removal_position()) return;  // It must acknowledge nothing that its deletion would then lose.
   members_.RecordContact(message.from.node, message.verified, apply_lagging);
-  if (!message.entries.empty() && applier_.GetUnappliedBytes() >= kMaxBacklogBytes &&
-      applier_.applied().index < raft_.commit_index()) {
+  const bool is_backlogged = applier_.GetUnappliedBytes() >= kMaxBacklogBytes &&
+                             applier_.applied().index < raft_.commit_index();
+  if (!message.entries.empty() && (is_backlogged || context_.log_memory_exhausted)) {
     return context_.runtime.HitProbe("group.append_dropped");  // The leader repeats it.
   }
   if (message.kind == raft::MessageKind::kTimeoutNow) transfer_term_ = message.term + 1;

@@ -57,6 +57,7 @@ class RaftReplica final : public Replica {
   void OnRepairFailed();
 
   const raft::Raft& raft() const { return raft_; }
+  std::size_t GetUnappliedBytes() const { return applier_.GetUnappliedBytes(); }
   LogPosition GetCheckpointPosition() const { return checkpointer_.base().position; }
   std::optional<LogPosition> removal_position() const { return members_.removal_position(); }
 

@@ -96,6 +96,22 @@ TEST_F(GroupDiskTest, ProposalsAreRefusedOnceTheBacklogReachesItsBound) {
   EXPECT_EQ(result.error().code(), StatusCode::kOverloaded);
 }
 
+TEST_F(GroupDiskTest, ReplicasWhoseCheckpointsLagStopAcceptingEntries) {
+  for (ToyNode* node : {&b, &a}) {
+    node->state->set_checkpoints_fail(true);
+    for (int count = 0; count < 40; ++count) {
+      StartWrite(a, "filler", std::string(1 << 20, 'v'));
+      world.RunFor(50ms);
+    }
+    EXPECT_GT(world.GetProbeCount("group.append_dropped"), 0);
+    EXPECT_EQ(Await(StartWrite(a, "key", "new")).code(),
+              node == &a ? StatusCode::kOverloaded : StatusCode::kOk);
+  }
+  for (ToyNode* node : {&b, &a}) node->state->set_checkpoints_fail(false);
+  EXPECT_TRUE(Write("key", "newer"));
+  EXPECT_TRUE(WaitUntilConverged());
+}
+
 TEST_F(GroupDiskTest, FullDisksRefuseWritesButServeReads) {
   for (ToyNode& node : nodes) node.machine->disk().SetFull(true);
   for (int count = 0; count < 30; ++count) {

@@ -37,6 +37,7 @@ void ToyStateMachine::Open(const std::string& directory, const std::string& mani
 
 void ToyStateMachine::CreateCheckpoint(Callback<Result<Checkpoint>> done) {
   EXPECT_FALSE(suspended_);
+  if (checkpoints_fail_) return done(MakeError(StatusCode::kDiskFull, "injected"));
   Checkpoint checkpoint;
   for (const auto& [key, value] : records_) {
     if (!file_names_.contains(key)) {

@@ -39,6 +39,7 @@ class ToyStateMachine final : public StateMachine {
   // A missing key has the empty value.
   void Read(const std::string& key, Duration timeout, Callback<Result<std::string>> done);
   const std::map<std::string, std::string>& records() const { return records_; }
+  void set_checkpoints_fail(bool fail) { checkpoints_fail_ = fail; }
 
  private:
   Runtime& runtime_;
@@ -50,6 +51,7 @@ class ToyStateMachine final : public StateMachine {
   // The file of each key that is unchanged since it was last stored.
   std::map<std::string, std::string> file_names_;
   std::map<LogPosition, Callback<Status>> proposals_;
+  bool checkpoints_fail_ = false;
   bool suspended_ = false;
   std::unique_ptr<Timer> resume_timer_;
 };
