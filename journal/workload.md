@@ -47,6 +47,8 @@ That is within the noise, so it was not kept.
 - The first record format, with a base-32 signature, compressed 3.19 times on the hottest route, whose keys share the
   longest prefixes. Base 64 gives 2.92, within the limit of 3.
 - I/O threads for batched writers were first discounted by the square root of the batch size. See `main-job.md`.
+- Subtracting idle CPU time from that of 10 scans a second gave -42 ns per record on a busy machine. The comparison with
+  other databases subtracts nothing and raises the scan rate until about one is always pending.
 - The chaos test first combined any two faults of which at most one damaged a disk. After 19 minutes and 185 faults on 30
   nodes, it wiped one member of a group while another rebooted. The group waited for an operator, as designed, and the test
   failed for lack of healing. That pair is now excluded, and has its own test that ends with `node remove --dead`.

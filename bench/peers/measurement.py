@@ -48,13 +48,16 @@ class Measurement:
     def measure_scans(self) -> None:
         for size in sorted(SCAN_RATES):
             seconds = max(self._options.seconds, self._options.samples / SCAN_RATES[size])
-            phase = self._run_scans(size, INSERT_RATE, seconds)
+            rate = SCAN_RATES[size] * self.system.scan_rate_fraction
+            phase = self._run_scans(size, rate, INSERT_RATE, seconds)
             latencies = phase.report["measurements"]["latencies"]
             histogram = latencies["scan_10000" if size == 5000 else f"scan_{size}"]
             for quantile in ["p50_ms", "p99_ms"]:
                 self.figures[f"scan_{size}_{quantile}"] = histogram[quantile] or math.inf
-        # Without inserts, all CPU time is charged to the scans, including that of an idle system.
-        phase = self._run_scans(max(SCAN_RATES), 0, self._options.seconds)
+        # About one scan is pending at all times, so that idle CPU time is a small part.
+        size = max(SCAN_RATES)
+        rate = 1000 / self.figures[f"scan_{size}_p50_ms"]
+        phase = self._run_scans(size, rate, 0, self._options.seconds)
         self.figures["scan_cpu_ns"] = 1e9 * phase.cpu_seconds / phase.counters["checked_records"]
 
     def measure_inserts(self, client_cpus: Sequence[int]) -> None:
@@ -73,9 +76,9 @@ class Measurement:
         directory_bytes = measure_disk_bytes(self.system.get_data_directory(0))
         self.figures["directory_bytes"] = directory_bytes / self._record_count
 
-    def _run_scans(self, size: int, insert_rate: int, seconds: float) -> Phase:
+    def _run_scans(self, size: int, scan_rate: float, insert_rate: int, seconds: float) -> Phase:
         return self._run_phase([
-            "--scan-size", size, "--scan-rate", SCAN_RATES[size] * self.system.scan_rate_fraction,
+            "--scan-size", size, "--scan-rate", scan_rate,
             "--scanners", 8, "--insert-rate", insert_rate, "--duration", f"{math.ceil(seconds)}s"])
 
     def _run_phase(self, options: list[object], client_cpus: Sequence[int] = ()) -> Phase:
