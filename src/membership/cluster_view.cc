@@ -33,6 +33,10 @@ constexpr std::uint64_t kFinalModeVersion = std::uint64_t{1} << 62;
 constexpr std::uint64_t kRetiredVersion = std::numeric_limits<std::uint64_t>::max();
 constexpr std::size_t kIdKeyBytes = 9;
 constexpr milliseconds kMaxSampleAge = std::chrono::hours(24);
+// A few refutations are ordinary restarts.
+constexpr double kRefutationsPerScaleStep = 4;
+constexpr double kMaxRecentRefutations = 32;
+constexpr double kRefutationDecayPerSecond = 0.985;
 
 std::string MakeKey(EntryKind kind, const std::string& name) { return ToInteger(kind) + name; }
 
@@ -130,6 +134,11 @@ void ClusterView::AddLoadSamples(std::size_t other_count, wire::GossipMessage& m
     AddLoadSample(nodes_.at(position->first), now - position->second, message);
     last_sampled_node_ = position++->first;
   }
+}
+
+void ClusterView::AddNodeEntry(NodeId node, wire::GossipMessage& message) const {
+  const std::string key = MakeKey(EntryKind::kNode, node);
+  if (const GossipValue* value = table_.Find(key)) ToWire({key, {*value}}, *message.add_entries());
 }
 
 wire::SavedView ClusterView::Save() const {
@@ -235,8 +244,13 @@ void ClusterView::ForgetNode(NodeId node) {
   }
 }
 
+int ClusterView::GetTimeoutScale() const {
+  return 1 + static_cast<int>(recent_refutations_ / kRefutationsPerScaleStep);
+}
+
 void ClusterView::MarkExpiredSuspectsDown() {
-  const TimePoint cutoff = runtime_.Now() - GetSuspicionTimeout(nodes_.size());
+  recent_refutations_ *= kRefutationDecayPerSecond;
+  const TimePoint cutoff = runtime_.Now() - GetTimeoutScale() * GetSuspicionTimeout(nodes_.size());
   for (const auto& [id, suspicion_time] : suspects_) {
     NodeInfo& node = nodes_.at(id);
     if (!node.up || suspicion_time > cutoff) continue;
@@ -289,7 +303,8 @@ void ClusterView::ApplyNode(NodeId node, const GossipValue& value) {
     suspects_[node] = runtime_.Now();
     changed |= std::exchange(info.up, false);
   } else if (value.version % kLivenessCount == kAlive) {
-    suspects_.erase(node);
+    recent_refutations_ =
+        std::min(recent_refutations_ + suspects_.erase(node), kMaxRecentRefutations);
     if (!info.up) spdlog::info("node {:016x} at {} is up", ToInteger(node), info.peer.address);
     changed |= !std::exchange(info.up, true);
   } else {

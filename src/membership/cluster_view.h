@@ -38,6 +38,8 @@ class ClusterView {
   void MergeMessage(const wire::GossipMessage& message, NodeId sender);
   // Adds this node's load, and that of the next `other_count` nodes in rotation.
   void AddLoadSamples(std::size_t other_count, wire::GossipMessage& message);
+  // Adds the entry that describes `node`, if there is one.
+  void AddNodeEntry(NodeId node, wire::GossipMessage& message) const;
   // The saved view omits groups and page bounds, which their owners publish again.
   wire::SavedView Save() const;
   void Restore(const wire::SavedView& saved);
@@ -52,7 +54,11 @@ class ClusterView {
   // A running node refutes both.
   void SuspectNode(NodeId node);
   void ForgetNode(NodeId node);
+  // Called every second.
   void MarkExpiredSuspectsDown();
+  // Returns the factor for every timeout of failure detection. It rises above 1 while suspicions
+  // keep being refuted: the cluster is then slow, and each false suspicion would slow it further.
+  int GetTimeoutScale() const;
 
  private:
   void MergeEntry(const std::string& key, const GossipValue& value, NodeId source = {});
@@ -79,6 +85,7 @@ class ClusterView {
   std::map<NodeId, TimePoint> suspects_;    // Its keys are in `nodes_`.
   std::map<NodeId, TimePoint> load_times_;  // When each load was measured. Keys are in `nodes_`.
   NodeId last_sampled_node_;
+  double recent_refutations_ = 0;  // A decaying count, over all nodes.
 };
 
 }  // namespace rpstore

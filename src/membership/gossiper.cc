@@ -103,6 +103,10 @@ void Gossiper::HandleRequest(const Incoming& incoming) {
     for (const auto& entry : table.shard(index)) entry_bytes += AddEntry(entry, reply);
     if (entry_bytes >= kMaxEntryBytesPerMessage) break;
   }
+  if (request.probe()) {
+    view_.AddNodeEntry(view_.self().peer.id, reply);
+    view_.AddNodeEntry(incoming.sender, reply);
+  }
   if (!request.loads().empty()) view_.AddLoadSamples(kLoadSamplesPerMessage, reply);
   reply.set_root_digest(table.root_digest());
   FinishMessage(reply);
@@ -132,21 +136,19 @@ void Gossiper::RotateNeighbors() {
   }
 }
 
+// A suspect stays a neighbor until it is down, so that it hears of the suspicion and can refute it.
 void Gossiper::SelectNeighbors() {
   const auto& nodes = view_.nodes();
   const NodeId self = view_.self().peer.id;
   std::erase_if(neighbors_, [&](const auto& entry) {
-    if (!view_.suspects().contains(entry.first)) return !nodes.contains(entry.first);
-    // The probe tells the suspect of the suspicion, so that it can refute it.
-    ProbeAddress(nodes.at(entry.first).peer.address);
-    return true;
+    return !nodes.contains(entry.first) || !nodes.at(entry.first).up;
   });
   const Neighbor new_neighbor{view_.table().last_sequence(), runtime_.Now(), nodes.size()};
 
   auto successor = nodes.find(self);
   do {
     if (++successor == nodes.end()) successor = nodes.begin();
-  } while (view_.suspects().contains(successor->first));
+  } while (!successor->second.up);
   if (successor->first != self) neighbors_.try_emplace(successor->first, new_neighbor);
   if (neighbors_.size() > kNeighborCount) neighbors_.erase(successor_);
   successor_ = successor->first;
@@ -224,7 +226,7 @@ void Gossiper::CompareRootDigests(Neighbor& neighbor, std::uint64_t root_digest,
   }
   neighbor.idle_mismatch_count = was_idle ? neighbor.idle_mismatch_count + 1 : 0;
   if (neighbor.idle_mismatch_count >= kIdleMismatchesBeforeReconciliation ||
-      now - neighbor.last_agreement_time >= kMaxDisagreementTime) {
+      now - neighbor.last_agreement_time >= view_.GetTimeoutScale() * kMaxDisagreementTime) {
     neighbor.reconciliation_due = true;
     runtime_.HitProbe("membership.digest_mismatch");
   }
@@ -238,6 +240,7 @@ void Gossiper::RecordFailure(NodeId node, Neighbor& neighbor) {
   }
   runtime_.HitProbe("membership.suspected");
   view_.SuspectNode(node);
+  if (view_.nodes().contains(node)) ProbeAddress(view_.nodes().at(node).peer.address);
 }
 
 void Gossiper::ProbeUnreachableAddresses() {
@@ -267,10 +270,15 @@ void Gossiper::ProbeUnreachableAddresses() {
 }
 
 // The probe accepts any node at `address`, so that one with a wiped disk rejoins the cluster even
-// if it knows no other member.
+// if it knows no other member. It exchanges only the entries of the two nodes; the rest follows
+// when either is selected as a neighbor.
 void Gossiper::ProbeAddress(const std::string& address) {
   wire::GossipMessage request;
-  AddShardDigests(request);
+  request.set_probe(true);
+  view_.AddNodeEntry(view_.self().peer.id, request);
+  for (const auto& [node, suspicion_time] : view_.suspects()) {
+    if (view_.nodes().at(node).peer.address == address) view_.AddNodeEntry(node, request);
+  }
   Exchange({NodeId{}, address}, request, kFirstCallTimeout,
            [this, address](NodeId replier, std::uint64_t /*root_digest*/) {
              if (seeds_.contains(address)) seeds_[address] = replier;
@@ -295,7 +303,7 @@ void Gossiper::Exchange(const Peer& peer, wire::GossipMessage& request, Duration
     }
     SchedulePush();
   };
-  transport_.Call(peer, MessageType::kGossip, request, {}, timeout,
+  transport_.Call(peer, MessageType::kGossip, request, {}, view_.GetTimeoutScale() * timeout,
                   guard_.Wrap(std::move(handle_reply)));
 }
 

@@ -201,6 +201,26 @@ TEST_F(MembershipTest, OneBrokenLinkCausesFewSuspicionsAndNoFailure) {
   EXPECT_EQ(world_.GetProbeCount("membership.node_down"), 0);
 }
 
+TEST_F(MembershipTest, ClusterWideSlownessCausesNoStormOfSuspicions) {
+  constexpr std::size_t kNodeCount = 100;
+  StartCluster(kNodeCount);
+  for (int index = 0; index < 1000; ++index) {
+    nodes_[0]->PublishPageBound(fmt::format("key{}", index), true);
+  }
+  world_.RunFor(5s);
+  const std::uint64_t bytes_before = world_.network().sent_bytes();
+  world_.network().SetConditions({.min_latency = 200ms, .max_latency = 1500ms});
+  world_.RunFor(30s);
+  const std::uint64_t down_count = world_.GetProbeCount("membership.node_down");
+  EXPECT_GT(world_.GetProbeCount("membership.suspected"), 0);
+  world_.RunFor(90s);
+  EXPECT_EQ(world_.GetProbeCount("membership.node_down"), down_count);
+  EXPECT_LE((world_.network().sent_bytes() - bytes_before) / (120 * kNodeCount), 8000);
+
+  world_.machine(9).CutPower();
+  EXPECT_TRUE(WaitUntilUpCount(kNodeCount - 1, 90s));
+}
+
 TEST_F(MembershipTest, NodeOfAnotherClusterIsNotAdmitted) {
   StartCluster(3);
   AddNodes(1);
