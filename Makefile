@@ -4,7 +4,7 @@ PYTHON := /usr/bin/python3
 JOBS := $(shell nproc)
 
 .PHONY: all demo test test-unit test-cluster test-sanitizers test-fuzzers lint format clean \
-        build-packages test-packages
+        test-models build-packages test-packages
 .NOTPARALLEL:
 
 all: build-packages
@@ -14,7 +14,7 @@ all: build-packages
 demo: all
 	scripts/demo.sh
 
-test: test-unit test-cluster test-sanitizers test-fuzzers
+test: test-unit test-cluster test-sanitizers test-fuzzers test-models
 
 test-unit: test-packages
 	scripts/run_ctest.sh release
@@ -28,6 +28,9 @@ test-sanitizers: test-packages
 
 test-fuzzers: test-packages
 	scripts/run_fuzzers.sh
+
+test-models: test-packages
+	spec/run.sh
 
 lint: test-packages
 	scripts/lint.sh

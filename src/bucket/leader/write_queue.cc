@@ -1,5 +1,7 @@
 #include "bucket/leader/write_queue.h"
 
+#include "base/planted_bug.h"
+
 namespace rpstore::bucket {
 namespace {
 
@@ -103,7 +105,7 @@ void WriteQueue::Write(const wire::WriteRequest& request, Callback<wire::WriteRe
     if (const std::optional<Verdict> refusal = AdmitMutation(mutation, index == 0)) {
       write.Decide(index, *refusal);
     } else {
-      AppendMutation(open_entry_, mutation);
+      AppendToOpenEntry(mutation);
     }
   }
   EndRequest(std::move(write));
@@ -158,6 +160,18 @@ void WriteQueue::BeginRequest(const RequestStamp& stamp) {
   AppendStamp(open_entry_, stamp);
 }
 
+// One lookup here replaces one on each replica. Its result holds at the mutation's log position if
+// no unapplied entry has the key, and the bucket does not leave and return: see OnHandoffDecided.
+void WriteQueue::AppendToOpenEntry(MutationView mutation) {
+  const GroupState& state = context_.state;
+  const bool may_change = unapplied_keys_.TestAndAdd(mutation.key, proposed_.size()) &&
+                          !IsBugPlanted("insert_ignores_unapplied_writes");
+  mutation.is_key_absent = mutation.kind == wire::Mutation::INSERT && !may_change &&
+                           state.buckets.FindBucket(mutation.key) != nullptr &&
+                           state.store->FindCached(mutation.key).state == Lookup::State::kAbsent;
+  AppendMutation(open_entry_, mutation);
+}
+
 void WriteQueue::EndRequest(PendingWrite write) {
   open_entry_.push_back(static_cast<char>(kEndOfRequest));
   context_.host.pacer.CountRequest(write.codes.size());
@@ -175,6 +189,7 @@ void WriteQueue::ProposeOpenEntry() {
   std::vector<PendingWrite> writes = std::exchange(open_writes_, {});
   open_writes_.reserve(writes.size());
   if (position) {
+    unapplied_keys_.StartNextEntry();
     proposed_bytes_ += size_bytes;
     proposed_.push_back({*position, size_bytes, std::move(writes), context_.host.runtime.Now()});
     return;
@@ -232,7 +247,11 @@ void WriteQueue::HoldWrite(HeldWrite held) {
 }
 
 void WriteQueue::OnHandoffDecided() {
-  if (!held_.empty()) context_.host.runtime.Defer(guard_.Wrap([this] { ReviewHeldWrites(); }));
+  context_.host.runtime.Defer(guard_.Wrap([this] {
+    ReviewHeldWrites();
+    // The entry's lookups in a range that has left must precede the range's return in the log.
+    ProposeOpenEntry();
+  }));
 }
 
 void WriteQueue::ReviewHeldWrites() {
@@ -260,7 +279,8 @@ void WriteQueue::ReviewHeldWrite(HeldWrite held) {
     SendReply(held.write);
   } else if (is_any_allowed) {
     BeginRequest(held.stamp);
-    open_entry_.append(held.mutations);
+    format::ByteReader held_reader(held.mutations);
+    for (MutationView mutation; ReadMutation(held_reader, mutation);) AppendToOpenEntry(mutation);
     EndRequest(std::move(held.write));
   } else {
     HoldWrite(std::move(held));

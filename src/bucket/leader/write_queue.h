@@ -9,6 +9,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "bucket/leader/deduplication_floor.h"
+#include "bucket/leader/unapplied_keys.h"
 #include "bucket/state/write_applier.h"
 
 namespace rpstore::bucket {
@@ -71,8 +72,9 @@ class WriteQueue {
   bool IsQueueDelayExceeded();
   std::optional<Verdict> AdmitRequest(const RequestStamp& stamp);
   std::optional<Verdict> AdmitMutation(const MutationView& mutation, bool is_routing_key) const;
-  // Between these two calls, the undecided mutations of `write` are appended to `open_entry_`.
+  // The mutations appended between BeginRequest and EndRequest are the undecided ones of `write`.
   void BeginRequest(const RequestStamp& stamp);
+  void AppendToOpenEntry(MutationView mutation);
   void EndRequest(PendingWrite write);
   void ProposeOpenEntry();
 
@@ -87,6 +89,7 @@ class WriteQueue {
   std::vector<PendingWrite> open_writes_;
   std::deque<ProposedEntry> proposed_;
   std::size_t proposed_bytes_ = 0;
+  UnappliedKeys unapplied_keys_;
   TimePoint shedding_end_time_;
   std::vector<HeldWrite> held_;
   std::size_t held_bytes_ = 0;

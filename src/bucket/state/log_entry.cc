@@ -36,7 +36,8 @@ RequestStamp ReadStamp(format::ByteReader& reader) {
 }
 
 void AppendMutation(std::string& output, const MutationView& mutation) {
-  output.push_back(static_cast<char>(mutation.kind));
+  output.push_back(
+      static_cast<char>(mutation.kind | (mutation.is_key_absent ? kKeyAbsentFlag : 0)));
   format::AppendVarint(output, mutation.sequence);
   format::AppendSizedBytes(output, mutation.key);
   format::AppendSizedBytes(output, mutation.value);

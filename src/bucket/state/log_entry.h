@@ -22,6 +22,8 @@ enum class EntryKind : std::uint8_t {
 };
 
 inline constexpr std::uint8_t kEndOfRequest = 0xFF;
+// Added to the kind, which is the first byte of a mutation.
+inline constexpr std::uint8_t kKeyAbsentFlag = 0x10;
 
 // The fields of a wire::WriteRequest that deduplication needs.
 struct RequestStamp {
@@ -37,6 +39,8 @@ struct MutationView {
   std::uint64_t sequence = 0;
   std::string_view key;
   std::string_view value;
+  // The leader has established that the key of this insert is absent at this position of the log.
+  bool is_key_absent = false;
 
   static MutationView FromWire(const wire::Mutation& mutation) {
     return {mutation.kind(), mutation.sequence(), mutation.key(), mutation.value()};
@@ -51,9 +55,11 @@ RequestStamp ReadStamp(format::ByteReader& reader);
 void AppendMutation(std::string& output, const MutationView& mutation);
 // Returns false after kEndOfRequest or the end of the input.
 inline bool ReadMutation(format::ByteReader& reader, MutationView& mutation) {
-  const std::uint8_t kind = reader.ReadByte();
+  const std::uint8_t tag = reader.ReadByte();
+  const std::uint8_t kind = tag & ~kKeyAbsentFlag;
   if (kind > wire::Mutation::ERASE_RANGE) return false;
   mutation.kind = static_cast<wire::Mutation::Kind>(kind);
+  mutation.is_key_absent = tag != kind;
   mutation.sequence = reader.ReadVarint();
   mutation.key = reader.ReadSizedBytes();
   mutation.value = reader.ReadSizedBytes();

@@ -74,7 +74,9 @@ std::optional<MutationOutcome> WriteApplier::ApplyMutation(const RequestStamp& s
   if (mutation.IsStoring() && IsExpired(mutation.key)) return MutationOutcome::kExpired;
 
   std::optional comparison = Comparison::kAbsent;
-  if (mutation.kind == wire::Mutation::INSERT) comparison = CompareWithStored(mutation);
+  if (mutation.kind == wire::Mutation::INSERT && !mutation.is_key_absent) {
+    comparison = CompareWithStored(mutation);
+  }
   if (!comparison) return std::nullopt;
   if (comparison == Comparison::kAbsent) {
     if (mutation.IsStoring()) {
@@ -166,7 +168,7 @@ void WriteApplier::PrefetchInserts(format::ByteReader reader) {
     MutationView mutation;
     if (!ReadMutation(reader, mutation)) {
       ReadStamp(reader);
-    } else if (mutation.kind == wire::Mutation::INSERT &&
+    } else if (mutation.kind == wire::Mutation::INSERT && !mutation.is_key_absent &&
                state_.store->FindCached(mutation.key).state == Lookup::State::kNotCached) {
       // The insert repeats a failed read, and reports the error.
       state_.store->LoadKey(mutation.key, [](const Status& /*status*/) {});

@@ -36,6 +36,20 @@ TEST_F(BucketWriteTest, RequestsOfOneLoopIterationShareALogEntry) {
   EXPECT_EQ(GetLeader(kSource).replica().GetStatus().applied.index, index_before + 1);
 }
 
+TEST_F(BucketWriteTest, InsertSeesTheUnappliedWritesBeforeIt) {
+  std::vector<Future<wire::WriteReply>> replies;
+  for (int index = 0; index < 600; ++index) {
+    const std::string key = std::to_string(index / 30);
+    const std::string value = std::to_string(index);
+    replies.push_back(StartWrite(
+        kSource, MakeRequest({index % 60 == 0 ? MakePut(key, value) : MakeInsert(key, value)})));
+    world_.RunFor(100us);
+  }
+  for (int index = 0; index < 600; ++index) {
+    EXPECT_EQ(AwaitCode(replies[index]), index % 30 == 0 ? kOk : kAlreadyExists) << index;
+  }
+}
+
 TEST_F(BucketWriteTest, OnlyOwnedKeysAreWritten) {
   ASSERT_TRUE(SplitAt(kSource, "m").ok());
   ASSERT_TRUE(HandOff(kSource, kTarget, GetKeysFrom("m")).ok());

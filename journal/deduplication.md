@@ -1,0 +1,43 @@
+# Deduplication
+
+## Problem
+
+A client repeats a mutation that got no reply, and a paused node may forward an old attempt minutes
+later. Either could restore a value that was overwritten meanwhile, at a group that has never seen
+the client. The state that prevents this must be bounded without trusting a clock.
+
+## The late duplicate after a handoff
+
+Moving the recorded results of a range is not enough. If the source has already pruned a result by
+the client's low-water mark, the target has no result either and executes the duplicate.
+
+| Option | Verdict |
+|---|---|
+| Refuse everything first sent before the handoff | Refuses exactly the writes that the freeze held, and turns retries into `outcome_unknown`. |
+| Refuse requests that carry an older epoch | Costs a round trip at every miss; a forwarded write could never execute. |
+| Keep results for a fixed time, ignoring low-water marks | About 70 MB per replica at 100,000 writes/s and 10 s, by arithmetic. |
+| Move every client's low-water mark | Built first. With 2,000 clients, 56 and 59 KB per handoff of half a 32 KiB bucket, against 20 KB with 200 clients. Export and merge were 8.6% of server CPU in an overloaded run. |
+| **Move the marks of the bucket's own writers** | 33 and 34 KB per handoff, in runs alternating with those above. In a third pair, which was overloaded, 41 against 79 KB. |
+
+A bucket's writers are a bitmap of 8,192 bits indexed by client id, in two generations that the floor
+retires, so a cold bucket holds none. It only has to be a superset, so it is neither replicated nor
+checkpointed: after a restart it matches every client for a few minutes. The gain in CPU and hold
+time was below the noise of the shared machine.
+
+## The floor
+
+- A floor of "the leader's clock minus two minutes" lets one clock that is a day ahead refuse all
+  clients for a day, in every group that later receives a bucket. The floor is therefore also capped
+  by the newest first-send time that the group had seen two minutes ago, by the monotonic clock.
+- A request is checked against the floor by its oldest mutation, but its results must be kept until
+  the floor passes its newest, or a retry of the newest alone would execute again. Requests
+  therefore carry the span.
+- A result is looked up before the floor is checked, so a slow retry still gets its answer while the
+  result exists.
+
+## Layout
+
+Each client has a vector of 24-byte results, sorted by sequence number, and one buffer of keys. Both
+are reused, so an unbatched write allocates nothing. The map of clients is Boost's flat map, since
+Abseil's iterates in an order that varies between runs, which would make handoff messages differ
+between replays of a seed.

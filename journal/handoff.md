@@ -1,0 +1,57 @@
+# Handoff
+
+## Problem
+
+Groups are long-lived and hold many buckets, so a move is a transaction between two Raft logs. Under
+`scatter` with 32 KiB buckets, six nodes make 100-150 a second. A move must never leave a key with
+two owners or none, and should hold writes for under 20 ms.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where staged records live | In the target's own store. An offer never overlaps anything stored, so activation only adds bucket entries. | A separate staging store needs its own checkpoint, snapshot and memory budget, and a copy at activation. |
+| The delta | The applied mutations in their log encoding, replayed in order. Range erasures need no special case. | A set of dirty keys must be read back, perhaps from disk, while writes are held. |
+| A new source leader | Aborts an undecided attempt, so the delta can stay in the leader's memory. | Resuming needs the delta on every replica and in checkpoints, to save one bucket's transfer per election. |
+| Small buckets | The same seven entries as large ones. | Freezing at Begin saves two entries, but holds writes before the target has shown that it is alive and willing. |
+| Stale offers | Per source: a low-water mark and the set of attempts seen above it. | One highest attempt number per source refuses a concurrent offer that a later one overtook. |
+| Held writes | Always appended. Apply reports single mutations as held, and the leader proposes those again. | Parking whole requests before the log delays unrelated keys, and starves a wide batch when some range is always frozen. |
+| Waiting for all six replicas before Freeze | No. | See the last section. |
+
+The low-water mark is per target. A single one per source would stick at an attempt addressed to a
+dead group, and every other target's set would then grow without bound.
+
+## What failed
+
+- A target whose flushes lagged refused a chunk as `overloaded`, which aborted the handoff. A large
+  handoff causes that lag itself; the first multi-chunk test showed it. The source now retries.
+- In the full-disk test, erasing 99% of a group freed nothing. After a restart the store
+  overestimated the live remainder, and would not compact without that much free space. Compactions
+  that free space now run regardless.
+- The first Spin model had no initial owner, so its mutants "failed" in state 1: a mutant means
+  nothing unless the model passes. The corrected model did not finish in a minute. Resetting
+  dead variables gave 11.4 million states, and fixing when the retried mutation first executes gave
+  2.8 million (16 s).
+
+## Measurements
+
+`bench/handoff.py`: six local nodes, `scatter`, 32 KiB buckets, unbatched inserts. The 32 cores were
+shared with other work (load average 55-95), and scheduling delays dominate every time below.
+
+| Writers, inserts/s | Handoffs/s | Freeze: mean, share within 20 ms | Held writes: mean, share within 20 ms |
+|---|---|---|---|
+| 200, 12,000 | 145 | 4.0 ms, 98% | 4.4 ms, 94% |
+| 2,000, 8,000: four runs | 102-107 | 7-25 ms, 98-52% | 4-22 ms, 100-61% |
+| The same: two runs that collapsed, before [shedding by delay](write-admission.md) | 76-86 | 230-414 ms, 3-4% | 136-234 ms, 4-12% |
+
+A p99 under 20 ms is therefore not shown. A freeze lasts two commits and one round trip; in the first
+row its mean is 2.2 times the median insert latency.
+
+## Recovery from a single replica
+
+`node remove --dead --accept-data-loss` can roll a group back to before a handoff. The first design
+waited until all replicas of both groups knew of an attempt before Freeze. That stops every move of
+a group while one of its nodes is down, which is when moves are needed, and does not help a target's
+survivor that missed the records. Instead, a source takes a range back if its target reports it
+lost, and `rpstore repair` settles the other four cases. The price is that between a forced recovery
+and the repair, a range may have two owners.

@@ -1,0 +1,43 @@
+# Write admission and the cost of applying an insert
+
+All figures are from a 32-core machine shared with other work (load average 50 or more).
+
+## Congestion collapse
+
+The first limit on unapplied writes was 16 MiB per group. On a slow node that is seconds of work, so
+each admitted write finished after its client had sent it again, and goodput fell to zero.
+
+Six nodes pinned to one core, `scatter`, batches of 100, 80,000 inserts/s offered for 14 s. "Late"
+is the range of successes per second over the last 5 s.
+
+| Limit on the age of the oldest unapplied write | Closed loop, thousands/s | Late, thousands/s | `outcome_unknown` |
+|---|---|---|---|
+| None | 36; 45 | 0; 1-5 | 776,000; 635,000 |
+| 250 ms | 50; 49 | 5-12; 32-47 | 347,000; 19,000 |
+| 250 ms, and no IAM in a refusal | 43 | 37-53 | 24,000 |
+| 100 ms | 40 | 33-40 | 215 |
+| **400 ms, then 100 ms until 2 s pass without a refusal** | 38; 39 | 23-32; 28-35 | 51,000; 62,000 |
+
+A fixed 100 ms is best under overload, but would refuse writes during any disk stall of that length,
+and clients give up on `overloaded` once their retry budget is spent. The last row gives up some
+goodput to avoid that. Omitting the IAM showed no clear gain and was dropped. Ten times the capacity
+was not measured: a refusal still costs a parse, perhaps a forward, and a reply.
+
+## The existence check
+
+At 100,000 batched inserts/s on three nodes, the bucket layer's own code was 5.8% of server CPU, or
+0.6 µs per record and replica. The store lookup that decides an `insert` was 34%, since each replica
+repeats it.
+
+Now the leader looks the key up when it appends, and flags the mutation if the key is absent from the
+cache and from every unapplied entry (a table of 32,768 hashed slots). Replicas then skip the lookup.
+
+| Server CPU | Before | After |
+|---|---|---|
+| µs per record at 80,000/s, both builds running at once | 30.2, 30.1, 30.1 | 28.8, 29.0, 28.7 |
+| µs per record at 100,000/s, one profile each | 27.3 | 23.1 |
+| Seconds for a preload of 3 million records and 8 s at 80,000/s | 42.5, 42.8, 50.5 | 42.5, 43.8, 43.0 |
+
+The expected gain was 22%; the reproducible one is 4%. Half of the lookup had been cache misses in
+the memtable that the following write now takes instead: `Put` rose from 9% to 27%. What is saved is
+the search of older runs. The cost is that a leader searches the memtable twice, with a commit between.
