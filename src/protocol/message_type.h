@@ -39,6 +39,7 @@ enum class MessageType : std::uint8_t {
   kOfferReplica = 82,
   kLeaveGroup = 83,
   kOfferRange = 84,
+  kSaveClusterId = 85,
 
   // 96-111: server, administration.
   kNodeReport = 96,

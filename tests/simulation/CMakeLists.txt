@@ -1,7 +1,3 @@
-if(NOT TARGET rpstore_server OR NOT TARGET rpstore_client)
-  return()
-endif()
-
 file(GLOB harness_sources CONFIGURE_DEPENDS harness/*.cc)
 add_library(rpstore_sim_cluster STATIC ${harness_sources})
 target_link_libraries(rpstore_sim_cluster PUBLIC rpstore_server rpstore_client rpstore_workload

@@ -38,6 +38,18 @@ TEST(InitTest, SecondInitChangesNothing) {
   EXPECT_EQ(cluster.node(3)->context().membership.settings().placement, PlacementPolicy::kBalanced);
 }
 
+TEST(InitTest, ClusterSurvivesTheLossOfTheInitializingNodeRightAfterInit) {
+  SimCluster cluster({.node_count = 4});
+  EXPECT_EQ(RunInit(cluster, 0, {{"placement", "scatter"}}), true);
+  const ClusterId cluster_id = cluster.node(0)->context().membership.cluster_id();
+  cluster.DestroyNode(0);
+  for (std::size_t index = 1; index < cluster.node_count(); ++index) cluster.machine(index).Crash();
+  ASSERT_TRUE(cluster.HealAll().ok());
+  ExpectOneClusterWithOneBucket(cluster);
+  EXPECT_EQ(cluster.node(1)->context().membership.cluster_id(), cluster_id);
+  EXPECT_EQ(cluster.node(1)->context().membership.settings().placement, PlacementPolicy::kScatter);
+}
+
 TEST(InitTest, WaitsForThreeNodesAndRejectsInvalidSettings) {
   SimCluster cluster({.node_count = 2});
   EXPECT_EQ(RunInit(cluster, 0, {{"placement", "x"}}).error().code(), StatusCode::kInvalidArgument);

@@ -83,7 +83,12 @@ void DrainNodes(Invocation& invocation, const ClusterSurvey& survey, const NodeS
         remaining_hosts.size()));
   }
   SetMode(invocation, nodes, group_count == 0 ? final_mode : NodeMode::kDraining);
-  invocation.reply(FormatJson({{"done", group_count == 0}, {"groups", group_count}}));
+  // The operator stops a removed node at once. If that is this node, "done" waits for the next
+  // call, so that gossip can first carry the mode elsewhere.
+  const NodeId self = invocation.context.membership.self().peer.id;
+  const bool is_mode_unpublished = nodes.contains(self) && survey.nodes.at(self).mode < final_mode;
+  invocation.reply(
+      FormatJson({{"done", group_count == 0 && !is_mode_unpublished}, {"groups", group_count}}));
 }
 
 // Two verified survivors hold every acknowledged write between them. Fewer may not.

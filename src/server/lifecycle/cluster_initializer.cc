@@ -22,12 +22,17 @@ ClusterInitializer::ClusterInitializer(LifecycleContext& context, GroupFounder& 
       founder_(founder),
       agreement_(context),
       start_time_(context.runtime.Now()) {
-  context_.SetHandler<wire::EmptyBody>(
-      MessageType::kCreateFirstBucket, [this](const auto& /*request*/, const Incoming& incoming) {
-        CreateFirstBucket([this, token = incoming.reply_token](const Status& status) {
-          context_.ReplyWithStatus(token, status);
+  const auto register_step = [this](MessageType type,
+                                    void (ClusterInitializer::*step)(Callback<Status>)) {
+    context_.SetHandler<wire::EmptyBody>(
+        type, [this, step](const auto& /*request*/, const Incoming& incoming) {
+          (this->*step)(context_.Guard([this, token = incoming.reply_token](const Status& status) {
+            context_.ReplyWithStatus(token, status);
+          }));
         });
-      });
+  };
+  register_step(MessageType::kCreateFirstBucket, &ClusterInitializer::CreateFirstBucket);
+  register_step(MessageType::kSaveClusterId, &ClusterInitializer::SaveClusterId);
 }
 
 void ClusterInitializer::Initialize(const std::map<std::string, std::string>& settings,
@@ -51,9 +56,35 @@ void ClusterInitializer::CreateFirstBucket(Callback<Status> done) {
   if (first_bucket_exists_) return done(Status::Ok());
   BucketGroup* group = context_.FindLedGroup(GroupId{ToInteger(context_.membership.cluster_id())});
   if (group == nullptr) return done({StatusCode::kNotLeader, "the first group has no leader"});
+  if (!cluster_id_replicated_) {
+    return SaveClusterIdOnTwoMembers(group->replica().GetRoute().members,
+                                     [this, done = std::move(done)](const Status& status) mutable {
+                                       if (!status.ok()) return done(status);
+                                       cluster_id_replicated_ = true;
+                                       CreateFirstBucket(std::move(done));
+                                     });
+  }
   group->CreateFirstBucket(context_.Guard([this, done = std::move(done)](Status status) mutable {
     first_bucket_exists_ |= status.ok();
     done(std::move(status));
+  }));
+}
+
+void ClusterInitializer::SaveClusterId(Callback<Status> done) {
+  const ClusterId cluster = context_.membership.cluster_id();
+  if (cluster == ClusterId{}) return done({StatusCode::kUnavailable, "a member has no cluster id"});
+  context_.membership.PublishClusterId(cluster, std::move(done));
+}
+
+// Records must never be more durable than the cluster id. Otherwise the loss of one node leaves
+// records in a cluster that counts as uninitialized.
+void ClusterInitializer::SaveClusterIdOnTwoMembers(std::vector<Peer> members,
+                                                   Callback<Status> done) {
+  std::erase_if(members, [this](const Peer& member) { return member.id == context_.GetSelfId(); });
+  const Peer peer = members.at(context_.runtime.random()() % members.size());
+  SaveClusterId(context_.Guard([this, peer, done = std::move(done)](const Status& status) mutable {
+    if (!status.ok()) return done(status);
+    context_.CallForStatus(peer, MessageType::kSaveClusterId, wire::EmptyBody(), std::move(done));
   }));
 }
 

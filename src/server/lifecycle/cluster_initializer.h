@@ -36,6 +36,8 @@ class ClusterInitializer {
   void ProposeCluster();
   void PublishDecision(const wire::ClusterProposal& decided);
   void AwaitFirstBucket();
+  void SaveClusterId(Callback<Status> done);
+  void SaveClusterIdOnTwoMembers(std::vector<Peer> members, Callback<Status> done);
   // Ends a step. After an error, `status` is what the requests are waiting for.
   void FinishStep(const Status& status);
 
@@ -46,6 +48,7 @@ class ClusterInitializer {
   std::list<Request> requests_;  // Only the first one's proposal is put forward.
   bool step_running_ = false;
   GroupId candidate_group_{};
+  bool cluster_id_replicated_ = false;
   bool first_bucket_exists_ = false;
   std::unique_ptr<Timer> retry_timer_;
 };
