@@ -37,6 +37,10 @@ constexpr milliseconds kMaxSampleAge = std::chrono::hours(24);
 constexpr double kRefutationsPerScaleStep = 4;
 constexpr double kMaxRecentRefutations = 32;
 constexpr double kRefutationDecayPerSecond = 0.985;
+constexpr double kLeaderChangeDecayPerSecond = 0.9;
+constexpr double kElectionStormLeaderChanges = 200;
+// During a storm, this many groups are published per call of SetGroup on every group.
+constexpr std::size_t kStormPublicationCount = 20;
 
 std::string MakeKey(EntryKind kind, const std::string& name) { return ToInteger(kind) + name; }
 
@@ -186,7 +190,8 @@ void ClusterView::SetNodeMode(NodeId node, NodeMode mode) {
 void ClusterView::SetGroup(const GroupRoute& route) {
   const auto known = groups_.find(route.group);
   const bool is_new = known == groups_.end();
-  if (route.leader != NodeId{} && (is_new || route.term > known->second.term)) {
+  if (route.leader != NodeId{} &&
+      (is_new || (route.term > known->second.term && !ShouldDeferLeaderChange()))) {
     wire::Route message;
     ToWire(GroupRoute{.leader = route.leader, .term = route.term}, message);
     MergeEntry(MakeKey(EntryKind::kGroupLeader, route.group),
@@ -202,6 +207,13 @@ void ClusterView::SetGroup(const GroupRoute& route) {
   for (const Peer& member : groups_.at(route.group).members) {
     if (!nodes_.contains(member.id)) RestoreForgottenNode(member.id);
   }
+}
+
+// Every node pays for every published election. If that work is unbounded, an overloaded cluster
+// misses more heartbeats and holds more elections.
+bool ClusterView::ShouldDeferLeaderChange() {
+  return recent_leader_changes_ > kElectionStormLeaderChanges &&
+         runtime_.random()() % groups_.size() >= kStormPublicationCount;
 }
 
 // A node can be forgotten while the groups that name it are restarting and absent from gossip.
@@ -248,7 +260,8 @@ int ClusterView::GetTimeoutScale() const {
   return 1 + static_cast<int>(recent_refutations_ / kRefutationsPerScaleStep);
 }
 
-void ClusterView::MarkExpiredSuspectsDown() {
+void ClusterView::AdvanceTime() {
+  recent_leader_changes_ *= kLeaderChangeDecayPerSecond;
   recent_refutations_ *= kRefutationDecayPerSecond;
   const TimePoint cutoff = runtime_.Now() - GetTimeoutScale() * GetSuspicionTimeout(nodes_.size());
   for (const auto& [id, suspicion_time] : suspects_) {
@@ -340,7 +353,8 @@ void ClusterView::ApplyGroup(GroupId group) {
   wire::Route route;
   if (!route.ParseFromString(members->bytes + (leader ? leader->bytes : ""))) return;
   route.set_group(ToInteger(group));
-  groups_[group] = FromWire(route);
+  const GroupRoute previous = std::exchange(groups_[group], FromWire(route));
+  if (previous.term != Term{} && previous.term != Term{route.term()}) ++recent_leader_changes_;
   on_change_(MembershipChange::kGroups);
 }
 

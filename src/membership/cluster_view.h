@@ -54,8 +54,8 @@ class ClusterView {
   // A running node refutes both.
   void SuspectNode(NodeId node);
   void ForgetNode(NodeId node);
-  // Called every second.
-  void MarkExpiredSuspectsDown();
+  // Called every second. Marks the suspects whose timeout has passed as down.
+  void AdvanceTime();
   // Returns the factor for every timeout of failure detection. It rises above 1 while suspicions
   // keep being refuted: the cluster is then slow, and each false suspicion would slow it further.
   int GetTimeoutScale() const;
@@ -63,6 +63,7 @@ class ClusterView {
  private:
   void MergeEntry(const std::string& key, const GossipValue& value, NodeId source = {});
   void ApplyNode(NodeId node, const GossipValue& value);
+  bool ShouldDeferLeaderChange();
   void RestoreForgottenNode(NodeId node);
   void ApplyNodeMode(NodeId node);
   void ApplyGroup(GroupId group);
@@ -85,7 +86,9 @@ class ClusterView {
   std::map<NodeId, TimePoint> suspects_;    // Its keys are in `nodes_`.
   std::map<NodeId, TimePoint> load_times_;  // When each load was measured. Keys are in `nodes_`.
   NodeId last_sampled_node_;
-  double recent_refutations_ = 0;  // A decaying count, over all nodes.
+  // Decaying counts, over the whole cluster.
+  double recent_refutations_ = 0;
+  double recent_leader_changes_ = 0;
 };
 
 }  // namespace rpstore

@@ -114,7 +114,7 @@ void Gossiper::HandleRequest(const Incoming& incoming) {
 }
 
 void Gossiper::RunRound() {
-  view_.MarkExpiredSuspectsDown();
+  view_.AdvanceTime();
   const TimePoint cutoff = runtime_.Now() - kRepeatedSuspicionDelay;
   std::erase_if(suspicion_times_, [cutoff](const auto& entry) { return entry.second < cutoff; });
   RotateNeighbors();

@@ -98,7 +98,8 @@ class Membership {
   virtual void PublishLoad(const NodeLoad& load) = 0;
   // Sends the published load straight to `peer`, which needs it fresher than sampling provides.
   virtual void SendLoad(const Peer& peer) = 0;
-  // Merges `route` by version and term. Does nothing, cheaply, if it is not newer.
+  // Merges `route` by version and term. Does nothing, cheaply, if it is not newer. While
+  // elections are frequent, a new leader may be left for a later call.
   virtual void PublishGroup(const GroupRoute& route) = 0;
   virtual void PublishGroupRetired(GroupId group) = 0;
   virtual void PublishPageBound(const std::string& key, bool present) = 0;

@@ -7,7 +7,7 @@ namespace {
 
 constexpr double kMassFailureFraction = 0.2;
 
-std::size_t GetCount(const std::map<NodeId, std::size_t>& counts, NodeId node) {
+std::size_t GetCount(const NodeCounts& counts, NodeId node) {
   const auto found = counts.find(node);
   return found == counts.end() ? 0 : found->second;
 }
@@ -38,6 +38,8 @@ std::size_t Topology::GetLeaderCount(NodeId node) const { return GetCount(leader
 
 Topology ComputeTopology(const NodeMap& nodes, const GroupMap& groups) {
   Topology topology;
+  topology.membership_counts.reserve(nodes.size());
+  topology.leader_counts.reserve(nodes.size());
   for (const auto& [group, route] : groups) {
     ++topology.leader_counts[route.leader];
     for (const Peer& member : route.members) ++topology.membership_counts[member.id];

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <set>
 #include <vector>
@@ -10,6 +12,7 @@ namespace rpstore::placement {
 
 using NodeMap = std::map<NodeId, NodeInfo>;
 using GroupMap = std::map<GroupId, GroupRoute>;
+using NodeCounts = absl::flat_hash_map<NodeId, std::size_t>;
 
 inline constexpr std::size_t kReplicasPerGroup = 3;
 inline constexpr std::size_t kGroupsPerNode = 2;
@@ -25,8 +28,8 @@ const Peer* FindMember(const std::vector<Peer>& members, NodeId node);
 // Figures derived from the gossiped nodes and groups. Nodes with equal views derive equal figures,
 // so they agree on the surplus groups without coordination.
 struct Topology {
-  std::map<NodeId, std::size_t> membership_counts;
-  std::map<NodeId, std::size_t> leader_counts;
+  NodeCounts membership_counts;
+  NodeCounts leader_counts;
   std::size_t eligible_node_count = 0;
   // Above this, a node gives a membership away.
   double mean_membership_count = 0;

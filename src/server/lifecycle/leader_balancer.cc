@@ -21,8 +21,10 @@ constexpr Duration kReleaseRetryInterval = 400ms;
 
 void LeaderBalancer::RunRound() {
   std::vector<std::pair<Replica*, NodeId>> transfers;
+  std::size_t leader_count = 0;
   for (Replica* replica : context_.groups.ListReplicas()) {
     if (!replica->IsLeader()) continue;
+    ++leader_count;
     const ReplicaStatus status = replica->GetStatus();
     std::vector<NodeId> followers;
     for (const MemberStatus& member : status.members) {
@@ -39,6 +41,8 @@ void LeaderBalancer::RunRound() {
   std::mt19937_64& random = context_.runtime.random();
   if (placement::IsEligible(context_.membership.self())) {
     if (imbalanced_round_count_ < kRoundsBeforeTransfer || random() % kTransferOdds != 0) return;
+    // Gossip that is wrong about this node is probably wrong about its peers too.
+    if (leader_count != context_.GetTopology().GetLeaderCount(context_.GetSelfId())) return;
     transfers = {transfers[random() % transfers.size()]};
   }
   for (const auto& [replica, target] : transfers) {

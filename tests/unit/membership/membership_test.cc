@@ -221,6 +221,26 @@ TEST_F(MembershipTest, ClusterWideSlownessCausesNoStormOfSuspicions) {
   EXPECT_TRUE(WaitUntilUpCount(kNodeCount - 1, 90s));
 }
 
+TEST_F(MembershipTest, ElectionStormIsGossipedAtABoundedRate) {
+  constexpr std::uint64_t kGroupCount = 1000;
+  constexpr std::uint64_t kLastTerm = 30;
+  StartCluster(2);
+  const auto publish_term = [this](std::uint64_t term) {
+    for (std::uint64_t group = 1; group <= kGroupCount; ++group) {
+      nodes_[0]->PublishGroup({GroupId{group}, 1, {nodes_[0]->self().peer}, ids_[0], Term{term}});
+    }
+    world_.RunFor(1s);
+    const auto& groups = nodes_[1]->groups();
+    return std::count_if(groups.begin(), groups.end(),
+                         [term](const auto& entry) { return entry.second.term == Term{term}; });
+  };
+  EXPECT_EQ(publish_term(1), kGroupCount);
+  EXPECT_GE(publish_term(2), 200);
+  for (std::uint64_t term = 3; term <= kLastTerm; ++term) EXPECT_LT(publish_term(term), 50);
+  for (int second = 0; second < 60; ++second) publish_term(kLastTerm);
+  EXPECT_EQ(publish_term(kLastTerm), kGroupCount);
+}
+
 TEST_F(MembershipTest, NodeOfAnotherClusterIsNotAdmitted) {
   StartCluster(3);
   AddNodes(1);
