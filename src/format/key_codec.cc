@@ -33,10 +33,12 @@ void WriteField(char* text, TimeField field, std::uint32_t value) {
   }
 }
 
-int ReadField(std::string_view text, TimeField field) {
+// Flushes and compactions decode every key, hence the unrolled loops here and in ReadTime.
+inline int ReadField(std::string_view text, TimeField field) {
   int value = 0;
-  for (const char digit : text.substr(field.offset, field.digit_count)) {
-    value = value * 10 + (digit - '0');
+#pragma GCC unroll 6
+  for (std::size_t index = 0; index < field.digit_count; ++index) {
+    value = value * 10 + (text[field.offset + index] - '0');
   }
   return value;
 }
@@ -57,6 +59,7 @@ void WriteTime(char* text, Timestamp time) {
 
 std::optional<Timestamp> ReadTime(std::string_view text) {
   if (text.size() < kTimeTemplate.size()) return std::nullopt;
+#pragma GCC unroll 32
   for (std::size_t index = 0; index < kTimeTemplate.size(); ++index) {
     const bool is_digit = text[index] >= '0' && text[index] <= '9';
     if ((is_digit ? '0' : text[index]) != kTimeTemplate[index]) return std::nullopt;
