@@ -58,3 +58,10 @@ That is within the noise, so it was not kept.
 TCP proxies would put every Raft message through Python, and would keep acknowledging a cut connection's segments. Network
 namespaces inside a user namespace need no privileges. A link is cut by pointing the sender's neighbor entry at its own
 MAC address, which drops packets silently and in one direction, with no firewall.
+
+## Thirty minutes of chaos
+
+`bench/chaos.py --nodes 30 --seconds 1800 --seed 519570764` (the seed of the run that stopped) passed at c00b533: 285
+faults, 5,441 splits and 5,392 handoffs. It found no violation in 68,459 parcel scans (283 million records), the read-back
+of 3.6 million records, or a history of 1.44 million operations. About 5% of parcel requests failed with an explicit
+error; the faults include taking down every node for longer than the timeout.
