@@ -4,6 +4,7 @@
 
 #include "cli/bench_flags.h"
 #include "cli/connection_flags.h"
+#include "workload/bench/first_requests.h"
 #include "workload/bench/report_file.h"
 #include "workload/bench/rpstore_connector.h"
 #include "workload/mixed_workload.h"
@@ -21,6 +22,12 @@ struct MixedFlags {
   workload::MixedOptions options;
   std::optional<std::uint64_t> seed;
   std::string shard = "0/1";
+};
+
+struct FirstRequestFlags {
+  ConnectionFlags connection;
+  BenchFlags bench;
+  workload::FirstRequestOptions options;
 };
 
 Status MergeReportFiles(const MergeFlags& flags) {
@@ -74,16 +81,76 @@ void AddMixedCommand(Command& bench) {
   command.SetAction([flags] { return RecordHistory(*flags); });
 }
 
-void AddBenchCommands(Command& root) {
-  Command command = root.AddSubcommand("bench", "Run the parcel workload and check every answer");
+workload::StoreConnector MakeConnector(const ConnectionFlags& connection) {
+  return workload::MakeRpstoreConnector(connection.GetClientOptions(),
+                                        {.tls_directory = connection.tls_directory});
+}
+
+void DefineParcelCommand(Command command, const workload::BenchOptions& defaults) {
   auto connection = std::make_shared<ConnectionFlags>();
-  auto flags = std::make_shared<BenchFlags>();
+  auto flags = std::make_shared<BenchFlags>(BenchFlags{.options = defaults});
   connection->AddTo(command);
   flags->AddTo(command);
-  command.SetAction([connection, flags] {
-    return flags->RunBenchmark(workload::MakeRpstoreConnector(
-        connection->GetClientOptions(), {.tls_directory = connection->tls_directory}));
+  command.SetAction(
+      [connection, flags] { return flags->RunBenchmark(MakeConnector(*connection)); });
+}
+
+Status RunFirstRequests(FirstRequestFlags& flags) {
+  const auto observer = flags.connection.OpenClient();
+  if (!observer) return observer.error();
+  flags.options.bench = flags.bench.options;
+  return flags.bench.RunAndPublish([&](const std::optional<workload::Report>& previous) {
+    return workload::MeasureFirstRequests(flags.options, previous, MakeConnector(flags.connection),
+                                          **observer);
   });
+}
+
+void DefineFirstRequestCommand(Command command, const workload::FirstRequestOptions& defaults) {
+  auto flags = std::make_shared<FirstRequestFlags>(
+      FirstRequestFlags{.bench = {.options = defaults.bench}, .options = defaults});
+  workload::BenchOptions& bench = flags->bench.options;
+  flags->connection.AddTo(command);
+  flags->bench.AddDatasetAndReportOptions(command);
+  command.AddOption("--clients", &flags->options.client_count,
+                    "Clients that scan once; then as many others insert once");
+  command.AddOption("--duration", &bench.duration, "Time over which the clients start");
+  command.AddOption("--scan-size", &bench.scan_size, "Records per scan");
+  command.AddOption("--threads", &bench.scan_thread_count, "I/O threads of the clients");
+  if (defaults.split_count > 0) {
+    command.AddOption("--splits", &flags->options.split_count,
+                      "Splits in the cluster while the clients are idle");
+    command.AddOption("--max-records", &flags->options.max_growth_records,
+                      "Most records to insert to cause the splits");
+  }
+  command.SetAction([flags] { return RunFirstRequests(*flags); });
+}
+
+void AddScenarioCommands(Command& bench) {
+  DefineFirstRequestCommand(
+      bench.AddSubcommand("new-clients", "Measure the first request of clients with no image"), {});
+  DefineFirstRequestCommand(
+      bench.AddSubcommand("stale-clients", "Measure the first request after many missed splits"),
+      {.client_count = 1000, .split_count = 2000});
+  DefineParcelCommand(bench.AddSubcommand("hot-tail", "Scan tails while they split and move"),
+                      {.route_count = 4,
+                       .preload_records = 20'000,
+                       .insert_rate = 2000,
+                       .scan_rate = 200,
+                       .scan_size = 1000,
+                       .tail_share = 1});
+  DefineParcelCommand(bench.AddSubcommand("wide-scan", "Scan 50,000 records of history at a time"),
+                      {.route_count = 1,
+                       .preload_records = 200'000,
+                       .insert_rate = 0,
+                       .scan_rate = 20,
+                       .scan_size = 50'000,
+                       .tail_share = 0});
+}
+
+void AddBenchCommands(Command& root) {
+  Command command = root.AddSubcommand("bench", "Run the parcel workload and check every answer");
+  DefineParcelCommand(command, {});
+  AddScenarioCommands(command);
   AddMergeCommand(command);
   AddMixedCommand(command);
 }

@@ -17,6 +17,10 @@ void AddDatasetOptions(Command& command, workload::BenchOptions& options) {
   command.AddOption("--route-prefix", &options.route_prefix,
                     "Unused prefix of the route names; the default is unique to the run");
   command.AddFlag("--incompressible", &options.incompressible, "Use random bytes as values");
+  command.AddOption("--preload-threads", &options.preload_thread_count,
+                    "Preloading clients, each with two threads");
+  command.AddOption("--preload-timeout", &options.preload_timeout,
+                    "Time without progress after which the preload fails");
 }
 
 void AddLoadOptions(Command& command, workload::BenchOptions& options) {
@@ -37,6 +41,8 @@ void AddLoadOptions(Command& command, workload::BenchOptions& options) {
                     "Scanning clients, over all shards; 0 means one per 10 scans/s");
   command.AddOption("--scan-size", &options.scan_size,
                     "Records per scan; 0 means log-uniform from 1 to 50,000");
+  command.AddOption("--tail-share", &options.tail_share,
+                    "Fraction of scans that end at a live tail");
   command.AddFlag("--read-back", &options.read_back, "End by reading every acknowledged record");
 }
 
@@ -50,25 +56,31 @@ void AddProcessOptions(Command& command, workload::BenchOptions& options) {
   command.AddOption(
       "--scan-threads", &options.scan_thread_count,
       "I/O threads of the scanners, and as many to check answers; 0 derives them from the rate");
-  command.AddOption("--preload-threads", &options.preload_thread_count,
-                    "Preloading clients, each with two threads");
-  command.AddOption("--preload-timeout", &options.preload_timeout,
-                    "Time without progress after which the preload fails");
 }
 
 }  // namespace
 
-void BenchFlags::AddTo(Command& command) {
+void BenchFlags::AddDatasetAndReportOptions(Command& command) {
   AddDatasetOptions(command, options);
   command.AddOption("--resume", &resume_path,
                     "Report of the latest run on a dataset, to continue that dataset");
-  AddLoadOptions(command, options);
   command.AddOption("--json", &json_path, "File to write the full report to");
+}
+
+void BenchFlags::AddTo(Command& command) {
+  AddDatasetAndReportOptions(command);
+  AddLoadOptions(command, options);
   command.AddOption("--shard", &shard, "I/N: run as process I of N, counting from 0");
   AddProcessOptions(command, options);
 }
 
 Status BenchFlags::RunBenchmark(const workload::StoreConnector& connect) {
+  return RunAndPublish([&](const std::optional<workload::Report>& previous) {
+    return workload::RunBenchmark(options, previous, connect);
+  });
+}
+
+Status BenchFlags::RunAndPublish(const Runner& run) {
   const Result<workload::Shard> parsed_shard = workload::ParseShard(shard);
   if (!parsed_shard) return parsed_shard.error();
   options.shard = *parsed_shard;
@@ -79,7 +91,7 @@ Status BenchFlags::RunBenchmark(const workload::StoreConnector& connect) {
     previous = std::move(*report);
   }
   if (!json_path.empty()) RP_RETURN_IF_ERROR(workload::CheckReportPath(json_path));
-  return PublishReport(workload::RunBenchmark(options, previous, connect), json_path);
+  return PublishReport(run(previous), json_path);
 }
 
 Status PublishReport(const Result<workload::Report>& report, const std::string& json_path) {

@@ -11,6 +11,9 @@ namespace rpstore {
 
 // The options of the parcel benchmark, for any store.
 struct BenchFlags {
+  // Receives the report that --resume names.
+  using Runner = std::function<Result<workload::Report>(const std::optional<workload::Report>&)>;
+
   workload::BenchOptions options;
   std::string shard = "0/1";
   std::string resume_path;
@@ -18,6 +21,10 @@ struct BenchFlags {
 
   void AddTo(Command& command);
   Status RunBenchmark(const workload::StoreConnector& connect);
+
+  // For a benchmark with its own kind of load.
+  void AddDatasetAndReportOptions(Command& command);
+  Status RunAndPublish(const Runner& run);
 };
 
 // Prints `report`, writes it to `json_path` unless that is empty, and returns its verdict.

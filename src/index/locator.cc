@@ -13,12 +13,16 @@ constexpr std::size_t kNeighborCount = 8;
 
 }  // namespace
 
+prometheus::Counter& GetIndexLookupCounter(Metrics& metrics) {
+  return metrics.GetCounter("index_lookups_total",
+                            "Requests routed by an index page on this node.");
+}
+
 Locator::Locator(Runtime& runtime, Transport& transport, Membership& membership,
                  BucketHost& buckets, Metrics& metrics)
     : context_{runtime, transport, membership, buckets},
       broadcast_(context_, metrics),
-      lookups_(metrics.GetCounter("index_lookups_total",
-                                  "Requests routed by an index page on this node.")),
+      lookups_(GetIndexLookupCounter(metrics)),
       entry_count_(
           metrics.GetGauge("index_entries", "Descriptors in the index pages on this node.")),
       maintenance_timer_(

@@ -29,6 +29,8 @@ struct NextHop {
   bool broadcast = false;
 };
 
+prometheus::Counter& GetIndexLookupCounter(Metrics& metrics);
+
 // One node's part in addressing: finds the owner of keys that this node does not own, by the
 // cluster's RP* variant. Confined to the event loop.
 class Locator {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "index/locator.h"
 #include "protocol/frame.h"
 #include "routing/wire_conversion.h"
 #include "server/admin/admin.pb.h"
@@ -90,6 +91,8 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
   report.set_disk_available_bytes(self.load.disk_available_bytes);
   report.set_data_bytes(self.load.data_bytes);
   report.set_reads_per_second(self.load.reads_per_second);
+  report.set_index_lookups(
+      static_cast<std::uint64_t>(GetIndexLookupCounter(context.metrics).Value()));
   const auto& selection = request.groups();
   for (const Replica* replica : context.groups.ListReplicas()) {
     if (!selection.empty() &&

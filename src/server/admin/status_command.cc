@@ -72,6 +72,7 @@ void AddEventLoop(const wire::NodeReport& report, std::size_t membership_count, 
   AddToField(host, "reads_per_second", report.reads_per_second());
   AddToField(host, "connections", report.connections());
   AddToField(host, "messages_received", report.messages_received());
+  AddToField(host, "index_lookups", report.index_lookups());
   host["disk_available_bytes"] = report.disk_available_bytes();
 }
 

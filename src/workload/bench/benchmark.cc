@@ -53,19 +53,6 @@ RunDescription DescribeRun(const BenchOptions& options, const DatasetOptions& da
           .closed_loop = options.closed_loop};
 }
 
-void AddClientCounters(const std::string& role, const StoreClients& clients,
-                       Measurements& measurements) {
-  for (const auto& client : clients) {
-    const ClientStats stats = client->GetStats();
-    const std::pair<const char*, std::uint64_t> counters[] = {
-        {"_messages", stats.messages},     {"_retries", stats.retries},
-        {"_hedges", stats.hedges},         {"_forwards", stats.forwards},
-        {"_broadcasts", stats.broadcasts}, {"_iams", stats.iams},
-        {"_wire_bytes", stats.wire_bytes}, {"_connections", stats.connections}};
-    for (const auto& [suffix, count] : counters) measurements.counters[role + suffix] += count;
-  }
-}
-
 // Runs everything after the preload, which has stored the arrivals before report.end_position.
 Status RunTraffic(const BenchOptions& options, const Dataset& dataset,
                   const StoreConnector& connect, Report& report) {
@@ -101,8 +88,8 @@ Status RunTraffic(const BenchOptions& options, const Dataset& dataset,
     report.end_position = report.attempted_position + (was_interrupted ? 1 : 0);
   }
   report.measurements.Merge(scans.get());
-  AddClientCounters("writer", *writers, report.measurements);
-  AddClientCounters("scanner", *scanners, report.measurements);
+  report.measurements.AddClientCounters("writer", ListClientStats(*writers));
+  report.measurements.AddClientCounters("scanner", ListClientStats(*scanners));
   if (options.read_back) report.measurements.Merge(ReadBackRecords(context, ledger, *scanners));
   return Status::Ok();
 }

@@ -23,6 +23,7 @@ Status ValidateLoad(const BenchOptions& options) {
     RP_RETURN_IF_ERROR(ValidateRange("--scan-rate", options.scan_rate, kMinRate, kMaxRate));
   }
   RP_RETURN_IF_ERROR(ValidateRange("--scan-size", options.scan_size, 0, 1'000'000));
+  RP_RETURN_IF_ERROR(ValidateRange("--tail-share", options.tail_share, 0, 1));
   RP_RETURN_IF_ERROR(ValidateRange("--batch", options.batch_size, 1, 10'000));
   RP_RETURN_IF_ERROR(ValidateRange("--pipeline", options.pipeline_depth, 1, 10'000));
   RP_RETURN_IF_ERROR(

@@ -27,6 +27,7 @@ struct BenchOptions {
   double scan_rate = 100;
   std::uint64_t scanner_count = 0;
   std::uint64_t scan_size = 0;  // Log-uniform if zero.
+  double tail_share = 0.5;
 
   std::chrono::nanoseconds warmup = std::chrono::seconds(5);
   std::chrono::nanoseconds duration = std::chrono::seconds(30);

@@ -48,6 +48,20 @@ void Measurements::AddViolation(std::string description) {
   if (violations.size() < kMaxListedViolations) violations.push_back(std::move(description));
 }
 
+void Measurements::AddClientCounters(const std::string& role, const std::vector<ClientStats>& after,
+                                     const std::vector<ClientStats>& before) {
+  constexpr std::pair<const char*, std::uint64_t ClientStats::*> kFields[] = {
+      {"_messages", &ClientStats::messages},     {"_retries", &ClientStats::retries},
+      {"_hedges", &ClientStats::hedges},         {"_forwards", &ClientStats::forwards},
+      {"_broadcasts", &ClientStats::broadcasts}, {"_iams", &ClientStats::iams},
+      {"_wire_bytes", &ClientStats::wire_bytes}};
+  for (const auto& [suffix, field] : kFields) {
+    for (const ClientStats& stats : after) counters[role + suffix] += stats.*field;
+    for (const ClientStats& stats : before) counters[role + suffix] -= stats.*field;
+  }
+  for (const ClientStats& stats : after) counters[role + "_connections"] += stats.connections;
+}
+
 void Measurements::Merge(const Measurements& other) {
   for (const auto& [name, histogram] : other.latencies) latencies[name].Merge(histogram);
   timeline.resize(std::max(timeline.size(), other.timeline.size()));

@@ -6,10 +6,14 @@
 #include <vector>
 
 #include "rpstore/status.h"
+#include "rpstore/types.h"
 #include "workload/bench/latency_histogram.h"
 #include "workload/parcel/dataset.h"
 
 namespace rpstore::workload {
+
+// Followed by N, names the counter of the first inserts that took N forwards.
+inline constexpr std::string_view kInsertsByForwardsPrefix = "inserts_by_forwards_";
 
 // An insert that failed, or that other shards would wrongly assume acknowledged.
 struct InsertException {
@@ -38,6 +42,9 @@ struct Measurements {
   HistogramsByName& GetTimelineEntry(std::int64_t time_ns);
   void AddError(std::string_view operation, const Status& status);
   void AddViolation(std::string description);
+  // Adds the increase from `before` to `after` to the counters whose names start with `role`.
+  void AddClientCounters(const std::string& role, const std::vector<ClientStats>& after,
+                         const std::vector<ClientStats>& before = {});
   void Merge(const Measurements& other);
 };
 

@@ -15,6 +15,7 @@ constexpr std::pair<const char*, const char*> kRowLabels[] = {
     {"scan_tail", "scans of a live tail"},
     {"scan_history", "scans of history"},
     {"scan_forwarded", "scans with a forward"},
+    {"scan_adjusted", "scans with an IAM"},
     {"send_delay", "generator's own delay"}};
 
 std::string FormatQuantile(const LatencyHistogram& histogram, double quantile) {
@@ -59,6 +60,39 @@ std::string FormatTraffic(const Report& report) {
   return text;
 }
 
+std::string FormatAddressing(const Report& report) {
+  const auto divide = [&](const char* dividend, const char* divisor) {
+    return static_cast<double>(report.GetCounter(dividend)) /
+           static_cast<double>(report.GetCounter(divisor));
+  };
+  if (report.GetCounter("measured_scans") == 0) return "";
+  std::string text = fmt::format("mean scan: {:.0f} records, {:.1f} buckets, {:.1f} groups\n",
+                                 divide("measured_scan_records", "measured_scans"),
+                                 divide("measured_scan_buckets", "measured_scans"),
+                                 divide("measured_scan_groups", "measured_scans"));
+  text += "scans by forwards:";
+  for (const auto& [forwards, count] : report.measurements.scans_by_forwards) {
+    text += fmt::format(" {}={}", forwards, count);
+  }
+  text += '\n';
+  std::string inserts;
+  for (const auto& [name, count] : report.measurements.counters) {
+    if (name.starts_with(kInsertsByForwardsPrefix))
+      inserts += fmt::format(" {}={}", name.substr(kInsertsByForwardsPrefix.size()), count);
+  }
+  if (!inserts.empty()) text += fmt::format("inserts by forwards:{}\n", inserts);
+  if (const std::uint64_t count = report.GetCounter("index_lookups"); count > 0) {
+    text += fmt::format("index: {} pages, {} look-ups, {:.1f}% on the busiest node\n",
+                        report.GetCounter("index_pages"), count,
+                        100 * divide("busiest_node_index_lookups", "index_lookups"));
+  }
+  if (const std::uint64_t count = report.GetCounter("stale_splits"); count > 0) {
+    text += fmt::format("images: stale by {} splits and {} records\n", count,
+                        report.GetCounter("growth_records"));
+  }
+  return text;
+}
+
 std::string FormatChecks(const Report& report) {
   const Measurements& measurements = report.measurements;
   std::string text;
@@ -91,7 +125,7 @@ std::string FormatReport(const Report& report) {
         fmt::format("preload: {} records in {:.1f} s ({:.0f}/s, batched)\n", count,
                     report.preload_seconds, static_cast<double>(count) / report.preload_seconds);
   }
-  if (report.run.duration_seconds > 0) text += FormatTraffic(report);
+  if (report.run.duration_seconds > 0) text += FormatTraffic(report) + FormatAddressing(report);
   return text + FormatChecks(report);
 }
 

@@ -7,6 +7,8 @@
 namespace rpstore::workload {
 namespace {
 
+constexpr std::uint64_t kMaxPendingRecords = 10'000'000;
+
 const char* GetSizeClassName(std::uint64_t record_count) {
   if (record_count <= 100) return "scan_100";
   if (record_count <= 10'000) return "scan_10000";
@@ -19,6 +21,7 @@ void RecordScan(const RunContext& context, const CompletedScan& scan, Measuremen
                                     scan.plan.ends_at_tail ? "scan_tail" : "scan_history"};
   if (!scan.result) measurements.AddError("scan", scan.result.error());
   if (scan.result && scan.result->stats.forwards > 0) names.emplace_back("scan_forwarded");
+  if (scan.result && scan.result->stats.iams > 0) names.emplace_back("scan_adjusted");
   const bool is_measured = context.IsMeasured(scan.scheduled_ns);
   const std::int64_t latency_ns = scan.end_ns - scan.scheduled_ns;
   for (const std::string& name : names) {
@@ -46,7 +49,6 @@ DatasetTime GetPosition(const RunContext& context, const InsertLedger& ledger,
 
 Measurements RunScans(const RunContext& context, const InsertLedger& ledger,
                       const StoreClients& scanners) {
-  constexpr std::uint64_t kMaxPendingRecords = 10'000'000;
   const BenchOptions& options = context.options;
   ScanPipeline pipeline(context, ledger, scanners, kMaxPendingRecords,
                         std::bind_front(RecordScan, std::cref(context)));
@@ -59,7 +61,20 @@ Measurements RunScans(const RunContext& context, const InsertLedger& ledger,
        time_ns += random.DrawIntervalNs(rate)) {
     const std::uint64_t size = options.scan_size > 0 ? options.scan_size : DrawScanSize(random);
     const DatasetTime position = GetPosition(context, ledger, time_ns);
-    pipeline.SendScan(PlanScan(context.dataset, position, size, random), time_ns);
+    pipeline.SendScan(PlanScan(context.dataset, position, size, random, options.tail_share),
+                      time_ns);
+  }
+  return pipeline.Finish();
+}
+
+Measurements RunPlannedScans(const RunContext& context, const StoreClients& scanners,
+                             const std::vector<ScanPlan>& plans) {
+  const InsertLedger ledger(context);
+  ScanPipeline pipeline(context, ledger, scanners, kMaxPendingRecords,
+                        std::bind_front(RecordScan, std::cref(context)));
+  for (std::size_t index = 0; index < plans.size(); ++index) {
+    pipeline.SendScan(plans[index],
+                      static_cast<std::int64_t>(context.GetEndNs() / plans.size() * index));
   }
   return pipeline.Finish();
 }

@@ -2,12 +2,17 @@
 
 #include "workload/bench/insert_ledger.h"
 #include "workload/bench/store_client.h"
+#include "workload/parcel/scan_planner.h"
 
 namespace rpstore::workload {
 
 // Sends this shard's scans as a Poisson process from the start of the run to its end.
 Measurements RunScans(const RunContext& context, const InsertLedger& ledger,
                       const StoreClients& scanners);
+
+// Sends plans[i] through scanners[i], evenly spaced over a run that has no inserts.
+Measurements RunPlannedScans(const RunContext& context, const StoreClients& scanners,
+                             const std::vector<ScanPlan>& plans);
 
 // Scans every record of the routes that this shard owns, and each of its own inserts that failed or
 // was slow, since the owner of the route cannot judge those. Requires that its inserts have

@@ -26,6 +26,12 @@ class StoreClient {
 
 using StoreClients = std::vector<std::unique_ptr<StoreClient>>;
 
+inline std::vector<ClientStats> ListClientStats(const StoreClients& clients) {
+  std::vector<ClientStats> stats;
+  for (const auto& client : clients) stats.push_back(client->GetStats());
+  return stats;
+}
+
 // Opens `client_count` clients. Stores with an event loop spread them over `thread_count` threads.
 using StoreConnector =
     std::function<Result<StoreClients>(std::size_t client_count, std::size_t thread_count)>;

@@ -55,7 +55,7 @@ std::uint64_t DrawScanSize(RandomStream& random) {
 }
 
 ScanPlan PlanScan(const Dataset& dataset, DatasetTime position, std::uint64_t size,
-                  RandomStream& random) {
+                  RandomStream& random, double tail_share) {
   // This many consecutive records include `size` whose key timestamps are not skewed.
   const std::uint64_t index_span = size + size / 32 + 2;
   const DatasetTime settled_time = position - kMaxUploadDelay;
@@ -63,7 +63,8 @@ ScanPlan PlanScan(const Dataset& dataset, DatasetTime position, std::uint64_t si
   const std::uint64_t settled_count = dataset.CountProduced(route, settled_time);
   std::uint64_t first_index = settled_count - std::min(settled_count, index_span);
 
-  ScanPlan plan{.interval = {route, 0, position}, .ends_at_tail = random.DrawBelow(2) == 0};
+  ScanPlan plan{.interval = {route, 0, position},
+                .ends_at_tail = random.DrawFraction() < tail_share};
   DatasetTime& from = plan.interval.from;
   if (!plan.ends_at_tail) {
     first_index = random.DrawBelow(first_index + 1);

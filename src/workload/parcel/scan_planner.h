@@ -20,9 +20,9 @@ std::uint64_t DrawScanSize(RandomStream& random);
 
 // Draws a scan of `size` records, given that the arrivals before `position` are stored. The route
 // is drawn by popularity among those with enough records; if there is none, the scan is smaller.
-// Half of the scans end at the live tail.
+// A scan ends at the live tail with probability `tail_share`.
 ScanPlan PlanScan(const Dataset& dataset, DatasetTime position, std::uint64_t size,
-                  RandomStream& random);
+                  RandomStream& random, double tail_share = 0.5);
 
 // Returns scans of about kMaxScanSize records that tile `route` up to `position`.
 std::vector<ScanPlan> PlanRouteReadBack(const Dataset& dataset, std::uint32_t route,
