@@ -280,6 +280,17 @@ bool Writer::HasNewLeader(const Attempt& attempt) const {
   return leader != nullptr && leader->id != attempt.leader;
 }
 
+bool Writer::ShouldResend(const Attempt& attempt) {
+  if (attempt.backoff_timer) return false;
+  const bool is_stalled = context_.runtime.Now() - attempt.send_time >= kStallThreshold;
+  // A recent attempt sent on an image miss is probably being forwarded to the right leader.
+  if (HasNewLeader(attempt)) return is_stalled || attempt.leader != NodeId{};
+  // An attempt that bypassed the leader may have been forwarded to its unreachable predecessor.
+  const Peer* leader = context_.view.FindLeader(attempt.owner.group);
+  return is_stalled && leader != nullptr && leader->address != attempt.target.address &&
+         context_.health.GetSuspicion(*leader) != Suspicion::kUnreachable;
+}
+
 std::uint64_t Writer::GetClusterTimeMicroseconds() const {
   const auto local_time = context_.runtime.GetWallTime().time_since_epoch();
   return std::chrono::duration_cast<std::chrono::microseconds>(local_time).count() +
@@ -323,23 +334,16 @@ void Writer::RequestRoute(std::uint64_t attempt_id, const Attempt& attempt) {
     wire::LocateReply reply;
     if (!context_.ReceiveReply(peer, answer, reply).ok()) return;
     const auto stalled = attempts_.find(attempt_id);
-    if (stalled != attempts_.end() && HasNewLeader(stalled->second)) ResendToNewLeaders();
+    if (stalled != attempts_.end() && ShouldResend(stalled->second)) ResendToNewLeaders();
   };
   context_.transport->Call(peer, MessageType::kLocate, request, {}, kPollTimeout,
                            std::move(handle_answer));
 }
 
 void Writer::ResendToNewLeaders() {
-  const TimePoint now = context_.runtime.Now();
   std::vector<AttemptMap::iterator> outdated;
   for (auto position = attempts_.begin(); position != attempts_.end(); ++position) {
-    const Attempt& attempt = position->second;
-    // A recent attempt sent on an image miss is probably being forwarded to the right leader.
-    const bool is_recent_miss =
-        attempt.leader == NodeId{} && now - attempt.send_time < kStallThreshold;
-    if (!attempt.backoff_timer && !is_recent_miss && HasNewLeader(attempt)) {
-      outdated.push_back(position);
-    }
+    if (ShouldResend(position->second)) outdated.push_back(position);
   }
   for (const auto position : outdated) {
     context_.runtime.HitProbe("client.resent_to_new_leader");

@@ -52,6 +52,7 @@ class Writer {
   void RetryAttempt(Attempt attempt);
   void FailPart(WriteBatch& batch, const WritePart& part);
   bool HasNewLeader(const Attempt& attempt) const;
+  bool ShouldResend(const Attempt& attempt);
   std::uint64_t GetClusterTimeMicroseconds() const;
 
   void PollStalledGroups();
