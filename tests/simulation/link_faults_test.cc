@@ -1,0 +1,59 @@
+// Partial partitions of a three-node cluster, as its clients see them.
+#include <gtest/gtest.h>
+
+#include "simulation/harness/sim_cluster.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+class LinkFaultTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(cluster.Initialize().ok()); }
+  void TearDown() override { EXPECT_TRUE(cluster.CheckHistory().ok()); }
+
+  void HealLinks() {
+    network.HealAllLinks();
+    cluster.world().RunFor(3s);
+    ASSERT_TRUE(cluster.WaitUntilFullyReplicated().ok());
+  }
+
+  void ExpectAvailability(bool is_available, const std::string& value) {
+    const Status status = client.Put("key", value);
+    EXPECT_EQ(status.ok(), is_available) << value << ": " << status.ToString();
+    EXPECT_EQ(client.Get("key").value_or("error"), is_available ? value : "error") << value;
+  }
+
+  SimCluster cluster{{.seed = 1}};
+  SimulatedNetwork& network = cluster.world().network();
+  SimClient& client = cluster.AddClient();
+};
+
+TEST_F(LinkFaultTest, All64OneWayStatesServeExactlyWhenTwoNodesReachEachOther) {
+  for (unsigned cut_mask = 0; cut_mask < 64; ++cut_mask) {
+    HealLinks();
+    std::set<std::size_t> broken_pairs;
+    for (std::size_t link = 0; link < 6; ++link) {
+      if ((cut_mask >> link & 1U) == 0) continue;
+      const std::size_t pair = link / 2;
+      network.CutOneWayLink(cluster.machine((pair + link % 2) % 3),
+                            cluster.machine((pair + 1 - link % 2) % 3));
+      broken_pairs.insert(pair);
+    }
+    ExpectAvailability(broken_pairs.size() < 3, fmt::format("cut mask {}", cut_mask));
+  }
+}
+
+TEST_F(LinkFaultTest, ClientIsServedWhileItReachesAnyOneNode) {
+  for (unsigned cut_mask = 0; cut_mask < 8; ++cut_mask) {
+    HealLinks();
+    for (std::size_t index = 0; index < 3; ++index) {
+      if ((cut_mask >> index & 1U) != 0) network.CutLink(client.machine(), cluster.machine(index));
+    }
+    ExpectAvailability(cut_mask != 7, fmt::format("cut mask {}", cut_mask));
+  }
+}
+
+}  // namespace
+}  // namespace rpstore
