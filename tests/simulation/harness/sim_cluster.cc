@@ -61,7 +61,10 @@ Status SimCluster::StartNode(std::size_t node_index) {
   slot.node = nullptr;
   Result<std::unique_ptr<Node>> started =
       Node::Start(slot.machine->StartProcess(), MakeNodeOptions(node_index));
-  if (started) slot.id = (*started)->context().membership.self().peer.id;
+  if (started) {
+    const NodeId previous = std::exchange(slot.id, (*started)->context().membership.self().peer.id);
+    if (previous != NodeId{} && previous != slot.id) former_node_ids_.insert(previous);
+  }
   if (!slot.machine->IsRunning())
     return {StatusCode::kUnavailable, "a fault interrupted the start"};
   if (!started) {

@@ -54,6 +54,9 @@ class SimCluster {
   // The id with which the node last ran.
   NodeId node_id(std::size_t node_index) const { return nodes_.at(node_index).id; }
 
+  // The ids of nodes that have since started with an empty disk.
+  const std::set<NodeId>& former_node_ids() const { return former_node_ids_; }
+
   // Starts a node on a new machine and returns its index.
   std::size_t AddNode();
   // Does nothing if the node is running. Not allowed inside a probe hook or a frame filter: use
@@ -103,6 +106,7 @@ class SimCluster {
   std::deque<history::Operation> history_;
   std::deque<SimClient> clients_;
   std::vector<NodeSlot> nodes_;
+  std::set<NodeId> former_node_ids_;
   SimulatedWorld world_;
   SimLogger logger_;
 };

@@ -31,7 +31,10 @@ Status FaultInjector::Stop() {
   spdlog::warn("FAULTS END");
   guard_.CancelAll();
   cluster_.world().network().SetFrameFilter(nullptr);
-  return cluster_.HealAll();
+  Status status = cluster_.HealAll();
+  // An old disk may be from before the node's first start.
+  lost_nodes_.insert(cluster_.former_node_ids().begin(), cluster_.former_node_ids().end());
+  return status;
 }
 
 void FaultInjector::ScheduleNextFault() {
