@@ -35,7 +35,8 @@ class AsioEventLoop final : public EventLoop {
  public:
   AsioEventLoop(const EventLoopOptions& options, std::shared_ptr<const TlsContext> tls,
                 std::shared_ptr<TcpNetwork::Group> group)
-      : network_(reactor_, std::move(tls), std::move(group)),
+      : network_(reactor_, std::move(tls), options.offload_replies ? &reply_writer_ : nullptr,
+                 std::move(group)),
         pools_{
             CreatePool("rpstore-log", 1, 0),
             CreatePool("rpstore-read", options.foreground_workers, 0),
@@ -43,6 +44,7 @@ class AsioEventLoop final : public EventLoop {
 
   ~AsioEventLoop() override {
     for (auto& pool : pools_) pool = nullptr;
+    reply_writer_.StopThread();
     reactor_.DiscardTasks();
   }
 
@@ -111,6 +113,7 @@ class AsioEventLoop final : public EventLoop {
 
   Reactor reactor_;
   std::mt19937_64 random_ = CreateSeededGenerator();
+  ReplyWriter reply_writer_{*this, reactor_};
   TcpNetwork network_;
   std::optional<boost::asio::signal_set> signals_;
   Task termination_handler_;

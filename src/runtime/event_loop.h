@@ -15,6 +15,9 @@ struct EventLoopOptions {
   // Upper bounds: a worker thread starts only when a job finds the existing ones busy.
   std::size_t foreground_workers = 4;
   std::size_t background_workers = 2;
+  // Sends bursts of small replies from a second thread, which raises the insert rate of one loop
+  // (journal/insert-path.md). Turn it on only if that thread has a core of its own.
+  bool offload_replies = false;
 };
 
 // The real Runtime: epoll, TCP sockets, POSIX files and worker threads.

@@ -1,6 +1,7 @@
 // Runs one node on each event loop. The nodes share a port and a host id, and nothing else.
 
 #include <pthread.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -70,10 +71,19 @@ Status WritePidFile(const std::string& path) {
   return file ? (*file)->Write(0, fmt::format("{}\n", getpid())) : file.error();
 }
 
+std::size_t CountUsableCores() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof(cores), &cores);
+  return CPU_COUNT(&cores);
+}
+
 class ServerProcess {
  public:
   Status Start(const ServerFlags& flags) {
-    auto loops = EventLoop::CreateGroup({.tls_directory = flags.tls_directory}, flags.thread_count);
+    auto loops =
+        EventLoop::CreateGroup({.tls_directory = flags.tls_directory,
+                                .offload_replies = CountUsableCores() >= 2 * flags.thread_count},
+                               flags.thread_count);
     if (!loops) return loops.error();
     loops_ = std::move(*loops);
     HostId host{};

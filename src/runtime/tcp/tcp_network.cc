@@ -59,8 +59,8 @@ void RefuseSocket(TcpSocket socket, Preamble::Kind reason) {
 }  // namespace
 
 TcpNetwork::TcpNetwork(Reactor& reactor, std::shared_ptr<const TlsContext> tls,
-                       std::shared_ptr<Group> group)
-    : context_{reactor, std::move(tls)},
+                       ReplyWriter* reply_writer, std::shared_ptr<Group> group)
+    : context_{reactor, std::move(tls), reply_writer},
       group_(std::move(group)),
       acceptor_(reactor.get_executor()) {
   group_->push_back(this);

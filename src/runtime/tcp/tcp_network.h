@@ -18,8 +18,9 @@ class TcpNetwork final : public Network {
   // Constant once the loops run.
   using Group = std::vector<TcpNetwork*>;
 
-  // Appends this network to `group`. `tls` may be null.
-  TcpNetwork(Reactor& reactor, std::shared_ptr<const TlsContext> tls, std::shared_ptr<Group> group);
+  // Appends this network to `group`. `tls` and `reply_writer` may be null.
+  TcpNetwork(Reactor& reactor, std::shared_ptr<const TlsContext> tls, ReplyWriter* reply_writer,
+             std::shared_ptr<Group> group);
 
   Status Listen(const std::string& address,
                 Callback<std::unique_ptr<Connection>> on_accept) override;

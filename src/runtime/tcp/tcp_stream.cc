@@ -26,6 +26,7 @@ constexpr std::chrono::seconds kIncompleteFrameTimeout{60};
 constexpr std::size_t kMaxIncompleteFrameBytes = std::size_t{512} << 20;
 // Encrypting in steps lets the peer decrypt one step while this side encrypts the next.
 constexpr std::size_t kEncryptionStepBytes = std::size_t{128} << 10;
+constexpr std::size_t kMaxOffloadedBytes = 2048;
 
 void ConfigureSocket(int descriptor) {
   const auto set_option = [descriptor](int level, int name, int value) {
@@ -232,6 +233,9 @@ void TcpStream::Send(std::string_view head, std::span<const Slice> tail) {
 
 void TcpStream::ScheduleFlush() {
   if (state_ != State::kOpen || std::exchange(flush_pending_, true)) return;
+  if (accepted_ && context_.reply_writer != nullptr) {
+    return context_.reply_writer->ScheduleFlush(shared_from_this());
+  }
   context_.reactor.DeferFlush([self = shared_from_this()] { self->Flush(); });
 }
 
@@ -271,14 +275,32 @@ Status TcpStream::EncryptQueuedBytes() {
   return Status::Ok();
 }
 
+std::string TcpStream::BeginOffloadedSend() {
+  if (state_ != State::kOpen || GetQueuedBytes() > kMaxOffloadedBytes ||
+      (tls_ && !EncryptQueuedBytes().ok()) || socket_queue_.empty()) {
+    return "";
+  }
+  send_offloaded_ = true;
+  iovec first;
+  socket_queue_.Peek({&first, 1});
+  return {static_cast<const char*>(first.iov_base), first.iov_len};
+}
+
+void TcpStream::EndOffloadedSend(std::size_t sent_bytes) {
+  send_offloaded_ = false;
+  socket_queue_.Consume(sent_bytes);
+  const bool was_closed = std::exchange(state_, State::kOpen) == State::kClosed;
+  was_closed ? Close() : Flush();
+}
+
 void TcpStream::Close() {
-  if (state_ == State::kOpen) Flush();
+  if (state_ == State::kOpen && !send_offloaded_) Flush();
   state_ = State::kClosed;
   deadline_timer_ = nullptr;
   context_.incomplete_frame_bytes -= std::exchange(incomplete_frame_bytes_, 0);
   context_.poller.RemoveSocket(socket_.native_handle());
   error_code ignored;
-  socket_.close(ignored);
+  if (!send_offloaded_) socket_.close(ignored);
 }
 
 void TcpStream::Fail(StatusCode code, std::string_view reason) {

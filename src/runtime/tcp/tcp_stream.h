@@ -13,6 +13,7 @@
 #include "runtime/tcp/handshake_queue.h"
 #include "runtime/tcp/preamble.h"
 #include "runtime/tcp/read_poller.h"
+#include "runtime/tcp/reply_writer.h"
 #include "runtime/tcp/send_queue.h"
 #include "runtime/tls/tls_session.h"
 
@@ -26,6 +27,7 @@ struct TcpContext {
 
   Reactor& reactor;
   std::shared_ptr<const TlsContext> tls;  // Null without TLS.
+  ReplyWriter* reply_writer = nullptr;    // Null if the event loop sends everything itself.
   std::unique_ptr<char[]> plaintext_scratch = std::make_unique_for_overwrite<char[]>(kScratchBytes);
   std::unique_ptr<char[]> ciphertext_scratch =
       std::make_unique_for_overwrite<char[]>(kScratchBytes);
@@ -55,6 +57,14 @@ class TcpStream final : public ReadPoller::Reader, public std::enable_shared_fro
   Role GetPeerRole() const { return tls_ ? tls_->GetPeerRole() : Role::kNode; }
   const std::string& peer_address() const { return peer_address_; }
 
+  // For ReplyWriter.
+  void Flush();
+  int descriptor() { return socket_.native_handle(); }
+  // Returns a copy of the queued bytes if they are few. Unless the result is empty, the stream then
+  // neither writes to its descriptor nor closes it before EndOffloadedSend.
+  std::string BeginOffloadedSend();
+  void EndOffloadedSend(std::size_t sent_bytes);
+
  private:
   enum class State : std::uint8_t { kConnecting, kOpen, kClosed };
 
@@ -67,7 +77,6 @@ class TcpStream final : public ReadPoller::Reader, public std::enable_shared_fro
   Status ConsumePreamble(std::string_view& bytes);
   Status TrackIncompleteFrame();
   void ScheduleFlush();
-  void Flush();
   Status EncryptQueuedBytes();
   void Fail(StatusCode code, std::string_view reason);
 
@@ -89,6 +98,7 @@ class TcpStream final : public ReadPoller::Reader, public std::enable_shared_fro
   SendQueue plaintext_queue_;  // Awaits encryption. Unused without TLS.
   SendQueue socket_queue_;
   bool flush_pending_ = false;  // A flush is deferred, or waits for the socket.
+  bool send_offloaded_ = false;
 };
 
 }  // namespace rpstore

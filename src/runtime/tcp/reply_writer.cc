@@ -1,0 +1,55 @@
+#include "runtime/tcp/reply_writer.h"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <span>
+
+#include "runtime/tcp/tcp_stream.h"
+
+namespace rpstore {
+namespace {
+
+// While the worker thread is this far behind, the event loop sends for itself.
+constexpr std::size_t kMaxOffloadedSends = 2048;
+
+}  // namespace
+
+void ReplyWriter::ScheduleFlush(std::shared_ptr<TcpStream> stream) {
+  if (scheduled_streams_.empty()) reactor_.DeferFlush([this] { FlushStreams(); });
+  scheduled_streams_.push_back(std::move(stream));
+}
+
+void ReplyWriter::FlushStreams() {
+  const bool is_burst = scheduled_streams_.size() >= kMinOffloadedStreams;
+  std::vector<OffloadedSend> job;
+  for (const std::shared_ptr<TcpStream>& stream : scheduled_streams_) {
+    std::string bytes;
+    if (is_burst && offloaded_count_ < kMaxOffloadedSends) bytes = stream->BeginOffloadedSend();
+    if (bytes.empty()) {
+      stream->Flush();
+    } else {
+      job.push_back({stream, stream->descriptor(), std::move(bytes)});
+      ++offloaded_count_;
+    }
+  }
+  scheduled_streams_.clear();
+  if (job.empty()) return;
+  pool_->Submit(
+      [sends = std::span(jobs_.emplace_back(std::move(job)))] {
+        for (OffloadedSend& pending : sends) {
+          const ssize_t count = send(pending.descriptor, pending.bytes.data(), pending.bytes.size(),
+                                     MSG_DONTWAIT | MSG_NOSIGNAL);
+          pending.sent_bytes = std::max<ssize_t>(count, 0);  // The stream repeats a failed send.
+        }
+      },
+      [this] { FinishFirstJob(); });
+}
+
+void ReplyWriter::FinishFirstJob() {
+  for (const OffloadedSend& sent : jobs_.front()) sent.stream->EndOffloadedSend(sent.sent_bytes);
+  offloaded_count_ -= jobs_.front().size();
+  jobs_.pop_front();
+}
+
+}  // namespace rpstore
