@@ -214,10 +214,13 @@ TEST_F(ScanFaultTest, WideScanPaysOneDelayForAStalledDisk) {
   cluster.machine(node_index).CutPower();
   ASSERT_TRUE(cluster.HealAll().ok());
   ASSERT_TRUE(cluster.WaitUntilFullyReplicated().ok());
+  // The reader avoids the node for a few seconds after it finds its old connection reset.
+  MeasureSlowestScan();
   cluster.world().RunFor(seconds(5));
+  const std::uint64_t hedge_count = reader.core().GetStats().hedges;
   cluster.machine(node_index).disk().SetHung(true);
   EXPECT_LT(MeasureSlowestScan(), milliseconds(30));
-  EXPECT_GT(reader.core().GetStats().hedges, 0);
+  EXPECT_GT(reader.core().GetStats().hedges, hedge_count);
 }
 
 }  // namespace

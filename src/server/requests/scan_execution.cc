@@ -9,6 +9,9 @@ namespace {
 
 constexpr std::uint64_t kMaxReplyBytes = std::uint64_t{8} << 20;
 constexpr std::size_t kMaxPartsPerReply = 4096;
+// Parts that wait for the disk overlap, so a scan of many small buckets pays for few disk
+// latencies.
+constexpr std::size_t kMaxPendingReads = 8;
 
 }  // namespace
 
@@ -87,7 +90,8 @@ void ScanExecution::ReportUnownedIntervals() {
 // A loop rather than recursion, since cached reads complete inline.
 void ScanExecution::ReadParts() {
   in_read_loop_ = true;
-  while (!read_pending_ && next_part_index_ < parts_.size()) {
+  const std::size_t max_pending_count = budget_.limit == 0 ? kMaxPendingReads : 1;
+  while (pending_read_count_ < max_pending_count && next_part_index_ < parts_.size()) {
     const Part& part = parts_[next_part_index_++];
     if (budget_spent_ || next_part_index_ > kMaxPartsPerReply) {
       if (stale_image_) DescribeBuckets(part, {}, nullptr);
@@ -95,17 +99,19 @@ void ScanExecution::ReadParts() {
       AddFailedPiece(part.interval.range, part.status, reply_);
       DescribeBuckets(part, {}, nullptr);
     } else {
-      read_pending_ = true;
-      part.interval.snapshot->Read(part.interval.range, budget_,
+      ReadOptions options = budget_;
+      // The pending reads together stay within twice the remaining budget.
+      if (pending_read_count_++ > 0) options.max_bytes = 1 + budget_.max_bytes / kMaxPendingReads;
+      part.interval.snapshot->Read(part.interval.range, options,
                                    [self = shared_from_this(), &part](Result<ReadResult> result) {
                                      self->OnRead(part, std::move(result));
-                                     self->read_pending_ = false;
+                                     --self->pending_read_count_;
                                      if (!self->in_read_loop_) self->ReadParts();
                                    });
     }
   }
   in_read_loop_ = false;
-  if (!read_pending_) done_(reply_, attachment_);
+  if (pending_read_count_ == 0) done_(reply_, attachment_);
 }
 
 void ScanExecution::OnRead(const Part& part, Result<ReadResult> result) {
@@ -125,7 +131,7 @@ void ScanExecution::OnRead(const Part& part, Result<ReadResult> result) {
   DescribeBuckets(part, result->covered, &piece);
 
   budget_.max_bytes -= std::min(size_bytes, budget_.max_bytes);
-  budget_spent_ = budget_.max_bytes == 0 || result->covered != part.interval.range;
+  budget_spent_ |= budget_.max_bytes == 0 || result->covered != part.interval.range;
 }
 
 void ScanExecution::DescribeBuckets(const Part& part, const KeyRange& covered,

@@ -50,7 +50,7 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   std::size_t pending_barrier_count_ = 0;
   std::vector<Part> parts_;
   std::size_t next_part_index_ = 0;
-  bool read_pending_ = false;
+  std::size_t pending_read_count_ = 0;
   bool in_read_loop_ = false;
   wire::ScanReply reply_;
   std::vector<Slice> attachment_;
