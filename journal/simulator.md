@@ -1,0 +1,67 @@
+# The deterministic simulator
+
+## Problem
+
+The promises must hold under any interleaving of splits, handoffs, elections and faults. Real
+processes reach a few interleavings a minute and never the same one twice. So the real node and the
+real client run on a simulated runtime, a whole cluster in one thread, as a pure function of a seed.
+`docs/testing.md` lists what a seed draws and checks.
+
+## Choices
+
+- **The real code, not a model.** Every bug below lies between two modules, in code that a model of
+  either would have left out.
+- **A random subset of fault kinds per seed.** With all kinds enabled, the cluster is mostly down and
+  little is acknowledged that could be lost.
+- **Faults at probes, with a probability that falls with each hit.** A rare protocol step then gets
+  about as many faults as a frequent one.
+- **A liveness phase with an operator.** Without it, none of the product bugs below would have shown:
+  no random seed has produced a wrong answer, but many left a group waiting forever. The operator
+  declares lost nodes dead with `--accept-data-loss`, and the checker still accepts no loss.
+- **A process per seed.** A failed assertion or an endless loop fails one seed, not the run.
+
+## Bugs that it found
+
+| Bug | Failing seeds | Fix |
+|---|---|---|
+| A group whose founding failed stayed in gossip forever. The test for "has had a leader" was "has applied something", but a founding replica starts at position (1, 1) | 28 of 200 | See the next row |
+| Our first fix, "has applied an entry of a later term", hid a rebooted group that had applied only its founding checkpoint. Its range was unavailable and no node listed the group | 4 of 40 | Test the end of the log instead |
+| Gossip forgot a wiped node's old id while a group still had it as a voter, so `node remove --dead` could not name it. A first fix restored the ids in published routes and changed nothing: after a reboot a route has the checkpoint's members, while Raft waits for those at the end of its log | about 1% | Waiting replicas report those voters, and a node's mode is readable without its gossip entry |
+| After a restart of all nodes, a lagging member republished a retired group, whose tombstone had been only in memory | 2 of 2,000 | A member that deleted its replica retires the route again |
+| If the node that ran `init` was lost within about 0.2 s, the others held acknowledged records but no cluster id. They told the operator to run `init` again | 5 of 3,000 | The id is synced on two members before the first bucket exists |
+
+The last fix delayed `init` slightly, which shifted the schedule of every fixed-seed scenario. Three
+of them then failed, each for a real reason that its seed had been missing:
+
+- A node that removed itself reported completion before gossip had carried its new mode anywhere.
+- A write that had bypassed the known leader was forwarded to the cut-off previous one, and waited
+  870 ms. The client now resends it after 250 ms.
+- A node read the buckets of a scan one after another, paying a disk latency for each uncached one.
+  With up to eight reads overlapping, the slowest 300-bucket scan during a failover fell from 40.6 to
+  5.0 ms of simulated time. The stalled-disk scenario then showed that it had never reached the
+  stalled node: it had been counting hedges caused by this slowness.
+
+## Mistakes in the simulator itself
+
+- It wiped a second and third disk because the cluster looked repaired: the only running node was
+  the wiped one, which knew of no group.
+- It restored one node's old disk onto another node.
+- Its operator did not know that an old disk can predate the node's identity, and so lose that id.
+- One outage left dozens of writes with an unknown outcome on a hot key. The linearizability search
+  gave up in 7 of 300 seeds, one of which took 29 s. With at most five unresolved writes per key it
+  has not given up since.
+
+## Does it detect anything?
+
+Each planted bug fails the history check within the first 23 seeds.
+
+| First failing seed | Planted bugs |
+|---|---|
+| 3 | `barrier_ignores_unapplied`, `handoff_skips_delta`, `ignore_clip_bounds`, `ignore_coverage_gap`, `insert_ignores_unapplied_writes`, `skip_read_barrier` |
+| 4 to 9 | `commit_without_quorum`, `ack_before_fsync`, `skip_deduplication`, `refusal_after_unanswered_attempt`, `drop_tombstones_early` |
+| 18 to 23 | `write_ignores_freeze`, `trust_old_disk`, `handoff_drops_deduplication` |
+
+A seed averages 1,900 operations, 27 simulated seconds and 0.51 CPU-seconds (10,000 seeds on the
+busy development machine). The profile is flat, with about a fifth in the allocator.
+
+Random seeds do not reach overload limits, retention or index page merges (`--probes` shows no hits).
