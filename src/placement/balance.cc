@@ -115,6 +115,8 @@ std::vector<ShedGoal> DecideShedGoals(const NodeMap& nodes, const ClusterMeans& 
                      .size_bytes = static_cast<std::uint64_t>(size_bytes),
                      .continuous = continuous});
   }
+  std::stable_partition(goals.begin(), goals.end(),
+                        [](const ShedGoal& goal) { return goal.urgent || goal.continuous; });
   return goals;
 }
 

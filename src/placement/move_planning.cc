@@ -120,6 +120,30 @@ bool AreAdjacent(const BucketStats& left, const BucketStats& right) {
   return left.descriptor.range.high == right.descriptor.range.low;
 }
 
+// Divides the buckets that may move into ranges of about `part_bytes` at most.
+std::vector<RangeMove> PartitionBySize(const std::vector<BucketStats>& buckets,
+                                       std::uint64_t part_bytes, bool only_cold) {
+  std::vector<RangeMove> parts;
+  std::size_t bucket_count = 0;  // Of the last part.
+  for (const BucketStats& bucket : buckets) {
+    const bool is_cold = bucket.time_since_arrival >= kMoveHoldTime && bucket.size_bytes > 0 &&
+                         bucket.writes_per_second < kColdWritesPerSecond;
+    if (bucket.in_handoff || (only_cold && !is_cold)) continue;
+    const KeyRange& range = bucket.descriptor.range;
+    if (parts.empty() || parts.back().range.high != range.low ||
+        parts.back().size_bytes + bucket.size_bytes / 2 > part_bytes ||
+        bucket_count == kMaxBucketsPerMove) {
+      parts.push_back({range});
+      bucket_count = 0;
+    }
+    parts.back().range.high = range.high;
+    parts.back().load += bucket.writes_per_second;
+    parts.back().size_bytes += bucket.size_bytes;
+    ++bucket_count;
+  }
+  return parts;
+}
+
 }  // namespace
 
 std::vector<RangeMove> PlanLoadMoves(const std::vector<BucketStats>& buckets,
@@ -155,28 +179,18 @@ std::vector<RangeMove> PlanLoadMoves(const std::vector<BucketStats>& buckets,
 std::vector<RangeMove> PlanDataMoves(const std::vector<BucketStats>& buckets,
                                      const ShedGoal& goal) {
   const bool evacuates = goal.reason == MoveReason::kEvacuate;
-  const std::uint64_t part_bytes = std::min(goal.size_bytes / kMaxDataMovesPerRound, kMaxMoveBytes);
+  std::vector<RangeMove> parts = PartitionBySize(
+      buckets, std::min(goal.size_bytes / kMaxDataMovesPerRound, kMaxMoveBytes), !evacuates);
+  std::stable_sort(parts.begin(), parts.end(), [](const RangeMove& left, const RangeMove& right) {
+    return left.size_bytes > right.size_bytes;
+  });
   std::vector<RangeMove> moves;
   std::uint64_t total_bytes = 0;
-  std::size_t bucket_count = 0;  // Of the last move.
-  for (const BucketStats& bucket : buckets) {
-    const bool is_suitable = bucket.time_since_arrival >= kMoveHoldTime && bucket.size_bytes > 0 &&
-                             bucket.writes_per_second < kColdWritesPerSecond &&
-                             total_bytes + bucket.size_bytes / 2 <= goal.size_bytes;
-    if (bucket.in_handoff || !(evacuates || is_suitable)) continue;
-    const KeyRange& range = bucket.descriptor.range;
-    if (moves.empty() || moves.back().range.high != range.low ||
-        moves.back().size_bytes + bucket.size_bytes / 2 > part_bytes ||
-        bucket_count == kMaxBucketsPerMove) {
-      if (moves.size() == (evacuates ? kMaxMovesPerRound : kMaxDataMovesPerRound)) break;
-      moves.push_back({range});
-      bucket_count = 0;
-    }
-    moves.back().range.high = range.high;
-    moves.back().load += bucket.writes_per_second;
-    moves.back().size_bytes += bucket.size_bytes;
-    total_bytes += bucket.size_bytes;
-    ++bucket_count;
+  for (RangeMove& part : parts) {
+    if (moves.size() == (evacuates ? kMaxMovesPerRound : kMaxDataMovesPerRound)) break;
+    if (!evacuates && total_bytes + part.size_bytes / 2 > goal.size_bytes) continue;
+    total_bytes += part.size_bytes;
+    moves.push_back(std::move(part));
   }
   return moves;
 }

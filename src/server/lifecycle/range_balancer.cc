@@ -16,7 +16,7 @@ constexpr Duration kBusyRoundInterval = 250ms;
 constexpr double kBusyWritesPerSecond = 200;
 // A goal that is not urgent must last this long, so that rates have settled after earlier moves.
 constexpr Duration kSettlingTime = 4s;
-constexpr int kMaxBackoffExponent = 5;
+constexpr std::size_t kMaxBackoffExponent = 5;
 constexpr std::size_t kSampledGroupsPerMove = 8;
 constexpr std::size_t kOffersPerMove = 4;
 
@@ -50,12 +50,14 @@ void RangeBalancer::BalanceGroup(BucketGroup& group, GroupState& state) {
   }
   const bool only_urgent = now < state.last_balanced_time + kSettlingTime;
   if (only_urgent && !goals[0].urgent) return;
-  state.next_round_time = now + kBusyRoundInterval * (1 << state.failed_round_count);
-  state.failed_round_count = std::min(state.failed_round_count + 1, kMaxBackoffExponent);
+  const std::size_t failed_round_count = state.failed_round_count++;
+  state.next_round_time =
+      now + kBusyRoundInterval * (1 << std::min(failed_round_count, kMaxBackoffExponent));
   if (goals[0].reason == MoveReason::kEvacuate && group.GetBucketCount() == 0) {
     return group.Retire([](const Status& /*status*/) {});
   }
-  PlanMoves(group, load, only_urgent);
+  // A goal whose offers are always refused must not starve the others.
+  PlanMoves(group, load, only_urgent, /*first_goal_index=*/failed_round_count);
 }
 
 std::vector<placement::ShedGoal> RangeBalancer::DecideGoals(GroupId group,
@@ -69,7 +71,8 @@ std::vector<placement::ShedGoal> RangeBalancer::DecideGoals(GroupId group,
                                     settings.bucket_capacity_bytes);
 }
 
-void RangeBalancer::PlanMoves(BucketGroup& group, placement::GroupLoad load, bool only_urgent) {
+void RangeBalancer::PlanMoves(BucketGroup& group, placement::GroupLoad load, bool only_urgent,
+                              std::size_t first_goal_index) {
   const std::vector<BucketStats> buckets = group.ListBucketStats(KeyRange::All());
   const std::vector<placement::HotSpot> spots =
       placement::FindHotSpots(buckets, group.SampleRecentKeys(), group.GetWritesPerSecond());
@@ -77,7 +80,9 @@ void RangeBalancer::PlanMoves(BucketGroup& group, placement::GroupLoad load, boo
   load.load = 0;
   for (const placement::HotSpot& spot : spots) load.load += spot.load;
   const GroupRoute route = group.replica().GetRoute();
-  for (const placement::ShedGoal& goal : DecideGoals(route.group, load)) {
+  const std::vector<placement::ShedGoal> goals = DecideGoals(route.group, load);
+  for (std::size_t index = 0; index < goals.size(); ++index) {
+    const placement::ShedGoal& goal = goals[(first_goal_index + index) % goals.size()];
     if (only_urgent && !goal.urgent) continue;
     const std::vector<placement::RangeMove> moves =
         goal.load == 0

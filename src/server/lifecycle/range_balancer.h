@@ -22,13 +22,14 @@ class RangeBalancer {
  private:
   struct GroupState {
     TimePoint next_round_time;
-    TimePoint last_balanced_time;  // When the group last had no goal, or moved a range.
-    int failed_round_count = 0;    // Consecutive rounds that moved nothing.
+    TimePoint last_balanced_time;        // When the group last had no goal, or moved a range.
+    std::size_t failed_round_count = 0;  // Consecutive rounds that moved nothing.
   };
 
   void BalanceGroup(BucketGroup& group, GroupState& state);
   std::vector<placement::ShedGoal> DecideGoals(GroupId group, const placement::GroupLoad& load);
-  void PlanMoves(BucketGroup& group, placement::GroupLoad load, bool only_urgent);
+  void PlanMoves(BucketGroup& group, placement::GroupLoad load, bool only_urgent,
+                 std::size_t first_goal_index);
   void StartMoves(const GroupRoute& source, placement::GroupLoad load,
                   const placement::ShedGoal& goal, const std::vector<placement::RangeMove>& moves);
   void FinishMove(GroupId group, const placement::ShedGoal& goal, const placement::RangeMove& move,
