@@ -62,6 +62,8 @@ then failed 2 of 9,600 seeds, both on liveness:
 - With all three replicas damaged, a lagging one spent every fetch on a repair, which damaged sources
   refuse, and never on the catch-up that the group needed for a quorum.
 
+After both fixes, 20,000 new seeds passed.
+
 ## `node remove --dead`
 
 The design required `--accept-data-loss` "with an unverified survivor", and the obvious
