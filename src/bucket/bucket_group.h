@@ -79,7 +79,7 @@ class BucketGroup {
                             Callback<Result<std::vector<PinnedInterval>>> done) = 0;
   virtual void ScrubRange(const KeyRange& range) = 0;
 
-  // The remaining methods, but GetHash, are for the leader. `done` runs when the change is applied.
+  // The remaining non-const methods are for the leader. `done` runs when the change is applied.
 
   // Makes this group the owner of the whole key space. Takes effect at most once per group; the
   // caller ensures that only one group of a cluster receives it.
@@ -96,6 +96,8 @@ class BucketGroup {
   virtual void StartHash(std::uint64_t hash_id, Callback<Status> done) = 0;
   // Returns this replica's hash for a recent `hash_id`, or nullopt if it is not ready.
   virtual std::optional<Result<std::uint64_t>> GetHash(std::uint64_t hash_id) const = 0;
+  // False before this replica applies the entry, and again after a restart or a snapshot past it.
+  virtual bool IsHashStarted(std::uint64_t hash_id) const = 0;
 };
 
 }  // namespace rpstore

@@ -235,4 +235,9 @@ std::optional<Result<std::uint64_t>> BucketStateMachine::GetHash(std::uint64_t h
   return std::nullopt;
 }
 
+bool BucketStateMachine::IsHashStarted(std::uint64_t hash_id) const {
+  return std::any_of(hashers_.begin(), hashers_.end(),
+                     [hash_id](const auto& entry) { return entry.first == hash_id; });
+}
+
 }  // namespace rpstore::bucket

@@ -70,6 +70,7 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   void Retire(Callback<Status> done) override;
   void StartHash(std::uint64_t hash_id, Callback<Status> done) override;
   std::optional<Result<std::uint64_t>> GetHash(std::uint64_t hash_id) const override;
+  bool IsHashStarted(std::uint64_t hash_id) const override;
 
  private:
   // WriteObserver.

@@ -130,6 +130,26 @@ TEST_F(AdminTest, VerifyPassesWhileBucketsSplitAndMove) {
   EXPECT_GT(RunCommand("status")["handoffs"], handoffs_before.get<int>() + 20);
 }
 
+TEST_F(AdminTest, VerifyFinishesWhenAReplicaIsRepairedMeanwhile) {
+  StartCluster(3);
+  SimulatedDisk& disk = cluster_->machine(0).disk();
+  for (const std::string& path : disk.ListFiles(".seg")) disk.FlipBit(path, 0);
+  EXPECT_EQ(RunCommand("verify")["problems"], json::array());
+  EXPECT_GT(cluster_->world().GetProbeCount("group.corruption_reported"), 0);
+}
+
+TEST_F(AdminTest, VerifyRepeatsAHashThatAReplicaHasLost) {
+  StartCluster(3);
+  // A replica retains only its latest hashes, so these displace the command's before its next poll.
+  cluster_->world().ScheduleAction(std::chrono::milliseconds(100), [this] {
+    for (std::uint64_t hash_id = 1; hash_id <= 8; ++hash_id) {
+      cluster_->FindLeader(kKey)->StartHash(hash_id, [](const Status&) {});
+    }
+  });
+  EXPECT_EQ(RunCommand("verify")["problems"], json::array());
+  EXPECT_EQ(cluster_->world().GetProbeCount("admin.hash_repeated"), 1);
+}
+
 TEST_F(AdminTest, VerifyReportsKeysWithoutOwnerOrWithTwo) {
   StartCluster(8);
   DestroyReplicas(3);

@@ -79,6 +79,7 @@ void DescribeHandoffs(const BucketGroup& group, wire::ReplicaReport& report) {
 
 void DescribeHash(const BucketGroup& group, std::uint64_t hash_id, wire::ReplicaReport& report) {
   const std::optional<Result<std::uint64_t>> hash = group.GetHash(hash_id);
+  if (!group.IsHashStarted(hash_id)) report.set_hash_not_started(true);
   if (hash && *hash) report.set_hash(**hash);
   if (hash && !*hash) report.set_hash_error(EncodeStatus(hash->error()));
 }

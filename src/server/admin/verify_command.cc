@@ -22,14 +22,12 @@ constexpr int kMaxAttempts = 15;
 class Verification : public std::enable_shared_from_this<Verification> {
  public:
   explicit Verification(InvocationPointer invocation)
-      : invocation_(std::move(invocation)), context_(invocation_->context) {
-    hash_request_.set_hash_id(context_.runtime.random()() | 1);
-  }
+      : invocation_(std::move(invocation)), context_(invocation_->context) {}
 
   void Start() {
     SurveyThen({}, [this] {
-      for (const auto& [id, group] : survey_.groups) unchecked_groups_[id] = {};
-      CheckHashes();
+      for (const auto& [id, group] : survey_.groups) next_round_groups_[id] = {};
+      StartHashRound();
     });
   }
 
@@ -37,6 +35,7 @@ class Verification : public std::enable_shared_from_this<Verification> {
   struct GroupProgress {
     bool hash_requested = false;
     int failed_attempts = 0;
+    int polls_without_hash = 0;
   };
 
   void SurveyThen(Duration delay, Task next_step) {
@@ -58,6 +57,13 @@ class Verification : public std::enable_shared_from_this<Verification> {
     return true;
   }
 
+  // Each round has its own id, so that hashes of different log positions are never compared.
+  void StartHashRound() {
+    hash_request_.set_hash_id(context_.runtime.random()() | 1);
+    unchecked_groups_ = std::exchange(next_round_groups_, {});
+    CheckHashes();
+  }
+
   void CheckHashes() {
     for (auto entry = unchecked_groups_.begin(); entry != unchecked_groups_.end();) {
       const auto group = survey_.groups.find(entry->first);  // Absent if it retired meanwhile.
@@ -65,11 +71,13 @@ class Verification : public std::enable_shared_from_this<Verification> {
           group == survey_.groups.end() || CheckGroup(group->second, entry->second);
       entry = checked ? unchecked_groups_.erase(entry) : std::next(entry);
     }
-    if (unchecked_groups_.empty()) return CheckTiling();
+    if (unchecked_groups_.empty()) {
+      return next_round_groups_.empty() ? CheckTiling() : StartHashRound();
+    }
     SurveyThen(kPollInterval, [this] { CheckHashes(); });
   }
 
-  // Returns whether the check of `group` is finished.
+  // Returns whether this round is finished with `group`.
   bool CheckGroup(const GroupSurvey& group, GroupProgress& progress) {
     if (!group.IsAvailable() || group.replicas.size() < group.route.members.size()) {
       if (++progress.failed_attempts < kMaxAttempts) return false;
@@ -78,11 +86,20 @@ class Verification : public std::enable_shared_from_this<Verification> {
       return true;
     }
     progress.failed_attempts = 0;
-    if (!std::exchange(progress.hash_requested, true)) RequestHash(group);
+    if (!std::exchange(progress.hash_requested, true)) {
+      RequestHash(group);
+      return false;
+    }
     std::vector<std::string> descriptions;
     bool agree = true;
     for (const Peer& member : group.route.members) {
       const wire::ReplicaReport& replica = *group.FindReplica(member.id);
+      if (replica.hash_not_started() && ++progress.polls_without_hash == kMaxAttempts) {
+        // The replica restarted, or received a snapshot, after the entry.
+        context_.runtime.HitProbe("admin.hash_repeated");
+        next_round_groups_[group.route.group] = {};
+        return true;
+      }
       if (!replica.has_hash() && !replica.has_hash_error()) return false;
       agree &= replica.has_hash() && replica.hash() == group.GetBestReplica().hash();
       descriptions.push_back(member.address + " has " +
@@ -152,6 +169,7 @@ class Verification : public std::enable_shared_from_this<Verification> {
   wire::NodeReportRequest hash_request_;
   ClusterSurvey survey_;
   std::map<GroupId, GroupProgress> unchecked_groups_;
+  std::map<GroupId, GroupProgress> next_round_groups_;
   std::deque<KeyRange> unchecked_ranges_ = {KeyRange::All()};
   std::vector<std::pair<KeyRange, const char*>> anomalies_;
   int pass_count_ = 0;
