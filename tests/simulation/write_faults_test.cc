@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/client.pb.h"
 #include "protocol/frame.h"
 #include "simulation/harness/route_load.h"
 
@@ -38,6 +39,23 @@ class WriteFaultTest : public testing::Test {
       {.node_count = 5, .settings = {{"bucket-capacity", "4KiB"}, {"placement", "scatter"}}}};
   SimulatedWorld& world_ = cluster_.world();
 };
+
+// The deduplication table stores a bound's size in 16 bits. The client never sends such a bound.
+TEST_F(WriteFaultTest, RangeErasureWithAnOversizedBoundIsRefused) {
+  for (const bool is_low_oversized : {false, true}) {
+    wire::WriteRequest request;
+    wire::Mutation& mutation = *request.add_mutations();
+    mutation.set_kind(wire::Mutation::ERASE_RANGE);
+    mutation.set_key(std::string(is_low_oversized ? 65536 : 1, 'a'));
+    mutation.set_value(std::string(is_low_oversized ? 1 : 65536, 'b'));
+    const auto reply = AwaitResult<Result<Incoming>>(world_, [&](auto done) {
+      cluster_.node(0)->context().transport.Call(cluster_.node(1)->context().membership.self().peer,
+                                                 MessageType::kWrite, request, {}, 5s, done);
+    });
+    ASSERT_FALSE(reply);
+    EXPECT_EQ(reply.error().code(), StatusCode::kInvalidArgument);
+  }
+}
 
 TEST_F(WriteFaultTest, RetryAfterALostAcknowledgmentAndAMoveDoesNotRestoreTheOldValue) {
   SimClient& retrying_client = cluster_.AddClient({.timeout = 60s});

@@ -43,6 +43,9 @@ Status ValidateWrite(const wire::WriteRequest& request) {
       RP_RETURN_IF_ERROR(ValidateValue(mutation.value()));
     } else if (mutation.key() >= mutation.value() || mutation.value() > GetEndKey()) {
       return {StatusCode::kInvalidArgument, "range to erase is empty or exceeds the key space"};
+    } else {
+      RP_RETURN_IF_ERROR(ValidateKey(mutation.key()));
+      if (mutation.value() != GetEndKey()) RP_RETURN_IF_ERROR(ValidateKey(mutation.value()));
     }
   }
   return Status::Ok();
