@@ -55,6 +55,8 @@ Result<std::vector<GroupId>> GroupDirectory::ListGroups(FileSystem& file_system,
                                                         const std::string& data_directory) {
   const std::string path = GetGroupsPath(data_directory);
   if (Status status = file_system.CreateDirectories(path); !status.ok()) return MakeError(status);
+  // After a process crash a group's directory may be visible but not yet durable.
+  if (Status status = file_system.SyncDirectory(path); !status.ok()) return MakeError(status);
   const auto names = file_system.ListDirectory(path);
   if (!names) return MakeError(names.error());
   std::vector<GroupId> groups;

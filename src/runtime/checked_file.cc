@@ -36,7 +36,9 @@ Status WriteCheckedFile(FileSystem& file_system, const std::string& path,
   RP_RETURN_IF_ERROR((*file)->Write(0, contents));
   RP_RETURN_IF_ERROR((*file)->Sync());
   RP_RETURN_IF_ERROR(file_system.Rename(temporary_path, path));
-  return file_system.SyncDirectory(GetParentDirectory(path));
+  const Status status = file_system.SyncDirectory(GetParentDirectory(path));
+  // Callers take kDiskFull to mean that `path` still has its old contents.
+  return status.ok() ? status : Status(StatusCode::kIoError, status.message());
 }
 
 Result<std::string> ReadCheckedFile(FileSystem& file_system, const std::string& path,

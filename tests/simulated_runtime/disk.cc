@@ -217,6 +217,7 @@ void SimulatedDisk::Remove(const std::string& path) {
 }
 
 Status SimulatedDisk::SyncDirectory(const std::string& path) {
+  if (std::exchange(fail_next_directory_sync_, false)) return {StatusCode::kDiskFull, path};
   if (!IsDirectory(path)) return MakeNotFoundStatus(path);
   CommitOperations([&](const std::string& directory) { return directory == path; });
   return Status::Ok();

@@ -50,6 +50,8 @@ class SimulatedDisk {
   void SetFull(bool full) { full_ = full; }
   // The next File::Sync fails with kIoError and discards that file's unsynced writes.
   void FailNextSync() { fail_next_sync_ = true; }
+  // The next SyncDirectory fails with kDiskFull, as it can on a copy-on-write file system.
+  void FailNextDirectorySync() { fail_next_directory_sync_ = true; }
   // Undoes SetLatency, SetHung, SetFull and FailNextSync.
   void ClearFaults() {
     SetLatency(kDefaultMinLatency, kDefaultMaxLatency);
@@ -109,6 +111,7 @@ class SimulatedDisk {
   bool hung_ = false;
   bool full_ = false;
   bool fail_next_sync_ = false;
+  bool fail_next_directory_sync_ = false;
 };
 
 }  // namespace rpstore

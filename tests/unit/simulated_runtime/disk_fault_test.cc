@@ -73,6 +73,12 @@ TEST_F(DiskFaultTest, CheckedFileIsAtomicUnderPowerLossAtEveryOperation) {
   EXPECT_THAT(payloads, ElementsAre("new", "old"));
 }
 
+TEST_F(DiskFaultTest, CheckedFileNeverReportsDiskFullAfterItsRename) {
+  machine_.disk().FailNextDirectorySync();
+  EXPECT_EQ(WriteCheckedFile(files(), "/checked", 1, "new").code(), StatusCode::kIoError);
+  EXPECT_EQ(ReadCheckedFile(files(), "/checked", 1).value(), "new");
+}
+
 TEST_F(DiskFaultTest, CrashKeepsWhatOnlyARebootLoses) {
   const std::string boot_id = files().GetBootId();
   const auto file = CreateDurableFile("old");
