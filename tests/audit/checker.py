@@ -1,0 +1,100 @@
+"""Checks a history against docs/guarantees.md."""
+
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
+from typing import NamedTuple
+
+from audit.history import ALREADY_EXISTS, OK, OUTCOME_UNKNOWN, REFUSALS, Operation, Read, Write
+from audit.linearizability import Step, find_illegal_step
+
+
+class Violation(NamedTuple):
+    rule: str
+    description: str
+
+
+class Interval(NamedTuple):
+    start: float
+    end: float
+
+    def contains(self, operation: Operation) -> bool:
+        return self.start < operation.start and operation.end < self.end
+
+
+def check_history(operations: Sequence[Operation],
+                  outages: Sequence[Interval] = ()) -> list[Violation]:
+    """`outages` are the intervals in which no two nodes could communicate."""
+    violations = [Violation(rule, str(operation)[:400]) for operation in operations
+                  for rule in _check_operation(operation, outages)]
+    key_histories = _KeyHistories([write for write in operations if isinstance(write, Write)])
+    for operation in operations:
+        if isinstance(operation, Read) and operation.status == OK:
+            violations += key_histories.add_read(operation)
+    return [*violations, *key_histories.check_linearizability()]
+
+
+def _check_operation(operation: Operation, outages: Sequence[Interval]) -> Iterator[str]:
+    answers = {OK, ALREADY_EXISTS} if operation.kind == "insert" else {OK}
+    failures = REFUSALS | {OUTCOME_UNKNOWN} if isinstance(operation, Write) else REFUSALS
+    if operation.status not in answers | failures:
+        yield "undocumented_status"
+    if operation.status in answers and any(outage.contains(operation) for outage in outages):
+        yield "answer_without_quorum"
+    if isinstance(operation, Write):
+        return
+    keys = operation.keys[::-1] if operation.reverse else operation.keys
+    if any(first >= second for first, second in pairwise(keys)):
+        yield "duplicate_or_unordered_key"
+    if keys and not operation.low <= min(keys) <= max(keys) < operation.high:
+        yield "key_out_of_range"
+    if operation.limit is not None and len(keys) > operation.limit:
+        yield "limit_exceeded"
+
+
+class _KeyHistories:
+    """Treats a scan as one read of each key in its range, whether returned or absent."""
+
+    def __init__(self, writes: Sequence[Write]) -> None:
+        self._keys = sorted({write.low for write in writes if write.kind != "erase_range"})
+        self._writes: dict[str, list[Write]] = defaultdict(list)
+        self._reads: dict[str, list[Step]] = defaultdict(list)
+        self._statuses = {(write.low, write.value_hash): write.status for write in writes}
+        for write in writes:
+            for key in self._select_keys(write.low, write.high):
+                self._writes[key].append(write)
+
+    def add_read(self, read: Read) -> Iterator[Violation]:
+        value_hashes = dict(zip(read.keys, read.value_hashes))
+        for record in value_hashes.items():
+            if (status := self._statuses.get(record)) not in (OK, OUTCOME_UNKNOWN):
+                yield Violation("refused_write_stored" if status else "record_never_written",
+                                f"{record} in {read[:7]}")
+        low, high = read.low, read.high
+        if read.keys and len(read.keys) == read.limit:
+            low, high = (read.keys[-1], high) if read.reverse else (low, read.keys[-1] + "\0")
+        for key in self._select_keys(low, high):
+            self._add_observation(key, read, value_hashes.get(key))
+
+    def check_linearizability(self) -> Iterator[Violation]:
+        for key in self._keys:
+            if step := find_illegal_step(self._writes[key], self._reads[key]):
+                earlier = sorted((write for write in self._writes[key] if write.start <= step.end),
+                                 key=lambda write: write.start)
+                yield Violation("not_linearizable", f"key {key!r}: {step} after {earlier[-4:]}")
+
+    def _select_keys(self, low: str, high: str) -> list[str]:
+        return self._keys[bisect_left(self._keys, low):bisect_left(self._keys, high)]
+
+    def _add_observation(self, key: str, read: Read, value_hash: int | None) -> None:
+        steps = self._reads[key]
+        if len(self._writes[key]) == 1:
+            # Only the absence that starts last and the presence that ends first constrain it.
+            for index, step in enumerate(steps):
+                if step.value_hash == value_hash:
+                    if step.start >= read.start if value_hash is None else step.end <= read.end:
+                        return
+                    del steps[index]
+                    break
+        steps.append(Step(read.start, read.end, "read", value_hash, read.client))

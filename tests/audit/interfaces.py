@@ -1,0 +1,170 @@
+"""The Python, HTTP and command-line interfaces, behind one protocol."""
+
+import http.client
+import json
+import random
+import subprocess
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager
+from typing import Any, NamedTuple, Protocol
+from urllib.parse import urlencode
+
+import rpstore
+
+from audit.history import ALREADY_EXISTS, OK, OUTCOME_UNKNOWN, UNAVAILABLE, KeyRange
+
+Records = list[tuple[str, str]]
+
+
+class Mutation(NamedTuple):
+    kind: str
+    key: str
+    value: str | None
+
+    def get_arguments(self) -> list[str]:
+        return [self.key] if self.value is None else [self.key, self.value]
+
+
+class RequestError(Exception):
+    """Its only argument is the name of the status."""
+
+
+class Interface(Protocol):
+    max_batch_size: int
+
+    def write(self, mutations: Sequence[Mutation]) -> list[str]:
+        """Returns the status of each mutation."""
+
+    def erase_range(self, key_range: KeyRange) -> None:
+        ...
+
+    def get(self, key: str) -> str:
+        ...
+
+    def scan(self, key_range: KeyRange, limit: int | None, reverse: bool) -> Records:
+        ...
+
+
+class PythonInterface:
+    max_batch_size = 20
+
+    def __init__(self, seeds: str, timeout_seconds: float, generator: random.Random) -> None:
+        self._open_client = lambda: rpstore.Client(seeds, timeout=timeout_seconds)
+        self._client = self._open_client()
+        self._generator = generator
+
+    def write(self, mutations: Sequence[Mutation]) -> list[str]:
+        with self._use_client() as client:
+            errors = client.write(
+                getattr(rpstore.Mutation, mutation.kind)(*mutation.get_arguments())
+                for mutation in mutations)
+        return [error.code if error else OK for error in errors]
+
+    def erase_range(self, key_range: KeyRange) -> None:
+        with self._use_client() as client:
+            client.erase_range(*key_range)
+
+    def get(self, key: str) -> str:
+        with self._use_client() as client:
+            return client.get(key).decode()
+
+    def scan(self, key_range: KeyRange, limit: int | None, reverse: bool) -> Records:
+        with self._use_client() as client:
+            scan = self._generator.choice([client.scan, client.scan_stream])
+            return [(key.decode(), value.decode())
+                    for key, value in scan(*key_range, limit=limit, reverse=reverse)]
+
+    @contextmanager
+    def _use_client(self) -> Iterator[rpstore.Client]:
+        if self._generator.random() < 0.001:
+            self._client = self._open_client()  # Starts again with an empty image.
+        try:
+            yield self._client
+        except rpstore.Error as error:
+            raise RequestError(error.code) from error
+
+
+class HttpInterface:
+    max_batch_size = 20
+    _PAGE_RECORD_COUNT = 50_000
+
+    def __init__(self, addresses: Sequence[str], generator: random.Random) -> None:
+        self._addresses = addresses
+        self._generator = generator
+
+    def write(self, mutations: Sequence[Mutation]) -> list[str]:
+        body = [dict(zip(["key", "value"], mutation.get_arguments()), operation=mutation.kind)
+                for mutation in mutations]
+        reply = self._send_request("POST", "records", {}, json.dumps(body))
+        codes = {failure["index"]: failure["code"] for failure in reply["failures"]}
+        return [codes.get(index, OK) for index in range(len(mutations))]
+
+    def erase_range(self, key_range: KeyRange) -> None:
+        self._send_request("DELETE", "records", {"from": key_range.low, "to": key_range.high})
+
+    def get(self, key: str) -> str:
+        return str(self._send_request("GET", "record", {"key": key})["value"])
+
+    def scan(self, key_range: KeyRange, limit: int | None, reverse: bool) -> Records:
+        """Reads in pages, as the API requires of a result over 32 MiB."""
+        records: Records = []
+        low, high = key_range
+        while True:
+            page = self._send_request("GET", "records", {
+                "from": low, "to": high, "limit": str(limit or self._PAGE_RECORD_COUNT),
+                "reverse": json.dumps(reverse)})["records"]
+            records += [(record["key"], record["value"]) for record in page]
+            if limit or len(page) < self._PAGE_RECORD_COUNT:
+                return records
+            low, high = (low, page[-1]["key"]) if reverse else (page[-1]["key"] + "\0", high)
+
+    def _send_request(self, method: str, resource: str, parameters: dict[str, str],
+                      body: str | None = None) -> Any:
+        address = self._generator.choice(self._addresses)
+        try:
+            with closing(http.client.HTTPConnection(address, timeout=6)) as connection:
+                connection.request(method, f"/v1/{resource}?{urlencode(parameters)}", body)
+                response = connection.getresponse()
+                reply = json.loads(response.read())
+        except (OSError, http.client.HTTPException) as error:
+            is_refusal = method == "GET" or isinstance(error, ConnectionRefusedError)
+            raise RequestError(UNAVAILABLE if is_refusal else OUTCOME_UNKNOWN) from error
+        if response.status != http.HTTPStatus.OK:
+            raise RequestError(reply["code"])
+        return reply
+
+
+class CommandLineInterface:
+    max_batch_size = 1
+
+    def __init__(self, binary_path: str, seeds: str) -> None:
+        self._binary_path = binary_path
+        self._seeds = seeds
+
+    def write(self, mutations: Sequence[Mutation]) -> list[str]:
+        [mutation] = mutations
+        self._run_command(mutation.kind, *mutation.get_arguments())
+        return [OK]
+
+    def erase_range(self, key_range: KeyRange) -> None:
+        self._run_command("erase-range", "--from", key_range.low, "--to", key_range.high)
+
+    def get(self, key: str) -> str:
+        return self._run_command("get", key).removesuffix("\n")
+
+    def scan(self, key_range: KeyRange, limit: int | None, reverse: bool) -> Records:
+        output = self._run_command(
+            "scan", "--format", "jsonl", "--from", key_range.low, "--to", key_range.high,
+            *(["--limit", str(limit)] if limit else []), *(["--reverse"] if reverse else []))
+        return [(record["key"], record["value"]) for record in map(json.loads, output.splitlines())]
+
+    def _run_command(self, name: str, *arguments: str) -> str:
+        result = subprocess.run([self._binary_path, name, *arguments, "--seeds", self._seeds],
+                                capture_output=True, text=True, check=False)
+        if result.returncode == 0:
+            return result.stdout
+        if result.stdout:
+            raise RequestError("partial_output")
+        statuses = {1: "not_found" if name == "get" else ALREADY_EXISTS,
+                    3: UNAVAILABLE, 4: OUTCOME_UNKNOWN}
+        raise RequestError(statuses.get(result.returncode, f"{result.returncode} {result.stderr}"))

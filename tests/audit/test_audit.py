@@ -1,0 +1,35 @@
+"""A short audit under each placement policy."""
+
+import shutil
+
+import pytest
+
+from audit.checker import check_history
+from audit.history import OK, Read
+from audit.runner import format_summary, parse_options, run_audit
+from harness import NamespaceNetwork
+
+
+@pytest.mark.parametrize("placement, scenarios, network_scenario", [
+    ("scatter", ["kill", "pause-quorum", "rollback", "corrupt-segment"], "partition-one-way"),
+    ("balanced", ["pause", "reboot-all", "wipe", "corrupt-wal"], "partition"),
+])
+def test_guarantees_hold_under_faults(tmp_path, placement, scenarios, network_scenario):
+    network = NamespaceNetwork() if NamespaceNetwork.is_permitted() else None
+    options = parse_options(["--seed", "1", "--seconds", "0", "--max-fault-seconds", "2",
+                             "--placement", placement, "--scenarios", *scenarios,
+                             *([network_scenario] if network else [])])
+    result = run_audit(options, tmp_path / "audit", network)
+    assert not result.violations, format_summary(result)
+    assert result.status["splits"] > 0
+
+    # The recorded history suffices to expose the loss of one record.
+    lost_key = next(write.low for write in result.operations
+                    if (write.kind, write.status, write.low[0]) == ("insert", OK, "R"))
+    read_back = next(read for read in result.operations if "final" in read.client)
+    assert isinstance(read_back, Read)
+    index = read_back.keys.index(lost_key)
+    del read_back.keys[index], read_back.value_hashes[index]
+    [violation] = check_history(result.operations)
+    assert lost_key in violation.description
+    shutil.rmtree(tmp_path / "audit")

@@ -1,0 +1,105 @@
+"""The checker accepts correct histories and rejects each kind of altered one."""
+
+import itertools
+import random
+
+import pytest
+
+from audit.checker import Interval, check_history
+from audit.history import (
+    ALREADY_EXISTS, OK, OUTCOME_UNKNOWN, UNAVAILABLE, KeyRange, Operation, Read, Write,
+)
+
+
+def make_write(kind, key, value_hash, start, status=OK, duration=1.0):
+    return Write("w", kind, start, start + duration, status, *KeyRange.for_key(key), value_hash)
+
+
+def make_scan(records, start=20, duration=1.0, status=OK, low="a", **options):
+    return Read("r", "scan", start, start + duration, status, low, "z",
+                [key for key, _ in records], [value for _, value in records], **options)
+
+
+WRITES = [
+    make_write("insert", "a", 1, 0), make_write("put", "b", 2, 0), make_write("put", "b", 3, 2),
+    make_write("put", "c", 4, 0), Write("w", "erase_range", 2, 3, OK, "c", "d", None),
+    make_write("put", "d", 5, 0, UNAVAILABLE), make_write("insert", "a", 6, 2, ALREADY_EXISTS),
+    make_write("insert", "e", 7, 0, OUTCOME_UNKNOWN),
+]
+A, B, E = ("a", 1), ("b", 3), ("e", 7)
+
+
+def test_correct_history_passes():
+    assert not check_history([
+        *WRITES, make_scan([A, B]), make_scan([A, B, E], 30), make_scan([A], limit=1),
+        make_scan([E, B], 30, limit=2, reverse=True), make_scan([], 50, status=UNAVAILABLE),
+    ], [Interval(40, 60)])
+
+
+ALTERATIONS = {
+    "lost record": ([make_scan([B])], "not_linearizable"),
+    "short result": ([make_scan([A], limit=2)], "not_linearizable"),
+    "gap before the limit": ([make_scan([A], limit=1, reverse=True)], "not_linearizable"),
+    "stale value": ([make_scan([A, ("b", 2)])], "not_linearizable"),
+    "erased record": ([make_scan([A, B, ("c", 4)])], "not_linearizable"),
+    "read, then absent": ([make_scan([A, B, E]), make_scan([A, B], 30)], "not_linearizable"),
+    "read before the write": ([make_scan([A], -5, limit=1)], "not_linearizable"),
+    "applied twice": ([make_scan([A, B, E]), make_write("erase", "e", None, 25),
+                       make_scan([A, B, E], 30)], "not_linearizable"),
+    "insert overwrites": ([make_write("insert", "a", 8, 20)], "not_linearizable"),
+    "false conflict": ([make_write("insert", "c", 8, 20, ALREADY_EXISTS)], "not_linearizable"),
+    "unknown key": ([make_scan([A, B, ("x", 1)])], "record_never_written"),
+    "damaged value": ([make_scan([A, ("b", 9)])], "record_never_written"),
+    "refused write": ([make_scan([A, B, ("d", 5)])], "refused_write_stored"),
+    "duplicate": ([make_scan([A, B, B])], "duplicate_or_unordered_key"),
+    "wrong order": ([make_scan([B, A])], "duplicate_or_unordered_key"),
+    "out of range": ([make_scan([A, B], low="b")], "key_out_of_range"),
+    "over the limit": ([make_scan([A, B], limit=1)], "limit_exceeded"),
+    "no quorum": ([make_scan([A, B], 50)], "answer_without_quorum"),
+    "internal status": ([make_scan([], status="misdirected")], "undocumented_status"),
+}
+
+
+@pytest.mark.parametrize("name", ALTERATIONS)
+def test_altered_history_fails(name):
+    operations, expected_rule = ALTERATIONS[name]
+    violations = check_history([*WRITES, *operations], [Interval(40, 60)])
+    assert expected_rule in {violation.rule for violation in violations}
+
+
+def is_legal_sequence(sequence):
+    value_hash = None
+    for index, operation in enumerate(sequence):
+        if any(later.end < operation.start and later.status != OUTCOME_UNKNOWN
+               for later in sequence[index + 1:]):
+            return False
+        if isinstance(operation, Read):
+            if operation.value_hashes != ([] if value_hash is None else [value_hash]):
+                return False
+            continue
+        conflicts = operation.kind == "insert" and value_hash is not None
+        if operation.status == (OK if conflicts else ALREADY_EXISTS):
+            return False
+        if not conflicts:
+            value_hash = operation.value_hash
+    return True
+
+
+def draw_operation(generator: random.Random, index: int) -> Operation:
+    start, duration = generator.uniform(0, 6), generator.uniform(0, 3)
+    kind = generator.choice(["scan", "scan", "insert", "put", "erase"])
+    if kind == "scan":
+        return make_scan(generator.choice([[], [("a", generator.randrange(5))]]), start, duration)
+    status = generator.choice([OK, OUTCOME_UNKNOWN, ALREADY_EXISTS if kind == "insert" else OK])
+    return make_write(kind, "a", None if kind == "erase" else index, start, status, duration)
+
+
+def test_checker_agrees_with_exhaustive_search():
+    generator = random.Random(1)
+    legal_count = 0
+    for _ in range(10_000):
+        operations = [draw_operation(generator, index) for index in range(5)]
+        is_legal = any(map(is_legal_sequence, itertools.permutations(operations)))
+        assert is_legal == (not check_history(operations)), operations
+        legal_count += is_legal
+    assert 1000 < legal_count < 9000
