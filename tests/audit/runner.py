@@ -1,6 +1,7 @@
 """Records what clients send and receive while real processes fail, and checks the record."""
 
 import argparse
+import json
 import random
 import sys
 import time
@@ -10,8 +11,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from audit.checker import Violation, check_history
-from audit.history import ALREADY_EXISTS, OK, Operation, Read, load_history
+from audit.checker import Interval, Violation, check_history
+from audit.history import ALREADY_EXISTS, END_KEY, OK, Operation, Read, hash_value, load_history
 from audit.scenarios import Scenarios, wait_until_verified
 from harness import CLIENTS, Cluster, Json, NamespaceNetwork, Process
 from harness.script import create_run_directory, log_progress, make_parser
@@ -67,6 +68,8 @@ def run_audit(options: argparse.Namespace, directory: Path,
         status = cluster.get_status()
     operations = [operation for path in sorted(directory.glob("*.history"))
                   for operation in load_history(path)]
+    operations += [_read_backup(*backup) for backup in scenarios.backups.items()]
+    log_progress(f"checking {len(operations)} operations")
     violations = check_history(operations, scenarios.outages)
     violations += [Violation("read_back_failed", str(operation)) for operation in operations
                    if "final" in operation.client and operation.status != OK]
@@ -82,6 +85,16 @@ def _start_recorder(cluster: Cluster, network: NamespaceNetwork | None, name: st
          "--binary", cluster.binary_path, "--directory", cluster.directory, *options],
         cluster.directory / f"recorder-{name}.log",
         wrapper=network.get_wrapper(CLIENTS) if network else ())
+
+
+def _read_backup(path: Path, interval: Interval) -> Read:
+    """Restores a backup into a new cluster, and returns it as a scan of all keys."""
+    with Cluster(path.with_suffix(".restored")) as cluster:
+        cluster.run_command("restore", path)
+        output = cluster.run_command("scan", "--format", "jsonl").stdout
+    records = list(map(json.loads, output.splitlines()))
+    return Read("cli", "backup", *interval, OK, "", END_KEY, [record["key"] for record in records],
+                [hash_value(record["value"]) for record in records])
 
 
 def _run_scenarios(cluster: Cluster, scenarios: Scenarios,

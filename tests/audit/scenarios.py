@@ -25,6 +25,7 @@ class Scenarios:
                  generator: random.Random, max_fault_seconds: float) -> None:
         self.outages: list[Interval] = []  # No two nodes could communicate.
         self.single_failures: list[Interval] = []  # Exactly one node was down.
+        self.backups: dict[Path, Interval] = {}
         self._cluster = cluster
         self._network = network
         self._generator = generator
@@ -39,11 +40,13 @@ class Scenarios:
             "kill-all": partial(self._cause_outage, faults.kill_nodes, 0),
             "reboot-all": partial(self._cause_outage, faults.reboot_nodes, 0),
             "crash-loop": self._crash_repeatedly,
+            "backup": self._back_up_during_crash,
             "rollback": self._roll_back_acknowledging_replica,
             "remove-dead": self._remove_dead_node,
             "corrupt-wal": partial(self._corrupt_files, "*.wal"),
             "corrupt-segment": partial(self._corrupt_files, "*.seg"),
             "corrupt-checkpoint": partial(self._corrupt_files, "checkpoint"),
+            "corrupt-membership": partial(self._corrupt_files, "membership"),
         }
         if network := self._network:
             scenarios["partition"] = partial(self._partition_leader, network, False)
@@ -71,6 +74,15 @@ class Scenarios:
             with self._inject_fault(fault, self._generator.sample(self._cluster.nodes, 2)):
                 time.sleep(self._generator.uniform(0, 0.4))
             time.sleep(self._generator.uniform(0, 0.3))
+
+    def _back_up_during_crash(self) -> None:
+        path = self._cluster.directory / f"backup-{len(self.backups)}"
+        leader, start = self._find_replicas()[0], time.monotonic()
+        backup = self._cluster.start_command("backup", path)
+        time.sleep(self._generator.uniform(0, 0.1))
+        with self._inject_fault(faults.kill_nodes, [leader]):
+            backup.wait_for_success()
+            self.backups[path] = Interval(start, time.monotonic())
 
     def _roll_back_acknowledging_replica(self) -> None:
         """Leaves the only copy of some acknowledged writes on a paused node."""
