@@ -47,6 +47,11 @@ of them then failed, each for a real reason that its seed had been missing:
   the wiped one, which knew of no group.
 - It restored one node's old disk onto another node.
 - Its operator did not know that an old disk can predate the node's identity, and so lose that id.
+- Its final batch of up to 200 KiB met a 16 KiB memtable and was rightly refused as `overloaded`
+  (1 of 10,000 seeds). Such a write now gets one retry, which must succeed.
+- It left a wall clock wrong if the faults ended during a jump. That exposed a real limit (1 of
+  10,000 seeds): while two servers' clocks differ by over ten minutes, a write that has had an
+  unanswered attempt cannot change its timestamp, and may end as `outcome_unknown`.
 - One outage left dozens of writes with an unknown outcome on a hot key. The linearizability search
   gave up in 7 of 300 seeds, one of which took 29 s. With at most five unresolved writes per key it
   has not given up since.

@@ -143,7 +143,9 @@ void FaultInjector::JumpClock(std::size_t node_index) {
     offset *= random_.DrawOneOf({-1, 1});
     machine.JumpWallClock(offset);
   }
-  ScheduleUndo([&machine, offset] { machine.JumpWallClock(-offset); });
+  // Not ScheduleUndo, because HealAll does not know the offset.
+  cluster_.world().ScheduleAction(random_.DrawDuration(20ms, max_fault_duration_),
+                                  [&machine, offset] { machine.JumpWallClock(-offset); });
 }
 
 void FaultInjector::SlowDisk(std::size_t node_index) {

@@ -36,7 +36,14 @@ Status CheckReadsAndWrites(SimClient& client) {
   for (std::size_t index = 0; index < scan->records.size(); index += stride) {
     mutations.push_back({Mutation::Kind::kPut, std::string(scan->records[index].key), "final"});
   }
-  for (const Status& status : client.Write(std::move(mutations))) {
+  const std::vector<Status> statuses = client.Write(mutations);
+  for (std::size_t index = 0; index < statuses.size(); ++index) {
+    Status status = statuses[index];
+    // The batch may be many times larger than the memtables of this seed.
+    if (status.code() == StatusCode::kOverloaded) {
+      client.machine().world().RunFor(100ms);
+      status = client.Write({mutations[index]}).front();
+    }
     RP_RETURN_IF_ERROR(status.AddContext("final write"));
   }
   const Result<ScanResult> rescan = client.Scan({.reverse = true});
