@@ -4,7 +4,7 @@ PYTHON := /usr/bin/python3
 JOBS := $(shell nproc)
 
 .PHONY: all demo test test-unit test-cluster test-sanitizers test-fuzzers lint format clean \
-        test-models build-packages test-packages
+        deb wheel test-models build-packages test-packages
 .NOTPARALLEL:
 
 all: build-packages
@@ -14,12 +14,19 @@ all: build-packages
 demo: all
 	scripts/demo.sh
 
+deb: all test-packages
+	cmake --build build/release --target rpstore_shared
+	cpack --config build/release/CPackConfig.cmake
+
+wheel: test-packages
+	$(PYTHON) -m pip wheel --quiet --no-build-isolation --no-deps --wheel-dir dist .
+
 test: test-unit test-cluster test-sanitizers test-fuzzers test-models
 
 test-unit: test-packages
 	scripts/run_ctest.sh release
 
-test-cluster: all test-packages
+test-cluster: deb wheel
 	$(PYTHON) -m pytest -q -n $$(( ($(JOBS) + 7) / 8 )) tests
 
 test-sanitizers: test-packages

@@ -1,0 +1,47 @@
+# Prometheus alert rules for a scrape job named "rpstore".
+groups:
+  - name: rpstore
+    rules:
+      - alert: RpstoreRangeUnavailable
+        expr: sum(rpstore_replicas_without_quorum) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: A group has no quorum. `rpstore status` names its ranges and the nodes it waits for.
+      - alert: RpstoreNodeDown
+        expr: up{job="rpstore"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down. Its replicas are rebuilt on other nodes."
+      - alert: RpstoreDiskFillsSoon
+        expr: predict_linear(rpstore_disk_available_bytes[1h], 6 * 3600) < 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} fills within 6 hours. Add nodes or set retention."
+      - alert: RpstoreCorruption
+        expr: increase(rpstore_replica_corruptions_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found damaged data and repairs it from peers. Check its disk."
+      - alert: RpstoreSlowScans
+        expr: >
+          histogram_quantile(0.99,
+            sum by (le) (rate(rpstore_scan_request_duration_seconds_bucket[5m]))) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 of scan requests exceeds 50 ms on the servers.
+      - alert: RpstoreSlowDisk
+        expr: histogram_quantile(0.99, rate(rpstore_wal_sync_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of WAL syncs on {{ $labels.instance }} exceeds 100 ms."
+      - alert: RpstoreWritesRefused
+        expr: sum(rate(rpstore_mutations_refused_total[5m])) > 0.05 * sum(rate(rpstore_mutations_total[5m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: More than 5% of write attempts are refused.

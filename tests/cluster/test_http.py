@@ -1,0 +1,114 @@
+"""The HTTP API, metrics and health checks."""
+
+import base64
+import json
+import re
+import subprocess
+from http.client import HTTPConnection
+from pathlib import Path
+from urllib.parse import urlencode
+
+import pytest
+
+from harness import wait_until
+
+ROOT = Path(__file__).resolve().parents[2]
+
+
+def send_request(node, method, path, parameters=(), body=None, headers=()):
+    connection = HTTPConnection(node.http_address, timeout=60)
+    connection.request(method, f"{path}?{urlencode(parameters)}", body, dict(headers))
+    with connection.getresponse() as response:
+        content = response.read().decode()
+    connection.close()
+    is_json = response.getheader("Content-Type") == "application/json"
+    return response.status, json.loads(content) if is_json else content
+
+
+@pytest.fixture
+def node(shared_cluster):
+    return shared_cluster.nodes[0]
+
+
+def test_record_operations(node):
+    key = {"key": "crud/a b+é"}
+    assert send_request(node, "GET", "/v1/record", key)[0] == 404
+    assert send_request(node, "POST", "/v1/record", key, "one") == (200, key)
+    assert send_request(node, "POST", "/v1/record", key, "one")[0] == 200
+    assert send_request(node, "POST", "/v1/record", key, "two")[0] == 409
+    assert send_request(node, "PUT", "/v1/record", key, "two")[0] == 200
+    assert send_request(node, "GET", "/v1/record", key) == (200, {**key, "value": "two"})
+    assert send_request(node, "DELETE", "/v1/record", key)[0] == 200
+    assert send_request(node, "GET", "/v1/record", key)[1]["code"] == "not_found"
+
+
+def test_bytes_that_are_not_utf8_use_base64(node):
+    key = {"key_base64": base64.b64encode(b"binary/\xff\x00").decode()}
+    send_request(node, "PUT", "/v1/record", key, b"\xfe")
+    assert send_request(node, "GET", "/v1/record", key)[1] == {**key, "value_base64": "/g=="}
+
+
+def test_batch_scan_and_range_erasure(node):
+    records = [{"key": f"batch/{index:05}", "value": "v" * 100} for index in range(3000)]
+    batch = json.dumps([*records, {"key": "batch/00000", "value": "other"}])
+    _, outcome = send_request(node, "POST", "/v1/records", body=batch)
+    assert outcome["stored"] == 3000
+    assert [(item["index"], item["code"]) for item in outcome["failures"]] == [
+        (3000, "already_exists")]
+
+    def scan_records(**parameters):
+        _, result = send_request(node, "GET", "/v1/records", {"prefix": "batch/", **parameters})
+        return result["records"]
+
+    assert scan_records() == records
+    assert scan_records(reverse="true", limit=2) == records[:-3:-1]
+    assert scan_records(limit=2, **{"from": "batch/00001\0"}) == records[2:4]
+    send_request(node, "DELETE", "/v1/records", {"from": "batch/00001", "to": "batch/02999"})
+    assert scan_records() == [records[0], records[-1]]
+
+
+@pytest.mark.parametrize("method, path, parameters, body, expected_text", [
+    ("GET", "/v1/records", {"rout": "R17"}, None, "rout"),
+    ("GET", "/v1/records", {"limit": "-1"}, None, "limit"),
+    ("GET", "/v1/records", [("to", "a"), ("to", "b")], None, "repeated"),
+    ("GET", "/v1/record", {"key_base64": "!"}, None, "base64"),
+    ("GET", "/v1/missing", {}, None, "no endpoint"),
+    ("DELETE", "/v1/records", {"from": "a"}, None, "required"),
+    ("PUT", "/v1/record", {"key": "k" * 1025}, "", "1024"),
+    ("POST", "/v1/records", {}, "{", "JSON array"),
+    ("POST", "/v1/records", {}, '[{"key": "a"}]', "element 0"),
+])
+def test_bad_request_names_its_cause(node, method, path, parameters, body, expected_text):
+    status, error = send_request(node, method, path, parameters, body)
+    assert (status, error["code"]) == (400, "invalid_argument")
+    assert expected_text in error["message"]
+
+
+@pytest.mark.parametrize("headers", [
+    {"Origin": "http://other.example"}, {"Origin": "null"}, {"Sec-Fetch-Site": "same-site"},
+    {"Host": "other.example", "Origin": "http://other.example"}])
+def test_page_of_another_origin_cannot_use_the_api(node, headers):
+    key = {"key": "origin/a"}
+    assert send_request(node, "POST", "/v1/record", key, "value", headers)[0] == 403
+    assert send_request(node, "GET", "/v1/record", key)[0] == 404
+
+
+def test_metrics_and_alert_rules_are_valid(node):
+    _, metrics = send_request(node, "GET", "/metrics")
+    subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
+    rules_path = ROOT / "packaging/alerts.yml"
+    subprocess.run(["promtool", "check", "rules", rules_path], check=True)
+    name_pattern = re.compile(r"rpstore_\w+")
+    assert set(name_pattern.findall(rules_path.read_text())) <= set(name_pattern.findall(metrics))
+
+
+def test_lost_quorum_fails_scans_and_readiness(start_cluster):
+    survivor, *others = start_cluster(http=True).nodes
+    send_request(survivor, "PUT", "/v1/record", {"key": "a"}, "value")
+    wait_until(lambda: send_request(survivor, "GET", "/readyz")[0] == 200, "the node is ready")
+    for other in others:
+        other.kill()
+    status, error = send_request(survivor, "GET", "/v1/records")
+    assert (status, error["code"], "records" in error) == (503, "unavailable", False)
+    assert send_request(survivor, "GET", "/readyz")[0] == 503
+    assert send_request(survivor, "GET", "/healthz")[0] == 200
