@@ -29,7 +29,7 @@ include(cmake/Modules.cmake)
 
 # Each module depends only on modules earlier in this list.
 foreach(module base runtime format protocol routing client raft storage membership group bucket
-               index placement server http workload transfer cli)
+               index placement server transfer http workload cli)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${module}/CMakeLists.txt)
     add_subdirectory(src/${module})
   endif()
