@@ -1,13 +1,24 @@
 #include "index/page_store.h"
 
+#include <algorithm>
+#include <cmath>
+
 #include "index/descriptor_publisher.h"
 
 namespace rpstore {
 namespace {
 
-constexpr std::size_t kMinPageEntries = PageStore::kMaxPageEntries / 8;
+constexpr std::size_t kMinPageCapacity = 4;
+constexpr std::size_t kMaxPageCapacity = 128;
 // Longer than gossip needs to reach every node, so that a sender with an old view is still served.
 constexpr Duration kGracePeriod = std::chrono::seconds(10);
+
+// A small file has smaller pages, so that its look-ups spread over many
+// nodes. `entry_count` of one page anticipates the pages that its own split adds.
+std::size_t ComputePageCapacity(std::size_t page_count, std::size_t entry_count) {
+  const auto part_count = static_cast<std::size_t>(std::sqrt(4 * entry_count));
+  return std::clamp(std::max(page_count, part_count) / 2, kMinPageCapacity, kMaxPageCapacity);
+}
 
 }  // namespace
 
@@ -39,8 +50,10 @@ void PageStore::MaintainPages() {
     if (held) {
       if (context_.pages.GetHolders(page).front() != context_.membership.self().peer.id) continue;
       descriptors = entries_.List(page, kMaxEntries);
-      if (descriptors.size() > kMaxPageEntries) SplitPage(page, descriptors);
-      if (descriptors.size() >= kMinPageEntries || page.low.empty()) continue;
+      const std::size_t capacity =
+          ComputePageCapacity(context_.membership.page_bounds().size(), descriptors.size());
+      if (descriptors.size() > capacity) SplitPage(page, descriptors, capacity / 2);
+      if (descriptors.size() > std::max<std::size_t>(1, capacity / 8) || page.low.empty()) continue;
     }
 
     const TimePoint since = previous.try_emplace(page.low, now).first->second;
@@ -58,8 +71,8 @@ void PageStore::MaintainPages() {
 }
 
 // Each new page is filled before its bound is gossiped, so that a split causes no broadcast.
-void PageStore::SplitPage(const KeyRange& page, std::span<const BucketDescriptor> descriptors) {
-  const std::size_t part_count = descriptors.size() / (kMaxPageEntries / 2);
+void PageStore::SplitPage(const KeyRange& page, std::span<const BucketDescriptor> descriptors, std::size_t entries_per_part) {
+  const std::size_t part_count = descriptors.size() / entries_per_part;
   for (std::size_t part = 1; part < part_count; ++part) {
     const std::size_t begin = descriptors.size() * part / part_count;
     const std::size_t end = descriptors.size() * (part + 1) / part_count;

@@ -13,8 +13,6 @@ namespace rpstore {
 // page that is lost.
 class PageStore {
  public:
-  static constexpr std::size_t kMaxPageEntries = 128;
-
   explicit PageStore(IndexContext& context) : context_(context) {}
 
   const Image& entries() const { return entries_; }
@@ -27,7 +25,7 @@ class PageStore {
  private:
   static constexpr std::size_t kMaxEntries = 65536;
 
-  void SplitPage(const KeyRange& page, std::span<const BucketDescriptor> descriptors);
+  void SplitPage(const KeyRange& page, std::span<const BucketDescriptor> descriptors, std::size_t entries_per_part);
 
   IndexContext& context_;
   Image entries_{kMaxEntries};
