@@ -12,6 +12,7 @@ namespace {
 using State = ScanSegment::State;
 
 constexpr std::size_t kMaxRequests = 256;
+constexpr std::uint64_t kReplicaChoices = 3;
 // The reply bytes that a scan's concurrent requests share.
 constexpr std::size_t kReplyWindowBytes = std::size_t{32} << 20;
 constexpr std::size_t kMinReplyBytes = std::size_t{64} << 10;
@@ -50,30 +51,33 @@ ScanFetcher::ScanFetcher(Context& context, ScanSegments& segments, bool reverse,
 
 bool ScanFetcher::CanPlanRequest() const { return requests_.size() < kMaxRequests; }
 
+// Prefers a replica that already has a planned request, so that a wide scan waits for fewer nodes.
+std::uint64_t ScanFetcher::SelectRequest(const ScanSegment& segment, const OwnerHint& owner) {
+  const auto choose_node = [&](std::uint64_t offset) -> const Peer& {
+    return context_.view.ChooseNode(owner.group, segment.retry, rotation_ + segment.stripe + offset);
+  };
+  // A node forwards a request by its first key only, so each miss needs its own request.
+  const bool is_miss = owner.group == GroupId{};
+  for (std::uint64_t offset = 0; !is_miss && !planned_ids_.empty() && offset < kReplicaChoices; ++offset) {
+    const auto planned = planned_ids_.find({segment.stripe, choose_node(offset).id});
+    if (planned != planned_ids_.end()) return planned->second;
+  }
+  const Peer& target = choose_node(0);
+  requests_.emplace_hint(requests_.end(), next_request_id_, Request{target, segment.stripe, is_miss, owner.epoch});
+  if (!is_miss && target.id != NodeId{}) planned_ids_[{segment.stripe, target.id}] = next_request_id_;
+  return next_request_id_++;
+}
+
 void ScanFetcher::PlanRequest(ScanSegment& segment) {
   KeyRange interval = segment.range;
   const OwnerHint owner = context_.view.ClipToFirstOwner(interval, reverse_);
   segments_.SplitAt(segments_.GetEnd(interval));
-  const bool is_miss = owner.group == GroupId{};
-  const Peer& target =
-      context_.view.ChooseNode(owner.group, segment.retry, rotation_ + segment.stripe);
-
-  // A node forwards a request by its first key only, so each miss needs its own request.
-  auto entry = std::find_if(requests_.lower_bound(first_planned_id_), requests_.end(),
-                            [&](const auto& planned) {
-                              const Request& request = planned.second;
-                              return !is_miss && !request.is_miss &&
-                                     request.stripe == segment.stripe && request.target == target;
-                            });
-  if (entry == requests_.end()) {
-    entry = requests_.emplace_hint(entry, next_request_id_++,
-                                   Request{target, segment.stripe, is_miss, owner.epoch});
-  }
-  Request& request = entry->second;
+  const std::uint64_t request_id = SelectRequest(segment, owner);
+  Request& request = requests_.at(request_id);
   request.hedge_count = std::max(request.hedge_count, segment.hedge_count);
   request.intervals.push_back(std::move(interval));
   segment.state = State::kRequested;
-  segment.request_id = entry->first;
+  segment.request_id = request_id;
   segment.owner = owner;
 }
 
@@ -82,6 +86,7 @@ void ScanFetcher::SendPlannedRequests(std::uint64_t record_limit) {
     SendRequest(entry->first, entry->second, record_limit);
   }
   first_planned_id_ = next_request_id_;
+  planned_ids_.clear();
 }
 
 void ScanFetcher::SendRequest(std::uint64_t request_id, Request& request,
@@ -100,7 +105,9 @@ void ScanFetcher::SendRequest(std::uint64_t request_id, Request& request,
   message.set_max_bytes(std::clamp(kReplyWindowBytes / requests_.size(), kMinReplyBytes,
                                    request.stripe == 0 ? kFirstReplyBytes : kStripeReplyBytes));
   const TimePoint send_time = context_.runtime.Now();
-  request.hedge_time = send_time + GetHedgeDelay(context_, request.hedge_count);
+  // A miss takes two more hops, so it starts with a doubled delay. That grows eightfold per hedge,
+  // since each opens connections, and the budgets of many new clients limit nothing.
+  request.hedge_time = send_time + GetHedgeDelay(context_, request.is_miss ? 1 + 3 * request.hedge_count : request.hedge_count);
 
   // A reply that arrives after the scan has ended still updates the client's hints.
   auto handle_reply = guard_.Wrap(

@@ -53,6 +53,8 @@ class ScanFetcher {
     TimePoint hedge_time;
   };
 
+  // Returns the id of a planned request, possibly new, that `segment` can join.
+  std::uint64_t SelectRequest(const ScanSegment& segment, const OwnerHint& owner);
   void SendRequest(std::uint64_t request_id, Request& request, std::uint64_t record_limit);
   // Returns the segments that are still missing and were last requested by `request_id`.
   std::vector<ScanSegment*> ListUnanswered(std::uint64_t request_id, const KeyRange& range);
@@ -81,6 +83,7 @@ class ScanFetcher {
   std::map<std::uint64_t, Request> requests_;
   std::uint64_t next_request_id_ = 1;
   std::uint64_t first_planned_id_ = 1;  // Requests from this id on have not been sent.
+  std::map<std::pair<std::uint64_t, NodeId>, std::uint64_t> planned_ids_;  // By stripe and target.
   std::uint64_t next_stripe_ = 1;
   TimePoint last_reply_time_;
   PieceEstimate estimate_;
