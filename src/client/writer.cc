@@ -114,9 +114,14 @@ Writer::Attempt Writer::ExtractAttempt(AttemptMap::iterator position) {
 void Writer::SendPart(WriteBatch& batch, WritePart part, TimePoint now) {
   const auto position = AddAttempt(batch, std::move(part));
   Attempt& attempt = position->second;
-  const WriteHistory& history = attempt.part.history;
+  WriteHistory& history = attempt.part.history;
   attempt.send_time = now;
   ChooseTarget(attempt);
+  // Only an answer can resolve an unknown outcome.
+  if (!history.unanswered && !throttle_.AdmitRequest(attempt.owner.group)) {
+    history.last_error = {StatusCode::kOverloaded, "not sent, since the group is overloaded"};
+    return RetryAttempt(ExtractAttempt(position));
+  }
 
   const Duration timeout =
       std::min(batch.deadline - now,
@@ -182,8 +187,10 @@ void Writer::HandleAnswer(std::uint64_t attempt_id, const Result<Incoming>& answ
   ApplyCodes(attempt, reply);
   if (reply.server_time_us() != 0) CorrectClock(attempt.part.history, reply.server_time_us());
   if (attempt.part.indexes.empty()) {
+    throttle_.RecordAnswer(attempt.owner.group, StatusCode::kOk);
     context_.retry_budget.RecordSuccess();
   } else {
+    throttle_.RecordAnswer(attempt.owner.group, attempt.part.history.last_error.code());
     RetryAttempt(std::move(attempt));
   }
   AdvanceBatch(batch);

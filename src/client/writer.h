@@ -6,6 +6,7 @@
 
 #include "client/context.h"
 #include "client/write_batch.h"
+#include "client/write_throttle.h"
 
 namespace rpstore::client {
 
@@ -62,6 +63,7 @@ class Writer {
 
   Context& context_;
   const std::uint64_t client_id_;
+  WriteThrottle throttle_{context_.runtime};
   std::uint64_t next_sequence_ = 1;
   std::uint64_t next_attempt_id_ = 1;
   std::int64_t clock_offset_us_ = 0;  // The cluster's wall time minus the local one.

@@ -192,6 +192,35 @@ TEST(ClientWriteTest, RetryBudgetBoundsTheLoadOnAnOverloadedLeader) {
   EXPECT_LT(cluster.client->GetStats().messages, kWriteCount * 11 / 10);
 }
 
+// Puts `key` once per millisecond, `count` times, and returns the final codes.
+std::vector<StatusCode> PutRepeatedly(MockCluster& cluster, const std::string& key, std::size_t count) {
+  std::vector<StatusCode> codes;
+  for (std::size_t index = 0; index < count; ++index) {
+    cluster.world.ScheduleAction(milliseconds(index), [&] {
+      cluster.client->Write({{Kind::kPut, key, ""}},
+          [&](const std::vector<Status>& result) { codes.push_back(result[0].code()); });
+    });
+  }
+  EXPECT_TRUE(cluster.world.RunUntil([&] { return codes.size() == count; }));
+  return codes;
+}
+
+TEST(ClientWriteTest, OnlyAnOverloadedGroupIsThrottledAndOnlyUntilItRecovers) {
+  MockCluster cluster;
+  cluster.AssignRange({"b", GetEndKey()}, 2);
+  ASSERT_TRUE(cluster.Put("a", "").ok());
+  ASSERT_TRUE(cluster.Put("b", "").ok());
+  ScriptWrites(cluster, {{.refusal = StatusCode::kOverloaded}});
+  EXPECT_THAT(PutRepeatedly(cluster, "a", 3000), Each(StatusCode::kOverloaded));
+  EXPECT_LT(cluster.client->GetStats().messages, 100);
+
+  ScriptWrites(cluster, {{}});
+  const auto throttled_count = cluster.world.GetProbeCount("client.write_throttled");
+  EXPECT_THAT(PutRepeatedly(cluster, "b", 6000), Each(StatusCode::kOk));
+  EXPECT_THAT(PutRepeatedly(cluster, "a", 1000), Each(StatusCode::kOk));
+  EXPECT_EQ(cluster.world.GetProbeCount("client.write_throttled"), throttled_count);
+}
+
 TEST(ClientWriteTest, WrongClockIsCorrectedOnce) {
   for (const int offset_hours : {-30, 30}) {
     MockCluster cluster;

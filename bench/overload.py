@@ -1,0 +1,55 @@
+#!/usr/bin/python3
+"""Offers a multiple of the sustainable insert rate, and measures goodput, outcomes and memory."""
+
+import argparse
+import os
+import statistics
+import time
+from pathlib import Path
+
+from harness import Cluster
+from harness.script import create_run_directory, make_parser
+
+
+def parse_options() -> argparse.Namespace:
+    parser = make_parser(__doc__)
+    parser.add_argument("--nodes", type=int, default=6, help="server processes, all on one core")
+    parser.add_argument("--factor", type=float, default=10, help="offered over sustainable rate")
+    parser.add_argument("--batch", type=int, default=100, help="records per request")
+    parser.add_argument("--writers", type=int, default=25, help="clients that share the rate")
+    parser.add_argument("--threads", type=int, default=4, help="I/O threads of the writers")
+    parser.add_argument("--seconds", type=int, default=14, help="time under overload")
+    return parser.parse_args()
+
+
+def measure_overload(options: argparse.Namespace, directory: Path) -> None:
+    *client_cpus, server_cpu = sorted(os.sched_getaffinity(0))
+    with Cluster(directory, options.nodes, node_cpus=[[server_cpu]], client_cpus=client_cpus,
+                 init_options=["--bucket-capacity", "2MiB", "--placement", "scatter"]) as cluster:
+        load = ["--batch", options.batch, "--writers", options.writers, "--scan-rate", 0,
+                "--insert-threads", options.threads]
+        run = cluster.start_bench(*load, "--preload", 300_000, "--closed-loop", "--warmup", "2s",
+                                  "--duration", "5s", "--insert-rate", 50_000)
+        sustainable_rate = run.wait_for_report()["inserts_per_second"]
+        run = cluster.start_bench(*load, "--resume", run.report_path, "--warmup", "0s",
+                                  "--duration", f"{options.seconds}s",
+                                  "--insert-rate", round(options.factor * sustainable_rate))
+        resident_bytes = 0
+        while run.process.is_running():
+            resident_bytes = max(resident_bytes, *(node.get_process().measure_resident_bytes()
+                                                   for node in cluster.nodes))
+            time.sleep(0.5)
+        measurements = run.wait_for_report()["measurements"]
+    goodput = [second["insert"]["count"] for second in measurements["timeline"][:options.seconds]]
+    print(f"sustainable: {sustainable_rate:.0f}/s; offered: {options.factor:g} times that\n"
+          f"goodput by second, in thousands: {[round(count / 1000) for count in goodput]}\n"
+          f"goodput in the second half: {statistics.mean(goodput[len(goodput) // 2:]):.0f}/s\n"
+          f"largest node: {resident_bytes >> 20} MiB resident")
+    for name in measurements["error_examples"]:
+        print(f"{name}: {measurements['counters'][name]}")
+
+
+if __name__ == "__main__":
+    parsed_options = parse_options()
+    with create_run_directory(parsed_options.directory) as run_directory:
+        measure_overload(parsed_options, run_directory)
