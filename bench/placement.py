@@ -9,11 +9,9 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from harness import Cluster, Json
-from harness.process import wait_until
 from harness.script import create_run_directory, make_parser
 
 _MEBIBYTE = 1 << 20
-_GROUPS_PER_NODE = 2
 _INSERT_THREAD_COUNT = 4
 _TIMELINE_FORMAT = "{:>6} {:>9} {:>11} {:>13} {:>13} {:>13} {:>8} {:>8} {:>9} {:>12}"
 
@@ -112,8 +110,7 @@ def run_placement(options: argparse.Namespace, directory: Path) -> list[Json]:
     start_time = time.monotonic()
     with Cluster(directory, options.nodes, init_options=settings, node_cpus=node_cpus,
                  server_options=["--memory-limit", options.memory_limit]) as cluster:
-        wait_until(lambda: cluster.get_status()["groups"] >= _GROUPS_PER_NODE * options.nodes,
-                   "every node has founded its groups")
+        cluster.wait_until_groups_are_founded()
         print(f"{options.nodes} nodes serving after {time.monotonic() - start_time:.1f} s")
         measure_idle_cost(cluster, options.idle_seconds)
         return measure_spreading(cluster, options) if options.seconds else []

@@ -22,6 +22,7 @@ from harness.process import CommandError, Process, wait_until
 Json = dict[str, Any]
 
 _SEED_COUNT = 5
+_GROUPS_PER_NODE = 2
 
 
 def get_binary_path() -> Path:
@@ -184,6 +185,10 @@ class Cluster:
         except TimeoutError as error:
             status = self.run_command("status", check=False)
             raise TimeoutError(f"{error}\n{status.stdout}{status.stderr}") from None
+
+    def wait_until_groups_are_founded(self) -> None:
+        wait_until(lambda: self.get_status()["groups"] >= _GROUPS_PER_NODE * len(self.nodes),
+                   "every node has founded its groups")
 
     def sum_metrics(self) -> dict[str, float]:
         """Returns each Prometheus sample, summed over the started nodes. Requires `http`."""

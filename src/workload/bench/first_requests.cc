@@ -89,7 +89,7 @@ class FirstRequestRun {
         dataset_(report.run.dataset) {}
 
   Status Run() {
-    const auto scanners = connect_(options_.client_count, options_.bench.scan_thread_count);
+    auto scanners = connect_(options_.client_count, options_.bench.scan_thread_count);
     if (!scanners) return scanners.error();
     const auto writers = connect_(options_.client_count, options_.bench.scan_thread_count);
     if (!writers) return writers.error();
@@ -101,6 +101,7 @@ class FirstRequestRun {
     ClusterCounters before;
     RP_RETURN_IF_ERROR(ReadClusterCounters(observer_, before));
     MeasureScans(*scanners);
+    scanners->clear();  // Frees their file descriptors for the writers.
     MeasureInserts(*writers);
     return CountIndexLookups(before);
   }

@@ -1,0 +1,220 @@
+#!/usr/bin/python3
+"""Measures new and stale clients, hot tails, wide scans and the three RP* variants."""
+
+import argparse
+import itertools
+import math
+import os
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from harness import BenchRun, Cluster, Json, Node
+from harness.script import create_run_directory, log_progress, make_parser
+
+_MAX_SEED_COUNT = 30
+_GOSSIP_SECONDS = 3
+_INSERT_FORWARDS_PREFIX = "inserts_by_forwards_"
+
+
+@dataclass(frozen=True)
+class Profile:
+    """The load that suits a bucket capacity."""
+
+    preload_records: int
+    stale_splits: int
+    hot_tail_options: str  # Each tail splits at least every 2 s.
+
+
+# 2,000 splits of 32 MiB buckets would take 160 million records.
+_PROFILES = {
+    "32KiB": Profile(100_000, 2000, "--routes 4 --insert-rate 1000 --scan-rate 100"),
+    "32MiB": Profile(2_000_000, 10, "--routes 1 --insert-rate 50000 --batch 100"),
+}
+
+
+def compute_forward_quantile(counts: dict[str, int], quantile: float) -> int:
+    """`counts` maps a number of forwards to the number of requests that took them."""
+    forwards = sorted(int(name) for name, count in counts.items() for _ in range(count))
+    return forwards[math.ceil(quantile * len(forwards)) - 1]
+
+
+def describe_requests(report: Json, role: str, node_count: int) -> str:
+    measurements = report["measurements"]
+    counters = measurements["counters"]
+    if role == "scanner":
+        names, forwards = ["scan_tail", "scan_history"], measurements["scans_by_forwards"]
+    else:
+        names = ["insert"]
+        forwards = {name.removeprefix(_INSERT_FORWARDS_PREFIX): count
+                    for name, count in counters.items() if name.startswith(_INSERT_FORWARDS_PREFIX)}
+    text = "".join(describe_latency(report, name) for name in names)
+    if forwards:
+        text += (f", forwards p99 {compute_forward_quantile(forwards, 0.99)} "
+                 f"max {compute_forward_quantile(forwards, 1)}")
+    text += f", {counters[f'{role}_broadcasts']} broadcasts"
+    if role == "writer":
+        return text
+    # A broadcast reaches every other node. Replies and read barriers are not counted.
+    message_count = (counters["scanner_messages"] + counters["scanner_forwards"]
+                     + counters["scanner_broadcasts"] * (node_count - 1))
+    return (f"{text}, {counters['scanner_hedges']} hedges; each "
+            f"{message_count / counters['checked_scans']:.1f} messages, "
+            f"{counters['measured_scan_buckets'] / counters['measured_scans']:.1f} buckets, "
+            f"{counters['measured_scan_groups'] / counters['measured_scans']:.1f} groups")
+
+
+def describe_latency(report: Json, name: str) -> str:
+    if not (latency := report["measurements"]["latencies"].get(name)):
+        return ""
+    return (f"{latency['count']} ok, {latency['errors']} failed, "
+            f"p50 {latency['p50_ms'] or math.inf:.1f} p99 {latency['p99_ms'] or math.inf:.1f} "
+            f"max {latency['max_ms']:.0f} ms")
+
+
+@dataclass
+class Scenarios:
+    cluster: Cluster
+    options: argparse.Namespace
+    capacity: str
+    reports: dict[str, Json] = field(default_factory=dict)
+
+    def start_bench(self, *arguments: object) -> BenchRun:
+        seeds = ",".join(node.address for node in self.cluster.nodes[:_MAX_SEED_COUNT])
+        return self.cluster.start_bench(*arguments, "--seeds", seeds)
+
+    def preload_dataset(self, *arguments: object) -> Path:
+        run = self.start_bench(*arguments, "--duration", "0s")
+        run.wait_for_report()
+        time.sleep(self.options.settle_seconds)
+        return run.report_path
+
+    def publish_report(self, name: str, run: BenchRun) -> Json:
+        report = self.reports[name] = run.wait_for_report()
+        counters, node_count = report["measurements"]["counters"], len(self.cluster.nodes)
+        print(f"{name}\n  scans: {describe_requests(report, 'scanner', node_count)}", flush=True)
+        if "insert" in report["measurements"]["latencies"]:
+            print(f"  inserts: {describe_requests(report, 'writer', node_count)}")
+        for error, message in report["measurements"]["error_examples"].items():
+            print(f"  {error}: {message}")
+        if counters.get("index_lookups"):
+            share = counters["busiest_node_index_lookups"] / counters["index_lookups"]
+            print(f"  {counters['index_pages']} index pages, {share:.1%} of look-ups on one node")
+        return report
+
+    def measure_hot_tail(self) -> None:
+        """Requires an empty file, whose bucket capacity can change without merges or splits."""
+        for name, capacity in (("hot tail, large buckets", "1GiB"), ("hot tail", self.capacity)):
+            self.cluster.run_command("erase-range", "--from", "0", "--to", "~")
+            self.cluster.run_command("config", "set", "bucket-capacity", capacity)
+            time.sleep(_GOSSIP_SECONDS)
+            before = self.cluster.sum_metrics()
+            report = self.publish_report(name, self.start_bench(
+                "hot-tail", *_PROFILES[self.capacity].hot_tail_options.split(),
+                "--warmup", "2s", "--duration", f"{self.options.seconds}s"))
+            metrics = {key.removeprefix("rpstore_"): value - before.get(key, 0)
+                       for key, value in self.cluster.sum_metrics().items()}
+            held_count = metrics["handoff_write_hold_seconds_count"]
+            late_count = held_count - metrics['handoff_write_hold_seconds_bucket{le="0.02"}']
+            print(f"  scans with an IAM: {describe_latency(report, 'scan_adjusted') or 'none'}\n"
+                  f"  {metrics['bucket_splits_total']:.0f} splits, "
+                  f"{metrics['handoffs_committed_total']:.0f} handoffs, "
+                  f"{held_count:.0f} held writes, {late_count:.0f} of them over 20 ms")
+
+    def measure_new_clients(self) -> None:
+        dataset = self.preload_dataset("--preload", _PROFILES[self.capacity].preload_records)
+        self.publish_report("new clients", self.start_bench(
+            "new-clients", "--resume", dataset, "--clients", self.options.clients))
+
+    def measure_stale_clients(self) -> None:
+        split_count = self.options.splits or _PROFILES[self.capacity].stale_splits
+        self.publish_report(f"clients {split_count} splits stale", self.start_bench(
+            "stale-clients", "--preload", 20_000, "--splits", split_count,
+            "--clients", math.ceil(self.options.clients / 5)))
+
+    def measure_wide_scan(self) -> None:
+        dataset = self.preload_dataset("wide-scan", "--preload", 60_000, "--route-prefix", "W")
+
+        def start_scans() -> BenchRun:
+            return self.start_bench("wide-scan", "--resume", dataset, "--warmup", "2s",
+                                    "--duration", f"{self.options.seconds}s")
+
+        report = self.publish_report("wide scan", start_scans())
+        origin_seconds = report["run"]["dataset"]["origin_unix_us"] / 1e6
+        middle_key = time.strftime("W1/%FT%T", time.gmtime(origin_seconds - 3 * 3600))
+        faults: list[tuple[str, Callable[[Node], None], Callable[[Node], None]]] = [
+            ("paused", Node.pause, Node.resume), ("killed", Node.kill, Node.start)]
+        for name, inject_fault, end_fault in faults:
+            leader = self.cluster.find_replicas(middle_key)[0]
+            run = start_scans()
+            time.sleep(3)
+            inject_fault(leader)
+            self.publish_report(f"wide scan, a leader {name}", run)
+            end_fault(leader)
+            self.cluster.wait_until_healthy()
+
+    def compare_variants(self) -> None:
+        dataset = self.preload_dataset("--preload", 20_000)
+        duration = f"{self.options.seconds / 2}s"
+        for addressing in ("index", "image", "broadcast"):
+            self.cluster.run_command("config", "set", "addressing", addressing)
+            time.sleep(_GOSSIP_SECONDS)
+            run = self.start_bench(
+                "--resume", dataset, "--insert-rate", 0, "--scan-rate", 50, "--scanners", 1,
+                "--scan-size", 1, "--tail-share", 0, "--warmup", "0s", "--duration", duration)
+            self.publish_report(f"addressing {addressing}, one long-lived client", run)
+            dataset = run.report_path  # The first run extends the dataset.
+            self.publish_report(f"addressing {addressing}, new clients", self.start_bench(
+                "new-clients", "--resume", dataset, "--clients", 25 * self.options.seconds,
+                "--scan-size", 1, "--duration", duration))
+
+
+# In the order in which they can share a cluster.
+_SCENARIOS = {
+    "hot-tail": Scenarios.measure_hot_tail,
+    "new-clients": Scenarios.measure_new_clients,
+    "stale-clients": Scenarios.measure_stale_clients,
+    "wide-scan": Scenarios.measure_wide_scan,
+    "variants": Scenarios.compare_variants,
+}
+
+
+def parse_options(arguments: Sequence[str] | None = None) -> argparse.Namespace:
+    parser = make_parser(__doc__)
+    parser.add_argument("--nodes", type=int, default=10, help="server processes")
+    for name, choices in (("placements", ["scatter", "balanced"]), ("capacities", [*_PROFILES]),
+                          ("scenarios", [*_SCENARIOS])):
+        parser.add_argument(f"--{name}", nargs="+", choices=choices, default=choices,
+                            help=f"the {name} to measure")
+    parser.add_argument("--clients", type=int, default=5000, help="new clients within a second")
+    parser.add_argument("--splits", type=int,
+                        help="age of a stale image; 2,000 at 32KiB and 10 at 32MiB if not given")
+    parser.add_argument("--seconds", type=int, default=10, help="measured time of each run")
+    parser.add_argument("--settle-seconds", type=float, default=4,
+                        help="time for the splits and moves that follow a preload")
+    return parser.parse_args(arguments)
+
+
+def run_scenarios(options: argparse.Namespace, directory: Path, placement: str,
+                  capacity: str) -> dict[str, Json]:
+    """Returns the report of each run, by name."""
+    with Cluster(directory, options.nodes, http=True,
+                 init_options=["--placement", placement, "--bucket-capacity", capacity],
+                 server_options=["--memory-limit", "256MiB"],
+                 node_cpus=[[cpu] for cpu in os.sched_getaffinity(0)]) as cluster:
+        cluster.wait_until_groups_are_founded()
+        print(f"## {options.nodes} nodes, {placement}, {capacity}", flush=True)
+        scenarios = Scenarios(cluster, options, capacity)
+        for name, measure in _SCENARIOS.items():
+            if name in options.scenarios:
+                log_progress(f"{name}; the load average is {os.getloadavg()[0]:.0f}")
+                measure(scenarios)
+        return scenarios.reports
+
+
+if __name__ == "__main__":
+    parsed_options = parse_options()
+    for settings in itertools.product(parsed_options.placements, parsed_options.capacities):
+        with create_run_directory(parsed_options.directory) as run_directory:
+            run_scenarios(parsed_options, run_directory, *settings)
