@@ -22,10 +22,31 @@ def parse_options() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def count_accepted_writes(cluster: Cluster) -> float:
+    metrics = cluster.sum_metrics()
+    return metrics["rpstore_mutations_total"] - metrics["rpstore_mutations_refused_total"]
+
+
+def sample_servers(cluster: Cluster, seconds: float) -> tuple[list[float], int]:
+    """Returns the accepted writes of each second, and the most resident bytes of one node."""
+    rates, resident_bytes = [], 0
+    count, sample_time = count_accepted_writes(cluster), time.monotonic()
+    end_time = sample_time + seconds
+    while sample_time < end_time:
+        time.sleep(1)
+        previous_count, previous_time = count, sample_time
+        count, sample_time = count_accepted_writes(cluster), time.monotonic()
+        rates.append((count - previous_count) / (sample_time - previous_time))
+        resident_bytes = max(resident_bytes, *(node.get_process().measure_resident_bytes()
+                                               for node in cluster.nodes))
+    return rates, resident_bytes
+
+
 def measure_overload(options: argparse.Namespace, directory: Path) -> None:
     *client_cpus, server_cpu = sorted(os.sched_getaffinity(0))
     with Cluster(directory, options.nodes, node_cpus=[[server_cpu]], client_cpus=client_cpus,
-                 init_options=["--bucket-capacity", "2MiB", "--placement", "scatter"]) as cluster:
+                 init_options=["--bucket-capacity", "2MiB", "--placement", "scatter"],
+                 http=True) as cluster:
         load = ["--batch", options.batch, "--writers", options.writers, "--scan-rate", 0,
                 "--insert-threads", options.threads]
         run = cluster.start_bench(*load, "--preload", 300_000, "--closed-loop", "--warmup", "2s",
@@ -34,19 +55,15 @@ def measure_overload(options: argparse.Namespace, directory: Path) -> None:
         run = cluster.start_bench(*load, "--resume", run.report_path, "--warmup", "0s",
                                   "--duration", f"{options.seconds}s",
                                   "--insert-rate", round(options.factor * sustainable_rate))
-        resident_bytes = 0
-        while run.process.is_running():
-            resident_bytes = max(resident_bytes, *(node.get_process().measure_resident_bytes()
-                                                   for node in cluster.nodes))
-            time.sleep(0.5)
+        stored_rates, resident_bytes = sample_servers(cluster, options.seconds)
         measurements = run.wait_for_report()["measurements"]
-    goodput = [second["insert"]["count"] for second in measurements["timeline"][:options.seconds]]
     print(f"sustainable: {sustainable_rate:.0f}/s; offered: {options.factor:g} times that\n"
-          f"goodput by second, in thousands: {[round(count / 1000) for count in goodput]}\n"
-          f"goodput in the second half: {statistics.mean(goodput[len(goodput) // 2:]):.0f}/s\n"
-          f"largest node: {resident_bytes >> 20} MiB resident")
-    for name in measurements["error_examples"]:
-        print(f"{name}: {measurements['counters'][name]}")
+          f"accepted by the servers, thousands/s: {[round(rate / 1000) for rate in stored_rates]}\n"
+          f"in the second half: {statistics.mean(stored_rates[len(stored_rates) // 2:]):.0f}/s\n"
+          f"largest node: {resident_bytes >> 20} MiB resident\n"
+          f"acknowledged: {measurements['latencies']['insert']['count']}")
+    for name, message in measurements["error_examples"].items():
+        print(f"{name}: {measurements['counters'][name]}, such as: {message}")
 
 
 if __name__ == "__main__":

@@ -53,18 +53,22 @@ bool ScanFetcher::CanPlanRequest() const { return requests_.size() < kMaxRequest
 
 // Prefers a replica that already has a planned request, so that a wide scan waits for fewer nodes.
 std::uint64_t ScanFetcher::SelectRequest(const ScanSegment& segment, const OwnerHint& owner) {
+  const std::uint64_t rotation = (rotation_ ^ ToInteger(owner.group)) + segment.stripe;
   const auto choose_node = [&](std::uint64_t offset) -> const Peer& {
-    return context_.view.ChooseNode(owner.group, segment.retry, rotation_ + segment.stripe + offset);
+    return context_.view.ChooseNode(owner.group, segment.retry, rotation + offset);
   };
   // A node forwards a request by its first key only, so each miss needs its own request.
   const bool is_miss = owner.group == GroupId{};
-  for (std::uint64_t offset = 0; !is_miss && !planned_ids_.empty() && offset < kReplicaChoices; ++offset) {
+  for (std::uint64_t offset = 0; !is_miss && !planned_ids_.empty() && offset < kReplicaChoices;
+       ++offset) {
     const auto planned = planned_ids_.find({segment.stripe, choose_node(offset).id});
     if (planned != planned_ids_.end()) return planned->second;
   }
   const Peer& target = choose_node(0);
-  requests_.emplace_hint(requests_.end(), next_request_id_, Request{target, segment.stripe, is_miss, owner.epoch});
-  if (!is_miss && target.id != NodeId{}) planned_ids_[{segment.stripe, target.id}] = next_request_id_;
+  requests_.emplace_hint(requests_.end(), next_request_id_,
+                         Request{target, segment.stripe, is_miss, owner.epoch});
+  if (!is_miss && target.id != NodeId{})
+    planned_ids_[{segment.stripe, target.id}] = next_request_id_;
   return next_request_id_++;
 }
 
@@ -107,7 +111,9 @@ void ScanFetcher::SendRequest(std::uint64_t request_id, Request& request,
   const TimePoint send_time = context_.runtime.Now();
   // A miss takes two more hops, so it starts with a doubled delay. That grows eightfold per hedge,
   // since each opens connections, and the budgets of many new clients limit nothing.
-  request.hedge_time = send_time + GetHedgeDelay(context_, request.is_miss ? 1 + 3 * request.hedge_count : request.hedge_count);
+  request.hedge_time =
+      send_time +
+      GetHedgeDelay(context_, request.is_miss ? 1 + 3 * request.hedge_count : request.hedge_count);
 
   // A reply that arrives after the scan has ended still updates the client's hints.
   auto handle_reply = guard_.Wrap(

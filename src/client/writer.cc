@@ -112,16 +112,14 @@ Writer::Attempt Writer::ExtractAttempt(AttemptMap::iterator position) {
 }
 
 void Writer::SendPart(WriteBatch& batch, WritePart part, TimePoint now) {
+  const OwnerHint owner = context_.view.FindOwner(batch.mutations[part.indexes[0]].key);
+  if (!windows_.AcquireSlot(owner.group, batch, part)) return;
   const auto position = AddAttempt(batch, std::move(part));
   Attempt& attempt = position->second;
-  WriteHistory& history = attempt.part.history;
+  const WriteHistory& history = attempt.part.history;
   attempt.send_time = now;
+  attempt.owner = owner;
   ChooseTarget(attempt);
-  // Only an answer can resolve an unknown outcome.
-  if (!history.unanswered && !throttle_.AdmitRequest(attempt.owner.group)) {
-    history.last_error = {StatusCode::kOverloaded, "not sent, since the group is overloaded"};
-    return RetryAttempt(ExtractAttempt(position));
-  }
 
   const Duration timeout =
       std::min(batch.deadline - now,
@@ -148,9 +146,20 @@ void Writer::SendPart(WriteBatch& batch, WritePart part, TimePoint now) {
   }
 }
 
+void Writer::ResumeWaitingParts(GroupId group, TimePoint now) {
+  while (auto waiting = windows_.TakeWaitingPart(group, now)) {
+    if (waiting->is_refused) {
+      context_.runtime.HitProbe("client.waiting_write_refused");
+      FailPart(*waiting->batch, waiting->part);
+    } else {
+      EnqueueNewPart(*waiting->batch, std::move(waiting->part.indexes));
+    }
+    AdvanceBatch(*waiting->batch);
+  }
+}
+
 void Writer::ChooseTarget(Attempt& attempt) {
   const WriteHistory& history = attempt.part.history;
-  attempt.owner = context_.view.FindOwner(attempt.GetFirstKey());
   if (const Peer* leader = context_.view.FindLeader(attempt.owner.group)) {
     attempt.leader = leader->id;
     const std::vector<Peer>& failed_peers = history.retry.failed_peers;
@@ -186,14 +195,17 @@ void Writer::HandleAnswer(std::uint64_t attempt_id, const Result<Incoming>& answ
   }
   ApplyCodes(attempt, reply);
   if (reply.server_time_us() != 0) CorrectClock(attempt.part.history, reply.server_time_us());
+  const GroupId group = attempt.owner.group;
+  const TimePoint now = context_.runtime.Now();
   if (attempt.part.indexes.empty()) {
-    throttle_.RecordAnswer(attempt.owner.group, StatusCode::kOk);
+    windows_.ReleaseSlot(group, StatusCode::kOk, attempt.send_time, now);
     context_.retry_budget.RecordSuccess();
   } else {
-    throttle_.RecordAnswer(attempt.owner.group, attempt.part.history.last_error.code());
+    windows_.ReleaseSlot(group, attempt.part.history.last_error.code(), attempt.send_time, now);
     RetryAttempt(std::move(attempt));
   }
   AdvanceBatch(batch);
+  ResumeWaitingParts(group, now);
 }
 
 void Writer::ApplyCodes(Attempt& attempt, const wire::WriteReply& reply) {
@@ -348,6 +360,7 @@ void Writer::RequestRoute(std::uint64_t attempt_id, const Attempt& attempt) {
 }
 
 void Writer::ResendToNewLeaders() {
+  const TimePoint now = context_.runtime.Now();
   std::vector<AttemptMap::iterator> outdated;
   for (auto position = attempts_.begin(); position != attempts_.end(); ++position) {
     if (ShouldResend(position->second)) outdated.push_back(position);
@@ -361,8 +374,10 @@ void Writer::ResendToNewLeaders() {
     history.retry.failed_peers.clear();
     history.last_error = MakeStatus(
         StatusCode::kNotLeader, "{} did not reply and is not the leader", attempt.target.address);
+    windows_.ReleaseSlot(attempt.owner.group, StatusCode::kNotLeader, attempt.send_time, now);
     attempt.batch->EnqueuePart(std::move(attempt.part), context_.view);
     AdvanceBatch(*attempt.batch);
+    ResumeWaitingParts(attempt.owner.group, now);
   }
 }
 

@@ -6,7 +6,7 @@
 
 #include "client/context.h"
 #include "client/write_batch.h"
-#include "client/write_throttle.h"
+#include "client/write_windows.h"
 
 namespace rpstore::client {
 
@@ -45,6 +45,8 @@ class Writer {
   Attempt ExtractAttempt(AttemptMap::iterator position);
 
   void SendPart(WriteBatch& batch, WritePart part, TimePoint now);
+  // Sends or refuses the parts that waited for the window of `group`.
+  void ResumeWaitingParts(GroupId group, TimePoint now);
   void ChooseTarget(Attempt& attempt);
   void HandleAnswer(std::uint64_t attempt_id, const Result<Incoming>& answer);
   // Finishes the mutations with a final code in `reply`, and leaves the others in `attempt`.
@@ -63,13 +65,13 @@ class Writer {
 
   Context& context_;
   const std::uint64_t client_id_;
-  WriteThrottle throttle_{context_.runtime};
   std::uint64_t next_sequence_ = 1;
   std::uint64_t next_attempt_id_ = 1;
   std::int64_t clock_offset_us_ = 0;  // The cluster's wall time minus the local one.
   std::size_t pending_bytes_ = 0;
   std::map<std::uint64_t, WriteBatch> batches_;  // By first_sequence.
   AttemptMap attempts_;
+  WriteWindows windows_{context_.timeout};
   std::unique_ptr<Timer> stall_timer_;  // Not set while the client is idle.
 };
 

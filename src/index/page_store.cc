@@ -71,7 +71,8 @@ void PageStore::MaintainPages() {
 }
 
 // Each new page is filled before its bound is gossiped, so that a split causes no broadcast.
-void PageStore::SplitPage(const KeyRange& page, std::span<const BucketDescriptor> descriptors, std::size_t entries_per_part) {
+void PageStore::SplitPage(const KeyRange& page, std::span<const BucketDescriptor> descriptors,
+                          std::size_t entries_per_part) {
   const std::size_t part_count = descriptors.size() / entries_per_part;
   for (std::size_t part = 1; part < part_count; ++part) {
     const std::size_t begin = descriptors.size() * part / part_count;

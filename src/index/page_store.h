@@ -25,7 +25,8 @@ class PageStore {
  private:
   static constexpr std::size_t kMaxEntries = 65536;
 
-  void SplitPage(const KeyRange& page, std::span<const BucketDescriptor> descriptors, std::size_t entries_per_part);
+  void SplitPage(const KeyRange& page, std::span<const BucketDescriptor> descriptors,
+                 std::size_t entries_per_part);
 
   IndexContext& context_;
   Image entries_{kMaxEntries};

@@ -193,32 +193,41 @@ TEST(ClientWriteTest, RetryBudgetBoundsTheLoadOnAnOverloadedLeader) {
 }
 
 // Puts `key` once per millisecond, `count` times, and returns the final codes.
-std::vector<StatusCode> PutRepeatedly(MockCluster& cluster, const std::string& key, std::size_t count) {
+std::vector<StatusCode> PutRepeatedly(MockCluster& cluster, const std::string& key,
+                                      std::size_t count) {
   std::vector<StatusCode> codes;
   for (std::size_t index = 0; index < count; ++index) {
     cluster.world.ScheduleAction(milliseconds(index), [&] {
-      cluster.client->Write({{Kind::kPut, key, ""}},
-          [&](const std::vector<Status>& result) { codes.push_back(result[0].code()); });
+      cluster.client->Write({{Kind::kPut, key, ""}}, [&](const std::vector<Status>& result) {
+        codes.push_back(result[0].code());
+      });
     });
   }
   EXPECT_TRUE(cluster.world.RunUntil([&] { return codes.size() == count; }));
   return codes;
 }
 
-TEST(ClientWriteTest, OnlyAnOverloadedGroupIsThrottledAndOnlyUntilItRecovers) {
+TEST(ClientWriteTest, TenTimesTheCapacityKeepsGoodputAndEndsAsOverloaded) {
+  constexpr std::size_t kWriteCount = 20'000;
+  constexpr Duration kServiceTime = milliseconds(10);
   MockCluster cluster;
-  cluster.AssignRange({"b", GetEndKey()}, 2);
   ASSERT_TRUE(cluster.Put("a", "").ok());
-  ASSERT_TRUE(cluster.Put("b", "").ok());
-  ScriptWrites(cluster, {{.refusal = StatusCode::kOverloaded}});
-  EXPECT_THAT(PutRepeatedly(cluster, "a", 3000), Each(StatusCode::kOverloaded));
-  EXPECT_LT(cluster.client->GetStats().messages, 100);
+  // A refusal takes as long as a write, so a client that sends everything gets no answer in time.
+  TimePoint idle_time;
+  cluster.write_hook = [&](auto&&...) {
+    idle_time = std::max(idle_time, cluster.world.Now()) + kServiceTime;
+    Script script{.delay = idle_time - cluster.world.Now()};
+    if (script.delay > milliseconds(400)) script.refusal = StatusCode::kOverloaded;
+    return script;
+  };
+  const std::vector<StatusCode> codes = PutRepeatedly(cluster, "a", kWriteCount);
+  EXPECT_THAT(codes, Each(testing::AnyOf(StatusCode::kOk, StatusCode::kOverloaded)));
+  const auto stored_count = std::count(codes.begin(), codes.end(), StatusCode::kOk);
+  EXPECT_GT(stored_count, kWriteCount / 10 * 8 / 10);
+  EXPECT_EQ(cluster.execution_count, stored_count + 1);
 
   ScriptWrites(cluster, {{}});
-  const auto throttled_count = cluster.world.GetProbeCount("client.write_throttled");
-  EXPECT_THAT(PutRepeatedly(cluster, "b", 6000), Each(StatusCode::kOk));
   EXPECT_THAT(PutRepeatedly(cluster, "a", 1000), Each(StatusCode::kOk));
-  EXPECT_EQ(cluster.world.GetProbeCount("client.write_throttled"), throttled_count);
 }
 
 TEST(ClientWriteTest, WrongClockIsCorrectedOnce) {

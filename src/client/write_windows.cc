@@ -1,0 +1,66 @@
+#include "client/write_windows.h"
+
+#include <algorithm>
+
+namespace rpstore::client {
+namespace {
+
+// A full window doubles per round trip while answers are this fast, and otherwise grows by one.
+constexpr Duration kFastAnswerTime = std::chrono::milliseconds(50);
+// For this long after a sign of overload, a part waits for only a fraction of its timeout.
+constexpr Duration kOverloadLifetime = std::chrono::seconds(5);
+constexpr int kTimeoutPerShortWait = 5;
+constexpr std::size_t kMaxIdleWindows = 4096;
+
+}  // namespace
+
+bool WriteWindows::AcquireSlot(GroupId group, WriteBatch& batch, WritePart& part) {
+  Window& window = windows_[group];
+  if (window.pending_count + 1 > window.size && part.history.last_error.ok()) {
+    window.queue.emplace_hint(window.queue.end(), batch.first_sequence,
+                              WaitingPart{&batch, std::move(part)});
+    return false;
+  }
+  ++window.pending_count;
+  return true;
+}
+
+void WriteWindows::ReleaseSlot(GroupId group, StatusCode code, TimePoint send_time, TimePoint now) {
+  Window& window = windows_.at(group);
+  --window.pending_count;
+  window.is_answering = code == StatusCode::kOk || code == StatusCode::kOverloaded;
+  if (code == StatusCode::kOverloaded) window.overload_end_time = now + kOverloadLifetime;
+  if (code == StatusCode::kOverloaded || code == StatusCode::kOutcomeUnknown) {
+    window.size = std::max(1.0, window.size - 0.5);  // Halves it if a whole window fails.
+  } else if (code == StatusCode::kOk && !window.queue.empty()) {
+    window.size += now - send_time < kFastAnswerTime ? 1 : 1 / window.size;
+  }
+}
+
+std::optional<WriteWindows::WaitingPart> WriteWindows::TakeWaitingPart(GroupId group,
+                                                                       TimePoint now) {
+  const auto entry = windows_.find(group);
+  if (entry == windows_.end()) return std::nullopt;
+  Window& window = entry->second;
+  if (window.queue.empty()) {
+    if (window.pending_count == 0 &&
+        (window.size == kInitialSize || windows_.size() > kMaxIdleWindows))
+      windows_.erase(entry);
+    return std::nullopt;
+  }
+  // Even without overload, a part that is sent just before its deadline has an unknown outcome.
+  const Duration short_wait = timeout_ / kTimeoutPerShortWait;
+  const Duration min_remaining =
+      now < window.overload_end_time ? timeout_ - short_wait : short_wait;
+  const bool is_refused = window.queue.begin()->second.batch->deadline - now < min_remaining;
+  if (!is_refused && window.pending_count + 1 > window.size) return std::nullopt;
+  WaitingPart waiting = std::move(window.queue.extract(window.queue.begin()).mapped());
+  waiting.is_refused = is_refused;
+  if (is_refused && (window.is_answering || now < window.overload_end_time)) {
+    waiting.part.history.last_error = {StatusCode::kOverloaded,
+                                       "not sent: the group accepts writes too slowly"};
+  }
+  return waiting;
+}
+
+}  // namespace rpstore::client
