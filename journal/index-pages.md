@@ -35,3 +35,15 @@ Option 1 was rejected on paper, not built, for four reasons:
 Pages hold at most 128 entries, half of the planned 256. Twice as many pages spread the look-ups of
 a young file over twice as many nodes, and the bounds of 8 TB (400,000 buckets) are still only about
 5,000 keys of gossip.
+
+## A wrong guess: that the client's list of unresponsive nodes names silent holders
+
+The substitute holder was to take over once a request listed all three holders as unresponsive. But
+a client lists only the nodes that it asked itself, and those were healthy nodes waiting for a
+holder. With all three holders powered off (no connection reset), 2 of 20 new clients in the
+simulator failed after 5 s, which is how long gossip took to report the holders down. A first version
+of the test missed this, because it ran its clients one after another.
+
+Now a node that forwards a repeated read waits 120 ms for each holder and then tries the next, and
+finally the substitute. First attempts keep the full timeout, so a slow cluster is not flooded.
+Writes are never repeated by a server; the client's locate for a stalled write takes the same path.

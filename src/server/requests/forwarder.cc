@@ -16,6 +16,9 @@ constexpr Duration kMinSuspicionAge = milliseconds(15);
 constexpr Duration kMaxSuspicionAge = milliseconds(5000);
 // A leader that the client cannot reach is still tried if this replica heard from it this recently.
 constexpr Duration kMaxLeaderSilence = milliseconds(150);
+// Gossip takes seconds to report a silent page holder, so a read that the client is repeating moves
+// on to the next holder after this time. A stalled write benefits through the client's locate.
+constexpr Duration kPageHolderTimeout = milliseconds(120);
 
 bool IsUnresponsive(const wire::RequestHeader& header, NodeId node) {
   return absl::c_linear_search(header.unresponsive_nodes(), ToInteger(node));
@@ -137,13 +140,17 @@ void Forwarder::SendToPeer(std::unique_ptr<ForwardedRequest> request, const Peer
   ForwardedRequest& message = *request;
   wire::RequestHeader& header = message.request_header();
   header.set_forwards(header.forwards() + 1);
-  context_.transport.Call(peer, message.type(), message.request(), {.lane = Lane::kBulk},
-                          GetRequestTimeout(header),
-                          [this, request = std::move(request), peer_id = peer.id,
-                           hop = std::move(hop)](const Result<Incoming>& result) mutable {
-                            --pending_count_;
-                            OnPeerResult(std::move(request), peer_id, hop, result);
-                          });
+  message.skip_silent_holder = !hop.page_holders.empty() && message.type() != MessageType::kWrite &&
+                               !header.unresponsive_nodes().empty() &&
+                               message.unreachable_nodes.size() < PageDirectory::kHolderCount;
+  context_.transport.Call(
+      peer, message.type(), message.request(), {.lane = Lane::kBulk},
+      message.skip_silent_holder ? kPageHolderTimeout : GetRequestTimeout(header),
+      [this, request = std::move(request), peer_id = peer.id,
+       hop = std::move(hop)](const Result<Incoming>& result) mutable {
+        --pending_count_;
+        OnPeerResult(std::move(request), peer_id, hop, result);
+      });
 }
 
 void Forwarder::OnPeerResult(std::unique_ptr<ForwardedRequest> request, NodeId peer,
@@ -155,7 +162,8 @@ void Forwarder::OnPeerResult(std::unique_ptr<ForwardedRequest> request, NodeId p
       locator_.ReportWrongOwner(request->target);
     return SendReply(*request, hop, result->attachment);
   }
-  if (result || result.error().code() != StatusCode::kUnavailable) {
+  if (result ||
+      (result.error().code() != StatusCode::kUnavailable && !request->skip_silent_holder)) {
     // The peer may have executed the request, so this is no refusal of a write.
     const bool is_write = request->type() == MessageType::kWrite;
     return SendFailure(
@@ -163,7 +171,7 @@ void Forwarder::OnPeerResult(std::unique_ptr<ForwardedRequest> request, NodeId p
         MakeStatus(is_write ? StatusCode::kOutcomeUnknown : StatusCode::kUnavailable,
                    "forwarding failed: {}", result ? "malformed reply" : result.error().message()));
   }
-  // The request certainly did not reach `peer`.
+  // The request is a read, or certainly did not reach `peer`.
   wire::RequestHeader& header = request->request_header();
   header.set_forwards(header.forwards() - 1);
   if (hop.owner == GroupId{} && hop.page_holders.empty()) {

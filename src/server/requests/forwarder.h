@@ -29,7 +29,8 @@ class ForwardedRequest {
 
   RoutingTarget target;
   ReplyToken reply_token;
-  std::vector<NodeId> unreachable_nodes;  // Peers to which this node failed to connect.
+  std::vector<NodeId> unreachable_nodes;  // Peers that this node has tried without success.
+  bool skip_silent_holder = false;        // The pending forward has the short page holder timeout.
 };
 
 template <MessageType kType, typename Request, typename Reply>

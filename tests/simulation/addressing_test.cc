@@ -1,0 +1,137 @@
+// Forwarding, index pages and the three RP* variants.
+
+#include <gtest/gtest.h>
+
+#include "index/page_directory.h"
+#include "simulation/harness/sim_cluster.h"
+
+namespace rpstore {
+namespace {
+
+using std::chrono::seconds;
+
+class AddressingTest : public testing::Test {
+ protected:
+  static std::string MakeKey(std::size_t index) { return fmt::format("R17/{:08}", index); }
+
+  void StartCluster(const std::string& addressing) {
+    cluster_ = std::make_unique<SimCluster>(SimClusterOptions{
+        .node_count = 24,
+        .settings = {
+            {"bucket-capacity", "4KiB"}, {"placement", "scatter"}, {"addressing", addressing}}});
+    ASSERT_TRUE(cluster_->Initialize().ok());
+    cluster_->world().RunFor(seconds(10));
+  }
+
+  // Appends to the tail. About four records fill half a bucket.
+  void AppendRecords(std::size_t count) {
+    SimClient& writer = cluster_->AddClient();
+    for (const std::size_t end = record_count_ + count; record_count_ < end; ++record_count_) {
+      ASSERT_TRUE(writer.Insert(MakeKey(record_count_), std::string(500, 'v')).ok());
+    }
+    cluster_->world().RunFor(seconds(15));
+  }
+
+  ClientStats GetWithNewClient(std::size_t index) {
+    SimClient& client = cluster_->AddClient();
+    EXPECT_TRUE(client.Get(MakeKey(index)));
+    return client.core().GetStats();
+  }
+
+  const Membership& GetMembership() const {
+    return cluster_->ListRunningNodes().front()->context().membership;
+  }
+
+  std::unique_ptr<SimCluster> cluster_;
+  std::size_t record_count_ = 0;
+};
+
+TEST_F(AddressingTest, NewAndStaleClientsNeedTwoForwardsAndNoBroadcast) {
+  StartCluster("index");
+  AppendRecords(1);
+  SimClient& stale_client = cluster_->AddClient();
+  ASSERT_TRUE(stale_client.Get(MakeKey(0)));
+  AppendRecords(3000);
+  ASSERT_GT(GetMembership().page_bounds().size(), 4U);
+
+  const auto result = stale_client.Scan({.from = MakeKey(1500)});
+  ASSERT_TRUE(result);
+  EXPECT_EQ(result->records.size(), 1501U);
+  EXPECT_LE(result->stats.forwards, 2U);
+  for (std::size_t index = 0; index < record_count_; index += 60) {
+    const ClientStats stats = GetWithNewClient(index);
+    EXPECT_LE(stats.forwards, 2U);
+    EXPECT_EQ(stats.broadcasts, 0U);
+  }
+}
+
+TEST_F(AddressingTest, ReachableKeysSurviveTheLossOfEveryHolderOfTheirPage) {
+  StartCluster("index");
+  AppendRecords(200);
+  PageDirectory pages(GetMembership());
+  std::set<std::size_t> stopped;
+  for (const NodeId holder : pages.GetHolders(pages.FindPage(KeyRange::All()))) {
+    stopped.insert(cluster_->FindNodeIndex(holder).value_or(0));
+  }
+  ASSERT_EQ(stopped.size(), PageDirectory::kHolderCount);
+  std::vector<std::size_t> reachable;
+  for (std::size_t index = 0; index < record_count_; index += 10) {
+    std::size_t lost_count = 0;
+    for (const std::size_t node : cluster_->FindReplicaNodes(MakeKey(index)))
+      lost_count += stopped.count(node);
+    if (lost_count < 2) reachable.push_back(index);
+  }
+  const auto broadcast_count = cluster_->world().GetProbeCount("index.broadcast");
+  for (const std::size_t node : stopped) cluster_->DestroyNode(node);
+
+  // These requests arrive before gossip has named new holders.
+  std::size_t success_count = 0;
+  for (const std::size_t index : reachable) {
+    cluster_->AddClient().StartGet(MakeKey(index), [&](const Result<std::string>& value) {
+      ASSERT_TRUE(value) << value.error().ToString();
+      ++success_count;
+    });
+    cluster_->AddClient().StartWrite({{.key = MakeKey(index) + "/early", .value = "v"}},
+                                     [&](const std::vector<Status>& statuses) {
+                                       ASSERT_TRUE(statuses[0].ok()) << statuses[0].ToString();
+                                       ++success_count;
+                                     });
+  }
+  cluster_->world().RunFor(seconds(6));
+  EXPECT_EQ(success_count, 2 * reachable.size());
+  for (const std::size_t index : reachable) {
+    GetWithNewClient(index);
+    EXPECT_TRUE(cluster_->AddClient().Put(MakeKey(index), "new").ok());
+  }
+  EXPECT_GT(cluster_->world().GetProbeCount("index.broadcast"), broadcast_count);
+  EXPECT_TRUE(cluster_->CheckHistory().ok());
+}
+
+TEST_F(AddressingTest, PagesMergeAfterTheirBucketsDo) {
+  StartCluster("index");
+  AppendRecords(800);
+  ASSERT_GT(GetMembership().page_bounds().size(), 1U);
+  ASSERT_TRUE(cluster_->AddClient().EraseRange(KeyRange::All()).ok());
+  EXPECT_TRUE(cluster_->world().RunUntil([&] { return GetMembership().page_bounds().size() == 1; },
+                                         seconds(900)));
+}
+
+TEST_F(AddressingTest, VariantsDifferInWhenTheyBroadcast) {
+  std::map<std::string, std::uint64_t> broadcast_counts;
+  for (const std::string addressing : {"broadcast", "image", "index"}) {
+    cluster_.reset();
+    record_count_ = 0;
+    StartCluster(addressing);
+    AppendRecords(100);
+    SimClient& client = cluster_->AddClient();
+    for (std::size_t index = 0; index < 200; ++index) ASSERT_TRUE(client.Get(MakeKey(index / 2)));
+    broadcast_counts[addressing] = client.core().GetStats().broadcasts;
+    EXPECT_EQ(cluster_->AddClient().Scan().value().records.size(), 100U);
+  }
+  EXPECT_GT(broadcast_counts["broadcast"], 2 * broadcast_counts["image"]);
+  EXPECT_GT(broadcast_counts["image"], 0U);
+  EXPECT_EQ(broadcast_counts["index"], 0U);
+}
+
+}  // namespace
+}  // namespace rpstore
