@@ -1,0 +1,99 @@
+#!/usr/bin/python3
+"""Measures latency at increasing fractions of 300,000 inserts/s and 2,000 scans/s."""
+
+import argparse
+import math
+import random
+import time
+from pathlib import Path
+
+from harness import BenchRun, Cluster, Json
+from harness.script import create_run_directory, make_parser
+
+FULL_INSERT_RATE = 300_000
+FULL_SCAN_RATE = 2_000
+HISTOGRAM_NAMES = ["scan_100", "scan_10000", "scan_40000", "scan_50000", "insert", "send_delay"]
+
+
+def parse_options() -> argparse.Namespace:
+    parser = make_parser(__doc__)
+    parser.add_argument("--percents", nargs="+", type=int, default=[25, 50, 75, 100],
+                        help="percentages of the full load, run in order on one cluster")
+    parser.add_argument("--nodes", type=int, default=16, help="server processes, one core each")
+    parser.add_argument("--client-cores", type=int, default=16, help="cores of the load generator")
+    parser.add_argument("--shards", type=int, default=6, help="load generator processes")
+    parser.add_argument("--insert-threads", type=int, default=2, help="I/O threads of each shard")
+    parser.add_argument("--start-delay-seconds", type=int, default=4, help="for shards to start")
+    parser.add_argument("--preload", type=int, default=5_000_000, help="records of history")
+    parser.add_argument("--warmup-seconds", type=int, default=4, help="unmeasured time of a step")
+    parser.add_argument("--step-seconds", type=int, default=8, help="measured time of a step")
+    parser.add_argument("--seconds", type=int, default=26, help="measured time of the last step")
+    return parser.parse_args()
+
+
+def format_latencies(report: Json, percentile_name: str) -> str:
+    """A percentile is null in the report, and infinite here, if that request failed."""
+    latencies = report["measurements"]["latencies"]
+    return "/".join(f"{latencies[name][percentile_name] or math.inf:.1f}" if name in latencies
+                    else "-" for name in HISTOGRAM_NAMES)
+
+
+def preload_history(cluster: Cluster, options: argparse.Namespace) -> list[BenchRun]:
+    start_time, seed = time.time(), random.randrange(10**9)
+    runs = [cluster.start_bench("--shard", f"{index}/{options.shards}", "--seed", seed,
+                                "--start-time", start_time, "--preload", options.preload,
+                                "--duration", "0s", "--insert-rate", FULL_INSERT_RATE)
+            for index in range(options.shards)]
+    for run in runs:
+        run.wait_for_report()
+    return runs
+
+
+def measure_used_cores(cluster: Cluster, runs: list[BenchRun], seconds: int) -> list[float]:
+    """Returns the mean number of cores that the servers, and the clients, use over `seconds`."""
+    def measure_cpu_seconds() -> list[float]:
+        return [cluster.measure_cpu_seconds(),
+                sum(run.process.measure_cpu_seconds(with_descendants=False) for run in runs)]
+
+    start_values = measure_cpu_seconds()
+    time.sleep(seconds)
+    return [(end - start) / seconds for start, end in zip(start_values, measure_cpu_seconds())]
+
+
+def run_step(cluster: Cluster, previous_runs: list[BenchRun], percent: int, seconds: int,
+             options: argparse.Namespace) -> list[BenchRun]:
+    start_time = time.time() + options.start_delay_seconds
+    runs = [cluster.start_bench(
+        "--shard", f"{index}/{options.shards}", "--resume", previous_run.report_path,
+        "--start-time", start_time, "--warmup", f"{options.warmup_seconds}s",
+        "--duration", f"{seconds}s", "--insert-rate", FULL_INSERT_RATE * percent / 100,
+        "--scan-rate", FULL_SCAN_RATE * percent / 100, "--insert-threads", options.insert_threads)
+        for index, previous_run in enumerate(previous_runs)]
+    time.sleep(start_time + options.warmup_seconds - time.time())
+    server_cores, client_cores = measure_used_cores(cluster, runs, seconds - 1)
+    for run in runs:
+        run.wait_for_report()
+    report = cluster.start_bench("merge", *(run.report_path for run in runs)).wait_for_report()
+    error_count = sum(report["measurements"]["latencies"].get(name, {}).get("errors", 0)
+                      for name in HISTOGRAM_NAMES)
+    print(f"{percent:3}% {report['inserts_per_second']:.0f} inserts/s"
+          f"  p50 {format_latencies(report, 'p50_ms')}  p99 {format_latencies(report, 'p99_ms')}"
+          f"  {error_count} errors  cores: servers {server_cores:.1f}, clients {client_cores:.1f}",
+          flush=True)
+    return runs
+
+
+def run_benchmark(options: argparse.Namespace, directory: Path) -> None:
+    with Cluster(directory, options.nodes, node_cpus=[[index] for index in range(options.nodes)],
+                 client_cpus=range(options.nodes, options.nodes + options.client_cores)) as cluster:
+        runs = preload_history(cluster, options)
+        print(f"Latencies in ms: {'/'.join(HISTOGRAM_NAMES)}", flush=True)
+        for percent in options.percents[:-1]:
+            runs = run_step(cluster, runs, percent, options.step_seconds, options)
+        run_step(cluster, runs, options.percents[-1], options.seconds, options)
+
+
+if __name__ == "__main__":
+    parsed_options = parse_options()
+    with create_run_directory(parsed_options.directory) as run_directory:
+        run_benchmark(parsed_options, run_directory)
