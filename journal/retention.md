@@ -43,4 +43,6 @@ Two expectations of the first test were wrong, and the test was changed to match
 - A writer's image does not level off with the file. It never revisits the merged buckets behind it,
   so it grows until `max_image_entries` (65,536). The test now sets a small bound.
 - Under `scatter`, 100 s after the last write each group still had 8-18 empty buckets, since a merge
-  across owners waits 30 s per step. The test now allows ten minutes.
+  across owners waits 30 s per step. The test allows ten minutes for that count alone. A first
+  change had also extended the 100 s limit on disk space, which is restored. Under `balanced` one
+  group still has two buckets at 100 s, so its count keeps the longer limit too.

@@ -8,6 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kRetention = 20s;
+constexpr std::size_t kMaxImageEntries = 200;
 
 using ResourceUsage = std::map<std::string, double>;
 
@@ -27,6 +28,17 @@ ResourceUsage AccumulateUsage(SimCluster& cluster, const SimClient& client, int 
   return usage;
 }
 
+// Returns the largest result of `getter` on any replica.
+std::uint64_t FindMaximum(const SimCluster& cluster, std::uint64_t (BucketGroup::*getter)() const) {
+  std::uint64_t maximum = 0;
+  for (const Node* node : cluster.ListRunningNodes()) {
+    for (const BucketGroup* group : node->context().buckets.groups()) {
+      maximum = std::max(maximum, (group->*getter)());
+    }
+  }
+  return maximum;
+}
+
 // The parameter is the placement policy.
 using RetentionClusterTest = testing::TestWithParam<std::string>;
 
@@ -36,7 +48,7 @@ TEST_P(RetentionClusterTest, UsageLevelsOffOverTwentyPeriodsAndFallsWhenWritesSt
        .settings = {{"bucket-capacity", "4KiB"}, {"placement", GetParam()}, {"retention", "20s"}}});
   ASSERT_TRUE(cluster.Initialize().ok());
   // A writer never learns of the merges behind it, so its image levels off only at its bound.
-  RouteLoad load(cluster, 100, 5, {.max_image_entries = 200});
+  RouteLoad load(cluster, 100, 5, {.max_image_entries = kMaxImageEntries});
   AccumulateUsage(cluster, load.client(), 5);
   const ResourceUsage early = AccumulateUsage(cluster, load.client(), 5);
   AccumulateUsage(cluster, load.client(), 5);
@@ -50,14 +62,13 @@ TEST_P(RetentionClusterTest, UsageLevelsOffOverTwentyPeriodsAndFallsWhenWritesSt
 
   load.Stop();
   EXPECT_EQ(load.failed_count(), 0);
-  cluster.world().RunFor(10min);
+  EXPECT_LE(load.client().core().GetStats().image_entries, kMaxImageEntries);
+  cluster.world().RunFor(100s);
   EXPECT_TRUE(load.client().Scan().value().records.empty());
-  for (const Node* node : cluster.ListRunningNodes()) {
-    for (const BucketGroup* group : node->context().buckets.groups()) {
-      EXPECT_EQ(group->GetDiskBytes(), 0);
-      EXPECT_LE(group->GetBucketCount(), 1);
-    }
-  }
+  EXPECT_EQ(FindMaximum(cluster, &BucketGroup::GetDiskBytes), 0);
+  // Each merge of two groups' buckets first waits 30 s.
+  cluster.world().RunFor(500s);
+  EXPECT_LE(FindMaximum(cluster, &BucketGroup::GetBucketCount), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Placement, RetentionClusterTest, testing::Values("balanced", "scatter"),
