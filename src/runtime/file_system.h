@@ -52,7 +52,8 @@ class FileSystem {
   // Creates the file, filled with zeros, if it does not exist.
   virtual Result<std::unique_ptr<MappedFile>> MapFile(const std::string& path,
                                                       std::size_t size_bytes) = 0;
-  // Holds an exclusive lock until the result is destroyed. kUnavailable if it is already held.
+  // Holds an exclusive lock until the result is destroyed. kUnavailable if it is already held;
+  // the call may first block for up to 2 s, for a holder that is exiting.
   virtual Result<std::shared_ptr<File>> LockFile(const std::string& path) = 0;
   // Creates `path` and its missing parents, and syncs the parent of each.
   virtual Status CreateDirectories(const std::string& path) = 0;

@@ -9,8 +9,10 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <chrono>
 #include <filesystem>
 #include <fstream>
+#include <thread>
 #include <utility>
 
 #include "base/error.h"
@@ -132,8 +134,14 @@ class PosixFileSystem final : public FileSystem {
 
   Result<std::shared_ptr<File>> LockFile(const std::string& path) override {
     const auto file = PosixFile::Open(path, O_RDWR | O_CREAT);
-    if (!file || flock((*file)->descriptor(), LOCK_EX | LOCK_NB) == 0) return file;
-    if (errno != EWOULDBLOCK) return MakeError(MakeErrnoStatus("lock", path));
+    // A killed process keeps its locks until the kernel has freed its memory.
+    constexpr int kAttemptCount = 100;
+    constexpr std::chrono::milliseconds kRetryDelay{20};
+    for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
+      if (!file || flock((*file)->descriptor(), LOCK_EX | LOCK_NB) == 0) return file;
+      if (errno != EWOULDBLOCK) return MakeError(MakeErrnoStatus("lock", path));
+      std::this_thread::sleep_for(kRetryDelay);
+    }
     return MakeError(StatusCode::kUnavailable, "{} is locked by another process", path);
   }
 

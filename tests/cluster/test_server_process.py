@@ -1,7 +1,9 @@
 """`rpstore server`: options, the configuration file, event loops, signals and bad connections."""
 
+import fcntl
 import socket
 import struct
+import threading
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -71,6 +73,17 @@ def test_directory_and_port_in_use_are_refused(cluster: Cluster, tmp_path: Path)
     assert "locked by another process" in run_failing_server(node.data_directory, *options,
                                                              exit_status=3)
     assert "already in use" in run_failing_server(tmp_path / "data", *options, exit_status=3)
+
+
+def test_node_waits_for_the_lock_of_an_exiting_process(cluster: Cluster) -> None:
+    node = cluster.nodes[0]
+    node.kill()
+    lock_file = (node.data_directory / "lock").open()
+    fcntl.flock(lock_file, fcntl.LOCK_EX)
+    threading.Timer(0.5, lock_file.close).start()
+    node.start()
+    cluster.wait_until_healthy()
+    assert cluster.get_status()["nodes_up"] == len(cluster.nodes)
 
 
 def test_no_group_has_two_replicas_in_one_process(start_cluster: Callable[..., Cluster]) -> None:
