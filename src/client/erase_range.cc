@@ -1,5 +1,7 @@
 #include "client/erase_range.h"
 
+#include <absl/strings/escaping.h>
+
 #include "base/error.h"
 #include "client/hedged_call.h"
 #include "client/scan.h"
@@ -69,6 +71,11 @@ class EraseRangeOperation final : public Operation {
 }  // namespace
 
 void StartEraseRange(Context& context, Writer& writer, KeyRange range, Callback<Status> done) {
+  if (range.low > range.high) {
+    return context.DeferCompletion(
+        std::move(done), MakeStatus(StatusCode::kInvalidArgument, "from \"{}\" is after to \"{}\"",
+                                    absl::CHexEscape(range.low), absl::CHexEscape(range.high)));
+  }
   // The low bound routes the mutation, so it must be a valid key.
   if (range.low.empty()) range.low.push_back('\0');
   context.StartOperation(std::make_unique<EraseRangeOperation>(

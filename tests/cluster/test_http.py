@@ -74,6 +74,7 @@ def test_batch_scan_and_range_erasure(node):
     ("GET", "/v1/record", {"key_base64": "!"}, None, "base64"),
     ("GET", "/v1/missing", {}, None, "no endpoint"),
     ("DELETE", "/v1/records", {"from": "a"}, None, "required"),
+    ("DELETE", "/v1/records", {"from": "R9", "to": "R10"}, None, 'from "R9" is after to "R10"'),
     ("PUT", "/v1/record", {"key": "k" * 1025}, "", "1024"),
     ("POST", "/v1/records", {}, "{", "JSON array"),
     ("POST", "/v1/records", {}, '[{"key": "a"}]', "element 0"),
