@@ -43,7 +43,7 @@ void PrintStatus(json& status) {
              get_count("index_pages"));
   for (json& node : status["nodes"]) node["state"] = node["up"] == true ? "up" : "down";
   PrintJsonTable(status["nodes"], {"address", "id", "zone", "state", "mode", "groups", "leaders",
-                                   "data_bytes", "disk_bytes", "writes_per_second"});
+                                   "data_bytes", "disk_available_bytes", "writes_per_second"});
   PrintRangeList(status, "unavailable_ranges", "Unavailable ranges:");
 }
 

@@ -70,7 +70,7 @@ function renderSummary(status) {
     "Splits": formatCount(status.splits),
     "Handoffs": formatCount(status.handoffs),
     "Writes/s": formatCount(status.writes_per_second),
-    "Disk": formatBytes(status.disk_bytes),
+    "Data, all replicas": formatBytes(sumValues(status.nodes, "data_bytes")),
   }).map(([name, value]) => createElement("div", {}, [
     createElement("dt", { textContent: name }), createElement("dd", { textContent: value })])));
 
@@ -92,8 +92,9 @@ function renderNodes(nodes) {
     "Leaders": (node) => node.leaders,
     "Writes/s": (node) => formatCount(node.writes_per_second),
     "Reads/s": (node) => formatCount(node.reads_per_second),
-    "Disk": (node) => formatBytes(node.disk_bytes),
-    "Free": (node) => formatBytes(node.disk_available_bytes),
+    "Data": (node) => formatBytes(node.data_bytes),
+    "Segment files": (node) => formatBytes(node.disk_bytes),
+    "Disk free": (node) => formatBytes(node.disk_available_bytes),
   }, (node) => !node.up);
 }
 
@@ -106,7 +107,7 @@ function renderGroups(groups) {
     "State": (group) => group.waiting_for || (group.under_replicated ? "under-replicated" : "ok"),
     "Buckets": (group) => formatCount(group.buckets),
     "Writes/s": (group) => formatCount(group.writes_per_second),
-    "Disk": (group) => formatBytes(group.disk_bytes),
+    "Segment files": (group) => formatBytes(group.disk_bytes),
   }, (group) => !group.available || group.under_replicated);
 }
 
