@@ -29,9 +29,10 @@ test-unit: test-packages
 test-cluster: deb wheel
 	$(PYTHON) -m pytest -q -n $$(( ($(JOBS) + 7) / 8 )) tests
 
+# TSan covers the suites whose code uses threads; the others run on the simulated runtime.
 test-sanitizers: test-packages
 	scripts/run_ctest.sh asan
-	scripts/run_ctest.sh tsan
+	scripts/run_ctest.sh tsan runtime client transfer workload
 
 test-fuzzers: test-packages
 	scripts/run_fuzzers.sh
