@@ -58,3 +58,16 @@ With 1,000 clients on one thread, an insert cost 29 to 33 µs of client CPU on t
 in the kernel (one send and one receive per socket, with loopback delivery), about 13% in the
 allocator, and no other function above 2%. Removing the protobuf allocations was estimated at 3% and
 not tried. The stall timer is one per client, and is not rearmed when nothing is pending.
+
+## Fixed stall timers collapsed a slow cluster
+
+On 100 one-core machines with four saturated client machines, writers sent 9 to 11 messages and 3
+retries per insert and never recovered. The 250 ms stall threshold and the 750 ms attempt timeout
+assumed that a slow reply means a silent leader. When every reply is slow, the polls and resends are
+what keeps it slow.
+
+The threshold now follows four times the median latency of the client's attempts, from 250 ms to 1 s,
+and the attempt timeout is three thresholds. A median, unlike a mean, does not move when one group of
+many stalls. Polls also draw on a token budget. In the simulator, with every reply delayed by 900 ms,
+100 inserts went from 5 acknowledged with 137 messages to 100 acknowledged with at most 110. The two
+changes were not measured separately.

@@ -67,4 +67,10 @@ Duration HedgeDelayEstimator::GetDelay() const {
   return std::max(kMinHedgeDelay, mean_ + 2 * deviation_);
 }
 
+// Equal steps up and down converge on four times the median.
+void StallThresholdEstimator::RecordLatency(Duration latency) {
+  const Duration next = 4 * latency > threshold_ ? threshold_ * 9 / 8 : threshold_ * 8 / 9;
+  threshold_ = std::clamp(next, kMinThreshold, kMaxThreshold);
+}
+
 }  // namespace rpstore::client

@@ -58,4 +58,19 @@ class HedgeDelayEstimator {
   Duration deviation_ = std::chrono::milliseconds(3);
 };
 
+// Estimates how long a write may be unanswered before it counts as stalled. The threshold follows
+// the median latency, so it stays low when one leader is silent and rises when all are slow, where
+// polls and retransmissions would only add load.
+class StallThresholdEstimator {
+ public:
+  void RecordLatency(Duration latency);
+  Duration threshold() const { return threshold_; }
+
+ private:
+  // Followers wait about 300 ms for a silent leader, so an earlier poll would learn nothing.
+  static constexpr Duration kMinThreshold = std::chrono::milliseconds(250);
+  static constexpr Duration kMaxThreshold = std::chrono::seconds(1);
+  Duration threshold_ = kMinThreshold;
+};
+
 }  // namespace rpstore::client

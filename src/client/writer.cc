@@ -14,13 +14,13 @@ using std::chrono::milliseconds;
 constexpr std::size_t kMaxPendingBytes = std::size_t{64} << 20;
 constexpr std::size_t kMaxActiveBytesPerBatch = std::size_t{4} << 20;
 constexpr std::size_t kMaxActivePartsPerBatch = 256;
-constexpr Duration kFirstAttemptTimeout = milliseconds(750);
+constexpr int kStallThresholdsPerTimeout = 3;
+// A failed attempt that took this long doubles the timeout of the next.
+constexpr Duration kMinSlowAttempt = milliseconds(375);
 constexpr std::uint32_t kMaxTimeoutDoublings = 4;
 // A retry with less time left would turn a certain refusal into an unknown outcome.
 constexpr Duration kMinAttemptTimeout = milliseconds(200);
-// Followers wait about 300 ms for a silent leader, so an earlier poll would learn nothing.
-constexpr Duration kStallThreshold = milliseconds(250);
-constexpr Duration kPollInterval = milliseconds(50);
+constexpr Duration kMinPollInterval = milliseconds(50);
 constexpr Duration kPollTimeout = milliseconds(500);
 constexpr std::size_t kMaxExaminedAttempts = 256;  // Per round of polls.
 
@@ -121,9 +121,9 @@ void Writer::SendPart(WriteBatch& batch, WritePart part, TimePoint now) {
   attempt.owner = owner;
   ChooseTarget(attempt);
 
-  const Duration timeout =
-      std::min(batch.deadline - now,
-               kFirstAttemptTimeout * (1 << std::min(history.timeout_count, kMaxTimeoutDoublings)));
+  const Duration timeout = std::min(
+      batch.deadline - now, kStallThresholdsPerTimeout * stall_.threshold() *
+                                (1 << std::min(history.timeout_count, kMaxTimeoutDoublings)));
   wire::WriteRequest request;
   context_.FillRequestHeader(attempt.owner.epoch, timeout, Suspicion::kUnreachable,
                              *request.mutable_header());
@@ -142,7 +142,7 @@ void Writer::SendPart(WriteBatch& batch, WritePart part, TimePoint now) {
       attempt.target, MessageType::kWrite, request, {}, timeout,
       [this, id = position->first](Result<Incoming> answer) { HandleAnswer(id, answer); });
   if (!stall_timer_) {
-    stall_timer_ = context_.runtime.Schedule(kStallThreshold, [this] { PollStalledGroups(); });
+    stall_timer_ = context_.runtime.Schedule(stall_.threshold(), [this] { PollStalledGroups(); });
   }
 }
 
@@ -197,6 +197,7 @@ void Writer::HandleAnswer(std::uint64_t attempt_id, const Result<Incoming>& answ
   if (reply.server_time_us() != 0) CorrectClock(attempt.part.history, reply.server_time_us());
   const GroupId group = attempt.owner.group;
   const TimePoint now = context_.runtime.Now();
+  stall_.RecordLatency(now - attempt.send_time);
   if (attempt.part.indexes.empty()) {
     windows_.ReleaseSlot(group, StatusCode::kOk, attempt.send_time, now);
     context_.retry_budget.RecordSuccess();
@@ -254,7 +255,7 @@ void Writer::RetryAttempt(Attempt attempt) {
   WriteHistory& history = attempt.part.history;
   const StatusCode code = history.last_error.code();
   const TimePoint now = context_.runtime.Now();
-  if (now - attempt.send_time >= kFirstAttemptTimeout / 2) ++history.timeout_count;
+  if (now - attempt.send_time >= kMinSlowAttempt) ++history.timeout_count;
   if (code != StatusCode::kOverloaded && code != StatusCode::kMisdirected) {
     history.retry.AddFailedPeer(attempt.target);
   }
@@ -301,7 +302,7 @@ bool Writer::HasNewLeader(const Attempt& attempt) const {
 
 bool Writer::ShouldResend(const Attempt& attempt) {
   if (attempt.backoff_timer) return false;
-  const bool is_stalled = context_.runtime.Now() - attempt.send_time >= kStallThreshold;
+  const bool is_stalled = context_.runtime.Now() - attempt.send_time >= stall_.threshold();
   // A recent attempt sent on an image miss is probably being forwarded to the right leader.
   if (HasNewLeader(attempt)) return is_stalled || attempt.leader != NodeId{};
   // An attempt that bypassed the leader may have been forwarded to its unreachable predecessor.
@@ -324,8 +325,8 @@ void Writer::PollStalledGroups() {
   for (const auto& [id, attempt] : attempts_) {
     if (attempt.backoff_timer) continue;
     const Duration age = now - attempt.send_time;
-    if (age < kStallThreshold) {
-      delay = std::min(delay, kStallThreshold - age);
+    if (age < stall_.threshold()) {
+      delay = std::min(delay, stall_.threshold() - age);
       break;  // The remaining attempts are younger.
     }
     // The interval grows with the stall, so that an overloaded cluster receives few polls.
@@ -333,14 +334,15 @@ void Writer::PollStalledGroups() {
     if (polled_groups.insert(attempt.owner.group).second) RequestRoute(id, attempt);
     if (++stalled_count == kMaxExaminedAttempts) break;
   }
-  stall_timer_ = delay == Duration::max()
-                     ? nullptr
-                     : context_.runtime.Schedule(std::clamp(delay, kPollInterval, kStallThreshold),
-                                                 [this] { PollStalledGroups(); });
+  stall_timer_ =
+      delay == Duration::max()
+          ? nullptr
+          : context_.runtime.Schedule(std::clamp(delay, kMinPollInterval, stall_.threshold()),
+                                      [this] { PollStalledGroups(); });
 }
 
 void Writer::RequestRoute(std::uint64_t attempt_id, const Attempt& attempt) {
-  if (context_.view.is_transient()) return;
+  if (context_.view.is_transient() || !poll_budget_.TryWithdraw(context_.runtime.Now())) return;
   context_.runtime.HitProbe("client.leader_polled");
   context_.health.SuspectNode(attempt.target, Suspicion::kSlow);
   const Peer& peer = context_.view.ChooseNode(

@@ -72,6 +72,8 @@ class Writer {
   std::map<std::uint64_t, WriteBatch> batches_;  // By first_sequence.
   AttemptMap attempts_;
   WriteWindows windows_{context_.timeout};
+  StallThresholdEstimator stall_;
+  RequestBudget poll_budget_;
   std::unique_ptr<Timer> stall_timer_;  // Not set while the client is idle.
 };
 

@@ -69,13 +69,15 @@ TEST_F(AddressingTest, ReachableKeysSurviveTheLossOfEveryHolderOfTheirPage) {
   StartCluster("index");
   AppendRecords(200);
   PageDirectory pages(GetMembership());
+  const KeyRange page = pages.FindPage(KeyRange::All());
   std::set<std::size_t> stopped;
-  for (const NodeId holder : pages.GetHolders(pages.FindPage(KeyRange::All()))) {
+  for (const NodeId holder : pages.GetHolders(page)) {
     stopped.insert(cluster_->FindNodeIndex(holder).value_or(0));
   }
   ASSERT_EQ(stopped.size(), PageDirectory::kHolderCount);
   std::vector<std::size_t> reachable;
-  for (std::size_t index = 0; index < record_count_; index += 10) {
+  for (std::size_t index = 0; index < record_count_; ++index) {
+    if (index % 10 != 0 && !page.Contains(MakeKey(index))) continue;
     std::size_t lost_count = 0;
     for (const std::size_t node : cluster_->FindReplicaNodes(MakeKey(index)))
       lost_count += stopped.count(node);
