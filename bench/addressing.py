@@ -54,7 +54,7 @@ def describe_requests(report: Json, role: str, node_count: int) -> str:
         text += (f", forwards p99 {compute_forward_quantile(forwards, 0.99)} "
                  f"max {compute_forward_quantile(forwards, 1)}")
     text += f", {counters[f'{role}_broadcasts']} broadcasts"
-    if role == "writer":
+    if role == "writer" or "measured_scans" not in counters:
         return text
     # A broadcast reaches every other node. Replies and read barriers are not counted.
     message_count = (counters["scanner_messages"] + counters["scanner_forwards"]
@@ -199,10 +199,13 @@ def parse_options(arguments: Sequence[str] | None = None) -> argparse.Namespace:
 def run_scenarios(options: argparse.Namespace, directory: Path, placement: str,
                   capacity: str) -> dict[str, Json]:
     """Returns the report of each run, by name."""
+    # Pinning spreads many nodes evenly, but would keep a few from leaving a busy core.
+    cpus = os.sched_getaffinity(0)
+    node_cpus = [[cpu] for cpu in cpus] if options.nodes > 4 * len(cpus) else [[]]
     with Cluster(directory, options.nodes, http=True,
                  init_options=["--placement", placement, "--bucket-capacity", capacity],
                  server_options=["--memory-limit", "256MiB"],
-                 node_cpus=[[cpu] for cpu in os.sched_getaffinity(0)]) as cluster:
+                 node_cpus=node_cpus) as cluster:
         cluster.wait_until_groups_are_founded()
         print(f"## {options.nodes} nodes, {placement}, {capacity}", flush=True)
         scenarios = Scenarios(cluster, options, capacity)

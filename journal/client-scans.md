@@ -76,3 +76,40 @@ network, where a hedged stripe competes for the client's link; the 10% budget is
 
 Pausing one of three real nodes for 5 s (first rule) left every size class at a p99 of 21 ms or less,
 with no error, because a slow node is remembered and avoided.
+
+## Wide scans and new clients
+
+A scan of 500 buckets on 100 nodes cost 15 ms on the client's I/O thread: 32% in the kernel, 25% in the
+allocator, and no single hot function. It sent a request to nearly every node. Separately, 39% of new
+clients hedged their first scan, because three hops over new connections take longer than the 10 ms
+meant for one. Three alternating runs on one 100-node cluster, `scatter`, 32 KiB, load average 150:
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Prefer a replica that already has a request | Messages per wide scan | 114/112/114 | 66/70/68 |
+| | p50, ms (20 scans each; unresolved) | 59/63/71 | 74/72/33 |
+| A miss waits twice as long, and eight times longer per hedge | Hedges of 500 new clients | 154/533/595 | 36/52/9 |
+| | Their p99, ms | 86/206/319 | 74/85/39 |
+
+The first version of the preference used one rotation for all groups. The stalled-disk scenario then
+never reached its stalled node, so the rotation now depends on the group.
+
+Not solved: 5,000 new clients on a starved machine still hedged four times each, and exhausted the
+20,000 file descriptors of the one process that held them.
+
+## Wide scans above capacity
+
+When the machine could not carry 20 wide scans a second, all of them slowed down together, hedges added
+load, and servers stalled long enough to hold elections. A client now delays new reads while its
+requests await over 768 intervals. Five nodes on one core, 500 buckets, about 400 scans offered in 6 s
+(about twice the capacity) by seven new clients:
+
+| Client | Completed scans | Hedges |
+|---|---|---|
+| No window | 19; 0 | 9,035; 52,330 |
+| Window; a scan starts regardless after 3/4 of its timeout | 188; 1 | 605; 5,597 |
+| Window; `overloaded` after half the timeout (chosen) | 0; 274 | 6,120; 338 |
+
+So the collapse is reduced, not removed. The suspected gap is that a scan with no image counts as no
+interval, so a new client admits many before it learns their width. Servers also do not shed scans by
+queue delay, as they do writes. Every failure was an explicit error.

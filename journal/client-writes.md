@@ -71,3 +71,30 @@ and the attempt timeout is three thresholds. A median, unlike a mean, does not m
 many stalls. Polls also draw on a token budget. In the simulator, with every reply delayed by 900 ms,
 100 inserts went from 5 acknowledged with 137 messages to 100 acknowledged with at most 110. The two
 changes were not measured separately.
+
+## Ten times the sustainable load
+
+Servers shed by the age of unapplied writes, which sufficed at twice their capacity. At ten times,
+goodput was zero: the queue forms in the sockets, before any admission check, so attempts time out
+instead of being refused.
+
+`bench/overload.py --seconds 12`: six nodes on one core, 25 clients, batches of 100, on a shared machine.
+
+| Client | Sustainable/s | Acknowledged in the whole run | `outcome_unknown` | Largest node |
+|---|---|---|---|---|
+| No throttle | 18,600; 32,100 | 16,000; 4,000 | 2,160,000; 1,773,000 | 379; 398 MiB |
+| Send 1.25 times what the group recently accepted | 18,700; 26,100 | 4,000; 4,000 | 1,757,000; 1,876,000 | 300; 332 MiB |
+| **A congestion window per group** | 31,900 | 489,000 | 11,700 | 346 MiB |
+| The same, 500 unbatched clients | 9,500 | 128,000 | 0 | 227 MiB |
+
+The second row was the wrong guess (commit "Throttle writes to a group that answers overloaded",
+replaced by the window). It starts with the first `overloaded` answer, and by then seconds of work are
+in the sockets. A window needs no answer to hold writes back. It shrinks only on `overloaded` or a
+timeout, not on latency, which would starve a client behind a slow link. Waiting writes are refused
+early only after an `overloaded` answer, so that a failover still fails nothing.
+
+Not solved: the batched run also had 137,000 `unavailable`, and nothing scheduled in four of its twelve
+seconds succeeded. A repeat at a load average of 150 to 270 acknowledged 247,000 against a sustainable
+20,100/s, but its generator fell 25 s behind, and its first refusals came from the client's saturated
+I/O thread. That is the suspected cause of the gap too. The window's cost below capacity was not
+timed by itself.

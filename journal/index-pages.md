@@ -47,3 +47,18 @@ of the test missed this, because it ran its clients one after another.
 Now a node that forwards a repeated read waits 120 ms for each holder and then tries the next, and
 finally the substitute. First attempts keep the full timeout, so a slow cluster is not flooded.
 Writes are never repeated by a server; the client's locate for a stalled write takes the same path.
+
+## Smaller pages for a small file
+
+With a fixed 128 entries, a file of fewer buckets has one page, and each holder serves a third of all
+look-ups. The capacity is now half the number of pages, from 4 to 128, so both grow with the square
+root of the file until about 25,000 buckets. Share of the busiest of 100 nodes, for new clients with
+uniform keys, `scatter`, 32 KiB:
+
+| Capacity | Pages | Share |
+|---|---|---|
+| 128 | 21 | 5.8% |
+| Half the number of pages | 90; 66 | 3.8%; 3.4% |
+
+The price is that a cold wide scan looks up more pages. Caching entries on the seeds was rejected on
+paper: it moves the look-ups to even fewer nodes, and a stale entry costs a third forward.

@@ -47,3 +47,14 @@ Details settled while writing it:
   The lowest loses to stale entries that it should replace; the highest beats newer entries that it
   should not.
 - **A get is a scan of one key**, so there is one read path to get right.
+
+## The variants on real processes
+
+Request messages per one-record scan of a new client, at 10, 100 and 600 nodes, were 2.1, 2.9 and 4.9
+with index pages (the last with hedges on a starved machine), and 9.1, 99 and 1,383 with a broadcast on
+a miss. The model had predicted 601 for the latter. It left out that a slow broadcast is hedged or
+retried, and each attempt broadcasts again: 345 broadcasts for 150 scans.
+
+Wrong guess: broadcasts would already cost latency at 100 nodes. At 50 scans a second on loopback, p99
+was 7.7 ms with pages and 10.6 ms without, since the broadcast saves a forward. Their cost is
+everyone's CPU. docs/addressing.md has the table.

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "client/cluster_view.h"
+#include "client/scan_window.h"
 #include "protocol/transport.h"
 
 namespace rpstore::client {
@@ -48,6 +49,7 @@ struct Context {
   RequestBudget retry_budget;
   RequestBudget hedge_budget;
   HedgeDelayEstimator hedge_delay;
+  ScanWindow scan_window{runtime};
   ClientStats stats;
   std::list<std::unique_ptr<Operation>> operations;
   CallbackGuard guard;

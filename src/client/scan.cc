@@ -78,7 +78,21 @@ class ScanOperation final : public Operation {
                                 kMaxPendingOperations));
     }
     ResetDeadline();
-    Advance();
+    if (context_.scan_window.HasRoom()) return Advance();
+    context_.scan_window.EnqueueScan(guard_.Wrap([this] { Advance(); }));
+    timer_ = context_.runtime.Schedule(context_.timeout / 2, [this] {
+      // If the queue has not moved, scans of an unreachable range fill the window.
+      if (context_.scan_window.last_start_time() <= deadline_ - context_.timeout)
+        return ScheduleAdvance();
+      context_.runtime.Defer(guard_.Wrap([this] {
+        EndScan({StatusCode::kOverloaded, "the read waited half its timeout for earlier scans"});
+      }));
+    });
+  }
+
+  void SetWindowShare(std::size_t interval_count) {
+    context_.scan_window.UpdateIntervalCount(window_share_, interval_count);
+    window_share_ = interval_count;
   }
 
   void ResetDeadline() { deadline_ = context_.runtime.Now() + context_.timeout; }
@@ -109,6 +123,7 @@ class ScanOperation final : public Operation {
       CollectDecodedSegments();
       wake_time_ = std::min(wake_time_, fetcher_.GetNextHedgeTime());
     }
+    SetWindowShare(fetcher_.CountExtraIntervals());
     const bool has_batch = consume_ && !collected_.empty();
     if (!is_consumer_busy_ && !has_batch) {
       if (IsComplete()) return EndScan(Status::Ok());
@@ -262,6 +277,7 @@ class ScanOperation final : public Operation {
   }
 
   void EndScan(Status status) {
+    SetWindowShare(0);
     ScanOutcome outcome{.end = {.status = std::move(status), .stats = GetStats()}};
     if (IsComplete()) {
       outcome.result = TakeCollectedRecords();
@@ -281,6 +297,7 @@ class ScanOperation final : public Operation {
   std::vector<DecodedEntries> collected_;
   std::size_t collected_bytes_ = 0;
   std::uint64_t record_count_ = 0;  // Delivered or collected.
+  std::size_t window_share_ = 0;
   bool is_consumer_busy_ = false;
   bool is_advance_scheduled_ = false;
   TimePoint deadline_;

@@ -342,6 +342,12 @@ void ScanFetcher::RejectSegment(ScanSegment& segment, const Status& error) {
   RequeueFailed({&segment}, piece->source ? &*piece->source : nullptr, error);
 }
 
+std::size_t ScanFetcher::CountExtraIntervals() const {
+  std::size_t count = 0;
+  for (const auto& [id, request] : requests_) count += request.intervals.size() - 1;
+  return count;
+}
+
 ScanStats ScanFetcher::GetStats() const {
   ScanStats stats = stats_;
   stats.groups = groups_.size();

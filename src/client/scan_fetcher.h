@@ -36,6 +36,8 @@ class ScanFetcher {
   // Queues `segment`, which failed to decode, for another replica, and tells its source.
   void RejectSegment(ScanSegment& segment, const Status& error);
 
+  // Counts the intervals of the pending requests, except the first of each.
+  std::size_t CountExtraIntervals() const;
   const PieceEstimate& estimate() const { return estimate_; }
   // Not ok if the scan must end without further retries.
   const Status& fatal_error() const { return fatal_error_; }

@@ -320,5 +320,22 @@ TEST(ClientLargeScanTest, StalledConsumerBoundsPrefetchAndDoesNotTimeOut) {
   EXPECT_EQ(cluster.records.lower_bound(end->resume.value().from)->first, MakeKey(delivered_count));
 }
 
+TEST(ClientLargeScanTest, ConcurrentWideScansWaitForTheWindowAndAllComplete) {
+  constexpr std::size_t kScanCount = 20;
+  MockCluster cluster;
+  cluster.AddRecords(1000);
+  cluster.SpreadRecords(2);
+  ASSERT_TRUE(cluster.Scan());
+  std::vector<Result<ScanResult>> results;
+  for (std::size_t index = 0; index < kScanCount; ++index) {
+    cluster.client->Scan({},
+                         [&](Result<ScanResult> result) { results.push_back(std::move(result)); });
+  }
+  EXPECT_GT(cluster.world.GetProbeCount("client.scan_delayed"), kScanCount / 2);
+  ASSERT_TRUE(cluster.world.RunUntil([&] { return results.size() == kScanCount; }));
+  for (const auto& result : results)
+    EXPECT_EQ(CopyRecords(result.value()), cluster.ListExpectedRecords({}));
+}
+
 }  // namespace
 }  // namespace rpstore
