@@ -3,7 +3,7 @@
 import json
 from collections.abc import Callable
 
-from harness import Cluster
+from harness import Cluster, wait_until
 
 SCATTER_OPTIONS = ["--bucket-capacity", "64KiB", "--placement", "scatter"]
 
@@ -47,6 +47,27 @@ def test_lost_quorum_is_recovered_only_on_request(cluster: Cluster) -> None:
     assert '["", end)' in removal.stdout
     cluster.wait_until_healthy()
     assert cluster.run_command("get", "key").stdout.strip() == "value"
+
+
+def test_nodes_removed_as_dead_exit_on_restart(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(5)
+    cluster.run_command("put", "key", "old")
+    cluster.run_command("verify")
+    removed_nodes = cluster.find_replicas("key")[:2]
+    for node in removed_nodes:
+        node.kill()
+    cluster.run_command("node", "remove", "--dead", "--accept-data-loss",
+                        *(node.address for node in removed_nodes))
+    cluster.wait_until_healthy()
+    cluster.run_command("put", "key", "new")
+
+    for node in removed_nodes:
+        node.start()
+    for node in removed_nodes:
+        process, node.process = node.process, None
+        wait_until(lambda: not process.is_running(), "the removed node exits")
+        assert "was removed with --dead" in node.log_path.read_text()
+    assert cluster.run_command("get", "key").stdout.strip() == "new"
 
 
 def test_bucket_listing_escapes_binary_keys(start_cluster: Callable[..., Cluster]) -> None:

@@ -41,7 +41,11 @@ void PrintStatus(json& status) {
   fmt::print("Buckets  {} (splits {}, merges {}, handoffs {}, index pages {})\n\n",
              get_count("buckets"), get_count("splits"), get_count("merges"), get_count("handoffs"),
              get_count("index_pages"));
-  for (json& node : status["nodes"]) node["state"] = node["up"] == true ? "up" : "down";
+  for (json& node : status["nodes"]) {
+    node["state"] = node["up"] == true ? "up" : "down";
+    // 0 means not measured: the node is down or has just started.
+    if (node["disk_available_bytes"] == 0) node["disk_available_bytes"] = nullptr;
+  }
   PrintJsonTable(status["nodes"], {"address", "id", "zone", "state", "mode", "groups", "leaders",
                                    "data_bytes", "disk_available_bytes", "writes_per_second"});
   PrintRangeList(status, "unavailable_ranges", "Unavailable ranges:");

@@ -77,6 +77,17 @@ std::size_t CountUsableCores() {
   return CPU_COUNT(&cores);
 }
 
+// Fencing binds only the survivors. Two removed members of a group could still elect each other,
+// serve stale records and acknowledge writes that the survivors never see.
+void ExitIfRemovedAsDead(const NodeContext& context) {
+  constexpr int kInvalidArgumentExitStatus = 2;
+  const NodeId id = context.membership.self().peer.id;
+  if (context.membership.GetNodeMode(id) < NodeMode::kDead) return;
+  spdlog::critical("node {:016x} was removed with --dead; empty {} to start it as a new node",
+                   ToInteger(id), context.data_directory);
+  std::_Exit(kInvalidArgumentExitStatus);
+}
+
 class ServerProcess {
  public:
   Status Start(const ServerFlags& flags) {
@@ -90,7 +101,11 @@ class ServerProcess {
     for (std::size_t index = 0; index < loops_.size(); ++index) {
       auto node = Node::Start(*loops_[index], MakeNodeOptions(flags, index, host));
       if (!node) return node.error();
-      host = nodes_.emplace_back(std::move(*node))->context().membership.self().host;
+      const NodeContext& context = nodes_.emplace_back(std::move(*node))->context();
+      host = context.membership.self().host;
+      ExitIfRemovedAsDead(context);
+      context.membership.AddListener(
+          [&context](MembershipChange /*change*/) { ExitIfRemovedAsDead(context); });
     }
     loops_.front()->SetTerminationHandler([this] { BeginShutdown(); });
     return flags.http_address.empty() ? Status::Ok() : StartHttp(flags);
