@@ -30,9 +30,7 @@ include(cmake/Modules.cmake)
 # Each module depends only on modules earlier in this list.
 foreach(module base runtime format protocol routing client raft storage membership group bucket
                index placement server transfer http workload cli)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${module}/CMakeLists.txt)
-    add_subdirectory(src/${module})
-  endif()
+  add_subdirectory(src/${module})
 endforeach()
 
 add_subdirectory(python)
@@ -40,7 +38,6 @@ add_subdirectory(packaging)
 
 if(RPSTORE_TESTS)
   add_subdirectory(examples/cpp)
-  add_subdirectory(bench/micro)
   enable_testing()
   add_subdirectory(tests)
   add_subdirectory(bench)

@@ -1,4 +1,6 @@
 find_package(benchmark REQUIRED)
+add_subdirectory(micro)
+
 add_executable(transport_benchmark transport_benchmark.cc)
 target_link_libraries(transport_benchmark PRIVATE rpstore_protocol rpstore_test_support
                                                   benchmark::benchmark_main)

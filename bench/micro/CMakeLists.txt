@@ -1,5 +1,3 @@
-find_package(benchmark REQUIRED)
-
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(rpstore_microbench ${sources})
 target_include_directories(rpstore_microbench PRIVATE ${PROJECT_SOURCE_DIR}/bench)

@@ -1,6 +1,5 @@
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 add_executable(rpstore ${sources})
 target_compile_definitions(rpstore PRIVATE RPSTORE_VERSION="${PROJECT_VERSION}")
-foreach(module base client server http workload transfer)
-  target_link_libraries(rpstore PRIVATE $<TARGET_NAME_IF_EXISTS:rpstore_${module}>)
-endforeach()
+target_link_libraries(rpstore PRIVATE rpstore_client rpstore_server rpstore_http rpstore_workload
+                                      rpstore_transfer)

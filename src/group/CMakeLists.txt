@@ -1,1 +1,1 @@
-rpstore_add_module(group rpstore_protocol rpstore_raft rpstore_storage)
+rpstore_add_module(group rpstore_routing rpstore_raft rpstore_storage)

@@ -1,1 +1,1 @@
-rpstore_add_module(placement rpstore_membership rpstore_format)
+rpstore_add_module(placement rpstore_bucket rpstore_membership)

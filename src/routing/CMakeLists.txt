@@ -1,1 +1,1 @@
-rpstore_add_module(routing rpstore_protocol)
+rpstore_add_module(routing rpstore_format rpstore_protocol)
