@@ -73,7 +73,7 @@ py::tuple ScanPage(Client& client, const ScanOptions& options) {
 }
 
 py::list WriteBatch(Client& client,
-                    std::vector<std::tuple<Mutation::Kind, std::string, std::string>> items) {
+                    std::vector<std::tuple<Mutation::Kind, std::string, std::string>>&& items) {
   std::vector<Mutation> mutations;
   mutations.reserve(items.size());
   for (auto& [kind, key, value] : items)

@@ -13,6 +13,8 @@ namespace rpstore {
 // A client's request on its way to the owner, with the reply under construction.
 class ForwardedRequest {
  public:
+  ForwardedRequest(RoutingTarget routing_target, ReplyToken token)
+      : target(std::move(routing_target)), reply_token(token) {}
   virtual ~ForwardedRequest() = default;
 
   virtual MessageType type() const = 0;
@@ -37,10 +39,7 @@ template <MessageType kType, typename Request, typename Reply>
 class TypedForwardedRequest : public ForwardedRequest {
  public:
   TypedForwardedRequest(Request request, RoutingTarget routing_target, ReplyToken token)
-      : request_(std::move(request)) {
-    target = std::move(routing_target);
-    reply_token = token;
-  }
+      : ForwardedRequest(std::move(routing_target), token), request_(std::move(request)) {}
 
   MessageType type() const override { return kType; }
   const Request& request() const override { return request_; }
