@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <future>
 #include <thread>
 
 #include "base/error.h"
@@ -142,6 +143,23 @@ TEST_F(ThreadedClientTest, StreamRunsOnTheCallingThreadAndCanStopOrThrow) {
   EXPECT_EQ(keys, "abcdefghijklmnopqrstuvwxyz");
   EXPECT_THROW(client->ScanStream({}, [](const ScanResult&) -> bool { throw std::exception(); }),
                std::exception);
+}
+
+TEST_F(ThreadedClientTest, AsynchronousStreamDeliversEveryRecordBeforeItCompletes) {
+  std::string keys;
+  std::promise<ScanEnd> completion;
+  const std::unique_ptr<Client> client = OpenClient();
+  client->ScanStreamAsync(
+      {},
+      [&](const ScanResult& batch) {
+        for (const Record& record : batch.records) keys += record.key;
+        return true;
+      },
+      [&](ScanEnd end) { completion.set_value(std::move(end)); });
+  const ScanEnd end = completion.get_future().get();
+  EXPECT_TRUE(end.status.ok());
+  EXPECT_FALSE(end.resume);
+  EXPECT_EQ(keys, "abcdefghijklmnopqrstuvwxyz");
 }
 
 }  // namespace
