@@ -100,4 +100,6 @@ class BucketGroup {
   virtual bool IsHashStarted(std::uint64_t hash_id) const = 0;
 };
 
+Status MakeNotLeaderStatus(GroupId group);
+
 }  // namespace rpstore

@@ -11,11 +11,6 @@ constexpr std::size_t kMaxRetainedHashes = 4;
 
 }  // namespace
 
-Status MakeNotLeaderStatus(GroupId group) {
-  return MakeStatus(StatusCode::kNotLeader, "this node does not lead group {:016x}",
-                    ToInteger(group));
-}
-
 BucketStateMachine::BucketStateMachine(HostContext& host, StateMachineRegistry& registry,
                                        Replica& replica)
     : host_(host), registry_(registry), replica_(replica) {

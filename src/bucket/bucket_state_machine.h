@@ -94,6 +94,4 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   CallbackGuard guard_;
 };
 
-Status MakeNotLeaderStatus(GroupId group);
-
 }  // namespace rpstore::bucket

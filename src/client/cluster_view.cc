@@ -97,9 +97,9 @@ const Peer& ClusterView::ChooseNode(GroupId group, const RetryState& retry,
 void ClusterView::MergeRoute(const GroupRoute& update) {
   if (update.members.empty()) return;
   if (routes_.size() >= max_routes_ && !routes_.contains(update.group)) {
-    // Group ids are random, so the neighbour is a random victim.
-    const auto neighbour = routes_.upper_bound(update.group);
-    routes_.erase(neighbour == routes_.end() ? routes_.begin() : neighbour);
+    // Group ids are random, so the neighbor is a random victim.
+    const auto neighbor = routes_.upper_bound(update.group);
+    routes_.erase(neighbor == routes_.end() ? routes_.begin() : neighbor);
   }
   if (!MergeGroupRoute(routes_[update.group], update)) return;
   for (const Peer& member : update.members) AddContact(member);

@@ -305,13 +305,13 @@ void ScanFetcher::RequeueAsStripes(std::uint64_t request_id, const Request& requ
   if (!cut_keys.empty()) next_stripe_ += cut_keys.size() + 1;
 }
 
-void ScanFetcher::RequeueFailed(const std::vector<ScanSegment*>& failed, const Peer* culprit,
+void ScanFetcher::RequeueFailed(const std::vector<ScanSegment*>& failed, const Peer* failed_peer,
                                 const Status& error) {
   if (failed.empty()) return;
   ++context_.stats.retries;
   last_error_ = error;
   RetryState retry = failed.front()->retry;
-  if (culprit != nullptr) retry.AddFailedPeer(*culprit);
+  if (failed_peer != nullptr) retry.AddFailedPeer(*failed_peer);
   const Backoff backoff =
       ComputeBackoff(context_.runtime, context_.retry_budget, error.code(), retry);
   if (IsPermanentError(error.code()) ||

@@ -73,7 +73,7 @@ class ScanFetcher {
                             const wire::ScanReply& reply, bool made_progress);
   void RequeueAsStripes(std::uint64_t request_id, const Request& request,
                         const wire::ScanReply& reply);
-  void RequeueFailed(const std::vector<ScanSegment*>& failed, const Peer* culprit,
+  void RequeueFailed(const std::vector<ScanSegment*>& failed, const Peer* failed_peer,
                      const Status& error);
 
   Context& context_;

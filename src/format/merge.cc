@@ -55,11 +55,6 @@ Result<DecodedEntries> DecodeRun(const BlockRun& run, const KeyRange& range) {
 
 }  // namespace
 
-std::span<const Entry> ClipEntries(std::span<const Entry> entries, const KeyRange& range) {
-  entries = entries.first(CountEntriesBelow(entries, range.high));
-  return entries.subspan(CountEntriesBelow(entries, range.low));
-}
-
 const Entry* FindEntry(std::span<const Entry> entries, std::string_view key) {
   const std::size_t index = CountEntriesBelow(entries, key);
   return index < entries.size() && entries[index].key == key ? &entries[index] : nullptr;

@@ -7,9 +7,6 @@
 
 namespace rpstore {
 
-// Returns the part of ascending `entries` that lies in `range`.
-std::span<const Entry> ClipEntries(std::span<const Entry> entries, const KeyRange& range);
-
 // Returns the entry of ascending `entries` that has `key`, or nullptr.
 const Entry* FindEntry(std::span<const Entry> entries, std::string_view key);
 

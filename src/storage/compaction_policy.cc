@@ -12,7 +12,7 @@ namespace {
 // These keep a job short, so that flushes and deletions do not queue behind it for long.
 constexpr std::uint64_t kMaxJobRawBytes = std::uint64_t{32} << 20;
 constexpr std::size_t kMaxJobTasks = 1024;
-// A smaller table is rewritten with its neighbours, which bounds the size of the manifest.
+// A smaller table is rewritten with its neighbors, which bounds the size of the manifest.
 constexpr std::uint64_t kMinReusedTableBytes = kTableRawBytes / 8;
 constexpr std::uint64_t kMaxTombstonePercent = 20;
 

@@ -89,7 +89,7 @@ class ScanFaultTest : public testing::Test {
   }
 
   // Gives each of 400 records its own bucket, on a random group, and warms the image of `reader`.
-  // Some neighbours merge again.
+  // Some neighbors merge again.
   void ScatterThreeHundredBuckets() {
     InsertRecords(0, 399, 3000);
     for (int index = 1; index < 400; ++index) {

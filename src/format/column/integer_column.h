@@ -6,7 +6,7 @@
 
 #include "format/byte_coding.h"
 
-// Bit-packed sequences of integers: offsets from the minimum, or differences between neighbours if
+// Bit-packed sequences of integers: offsets from the minimum, or differences between neighbors if
 // those are smaller.
 namespace rpstore::format {
 

@@ -10,11 +10,6 @@ namespace {
 constexpr std::chrono::duration<double> kReservationTime = std::chrono::seconds(6);
 constexpr std::size_t kMaxReservations = 64;
 
-Status MakeNotLeaderStatus(GroupId group) {
-  return MakeStatus(StatusCode::kNotLeader, "this node does not lead group {:016x}",
-                    ToInteger(group));
-}
-
 wire::RangeOfferRequest EncodeOffer(const placement::RangeOffer& offer, GroupId target) {
   wire::RangeOfferRequest request;
   request.set_target_group(ToInteger(target));
