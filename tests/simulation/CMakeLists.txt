@@ -6,8 +6,14 @@ target_link_libraries(rpstore_sim_cluster PUBLIC rpstore_server rpstore_client r
 file(GLOB simulator_sources CONFIGURE_DEPENDS simulator/*.cc)
 add_executable(rpstore_simulator ${simulator_sources})
 target_link_libraries(rpstore_simulator PRIVATE rpstore_sim_cluster)
-add_test(NAME simulator_seeds COMMAND rpstore_simulator --seed-count 100 --jobs 2)
-add_test(NAME simulator_replay COMMAND rpstore_simulator --first-seed 101 --seed-count 10
-                                       --check-replay)
+# Seeds 1 to 100, and 101 to 110 twice, as separate tests so that CTest runs them in parallel.
+foreach(seed RANGE 1 96 5)
+  add_test(NAME simulator_seeds_${seed} COMMAND rpstore_simulator --first-seed ${seed}
+                                                --seed-count 5)
+endforeach()
+foreach(seed RANGE 101 110)
+  add_test(NAME simulator_replay_${seed} COMMAND rpstore_simulator --first-seed ${seed}
+                                                 --seed-count 1 --check-replay)
+endforeach()
 
 rpstore_add_test(simulation rpstore_sim_cluster)
