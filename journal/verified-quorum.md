@@ -68,3 +68,15 @@ unnecessary.
 `RandomizedRaftTest` interleaves single steps of five replicas with restarts, rollbacks, replayed
 old messages, one-way cuts, snapshots and joint configurations. 12,000 seeds of 20,000 steps passed
 (39 s); CI runs 300.
+
+## Removed nodes that return together
+
+We assumed that fencing made a removed node harmless. It binds only the survivors. A trial of the manual
+removed two members of a group with `--dead --accept-data-loss`, and a later `local start` restarted both.
+They elected a leader of the old group. Through one of them, five of six reads returned an overwritten
+value, and five of six acknowledged writes were lost. The cluster tests had always wiped such nodes first.
+
+Refusing client requests on such a node was considered and not built: its leader could still change
+members and publish routes. Instead the process exits when gossip marks it dead. In the same procedure
+both nodes had then exited before the first read. Two such nodes that are cut off from the cluster still
+cannot know, which `docs/guarantees.md` states.
