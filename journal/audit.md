@@ -50,6 +50,22 @@ Two holes were documented instead of closed. The witness vouches only for the WA
 checkpoint file beside a current WAL that holds nothing of that group would start verified. A virtual
 machine restored with its memory restores its witness too.
 
+## Runs
+
+No completed run had a violation. The first attempt of seed 2 stopped on the `verify` fault, and that
+of seed 1 on the SIGHUP below. In seeds 4 and 5 the load was stopped after about 190 of 300 s, to free
+the machine.
+
+| Seed | Cluster | Operations |
+|---|---|---|
+| 1 | 5 nodes, `scatter`, 4 KiB | 274,592 |
+| 2 | 5 nodes, `balanced`, 4 KiB | 148,250 |
+| 3 | 4 nodes of 2 threads, `scatter`, 32 KiB, `image` addressing | 166,850 |
+| 4 | 6 nodes, `scatter`, 4 KiB | 361,951 |
+| 5 | 4 nodes, `balanced`, 64 KiB | 402,787 |
+| 6 | 5 nodes, `scatter`, 16 KiB, `broadcast` addressing | 159,992 |
+| 7001, 7002 | Commit 16f76f8; see `docs/guarantees.md` | 359,303 |
+
 ## Mistakes in the audit itself
 
 - A paused server died of SIGHUP: the launching shell had exited and orphaned a process group with a
