@@ -70,3 +70,16 @@ A seed averages 1,900 operations, 27 simulated seconds and 0.51 CPU-seconds (10,
 busy development machine). The profile is flat, with about a fifth in the allocator.
 
 Random seeds do not reach overload limits, retention or index page merges (`--probes` shows no hits).
+
+## Long runs
+
+The goal of 100,000 seeds was not reached: the runs shared the machine with benchmarks.
+
+| Commit | First seed | Seeds | Failed |
+|---|---|---|---|
+| "Resend a stalled write that bypassed the known leader" | 100,000 | 10,000 | 2 groups waited for a lost node. One was traced to the operator's missing id; the other had the same symptom, which has not recurred |
+| 129ecae | 200,000 | 10,000 | 2, the `overloaded` batch and the wrong clock above |
+| 0ce28df | 300,000 | 10,000 | 0 |
+| 16f76f8 | 400,000 | 4,500 | 0 |
+
+None of these 34,500 histories, 67 million operations in all, had a violation.
