@@ -33,7 +33,7 @@ class LoopbackNetwork:
 
 
 def _get_ip_address(host: int) -> ipaddress.IPv4Address:
-    return ipaddress.IPv4Address("10.77.1.0") + host
+    return ipaddress.IPv4Address("10.200.1.0") + host
 
 
 def _get_mac_address(host: int) -> str:
