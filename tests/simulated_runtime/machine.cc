@@ -12,7 +12,11 @@ constexpr WallTime kWallTimeOrigin{std::chrono::seconds(1'800'000'000)};
 }  // namespace
 
 SimulatedMachine::SimulatedMachine(SimulatedWorld& world, std::size_t index, std::string name)
-    : world_(world), index_(index), name_(std::move(name)), disk_(world.events()) {}
+    : world_(world),
+      index_(index),
+      name_(std::move(name)),
+      cpu_(world.events()),
+      disk_(world.events()) {}
 
 SimulatedMachine::~SimulatedMachine() = default;
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "runtime/runtime.h"
+#include "simulated_runtime/cpu.h"
 #include "simulated_runtime/disk.h"
 
 namespace rpstore {
@@ -14,8 +15,8 @@ namespace rpstore {
 class SimulatedProcess;
 class SimulatedWorld;
 
-// A disk, two clocks and at most one running process. Every method may be called at any time,
-// including from a probe hook or a frame filter.
+// A CPU, a disk, two clocks and at most one running process. Every method may be called at any
+// time, including from a probe hook or a frame filter.
 class SimulatedMachine {
  public:
   SimulatedMachine(SimulatedWorld& world, std::size_t index, std::string name);
@@ -26,6 +27,7 @@ class SimulatedMachine {
   const std::string& name() const { return name_; }
   // Returns "<name>:7000". A process may listen on any other unused address instead.
   std::string address() const { return name_ + ":7000"; }
+  SimulatedCpu& cpu() { return cpu_; }
   SimulatedDisk& disk() { return disk_; }
 
   // Powers the machine on and starts a process. Requires !IsRunning(). The runtime stays valid for
@@ -77,6 +79,7 @@ class SimulatedMachine {
   SimulatedWorld& world_;
   const std::size_t index_;
   const std::string name_;
+  SimulatedCpu cpu_;
   SimulatedDisk disk_;
   std::vector<std::unique_ptr<SimulatedProcess>> processes_;  // Only the last can be running.
   Callback<const Status&> exit_handler_;

@@ -30,6 +30,7 @@ struct SimulatedNetwork::Socket {
   Callback<Status> on_close;
   std::vector<Slice> frames_before_connect;
   std::size_t unread_bytes = 0;
+  TimePoint last_send_time;
   TimePoint last_arrival_time;
 };
 
@@ -133,7 +134,8 @@ std::unique_ptr<Connection> SimulatedNetwork::Connect(SimulatedProcess& process,
   SocketPointer socket = CreateSocket(process);
   if (process.IsRunning()) {
     const Duration latency = events_.DrawDuration(conditions_.min_latency, conditions_.max_latency);
-    ScheduleConnectAttempt(socket, address, 2 * latency, kConnectAttempts);
+    ScheduleConnectAttempt(socket, address, 2 * latency + conditions_.extra_connect_delay,
+                           kConnectAttempts);
   }
   return std::make_unique<SocketHandle>(*this, std::move(socket));
 }
@@ -169,6 +171,8 @@ void SimulatedNetwork::Establish(const SocketPointer& socket,
   for (const auto& [local, remote] : {std::pair(socket, accepted), std::pair(accepted, socket)}) {
     local->weak_peer = local->peer = remote;
     local->peer_machine = &remote->process->machine();
+    SimulatedCpu& cpu = local->process->machine().cpu();
+    cpu.EnqueueWork(cpu.costs().per_connection, [] {});
   }
   listener->process->Post([reference = std::weak_ptr(listener),
                            handle = std::make_unique<SocketHandle>(*this, accepted)]() mutable {
@@ -206,6 +210,9 @@ void SimulatedNetwork::SendFrame(const SocketPointer& socket, const Slice& frame
   if (!socket->peer) return socket->frames_before_connect.push_back(frame);
   ++sent_frame_count_;
   sent_bytes_ += frame.size();
+  const bool starts_packet = std::exchange(socket->last_send_time, events_.Now()) != events_.Now();
+  SimulatedCpu& cpu = socket->process->machine().cpu();
+  cpu.ChargeTime(cpu.ComputeFrameCost(frame.size(), starts_packet));
   const SocketPointer peer = socket->peer;  // The filter may crash the sender.
   const FrameFault fault = DrawFault(socket->process->machine(), *socket->peer_machine, frame);
   if (fault.reset_connection) {
@@ -214,7 +221,9 @@ void SimulatedNetwork::SendFrame(const SocketPointer& socket, const Slice& frame
   }
   if (fault.drop || fault.reset_connection) return;
   const TimePoint arrival_time = DrawArrivalTime(*socket, frame.size()) + fault.extra_delay;
-  const auto receive = [this, peer, frame] { ReceiveFrame(peer, frame); };
+  const auto receive = [this, peer, frame, starts_packet] {
+    ReceiveFrame(peer, frame, starts_packet);
+  };
   Transmit(*socket, arrival_time, receive);
   if (fault.duplicate) {
     Transmit(*socket, arrival_time + events_.DrawDuration({}, conditions_.max_extra_delay),
@@ -232,12 +241,16 @@ void SimulatedNetwork::Transmit(const Socket& sender, TimePoint arrival_time, Ta
   }
 }
 
-void SimulatedNetwork::ReceiveFrame(const SocketPointer& socket, const Slice& frame) {
+void SimulatedNetwork::ReceiveFrame(const SocketPointer& socket, const Slice& frame,
+                                    bool starts_packet) {
   if (socket->closed) return SendReset(socket);
   socket->unread_bytes += frame.size();
-  socket->process->Dispatch([socket, frame] {
-    socket->unread_bytes -= frame.size();
-    if (!socket->closed && socket->on_frame) socket->on_frame(frame);
+  SimulatedCpu& cpu = socket->process->machine().cpu();
+  cpu.EnqueueWork(cpu.ComputeFrameCost(frame.size(), starts_packet), [socket, frame] {
+    socket->process->Dispatch([socket, frame] {
+      socket->unread_bytes -= frame.size();
+      if (!socket->closed && socket->on_frame) socket->on_frame(frame);
+    });
   });
 }
 

@@ -19,6 +19,7 @@ namespace rpstore {
 struct NetworkConditions {
   Duration min_latency = std::chrono::microseconds(50);
   Duration max_latency = std::chrono::microseconds(500);
+  Duration extra_connect_delay{};
   double drop_probability = 0;
   double duplicate_probability = 0;
   // A delayed frame, like a duplicate, takes up to `max_extra_delay` longer, and later frames
@@ -100,7 +101,7 @@ class SimulatedNetwork {
   FrameFault DrawFault(SimulatedMachine& from, SimulatedMachine& to, const Slice& frame);
   TimePoint DrawArrivalTime(Socket& sender, std::size_t size_bytes);
   void Transmit(const Socket& sender, TimePoint arrival_time, Task on_arrival);
-  void ReceiveFrame(const SocketPointer& socket, const Slice& frame);
+  void ReceiveFrame(const SocketPointer& socket, const Slice& frame, bool starts_packet);
   void CloseSocket(const SocketPointer& socket);
   void SendReset(const SocketPointer& socket);
   void ReportClose(const SocketPointer& socket, Status status);

@@ -142,6 +142,7 @@ void SimulatedProcess::RunNextJob(const std::shared_ptr<JobQueue>& jobs) {
   Job job = std::move(jobs->front());
   jobs->pop_front();
   if (!jobs->empty()) ScheduleNextJob(jobs, machine_.disk().DrawLatency());
+  if (jobs == log_jobs_) machine_.cpu().ChargeTime(machine_.cpu().costs().per_log_sync);
   job.work();
   if (!job.done) return;
   // The delay lets a crash fall between the work and its completion.

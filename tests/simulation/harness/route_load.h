@@ -22,6 +22,7 @@ class RouteLoad {
   std::uint64_t acknowledged_count() const { return acknowledged_count_; }
   std::uint64_t failed_count() const { return failed_count_; }
   Duration max_latency() const { return max_latency_; }
+  void ResetMaxLatency() { max_latency_ = {}; }
 
  private:
   void StartInsert();

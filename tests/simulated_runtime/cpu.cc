@@ -1,0 +1,35 @@
+#include "simulated_runtime/cpu.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace rpstore {
+
+Duration SimulatedCpu::ComputeFrameCost(std::size_t size_bytes, bool starts_packet) const {
+  return (starts_packet ? costs_.per_packet : Duration{}) + costs_.per_frame +
+         costs_.per_byte * static_cast<std::int64_t>(size_bytes);
+}
+
+void SimulatedCpu::ChargeTime(Duration cost) {
+  busy_until_ = std::max(busy_until_, events_.Now()) + cost;
+  busy_time_ += cost;
+}
+
+void SimulatedCpu::EnqueueWork(Duration cost, Task done) {
+  if (cost == Duration{} && queue_.empty()) return done();
+  backlog_ += cost;
+  queue_.push_back({cost, std::move(done)});
+  if (queue_.size() == 1) StartNextWork();
+}
+
+void SimulatedCpu::StartNextWork() {
+  ChargeTime(queue_.front().cost);
+  events_.ScheduleAt(busy_until_, [this] {
+    queue_.front().done();
+    backlog_ -= queue_.front().cost;
+    queue_.pop_front();
+    if (!queue_.empty()) StartNextWork();
+  });
+}
+
+}  // namespace rpstore

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+
+#include "simulated_runtime/event_queue.h"
+
+namespace rpstore {
+
+struct CpuCosts {
+  // Sent or received. The frames that one loop iteration sends on a connection share a packet.
+  Duration per_packet{};
+  Duration per_frame{};
+  Duration per_byte{};
+  Duration per_connection{};  // Opened or accepted.
+  Duration per_log_sync{};
+};
+
+// One core that receives packets in arrival order, as a network stack does. It is infinitely fast
+// until SetCosts is called.
+class SimulatedCpu {
+ public:
+  explicit SimulatedCpu(SimulatedEventQueue& events) : events_(events) {}
+
+  void SetCosts(const CpuCosts& costs) { costs_ = costs; }
+  const CpuCosts& costs() const { return costs_; }
+  Duration ComputeFrameCost(std::size_t size_bytes, bool starts_packet) const;
+
+  // Accounts for work that has just run, which delays the queued work by `cost`.
+  void ChargeTime(Duration cost);
+  // Runs `done` after all queued work and then `cost`; inline if there is neither.
+  void EnqueueWork(Duration cost, Task done);
+
+  Duration busy_time() const { return busy_time_; }
+  // The total cost of the queued work.
+  Duration backlog() const { return backlog_; }
+
+ private:
+  struct Work {
+    Duration cost;
+    Task done;
+  };
+
+  void StartNextWork();
+
+  SimulatedEventQueue& events_;
+  CpuCosts costs_;
+  std::deque<Work> queue_;
+  TimePoint busy_until_;
+  Duration busy_time_{};
+  Duration backlog_{};
+};
+
+}  // namespace rpstore
