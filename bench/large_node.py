@@ -8,16 +8,21 @@ permission to create cgroups, and about 180 bytes of disk per record.
 import argparse
 import math
 import os
+import shutil
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from harness import BenchRun, Cluster, Json, wait_until
+import psutil  # type: ignore[import]
+from harness import Cluster, Json, wait_until
+from harness.network import LoopbackNetwork
 from harness.script import create_run_directory, log_progress, make_parser, select_cpus
 
 NODE_COUNT = 3
 INSERT_RATE = 100_000
+DEFAULT_PHASES = ["load-tenth", "inserts", "load-rest", "inserts", "restart", "mixed-scans",
+                  "restart", "large-scans"]
 
 
 def parse_options() -> argparse.Namespace:
@@ -30,6 +35,10 @@ def parse_options() -> argparse.Namespace:
                         help="limit of each cgroup; the node's --memory-limit is 75%% of it")
     parser.add_argument("--records", type=int, default=200_000_000, help="records on each node")
     parser.add_argument("--seconds", type=int, default=35, help="duration of each measurement")
+    parser.add_argument("--phases", nargs="+", choices=sorted(set(DEFAULT_PHASES)),
+                        default=DEFAULT_PHASES, help="run in the given order")
+    parser.add_argument("--keep", type=Path,
+                        help="directory that keeps the cluster, so that a later run can resume it")
     return parser.parse_args()
 
 
@@ -42,6 +51,7 @@ def create_cgroup(options: argparse.Namespace, index: int) -> Iterator[list[str]
         (path / options.limit_file).write_text(str(options.memory_mib << 20))
         yield ["sh", "-c", 'echo $$ > "$0" && exec "$@"', str(path / "cgroup.procs")]
     finally:
+        wait_until(lambda: not (path / "cgroup.procs").read_text(), f"{path} has no process")
         path.rmdir()
 
 
@@ -51,12 +61,21 @@ def format_latency(latency: Json) -> str:
     return f"p50 {p50_ms:.1f} ms, p99 {p99_ms:.1f} ms, {latency['count']} samples"
 
 
-def preload_records(cluster: Cluster, record_count: int) -> BenchRun:
+def run_bench(cluster: Cluster, *options: object) -> Json:
+    """Continues the latest dataset, unless `options` preload a new one."""
+    state_path = cluster.directory / "state.json"
+    run = cluster.start_bench(*options, *([] if "--preload" in options
+                                          else ["--resume", state_path, "--warmup", "0s"]))
+    report = run.wait_for_report()
+    shutil.copy(run.report_path, state_path)
+    return dict(report["measurements"])
+
+
+def preload_records(cluster: Cluster, record_count: int) -> None:
     start_time = time.monotonic()
-    run = cluster.start_bench("--preload", record_count, "--duration", "0s")
-    run.wait_for_report()
-    log_progress(f"preloaded {record_count / (time.monotonic() - start_time):.0f} records/s")
-    return run
+    run_bench(cluster, "--preload", record_count, "--duration", "0s")
+    print(f"added {record_count} records at {record_count / (time.monotonic() - start_time):.0f}/s",
+          flush=True)
 
 
 def wait_for_compaction(cluster: Cluster) -> None:
@@ -70,19 +89,19 @@ def wait_for_compaction(cluster: Cluster) -> None:
     log_progress("compaction is still running")
 
 
-def measure_inserts(cluster: Cluster, previous: BenchRun, seconds: int) -> BenchRun:
+def measure_inserts(cluster: Cluster, seconds: int) -> None:
     wait_for_compaction(cluster)
     start_cpu_seconds = cluster.measure_cpu_seconds()
-    run = cluster.start_bench("--resume", previous.report_path, "--insert-rate", INSERT_RATE,
-                              "--batch", 100, "--scan-rate", 0, "--warmup", "0s",
-                              "--duration", f"{seconds}s")
-    measurements = run.wait_for_report()["measurements"]
+    measurements = run_bench(cluster, "--insert-rate", INSERT_RATE, "--batch", 100,
+                             "--scan-rate", 0, "--duration", f"{seconds}s")
     counters = measurements["counters"]
     cpu_seconds = cluster.measure_cpu_seconds() - start_cpu_seconds
     print(f"  inserts: {cpu_seconds / counters['acknowledged_inserts'] * 1e6:.1f} us of CPU each, "
           f"{format_latency(measurements['latencies']['insert'])}, "
-          f"{counters.get('insert_errors', 0)} errors", flush=True)
-    return run
+          f"{counters.get('insert_errors', 0)} errors")
+    resident_bytes = max(node.get_process().measure_resident_bytes() for node in cluster.nodes)
+    print(f"  per node: {cluster.measure_disk_bytes() / NODE_COUNT / 2**30:.1f} GiB of disk, "
+          f"up to {resident_bytes / 2**30:.2f} GiB resident", flush=True)
 
 
 def restart_without_page_cache(cluster: Cluster) -> None:
@@ -99,29 +118,46 @@ def restart_without_page_cache(cluster: Cluster) -> None:
     print(f"  restart of all nodes: {time.monotonic() - start_time:.1f} s", flush=True)
 
 
-def measure_scans(cluster: Cluster, previous: BenchRun, seconds: int, *options: object) -> BenchRun:
-    run = cluster.start_bench("--resume", previous.report_path, "--insert-rate", 2000, "--warmup",
-                              "0s", "--tail-share", 0, "--duration", f"{seconds}s", *options)
-    for name, latency in run.wait_for_report()["measurements"]["latencies"].items():
+def measure_scans(cluster: Cluster, seconds: int, *options: object) -> None:
+    measurements = run_bench(cluster, "--insert-rate", 2000, "--tail-share", 0,
+                             "--duration", f"{seconds}s", *options)
+    for name, latency in measurements["latencies"].items():
         if name == "insert" or name[-1].isdigit():
-            print(f"  {name}: {format_latency(latency)}", flush=True)
-    return run
+            print(f"  {name}: {format_latency(latency)}")
+    read_bytes = sum(psutil.Process(node.get_process().pid).io_counters().read_bytes
+                     for node in cluster.nodes)
+    print(f"  read from disk since the restart: {read_bytes / NODE_COUNT / 2**20:.0f} MiB per node",
+          flush=True)
 
 
-def run_benchmark(cluster: Cluster, options: argparse.Namespace) -> None:
-    small_count = options.records // 10
-    print(f"{small_count} records per node")
-    measure_inserts(cluster, preload_records(cluster, small_count), options.seconds)
-    print(f"{options.records} records per node")
-    inserted_count = 2 * INSERT_RATE * options.seconds
-    run = preload_records(cluster, options.records - small_count - inserted_count)
-    run = measure_inserts(cluster, run, options.seconds)
-    resident_bytes = max(node.get_process().measure_resident_bytes() for node in cluster.nodes)
-    print(f"  per node: {cluster.measure_disk_bytes() / NODE_COUNT / 2**30:.1f} GiB of disk, "
-          f"up to {resident_bytes / 2**30:.2f} GiB resident")
-    for scan_options in (["--scan-rate", 100], ["--scan-rate", 30, "--scan-size", 50_000]):
-        restart_without_page_cache(cluster)
-        run = measure_scans(cluster, run, options.seconds, *scan_options)
+def run_phase(name: str, cluster: Cluster, options: argparse.Namespace) -> None:
+    match name:
+        case "load-tenth":
+            preload_records(cluster, options.records // 10)
+        case "load-rest":
+            preload_records(cluster, options.records * 9 // 10 - 2 * INSERT_RATE * options.seconds)
+        case "inserts":
+            measure_inserts(cluster, options.seconds)
+        case "restart":
+            restart_without_page_cache(cluster)
+        case "mixed-scans":
+            measure_scans(cluster, options.seconds, "--scan-rate", 250)
+        case "large-scans":
+            measure_scans(cluster, options.seconds, "--scan-rate", 30, "--scan-size", 50_000)
+
+
+def create_cluster(directory: Path, memory_mib: int) -> Cluster:
+    """Resumes the cluster in `directory` at its previous addresses, if there is one."""
+    seeds_path = directory / "seeds.txt"
+    addresses = seeds_path.read_text().split(",") if seeds_path.exists() else []
+    cluster = Cluster(
+        directory, initialize=not addresses,
+        network=LoopbackNetwork(int(address.partition(":")[2]) for address in addresses),
+        server_options=["--memory-limit", f"{memory_mib * 3 // 4}MiB"],
+        node_cpus=[select_cpus(2 * index, 2 * index + 2) for index in range(NODE_COUNT)],
+        client_cpus=select_cpus(2 * NODE_COUNT, 2 * NODE_COUNT + 2))
+    seeds_path.write_text(cluster.seeds)
+    return cluster
 
 
 if __name__ == "__main__":
@@ -129,13 +165,13 @@ if __name__ == "__main__":
     with ExitStack() as stack:
         wrappers = [stack.enter_context(create_cgroup(parsed_options, index))
                     for index in range(NODE_COUNT)]
-        started_cluster = stack.enter_context(Cluster(
-            stack.enter_context(create_run_directory(parsed_options.directory)),
-            server_options=["--memory-limit", f"{parsed_options.memory_mib * 3 // 4}MiB"],
-            node_cpus=[select_cpus(2 * index, 2 * index + 2) for index in range(NODE_COUNT)],
-            client_cpus=select_cpus(2 * NODE_COUNT, 2 * NODE_COUNT + 2)))
+        run_directory = parsed_options.keep or stack.enter_context(
+            create_run_directory(parsed_options.directory))
+        started_cluster = stack.enter_context(
+            create_cluster(run_directory, parsed_options.memory_mib))
         for cluster_node, wrapper in zip(started_cluster.nodes, wrappers):
             cluster_node.wrapper = wrapper
             cluster_node.restart()
         started_cluster.wait_until_healthy()
-        run_benchmark(started_cluster, parsed_options)
+        for phase in parsed_options.phases:
+            run_phase(phase, started_cluster, parsed_options)

@@ -17,11 +17,13 @@ CLIENTS = -1
 class LoopbackNetwork:
     server_options: tuple[str, ...] = ()
 
-    def __init__(self) -> None:
+    def __init__(self, ports: Iterable[int] = ()) -> None:
+        """The first addresses get `ports`, and the others get free ports."""
+        self._ports = iter(ports)
         self._reservations: list[socket.socket] = []
 
     def allocate_address(self, host: int) -> str:
-        self._reservations.append(reserve_port())
+        self._reservations.append(reserve_port(next(self._ports, 0)))
         return f"127.0.0.1:{self._reservations[-1].getsockname()[1]}"
 
     def get_wrapper(self, host: int) -> list[str]:

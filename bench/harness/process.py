@@ -78,15 +78,15 @@ class Process:
         return int(psutil.Process(self.pid).memory_info().rss)
 
 
-def reserve_port() -> socket.socket:
-    """Returns a socket bound to a free loopback port.
+def reserve_port(port: int = 0) -> socket.socket:
+    """Returns a socket bound to `port` on loopback, or to a free port if that is 0.
 
     While it is open, a server that sets SO_REUSEADDR can listen on the port and the kernel gives
     the port to nobody else, even between two runs of that server.
     """
     reservation = socket.socket()
     reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    reservation.bind(("127.0.0.1", 0))
+    reservation.bind(("127.0.0.1", port))
     return reservation
 
 
