@@ -36,13 +36,12 @@ Result<std::shared_ptr<const DecodedEntries>> ReadDecodedBlock(const TableConten
 
 }  // namespace
 
-bool KeyLookup::MayBeInRuns(std::string_view key, std::uint64_t key_hash) {
-  Partition& partition = partitions_.Find(key);
+const PartitionFilter& KeyLookup::GetRunFilter(Partition& partition) {
   const std::uint64_t generation = context_.engine().cache.generation();
   if (!partition.filter || partition.filter->cache_generation() != generation) {
     partition.filter.emplace(partition.run_list(), generation);
   }
-  return partition.filter->MayContain(key, key_hash);
+  return *partition.filter;
 }
 
 KeyLookup::SearchResult KeyLookup::Search(std::string_view key) {

@@ -17,8 +17,9 @@ class KeyLookup {
   KeyLookup(StoreContext& context, PartitionMap& partitions)
       : context_(context), partitions_(partitions) {}
 
-  // Returns false only if no run has `key`. Much faster than FindCached.
-  bool MayBeInRuns(std::string_view key, std::uint64_t key_hash);
+  // Returns the filter of all runs of `partition`, which is much faster than FindCached. It is
+  // valid until the next call of another method.
+  const PartitionFilter& GetRunFilter(Partition& partition);
   Lookup FindCached(std::string_view key) { return Search(key).lookup; }
   void LoadKey(std::string_view key, Callback<Status> done) {
     ContinueLoad(std::string(key), {}, std::move(done));

@@ -24,17 +24,18 @@ PartitionFilter::PartitionFilter(const RunList& runs, std::uint64_t cache_genera
   }
 }
 
+void PartitionFilter::Prefetch(std::string_view key, std::uint64_t key_hash) const {
+  const std::uint64_t abbreviation = AbbreviateKey(key, reference_key_);
+  for (const TableFilter& table : tables_) {
+    if (table.IsInClip(abbreviation)) PrefetchFilter(table.filter, key_hash);
+  }
+}
+
 bool PartitionFilter::MayContain(std::string_view key, std::uint64_t key_hash) const {
   const std::uint64_t abbreviation = AbbreviateKey(key, reference_key_);
-  const auto is_in_clip = [abbreviation](const TableFilter& table) {
-    return abbreviation - table.low <= table.high - table.low;
-  };
-  for (const TableFilter& table : tables_) {
-    if (is_in_clip(table)) PrefetchFilter(table.filter, key_hash);
-  }
   const FilterProbe probe(key_hash);
   return std::any_of(tables_.begin(), tables_.end(), [&](const TableFilter& table) {
-    return is_in_clip(table) && probe.Matches(table.filter);
+    return table.IsInClip(abbreviation) && probe.Matches(table.filter);
   });
 }
 

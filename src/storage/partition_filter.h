@@ -18,6 +18,8 @@ class PartitionFilter {
  public:
   PartitionFilter(const RunList& runs, std::uint64_t cache_generation);
 
+  // Starts loading the bytes that MayContain reads.
+  void Prefetch(std::string_view key, std::uint64_t key_hash) const;
   // Returns false only if no run has `key`.
   bool MayContain(std::string_view key, std::uint64_t key_hash) const;
 
@@ -31,6 +33,8 @@ class PartitionFilter {
     std::uint64_t low;
     std::uint64_t high;
     std::string_view filter;  // Empty if the table has none in memory.
+
+    bool IsInClip(std::uint64_t abbreviation) const { return abbreviation - low <= high - low; }
   };
 
   std::uint64_t cache_generation_;

@@ -85,13 +85,33 @@ void PartitionedStore::SetExpiryCutoff(Timestamp cutoff) {
 }
 
 Lookup PartitionedStore::FindCached(std::string_view key) {
-  const std::uint64_t key_hash = HashFilterKey(key);
+  return FindInPartition(partitions_.Find(key), key, HashFilterKey(key));
+}
+
+void PartitionedStore::FindAbsentKeys(std::span<AbsenceQuery> queries) {
+  constexpr std::size_t kPrefetchDistance = 8;
+  std::array<Partition*, kPrefetchDistance> prefetched_partitions{};
   const std::string_view arena_filter = arena_->GetFilter();
-  PrefetchFilter(arena_filter, key_hash);
-  const bool may_be_in_runs = lookup_.MayBeInRuns(key, key_hash);
-  if (MatchesFilter(arena_filter, key_hash)) {
+  for (std::size_t index = 0; index < queries.size() + kPrefetchDistance; ++index) {
+    Partition*& partition = prefetched_partitions[index % kPrefetchDistance];
+    if (index >= kPrefetchDistance) {
+      AbsenceQuery& query = queries[index - kPrefetchDistance];
+      query.is_absent =
+          FindInPartition(*partition, query.key, query.key_hash).state == Lookup::State::kAbsent;
+    }
+    if (index >= queries.size()) continue;
+    const AbsenceQuery& query = queries[index];
+    PrefetchFilter(arena_filter, query.key_hash);
+    partition = &partitions_.Find(query.key);
+    lookup_.GetRunFilter(*partition).Prefetch(query.key, query.key_hash);
+  }
+}
+
+Lookup PartitionedStore::FindInPartition(Partition& partition, std::string_view key,
+                                         std::uint64_t key_hash) {
+  if (MatchesFilter(arena_->GetFilter(), key_hash)) {
     DrainWriteBuffer(KeyRange::ForKey(key));
-  } else if (!may_be_in_runs) {
+  } else if (!lookup_.GetRunFilter(partition).MayContain(key, key_hash)) {
     return {};
   }
   return lookup_.FindCached(key);

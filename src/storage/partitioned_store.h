@@ -32,6 +32,7 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   void SetExpiryCutoff(Timestamp cutoff) override;
 
   Lookup FindCached(std::string_view key) override;
+  void FindAbsentKeys(std::span<AbsenceQuery> queries) override;
   void LoadKey(std::string_view key, Callback<Status> done) override {
     lookup_.LoadKey(key, std::move(done));
   }
@@ -52,6 +53,7 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   bool RunCompactionStep() override { return compactor_.RunStep(); }
   void RunMaintenance(std::uint64_t scrub_bytes) override;
 
+  Lookup FindInPartition(Partition& partition, std::string_view key, std::uint64_t key_hash);
   void Write(const Entry& entry);
   // Moves the buffered writes of `range` to the memtables, which must precede any use of those.
   void DrainWriteBuffer(const KeyRange& range);

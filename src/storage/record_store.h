@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "format/block.h"
 #include "rpstore/key_codec.h"
 #include "runtime/runtime.h"
+#include "storage/bloom_filter.h"
 #include "storage/checkpoint.h"
 
 namespace rpstore {
@@ -51,6 +53,13 @@ struct Lookup {
   std::string_view value;  // Valid until the next call on the store.
 };
 
+// One key of RecordStore::FindAbsentKeys.
+struct AbsenceQuery {
+  std::string_view key;
+  std::uint64_t key_hash = storage::HashFilterKey(key);
+  bool is_absent = false;  // The result.
+};
+
 // One replica's records. The key space is tiled by partitions, each a memtable plus sorted runs;
 // the caller aligns them with its buckets. Flushes and compactions run in the background, so the
 // replicas of a group have equal records but different runs, estimates and medians.
@@ -78,6 +87,8 @@ class RecordStore {
   virtual void SetExpiryCutoff(Timestamp cutoff) = 0;
 
   virtual Lookup FindCached(std::string_view key) = 0;
+  // Tests for each key whether FindCached would return kAbsent, and overlaps their cache misses.
+  virtual void FindAbsentKeys(std::span<AbsenceQuery> queries) = 0;
   // After an ok status, FindCached(key) inside `done` does not return kNotCached.
   virtual void LoadKey(std::string_view key, Callback<Status> done) = 0;
   virtual std::shared_ptr<RangeSnapshot> PinRange(const KeyRange& range) = 0;

@@ -1,35 +1,42 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
-#include <string_view>
-#include <utility>
 #include <vector>
-
-#include "base/checksum.h"
 
 namespace rpstore::bucket {
 
-// A superset of the keys in a leader's unapplied write entries, which are numbered consecutively.
+// A superset of the keys in a leader's unapplied write entries: two generations of a Bloom filter,
+// of which the older one is cleared once all its entries are applied.
 class UnappliedKeys {
  public:
-  // Adds `key` to the open entry. Returns false only if neither that entry nor the
-  // `unapplied_entry_count` entries before it contain the key.
-  bool TestAndAdd(std::string_view key, std::size_t unapplied_entry_count) {
-    if (entry_numbers_.empty()) entry_numbers_.resize(kSlotCount);
-    EntryNumber& slot = entry_numbers_[ComputeChecksum(key) % kSlotCount];
-    const EntryNumber age = open_entry_number_ - std::exchange(slot, open_entry_number_);
-    return age <= unapplied_entry_count;
+  // Call before the keys of each entry. The latest `unapplied_entry_count` earlier entries are not
+  // applied yet.
+  void StartEntry(std::size_t unapplied_entry_count);
+  // Adds a key of the current entry. Returns false only if neither that entry nor an unapplied one
+  // has a key with `key_hash`.
+  bool TestAndAdd(std::uint64_t key_hash) {
+    const std::uint64_t mask = GetBit(key_hash >> 40) | GetBit(key_hash >> 46) |
+                               GetBit(key_hash >> 52) | GetBit(key_hash >> 58);
+    Slot& slot = slots_[key_hash % kSlotCount];
+    const bool may_contain = (mask & ~slot[0]) == 0 || (mask & ~slot[1]) == 0;
+    slot[generation_] |= mask;
+    ++generation_key_count_;
+    return may_contain;
   }
-  // The open entry was appended to the log.
-  void StartNextEntry() { ++open_entry_number_; }
+  // The current entry was appended to the log.
+  void FinishEntry() { ++generation_entry_count_; }
 
  private:
-  // Wrapping can only make a slot look more recent than it is.
-  using EntryNumber = std::uint16_t;
-  static constexpr std::size_t kSlotCount = std::size_t{1} << 15;
+  using Slot = std::array<std::uint64_t, 2>;  // One word for each generation.
+  static constexpr std::size_t kSlotCount = 4096;
 
-  std::vector<EntryNumber> entry_numbers_;  // The last entry with a key that hashes to the slot.
-  EntryNumber open_entry_number_ = EntryNumber{1} << 15;
+  static std::uint64_t GetBit(std::uint64_t number) { return std::uint64_t{1} << (number & 63); }
+
+  std::vector<Slot> slots_;  // Empty until the first entry.
+  std::size_t generation_ = 0;
+  std::size_t generation_key_count_ = 0;
+  std::size_t generation_entry_count_ = 0;
 };
 
 }  // namespace rpstore::bucket

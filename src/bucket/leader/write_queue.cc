@@ -161,16 +161,38 @@ void WriteQueue::BeginRequest(const RequestStamp& stamp) {
   AppendStamp(open_entry_, stamp);
 }
 
-// One lookup here replaces one on each replica. Its result holds at the mutation's log position if
-// no unapplied entry has the key, and the bucket does not leave and return: see OnHandoffDecided.
 void WriteQueue::AppendToOpenEntry(MutationView mutation) {
-  const GroupState& state = context_.state;
-  const bool may_change = unapplied_keys_.TestAndAdd(mutation.key, proposed_.size()) &&
-                          !IsBugPlanted("insert_ignores_unapplied_writes");
-  mutation.is_key_absent = mutation.kind == wire::Mutation::INSERT && !may_change &&
-                           state.buckets.FindBucket(mutation.key) != nullptr &&
-                           state.store->FindCached(mutation.key).state == Lookup::State::kAbsent;
+  open_mutation_offsets_.push_back(open_entry_.size());
+  mutation.is_key_absent = false;
   AppendMutation(open_entry_, mutation);
+}
+
+// One lookup here replaces one on each replica. Its result holds at the mutation's log position if
+// no unapplied entry has the key. A bucket cannot leave and return in unapplied entries, because
+// its return starts only after its departure was applied.
+void WriteQueue::FlagAbsentKeys() {
+  const GroupState& state = context_.state;
+  std::vector<AbsenceQuery> queries;
+  queries.reserve(open_mutation_offsets_.size());
+  unapplied_keys_.StartEntry(proposed_.size());
+  for (const std::size_t offset : open_mutation_offsets_) {
+    format::ByteReader reader(std::string_view(open_entry_).substr(offset));
+    MutationView mutation;
+    ReadMutation(reader, mutation);
+    const AbsenceQuery query{mutation.key};
+    const bool may_change = unapplied_keys_.TestAndAdd(query.key_hash) &&
+                            !IsBugPlanted("insert_ignores_unapplied_writes");
+    if (mutation.kind == wire::Mutation::INSERT && !may_change &&
+        state.buckets.FindBucket(mutation.key) != nullptr) {
+      open_mutation_offsets_[queries.size()] = offset;
+      queries.push_back(query);
+    }
+  }
+  state.store->FindAbsentKeys(queries);
+  for (std::size_t index = 0; index < queries.size(); ++index) {
+    if (queries[index].is_absent) open_entry_[open_mutation_offsets_[index]] |= kKeyAbsentFlag;
+  }
+  open_mutation_offsets_.clear();
 }
 
 void WriteQueue::EndRequest(PendingWrite write, bool is_closed_loop) {
@@ -182,6 +204,7 @@ void WriteQueue::EndRequest(PendingWrite write, bool is_closed_loop) {
 
 void WriteQueue::ProposeOpenEntry(Urgency urgency) {
   if (open_entry_.empty()) return;
+  FlagAbsentKeys();
   const std::size_t size_bytes = open_entry_.size();
   // The log retains the entry, so it gets a copy of the exact size and the buffer is reused.
   const Result<LogPosition> position = context_.replica.Propose(Slice(open_entry_), urgency);
@@ -190,7 +213,7 @@ void WriteQueue::ProposeOpenEntry(Urgency urgency) {
   std::vector<PendingWrite> writes = std::exchange(open_writes_, {});
   open_writes_.reserve(writes.size());
   if (position) {
-    unapplied_keys_.StartNextEntry();
+    unapplied_keys_.FinishEntry();
     proposed_bytes_ += size_bytes;
     proposed_.push_back({*position, size_bytes, std::move(writes), context_.host.runtime.Now()});
     return;
@@ -251,7 +274,6 @@ void WriteQueue::HoldWrite(HeldWrite held) {
 void WriteQueue::OnHandoffDecided() {
   context_.host.runtime.Defer(guard_.Wrap([this] {
     ReviewHeldWrites();
-    // The entry's lookups in a range that has left must precede the range's return in the log.
     ProposeOpenEntry();
   }));
 }

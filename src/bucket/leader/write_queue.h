@@ -76,6 +76,7 @@ class WriteQueue {
   void BeginRequest(const RequestStamp& stamp);
   void AppendToOpenEntry(MutationView mutation);
   void EndRequest(PendingWrite write, bool is_closed_loop);
+  void FlagAbsentKeys();
   void ProposeOpenEntry(Urgency urgency = Urgency::kNormal);
 
   void HoldWrite(HeldWrite held);
@@ -86,6 +87,7 @@ class WriteQueue {
   LeaderContext& context_;
   DeduplicationFloor& floor_;
   std::string open_entry_;
+  std::vector<std::size_t> open_mutation_offsets_;
   std::vector<PendingWrite> open_writes_;
   std::deque<ProposedEntry> proposed_;
   std::size_t proposed_bytes_ = 0;

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/error.h"
+#include "base/prefetch.h"
 #include "format/byte_coding.h"
 
 namespace rpstore::bucket {
@@ -16,18 +17,28 @@ constexpr std::uint8_t kEndOfResults = 0xFF;
 // A client keeps buffers up to this size for its next requests.
 constexpr std::size_t kMaxRetainedKeyBytes = std::size_t{16} << 10;
 
-bool HasLowerSequence(const MutationResult& left, const MutationResult& right) {
-  return left.sequence < right.sequence;
+constexpr std::size_t kMaxPrefetchedBytes = 1024;
+
+// A batch is sorted by key, so its sequence numbers arrive in random order. Unlike
+// std::lower_bound, this search has no branch to mispredict.
+std::size_t CountResultsBelow(std::span<const MutationResult> results, std::uint64_t sequence) {
+  if (results.empty() || results.back().sequence < sequence) return results.size();
+  std::size_t first = 0;
+  for (std::size_t count = results.size(); count > 1; count -= count / 2) {
+    first +=
+        static_cast<std::size_t>(results[first + count / 2 - 1].sequence < sequence) * (count / 2);
+  }
+  return first;
 }
 
 }  // namespace
 
 std::span<const MutationResult> ClientResults::FindResults(std::uint64_t sequence) const {
   const auto live = GetLiveResults();
-  if (live.empty() || live.back().sequence < sequence) return {};
-  const auto bounds =
-      std::equal_range(live.begin(), live.end(), MutationResult{sequence}, HasLowerSequence);
-  return {bounds.first, bounds.second};
+  const auto first = live.begin() + static_cast<std::ptrdiff_t>(CountResultsBelow(live, sequence));
+  auto last = first;
+  while (last != live.end() && last->sequence == sequence) ++last;
+  return {first, last};
 }
 
 KeyRange ClientResults::GetRange(const MutationResult& result) const {
@@ -74,8 +85,11 @@ void DeduplicationTable::PrefetchClients(std::span<const std::uint64_t> client_i
   for (const std::uint64_t client_id : client_ids) {
     const auto found = clients_.find(client_id);
     if (found == clients_.end()) continue;
-    __builtin_prefetch(found->second.results_.data());
-    __builtin_prefetch(found->second.keys_.data());
+    const ClientResults& client = found->second;
+    // The next request probably replaces the last one, and has the same size.
+    PrefetchBytes(client.results_.data(),
+                  std::min(std::span(client.results_).size_bytes(), kMaxPrefetchedBytes));
+    PrefetchBytes(client.keys_.data(), std::min(client.keys_.size(), kMaxPrefetchedBytes));
   }
 }
 
@@ -99,12 +113,9 @@ void DeduplicationTable::AddResult(ClientResults& client, std::uint64_t sequence
   client.keys_.append(key);
   if (!high.empty()) client.keys_.append(high);
   auto& results = client.results_;
-  if (results.empty() || results.back().sequence <= sequence) {
-    results.push_back(result);
-  } else {
-    results.insert(std::upper_bound(results.begin(), results.end(), result, HasLowerSequence),
-                   result);
-  }
+  std::size_t index = CountResultsBelow(results, sequence);
+  while (index < results.size() && results[index].sequence == sequence) ++index;
+  results.insert(results.begin() + static_cast<std::ptrdiff_t>(index), result);
   size_bytes_ += sizeof(MutationResult) + key.size() + high.size();
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/planted_bug.h"
+#include "base/prefetch.h"
 #include "rpstore/key_codec.h"
 
 namespace rpstore::bucket {
@@ -20,6 +21,8 @@ bool WriteApplier::ApplyEntry(std::string_view entry) {
   } else {
     outcomes_.clear();
     unexamined_bytes_ = entry.size();
+    // Parsing an uncached entry would wait for one cache miss after another.
+    PrefetchBytes(entry.data(), entry.size());
     PrefetchClients(reader);
   }
   while (!reader.remaining().empty()) {
