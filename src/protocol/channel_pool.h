@@ -9,37 +9,9 @@
 #include <tuple>
 #include <vector>
 
-#include "protocol/frame.h"
-#include "protocol/replay_window.h"
-#include "protocol/transport.h"
+#include "protocol/channel.h"
 
 namespace rpstore {
-
-// A connection and the transport's state for it.
-struct Channel {
-  std::uint64_t id = 0;
-  bool outbound = false;
-  Peer destination;  // Outbound only.
-  Lane lane = Lane::kControl;
-  std::unique_ptr<Connection> connection;
-  TimePoint last_used_time;
-  // Inbound only. Until then, it also carries this node's group batches to the peer.
-  TimePoint shared_until;
-
-  // The handshake.
-  bool received_hello = false;
-  bool peer_has_hello = false;
-  NodeId peer_id{};
-  std::uint8_t version = kMinWireVersion;
-
-  // Outbound: why the last attempt to connect failed; `connection` is then null.
-  // Inbound: why every frame is refused.
-  Status failure;
-
-  std::uint64_t last_call_id = 0;      // Outbound only.
-  std::size_t pending_call_count = 0;  // Outbound only.
-  ReplayWindow replay_window;          // Inbound only.
-};
 
 // Owns a transport's channels, and finds them by id or by destination.
 class ChannelPool {

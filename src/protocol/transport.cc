@@ -23,18 +23,10 @@ constexpr Duration kSweepInterval = std::chrono::seconds(10);
 // that TCP acknowledgments travel with data. The other node falls back to a connection of its own
 // after this long without a batch.
 constexpr Duration kSharedConnectionTimeout = std::chrono::milliseconds(500);
-constexpr std::size_t kMaxStackHeadBytes = 8192;
 constexpr std::size_t kMaxClientRequestFields = 65536;
 
 // Whether the disconnect listeners are told of a closed channel.
 enum class CloseCause : std::uint8_t { kIdle, kFailure };
-
-// A body to encode: a message, or else raw bytes.
-struct OutgoingBody {
-  const MessageBody* message = nullptr;
-  std::span<const Slice> attachment;
-  std::string_view raw_bytes;
-};
 
 // Replication never waits for clients, and a scan never waits for a backlog of writes.
 ReadPriority GetReadPriority(const Channel& channel, MessageType last_type) {
@@ -62,7 +54,7 @@ class PooledTransport final : public Transport {
     return Status::Ok();
   }
 
-  void SetClusterId(ClusterId cluster_id) override { cluster_id_ = cluster_id; }
+  void SetClusterId(ClusterId cluster_id) override { self_.cluster = cluster_id; }
 
   void SetHandler(MessageType type, Callback<Incoming> handler) override {
     handlers_[type] = std::move(handler);
@@ -231,39 +223,10 @@ class PooledTransport final : public Transport {
   }
 
   Status SendFrame(Channel& channel, FrameHeader header, const OutgoingBody& body) {
-    header.version = channel.version;
-    header.cluster_id = cluster_id_;
-    if (!channel.peer_has_hello) header.hello = {options_.self, channel.destination.id};
-    const std::size_t body_offset = header.GetEncodedSize();
-    const std::size_t head_bytes =
-        body_offset + (body.message ? body.message->ByteSizeLong() : body.raw_bytes.size());
-    std::size_t frame_bytes = head_bytes;
-    for (const Slice& slice : body.attachment) frame_bytes += slice.size();
-    if (frame_bytes > kMaxFrameBytes) {
-      Status status =
-          MakeStatus(StatusCode::kUnavailable, "a type {} message of {} bytes exceeds {} bytes",
-                     ToInteger(header.type), frame_bytes, kMaxFrameBytes);
-      spdlog::error("{}", status.message());
-      return status;
-    }
-    const auto encode_head = [&](char* buffer) {
-      body.raw_bytes.copy(buffer + body_offset, body.raw_bytes.size());
-      auto* body_start = reinterpret_cast<std::uint8_t*>(buffer + body_offset);
-      if (body.message) body.message->SerializeWithCachedSizesToArray(body_start);
-      EncodeFrameHeader(header, frame_bytes - head_bytes, {buffer, head_bytes});
-      return std::string_view(buffer, head_bytes);
-    };
-    if (head_bytes <= kMaxStackHeadBytes) {
-      char buffer[kMaxStackHeadBytes];
-      channel.connection->Send(encode_head(buffer), body.attachment);
-    } else {
-      const auto buffer = std::make_shared_for_overwrite<char[]>(head_bytes);
-      std::vector<Slice> slices = {Slice(buffer, encode_head(buffer.get()))};
-      slices.insert(slices.end(), body.attachment.begin(), body.attachment.end());
-      channel.connection->Send({}, slices);
-    }
+    const Result<std::size_t> frame_bytes = channel.SendFrame(self_, header, body);
+    if (!frame_bytes) return frame_bytes.error();
     ++stats_.messages_sent;
-    stats_.bytes_sent += frame_bytes;
+    stats_.bytes_sent += *frame_bytes;
     return Status::Ok();
   }
 
@@ -297,29 +260,12 @@ class PooledTransport final : public Transport {
     ReceiveRequest(channel, std::move(*frame));
   }
 
-  // Checks the identities in `header` and, if they match, completes the handshake.
   Status AcceptHeader(Channel& channel, const FrameHeader& header) {
-    if (options_.self == NodeId{} && cluster_id_ == ClusterId{}) cluster_id_ = header.cluster_id;
-    if (header.cluster_id != cluster_id_ && header.cluster_id != ClusterId{} &&
-        cluster_id_ != ClusterId{}) {
-      return MakeStatus(StatusCode::kUnavailable,
-                        "the two sides belong to different clusters, {:016x} and {:016x}",
-                        ToInteger(cluster_id_), ToInteger(header.cluster_id));
-    }
-    if (header.hello && !channel.received_hello) {
-      const FrameHello& hello = *header.hello;
-      if (hello.recipient != NodeId{} && hello.recipient != options_.self) {
-        return MakeStatus(StatusCode::kUnavailable, "the node there is {:016x}, not {:016x}",
-                          ToInteger(options_.self), ToInteger(hello.recipient));
-      }
-      channel.received_hello = true;
-      channel.version = std::clamp(hello.max_version, header.version, kMaxWireVersion);
-      if (channel.connection->GetPeerRole() == Role::kNode) channel.peer_id = hello.sender;
-      if (channel.outbound && options_.self == NodeId{}) channels_.AddAliases(channel);
-    }
-    // The accepting side sends only in answer to a hello. The other side stops sending its hello
-    // once it has received one.
-    channel.peer_has_hello |= channel.outbound || !header.hello;
+    const bool is_client = self_.node == NodeId{};
+    if (is_client && self_.cluster == ClusterId{}) self_.cluster = header.cluster_id;
+    const bool is_first_reply = channel.outbound && !channel.received_hello;
+    RP_RETURN_IF_ERROR(channel.AcceptHeader(self_, header));
+    if (is_client && is_first_reply) channels_.AddAliases(channel);
     return Status::Ok();
   }
 
@@ -398,7 +344,7 @@ class PooledTransport final : public Transport {
 
   Runtime& runtime_;
   const TransportOptions options_;
-  ClusterId cluster_id_{};
+  TransportIdentity self_{options_.self};
   bool listening_ = false;
   std::map<MessageType, Callback<Incoming>> handlers_;
   std::vector<Callback<NodeId>> disconnect_listeners_;

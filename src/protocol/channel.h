@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "protocol/frame.h"
+#include "protocol/replay_window.h"
+#include "protocol/transport.h"
+
+namespace rpstore {
+
+// What one side states about itself in its frames.
+struct TransportIdentity {
+  NodeId node{};        // Zero for a client.
+  ClusterId cluster{};  // Zero while unknown.
+};
+
+// A body to encode: a message, or else raw bytes.
+struct OutgoingBody {
+  const MessageBody* message = nullptr;
+  std::span<const Slice> attachment;
+  std::string_view raw_bytes;
+};
+
+// A connection, its handshake, and the transport's state for it.
+struct Channel {
+  // Completes `header` and sends the frame. Returns its size, or kUnavailable if it is too large.
+  Result<std::size_t> SendFrame(const TransportIdentity& self, FrameHeader header,
+                                const OutgoingBody& body) const;
+  // Checks the identities in a received `header` and, if they match, completes the handshake.
+  Status AcceptHeader(const TransportIdentity& self, const FrameHeader& header);
+
+  std::uint64_t id = 0;
+  bool outbound = false;
+  Peer destination;  // Outbound only.
+  Lane lane = Lane::kControl;
+  std::unique_ptr<Connection> connection;
+  TimePoint last_used_time;
+  // Inbound only. Until then, it also carries this node's group batches to the peer.
+  TimePoint shared_until;
+
+  // The handshake.
+  bool received_hello = false;
+  bool peer_has_hello = false;
+  NodeId peer_id{};
+  std::uint8_t version = kMinWireVersion;
+
+  // Outbound: why the last attempt to connect failed; `connection` is then null.
+  // Inbound: why every frame is refused.
+  Status failure;
+
+  std::uint64_t last_call_id = 0;      // Outbound only.
+  std::size_t pending_call_count = 0;  // Outbound only.
+  ReplayWindow replay_window;          // Inbound only.
+};
+
+}  // namespace rpstore
