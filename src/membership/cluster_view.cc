@@ -32,8 +32,6 @@ enum Liveness : std::uint64_t { kAlive, kSuspected, kForgotten, kLivenessCount }
 constexpr std::uint64_t kFinalModeVersion = std::uint64_t{1} << 62;
 constexpr std::uint64_t kRetiredVersion = std::numeric_limits<std::uint64_t>::max();
 constexpr std::size_t kIdKeyBytes = 9;
-constexpr milliseconds kMaxSampleAge = std::chrono::hours(24);
-constexpr int kSecondsUntilIdle = 5;
 // A few refutations are ordinary restarts.
 constexpr double kRefutationsPerScaleStep = 4;
 constexpr double kMaxRecentRefutations = 32;
@@ -72,21 +70,6 @@ Duration GetSuspicionTimeout(std::size_t node_count) {
   return milliseconds(300) * static_cast<int>(std::bit_width(node_count));
 }
 
-void AddLoadSample(const NodeInfo& node, Duration age, wire::GossipMessage& message) {
-  wire::LoadSample& sample = *message.add_loads();
-  sample.set_node(ToInteger(node.peer.id));
-  sample.set_age_ms(std::min(std::chrono::ceil<milliseconds>(age), kMaxSampleAge).count());
-  sample.set_disk_bytes(node.load.disk_bytes);
-  sample.set_disk_pressure(ToInteger(node.load.disk_pressure));
-  sample.set_disk_available_bytes(node.load.disk_available_bytes);
-  sample.set_writes_per_second(node.load.writes_per_second);
-  sample.set_reads_per_second(node.load.reads_per_second);
-  sample.set_leader_writes_per_second(node.load.leader_writes_per_second);
-  sample.set_group_count(node.load.group_count);
-  sample.set_leader_count(node.load.leader_count);
-  sample.set_data_bytes(node.load.data_bytes);
-}
-
 }  // namespace
 
 void ToWire(const GossipTable::Entry& entry, wire::GossipEntry& message) {
@@ -102,10 +85,7 @@ GossipValue FromWire(const wire::GossipEntry& message) {
 
 ClusterView::ClusterView(Runtime& runtime, const NodeInfo& self,
                          Callback<MembershipChange> on_change)
-    : runtime_(runtime),
-      on_change_(std::move(on_change)),
-      self_(nodes_[self.peer.id] = self),
-      last_sampled_node_(self.peer.id) {
+    : runtime_(runtime), on_change_(std::move(on_change)), self_(nodes_[self.peer.id] = self) {
   AnnounceSelf();
 }
 
@@ -116,46 +96,7 @@ bool ClusterView::IsGroupRetired(GroupId group) const {
 void ClusterView::MergeMessage(const wire::GossipMessage& message, NodeId sender) {
   AdoptClusterId(ClusterId{message.cluster_id()});
   for (const auto& entry : message.entries()) MergeEntry(entry.key(), FromWire(entry), sender);
-  const TimePoint now = runtime_.Now();
-  for (const wire::LoadSample& sample : message.loads()) MergeLoadSample(sample, now);
-}
-
-void ClusterView::MergeLoadSample(const wire::LoadSample& sample, TimePoint now) {
-  const auto node = nodes_.find(NodeId{sample.node()});
-  if (node == nodes_.end() || node->first == self_.peer.id) return;
-  const TimePoint sample_time = now - milliseconds(sample.age_ms());
-  TimePoint& load_time = load_times_.try_emplace(node->first, sample_time).first->second;
-  if (sample_time < load_time) return;
-  load_time = sample_time;
-  SetLoad(node->second, {.disk_bytes = sample.disk_bytes(),
-                         .disk_available_bytes = sample.disk_available_bytes(),
-                         .writes_per_second = sample.writes_per_second(),
-                         .leader_writes_per_second = sample.leader_writes_per_second(),
-                         .group_count = sample.group_count(),
-                         .leader_count = sample.leader_count(),
-                         .reads_per_second = sample.reads_per_second(),
-                         .data_bytes = sample.data_bytes(),
-                         .disk_pressure = static_cast<DiskPressure>(sample.disk_pressure())});
-}
-
-void ClusterView::SetLoad(NodeInfo& node, const NodeLoad& load) {
-  // Other programs change the free space of a disk all the time.
-  node.load.disk_available_bytes = load.disk_available_bytes;
-  if (load.writes_per_second + load.reads_per_second > 0 || load != node.load) idle_seconds_ = 0;
-  node.load = load;
-}
-
-bool ClusterView::IsClusterIdle() const { return idle_seconds_ == kSecondsUntilIdle; }
-
-void ClusterView::AddLoadSamples(std::size_t other_count, wire::GossipMessage& message) {
-  AddLoadSample(self_, Duration::zero(), message);
-  const TimePoint now = runtime_.Now();
-  auto position = load_times_.upper_bound(last_sampled_node_);
-  for (std::size_t count = std::min(other_count, load_times_.size()); count > 0; --count) {
-    if (position == load_times_.end()) position = load_times_.begin();
-    AddLoadSample(nodes_.at(position->first), now - position->second, message);
-    last_sampled_node_ = position++->first;
-  }
+  load_samples_.MergeSamples(message);
 }
 
 void ClusterView::AddNodeEntry(NodeId node, wire::GossipMessage& message) const {
@@ -283,7 +224,7 @@ int ClusterView::GetTimeoutScale() const {
 }
 
 void ClusterView::AdvanceTime() {
-  idle_seconds_ = std::min(idle_seconds_ + 1, kSecondsUntilIdle);
+  load_samples_.AdvanceTime();
   recent_leader_changes_ *= kLeaderChangeDecayPerSecond;
   recent_refutations_ *= kRefutationDecayPerSecond;
   const TimePoint cutoff = runtime_.Now() - GetTimeoutScale() * GetSuspicionTimeout(nodes_.size());
@@ -324,7 +265,7 @@ void ClusterView::ApplyNode(NodeId node, const GossipValue& value) {
   if (node == NodeId{} || !description.ParseFromString(value.bytes)) return;
   if (value.IsTombstone()) {
     suspects_.erase(node);
-    load_times_.erase(node);
+    load_samples_.ForgetNode(node);
     if (nodes_.erase(node) > 0) on_change_(MembershipChange::kNodes);
     return;
   }

@@ -6,6 +6,7 @@
 
 #include "membership/gossip.pb.h"
 #include "membership/gossip_table.h"
+#include "membership/load_samples.h"
 #include "membership/membership.h"
 
 namespace rpstore {
@@ -31,16 +32,13 @@ class ClusterView {
   const std::set<std::string, std::less<>>& page_bounds() const { return page_bounds_; }
   // The suspected and down nodes, with the time at which this node learned of the suspicion.
   const std::map<NodeId, TimePoint>& suspects() const { return suspects_; }
+  LoadSamples& load_samples() { return load_samples_; }
   bool IsGroupRetired(GroupId group) const;
   NodeMode GetNodeMode(NodeId node) const;
   bool IsDataLossAccepted(NodeId node, GroupId group) const;
 
   // Merges the cluster id, entries and load samples of `message`.
   void MergeMessage(const wire::GossipMessage& message, NodeId sender);
-  // Adds this node's load, and that of the next `other_count` nodes in rotation.
-  void AddLoadSamples(std::size_t other_count, wire::GossipMessage& message);
-  // Returns whether no sample has recently shown requests or a change of data.
-  bool IsClusterIdle() const;
   // Adds the entry that describes `node`, if there is one.
   void AddNodeEntry(NodeId node, wire::GossipMessage& message) const;
   // The saved view omits groups and page bounds, which their owners publish again.
@@ -48,7 +46,6 @@ class ClusterView {
   void Restore(const wire::SavedView& saved);
 
   void AdoptClusterId(ClusterId cluster_id);
-  void SetOwnLoad(const NodeLoad& load) { SetLoad(self_, load); }
   Status SetSetting(const std::string& name, const std::string& value);
   void SetNodeMode(NodeId node, NodeMode mode, const RecoveryNodes& recovery_nodes = {});
   void SetGroup(const GroupRoute& route);
@@ -73,8 +70,6 @@ class ClusterView {
   void ApplyPageBound(const std::string& key, bool present);
   // Publishes this node's description, unless the table already holds it as alive.
   void AnnounceSelf();
-  void SetLoad(NodeInfo& node, const NodeLoad& load);
-  void MergeLoadSample(const wire::LoadSample& sample, TimePoint now);
   std::uint64_t GetVersion(const std::string& key) const;
   std::uint64_t GetDeletionTime() const;
 
@@ -87,10 +82,8 @@ class ClusterView {
   NodeInfo& self_;  // In `nodes_`.
   std::map<GroupId, GroupRoute> groups_;
   std::set<std::string, std::less<>> page_bounds_ = {""};
-  std::map<NodeId, TimePoint> suspects_;    // Its keys are in `nodes_`.
-  std::map<NodeId, TimePoint> load_times_;  // When each load was measured. Keys are in `nodes_`.
-  NodeId last_sampled_node_;
-  int idle_seconds_ = 0;
+  std::map<NodeId, TimePoint> suspects_;  // Its keys are in `nodes_`.
+  LoadSamples load_samples_{runtime_, nodes_, self_};
   // Decaying counts, over the whole cluster.
   double recent_refutations_ = 0;
   double recent_leader_changes_ = 0;

@@ -109,8 +109,8 @@ void Gossiper::HandleRequest(const Incoming& incoming) {
     view_.AddNodeEntry(incoming.sender, reply);
   }
   if (!request.loads().empty()) {
-    view_.AddLoadSamples(std::min<std::size_t>(request.loads_size(), kLoadSamplesPerMessage),
-                         reply);
+    view_.load_samples().AddSamples(
+        std::min<std::size_t>(request.loads_size(), kLoadSamplesPerMessage), reply);
   }
   reply.set_root_digest(table.root_digest());
   FinishMessage(reply);
@@ -125,8 +125,8 @@ void Gossiper::RunRound() {
   std::uint64_t turn = round_count_;
   for (auto& [node, neighbor] : neighbors_) {
     const bool has_turn = turn++ % kNeighborCount == 0 || neighbors_.size() < kNeighborCount;
-    neighbor.heartbeat_due |=
-        has_turn || node == successor_ || neighbor.failure_count > 0 || !view_.IsClusterIdle();
+    neighbor.heartbeat_due |= has_turn || node == successor_ || neighbor.failure_count > 0 ||
+                              !view_.load_samples().IsClusterIdle();
   }
   CallNeighbors();
   ProbeUnreachableAddresses();
@@ -205,8 +205,9 @@ void Gossiper::CallNeighbor(NodeId node, Neighbor& neighbor) {
   }
   if (neighbor.reconciliation_due) AddShardDigests(request);
   if (std::exchange(neighbor.heartbeat_due, false)) {
-    view_.AddLoadSamples(
-        view_.IsClusterIdle() ? kIdleLoadSamplesPerMessage : kLoadSamplesPerMessage, request);
+    view_.load_samples().AddSamples(
+        view_.load_samples().IsClusterIdle() ? kIdleLoadSamplesPerMessage : kLoadSamplesPerMessage,
+        request);
   }
   neighbor.call_pending = true;
   const bool was_idle = request.entries().empty();

@@ -85,11 +85,11 @@ class GossipMembership final : public Membership {
     SaveView(std::move(done));
   }
 
-  void PublishLoad(const NodeLoad& load) override { view_.SetOwnLoad(load); }
+  void PublishLoad(const NodeLoad& load) override { view_.load_samples().SetOwnLoad(load); }
 
   void SendLoad(const Peer& peer) override {
     wire::GossipMessage message;
-    view_.AddLoadSamples(0, message);
+    view_.load_samples().AddSamples(0, message);
     transport_.Send(peer, MessageType::kGossip, message, {});
   }
 
