@@ -12,6 +12,10 @@ namespace rpstore::placement {
 inline constexpr std::uint64_t kMaxMoveBytes = std::uint64_t{64} << 20;
 // A range stays this long after a move, so that images and index pages catch up with it.
 inline constexpr Duration kMoveHoldTime = std::chrono::seconds(10);
+// While thousands of writers look for a hot tail's new group, and its nodes allocate the memory for
+// that rate, its requests stall. So its history moves instead, for this long.
+inline constexpr Duration kHotTailHoldTime = std::chrono::minutes(5);
+inline constexpr double kMinHotTailWritesPerSecond = 2000;
 
 // The numeric values are part of the wire format.
 enum class MoveReason : std::uint8_t {

@@ -10,9 +10,6 @@ namespace rpstore::placement {
 namespace {
 
 constexpr Duration kUrgentHoldTime = std::chrono::seconds(2);
-// While thousands of writers look for a hot tail's new group, its writes stall. Its history moves
-// instead, until a goal has lasted this long.
-constexpr Duration kHotTailHoldTime = std::chrono::minutes(5);
 // What a handoff costs besides its data, in bytes of data.
 constexpr double kHandoffCostBytes = 128 << 10;
 // Reads pay for copying a range only beyond this rate, which the scans of a live tail do not cause
@@ -21,8 +18,7 @@ constexpr double kMinPayingReadsPerSecond = 10;
 constexpr double kBytesPerPayingRead = 1 << 20;
 // A move costs each client of the range a forward, and a rarely used entry stays stale for long.
 constexpr double kMinWorthwhileLoad = 70;
-// A tail is hot above this rate and this fraction of the mean node load.
-constexpr double kMinHotTailWritesPerSecond = 2000;
+// Only a tail above this fraction of the mean node load can be hot.
 constexpr double kMinHotTailLoadFraction = 0.75;
 constexpr std::size_t kMaxSliceCount = 32;
 constexpr std::size_t kMinSamplesPerSlice = 28;

@@ -162,6 +162,21 @@ TEST(ElasticityTest, ScatterHandsOffAHalfAtEverySplit) {
   EXPECT_THAT(ListGroupFigures(cluster, &BucketGroup::GetBucketCount), Each(Ge(5)));
 }
 
+TEST(ElasticityTest, ScatterMovesTheHistoryOfAHotTailInsteadOfTheTail) {
+  SimCluster cluster(
+      {.node_count = 6, .settings = {{"bucket-capacity", "512KiB"}, {"placement", "scatter"}}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(3s);
+  RouteLoad load(cluster, 5000, 1);
+  cluster.world().RunFor(3s);
+  const BucketGroup* tail_leader = cluster.FindLeader("S");
+  const double handoff_count = SumCounter(cluster, &GroupCounters::handoffs);
+  cluster.world().RunFor(12s);
+  EXPECT_EQ(cluster.FindLeader("S"), tail_leader);
+  EXPECT_GT(SumCounter(cluster, &GroupCounters::handoffs) - handoff_count, 15);
+  ExpectEveryRecordStored(cluster, load);
+}
+
 TEST(ElasticityTest, EmptiedBucketsMergeAcrossOwners) {
   SimCluster cluster(
       {.node_count = 5, .settings = {{"bucket-capacity", "4KiB"}, {"placement", "scatter"}}});

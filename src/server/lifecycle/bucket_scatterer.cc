@@ -11,6 +11,13 @@ constexpr std::size_t kMaxConcurrentHandoffs = 16;
 // Two choices even out the data, and stale load samples do not send all of it to one group.
 constexpr std::size_t kSampledGroups = 2;
 
+// A split attributes half of the bucket's write rate to `right_half`, although a tail takes it all.
+bool ShouldHoldRightHalf(const BucketStats& right_half) {
+  const bool is_hot = 2 * right_half.writes_per_second > placement::kMinHotTailWritesPerSecond;
+  return right_half.time_since_arrival <
+         (is_hot ? placement::kHotTailHoldTime : placement::kMoveHoldTime);
+}
+
 }  // namespace
 
 BucketScatterer::BucketScatterer(LifecycleContext& context, RangeMover& mover)
@@ -26,8 +33,7 @@ void BucketScatterer::HandleEvent(const BucketEvent& event) {
   if (event.kind == BucketEvent::Kind::kSplit) {
     const std::string& right = event.buckets.back().range.low;
     const std::vector<BucketStats> stats = group->ListBucketStats(KeyRange::ForKey(right));
-    const bool holds_right =
-        !stats.empty() && stats[0].time_since_arrival < placement::kMoveHoldTime;
+    const bool holds_right = !stats.empty() && ShouldHoldRightHalf(stats[0]);
     if (!holds_right || !EnqueueBucket({event.group, event.buckets.front().range.low})) {
       EnqueueBucket({event.group, right});
     }
