@@ -13,6 +13,7 @@ from harness.sharded_load import ShardedLoad
 FULL_INSERT_RATE = 300_000
 FULL_SCAN_RATE = 2_000
 HISTOGRAM_NAMES = ["scan_100", "scan_10000", "scan_40000", "scan_50000", "insert", "send_delay"]
+SERVER_HISTOGRAM_NAMES = ["write_request_duration", "wal_sync", "handoff_write_hold"]
 
 
 def parse_options() -> argparse.Namespace:
@@ -48,6 +49,17 @@ def measure_used_cores(cluster: Cluster, load: ShardedLoad, seconds: int) -> lis
     return [(end - start) / seconds for start, end in zip(start_values, measure_cpu_seconds())]
 
 
+def format_server_latency(name: str, start_metrics: dict[str, float],
+                          end_metrics: dict[str, float]) -> str:
+    """Returns the upper bounds in ms of the buckets of the p99, the p99.9 and the maximum."""
+    prefix = f'rpstore_{name}_seconds_bucket{{le="'
+    counts = {float(sample[len(prefix):-2]): count - start_metrics[sample]
+              for sample, count in end_metrics.items() if sample.startswith(prefix)}
+    bounds = [min(bound for bound, count in counts.items() if count >= share * counts[math.inf])
+              for share in (0.99, 0.999, 1)]
+    return f"{name} " + "/".join(f"{1000 * bound:g}" for bound in bounds)
+
+
 def run_step(cluster: Cluster, load: ShardedLoad, percent: int, seconds: int,
              options: argparse.Namespace) -> None:
     start_time = time.time() + options.start_delay_seconds
@@ -55,7 +67,9 @@ def run_step(cluster: Cluster, load: ShardedLoad, percent: int, seconds: int,
         start_time, "--warmup", f"{options.warmup_seconds}s", "--duration", f"{seconds}s",
         "--insert-rate", FULL_INSERT_RATE * percent / 100,
         "--scan-rate", FULL_SCAN_RATE * percent / 100, "--insert-threads", options.insert_threads)
-    time.sleep(start_time + options.warmup_seconds - time.time())
+    time.sleep(max(0, start_time + options.warmup_seconds - 2 - time.time()))
+    start_metrics = cluster.sum_metrics()
+    time.sleep(max(0, start_time + options.warmup_seconds - time.time()))
     *server_cores, client_cores = measure_used_cores(cluster, load, seconds - 1)
     report = load.wait_for_report()
     histograms = [report["measurements"]["latencies"].get(name, {}) for name in HISTOGRAM_NAMES]
@@ -63,13 +77,18 @@ def run_step(cluster: Cluster, load: ShardedLoad, percent: int, seconds: int,
     sample_count = min(histogram.get("count", 0) for histogram in histograms)
     print(f"{percent:3}% {report['inserts_per_second']:.0f} inserts/s"
           f"  p50 {format_latencies(report, 'p50_ms')}  p99 {format_latencies(report, 'p99_ms')}"
+          f"  p99.9 {format_latencies(report, 'p999_ms')}"
           f"  {sample_count}+ samples  {error_count} errors"
           f"  cores: servers {sum(server_cores):.1f} (busiest {max(server_cores):.2f}),"
-          f" clients {client_cores:.1f}", flush=True)
+          f" clients {client_cores:.1f}")
+    end_metrics = cluster.sum_metrics()
+    print("     in the servers, p99/p99.9/max at most:",
+          *(format_server_latency(name, start_metrics, end_metrics)
+            for name in SERVER_HISTOGRAM_NAMES), flush=True)
 
 
 def run_benchmark(options: argparse.Namespace, directory: Path) -> None:
-    with Cluster(directory, options.nodes,
+    with Cluster(directory, options.nodes, http=True,
                  node_cpus=[select_cpus(index, index + 1) for index in range(options.nodes)],
                  client_cpus=select_cpus(options.nodes,
                                          options.nodes + options.client_cores)) as cluster:

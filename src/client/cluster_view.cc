@@ -93,7 +93,7 @@ OwnerHint ClusterView::ClipToFirstOwner(KeyRange& range, bool reverse) const {
 
 const GroupRoute* ClusterView::FindRoute(GroupId group) const {
   const auto route = routes_.find(group);
-  return route == routes_.end() ? nullptr : &route->second;
+  return route == routes_.end() ? nullptr : route->second.get();
 }
 
 const Peer* ClusterView::FindLeader(GroupId group) const {
@@ -109,7 +109,7 @@ const Peer& ClusterView::ChooseNode(GroupId group, const RetryState& retry, std:
                                     NodeId avoided) const {
   const auto route = routes_.find(group);
   if (route != routes_.end() && (retry.failure_count + 1) % kContactRetryPeriod != 0) {
-    return ChooseBestPeer(route->second.members, retry, rotation, avoided);
+    return ChooseBestPeer(route->second->members, retry, rotation, avoided);
   }
   return ChooseBestPeer(contacts_, retry, runtime_.random()(), avoided);
 }
@@ -121,7 +121,9 @@ void ClusterView::MergeRoute(const GroupRoute& update) {
     const auto neighbor = routes_.upper_bound(update.group);
     routes_.erase(neighbor == routes_.end() ? routes_.begin() : neighbor);
   }
-  if (!MergeGroupRoute(routes_[update.group], update)) return;
+  std::unique_ptr<GroupRoute>& route = routes_[update.group];
+  if (!route) route = std::make_unique<GroupRoute>();
+  if (!MergeGroupRoute(*route, update)) return;
   for (const Peer& member : update.members) AddContact(member);
 }
 

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -60,7 +61,8 @@ class ClusterView {
   const std::size_t max_routes_;
   const std::size_t seed_count_;
   Image image_;
-  absl::btree_map<GroupId, GroupRoute> routes_;
+  // Small values keep the tree shallow.
+  absl::btree_map<GroupId, std::unique_ptr<GroupRoute>> routes_;
   std::vector<Peer> contacts_;  // The seeds, then a sample of the learned members.
   absl::btree_set<NodeId> fenced_nodes_;
   bool is_transient_ = false;

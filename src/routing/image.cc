@@ -1,17 +1,36 @@
 #include "routing/image.h"
 
+#include <boost/endian/conversion.hpp>
+
 #include "base/checksum.h"
 
 namespace rpstore {
+
+Image::SearchKey::SearchKey(std::string_view key) : text(key) {
+  key.copy(reinterpret_cast<char*>(&prefix), sizeof(prefix));
+  boost::endian::big_to_native_inplace(prefix);
+}
+
+void Image::AddEntry(BucketDescriptor descriptor) {
+  const std::uint64_t prefix = SearchKey(descriptor.range.high).prefix;
+  entries_.insert(Entry{prefix, std::make_unique<BucketDescriptor>(std::move(descriptor))});
+}
+
+Image::EntrySet::iterator Image::RemoveEntry(EntrySet::iterator entry) {
+  for (const BucketDescriptor*& recent : recent_entries_) {
+    if (recent == entry->descriptor.get()) recent = nullptr;
+  }
+  return entries_.erase(entry);
+}
 
 void Image::Insert(const BucketDescriptor& descriptor) {
   const KeyRange& range = descriptor.range;
   if (range.empty()) return;
   std::vector<KeyRange> outdated_parts;
   std::string_view low = range.low;
-  for (auto entry = entries_.upper_bound(range.low);
-       entry != entries_.end() && entry->second.range.low < range.high; ++entry) {
-    const BucketDescriptor& existing = entry->second;
+  for (auto entry = entries_.upper_bound(SearchKey(range.low));
+       entry != entries_.end() && entry->range().low < range.high; ++entry) {
+    const BucketDescriptor& existing = *entry->descriptor;
     if (existing.epoch < descriptor.epoch) continue;
     if (low < existing.range.low) outdated_parts.push_back({std::string(low), existing.range.low});
     low = existing.range.high;
@@ -20,7 +39,7 @@ void Image::Insert(const BucketDescriptor& descriptor) {
 
   for (const KeyRange& part : outdated_parts) {
     Erase(part);
-    entries_.emplace(part.high, BucketDescriptor{part, descriptor.epoch, descriptor.group});
+    AddEntry({part, descriptor.epoch, descriptor.group});
   }
   while (entries_.size() > max_entries_) EvictOneEntry(range);
 }
@@ -29,74 +48,70 @@ void Image::Erase(const KeyRange& range) {
   // `range` may belong to an entry, which the loop moves or destroys.
   const KeyRange erased = range;  // NOLINT(performance-unnecessary-copy-initialization)
   if (erased.empty()) return;
-  recent_entries_ = {};
   std::vector<BucketDescriptor> remainders;
-  auto entry = entries_.upper_bound(erased.low);
-  while (entry != entries_.end() && entry->second.range.low < erased.high) {
-    const auto& [bounds, epoch, group] = entry->second;
+  auto entry = entries_.upper_bound(SearchKey(erased.low));
+  while (entry != entries_.end() && entry->range().low < erased.high) {
+    const auto& [bounds, epoch, group] = *entry->descriptor;
     if (bounds.low < erased.low) remainders.push_back({{bounds.low, erased.low}, epoch, group});
     if (erased.high < bounds.high) remainders.push_back({{erased.high, bounds.high}, epoch, group});
-    entry = entries_.erase(entry);
+    entry = RemoveEntry(entry);
   }
-  for (const BucketDescriptor& remainder : remainders) {
-    entries_.emplace(remainder.range.high, remainder);
-  }
+  for (BucketDescriptor& remainder : remainders) AddEntry(std::move(remainder));
 }
 
 void Image::EraseExpired(Timestamp cutoff, std::size_t max_count) {
-  recent_entries_ = {};
-  auto entry = entries_.lower_bound(expiry_cursor_);
+  auto entry = entries_.lower_bound(SearchKey(expiry_cursor_));
   for (; max_count > 0 && entry != entries_.end(); --max_count) {
-    const std::optional<DecodedKey> low = DecodeKey(entry->second.range.low);
-    const std::optional<DecodedKey> high = DecodeKey(entry->second.range.high);
+    const std::optional<DecodedKey> low = DecodeKey(entry->range().low);
+    const std::optional<DecodedKey> high = DecodeKey(entry->range().high);
     const bool is_expired = low && high && low->route == high->route && high->time < cutoff;
-    entry = is_expired ? entries_.erase(entry) : std::next(entry);
+    entry = is_expired ? RemoveEntry(entry) : std::next(entry);
   }
-  expiry_cursor_ = entry == entries_.end() ? "" : entry->first;
+  expiry_cursor_ = entry == entries_.end() ? "" : entry->key();
 }
 
 const BucketDescriptor* Image::Find(std::string_view key) const {
   const BucketDescriptor*& recent =
       recent_entries_[ComputeChecksum(key.substr(0, key.find('/'))) % recent_entries_.size()];
   if (recent != nullptr && recent->range.Contains(key)) return recent;
-  const auto entry = entries_.upper_bound(key);
-  recent = entry != entries_.end() && entry->second.range.low <= key ? &entry->second : nullptr;
+  const auto entry = entries_.upper_bound(SearchKey(key));
+  recent = entry != entries_.end() && entry->range().low <= key ? entry->descriptor.get() : nullptr;
   return recent;
 }
 
 const BucketDescriptor* Image::FindFirst(std::string_view low, std::string_view high,
                                          bool reverse) const {
   if (low >= high) return nullptr;
-  auto entry = reverse ? entries_.lower_bound(high) : entries_.upper_bound(low);
-  if (entry != entries_.end() && entry->second.range.low < high) return &entry->second;
+  auto entry =
+      reverse ? entries_.lower_bound(SearchKey(high)) : entries_.upper_bound(SearchKey(low));
+  if (entry != entries_.end() && entry->range().low < high) return entry->descriptor.get();
   if (!reverse || entry == entries_.begin()) return nullptr;
   --entry;
-  return low < entry->first ? &entry->second : nullptr;
+  return low < entry->key() ? entry->descriptor.get() : nullptr;
 }
 
 std::vector<BucketDescriptor> Image::List(const KeyRange& range, std::size_t max_count,
                                           bool reverse) const {
   std::vector<BucketDescriptor> descriptors;
   if (range.empty()) return descriptors;
-  auto begin = entries_.upper_bound(range.low);
-  auto end = entries_.lower_bound(range.high);
-  if (end != entries_.end() && end->second.range.low < range.high) ++end;
+  auto begin = entries_.upper_bound(SearchKey(range.low));
+  auto end = entries_.lower_bound(SearchKey(range.high));
+  if (end != entries_.end() && end->range().low < range.high) ++end;
   while (begin != end && descriptors.size() < max_count) {
-    descriptors.push_back(reverse ? (--end)->second : (begin++)->second);
+    descriptors.push_back(reverse ? *(--end)->descriptor : *(begin++)->descriptor);
   }
   return descriptors;
 }
 
 void Image::EvictOneEntry(const KeyRange& protected_range) {
-  auto evicted = entries_.upper_bound(eviction_cursor_);
+  auto evicted = entries_.upper_bound(SearchKey(eviction_cursor_));
   if (evicted == entries_.end()) evicted = entries_.begin();
-  if (evicted->second.range.Overlaps(protected_range)) {
-    evicted = entries_.upper_bound(protected_range.high);
+  if (evicted->range().Overlaps(protected_range)) {
+    evicted = entries_.upper_bound(SearchKey(protected_range.high));
   }
   if (evicted == entries_.end()) evicted = entries_.begin();
-  eviction_cursor_ = evicted->first;
-  entries_.erase(evicted);
-  recent_entries_ = {};
+  eviction_cursor_ = evicted->key();
+  RemoveEntry(evicted);
 }
 
 }  // namespace rpstore

@@ -1,13 +1,14 @@
 #pragma once
 
 #include <array>
-#include <functional>
+#include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "routing/descriptor.h"
 #include "rpstore/key_codec.h"
@@ -45,15 +46,41 @@ class Image {
   std::size_t size() const { return entries_.size(); }
 
  private:
+  // A key with its first bytes as a number, which decides most comparisons without a cache miss.
+  struct SearchKey {
+    explicit SearchKey(std::string_view key);
+    std::string_view key() const { return text; }
+
+    std::uint64_t prefix = 0;
+    std::string_view text;
+  };
+  struct Entry {
+    std::string_view key() const { return descriptor->range.high; }
+    const KeyRange& range() const { return descriptor->range; }
+
+    std::uint64_t prefix = 0;
+    std::unique_ptr<const BucketDescriptor> descriptor;
+  };
+  struct HasLowerKey {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    template <typename Left, typename Right>
+    bool operator()(const Left& left, const Right& right) const {
+      return left.prefix != right.prefix ? left.prefix < right.prefix : left.key() < right.key();
+    }
+  };
+  using EntrySet = absl::btree_set<Entry, HasLowerKey>;
+
+  void AddEntry(BucketDescriptor descriptor);
+  EntrySet::iterator RemoveEntry(EntrySet::iterator entry);
   void EvictOneEntry(const KeyRange& protected_range);
 
   std::size_t max_entries_;
   std::string eviction_cursor_;  // Eviction sweeps the key space cyclically.
   std::string expiry_cursor_;
-  absl::btree_map<std::string, BucketDescriptor, std::less<>> entries_;  // By range.high.
-  // The latest result of Find for each hash of a route, until the next change. A writer repeats few
-  // routes, and each level of `entries_` costs it several cache misses.
-  mutable std::array<const BucketDescriptor*, 64> recent_entries_{};
+  EntrySet entries_;  // By range.high.
+  // The latest result of Find for each hash of a route. A writer repeats few routes, and each level
+  // of `entries_` costs it a cache miss.
+  mutable std::array<const BucketDescriptor*, 128> recent_entries_{};
 };
 
 }  // namespace rpstore

@@ -9,7 +9,9 @@
 namespace rpstore::workload {
 namespace {
 
-constexpr int kVerifierNiceIncrement = 10;
+// As for the writers' threads. At a lower priority, answers accumulate while the writers are busy,
+// and their page faults take a tenth of the generator's CPU time.
+constexpr int kVerifierNiceIncrement = 5;
 
 std::uint64_t GetCapacityCost(const ScanPlan& plan) {
   constexpr std::uint64_t kOverheadRecords = 200;

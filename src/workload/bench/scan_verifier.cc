@@ -3,10 +3,13 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
+#include "base/prefetch.h"
 #include "workload/parcel/record_formatter.h"
 
 namespace rpstore::workload {
 namespace {
+
+constexpr std::ptrdiff_t kPrefetchDistance = 12;
 
 class ScanVerifier {
  public:
@@ -30,6 +33,11 @@ class ScanVerifier {
     std::string first_missing;
     for (const ParcelRecord& candidate : candidates) {
       if (candidate.arrival_time >= horizon) continue;
+      if (answer_.records.end() - next > kPrefetchDistance) {
+        const auto& later = next[kPrefetchDistance];
+        PrefetchBytes(later.key.data(), later.key.size());
+        PrefetchBytes(later.value.data(), later.value.size());
+      }
       const std::string_view key = formatter_.FormatKey(candidate);
       const int order = next == answer_.records.end() ? 1 : next->key.compare(key);
       if (order < 0) break;
