@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/planted_bug.h"
+#include "format/exponential_search.h"
 
 namespace rpstore {
 namespace {
@@ -11,13 +12,10 @@ namespace {
 // Caps the reservation made from entry counts that no checksum has confirmed yet.
 constexpr std::size_t kMaxReservedEntries = std::size_t{1} << 17;
 
-// Returns the first entry of `entries` and the following ones below `key`. The exponential search
-// makes a merge with a sparse overlay run cost O(log gap) comparisons per overlay entry.
+// Returns the first entry of `entries` and the following ones below `key`.
 std::span<const Entry> GetLeadingEntries(std::span<const Entry> entries, std::string_view key) {
-  std::size_t known = 1;
-  while (2 * known <= entries.size() && entries[2 * known - 1].key < key) known *= 2;
-  const auto unknown = entries.first(std::min(2 * known - 1, entries.size())).subspan(known);
-  return entries.first(known + CountEntriesBelow(unknown, key));
+  const auto is_below = [key](const Entry& entry) { return entry.key < key; };
+  return entries.first(1 + CountLeadingMatches(entries.subspan(1), is_below));
 }
 
 std::size_t EstimateEntryCount(std::span<const BlockRun> runs) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <iterator>
 
+#include "format/exponential_search.h"
+
 namespace rpstore::storage {
 namespace {
 
@@ -118,8 +120,8 @@ std::uint64_t Memtable::CountRawBytes(const KeyRange& range) const {
   return raw_bytes;
 }
 
-std::size_t Memtable::FindSlotIn(std::string_view key, std::size_t begin, std::size_t end) const {
-  const auto next = std::partition_point(slots_.begin() + begin + 1, slots_.begin() + end,
+std::size_t Memtable::FindSlot(std::string_view key) const {
+  const auto next = std::partition_point(slots_.begin() + 1, slots_.end(),
                                          [key](const Slot& slot) { return slot.first_key <= key; });
   return next - slots_.begin() - 1;
 }
@@ -131,11 +133,8 @@ std::size_t Memtable::FindSlotFrom(std::string_view key, std::size_t begin) cons
     __builtin_prefetch(slots_[index].first_key.data());
     __builtin_prefetch(slots_[index].first_key.data() + slots_[index].first_key.size());
   }
-  std::size_t step = 1;
-  for (; begin + step < slots_.size() && slots_[begin + step].first_key <= key; step *= 2) {
-    begin += step;
-  }
-  return FindSlotIn(key, begin, std::min(begin + step, slots_.size()));
+  return begin + CountLeadingMatches(std::span(slots_).subspan(begin + 1),
+                                     [key](const Slot& slot) { return slot.first_key <= key; });
 }
 
 MemtableLeaf& Memtable::GetMutableLeaf(std::size_t slot_index) {

@@ -37,8 +37,7 @@ class Memtable {
   };
 
   // Returns the last slot whose first key is at most `key`, or slot 0. Requires !empty().
-  std::size_t FindSlot(std::string_view key) const { return FindSlotIn(key, 0, slots_.size()); }
-  std::size_t FindSlotIn(std::string_view key, std::size_t begin, std::size_t end) const;
+  std::size_t FindSlot(std::string_view key) const;
   // Like FindSlot, if the result is at least `begin` and probably close to it.
   std::size_t FindSlotFrom(std::string_view key, std::size_t begin) const;
   MemtableLeaf& GetMutableLeaf(std::size_t slot_index);

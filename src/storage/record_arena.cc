@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "format/exponential_search.h"
 #include "storage/bloom_filter.h"
 
 namespace rpstore::storage {
@@ -21,12 +22,7 @@ void AppendRecordEntries(std::span<const ArenaRecord* const> records, std::vecto
 }
 
 std::size_t CountRecordsBelow(std::span<const ArenaRecord* const> records, std::string_view key) {
-  const auto is_below = [key](const ArenaRecord* record) { return record->key() < key; };
-  std::size_t bound = 1;
-  while (bound <= records.size() && is_below(records[bound - 1])) bound *= 2;
-  return std::partition_point(records.begin() + bound / 2,
-                              records.begin() + std::min(bound - 1, records.size()), is_below) -
-         records.begin();
+  return CountLeadingMatches(records, [key](const auto* record) { return record->key() < key; });
 }
 
 std::string_view RecordArena::GetFilter() const {
