@@ -24,6 +24,10 @@ class File {
   // Like Read, but never waits for the disk, so the event loop may call it. Returns kUnavailable
   // if some of the bytes are not in the page cache.
   virtual Result<Slice> ReadCached(std::uint64_t offset, std::size_t length) = 0;
+  // Hints, which affect no result. StartReading starts loading bytes into the page cache without
+  // waiting for them. After DisableReadahead, a read loads only the pages that it returns.
+  virtual void StartReading(std::uint64_t /*offset*/, std::size_t /*length*/) {}
+  virtual void DisableReadahead() {}
   // A power loss before Sync may keep any subset of the written 512-byte sectors.
   virtual Status Write(std::uint64_t offset, std::string_view bytes) = 0;
   virtual Status Sync() = 0;

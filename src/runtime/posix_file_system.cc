@@ -71,6 +71,12 @@ class PosixFile final : public File {
     return Slice(buffer, {buffer.get(), length});
   }
 
+  void StartReading(std::uint64_t offset, std::size_t length) override {
+    posix_fadvise(descriptor_, offset, length, POSIX_FADV_WILLNEED);
+  }
+
+  void DisableReadahead() override { posix_fadvise(descriptor_, 0, 0, POSIX_FADV_RANDOM); }
+
   Status Write(std::uint64_t offset, std::string_view bytes) override {
     while (!bytes.empty()) {
       const ssize_t count =

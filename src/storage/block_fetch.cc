@@ -46,6 +46,11 @@ Status BlockFetch::Fetch(IoMode mode) {
   if (mode == IoMode::kCachedOnly && unencoded_bytes_ > kMaxInlineEncodeBytes) {
     return {StatusCode::kUnavailable, "not encoded"};
   }
+  for (const Part& part : parts_) {
+    if (mode == IoMode::kBlocking && part.run.blocks.empty()) {
+      part.contents->StartReadingBlocks(part.interval);
+    }
+  }
   for (Part& part : parts_) {
     if (part.contents->has_leaves()) {
       EncodeLeaves(part);

@@ -15,6 +15,8 @@ std::shared_ptr<File> OpenFileCache::Find(const SegmentFile* segment) {
 }
 
 void OpenFileCache::Insert(const SegmentFile* segment, std::shared_ptr<File> file) {
+  // Reads know their size. The kernel would add up to 8 MiB to each: see journal/large-node.md.
+  file->DisableReadahead();
   FileList evicted;  // Closed after the mutex is released.
   const std::lock_guard lock(mutex_);
   if (positions_.contains(segment)) return;
@@ -46,6 +48,10 @@ Result<Slice> SegmentFile::Read(std::uint64_t offset, std::size_t length, IoMode
                                          : (*file)->ReadCached(offset, length);
   if (bytes || bytes.error().code() == StatusCode::kUnavailable) return bytes;
   return MakeError({StatusCode::kCorruption, bytes.error().message()});
+}
+
+void SegmentFile::StartReading(std::uint64_t offset, std::size_t length) const {
+  if (const auto file = Open(IoMode::kBlocking)) (*file)->StartReading(offset, length);
 }
 
 Status SegmentFile::VerifySize() const {

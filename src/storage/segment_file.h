@@ -57,6 +57,8 @@ class SegmentFile {
 
   // A missing, short or unreadable file is kCorruption. Every other failure is transient.
   Result<Slice> Read(std::uint64_t offset, std::size_t length, IoMode mode) const;
+  // Lets the disk work on a later Read, which reports any error. It may block to open the file.
+  void StartReading(std::uint64_t offset, std::size_t length) const;
   // Returns kCorruption unless the file exists and has size_bytes() bytes. It blocks.
   Status VerifySize() const;
   // Closes and deletes the file, and logs a failure. It blocks.

@@ -83,9 +83,8 @@ Result<std::vector<Slice>> TableContents::ReadBlocks(BlockInterval interval, IoM
     return std::vector<Slice>(blocks_.begin() + interval.begin, blocks_.begin() + interval.end);
   }
   const std::uint32_t start = index_.GetBlock(interval.begin).offset;
-  const BlockInfo last = index_.GetBlock(interval.end - 1);
-  const auto bytes = location_.file->Read(location_.offset + start,
-                                          last.offset + last.encoded_bytes - start, mode);
+  const auto bytes =
+      location_.file->Read(location_.offset + start, CountEncodedBytes(interval), mode);
   if (!bytes) return MakeError(bytes.error());
   std::vector<Slice> blocks;
   blocks.reserve(interval.end - interval.begin);
@@ -96,7 +95,22 @@ Result<std::vector<Slice>> TableContents::ReadBlocks(BlockInterval interval, IoM
   return blocks;
 }
 
+void TableContents::StartReadingBlocks(BlockInterval interval) const {
+  if (location_.file == nullptr) return;
+  location_.file->StartReading(location_.offset + index_.GetBlock(interval.begin).offset,
+                               CountEncodedBytes(interval));
+}
+
+std::uint32_t TableContents::CountEncodedBytes(BlockInterval interval) const {
+  const BlockInfo last = index_.GetBlock(interval.end - 1);
+  return last.offset + last.encoded_bytes - index_.GetBlock(interval.begin).offset;
+}
+
 Status LoadSources(std::span<ReadSource> sources, IoMode mode) {
+  for (const auto& [clip, contents, location] : sources) {
+    if (mode == IoMode::kCachedOnly || contents != nullptr) continue;
+    location.file->StartReading(location.offset + location.data_bytes, location.index_bytes);
+  }
   for (ReadSource& source : sources) {
     if (source.contents != nullptr) continue;
     auto contents = TableContents::Load(source.location, mode);

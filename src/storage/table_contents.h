@@ -64,6 +64,8 @@ class TableContents {
   std::uint64_t EstimateRawBytes(const KeyRange& range) const;
   // Returns the blocks without verifying them. Requires !has_leaves() and a non-empty `interval`.
   Result<std::vector<Slice>> ReadBlocks(BlockInterval interval, IoMode mode) const;
+  // Lets the disk work on a later ReadBlocks, if the table is in a file. It may block.
+  void StartReadingBlocks(BlockInterval interval) const;
 
   // Returns a Bloom filter that matches every key of the table. Confined to the event loop.
   std::string_view GetFilter() const {
@@ -75,6 +77,8 @@ class TableContents {
   const TableIndex& index() const { return index_; }
 
  private:
+  std::uint32_t CountEncodedBytes(BlockInterval interval) const;
+
   PinnedLeaves leaves_;
   TableIndex index_;
   std::shared_ptr<const RecordArena> arena_;
