@@ -65,6 +65,15 @@ TEST_F(AddressingTest, NewAndStaleClientsNeedTwoForwardsAndNoBroadcast) {
   }
 }
 
+TEST_F(AddressingTest, NewClientScansScatteredBucketsWithFewMissesPerPage) {
+  StartCluster("index");
+  AppendRecords(3000);
+  const ScanResult result = cluster_->AddClient().Scan({}).value();
+  EXPECT_EQ(result.records.size(), record_count_);
+  EXPECT_GT(cluster_->world().GetProbeCount("scan.scattered_range_refused"), 0U);
+  EXPECT_LE(result.stats.iams, 2 * GetMembership().page_bounds().size());
+}
+
 TEST_F(AddressingTest, EstablishedClientFollowsAtMostTwoRedirects) {
   StartCluster("index");
   AppendRecords(1);

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "routing/wire_conversion.h"
+#include "server/requests/scattered_range.h"
 
 namespace rpstore {
 namespace {
@@ -42,7 +43,15 @@ ScanExecution::ScanExecution(const NodeContext& context, Locator& locator, Leade
   if (stale_image_) reply_.mutable_header()->set_forwards(request.header().forwards());
 }
 
-void ScanExecution::Start(const std::vector<BucketGroup*>& groups, Duration timeout) {
+void ScanExecution::Start(std::vector<BucketGroup*> groups, Duration timeout) {
+  if (intervals_.size() == 1 && groups.size() > 1 &&
+      context_.membership.settings().addressing == Addressing::kIndex) {
+    if (const auto scattered = CutScatteredRange(groups, budget_.reverse, intervals_.front())) {
+      context_.runtime.HitProbe("scan.scattered_range_refused");
+      RefuseAsMisdirected(*scattered);
+      groups = context_.buckets.FindOwners(intervals_.front());
+    }
+  }
   pending_barrier_count_ = groups.size();
   for (BucketGroup* group : groups) {
     BarrierOptions options{timeout};
@@ -80,23 +89,24 @@ void ScanExecution::OnPinned(GroupId group, Result<std::vector<PinnedInterval>> 
   ReadParts();
 }
 
+void ScanExecution::RefuseAsMisdirected(const KeyRange& range) {
+  if (range.empty()) return;
+  context_.runtime.HitProbe("scan.interval_not_owned");
+  stale_image_ = true;
+  AddFailedPiece(range, {StatusCode::kMisdirected, "the node does not own the range"}, reply_);
+  if (std::cmp_less(reply_.header().adjustment().buckets_size(), kMaxDescriptorsPerMessage)) {
+    AddAdjustment(locator_.ListHints({range, budget_.reverse}));
+  }
+}
+
 void ScanExecution::ReportUnownedIntervals() {
-  const auto report = [this](const KeyRange& gap) {
-    if (gap.empty()) return;
-    context_.runtime.HitProbe("scan.interval_not_owned");
-    stale_image_ = true;
-    AddFailedPiece(gap, {StatusCode::kMisdirected, "the node does not own the range"}, reply_);
-    if (std::cmp_less(reply_.header().adjustment().buckets_size(), kMaxDescriptorsPerMessage)) {
-      AddAdjustment(locator_.ListHints({gap, budget_.reverse}));
-    }
-  };
   auto part = parts_.begin();
   for (KeyRange remaining : intervals_) {
     for (; part != parts_.end() && part->interval.range.low < remaining.high; ++part) {
-      report({remaining.low, part->interval.range.low});
+      RefuseAsMisdirected({remaining.low, part->interval.range.low});
       remaining.low = std::max(remaining.low, part->interval.range.high);
     }
-    report(remaining);
+    RefuseAsMisdirected(remaining);
   }
 }
 

@@ -21,7 +21,7 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
                 const wire::ScanRequest& request, std::vector<KeyRange> intervals, Completion done);
 
   // `groups` is not empty.
-  void Start(const std::vector<BucketGroup*>& groups, Duration timeout);
+  void Start(std::vector<BucketGroup*> groups, Duration timeout);
 
  private:
   // A part of the request. Without a snapshot, `status` tells why it cannot be read.
@@ -32,6 +32,7 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   };
 
   void OnPinned(GroupId group, Result<std::vector<PinnedInterval>> pinned);
+  void RefuseAsMisdirected(const KeyRange& range);
   void ReportUnownedIntervals();
   void ReadParts();
   void OnRead(const Part& part, Result<ReadResult> result);
@@ -41,7 +42,7 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   const NodeContext& context_;
   Locator& locator_;
   LeaderLoad& leader_load_;
-  const std::vector<KeyRange> intervals_;
+  std::vector<KeyRange> intervals_;
   const Epoch client_epoch_;
   ReadOptions budget_;
   const wire::TermClaim term_claim_;

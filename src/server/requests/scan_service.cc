@@ -114,7 +114,7 @@ void ScanService::HandleScan(const Incoming& incoming) {
   Result<std::vector<KeyRange>> intervals = ParseScan(incoming, request);
   if (!intervals) return context_.transport.ReplyError(token, intervals.error());
 
-  const std::vector<BucketGroup*> groups = SelectGroups(request, *intervals);
+  std::vector<BucketGroup*> groups = SelectGroups(request, *intervals);
   if (groups.empty()) {
     const RoutingTarget target = GetRoutingTarget(request, *intervals);
     const std::size_t max_page_count = request.header().forwards() == 0 ? kMaxPageCutKeys : 0;
@@ -149,7 +149,7 @@ void ScanService::HandleScan(const Incoming& incoming) {
   };
   std::make_shared<ScanExecution>(context_, locator_, leader_load_, request, std::move(*intervals),
                                   std::move(send_reply))
-      ->Start(groups, GetRequestTimeout(request.header()));
+      ->Start(std::move(groups), GetRequestTimeout(request.header()));
 }
 
 std::vector<BucketGroup*> ScanService::SelectGroups(const wire::ScanRequest& request,
