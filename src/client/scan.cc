@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/units.h"
+#include "client/decode_batch.h"
 #include "client/scan_fetcher.h"
 #include "rpstore/limits.h"
 
@@ -30,26 +31,9 @@ constexpr std::size_t kWindowSegments = 2048;
 // Segments may turn out larger than estimated, which pushes received ones out of the window.
 constexpr std::size_t kMaxBufferedBytes = 4 * kWindowBytes;
 constexpr std::size_t kMaxBatchBytes = std::size_t{4} << 20;
-// Decoding this much takes about as long as waking a worker thread and the loop again.
-constexpr std::size_t kMaxInlineDecodeBytes = std::size_t{128} << 10;
+// The event loop shares the decoding of at most this much, about 0.6 ms if no worker joins it.
+constexpr std::size_t kMaxSharedDecodeBytes = std::size_t{1536} << 10;
 constexpr std::size_t kMaxPendingOperations = 16384;
-
-// Segments that one thread decodes together.
-struct DecodeJob {
-  struct Item {
-    ScanSegment* segment = nullptr;  // Dereferenced only on the event loop.
-    std::shared_ptr<const ScanPiece> piece;
-    KeyRange range;
-    Result<DecodedEntries> result;
-  };
-
-  void Run() {
-    for (Item& item : items) item.result = DecodePiece(*item.piece, item.range);
-  }
-
-  std::vector<Item> items;
-  std::size_t raw_bytes = 0;
-};
 
 struct ScanOutcome {
   ScanEnd end;
@@ -148,13 +132,13 @@ class ScanOperation final : public Operation {
     std::size_t buffered_bytes = 0;
     for (const auto& [start, segment] : segments_) buffered_bytes += segment.raw_bytes;
 
-    DecodeJob job;
+    std::vector<ScanSegment*> received;
     std::size_t segment_count = 0;
     double byte_count = 0;
     double record_count = 0;
     for (auto& [start, segment] : segments_) {
       if (segment.state == State::kReceived) {
-        AddToDecodeJob(segment, job);
+        received.push_back(&segment);
       } else if (segment.state == State::kQueued && now < segment.retry_time) {
         wake_time_ = std::min(wake_time_, segment.retry_time);
       } else if (segment.state == State::kQueued &&
@@ -170,32 +154,33 @@ class ScanOperation final : public Operation {
       }
     }
     fetcher_.SendPlannedRequests(limit_ ? GetRemainingLimit() : 0);
-    if (!job.items.empty()) RunDecodeJob(std::move(job));
+    if (!received.empty()) DecodeSegments(received);
   }
 
-  void AddToDecodeJob(ScanSegment& segment, DecodeJob& job) {
-    segment.state = State::kDecoding;
-    job.items.push_back({&segment, segment.piece, segment.range});
-    job.raw_bytes += segment.raw_bytes;
-    if (job.raw_bytes >= kDecodeChunkBytes) RunDecodeJob(std::exchange(job, {}));
-  }
-
-  void RunDecodeJob(DecodeJob job) {
-    if (job.raw_bytes <= kMaxInlineDecodeBytes) {
-      job.Run();
-      return FinishDecodeJob(std::move(job));
+  void DecodeSegments(const std::vector<ScanSegment*>& received) {
+    const auto batch = std::make_shared<DecodeBatch>();
+    for (ScanSegment* segment : received) {
+      segment->state = State::kDecoding;
+      batch->AddSegment(*segment);
     }
-    RunOnWorker(
-        context_.runtime, WorkClass::kForeground,
-        [job = std::move(job)]() mutable {
-          job.Run();
-          return std::move(job);
-        },
-        guard_.Wrap([this](DecodeJob finished) { FinishDecodeJob(std::move(finished)); }));
+    // The event loop is awake already, so it takes part if the client has nothing else to wait for.
+    const bool is_idle = context_.operations.size() == 1 && !fetcher_.HasPendingRequests();
+    const bool decodes_inline =
+        batch->raw_bytes() <= (is_idle ? kMaxSharedDecodeBytes : kMinDecodeChunkBytes);
+    for (std::size_t index = decodes_inline ? 1 : 0; index < batch->job_count(); ++index) {
+      context_.runtime.RunBlocking(
+          WorkClass::kForeground, [batch] { batch->RunNextJob(); },
+          guard_.Wrap([this, batch] { AcceptDecodedSegments(*batch); }));
+    }
+    if (!decodes_inline) return;
+    while (batch->RunNextJob()) {
+    }
+    AcceptDecodedSegments(*batch);
   }
 
-  void FinishDecodeJob(DecodeJob job) {
-    for (DecodeJob::Item& item : job.items) {
+  void AcceptDecodedSegments(DecodeBatch& batch) {
+    for (DecodeBatch::Item& item : batch.TakeFinishedItems()) {
+      ScheduleAdvance();
       ScanSegment& segment = *item.segment;
       if (!item.result) {
         fetcher_.RejectSegment(segment, item.result.error());
@@ -206,7 +191,6 @@ class ScanOperation final : public Operation {
       segment.decoded = std::move(*item.result);
       segment.record_count = segment.decoded.entries.size();
     }
-    ScheduleAdvance();
   }
 
   // Moves the decoded segments at the front to `collected_`, in scan order and within the limit.

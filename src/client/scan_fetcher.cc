@@ -11,6 +11,7 @@ namespace {
 using State = ScanSegment::State;
 
 constexpr std::size_t kMaxRequests = 256;
+constexpr std::size_t kMaxLeaderReads = 2;
 constexpr std::uint64_t kReplicaChoices = 3;
 // A request this wide attracts no further intervals, or two nodes of a small cluster would get all.
 constexpr std::size_t kMaxGatheredIntervals = 24;
@@ -68,11 +69,11 @@ ScanFetcher::ScanFetcher(Context& context, ScanSegments& segments, const ScanOpt
 
 bool ScanFetcher::CanPlanRequest() const { return requests_.size() < kMaxRequests; }
 
-// Only a scan that may need just one request gains from saving that request's barrier.
-const Peer* ScanFetcher::SelectLeader(GroupId group) const {
-  const bool may_be_only_request =
-      next_request_id_ == 1 + redirect_count_ && (has_limit_ || segments_.size() == 1);
-  return may_be_only_request ? TermCheck::FindReadableLeader(context_, group) : nullptr;
+// Only a scan that may need few requests gains from saving their barriers.
+bool ScanFetcher::MayNeedFewRequests() const {
+  const std::uint64_t request_count = next_request_id_ - redirect_count_;
+  return (has_limit_ && request_count == 1) ||
+         (request_count <= segments_.size() && segments_.size() <= kMaxLeaderReads);
 }
 
 // Prefers a replica that already has a planned request, so that a wide scan waits for fewer nodes.
@@ -90,18 +91,24 @@ std::uint64_t ScanFetcher::SelectRequest(const ScanSegment& segment, const Owner
        ++offset) {
     const auto planned = planned_ids_.find({segment.stripe, choose_node(offset).id});
     if (planned != planned_ids_.end() &&
-        (offset == 0 || requests_.at(planned->second).intervals.size() < kMaxGatheredIntervals)) {
+        requests_.at(planned->second).intervals.size() < kMaxGatheredIntervals) {
       return planned->second;
     }
   }
-  const Peer* leader = SelectLeader(owner.group);
+  // A follower may first have to fetch entries, and each further replica costs a connection.
+  const bool prefers_leader = segment.stripe == 0 && segment.retry.failure_count == 0;
+  const Peer* leader =
+      prefers_leader ? TermCheck::FindReadableLeader(context_, owner.group) : nullptr;
   const Peer& target = leader                        ? *leader
                        : is_miss && segment.redirect ? *segment.redirect
                                                      : choose_node(0);
+  if (!is_miss && target.id != NodeId{}) {
+    const auto [planned, is_new] =
+        planned_ids_.try_emplace({segment.stripe, target.id}, next_request_id_);
+    if (!is_new) return planned->second;
+  }
   Request& request = requests_[next_request_id_] = {target, segment.stripe, is_miss, owner.epoch};
-  if (leader != nullptr) request.leader_read_group = owner.group;
-  if (!is_miss && target.id != NodeId{})
-    planned_ids_[{segment.stripe, target.id}] = next_request_id_;
+  if (leader != nullptr && MayNeedFewRequests()) request.leader_read_group = owner.group;
   return next_request_id_++;
 }
 
@@ -165,8 +172,8 @@ void ScanFetcher::SendRequest(std::uint64_t request_id, Request& request,
       send_time +
       GetHedgeDelay(request, request.is_miss ? 1 + 3 * request.hedge_count : request.hedge_count);
   if (request.leader_read_group != GroupId{}) {
-    request.term_check = TermCheck::Start(context_, request.leader_read_group, timeout,
-                                          *message.mutable_term_claim());
+    request.term_check = std::make_shared<TermCheck>(context_, request.leader_read_group);
+    *message.mutable_term_claim() = request.term_check->claim();
   }
 
   // A reply that arrives after the scan has ended still updates the client's hints.
@@ -191,6 +198,8 @@ void ScanFetcher::SendRequest(std::uint64_t request_id, Request& request,
               handle_reply(verdict, reply, answer);
             });
       });
+  // Connections flush in this order, and the leader has more work to do than the follower.
+  if (request.term_check) request.term_check->SendRequest(context_, timeout);
 }
 
 std::vector<ScanSegment*> ScanFetcher::ListUnanswered(std::uint64_t request_id,

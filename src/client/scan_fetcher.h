@@ -37,6 +37,7 @@ class ScanFetcher {
   // Queues `segment`, which failed to decode, for another replica, and tells its source.
   void RejectSegment(ScanSegment& segment, const Status& error);
 
+  bool HasPendingRequests() const { return !requests_.empty(); }
   // Counts the intervals of the pending requests, except the first of each.
   std::size_t CountExtraIntervals() const;
   const PieceEstimate& estimate() const { return estimate_; }
@@ -64,8 +65,7 @@ class ScanFetcher {
     const Peer& GetAwaitedPeer() const;
   };
 
-  // Returns the leader of `group` if the next request should go to it, and otherwise nullptr.
-  const Peer* SelectLeader(GroupId group) const;
+  bool MayNeedFewRequests() const;
   // Returns the id of a planned request, possibly new, that `segment` can join.
   std::uint64_t SelectRequest(const ScanSegment& segment, const OwnerHint& owner);
   wire::ScanRequest BuildMessage(const Request& request, std::uint64_t record_limit,
@@ -118,8 +118,5 @@ class ScanFetcher {
   bool starts_inside_bucket_ = false;
   CallbackGuard guard_;
 };
-
-// The raw size of the records that one worker job decodes.
-inline constexpr std::size_t kDecodeChunkBytes = std::size_t{256} << 10;
 
 }  // namespace rpstore::client

@@ -92,7 +92,7 @@ bool ScanFetcher::AcceptPiece(const std::shared_ptr<const ScanPiece>& piece,
   bool is_used = false;
   double raw_bytes = 0;
   double record_count = 0;
-  for (const DecodeChunk& chunk : DivideIntoChunks(*piece, kDecodeChunkBytes)) {
+  for (const DecodeChunk& chunk : DivideIntoChunks(*piece)) {
     raw_bytes += chunk.raw_bytes;
     record_count += chunk.record_count;
     for (ScanSegment* segment : segments_.IsolateMissing(chunk.range)) {

@@ -42,6 +42,16 @@ std::vector<BlockHeader> ListHeadersByFirstKey(const ScanPiece& piece) {
   return headers;
 }
 
+std::size_t ChooseChunkCount(std::size_t raw_bytes, std::size_t run_count) {
+  constexpr std::size_t kTypicalThreadCount = 4;
+  // At each cut, one block of every other run is decoded twice.
+  const std::size_t max_chunk_bytes =
+      kMinDecodeChunkBytes * std::clamp<std::size_t>(run_count, 3, 8);
+  return std::max(
+      (raw_bytes + max_chunk_bytes - 1) / max_chunk_bytes,
+      std::clamp<std::size_t>(raw_bytes / kMinDecodeChunkBytes, 1, kTypicalThreadCount));
+}
+
 }  // namespace
 
 Result<std::vector<std::shared_ptr<const ScanPiece>>> ExtractPieces(const wire::ScanReply& reply,
@@ -62,12 +72,17 @@ Result<std::vector<std::shared_ptr<const ScanPiece>>> ExtractPieces(const wire::
                    target.address, offset, attachment.size());
 }
 
-std::vector<DecodeChunk> DivideIntoChunks(const ScanPiece& piece, std::size_t chunk_bytes) {
-  // At each cut, one block of every other run is decoded twice.
-  chunk_bytes = chunk_bytes / 2 * std::clamp<std::size_t>(piece.runs.size(), 2, 8);
+std::vector<DecodeChunk> DivideIntoChunks(const ScanPiece& piece) {
+  const std::vector<BlockHeader> headers = ListHeadersByFirstKey(piece);
+  std::size_t total_bytes = 0;
+  for (const BlockHeader& header : headers) total_bytes += header.raw_bytes;
+  const std::size_t chunk_bytes = total_bytes / ChooseChunkCount(total_bytes, piece.runs.size());
   std::vector<DecodeChunk> chunks = {{piece.range}};
-  for (const BlockHeader& header : ListHeadersByFirstKey(piece)) {
-    if (chunks.back().raw_bytes >= chunk_bytes && chunks.back().range.low < header.first_key &&
+  std::size_t offset = 0;
+  for (const BlockHeader& header : headers) {
+    const bool is_past_cut = offset + header.raw_bytes / 2 > chunks.size() * chunk_bytes;
+    offset += header.raw_bytes;
+    if (is_past_cut && chunks.back().range.low < header.first_key &&
         header.first_key < piece.range.high) {
       chunks.back().range.high = header.first_key;
       chunks.push_back({{std::string(header.first_key), piece.range.high}});

@@ -30,9 +30,12 @@ struct DecodeChunk {
   std::size_t record_count = 0;
 };
 
-// Returns ascending chunks of about `chunk_bytes` that tile the range of `piece`, even if its
-// blocks are corrupt. A piece with many runs gets chunks up to four times as large.
-std::vector<DecodeChunk> DivideIntoChunks(const ScanPiece& piece, std::size_t chunk_bytes);
+// Decoding this much takes about as long as waking a worker thread and the event loop again.
+inline constexpr std::size_t kMinDecodeChunkBytes = std::size_t{128} << 10;
+
+// Returns ascending chunks of similar size that tile the range of `piece`, even if its blocks are
+// corrupt.
+std::vector<DecodeChunk> DivideIntoChunks(const ScanPiece& piece);
 
 // Returns the records of `piece` in `range`, decoding only the blocks that overlap it.
 Result<DecodedEntries> DecodePiece(const ScanPiece& piece, const KeyRange& range);

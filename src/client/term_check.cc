@@ -16,27 +16,25 @@ const Peer* TermCheck::FindReadableLeader(const Context& context, GroupId group)
   return context.view.ChooseNode(group, {}, 0, leader->id).id == leader->id ? nullptr : leader;
 }
 
-std::shared_ptr<TermCheck> TermCheck::Start(Context& context, GroupId group, Duration timeout,
-                                            wire::TermClaim& claim) {
+TermCheck::TermCheck(const Context& context, GroupId group) {
   const GroupRoute& route = *context.view.FindRoute(group);
-  auto check = std::make_shared<TermCheck>();
   // The same follower every time, so that one connection serves all checks of a group.
-  check->follower_ = context.view.ChooseNode(group, {}, context.follower_rotation, route.leader);
+  follower_ = context.view.ChooseNode(group, {}, context.follower_rotation, route.leader);
+  wire::TermClaim& claim = *request_.mutable_claim();
   claim.set_group(ToInteger(group));
-  claim.set_follower(ToInteger(check->follower_.id));
+  claim.set_follower(ToInteger(follower_.id));
   claim.set_term(ToInteger(route.term));
+  request_.set_leader(ToInteger(route.leader));
+  request_.set_route_version(route.version);
+}
 
-  wire::CheckTermRequest request;
-  *request.mutable_claim() = claim;
-  request.set_leader(ToInteger(route.leader));
-  request.set_route_version(route.version);
-  context.transport->Call(check->follower_, MessageType::kCheckTerm, request, {}, timeout,
-                          [&context, check](const Result<Incoming>& answer) {
+void TermCheck::SendRequest(Context& context, Duration timeout) {
+  context.transport->Call(follower_, MessageType::kCheckTerm, request_, {}, timeout,
+                          [&context, check = shared_from_this()](const Result<Incoming>& answer) {
                             check->verdict_ = check->ParseVerdict(context, answer);
                             if (auto done = std::exchange(check->on_verdict_, nullptr))
                               done(*check->verdict_);
                           });
-  return check;
 }
 
 void TermCheck::AwaitVerdict(Callback<Status> done) {

@@ -10,13 +10,16 @@ namespace rpstore::client {
 // The client's half of a leader read. The leader answers without asking its followers, and the
 // client asks one of them, at the same time, whether a later term has begun. That is the read
 // barrier's quorum in one round trip instead of two. See docs/replication.md.
-class TermCheck {
+class TermCheck : public std::enable_shared_from_this<TermCheck> {
  public:
   // Returns the leader of `group` if the hints allow a leader read, and otherwise nullptr.
   static const Peer* FindReadableLeader(const Context& context, GroupId group);
-  // Sends the check to a follower and describes it in `claim`. Requires FindReadableLeader.
-  static std::shared_ptr<TermCheck> Start(Context& context, GroupId group, Duration timeout,
-                                          wire::TermClaim& claim);
+
+  // Chooses the follower. Requires FindReadableLeader.
+  TermCheck(const Context& context, GroupId group);
+
+  const wire::TermClaim& claim() const { return request_.claim(); }
+  void SendRequest(Context& context, Duration timeout);
 
   // Runs `done` with the follower's verdict, inline if it is known. Unless that is ok, the leader's
   // reply may be stale and must be discarded. Call it at most once.
@@ -28,6 +31,7 @@ class TermCheck {
   Status ParseVerdict(Context& context, const Result<Incoming>& answer) const;
 
   Peer follower_;
+  wire::CheckTermRequest request_;
   std::optional<Status> verdict_;
   Callback<Status> on_verdict_;
 };
