@@ -77,6 +77,16 @@ class RaftGroupHost final : public GroupHost {
     return found != slots_.end() && found->second.IsRetired();
   }
 
+  bool HasTombstone(GroupId group) const override {
+    const auto found = slots_.find(group);
+    return found != slots_.end() && found->second.HasTombstone();
+  }
+
+  bool IsReplicaAbsent(GroupId group) const override {
+    const auto found = slots_.find(group);
+    return found == slots_.end() || found->second.IsDormant();
+  }
+
   void AllowRejoining(GroupId group, NodeId survivor) override {
     const auto found = slots_.find(group);
     if (found != slots_.end()) found->second.AllowRejoining(survivor);

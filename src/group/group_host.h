@@ -58,6 +58,10 @@ class GroupHost {
   virtual void DeleteReplica(GroupId group) = 0;
   // Returns whether this node deleted its replica because the group retired.
   virtual bool IsGroupRetired(GroupId group) const = 0;
+  // Returns whether this node deleted its replica, for any reason.
+  virtual bool HasTombstone(GroupId group) const = 0;
+  // Returns whether this node has no replica of `group`, and is not creating or fetching one.
+  virtual bool IsReplicaAbsent(GroupId group) const = 0;
 
   // Lets `survivor` make this node a member of `group` again during the next minute, although it
   // was removed. The survivor of a forced recovery may have missed that, and then needs its vote.

@@ -20,7 +20,7 @@ using std::chrono::milliseconds;
 enum class EntryKind : char {
   kNode = 'n',          // NodeDescription. The version is a counter and a Liveness.
   kNodeMode = 'm',      // One byte, then the RecoveryNodes. See SetNodeMode.
-  kGroupMembers = 'g',  // Route. The version is the route's.
+  kGroupMembers = 'g',  // Route. The version is the route's, or higher after a withdrawal.
   kGroupLeader = 'l',   // Route. The version is the term.
   kSetting = 's',       // The text form.
   kPageBound = 'p',     // No value.
@@ -152,6 +152,7 @@ void ClusterView::SetNodeMode(NodeId node, NodeMode mode, const RecoveryNodes& r
 void ClusterView::SetGroup(const GroupRoute& route) {
   const auto known = groups_.find(route.group);
   const bool is_new = known == groups_.end();
+  if (is_new && IsGroupRetired(route.group)) return;
   if (route.leader != NodeId{} &&
       (is_new || (route.term > known->second.term && !ShouldDeferLeaderChange()))) {
     wire::Route message;
@@ -162,8 +163,8 @@ void ClusterView::SetGroup(const GroupRoute& route) {
   if (!route.members.empty() && (is_new || route.version > known->second.version)) {
     wire::Route message;
     ToWire(GroupRoute{.version = route.version, .members = route.members}, message);
-    MergeEntry(MakeKey(EntryKind::kGroupMembers, route.group),
-               {route.version, message.SerializeAsString()});
+    const std::string key = MakeKey(EntryKind::kGroupMembers, route.group);
+    MergeEntry(key, {std::max(route.version, GetVersion(key) + 1), message.SerializeAsString()});
   }
   if (!groups_.contains(route.group)) return;
   for (const Peer& member : groups_.at(route.group).members) {
@@ -193,6 +194,23 @@ void ClusterView::RetireGroup(GroupId group) {
   }
 }
 
+// The leader entry keeps its value, in case the group returns, but becomes subject to eviction.
+void ClusterView::WithdrawGroup(const GroupRoute& route) {
+  const GroupId group = route.group;
+  const auto known = groups_.find(group);
+  if (known == groups_.end() || known->second.version > route.version) return;
+  spdlog::info("withdrawing the route of group {:016x}, which has no replica", ToInteger(group));
+  for (const EntryKind kind : {EntryKind::kGroupMembers, EntryKind::kGroupLeader}) {
+    MarkDeleted(MakeKey(kind, group));
+  }
+}
+
+void ClusterView::MarkDeleted(const std::string& key) {
+  if (const GossipValue* value = table_.Find(key)) {
+    MergeEntry(key, {value->version, value->bytes, GetDeletionTime()});
+  }
+}
+
 void ClusterView::SetPageBound(const std::string& key, bool present) {
   if (key.empty() || page_bounds_.contains(key) == present) return;
   const std::string entry_key = MakeKey(EntryKind::kPageBound, key);
@@ -213,10 +231,7 @@ void ClusterView::ForgetNode(NodeId node) {
   }
   if (GetNodeMode(node) >= NodeMode::kDead) return;  // Its replicas may return at any time.
   // The mode keeps its value, in case the node returns, but becomes subject to eviction.
-  const std::string mode_key = MakeKey(EntryKind::kNodeMode, node);
-  if (const GossipValue* mode = table_.Find(mode_key)) {
-    MergeEntry(mode_key, {mode->version, mode->bytes, GetDeletionTime()});
-  }
+  MarkDeleted(MakeKey(EntryKind::kNodeMode, node));
 }
 
 int ClusterView::GetTimeoutScale() const {

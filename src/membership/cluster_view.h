@@ -50,6 +50,7 @@ class ClusterView {
   void SetNodeMode(NodeId node, NodeMode mode, const RecoveryNodes& recovery_nodes = {});
   void SetGroup(const GroupRoute& route);
   void RetireGroup(GroupId group);
+  void WithdrawGroup(const GroupRoute& route);
   void SetPageBound(const std::string& key, bool present);
   // A running node refutes both.
   void SuspectNode(NodeId node);
@@ -70,6 +71,8 @@ class ClusterView {
   void ApplyPageBound(const std::string& key, bool present);
   // Publishes this node's description, unless the table already holds it as alive.
   void AnnounceSelf();
+  // Turns the entry of `key`, if any, into a tombstone with the same version and value.
+  void MarkDeleted(const std::string& key);
   std::uint64_t GetVersion(const std::string& key) const;
   std::uint64_t GetDeletionTime() const;
 

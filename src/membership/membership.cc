@@ -103,6 +103,11 @@ class GossipMembership final : public Membership {
     gossiper_.SchedulePush();
   }
 
+  void WithdrawGroup(const GroupRoute& route) override {
+    view_.WithdrawGroup(route);
+    gossiper_.SchedulePush();
+  }
+
   void PublishPageBound(const std::string& key, bool present) override {
     view_.SetPageBound(key, present);
     gossiper_.SchedulePush();

@@ -121,6 +121,9 @@ class Membership {
   // elections are frequent, a new leader may be left for a later call.
   virtual void PublishGroup(const GroupRoute& route) = 0;
   virtual void PublishGroupRetired(GroupId group) = 0;
+  // Removes `route` from gossip, unless a newer one is known. Unlike retirement, this deletes no
+  // replica, and any later PublishGroup undoes it.
+  virtual void WithdrawGroup(const GroupRoute& route) = 0;
   virtual void PublishPageBound(const std::string& key, bool present) = 0;
 };
 

@@ -1,5 +1,6 @@
 #include "server/admin/cluster_survey.h"
 
+#include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -151,6 +152,15 @@ void SurveyCluster(const NodeContext& context, Callback<ClusterSurvey> done,
 bool IsNodeLost(const Membership& membership, const ClusterSurvey& survey, NodeId node) {
   return !survey.reports.contains(node) && (membership.GetNodeMode(node) >= NodeMode::kRemoved ||
                                             IsNodeSuperseded(survey.nodes, survey.nodes.at(node)));
+}
+
+bool IsRouteOrphaned(const Membership& membership, const ClusterSurvey& survey,
+                     const GroupSurvey& group) {
+  return absl::c_all_of(group.possible_voters, [&](NodeId voter) {
+    const auto report = survey.reports.find(voter);
+    if (report == survey.reports.end()) return IsNodeLost(membership, survey, voter);
+    return absl::c_linear_search(report->second.absent_groups(), ToInteger(group.route.group));
+  });
 }
 
 // By address, since the ids that one host had before its disk was replaced cannot run at once.

@@ -54,6 +54,10 @@ void SurveyCluster(const NodeContext& context, Callback<ClusterSurvey> done,
 
 // Returns whether `node` did not answer, and was removed or has lost its address to another node.
 bool IsNodeLost(const Membership& membership, const ClusterSurvey& survey, NodeId node);
+// Returns whether every possible voter of `group` is lost or has reported that it has no replica.
+// If the route is outdated, silent hosts may still hold replicas.
+bool IsRouteOrphaned(const Membership& membership, const ClusterSurvey& survey,
+                     const GroupSurvey& group);
 // Returns the addresses of the hosts that did not answer but may be running.
 std::set<std::string> ListSilentHosts(const Membership& membership, const ClusterSurvey& survey,
                                       const std::set<NodeId>& excluded_nodes = {});

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "index/locator.h"
+#include "placement/topology.h"
 #include "protocol/frame.h"
 #include "routing/coverage_set.h"
 #include "routing/wire_conversion.h"
@@ -121,6 +122,8 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
     if (request.lists_handoffs()) DescribeHandoffs(*group, entry);
     if (request.hash_id() != 0) DescribeHash(*group, request.hash_id(), entry);
   }
+  if (!selection.empty()) return report;
+  for (const GroupId group : ListAbsentGroups(context)) report.add_absent_groups(ToInteger(group));
   return report;
 }
 
@@ -137,6 +140,18 @@ void StartHash(const NodeContext& context, const wire::NodeReportRequest& reques
 }
 
 }  // namespace
+
+std::vector<GroupId> ListAbsentGroups(const NodeContext& context) {
+  const NodeId self = context.membership.self().peer.id;
+  std::vector<GroupId> absent_groups;
+  for (const auto& [group, route] : context.membership.groups()) {
+    if (placement::FindMember(route.members, self) != nullptr &&
+        context.groups.IsReplicaAbsent(group)) {
+      absent_groups.push_back(group);
+    }
+  }
+  return absent_groups;
+}
 
 void RegisterNodeReportHandler(const NodeContext& context) {
   context.transport.SetHandler(MessageType::kNodeReport, [&context](Incoming incoming) {

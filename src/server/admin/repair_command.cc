@@ -1,6 +1,8 @@
 // Gives every key exactly one owner again, after a recovery with --accept-data-loss has made a
 // group forget a handoff. docs/buckets.md lists the cases.
 
+#include <absl/algorithm/container.h>
+
 #include <algorithm>
 #include <deque>
 
@@ -128,12 +130,31 @@ class Repair : public std::enable_shared_from_this<Repair> {
         [self = shared_from_this()](ClusterSurvey survey) {
           self->survey_ = std::move(survey);
           self->listing_ = {};
+          self->ExcludeOrphanedRoutes();
           self->ListNextPage();
         },
         request);
   }
 
  private:
+  // A voter that was only superseded or removed could return with its disk, and serve the ranges
+  // that this command recreates. Two silent hosts could be the quorum of a newer route.
+  void ExcludeOrphanedRoutes() {
+    const Membership& membership = invocation_->context.membership;
+    const auto may_return = [&](NodeId voter) {
+      return !survey_.reports.contains(voter) && membership.GetNodeMode(voter) < NodeMode::kDead;
+    };
+    orphaned_routes_.clear();
+    if (ListSilentHosts(membership, survey_).size() > 1) return;
+    for (const auto& [id, group] : survey_.groups) {
+      if (IsRouteOrphaned(membership, survey_, group) &&
+          absl::c_none_of(group.possible_voters, may_return)) {
+        orphaned_routes_.push_back(group.route);
+      }
+    }
+    for (const GroupRoute& route : orphaned_routes_) survey_.groups.erase(route.group);
+  }
+
   void ListNextPage() {
     if (survey_.groups.empty()) return Reply("no group is known");
     for (const auto& [id, group] : survey_.groups) {
@@ -171,7 +192,11 @@ class Repair : public std::enable_shared_from_this<Repair> {
              });
     });
     changes_ = std::move(planned);
-    if (changes_.empty()) return Reply("");
+    if (changes_.empty()) {
+      for (const auto& route : orphaned_routes_)
+        invocation_->context.membership.WithdrawGroup(route);
+      return Reply("");
+    }
     if (++pass_count_ == kConfirmingPasses) return ExecuteNextChange();
     invocation_->ScheduleStep(kPassInterval, [self = shared_from_this()] { self->StartPass(); });
   }
@@ -204,6 +229,7 @@ class Repair : public std::enable_shared_from_this<Repair> {
 
   const InvocationPointer invocation_;
   ClusterSurvey survey_;
+  std::vector<GroupRoute> orphaned_routes_;  // Withdrawn once every key has an owner.
   BucketPage listing_;
   std::deque<OwnershipChange> changes_;  // Planned by every pass of this round.
   int pass_count_ = 0;

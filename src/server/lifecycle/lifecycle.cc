@@ -14,6 +14,7 @@
 #include "server/lifecycle/ownership_confirmer.h"
 #include "server/lifecycle/range_balancer.h"
 #include "server/lifecycle/restart_confirmer.h"
+#include "server/lifecycle/route_collector.h"
 
 namespace rpstore {
 namespace {
@@ -100,6 +101,7 @@ class NodeLifecycle final : public Lifecycle {
   MemberManager member_manager_{context_};
   OwnershipConfirmer confirmer_{context_};
   RestartConfirmer restart_confirmer_{context_};
+  RouteCollector route_collector_{context_};
   LeaderBalancer leader_balancer_{context_};
   RangeMover mover_{context_};
   RangeBalancer range_balancer_{context_, mover_};

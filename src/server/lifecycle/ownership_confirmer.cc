@@ -17,17 +17,16 @@ namespace {
 // Bounds a request, and each list of a resolution.
 constexpr int kMaxRangesPerAttempt = 256;
 
-// Removes the groups that have lost every replica from `survey`. Fails unless the others are all
+// Removes the groups that have no replica left from `survey`. Fails unless the others are all
 // available, and no further group can exist: a quorum needs two hosts, so one may be silent.
 Status SelectLiveGroups(const Membership& membership, ClusterSurvey& survey) {
-  const auto is_lost = [&](NodeId node) { return IsNodeLost(membership, survey, node); };
   const std::set<std::string> silent_hosts = ListSilentHosts(membership, survey);
   if (silent_hosts.size() > 1) {
     return MakeStatus(StatusCode::kUnavailable, "{} nodes do not answer, among them {}",
                       silent_hosts.size(), *silent_hosts.begin());
   }
   std::erase_if(survey.groups, [&](const auto& entry) {
-    return absl::c_all_of(entry.second.possible_voters, is_lost);
+    return IsRouteOrphaned(membership, survey, entry.second);
   });
   for (const auto& [id, group] : survey.groups) {
     if (group.IsAvailable()) continue;

@@ -125,6 +125,25 @@ TEST_F(MembershipTest, RoutesMergeByVersionAndTermUntilRetired) {
       [&](const auto& node) { return node.groups().empty() && node.IsGroupRetired(group); }, 1s));
 }
 
+TEST_F(MembershipTest, WithdrawalsDoNotHideALaterRoute) {
+  StartCluster(3);
+  const GroupRoute older{GroupId{5}, 8, {nodes_[0]->self().peer}, ids_[0], Term{4}};
+  for (int round = 0; round < 3; ++round) {
+    nodes_[0]->PublishGroup(older);
+    ASSERT_TRUE(WaitUntilAll([](const auto& node) { return node.groups().size() == 1; }, 1s));
+    nodes_[1]->WithdrawGroup(older);
+    ASSERT_TRUE(WaitUntilAll([](const auto& node) { return node.groups().empty(); }, 1s));
+  }
+  EXPECT_FALSE(nodes_[0]->IsGroupRetired(older.group));
+  GroupRoute newer = older;
+  ++newer.version;
+  nodes_[0]->PublishGroup(older);
+  nodes_[0]->PublishGroup(newer);
+  nodes_[0]->WithdrawGroup(older);
+  world_.RunFor(1s);
+  EXPECT_EQ(nodes_[2]->groups().at(newer.group), newer);
+}
+
 TEST_F(MembershipTest, DrainingCanBeCancelledButRemovalCannot) {
   StartCluster(3);
   const auto publish_and_expect = [this](std::size_t index, NodeMode mode, NodeMode expected) {

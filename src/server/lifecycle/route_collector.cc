@@ -1,0 +1,39 @@
+#include "server/lifecycle/route_collector.h"
+
+#include <utility>
+
+#include "server/admin/cluster_survey.h"
+#include "server/admin/node_report.h"
+
+namespace rpstore {
+namespace {
+
+// Far longer than gossip needs to replace the route after an ordinary change of members.
+constexpr Duration kCollectionInterval = std::chrono::seconds(5);
+
+}  // namespace
+
+RouteCollector::RouteCollector(LifecycleContext& context)
+    : context_(context),
+      timer_(context.runtime.ScheduleRepeating(kCollectionInterval, [this] { CollectRoutes(); })) {}
+
+void RouteCollector::CollectRoutes() {
+  const std::set<GroupId> previous = std::exchange(previous_candidates_, {});
+  std::set<GroupId> candidates;
+  for (const GroupId group : ListAbsentGroups(context_)) {
+    if (!context_.groups.HasTombstone(group)) continue;
+    previous_candidates_.insert(group);
+    if (previous.contains(group)) candidates.insert(group);
+  }
+  if (candidates.empty()) return;
+  SurveyCluster(context_, context_.Guard([this, candidates](const ClusterSurvey& survey) {
+    for (const auto& [id, group] : survey.groups) {
+      if (!candidates.contains(id) || !IsRouteOrphaned(context_.membership, survey, group))
+        continue;
+      context_.membership.WithdrawGroup(group.route);
+      context_.runtime.HitProbe("lifecycle.route_withdrawn");
+    }
+  }));
+}
+
+}  // namespace rpstore

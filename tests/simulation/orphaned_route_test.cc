@@ -1,0 +1,130 @@
+// Gossiped routes that outlive every replica of their group.
+#include <absl/algorithm/container.h>
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "simulation/harness/sim_cluster.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+using nlohmann::json;
+
+class OrphanedRouteTest : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster_.Initialize().ok());
+    world_.RunFor(30s);
+    ASSERT_TRUE(client_.Put("key", "value").ok());
+  }
+
+  // Adds a node, and cuts its power when it has won the first election of a new group. The route
+  // reaches gossip, and the leader's first entry reaches no disk. Returns the node's index.
+  std::size_t InterruptFounding() {
+    const std::size_t founder = cluster_.AddNode();
+    world_.SetProbeHook([&](SimulatedMachine& machine, std::string_view name) {
+      if (&machine != &cluster_.machine(founder) || name != "group.leader_elected") return;
+      for (const Replica* replica : cluster_.node(founder)->context().groups.ListReplicas()) {
+        if (replica->GetRoute().leader == cluster_.node_id(founder)) route_ = replica->GetRoute();
+      }
+      world_.network().IsolateMachine(machine);
+      machine.CutPower();
+    });
+    EXPECT_TRUE(world_.RunUntil([&] { return cluster_.node(founder) == nullptr; }));
+    world_.SetProbeHook(nullptr);
+    cluster_.node(0)->context().membership.PublishGroup(route_);
+    EXPECT_TRUE(
+        world_.RunUntil([&] { return world_.GetProbeCount("group.never_started") == 2; }, 60s));
+    return founder;
+  }
+
+  std::size_t CountNodesWithRoute() const {
+    return absl::c_count_if(cluster_.ListRunningNodes(), [this](const Node* node) {
+      return node->context().membership.groups().contains(route_.group);
+    });
+  }
+
+  void DestroyAndRemoveNodes(const std::vector<std::size_t>& node_indexes) {
+    std::vector<std::string> names;
+    for (const std::size_t index : node_indexes) {
+      cluster_.DestroyNode(index);
+      names.push_back(cluster_.machine(index).address());
+    }
+    for (const NodeId wiped : cluster_.former_node_ids()) {
+      names.push_back(fmt::format("{:016x}", ToInteger(wiped)));
+    }
+    const Result<json> removal = client_.Administer(
+        "node-remove", {{"nodes", names}, {"dead", true}, {"accept_data_loss", true}});
+    ASSERT_TRUE(removal) << removal.error().ToString();
+  }
+
+  void ExpectHealthyCluster() {
+    ASSERT_EQ(cluster_.WaitUntilFullyReplicated().ToString(), "ok");
+    EXPECT_EQ(CountNodesWithRoute(), 0);
+    EXPECT_EQ(client_.Administer("verify").value()["problems"], json::array());
+  }
+
+  SimCluster cluster_{{.seed = GetParam(), .node_count = 7, .settings = {}}};
+  SimulatedWorld& world_ = cluster_.world();
+  SimClient& client_ = cluster_.AddClient({.timeout = 30s});
+  GroupRoute route_;
+};
+
+TEST_P(OrphanedRouteTest, ForcedRecoveryFinishesAfterAFounderWasWiped) {
+  cluster_.machine(InterruptFounding()).disk().Wipe();
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  std::vector<std::size_t> lost_nodes = cluster_.FindReplicaNodes("key");
+  lost_nodes.resize(2);
+  DestroyAndRemoveNodes(lost_nodes);
+  EXPECT_EQ(client_.Get("key"), "value");
+  world_.RunFor(30s);
+  EXPECT_EQ(client_.Administer("repair", {{"accept_data_loss", true}}).value()["error"], "");
+  ExpectHealthyCluster();
+}
+
+TEST_P(OrphanedRouteTest, RouteOfAWipedFounderIsWithdrawnWithNoOperator) {
+  cluster_.machine(InterruptFounding()).disk().Wipe();
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  ExpectHealthyCluster();
+  EXPECT_GT(world_.GetProbeCount("lifecycle.route_withdrawn"), 0);
+}
+
+TEST_P(OrphanedRouteTest, RouteStaysWhileTheFounderMayReturn) {
+  InterruptFounding();
+  world_.RunFor(60s);
+  EXPECT_EQ(CountNodesWithRoute(), 7);
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  ExpectHealthyCluster();
+  EXPECT_EQ(world_.GetProbeCount("group.never_started"), 3);
+}
+
+TEST_P(OrphanedRouteTest, GroupWithAReplicaPublishesItsWithdrawnRouteAgain) {
+  route_ = cluster_.FindLeader("key")->replica().GetRoute();
+  for (int round = 0; round < 3; ++round) {
+    cluster_.node(round)->context().membership.WithdrawGroup(route_);
+    EXPECT_LT(CountNodesWithRoute(), 7);
+    world_.RunFor(3s);
+    EXPECT_EQ(CountNodesWithRoute(), 7);
+  }
+  EXPECT_EQ(client_.Get("key"), "value");
+}
+
+TEST_P(OrphanedRouteTest, RangeThatLostEveryReplicaIsListedUntilItIsRepaired) {
+  route_ = cluster_.FindLeader("key")->replica().GetRoute();
+  DestroyAndRemoveNodes(cluster_.FindReplicaNodes("key"));
+  world_.RunFor(60s);
+  EXPECT_EQ(client_.Administer("status").value()["unavailable_ranges"].size(), 1);
+  EXPECT_EQ(client_.Get("key").error().code(), StatusCode::kUnavailable);
+
+  const json repair = client_.Administer("repair", {{"accept_data_loss", true}}).value();
+  EXPECT_NE(repair["changes"].dump().find("created an empty bucket"), std::string::npos) << repair;
+  ExpectHealthyCluster();
+  EXPECT_TRUE(client_.Insert("key", "restored").ok());
+}
+
+INSTANTIATE_TEST_SUITE_P(, OrphanedRouteTest, testing::Values(1, 2, 3));
+
+}  // namespace
+}  // namespace rpstore
