@@ -15,5 +15,9 @@ foreach(seed RANGE 101 110)
   add_test(NAME simulator_replay_${seed} COMMAND rpstore_simulator --first-seed ${seed}
                                                  --seed-count 1 --check-replay)
 endforeach()
+foreach(profile data-loss hot-group one-failure)
+  add_test(NAME simulator_profile_${profile} COMMAND rpstore_simulator --profile ${profile}
+                                                     --seed-count 10)
+endforeach()
 
 rpstore_add_test(simulation rpstore_sim_cluster)

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cstdlib>
 
 namespace rpstore {
 namespace {
@@ -11,10 +12,16 @@ constexpr std::size_t kSeedNodeCount = 3;
 
 std::string FormatNodeName(std::size_t node_index) { return fmt::format("node{}", node_index); }
 
+// Runs a named scenario on another schedule.
+std::uint64_t ReadSeedOffset() {
+  const char* offset = std::getenv("RPSTORE_SEED_OFFSET");
+  return offset == nullptr ? 0 : std::stoull(offset);
+}
+
 }  // namespace
 
 SimCluster::SimCluster(SimClusterOptions options)
-    : options_(std::move(options)), world_(options_.seed), logger_(world_) {
+    : options_(std::move(options)), world_(options_.seed + ReadSeedOffset()), logger_(world_) {
   while (nodes_.size() < options_.node_count) AddNode();
 }
 

@@ -7,19 +7,25 @@ namespace rpstore {
 
 using namespace std::chrono_literals;
 
-FaultInjector::FaultInjector(SimCluster& cluster, RandomWorkload& workload, std::uint64_t seed)
+FaultInjector::FaultInjector(SimCluster& cluster, RandomWorkload& workload, std::uint64_t seed,
+                             SimulatorProfile profile)
     : cluster_(cluster),
       workload_(workload),
+      profile_(profile),
       random_(seed),
       mean_gap_(random_.DrawDuration(150ms, 3s)),
       max_fault_duration_(random_.DrawOneOf({500ms, 2000ms, 8000ms})),
       probe_fault_probability_(random_.DrawOneOf({0.0, 0.03, 0.15})),
-      loses_quorum_(random_.DrawBoolean(0.1)) {
+      loses_quorum_(random_.DrawBoolean(profile == SimulatorProfile::kDataLoss ? 0.3 : 0.1)) {
+  if (profile == SimulatorProfile::kOneFailure || profile == SimulatorProfile::kHotGroup)
+    loses_quorum_ = false;
   // A few kinds at a high rate reach deeper states than all kinds at a low rate (swarm testing).
   const double enabled_fraction = random_.DrawOneOf({0.1, 0.25, 0.5, 1.0});
   for (const FaultKind& kind : ListFaultKinds()) {
     if (kind.loses_data && loses_quorum_) continue;
-    if (random_.DrawBoolean(enabled_fraction)) enabled_kinds_.push_back(kind);
+    const bool is_preferred =
+        profile == SimulatorProfile::kDataLoss && (kind.loses_data || kind.changes_members);
+    if (random_.DrawBoolean(is_preferred ? 0.7 : enabled_fraction)) enabled_kinds_.push_back(kind);
   }
 }
 
@@ -27,6 +33,7 @@ void FaultInjector::Start() {
   for (std::size_t index = 0; index < cluster_.node_count(); ++index) RestartOnExit(index);
   cluster_.world().SetProbeHook(guard_.Wrap(
       [this](SimulatedMachine& machine, std::string_view name) { OnProbe(machine, name); }));
+  if (profile_ == SimulatorProfile::kOneFailure) return ScheduleOneFailure();
   if (!enabled_kinds_.empty()) ScheduleNextFault();
   if (!loses_quorum_) return;
   cluster_.world().ScheduleAction(random_.DrawDuration(100ms, 5s),
@@ -58,6 +65,38 @@ void FaultInjector::ScheduleNextFault() {
   }));
 }
 
+void FaultInjector::ScheduleOneFailure() {
+  cluster_.world().ScheduleAction(random_.DrawDuration(200ms, 2s), guard_.Wrap([this] {
+    const auto members = cluster_.FindReplicaNodes(workload_.keys().DrawUsedKey());
+    FailOneNode(members.empty() || random_.DrawBoolean() ? random_.DrawIndex(cluster_.node_count())
+                                                         : members.front());
+  }));
+}
+
+void FaultInjector::FailOneNode(std::size_t node_index) {
+  if (std::exchange(has_failed_one_node_, true)) return;
+  const FaultKind kind =
+      random_.DrawOneOf<FaultKind>({{"crash", &FaultInjector::CrashProcess},
+                                    {"shutdown", &FaultInjector::ShutDownProcess},
+                                    {"power_loss", &FaultInjector::CutPower},
+                                    {"pause", &FaultInjector::PauseProcess},
+                                    {"isolation", &FaultInjector::IsolateNode},
+                                    {"disconnection", &FaultInjector::DisconnectMachine},
+                                    {"one_way_cuts", &FaultInjector::CutOneWayLinks},
+                                    {"hung_disk", &FaultInjector::HangDisk},
+                                    {"failed_sync", &FaultInjector::FailSync},
+                                    {"empty_disk", &FaultInjector::WipeDisk},
+                                    {"lost_machine", &FaultInjector::DestroyMachine}});
+  ScheduleFault(kind, node_index, 0s);
+}
+
+void FaultInjector::ScheduleFault(FaultKind kind, std::size_t node_index, Duration delay) {
+  cluster_.world().ScheduleAction(delay, guard_.Wrap([this, kind, node_index] {
+    spdlog::warn("FAULT {} node{}", kind.name, node_index);
+    (this->*kind.inject)(node_index);
+  }));
+}
+
 void FaultInjector::OnProbe(SimulatedMachine& machine, std::string_view name) {
   spdlog::trace("probe {}", name);
   // The probability falls with each hit, so rare steps get as many faults as frequent ones.
@@ -65,6 +104,16 @@ void FaultInjector::OnProbe(SimulatedMachine& machine, std::string_view name) {
   if (!random_.DrawBoolean(probe_fault_probability_ / (hit_count + 1))) return;
   for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
     if (&cluster_.machine(index) != &machine) continue;
+    if (profile_ == SimulatorProfile::kOneFailure) return FailOneNode(index);
+    if (profile_ == SimulatorProfile::kDataLoss && !loses_quorum_ && random_.DrawBoolean(0.4)) {
+      // The delay lets some of the step's messages leave the node.
+      const Duration delay = random_.DrawDuration(10us, 50ms);
+      return ScheduleFault(
+          random_.DrawOneOf<FaultKind>({{"empty_disk", &FaultInjector::WipeDisk},
+                                        {"old_disk", &FaultInjector::RollBackDisk},
+                                        {"lost_machine", &FaultInjector::DestroyMachine}}),
+          index, delay);
+    }
     const FaultKind kind =
         random_.DrawOneOf<FaultKind>({{"crash", &FaultInjector::CrashProcess},
                                       {"power_loss", &FaultInjector::CutPower},
@@ -76,7 +125,10 @@ void FaultInjector::OnProbe(SimulatedMachine& machine, std::string_view name) {
 }
 
 void FaultInjector::ScheduleUndo(Task undo) {
-  const Duration delay = random_.DrawDuration(20ms, max_fault_duration_);
+  // A failure that ends before the clients' timeout would hide a missing failover.
+  const Duration delay = profile_ == SimulatorProfile::kOneFailure
+                             ? random_.DrawDuration(1s, 100s)
+                             : random_.DrawDuration(20ms, max_fault_duration_);
   spdlog::info("FAULT lasts {} ms", delay / 1ms);
   cluster_.world().ScheduleAction(delay, guard_.Wrap(std::move(undo)));
 }

@@ -17,7 +17,8 @@ namespace rpstore {
 // once, and lose two machines of one group.
 class FaultInjector {
  public:
-  FaultInjector(SimCluster& cluster, RandomWorkload& workload, std::uint64_t seed);
+  FaultInjector(SimCluster& cluster, RandomWorkload& workload, std::uint64_t seed,
+                SimulatorProfile profile);
 
   void Start();
   // Ends all transient faults and starts every node whose machine was not destroyed.
@@ -32,9 +33,14 @@ class FaultInjector {
     std::string_view name;
     void (FaultInjector::*inject)(std::size_t node_index);
     bool loses_data = false;
+    bool changes_members = false;
   };
 
   void ScheduleNextFault();
+  // Does nothing after its first call.
+  void FailOneNode(std::size_t node_index);
+  void ScheduleOneFailure();
+  void ScheduleFault(FaultKind kind, std::size_t node_index, Duration delay);
   void OnProbe(SimulatedMachine& machine, std::string_view name);
   // Runs `undo` after a random delay, unless Stop comes first.
   void ScheduleUndo(Task undo);
@@ -52,6 +58,7 @@ class FaultInjector {
   void CutAllPower(std::size_t node_index);
   void PauseProcess(std::size_t node_index);
   void IsolateNode(std::size_t node_index);
+  void DisconnectMachine(std::size_t node_index);
   void PartitionMachines(std::size_t node_index);
   void CutOneWayLinks(std::size_t node_index);
   void DegradeNetwork(std::size_t node_index);
@@ -76,6 +83,7 @@ class FaultInjector {
 
   SimCluster& cluster_;
   RandomWorkload& workload_;
+  const SimulatorProfile profile_;
   RandomSource random_;
   std::vector<FaultKind> enabled_kinds_;
   Duration mean_gap_;
@@ -84,6 +92,7 @@ class FaultInjector {
   bool loses_quorum_;
   std::optional<TimePoint> quorum_loss_time_;
   int overload_count_ = 0;
+  bool has_failed_one_node_ = false;
 
   std::optional<std::size_t> damaged_node_;
   std::optional<DiskImage> old_disk_image_;

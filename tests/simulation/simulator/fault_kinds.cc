@@ -39,31 +39,32 @@ void StartRemoval(const Node& node, NodeId lost, bool accept_data_loss) {
 }  // namespace
 
 std::vector<FaultInjector::FaultKind> FaultInjector::ListFaultKinds() {
-  return {{"crash", &FaultInjector::CrashProcess},
-          {"shutdown", &FaultInjector::ShutDownProcess},
-          {"power_loss", &FaultInjector::CutPower},
-          {"power_loss_at_file_operation", &FaultInjector::CutPowerAtFileOperation},
-          {"total_power_loss", &FaultInjector::CutAllPower},
-          {"pause", &FaultInjector::PauseProcess},
-          {"isolation", &FaultInjector::IsolateNode},
-          {"partition", &FaultInjector::PartitionMachines},
-          {"one_way_cuts", &FaultInjector::CutOneWayLinks},
-          {"degraded_network", &FaultInjector::DegradeNetwork},
-          {"clock_jump", &FaultInjector::JumpClock},
-          {"slow_disk", &FaultInjector::SlowDisk},
-          {"hung_disk", &FaultInjector::HangDisk},
-          {"full_disk", &FaultInjector::FillDisk},
-          {"failed_sync", &FaultInjector::FailSync},
-          {"overload", &FaultInjector::OverloadCluster},
-          {"setting_change", &FaultInjector::ChangeSetting},
-          {"index_page_split", &FaultInjector::SplitIndexPage},
-          {"join", &FaultInjector::AddNode},
-          {"drain", &FaultInjector::DrainNode},
-          {"remove_dead", &FaultInjector::RemoveDeadNodes},
-          {"old_disk", &FaultInjector::RollBackDisk, true},
-          {"corrupt_disk", &FaultInjector::CorruptDisk, true},
-          {"empty_disk", &FaultInjector::WipeDisk, true},
-          {"lost_machine", &FaultInjector::DestroyMachine, true}};
+  return {
+      {"crash", &FaultInjector::CrashProcess},
+      {"shutdown", &FaultInjector::ShutDownProcess},
+      {"power_loss", &FaultInjector::CutPower},
+      {"power_loss_at_file_operation", &FaultInjector::CutPowerAtFileOperation},
+      {"total_power_loss", &FaultInjector::CutAllPower},
+      {"pause", &FaultInjector::PauseProcess},
+      {"isolation", &FaultInjector::IsolateNode},
+      {"partition", &FaultInjector::PartitionMachines},
+      {"one_way_cuts", &FaultInjector::CutOneWayLinks},
+      {"degraded_network", &FaultInjector::DegradeNetwork},
+      {"clock_jump", &FaultInjector::JumpClock},
+      {"slow_disk", &FaultInjector::SlowDisk},
+      {"hung_disk", &FaultInjector::HangDisk},
+      {"full_disk", &FaultInjector::FillDisk},
+      {"failed_sync", &FaultInjector::FailSync},
+      {"overload", &FaultInjector::OverloadCluster},
+      {"setting_change", &FaultInjector::ChangeSetting},
+      {"index_page_split", &FaultInjector::SplitIndexPage},
+      {.name = "join", .inject = &FaultInjector::AddNode, .changes_members = true},
+      {.name = "drain", .inject = &FaultInjector::DrainNode, .changes_members = true},
+      {.name = "remove_dead", .inject = &FaultInjector::RemoveDeadNodes, .changes_members = true},
+      {"old_disk", &FaultInjector::RollBackDisk, true},
+      {"corrupt_disk", &FaultInjector::CorruptDisk, true},
+      {"empty_disk", &FaultInjector::WipeDisk, true},
+      {"lost_machine", &FaultInjector::DestroyMachine, true}};
 }
 
 void FaultInjector::CrashProcess(std::size_t node_index) { cluster_.machine(node_index).Crash(); }
@@ -109,6 +110,12 @@ void FaultInjector::IsolateNode(std::size_t node_index) {
     if (other != node_index)
       network.CutLink(cluster_.machine(node_index), cluster_.machine(other), mode);
   }
+  ScheduleUndo([&network] { network.HealAllLinks(); });
+}
+
+void FaultInjector::DisconnectMachine(std::size_t node_index) {
+  SimulatedNetwork& network = cluster_.world().network();
+  network.IsolateMachine(cluster_.machine(node_index));
   ScheduleUndo([&network] { network.HealAllLinks(); });
 }
 

@@ -19,6 +19,7 @@ struct SimulatorFlags {
   std::uint64_t seed_count = 100;
   std::size_t job_count = 1;
   std::uint64_t max_failure_count = UINT64_MAX;
+  SimulatorProfile profile = SimulatorProfile::kMixed;
   int verbosity = 0;
   bool check_replay = false;
   bool print_probes = false;
@@ -33,8 +34,8 @@ int RunSimulator(const SimulatorFlags& flags) {
            1);
   }
   const auto run = [&](std::uint64_t seed) {
-    SeedResult result = RunSeed(seed);
-    if (flags.check_replay && RunSeed(seed).fingerprint != result.fingerprint) {
+    SeedResult result = RunSeed(seed, flags.profile);
+    if (flags.check_replay && RunSeed(seed, flags.profile).fingerprint != result.fingerprint) {
       result.failure = "the replay differs from the first run";
     }
     return result;
@@ -78,6 +79,16 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--seed-count", flags.seed_count, "The number of seeds")->excludes(seed);
   app.add_option("--jobs", flags.job_count, "Seeds run in parallel")->check(CLI::PositiveNumber);
   app.add_option("--max-failures", flags.max_failure_count, "Start no seed after this many failed");
+  using rpstore::SimulatorProfile;
+  const std::map<std::string, SimulatorProfile> profiles = {
+      {"mixed", SimulatorProfile::kMixed},
+      {"data-loss", SimulatorProfile::kDataLoss},
+      {"hot-group", SimulatorProfile::kHotGroup},
+      {"one-failure", SimulatorProfile::kOneFailure}};
+  app.add_option_function<std::string>(
+         "--profile", [&](const std::string& name) { flags.profile = profiles.at(name); },
+         "The faults and workload to draw")
+      ->check(CLI::IsMember(profiles));
   app.add_flag("-v,--verbose", flags.verbosity,
                "Print logs; -vv adds the history, -vvv the probes");
   app.add_flag("--check-replay", flags.check_replay, "Run each seed twice and compare the runs");

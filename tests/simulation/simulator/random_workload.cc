@@ -12,19 +12,22 @@ constexpr std::size_t kMeanBurstSize = 3;
 // Checking a key takes time exponential in its number of concurrent writes.
 constexpr int kMaxUnresolvedWritesPerKey = 5;
 constexpr int kMaxUnresolvedEraseRanges = 3;
+constexpr int kHotClientCount = 16;
+constexpr Duration kMeanHotWriteGap = 12ms;
 
 }  // namespace
 
 RandomWorkload::RandomWorkload(SimCluster& cluster, std::uint64_t seed,
-                               std::optional<Timestamp> retention_cutoff)
+                               std::optional<Timestamp> retention_cutoff, SimulatorProfile profile)
     : cluster_(cluster),
       random_(seed),
       keys_(random_, retention_cutoff),
       max_value_bytes_(random_.DrawOneOf({60, 300, 300, 1500})),
       overwrite_probability_(random_.DrawOneOf({0.1, 0.4, 0.8})) {
   for (std::size_t count = 2 + random_.DrawIndex(4); count > 0; --count) {
+    const auto timeout = random_.DrawOneOf({300ms, 2000ms, 5000ms, 5000ms});
     clients_.push_back(&cluster.AddClient(
-        {.timeout = random_.DrawOneOf({300ms, 2000ms, 5000ms, 5000ms}),
+        {.timeout = profile == SimulatorProfile::kOneFailure ? ClientOptions{}.timeout : timeout,
          .max_image_entries = random_.DrawOneOf<std::size_t>({8, 65536, 65536}),
          .max_connections = random_.DrawOneOf<std::size_t>({4, 1024, 1024, 1024})}));
   }
@@ -72,6 +75,33 @@ void RandomWorkload::IssueOverload() {
       random_.DrawBoolean(0.4) ? IssueWrite(client) : IssueGet(client);
     });
   }
+}
+
+void RandomWorkload::StartHotRoute(Duration duration) {
+  for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
+    cluster_.machine(index).disk().SetLatency(2ms, 6ms);
+  }
+  for (int count = 0; count < kHotClientCount; ++count) {
+    ScheduleHotWrite(cluster_.AddClient(), cluster_.world().Now() + duration);
+  }
+}
+
+// The second write of a key, and the read after it, expose a first write that executes again.
+void RandomWorkload::ScheduleHotWrite(SimClient& client, TimePoint end_time) {
+  if (cluster_.world().Now() >= end_time) return;
+  const Duration gap(random_.DrawIndex(2 * kMeanHotWriteGap.count()));
+  cluster_.world().ScheduleAction(gap, [this, &client, end_time] {
+    const std::string key = fmt::format("hot/{:06}", ++value_count_);
+    client.StartWrite({{Mutation::Kind::kInsert, key, key}}, [this, &client, key](const auto&) {
+      if (random_.DrawBoolean(0.8)) return;
+      client.StartWrite({{Mutation::Kind::kErase, key, ""}}, [this, key](const auto&) {
+        cluster_.world().ScheduleAction(random_.DrawDuration(1us, 1s), [this, key] {
+          DrawClient().StartGet(key, [](const auto&) {});
+        });
+      });
+    });
+    ScheduleHotWrite(client, end_time);
+  });
 }
 
 SimClient& RandomWorkload::DrawClient() { return *clients_[random_.DrawIndex(clients_.size())]; }

@@ -7,25 +7,29 @@
 
 #include "simulation/harness/sim_cluster.h"
 #include "simulation/simulator/key_generator.h"
+#include "simulation/simulator/profile.h"
 
 namespace rpstore {
 
 // Open-loop clients that issue every kind of operation, in a mix drawn from the seed.
 class RandomWorkload {
  public:
-  RandomWorkload(SimCluster& cluster, std::uint64_t seed,
-                 std::optional<Timestamp> retention_cutoff);
+  RandomWorkload(SimCluster& cluster, std::uint64_t seed, std::optional<Timestamp> retention_cutoff,
+                 SimulatorProfile profile);
 
   // Issues about `operation_count` operations over the next `duration`.
   void Start(Duration duration, std::size_t operation_count);
   // Issues over a hundred writes and reads within a millisecond.
   void IssueOverload();
+  // Adds clients that append to one route for `duration`, on disks slow enough for writes to queue.
+  void StartHotRoute(Duration duration);
   KeyGenerator& keys() { return keys_; }
 
  private:
   using Issuer = void (RandomWorkload::*)(SimClient&);
 
   void ScheduleNextBurst();
+  void ScheduleHotWrite(SimClient& client, TimePoint end_time);
   SimClient& DrawClient();
   Mutation DrawMutation();
   ScanOptions DrawScanOptions();

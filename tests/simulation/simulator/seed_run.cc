@@ -17,7 +17,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-SimClusterOptions DrawClusterOptions(RandomSource& random) {
+SimClusterOptions DrawClusterOptions(RandomSource& random, SimulatorProfile profile) {
   SimClusterOptions options{.seed = random.engine()()};
   options.node_count =
       random.DrawBoolean(0.02) ? 10 + random.DrawIndex(30) : random.DrawOneOf({3, 3, 4, 4, 5, 7});
@@ -27,8 +27,12 @@ SimClusterOptions DrawClusterOptions(RandomSource& random) {
       {"placement", random.DrawOneOf({"scatter", "scatter", "balanced"})},
       {"addressing", random.DrawOneOf({"index", "index", "index", "index", "image", "broadcast"})},
       {"replace-after", random.DrawOneOf({"1s", "3s", "10s"})}};
-  if (random.DrawBoolean(0.15)) {
+  if (random.DrawBoolean(0.15) && profile == SimulatorProfile::kMixed) {
     options.settings["retention"] = fmt::format("{}s", kSimulatedRetention.count());
+  }
+  if (profile == SimulatorProfile::kHotGroup) {
+    options.node_count = random.DrawOneOf({3, 5, 9});
+    options.settings["bucket-capacity"] = random.DrawOneOf({"64KiB", "32MiB"});
   }
   const std::uint64_t memtable_bytes = random.DrawOneOf({16 << 10, 64 << 10, 4 << 20});
   const std::uint64_t cache_bytes = random.DrawOneOf({4 << 10, 1 << 20});
@@ -63,11 +67,26 @@ void LogHistory(const SimCluster& cluster) {
   }
 }
 
+// A request that was pending when its client restarted has no result.
+Status CheckNoRequestFailed(const SimCluster& cluster) {
+  for (const history::Operation& operation : cluster.history()) {
+    const bool is_abandoned =
+        operation.end_ns == history::kNeverNs || (operation.kind == history::OperationKind::kScan &&
+                                                  operation.status == StatusCode::kOutcomeUnknown);
+    if (is_abandoned || history::IsAnswer(operation.status)) continue;
+    return MakeStatus(operation.status, "{} of machine {} from {:.3f} to {:.3f} ended as {}",
+                      GetOperationKindName(operation.kind), operation.client,
+                      operation.start_ns / 1e9, operation.end_ns / 1e9,
+                      GetStatusCodeName(operation.status));
+  }
+  return Status::Ok();
+}
+
 }  // namespace
 
-SeedResult RunSeed(std::uint64_t seed) {
+SeedResult RunSeed(std::uint64_t seed, SimulatorProfile profile) {
   RandomSource random(seed);
-  const SimClusterOptions options = DrawClusterOptions(random);
+  const SimClusterOptions options = DrawClusterOptions(random, profile);
   SimCluster cluster(options);
   spdlog::warn("seed {}: {} nodes, {} zones, {}", seed, options.node_count, options.zone_count,
                options.settings);
@@ -82,22 +101,29 @@ SeedResult RunSeed(std::uint64_t seed) {
     retention_cutoff = std::chrono::floor<Timestamp::duration>(cluster.machine(0).GetWallTime() -
                                                                kSimulatedRetention);
   }
-  RandomWorkload workload(cluster, random.engine()(), retention_cutoff);
-  FaultInjector faults(cluster, workload, random.engine()());
+  RandomWorkload workload(cluster, random.engine()(), retention_cutoff, profile);
+  FaultInjector faults(cluster, workload, random.engine()(), profile);
   const Duration calm_duration = random.DrawDuration(10ms, 5s);
-  const Duration fault_duration = random.DrawDuration(2s, 40s);
+  const Duration fault_duration =
+      random.DrawDuration(2s, profile == SimulatorProfile::kHotGroup ? 3s : 40s);
   workload.Start(calm_duration + fault_duration + 1s, random.DrawOneOf({400, 400, 1000, 2500}));
   BucketShuffler shuffler(cluster, random.engine()());
   if (random.DrawBoolean()) {
     shuffler.Start(calm_duration + fault_duration, random.DrawDuration(5ms, 300ms));
   }
   cluster.world().RunFor(calm_duration);
+  if (profile == SimulatorProfile::kHotGroup) {
+    workload.StartHotRoute(fault_duration + 1s);
+    cluster.world().RunFor(700ms);
+  }
   faults.Start();
   cluster.world().RunFor(fault_duration);
   Status recovery = faults.Stop().AddContext("restart");
   // Lets the workload end and its last operations time out.
   cluster.world().RunFor(6s);
   if (recovery.ok()) recovery = CheckRecovery(cluster, faults, expiry);
+  if (recovery.ok() && profile == SimulatorProfile::kOneFailure)
+    recovery = CheckNoRequestFailed(cluster);
 
   LogHistory(cluster);
   const history::CheckReport report = CheckSeedHistory(cluster, expiry, faults.quorum_loss_time());

@@ -4,6 +4,8 @@
 #include <map>
 #include <string>
 
+#include "simulation/simulator/profile.h"
+
 namespace rpstore {
 
 struct SeedResult {
@@ -17,6 +19,6 @@ struct SeedResult {
 
 // Draws a cluster, a workload and faults from `seed`, runs them, ends the faults, and checks that
 // the cluster recovers, that its replicas agree and that the clients' history is valid.
-SeedResult RunSeed(std::uint64_t seed);
+SeedResult RunSeed(std::uint64_t seed, SimulatorProfile profile);
 
 }  // namespace rpstore
