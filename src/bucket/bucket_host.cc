@@ -118,9 +118,22 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
     };
     BucketStateMachine* state_machine = FindGroup(group);
     if (state_machine == nullptr || state_machine->leader() == nullptr) {
+      if (state_machine != nullptr) ForwardDecision(state_machine->replica().GetRoute(), request);
       return reply(MakeNotLeaderStatus(group));
     }
     state_machine->leader()->ReceiveHandoffCommand(request.command(), incoming.attachment, reply);
+  }
+
+  // No group serves a committed range until the target's leader has the decision, and only the link
+  // between the two leaders may be down.
+  void ForwardDecision(const GroupRoute& route, wire::HandoffRequest& request) {
+    if (!request.command().has_decision() || request.forwarded()) return;
+    request.set_forwarded(true);
+    for (const Peer& member : route.members) {
+      if (member.id != route.leader || member.id == context_.membership.self().peer.id) continue;
+      context_.transport.Send(member, MessageType::kHandoff, request, {});
+      context_.runtime.HitProbe("handoff.decision_forwarded");
+    }
   }
 
   void SendHandoffReply(ReplyToken token, GroupId group, const Status& status) {

@@ -55,5 +55,30 @@ TEST_F(LinkFaultTest, ClientIsServedWhileItReachesAnyOneNode) {
   }
 }
 
+TEST(HandoffLinkTest, RangeIsServedWhileTheTwoLeadersAreDisconnected) {
+  SimCluster cluster({.node_count = 9, .settings = {}});
+  SimulatedWorld& world = cluster.world();
+  ASSERT_TRUE(cluster.Initialize().ok());
+  world.RunFor(30s);
+  SimClient& client = cluster.AddClient();
+  ASSERT_TRUE(client.Put("key", "old").ok());
+  const GroupRoute source = cluster.FindLeader("key")->replica().GetRoute();
+  GroupRoute target;
+  for (const auto& [group, route] : cluster.node(0)->context().membership.groups()) {
+    if (route.leader != source.leader) target = route;
+  }
+  world.SetProbeHook([&](SimulatedMachine& machine, std::string_view name) {
+    if (name != "handoff.commit_proposed") return;
+    world.network().CutLink(machine, cluster.machine(*cluster.FindNodeIndex(target.leader)));
+  });
+  const auto handoff = AwaitResult<Status>(
+      world, [&](auto done) { cluster.FindLeader("key")->HandOff(KeyRange::All(), target, done); });
+  ASSERT_EQ(handoff.ToString(), "ok");
+
+  EXPECT_EQ(client.Get("key"), "old");
+  EXPECT_EQ(client.Put("key", "new").ToString(), "ok");
+  EXPECT_GT(world.GetProbeCount("handoff.decision_forwarded"), 0);
+}
+
 }  // namespace
 }  // namespace rpstore
