@@ -66,6 +66,12 @@ was:
 
 A thread with its own descriptor table would avoid the second process, but nothing makes it exit last.
 
+A review of the child against `clone(2)` kept it, with one fix. `CLONE_VM` alone gives it a copy of the
+descriptor table, which it closes, so it holds neither a socket nor the data directory's lock. Without
+`CLONE_SETTLS` it shares the creating thread's `errno`, and where `close_range` is missing or filtered it
+overwrote that and exited unnoticed. The parent now tests the call first and logs a warning. The child gains
+nothing after an out-of-memory kill, because the kernel kills every process that shares the address space.
+
 On an idle machine with 12 nodes at 157,500 inserts/s the figures are 190, 155 and 148 ms, so **the target
 is still missed**. Without any fault the longest write of 20 s took 218 ms there. At 4,000 inserts/s a kill
 cost 22 ms. The likely remainder is closing thousands of client sockets one by one, and then the backlog.

@@ -24,18 +24,18 @@ struct HolderState {
   alignas(16) std::array<char, std::size_t{64} << 10> stack{};
 };
 
-// Shares the thread-local storage of its creator, so it may only make plain system calls.
+// Shares the thread-local storage of its creator, `errno` included, so it may only make plain
+// system calls that cannot fail.
 [[gnu::no_sanitize_address]] int RunHolder(void* argument) {
   // Freeing the memory any earlier would compete with the closing of the sockets.
   constexpr timespec kExitDelay{.tv_nsec = 200'000'000};
   const auto& state = *static_cast<const HolderState*>(argument);
   syscall(SYS_prctl, PR_SET_NAME, "rpstore-memory");
-  if (syscall(SYS_dup3, state.pipe_descriptors[0], STDIN_FILENO, 0) < 0 ||
-      syscall(SYS_close_range, STDIN_FILENO + 1, ~0U, 0) < 0) {
-    return 1;
-  }
+  const int read_descriptor = state.pipe_descriptors[0];
+  if (read_descriptor > 0) syscall(SYS_close_range, 0, read_descriptor - 1, 0);
+  syscall(SYS_close_range, read_descriptor + 1, ~0U, 0);
   char byte = 0;
-  syscall(SYS_read, STDIN_FILENO, &byte, 1);  // Returns when the parent's descriptors close.
+  syscall(SYS_read, read_descriptor, &byte, 1);  // Returns when the parent's descriptors close.
   syscall(SYS_nanosleep, &kExitDelay, nullptr);
   return 0;
 }
@@ -51,6 +51,9 @@ Status StartAddressSpaceHolder() {
 #ifdef __SANITIZE_THREAD__
   return MakeHolderError(ENOTSUP);  // ThreadSanitizer takes every clone for a fork.
 #endif
+  // Closes nothing, but fails where the child's calls would: before Linux 5.9, or under seccomp.
+  // It also binds the symbol `syscall`, so that the child never runs the dynamic linker.
+  if (syscall(SYS_close_range, ~0U, ~0U, 0) != 0) return MakeHolderError(errno);
   auto state = std::make_unique<HolderState>();
   if (pipe2(state->pipe_descriptors.data(), O_CLOEXEC) != 0) return MakeHolderError(errno);
   // The child inherits the mask, and thus never runs a signal handler.
