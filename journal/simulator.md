@@ -138,6 +138,11 @@ None of these histories had a violation.
 | The erased key's test has ten times the records | Kept. It now also asserts that compaction wrote nothing, so the left partition still holds the erased keys |
 | Retention accepts one bucket per group at any moment within 100 s | The check of the steady state, 500 s later, was added back |
 | The client whose clock is ahead is refused at 201 years instead of one hour | Kept. Accepting such clients is the new rule, and a new test bounds the table |
+| `RepairTest` expects no change from `repair` in three cases that used to need one | Stricter for the groups: they must settle by themselves, never with two owners, and keep the record. But three of the four actions of `repair` had lost their only test; `InconsistentOwnershipTest` now covers them |
+| `RangeStaysWithheldWhileItsOwnerIsUnreachable` pauses the owner after the removal instead of before | Kept. The old order now starts no recovery, which `FormerMemberTest` covers, and the test still asserts that confirmation was postponed |
+| A node whose sync was made to fail gets one more start, 1 s after the faults end | Kept. Its exit is the documented reaction, only such nodes are started, and one that stays down still fails the seed |
+| A final write may be refused if its key may have expired | Kept, and stricter than before: the excuse used to cover every timestamped key, and now needs two clocks past that key's expiry |
+| Full replication also requires confirmed ownership | Stricter: one more condition under the same final timeout |
 
 Two scenarios had tests only on a toy state machine or on the store alone: a follower that misses 200 tail
 splits, and a power loss of all nodes at each file operation. `recovery_test.cc` runs them on whole nodes,

@@ -5,7 +5,12 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/checksum.h"
+#include "bucket/state/deduplication_table.h"
+#include "bucket/state/log_entry.h"
+#include "placement/topology.h"
 #include "protocol/frame.h"
+#include "routing/wire_conversion.h"
 #include "simulation/harness/route_load.h"
 
 namespace rpstore {
@@ -285,6 +290,77 @@ INSTANTIATE_TEST_SUITE_P(
                     RepairCase{"TargetLostAllAfterConfirming", false, "handoff.begin_proposed",
                                "handoff.finish_proposed", "created an empty bucket", false}),
     testing::PrintToStringParamName());
+
+// Sets up the states that a forced recovery of version 0.1.0, which confirmed no ownership, could
+// leave behind.
+class InconsistentOwnershipTest : public ForcedRecoveryTest {
+ protected:
+  void ApplyCommand(const GroupRoute& route, const wire::BucketCommand& command) {
+    wire::HandoffRequest request;
+    request.set_target(ToInteger(route.group));
+    *request.mutable_command() = command;
+    const NodeContext& context = cluster_.node(0)->context();
+    std::optional<Result<Incoming>> incoming;
+    context.runtime.Post([&] {
+      context.transport.Call(*placement::FindMember(route.members, route.leader),
+                             MessageType::kHandoff, request, {}, 1s,
+                             [&](Result<Incoming> result) { incoming = std::move(result); });
+    });
+    ASSERT_TRUE(world_.RunUntil([&] { return incoming.has_value(); }));
+    wire::HandoffReply reply;
+    ASSERT_TRUE(incoming->value().ParseBody(reply));
+    ASSERT_EQ(reply.code(), 0) << reply.message();
+  }
+
+  // Prepares `target_` for a handoff of `range_`, which is empty, that `source_` does not know.
+  void StageUnknownHandoff() {
+    wire::BucketCommand command;
+    wire::HandoffChunk& chunk = *command.mutable_chunk();
+    chunk.mutable_id()->set_source(ToInteger(source_.group));
+    chunk.mutable_id()->set_attempt(1000);
+    ToWire(range_, *chunk.mutable_range());
+    chunk.set_checksum(ComputeChecksum("", bucket::ComputeRangeChecksum(range_)));
+    ToWire(BucketDescriptor{range_, Epoch{100}, target_.group},
+           *chunk.mutable_preparation()->add_buckets());
+    chunk.mutable_preparation()->set_deduplication(bucket::DeduplicationTable().Export(range_));
+    ApplyCommand(target_, command);
+  }
+
+  void ExpectOnlyChange(std::string_view action) {
+    const json result = client_.Administer("repair", {{"accept_data_loss", true}}).value();
+    EXPECT_EQ(result["ok"], true) << result;
+    EXPECT_EQ(result["changes"],
+              json::array({fmt::format("group {:016x} {} {}", ToInteger(target_.group), action,
+                                       range_.ToString())}));
+    EXPECT_EQ(client_.Administer("verify").value()["problems"], json::array());
+    EXPECT_EQ(client_.Get("key"), "value");
+    EXPECT_TRUE(client_.Put(range_.low, "value").ok());
+  }
+
+  const KeyRange range_{"a", "b"};
+};
+
+TEST_F(InconsistentOwnershipTest, RepairDeletesTheCopyWithTheLowerEpoch) {
+  wire::BucketCommand command;
+  ToWire(BucketDescriptor{range_, Epoch{}, target_.group}, *command.mutable_adopt());
+  ApplyCommand(target_, command);
+  ExpectOnlyChange("deleted its copy of");
+}
+
+TEST_F(InconsistentOwnershipTest, RepairDiscardsAStagedCopyOfAnOwnedRange) {
+  StageUnknownHandoff();
+  ExpectOnlyChange("discarded the staged copy of");
+}
+
+TEST_F(InconsistentOwnershipTest, RepairActivatesAStagedCopyOfARangeWithoutOwner) {
+  StageUnknownHandoff();
+  BucketDescriptor part = *cluster_.FindLeader("key")->FindBucket("key");
+  part.range = range_;
+  wire::BucketCommand command;
+  ToWire(part, *command.mutable_release());
+  ApplyCommand(source_, command);
+  ExpectOnlyChange("activated the staged copy of");
+}
 
 TEST(HealthyRepairTest, ChangesNothingWhileBucketsMove) {
   SimCluster cluster(
