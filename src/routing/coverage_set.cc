@@ -35,4 +35,10 @@ std::vector<KeyRange> CoverageSet::ListGaps(const KeyRange& range) const {
   return gaps;
 }
 
+std::vector<KeyRange> CoalesceRanges(const std::vector<BucketDescriptor>& buckets) {
+  CoverageSet keys;
+  for (const BucketDescriptor& bucket : buckets) keys.Add(bucket.range);
+  return keys.ListCovered(KeyRange::All());
+}
+
 }  // namespace rpstore

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/key_range.h"
+#include "routing/descriptor.h"
 
 namespace rpstore {
 
@@ -24,5 +25,8 @@ class CoverageSet {
  private:
   std::map<std::string, std::string, std::less<>> lows_by_high_;
 };
+
+// Returns the keys of `buckets` as ascending ranges that do not touch.
+std::vector<KeyRange> CoalesceRanges(const std::vector<BucketDescriptor>& buckets);
 
 }  // namespace rpstore

@@ -50,9 +50,7 @@ void DescribeData(const BucketGroup& group, wire::ReplicaReport& report) {
   report.set_moved_bytes(counters.moved_bytes);
   report.set_ingested_bytes(counters.ingested_bytes);
   report.set_handoff_cursor(group.GetHandoffCursor());
-  CoverageSet withheld;
-  for (const BucketDescriptor& bucket : group.ListWithheldBuckets()) withheld.Add(bucket.range);
-  for (const KeyRange& range : withheld.ListCovered(KeyRange::All())) {
+  for (const KeyRange& range : CoalesceRanges(group.ListWithheldBuckets())) {
     if (report.withheld_size() == kMaxWithheldRanges) return report.set_has_more_withheld(true);
     ToWire(range, *report.add_withheld());
   }

@@ -51,10 +51,8 @@ class OwnershipConfirmer::Attempt {
       : context_(context),
         route_(group.replica().GetRoute()),
         withheld_(group.ListWithheldBuckets()) {
-    CoverageSet ranges;
-    for (const BucketDescriptor& bucket : withheld_) ranges.Add(bucket.range);
     request_.set_requester(ToInteger(route_.group));
-    AddRanges(ranges.ListCovered(KeyRange::All()), *request_.mutable_ranges());
+    AddRanges(CoalesceRanges(withheld_), *request_.mutable_ranges());
     SurveyGroups(&Attempt::RecordCursors);
   }
 
