@@ -16,7 +16,7 @@ std::string_view GetStatusCodeName(StatusCode code) {
 }
 
 Status Status::AddContext(std::string_view context) const {
-  return ok() ? *this : Status(code_, fmt::format("{}: {}", context, message_));
+  return ok() ? *this : Status(code_, fmt::format("{}: {}", context, message_), cause_);
 }
 
 std::string Status::ToString() const {

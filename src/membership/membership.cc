@@ -75,12 +75,12 @@ class GossipMembership final : public Membership {
   }
 
   void PublishNodeMode(NodeId node, NodeMode mode) override {
-    SaveNodeMode(node, mode, {}, nullptr);
+    SaveNodeModes({{node, RecoveryNodes()}}, mode, nullptr);
   }
 
-  void SaveNodeMode(NodeId node, NodeMode mode, const RecoveryNodes& recovery_nodes,
-                    Callback<Status> done) override {
-    view_.SetNodeMode(node, mode, recovery_nodes);
+  void SaveNodeModes(const std::map<NodeId, RecoveryNodes>& nodes, NodeMode mode,
+                     Callback<Status> done) override {
+    for (const auto& [node, recovery_nodes] : nodes) view_.SetNodeMode(node, mode, recovery_nodes);
     gossiper_.SchedulePush();
     SaveView(std::move(done));
   }

@@ -110,10 +110,10 @@ class Membership {
   virtual void PublishClusterId(ClusterId cluster_id, Callback<Status> done) = 0;
   virtual Status PublishSetting(const std::string& name, const std::string& value) = 0;
   virtual void PublishNodeMode(NodeId node, NodeMode mode) = 0;
-  // Like PublishNodeMode, with the `recovery_nodes` of kDeadAcceptingDataLoss, which
-  // replace those of an earlier call. `done` runs once the view is saved.
-  virtual void SaveNodeMode(NodeId node, NodeMode mode, const RecoveryNodes& recovery_nodes,
-                            Callback<Status> done) = 0;
+  // Like PublishNodeMode for each of `nodes`, with its recovery nodes for kDeadAcceptingDataLoss,
+  // which replace those of an earlier call. `done` runs once the view is saved.
+  virtual void SaveNodeModes(const std::map<NodeId, RecoveryNodes>& nodes, NodeMode mode,
+                             Callback<Status> done) = 0;
   virtual void PublishLoad(const NodeLoad& load) = 0;
   // Sends the published load straight to `peer`, which needs it fresher than sampling provides.
   virtual void SendLoad(const Peer& peer) = 0;

@@ -159,8 +159,10 @@ void SimulatedNetwork::ScheduleConnectAttempt(const SocketPointer& socket,
     } else if (!reachable && remaining_attempts > 0) {
       ScheduleConnectAttempt(socket, address, kConnectRetryInterval, remaining_attempts - 1);
     } else {
-      ReportClose(socket, MakeStatus(StatusCode::kUnavailable, "cannot connect to {}: {}", address,
-                                     reachable ? "connection refused" : "timed out"));
+      const std::errc cause = reachable ? std::errc::connection_refused : std::errc::timed_out;
+      const std::string reason = std::make_error_code(cause).message();
+      ReportClose(socket,
+                  {StatusCode::kUnavailable, fmt::format("{}: {}", address, reason), cause});
     }
   });
 }

@@ -91,7 +91,7 @@ void TcpStream::ConnectToEndpoint(std::vector<tcp::endpoint> endpoints) {
         if (self->state_ == State::kClosed) return;
         if (!error) return self->StartTransfer();
         if (!endpoints.empty()) return self->ConnectToEndpoint(endpoints);
-        self->Fail(StatusCode::kUnavailable, error.message());
+        self->Fail(StatusCode::kUnavailable, error.message(), std::errc{error.value()});
       });
 }
 
@@ -326,11 +326,11 @@ void TcpStream::CloseDescriptor() {
   if (descriptor_ >= 0) close(std::exchange(descriptor_, -1));
 }
 
-void TcpStream::Fail(StatusCode code, std::string_view reason) {
+void TcpStream::Fail(StatusCode code, std::string_view reason, std::errc cause) {
   if (state_ == State::kClosed) return;
   const auto self = shared_from_this();  // `on_close_` may release the last other reference.
   Close();
-  if (on_close_) on_close_(MakeStatus(code, "{}: {}", peer_address_, reason));
+  if (on_close_) on_close_(Status(code, fmt::format("{}: {}", peer_address_, reason), cause));
 }
 
 }  // namespace rpstore

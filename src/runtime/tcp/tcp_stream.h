@@ -83,7 +83,7 @@ class TcpStream final : public SocketPoller::Socket,
   Status EncryptQueuedBytes();
   ssize_t SendQueuedBytes();
   void CloseDescriptor();
-  void Fail(StatusCode code, std::string_view reason);
+  void Fail(StatusCode code, std::string_view reason, std::errc cause = {});
 
   // The fields that every message uses come first: with thousands of connections, each of their
   // cache lines is a miss.

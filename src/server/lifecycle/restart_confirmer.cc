@@ -1,8 +1,6 @@
 #include "server/lifecycle/restart_confirmer.h"
 
 #include <absl/algorithm/container.h>
-#include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
 #include "runtime/address.h"
@@ -17,10 +15,6 @@ constexpr std::size_t kMinConfirmingHosts = 3;
 // A server that is being started together with this one has this many rounds to begin listening.
 constexpr int kStartupRounds = 10;
 constexpr int kRoundsPerWarning = 150;
-
-bool IsConnectionRefused(const Status& status) {
-  return absl::StrContains(absl::AsciiStrToLower(status.message()), "connection refused");
-}
 
 }  // namespace
 
@@ -50,8 +44,9 @@ RestartConfirmer::RestartConfirmer(LifecycleContext& context)
 void RestartConfirmer::SaveRemoval(const wire::SaveRemovalRequest& request, ReplyToken token) {
   const NodeMode mode =
       request.accept_data_loss() ? NodeMode::kDeadAcceptingDataLoss : NodeMode::kDead;
+  std::map<NodeId, RecoveryNodes> dead_nodes;
   for (const auto& dead : request.nodes()) {
-    RecoveryNodes recovery_nodes;
+    RecoveryNodes& recovery_nodes = dead_nodes[NodeId{dead.node()}];
     for (const auto& entry : dead.recovery_nodes()) {
       recovery_nodes[GroupId{entry.group()}] = NodeId{entry.node()};
       context_.groups.AllowRejoining(GroupId{entry.group()}, NodeId{entry.node()});
@@ -59,13 +54,11 @@ void RestartConfirmer::SaveRemoval(const wire::SaveRemovalRequest& request, Repl
     if (const Status status = context_.groups.RemoveWitness(NodeId{dead.node()}); !status.ok()) {
       spdlog::warn("cannot remove the witness of node {:016x}: {}", dead.node(), status.message());
     }
-    // The last save includes the earlier ones.
-    const bool is_last = &dead == &*request.nodes().rbegin();
-    context_.membership.SaveNodeMode(NodeId{dead.node()}, mode, recovery_nodes,
-                                     context_.Guard([this, token, is_last](const Status& status) {
-                                       if (is_last) context_.ReplyWithStatus(token, status);
-                                     }));
   }
+  context_.membership.SaveNodeModes(dead_nodes, mode,
+                                    context_.Guard([this, token](const Status& status) {
+                                      context_.ReplyWithStatus(token, status);
+                                    }));
 }
 
 void RestartConfirmer::RunRound() {
@@ -115,7 +108,10 @@ void RestartConfirmer::PollHost(const std::string& address) {
 }
 
 RestartConfirmer::Answer RestartConfirmer::ReadAnswer(const Result<Incoming>& incoming) {
-  if (!incoming) return IsConnectionRefused(incoming.error()) ? Answer::kStopped : Answer::kNone;
+  if (!incoming) {
+    const bool is_refused = incoming.error().cause() == std::errc::connection_refused;
+    return is_refused ? Answer::kStopped : Answer::kNone;
+  }
   wire::CheckRemovalReply reply;
   if (!incoming->ParseBody(reply)) return Answer::kNone;
   if (reply.caller_is_dead()) {

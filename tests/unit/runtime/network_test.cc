@@ -43,6 +43,7 @@ TEST_P(RuntimeContractTest, ConnectingAfterStopListeningIsUnavailable) {
   endpoint.Connect(runtime(), address);
   ASSERT_TRUE(RunUntil([&] { return endpoint.IsClosed(); }));
   EXPECT_EQ(endpoint.close_status->code(), StatusCode::kUnavailable);
+  EXPECT_EQ(endpoint.close_status->cause(), std::errc::connection_refused);
   EXPECT_THAT(endpoint.close_status->message(), HasSubstr(address));
 }
 
