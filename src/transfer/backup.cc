@@ -16,6 +16,7 @@ namespace {
 constexpr std::uint32_t kBackupFormatVersion = 1;
 constexpr std::string_view kPartSuffix = ".rpbackup";
 constexpr std::size_t kMaxCompressingParts = 4;
+constexpr std::size_t kMaxRestoringParts = 4;
 
 std::string GetPartPath(const std::string& directory, std::uint64_t index) {
   return fmt::format("{}/part-{:08}{}", directory, index, kPartSuffix);
@@ -144,7 +145,7 @@ Status CopyRecords(Client& client, std::string from, PartWriter& writer,
   return end.status;
 }
 
-Status RestorePart(const std::string& directory, std::uint64_t index, BulkWriter& writer) {
+Status WritePartRecords(const std::string& directory, std::uint64_t index, BulkWriter& writer) {
   Result<wire::BackupPart> part = ReadPart(directory, index);
   if (!part) return part.error();
   for (std::string& block : *part->mutable_blocks()) {
@@ -155,6 +156,27 @@ Status RestorePart(const std::string& directory, std::uint64_t index, BulkWriter
     }
   }
   return writer.Flush();
+}
+
+Result<RestoreSummary> RestorePart(Client& client, const std::string& directory,
+                                   std::uint64_t index, Mutation::Kind kind) {
+  RestoreSummary summary;
+  BulkWriter writer(client, kind, [&](std::uint64_t /*part_index*/, const Status& error) {
+    if (error.code() == StatusCode::kAlreadyExists) {
+      ++summary.conflict_count;
+    } else if (error.code() == StatusCode::kInvalidArgument) {
+      ++summary.expired_count;
+    } else {
+      return error;
+    }
+    return Status::Ok();
+  });
+  if (const Status status = WritePartRecords(directory, index, writer); !status.ok()) {
+    return MakeError(status.AddContext(
+        fmt::format("the restore is incomplete; resume it with --from-part {}", index)));
+  }
+  summary.stored_count = writer.stored_count();
+  return summary;
 }
 
 }  // namespace
@@ -202,25 +224,21 @@ Result<RestoreSummary> RestoreBackup(Client& client, const std::string& director
                      options.first_part, backup->part_count - 1);
   }
   RestoreSummary summary;
-  BulkWriter writer(client, options.overwrite ? Mutation::Kind::kPut : Mutation::Kind::kInsert,
-                    [&](std::uint64_t /*part_index*/, const Status& error) {
-                      if (error.code() == StatusCode::kAlreadyExists) {
-                        ++summary.conflict_count;
-                      } else if (error.code() == StatusCode::kInvalidArgument) {
-                        ++summary.expired_count;
-                      } else {
-                        return error;
-                      }
-                      return Status::Ok();
-                    });
-  for (std::uint64_t index = options.first_part; index < backup->part_count; ++index) {
-    if (const Status status = RestorePart(directory, index, writer); !status.ok()) {
-      return MakeError(status.AddContext(
-          fmt::format("the restore is incomplete; resume it with --from-part {}", index)));
+  const auto kind = options.overwrite ? Mutation::Kind::kPut : Mutation::Kind::kInsert;
+  // Parts hold disjoint keys, so even puts may run concurrently. An error names the lowest part.
+  std::deque<std::future<Result<RestoreSummary>>> pending;
+  for (std::uint64_t index = options.first_part; index < backup->part_count || !pending.empty();) {
+    while (index < backup->part_count && pending.size() < kMaxRestoringParts) {
+      pending.push_back(std::async(std::launch::async, RestorePart, std::ref(client), directory, index++, kind));
     }
-    options.report_progress(writer.stored_count());
+    Result<RestoreSummary> part = pending.front().get();
+    pending.pop_front();
+    if (!part) return part;
+    summary.stored_count += part->stored_count;
+    summary.conflict_count += part->conflict_count;
+    summary.expired_count += part->expired_count;
+    options.report_progress(summary.stored_count);
   }
-  summary.stored_count = writer.stored_count();
   return summary;
 }
 
