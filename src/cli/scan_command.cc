@@ -1,5 +1,8 @@
 // The scan command.
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "base/error.h"
@@ -16,6 +19,7 @@ using Clock = std::chrono::steady_clock;
 // A result with at most this many key and value bytes is printed only if it is complete.
 constexpr std::size_t kMaxWithheldBytes = std::size_t{64} << 20;
 constexpr std::size_t kOutputChunkBytes = std::size_t{64} << 10;
+constexpr int kPipeBytes = 1 << 20;
 constexpr std::size_t kMaxKeyColumnWidth = 72;
 
 struct ScanArguments {
@@ -41,6 +45,8 @@ class ScanPrinter {
 
   Status PrintWithheldBatches() {
     if (!std::exchange(has_printed_, true)) {
+      // With the default capacity of a pipe, this process and its reader would take turns.
+      if (total_bytes_ > kPipeBytes) fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kPipeBytes);
       key_width_ = std::min(key_width_, kMaxKeyColumnWidth);
       if (is_csv_) AppendRecord({"key", "value"});
       if (is_table_ && total_bytes_ > 0) AppendRecord({"KEY", "VALUE"});

@@ -7,7 +7,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "client/bounded_scan.h"
 #include "protocol/json_bytes.h"
 #include "transfer/record_input.h"
 #include "transfer/record_output.h"
@@ -21,6 +20,9 @@ using Fields = std::map<std::string, std::string>;
 
 // A response is sent only once it is complete, so it must fit in memory.
 constexpr std::size_t kMaxScanBytes = std::size_t{32} << 20;
+constexpr std::size_t kBodyPartBytes = std::size_t{120} << 10;
+
+HttpResponse MakeJsonResponse(const std::string& text) { return {.body = text + '\n'}; }
 
 std::optional<std::string> FindField(const Fields& fields, const std::string& name) {
   const auto field = fields.find(name);
@@ -63,7 +65,7 @@ Result<std::string> ResolveKey(const HttpRequest& request) {
       .map([](const InputRecord& record) { return record.key; });
 }
 
-Result<std::string> AccessRecord(Client& client, HttpRequest& request) {
+Result<HttpResponse> AccessRecord(Client& client, HttpRequest& request) {
   const Result<std::string> key = ResolveKey(request);
   if (!key) return MakeError(key.error());
   std::string output;
@@ -71,14 +73,14 @@ Result<std::string> AccessRecord(Client& client, HttpRequest& request) {
     const Result<std::string> value = client.Get(*key);
     if (!value) return MakeError(value.error());
     AppendJsonRecord({*key, *value}, output);
-    return output;
+    return MakeJsonResponse(output);
   }
   const auto store = request.method == "PUT" ? &Client::Put : &Client::Insert;
   const Status status = request.method == "DELETE" ? client.Erase(*key)
                                                    : (client.*store)(*key, std::move(request.body));
   if (!status.ok()) return MakeError(status);
   AppendJsonMember("key", *key, output);
-  return "{" + output + "}";
+  return MakeJsonResponse("{" + output + "}");
 }
 
 Result<ScanOptions> ResolveScanOptions(const Fields& fields) {
@@ -103,39 +105,47 @@ Result<ScanOptions> ResolveScanOptions(const Fields& fields) {
   });
 }
 
-Result<std::string> ScanRecords(Client& client, HttpRequest& request) {
+Result<HttpResponse> ScanRecords(Client& client, HttpRequest& request) {
   const Result<ScanOptions> options = ResolveScanOptions(request.parameters);
   if (!options) return MakeError(options.error());
-  const BoundedScan scan = ScanUpTo(client, *options, kMaxScanBytes);
-  if (!scan.end.status.ok()) return MakeError(scan.end.status);
-  if (scan.size_bytes > kMaxScanBytes) {
+  HttpResponse response{.body = "{"};
+  std::string* output = &response.body;
+  AppendJsonMember("from", options->from, *output);
+  if (options->to) AppendJsonMember("to", *options->to, *output += ',');
+  *output += ",\"records\":[";
+  std::size_t record_count = 0;
+  std::size_t size_bytes = 0;
+  // Each batch is formatted while the next ones are fetched and decoded.
+  const ScanEnd end = client.ScanStream(*options, [&](const ScanResult& batch) {
+    for (const Record& record : batch.records) {
+      size_bytes += record.key.size() + record.value.size();
+      if (size_bytes > kMaxScanBytes) return false;
+      if (output->size() >= kBodyPartBytes) {
+        output = &response.further_body_parts.emplace_back();
+        output->reserve(kBodyPartBytes + kBodyPartBytes / 16);
+      }
+      *output += record_count++ == 0 ? "\n" : ",\n";
+      AppendJsonRecord(record, *output);
+    }
+    return true;
+  });
+  if (!end.status.ok()) return MakeError(end.status);
+  if (size_bytes > kMaxScanBytes) {
     return MakeError(StatusCode::kInvalidArgument,
                      "the result exceeds {} MiB; read it in pages with limit and from",
                      kMaxScanBytes >> 20);
   }
-  std::string output = "{";
-  output.reserve(scan.size_bytes * 3 / 2);
-  AppendJsonMember("from", options->from, output);
-  if (options->to) AppendJsonMember("to", *options->to, output += ',');
-  output += ",\"records\":[";
-  std::size_t count = 0;
-  for (const ScanResult& batch : scan.batches) {
-    for (const Record& record : batch.records) {
-      output += count++ == 0 ? "\n" : ",\n";
-      AppendJsonRecord(record, output);
-    }
-  }
-  output += fmt::format("\n],\"count\":{}}}", count);
-  return output;
+  *output += fmt::format("\n],\"count\":{}}}\n", record_count);
+  return response;
 }
 
-Result<std::string> EraseRecords(Client& client, HttpRequest& request) {
+Result<HttpResponse> EraseRecords(Client& client, HttpRequest& request) {
   if (request.parameters.size() != 2)
     return MakeError(StatusCode::kInvalidArgument, "both from and to are required");
   const Status status =
       client.EraseRange(request.parameters.at("from"), request.parameters.at("to"));
   if (!status.ok()) return MakeError(status);
-  return "{}";
+  return MakeJsonResponse("{}");
 }
 
 Result<Mutation> ParseMutation(Fields& fields) {
@@ -155,7 +165,7 @@ Result<Mutation> ParseMutation(Fields& fields) {
   return Mutation{kind->second, std::move(fields["key"]), std::move(fields["value"])};
 }
 
-Result<std::string> WriteRecords(Client& client, HttpRequest& request) {
+Result<HttpResponse> WriteRecords(Client& client, HttpRequest& request) {
   std::vector<Fields> items;
   try {
     json::parse(request.body).get_to(items);
@@ -180,13 +190,15 @@ Result<std::string> WriteRecords(Client& client, HttpRequest& request) {
                           {"code", GetStatusCodeName(status.code())},
                           {"message", status.message()}});
   }
-  return DumpJson({{"stored", statuses.size() - failures.size()}, {"failures", failures}});
+  return MakeJsonResponse(
+      DumpJson({{"stored", statuses.size() - failures.size()}, {"failures", failures}}));
 }
 
-Result<std::string> InspectCluster(Client& client, HttpRequest& request) {
+Result<HttpResponse> InspectCluster(Client& client, HttpRequest& request) {
   json arguments = json::object();
   for (const auto& [name, value] : request.parameters) SetBytesField(arguments, name, value);
-  return client.Administer(request.path.substr(request.path.rfind('/') + 1), arguments.dump());
+  return client.Administer(request.path.substr(request.path.rfind('/') + 1), arguments.dump())
+      .map(MakeJsonResponse);
 }
 
 struct Endpoint {
@@ -194,7 +206,7 @@ struct Endpoint {
   std::string path;
   Role required_role;
   std::vector<std::string> parameter_names;
-  Result<std::string> (*handle)(Client&, HttpRequest&);
+  Result<HttpResponse> (*handle)(Client&, HttpRequest&);
 };
 
 const std::vector<Endpoint>& GetEndpoints() {
@@ -227,8 +239,8 @@ HttpResponse HandleApiRequest(Client& client, HttpRequest request) {
     if (const Status status = NormalizeFields(request.parameters, endpoint.parameter_names);
         !status.ok())
       return MakeErrorResponse(status);
-    Result<std::string> body = endpoint.handle(client, request);
-    return body ? HttpResponse{.body = std::move(*body += '\n')} : MakeErrorResponse(body.error());
+    Result<HttpResponse> response = endpoint.handle(client, request);
+    return response ? std::move(*response) : MakeErrorResponse(response.error());
   }
   // Not not_found, which would read as "the key has no record".
   return MakeErrorResponse(MakeStatus(StatusCode::kInvalidArgument,

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "runtime/role.h"
 
@@ -19,6 +20,8 @@ struct HttpResponse {
   unsigned status = 200;
   std::string content_type = "application/json";
   std::string body;
+  // Continues `body`. The allocator reuses small parts, but maps a large string anew each time.
+  std::vector<std::string> further_body_parts;
 };
 
 // Returns the response that reports `status`, which is not ok.

@@ -5,6 +5,7 @@
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <boost/asio/write.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
@@ -134,15 +135,32 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection<Stream
     response_.set("Content-Security-Policy",
                   "default-src 'self'; img-src data:; frame-ancestors 'none'");
     response_.body() = std::move(response.body);
-    response_.prepare_payload();
-    if (parser_->get().method() == http::verb::head) response_.body().clear();
-    server_.unsent_bytes += response_.body().size();
+    body_parts_ = std::move(response.further_body_parts);
+    body_bytes_ = response_.body().size();
+    for (const std::string& part : body_parts_) body_bytes_ += part.size();
+    response_.content_length(body_bytes_);
+    if (parser_->get().method() == http::verb::head) ReleaseBody();
+    server_.unsent_bytes += body_bytes_;
     beast::get_lowest_layer(stream_).expires_after(kTransferTimeout);
-    http::async_write(stream_, response_, BindHandler(&HttpConnection::OnResponseSent));
+    http::async_write(stream_, response_, BindHandler(&HttpConnection::SendBodyParts));
+  }
+
+  void SendBodyParts(beast::error_code error) {
+    if (error || body_parts_.empty()) return OnResponseSent(error);
+    std::vector<asio::const_buffer> buffers;
+    buffers.reserve(body_parts_.size());
+    for (const std::string& part : body_parts_) buffers.push_back(asio::buffer(part));
+    asio::async_write(stream_, buffers, BindHandler(&HttpConnection::OnResponseSent));
+  }
+
+  void ReleaseBody() {
+    std::string().swap(response_.body());
+    body_parts_.clear();
   }
 
   void OnResponseSent(beast::error_code error) {
-    server_.unsent_bytes -= std::string(std::move(response_.body())).size();
+    server_.unsent_bytes -= body_bytes_;
+    ReleaseBody();
     if (!error && response_.keep_alive()) ReadHeader();
   }
 
@@ -152,6 +170,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection<Stream
   beast::flat_buffer buffer_;
   std::unique_ptr<http::request_parser<http::string_body>> parser_;
   http::response<http::string_body> response_;
+  std::vector<std::string> body_parts_;  // Sent after `response_`.
+  std::size_t body_bytes_ = 0;
 };
 
 class BeastServer : public HttpServer {
