@@ -64,7 +64,13 @@ void AddRotationGoal(const LoadModel& model, const GroupLoad& group, double max_
     }
   }
   const double load = fraction * group.rates.writes_per_second;
-  if (load >= kMinPartLoad) goals.push_back(MakeLoadGoal(MoveReason::kRotate, load, model.means()));
+  if (load < kMinPartLoad) return;
+  goals.push_back(MakeLoadGoal(MoveReason::kRotate, load, model.means()));
+  // In a small file, one regular stay of a busy tail overshoots the threshold by more than its
+  // margin. Rebalancing would then copy those records, at many times the cost of a rotation.
+  const double bytes_per_stay = kTypicalRecordBytes * group.rates.writes_per_second *
+                                std::chrono::duration<double>(kMoveHoldTime).count();
+  goals.back().urgent = bytes_per_stay > max_data_bytes - model.means().node_data_bytes;
 }
 
 void AddRebalanceGoal(const LoadModel& model, const GroupLoad& group, double slack_bytes,

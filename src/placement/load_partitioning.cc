@@ -225,18 +225,18 @@ std::vector<RangeMove> ListLoadParts(const GroupProfile& profile, const ClusterM
   if (goal.reason == MoveReason::kSpread) {
     move_allowance.seconds += kAllowanceGrowth * std::chrono::duration<double>(goal_age).count();
   }
+  const bool is_urgent_spread = goal.urgent && goal.reason == MoveReason::kSpread;
+  const Duration hold_time = goal.urgent ? kUrgentHoldTime : kMoveHoldTime;
   std::vector<RangeMove> parts =
       LoadPartitioner(profile, goal.part_load,
-                      goal.urgent ? kUrgentHistoryAllowance : kHistoryAllowance)
-          .PartitionSpans(
-              ListMovableSpans(profile.buckets, goal.urgent ? kUrgentHoldTime : kMoveHoldTime),
-              move_allowance);
+                      is_urgent_spread ? kUrgentHistoryAllowance : kHistoryAllowance)
+          .PartitionSpans(ListMovableSpans(profile.buckets, hold_time), move_allowance);
   const double min_load = std::max(
       {kMinPartLoad, std::min(means.node_load / 10, kMinWorthwhileLoad), goal.part_load / 16});
   const HotSpot& busiest = FindBusiestSpot(profile.spots);
   const double busiest_rate = busiest.rates.writes_per_second;
   const bool has_just_arrived =
-      FindBucketStats(profile.buckets, busiest.cut_key)->time_since_arrival < kMoveHoldTime;
+      FindBucketStats(profile.buckets, busiest.cut_key)->time_since_arrival < (is_urgent_spread ? kMoveHoldTime : hold_time);
   const bool holds_busiest = busiest.kind == HotSpot::Kind::kFixed &&
                              busiest_rate > kMinHotTailLoadFraction * means.node_load &&
                              (has_just_arrived || (busiest_rate > kMinHotTailWritesPerSecond &&

@@ -121,6 +121,18 @@ TEST_F(BalanceTest, FullMemberCausesRotationBeforeOldDataMoves) {
   EXPECT_THAT(DecideGoals(), ElementsAre(Field(&ShedGoal::reason, MoveReason::kRebalance)));
 }
 
+TEST_F(BalanceTest, RotationIsUrgentOnlyIfOneStayExceedsTheMargin) {
+  const auto is_urgent = [this](std::uint64_t node_data_bytes) {
+    for (auto& [id, node] : cluster_.nodes) node.load.data_bytes = node_data_bytes;
+    cluster_.GetNode(1).load.data_bytes += node_data_bytes / 8;
+    const ShedGoal goal = DecideShedGoals(BuildModel(), source_, 32 << 10).at(0);
+    EXPECT_EQ(goal.reason, MoveReason::kRotate);
+    return goal.urgent;
+  };
+  EXPECT_TRUE(is_urgent(10 << 20));
+  EXPECT_FALSE(is_urgent(100 << 20));
+}
+
 TEST_F(BalanceTest, SmallDiskGivesDataAwayOnlyOnceItIsMuchFullerThanTheOthers) {
   cluster_.GetNode(2).load.disk_available_bytes = 4 * kGiB;
   EXPECT_THAT(DecideGoals(), IsEmpty());
