@@ -48,8 +48,12 @@ void BucketStateMachine::CreateCheckpoint(Callback<Result<Checkpoint>> done) {
   });
 }
 
-bool BucketStateMachine::NeedsCheckpoint() const {
-  return state_.store->GetObsoleteBytes() > state_.store->GetDiskBytes() / 20;
+// A checkpoint flushes the memtables, so a busy group keeps a minimum interval between two.
+bool BucketStateMachine::NeedsCheckpoint(Duration checkpoint_age) const {
+  constexpr Duration kBusyCheckpointInterval = std::chrono::seconds(5);
+  constexpr double kBusyWritesPerSecond = 500;
+  return state_.store->GetObsoleteBytes() > state_.store->GetDiskBytes() / 20 &&
+         (checkpoint_age >= kBusyCheckpointInterval || GetWritesPerSecond() < kBusyWritesPerSecond);
 }
 
 StateMachine::ApplyResult BucketStateMachine::Apply(LogPosition position, const Slice& command) {

@@ -37,7 +37,8 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   void Open(const std::string& directory, const std::string& manifest,
             Callback<Result<Checkpoint>> done) override;
   void CreateCheckpoint(Callback<Result<Checkpoint>> done) override;
-  bool NeedsCheckpoint() const override;
+  bool NeedsCheckpoint(Duration checkpoint_age) const override;
+  void OnCheckpointReplaced() override { state_.store->DeleteUnreferencedFiles(); }
   ApplyResult Apply(LogPosition position, const Slice& command) override;
   void ApplyForcedRecovery() override;
   bool IsAffecting(const Slice& command, std::span<const KeyRange> ranges) const override;

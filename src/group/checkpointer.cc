@@ -49,13 +49,13 @@ void Checkpointer::StartIfDue(const raft::Raft& raft, const Applier& applier) {
                        .state_directory = state_directory_,
                        .join_position = join_position_};
   phase_ = Phase::kCapturing;
-  auto on_captured = [this, is_requested,
+  auto on_captured = [this, &applier, is_requested,
                       stored = std::move(stored)](Result<Checkpoint> captured) mutable {
     if (!captured) return Finish(captured.error());
     const bool is_unchanged = stored.raft_state.base.position == base_.position &&
                               captured->manifest == checkpoint_.manifest;
     if (is_unchanged && !is_requested) return Finish(Status::Ok());
-    WriteFile(std::move(stored), std::move(*captured));
+    WriteFile(std::move(stored), std::move(*captured), applier);
   };
   if (!has_state) return on_captured(checkpoint_);
   context_.runtime.HitProbe("group.checkpoint_started");
@@ -68,11 +68,11 @@ void Checkpointer::OnStateClosed() {
   phase_ = Phase::kIdle;
 }
 
-void Checkpointer::WriteFile(StoredReplica stored, Checkpoint checkpoint) {
+void Checkpointer::WriteFile(StoredReplica stored, Checkpoint checkpoint, const Applier& applier) {
   phase_ = Phase::kWriting;
   stored.manifest = checkpoint.manifest;
   unwritten_checkpoint_ = std::move(checkpoint);
-  auto on_written = [this, base = stored.raft_state.base,
+  auto on_written = [this, &applier, base = stored.raft_state.base,
                      sequence = stored.wal_sequence](const Status& status) {
     if (status.ok()) {
       context_.runtime.HitProbe("group.checkpoint_written");
@@ -82,6 +82,7 @@ void Checkpointer::WriteFile(StoredReplica stored, Checkpoint checkpoint) {
       wal_sequence_ = sequence;
       context_.witness->SetCheckpointSequence(group_, sequence);
       context_.wal->Release(group_, sequence);
+      if (applier.is_open()) applier.state_machine()->OnCheckpointReplaced();
     }
     Finish(status);
   };

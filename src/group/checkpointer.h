@@ -36,7 +36,7 @@ class Checkpointer {
  private:
   enum class Phase : std::uint8_t { kIdle, kCapturing, kWriting };
 
-  void WriteFile(StoredReplica stored, Checkpoint checkpoint);
+  void WriteFile(StoredReplica stored, Checkpoint checkpoint, const Applier& applier);
   void Finish(const Status& status);
 
   HostContext& context_;

@@ -17,7 +17,6 @@ constexpr std::size_t kMaxApplyBytesPerIteration = std::size_t{512} << 10;
 // Beyond this many unapplied or unsynced bytes, a replica accepts no further entries.
 constexpr std::size_t kMaxBacklogBytes = std::size_t{64} << 20;
 constexpr std::ptrdiff_t kMaxFencedNodesPerRoute = 8;
-constexpr std::int64_t kCheckpointPollTicks = ToTicks(std::chrono::seconds(5));
 
 Status MakeNotLeaderError() { return {StatusCode::kNotLeader, "the replica is not the leader"}; }
 
@@ -238,8 +237,8 @@ void RaftReplica::Tick() {
   }
   if (on_founded_) TickFounding();
   if (raft_.IsLeader() && needs_repair_ && !applier_.is_open()) TransferLeadership(NodeId{});
-  if ((checkpointer_.GetAgeTicks() + 1) % kCheckpointPollTicks == 0 && applier_.is_open() &&
-      applier_.state_machine()->NeedsCheckpoint()) {
+  if (applier_.is_open() &&
+      applier_.state_machine()->NeedsCheckpoint(checkpointer_.GetAgeTicks() * raft::kTickPeriod)) {
     checkpointer_.Request();
   }
   barriers_.Tick();

@@ -9,6 +9,7 @@
 #include "base/key_range.h"
 #include "base/slice.h"
 #include "rpstore/status.h"
+#include "runtime/runtime.h"
 #include "storage/checkpoint.h"
 
 namespace rpstore {
@@ -28,8 +29,11 @@ class StateMachine {
                     Callback<Result<Checkpoint>> done) = 0;
   // Captures the state as of this call. Not called while an entry is suspended.
   virtual void CreateCheckpoint(Callback<Result<Checkpoint>> done) = 0;
-  // Returns whether a new checkpoint would release much disk space. Polled every few seconds.
-  virtual bool NeedsCheckpoint() const { return false; }
+  // Returns whether the disk space that the current checkpoint pins justifies a new one. Polled at
+  // every tick.
+  virtual bool NeedsCheckpoint(Duration /*checkpoint_age*/) const { return false; }
+  // A new checkpoint is durable, and the previous one's pin is released.
+  virtual void OnCheckpointReplaced() {}
 
   // Applies a committed command. After kSuspended the state machine calls Replica::ResumeApply, and
   // receives the same entry again.

@@ -41,7 +41,8 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   std::uint64_t EstimateBytes(const KeyRange& range) override;
   void FindMedian(const KeyRange& range, Callback<std::optional<std::string>> done) override;
   std::uint64_t GetDiskBytes() const override { return segments_.disk_bytes(); }
-  std::uint64_t GetObsoleteBytes() const override { return segments_.CountObsoleteBytes(); }
+  std::uint64_t GetObsoleteBytes() const override { return segments_.obsolete_bytes(); }
+  void DeleteUnreferencedFiles() override { segments_.DeleteUnreferencedFiles(); }
 
   void CreateCheckpoint(Callback<Result<Checkpoint>> done) override;
   void ScrubRange(const KeyRange& range) override { scrubber_.ScrubRange(range); }

@@ -101,6 +101,8 @@ class RecordStore {
   // Returns the part of GetDiskBytes in files that only earlier checkpoints and snapshots still
   // pin, as of about a second ago. Replacing the pinned checkpoint with a new one frees it.
   virtual std::uint64_t GetObsoleteBytes() const = 0;
+  // Deletes the obsolete files that nothing pins any more. That also happens every second.
+  virtual void DeleteUnreferencedFiles() = 0;
 
   // Makes the records and boundaries as of this call durable. Later changes are excluded.
   virtual void CreateCheckpoint(Callback<Result<Checkpoint>> done) = 0;

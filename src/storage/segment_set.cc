@@ -68,6 +68,7 @@ void SegmentSet::DeleteUnreferencedFiles() {
   SegmentFiles unreferenced(first_unreferenced, files_.end());
   files_.erase(first_unreferenced, files_.end());
   for (const auto& file : unreferenced) disk_bytes_ -= file->size_bytes();
+  UpdateObsoleteBytes();
   context_.runtime().HitProbe("storage.segments_deleted");
   // The directory is not synced: OpenStore deletes a file that reappears after a power loss.
   context_.runtime().RunBlocking(
@@ -80,12 +81,16 @@ void SegmentSet::DeleteUnreferencedFiles() {
       [] {});
 }
 
-std::uint64_t SegmentSet::CountObsoleteBytes() const {
-  std::uint64_t obsolete_bytes = 0;
+void SegmentSet::SetObsoleteFiles(FileIdSet ids) {
+  obsolete_ids_ = std::move(ids);
+  UpdateObsoleteBytes();
+}
+
+void SegmentSet::UpdateObsoleteBytes() {
+  obsolete_bytes_ = 0;
   for (const auto& file : files_) {
-    if (obsolete_ids_.contains(file->id())) obsolete_bytes += file->size_bytes();
+    if (obsolete_ids_.contains(file->id())) obsolete_bytes_ += file->size_bytes();
   }
-  return obsolete_bytes;
 }
 
 void SegmentSet::AddFiles(const SegmentFiles& files) {

@@ -29,18 +29,20 @@ class SegmentSet {
   // Deletes the files that no table, checkpoint or running job refers to.
   void DeleteUnreferencedFiles();
   // Records the files that the store's partitions no longer refer to.
-  void SetObsoleteFiles(FileIdSet ids) { obsolete_ids_ = std::move(ids); }
-  std::uint64_t CountObsoleteBytes() const;
+  void SetObsoleteFiles(FileIdSet ids);
+  std::uint64_t obsolete_bytes() const { return obsolete_bytes_; }
 
   const SegmentFiles& files() const { return files_; }
   std::uint64_t disk_bytes() const { return disk_bytes_; }
 
  private:
   void AddFiles(const SegmentFiles& files);
+  void UpdateObsoleteBytes();
 
   StoreContext& context_;
   SegmentFiles files_;
   FileIdSet obsolete_ids_;
+  std::uint64_t obsolete_bytes_ = 0;
   std::uint64_t disk_bytes_ = 0;
   const std::shared_ptr<std::atomic<bool>> closed_ = std::make_shared<std::atomic<bool>>(false);
 };
