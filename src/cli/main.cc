@@ -4,21 +4,12 @@
 
 #include <sys/resource.h>
 
-#ifdef RPSTORE_MIMALLOC
-#include <mimalloc.h>
-#endif
-
 #include "base/error.h"
+#include "cli/allocator.h"
 #include "cli/command.h"
 
 int main(int argc, char** argv) {
-#ifdef RPSTORE_MIMALLOC
-  // With the default of 25 ms, every large scan faults its buffers in again
-  // (journal/scan-latency.md).
-  constexpr int kDecommitDelayMs = 5000;
-  mi_option_set_default(mi_option_decommit_delay, kDecommitDelayMs);
-  mi_option_set_default(mi_option_segment_decommit_delay, kDecommitDelayMs);
-#endif
+  rpstore::ConfigureAllocator();
   spdlog::set_default_logger(spdlog::stderr_logger_mt("rpstore"));
   spdlog::cfg::load_env_levels();
   // A server, or a benchmark with thousands of clients, needs many sockets.

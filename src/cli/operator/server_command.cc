@@ -14,6 +14,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "cli/allocator.h"
 #include "cli/operator/server_flags.h"
 #include "http/http_service.h"
 #include "runtime/address_space_holder.h"
@@ -112,6 +113,7 @@ class ServerProcess {
     loops_.front()->SetTerminationHandler([this] { BeginShutdown(); });
     memory_timer_ = loops_.front()->ScheduleRepeating(std::chrono::seconds(5),
                                                       [this] { StartHolderIfMemoryIsLarge(); });
+    memory_releaser_.emplace(*loops_.front());
     return flags.http_address.empty() ? Status::Ok() : StartHttp(flags);
   }
 
@@ -170,6 +172,7 @@ class ServerProcess {
   std::atomic<std::size_t> prepared_count_ = 0;
   std::unique_ptr<HttpServer> http_server_;
   std::unique_ptr<Timer> memory_timer_;
+  std::optional<IdleMemoryReleaser> memory_releaser_;
 };
 
 Status RunServer(const ServerFlags& flags) {
