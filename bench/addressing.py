@@ -26,13 +26,14 @@ class Profile:
 
     preload_records: int
     stale_splits: int
-    hot_tail_options: str  # Each tail splits at least every 2 s.
+    hot_tail_scan_rate: int
+    hot_tail_inserts: str  # Each tail splits at least every 2 s.
 
 
 # 2,000 splits of 32 MiB buckets would take 160 million records.
 _PROFILES = {
-    "32KiB": Profile(100_000, 2000, "--routes 4 --insert-rate 1000 --scan-rate 100"),
-    "32MiB": Profile(2_000_000, 10, "--routes 1 --insert-rate 50000 --batch 100"),
+    "32KiB": Profile(100_000, 2000, 100, "--routes 4 --insert-rate 1000"),
+    "32MiB": Profile(2_000_000, 10, 200, "--routes 1 --insert-rate 50000 --batch 100"),
 }
 
 
@@ -105,26 +106,43 @@ class Scenarios:
             print(f"  {counters['index_pages']} index pages, {share:.1%} of look-ups on one node")
         return report
 
+    def run_hot_tail(self, name: str, dataset: Path, *load: object) -> Path:
+        """Returns the extended dataset."""
+        before = self.cluster.sum_metrics()
+        run = self.start_bench("hot-tail", *load, "--resume", dataset, "--warmup", "2s",
+                               "--duration", f"{self.options.seconds}s")
+        report = self.publish_report(name, run)
+        metrics = {key.removeprefix("rpstore_"): value - before.get(key, 0)
+                   for key, value in self.cluster.sum_metrics().items()}
+        held_count = metrics["handoff_write_hold_seconds_count"]
+        late_counts = [held_count - metrics[f'handoff_write_hold_seconds_bucket{{le="{seconds}"}}']
+                       for seconds in (0.005, 0.01, 0.02)]
+        print(f"  scans with an IAM: {describe_latency(report, 'scan_adjusted') or 'none'}\n"
+              f"  {metrics['bucket_splits_total']:.0f} splits, "
+              f"{metrics['handoffs_committed_total']:.0f} handoffs, {held_count:.0f} held writes, "
+              f"{'/'.join(f'{count:.0f}' for count in late_counts)} of them over 5/10/20 ms")
+        return run.report_path
+
+    def erase_file(self, capacity: str) -> None:
+        """The bucket capacity of an empty file can change without merges or splits."""
+        self.cluster.run_command("erase-range", "--from", "0", "--to", "~")
+        self.cluster.run_command("config", "set", "bucket-capacity", capacity)
+        time.sleep(_GOSSIP_SECONDS)
+
     def measure_hot_tail(self) -> None:
-        """Requires an empty file, whose bucket capacity can change without merges or splits."""
+        """Each of two control runs lacks splits: one keeps the inserts, and one the buckets."""
+        profile = _PROFILES[self.capacity]
+        scans = ["--scan-rate", profile.hot_tail_scan_rate]
+        load = [*scans, *profile.hot_tail_inserts.split()]
         for name, capacity in (("hot tail, large buckets", "1GiB"), ("hot tail", self.capacity)):
-            self.cluster.run_command("erase-range", "--from", "0", "--to", "~")
-            self.cluster.run_command("config", "set", "bucket-capacity", capacity)
-            time.sleep(_GOSSIP_SECONDS)
-            load = ["hot-tail", *_PROFILES[self.capacity].hot_tail_options.split()]
-            dataset = self.preload_dataset(*load)
-            before = self.cluster.sum_metrics()
-            report = self.publish_report(name, self.start_bench(
-                *load, "--resume", dataset,
-                "--warmup", "2s", "--duration", f"{self.options.seconds}s"))
-            metrics = {key.removeprefix("rpstore_"): value - before.get(key, 0)
-                       for key, value in self.cluster.sum_metrics().items()}
-            held_count = metrics["handoff_write_hold_seconds_count"]
-            late_count = held_count - metrics['handoff_write_hold_seconds_bucket{le="0.02"}']
-            print(f"  scans with an IAM: {describe_latency(report, 'scan_adjusted') or 'none'}\n"
-                  f"  {metrics['bucket_splits_total']:.0f} splits, "
-                  f"{metrics['handoffs_committed_total']:.0f} handoffs, "
-                  f"{held_count:.0f} held writes, {late_count:.0f} of them over 20 ms")
+            self.erase_file(capacity)
+            dataset = self.run_hot_tail(name, self.preload_dataset("hot-tail", *load), *load)
+        self.run_hot_tail("hot tail, no inserts", dataset, *scans, "--insert-rate", 0)
+
+    def measure_held_writes(self) -> None:
+        """A freeze is short, so it takes thousands of handoffs to hold hundreds of writes."""
+        load = ["--routes", 40, "--insert-rate", self.options.held_write_rate, "--scan-rate", 10]
+        self.run_hot_tail("many tails", self.preload_dataset("hot-tail", *load), *load)
 
     def measure_new_clients(self) -> None:
         dataset = self.preload_dataset("--preload", _PROFILES[self.capacity].preload_records)
@@ -187,6 +205,7 @@ _SCENARIOS = {
     "new-clients": Scenarios.measure_new_clients,
     "wide-scan": Scenarios.measure_wide_scan,
     "stale-clients": Scenarios.measure_stale_clients,
+    "held-writes": Scenarios.measure_held_writes,
     "variants": Scenarios.compare_variants,
 }
 
@@ -204,6 +223,8 @@ def parse_options(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     parser.add_argument("--splits", type=int, nargs="+",
                         help="ages of a stale image; 2,000 at 32KiB and 10 at 32MiB if not given")
     parser.add_argument("--seconds", type=int, default=10, help="measured time of each run")
+    parser.add_argument("--held-write-rate", type=int, default=10_000,
+                        help="inserts per second of the scenario held-writes")
     parser.add_argument("--wide-scan-rate", type=int, default=20, help="per second")
     parser.add_argument("--max-wide-scans", type=int, default=200, help="in progress at once")
     parser.add_argument("--settle-seconds", type=float, default=4,

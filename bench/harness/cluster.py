@@ -195,19 +195,21 @@ class Cluster:
     def sum_metrics(self, nodes: Sequence[Node] = ()) -> dict[str, float]:
         """Returns each Prometheus sample, summed over `nodes` or all started. Requires `http`."""
         totals: dict[str, float] = {}
-        for node in nodes or self.get_started_nodes():
-            text = re.sub(r'thread="\d+",?', "", self._fetch_metrics(node)).replace("{}", "")
-            for name, value in re.findall(r"^(rpstore\S+) (\S+)$", text, re.MULTILINE):
-                totals[name] = totals.get(name, 0) + float(value)
+        text = self._fetch_metrics(nodes or self.get_started_nodes())
+        text = re.sub(r'thread="\d+",?', "", text).replace("{}", "")
+        for name, value in re.findall(r"^(rpstore\S+) (\S+)$", text, re.MULTILINE):
+            totals[name] = totals.get(name, 0) + float(value)
         return totals
 
-    def _fetch_metrics(self, node: Node) -> str:
-        """Runs in the cluster's network: outside it, the address could denote another host."""
-        program = ("import http.client, sys; connection = http.client.HTTPConnection(sys.argv[1]);"
-                   "connection.request('GET', '/metrics');"
-                   "print(connection.getresponse().read().decode())")
+    def _fetch_metrics(self, nodes: Sequence[Node]) -> str:
+        """Runs in the cluster's network: outside it, an address could denote another host."""
+        program = ("import http.client, sys\n"
+                   "for connection in map(http.client.HTTPConnection, sys.argv[1:]):\n"
+                   "    connection.request('GET', '/metrics')\n"
+                   "    print(connection.getresponse().read().decode())")
+        addresses = [str(node.http_address) for node in nodes]
         return subprocess.check_output([*self._network.get_wrapper(CLIENTS), sys.executable, "-c",
-                                        program, str(node.http_address)], text=True)
+                                        program, *addresses], text=True)
 
     def measure_cpu_seconds(self) -> float:
         return sum(node.measure_cpu_seconds() for node in self.nodes)
