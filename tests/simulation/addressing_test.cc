@@ -79,15 +79,16 @@ TEST_F(AddressingTest, EstablishedClientFollowsAtMostTwoRedirects) {
   AppendRecords(1);
   SimClient& stale_client = cluster_->AddClient();
   for (int round = 0; round < 10; ++round) ASSERT_TRUE(stale_client.Get(MakeKey(0)));
+  const std::uint64_t forward_count_while_new = stale_client.core().GetStats().forwards;
   AppendRecords(1000);
   for (std::size_t index = 0; index < record_count_; index += 100) {
     const ScanResult result = stale_client.Scan({MakeKey(index), MakeKey(index + 1)}).value();
     EXPECT_EQ(result.records.size(), 1U);
     EXPECT_LE(result.stats.forwards, 2U);
   }
-  const ClientStats stats = stale_client.core().GetStats();
-  EXPECT_GT(stats.forwards, 0U);
-  EXPECT_EQ(cluster_->world().GetProbeCount("client.scan_redirected"), stats.forwards);
+  const std::uint64_t forward_count = stale_client.core().GetStats().forwards - forward_count_while_new;
+  EXPECT_GT(forward_count, 0U);
+  EXPECT_EQ(cluster_->world().GetProbeCount("client.scan_redirected"), forward_count);
 }
 
 TEST_F(AddressingTest, RepeatedReaderPrefetchesMostIndexPages) {
