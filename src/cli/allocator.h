@@ -1,29 +1,26 @@
 #pragma once
 
-#include <cstdint>
-#include <ctime>
-#include <memory>
+#include <atomic>
 
 #include "runtime/runtime.h"
 
-// Both have no effect in a build without mimalloc.
+// Neither has an effect in a build without mimalloc.
 namespace rpstore {
 
-// Makes the allocator keep freed memory for reuse. Call it before any thread starts.
-void ConfigureAllocator();
+// Makes the allocator keep freed memory for reuse, or else return it to the kernel promptly. With
+// retention, a large scan does not fault its buffers in again (journal/scan-latency.md).
+void SetMemoryRetention(bool retains_memory);
 
-// Returns freed memory to the kernel once the process is idle after a burst of allocation. The
-// allocator does not: each reuse of one freed page postpones the release of its whole segment.
-class IdleMemoryReleaser {
+// Limits retention to the time in which a server has reads or writes. Each reuse of a freed page
+// postpones the release of its whole segment, so heartbeats alone would keep the peak of a burst
+// resident forever (journal/allocator.md).
+class MemoryRetentionPolicy {
  public:
-  explicit IdleMemoryReleaser(Runtime& runtime);
+  // Every event loop calls this periodically, on its own thread.
+  void ReportActivity(TimePoint now, bool has_requests);
 
  private:
-  void ReleaseMemoryIfIdle();
-
-  std::clock_t last_cpu_time_ = 0;
-  std::int64_t fault_count_at_release_ = 0;
-  std::unique_ptr<Timer> timer_;
+  std::atomic<TimePoint> retention_end_time_{TimePoint::min()};
 };
 
 }  // namespace rpstore

@@ -106,6 +106,7 @@ class ServerProcess {
       if (!node) return node.error();
       const NodeContext& context = nodes_.emplace_back(std::move(*node))->context();
       host = context.membership.self().host;
+      StartActivityReports(context);
       ExitIfRemovedAsDead(context);
       context.membership.AddListener(
           [&context](MembershipChange /*change*/) { ExitIfRemovedAsDead(context); });
@@ -113,7 +114,6 @@ class ServerProcess {
     loops_.front()->SetTerminationHandler([this] { BeginShutdown(); });
     memory_timer_ = loops_.front()->ScheduleRepeating(std::chrono::seconds(5),
                                                       [this] { StartHolderIfMemoryIsLarge(); });
-    memory_releaser_.emplace(*loops_.front());
     return flags.http_address.empty() ? Status::Ok() : StartHttp(flags);
   }
 
@@ -150,6 +150,17 @@ class ServerProcess {
     }
   }
 
+  void StartActivityReports(const NodeContext& context) {
+    const auto report_activity = [this, &context] {
+      const NodeLoad& load = context.membership.self().load;
+      retention_policy_.ReportActivity(context.runtime.Now(),
+                                       load.reads_per_second + load.writes_per_second > 0);
+    };
+    report_activity();
+    activity_timers_.push_back(
+        context.runtime.ScheduleRepeating(std::chrono::seconds(1), report_activity));
+  }
+
   void BeginShutdown() {
     if (std::exchange(shutting_down_, true)) return StopLoops();
     spdlog::info("shutting down: handing leaderships over; a second signal stops at once");
@@ -172,7 +183,8 @@ class ServerProcess {
   std::atomic<std::size_t> prepared_count_ = 0;
   std::unique_ptr<HttpServer> http_server_;
   std::unique_ptr<Timer> memory_timer_;
-  std::optional<IdleMemoryReleaser> memory_releaser_;
+  MemoryRetentionPolicy retention_policy_;
+  std::vector<std::unique_ptr<Timer>> activity_timers_;
 };
 
 Status RunServer(const ServerFlags& flags) {
