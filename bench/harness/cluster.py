@@ -6,6 +6,7 @@ import os
 import re
 import resource
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -93,9 +94,11 @@ class Cluster:
             self.close()
 
     def close(self) -> None:
-        for process in [*self._clients, *(node.process for node in self.nodes)]:
-            if process:
-                process.kill()
+        processes = [*self._clients, *(node.process for node in self.nodes if node.process)]
+        for process in processes:  # All at once, or hundreds of survivors would fail over.
+            process.send_signal(signal.SIGKILL)
+        for process in processes:
+            process.kill()
         self._network.close()
         shutil.rmtree(self._runtime_directory)
 

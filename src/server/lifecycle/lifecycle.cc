@@ -20,6 +20,8 @@ namespace rpstore {
 namespace {
 
 constexpr Duration kRoundInterval = std::chrono::seconds(1);
+// The check visits every group of the cluster.
+constexpr std::uint64_t kRoundsPerRetirementCheck = 8;
 
 class NodeLifecycle final : public Lifecycle {
  public:
@@ -71,18 +73,24 @@ class NodeLifecycle final : public Lifecycle {
     for (const Replica* replica : context_.groups.ListReplicas()) OnRouteChanged(replica->group());
   }
 
+  // Gossip loses its tombstones when all nodes restart, and a member that had not yet deleted its
+  // replica then publishes the route again.
+  void RepublishRetirements() {
+    std::vector<GroupId> retired;
+    for (const auto& [group, route] : context_.membership.groups()) {
+      if (context_.groups.IsGroupRetired(group)) retired.push_back(group);
+    }
+    for (const GroupId group : retired) {
+      context_.runtime.HitProbe("lifecycle.retirement_republished");
+      context_.membership.PublishGroupRetired(group);
+    }
+  }
+
   void DeleteRetiredReplicas() {
     for (BucketGroup* group : context_.buckets.groups()) {
       if (group->IsRetired()) context_.membership.PublishGroupRetired(group->replica().group());
     }
-    // Gossip loses its tombstones when all nodes restart, and a member that had not yet deleted its
-    // replica then publishes the route again.
-    for (const auto& [group, route] : context_.membership.groups()) {
-      if (!context_.groups.IsGroupRetired(group)) continue;
-      context_.runtime.HitProbe("lifecycle.retirement_republished");
-      context_.membership.PublishGroupRetired(group);
-      break;  // The call invalidates the iterator.
-    }
+    if (round_count_++ % kRoundsPerRetirementCheck == 0) RepublishRetirements();
     std::vector<GroupId> retired;
     for (const Replica* replica : context_.groups.ListReplicas()) {
       if (context_.membership.IsGroupRetired(replica->group())) retired.push_back(replica->group());
@@ -107,6 +115,7 @@ class NodeLifecycle final : public Lifecycle {
   RangeBalancer range_balancer_{context_, mover_};
   BucketScatterer scatterer_{context_, mover_};
   BucketMerger merger_{context_, mover_};
+  std::uint64_t round_count_ = 0;
   std::unique_ptr<Timer> round_timer_;
 };
 
