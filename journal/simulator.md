@@ -110,6 +110,33 @@ fixed-seed tests whose schedules had shifted, exposed these bugs and the silent-
 | A survivor waited forever for a running node | It had missed that node's replacement. The command now lets such a node rejoin for a minute. A survivor that missed the replacement of both peers still needs them removed |
 | `repair` gave up five times | A replica moved between its survey and its listing. It now starts again |
 
+## Profiles
+
+The probes showed what the one distribution neglects: 60 seeds relayed 158 writes, and 60 seeds of
+`hot-group` relay 152,924. 600 seeds of `data-loss` fence 2,743 members. Both began as a throwaway
+build, and were kept as options so that their failures replay from a commit.
+
+The mixed seeds accept any explicit error during the faults, so they could not check that one failure
+fails no request. Of the first 1,800 `one-failure` seeds, 12 failed:
+
+| Seeds | Cause | Result |
+|---|---|---|
+| 1 | The link between a handoff's two leaders failed after the commit. The target's followers only answered `not_leader`, so nobody served the range until the link returned | Fixed: a follower forwards the decision. It does not wait for the reply, which would delay its `not_leader` if the leader is dead |
+| 2 | Timeouts counted as latency samples, so a few writes to one dead node gave the next attempt the whole deadline. Only `broadcast` addressing, whose clients do not poll for a new leader, then failed | See [failover.md](failover.md) |
+| 4 | A range erasure had an unanswered attempt, and the next was `misdirected`. The client cannot divide the range and repeat it: the first attempt may yet execute, and erase a key twice | A documented exception. A fix would record that refusal in the deduplication table |
+| 2 | A leader with a hung disk answered `overloaded`, and the client shed load before the election | A documented exception. Our first guess, the seed's 16 KiB memtable, explained only one: an insert that waits for a disk read also fills the queue |
+| 3 | One-way cuts around a node that kept leading. Each attempt on a broken path doubled the timeout | Not a failed node, so this fault was taken out of the profile and documented. The mixed seeds keep it |
+
+Two loose ends:
+
+- The audit's one failed request in 47,014 cannot be traced, since its history is gone. That run erased
+  ranges, so the third row is a candidate, as are its nodes' stalls of up to a second.
+- `ShrinkingUnderLoadRetiresSurplusGroups` had failed once, on a build that was not kept. It passed on
+  150 other schedules. In 20 more, the last replica left after 13 to 21 s of the 60 s allowed.
+
+A third CPU profile of the simulator was flat again: 17% in the allocator, 10% in `memcmp` and `memmove`,
+8% in the kernel and no other named function above 1%. Nothing was changed.
+
 ## Long runs
 
 | Commit | First seed | Seeds | Failed |
@@ -119,7 +146,7 @@ fixed-seed tests whose schedules had shifted, exposed these bugs and the silent-
 | 0ce28df | 300,000 | 10,000 | 0 |
 | 16f76f8 | 400,000 | 4,500 | 0 |
 | e0fa3b8 | 5,000,000 | 13,000 | 0 |
-| e0fa3b8 | 6,000,000 | 62,400 | 1 (seed 6058166), not fixed. A founder gossiped its route on election and was wiped before another member had its first entry. Those two deleted the group as never started, and the route stayed. The likely fix is to publish only after that entry commits |
+| e0fa3b8 | 6,000,000 | 62,400 | 1 (seed 6058166); see [orphaned-routes.md](orphaned-routes.md) |
 | 1851a63 | 7,000,000 | 31,300 | 0 |
 
 None of these histories had a violation.

@@ -124,6 +124,33 @@ TEST_P(OrphanedRouteTest, RangeThatLostEveryReplicaIsListedUntilItIsRepaired) {
   EXPECT_TRUE(client_.Insert("key", "restored").ok());
 }
 
+TEST_P(OrphanedRouteTest, RepairFailsWhileAHandoffWaitsForALostGroup) {
+  BucketGroup& source = *cluster_.FindLeader("key");
+  const std::vector<Peer> source_members = source.replica().GetRoute().members;
+  for (const auto& [group, route] : cluster_.node(0)->context().membership.groups()) {
+    const auto is_shared = [&](const Peer& peer) {
+      return absl::c_linear_search(source_members, peer);
+    };
+    if (absl::c_count_if(route.members, is_shared) < 2) route_ = route;
+  }
+  std::vector<std::size_t> lost_nodes;
+  for (const Peer& member : route_.members)
+    lost_nodes.push_back(*cluster_.FindNodeIndex(member.id));
+  world_.SetProbeHook([&](SimulatedMachine& /*machine*/, std::string_view name) {
+    if (name != "handoff.decision_proposed") return;
+    for (const std::size_t index : lost_nodes) cluster_.DestroyNode(index);
+  });
+  source.HandOff(KeyRange::All(), route_, [](const Status& /*status*/) {});
+  world_.RunFor(1s);
+  world_.SetProbeHook(nullptr);
+  DestroyAndRemoveNodes(lost_nodes);
+  world_.RunFor(60s);
+
+  const json repair = client_.Administer("repair", {{"accept_data_loss", true}}).value();
+  EXPECT_NE(repair["error"].dump().find("is in a handoff"), std::string::npos) << repair;
+  EXPECT_EQ(client_.Administer("status").value()["unavailable_ranges"].size(), 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(, OrphanedRouteTest, testing::Values(1, 2, 3));
 
 }  // namespace

@@ -192,13 +192,21 @@ class Repair : public std::enable_shared_from_this<Repair> {
              });
     });
     changes_ = std::move(planned);
-    if (changes_.empty()) {
-      for (const auto& route : orphaned_routes_)
-        invocation_->context.membership.WithdrawGroup(route);
-      return Reply("");
-    }
+    if (changes_.empty()) return Finish();
     if (++pass_count_ == kConfirmingPasses) return ExecuteNextChange();
     invocation_->ScheduleStep(kPassInterval, [self = shared_from_this()] { self->StartPass(); });
+  }
+
+  // `status` looks for keys with no owner only while some route is unavailable.
+  void Finish() const {
+    const std::vector<KeyRange> gaps = listing_.FindGaps();
+    if (!orphaned_routes_.empty() && !gaps.empty()) {
+      return Reply(
+          fmt::format("{} is in a handoff, possibly to a group that has lost every replica",
+                      gaps.front().ToString()));
+    }
+    for (const auto& route : orphaned_routes_) invocation_->context.membership.WithdrawGroup(route);
+    Reply("");
   }
 
   void ExecuteNextChange() {

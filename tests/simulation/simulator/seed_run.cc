@@ -34,9 +34,7 @@ SimClusterOptions DrawClusterOptions(RandomSource& random, SimulatorProfile prof
     options.node_count = random.DrawOneOf({3, 5, 9});
     options.settings["bucket-capacity"] = random.DrawOneOf({"64KiB", "32MiB"});
   }
-  std::uint64_t memtable_bytes = random.DrawOneOf({16 << 10, 64 << 10, 4 << 20});
-  // A memtable that fills before a hung disk is detected rightly causes `overloaded`.
-  if (profile == SimulatorProfile::kOneFailure) memtable_bytes = 4 << 20;
+  const std::uint64_t memtable_bytes = random.DrawOneOf({16 << 10, 64 << 10, 4 << 20});
   const std::uint64_t cache_bytes = random.DrawOneOf({4 << 10, 1 << 20});
   const std::uint64_t block_bytes = random.DrawOneOf({256, 1 << 10, 32 << 10});
   const std::uint64_t wal_file_bytes = random.DrawOneOf({16 << 10, 64 << 10, 256 << 10});
@@ -69,13 +67,22 @@ void LogHistory(const SimCluster& cluster) {
   }
 }
 
+// The exceptions to guarantee 14 in docs/guarantees.md. Neither is a timeout.
+bool IsPermittedFailure(const history::Operation& operation, const FaultInjector& faults) {
+  if (operation.status == StatusCode::kOverloaded) return faults.has_hung_disk();
+  return operation.kind == history::OperationKind::kEraseRange &&
+         operation.status == StatusCode::kOutcomeUnknown &&
+         Duration(operation.end_ns - operation.start_ns) < ClientOptions{}.timeout;
+}
+
 // A request that was pending when its client restarted has no result.
-Status CheckNoRequestFailed(const SimCluster& cluster) {
+Status CheckNoRequestFailed(const SimCluster& cluster, const FaultInjector& faults) {
   for (const history::Operation& operation : cluster.history()) {
     const bool is_abandoned =
         operation.end_ns == history::kNeverNs || (operation.kind == history::OperationKind::kScan &&
                                                   operation.status == StatusCode::kOutcomeUnknown);
     if (is_abandoned || history::IsAnswer(operation.status)) continue;
+    if (IsPermittedFailure(operation, faults)) continue;
     return MakeStatus(operation.status, "{} of machine {} from {:.3f} to {:.3f} ended as {}",
                       GetOperationKindName(operation.kind), operation.client,
                       operation.start_ns / 1e9, operation.end_ns / 1e9,
@@ -125,7 +132,7 @@ SeedResult RunSeed(std::uint64_t seed, SimulatorProfile profile) {
   cluster.world().RunFor(6s);
   if (recovery.ok()) recovery = CheckRecovery(cluster, faults, expiry);
   if (recovery.ok() && profile == SimulatorProfile::kOneFailure)
-    recovery = CheckNoRequestFailed(cluster);
+    recovery = CheckNoRequestFailed(cluster, faults);
 
   LogHistory(cluster);
   const history::CheckReport report = CheckSeedHistory(cluster, expiry, faults.quorum_loss_time());

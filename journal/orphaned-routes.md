@@ -1,0 +1,37 @@
+# Routes that outlive their replicas
+
+## Problem
+
+One simulator seed in 106,700 never recovered. A founder gossiped its route on election, and was wiped
+before another member had its first entry. Those two deleted the group as never started. The route
+stayed, and every force-recovered group waited for that group's claims forever. `verify` and `repair`
+would also have failed until all nodes restarted at once, since routes are not saved.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Publish a route only after its first entry commits (our first plan) | A rebooted replica does not know its commit index, and hiding such groups was an earlier bug. It also leaves the routes that a running cluster already has, and those that a lagging member of a retired group publishes again before it loses its disk |
+| A member that deletes a never-started group retires it | Unsafe. Retirement deletes every replica, and a disk rolled back to the founding checkpoint looks the same |
+| Ask the voters, and withdraw the route if none has a replica | Chosen. It does not depend on how the route was orphaned |
+
+## Decisions
+
+- **Absence is stated, not inferred.** A report omits a replica that is still opening, so it now lists
+  the groups that the node lacks. A 0.2.0 node lists none, and is waited for as before.
+- **A withdrawal is not a retirement.** It is a tombstone at the route's own version, which any replica
+  overrides within a second. A wrong withdrawal therefore leaves the state that a restart of all nodes
+  leaves anyway. The confirmation still needs an answer from all hosts but one.
+- **Only a member that deleted its replica withdraws by itself.** `status` searches for keys with no owner
+  only while some route is unavailable. Withdrawing the route of three lost disks would hide the loss.
+- **`repair` withdraws the others,** once it has recreated their ranges. A silent voter must have been
+  declared dead for that: a superseded one could return with its disk at another address.
+
+## Result
+
+`OrphanedRouteTest` failed before the change, in the way that the seed did. It also showed that no wiped
+disk is needed: a power loss of the founder that lasts 30 s orphaned the route too.
+
+A range that lost all three replicas can now be recreated in place. The exception is a range whose
+handoff to the lost group was committed but not confirmed. The source must not take it back, because the
+target may have passed it on, so `repair` fails and names the range.
