@@ -33,6 +33,8 @@ constexpr std::size_t kMaxBufferedBytes = 4 * kWindowBytes;
 constexpr std::size_t kMaxBatchBytes = std::size_t{4} << 20;
 // The event loop shares the decoding of at most this much, about 0.6 ms if no worker joins it.
 constexpr std::size_t kMaxSharedDecodeBytes = std::size_t{1536} << 10;
+// Caps a reservation from record counts that no checksum has confirmed yet.
+constexpr std::size_t kMaxReservedRecords = std::size_t{1} << 18;
 constexpr std::size_t kMaxPendingOperations = 16384;
 
 struct ScanOutcome {
@@ -105,6 +107,7 @@ class ScanOperation final : public Operation {
       fetcher_.HedgeSlowRequests(now);
       FillWindow(now);
       CollectDecodedSegments();
+      AssembleResultEarly();
       wake_time_ = std::min(wake_time_, fetcher_.GetNextHedgeTime());
     }
     SetWindowShare(fetcher_.CountExtraIntervals());
@@ -210,18 +213,32 @@ class ScanOperation final : public Operation {
     }
   }
 
-  ScanResult TakeCollectedRecords() {
-    ScanResult result{.stats = GetStats()};
-    std::size_t entry_count = 0;
-    for (const DecodedEntries& decoded : collected_) entry_count += decoded.entries.size();
-    result.records.reserve(entry_count);
-    for (DecodedEntries& decoded : collected_) {
-      for (const Entry& entry : decoded.entries) result.records.push_back({entry.key, entry.value});
-      std::move(decoded.buffers.begin(), decoded.buffers.end(), std::back_inserter(result.buffers));
+  // Moves `collected_` to `result_`, and reserves room for `extra_count` further records.
+  void AppendCollectedRecords(std::size_t extra_count) {
+    for (const DecodedEntries& decoded : collected_) extra_count += decoded.entries.size();
+    result_.records.reserve(result_.records.size() + extra_count);
+    for (DecodedEntries& decoded : std::exchange(collected_, {})) {
+      for (const Entry& entry : decoded.entries) result_.records.push_back({entry.key, entry.value});
+      std::move(decoded.buffers.begin(), decoded.buffers.end(), std::back_inserter(result_.buffers));
     }
-    collected_.clear();
+  }
+
+  // Once the size of the result is known, its front is assembled while the rest is decoded.
+  void AssembleResultEarly() {
+    if (consume_ || limit_ || collected_.empty() || fetcher_.HasPendingRequests()) return;
+    std::size_t remaining_count = 0;
+    for (const auto& [start, segment] : segments_) {
+      if (segment.state < State::kDecoding) return;
+      remaining_count += segment.record_count;
+    }
+    if (remaining_count <= kMaxReservedRecords) AppendCollectedRecords(remaining_count);
+  }
+
+  ScanResult TakeCollectedRecords() {
+    AppendCollectedRecords(0);
     collected_bytes_ = 0;
-    return result;
+    result_.stats = GetStats();
+    return std::exchange(result_, {});
   }
 
   void DeliverBatch() {
@@ -279,6 +296,7 @@ class ScanOperation final : public Operation {
   ScanFetcher fetcher_;
   // Invariant: empty while the consumer is busy, so that `segments_` is what a resumed scan needs.
   std::vector<DecodedEntries> collected_;
+  ScanResult result_;  // Precedes `collected_`.
   std::size_t collected_bytes_ = 0;
   std::uint64_t record_count_ = 0;  // Delivered or collected.
   std::size_t window_share_ = 0;
