@@ -12,7 +12,7 @@ from pathlib import Path
 
 from harness.script import create_run_directory, make_parser
 from peers.etcd import Etcd
-from peers.measurement import Measurement
+from peers.measurement import HALF_LOAD_SCAN_RATES, Measurement
 from peers.mongodb import Mongodb
 from peers.postgresql import CoveringPostgresql, Postgresql
 from peers.system import CPUS_PER_REPLICA, REPLICA_COUNT, Resources, Rpstore, System
@@ -37,6 +37,8 @@ ROWS = [
     ("scan_50000_p50_ms", "50,000-record scan, p50, ms", ""),
     ("scan_5000_p50_ms", "5,000-record scan, p50, ms", ""),
     ("scan_100_p50_ms", "100-record scan, p50, ms", ""),
+    ("batch_1_writers", "Unbatched writers at the best rate", ""),
+    ("batch_100_writers", "Batched writers at the best rate", ""),
 ]
 
 FiguresBySystem = dict[str, dict[str, float]]
@@ -45,7 +47,7 @@ FiguresBySystem = dict[str, dict[str, float]]
 def parse_options() -> argparse.Namespace:
     parser = make_parser(__doc__)
     parser.add_argument("--programs", type=Path, required=True,
-                        help="directory with peer_bench and the conda environments")
+                        help="directory with the conda environments")
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=list(SYSTEMS))
     parser.add_argument("--records", type=int, default=3_000_000, help="records to preload")
     parser.add_argument("--samples", type=int, default=1000, help="scans of each size")
@@ -81,10 +83,13 @@ def measure_systems(names: list[str], cpus: list[int], directory: Path,
             os.sync()
             list(pool.map(Measurement.measure_scans, measurements))
         client_cpus = [cpu for each in measurements for cpu in each.system.resources.client_cpus]
+        client_cpus += cpus[len(names) * CPUS_PER_SYSTEM:]
         for measurement in measurements:
             # Right after the insert phases, many records would be only in memory and in the log.
             measurement.measure_disk()
-            measurement.measure_inserts(client_cpus + cpus[len(names) * CPUS_PER_SYSTEM:])
+            measurement.measure_inserts(client_cpus)
+            if isinstance(measurement.system, Rpstore):
+                measurement.measure_scans_at_half_load(client_cpus)
             measurement.system.close()
             shutil.rmtree(measurement.system.resources.directory)
     return {measurement.system.name: measurement.figures for measurement in measurements}
@@ -96,7 +101,7 @@ def format_number(value: float) -> str:
 
 def format_ratio(figures: FiguresBySystem, key: str) -> str:
     peer_values = [values[key] for name, values in figures.items() if name != Rpstore.name]
-    if Rpstore.name not in figures or not peer_values:
+    if Rpstore.name not in figures or not peer_values or key.endswith("_writers"):
         return ""
     value = figures[Rpstore.name][key]
     ratio = value / max(peer_values) if key.endswith("_rate") else min(peer_values) / value
@@ -112,6 +117,14 @@ def format_table(figures: FiguresBySystem) -> str:
     return "\n".join(f"| {' | '.join(row)} |" for row in rows)
 
 
+def format_half_load(values: dict[str, float]) -> str:
+    latencies = [f"{size:,} records {format_number(values[f'half_load_{size}_p99_ms'])} "
+                 f"({format_number(values[f'half_load_{size}_p50_ms'])})"
+                 for size in sorted(HALF_LOAD_SCAN_RATES)]
+    return (f"rpstore under {values['half_load_rate']:,} inserts/s, p99 (p50) in ms: "
+            f"{', '.join(latencies)}")
+
+
 def main() -> None:
     options = parse_options()
     cpus = sorted(os.sched_getaffinity(0))
@@ -124,6 +137,8 @@ def main() -> None:
             if options.json:
                 options.json.write_text(json.dumps(figures, indent=2))
     print(format_table(figures))
+    if Rpstore.name in figures:
+        print(f"\n{format_half_load(figures[Rpstore.name])}")
 
 
 if __name__ == "__main__":

@@ -6,12 +6,16 @@ add_custom_command(
   COMMAND protobuf::protoc --cpp_out=. --grpc_out=. --plugin=protoc-gen-grpc=${GRPC_CPP_PLUGIN}
           -I ${CMAKE_CURRENT_SOURCE_DIR} etcd.proto
   DEPENDS etcd.proto)
+add_custom_target(etcd_stubs DEPENDS etcd.pb.cc)
+add_dependencies(rpstore_generated_headers etcd_stubs)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
-add_executable(peer_bench ${sources} etcd.pb.cc etcd.grpc.pb.cc
+add_executable(peer_bench EXCLUDE_FROM_ALL ${sources} etcd.pb.cc etcd.grpc.pb.cc
                           ${PROJECT_SOURCE_DIR}/src/cli/bench_flags.cc
                           ${PROJECT_SOURCE_DIR}/src/cli/command.cc
+                          ${PROJECT_SOURCE_DIR}/src/cli/allocator.cc
                           ${PROJECT_SOURCE_DIR}/src/cli/main.cc)
+add_dependencies(peer_bench etcd_stubs)
 target_compile_definitions(peer_bench PRIVATE RPSTORE_VERSION="${PROJECT_VERSION}")
 target_include_directories(peer_bench PRIVATE ${PROJECT_SOURCE_DIR}/bench)
 target_include_directories(peer_bench SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

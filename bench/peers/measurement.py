@@ -16,6 +16,7 @@ INSERT_RATE = 2000  # Under which scans are measured.
 FULL_INSERT_RATE = 300_000
 # Scans per second, by size: low enough that the peers' scans rarely queue.
 SCAN_RATES = {50_000: 10, 5000: 50, 100: 200}
+HALF_LOAD_SCAN_RATES = {50_000: 40, 5000: 200, 100: 200}
 SETTLE_SECONDS = 2  # Replication and compaction that follow a run are charged to it.
 
 
@@ -50,17 +51,15 @@ class Measurement:
 
     def measure_scans(self) -> None:
         for size in sorted(SCAN_RATES):
-            seconds = max(self._options.seconds, self._options.samples / SCAN_RATES[size])
+            seconds = self._options.samples / SCAN_RATES[size]
+            if size == max(SCAN_RATES):
+                seconds *= self.system.large_sample_fraction
             rate = SCAN_RATES[size] * self.system.scan_rate_fraction
-            phase = self._run_scans(size, rate, INSERT_RATE, seconds)
-            latencies = phase.report["measurements"]["latencies"]
-            histogram = latencies["scan_10000" if size == 5000 else f"scan_{size}"]
-            for quantile in ["p50_ms", "p99_ms"]:
-                self.figures[f"scan_{size}_{quantile}"] = histogram[quantile] or math.inf
+            self._record_latency("scan", size, self._run_scans(size, rate, INSERT_RATE, seconds))
         # About one scan is pending at all times, so that idle CPU time is a small part.
         size = max(SCAN_RATES)
         rate = 1000 / self.figures[f"scan_{size}_p50_ms"]
-        phase = self._run_scans(size, rate, 0, self._options.seconds)
+        phase = self._run_scans(size, rate, 0, 0)
         self.figures["scan_cpu_ns"] = 1e9 * phase.cpu_seconds / phase.counters["checked_records"]
 
     def measure_inserts(self, client_cpus: Sequence[int]) -> None:
@@ -77,16 +76,36 @@ class Measurement:
             best = max(phases, key=lambda phase: float(phase.report["inserts_per_second"]))
             self.figures[f"batch_{batch_size}_rate"] = best.report["inserts_per_second"]
             self.figures[f"batch_{batch_size}_cpu_us"] = 1e6 * best.get_cpu_seconds_per_insert()
+            self.figures[f"batch_{batch_size}_writers"] = writer_counts[phases.index(best)]
+
+    def measure_scans_at_half_load(self, client_cpus: Sequence[int]) -> None:
+        """Scans a new dataset under half of the unbatched rate that measure_inserts found."""
+        insert_rate = round(self.figures["batch_1_rate"] / 2)
+        self.figures["half_load_rate"] = insert_rate
+        self._resume_options = []
+        self._run_phase(["--preload", self._options.records, "--duration", "0s",
+                         "--insert-rate", insert_rate, *self._dataset_options], client_cpus)
+        for size, rate in sorted(HALF_LOAD_SCAN_RATES.items()):
+            self._record_latency("half_load", size, self._run_scans(
+                size, rate, insert_rate, self._options.samples / rate, client_cpus))
 
     def measure_disk(self) -> None:
         self.figures["table_bytes"] = self.system.measure_table_bytes() / self._record_count
         directory_bytes = measure_disk_bytes(self.system.get_data_directory(0))
         self.figures["directory_bytes"] = directory_bytes / self._record_count
 
-    def _run_scans(self, size: int, scan_rate: float, insert_rate: int, seconds: float) -> Phase:
-        return self._run_phase([
-            "--scan-size", size, "--scan-rate", scan_rate,
-            "--scanners", 8, "--insert-rate", insert_rate, "--duration", f"{math.ceil(seconds)}s"])
+    def _record_latency(self, prefix: str, size: int, phase: Phase) -> None:
+        latencies = phase.report["measurements"]["latencies"]
+        histogram = latencies["scan_10000" if size == 5000 else f"scan_{size}"]
+        for quantile in ["p50_ms", "p99_ms"]:
+            self.figures[f"{prefix}_{size}_{quantile}"] = histogram[quantile] or math.inf
+
+    def _run_scans(self, size: int, scan_rate: float, insert_rate: int, min_seconds: float,
+                   client_cpus: Sequence[int] = ()) -> Phase:
+        seconds = max(self._options.seconds, math.ceil(min_seconds))
+        return self._run_phase(["--scan-size", size, "--scan-rate", scan_rate, "--scanners", 8,
+                                "--insert-rate", insert_rate, "--duration", f"{seconds}s"],
+                               client_cpus)
 
     def _run_phase(self, options: list[object], client_cpus: Sequence[int] = ()) -> Phase:
         resources = self.system.resources

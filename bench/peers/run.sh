@@ -8,8 +8,8 @@ programs=$root/build/peers
 {
   make -C "$root"
   "$root/scripts/install_packages.sh" "$root/bench/peers/packages.txt"
-  cmake -S "$root" -B "$programs" --preset release -DRPSTORE_PEERS=ON --log-level=WARNING
-  cmake --build "$programs" --target peer_bench
+  cmake -S "$root" --preset release -DRPSTORE_PEERS=ON --log-level=WARNING
+  cmake --build "$root/build/release" --target peer_bench
   for package in postgresql=18 mongodb=8; do
     environment=$programs/${package%=*}
     [[ -d $environment/bin ]] || micromamba create -qy -p "$environment" -c conda-forge "$package"

@@ -16,7 +16,7 @@ CACHE_GIB = 4
 @dataclass(frozen=True)
 class Resources:
     directory: Path
-    programs_directory: Path  # Contains peer_bench and the conda environments.
+    programs_directory: Path  # Contains the conda environments.
     replica_cpus: Sequence[Sequence[int]]
     client_cpus: Sequence[int]
 
@@ -27,6 +27,8 @@ class System(ExitStack, ABC):
     name: str
     # A system that cannot sustain the common scan rates gets this fraction of them.
     scan_rate_fraction = 1.0
+    # A system whose largest scans are far from the fastest gets this fraction of their samples.
+    large_sample_fraction = 1.0
     # The closed-loop writer counts to try, by batch size.
     writer_counts = {1: [64, 256], 100: [8, 32]}
 
@@ -68,7 +70,7 @@ class PeerSystem(System):
         return replica
 
     def set_bench_target(self, system: str, address: str) -> None:
-        self.bench_command = [self.resources.programs_directory / "peer_bench", "bench",
+        self.bench_command = [get_binary_path().with_name("peer_bench"), "bench",
                               "--system", system, "--address", address]
 
 
