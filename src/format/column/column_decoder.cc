@@ -12,6 +12,17 @@
 namespace rpstore::format {
 namespace {
 
+// Both keys have the same first `shared_bytes`. The next 16
+// bytes almost always decide.
+bool IsKeyBelow(std::string_view left, std::string_view right, std::size_t shared_bytes) {
+  const auto load_bytes = [shared_bytes](std::string_view key) {
+    const auto words = LoadInteger<std::array<std::uint64_t, 2>>(key.data() + shared_bytes);
+    return static_cast<__uint128_t>(__builtin_bswap64(words[0])) << 64 | __builtin_bswap64(words[1]);
+  };
+  const bool are_long = std::min(left.size(), right.size()) >= shared_bytes + sizeof(__uint128_t);
+  return (are_long && load_bytes(left) < load_bytes(right)) || left < right;
+}
+
 // Decodes the keys of one block, and then the values of some of its rows.
 class RowAssembler {
  public:
@@ -33,9 +44,10 @@ class RowAssembler {
         !reader_.ReadShapes(shape_indexes_)) {
       return false;
     }
+    const std::size_t shared_bytes = fields_.front().prefix.size();
     for (std::size_t row = 0; row < entries.size(); ++row) {
       entries[row].tombstone = shape_indexes_[row] == kTombstoneShape;
-      if (row > 0 && entries[row - 1].key >= entries[row].key) return false;
+      if (row > 0 && !IsKeyBelow(entries[row - 1].key, entries[row].key, shared_bytes)) return false;
     }
     return true;
   }
@@ -91,11 +103,8 @@ class RowAssembler {
     std::vector<std::uint32_t> lengths(row_count);
     std::size_t fixed_length = 0;
     for (const DecodedField& field : fields_) {
-      fixed_length += field.prefix.size();
-      if (field.length_mask == 0) {
-        fixed_length += field.lengths[0];
-        continue;
-      }
+      fixed_length += field.GetFixedBytes();
+      if (field.length_mask == 0) continue;
       for (std::size_t row = 0; row < row_count; ++row) lengths[row] += field.lengths[row];
     }
     const std::size_t size_bytes = std::accumulate(lengths.begin(), lengths.end(),

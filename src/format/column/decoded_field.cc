@@ -18,6 +18,8 @@ struct Tile {
   char** cursors;
   std::size_t begin;
   std::size_t end;
+  // The bytes of the fixed-length fields so far, which the cursors do not include.
+  std::size_t offset = 0;
 };
 
 inline void StoreChunk(Chunk chunk, char* output) { std::memcpy(output, &chunk, sizeof(chunk)); }
@@ -42,23 +44,24 @@ void AppendCells(const DecodedField field, const Tile tile, WriteCell write_cell
   const std::size_t prefix_bytes = field.prefix.size();
   if (prefix_bytes > sizeof(Chunk)) {
     for (std::size_t row = tile.begin; row < tile.end; ++row) {
-      CopyChunks(field.prefix.data(), prefix_bytes, tile.cursors[row]);
+      CopyChunks(field.prefix.data(), prefix_bytes, tile.cursors[row] + tile.offset);
     }
   }
   const auto prefix = LoadInteger<Chunk>(field.prefix.data());
-  const auto append_rows = [&](auto get_length) {
-    for (std::size_t row = tile.begin; row < tile.end; ++row) {
-      char* const output = tile.cursors[row];
-      const std::size_t length = get_length(row);
-      tile.cursors[row] = output + prefix_bytes + length;
-      StoreChunk(prefix, output);
-      write_cell(row, length, output + prefix_bytes);
-    }
+  const auto append_cell = [&](std::size_t row, std::size_t length) {
+    char* const output = tile.cursors[row] + tile.offset;
+    StoreChunk(prefix, output);
+    write_cell(row, length, output + prefix_bytes);
   };
   if (field.length_mask == 0) {
-    append_rows([length = field.lengths[0]](std::size_t) { return length; });
-  } else {
-    append_rows([lengths = field.lengths](std::size_t row) { return lengths[row]; });
+    const std::size_t length = field.lengths[0];
+#pragma GCC unroll 2
+    for (std::size_t row = tile.begin; row < tile.end; ++row) append_cell(row, length);
+    return;
+  }
+  for (std::size_t row = tile.begin; row < tile.end; ++row) {
+    append_cell(row, field.lengths[row]);
+    tile.cursors[row] += field.lengths[row];
   }
 }
 
@@ -107,8 +110,11 @@ void AppendField(const DecodedField& field, const std::string_view* keys, const 
 void AppendFields(std::span<const DecodedField> fields, std::span<const std::string_view> keys,
                   std::span<char*> cursors) {
   for (std::size_t begin = 0; begin < cursors.size(); begin += kTileRows) {
-    const Tile tile{cursors.data(), begin, std::min(begin + kTileRows, cursors.size())};
-    for (const DecodedField& field : fields) AppendField(field, keys.data(), tile);
+    Tile tile{cursors.data(), begin, std::min(begin + kTileRows, cursors.size())};
+    for (const DecodedField& field : fields) {
+      AppendField(field, keys.data(), tile);
+      tile.offset += field.GetFixedBytes();
+    }
   }
 }
 

@@ -16,6 +16,8 @@ inline constexpr std::size_t kCopyChunkBytes = 16;
 struct DecodedField {
   // Returns the length of the varying part of `row`.
   std::size_t GetLength(std::size_t row) const { return lengths[row & length_mask]; }
+  // Returns the length of the prefix, plus that of the varying part if all rows have the same.
+  std::size_t GetFixedBytes() const { return prefix.size() + (length_mask == 0 ? lengths[0] : 0); }
 
   FieldKind kind = FieldKind::kEnd;
   std::string_view prefix;
@@ -27,7 +29,7 @@ struct DecodedField {
   std::size_t max_digits = 0;
 };
 
-// Appends `fields` to each row at its cursor, and advances the cursors. `keys` are the rows' keys.
+// Appends `fields` to each row at its cursor, and overwrites the cursors. `keys` are the rows' keys.
 // It works field by field, so that each loop has one job and no unpredictable branch.
 void AppendFields(std::span<const DecodedField> fields, std::span<const std::string_view> keys,
                   std::span<char*> cursors);

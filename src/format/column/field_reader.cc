@@ -21,8 +21,9 @@ void UnpackSymbols(const char* packed, const Alphabet& alphabet, std::span<char>
   constexpr std::size_t kCodeCount = std::size_t{1} << kWidth;
   std::array<std::uint16_t, kCodeCount * kCodeCount> pairs;
   for (std::size_t second = 0; second < kCodeCount; ++second) {
+    const std::uint16_t high_byte = alphabet[second] << 8;
     for (std::size_t first = 0; first < kCodeCount; ++first) {
-      pairs[second * kCodeCount + first] = alphabet[first] | alphabet[second] << 8;
+      pairs[second * kCodeCount + first] = alphabet[first] | high_byte;
     }
   }
   for (char* output = symbols.data(); output != symbols.data() + symbols.size();
@@ -39,10 +40,12 @@ constexpr std::array kSymbolUnpackers = {UnpackSymbols<0>, UnpackSymbols<1>, Unp
                                          UnpackSymbols<3>, UnpackSymbols<4>, UnpackSymbols<5>,
                                          UnpackSymbols<6>};
 
-bool SetLengths(const std::uint64_t* lengths, DecodedField& field) {
+bool SetLengths(const std::uint64_t* lengths, std::size_t count, DecodedField& field) {
+  if (lengths == nullptr) return false;
+  const bool are_equal = count > 0 && std::equal(lengths + 1, lengths + count, lengths);
   field.lengths = lengths;
-  field.length_mask = ~std::size_t{0};
-  return lengths != nullptr;
+  field.length_mask = are_equal ? 0 : ~std::size_t{0};
+  return true;
 }
 
 }  // namespace
@@ -124,7 +127,7 @@ bool FieldReader::ReadDictionary(RowSelection rows, DecodedField& field) {
   }
   field.text = dictionary.text;
   field.values = values;
-  return SetLengths(lengths, field);
+  return SetLengths(lengths, rows.count, field);
 }
 
 bool FieldReader::ReadNumbers(RowSelection rows, DecodedField& field) {
@@ -143,7 +146,7 @@ bool FieldReader::ReadNumbers(RowSelection rows, DecodedField& field) {
   std::transform(
       field.values, field.values + rows.count, lengths,
       [min_digits](std::uint64_t value) { return std::max(min_digits, CountDigits(value)); });
-  return SetLengths(lengths, field);
+  return SetLengths(lengths, rows.count, field);
 }
 
 bool FieldReader::ReadSymbols(RowSelection rows, DecodedField& field) {
@@ -174,7 +177,7 @@ bool FieldReader::ReadSymbols(RowSelection rows, DecodedField& field) {
 
 bool FieldReader::ReadKeyCopy(RowSelection rows, DecodedField& field) {
   field.values = ReadBoundedIntegers(rows, kMaxBlockRawBytes);
-  return field.values != nullptr && SetLengths(ReadBoundedIntegers(rows, kMaxBlockRawBytes), field);
+  return field.values != nullptr && SetLengths(ReadBoundedIntegers(rows, kMaxBlockRawBytes), rows.count, field);
 }
 
 bool FieldReader::ReadText(RowSelection rows, DecodedField& field) {
@@ -185,7 +188,7 @@ bool FieldReader::ReadText(RowSelection rows, DecodedField& field) {
   std::exclusive_scan(lengths, lengths + count, offsets, std::uint64_t{0});
   field.text = strings_.ReadBytes(offsets[count - 1] + lengths[count - 1]).data();
   field.values = offsets + rows.first;
-  return SetLengths(lengths + rows.first, field) && !strings_.failed();
+  return SetLengths(lengths + rows.first, rows.count, field) && !strings_.failed();
 }
 
 void FieldReader::SetFixedLength(std::uint64_t length, DecodedField& field) {
