@@ -104,6 +104,12 @@ def measure_inserts(cluster: Cluster, seconds: int) -> None:
           f"up to {resident_bytes / 2**30:.2f} GiB resident", flush=True)
 
 
+def format_disk_reads(cluster: Cluster) -> str:
+    read_bytes = sum(psutil.Process(node.get_process().pid).io_counters().read_bytes
+                     for node in cluster.nodes)
+    return f"each node has read {read_bytes / NODE_COUNT / 2**20:.0f} MiB from disk"
+
+
 def restart_without_page_cache(cluster: Cluster) -> None:
     for node in cluster.nodes:
         node.kill()
@@ -115,7 +121,8 @@ def restart_without_page_cache(cluster: Cluster) -> None:
     for node in cluster.nodes:
         node.start()
     wait_until(cluster.is_healthy, "every group serves again")
-    print(f"  restart of all nodes: {time.monotonic() - start_time:.1f} s", flush=True)
+    print(f"  restart of all nodes: {time.monotonic() - start_time:.1f} s; "
+          f"{format_disk_reads(cluster)}", flush=True)
 
 
 def measure_scans(cluster: Cluster, seconds: int, *options: object) -> None:
@@ -124,10 +131,7 @@ def measure_scans(cluster: Cluster, seconds: int, *options: object) -> None:
     for name, latency in measurements["latencies"].items():
         if name == "insert" or name[-1].isdigit():
             print(f"  {name}: {format_latency(latency)}")
-    read_bytes = sum(psutil.Process(node.get_process().pid).io_counters().read_bytes
-                     for node in cluster.nodes)
-    print(f"  read from disk since the restart: {read_bytes / NODE_COUNT / 2**20:.0f} MiB per node",
-          flush=True)
+    print(f"  {format_disk_reads(cluster)}", flush=True)
 
 
 def run_phase(name: str, cluster: Cluster, options: argparse.Namespace) -> None:
