@@ -22,34 +22,53 @@ Status CopyBlocks(const TableContents& contents, SegmentWriter& writer) {
 // Returns, for each leaf, the block that a scan has made of exactly its records, or an empty slice.
 std::vector<Slice> ListLeafBlocks(const TableContents& contents) {
   std::vector<Slice> blocks;
-  for (const auto& leaf : contents.leaves()) {
+  if (!contents.has_leaves()) return blocks;
+  for (const auto& leaf : contents.memtable().contents().leaves) {
     blocks.push_back(leaf->encoding.newer_records.empty() ? leaf->encoding.block : Slice());
   }
   return blocks;
 }
 
-void WriteLeaves(const PinnedLeaves& leaves, std::span<const Slice> leaf_blocks,
-                 SegmentWriter& writer) {
-  std::vector<Entry> entries;
-  for (std::size_t index = 0; index < leaves.size(); ++index) {
-    const MemtableLeaf& leaf = *leaves[index];
-    const Slice& block = leaf_blocks[index];
-    entries.clear();
+void WriteRecords(MemtableLeaf::Records records, SegmentWriter& writer) {
+  VisitRecords(records, [&](const ArenaRecord* record) { writer.AddEntry(record->ToEntry()); });
+}
+
+// `newer_records` ascend, and override those of `leaf`.
+void WriteLeaf(const MemtableLeaf& leaf, const Slice& block, MemtableLeaf::Records newer_records,
+               SegmentWriter& writer) {
+  if (newer_records.empty() && !block.empty() &&
+      leaf.raw_bytes() <= 2 * writer.options().block_bytes && writer.ShouldReuseBlock(block)) {
+    std::vector<Entry> entries;
     leaf.AppendEntries(0, leaf.size(), entries);
-    if (!block.empty() && leaf.raw_bytes() <= 2 * writer.options().block_bytes &&
-        writer.ShouldReuseBlock(block)) {
-      writer.AddBlock(block, entries);
-    } else {
-      for (const Entry& entry : entries) writer.AddEntry(entry);
-    }
+    return writer.AddBlock(block, entries);
   }
+  if (newer_records.empty()) return WriteRecords(leaf.records(), writer);
+  for (const ArenaRecord* record : leaf.records()) record->PrefetchKey();
+  WriteRecords(MergeRecords(newer_records, leaf.records()), writer);
+}
+
+void WriteMemtable(const MemtableContents& contents, std::span<const Slice> leaf_blocks,
+                   SegmentWriter& writer) {
+  const std::vector<const ArenaRecord*> buffered = contents.buffer.SortRecords();
+  MemtableLeaf::Records remaining = buffered;
+  const auto take_records_below = [&remaining](std::string_view key) {
+    const std::size_t count = CountRecordsBelow(remaining, key);
+    return std::exchange(remaining, remaining.subspan(count)).first(count);
+  };
+  for (std::size_t index = 0; index < contents.leaves.size(); ++index) {
+    const MemtableLeaf& leaf = *contents.leaves[index];
+    WriteRecords(take_records_below(leaf.first_key()), writer);
+    WriteLeaf(leaf, leaf_blocks[index], take_records_below(KeyRange::ForKey(leaf.last_key()).high),
+              writer);
+  }
+  WriteRecords(remaining, writer);
 }
 
 Result<std::vector<WrittenTable>> WriteTable(const TableContents& contents,
                                              std::span<const Slice> leaf_blocks,
                                              SegmentWriter& writer) {
   if (contents.has_leaves()) {
-    WriteLeaves(contents.leaves(), leaf_blocks, writer);
+    WriteMemtable(contents.memtable().contents(), leaf_blocks, writer);
   } else if (Status status = CopyBlocks(contents, writer); !status.ok()) {
     return MakeError(std::move(status));
   }

@@ -44,13 +44,14 @@ const PartitionFilter& KeyLookup::GetRunFilter(Partition& partition) {
   return *partition.filter;
 }
 
-KeyLookup::SearchResult KeyLookup::Search(std::string_view key) {
+KeyLookup::SearchResult KeyLookup::Search(std::string_view key, bool may_be_in_memtable) {
   if (context_.expiry().IsExpired(key)) return {};
   Partition& partition = partitions_.Find(key);
-  if (const ArenaRecord* record = partition.memtable.Find(key)) {
+  const std::uint64_t key_hash = HashFilterKey(key);
+  if (const ArenaRecord* record =
+          may_be_in_memtable ? partition.memtable.Find(key, key_hash) : nullptr) {
     return {ToLookup(record->ToEntry())};
   }
-  const std::uint64_t key_hash = HashFilterKey(key);
   // The search may load a filter that the partition's filter lacks.
   if (partition.filter && !partition.filter->is_complete()) partition.filter.reset();
   for (const Run& run : partition.runs()) {
@@ -74,8 +75,7 @@ std::optional<Lookup> KeyLookup::SearchTable(const std::shared_ptr<Table>& table
   table->recently_used = true;
   const TableContents& contents = *table->contents;
   if (contents.has_leaves()) {
-    const std::size_t leaf_index = std::min(contents.FindBlock(key), contents.block_count() - 1);
-    const ArenaRecord* record = contents.leaves()[leaf_index]->Find(key);
+    const ArenaRecord* record = contents.memtable().Find(key, key_hash);
     return record == nullptr ? std::nullopt : std::optional(ToLookup(record->ToEntry()));
   }
   const std::optional<std::size_t> block_index = FindCandidateBlock(contents, key, key_hash);
@@ -114,7 +114,7 @@ void KeyLookup::ContinueLoad(std::string key, std::vector<LoadedTable> loaded,
     if (entry.contents != nullptr) cache.InsertContents(entry.table, entry.contents);
     if (entry.block != nullptr) cache.InsertBlock(entry.table, entry.block_index, entry.block);
   }
-  const TableRef* uncached = Search(key).uncached_table;
+  const TableRef* uncached = Search(key, /*may_be_in_memtable=*/true).uncached_table;
   if (uncached == nullptr) return done(Status::Ok());
   context_.engine().blocking_reads.Increment();
   context_.RunJob(

@@ -20,7 +20,9 @@ class KeyLookup {
   // Returns the filter of all runs of `partition`, which is much faster than FindCached. It is
   // valid until the next call of another method.
   const PartitionFilter& GetRunFilter(Partition& partition);
-  Lookup FindCached(std::string_view key) { return Search(key).lookup; }
+  Lookup FindCached(std::string_view key, bool may_be_in_memtable) {
+    return Search(key, may_be_in_memtable).lookup;
+  }
   void LoadKey(std::string_view key, Callback<Status> done) {
     ContinueLoad(std::string(key), {}, std::move(done));
   }
@@ -38,7 +40,7 @@ class KeyLookup {
     std::shared_ptr<const DecodedEntries> block;  // Null if no block can contain the key.
   };
 
-  SearchResult Search(std::string_view key);
+  SearchResult Search(std::string_view key, bool may_be_in_memtable);
   // Returns nullopt if `table` has no version of `key`.
   std::optional<Lookup> SearchTable(const std::shared_ptr<Table>& table, std::string_view key,
                                     std::uint64_t key_hash);

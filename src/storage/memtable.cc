@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "format/exponential_search.h"
+#include "storage/bloom_filter.h"
 
 namespace rpstore::storage {
 namespace {
@@ -18,25 +19,61 @@ std::vector<std::size_t> FindLeafCuts(const MemtableLeaf& leaf) {
   const std::size_t part_count =
       std::max(2 * leaf.size() / kMaxLeafRecords, 2 * leaf.raw_bytes() / kMaxLeafBytes);
   const std::size_t part_records = (leaf.size() + part_count - 1) / part_count;
-  for (const ArenaRecord* record : leaf.records()) record->PrefetchKey();
   std::uint64_t part_bytes = 0;
-  for (std::size_t index = 0, start = 0; index < leaf.size(); ++index) {
-    const std::uint64_t record_bytes = leaf.records()[index]->raw_bytes();
+  std::size_t start = 0;
+  std::size_t index = 0;
+  VisitRecords(leaf.records(), [&](const ArenaRecord* record) {
+    const std::uint64_t record_bytes = record->raw_bytes();
     part_bytes += record_bytes;
     if (index - start == part_records || (part_bytes > kMaxLeafBytes && index > start)) {
       cuts.push_back(start = index);
       part_bytes = record_bytes;
     }
-  }
+    ++index;
+  });
   return cuts;
 }
 
 }  // namespace
 
-void Memtable::InsertSorted(MemtableLeaf::Records records) {
+Memtable::Memtable(MemtableContents contents) : buffer_(std::move(contents.buffer)) {
+  for (const auto& leaf : contents.leaves) {
+    // A pinned leaf is copied before any change.
+    slots_.push_back({leaf->first_key(), std::const_pointer_cast<MemtableLeaf>(leaf)});
+    leaf_bytes_ += leaf->raw_bytes();
+  }
+}
+
+void Memtable::AddRecord(const ArenaRecord* record, std::uint64_t key_hash) {
+  buffer_.AddRecord(record, key_hash);
+  if (buffer_.size() == WriteBuffer::kCapacity) DrainBuffer();
+}
+
+void Memtable::DrainBuffer(bool encodes_full_leaves) {
+  InsertSorted(std::exchange(buffer_, {}).SortRecords(), encodes_full_leaves);
+}
+
+std::vector<MemtableContents> Memtable::Freeze(std::uint64_t max_part_bytes) && {
+  const std::uint64_t part_bytes = leaf_bytes_ / (leaf_bytes_ / max_part_bytes + 1) + 1;
+  std::vector<MemtableContents> parts;
+  for (std::size_t begin = 0, end = 0;; begin = end) {
+    for (std::uint64_t bytes = 0; end < slots_.size() && bytes < part_bytes; ++end) {
+      bytes += slots_[end].leaf->raw_bytes();
+    }
+    if (end == slots_.size()) {
+      parts.push_back({PinSlots(begin, end), std::move(buffer_)});
+      return parts;
+    }
+    parts.push_back(
+        {PinSlots(begin, end), buffer_.TakeRange({"", std::string(slots_[end].first_key)})});
+  }
+}
+
+void Memtable::InsertSorted(MemtableLeaf::Records records, bool encodes_full_leaves) {
+  if (records.empty()) return;
   if (slots_.empty()) {
     slots_.push_back({records.front()->key(), std::make_shared<MemtableLeaf>(records.first(1))});
-    raw_bytes_ = records.front()->raw_bytes();
+    leaf_bytes_ = records.front()->raw_bytes();
   }
   std::vector<std::pair<std::size_t, MemtableLeaf::Records>> batches;
   for (std::size_t index = 0; !records.empty(); ++index) {
@@ -52,31 +89,41 @@ void Memtable::InsertSorted(MemtableLeaf::Records records) {
   // In descending order, a split does not move the slots of the remaining batches.
   for (auto batch = batches.rbegin(); batch != batches.rend(); ++batch) {
     if (batch + 1 != batches.rend()) {
-      for (const ArenaRecord* record : batch[1].second) record->PrefetchKey();
+      batch[1].second.front()->PrefetchKey();
       slots_[batch[1].first].leaf->Prefetch();
     }
     const std::size_t index = batch->first;
     MemtableLeaf& leaf = GetMutableLeaf(index);
-    raw_bytes_ -= leaf.raw_bytes();
+    leaf_bytes_ -= leaf.raw_bytes();
     leaf.InsertSorted(batch->second);
-    raw_bytes_ += leaf.raw_bytes();
+    leaf_bytes_ += leaf.raw_bytes();
     if (index == 0) slots_[0].first_key = leaf.first_key();
-    if (const auto cuts = FindLeafCuts(leaf); !cuts.empty()) SplitLeaf(index, cuts);
+    const std::vector<std::size_t> cuts = FindLeafCuts(leaf);
+    if (!cuts.empty()) SplitLeaf(index, cuts);
+    if (!encodes_full_leaves) continue;
+    // The last part is likely to receive the next records.
+    for (const Slot& slot : std::span(slots_).subspan(index, cuts.size())) slot.leaf->Encode();
   }
 }
 
-const ArenaRecord* Memtable::Find(std::string_view key) const {
+const ArenaRecord* Memtable::Find(std::string_view key, std::uint64_t key_hash) const {
+  if (const ArenaRecord* record = buffer_.Find(key, key_hash)) return record;
   return slots_.empty() ? nullptr : slots_[FindSlot(key)].leaf->Find(key);
 }
 
 PinnedLeaves Memtable::PinLeaves(const KeyRange& range) {
-  PinnedLeaves leaves;
-  if (slots_.empty()) return leaves;
+  DrainRange(range);
+  if (slots_.empty()) return {};
   std::size_t index = FindSlot(range.low);
   if (slots_[index].leaf->last_key() < range.low) ++index;
   std::size_t end = FindSlot(range.high);
   if (slots_[end].first_key < range.high) ++end;
-  for (; index < end; ++index) {
+  return PinSlots(index, end);
+}
+
+PinnedLeaves Memtable::PinSlots(std::size_t begin, std::size_t end) {
+  PinnedLeaves leaves;
+  for (std::size_t index = begin; index < end; ++index) {
     slots_[index].leaf->pinned = true;
     leaves.push_back(slots_[index].leaf);
   }
@@ -85,6 +132,7 @@ PinnedLeaves Memtable::PinLeaves(const KeyRange& range) {
 
 Memtable Memtable::SplitAt(std::string_view key) {
   Memtable right;
+  right.buffer_ = buffer_.TakeRange({std::string(key), GetEndKey()});
   if (slots_.empty()) return right;
   std::size_t left_count = FindSlot(key);
   const std::size_t record_index = slots_[left_count].leaf->FindLowerBound(key);
@@ -94,23 +142,25 @@ Memtable Memtable::SplitAt(std::string_view key) {
   }
   std::move(slots_.begin() + left_count, slots_.end(), std::back_inserter(right.slots_));
   slots_.resize(left_count);
-  for (const Slot& slot : right.slots_) right.raw_bytes_ += slot.leaf->raw_bytes();
-  raw_bytes_ -= right.raw_bytes_;
+  for (const Slot& slot : right.slots_) right.leaf_bytes_ += slot.leaf->raw_bytes();
+  leaf_bytes_ -= right.leaf_bytes_;
   return right;
 }
 
 void Memtable::Append(Memtable right) {
+  right.DrainBuffer();
   std::move(right.slots_.begin(), right.slots_.end(), std::back_inserter(slots_));
-  raw_bytes_ += right.raw_bytes_;
+  leaf_bytes_ += right.leaf_bytes_;
 }
 
 void Memtable::EraseRange(const KeyRange& range) {
   // Splitting around a range without records would only fragment a leaf.
-  if (CountRawBytes(range) == 0 && Find(range.low) == nullptr) return;
+  if (CountRawBytes(range) == 0 && Find(range.low, HashFilterKey(range.low)) == nullptr) return;
   Append(SplitAt(range.low).SplitAt(range.high));
 }
 
-std::uint64_t Memtable::CountRawBytes(const KeyRange& range) const {
+std::uint64_t Memtable::CountRawBytes(const KeyRange& range) {
+  DrainRange(range);
   if (slots_.empty()) return 0;
   std::uint64_t raw_bytes = 0;
   for (std::size_t index = FindSlot(range.low), last = FindSlot(range.high); index <= last;

@@ -1,11 +1,11 @@
 #include "storage/memtable_leaf.h"
 
 #include <algorithm>
-#include <iterator>
 #include <utility>
 
 #include <absl/container/fixed_array.h>
 
+#include "format/block_builder.h"
 #include "storage/key_abbreviation.h"
 
 namespace rpstore::storage {
@@ -40,11 +40,11 @@ void MemtableLeaf::InsertSorted(Records records) {
   };
   // The first pass starts the cache misses that the second one would wait for.
   absl::FixedArray<Insertion, 64> insertions(records.size());
-  std::transform(records.begin(), records.end(), insertions.begin(), [this](const auto* record) {
+  VisitRecords(records, [this, next = insertions.begin()](const ArenaRecord* record) mutable {
     const std::uint64_t abbreviation = AbbreviateKey(record->key(), reference_key_);
     const std::size_t end = CountValuesUpTo(abbreviations_, abbreviation);
     if (end > 0 && abbreviations_[end - 1] == abbreviation) records_[end - 1]->PrefetchKey();
-    return Insertion{record, abbreviation, end};
+    *next++ = {record, abbreviation, end};
   });
   std::size_t count = 0;
   for (Insertion insertion : insertions) {
@@ -75,13 +75,14 @@ void MemtableLeaf::InsertSorted(Records records) {
 }
 
 void MemtableLeaf::AddNewerRecords(Records records) const {
-  std::vector<const ArenaRecord*> merged;
-  merged.reserve(records.size() + encoding.newer_records.size());
-  std::set_union(records.begin(), records.end(), encoding.newer_records.begin(),
-                 encoding.newer_records.end(), std::back_inserter(merged),
-                 [](const auto* left, const auto* right) { return left->key() < right->key(); });
-  encoding.newer_records = std::move(merged);
+  encoding.newer_records = MergeRecords(records, encoding.newer_records);
   if (encoding.newer_records.size() > size() / 2) encoding = {};
+}
+
+void MemtableLeaf::Encode() const {
+  std::vector<Entry> entries;
+  AppendEntries(0, size(), entries);
+  encoding = {EncodeBlock(entries, kStoredCodec)};
 }
 
 void MemtableLeaf::Prefetch() const {

@@ -10,10 +10,12 @@
 
 namespace rpstore::storage {
 
+inline constexpr BlockCodec kStoredCodec = BlockCodec::kColumns;
+
 // The records of a leaf as a block and the changes since it was encoded. A scan sends both, so that
 // a few late records do not make it encode the whole leaf again.
 struct LeafEncoding {
-  Slice block;                                    // Empty until a scan encodes the leaf.
+  Slice block;                                    // Empty until the leaf is encoded.
   std::vector<const ArenaRecord*> newer_records;  // Ascending. They override `block`.
   std::size_t resent_count = 0;  // The sum, over the scans so far, of the newer records sent.
 };
@@ -34,6 +36,8 @@ class MemtableLeaf {
   void InsertSorted(Records records);
   // Starts loading the memory that InsertSorted accesses.
   void Prefetch() const;
+  // Sets `encoding`.
+  void Encode() const;
 
   // Once the leaf is pinned, any thread may call the const methods.
   // Returns the index of the first record whose key is at least `key`.

@@ -35,15 +35,6 @@ Partition& PartitionMap::Find(std::string_view key) {
   return *last_found_;
 }
 
-void PartitionMap::InsertSorted(MemtableLeaf::Records records) {
-  while (!records.empty()) {
-    Partition& partition = Find(records.front()->key());
-    const std::size_t count = CountRecordsBelow(records, partition.range.high);
-    partition.memtable.InsertSorted(records.first(count));
-    records = records.subspan(count);
-  }
-}
-
 void PartitionMap::AddBoundary(std::string_view key) {
   if (key >= GetEndKey()) return;
   Partition& left = Find(key);
@@ -96,14 +87,11 @@ void PartitionMap::ReplaceRuns(const KeyRange& range, SequenceInterval sequences
   }
 }
 
-std::uint64_t PartitionMap::EstimateBytes(const KeyRange& range) const {
+std::uint64_t PartitionMap::EstimateBytes(const KeyRange& range) {
   std::uint64_t raw_bytes = 0;
-  if (range.empty()) return raw_bytes;
-  for (auto position = std::prev(partitions_.upper_bound(range.low));
-       position != partitions_.end() && position->first < range.high; ++position) {
-    const Partition& partition = position->second;
+  for (Partition& partition : FindOverlapping(range)) {
     if (range.Covers(partition.range)) {
-      raw_bytes += partition.memtable.raw_bytes() + partition.run_list().raw_bytes();
+      raw_bytes += partition.raw_bytes();
     } else {
       raw_bytes +=
           partition.memtable.CountRawBytes(range) + partition.run_list().ClipTo(range).raw_bytes();

@@ -29,6 +29,7 @@ class Partition {
  public:
   const RunList& run_list() const { return *runs_; }
   const std::vector<Run>& runs() const { return runs_->runs(); }
+  std::uint64_t raw_bytes() const { return memtable.raw_bytes() + runs_->raw_bytes(); }
   // Returns the current runs. Later changes do not affect them.
   std::shared_ptr<const RunList> PinRuns();
   // Copies the list first if it has been pinned.
@@ -64,8 +65,6 @@ class PartitionMap {
   // Calls `visit` for each table reference that overlaps `range`.
   void VisitTables(const KeyRange& range, const std::function<void(const TableRef&)>& visit);
 
-  // Adds `records`, whose keys must ascend, to the memtables.
-  void InsertSorted(MemtableLeaf::Records records);
   void AddBoundary(std::string_view key);
   void RemoveBoundary(std::string_view key);
   // Inside `range`, replaces the runs of `sequences` with `replacements`. Memtables are unchanged.
@@ -74,7 +73,7 @@ class PartitionMap {
   // Returns a sequence above that of every existing run.
   RunSequence AllocateSequence() { return ++last_sequence_; }
 
-  std::uint64_t EstimateBytes(const KeyRange& range) const;
+  std::uint64_t EstimateBytes(const KeyRange& range);
   std::vector<PartitionRuns> PinAllRuns();
 
  private:

@@ -11,21 +11,13 @@ namespace {
 constexpr std::uint64_t kRecordOverheadBytes = 28;
 // At this rate a store flushes every minute or so, which would undo a thorough compaction.
 constexpr std::uint64_t kBusyBytesPerSecond = std::uint64_t{512} << 10;
-
-// Groups `leaves`, which hold `raw_bytes`, into tables of equal size.
-std::vector<TableRef> CreateLeafTables(const PinnedLeaves& leaves, std::uint64_t raw_bytes,
-                                       const std::shared_ptr<const RecordArena>& arena) {
-  const std::uint64_t table_bytes = raw_bytes / (raw_bytes / kTableRawBytes + 1) + 1;
-  std::vector<TableRef> tables;
-  for (auto end = leaves.begin(); end != leaves.end();) {
-    const auto begin = end;
-    for (std::uint64_t bytes = 0; end != leaves.end() && bytes < table_bytes; ++end) {
-      bytes += (*end)->raw_bytes();
-    }
-    tables.push_back(CreateLeafTable({begin, end}, arena));
-  }
-  return tables;
-}
+// A store that is not busy sorts and encodes its records as they arrive, so that scans need not.
+constexpr std::size_t kQuietBufferRecords = 16;
+// A busy store that falls below this rate flushes, because scans would have to encode its records.
+constexpr std::uint64_t kQuietBytesPerSecond = kBusyBytesPerSecond / 2;
+constexpr Duration kMaxQuietFlushDelay = std::chrono::milliseconds(200);
+// Buffered overwrites inflate the size of a partition, by at most this fraction of it.
+constexpr std::uint64_t kBufferSizeDivisor = 4;
 
 }  // namespace
 
@@ -109,30 +101,17 @@ void PartitionedStore::FindAbsentKeys(std::span<AbsenceQuery> queries) {
 
 Lookup PartitionedStore::FindInPartition(Partition& partition, std::string_view key,
                                          std::uint64_t key_hash) {
-  if (MatchesFilter(arena_->GetFilter(), key_hash)) {
-    DrainWriteBuffer(KeyRange::ForKey(key));
-  } else if (!lookup_.GetRunFilter(partition).MayContain(key, key_hash)) {
-    return {};
-  }
-  return lookup_.FindCached(key);
-}
-
-std::uint64_t PartitionedStore::EstimateBytes(const KeyRange& range) {
-  // Load reports ask this of every store at once, and tolerate counting an overwritten record.
-  if (range == KeyRange::All() && partitions_.Find(range.low).range != range)
-    return partitions_.EstimateBytes(range) + write_buffer_.raw_bytes();
-  DrainWriteBuffer(range);
-  return partitions_.EstimateBytes(range);
+  const bool may_be_in_memtable = MatchesFilter(arena_->GetFilter(), key_hash);
+  if (!may_be_in_memtable && !lookup_.GetRunFilter(partition).MayContain(key, key_hash)) return {};
+  return lookup_.FindCached(key, may_be_in_memtable);
 }
 
 std::shared_ptr<RangeSnapshot> PartitionedStore::PinRange(const KeyRange& range) {
-  DrainWriteBuffer(range);
   return std::make_shared<StoreSnapshot>(context_, partitions_, arena_, range);
 }
 
 void PartitionedStore::FindMedian(const KeyRange& range,
                                   Callback<std::optional<std::string>> done) {
-  DrainWriteBuffer(range);
   StoreSnapshot(context_, partitions_, arena_, range).FindMedian(range, std::move(done));
 }
 
@@ -156,20 +135,32 @@ void PartitionedStore::StartFlush() {
 }
 
 void PartitionedStore::RunMaintenance(std::uint64_t scrub_bytes) {
-  if (std::exchange(bytes_since_maintenance_, 0) >= kBusyBytesPerSecond) compactor_.NotifyBusy();
+  const std::uint64_t written_bytes = std::exchange(bytes_since_maintenance_, 0);
+  if (written_bytes >= kBusyBytesPerSecond) compactor_.NotifyBusy();
+  if (written_bytes < kQuietBytesPerSecond && std::exchange(is_busy_, false)) {
+    // The random delay keeps the stores of a node from all freezing in one task.
+    Runtime& runtime = context_->runtime();
+    flush_timer_ = runtime.Schedule(Duration(runtime.random()() % kMaxQuietFlushDelay.count()),
+                                    [this] { StartFlush(); });
+  }
   flusher_.RetryFailedFlush();
   scrubber_.ContinuePass(scrub_bytes);
   segments_.DeleteUnreferencedFiles();
 }
 
 void PartitionedStore::Write(const Entry& entry) {
-  write_buffer_.AddRecord(arena_->Append(entry));
-  if (write_buffer_.is_full()) DrainWriteBuffer(KeyRange::All());
+  const std::uint64_t key_hash = HashFilterKey(entry.key);
+  Partition& partition = partitions_.Find(entry.key);
+  partition.memtable.AddRecord(arena_->Append(entry, key_hash), key_hash);
+  if (ShouldDrainBuffer(partition))
+    partition.memtable.DrainBuffer(/*encodes_full_leaves=*/!is_busy_);
   ChargeMemory(entry.key.size() + entry.value.size() + kRecordOverheadBytes);
 }
 
-void PartitionedStore::DrainWriteBuffer(const KeyRange& range) {
-  if (!write_buffer_.empty()) partitions_.InsertSorted(write_buffer_.TakeSortedRecords(range));
+bool PartitionedStore::ShouldDrainBuffer(const Partition& partition) const {
+  const WriteBuffer& buffer = partition.memtable.buffer();
+  return (!is_busy_ && buffer.size() >= kQuietBufferRecords) ||
+         buffer.raw_bytes() > std::min(kTableRawBytes, partition.raw_bytes() / kBufferSizeDivisor);
 }
 
 std::shared_ptr<RecordArena> PartitionedStore::CreateArena() const {
@@ -177,7 +168,6 @@ std::shared_ptr<RecordArena> PartitionedStore::CreateArena() const {
 }
 
 void PartitionedStore::ReplaceContents(const KeyRange& range, std::span<const Run> runs) {
-  DrainWriteBuffer(range);
   for (Partition& partition : partitions_.FindOverlapping(range)) {
     partition.memtable.EraseRange(range);
   }
@@ -192,17 +182,18 @@ void PartitionedStore::ChargeMemory(std::uint64_t bytes) {
   }
   flushable_bytes_ += bytes;
   bytes_since_maintenance_ += bytes;
+  is_busy_ |= bytes_since_maintenance_ >= kBusyBytesPerSecond;
   scheduler_->ChargeMemory(bytes);
 }
 
 void PartitionedStore::FreezeMemtables() {
-  DrainWriteBuffer(KeyRange::All());
   const RunSequence sequence = partitions_.AllocateSequence();
   for (Partition& partition : partitions_.GetAll()) {
     if (partition.memtable.empty()) continue;
-    Memtable memtable = std::exchange(partition.memtable, {});
-    Run run{sequence,
-            CreateLeafTables(memtable.PinLeaves(partition.range), memtable.raw_bytes(), arena_)};
+    Run run{sequence};
+    for (MemtableContents& part : std::exchange(partition.memtable, {}).Freeze(kTableRawBytes)) {
+      run.tables.push_back(CreateLeafTable(std::move(part), arena_));
+    }
     flusher_.AddTables(run.tables);
     partition.GetMutableRuns().AddRun(std::move(run));
   }

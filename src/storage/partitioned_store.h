@@ -10,7 +10,6 @@
 #include "storage/record_store.h"
 #include "storage/scrubber.h"
 #include "storage/store_scheduler.h"
-#include "storage/write_buffer.h"
 
 namespace rpstore::storage {
 
@@ -38,7 +37,9 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   }
   std::shared_ptr<RangeSnapshot> PinRange(const KeyRange& range) override;
 
-  std::uint64_t EstimateBytes(const KeyRange& range) override;
+  std::uint64_t EstimateBytes(const KeyRange& range) override {
+    return partitions_.EstimateBytes(range);
+  }
   void FindMedian(const KeyRange& range, Callback<std::optional<std::string>> done) override;
   std::uint64_t GetDiskBytes() const override { return segments_.disk_bytes(); }
   std::uint64_t GetObsoleteBytes() const override { return segments_.obsolete_bytes(); }
@@ -56,8 +57,7 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
 
   Lookup FindInPartition(Partition& partition, std::string_view key, std::uint64_t key_hash);
   void Write(const Entry& entry);
-  // Moves the buffered writes of `range` to the memtables, which must precede any use of those.
-  void DrainWriteBuffer(const KeyRange& range);
+  bool ShouldDrainBuffer(const Partition& partition) const;
   std::shared_ptr<RecordArena> CreateArena() const;
   void ReplaceContents(const KeyRange& range, std::span<const Run> runs);
   void ChargeMemory(std::uint64_t bytes);
@@ -69,7 +69,6 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   const std::shared_ptr<StoreScheduler> scheduler_;
   const std::shared_ptr<StoreContext> context_;
   std::shared_ptr<RecordArena> arena_ = CreateArena();
-  WriteBuffer write_buffer_;
   PartitionMap partitions_;
   SegmentSet segments_;
   KeyLookup lookup_;
@@ -80,6 +79,8 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   Timestamp first_unflushed_time_;  // When `flushable_bytes_` last rose from 0.
   std::uint64_t flushing_bytes_ = 0;
   std::uint64_t bytes_since_maintenance_ = 0;
+  bool is_busy_ = false;  // Set while the write rate is high.
+  std::unique_ptr<Timer> flush_timer_;
 };
 
 }  // namespace rpstore::storage

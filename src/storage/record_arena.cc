@@ -1,6 +1,7 @@
 #include "storage/record_arena.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "format/exponential_search.h"
 #include "storage/bloom_filter.h"
@@ -11,14 +12,24 @@ namespace {
 constexpr std::size_t kMinChunkBytes = std::size_t{1} << 10;
 // Below the allocator's mmap threshold, so that chunks are reused without page faults.
 constexpr std::size_t kMaxChunkBytes = std::size_t{64} << 10;
+constexpr std::size_t kCacheLineBytes = 64;
+constexpr std::size_t kPrefetchDistanceBytes = 512;
 // 14 filter bits per record of 200 bytes, if one store fills the whole memory budget.
 constexpr std::uint64_t kArenaBytesPerFilterBucket = 4096;
 
 }  // namespace
 
 void AppendRecordEntries(std::span<const ArenaRecord* const> records, std::vector<Entry>& entries) {
-  for (const ArenaRecord* record : records) record->PrefetchKey();
-  for (const ArenaRecord* record : records) entries.push_back(record->ToEntry());
+  VisitRecords(records, [&](const ArenaRecord* record) { entries.push_back(record->ToEntry()); });
+}
+
+std::vector<const ArenaRecord*> MergeRecords(std::span<const ArenaRecord* const> newer,
+                                             std::span<const ArenaRecord* const> older) {
+  std::vector<const ArenaRecord*> merged;
+  merged.reserve(newer.size() + older.size());
+  std::set_union(newer.begin(), newer.end(), older.begin(), older.end(), std::back_inserter(merged),
+                 HasLowerKey);
+  return merged;
 }
 
 std::size_t CountRecordsBelow(std::span<const ArenaRecord* const> records, std::string_view key) {
@@ -37,8 +48,8 @@ std::string_view RecordArena::GetFilter() const {
   return filter_;
 }
 
-const ArenaRecord* RecordArena::Append(const Entry& entry) {
-  unfiltered_key_hashes_.push_back(HashFilterKey(entry.key));
+const ArenaRecord* RecordArena::Append(const Entry& entry, std::uint64_t key_hash) {
+  unfiltered_key_hashes_.push_back(key_hash);
   constexpr std::size_t kAlignmentMask = alignof(ArenaRecord) - 1;
   const std::size_t size =
       (sizeof(ArenaRecord) + entry.key.size() + entry.value.size() + kAlignmentMask) &
@@ -58,6 +69,11 @@ const ArenaRecord* RecordArena::Append(const Entry& entry) {
     }
     memory = available_.data();
     available_ = available_.subspan(size);
+    // The caller reads the record at once, which would wait for the cache misses of the copy.
+    const std::size_t end = std::min(kPrefetchDistanceBytes + size, available_.size());
+    for (std::size_t offset = kPrefetchDistanceBytes; offset < end; offset += kCacheLineBytes) {
+      __builtin_prefetch(&available_[offset], /*rw=*/1);
+    }
   }
   char* const value = std::copy(entry.key.begin(), entry.key.end(), memory + sizeof(ArenaRecord));
   std::copy(entry.value.begin(), entry.value.end(), value);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -27,7 +28,28 @@ struct ArenaRecord {
   }
 };
 
+inline bool HasLowerKey(const ArenaRecord* left, const ArenaRecord* right) {
+  return left->key() < right->key();
+}
+
+// Calls `visit` for each record, and prefetches the keys of the next ones.
+template <typename Visitor>
+void VisitRecords(std::span<const ArenaRecord* const> records, Visitor visit) {
+  constexpr std::size_t kPrefetchDistance = 16;
+  for (const ArenaRecord* record : records.first(std::min(kPrefetchDistance, records.size()))) {
+    record->PrefetchKey();
+  }
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    if (index + kPrefetchDistance < records.size())
+      records[index + kPrefetchDistance]->PrefetchKey();
+    visit(records[index]);
+  }
+}
+
 void AppendRecordEntries(std::span<const ArenaRecord* const> records, std::vector<Entry>& entries);
+// Returns the ascending union of two ascending lists. Of equal keys it keeps the one in `newer`.
+std::vector<const ArenaRecord*> MergeRecords(std::span<const ArenaRecord* const> newer,
+                                             std::span<const ArenaRecord* const> older);
 // Returns how many of the ascending `records` are below `key`, in time logarithmic in the result.
 std::size_t CountRecordsBelow(std::span<const ArenaRecord* const> records, std::string_view key);
 
@@ -38,7 +60,8 @@ class RecordArena {
   // `max_bytes` only sizes the filter, which becomes less selective beyond that.
   explicit RecordArena(std::uint64_t max_bytes) : max_bytes_(max_bytes) {}
 
-  const ArenaRecord* Append(const Entry& entry);
+  // `key_hash` is HashFilterKey of the key.
+  const ArenaRecord* Append(const Entry& entry, std::uint64_t key_hash);
   // Returns a Bloom filter of all keys so far, valid until the next Append. It is built on
   // demand, because followers rarely look up a key. Confined to the event loop.
   std::string_view GetFilter() const;

@@ -21,7 +21,7 @@ StoreSnapshot::StoreSnapshot(const std::shared_ptr<StoreContext>& context, Parti
   for (Partition& partition : partitions.FindOverlapping(range)) {
     PinnedPartition pinned{.range = partition.range.Intersect(range), .runs = partition.PinRuns()};
     if (PinnedLeaves leaves = partition.memtable.PinLeaves(range); !leaves.empty()) {
-      pinned.memtable = CreateLeafTable(std::move(leaves), arena);
+      pinned.memtable = CreateLeafTable({std::move(leaves)}, arena);
     }
     partitions_.push_back(std::move(pinned));
   }

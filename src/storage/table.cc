@@ -62,13 +62,15 @@ std::uint64_t TableRef::ScaleToClip(std::uint64_t table_quantity) const {
   return (table_quantity * raw_bytes + table_bytes - 1) / table_bytes;
 }
 
-TableRef CreateLeafTable(PinnedLeaves leaves, std::shared_ptr<const RecordArena> arena) {
+TableRef CreateLeafTable(MemtableContents contents, std::shared_ptr<const RecordArena> arena) {
   auto table = std::make_shared<Table>();
-  for (const auto& leaf : leaves) {
+  table->stats = {.entry_count = contents.buffer.size(), .raw_bytes = contents.buffer.raw_bytes()};
+  for (const auto& leaf : contents.leaves) {
     table->stats.entry_count += leaf->size();
     table->stats.raw_bytes += leaf->raw_bytes();
   }
-  table->contents = std::make_shared<const TableContents>(std::move(leaves), std::move(arena));
+  table->contents =
+      std::make_shared<const TableContents>(PinnedMemtable(std::move(contents), std::move(arena)));
   return TableRef::ForWholeTable(std::move(table));
 }
 

@@ -61,11 +61,12 @@ struct TableRef {
 
   KeyRange clip;
   std::shared_ptr<Table> table;
-  std::uint64_t raw_bytes = 0;  // Exact until the reference is clipped.
+  std::uint64_t raw_bytes = 0;  // An estimate.
 };
 
-// Returns an in-memory table of `leaves`, which must not be empty.
-TableRef CreateLeafTable(PinnedLeaves leaves, std::shared_ptr<const RecordArena> arena);
+// Returns an in-memory table of `contents`, which must not be empty. Its sizes include overwritten
+// records.
+TableRef CreateLeafTable(MemtableContents contents, std::shared_ptr<const RecordArena> arena);
 
 // Verifies the blocks of `run` and returns in-memory tables of those that overlap its clip and
 // `range`, in ascending order.

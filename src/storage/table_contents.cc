@@ -30,7 +30,7 @@ Result<std::shared_ptr<const TableContents>> TableContents::Load(const TableLoca
 
 BlockInfo TableContents::GetBlock(std::size_t index) const {
   if (!has_leaves()) return index_.GetBlock(index);
-  const MemtableLeaf& leaf = *leaves_[index];
+  const MemtableLeaf& leaf = *leaves()[index];
   return {.first_key = leaf.first_key(),
           .last_key = leaf.last_key(),
           .entry_count = static_cast<std::uint32_t>(leaf.size()),
@@ -60,6 +60,7 @@ std::vector<BlockInfo> TableContents::ListOverlappingBlocks(const KeyRange& rang
 }
 
 KeyRange TableContents::GetBounds() const {
+  if (has_leaves()) return memtable_->FindBounds();
   return {std::string(GetBlock(0).first_key),
           KeyRange::ForKey(GetBlock(block_count() - 1).last_key).high};
 }
@@ -72,7 +73,7 @@ std::uint64_t TableContents::EstimateRawBytes(const KeyRange& range) const {
     if (block.IsInside(range)) {
       raw_bytes += block.raw_bytes;
     } else {
-      raw_bytes += has_leaves() ? leaves_[index]->CountRawBytes(range) : block.raw_bytes / 2;
+      raw_bytes += has_leaves() ? leaves()[index]->CountRawBytes(range) : block.raw_bytes / 2;
     }
   }
   return interval.empty() ? 0 : std::max<std::uint64_t>(raw_bytes, 1);

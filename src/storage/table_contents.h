@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "storage/memtable.h"
+#include "storage/pinned_memtable.h"
 #include "storage/segment_file.h"
 #include "storage/table_index.h"
 
@@ -13,7 +13,6 @@ namespace rpstore::storage {
 // Tables are cut at about this size, which is the granularity of index caching and of reuse by
 // reference in compaction.
 inline constexpr std::uint64_t kTableRawBytes = std::uint64_t{4} << 20;
-inline constexpr BlockCodec kStoredCodec = BlockCodec::kColumns;
 // Converts between raw and encoded sizes where only one is known. It affects no result.
 inline constexpr std::uint64_t kTypicalCompressionRatio = 4;
 
@@ -36,11 +35,12 @@ struct BlockInterval {
 };
 
 // Access to the blocks of a table, in one of three forms: memtable leaves, each of which stands for
-// one block; encoded blocks in memory; or blocks in a file. Immutable and thread-safe.
+// one block; encoded blocks in memory; or blocks in a file. Immutable and thread-safe, except that
+// the first access to leaves must be made on the event loop.
 class TableContents {
  public:
-  TableContents(PinnedLeaves leaves, std::shared_ptr<const RecordArena> arena)
-      : leaves_(std::move(leaves)), arena_(std::move(arena)) {}
+  explicit TableContents(PinnedMemtable memtable)
+      : memtable_(std::make_unique<PinnedMemtable>(std::move(memtable))) {}
   TableContents(TableIndex index, std::vector<Slice> blocks)
       : index_(std::move(index)), blocks_(std::move(blocks)) {}
   TableContents(TableIndex index, TableLocation location)
@@ -50,7 +50,7 @@ class TableContents {
   static Result<std::shared_ptr<const TableContents>> Load(const TableLocation& location,
                                                            IoMode mode);
 
-  std::size_t block_count() const { return has_leaves() ? leaves_.size() : index_.block_count(); }
+  std::size_t block_count() const { return has_leaves() ? leaves().size() : index_.block_count(); }
   // For a leaf, `encoded_bytes` is an estimate.
   BlockInfo GetBlock(std::size_t index) const;
   // Returns the first block whose last key is at least `key`, or block_count().
@@ -69,19 +69,20 @@ class TableContents {
 
   // Returns a Bloom filter that matches every key of the table. Confined to the event loop.
   std::string_view GetFilter() const {
-    return has_leaves() ? arena_->GetFilter() : index_.filter();
+    return has_leaves() ? memtable_->arena().GetFilter() : index_.filter();
   }
 
-  bool has_leaves() const { return !leaves_.empty(); }
-  const PinnedLeaves& leaves() const { return leaves_; }
+  bool has_leaves() const { return memtable_ != nullptr; }
+  // Both require has_leaves().
+  const PinnedMemtable& memtable() const { return *memtable_; }
+  const PinnedLeaves& leaves() const { return memtable_->GetCompleteLeaves(); }
   const TableIndex& index() const { return index_; }
 
  private:
   std::uint32_t CountEncodedBytes(BlockInterval interval) const;
 
-  PinnedLeaves leaves_;
+  std::unique_ptr<const PinnedMemtable> memtable_;
   TableIndex index_;
-  std::shared_ptr<const RecordArena> arena_;
   std::vector<Slice> blocks_;
   TableLocation location_;
 };

@@ -42,6 +42,40 @@ TEST(RecordStoreTest, OneOverwrittenRecordHasNoMedian) {
   EXPECT_EQ(harness.FindMedian(KeyRange::All()), std::nullopt);
 }
 
+TEST(RecordStoreTest, FlushMergesBufferedWritesWithSortedOnes) {
+  StoreHarness harness;
+  RecordMap expected = harness.PutRecords(100, 120'000, /*step=*/2);
+  ASSERT_EQ(harness.ScanRange().value(), expected);
+  // These lie before, inside, between and after the leaves, and half of them overwrite a record.
+  for (const auto& [key, value] : harness.PutRecords(0, 130'000, /*step=*/13, /*value_bytes=*/9)) {
+    expected[key] = value;
+  }
+  harness.store().Erase(expected.extract(MakeNumberedKey(130)).key());
+  ASSERT_TRUE(harness.CreateAndCommitCheckpoint().ok());
+  ASSERT_TRUE(harness.Restart().ok());
+  EXPECT_EQ(harness.ScanRange().value(), expected);
+}
+
+TEST(RecordStoreTest, StoreFlushesWhenHeavyWritesEnd) {
+  for (const std::uint64_t record_count : {1000, 10000}) {
+    StoreHarness harness;
+    harness.PutRecords(0, record_count);
+    harness.world().RunFor(seconds(3));
+    EXPECT_EQ(harness.store().GetDiskBytes() > 0, record_count == 10000);
+  }
+}
+
+TEST(RecordStoreTest, QuietStoreEncodesLeavesBeforeAnyScan) {
+  StoreHarness harness;
+  RecordMap expected;
+  for (std::uint64_t begin = 0; begin < 6000; begin += 1000) {
+    expected.merge(harness.PutRecords(begin, begin + 1000));
+    harness.world().RunFor(seconds(1));
+  }
+  EXPECT_EQ(harness.ScanRange().value(), expected);
+  EXPECT_EQ(harness.GetCounter("storage_blocking_reads_total"), 0);
+}
+
 TEST(RecordStoreTest, ScansReuseEncodedLeavesThatReceivedFewRecords) {
   StoreHarness harness;
   RecordMap expected = harness.PutRecords(0, 4000, /*step=*/2);
