@@ -260,6 +260,7 @@ void ClusterView::MergeEntry(const std::string& key, const GossipValue& value, N
     case EntryKind::kNode:
       return ApplyNode(ParseId<NodeId>(key), value);
     case EntryKind::kNodeMode:
+      mode_filter_.set(ToInteger(ParseId<NodeId>(key)) % mode_filter_.size());
       return ApplyNodeMode(ParseId<NodeId>(key));
     case EntryKind::kGroupMembers:
     case EntryKind::kGroupLeader:
@@ -307,6 +308,7 @@ void ClusterView::ApplyNode(NodeId node, const GossipValue& value) {
 }
 
 NodeMode ClusterView::GetNodeMode(NodeId node) const {
+  if (!mode_filter_[ToInteger(node) % mode_filter_.size()]) return NodeMode::kActive;
   const GossipValue* value = table_.Find(MakeKey(EntryKind::kNodeMode, node));
   if (value == nullptr || value->bytes.empty()) return NodeMode::kActive;
   const auto mode = static_cast<NodeMode>(value->bytes[0]);

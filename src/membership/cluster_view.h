@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <set>
 #include <string>
@@ -87,6 +88,8 @@ class ClusterView {
   std::set<std::string, std::less<>> page_bounds_ = {""};
   std::map<NodeId, TimePoint> suspects_;  // Its keys are in `nodes_`.
   LoadSamples load_samples_{runtime_, nodes_, self_};
+  // A one-hash Bloom filter of the nodes with a mode entry, since every Raft message needs a mode.
+  std::bitset<1024> mode_filter_;
   // Decaying counts, over the whole cluster.
   double recent_refutations_ = 0;
   double recent_leader_changes_ = 0;

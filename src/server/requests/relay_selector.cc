@@ -33,10 +33,11 @@ constexpr double kMinPendingRequests = kMinBatchSize * kMinBatchSize;
 constexpr double kHysteresis = 0.7;
 constexpr double kMinRequestsPerSecondPerRelay = 300;
 
-std::size_t ComputeRelayCount(double rate, double pending_count, double mean_rate,
+std::size_t ComputeRelayCount(double rate, double pending_count, const Membership& membership,
                               std::size_t current_count) {
   const double scale = current_count == 0 ? 1 : kHysteresis;
-  if (rate < scale * std::max(kMinRequestsPerSecond, kMinRatioToMeanNode * mean_rate)) return 0;
+  if (rate < scale * kMinRequestsPerSecond) return 0;  // Spares most groups a pass over all nodes.
+  if (rate < scale * kMinRatioToMeanNode * ComputeMeanLedWriteRate(membership)) return 0;
   // Relaying lowers the latency and thus `pending_count`, which therefore needs a wider margin.
   if (pending_count < kMinPendingRequests / (current_count == 0 ? 1 : 3)) return 0;
   const auto ideal_count = static_cast<std::size_t>(
@@ -108,7 +109,6 @@ void RelaySelector::FinishWindow(TimePoint now) {
   const std::chrono::duration<double> elapsed = now - std::exchange(window_start_, now);
   std::erase_if(busy_until_, [&](const auto& entry) { return entry.second <= now; });
   std::erase_if(groups_, [](const auto& entry) { return entry.second.request_count == 0; });
-  const double mean_rate = ComputeMeanLedWriteRate(context_.membership);
   for (auto& [group, traffic] : groups_) {
     for (Relay& relay : traffic.relays) {
       relay.share =
@@ -124,7 +124,7 @@ void RelaySelector::FinishWindow(TimePoint now) {
             : 0;
     const bool was_hot = !traffic.relays.empty();
     const std::size_t count =
-        ComputeRelayCount(rate, pending_count, mean_rate, traffic.relays.size());
+        ComputeRelayCount(rate, pending_count, context_.membership, traffic.relays.size());
     if (count >= traffic.relays.size()) traffic.shrink_time = now + kShrinkDelay;
     ResizeRelays(group, traffic,
                  now < traffic.shrink_time ? std::max(count, traffic.relays.size()) : count);
