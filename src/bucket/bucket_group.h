@@ -24,6 +24,7 @@ struct BucketStats {
   Duration time_since_arrival{};  // Since a handoff brought the range to this group.
   bool in_handoff = false;
   double reads_per_second = 0;  // Of this replica only.
+  Duration time_since_split = Duration::max();
 };
 
 struct SampledKey {

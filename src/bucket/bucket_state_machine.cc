@@ -48,12 +48,21 @@ void BucketStateMachine::CreateCheckpoint(Callback<Result<Checkpoint>> done) {
   });
 }
 
-// A checkpoint flushes the memtables, so a busy group keeps a minimum interval between two.
+// A checkpoint flushes the memtables, so a busy group keeps a minimum interval between two. So does
+// one whose obsolete files outlasted the previous checkpoint, because a reader pins those.
 bool BucketStateMachine::NeedsCheckpoint(Duration checkpoint_age) const {
-  constexpr Duration kBusyCheckpointInterval = std::chrono::seconds(5);
+  constexpr Duration kMinInterval = std::chrono::seconds(5);
   constexpr double kBusyWritesPerSecond = 500;
-  return state_.store->GetObsoleteBytes() > state_.store->GetDiskBytes() / 20 &&
-         (checkpoint_age >= kBusyCheckpointInterval || GetWritesPerSecond() < kBusyWritesPerSecond);
+  const std::uint64_t obsolete_bytes = state_.store->GetObsoleteBytes();
+  const std::uint64_t threshold_bytes = state_.store->GetDiskBytes() / 20;
+  if (checkpoint_age >= kMinInterval) return obsolete_bytes > threshold_bytes;
+  return obsolete_bytes > obsolete_bytes_after_checkpoint_ + threshold_bytes &&
+         GetWritesPerSecond() < kBusyWritesPerSecond;
+}
+
+void BucketStateMachine::OnCheckpointReplaced() {
+  state_.store->DeleteUnreferencedFiles();
+  obsolete_bytes_after_checkpoint_ = state_.store->GetObsoleteBytes();
 }
 
 StateMachine::ApplyResult BucketStateMachine::Apply(LogPosition position, const Slice& command) {
@@ -153,7 +162,8 @@ std::vector<BucketStats> BucketStateMachine::ListBucketStats(const KeyRange& ran
     stats.push_back({bucket.descriptor, state_.store->EstimateBytes(bucket.descriptor.range),
                      bucket.write_rate.GetRatePerSecond(now),
                      bucket.arrival_time ? now - *bucket.arrival_time : Duration::max(),
-                     bucket.attempt != 0, bucket.read_rate.GetRatePerSecond(now)});
+                     bucket.attempt != 0, bucket.read_rate.GetRatePerSecond(now),
+                     bucket.split_time ? now - *bucket.split_time : Duration::max()});
   }
   return stats;
 }

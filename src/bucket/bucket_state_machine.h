@@ -38,7 +38,7 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
             Callback<Result<Checkpoint>> done) override;
   void CreateCheckpoint(Callback<Result<Checkpoint>> done) override;
   bool NeedsCheckpoint(Duration checkpoint_age) const override;
-  void OnCheckpointReplaced() override { state_.store->DeleteUnreferencedFiles(); }
+  void OnCheckpointReplaced() override;
   ApplyResult Apply(LogPosition position, const Slice& command) override;
   void ApplyForcedRecovery() override;
   bool IsAffecting(const Slice& command, std::span<const KeyRange> ranges) const override;
@@ -96,6 +96,7 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   ReadGate read_gate_{host_, replica_, state_};
   std::deque<std::pair<std::uint64_t, std::unique_ptr<StateHasher>>> hashers_;  // By hash id.
   std::unique_ptr<Leader> leader_;
+  std::uint64_t obsolete_bytes_after_checkpoint_ = 0;
   RateMeter write_rate_;
   TimePoint apply_time_;  // Read once for each write entry.
   CallbackGuard guard_;

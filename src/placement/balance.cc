@@ -17,6 +17,8 @@ constexpr double kDataSlackBuckets = 3;
 // Multiples of the mean growth rate: rotation starts above the first, and aims for the second.
 constexpr double kMaxGrowthOfFullNode = 0.9;
 constexpr double kTargetGrowthOfFullNode = 0.7;
+// A smaller overshoot does not justify more forwards and more groups per scan.
+constexpr double kMinUrgentStayBytes = 1 << 20;
 // Moved per round, unless a node has over twice the mean, so that scans keep most of the disk.
 constexpr double kPacedRebalanceBytes = 32 << 20;
 // Old data stays in place if writes to other nodes will close the gap within this time.
@@ -70,7 +72,8 @@ void AddRotationGoal(const LoadModel& model, const GroupLoad& group, double max_
   // margin. Rebalancing would then copy those records, at many times the cost of a rotation.
   const double bytes_per_stay = kTypicalRecordBytes * group.rates.writes_per_second *
                                 std::chrono::duration<double>(kMoveHoldTime).count();
-  goals.back().urgent = bytes_per_stay > max_data_bytes - model.means().node_data_bytes;
+  goals.back().urgent = bytes_per_stay > std::max(max_data_bytes - model.means().node_data_bytes,
+                                                  kMinUrgentStayBytes);
 }
 
 void AddRebalanceGoal(const LoadModel& model, const GroupLoad& group, double slack_bytes,

@@ -26,8 +26,11 @@ std::vector<RangeMove> PartitionBySize(const std::vector<BucketStats>& buckets,
   std::vector<RangeMove> parts;
   std::size_t bucket_count = 0;  // Of the last part.
   for (const BucketStats& bucket : buckets) {
-    const bool is_cold = bucket.time_since_arrival >= kMoveHoldTime && bucket.size_bytes > 0 &&
-                         bucket.writes_per_second < kColdWritesPerSecond;
+    // A bucket that has just split off a tail still receives late uploads and the scans of that
+    // tail.
+    const bool is_cold =
+        std::min(bucket.time_since_arrival, bucket.time_since_split) >= kMoveHoldTime &&
+        bucket.size_bytes > 0 && bucket.writes_per_second < kColdWritesPerSecond;
     if (bucket.in_handoff || (only_cold && !is_cold)) continue;
     const KeyRange& range = bucket.descriptor.range;
     if (parts.empty() || parts.back().range.high != range.low ||

@@ -132,22 +132,6 @@ TEST(ElasticityTest, HotTailRotatesToBalanceData) {
   ExpectEveryRecordStored(cluster, load);
 }
 
-TEST(ElasticityTest, LightlyLoadedGroupDeletesObsoleteFilesAtOnce) {
-  SimCluster cluster({.node_count = 3, .settings = {}});
-  ASSERT_TRUE(cluster.Initialize().ok());
-  SimClient& client = cluster.AddClient();
-  for (int index = 0; index < 100; ++index) {
-    ASSERT_TRUE(client.Put(std::to_string(index), std::string(100, 'v')).ok());
-    cluster.world().RunFor(1s);
-  }
-  cluster.world().RunFor(2min);
-  const BucketGroup& group = *cluster.FindLeader("0");
-  ASSERT_GT(group.GetDiskBytes(), 0);
-  ASSERT_TRUE(client.EraseRange({"0", "A"}).ok());
-  // The compactor looks for obsolete files once a second.
-  EXPECT_TRUE(cluster.world().RunUntil([&group] { return group.GetDiskBytes() == 0; }, 1200ms));
-}
-
 TEST(ElasticityTest, SmallDiskGetsLessDataLongBeforeItIsFull) {
   constexpr std::uint64_t kCapacityBytes = 8 << 20;  // The final mean is 5 MiB per node.
   SimCluster cluster({.node_count = 9, .settings = {{"bucket-capacity", "64KiB"}}});

@@ -28,6 +28,7 @@ struct OwnedBucket {
   RateMeter write_rate;
   RateMeter read_rate;  // Of the pinned intervals that start in this bucket.
   std::optional<TimePoint> arrival_time;
+  std::optional<TimePoint> split_time;
   std::int64_t bytes_until_size_check = 0;
   bool size_check_pending = false;
 };

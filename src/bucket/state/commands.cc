@@ -38,6 +38,7 @@ Status ApplySplit(ApplyContext& context, const wire::SplitBucket& split) {
   right->write_rate.Halve();
   right->read_rate = {};  // Usually nearly all of them belong to one half.
   right->size_check_pending = false;
+  right->split_time = context.runtime.Now();
   OwnedBucket left = *right;
   left.descriptor.range.high = split.key();
   left.descriptor.range.high.shrink_to_fit();  // The previous bound may be the 1 KiB end key.

@@ -163,6 +163,13 @@ TEST(DataPlanningTest, RebalancingSkipsBusyBucketsButEvacuationDoesNot) {
   EXPECT_EQ(PlanDataMoves(buckets, {.reason = MoveReason::kEvacuate, .size_bytes = 400}).size(), 3);
 }
 
+TEST(DataPlanningTest, RebalancingSkipsTheBucketsJustBehindATail) {
+  std::vector<BucketStats> buckets = {MakeBucket("a", "b", 100), MakeBucket("b", "c", 100)};
+  buckets[1].time_since_split = kMoveHoldTime / 2;
+  EXPECT_THAT(PlanDataMoves(buckets, {.reason = MoveReason::kRebalance, .size_bytes = 1000}),
+              ElementsAre(testing::Field(&RangeMove::range, KeyRange{"a", "b"})));
+}
+
 TEST(MergePlanningTest, MergesUnderfullNeighborsButNotTheHalvesOfASplit) {
   const std::vector<BucketStats> buckets = {MakeBucket("a", "b", 500), MakeBucket("b", "c", 500),
                                             MakeBucket("c", "d", 10),  MakeBucket("e", "f", 200),
