@@ -52,12 +52,19 @@ class ByteReader {
     return byte.empty() ? 0 : static_cast<std::uint8_t>(byte[0]);
   }
   std::uint64_t ReadVarint() {
+    constexpr std::size_t kMaxVarintBytes = 10;
+    const char* const start = remaining_.data();
+    const std::size_t limit = std::min(remaining_.size(), kMaxVarintBytes);
     std::uint64_t value = 0;
-    for (int shift = 0; shift < 64; shift += 7) {
-      const std::uint64_t byte = ReadByte();
-      value |= (byte & 0x7F) << shift;
-      if (byte < 0x80) return value;
+    for (std::size_t index = 0; index < limit; ++index) {
+      const std::uint64_t byte = static_cast<std::uint8_t>(start[index]);
+      value |= (byte & 0x7F) << (7 * index);
+      if (byte < 0x80) {
+        remaining_.remove_prefix(index + 1);
+        return value;
+      }
     }
+    remaining_.remove_prefix(limit);
     failed_ = true;
     return 0;
   }

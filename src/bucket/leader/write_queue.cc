@@ -1,5 +1,7 @@
 #include "bucket/leader/write_queue.h"
 
+#include <absl/algorithm/container.h>
+
 #include "base/planted_bug.h"
 
 namespace rpstore::bucket {
@@ -232,9 +234,22 @@ void WriteQueue::OnEntryApplied(LogPosition position, const Slice& entry,
   proposed_bytes_ -= proposed.size_bytes;
   context_.host.pacer.RecordRoundLatency(context_.host.runtime.Now() - proposed.time);
 
-  format::ByteReader reader(entry.view().substr(1));
+  if (absl::c_linear_search(outcomes, MutationOutcome::kHeld)) [[unlikely]] {
+    return AnswerOrHoldWrites(proposed.writes, entry, outcomes);
+  }
   auto outcome = outcomes.begin();
   for (PendingWrite& write : proposed.writes) {
+    for (std::size_t index = 0; (index = write.FindUndecided(index)) < write.codes.size();) {
+      write.Decide(index, GetVerdict(*outcome++));
+    }
+    SendReply(write);
+  }
+}
+
+void WriteQueue::AnswerOrHoldWrites(std::span<PendingWrite> writes, const Slice& entry, std::span<const MutationOutcome> outcomes) {
+  format::ByteReader reader(entry.view().substr(1));
+  auto outcome = outcomes.begin();
+  for (PendingWrite& write : writes) {
     const RequestStamp stamp = ReadStamp(reader);
     std::string held_mutations;
     std::size_t index = 0;

@@ -79,6 +79,7 @@ class WriteQueue {
   void FlagAbsentKeys();
   void ProposeOpenEntry(Urgency urgency = Urgency::kNormal);
 
+  void AnswerOrHoldWrites(std::span<PendingWrite> writes, const Slice& entry, std::span<const MutationOutcome> outcomes);
   void HoldWrite(HeldWrite held);
   void ReviewHeldWrites();
   void ReviewHeldWrite(HeldWrite held);
