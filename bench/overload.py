@@ -3,19 +3,28 @@
 
 import argparse
 import os
-import statistics
+import subprocess
+import sys
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from harness import Cluster
 from harness.script import create_run_directory, make_parser
+
+SEARCH_SECONDS = 8
+SUSTAINED_SHARE = 0.95
 
 
 def parse_options() -> argparse.Namespace:
     parser = make_parser(__doc__)
     parser.add_argument("--nodes", type=int, default=3, help="server processes")
     parser.add_argument("--server-cores", type=int, default=1, help="cores that they share")
+    parser.add_argument("--competitors", type=int, default=6,
+                        help="busy processes on each of those cores, which lower the capacity")
     parser.add_argument("--factor", type=float, default=10, help="offered over sustainable rate")
+    parser.add_argument("--initial-rate", type=int, default=5000, help="of the capacity search")
     parser.add_argument("--batch", type=int, default=1, help="records per request")
     parser.add_argument("--writers", type=int, default=2000, help="clients that share the rate")
     parser.add_argument("--threads", type=int, default=6, help="I/O threads of the writers")
@@ -23,47 +32,52 @@ def parse_options() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def count_accepted_writes(cluster: Cluster) -> float:
-    metrics = cluster.sum_metrics()
-    return metrics["rpstore_mutations_total"] - metrics["rpstore_mutations_refused_total"]
+@contextmanager
+def occupy_cpus(cpus: list[int]) -> Iterator[None]:
+    """Runs one busy process for each element of `cpus`."""
+    processes = [subprocess.Popen(["taskset", "-c", str(cpu), sys.executable, "-c", "while 1: 0"])
+                 for cpu in cpus]
+    try:
+        yield
+    finally:
+        for process in processes:
+            process.kill()
+            process.wait()
 
 
-def sample_servers(cluster: Cluster, seconds: float) -> tuple[list[float], int]:
-    """Returns the accepted writes of each second, and the most resident bytes of one node."""
-    rates, resident_bytes = [], 0
-    count, sample_time = count_accepted_writes(cluster), time.monotonic()
-    end_time = sample_time + seconds
-    while sample_time < end_time:
-        time.sleep(1)
-        previous_count, previous_time = count, sample_time
-        count, sample_time = count_accepted_writes(cluster), time.monotonic()
-        rates.append((count - previous_count) / (sample_time - previous_time))
+def offer_load(cluster: Cluster, load: list[object], rate: float, seconds: int) -> float:
+    """Prints the outcome of an open-loop run, and returns the goodput of its second half."""
+    run = cluster.start_bench(*load, "--preload", 0, "--warmup", f"{seconds // 2}s",
+                              "--duration", f"{seconds // 2}s", "--insert-rate", round(rate))
+    resident_bytes = 0
+    while run.process.is_running():
         resident_bytes = max(resident_bytes, *(node.get_process().measure_resident_bytes()
                                                for node in cluster.nodes))
-    return rates, resident_bytes
+        time.sleep(0.5)
+    report = run.wait_for_report()
+    measurements = report["measurements"]
+    print(f"offered {rate:.0f}/s: goodput {report['inserts_per_second']:.0f}/s,"
+          f" largest node {resident_bytes >> 20} MiB,"
+          f" {measurements['counters']['acknowledged_inserts']} acknowledged")
+    for name, message in measurements["error_examples"].items():
+        print(f"  {name}: {measurements['counters'][name]}, such as: {message}", flush=True)
+    return float(report["inserts_per_second"])
 
 
 def measure_overload(options: argparse.Namespace, directory: Path) -> None:
     cpus = sorted(os.sched_getaffinity(0))
-    with Cluster(directory, options.nodes, node_cpus=[[cpu] for cpu in cpus[:options.server_cores]],
-                 client_cpus=cpus[options.server_cores:], http=True) as cluster:
-        load = ["--batch", options.batch, "--writers", options.writers, "--scan-rate", 0,
-                "--insert-threads", options.threads]
-        run = cluster.start_bench(*load, "--preload", 300_000, "--closed-loop", "--warmup", "8s",
-                                  "--duration", "5s", "--insert-rate", 50_000)
-        sustainable_rate = run.wait_for_report()["inserts_per_second"]
-        run = cluster.start_bench(*load, "--resume", run.report_path, "--warmup", "0s",
-                                  "--duration", f"{options.seconds}s",
-                                  "--insert-rate", round(options.factor * sustainable_rate))
-        stored_rates, resident_bytes = sample_servers(cluster, options.seconds)
-        measurements = run.wait_for_report()["measurements"]
-    print(f"sustainable: {sustainable_rate:.0f}/s; offered: {options.factor:g} times that\n"
-          f"accepted by the servers, thousands/s: {[round(rate / 1000) for rate in stored_rates]}\n"
-          f"in the second half: {statistics.mean(stored_rates[len(stored_rates) // 2:]):.0f}/s\n"
-          f"largest node: {resident_bytes >> 20} MiB resident\n"
-          f"acknowledged: {measurements['latencies']['insert']['count']}")
-    for name, message in measurements["error_examples"].items():
-        print(f"{name}: {measurements['counters'][name]}, such as: {message}")
+    server_cpus = cpus[:options.server_cores]
+    load = ["--batch", options.batch, "--writers", options.writers, "--scan-rate", 0,
+            "--insert-threads", options.threads]
+    with Cluster(directory, options.nodes, node_cpus=[[cpu] for cpu in server_cpus],
+                 client_cpus=cpus[options.server_cores:]) as cluster:
+        with occupy_cpus(server_cpus * options.competitors):
+            # The capacity is the highest goodput up to the first rate that is not sustained.
+            rate, capacity = float(options.initial_rate), 0.0
+            while (capacity := max(capacity, offer_load(cluster, load, rate, SEARCH_SECONDS))) \
+                    >= SUSTAINED_SHARE * rate:
+                rate *= 2
+            offer_load(cluster, load, options.factor * capacity, options.seconds)
 
 
 if __name__ == "__main__":

@@ -7,12 +7,12 @@
 namespace rpstore {
 
 Image::SearchKey::SearchKey(std::string_view key) : text(key) {
-  key.copy(reinterpret_cast<char*>(&prefix), sizeof(prefix));
-  boost::endian::big_to_native_inplace(prefix);
+  key.copy(reinterpret_cast<char*>(prefix.data()), sizeof(prefix));
+  for (std::uint64_t& word : prefix) boost::endian::big_to_native_inplace(word);
 }
 
 void Image::AddEntry(BucketDescriptor descriptor) {
-  const std::uint64_t prefix = SearchKey(descriptor.range.high).prefix;
+  const KeyPrefix prefix = SearchKey(descriptor.range.high).prefix;
   entries_.insert(Entry{prefix, std::make_unique<BucketDescriptor>(std::move(descriptor))});
 }
 

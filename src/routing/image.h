@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <compare>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -46,26 +47,28 @@ class Image {
   std::size_t size() const { return entries_.size(); }
 
  private:
-  // A key with its first bytes as a number, which decides most comparisons without a cache miss.
+  using KeyPrefix = std::array<std::uint64_t, 2>;
+  // A key with its first bytes as numbers, which decide most comparisons without a cache miss.
   struct SearchKey {
     explicit SearchKey(std::string_view key);
     std::string_view key() const { return text; }
 
-    std::uint64_t prefix = 0;
+    KeyPrefix prefix{};
     std::string_view text;
   };
   struct Entry {
     std::string_view key() const { return descriptor->range.high; }
     const KeyRange& range() const { return descriptor->range; }
 
-    std::uint64_t prefix = 0;
+    KeyPrefix prefix{};
     std::unique_ptr<const BucketDescriptor> descriptor;
   };
   struct HasLowerKey {
     using is_transparent = void;  // NOLINT(readability-identifier-naming)
     template <typename Left, typename Right>
     bool operator()(const Left& left, const Right& right) const {
-      return left.prefix != right.prefix ? left.prefix < right.prefix : left.key() < right.key();
+      const auto order = left.prefix <=> right.prefix;
+      return std::is_eq(order) ? left.key() < right.key() : std::is_lt(order);
     }
   };
   using EntrySet = absl::btree_set<Entry, HasLowerKey>;
