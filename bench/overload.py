@@ -3,46 +3,26 @@
 
 import argparse
 import os
-import subprocess
-import sys
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 
 from harness import Cluster
 from harness.script import create_run_directory, make_parser
 
 SEARCH_SECONDS = 8
-SUSTAINED_SHARE = 0.95
 
 
 def parse_options() -> argparse.Namespace:
     parser = make_parser(__doc__)
     parser.add_argument("--nodes", type=int, default=3, help="server processes")
     parser.add_argument("--server-cores", type=int, default=1, help="cores that they share")
-    parser.add_argument("--competitors", type=int, default=6,
-                        help="busy processes on each of those cores, which lower the capacity")
     parser.add_argument("--factor", type=float, default=10, help="offered over sustainable rate")
-    parser.add_argument("--initial-rate", type=int, default=5000, help="of the capacity search")
+    parser.add_argument("--initial-rate", type=int, default=15000, help="of the capacity search")
     parser.add_argument("--batch", type=int, default=1, help="records per request")
     parser.add_argument("--writers", type=int, default=2000, help="clients that share the rate")
     parser.add_argument("--threads", type=int, default=6, help="I/O threads of the writers")
     parser.add_argument("--seconds", type=int, default=20, help="time under overload")
     return parser.parse_args()
-
-
-@contextmanager
-def occupy_cpus(cpus: list[int]) -> Iterator[None]:
-    """Runs one busy process for each element of `cpus`."""
-    processes = [subprocess.Popen(["taskset", "-c", str(cpu), sys.executable, "-c", "while 1: 0"])
-                 for cpu in cpus]
-    try:
-        yield
-    finally:
-        for process in processes:
-            process.kill()
-            process.wait()
 
 
 def offer_load(cluster: Cluster, load: list[object], rate: float, seconds: int) -> float:
@@ -68,16 +48,16 @@ def measure_overload(options: argparse.Namespace, directory: Path) -> None:
     cpus = sorted(os.sched_getaffinity(0))
     server_cpus = cpus[:options.server_cores]
     load = ["--batch", options.batch, "--writers", options.writers, "--scan-rate", 0,
-            "--insert-threads", options.threads]
+            "--insert-threads", options.threads, "--route-prefix", "R"]
     with Cluster(directory, options.nodes, node_cpus=[[cpu] for cpu in server_cpus],
                  client_cpus=cpus[options.server_cores:]) as cluster:
-        with occupy_cpus(server_cpus * options.competitors):
-            # The capacity is the highest goodput up to the first rate that is not sustained.
-            rate, capacity = float(options.initial_rate), 0.0
-            while (capacity := max(capacity, offer_load(cluster, load, rate, SEARCH_SECONDS))) \
-                    >= SUSTAINED_SHARE * rate:
-                rate *= 2
-            offer_load(cluster, load, options.factor * capacity, options.seconds)
+        # The capacity is the highest goodput until twice that is offered.
+        rate = options.initial_rate
+        capacity = offer_load(cluster, load, rate, SEARCH_SECONDS)
+        while rate < 2 * capacity:
+            rate *= 2
+            capacity = max(capacity, offer_load(cluster, load, rate, SEARCH_SECONDS))
+        offer_load(cluster, load, options.factor * capacity, options.seconds)
 
 
 if __name__ == "__main__":
