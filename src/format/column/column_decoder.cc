@@ -17,7 +17,8 @@ namespace {
 bool IsKeyBelow(std::string_view left, std::string_view right, std::size_t shared_bytes) {
   const auto load_bytes = [shared_bytes](std::string_view key) {
     const auto words = LoadInteger<std::array<std::uint64_t, 2>>(key.data() + shared_bytes);
-    return static_cast<__uint128_t>(__builtin_bswap64(words[0])) << 64 | __builtin_bswap64(words[1]);
+    return static_cast<__uint128_t>(__builtin_bswap64(words[0])) << 64 |
+           __builtin_bswap64(words[1]);
   };
   const bool are_long = std::min(left.size(), right.size()) >= shared_bytes + sizeof(__uint128_t);
   return (are_long && load_bytes(left) < load_bytes(right)) || left < right;
@@ -47,7 +48,8 @@ class RowAssembler {
     const std::size_t shared_bytes = fields_.front().prefix.size();
     for (std::size_t row = 0; row < entries.size(); ++row) {
       entries[row].tombstone = shape_indexes_[row] == kTombstoneShape;
-      if (row > 0 && !IsKeyBelow(entries[row - 1].key, entries[row].key, shared_bytes)) return false;
+      if (row > 0 && !IsKeyBelow(entries[row - 1].key, entries[row].key, shared_bytes))
+        return false;
     }
     return true;
   }

@@ -29,8 +29,8 @@ struct DecodedField {
   std::size_t max_digits = 0;
 };
 
-// Appends `fields` to each row at its cursor, and overwrites the cursors. `keys` are the rows' keys.
-// It works field by field, so that each loop has one job and no unpredictable branch.
+// Appends `fields` to each row at its cursor, and overwrites the cursors. `keys` are the rows'
+// keys. It works field by field, so that each loop has one job and no unpredictable branch.
 void AppendFields(std::span<const DecodedField> fields, std::span<const std::string_view> keys,
                   std::span<char*> cursors);
 

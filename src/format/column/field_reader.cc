@@ -177,7 +177,8 @@ bool FieldReader::ReadSymbols(RowSelection rows, DecodedField& field) {
 
 bool FieldReader::ReadKeyCopy(RowSelection rows, DecodedField& field) {
   field.values = ReadBoundedIntegers(rows, kMaxBlockRawBytes);
-  return field.values != nullptr && SetLengths(ReadBoundedIntegers(rows, kMaxBlockRawBytes), rows.count, field);
+  return field.values != nullptr &&
+         SetLengths(ReadBoundedIntegers(rows, kMaxBlockRawBytes), rows.count, field);
 }
 
 bool FieldReader::ReadText(RowSelection rows, DecodedField& field) {
