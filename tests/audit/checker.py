@@ -37,6 +37,23 @@ def check_history(operations: Sequence[Operation],
     return [*violations, *key_histories.check_linearizability()]
 
 
+def select_failover_operations(operations: Sequence[Operation],
+                               single_failures: Sequence[Interval]) -> list[Operation]:
+    """Returns those that must fail over. An HTTP request cannot: it is tied to one node."""
+    return [operation for operation in operations
+            if operation.client.startswith(("python-5s", "cli-5s"))
+            and any(start < operation.start < end for start, end in single_failures)]
+
+
+def check_failover(operations: Sequence[Operation],
+                   single_failures: Sequence[Interval]) -> list[Violation]:
+    """The unknown outcome of a range erasure is a documented exception."""
+    return [Violation("failed_with_one_node_down", str(operation)[:400])
+            for operation in select_failover_operations(operations, single_failures)
+            if operation.status not in (OK, ALREADY_EXISTS)
+            and (operation.kind, operation.status) != ("erase_range", OUTCOME_UNKNOWN)]
+
+
 def _check_operation(operation: Operation, outages: Sequence[Interval]) -> Iterator[str]:
     answers = {OK, ALREADY_EXISTS} if operation.kind == "insert" else {OK}
     failures = REFUSALS | {OUTCOME_UNKNOWN} if isinstance(operation, Write) else REFUSALS

@@ -13,6 +13,7 @@ OUTCOME_UNKNOWN = "outcome_unknown"
 UNAVAILABLE = "unavailable"
 REFUSALS = {UNAVAILABLE, "overloaded", "disk_full"}
 DATA_LOSS = "data_loss"  # A kind of write: once, each key of its range may take any earlier value.
+STREAM_PREFIX = "stream_prefix"  # A kind of read: the records of a stream before it failed.
 
 # The shared keys directly follow the tail of the background load's only route, so that `scatter`
 # keeps them in its bucket. Scans stay within [FIRST_KEY, END_KEY), which has none of its records.
@@ -20,6 +21,7 @@ HOT_ROUTE_PREFIX = "K"
 SHARED_KEY_PREFIX = f"{HOT_ROUTE_PREFIX}1/k"
 FIRST_KEY = f"{SHARED_KEY_PREFIX}0000"
 END_KEY = "~"
+WIDE_KEY_COUNT = 3000  # With their large values, these keys fill three batches of a stream.
 
 
 class KeyRange(NamedTuple):
@@ -44,7 +46,7 @@ class Write(NamedTuple):
 
 class Read(NamedTuple):
     client: str
-    kind: str  # get, scan or backup.
+    kind: str  # get, scan, backup or STREAM_PREFIX.
     start: float
     end: float
     status: str
@@ -63,6 +65,10 @@ def format_tail_key(age_seconds: float = 0, index: int = 0) -> str:
     """Returns a key among the background load's records. All clients use it for the same second."""
     timestamp = time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(time.time() - age_seconds))
     return f"{HOT_ROUTE_PREFIX}1/{timestamp}.999999Z/audit{index}"
+
+
+def format_wide_key(index: int) -> str:
+    return f"W{index:04}"
 
 
 def hash_value(value: str) -> int:

@@ -26,7 +26,10 @@ class Mutation(NamedTuple):
 
 
 class RequestError(Exception):
-    """Its only argument is the name of the status."""
+    def __init__(self, status: str, message: str) -> None:
+        super().__init__(message)
+        self.status = status
+        self.delivered_records: Records = []  # What a stream returned before it failed.
 
 
 class Interface(Protocol):
@@ -69,10 +72,16 @@ class PythonInterface:
             return client.get(key).decode()
 
     def scan(self, key_range: KeyRange, limit: int | None, reverse: bool) -> Records:
-        with self._use_client() as client:
-            scan = self._generator.choice([client.scan, client.scan_stream])
-            return [(key.decode(), value.decode())
-                    for key, value in scan(*key_range, limit=limit, reverse=reverse)]
+        records: Records = []
+        try:
+            with self._use_client() as client:
+                scan = self._generator.choice([client.scan, client.scan_stream])
+                for key, value in scan(*key_range, limit=limit, reverse=reverse):
+                    records.append((key.decode(), value.decode()))
+        except RequestError as error:
+            error.delivered_records = records
+            raise
+        return records
 
     @contextmanager
     def _use_client(self) -> Iterator[rpstore.Client]:
@@ -81,7 +90,7 @@ class PythonInterface:
         try:
             yield self._client
         except rpstore.Error as error:
-            raise RequestError(error.code) from error
+            raise RequestError(error.code, str(error)) from error
 
 
 class HttpInterface:
@@ -128,9 +137,10 @@ class HttpInterface:
                 reply = json.loads(response.read())
         except (OSError, http.client.HTTPException) as error:
             is_refusal = method == "GET" or isinstance(error, ConnectionRefusedError)
-            raise RequestError(UNAVAILABLE if is_refusal else OUTCOME_UNKNOWN) from error
+            raise RequestError(UNAVAILABLE if is_refusal else OUTCOME_UNKNOWN,
+                               repr(error)) from error
         if response.status != http.HTTPStatus.OK:
-            raise RequestError(reply["code"])
+            raise RequestError(reply["code"], reply["message"])
         return reply
 
 
@@ -164,7 +174,7 @@ class CommandLineInterface:
         if result.returncode == 0:
             return result.stdout
         if result.stdout:
-            raise RequestError("partial_output")
+            raise RequestError("partial_output", result.stderr)
         statuses = {1: "not_found" if name == "get" else ALREADY_EXISTS,
                     3: UNAVAILABLE, 4: OUTCOME_UNKNOWN}
-        raise RequestError(statuses.get(result.returncode, f"{result.returncode} {result.stderr}"))
+        raise RequestError(statuses.get(result.returncode, str(result.returncode)), result.stderr)

@@ -2,7 +2,6 @@
 
 import argparse
 import gc
-import json
 import random
 import sys
 import time
@@ -13,13 +12,11 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from audit.checker import Interval, Violation, check_history
-from audit.history import (
-    ALREADY_EXISTS, END_KEY, FIRST_KEY, HOT_ROUTE_PREFIX, OK, Operation, Read, hash_value,
-    load_history,
-)
+from audit.checker import Violation, check_failover, check_history, select_failover_operations
+from audit.history import ALREADY_EXISTS, HOT_ROUTE_PREFIX, OK, Operation, Read, load_history
 from audit.injector import REPLACE_AFTER, Injector
 from audit.probes import TRACE_WRAPPER, ProbeCounter
+from audit.restoration import read_backup
 from audit.scenarios import ALL_SCENARIOS, RELAY_SCENARIOS, SCENARIOS
 from harness import CLIENTS, Cluster, Json, NamespaceNetwork, Process, get_binary_path
 from harness.script import create_run_directory, log_progress, make_parser
@@ -46,7 +43,7 @@ def parse_options(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     parser.add_argument("--nodes", type=int, default=5, help="server processes, at least 4")
     parser.add_argument("--threads", type=int, default=1, help="event loops per server")
     parser.add_argument("--scenarios", nargs="+", choices=ALL_SCENARIOS, metavar="NAME",
-                        help="of %(choices)s; None is all that apply, except force-stale")
+                        help="of %(choices)s; None is all that apply and lose no data")
     parser.add_argument("--max-fault-seconds", type=float, default=8, help="longest fault")
     parser.add_argument("--placement", default="scatter", help="cluster setting")
     parser.add_argument("--addressing", default="index", help="cluster setting")
@@ -57,6 +54,8 @@ def parse_options(arguments: Sequence[str] | None = None) -> argparse.Namespace:
                         help="unrecorded inserts/s into one route's tail; 8000 starts relays")
     parser.add_argument("--bulk-records", type=int, default=0,
                         help="size of a further key range for large scans")
+    parser.add_argument("--wide-records", action="store_true",
+                        help="add 13 MB of large values, overwritten in bursts and scanned whole")
     parser.add_argument("--old-binary", type=Path,
                         help="start with this rpstore, and begin with a rolling upgrade")
     return parser.parse_args(arguments)
@@ -87,12 +86,14 @@ def run_audit(options: argparse.Namespace, directory: Path,
                              if not result.probe_counts[probe]}
     result.operations = [operation for path in sorted(directory.glob("*.history"))
                          for operation in load_history(path)]
-    result.operations += [_read_backup(*backup) for backup in injector.backups.items()]
+    result.operations += [read_backup(path, interval, injector.generator)
+                          for path, interval in injector.backups.items()]
     result.operations += injector.data_losses
     log_progress(f"checking {len(result.operations)} operations")
     result.violations = check_history(result.operations, injector.outages) + [
         Violation("read_back_failed", str(operation)) for operation in result.operations
         if "final" in operation.client and operation.status != OK]
+    result.violations += check_failover(result.operations, injector.single_failures)
     return result
 
 
@@ -111,6 +112,8 @@ def _run_clients(injector: Injector, options: argparse.Namespace) -> Iterator[No
     if options.bulk_records:
         recorders.append(_start_recorder(injector, "bulk", options.seed,
                                          "--bulk-records", options.bulk_records))
+    if options.wide_records:
+        recorders.append(_start_recorder(injector, "wide", options.seed, "--wide-records"))
     hot_load = None
     if options.hot_rate:
         recorders.append(_start_recorder(injector, "tail", options.seed, "--hot-tail"))
@@ -136,17 +139,6 @@ def _start_recorder(injector: Injector, name: str, seed: int, *options: object) 
          "--binary", get_binary_path(), "--directory", cluster.directory, *options],
         cluster.directory / f"recorder-{name}.log",
         wrapper=network.get_wrapper(CLIENTS) if network else ())
-
-
-def _read_backup(path: Path, interval: Interval) -> Read:
-    """Restores a backup into a new cluster, and returns it as a scan of all keys."""
-    with Cluster(path.with_suffix(".restored")) as cluster:
-        cluster.run_command("restore", path)
-        output = cluster.run_command("scan", "--from", FIRST_KEY, "--format", "jsonl").stdout
-    records = list(map(json.loads, output.splitlines()))
-    return Read("cli", "backup", *interval, OK, FIRST_KEY, END_KEY,
-                [record["key"] for record in records],
-                [hash_value(record["value"]) for record in records])
 
 
 def _draw_scenario_names(options: argparse.Namespace) -> Iterator[str]:
@@ -182,11 +174,9 @@ def _run_scenarios(result: AuditResult, options: argparse.Namespace) -> None:
 def format_summary(result: AuditResult) -> str:
     operations, injector = result.operations, result.injector
     scan_sizes = [len(read.keys) for read in operations if isinstance(read, Read)]
-    # An HTTP client is tied to one node, so only the native clients can fail over.
     single_failure_statuses = Counter(
-        OK if operation.status == ALREADY_EXISTS else operation.status for operation in operations
-        if operation.client.startswith(("python-5s", "cli-5s"))
-        and any(start < operation.start < end for start, end in injector.single_failures))
+        OK if operation.status == ALREADY_EXISTS else operation.status
+        for operation in select_failover_operations(operations, injector.single_failures))
     rows = {
         "operations": len(operations),
         "by kind": Counter(operation.kind for operation in operations),

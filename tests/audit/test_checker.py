@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from audit.checker import Interval, check_history
+from audit.checker import Interval, check_failover, check_history
 from audit.history import (
     ALREADY_EXISTS, DATA_LOSS, OK, OUTCOME_UNKNOWN, UNAVAILABLE, KeyRange, Operation, Read, Write,
 )
@@ -77,6 +77,15 @@ def test_altered_history_fails(name):
     operations, expected_rule = ALTERATIONS[name]
     violations = check_history([*WRITES, *operations], [Interval(40, 60)])
     assert expected_rule in {violation.rule for violation in violations}
+
+
+@pytest.mark.parametrize("operation, expected_count", [
+    (make_write("put", "a", 1, 50), 0), (make_write("put", "a", 1, 30, UNAVAILABLE), 0),
+    (make_write("put", "a", 1, 50, OUTCOME_UNKNOWN), 1), (make_scan([], 50, status=UNAVAILABLE), 1),
+])
+def test_request_must_succeed_with_one_node_down(operation, expected_count):
+    violations = check_failover([operation._replace(client="cli-5s-a0")], [Interval(40, 60)])
+    assert len(violations) == expected_count
 
 
 def is_legal_sequence(sequence):

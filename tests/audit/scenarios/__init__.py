@@ -28,6 +28,8 @@ SCENARIOS = {
     "pause-quorum": Scenario(partial(processes.cause_outage, faults.pause_nodes, 1)),
     "kill-all": Scenario(partial(processes.cause_outage, faults.kill_nodes, 0)),
     "reboot-all": Scenario(partial(processes.cause_outage, faults.reboot_nodes, 0)),
+    "kill-pair": Scenario(partial(processes.cause_partial_outage, faults.kill_nodes)),
+    "pause-pair": Scenario(partial(processes.cause_partial_outage, faults.pause_nodes)),
     "crash-loop": Scenario(processes.crash_repeatedly),
     "partition": Scenario(partial(partitions.partition_leader, one_way=False)),
     "partition-one-way": Scenario(partial(partitions.partition_leader, one_way=True)),
@@ -56,7 +58,8 @@ RELAY_SCENARIOS = {
 
 ALL_SCENARIOS = {
     **SCENARIOS, **RELAY_SCENARIOS,
-    # It permits the loss of earlier writes, which would weaken the check of other scenarios.
+    # These permit the loss of earlier writes, which would weaken the check of other scenarios.
     "force-stale": Scenario(maintenance.recover_from_stale_replica, ("recovery.buckets_withheld",)),
+    "lose-group": Scenario(maintenance.recover_from_lost_group),  # Requires --nodes 6 or more.
     "upgrade": Scenario(maintenance.upgrade_nodes),
 }

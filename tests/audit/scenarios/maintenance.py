@@ -10,7 +10,7 @@ from audit.checker import Interval
 from audit.history import DATA_LOSS, END_KEY, OK, Write
 from audit.injector import Injector
 from audit.scenarios.partitions import isolate_nodes
-from audit.scenarios.processes import fail_leader
+from audit.scenarios.processes import fail_leader, fail_relay
 from harness import Node, faults, get_binary_path, wait_until
 
 _RANGE_PATTERN = re.compile(r'\[("[^"]*"), ("[^"]*"|end)\)')
@@ -20,7 +20,7 @@ _MAX_REQUEST_SECONDS = 6
 def back_up_during_crash(injector: Injector) -> None:
     path = injector.cluster.directory / f"backup-{len(injector.backups)}"
     leader, start = injector.find_replicas()[0], time.monotonic()
-    backup = injector.cluster.start_command("backup", path)
+    backup = injector.cluster.start_command("backup", path, "--part-size", "64KiB")
     time.sleep(injector.generator.uniform(0, 0.1))
     with injector.inject_fault(faults.kill_nodes, leader):
         backup.wait_for_success()
@@ -34,6 +34,9 @@ def upgrade_nodes(injector: Injector) -> None:
     for node in cluster.nodes:
         for fault in leader_faults:
             fail_leader(fault, injector)
+            cluster.wait_until_healthy()
+        if injector.has_hot_load:
+            fail_relay(injector.generator.choice(leader_faults), injector)
             cluster.wait_until_healthy()
         cluster.run_command("node", "safe-to-stop", node.address, "--timeout", "1m")
         with injector.inject_fault(faults.stop_nodes, node):
@@ -72,20 +75,34 @@ def recover_from_stale_replica(injector: Injector) -> None:
             start = time.monotonic()
             for node in lost_nodes:
                 node.kill()
-        # A lost write could otherwise take effect a second time, through a pending retry.
-        time.sleep(_MAX_REQUEST_SECONDS)
-        outputs = [_declare_dead(injector, *lost_nodes)]
+        _accept_data_loss(injector, lost_nodes, start)
 
-        def try_repair() -> bool:
-            result = injector.cluster.run_command("repair", "--accept-data-loss", check=False)
-            outputs.extend(re.findall(r"^group \w+ created .*", result.stdout, re.MULTILINE))
-            return result.returncode == 0
 
-        wait_until(try_repair, "rpstore repair succeeds", timeout_seconds=120)
-        injector.data_losses += [
-            Write("operator", DATA_LOSS, start, time.monotonic(), OK, ast.literal_eval(low),
-                  END_KEY if high == "end" else ast.literal_eval(high), None)
-            for low, high in _RANGE_PATTERN.findall("\n".join(outputs))]
+def recover_from_lost_group(injector: Injector) -> None:
+    """All three replicas of a group are lost, and `repair` recreates its ranges."""
+    lost_nodes = injector.find_replicas()
+    with _restart_after_removal(injector, *lost_nodes):
+        start = time.monotonic()
+        for node in lost_nodes:
+            node.kill()
+        _accept_data_loss(injector, lost_nodes, start)
+
+
+def _accept_data_loss(injector: Injector, lost_nodes: list[Node], start: float) -> None:
+    # A lost write could otherwise take effect a second time, through a pending retry.
+    time.sleep(_MAX_REQUEST_SECONDS)
+    outputs = [_declare_dead(injector, *lost_nodes)]
+
+    def try_repair() -> bool:
+        result = injector.cluster.run_command("repair", "--accept-data-loss", check=False)
+        outputs.extend(re.findall(r"^group \w+ created .*", result.stdout, re.MULTILINE))
+        return result.returncode == 0
+
+    wait_until(try_repair, "rpstore repair succeeds", timeout_seconds=120)
+    injector.data_losses += [
+        Write("operator", DATA_LOSS, start, time.monotonic(), OK, ast.literal_eval(low),
+              END_KEY if high == "end" else ast.literal_eval(high), None)
+        for low, high in _RANGE_PATTERN.findall("\n".join(outputs))]
 
 
 def _declare_dead(injector: Injector, *nodes: Node) -> str:

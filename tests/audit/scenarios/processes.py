@@ -3,6 +3,7 @@
 import time
 
 from audit.checker import Interval
+from audit.history import WIDE_KEY_COUNT, format_wide_key
 from audit.injector import Injector
 from audit.probes import ProbeCounter
 from harness import Node, faults, wait_until
@@ -43,6 +44,13 @@ def cause_outage(fault: faults.Fault, survivor_count: int, injector: Injector) -
         injector.outages.append(injector.sleep_randomly())
 
 
+def cause_partial_outage(fault: faults.Fault, injector: Injector) -> None:
+    """Makes the last keys unreachable for longer than a timeout, so that scans fail midway."""
+    replicas = injector.cluster.find_replicas(format_wide_key(WIDE_KEY_COUNT - 1))[:3]
+    with injector.inject_fault(fault, *injector.generator.sample(replicas, 2)):
+        time.sleep(7)
+
+
 def crash_repeatedly(injector: Injector) -> None:
     """Injects further faults during recovery and elections."""
     generator = injector.generator
@@ -54,6 +62,6 @@ def crash_repeatedly(injector: Injector) -> None:
 
 
 def _fail_node(fault: faults.Fault, injector: Injector, node: Node) -> None:
-    start = time.monotonic()
+    start = time.monotonic() - 0.4  # Includes requests in flight. The cluster was healthy by then.
     with injector.inject_fault(fault, node):
         injector.single_failures.append(Interval(start, injector.sleep_randomly().end))

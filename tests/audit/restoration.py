@@ -1,0 +1,46 @@
+"""Reads a backup by restoring it into a new cluster, which fails during the restore."""
+
+import json
+import random
+import re
+from pathlib import Path
+
+from audit.checker import Interval
+from audit.history import END_KEY, FIRST_KEY, OK, Read, hash_value
+from harness import Cluster, CommandError, wait_until
+from harness.script import log_progress
+
+
+def read_backup(path: Path, interval: Interval, generator: random.Random) -> Read:
+    """Returns the backup as a scan of all keys during `interval`."""
+    arguments = ["restore", path, *generator.choice([[], ["--overwrite"]])]
+    with Cluster(path.with_suffix(".restored")) as cluster:
+        if resume_options := _interrupt_restore(cluster, arguments):
+            log_progress(f"resuming the restore of {path.name} with {resume_options}")
+            cluster.run_command(*arguments, *resume_options)
+        output = cluster.run_command("scan", "--from", FIRST_KEY, "--format", "jsonl").stdout
+    records = list(map(json.loads, output.splitlines()))
+    return Read("cli", "backup", *interval, OK, FIRST_KEY, END_KEY,
+                [record["key"] for record in records],
+                [hash_value(record["value"]) for record in records])
+
+
+def _interrupt_restore(cluster: Cluster, arguments: list[object]) -> list[str]:
+    """Returns the options that the error names for resuming, or none if the restore succeeded."""
+    restore = cluster.start_command(*arguments)
+    wait_until(lambda: not restore.is_running()
+               or cluster.run_command("scan", "--limit", 1, "--format", "jsonl").stdout,
+               "the restore stores a record")
+    for node in cluster.nodes[1:]:
+        node.kill()
+    try:
+        restore.wait_for_success(timeout_seconds=120)
+        resume_options = []
+    except CommandError:
+        if not (match := re.search(r"--from-part \d+", restore.read_log())):
+            raise
+        resume_options = match[0].split()
+    for node in cluster.nodes[1:]:
+        node.start()
+    cluster.wait_until_healthy()
+    return resume_options
