@@ -39,6 +39,8 @@ MutationIndexes WriteBatch::Prepare() {
   std::stable_sort(indexes.begin(), indexes.end(), [&](std::uint32_t left, std::uint32_t right) {
     return mutations[left].key < mutations[right].key;
   });
+  key_ranks.resize(mutations.size());
+  for (std::uint32_t rank = 0; rank < indexes.size(); ++rank) key_ranks[indexes[rank]] = rank;
   MutationIndexes first_indexes = {indexes.front()};
   for (std::size_t position = 1; position < indexes.size(); ++position) {
     const std::uint32_t previous = indexes[position - 1];
@@ -100,7 +102,7 @@ void WriteBatch::MoveIntoRequest(const MutationIndexes& indexes, wire::WriteRequ
     Mutation& mutation = mutations[index];
     wire::Mutation& message = *request.add_mutations();
     message.set_kind(static_cast<wire::Mutation::Kind>(mutation.kind));
-    message.set_sequence(first_sequence + index);
+    message.set_sequence(first_sequence + (key_ranks.empty() ? index : key_ranks[index]));
     message.mutable_key()->swap(mutation.key);
     if (mutation.kind != Mutation::Kind::kErase) message.mutable_value()->swap(mutation.value);
   }

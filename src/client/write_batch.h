@@ -33,7 +33,7 @@ struct WritePart {
   WriteHistory history;
 };
 
-// One call of ClientCore::Write. Mutation `index` has the sequence number first_sequence + index.
+// One call of ClientCore::Write. Its mutations have the sequence numbers from first_sequence on.
 struct WriteBatch {
   // Records the status of invalid mutations, and returns the first valid mutation of each key.
   MutationIndexes Prepare();
@@ -54,6 +54,9 @@ struct WriteBatch {
   std::size_t size_bytes = 0;
 
   std::vector<Status> statuses;
+  // Sequence numbers ascend with the keys, so that the servers only append to their deduplication
+  // tables. Empty if at most one mutation is valid.
+  std::vector<std::uint32_t> key_ranks;
   // The next mutation of the same key, or 0. Empty if all keys differ. It is sent only after its
   // predecessor has finished, so that no retry can reorder the two.
   std::vector<std::uint32_t> successors;

@@ -13,6 +13,9 @@ class UnappliedKeys {
   // Call before the keys of each entry. The latest `unapplied_entry_count` earlier entries are not
   // applied yet.
   void StartEntry(std::size_t unapplied_entry_count);
+  void Prefetch(std::uint64_t key_hash) const {
+    __builtin_prefetch(&slots_[key_hash % kSlotCount]);
+  }
   // Adds a key of the current entry. Returns false only if neither that entry nor an unapplied one
   // has a key with `key_hash`.
   bool TestAndAdd(std::uint64_t key_hash) {

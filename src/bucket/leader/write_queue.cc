@@ -181,15 +181,20 @@ void WriteQueue::FlagAbsentKeys() {
     format::ByteReader reader(std::string_view(open_entry_).substr(offset));
     MutationView mutation;
     ReadMutation(reader, mutation);
-    const AbsenceQuery query{mutation.key};
-    const bool may_change = unapplied_keys_.TestAndAdd(query.key_hash) &&
-                            !IsBugPlanted("insert_ignores_unapplied_writes");
-    if (mutation.kind == wire::Mutation::INSERT && !may_change &&
-        state.buckets.FindBucket(mutation.key) != nullptr) {
-      open_mutation_offsets_[queries.size()] = offset;
-      queries.push_back(query);
-    }
+    queries.push_back({mutation.key});
+    unapplied_keys_.Prefetch(queries.back().key_hash);
   }
+  std::size_t insert_count = 0;
+  for (std::size_t index = 0; index < queries.size(); ++index) {
+    const bool may_change = unapplied_keys_.TestAndAdd(queries[index].key_hash) &&
+                            !IsBugPlanted("insert_ignores_unapplied_writes");
+    const bool is_insert = open_entry_[open_mutation_offsets_[index]] == wire::Mutation::INSERT;
+    if (!is_insert || may_change || state.buckets.FindBucket(queries[index].key) == nullptr)
+      continue;
+    open_mutation_offsets_[insert_count] = open_mutation_offsets_[index];
+    queries[insert_count++] = queries[index];
+  }
+  queries.erase(queries.begin() + static_cast<std::ptrdiff_t>(insert_count), queries.end());
   state.store->FindAbsentKeys(queries);
   for (std::size_t index = 0; index < queries.size(); ++index) {
     if (queries[index].is_absent) open_entry_[open_mutation_offsets_[index]] |= kKeyAbsentFlag;
@@ -246,7 +251,8 @@ void WriteQueue::OnEntryApplied(LogPosition position, const Slice& entry,
   }
 }
 
-void WriteQueue::AnswerOrHoldWrites(std::span<PendingWrite> writes, const Slice& entry, std::span<const MutationOutcome> outcomes) {
+void WriteQueue::AnswerOrHoldWrites(std::span<PendingWrite> writes, const Slice& entry,
+                                    std::span<const MutationOutcome> outcomes) {
   format::ByteReader reader(entry.view().substr(1));
   auto outcome = outcomes.begin();
   for (PendingWrite& write : writes) {

@@ -19,7 +19,7 @@ constexpr std::size_t kMaxRetainedKeyBytes = std::size_t{16} << 10;
 
 constexpr std::size_t kMaxPrefetchedBytes = 1024;
 
-// A batch is sorted by key, so its sequence numbers arrive in random order. Unlike
+// The sequence numbers of a batch from a 0.2.0 client arrive in random order. Unlike
 // std::lower_bound, this search has no branch to mispredict.
 std::size_t CountResultsBelow(std::span<const MutationResult> results, std::uint64_t sequence) {
   if (results.empty() || results.back().sequence < sequence) return results.size();
