@@ -47,7 +47,11 @@ Status TermCheck::ParseVerdict(Context& context, const Result<Incoming>& answer)
   wire::CheckTermReply reply;
   const Status status = context.ParseReply(follower_, answer, reply);
   if (status.ok() && reply.has_route()) context.view.MergeRoute(FromWire(reply.route()));
-  if (status.ok() && reply.confirmed()) return Status::Ok();
+  if (status.ok() && reply.confirmed()) {
+    // A read that waited for this verdict may have been hedged, but the follower's stall has ended.
+    if (on_verdict_) context.health.ClearSuspicion(follower_, Suspicion::kSlow);
+    return Status::Ok();
+  }
   context.runtime.HitProbe("client.term_check_failed");
   if (!reply.has_route()) context.health.SuspectNode(follower_, Suspicion::kSlow);
   return MakeStatus(StatusCode::kUnavailable, "{} did not confirm the leader's term{}",

@@ -258,6 +258,21 @@ TEST_F(ClientScanTest, PausedNodeIsHedgedOnceAndThenAvoided) {
   EXPECT_EQ(cluster.client->GetStats().hedges, 1);
 }
 
+TEST(ClientLeaderReadTest, LateTermCheckEndsTheSuspicionOfItsFollower) {
+  MockCluster cluster;
+  cluster.AddRecords(10);
+  ExpectExactScan(cluster);
+  for (const int follower : {1, 2}) cluster.world.machine(follower).Pause();
+  ExpectExactScan(cluster);
+  ASSERT_GT(cluster.client->GetStats().hedges, 0);
+  for (const int follower : {1, 2}) cluster.world.machine(follower).Resume();
+  cluster.world.RunFor(milliseconds(50));
+  cluster.scan_hook = [](Exchange& exchange) {
+    EXPECT_EQ(exchange.request.header().unresponsive_nodes_size(), 0);
+  };
+  ExpectExactScan(cluster);
+}
+
 TEST_F(ClientScanTest, HedgesToAnOverloadedGroupStayWithinTheBudget) {
   constexpr int kRoundCount = 300;
   constexpr int kFastScansPerRound = 5;
