@@ -20,7 +20,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--phases", nargs="+", metavar="SIZE:SCAN_RATE:INSERT_RATE",
                         default=["100:200:2000", "5000:50:2000", "50000:10:2000", "50000:150:0"],
                         help="run in order on one cluster; a SIZE of 0 is log-uniform")
-    parser.add_argument("--node-cores", type=int, default=2, help="cores and threads of each node")
+    parser.add_argument("--node-cores", type=int, default=2, help="cores of each node")
+    parser.add_argument("--threads", type=int, default=1, help="event loops of each node")
     parser.add_argument("--routes", type=int, default=1000, help="routes in the dataset")
     parser.add_argument("--preload", type=int, default=3_000_000, help="records of history")
     parser.add_argument("--seconds", type=int, default=10, help="measured time of each phase")
@@ -52,7 +53,8 @@ def run_benchmark(options: argparse.Namespace, directory: Path) -> None:
     node_cpus = [cpus[index * core_count:][:core_count] for index in range(NODE_COUNT)]
     with Cluster(directory, NODE_COUNT, node_cpus=node_cpus,
                  client_cpus=cpus[NODE_COUNT * core_count:][:4],
-                 server_options=["--threads", core_count, "--memory-limit", "4GiB"]) as cluster:
+                 server_options=["--threads", options.threads,
+                                 "--memory-limit", "4GiB"]) as cluster:
         # Upload delays are in real time only at the rate with which the dataset is created.
         insert_rate = options.phases[0].split(":")[2]
         run = cluster.start_bench("--preload", options.preload, "--routes", options.routes,

@@ -11,7 +11,7 @@ class Etcd(PeerSystem):
     name = "etcd"
     scan_rate_fraction = 0.25
     large_sample_fraction = 0.3
-    writer_counts = {1: [256, 1024], 100: [8, 32]}
+    writer_counts = {1: [256, 1024], 100: [32, 128]}
 
     def start(self) -> None:
         client_urls, peer_urls = (

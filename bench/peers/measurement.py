@@ -68,8 +68,10 @@ class Measurement:
         self._resume_options = ["--preload", 0, "--insert-rate", FULL_INSERT_RATE,
                                 *self._dataset_options]
         for batch_size, writer_counts in self.system.writer_counts.items():
+            pipeline = self.system.batches_per_writer if batch_size > 1 else 1
             phases = [self._run_phase(["--closed-loop", "--writers", count, "--batch", batch_size,
-                                       "--scan-rate", 0, "--duration", f"{self._options.seconds}s",
+                                       "--pipeline", pipeline, "--scan-rate", 0,
+                                       "--duration", f"{self._options.seconds}s",
                                        "--insert-threads", max(1, len(client_cpus) // 2)],
                                       client_cpus)
                       for count in writer_counts]

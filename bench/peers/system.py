@@ -1,5 +1,6 @@
 """The interface of a measured database, and its implementation for rpstore."""
 
+import time
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from contextlib import ExitStack
@@ -11,6 +12,7 @@ from harness import Cluster, Process, get_binary_path, measure_disk_bytes, reser
 REPLICA_COUNT = 3
 CPUS_PER_REPLICA = 2
 CACHE_GIB = 4
+QUIET_COMPACTION_SECONDS = 13  # rpstore merges its runs 10 s after the last flush.
 
 
 @dataclass(frozen=True)
@@ -29,8 +31,10 @@ class System(ExitStack, ABC):
     scan_rate_fraction = 1.0
     # A system whose largest scans are far from the fastest gets this fraction of their samples.
     large_sample_fraction = 1.0
-    # The closed-loop writer counts to try, by batch size.
+    # The closed-loop writer counts to try, by batch size. Higher ones gained nothing
+    # (journal/peer-comparison.md).
     writer_counts = {1: [64, 256], 100: [8, 32]}
+    batches_per_writer = 1  # In flight at once.
 
     def __init__(self, resources: Resources) -> None:
         super().__init__()
@@ -76,14 +80,18 @@ class PeerSystem(System):
 
 class Rpstore(System):
     name = "rpstore"
-    writer_counts = {1: [1024, 3000], 100: [128, 512]}
+    writer_counts = {1: [3000, 5000], 100: [16, 32]}
+    batches_per_writer = 16
 
     def start(self) -> None:
         cluster = self.enter_context(Cluster(
             self.resources.directory, REPLICA_COUNT, node_cpus=self.resources.replica_cpus,
-            server_options=["--threads", CPUS_PER_REPLICA, "--memory-limit", f"{CACHE_GIB}GiB"]))
+            server_options=["--memory-limit", f"{CACHE_GIB}GiB"]))
         self.replicas = [node.get_process() for node in cluster.nodes]
         self.bench_command = [get_binary_path(), "bench", "--seeds", cluster.seeds]
+
+    def finish_preload(self) -> None:
+        time.sleep(QUIET_COMPACTION_SECONDS)
 
     def measure_table_bytes(self) -> int:
         directory = self.get_data_directory(0)

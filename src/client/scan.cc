@@ -218,8 +218,10 @@ class ScanOperation final : public Operation {
     for (const DecodedEntries& decoded : collected_) extra_count += decoded.entries.size();
     result_.records.reserve(result_.records.size() + extra_count);
     for (DecodedEntries& decoded : std::exchange(collected_, {})) {
-      for (const Entry& entry : decoded.entries) result_.records.push_back({entry.key, entry.value});
-      std::move(decoded.buffers.begin(), decoded.buffers.end(), std::back_inserter(result_.buffers));
+      for (const Entry& entry : decoded.entries)
+        result_.records.push_back({entry.key, entry.value});
+      std::move(decoded.buffers.begin(), decoded.buffers.end(),
+                std::back_inserter(result_.buffers));
     }
   }
 

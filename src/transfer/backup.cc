@@ -229,7 +229,8 @@ Result<RestoreSummary> RestoreBackup(Client& client, const std::string& director
   std::deque<std::future<Result<RestoreSummary>>> pending;
   for (std::uint64_t index = options.first_part; index < backup->part_count || !pending.empty();) {
     while (index < backup->part_count && pending.size() < kMaxRestoringParts) {
-      pending.push_back(std::async(std::launch::async, RestorePart, std::ref(client), directory, index++, kind));
+      pending.push_back(
+          std::async(std::launch::async, RestorePart, std::ref(client), directory, index++, kind));
     }
     Result<RestoreSummary> part = pending.front().get();
     pending.pop_front();

@@ -16,11 +16,13 @@ std::vector<KeyRange> ListLeadingGaps(std::span<BucketGroup* const> groups, KeyR
     auto buckets = group->ListBuckets(range, kMaxInspectedBucketsPerGroup, reverse);
     if (buckets.size() == kMaxInspectedBucketsPerGroup) {
       const KeyRange& last = buckets.back().range;
-      range = range.Intersect(reverse ? KeyRange{last.low, range.high} : KeyRange{range.low, last.high});
+      range = range.Intersect(reverse ? KeyRange{last.low, range.high}
+                                      : KeyRange{range.low, last.high});
     }
     for (BucketDescriptor& bucket : buckets) owned.push_back(std::move(bucket.range));
   }
-  absl::c_sort(owned, [](const KeyRange& left, const KeyRange& right) { return left.low < right.low; });
+  absl::c_sort(owned,
+               [](const KeyRange& left, const KeyRange& right) { return left.low < right.low; });
   std::vector<KeyRange> gaps;
   for (std::size_t index = 1; index < owned.size(); ++index) {
     KeyRange gap{owned[index - 1].high, owned[index].low};
