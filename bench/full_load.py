@@ -81,6 +81,8 @@ def run_step(cluster: Cluster, load: ShardedLoad, percent: int, seconds: int,
           f"  {sample_count}+ samples  {error_count} errors"
           f"  cores: servers {sum(server_cores):.1f} (busiest {max(server_cores):.2f}),"
           f" clients {client_cores:.1f}")
+    for name, message in report["measurements"]["error_examples"].items():
+        print(f"     {name}: {message}")
     end_metrics = cluster.sum_metrics()
     print("     in the servers, p99/p99.9/max at most:",
           *(format_server_latency(name, start_metrics, end_metrics)

@@ -13,6 +13,8 @@ SCENARIOS = {
     "saturated": "--closed-loop --writers 5000",
     "tail": "--closed-loop --writers 5000 --routes 1",
     "batched": "--closed-loop --writers 512 --batch 100 --insert-rate 500000",
+    "batched-pipelined": "--closed-loop --writers 16 --pipeline 48 --batch 100"
+                         " --insert-rate 800000",
     "rate-60000": "--insert-rate 60000",
     "rate-20000": "--insert-rate 20000",
     "rate-2000": "--insert-rate 2000",
@@ -45,7 +47,7 @@ def run_scenario(name: str, options: argparse.Namespace, directory: Path) -> Non
         cpu_seconds = cluster.measure_cpu_seconds() - start_cpu_seconds
     counters = report["measurements"]["counters"]
     latency = report["measurements"]["latencies"]["insert"]
-    print(f"{name:14}{report['inserts_per_second']:9.0f} inserts/s"
+    print(f"{name:18}{report['inserts_per_second']:9.0f} inserts/s"
           f"{cpu_seconds / counters['acknowledged_inserts'] * 1e6:8.1f} us of CPU each"
           f"  p50 {latency['p50_ms']:.2f} ms  p99 {latency['p99_ms']:.2f} ms"
           f"  {counters.get('insert_errors', 0)} errors", flush=True)

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Compares three-node clusters by event loops per node, and with TLS against without."""
+"""Compares the insert rate of three one-core nodes with TLS against without."""
 
 import argparse
 import statistics
@@ -17,9 +17,6 @@ DATASET_RATE = 500_000
 
 def parse_options() -> argparse.Namespace:
     parser = make_parser(__doc__)
-    parser.add_argument("--threads", type=int, default=4, help="event loops and cores per node")
-    parser.add_argument("--variants", nargs="+", choices=["plain", "tls", "threads"],
-                        default=["plain", "tls", "threads"], help="the first two have one loop")
     parser.add_argument("--writers", type=int, default=16, help="clients, in every variant")
     parser.add_argument("--pipeline", type=int, default=2048, help="pending inserts per client")
     parser.add_argument("--client-cores", type=int, default=18, help="cores of the load generator")
@@ -32,17 +29,14 @@ def parse_options() -> argparse.Namespace:
 def measure_inserts(variant: str, options: argparse.Namespace,
                     directory: Path) -> tuple[float, float]:
     """Returns unbatched inserts per second, and server CPU microseconds per insert."""
-    thread_count = options.threads if variant == "threads" else 1
-    server_options: list[object] = ["--threads", thread_count]
+    server_options: list[object] = []
     client_options: list[object] = []
     if variant == "tls":
         certificates = issue_certificates(directory / "certificates")
         server_options += ["--tls-dir", certificates["node"]]
         client_options += ["--tls-dir", certificates["admin"]]
-    node_cpus = [select_cpus(index * thread_count, (index + 1) * thread_count)
-                 for index in range(NODE_COUNT)]
-    first_client_cpu = NODE_COUNT * options.threads
-    client_cpus = select_cpus(first_client_cpu, first_client_cpu + options.client_cores)
+    node_cpus = [select_cpus(index, index + 1) for index in range(NODE_COUNT)]
+    client_cpus = select_cpus(NODE_COUNT, NODE_COUNT + options.client_cores)
     with Cluster(directory, NODE_COUNT, server_options=server_options, node_cpus=node_cpus,
                  client_options=client_options, client_cpus=client_cpus) as cluster:
         run = cluster.start_bench(
@@ -59,7 +53,7 @@ def measure_inserts(variant: str, options: argparse.Namespace,
 
 def main() -> None:
     options = parse_options()
-    results: dict[str, list[tuple[float, float]]] = {variant: [] for variant in options.variants}
+    results: dict[str, list[tuple[float, float]]] = {"plain": [], "tls": []}
     for _ in range(options.repeats):
         for variant, runs in results.items():
             with create_run_directory(options.directory) as directory:

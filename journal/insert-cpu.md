@@ -1,0 +1,49 @@
+# CPU time per insert
+
+## Problem
+
+At 5b5372e a batched record cost 9.4 µs of server CPU time against a target of 7.0 and a roofline of 4.5. An unbatched insert
+cost 24 to 31 µs against 26 and 15.
+
+## Method
+
+The figures of this section and the next two were timed only on the development machine, while other jobs kept its load
+average at 50 to 390. Sequential runs there vary by 20%. Variants that run at the same time on the same cores, at one fixed
+rate, agree within about 1%, although each then costs more than it would alone.
+
+## Changes
+
+| Change, by itself | Why | Before | After |
+|---|---|---|---|
+| The leader checks an entry's keys together, with prefetching; a Bloom filter holds the unapplied keys; apply prefetches the entry and the deduplication results (ee3fd50; not separated) | Filter probes were serial cache misses, 8% of the profile. With 8,500 keys in flight, the old table of 32,768 slots sent about a quarter of the inserts to a lookup on all three replicas | 12.9 µs batched, closed loop, simultaneous | 10.8 |
+| The above, and replies without a second parse of the entry, and varints without a store per byte | `ReadStamp` and `ReadMutation` were 5.5% of the loop under pipelined inserts | 10.5 batched, 18.7 pipelined, 57.1 unbatched; fixed rates, simultaneous | 9.9, 17.0, 54.5 |
+| The client numbers a batch in key order | It sorts a batch by key, so sequence numbers arrived in random order, and each replica searched and shifted the client's results twice per record | 3.45 µs on the loops, sequential | 2.77, 3.18 |
+
+[Sorting in the flush thread](memtable-batches.md) landed in the same hour.
+
+Two settings of the benchmark mattered as much as the code:
+
+| Setting | Measured |
+|---|---|
+| One loop on two cores (the default) against `--threads 2` | Unbatched: 147,000/s at 30 µs against 98,000-111,000/s at 44 µs. Batched: 7.3 against 8.0 µs. A second loop doubles the sockets, groups and logs, while the default already uses the second core for replies and flushes |
+| 16 clients with 16 batches in flight against 512 with one, on two loops | 9.05 against 10.4 µs. A batch is one message per loop of the cluster, and only messages of one connection share a system call |
+
+## Tried and rejected
+
+| Idea | Result |
+|---|---|
+| Link-time optimization | It links once `static_assets.cc`, whose top-level `asm` defines symbols, is compiled with `-fno-lto`. Batched 10.48 to 10.42 µs, pipelined 18.72 to 18.79, unbatched 57.1 to 56.0, for three CPU-minutes per link |
+| tcmalloc, since `operator new` is the largest symbol of every profile | 1 to 4% slower than mimalloc. The samples are the first touch of a cold block, and move to the caller |
+| jemalloc, with and without huge pages; mimalloc with huge pages | 103.5, 101.5 and 97.7 µs against 98.6, at a low rate |
+| Reno instead of BBR | 33.9 and 35.0 µs against 36.3 and 35.6; on the loops and the reply thread alone, 31.2 and 30.9 against 31.5 and 31.0 |
+| Rounds of 4 ms for 5,000 closed-loop writers | 33.9 µs against the same two runs. Too little for a rule that must recognize many closed-loop writers |
+| `O_DIRECT` for the log | A synced write of 256 KiB takes 88 µs of CPU time instead of 174, and one of 48 KiB 74 instead of 107. That is about 0.2 µs per batched record, but tmpfs before Linux 6.6 refuses it, so it needs a second write path |
+
+The wrong guess was that instructions matter. The path waits for memory: every gain removed or overlapped cache misses.
+
+## The floor of an unbatched insert
+
+The earlier floor of 11 to 12 µs came from a loop over 400 connections. A bare `epoll`, `recv` and `send` loop with the
+benchmark's shape (three servers, 5,000 closed-loop clients, 15,000 connections) took 13.8 to 15.3 µs per request, in the
+same ten minutes in which rpstore took 34 to 36. Of those, the reply's `send` alone was 13 to 14 µs: on loopback it also
+runs the client's receive path and its acknowledgment, on socket state that another core wrote last. Its profile is flat.
