@@ -1,5 +1,6 @@
 #include "client/cluster_view.h"
 
+#include <absl/algorithm/container.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -107,11 +108,23 @@ const Peer* ClusterView::FindLeader(GroupId group) const {
 
 const Peer& ClusterView::ChooseNode(GroupId group, const RetryState& retry, std::uint64_t rotation,
                                     NodeId avoided) const {
+  const auto is_avoided = [avoided](const Peer& peer) {
+    return avoided != NodeId{} && peer.id == avoided;
+  };
   const auto route = routes_.find(group);
   if (route != routes_.end() && (retry.failure_count + 1) % kContactRetryPeriod != 0) {
-    return ChooseBestPeer(route->second->members, retry, rotation, avoided);
+    return ChooseBestPeer(route->second->members, retry, rotation, is_avoided);
   }
-  return ChooseBestPeer(contacts_, retry, runtime_.random()(), avoided);
+  return ChooseBestPeer(contacts_, retry, runtime_.random()(), is_avoided);
+}
+
+const Peer& ClusterView::ChooseContact(GroupId group, const RetryState& retry) const {
+  const GroupRoute* route = FindRoute(group);
+  return ChooseBestPeer(contacts_, retry, runtime_.random()(), [route](const Peer& peer) {
+    return route != nullptr && absl::c_any_of(route->members, [&](const Peer& member) {
+             return member.address == peer.address;
+           });
+  });
 }
 
 void ClusterView::MergeRoute(const GroupRoute& update) {
@@ -140,7 +153,8 @@ void ClusterView::AddContact(const Peer& peer) {
 }
 
 const Peer& ClusterView::ChooseBestPeer(std::span<const Peer> peers, const RetryState& retry,
-                                        std::uint64_t rotation, NodeId avoided) const {
+                                        std::uint64_t rotation,
+                                        absl::FunctionRef<bool(const Peer&)> is_avoided) const {
   constexpr std::size_t kFailurePenalty = ToInteger(Suspicion::kUnreachable) + 1;
   absl::InlinedVector<const Peer*, 8> best_peers;
   std::size_t best_penalty = std::numeric_limits<std::size_t>::max();
@@ -151,7 +165,7 @@ const Peer& ClusterView::ChooseBestPeer(std::span<const Peer> peers, const Retry
         penalty += (index + 1) * kFailurePenalty;
       }
     }
-    penalty = 2 * penalty + (avoided != NodeId{} && peer.id == avoided ? 1 : 0);
+    penalty = 2 * penalty + (is_avoided(peer) ? 1 : 0);
     if (penalty < best_penalty) best_peers.clear();
     best_penalty = std::min(best_penalty, penalty);
     if (penalty == best_penalty) best_peers.push_back(&peer);

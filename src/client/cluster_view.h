@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <memory>
 #include <span>
@@ -44,6 +45,8 @@ class ClusterView {
   // `avoided` loses every tie.
   const Peer& ChooseNode(GroupId group, const RetryState& retry, std::uint64_t rotation,
                          NodeId avoided = {}) const;
+  // Returns the healthiest node that `retry` has not tried, preferably no member of `group`.
+  const Peer& ChooseContact(GroupId group, const RetryState& retry) const;
 
   // Whether `node` was declared dead. It may still run, and answer from an abandoned history.
   bool IsFenced(NodeId node) const { return fenced_nodes_.contains(node); }
@@ -54,7 +57,8 @@ class ClusterView {
  private:
   void AddContact(const Peer& peer);
   const Peer& ChooseBestPeer(std::span<const Peer> peers, const RetryState& retry,
-                             std::uint64_t rotation, NodeId avoided) const;
+                             std::uint64_t rotation,
+                             absl::FunctionRef<bool(const Peer&)> is_avoided) const;
 
   Runtime& runtime_;
   const NodeHealth& health_;

@@ -61,4 +61,10 @@ void StallThresholdEstimator::RecordLatency(Duration latency) {
   threshold_ = std::clamp(next, kMinThreshold, kMaxThreshold);
 }
 
+void StallThresholdEstimator::RecordFailure(TimePoint send_time, TimePoint now) {
+  if (send_time < last_failure_time_) return;
+  last_failure_time_ = now;
+  RecordLatency(now - send_time);
+}
+
 }  // namespace rpstore::client

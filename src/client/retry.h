@@ -64,6 +64,8 @@ inline bool IsPermanentError(StatusCode code) {
 class StallThresholdEstimator {
  public:
   void RecordLatency(Duration latency);
+  // Attempts that fail together count once, or one dead node would outweigh all earlier answers.
+  void RecordFailure(TimePoint send_time, TimePoint now);
   Duration threshold() const { return threshold_; }
 
  private:
@@ -71,6 +73,7 @@ class StallThresholdEstimator {
   static constexpr Duration kMinThreshold = std::chrono::milliseconds(250);
   static constexpr Duration kMaxThreshold = std::chrono::seconds(2);
   Duration threshold_ = kMinThreshold;
+  TimePoint last_failure_time_;
 };
 
 }  // namespace rpstore::client

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/planted_bug.h"
 #include "client/scan_fetcher.h"
+#include "protocol/frame.h"
 #include "routing/wire_conversion.h"
 
 namespace rpstore::client {
@@ -15,9 +16,7 @@ using State = ScanSegment::State;
 constexpr std::size_t kEstimateSampleCount = 8;
 
 Status GetPieceError(const wire::ScanPiece& piece) {
-  const bool is_known = piece.code() <= ToInteger(StatusCode::kIoError);
-  return {is_known ? static_cast<StatusCode>(piece.code()) : StatusCode::kUnavailable,
-          piece.message()};
+  return {DecodeStatusCode(piece.code()).value_or(StatusCode::kUnavailable), piece.message()};
 }
 
 }  // namespace

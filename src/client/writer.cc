@@ -1,10 +1,11 @@
 #include "client/writer.h"
 
 #include <algorithm>
-#include <set>
 
 #include "base/error.h"
-#include "base/planted_bug.h"
+#include "client/write_outcome.h"
+#include "client/write_target.h"
+#include "protocol/frame.h"
 #include "protocol/stack_message.h"
 
 namespace rpstore::client {
@@ -21,39 +22,12 @@ constexpr Duration kMinSlowAttempt = milliseconds(375);
 constexpr std::uint32_t kMaxTimeoutDoublings = 4;
 // A retry with less time left would turn a certain refusal into an unknown outcome.
 constexpr Duration kMinAttemptTimeout = milliseconds(200);
-// Later retries bypass the relays, in case only the client can reach the leader.
-constexpr Duration kMaxRelayedRetryPeriod = milliseconds(750);
+// A hot group has thousands of pending writes, whose faster retries would saturate its relays.
+constexpr Duration kMinRelayedBackoff = milliseconds(20);
 // A refusal is faster than a write, so without a pause it would raise the rate of requests.
 constexpr Duration kOverloadPause = milliseconds(250);
-constexpr Duration kMinPollInterval = milliseconds(50);
 // A request this soon after a completion is taken to be caused by it.
 constexpr Duration kMaxClosedLoopGap = std::chrono::microseconds(500);
-constexpr Duration kPollTimeout = milliseconds(500);
-constexpr std::size_t kMaxExaminedAttempts = 256;  // Per round of polls.
-
-// Whether the state machine decided `code`, so that every other attempt gets the same result.
-bool IsAppliedResult(StatusCode code) {
-  return code == StatusCode::kOk || code == StatusCode::kAlreadyExists;
-}
-
-bool IsFinalCode(StatusCode code, Mutation::Kind kind) {
-  return IsAppliedResult(code) || IsPermanentError(code) || code == StatusCode::kDiskFull ||
-         (code == StatusCode::kMisdirected && kind == kEraseRangeKind);
-}
-
-StatusCode ToStatusCode(std::uint32_t wire_code) {
-  return wire_code <= ToInteger(StatusCode::kIoError) ? static_cast<StatusCode>(wire_code)
-                                                      : StatusCode::kOutcomeUnknown;
-}
-
-Status DetermineOutcome(Status status, const WriteHistory& history, Runtime& runtime) {
-  if (IsAppliedResult(status.code()) || !history.unanswered) return status;
-  if (status.code() == StatusCode::kOutcomeUnknown) return status;
-  runtime.HitProbe("client.refusal_after_unanswered_attempt");
-  if (IsBugPlanted("refusal_after_unanswered_attempt")) return status;
-  return MakeStatus(StatusCode::kOutcomeUnknown,
-                    "an attempt got no reply, and the last one failed with {}", status.ToString());
-}
 
 }  // namespace
 
@@ -102,7 +76,7 @@ void Writer::AdvanceBatch(WriteBatch& batch) {
   batches_.erase(batches_.find(batch.first_sequence));
 }
 
-Writer::AttemptMap::iterator Writer::AddAttempt(WriteBatch& batch, WritePart part) {
+WriteAttemptMap::iterator Writer::AddAttempt(WriteBatch& batch, WritePart part) {
   ++batch.active_part_count;
   batch.active_bytes += batch.CountBytes(part.indexes);
   const auto position = attempts_.try_emplace(attempts_.end(), next_attempt_id_++);
@@ -111,8 +85,8 @@ Writer::AttemptMap::iterator Writer::AddAttempt(WriteBatch& batch, WritePart par
   return position;
 }
 
-Writer::Attempt Writer::ExtractAttempt(AttemptMap::iterator position) {
-  Attempt attempt = std::move(position->second);
+WriteAttempt Writer::ExtractAttempt(WriteAttemptMap::iterator position) {
+  WriteAttempt attempt = std::move(position->second);
   attempts_.erase(position);
   --attempt.batch->active_part_count;
   attempt.batch->active_bytes -= attempt.batch->CountBytes(attempt.part.indexes);
@@ -123,11 +97,11 @@ void Writer::SendPart(WriteBatch& batch, WritePart part, TimePoint now) {
   const OwnerHint owner = context_.view.FindOwner(batch.mutations[part.indexes[0]].key);
   if (!windows_.AcquireSlot(owner.group, batch, part, now)) return;
   const auto position = AddAttempt(batch, std::move(part));
-  Attempt& attempt = position->second;
+  WriteAttempt& attempt = position->second;
   const WriteHistory& history = attempt.part.history;
   attempt.send_time = now;
   attempt.owner = owner;
-  ChooseTarget(attempt);
+  ChooseWriteTarget(context_, relays_, attempt);
 
   const Duration timeout = std::min(
       batch.deadline - now, kStallThresholdsPerTimeout * stall_.threshold() *
@@ -149,9 +123,7 @@ void Writer::SendPart(WriteBatch& batch, WritePart part, TimePoint now) {
       attempt.target, MessageType::kWrite, request, {}, timeout,
       [this, id = position->first](Result<Incoming> answer) { HandleAnswer(id, answer); });
   batch.RestoreFromRequest(attempt.part.indexes, request);
-  if (!stall_timer_) {
-    stall_timer_ = context_.runtime.Schedule(stall_.threshold(), [this] { PollStalledGroups(); });
-  }
+  poller_.StartTimer();
 }
 
 void Writer::ResumeWaitingParts(GroupId group, TimePoint now) {
@@ -170,54 +142,20 @@ void Writer::ReleaseSlotAfterPause(GroupId group) {
   const auto timer = pause_timers_.emplace(pause_timers_.end());
   *timer = context_.runtime.Schedule(kOverloadPause, [this, group, timer] {
     pause_timers_.erase(timer);
-    const TimePoint now = context_.runtime.Now();
-    windows_.ReleaseSlot(group, StatusCode::kOverloaded, now, now);
-    ResumeWaitingParts(group, now);
+    ReleaseHeldSlot(group, StatusCode::kOverloaded);
   });
 }
 
-void Writer::ChooseTarget(Attempt& attempt) {
-  const WriteHistory& history = attempt.part.history;
-  if (const Peer* leader = context_.view.FindLeader(attempt.owner.group)) {
-    attempt.leader = leader->id;
-    if (const Peer* relay = FindRelay(attempt)) {
-      attempt.target = *relay;
-      attempt.is_relayed = true;
-      context_.runtime.HitProbe("client.write_relayed");
-      return;
-    }
-    const std::vector<Peer>& failed_peers = history.retry.failed_peers;
-    const bool failed_last = !failed_peers.empty() && failed_peers.back() == *leader;
-    const bool was_redirected = history.last_error.code() == StatusCode::kNotLeader;
-    if (!failed_last &&
-        (was_redirected || context_.health.GetSuspicion(*leader) != Suspicion::kUnreachable)) {
-      attempt.target = *leader;
-      return;
-    }
-  }
-  attempt.target =
-      context_.view.ChooseNode(attempt.owner.group, history.retry, context_.runtime.random()());
-}
-
-const Peer* Writer::FindRelay(const Attempt& attempt) const {
-  const Peer* relay = relays_.FindRelay(attempt.owner.group);
-  if (relay == nullptr || context_.health.GetSuspicion(*relay) == Suspicion::kUnreachable) {
-    return nullptr;
-  }
-  const RetryState& retry = attempt.part.history.retry;
-  if (!retry.failed_peers.empty() &&
-      attempt.send_time - retry.first_failure_time > kMaxRelayedRetryPeriod) {
-    return nullptr;
-  }
-  // Half of the limit is left for the request's other fields.
-  return attempt.batch->CountBytes(attempt.part.indexes) <= kMaxRelayedWriteBytes / 2 ? relay
-                                                                                      : nullptr;
+void Writer::ReleaseHeldSlot(GroupId group, StatusCode code) {
+  const TimePoint now = context_.runtime.Now();
+  windows_.ReleaseSlot(group, code, now, now);
+  ResumeWaitingParts(group, now);
 }
 
 void Writer::HandleAnswer(std::uint64_t attempt_id, const Result<Incoming>& answer) {
   const auto position = attempts_.find(attempt_id);
   if (position == attempts_.end()) return;  // Already resent to a new leader.
-  Attempt attempt = ExtractAttempt(position);
+  WriteAttempt attempt = ExtractAttempt(position);
   WriteBatch& batch = *attempt.batch;
   const auto mutation_count = static_cast<int>(attempt.part.indexes.size());
 
@@ -240,13 +178,17 @@ void Writer::HandleAnswer(std::uint64_t attempt_id, const Result<Incoming>& answ
                            : attempt.owner.group,
                        reply);
   } else {
-    relays_.RemoveRelay(attempt.owner.group, attempt.target);
+    relays_.ReplaceFailedRelay(attempt.owner.group, attempt.target);
   }
   ApplyCodes(attempt, reply);
   if (reply.server_time_us() != 0) CorrectClock(attempt.part.history, reply.server_time_us());
   const GroupId group = attempt.owner.group;
   const TimePoint now = context_.runtime.Now();
-  stall_.RecordLatency(now - attempt.send_time);
+  if (answer) {
+    stall_.RecordLatency(now - attempt.send_time);
+  } else {
+    stall_.RecordFailure(attempt.send_time, now);
+  }
   if (attempt.part.indexes.empty()) {
     windows_.ReleaseSlot(group, StatusCode::kOk, attempt.send_time, now);
     context_.retry_budget.RecordSuccess();
@@ -261,7 +203,7 @@ void Writer::HandleAnswer(std::uint64_t attempt_id, const Result<Incoming>& answ
   ResumeWaitingParts(group, now);
 }
 
-void Writer::ApplyCodes(Attempt& attempt, const wire::WriteReply& reply) {
+void Writer::ApplyCodes(WriteAttempt& attempt, const wire::WriteReply& reply) {
   WriteBatch& batch = *attempt.batch;
   WriteHistory& history = attempt.part.history;
   MutationIndexes unfinished;
@@ -270,7 +212,8 @@ void Writer::ApplyCodes(Attempt& attempt, const wire::WriteReply& reply) {
   for (int position = 0; position < reply.codes_size(); ++position) {
     const std::uint32_t index = attempt.part.indexes[position];
     const Mutation& mutation = batch.mutations[index];
-    const StatusCode code = ToStatusCode(reply.codes(position));
+    const StatusCode code =
+        DecodeStatusCode(reply.codes(position)).value_or(StatusCode::kOutcomeUnknown);
     if (described_code == StatusCode::kOk) described_code = code;
     Status status;
     if (code == StatusCode::kAlreadyExists) {
@@ -281,7 +224,7 @@ void Writer::ApplyCodes(Attempt& attempt, const wire::WriteReply& reply) {
     if (code == StatusCode::kMisdirected) {
       context_.view.InvalidateOwner(KeyRange::ForKey(mutation.key), attempt.owner);
     }
-    if (IsFinalCode(code, mutation.kind)) {
+    if (IsFinalWriteCode(code, mutation.kind)) {
       batch.FinishMutation(index, DetermineOutcome(std::move(status), history, context_.runtime),
                            released);
     } else {
@@ -302,7 +245,7 @@ void Writer::CorrectClock(WriteHistory& history, std::uint64_t server_time_us) {
   if (!history.unanswered) history.first_send_time_us = server_time_us;
 }
 
-void Writer::RetryAttempt(Attempt attempt) {
+void Writer::RetryAttempt(WriteAttempt attempt) {
   WriteBatch& batch = *attempt.batch;
   WriteHistory& history = attempt.part.history;
   const StatusCode code = history.last_error.code();
@@ -312,7 +255,11 @@ void Writer::RetryAttempt(Attempt attempt) {
     history.retry.AddFailedPeer(attempt.target);
   }
   Backoff backoff = ComputeBackoff(context_.runtime, context_.retry_budget, code, history.retry);
-  if (code == StatusCode::kNotLeader && HasNewLeader(attempt)) backoff.delay = {};
+  if (code == StatusCode::kNotLeader && attempt.HasNewLeader(context_.view)) {
+    backoff.delay = {};
+  } else if (attempt.is_relayed) {
+    backoff.delay += kMinRelayedBackoff;
+  }
   const bool sheds_load =
       code == StatusCode::kOverloaded && backoff.over_budget && !history.unanswered;
   const Duration min_timeout = std::min(kMinAttemptTimeout, context_.timeout / 10);
@@ -322,45 +269,30 @@ void Writer::RetryAttempt(Attempt attempt) {
   ++context_.stats.retries;
   context_.runtime.HitProbe("client.write_retried");
   if (backoff.delay == Duration{}) return batch.EnqueuePart(std::move(attempt.part), context_.view);
-  const auto position = AddAttempt(batch, std::move(attempt.part));
-  position->second.backoff_timer = context_.runtime.Schedule(backoff.delay, [this, position] {
-    Attempt due = ExtractAttempt(position);
-    due.batch->EnqueuePart(std::move(due.part), context_.view);
-    AdvanceBatch(*due.batch);
-  });
+  StartBackoff(std::move(attempt), backoff.delay);
+}
+
+// A relayed part keeps a slot meanwhile, so that new writes wait here and not at the relays.
+void Writer::StartBackoff(WriteAttempt attempt, Duration delay) {
+  const GroupId group = attempt.owner.group;
+  const bool has_slot =
+      attempt.is_relayed &&
+      windows_.AcquireSlot(group, *attempt.batch, attempt.part, context_.runtime.Now());
+  const auto position = AddAttempt(*attempt.batch, std::move(attempt.part));
+  position->second.backoff_timer =
+      context_.runtime.Schedule(delay, [this, position, group, has_slot] {
+        WriteAttempt due = ExtractAttempt(position);
+        due.batch->EnqueuePart(std::move(due.part), context_.view);
+        AdvanceBatch(*due.batch);
+        if (has_slot) ReleaseHeldSlot(group, StatusCode::kUnavailable);
+      });
 }
 
 void Writer::FailPart(WriteBatch& batch, const WritePart& part) {
-  Status status = part.history.last_error;
-  if (status.ok()) {
-    status = {StatusCode::kUnavailable, "not sent before the timeout"};
-  } else if (status.code() != StatusCode::kOverloaded &&
-             status.code() != StatusCode::kOutcomeUnknown) {
-    status = MakeStatus(StatusCode::kUnavailable,
-                        "no replica accepted the write before the timeout (last error: {})",
-                        status.ToString());
-  }
-  status = DetermineOutcome(std::move(status), part.history, context_.runtime);
+  const Status status = DetermineTimeoutOutcome(part.history, context_.runtime);
   MutationIndexes released;
   for (const std::uint32_t index : part.indexes) batch.FinishMutation(index, status, released);
   EnqueueNewPart(batch, std::move(released));
-}
-
-bool Writer::HasNewLeader(const Attempt& attempt) const {
-  const ClusterView& view = context_.view;
-  const Peer* leader = view.FindLeader(view.FindOwner(attempt.GetFirstKey()).group);
-  return leader != nullptr && leader->id != attempt.leader;
-}
-
-bool Writer::ShouldResend(const Attempt& attempt) {
-  if (attempt.backoff_timer) return false;
-  const bool is_stalled = context_.runtime.Now() - attempt.send_time >= stall_.threshold();
-  // A recent attempt sent on an image miss is probably being forwarded to the right leader.
-  if (HasNewLeader(attempt)) return is_stalled || attempt.leader != NodeId{};
-  // An attempt that bypassed the leader may have been forwarded to its unreachable predecessor.
-  const Peer* leader = context_.view.FindLeader(attempt.owner.group);
-  return is_stalled && leader != nullptr && leader->address != attempt.target.address &&
-         context_.health.GetSuspicion(*leader) != Suspicion::kUnreachable;
 }
 
 std::uint64_t Writer::GetClusterTimeMicroseconds() const {
@@ -369,74 +301,17 @@ std::uint64_t Writer::GetClusterTimeMicroseconds() const {
          clock_offset_us_;
 }
 
-void Writer::PollStalledGroups() {
-  const TimePoint now = context_.runtime.Now();
-  Duration delay = Duration::max();
-  std::set<GroupId> polled_groups;
-  std::size_t stalled_count = 0;
-  for (const auto& [id, attempt] : attempts_) {
-    if (attempt.backoff_timer) continue;
-    const Duration age = now - attempt.send_time;
-    if (age < stall_.threshold()) {
-      delay = std::min(delay, stall_.threshold() - age);
-      break;  // The remaining attempts are younger.
-    }
-    // The interval grows with the stall, so that an overloaded cluster receives few polls.
-    delay = std::min(delay, (now - (attempt.batch->deadline - context_.timeout)) / 8);
-    // A relayed group has so many clients that their polls alone can saturate its followers.
-    const GroupId group = attempt.owner.group;
-    const bool is_due = now >= next_relayed_poll_time_ || relays_.FindRelay(group) == nullptr;
-    if (is_due && polled_groups.insert(group).second) RequestRoute(id, attempt);
-    if (++stalled_count == kMaxExaminedAttempts) break;
-  }
-  stall_timer_ =
-      delay == Duration::max()
-          ? nullptr
-          : context_.runtime.Schedule(std::clamp(delay, kMinPollInterval, stall_.threshold()),
-                                      [this] { PollStalledGroups(); });
-}
-
-void Writer::RequestRoute(std::uint64_t attempt_id, const Attempt& attempt) {
-  if (context_.view.is_transient() || !poll_budget_.TryWithdraw(context_.runtime.Now())) return;
-  context_.runtime.HitProbe("client.leader_polled");
-  context_.health.SuspectNode(attempt.target, Suspicion::kSlow);
-  const auto choose_node = [&](GroupId group) -> const Peer& {
-    return context_.view.ChooseNode(group, {.failed_peers = {attempt.target}},
-                                    context_.runtime.random()());
-  };
-  // If all members are silent, the group may have moved to other nodes.
-  const Peer& member = choose_node(attempt.owner.group);
-  const Peer& peer =
-      context_.health.GetSuspicion(member) == Suspicion::kUnreachable ? choose_node({}) : member;
-  wire::LocateRequest request;
-  context_.FillRequestHeader(attempt.owner.epoch, kPollTimeout, Suspicion::kSlow,
-                             *request.mutable_header());
-  request.set_key(attempt.GetFirstKey());
-  auto handle_answer = [this, attempt_id, peer](Result<Incoming> answer) {
-    wire::LocateReply reply;
-    if (!context_.ReceiveReply(peer, answer, reply).ok()) return;
-    if (reply.is_leader_active()) {
-      next_relayed_poll_time_ = context_.runtime.Now() + stall_.threshold();
-    }
-    const auto stalled = attempts_.find(attempt_id);
-    if (stalled != attempts_.end() && ShouldResend(stalled->second)) ResendToNewLeaders();
-  };
-  context_.transport->Call(peer, MessageType::kLocate, request, {}, kPollTimeout,
-                           std::move(handle_answer));
-}
-
 void Writer::ResendToNewLeaders() {
   const TimePoint now = context_.runtime.Now();
-  std::vector<AttemptMap::iterator> outdated;
+  std::vector<WriteAttemptMap::iterator> outdated;
   for (auto position = attempts_.begin(); position != attempts_.end(); ++position) {
-    if (ShouldResend(position->second)) outdated.push_back(position);
+    if (poller_.ShouldResend(position->second)) outdated.push_back(position);
   }
   for (const auto position : outdated) {
     context_.runtime.HitProbe("client.resent_to_new_leader");
     ++context_.stats.retries;
-    Attempt attempt = ExtractAttempt(position);
+    WriteAttempt attempt = ExtractAttempt(position);
     WriteHistory& history = attempt.part.history;
-    if (!HasNewLeader(attempt)) relays_.RemoveRelay(attempt.owner.group, attempt.target);
     history.unanswered = true;
     history.retry.failed_peers.clear();
     history.last_error = MakeStatus(

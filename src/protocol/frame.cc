@@ -90,13 +90,21 @@ Result<Frame> DecodeFrame(const Slice& bytes) {
                head_bytes == bytes.size() ? Slice() : bytes.GetSubslice(head_bytes)};
 }
 
+std::optional<StatusCode> DecodeStatusCode(std::uint32_t wire_code) {
+  if (wire_code > ToInteger(StatusCode::kIoError)) return std::nullopt;
+  return static_cast<StatusCode>(wire_code);
+}
+
 std::string EncodeStatus(const Status& status) {
   return static_cast<char>(status.code()) + status.message();
 }
 
 Status DecodeStatus(std::string_view bytes) {
-  const auto code = bytes.empty() ? StatusCode::kOk : static_cast<StatusCode>(bytes[0]);
-  if (code == StatusCode::kOk || code > StatusCode::kIoError) {
+  const auto code =
+      bytes.empty()
+          ? StatusCode::kOk
+          : DecodeStatusCode(static_cast<std::uint8_t>(bytes[0])).value_or(StatusCode::kOk);
+  if (code == StatusCode::kOk) {
     return {StatusCode::kOutcomeUnknown, "the peer sent an unknown status code"};
   }
   return {code, std::string(bytes.substr(1))};

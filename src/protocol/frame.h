@@ -63,6 +63,9 @@ void EncodeFrameHeader(const FrameHeader& header, std::size_t attachment_bytes,
 // Returns kCorruption for a damaged frame, and kInvalidArgument for an unsupported version.
 Result<Frame> DecodeFrame(const Slice& bytes);
 
+// Returns nullopt for a code that this version does not know.
+std::optional<StatusCode> DecodeStatusCode(std::uint32_t wire_code);
+
 std::string EncodeStatus(const Status& status);
 // Never returns ok: bytes that are no encoded error become kOutcomeUnknown.
 Status DecodeStatus(std::string_view bytes);

@@ -47,15 +47,15 @@ Status AssignResult(Result<T> result, T& target) {
 
 // The services above a node's layers.
 struct NodeServices {
-  explicit NodeServices(NodeContext layers) : context(std::move(layers)) {
-    RegisterLocateHandler(context, locator, forwarder);
-  }
+  explicit NodeServices(NodeContext layers) : context(std::move(layers)) {}
 
   NodeContext context;
   Locator locator{context.runtime, context.transport, context.membership, context.buckets,
                   context.metrics};
   Forwarder forwarder{context, locator};
-  WriteService writes{context, locator, forwarder};
+  SharedLookups lookups{context, locator, forwarder};
+  WriteService writes{context, locator, forwarder, lookups};
+  LocateService locates{context, locator, forwarder, lookups, writes.relay()};
   ScanService scans{context, locator, forwarder};
   std::unique_ptr<Lifecycle> lifecycle = Lifecycle::Start(context);
   std::unique_ptr<AdminService> admin = AdminService::Start(context, *lifecycle);

@@ -1,10 +1,27 @@
 #pragma once
 
-#include "server/requests/forwarder.h"
+#include "server/requests/shared_lookups.h"
+#include "server/requests/write_relay.h"
 
 namespace rpstore {
 
-// Answers kLocate. The arguments must stay valid while the transport delivers messages.
-void RegisterLocateHandler(const NodeContext& context, Locator& locator, Forwarder& forwarder);
+// Answers kLocate.
+class LocateService {
+ public:
+  LocateService(const NodeContext& context, Locator& locator, Forwarder& forwarder,
+                SharedLookups& lookups, const WriteRelay& relay);
+
+ private:
+  void HandleRequest(const Incoming& incoming);
+  // For a client whose writes are stalled.
+  void AnswerPoll(const wire::LocateRequest& request, ReplyToken token);
+  void AnswerAsOwner(const wire::LocateRequest& request, BucketGroup& group, ReplyToken token);
+
+  const NodeContext& context_;
+  Locator& locator_;
+  Forwarder& forwarder_;
+  SharedLookups& lookups_;
+  const WriteRelay& relay_;
+};
 
 }  // namespace rpstore

@@ -13,17 +13,22 @@ namespace rpstore {
 namespace {
 
 constexpr Duration kWindow = std::chrono::milliseconds(250);
+constexpr Duration kMinWindow = std::chrono::milliseconds(20);
 // A stalled or overloaded group answers few requests, or refuses them at once. It then looks idle
 // just when it needs its relays most.
 constexpr Duration kShrinkDelay = std::chrono::seconds(2);
 constexpr Duration kBusyPeriod = std::chrono::seconds(10);
+constexpr Duration kSilentPeriod = std::chrono::seconds(3);
 constexpr std::size_t kMaxRelays = 32;
 // Without a limit, batches shrink until their messages take all of the leader's spare CPU time.
 constexpr Duration kBatchIntervalPerRelay = std::chrono::microseconds(1500);
-// A relay above this share loses the client of one request in kRequestsPerReassignment.
+// In each window, a relay above this share loses half of its excess clients.
 constexpr double kMaxRelayShare = 1.3;
-constexpr std::size_t kRequestsPerReassignment = 128;
+// The fraction of its clients that a batching node outside the set of relays loses in each window.
+constexpr double kInheritedClientFraction = 0.25;
 constexpr std::size_t kFollowerCount = placement::kReplicasPerGroup - 1;
+// With this many requests per relay in a window, a relay that delivered none has failed.
+constexpr std::size_t kMinRequestsToDetectSilence = 16;
 constexpr int kMinBatchSize = 3;
 constexpr int kInheritedRelayWindows = 3;
 // A group is hot above all three thresholds, and stays hot down to kHysteresis times them.
@@ -33,11 +38,10 @@ constexpr double kMinPendingRequests = kMinBatchSize * kMinBatchSize;
 constexpr double kHysteresis = 0.7;
 constexpr double kMinRequestsPerSecondPerRelay = 300;
 
-std::size_t ComputeRelayCount(double rate, double pending_count, const Membership& membership,
+std::size_t ComputeRelayCount(double rate, double pending_count, double min_hot_rate,
                               std::size_t current_count) {
   const double scale = current_count == 0 ? 1 : kHysteresis;
-  if (rate < scale * kMinRequestsPerSecond) return 0;  // Spares most groups a pass over all nodes.
-  if (rate < scale * kMinRatioToMeanNode * ComputeMeanLedWriteRate(membership)) return 0;
+  if (rate < scale * min_hot_rate) return 0;
   // Relaying lowers the latency and thus `pending_count`, which therefore needs a wider margin.
   if (pending_count < kMinPendingRequests / (current_count == 0 ? 1 : 3)) return 0;
   const auto ideal_count = static_cast<std::size_t>(
@@ -48,11 +52,15 @@ std::size_t ComputeRelayCount(double rate, double pending_count, const Membershi
 }  // namespace
 
 RelaySelector::RelaySelector(const NodeContext& context)
-    : context_(context), window_start_(context.runtime.Now()) {}
+    : context_(context),
+      window_start_(context.runtime.Now()),
+      min_hot_rate_(kMinRequestsPerSecond) {}
 
 void RelaySelector::RecordRequest(GroupId group, std::uint64_t client_id, RequestOrigin origin,
                                   TimePoint now, Duration latency, wire::WriteReply& reply) {
-  if (now - window_start_ >= kWindow) FinishWindow(now);
+  const Duration elapsed = now - window_start_;
+  if (elapsed >= kWindow || (elapsed >= kMinWindow && IsBecomingHot(groups_[group])))
+    FinishWindow(now);
   GroupTraffic& traffic = groups_[group];
   ++traffic.request_count;
   traffic.total_latency += latency;
@@ -71,33 +79,41 @@ void RelaySelector::RecordRequest(GroupId group, std::uint64_t client_id, Reques
   if (traffic.lacks_relays && client_id / 2 % (relays.size() + 1) == 0) return;
   const auto current =
       absl::c_find_if(relays, [&](const Relay& relay) { return relay.peer.id == origin.relay; });
-  if (current != relays.end() && (++current->request_count % kRequestsPerReassignment != 0 ||
-                                  current->share <= kMaxRelayShare)) {
+  double moved_fraction = origin.batch_size >= kMinBatchSize ? kInheritedClientFraction : 1;
+  if (current != relays.end()) {
+    ++current->request_count;
+    moved_fraction = current->share > kMaxRelayShare ? (1 - 1 / current->share) / 2 : 0;
+  }
+  // Client ids are random, so this selects a fraction of the clients whatever their request rates.
+  if (static_cast<double>((client_id + window_salt_) >> 11) * 0x1p-53 >= moved_fraction) {
     return reply.set_keeps_relay(true);
   }
-  AssignRelays(relays, reply);
+  AssignRelays(relays, now, reply);
 }
 
 // Names two adjacent relays, the less loaded one first.
-void RelaySelector::AssignRelays(const std::vector<Relay>& relays, wire::WriteReply& reply) {
+void RelaySelector::AssignRelays(std::vector<Relay>& relays, TimePoint now,
+                                 wire::WriteReply& reply) {
   const std::size_t index = context_.runtime.random()() % relays.size();
-  const Relay* first = &relays[index];
-  const Relay* second = &relays[(index + 1) % relays.size()];
+  Relay* first = &relays[index];
+  Relay* second = &relays[(index + 1) % relays.size()];
   if (second->share < first->share) std::swap(first, second);
+  first->first_assignment_time = std::min(first->first_assignment_time, now);
   ToWire(first->peer, *reply.add_relays());
   if (second != first) ToWire(second->peer, *reply.add_relays());
 }
 
 Duration RelaySelector::GetBatchInterval() const {
-  Duration interval{};
-  for (const auto& [group, traffic] : groups_) {
-    interval += std::ssize(traffic.relays) * kBatchIntervalPerRelay;
-  }
-  return interval;
+  std::size_t relay_count = 0;
+  for (const auto& [group, traffic] : groups_) relay_count += traffic.relays.size();
+  // After a cold start or a failover, many clients use relays that this node has not assigned.
+  return static_cast<int>(std::max(relay_count, last_batch_times_.size())) * kBatchIntervalPerRelay;
 }
 
-void RelaySelector::MarkRelayBusy(NodeId relay) {
-  busy_until_[relay] = context_.runtime.Now() + kBusyPeriod;
+void RelaySelector::RecordBatch(NodeId relay, bool is_busy) {
+  const TimePoint now = context_.runtime.Now();
+  last_batch_times_[relay] = now;
+  if (is_busy) busy_until_[relay] = now + kBusyPeriod;
 }
 
 bool RelaySelector::HasHotGroup() const {
@@ -105,11 +121,49 @@ bool RelaySelector::HasHotGroup() const {
          absl::c_any_of(groups_, [](const auto& entry) { return !entry.second.relays.empty(); });
 }
 
+bool RelaySelector::IsBecomingHot(const GroupTraffic& traffic) const {
+  constexpr std::chrono::duration<double> kSeconds = kWindow;
+  return traffic.relays.empty() && !traffic.lacks_relays &&
+         ComputeRelayCount(static_cast<double>(traffic.request_count) / kSeconds.count(),
+                           traffic.total_latency / kSeconds, min_hot_rate_, 0) > 0;
+}
+
+// Gossip takes seconds to report a failed node, during which its share of zero would attract
+// clients.
+void RelaySelector::RemoveSilentRelays(GroupTraffic& traffic, TimePoint now) {
+  std::size_t relayed_count = 0;
+  for (const Relay& relay : traffic.relays) relayed_count += relay.request_count;
+  if (relayed_count < kMinRequestsToDetectSilence * traffic.relays.size()) return;
+  std::erase_if(traffic.relays, [&](const Relay& relay) {
+    if (relay.request_count > 0 || relay.first_assignment_time > now - kWindow) return false;
+    context_.runtime.HitProbe("relay.silent_relay_removed");
+    silent_until_[relay.peer.id] = now + kSilentPeriod;
+    return true;
+  });
+}
+
+double RelaySelector::ComputeMinHotRate(std::chrono::duration<double> elapsed) const {
+  const bool may_be_hot = absl::c_any_of(groups_, [elapsed](const auto& entry) {
+    return static_cast<double>(entry.second.request_count) >= kHysteresis * kMinRequestsPerSecond * elapsed.count();
+  });
+  if (!may_be_hot) return kMinRequestsPerSecond;  // Spares most nodes a pass over all others.
+  return std::max(kMinRequestsPerSecond, kMinRatioToMeanNode * ComputeMeanLedWriteRate(context_.membership));
+}
+
 void RelaySelector::FinishWindow(TimePoint now) {
   const std::chrono::duration<double> elapsed = now - std::exchange(window_start_, now);
-  std::erase_if(busy_until_, [&](const auto& entry) { return entry.second <= now; });
+  window_salt_ = context_.runtime.random()();
+  const auto has_expired = [now](const auto& entry) { return entry.second <= now; };
+  std::erase_if(busy_until_, has_expired);
+  std::erase_if(silent_until_, has_expired);
+  std::erase_if(last_batch_times_,
+                [now](const auto& entry) { return now - entry.second > kWindow; });
   std::erase_if(groups_, [](const auto& entry) { return entry.second.request_count == 0; });
+  min_hot_rate_ = ComputeMinHotRate(elapsed);
   for (auto& [group, traffic] : groups_) {
+    const bool was_hot = !traffic.relays.empty();
+    const std::size_t previous_count = traffic.relays.size();
+    RemoveSilentRelays(traffic, now);
     for (Relay& relay : traffic.relays) {
       relay.share =
           static_cast<double>(std::exchange(relay.request_count, 0) * traffic.relays.size()) /
@@ -122,12 +176,10 @@ void RelaySelector::FinishWindow(TimePoint now) {
         std::exchange(traffic.has_relayed_request, false)
             ? std::min(traffic.relayed_window_count + 1, kInheritedRelayWindows)
             : 0;
-    const bool was_hot = !traffic.relays.empty();
-    const std::size_t count =
-        ComputeRelayCount(rate, pending_count, context_.membership, traffic.relays.size());
-    if (count >= traffic.relays.size()) traffic.shrink_time = now + kShrinkDelay;
+    const std::size_t count = ComputeRelayCount(rate, pending_count, min_hot_rate_, previous_count);
+    if (count >= previous_count) traffic.shrink_time = now + kShrinkDelay;
     ResizeRelays(group, traffic,
-                 now < traffic.shrink_time ? std::max(count, traffic.relays.size()) : count);
+                 now < traffic.shrink_time ? std::max(count, previous_count) : count);
     if (was_hot == traffic.relays.empty()) {
       spdlog::info("group {:016x} has {:.0f} write requests/s and uses {} relays", ToInteger(group),
                    rate, traffic.relays.size());
@@ -137,7 +189,7 @@ void RelaySelector::FinishWindow(TimePoint now) {
 
 bool RelaySelector::IsEligible(NodeId node) const {
   return placement::IsEligible(context_.membership.nodes(), node) &&
-         node != context_.membership.self().peer.id;
+         node != context_.membership.self().peer.id && !silent_until_.contains(node);
 }
 
 // The group's followers come last, after the busy nodes. The random factor keeps leaders from

@@ -25,8 +25,8 @@ class RelaySelector {
   // `reply`.
   void RecordRequest(GroupId group, std::uint64_t client_id, RequestOrigin origin, TimePoint now,
                      Duration latency, wire::WriteReply& reply);
-  // Prefers other nodes to `relay` for some seconds.
-  void MarkRelayBusy(NodeId relay);
+  // If `is_busy`, other nodes are preferred to `relay` for some seconds.
+  void RecordBatch(NodeId relay, bool is_busy);
   bool HasHotGroup() const;
   // Returns the time between one relay's batches that limits this node's total rate of batches.
   Duration GetBatchInterval() const;
@@ -36,6 +36,7 @@ class RelaySelector {
     Peer peer;
     std::size_t request_count = 0;  // In the current window.
     double share = 0;               // Its requests in the last window, divided by the mean.
+    TimePoint first_assignment_time = TimePoint::max();
   };
   struct GroupTraffic {
     std::size_t request_count = 0;  // In the current window, as is `total_latency`.
@@ -47,8 +48,12 @@ class RelaySelector {
     int relayed_window_count = 0;      // Consecutive windows before it that had one.
   };
 
-  void AssignRelays(const std::vector<Relay>& relays, wire::WriteReply& reply);
+  void AssignRelays(std::vector<Relay>& relays, TimePoint now, wire::WriteReply& reply);
+  // Returns whether `traffic` has no relays, but will be hot whenever the window ends.
+  bool IsBecomingHot(const GroupTraffic& traffic) const;
+  double ComputeMinHotRate(std::chrono::duration<double> elapsed) const;
   void FinishWindow(TimePoint now);
+  void RemoveSilentRelays(GroupTraffic& traffic, TimePoint now);
   bool IsEligible(NodeId node) const;
   // Returns the nodes that could join `relays`, the best one last.
   std::vector<const Peer*> RankCandidates(GroupId group, const std::vector<Relay>& relays);
@@ -56,8 +61,12 @@ class RelaySelector {
 
   const NodeContext& context_;
   TimePoint window_start_;
+  std::uint64_t window_salt_ = 0;
+  double min_hot_rate_;                     // In requests per second, as of the last window.
   std::map<GroupId, GroupTraffic> groups_;  // Those with a request in this or the last window.
   std::map<NodeId, TimePoint> busy_until_;
+  std::map<NodeId, TimePoint> silent_until_;
+  std::map<NodeId, TimePoint> last_batch_times_;  // Those in this or the last window.
 };
 
 }  // namespace rpstore

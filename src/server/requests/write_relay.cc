@@ -11,9 +11,11 @@ namespace {
 
 constexpr std::size_t kMaxPendingRequests = 8192;
 constexpr std::size_t kMaxBatchRequests = 256;
-// Bounds how long one slow request delays those that arrive after its batch has left.
+// Bounds how long one slow request delays those that arrive after its batch has left. It is
+// multiplied by the square of the batches in flight, so that a slow leader receives fewer.
 constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(25);
-constexpr Duration kMaxBatchInterval = std::chrono::milliseconds(50);
+constexpr Duration kMaxBatchInterval = std::chrono::milliseconds(100);
+constexpr Duration kMaxLeaderSilence = std::chrono::milliseconds(200);
 constexpr Duration kBatchTimeout = std::chrono::seconds(5);
 constexpr Duration kPrimaryGroupTimeout = std::chrono::seconds(1);
 
@@ -40,13 +42,19 @@ bool WriteRelay::EnqueueRequest(const Incoming& incoming, const wire::WriteReque
   ++pending_count_;
   if (queue.requests.size() == 1) {
     queue.leader = leader->second.peer;
-    ScheduleBatch(destination, queue.in_flight_count == 0
-                                   ? Duration{}
-                                   : std::max(kMaxQueueDelay, queue.batch_interval));
+    const auto in_flight_count = static_cast<int>(queue.in_flight_count);
+    ScheduleBatch(destination, in_flight_count * in_flight_count *
+                                   std::max(kMaxQueueDelay, queue.batch_interval));
   } else if (queue.requests.size() == kMaxBatchRequests) {
     SendBatch(destination);
   }
   return true;
+}
+
+bool WriteRelay::IsLeaderSilent(const wire::Route& route) const {
+  const auto queue = queues_.find({GroupId{route.group()}, NodeId{route.leader()}});
+  return queue != queues_.end() && queue->second.last_answer_time &&
+         context_.runtime.Now() - *queue->second.last_answer_time >= kMaxLeaderSilence;
 }
 
 void WriteRelay::ScheduleBatch(const Destination& destination, Duration delay) {
@@ -88,6 +96,7 @@ void WriteRelay::FinishBatch(const Destination& destination, const Batch& batch,
   pending_count_ -= batch.size();
   Queue& queue = queues_.at(destination);
   --queue.in_flight_count;
+  if (result) queue.last_answer_time = context_.runtime.Now();
   const bool is_answered =
       result && result->ParseBody(replies_) && replies_.replies_size() == std::ssize(batch);
   const bool is_open_loop =

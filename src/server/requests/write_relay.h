@@ -25,6 +25,8 @@ class WriteRelay {
 
   // Returns false, and does nothing, if the leader is unknown or too many requests are pending.
   [[nodiscard]] bool EnqueueRequest(const Incoming& incoming, const wire::WriteRequest& request);
+  // Returns whether the leader of `route` has stopped answering this node's batches.
+  bool IsLeaderSilent(const wire::Route& route) const;
 
  private:
   struct PendingRequest {
@@ -39,6 +41,7 @@ class WriteRelay {
     Batch requests;
     std::size_t in_flight_count = 0;  // Batches.
     TimePoint last_send_time;
+    std::optional<TimePoint> last_answer_time;
     Duration batch_interval{};
     std::unique_ptr<Timer> send_timer;
   };

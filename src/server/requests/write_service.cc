@@ -16,21 +16,6 @@ bool IsRoutingFailure(std::uint32_t code) {
   return code == ToInteger(StatusCode::kMisdirected) || code == ToInteger(StatusCode::kNotLeader);
 }
 
-class ForwardedWrite
-    : public TypedForwardedRequest<MessageType::kWrite, wire::WriteRequest, wire::WriteReply> {
- public:
-  using TypedForwardedRequest::TypedForwardedRequest;
-
-  void SetFailure(const Status& status) override {
-    reply().mutable_codes()->Resize(request().mutations_size(), ToInteger(status.code()));
-    reply().set_message(status.message());
-  }
-  void FinishReply() override { reply().set_keeps_relay(request().relay_group() != 0); }
-  bool IsMisdirected() const override {
-    return !reply().codes().empty() && reply().codes(0) == ToInteger(StatusCode::kMisdirected);
-  }
-};
-
 struct RelayedBatch {
   ReplyToken reply_token;
   int unanswered_count = 0;
@@ -60,10 +45,11 @@ Status ValidateWrite(const wire::WriteRequest& request) {
 
 }  // namespace
 
-WriteService::WriteService(const NodeContext& context, Locator& locator, Forwarder& forwarder)
+WriteService::WriteService(const NodeContext& context, Locator& locator, Forwarder& forwarder,
+                           SharedLookups& lookups)
     : context_(context),
       locator_(locator),
-      forwarder_(forwarder),
+      redirector_(context, locator, forwarder, lookups),
       latency_(context.metrics.GetLatencyHistogram(
           "write_request_duration_seconds",
           "Time from a write request's arrival at its leader to the reply.")),
@@ -134,11 +120,8 @@ void WriteService::HandleWrite(const Incoming& incoming, bool may_relay) {
   }
   if (may_relay && request_.relay_leader() != 0 && relay_.EnqueueRequest(incoming, request_))
     return;
-  request_.clear_relay_leader();
-  auto forwarded = std::make_unique<ForwardedWrite>(request_, RoutingTarget{KeyRange::ForKey(key)},
-                                                    incoming.reply_token);
-  if (group != nullptr) return forwarder_.ForwardToLeader(std::move(forwarded), *group);
-  forwarder_.ForwardToOwner(std::move(forwarded));
+  redirector_.RouteWrite(request_, incoming.body.size() <= kMaxRelayedWriteBytes,
+                         incoming.reply_token);
 }
 
 void WriteService::HandleRelayedWrites(const Incoming& incoming) {
@@ -146,7 +129,7 @@ void WriteService::HandleRelayedWrites(const Incoming& incoming) {
     return context_.transport.ReplyError(
         incoming.reply_token, {StatusCode::kInvalidArgument, "malformed batch of relayed writes"});
   }
-  if (relayed_writes_.is_busy()) relay_selector_.MarkRelayBusy(incoming.sender);
+  relay_selector_.RecordBatch(incoming.sender, relayed_writes_.is_busy());
   const auto batch = std::make_shared<RelayedBatch>();
   batch->reply_token = incoming.reply_token;
   batch->message.set_batch_interval_us(relay_selector_.GetBatchInterval() /

@@ -1,16 +1,19 @@
 #pragma once
 
-#include "server/requests/forwarder.h"
 #include "server/requests/relay_selector.h"
+#include "server/requests/write_redirector.h"
 #include "server/requests/write_relay.h"
 
 namespace rpstore {
 
 // Answers kWrite and kRelayWrites: validates a request, then executes it on the local leader,
-// relays it or forwards it.
+// relays it, or passes it to the WriteRedirector.
 class WriteService {
  public:
-  WriteService(const NodeContext& context, Locator& locator, Forwarder& forwarder);
+  WriteService(const NodeContext& context, Locator& locator, Forwarder& forwarder,
+               SharedLookups& lookups);
+
+  const WriteRelay& relay() const { return relay_; }
 
  private:
   // Parses `body` into `request_`.
@@ -25,7 +28,7 @@ class WriteService {
 
   const NodeContext& context_;
   Locator& locator_;
-  Forwarder& forwarder_;
+  WriteRedirector redirector_;
   prometheus::Histogram& latency_;
   RelaySelector relay_selector_;
   WriteRelay relay_;

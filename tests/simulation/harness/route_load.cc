@@ -24,6 +24,7 @@ void RouteLoad::Stop() {
 }
 
 void RouteLoad::StartInsert() {
+  if (is_suspended_) return;
   Runtime& runtime = client_.machine().runtime();
   const Result<std::string> key =
       EncodeKey(fmt::format("R{}", route_distribution_(runtime.random())),

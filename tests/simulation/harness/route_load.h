@@ -18,6 +18,9 @@ class RouteLoad {
   // Starts no more inserts, and runs the world until the pending ones have ended.
   void Stop();
 
+  // A suspended load skips its inserts.
+  void SetSuspended(bool is_suspended) { is_suspended_ = is_suspended; }
+
   SimClient& client() const { return client_; }
   std::uint64_t acknowledged_count() const { return acknowledged_count_; }
   std::uint64_t failed_count() const { return failed_count_; }
@@ -33,6 +36,7 @@ class RouteLoad {
   std::uint64_t acknowledged_count_ = 0;
   std::uint64_t failed_count_ = 0;
   Duration max_latency_{};
+  bool is_suspended_ = false;
   std::unique_ptr<Timer> timer_;
   CallbackGuard guard_;
 };

@@ -1,0 +1,43 @@
+#include "client/write_outcome.h"
+
+#include "base/error.h"
+#include "base/planted_bug.h"
+
+namespace rpstore::client {
+namespace {
+
+// Whether the state machine decided `code`, so that every other attempt gets the same result.
+bool IsAppliedResult(StatusCode code) {
+  return code == StatusCode::kOk || code == StatusCode::kAlreadyExists;
+}
+
+}  // namespace
+
+bool IsFinalWriteCode(StatusCode code, Mutation::Kind kind) {
+  return IsAppliedResult(code) || IsPermanentError(code) || code == StatusCode::kDiskFull ||
+         (code == StatusCode::kMisdirected && kind == kEraseRangeKind);
+}
+
+Status DetermineOutcome(Status status, const WriteHistory& history, Runtime& runtime) {
+  if (IsAppliedResult(status.code()) || !history.unanswered) return status;
+  if (status.code() == StatusCode::kOutcomeUnknown) return status;
+  runtime.HitProbe("client.refusal_after_unanswered_attempt");
+  if (IsBugPlanted("refusal_after_unanswered_attempt")) return status;
+  return MakeStatus(StatusCode::kOutcomeUnknown,
+                    "an attempt got no reply, and the last one failed with {}", status.ToString());
+}
+
+Status DetermineTimeoutOutcome(const WriteHistory& history, Runtime& runtime) {
+  Status status = history.last_error;
+  if (status.ok()) {
+    status = {StatusCode::kUnavailable, "not sent before the timeout"};
+  } else if (status.code() != StatusCode::kOverloaded &&
+             status.code() != StatusCode::kOutcomeUnknown) {
+    status = MakeStatus(StatusCode::kUnavailable,
+                        "no replica accepted the write before the timeout (last error: {})",
+                        status.ToString());
+  }
+  return DetermineOutcome(std::move(status), history, runtime);
+}
+
+}  // namespace rpstore::client

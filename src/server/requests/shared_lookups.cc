@@ -1,0 +1,175 @@
+#include "server/requests/shared_lookups.h"
+
+#include "base/error.h"
+#include "routing/wire_conversion.h"
+
+namespace rpstore {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr std::size_t kMaxWaiters = 8192;
+constexpr int kMaxRounds = 3;
+constexpr Duration kFirstRoundTimeout = milliseconds(60);  // Doubles with each round.
+constexpr milliseconds kRequestTimeout{500};
+// A reply about a group delays the news of an election by as long as it is reused.
+constexpr Duration kGroupReplyLifetime = milliseconds(10);
+constexpr Duration kPageReplyLifetime = milliseconds(250);
+
+// A request of this node itself, whose reply goes to a callback.
+class LocalLocate final : public ForwardedLocate {
+ public:
+  LocalLocate(wire::LocateRequest request, RoutingTarget routing_target,
+              Callback<const wire::LocateReply&> done)
+      : ForwardedLocate(std::move(request), std::move(routing_target), {}),
+        done_(std::move(done)) {}
+
+  void FinishReply() override { done_(reply()); }
+
+ private:
+  Callback<const wire::LocateReply&> done_;
+};
+
+const wire::Bucket* FindNewestBucket(const wire::LocateReply& reply, const std::string& key) {
+  const wire::Bucket* newest = nullptr;
+  for (const wire::Bucket& bucket : reply.header().adjustment().buckets()) {
+    if (key < bucket.range().low() || key >= bucket.range().high()) continue;
+    if (newest == nullptr || bucket.epoch() > newest->epoch()) newest = &bucket;
+  }
+  return newest;
+}
+
+}  // namespace
+
+std::optional<wire::LocateReply> AnswerFromHints(Locator& locator, const RoutingTarget& target) {
+  wire::LocateReply reply;
+  locator.adjustments().Append(locator.ListHints(target),
+                               *reply.mutable_header()->mutable_adjustment());
+  if (FindNewestBucket(reply, target.range.low) == nullptr) return std::nullopt;
+  return reply;
+}
+
+SharedLookups::SharedLookups(const NodeContext& context, Locator& locator, Forwarder& forwarder)
+    : context_(context),
+      locator_(locator),
+      forwarder_(forwarder),
+      shared_answers_(context.metrics.GetCounter(
+          "shared_lookups_total", "Requests answered by the look-up for another request.")) {}
+
+bool SharedLookups::CanAnswer(GroupId group) const {
+  if (waiter_count_ >= kMaxWaiters) return false;
+  return group == GroupId{} ? context_.membership.settings().addressing == Addressing::kIndex
+                            : locator_.adjustments().FindRoute(group).has_value();
+}
+
+SharedLookups::LookupId SharedLookups::GetLookupId(const Question& question) const {
+  if (question.group != GroupId{}) return {question.group, ""};
+  return {GroupId{}, locator_.pages().FindPage(KeyRange::ForKey(question.key)).low};
+}
+
+bool SharedLookups::HasLookup(const Question& question) const {
+  return lookups_.contains(GetLookupId(question));
+}
+
+void SharedLookups::FindOwner(Question question, const wire::RequestHeader& header,
+                              Completion done) {
+  const LookupId id = GetLookupId(question);
+  Lookup& lookup = lookups_[id];
+  const bool is_first = lookup.question_count++ == 0;
+  if (is_first) {
+    *lookup.request.mutable_header() = header;
+    lookup.request.mutable_header()->set_timeout_ms(kRequestTimeout.count());
+    lookup.request.set_key(question.key);
+  } else {
+    context_.runtime.HitProbe("lookup.shared");
+    shared_answers_.Increment();
+  }
+  if (lookup.reply) return done(MakeAnswer(lookup, question));
+  lookup.waiters.emplace_back(std::move(question), std::move(done));
+  ++waiter_count_;
+  if (is_first) StartRound(id);
+}
+
+void SharedLookups::StartRound(const LookupId& id) {
+  Lookup& lookup = lookups_.at(id);
+  if (lookup.round_count == kMaxRounds) {
+    context_.runtime.HitProbe("lookup.failed");
+    return CompleteWaiters(lookups_.extract(id).mapped());
+  }
+  lookup.timer = context_.runtime.Schedule(kFirstRoundTimeout * (1 << lookup.round_count++),
+                                           [this, id] { StartRound(LookupId(id)); });
+  if (id.first == GroupId{}) return AskIndex(id, lookup);
+  AskMembers(id, lookup);
+}
+
+// Asks both followers, since one may be down. The leader is probably down or overloaded.
+void SharedLookups::AskMembers(const LookupId& id, const Lookup& lookup) {
+  const GroupRoute route = locator_.adjustments().FindRoute(id.first).value_or(GroupRoute{});
+  const bool asks_leader =
+      lookup.round_count > 1 || context_.buckets.FindGroup(id.first) != nullptr;
+  for (const Peer& member : route.members) {
+    if (member.id == context_.membership.self().peer.id) continue;
+    if (member.id == route.leader && !asks_leader) continue;
+    context_.transport.Call(member, MessageType::kLocate, lookup.request, {}, kRequestTimeout,
+                            [this, id](const Result<Incoming>& result) {
+                              wire::LocateReply reply;
+                              if (result && result->ParseBody(reply)) HandleReply(id, reply);
+                            });
+  }
+}
+
+void SharedLookups::AskIndex(const LookupId& id, const Lookup& lookup) {
+  wire::LocateRequest request = lookup.request;
+  RoutingTarget target{.range = KeyRange::ForKey(request.key()), .needs_whole_page = true};
+  if (const auto reply = AnswerFromHints(locator_, target)) return HandleReply(id, *reply);
+  request.set_accepts_hint(true);
+  request.set_needs_whole_page(true);
+  forwarder_.ForwardToOwner(std::make_unique<LocalLocate>(
+      std::move(request), std::move(target),
+      [this, id](const wire::LocateReply& reply) { HandleReply(id, reply); }));
+}
+
+void SharedLookups::HandleReply(const LookupId& id, const wire::LocateReply& reply) {
+  // Also for a late reply, since the member that answers first may be the one that is cut off.
+  for (const wire::Route& route : reply.header().adjustment().routes()) {
+    context_.membership.PublishGroup(FromWire(route));
+  }
+  const auto entry = lookups_.find(id);
+  if (entry == lookups_.end() || entry->second.reply) return;
+  Lookup& lookup = entry->second;
+  if (FindNewestBucket(reply, lookup.request.key()) == nullptr) return;
+  lookup.reply = reply;
+  lookup.timer =
+      context_.runtime.Schedule(id.first == GroupId{} ? kPageReplyLifetime : kGroupReplyLifetime,
+                                [this, entry] { lookups_.erase(entry); });
+  CompleteWaiters(lookup);
+}
+
+void SharedLookups::CompleteWaiters(Lookup& lookup) {
+  waiter_count_ -= lookup.waiters.size();
+  for (auto& [question, done] : std::exchange(lookup.waiters, {})) {
+    done(MakeAnswer(lookup, question));
+  }
+}
+
+Result<wire::LocateReply> SharedLookups::MakeAnswer(const Lookup& lookup,
+                                                    const Question& question) const {
+  if (!lookup.reply) {
+    return MakeError(StatusCode::kNotLeader, "{} look-ups of the owner got no answer", kMaxRounds);
+  }
+  wire::LocateReply answer;
+  answer.set_is_leader_active(lookup.reply->is_leader_active());
+  answer.set_offers_relay(lookup.question_count > 1 &&
+                          context_.buckets.FindOwner(question.key) == nullptr);
+  wire::ImageAdjustment& adjustment = *answer.mutable_header()->mutable_adjustment();
+  std::vector<BucketDescriptor> descriptors;
+  if (const wire::Bucket* bucket = FindNewestBucket(*lookup.reply, question.key)) {
+    descriptors.push_back(FromWire(*bucket));
+  } else if (const auto route = locator_.adjustments().FindRoute(question.group)) {
+    ToWire(*route, *adjustment.add_routes());
+  }
+  locator_.adjustments().Append(descriptors, adjustment);
+  return answer;
+}
+
+}  // namespace rpstore

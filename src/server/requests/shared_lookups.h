@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "server/requests/forwarder.h"
+
+namespace rpstore {
+
+// Answers many clients' questions about one group or one index page with one request. The load on
+// the group's members and on the page's holders is then bounded by the number of nodes, and not by
+// the number of clients. See journal/hot-route-recovery.md.
+class SharedLookups {
+ public:
+  struct Question {
+    GroupId group{};  // The client's presumed owner of `key`. If zero, the index is asked.
+    std::string key;
+  };
+  // The IAM has the route of the question's group, and a bucket only if it contains the key.
+  using Completion = Callback<Result<wire::LocateReply>>;
+
+  SharedLookups(const NodeContext& context, Locator& locator, Forwarder& forwarder);
+
+  // Returns whether this node knows whom to ask, and is below its limit of pending questions.
+  bool CanAnswer(GroupId group) const;
+  // Returns whether a look-up that would answer `question` is in progress or recent.
+  bool HasLookup(const Question& question) const;
+  // Requires CanAnswer. `header` is the client's. `done` may run inline.
+  void FindOwner(Question question, const wire::RequestHeader& header, Completion done);
+
+ private:
+  using LookupId = std::pair<GroupId, std::string>;  // A group, or else the low bound of a page.
+  struct Lookup {
+    wire::LocateRequest request;
+    std::vector<std::pair<Question, Completion>> waiters;
+    int round_count = 0;
+    int question_count = 0;
+    std::optional<wire::LocateReply> reply;
+    std::unique_ptr<Timer> timer;  // Starts the next round or, after the reply, erases the entry.
+  };
+
+  LookupId GetLookupId(const Question& question) const;
+  void StartRound(const LookupId& id);
+  void AskMembers(const LookupId& id, const Lookup& lookup);
+  void AskIndex(const LookupId& id, const Lookup& lookup);
+  void HandleReply(const LookupId& id, const wire::LocateReply& reply);
+  void CompleteWaiters(Lookup& lookup);
+  Result<wire::LocateReply> MakeAnswer(const Lookup& lookup, const Question& question) const;
+
+  const NodeContext& context_;
+  Locator& locator_;
+  Forwarder& forwarder_;
+  prometheus::Counter& shared_answers_;
+  std::map<LookupId, Lookup> lookups_;
+  std::size_t waiter_count_ = 0;
+};
+
+// Returns a reply with the entries of this node's index page, if one of them contains the key.
+std::optional<wire::LocateReply> AnswerFromHints(Locator& locator, const RoutingTarget& target);
+
+class ForwardedLocate
+    : public TypedForwardedRequest<MessageType::kLocate, wire::LocateRequest, wire::LocateReply> {
+ public:
+  using TypedForwardedRequest::TypedForwardedRequest;
+
+  // The reply then holds only hints, and the client retries if none contains the key.
+  void SetFailure(const Status& /*status*/) override {}
+  bool IsMisdirected() const override { return false; }
+};
+
+}  // namespace rpstore

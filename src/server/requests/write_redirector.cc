@@ -1,0 +1,97 @@
+#include "server/requests/write_redirector.h"
+
+#include "routing/wire_conversion.h"
+
+namespace rpstore {
+namespace {
+
+// Returns this node's share of the misses that one page's holders may have to forward at a time.
+std::size_t GetMaxPendingMisses(const Membership& membership) {
+  constexpr std::size_t kMaxPerCluster = 256;
+  constexpr std::size_t kMinPerNode = 2;
+  return std::max(kMinPerNode, kMaxPerCluster / membership.nodes().size());
+}
+
+void SetRefusal(const wire::WriteRequest& request, const Status& status, wire::WriteReply& reply) {
+  reply.mutable_codes()->Resize(request.mutations_size(), ToInteger(status.code()));
+  reply.set_message(status.message());
+}
+
+class ForwardedWrite
+    : public TypedForwardedRequest<MessageType::kWrite, wire::WriteRequest, wire::WriteReply> {
+ public:
+  using TypedForwardedRequest::TypedForwardedRequest;
+
+  void SetFailure(const Status& status) override { SetRefusal(request(), status, reply()); }
+  void FinishReply() override {
+    reply().set_keeps_relay(request().relay_group() != 0);
+    if (on_reply) on_reply();
+  }
+  bool IsMisdirected() const override {
+    return !reply().codes().empty() && reply().codes(0) == ToInteger(StatusCode::kMisdirected);
+  }
+
+  Task on_reply;
+};
+
+}  // namespace
+
+void WriteRedirector::RouteWrite(wire::WriteRequest request, bool is_small, ReplyToken token) {
+  SharedLookups::Question question{GroupId{request.relay_group()}, request.mutations(0).key()};
+  if (!is_small || request.header().forwards() > 0 || !lookups_.CanAnswer(question.group)) {
+    return ForwardWrite(std::move(request), token);
+  }
+  if (question.group != GroupId{}) {
+    return RedirectWrite(std::move(question), std::move(request), token);
+  }
+  if (request.header().epoch() != 0 || request.mutations_size() > 1) {
+    return ForwardWrite(std::move(request), token);
+  }
+  if (!lookups_.HasLookup(question)) {
+    const KeyRange page = locator_.pages().FindPage(KeyRange::ForKey(question.key));
+    const auto count = pending_miss_counts_.try_emplace(page.low).first;
+    if (count->second < GetMaxPendingMisses(context_.membership)) {
+      ++count->second;
+      return ForwardWrite(std::move(request), token, [this, count] {
+        if (--count->second == 0) pending_miss_counts_.erase(count);
+      });
+    }
+  }
+  RedirectWrite(std::move(question), std::move(request), token);
+}
+
+void WriteRedirector::RedirectWrite(SharedLookups::Question question, wire::WriteRequest request,
+                                    ReplyToken token) {
+  const wire::RequestHeader header = request.header();
+  auto send_reply = [this, request = std::move(request),
+                     token](Result<wire::LocateReply> owner) mutable {
+    if (!owner) return context_.transport.ReplyError(token, owner.error());
+    if (owner->header().adjustment().buckets().empty()) {
+      return ForwardWrite(std::move(request), token);
+    }
+    context_.runtime.HitProbe("relay.write_redirected");
+    wire::WriteReply reply;
+    *reply.mutable_header() = std::move(*owner->mutable_header());
+    reply.mutable_header()->set_forwards(1);
+    SetRefusal(request, {StatusCode::kNotLeader, "redirected to the owner's leader"}, reply);
+    if (request.relay_group() != 0) {
+      reply.set_keeps_relay(true);
+    } else {
+      ToWire(context_.membership.self().peer, *reply.add_relays());
+    }
+    context_.transport.Reply(token, reply, {});
+  };
+  lookups_.FindOwner(std::move(question), header, std::move(send_reply));
+}
+
+void WriteRedirector::ForwardWrite(wire::WriteRequest request, ReplyToken token, Task on_reply) {
+  request.clear_relay_leader();
+  RoutingTarget target{KeyRange::ForKey(request.mutations(0).key())};
+  BucketGroup* group = context_.buckets.FindOwner(target.range.low);
+  auto forwarded = std::make_unique<ForwardedWrite>(std::move(request), std::move(target), token);
+  forwarded->on_reply = std::move(on_reply);
+  if (group != nullptr) return forwarder_.ForwardToLeader(std::move(forwarded), *group);
+  forwarder_.ForwardToOwner(std::move(forwarded));
+}
+
+}  // namespace rpstore

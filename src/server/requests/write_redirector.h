@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "server/requests/shared_lookups.h"
+
+namespace rpstore {
+
+// Handles the writes that this node can neither execute nor relay.
+//
+// They are normally forwarded, which costs a page holder and the leader a packet each. That is too
+// much for a hot range, whose writes are instead refused with the result of a shared look-up. The
+// client then repeats them with this node as its relay.
+class WriteRedirector {
+ public:
+  WriteRedirector(const NodeContext& context, Locator& locator, Forwarder& forwarder,
+                  SharedLookups& lookups)
+      : context_(context), locator_(locator), forwarder_(forwarder), lookups_(lookups) {}
+
+  // `is_small` says that `request` could be relayed.
+  void RouteWrite(wire::WriteRequest request, bool is_small, ReplyToken token);
+
+ private:
+  void RedirectWrite(SharedLookups::Question question, wire::WriteRequest request,
+                     ReplyToken token);
+  // `on_reply` may be empty.
+  void ForwardWrite(wire::WriteRequest request, ReplyToken token, Task on_reply = nullptr);
+
+  const NodeContext& context_;
+  Locator& locator_;
+  Forwarder& forwarder_;
+  SharedLookups& lookups_;
+  // Forwarded image misses that await their reply, by the low bound of the index page. No zeros.
+  std::map<std::string, std::size_t> pending_miss_counts_;
+};
+
+}  // namespace rpstore
