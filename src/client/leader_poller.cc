@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "routing/wire_conversion.h"
+
 namespace rpstore::client {
 namespace {
 
@@ -133,10 +135,10 @@ void LeaderPoller::HandleReply(const WriteAttempt& attempt, const Peer& node,
                                const wire::LocateReply& reply) {
   const GroupId group = context_.view.FindOwner(attempt.GetFirstKey()).group;
   const Peer* relay = relays_.FindRelay(group);
-  // Unlike any other replacement for a silent relay, `node` is known to be up.
+  // Unlike other replacements for a silent relay, these nodes have just answered.
   if (relay == nullptr ? reply.offers_relay() : unanswered_since_.contains(relay->address)) {
-    context_.runtime.HitProbe("client.polled_node_became_relay");
-    relays_.SetRelay(group, node);
+    context_.runtime.HitProbe("client.relay_learned_from_poll");
+    relays_.SetRelay(group, reply.has_relay() ? FromWire(reply.relay()) : node);
   }
   if (ShouldResend(attempt)) return resend_();
   if (reply.is_leader_active() && node == attempt.target) {

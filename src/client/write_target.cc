@@ -1,5 +1,7 @@
 #include "client/write_target.h"
 
+#include <absl/algorithm/container.h>
+
 namespace rpstore::client {
 namespace {
 
@@ -28,6 +30,21 @@ const Peer* ChooseRelay(Context& context, RelayTable& relays, const WriteAttempt
   return relays.FindRelay(group);
 }
 
+// For an attempt whose leader is unknown or has failed.
+const Peer& ChooseMember(Context& context, const WriteAttempt& attempt) {
+  const WriteHistory& history = attempt.part.history;
+  const auto is_suspected = [&](const Peer& peer) {
+    return context.health.GetSuspicion(peer) != Suspicion::kNone;
+  };
+  const Peer& untried =
+      context.view.ChooseNode(attempt.owner.group, history.retry, context.runtime.random()());
+  if (!is_suspected(untried) || history.last_error.code() != StatusCode::kNotLeader) return untried;
+  // During an election both survivors refuse, which leaves the silent old leader as the untried
+  // one.
+  const auto survivor = absl::c_find_if_not(history.retry.failed_peers, is_suspected);
+  return survivor == history.retry.failed_peers.end() ? untried : *survivor;
+}
+
 }  // namespace
 
 void ChooseWriteTarget(Context& context, RelayTable& relays, WriteAttempt& attempt) {
@@ -49,8 +66,7 @@ void ChooseWriteTarget(Context& context, RelayTable& relays, WriteAttempt& attem
       return;
     }
   }
-  attempt.target =
-      context.view.ChooseNode(attempt.owner.group, history.retry, context.runtime.random()());
+  attempt.target = ChooseMember(context, attempt);
 }
 
 }  // namespace rpstore::client

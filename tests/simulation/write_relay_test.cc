@@ -36,7 +36,7 @@ class WriteRelayTest : public testing::Test {
     std::uint64_t acknowledged_count = 0;
     for (RouteLoad& load : loads_) {
       load.Stop();
-      EXPECT_EQ(load.failed_count(), 0);
+      EXPECT_EQ(load.failed_count(), 0) << load.last_error().ToString();
       EXPECT_LT(load.max_latency(), seconds(1));
       acknowledged_count += load.acknowledged_count();
     }
@@ -104,6 +104,7 @@ TEST_F(WriteRelayTest, RelayCutOffFromTheLeaderFailsNoInsert) {
   cluster_->world().network().CutOneWayLink(FindLeaderMachine(), *last_relay_);
   ExpectEveryInsertStored();
   EXPECT_GT(CountProbes("client.resent_to_new_leader"), 0);
+  EXPECT_GT(CountProbes("relay.cut_off_from_leader"), 0);
 }
 
 TEST_F(WriteRelayTest, KilledLeaderFailsNoInsert) {

@@ -22,7 +22,8 @@ void LocateService::HandleRequest(const Incoming& incoming) {
   const RoutingTarget target{.range = KeyRange::ForKey(request.key()),
                              .needs_whole_page = request.needs_whole_page()};
   if (request.accepts_hint()) {
-    if (request.header().forwards() == 0 && lookups_.CanAnswer(GroupId{request.group()})) {
+    const bool is_for_page_holder = request.header().forwards() > 0 && request.group() == 0;
+    if (!is_for_page_holder && lookups_.CanAnswer(GroupId{request.group()})) {
       return AnswerPoll(request, incoming.reply_token);
     }
     if (const std::optional<wire::LocateReply> reply = AnswerFromHints(locator_, target)) {

@@ -1,6 +1,9 @@
 #include "server/requests/shared_lookups.h"
 
+#include <absl/algorithm/container.h>
+
 #include "base/error.h"
+#include "placement/topology.h"
 #include "routing/wire_conversion.h"
 
 namespace rpstore {
@@ -9,6 +12,7 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr std::size_t kMaxWaiters = 8192;
+constexpr std::size_t kDelegateCount = 32;
 constexpr int kMaxRounds = 3;
 constexpr Duration kFirstRoundTimeout = milliseconds(60);  // Doubles with each round.
 constexpr milliseconds kRequestTimeout{500};
@@ -99,23 +103,61 @@ void SharedLookups::StartRound(const LookupId& id) {
   lookup.timer = context_.runtime.Schedule(kFirstRoundTimeout * (1 << lookup.round_count++),
                                            [this, id] { StartRound(LookupId(id)); });
   if (id.first == GroupId{}) return AskIndex(id, lookup);
-  AskMembers(id, lookup);
+  AskGroup(id, lookup);
 }
 
-// Asks both followers, since one may be down. The leader is probably down or overloaded.
-void SharedLookups::AskMembers(const LookupId& id, const Lookup& lookup) {
-  const GroupRoute route = locator_.adjustments().FindRoute(id.first).value_or(GroupRoute{});
-  const bool asks_leader =
-      lookup.round_count > 1 || context_.buckets.FindGroup(id.first) != nullptr;
-  for (const Peer& member : route.members) {
-    if (member.id == context_.membership.self().peer.id) continue;
-    if (member.id == route.leader && !asks_leader) continue;
-    context_.transport.Call(member, MessageType::kLocate, lookup.request, {}, kRequestTimeout,
-                            [this, id](const Result<Incoming>& result) {
-                              wire::LocateReply reply;
-                              if (result && result->ParseBody(reply)) HandleReply(id, reply);
-                            });
+std::vector<const Peer*> SharedLookups::ListDelegates(GroupId group) const {
+  const GroupRoute route = locator_.adjustments().FindRoute(group).value_or(GroupRoute{});
+  const auto& nodes = context_.membership.nodes();
+  std::vector<const Peer*> delegates;
+  auto node = nodes.lower_bound(NodeId{ToInteger(group)});
+  for (std::size_t index = 0; index < nodes.size() && delegates.size() < kDelegateCount;
+       ++index, ++node) {
+    if (node == nodes.end()) node = nodes.begin();
+    if (placement::IsEligible(nodes, node->first) &&
+        !absl::c_linear_search(route.members, node->second.peer)) {
+      delegates.push_back(&node->second.peer);
+    }
   }
+  return delegates;
+}
+
+void SharedLookups::AskGroup(const LookupId& id, const Lookup& lookup) {
+  const GroupId group = id.first;
+  const NodeId self = context_.membership.self().peer.id;
+  const bool is_member = context_.buckets.FindGroup(group) != nullptr;
+  const std::vector<const Peer*> delegates = ListDelegates(group);
+  if (!is_member && lookup.request.header().forwards() == 0 && !delegates.empty() &&
+      absl::c_none_of(delegates, [self](const Peer* peer) { return peer->id == self; })) {
+    context_.runtime.HitProbe("lookup.delegated");
+    wire::LocateRequest request = lookup.request;
+    request.mutable_header()->set_forwards(1);
+    request.set_accepts_hint(true);
+    request.set_group(ToInteger(group));
+    // Every first round asks the same delegate, to reuse the connection.
+    const std::size_t index = (ToInteger(self) / 2 + lookup.round_count) % delegates.size();
+    return AskNode(id, *delegates[index], request);
+  }
+  // Both followers are asked, since one may be down. The leader is probably down or overloaded.
+  const GroupRoute route = locator_.adjustments().FindRoute(group).value_or(GroupRoute{});
+  const bool asks_leader = is_member || lookup.round_count == kMaxRounds;
+  for (const Peer& member : route.members) {
+    if (member.id != self && (asks_leader || member.id != route.leader)) {
+      AskNode(id, member, lookup.request);
+    }
+  }
+}
+
+void SharedLookups::AskNode(const LookupId& id, const Peer& node,
+                            const wire::LocateRequest& request) {
+  context_.transport.Call(node, MessageType::kLocate, request, {}, kRequestTimeout,
+                          [this, id](const Result<Incoming>& result) {
+                            wire::LocateReply reply;
+                            if (!result || !result->ParseBody(reply)) return;
+                            if (!reply.has_relay())
+                              ToWire(context_.membership.self().peer, *reply.mutable_relay());
+                            HandleReply(id, reply);
+                          });
 }
 
 void SharedLookups::AskIndex(const LookupId& id, const Lookup& lookup) {
@@ -137,7 +179,7 @@ void SharedLookups::HandleReply(const LookupId& id, const wire::LocateReply& rep
   const auto entry = lookups_.find(id);
   if (entry == lookups_.end() || entry->second.reply) return;
   Lookup& lookup = entry->second;
-  if (FindNewestBucket(reply, lookup.request.key()) == nullptr) return;
+  if (reply.header().adjustment().routes().empty()) return;
   lookup.reply = reply;
   lookup.timer =
       context_.runtime.Schedule(id.first == GroupId{} ? kPageReplyLifetime : kGroupReplyLifetime,
@@ -159,8 +201,6 @@ Result<wire::LocateReply> SharedLookups::MakeAnswer(const Lookup& lookup,
   }
   wire::LocateReply answer;
   answer.set_is_leader_active(lookup.reply->is_leader_active());
-  answer.set_offers_relay(lookup.question_count > 1 &&
-                          context_.buckets.FindOwner(question.key) == nullptr);
   wire::ImageAdjustment& adjustment = *answer.mutable_header()->mutable_adjustment();
   std::vector<BucketDescriptor> descriptors;
   if (const wire::Bucket* bucket = FindNewestBucket(*lookup.reply, question.key)) {
@@ -169,7 +209,18 @@ Result<wire::LocateReply> SharedLookups::MakeAnswer(const Lookup& lookup,
     ToWire(*route, *adjustment.add_routes());
   }
   locator_.adjustments().Append(descriptors, adjustment);
+  SetRelay(lookup, descriptors.empty() ? question.group : descriptors[0].group, answer);
   return answer;
+}
+
+void SharedLookups::SetRelay(const Lookup& lookup, GroupId owner, wire::LocateReply& answer) const {
+  if (lookup.reply->has_relay()) {
+    *answer.mutable_relay() = lookup.reply->relay();
+  } else if (const std::vector<const Peer*> delegates = ListDelegates(owner); !delegates.empty()) {
+    ToWire(*delegates[context_.runtime.random()() % delegates.size()], *answer.mutable_relay());
+  }
+  answer.set_offers_relay((lookup.question_count > 1 || lookup.reply->offers_relay()) &&
+                          context_.buckets.FindGroup(owner) == nullptr);
 }
 
 }  // namespace rpstore

@@ -9,8 +9,11 @@
 namespace rpstore {
 
 // Answers many clients' questions about one group or one index page with one request. The load on
-// the group's members and on the page's holders is then bounded by the number of nodes, and not by
-// the number of clients. See journal/hot-route-recovery.md.
+// a page's holders is then bounded by the number of nodes, and not by the number of clients.
+//
+// That is still too much for a group that must hold an election. Only its "delegates" therefore ask
+// its members, and serve as relays until the leader assigns others. They are the 32 nodes that
+// follow the group's id in the order of node ids. See journal/hot-route-recovery.md.
 class SharedLookups {
  public:
   struct Question {
@@ -42,10 +45,13 @@ class SharedLookups {
 
   LookupId GetLookupId(const Question& question) const;
   void StartRound(const LookupId& id);
-  void AskMembers(const LookupId& id, const Lookup& lookup);
+  std::vector<const Peer*> ListDelegates(GroupId group) const;
+  void AskGroup(const LookupId& id, const Lookup& lookup);
+  void AskNode(const LookupId& id, const Peer& node, const wire::LocateRequest& request);
   void AskIndex(const LookupId& id, const Lookup& lookup);
   void HandleReply(const LookupId& id, const wire::LocateReply& reply);
   void CompleteWaiters(Lookup& lookup);
+  void SetRelay(const Lookup& lookup, GroupId owner, wire::LocateReply& answer) const;
   Result<wire::LocateReply> MakeAnswer(const Lookup& lookup, const Question& question) const;
 
   const NodeContext& context_;

@@ -1,15 +1,12 @@
 #include "server/requests/write_redirector.h"
 
-#include "routing/wire_conversion.h"
-
 namespace rpstore {
 namespace {
 
 // Returns this node's share of the misses that one page's holders may have to forward at a time.
 std::size_t GetMaxPendingMisses(const Membership& membership) {
   constexpr std::size_t kMaxPerCluster = 256;
-  constexpr std::size_t kMinPerNode = 2;
-  return std::max(kMinPerNode, kMaxPerCluster / membership.nodes().size());
+  return std::max<std::size_t>(1, kMaxPerCluster / membership.nodes().size());
 }
 
 void SetRefusal(const wire::WriteRequest& request, const Status& status, wire::WriteReply& reply) {
@@ -76,8 +73,8 @@ void WriteRedirector::RedirectWrite(SharedLookups::Question question, wire::Writ
     SetRefusal(request, {StatusCode::kNotLeader, "redirected to the owner's leader"}, reply);
     if (request.relay_group() != 0) {
       reply.set_keeps_relay(true);
-    } else {
-      ToWire(context_.membership.self().peer, *reply.add_relays());
+    } else if (owner->has_relay()) {
+      *reply.add_relays() = owner->relay();
     }
     context_.transport.Reply(token, reply, {});
   };

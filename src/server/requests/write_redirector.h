@@ -11,7 +11,7 @@ namespace rpstore {
 //
 // They are normally forwarded, which costs a page holder and the leader a packet each. That is too
 // much for a hot range, whose writes are instead refused with the result of a shared look-up. The
-// client then repeats them with this node as its relay.
+// client then repeats them through a relay.
 class WriteRedirector {
  public:
   WriteRedirector(const NodeContext& context, Locator& locator, Forwarder& forwarder,

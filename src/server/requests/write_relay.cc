@@ -43,8 +43,10 @@ bool WriteRelay::EnqueueRequest(const Incoming& incoming, const wire::WriteReque
   if (queue.requests.size() == 1) {
     queue.leader = leader->second.peer;
     const auto in_flight_count = static_cast<int>(queue.in_flight_count);
-    ScheduleBatch(destination, in_flight_count * in_flight_count *
-                                   std::max(kMaxQueueDelay, queue.batch_interval));
+    if (!queue.send_timer) {
+      ScheduleBatch(destination, in_flight_count * in_flight_count *
+                                     std::max(kMaxQueueDelay, queue.batch_interval));
+    }
   } else if (queue.requests.size() == kMaxBatchRequests) {
     SendBatch(destination);
   }
@@ -64,8 +66,12 @@ void WriteRelay::ScheduleBatch(const Destination& destination, Duration delay) {
 
 void WriteRelay::SendBatch(const Destination& destination) {
   Queue& queue = queues_.at(destination);
-  Batch batch = std::exchange(queue.requests, {});
   queue.send_timer = nullptr;
+  if (queue.requests.empty()) {
+    if (queue.in_flight_count == 0) queues_.erase(destination);
+    return;
+  }
+  Batch batch = std::exchange(queue.requests, {});
   queue.last_send_time = context_.runtime.Now();
   ++queue.in_flight_count;
   message_.Clear();
@@ -105,9 +111,7 @@ void WriteRelay::FinishBatch(const Destination& destination, const Batch& batch,
       is_answered && is_open_loop ? replies_.batch_interval_us() : 0);
   queue.batch_interval = std::min<Duration>(interval, kMaxBatchInterval);
   const Duration delay = queue.last_send_time + queue.batch_interval - context_.runtime.Now();
-  if (queue.requests.empty()) {
-    if (queue.in_flight_count == 0) queues_.erase(destination);
-  } else if (delay > Duration{}) {
+  if (delay > Duration{}) {
     context_.runtime.HitProbe("relay.batch_delayed");
     ScheduleBatch(destination, delay);
   } else {

@@ -60,7 +60,7 @@ class WriteRelay {
   DeclineHandler on_declined_;
   prometheus::Counter& relayed_requests_;
   prometheus::Counter& relayed_batches_;
-  std::map<Destination, Queue> queues_;  // Only those with a pending request.
+  std::map<Destination, Queue> queues_;  // Erased once idle for their batch interval.
   std::size_t pending_count_ = 0;
   GroupId primary_group_{};  // The one group for which this node is not busy.
   TimePoint primary_expiry_time_;

@@ -34,6 +34,7 @@ void RouteLoad::StartInsert() {
                      guard_.Wrap([this, &runtime,
                                   start_time = runtime.Now()](const std::vector<Status>& statuses) {
                        max_latency_ = std::max(max_latency_, runtime.Now() - start_time);
+                       if (!statuses.at(0).ok()) last_error_ = statuses.at(0);
                        ++(statuses.at(0).ok() ? acknowledged_count_ : failed_count_);
                      }));
 }

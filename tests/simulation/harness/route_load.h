@@ -24,6 +24,7 @@ class RouteLoad {
   SimClient& client() const { return client_; }
   std::uint64_t acknowledged_count() const { return acknowledged_count_; }
   std::uint64_t failed_count() const { return failed_count_; }
+  const Status& last_error() const { return last_error_; }
   Duration max_latency() const { return max_latency_; }
   void ResetMaxLatency() { max_latency_ = {}; }
 
@@ -35,6 +36,7 @@ class RouteLoad {
   std::uint64_t started_count_ = 0;
   std::uint64_t acknowledged_count_ = 0;
   std::uint64_t failed_count_ = 0;
+  Status last_error_;
   Duration max_latency_{};
   bool is_suspended_ = false;
   std::unique_ptr<Timer> timer_;

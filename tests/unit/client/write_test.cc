@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "client/retry.h"
 #include "rpstore/limits.h"
 #include "unit/client/mock_cluster.h"
 
@@ -163,6 +164,29 @@ TEST(ClientWriteTest, FollowsAnElectionAfterAPauseWithinOnePollInterval) {
     EXPECT_LT(MeasureFailover(seed, election_delay, [](auto& machine) { machine.Pause(); }),
               election_delay + milliseconds(60));
   }
+}
+
+TEST(ClientWriteTest, SimultaneousTimeoutsRaiseTheStallThresholdOnce) {
+  client::StallThresholdEstimator one_timeout;
+  client::StallThresholdEstimator many_timeouts;
+  const TimePoint send_time(std::chrono::hours(1));
+  const TimePoint now = send_time + milliseconds(750);
+  one_timeout.RecordFailure(send_time, now);
+  for (int index = 0; index < 8; ++index) many_timeouts.RecordFailure(send_time, now);
+  EXPECT_EQ(many_timeouts.threshold(), one_timeout.threshold());
+  many_timeouts.RecordFailure(now, now + milliseconds(1000));
+  EXPECT_GT(many_timeouts.threshold(), one_timeout.threshold());
+}
+
+TEST(ClientWriteTest, RefusalsDuringAnElectionDoNotLeadBackToThePausedLeader) {
+  MockCluster cluster;
+  ASSERT_TRUE(cluster.Put("a", "0").ok());
+  cluster.world.machine(0).Pause();
+  cluster.ElectLeader(1, 2);
+  const Script refusal{.refusal = StatusCode::kNotLeader};
+  ScriptWrites(cluster, {refusal, refusal, refusal, refusal, {}});
+  EXPECT_TRUE(cluster.Put("a", "1").ok());
+  EXPECT_EQ(cluster.world.GetProbeCount("client.resent_to_new_leader"), 1);
 }
 
 TEST(ClientWriteTest, SlowLeaderReceivesNoDuplicate) {
