@@ -37,7 +37,10 @@ class TcpConnection final : public Connection {
     stream_->Send(head, tail);
   }
   std::size_t GetQueuedBytes() const override { return stream_->GetQueuedBytes(); }
-  void SetReadPriority(ReadPriority priority) override { stream_->set_read_priority(priority); }
+  void SetReadPriority(ReadPriority priority) override {
+    stream_->set_read_priority(priority);
+    if (priority == ReadPriority::kHigh) stream_->PrioritizeCloseAtExit();
+  }
   Role GetPeerRole() const override { return stream_->GetPeerRole(); }
   std::string GetPeerAddress() const override { return stream_->peer_address(); }
 

@@ -322,7 +322,15 @@ void TcpStream::Close() {
   if (!send_offloaded_) CloseDescriptor();
 }
 
+// Linux releases the files of an exiting process in descending order of their highest descriptor.
+void TcpStream::PrioritizeCloseAtExit() {
+  constexpr int kMinHighDescriptor = 12288;
+  if (high_descriptor_ || descriptor_ < 0) return;
+  high_descriptor_ = fcntl(descriptor_, F_DUPFD_CLOEXEC, kMinHighDescriptor);
+}
+
 void TcpStream::CloseDescriptor() {
+  if (high_descriptor_ >= 0) close(std::exchange(*high_descriptor_, -1));
   if (descriptor_ >= 0) close(std::exchange(descriptor_, -1));
 }
 

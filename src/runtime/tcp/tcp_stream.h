@@ -54,6 +54,9 @@ class TcpStream final : public SocketPoller::Socket,
   void Send(std::string_view head, std::span<const Slice> tail);
   // Writes what the socket takes without blocking, closes it and stops the callbacks.
   void Close();
+  // Makes the peer notice the death of this process before thousands of other sockets have been
+  // closed, at about 20 us each. Only a hint: it does nothing if descriptors are scarce.
+  void PrioritizeCloseAtExit();
 
   std::size_t GetQueuedBytes() const { return plaintext_queue_.size() + socket_queue_.size(); }
   Role GetPeerRole() const { return tls_ ? tls_->GetPeerRole() : Role::kNode; }
@@ -106,6 +109,7 @@ class TcpStream final : public SocketPoller::Socket,
   bool handshake_step_queued_ = false;
 
   TcpSocket socket_;
+  std::optional<int> high_descriptor_;  // A duplicate of `descriptor_`, or -1 if that failed.
   std::string peer_address_;
   Callback<Status> on_close_;
 };
