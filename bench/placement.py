@@ -77,6 +77,17 @@ def print_timeline_row(seconds: float, status: Json) -> None:
         status["ingested_bytes"] // _MEBIBYTE), flush=True)
 
 
+def print_balance(samples: list[Json]) -> None:
+    first, last = samples[0], samples[-1]
+    ingested_bytes = max(last["ingested_bytes"] - first["ingested_bytes"], 1)
+    print("bytes moved per byte ingested: "
+          f"{(last['moved_bytes'] - first['moved_bytes']) / ingested_bytes:.3f}")
+    for name in ("data", "disk"):
+        ratios = [compute_max_over_mean(status, f"{name}_bytes") for status in samples]
+        print(f"{name} max/mean of {len(ratios)} samples: "
+              f"median {statistics.median(ratios):.2f}, max {max(ratios):.2f}")
+
+
 def measure_spreading(cluster: Cluster, options: argparse.Namespace) -> list[Json]:
     run = cluster.start_bench(
         "--preload", options.preload, "--routes", options.routes, "--batch", options.batch,
@@ -98,10 +109,7 @@ def measure_spreading(cluster: Cluster, options: argparse.Namespace) -> list[Jso
             cluster.add_node()
         time.sleep(options.sample_seconds)
     print(f"second half of the run:\n{run.process.wait_for_success()}", end="")
-    middle, last = timeline[len(timeline) // 2 - 1], timeline[-1]
-    ingested_bytes = max(last["ingested_bytes"] - middle["ingested_bytes"], 1)
-    print("bytes moved per byte ingested: "
-          f"{(last['moved_bytes'] - middle['moved_bytes']) / ingested_bytes:.3f}")
+    print_balance(timeline[len(timeline) // 2 - 1:])
     if options.settle_seconds:
         time.sleep(options.settle_seconds)
         print_timeline_row(time.monotonic() - start_time, cluster.get_status())

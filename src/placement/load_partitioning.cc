@@ -236,7 +236,8 @@ std::vector<RangeMove> ListLoadParts(const GroupProfile& profile, const ClusterM
   const HotSpot& busiest = FindBusiestSpot(profile.spots);
   const double busiest_rate = busiest.rates.writes_per_second;
   const bool has_just_arrived =
-      FindBucketStats(profile.buckets, busiest.cut_key)->time_since_arrival < (is_urgent_spread ? kMoveHoldTime : hold_time);
+      FindBucketStats(profile.buckets, busiest.cut_key)->time_since_arrival <
+      (is_urgent_spread ? kMoveHoldTime : hold_time);
   const bool holds_busiest = busiest.kind == HotSpot::Kind::kFixed &&
                              busiest_rate > kMinHotTailLoadFraction * means.node_load &&
                              (has_just_arrived || (busiest_rate > kMinHotTailWritesPerSecond &&

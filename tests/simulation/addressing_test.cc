@@ -86,7 +86,8 @@ TEST_F(AddressingTest, EstablishedClientFollowsAtMostTwoRedirects) {
     EXPECT_EQ(result.records.size(), 1U);
     EXPECT_LE(result.stats.forwards, 2U);
   }
-  const std::uint64_t forward_count = stale_client.core().GetStats().forwards - forward_count_while_new;
+  const std::uint64_t forward_count =
+      stale_client.core().GetStats().forwards - forward_count_while_new;
   EXPECT_GT(forward_count, 0U);
   EXPECT_EQ(cluster_->world().GetProbeCount("client.scan_redirected"), forward_count);
 }

@@ -17,7 +17,8 @@ using std::chrono::milliseconds;
 // A chunk is one entry in the target's log, and delays the target's own writes accordingly.
 constexpr std::size_t kChunkBytes = std::size_t{512} << 10;
 // Reading, verifying and copying a full chunk occupies the source's event loop for 2 to 4 ms, and
-// the group's scans wait meanwhile. So a snapshot goes in smaller ones, unless a delta is piling up.
+// the group's scans wait meanwhile. So a snapshot goes in smaller ones, unless a delta is piling
+// up.
 constexpr std::size_t kSmallChunkBytes = kChunkBytes / 4;
 // The range is frozen once the delta is this small, or has stopped shrinking.
 constexpr std::size_t kMaxFrozenDeltaBytes = std::size_t{16} << 10;
@@ -78,7 +79,8 @@ void HandoffDriver::ReadSnapshotChunk() {
     return CatchUp();
   }
   const std::shared_ptr<RangeSnapshot> snapshot = snapshot_;
-  snapshot->Read(KeyRange(unsent_range_), {.max_bytes = delta_bytes_ > kChunkBytes ? kChunkBytes : kSmallChunkBytes},
+  snapshot->Read(KeyRange(unsent_range_),
+                 {.max_bytes = delta_bytes_ > kChunkBytes ? kChunkBytes : kSmallChunkBytes},
                  guard_.Wrap([this](const Result<ReadResult>& read) {
                    read ? SendSnapshotChunk(*read) : Abort(read.error());
                  }));
