@@ -35,3 +35,21 @@ disk is needed: a power loss of the founder that lasts 30 s orphaned the route t
 A range that lost all three replicas can now be recreated in place. The exception is a range whose
 handoff to the lost group was committed but not confirmed. The source must not take it back, because the
 target may have passed it on, so `repair` fails and names the range.
+
+## The wrong answer that this exposed
+
+Within the hour the audit stopped all three nodes of a group, removed them, ran `repair`, and restarted them
+where only clients reached them. They served their old values. We had relied on "a dead node never serves
+again", but restart confirmation only withheld the verified flag, and all replicas together are a quorum
+without it. 0.2.0 had the same hole where a recovered source confirmed a range of a wholly removed target.
+
+| Option | Verdict |
+|---|---|
+| Revert the change to `repair` | Leaves the older case |
+| Tell the operator to wipe such nodes | A rack that regains its power does not wait for that |
+| An unconfirmed replica starts no election | Chosen. The price: after a restart of all nodes, a group waits for most hosts, not only for its own three. 0.1.0 nodes confirm nothing, so an upgrade from that version that is interrupted by a total power loss may have to be finished first |
+
+Reading then showed a second way to two owners. After a restart of the other nodes, gossip has no route of a
+group whose three nodes are down, so `repair` recreated its ranges although nobody had declared them dead.
+It now changes nothing while two hosts are silent. No simulator seed loses three replicas, so both cases
+have named tests.

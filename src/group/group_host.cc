@@ -37,7 +37,7 @@ class RaftGroupHost final : public GroupHost {
     Result<RecoveredGroups> groups = RecoverGroups(context_);
     if (!groups) return groups.error();
     for (auto& [group, stored] : *groups) {
-      if (context_.options.is_node_dead && context_.witness->IsVerified(group)) {
+      if (context_.options.is_node_dead && (!stored || !stored->IsTombstone())) {
         context_.unconfirmed_groups.insert(group);
       }
       ActivateSlot(group).Recover(std::move(stored));
@@ -92,10 +92,7 @@ class RaftGroupHost final : public GroupHost {
     if (found != slots_.end()) found->second.AllowRejoining(survivor);
   }
 
-  bool HasUnconfirmedReplica() const override {
-    return absl::c_any_of(context_.unconfirmed_groups,
-                          [this](GroupId group) { return context_.witness->IsVerified(group); });
-  }
+  bool HasUnconfirmedReplica() const override { return !context_.unconfirmed_groups.empty(); }
 
   void ConfirmRestart() override {
     context_.unconfirmed_groups.clear();

@@ -67,7 +67,9 @@ class GroupHost {
   // was removed. The survivor of a forced recovery may have missed that, and then needs its vote.
   virtual void AllowRejoining(GroupId group, NodeId survivor) = 0;
 
-  // See ReplicaStatus::awaits_confirmation. Once false, it stays false.
+  // Whether a replica recovered at the start lacks evidence that this node was not declared dead.
+  // It is then unverified, whatever its witness says, and starts no election. Once false, it stays
+  // false.
   virtual bool HasUnconfirmedReplica() const = 0;
   // Reports that this node was not declared dead before its start.
   virtual void ConfirmRestart() = 0;

@@ -47,7 +47,7 @@ struct HostContext {
   std::unique_ptr<Witness> witness;
   std::unique_ptr<Wal> wal;
   // The recovered groups in which this node may have been replaced by force while it was down.
-  // Their replicas do not use their witness bits.
+  // Their replicas do not use their witness bits, and start no election.
   std::set<GroupId> unconfirmed_groups;
   std::int64_t tick_count = 0;
   // The event loop delayed the current tick, so it does not count as silence of any peer.

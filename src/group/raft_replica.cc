@@ -38,6 +38,8 @@ RaftReplica::RaftReplica(HostContext& context, GroupId group, GroupDirectory& di
       members_(context, group, raft_, checkpointer_.join_position()),
       replacer_(context, group, raft_),
       witness_verified_(context.witness->IsVerified(group)) {
+  // All replicas together are a quorum even if unverified, and all may have been declared dead.
+  raft_.SetCampaignSuspended(context.unconfirmed_groups.contains(group));
   context_.runtime.Post(guard_.Wrap([this] {
     RequestConfirmation();
     OpenStateMachine();
@@ -131,7 +133,8 @@ void RaftReplica::TransferLeadership(NodeId target) {
 }
 
 void RaftReplica::RequestConfirmation() {
-  if (AwaitsConfirmation()) members_.SendProbes(raft_.log().configuration().GetMembers());
+  if (!context_.unconfirmed_groups.contains(group_)) return;
+  members_.SendProbes(raft_.log().configuration().GetMembers());
 }
 
 // A verified voter has either not restarted or was itself confirmed, so it was not declared dead.
@@ -145,6 +148,8 @@ void RaftReplica::HandleProbeReply(NodeId sender, const wire::MemberProbeReply& 
 }
 
 void RaftReplica::ConfirmRestart() {
+  context_.unconfirmed_groups.erase(group_);
+  raft_.SetCampaignSuspended(false);
   if (!AwaitsConfirmation()) return;
   context_.runtime.HitProbe("group.restart_confirmed");
   raft_.MarkVerified();

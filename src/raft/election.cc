@@ -26,6 +26,7 @@ void Raft::ResetElectionDeadline() {
 }
 
 bool Raft::CanCampaign() const {
+  if (is_campaign_suspended_ && !verified_) return false;
   // A replica whose removal is uncommitted may hold the only log that can win an election.
   const bool is_voter = log_.configuration().IsVoter(self()) ||
                         (log_.configuration_index() > commit_index_ &&

@@ -99,6 +99,8 @@ class Raft {
   Result<LogPosition> ProposeConfiguration(std::vector<Peer> voters, std::vector<Peer> learners);
   // Starts a pre-vote now, as a new group's founder does.
   void StartCampaign();
+  // While `is_suspended`, an unverified replica votes and follows but starts no election.
+  void SetCampaignSuspended(bool is_suspended) { is_campaign_suspended_ = is_suspended; }
   // Refuses proposals until `target` has taken over or election_ticks have passed. A zero `target`
   // selects the reachable voter with the longest log.
   Status TransferLeadership(NodeId target);
@@ -216,6 +218,7 @@ class Raft {
   LogIndex commit_index_{};
   LogIndex applied_index_{};
   bool verified_ = false;
+  bool is_campaign_suspended_ = false;
   // The first entry in the log that carries options_.self, or zero.
   LogIndex verification_index_{};
 

@@ -47,9 +47,13 @@ class OrphanedRouteTest : public testing::TestWithParam<std::uint64_t> {
   }
 
   void DestroyAndRemoveNodes(const std::vector<std::size_t>& node_indexes) {
-    std::vector<std::string> names;
+    for (const std::size_t index : node_indexes) cluster_.DestroyNode(index);
+    RemoveNodes(node_indexes);
+  }
+
+  void RemoveNodes(const std::vector<std::size_t>& node_indexes) {
+    json names = json::array();
     for (const std::size_t index : node_indexes) {
-      cluster_.DestroyNode(index);
       names.push_back(cluster_.machine(index).address());
     }
     for (const NodeId wiped : cluster_.former_node_ids()) {
@@ -122,6 +126,59 @@ TEST_P(OrphanedRouteTest, RangeThatLostEveryReplicaIsListedUntilItIsRepaired) {
   EXPECT_NE(repair["changes"].dump().find("created an empty bucket"), std::string::npos) << repair;
   ExpectHealthyCluster();
   EXPECT_TRUE(client_.Insert("key", "restored").ok());
+}
+
+TEST_P(OrphanedRouteTest, RemovedGroupThatRestartsCutOffServesNothing) {
+  SimClient& stale_client = cluster_.AddClient();
+  ASSERT_EQ(stale_client.Get("key"), "value");
+  const std::vector<std::size_t> members = cluster_.FindReplicaNodes("key");
+  std::vector<SimulatedMachine*> cut_off = {&stale_client.machine()};
+  for (const std::size_t index : members) {
+    cut_off.push_back(&cluster_.machine(index));
+    const bool keeps_witness = GetParam() % 2 == 0;
+    keeps_witness ? cut_off.back()->Crash() : cut_off.back()->CutPower();
+  }
+  RemoveNodes(members);
+  world_.RunFor(60s);
+  ASSERT_EQ(client_.Administer("repair", {{"accept_data_loss", true}}).value()["error"], "");
+  ASSERT_TRUE(client_.Put("key", "new").ok());
+
+  for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
+    if (absl::c_linear_search(members, index)) continue;
+    for (const auto* machine : cut_off) world_.network().CutLink(*machine, cluster_.machine(index));
+  }
+  for (const std::size_t index : members) ASSERT_TRUE(cluster_.StartNode(index).ok());
+  world_.RunFor(10s);
+  EXPECT_EQ(stale_client.Get("key").value_or("failed"), "failed");
+  EXPECT_FALSE(stale_client.Put("key", "lost").ok());
+  EXPECT_GT(world_.GetProbeCount("lifecycle.restart_unconfirmed"), 0);
+}
+
+TEST_P(OrphanedRouteTest, RepairRecreatesNoRangeOfAStoppedGroupThatGossipForgot) {
+  const std::vector<std::size_t> members = cluster_.FindReplicaNodes("key");
+  for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
+    for (const auto& [group, route] :
+         std::map(cluster_.node(index)->context().membership.groups())) {
+      const auto is_stopping = [&](const Peer& peer) {
+        return absl::c_linear_search(members, *cluster_.FindNodeIndex(peer.id));
+      };
+      // An empty group with one running replica would make `repair` wait for that reason instead.
+      if (absl::c_count_if(route.members, is_stopping) != 2) continue;
+      cluster_.node(index)->context().groups.DeleteReplica(group);
+    }
+  }
+  world_.RunFor(200ms);
+  for (std::size_t index = 0; index < cluster_.node_count(); ++index)
+    cluster_.machine(index).Crash();
+  for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
+    if (absl::c_linear_search(members, index)) continue;
+    ASSERT_TRUE(cluster_.StartNode(index).ok());
+  }
+  world_.RunFor(10s);
+  const json repair = client_.Administer("repair", {{"accept_data_loss", true}}).value();
+  EXPECT_NE(repair["error"].dump().find("3 nodes do not answer"), std::string::npos) << repair;
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  EXPECT_EQ(cluster_.AddClient().Get("key"), "value");
 }
 
 TEST_P(OrphanedRouteTest, RepairFailsWhileAHandoffWaitsForALostGroup) {

@@ -193,6 +193,12 @@ class Repair : public std::enable_shared_from_this<Repair> {
     });
     changes_ = std::move(planned);
     if (changes_.empty()) return Finish();
+    // After a restart of the other nodes, gossip has no route of a group whose hosts are silent.
+    const auto silent_hosts = ListSilentHosts(invocation_->context.membership, survey_);
+    if (silent_hosts.size() > 1) {
+      return Reply(fmt::format("{} nodes do not answer, among them {}: start or remove them",
+                               silent_hosts.size(), *silent_hosts.begin()));
+    }
     if (++pass_count_ == kConfirmingPasses) return ExecuteNextChange();
     invocation_->ScheduleStep(kPassInterval, [self = shared_from_this()] { self->StartPass(); });
   }
