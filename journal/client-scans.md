@@ -140,3 +140,30 @@ and eight busy cores, 20 such scans a second had a median of 1,526 ms; with the 
 Preferring a replica that already has a request let two or three nodes of a six-node cluster serve
 every wide scan. A fault test noticed, because its stalled node was never asked. A request of 24
 intervals now attracts no more.
+
+## A new client and thousands of scattered buckets
+
+In an audit run on a starved machine, a new client's scan of about 6,700 buckets timed out after 5 s. The same shape
+(seven nodes on four reserved cores, `scatter`, 4 KiB buckets, 90,000 records, about 165 index pages) showed the waste. A
+node that owned the first key of a miss answered for the whole remaining range, and reported every gap between its own
+buckets. Each gap became a miss of its own, although one look-up resolves a whole page.
+
+Six scans per row, half of them reverse, each row on its own cluster of a busy machine:
+
+| Server | Replies with an IAM | Refused pieces | Time, ms | Server CPU, s |
+|---|---|---|---|---|
+| Reports every gap | 1,890-2,801 | 2,409 | 187-336 | 0.44-0.72 |
+| Refuses everything after the first of many gaps, after the barrier | 207-310 | 217 | 267-752 | 0.61-1.04 |
+| **The same before the barrier, and in scan order** | 206-231 | 239 | 146-207 | 0.35-0.46 |
+
+The second row still pinned a snapshot of thousands of buckets for each miss, and cut reverse scans at the wrong end. The
+chosen version looks at 32 buckets per local group. Its table may be stale, which is harmless: a refusal is always safe.
+Without the index every gap is still reported, because the client has no faster way to learn the owners. The starved
+run itself was not repeated.
+
+## First attempts go to the leader
+
+A scan of several groups drew a random replica of each. A client thus opened three connections per group, and a third of
+the pieces went to the follower that is replicated in batches, whose barrier first fetches its backlog (1-2 ms). A first
+attempt that can join no planned request now goes to the leader, unless that is busy or suspected. It was timed only
+together with the changes in journal/scan-timeline.md.

@@ -51,3 +51,38 @@ present are the resume state and their tiling proves completeness.
 2.36 million records took 3.4 s and 152 MiB to back up, and 10.2 s to restore into three new nodes (one
 run each). At that rate, 40 billion records would take 16 hours to back up through one process. Sharding a backup
 by key range is the missing step.
+
+## Restore
+
+Restore sent one part at a time, in key order, so one group took all writes. With `--overwrite` it also had a single
+batch in flight, since the bulk writer keeps puts in order. Parts have disjoint keys, so four now run at once. 1.5 million
+records into three new nodes with two loops each, on eight reserved cores of a busy machine, one run each:
+
+| Records/s | One part | Four parts |
+|---|---|---|
+| `restore` | 411,000 | 537,000 |
+| `restore --overwrite` | 130,000 | 385,000 |
+
+Backup ran at 1,213,000. The rest of the gap is the work: a restored record costs the servers 6 µs, as any batched
+insert does, and a record of a backup 0.5 µs. Streams far apart in the key space would spread over more groups, but
+`--from-part` could then no longer describe the progress.
+
+## Large results through HTTP and the command line
+
+HTTP built a 14 MB string after the scan had ended. It now formats each batch as it arrives, into parts of 120 KiB that
+the allocator reuses. The command line enlarges its output pipe to 1 MiB. Medians in ms for 50,000 records with TLS, three
+alternating rounds on eight reserved cores of a busy machine:
+
+| | Before | After |
+|---|---|---|
+| HTTP, first byte | 23.7/19.9/23.4 | 21.0/22.0/18.8 |
+| HTTP, last byte | 46/41/47 | 42/46/41 |
+| Command line | 78/92/119 | 66/89/78 |
+
+Both gains are within that noise. Half of the HTTP time is the transfer to Python's `http.client`.
+
+- Wrong guess: that the ASCII test, 2.5 ms per scan in a profile, was not vectorized. It was, and it is also the first
+  reader of records that another core decoded. The word-wise version stays because it needs no `-O3`.
+- `rpstore --version` takes 12 ms, 85% of it in the dynamic loader and the kernel (22 shared libraries). A ten-record scan
+  with TLS takes 30 ms where 50,000 records take 56.
+- Page faults are a quarter of the command's CPU time (6,000 of them). mimalloc's large pages removed only 4% of them.

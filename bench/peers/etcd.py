@@ -10,7 +10,7 @@ from peers.system import PeerSystem
 class Etcd(PeerSystem):
     name = "etcd"
     scan_rate_fraction = 0.25
-    large_sample_fraction = 0.3
+    large_sample_fraction = 0.2
     writer_counts = {1: [256, 1024], 100: [32, 128]}
 
     def start(self) -> None:

@@ -45,8 +45,7 @@ class Measurement:
 
     def load_records(self) -> None:
         self.system.start()
-        self._run_phase(["--preload", self._options.records, "--duration", "0s",
-                         *self._dataset_options])
+        self._create_dataset(self._options.records, INSERT_RATE)
         self.system.finish_preload()
 
     def measure_scans(self) -> None:
@@ -56,6 +55,7 @@ class Measurement:
                 seconds *= self.system.large_sample_fraction
             rate = SCAN_RATES[size] * self.system.scan_rate_fraction
             self._record_latency("scan", size, self._run_scans(size, rate, INSERT_RATE, seconds))
+        time.sleep(SETTLE_SECONDS)
         # About one scan is pending at all times, so that idle CPU time is a small part.
         size = max(SCAN_RATES)
         rate = 1000 / self.figures[f"scan_{size}_p50_ms"]
@@ -65,8 +65,9 @@ class Measurement:
     def measure_inserts(self, client_cpus: Sequence[int]) -> None:
         # A closed loop would run the scans' dataset so fast that its popular routes changed several
         # times a second, so these phases use a new dataset with the time scale of the full load.
-        self._resume_options = ["--preload", 0, "--insert-rate", FULL_INSERT_RATE,
-                                *self._dataset_options]
+        # Its first run loads 300,000 records, whose CPU time must not be charged to a measured one.
+        self._create_dataset(0, FULL_INSERT_RATE, [
+            "--duration", "100ms", "--closed-loop", "--writers", 8, "--scan-rate", 0])
         for batch_size, writer_counts in self.system.writer_counts.items():
             pipeline = self.system.batches_per_writer if batch_size > 1 else 1
             phases = [self._run_phase(["--closed-loop", "--writers", count, "--batch", batch_size,
@@ -84,9 +85,7 @@ class Measurement:
         """Scans a new dataset under half of the unbatched rate that measure_inserts found."""
         insert_rate = round(self.figures["batch_1_rate"] / 2)
         self.figures["half_load_rate"] = insert_rate
-        self._resume_options = []
-        self._run_phase(["--preload", self._options.records, "--duration", "0s",
-                         "--insert-rate", insert_rate, *self._dataset_options], client_cpus)
+        self._create_dataset(self._options.records, insert_rate)
         for size, rate in sorted(HALF_LOAD_SCAN_RATES.items()):
             self._record_latency("half_load", size, self._run_scans(
                 size, rate, insert_rate, self._options.samples / rate, client_cpus))
@@ -95,6 +94,12 @@ class Measurement:
         self.figures["table_bytes"] = self.system.measure_table_bytes() / self._record_count
         directory_bytes = measure_disk_bytes(self.system.get_data_directory(0))
         self.figures["directory_bytes"] = directory_bytes / self._record_count
+
+    def _create_dataset(self, record_count: int, insert_rate: int,
+                        run_options: Sequence[object] = ("--duration", "0s")) -> None:
+        self._resume_options = []
+        self._run_phase(["--preload", record_count, "--insert-rate", insert_rate, *run_options,
+                         *self._dataset_options])
 
     def _record_latency(self, prefix: str, size: int, phase: Phase) -> None:
         latencies = phase.report["measurements"]["latencies"]
@@ -107,9 +112,10 @@ class Measurement:
         seconds = max(self._options.seconds, math.ceil(min_seconds))
         return self._run_phase(["--scan-size", size, "--scan-rate", scan_rate, "--scanners", 8,
                                 "--insert-rate", insert_rate, "--duration", f"{seconds}s"],
-                               client_cpus)
+                               client_cpus, settle_seconds=0)
 
-    def _run_phase(self, options: list[object], client_cpus: Sequence[int] = ()) -> Phase:
+    def _run_phase(self, options: list[object], client_cpus: Sequence[int] = (),
+                   settle_seconds: int = SETTLE_SECONDS) -> Phase:
         resources = self.system.resources
         report_path = resources.directory / f"phase{next(self._phase_numbers)}.json"
         command = [*self.system.bench_command, *self._resume_options, "--json", report_path,
@@ -118,7 +124,7 @@ class Measurement:
         process = Process(command, report_path.with_suffix(".log"),
                           client_cpus or resources.client_cpus)
         report = BenchRun(process, report_path).wait_for_report()
-        time.sleep(SETTLE_SECONDS)
+        time.sleep(settle_seconds)
         phase = Phase(report, Counter(report["measurements"]["counters"]),
                       self.system.measure_cpu_seconds() - start_cpu_seconds)
         log_progress(f"{self.system.name} {' '.join(map(str, options))}: "

@@ -8,7 +8,7 @@ from peers.system import CACHE_GIB, PeerSystem
 
 class Mongodb(PeerSystem):
     name = "mongodb"
-    large_sample_fraction = 0.3
+    large_sample_fraction = 0.2
 
     def start(self) -> None:
         ports = self.reserve_ports()
