@@ -204,8 +204,8 @@ _SCENARIOS = {
     "hot-tail": Scenarios.measure_hot_tail,
     "new-clients": Scenarios.measure_new_clients,
     "wide-scan": Scenarios.measure_wide_scan,
-    "stale-clients": Scenarios.measure_stale_clients,
     "held-writes": Scenarios.measure_held_writes,
+    "stale-clients": Scenarios.measure_stale_clients,
     "variants": Scenarios.compare_variants,
 }
 

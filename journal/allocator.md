@@ -28,3 +28,21 @@ VM returns free memory to its host, so each new huge page is 512 host faults.
 
 Link-time optimization was not measured: with GCC 12 and `-flto -fno-plt` the link failed under both mold
 and GNU ld (under mold, at a `std::function` instantiation), and we did not trace it.
+
+## Idle nodes that kept 79 MiB
+
+One of 1,000 idle nodes had 72 MiB resident, against a median of 18 and a limit of 40. We guessed that it had
+answered `status`. That adds 15 MiB; the large ones were the five seeds, after 1,000 nodes had joined through them.
+
+The memory was free. mimalloc releases a segment's free pages after a delay, which
+[we had raised to 5 s](scan-latency.md). As we understand version 2.0.9, reusing one such page restarts the delay,
+so heartbeats postpone the release indefinitely.
+
+| One local run each | The five seeds, MiB, 24 s after the start | The node that answered `status` |
+|---|---|---|
+| Delay of 5 s | 79, 51, 28, 51, 68 | 34 |
+| No delay, which shows what is in use | 23, 22, 22, 22, 22 | 20 |
+| A short delay and a collection for 3 s, once the CPU is idle after 2,048 page faults | 35, 25, 24, 22, 37 | 34 |
+| **5 s only within 30 s of a read or write, otherwise 25 ms** | 26, 24, 34, 28, 35 | 22 |
+
+The last two are alike in their maximum. The chosen rule needs no guess about CPU use, and covers `status`.

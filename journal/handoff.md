@@ -68,6 +68,17 @@ commit, catch-up rounds continue while the delta shrinks, down to 16 KiB instead
 
 The second build also had three unrelated storage and deduplication changes.
 
+With one core per node, scans that met a move still took 39 to 157 ms, and we blamed that flush. A trace with
+timestamps on every probe, and a profile of the 50 ms after the decision, showed otherwise:
+
+| Where a scan waited | Cause | Change |
+|---|---|---|
+| 20 ms on all three new replicas of the tail | Page faults: 50 of the samples on their event loops were in the kernel's `post_alloc_hook`, and no other function had over 2. An idle node has no memory ready for 10 MB/s, and a fresh page costs 3 to 20 µs on this VM | Under `scatter` too, a tail of over 2,000 writes/s stays for five minutes, and its cold half moves |
+| 2 to 4 ms per chunk on the source, several times in a row | Reading, verifying and copying 512 KiB, while its followers' barriers wait for it | Chunks of 128 KiB, unless the delta is piling up |
+
+The first change makes the stall 30 times rarer but no shorter. Touching memory ahead of a move would shorten it, and
+was not built. [scale-runs.md](scale-runs.md) has the result of both changes together.
+
 ## Recovery from a single replica
 
 See [forced-recovery-ownership.md](forced-recovery-ownership.md).

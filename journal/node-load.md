@@ -87,6 +87,36 @@ state, for all 40 seeds (before the last three rows).
 Moving a hot route's history away from its tail on purpose was the first row's behavior, and it cost
 twice the budget for moved bytes. Rotation and a preload in key order separate them for nothing.
 
+## A young file on 600 nodes
+
+At 18,000 inserts/s into 32 KiB buckets, 600 processes moved 0.22 bytes per byte, and disk max/mean was 1.9 to 3.6.
+Simulating 600 nodes takes three times real time. 100 nodes at 3,000 inserts/s with Zipf 1.35 have the same rate per
+node, a busiest route of about 9 times a node's share instead of 16, and the same symptoms. One seed each, seconds 200
+to about 300 or 340; balance is the median and maximum of the samples.
+
+| Variant | Moved | Data max/mean | Disk max/mean |
+|---|---|---|---|
+| Before | 0.23 | 1.39, 1.46 | 1.75, 1.92 |
+| **Obsolete files deleted at once** (all later rows too) | 0.23 | 1.36, 1.56 | 1.35, 1.59 |
+| Cold buckets move from 1.15 instead of 1.08 | 0.24 | 1.40, 1.53 | 1.35, 1.60 |
+| That, and a shorter backoff | 0.25 | 1.40, 1.49 | 1.40, 1.71 |
+| 1.15, and rotation counts as failed after 40 s instead of 15 | 0.21 | 1.36, 1.54 | 1.37, 1.44 |
+| That, and rotation starts at the mean | 0.23 | 1.38, 1.55 | 1.40, 1.53 |
+| 1.15, 40 s, and 200 sampled targets instead of 48 | 0.19 | 1.36, 1.55 | 1.38, 1.49 |
+| Urgent rotation, with the old thresholds | 0.061 | 1.22, 1.28 | 1.28, 1.40 |
+| **Urgent only above 1 MiB per stay; no rebalancing within 10 s of a split** | 0.051 | 1.22, 1.27 | 1.23, 1.37 |
+| That, with 30 s instead of 60 for writes to even out an excess | 0.086 | 1.21, 1.29 | 1.27, 1.41 |
+
+- **Thresholds were the wrong lever.** Rebalancing was 79% of the moved bytes, so we tried five ways to delay it. But a
+  tail stayed for 13 s, which put its nodes above any threshold, while moving it costs 50 KB, or 2% of what it wrote
+  there. It now leaves after as little as 2 s, but only while the file is so small that a stay exceeds the margin.
+  With 32 MiB buckets the margin is at least 96 MiB, so tails below the hot limit never qualify.
+- **Disk use was not placement's fault.** A store of 1 MB is compacted whole, and the old files waited up to 5 s for a
+  checkpoint and 1 s for deletion. Among 3,600 replicas, some were always counted twice. The first version of the fix
+  checkpointed at every tick while a reader pinned such files; a review found that, and it has a test.
+- **Rebalancing took each bucket just as it split off a tail** in a nearly empty cluster, 122 handoffs for 134 splits,
+  and thus out from under the tail's scans.
+
 ## Disks of different sizes
 
 Data in proportion to capacity was rejected on paper: a disk ten times as large would take ten times the
