@@ -21,7 +21,7 @@ HOT_ROUTE_PREFIX = "K"
 SHARED_KEY_PREFIX = f"{HOT_ROUTE_PREFIX}1/k"
 FIRST_KEY = f"{SHARED_KEY_PREFIX}0000"
 END_KEY = "~"
-WIDE_KEY_COUNT = 3000  # With their large values, these keys fill three batches of a stream.
+WIDE_KEY_COUNT = 3000  # With their large values, these exceed a Python stream's 16 MiB page.
 
 
 class KeyRange(NamedTuple):

@@ -23,7 +23,7 @@ class Injector:
     max_fault_seconds: float
     has_hot_load: bool
     outages: list[Interval] = field(default_factory=list)  # No two nodes could communicate.
-    single_failures: list[Interval] = field(default_factory=list)  # Exactly one node was down.
+    single_failures: list[Interval] = field(default_factory=list)  # At most one node was down.
     backups: dict[Path, Interval] = field(default_factory=dict)
     data_losses: list[Write] = field(default_factory=list)  # Ranges that a command listed.
 

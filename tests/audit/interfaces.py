@@ -95,7 +95,7 @@ class PythonInterface:
 
 class HttpInterface:
     max_batch_size = 20
-    _PAGE_RECORD_COUNT = 50_000
+    _PAGE_RECORD_COUNT = 20_000
 
     def __init__(self, addresses: Sequence[str], generator: random.Random) -> None:
         self._addresses = addresses

@@ -72,7 +72,7 @@ def main() -> None:
         clients = [("python", 5, "bulk")]
     elif options.wide_records:
         clients = [(name, 5, "wide") for name in ("cli", "http", "http", "python")]
-        clients += [("python", 1, "wide"), ("python", 5, "bursts"), ("python", 0.3, "bursts")]
+        clients += [("python", 0.3, "wide"), ("python", 5, "bursts"), ("python", 0.3, "bursts")]
     elif options.hot_tail:
         clients = [("http", 5, "tail")] * 2
         clients += [("python", timeout, "tail") for timeout in _PYTHON_TIMEOUTS_SECONDS]

@@ -18,7 +18,7 @@ _ROUTE_COUNT = 6
 _SHARED_KEY_COUNT = 400
 _BULK_BATCH_SIZE = 500
 _MAX_PADDING_BYTES = 300
-_MAX_WIDE_PADDING_BYTES = 9000
+_MAX_WIDE_PADDING_BYTES = 16_000
 _WIDE_WINDOW_SIZE = 100
 _BURST_SECONDS = 3
 
@@ -47,6 +47,7 @@ class RecordingClient:
         self._generator = generator
         self._output = output
         self._sequence = itertools.count()
+        self._last_status = OK
 
     def send_random_request(self) -> None:
         weights = {self._append_records: 30, self._write_shared_keys: 30, self._get_shared_key: 15,
@@ -95,7 +96,8 @@ class RecordingClient:
             self._write_keys(set(generator.sample(keys, 10)), _MAX_WIDE_PADDING_BYTES)
 
     def scan_wide_keys(self) -> None:
-        time.sleep(self._generator.uniform(0, 2))
+        """Repeats a failed scan sooner, so that more scans meet an unreachable range."""
+        time.sleep(self._generator.uniform(0, 2 if self._last_status == OK else 0.1))
         key_range = KeyRange(format_wide_key(0), format_wide_key(WIDE_KEY_COUNT))
         self._record_scan(key_range, None, reverse=self._generator.random() < 0.3)
 
@@ -204,6 +206,7 @@ class RecordingClient:
             status, result = error.status, None
             if status not in (ALREADY_EXISTS, "not_found"):
                 logging.warning("%s at %f: %s: %s", self._name, start, status, error)
+        self._last_status = status
         return start, time.monotonic(), status, result
 
     def _record(self, operation: Operation) -> None:

@@ -27,11 +27,13 @@ def read_backup(path: Path, interval: Interval, generator: random.Random) -> Rea
 
 def _interrupt_restore(cluster: Cluster, arguments: list[object]) -> list[str]:
     """Returns the options that the error names for resuming, or none if the restore succeeded."""
+    # A surviving leader would later commit the parts that were in flight.
+    failed_nodes = cluster.find_replicas(FIRST_KEY)[:2]
     restore = cluster.start_command(*arguments)
     wait_until(lambda: not restore.is_running()
                or cluster.run_command("scan", "--limit", 1, "--format", "jsonl").stdout,
                "the restore stores a record")
-    for node in cluster.nodes[1:]:
+    for node in failed_nodes:
         node.kill()
     try:
         restore.wait_for_success(timeout_seconds=120)
@@ -40,7 +42,7 @@ def _interrupt_restore(cluster: Cluster, arguments: list[object]) -> list[str]:
         if not (match := re.search(r"--from-part \d+", restore.read_log())):
             raise
         resume_options = match[0].split()
-    for node in cluster.nodes[1:]:
+    for node in failed_nodes:
         node.start()
     cluster.wait_until_healthy()
     return resume_options

@@ -55,7 +55,7 @@ def parse_options(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     parser.add_argument("--bulk-records", type=int, default=0,
                         help="size of a further key range for large scans")
     parser.add_argument("--wide-records", action="store_true",
-                        help="add 13 MB of large values, overwritten in bursts and scanned whole")
+                        help="add 24 MB of large values, overwritten in bursts and scanned whole")
     parser.add_argument("--old-binary", type=Path,
                         help="start with this rpstore, and begin with a rolling upgrade")
     return parser.parse_args(arguments)

@@ -44,6 +44,7 @@ SCENARIOS = {
     "corrupt-membership": Scenario(partial(disks.corrupt_files, "membership")),
     "full-disk": Scenario(disks.fill_follower_disk, ("bucket.disk_full",)),
     "backup": Scenario(maintenance.back_up_during_crash),
+    "drain": Scenario(maintenance.drain_leader),
     "remove-dead": Scenario(maintenance.remove_dead_node),
     "force-current": Scenario(maintenance.recover_from_current_replica,
                               ("recovery.range_confirmed",)),

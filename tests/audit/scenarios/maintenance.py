@@ -45,6 +45,16 @@ def upgrade_nodes(injector: Injector) -> None:
     cluster.binary_path = get_binary_path()
 
 
+def drain_leader(injector: Injector) -> None:
+    """Neither a second `init` nor a drain may fail a request."""
+    cluster = injector.cluster
+    address, start = injector.find_replicas()[0].address, time.monotonic()
+    cluster.run_command("init")
+    cluster.run_command("node", "drain", address, timeout_seconds=120)
+    injector.single_failures.append(Interval(start, time.monotonic()))
+    cluster.run_command("node", "drain", "--cancel", address)
+
+
 def remove_dead_node(injector: Injector) -> None:
     """One replica is lost and another reboots, with a disk that is in fact current."""
     lost_node, rebooted_node = injector.generator.sample(injector.find_replicas(), 2)
