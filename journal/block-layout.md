@@ -144,6 +144,24 @@ Instructions per record, under callgrind: encoding 3,630 to 2,210, decoding 1,17
 - `-O3` and `-march=x86-64-v3` gained nothing that the noise let through (encode 421, 453 and 426 ns).
 - Sending blocks without a copy was not built: the whole storage read of a large scan is 8-18 ns per record.
 
+## A second attempt at the decoder
+
+A throwaway program decoded parcel records, in 25 alternating local runs of each build. Figures are the median of each run's
+best time, in ns per record.
+
+| Build | 50,000 records | 2,000 records, in the cache |
+|---|---|---|
+| Before | 81 | 57 |
+| **No cursor update at fixed-length fields; key order checked without a call** | 76 | 54 |
+| The same with `-O3` (not adopted: encoding was 2-5% slower, and the best decoding time equal) | 72 | 51 |
+
+The estimate was a quarter; instructions fell by 7%. On an idle machine `rpstore_microbench` gave 120, 95 and 97 ns before and
+92, 83 and 96 after, which does not resolve it. The profile is flat: writing some 25 fields per row is a quarter, filling the
+cold output a seventh, and expanding symbols a tenth. Only vector code per CPU model could change that much.
+
+xxHash's `xxh_x86dispatch.h` should have saved 3%. It gained nothing, and the unchanged encoder's best time rose from 145 to
+178 ns. Dirty upper halves of vector registers would explain that; it was not confirmed.
+
 ## Safety
 
 A wrong encoding would be written identically on all three replicas. So the encoder has a round-trip

@@ -1,5 +1,7 @@
 # Batched memtable inserts, the existence check and live tails
 
+[deferred-sorting.md](deferred-sorting.md) has since replaced the buffer per store with one per partition.
+
 ## Problem
 
 The budget is about 1.5 µs of storage CPU per record and replica, compaction included. The engine took
