@@ -144,10 +144,12 @@ void RelaySelector::RemoveSilentRelays(GroupTraffic& traffic, TimePoint now) {
 
 double RelaySelector::ComputeMinHotRate(std::chrono::duration<double> elapsed) const {
   const bool may_be_hot = absl::c_any_of(groups_, [elapsed](const auto& entry) {
-    return static_cast<double>(entry.second.request_count) >= kHysteresis * kMinRequestsPerSecond * elapsed.count();
+    return static_cast<double>(entry.second.request_count) >=
+           kHysteresis * kMinRequestsPerSecond * elapsed.count();
   });
   if (!may_be_hot) return kMinRequestsPerSecond;  // Spares most nodes a pass over all others.
-  return std::max(kMinRequestsPerSecond, kMinRatioToMeanNode * ComputeMeanLedWriteRate(context_.membership));
+  return std::max(kMinRequestsPerSecond,
+                  kMinRatioToMeanNode * ComputeMeanLedWriteRate(context_.membership));
 }
 
 void RelaySelector::FinishWindow(TimePoint now) {
