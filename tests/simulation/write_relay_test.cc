@@ -107,6 +107,17 @@ TEST_F(WriteRelayTest, RelayCutOffFromTheLeaderFailsNoInsert) {
   EXPECT_GT(CountProbes("relay.cut_off_from_leader"), 0);
 }
 
+TEST_F(WriteRelayTest, RelayWhoseConnectionsToTheLeaderAreResetFailsNoInsert) {
+  ASSERT_NO_FATAL_FAILURE(StartHotLoad());
+  cluster_->world().network().SetFrameFilter(
+      [relay = last_relay_, leader = &FindLeaderMachine()](auto& from, auto& to, const Slice&) {
+        return FrameFault{.reset_connection = &from == relay && &to == leader};
+      });
+  cluster_->world().RunFor(seconds(1));
+  ExpectEveryInsertStored();
+  EXPECT_GT(CountProbes("client.failing_relay_replaced"), 0);
+}
+
 TEST_F(WriteRelayTest, KilledLeaderFailsNoInsert) {
   ASSERT_NO_FATAL_FAILURE(StartHotLoad());
   FindLeaderMachine().Crash();
