@@ -5,7 +5,8 @@ import argparse
 import os
 import statistics
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 
 from harness import Cluster, Json
@@ -13,6 +14,7 @@ from harness.script import create_run_directory, make_parser
 
 _MEBIBYTE = 1 << 20
 _INSERT_THREAD_COUNT = 4
+_GOSSIP_BYTES_METRIC = "rpstore_gossip_sent_bytes_total"
 _TIMELINE_FORMAT = "{:>6} {:>9} {:>11} {:>13} {:>13} {:>13} {:>8} {:>8} {:>9} {:>12}"
 
 
@@ -21,6 +23,8 @@ def parse_options(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     parser.add_argument("--nodes", type=int, default=12, help="server processes")
     parser.add_argument("--added-nodes", type=int, default=0,
                         help="processes to add after a third of the run")
+    parser.add_argument("--drained-nodes", type=int, default=0,
+                        help="processes to drain after two thirds of the run")
     parser.add_argument("--set", nargs=2, action="append", default=[], metavar=("NAME", "VALUE"),
                         help="a cluster setting, such as: placement scatter")
     parser.add_argument("--memory-limit", default="256MiB", help="of each server process")
@@ -47,22 +51,38 @@ def compute_max_over_mean(status: Json, field: str) -> float:
     return round(max(values) / (statistics.mean(values) or 1), 2)
 
 
-def measure_idle_cost(cluster: Cluster, seconds: float) -> None:
-    time.sleep(seconds)  # Gossip and heartbeats slow down a few seconds after the last change.
-    first_status = cluster.get_status()
+@contextmanager
+def measure_node_cost(cluster: Cluster, label: str) -> Iterator[None]:
+    """Prints one node's mean rates during the block, and its sizes at the end."""
+    first_status, first_metrics = cluster.get_status(), cluster.sum_metrics()
     first_cpu_seconds, start_time = cluster.measure_cpu_seconds(), time.monotonic()
-    time.sleep(seconds)
+    yield
     cpu_seconds = cluster.measure_cpu_seconds() - first_cpu_seconds
-    node_seconds = (time.monotonic() - start_time) * len(cluster.nodes)
-    status = cluster.get_status()
+    node_count = len(cluster.nodes)
+    node_seconds = (time.monotonic() - start_time) * node_count
+    status, metrics = cluster.get_status(), cluster.sum_metrics()
     message_count = (sum(list_node_values(status, "messages_received"))
                      - sum(list_node_values(first_status, "messages_received")))
+    gossip_bytes = metrics[_GOSSIP_BYTES_METRIC] - first_metrics[_GOSSIP_BYTES_METRIC]
+    sampled_node_seconds = (time.monotonic() - start_time) * node_count  # Polling takes seconds.
     resident_bytes = [node.get_process().measure_resident_bytes() for node in cluster.nodes]
-    print(f"idle node: {100 * cpu_seconds / node_seconds:.2f}% of a core, "
+    print(f"{label}: {100 * cpu_seconds / node_seconds:.2f}% of a core, "
           f"{statistics.median(resident_bytes) / _MEBIBYTE:.1f} MiB resident "
           f"(max {max(resident_bytes) / _MEBIBYTE:.1f}), "
           f"{statistics.median(list_node_values(status, 'connections')):.0f} connections, "
-          f"{message_count / node_seconds:.0f} messages/s received", flush=True)
+          f"{message_count / sampled_node_seconds:.0f} messages/s received, "
+          f"{gossip_bytes / sampled_node_seconds:.0f} B/s of gossip sent, "
+          f"{metrics['rpstore_gossip_entries'] / node_count:.0f} gossip entries, "
+          f"{metrics['rpstore_index_entries'] / node_count:.0f} index entries "
+          f"({status['buckets']} buckets in {status['index_pages']} pages)", flush=True)
+
+
+def drain_nodes(cluster: Cluster, count: int) -> None:
+    """Drains the last `count` nodes, and returns when they have no replica."""
+    start_time = time.monotonic()
+    addresses = [node.address for node in cluster.nodes[-count:]]
+    cluster.run_command("node", "drain", *addresses)
+    print(f"{count} nodes drained after {time.monotonic() - start_time:.0f} s", flush=True)
 
 
 def print_timeline_row(seconds: float, status: Json) -> None:
@@ -99,6 +119,7 @@ def measure_spreading(cluster: Cluster, options: argparse.Namespace) -> list[Jso
                                   "moved MiB", "ingested MiB"))
     start_time = time.monotonic()
     timeline = []
+    undrained_count = options.drained_nodes
     time.sleep(options.sample_seconds)
     while run.process.is_running():
         timeline.append(cluster.get_status())
@@ -107,6 +128,9 @@ def measure_spreading(cluster: Cluster, options: argparse.Namespace) -> list[Jso
         while (elapsed_seconds > options.seconds / 3
                and len(cluster.nodes) < options.nodes + options.added_nodes):
             cluster.add_node()
+        if undrained_count and elapsed_seconds > options.seconds * 2 / 3:
+            drain_nodes(cluster, undrained_count)
+            undrained_count = 0
         time.sleep(options.sample_seconds)
     print(f"second half of the run:\n{run.process.wait_for_success()}", end="")
     print_balance(timeline[len(timeline) // 2 - 1:])
@@ -122,12 +146,17 @@ def run_placement(options: argparse.Namespace, directory: Path) -> list[Json]:
     # One core each, as on a fleet, and no scheduler can pack hundreds of nodes onto a few cores.
     node_cpus = [[cpu] for cpu in os.sched_getaffinity(0)]
     start_time = time.monotonic()
-    with Cluster(directory, options.nodes, init_options=settings, node_cpus=node_cpus,
+    with Cluster(directory, options.nodes, init_options=settings, node_cpus=node_cpus, http=True,
                  server_options=["--memory-limit", options.memory_limit]) as cluster:
         cluster.wait_until_groups_are_founded()
         print(f"{options.nodes} nodes serving after {time.monotonic() - start_time:.1f} s")
-        measure_idle_cost(cluster, options.idle_seconds)
-        return measure_spreading(cluster, options) if options.seconds else []
+        time.sleep(options.idle_seconds)  # Gossip slows down a few seconds after the last change.
+        with measure_node_cost(cluster, "idle node"):
+            time.sleep(options.idle_seconds)
+        if not options.seconds:
+            return []
+        with measure_node_cost(cluster, "node under load"):
+            return measure_spreading(cluster, options)
 
 
 if __name__ == "__main__":

@@ -91,7 +91,7 @@ twice the budget for moved bytes. Rotation and a preload in key order separate t
 
 At 18,000 inserts/s into 32 KiB buckets, 600 processes moved 0.22 bytes per byte, and disk max/mean was 1.9 to 3.6.
 Simulating 600 nodes takes three times real time. 100 nodes at 3,000 inserts/s with Zipf 1.35 have the same rate per
-node, a busiest route of about 9 times a node's share instead of 16, and the same symptoms. One seed each, seconds 200
+node, a busiest route of about 10 times a node's share instead of 16, and the same symptoms. One seed each, seconds 200
 to about 300 or 340; balance is the median and maximum of the samples.
 
 | Variant | Moved | Data max/mean | Disk max/mean |
