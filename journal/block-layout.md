@@ -155,7 +155,7 @@ best time, in ns per record.
 | **No cursor update at fixed-length fields; key order checked without a call** | 76 | 54 |
 | The same with `-O3` (not adopted: encoding was 2-5% slower, and the best decoding time equal) | 72 | 51 |
 
-The estimate was a quarter; instructions fell by 7%. On an idle machine `rpstore_microbench` gave 120, 95 and 97 ns before and
+The estimate was a quarter; instructions fell by 7%. In alternating runs `rpstore_microbench` gave 120, 95 and 97 ns before and
 92, 83 and 96 after, which does not resolve it. The profile is flat: writing some 25 fields per row is a quarter, filling the
 cold output a seventh, and expanding symbols a tenth. Only vector code per CPU model could change that much.
 

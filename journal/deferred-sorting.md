@@ -27,7 +27,7 @@ quarter of its partition.
 ## Measurements
 
 2f63f76 against 3520d5d on an idle 32-vCPU machine, alternately, three runs each. The second also has the decoder change of
-[block-layout.md](block-layout.md).
+[block-layout.md](block-layout.md). The microbenchmark and the scans ran at the same time, on different cores.
 
 | | Before | After |
 |---|---|---|
