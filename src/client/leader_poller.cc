@@ -13,6 +13,8 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr Duration kMinPollInterval = milliseconds(50);
+// Not the stall threshold: one short stall raises that to a second for the next few answers.
+constexpr Duration kMaxTimerDelay = milliseconds(250);
 constexpr Duration kPollTimeout = milliseconds(500);
 constexpr std::size_t kMaxExaminedAttempts = 256;  // Per round of polls.
 
@@ -28,7 +30,7 @@ LeaderPoller::LeaderPoller(Context& context, const WriteAttemptMap& attempts, Re
 
 void LeaderPoller::StartTimer() {
   if (timer_) return;
-  timer_ = context_.runtime.Schedule(stall_.threshold(), [this] { PollStalledGroups(); });
+  timer_ = context_.runtime.Schedule(kMaxTimerDelay, [this] { PollStalledGroups(); });
 }
 
 bool LeaderPoller::IsStalled(const WriteAttempt& attempt) const {
@@ -78,7 +80,7 @@ void LeaderPoller::PollStalledGroups() {
   }
   timer_ = delay == Duration::max()
                ? nullptr
-               : context_.runtime.Schedule(std::clamp(delay, kMinPollInterval, stall_.threshold()),
+               : context_.runtime.Schedule(std::clamp(delay, kMinPollInterval, kMaxTimerDelay),
                                            [this] { PollStalledGroups(); });
 }
 

@@ -189,6 +189,20 @@ TEST(ClientWriteTest, RefusalsDuringAnElectionDoNotLeadBackToThePausedLeader) {
   EXPECT_EQ(cluster.world.GetProbeCount("client.resent_to_new_leader"), 1);
 }
 
+TEST(ClientWriteTest, PastSlowAnswersDoNotDelayTheFirstPoll) {
+  MockCluster cluster;
+  ScriptWrites(cluster, {{.delay = milliseconds(240)}});
+  for (int index = 0; index < 5; ++index) ASSERT_TRUE(cluster.Put("a", "0").ok());
+  cluster.world.RunFor(std::chrono::seconds(3));
+  ScriptWrites(cluster, {{}});
+  for (int index = 0; index < 6; ++index) ASSERT_TRUE(cluster.Put("a", "0").ok());
+  cluster.world.machine(0).Pause();
+  cluster.ElectLeader(1, 2);
+  const TimePoint start_time = cluster.world.Now();
+  EXPECT_TRUE(cluster.Put("a", "1").ok());
+  EXPECT_LT(cluster.world.Now() - start_time, milliseconds(310));
+}
+
 TEST(ClientWriteTest, SlowLeaderReceivesNoDuplicate) {
   MockCluster cluster;
   ASSERT_TRUE(cluster.Put("a", "0").ok());
