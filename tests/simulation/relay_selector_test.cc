@@ -1,0 +1,131 @@
+// RelaySelector under synthetic traffic. The simulated cluster only supplies time and membership.
+#include "server/requests/relay_selector.h"
+
+#include <gtest/gtest.h>
+
+#include "simulation/harness/sim_cluster.h"
+
+namespace rpstore {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr GroupId kGroup{1};
+// 10,000 requests/s of 10 ms each: 100 are pending, which calls for 10 relays.
+constexpr int kHotRequestsPerMillisecond = 10;
+constexpr Duration kLatency = milliseconds(10);
+constexpr std::size_t kIdealRelayCount = 10;
+
+class RelaySelectorTest : public testing::Test {
+ protected:
+  struct ClientState {
+    std::uint64_t id = 0;
+    NodeId relay{};
+  };
+
+  void SetUp() override {
+    ASSERT_TRUE(cluster_.Initialize().ok());
+    cluster_.world().RunFor(seconds(5));
+    for (ClientState& client : clients_) client.id = cluster_.world().random()() | 1;
+  }
+
+  // The clients take turns, and follow the relay fields of each reply.
+  void RunTraffic(Duration duration, Duration latency = kLatency,
+                  StatusCode code = StatusCode::kOk) {
+    for (; duration > Duration{}; duration -= milliseconds(1)) {
+      for (int index = 0; index < kHotRequestsPerMillisecond; ++index) {
+        SendRequest(clients_[next_client_++ % clients_.size()], latency, code);
+      }
+      cluster_.world().RunFor(milliseconds(1));
+    }
+  }
+
+  void SendRequest(ClientState& client, Duration latency, StatusCode code) {
+    if (client.relay == failed_relay_) client.relay = {};
+    wire::WriteReply reply;
+    reply.add_codes(ToInteger(code));
+    selector_.RecordRequest(kGroup, client.id, {client.relay, client.relay == NodeId{} ? 0 : 10},
+                            cluster_.world().Now(), latency, reply);
+    if (reply.keeps_relay()) return;
+    client.relay = reply.relays().empty() ? NodeId{} : NodeId{reply.relays(0).node()};
+  }
+
+  std::map<NodeId, std::size_t> CountClientsByRelay() const {
+    std::map<NodeId, std::size_t> counts;
+    for (const ClientState& client : clients_) ++counts[client.relay];
+    counts.erase(NodeId{});
+    return counts;
+  }
+
+  void RecordBatchFromEveryNode(bool is_busy) {
+    for (std::size_t index = 1; index < cluster_.node_count(); ++index) {
+      selector_.RecordBatch(cluster_.node_id(index), is_busy);
+    }
+  }
+
+  SimCluster cluster_{{.node_count = 24}};
+  RelaySelector selector_{cluster_.node(0)->context()};
+  std::vector<ClientState> clients_ = std::vector<ClientState>(1000);
+  std::size_t next_client_ = 0;
+  NodeId failed_relay_{};
+};
+
+TEST_F(RelaySelectorTest, SuddenLoadGetsRelaysBeforeTheWindowEnds) {
+  RunTraffic(milliseconds(50));
+  EXPECT_GE(CountClientsByRelay().size(), kIdealRelayCount);
+}
+
+TEST_F(RelaySelectorTest, RelaysOutlastAFallInTrafficByTwoSeconds) {
+  RunTraffic(seconds(1));
+  RunTraffic(milliseconds(1500), /*latency=*/{});
+  EXPECT_GE(CountClientsByRelay().size(), kIdealRelayCount);
+  RunTraffic(milliseconds(1500), /*latency=*/{});
+  EXPECT_EQ(CountClientsByRelay().size(), 0);
+}
+
+TEST_F(RelaySelectorTest, RelaysStayWhileRequestsAreRefusedAtOnce) {
+  RunTraffic(seconds(1));
+  RunTraffic(seconds(5), /*latency=*/{}, StatusCode::kOverloaded);
+  EXPECT_GE(CountClientsByRelay().size(), kIdealRelayCount);
+}
+
+TEST_F(RelaySelectorTest, BusyRelayIsReplacedByAFreeNode) {
+  RunTraffic(seconds(1));
+  const NodeId busy_relay = clients_[0].relay;
+  selector_.RecordBatch(busy_relay, /*is_busy=*/true);
+  RunTraffic(seconds(9));
+  EXPECT_FALSE(CountClientsByRelay().contains(busy_relay));
+}
+
+TEST_F(RelaySelectorTest, BusyNodesRelayIfNoneIsFree) {
+  RecordBatchFromEveryNode(/*is_busy=*/true);
+  RunTraffic(seconds(3));
+  EXPECT_GE(CountClientsByRelay().size(), kIdealRelayCount);
+  EXPECT_LE(CountClientsByRelay().size(), kIdealRelayCount * 3 / 2);
+}
+
+TEST_F(RelaySelectorTest, OverloadedRelayLosesItsExcessClients) {
+  RunTraffic(seconds(1));
+  const NodeId relay = clients_[0].relay;
+  for (std::size_t index = 0; index < clients_.size(); index += 2) clients_[index].relay = relay;
+  RunTraffic(seconds(2));
+  EXPECT_LT(CountClientsByRelay().at(relay), clients_.size() / kIdealRelayCount * 3 / 2);
+}
+
+TEST_F(RelaySelectorTest, SilentRelayGetsNoClientsWhileGossipReportsItUp) {
+  RunTraffic(seconds(1));
+  failed_relay_ = clients_[0].relay;
+  RunTraffic(seconds(1));
+  EXPECT_FALSE(CountClientsByRelay().contains(failed_relay_));
+}
+
+TEST_F(RelaySelectorTest, BatchIntervalCountsUnassignedRelays) {
+  RunTraffic(seconds(1));
+  const Duration interval = selector_.GetBatchInterval();
+  RecordBatchFromEveryNode(/*is_busy=*/false);
+  EXPECT_GT(selector_.GetBatchInterval(), interval * 3 / 2);
+}
+
+}  // namespace
+}  // namespace rpstore
