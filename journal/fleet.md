@@ -229,6 +229,8 @@ start deep enough to enter that state. Things to try, in this order:
 2. Let any node answer from a recent IAM for a hot range, so that its page holders are not asked.
 3. Keep a relayed client on its relays for the whole timeout, and let the relay find the new leader.
 
+The hypothesis was right but incomplete: see [hot-route-recovery.md](hot-route-recovery.md).
+
 Also unexplained: 10% of scans failed while a zone was down, most of them on the two busiest routes. On 30
 servers the same fault failed no request.
 
