@@ -59,10 +59,18 @@ class Injector:
 
     def wait_until_verified(self) -> None:
         """`verify` reads all data, so it also starts the repair of damage that no client read."""
-        def try_verify() -> bool:
-            result = self.cluster.run_command("verify", check=False)
+        self.retry_command("verify")
+
+    def retry_command(self, name: str, *options: str) -> str:
+        """Repeats a command until it succeeds, and returns the standard output of all attempts."""
+        outputs = []
+
+        def try_command() -> bool:
+            result = self.cluster.run_command(name, *options, check=False)
+            outputs.append(result.stdout)
             if result.returncode:
-                log_progress(f"verify failed: {(result.stdout + result.stderr)[:300]!r}")
+                log_progress(f"{name} failed: {result.stderr[:300]!r}")
             return result.returncode == 0
 
-        wait_until(try_verify, "rpstore verify succeeds", timeout_seconds=120)
+        wait_until(try_command, f"rpstore {name} succeeds", timeout_seconds=120)
+        return "".join(outputs)

@@ -102,13 +102,8 @@ def _accept_data_loss(injector: Injector, lost_nodes: list[Node], start: float) 
     # A lost write could otherwise take effect a second time, through a pending retry.
     time.sleep(_MAX_REQUEST_SECONDS)
     outputs = [_declare_dead(injector, *lost_nodes)]
-
-    def try_repair() -> bool:
-        result = injector.cluster.run_command("repair", "--accept-data-loss", check=False)
-        outputs.extend(re.findall(r"^group \w+ created .*", result.stdout, re.MULTILINE))
-        return result.returncode == 0
-
-    wait_until(try_repair, "rpstore repair succeeds", timeout_seconds=120)
+    repair_output = injector.retry_command("repair", "--accept-data-loss")
+    outputs += re.findall(r"^group \w+ created .*", repair_output, re.MULTILINE)
     injector.data_losses += [
         Write("operator", DATA_LOSS, start, time.monotonic(), OK, ast.literal_eval(low),
               END_KEY if high == "end" else ast.literal_eval(high), None)
