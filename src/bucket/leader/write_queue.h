@@ -79,7 +79,8 @@ class WriteQueue {
   void FlagAbsentKeys();
   void ProposeOpenEntry(Urgency urgency = Urgency::kNormal);
 
-  void AnswerOrHoldWrites(std::span<PendingWrite> writes, const Slice& entry, std::span<const MutationOutcome> outcomes);
+  void AnswerOrHoldWrites(std::span<PendingWrite> writes, const Slice& entry,
+                          std::span<const MutationOutcome> outcomes);
   void HoldWrite(HeldWrite held);
   void ReviewHeldWrites();
   void ReviewHeldWrite(HeldWrite held);
