@@ -238,6 +238,22 @@ TEST(ElasticityTest, ShrinkingUnderLoadRetiresSurplusGroups) {
   ExpectEveryRecordStored(cluster, load);
 }
 
+TEST(ElasticityTest, SurplusGroupsLeaveRoomForTheRetainedOnesInAMassDrain) {
+  constexpr std::size_t kNodeCount = 60;
+  SimCluster cluster({.node_count = kNodeCount,
+                      .settings = {{"bucket-capacity", "4KiB"}, {"placement", "scatter"}}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  RouteLoad load(cluster, 1000, 100);
+  cluster.world().RunFor(10s);
+  load.Stop();
+  Membership& membership = cluster.node(0)->context().membership;
+  for (std::size_t index = 3; index < kNodeCount; ++index) {
+    membership.PublishNodeMode(cluster.node_id(index), NodeMode::kDraining);
+  }
+  ASSERT_TRUE(cluster.world().RunUntil([&] { return membership.groups().size() == 8; }, 2min));
+  ExpectEveryRecordStored(cluster, load);
+}
+
 TEST(ElasticityTest, LostNodeIsReplacedInItsZoneAfterReplaceAfter) {
   SimCluster cluster({.node_count = 9, .zone_count = 3, .settings = {{"replace-after", "20s"}}});
   ASSERT_TRUE(cluster.Initialize().ok());

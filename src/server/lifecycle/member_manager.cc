@@ -161,7 +161,11 @@ void MemberManager::StartRepair(const GroupRoute& route, NodeId leaving,
       context_.membership.nodes().at(replacement->id).load.disk_pressure > max_pressure) {
     return;
   }
-  OfferReplica(route.group, *replacement, placement::kMaxMembershipsPerNode,
+  // In a mass drain, surplus groups would otherwise take every membership that the remaining nodes
+  // have, and no retained group could move there to receive their buckets.
+  const bool is_optional = context_.GetTopology().surplus_groups.contains(route.group) &&
+                           !IsNodeDown(context_.membership, leaving);
+  OfferReplica(route.group, *replacement, placement::kMaxMembershipsPerNode / (is_optional ? 2 : 1),
                [this, route, leaving, replacement] {
                  ReplaceMember(route.group, route.version, leaving, *replacement);
                });
