@@ -70,16 +70,23 @@ insert does, and a record of a backup 0.5 µs. Streams far apart in the key spac
 ## Large results through HTTP and the command line
 
 HTTP built a 14 MB string after the scan had ended. It now formats each batch as it arrives, into parts of 120 KiB that
-the allocator reuses. The command line enlarges its output pipe to 1 MiB. Medians in ms for 50,000 records with TLS, three
-alternating rounds on eight reserved cores of a busy machine:
+the allocator reuses. The command line enlarges its output pipe to 1 MiB. Three alternating runs of `bench/interfaces.py` on an
+idle machine (188c9a8 against 8f8798c), for 50,000 records in ms:
 
 | | Before | After |
 |---|---|---|
-| HTTP, first byte | 23.7/19.9/23.4 | 21.0/22.0/18.8 |
-| HTTP, last byte | 46/41/47 | 42/46/41 |
-| Command line | 78/92/119 | 66/89/78 |
+| HTTP, p50; p99 | 35/34/35; 126/45/49 | 32/33/34; 44/45/44 |
+| HTTP with TLS, p50; p99 | 59/54/58; 147/71/71 | 52/55/52; 71/64/64 |
+| HTTP with random keys, p50; p99 | 28/27/28; 67/38/39 | 29/30/30; 42/42/45 |
+| Command line | 55/55/71 | 47/53/50 |
+| Command line with TLS | 68/72/88 | 59/60/57 |
+| Export, thousands of records/s | 645/687/710 | 995/856/956 |
+| Restore of two parts, thousands of records/s | 332/434/343 | 366/427/464 |
 
-Both gains are within that noise. Half of the HTTP time is the transfer to Python's `http.client`.
+The command line gained, and HTTP hardly. The p99 of 143 ms that started this work returned only in the first run on a
+new machine, in which Python's p99 was high too. That run always has the old build, and a virtual machine faults in memory
+slowly the first time, so the comparison does not show that the new code avoids it. With TLS, half of the time is the
+transfer to Python's `http.client`.
 
 - Wrong guess: that the ASCII test, 2.5 ms per scan in a profile, was not vectorized. It was, and it is also the first
   reader of records that another core decoded. The word-wise version stays because it needs no `-O3`.
