@@ -31,20 +31,31 @@ class EraseRangeOperation final : public Operation {
     if (owner.group == GroupId{} || retry_.failure_count > 0) {
       interval.high = std::min(remaining_.high, bucket_high);
     }
-    writer_.Write({{kEraseRangeKind, interval.low, interval.high}},
-                  guard_.Wrap([this, interval, owner](const std::vector<Status>& statuses) {
-                    HandleStatus(statuses.front(), interval, owner);
-                  }));
+    if (sequence_ == 0) {
+      sequence_ = writer_.BeginErasure();
+      sequence_high_ = interval.high;
+    }
+    interval.high = std::min(interval.high, sequence_high_);
+    writer_.EraseInterval(sequence_, interval,
+                          guard_.Wrap([this, interval, owner](const Status& status) {
+                            HandleStatus(status, interval, owner);
+                          }));
   }
 
   void HandleStatus(const Status& status, const KeyRange& interval, const OwnerHint& owner) {
+    const bool unanswered = writer_.HasUnansweredAttempt(sequence_);
+    if (!unanswered || (status.ok() && interval.high == sequence_high_)) ReleaseSequence();
     if (status.ok()) {
-      has_erased_ = true;
+      may_have_erased_ = true;
       retry_ = {};
       remaining_ = NormalizeRange(interval.high, remaining_.high);
       return LocateNextInterval();
     }
     if (status.code() != StatusCode::kMisdirected) return Fail(status);
+    if (unanswered) {
+      context_.runtime.HitProbe("client.unanswered_erasure_divided");
+      may_have_erased_ = true;
+    }
     context_.view.InvalidateOwner(interval, owner);
     const Backoff backoff =
         ComputeBackoff(context_.runtime, context_.retry_budget, status.code(), retry_);
@@ -54,8 +65,11 @@ class EraseRangeOperation final : public Operation {
     backoff_timer_ = context_.runtime.Schedule(backoff.delay, [this] { LocateNextInterval(); });
   }
 
+  void ReleaseSequence() { writer_.EndErasure(std::exchange(sequence_, 0)); }
+
   void Fail(const Status& error) {
-    if (!has_erased_) return Finish(done_, error);
+    ReleaseSequence();
+    if (!may_have_erased_) return Finish(done_, error);
     Finish(done_, MakeStatus(StatusCode::kOutcomeUnknown, "the range is erased except for {}: {}",
                              remaining_.ToString(), error.ToString()));
   }
@@ -63,7 +77,11 @@ class EraseRangeOperation final : public Operation {
   Writer& writer_;
   KeyRange remaining_;
   Callback<Status> done_;
-  bool has_erased_ = false;
+  // An unanswered attempt may erase the keys below sequence_high_ at any time. They are sent again
+  // under its sequence number, however they are divided, so that none is erased twice.
+  std::uint64_t sequence_ = 0;
+  std::string sequence_high_;
+  bool may_have_erased_ = false;
   RetryState retry_;
   std::unique_ptr<Timer> backoff_timer_;
 };

@@ -20,7 +20,9 @@ bool IsFinalWriteCode(StatusCode code, Mutation::Kind kind) {
 
 Status DetermineOutcome(Status status, const WriteHistory& history, Runtime& runtime) {
   if (IsAppliedResult(status.code()) || !history.unanswered) return status;
-  if (status.code() == StatusCode::kOutcomeUnknown) return status;
+  if (status.code() == StatusCode::kOutcomeUnknown || status.code() == StatusCode::kMisdirected) {
+    return status;
+  }
   runtime.HitProbe("client.refusal_after_unanswered_attempt");
   if (IsBugPlanted("refusal_after_unanswered_attempt")) return status;
   return MakeStatus(StatusCode::kOutcomeUnknown,

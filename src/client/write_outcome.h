@@ -8,7 +8,8 @@ namespace rpstore::client {
 bool IsFinalWriteCode(StatusCode code, Mutation::Kind kind);
 
 // Returns what the caller is told of a mutation whose last attempt ended with `status`. A refusal
-// after an unanswered attempt becomes kOutcomeUnknown.
+// after an unanswered attempt becomes kOutcomeUnknown, except the kMisdirected of
+// Writer::EraseInterval.
 Status DetermineOutcome(Status status, const WriteHistory& history, Runtime& runtime);
 
 // The same for a mutation that is given up without a final code.

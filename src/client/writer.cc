@@ -36,21 +36,44 @@ constexpr Duration kMaxClosedLoopGap = std::chrono::microseconds(500);
 Writer::Writer(Context& context) : context_(context), client_id_(context.runtime.random()() | 1) {}
 
 void Writer::Write(std::vector<Mutation> mutations, Callback<std::vector<Status>> done) {
+  const std::uint64_t first_sequence = next_sequence_;
+  next_sequence_ += mutations.size();
+  StartBatch(first_sequence, std::move(mutations), {}, std::move(done));
+}
+
+std::uint64_t Writer::BeginErasure() {
+  erasures_.try_emplace(next_sequence_);
+  return next_sequence_++;
+}
+
+void Writer::EraseInterval(std::uint64_t sequence, const KeyRange& interval,
+                           Callback<Status> done) {
+  StartBatch(sequence, {{kEraseRangeKind, interval.low, interval.high}}, erasures_.at(sequence),
+             [done = std::move(done)](const std::vector<Status>& statuses) mutable {
+               done(statuses.front());
+             });
+}
+
+void Writer::StartBatch(std::uint64_t first_sequence, std::vector<Mutation> mutations,
+                        WriteHistory history, Callback<std::vector<Status>> done) {
   if (mutations.empty() || pending_bytes_ >= kMaxPendingBytes) {
     const Status refusal =
         MakeStatus(StatusCode::kOverloaded, "the client has over {} bytes of pending writes",
                    kMaxPendingBytes);
     return context_.DeferCompletion(std::move(done), std::vector(mutations.size(), refusal));
   }
-  WriteBatch& batch = batches_.try_emplace(batches_.end(), next_sequence_)->second;
+  WriteBatch& batch = batches_.try_emplace(batches_.end(), first_sequence)->second;
   batch.mutations = std::move(mutations);
   batch.done = std::move(done);
-  batch.first_sequence = next_sequence_;
+  batch.first_sequence = first_sequence;
   batch.deadline = context_.runtime.Now() + context_.timeout;
   for (const Mutation& mutation : batch.mutations) batch.size_bytes += GetMutationBytes(mutation);
-  next_sequence_ += batch.mutations.size();
   pending_bytes_ += batch.size_bytes;
-  EnqueueNewPart(batch, batch.Prepare());
+  if (history.unanswered) {
+    batch.EnqueuePart({batch.Prepare(), std::move(history)}, context_.view);
+  } else {
+    EnqueueNewPart(batch, batch.Prepare());
+  }
   AdvanceBatch(batch);
 }
 
@@ -114,7 +137,7 @@ void Writer::SendPart(WriteBatch& batch, WritePart part, TimePoint now) {
                              *request.mutable_header());
   request.set_is_closed_loop(now < closed_loop_until_);
   request.set_client_id(client_id_);
-  request.set_low_water_mark(batches_.begin()->first);
+  request.set_low_water_mark(GetLowWaterMark());
   request.set_first_send_time_us(history.first_send_time_us);
   if (attempt.is_relayed) {
     request.set_relay_leader(ToInteger(attempt.leader));
@@ -194,6 +217,7 @@ void Writer::HandleAnswer(std::uint64_t attempt_id, const Result<Incoming>& answ
   if (attempt.part.indexes.empty()) {
     windows_.ReleaseSlot(group, StatusCode::kOk, attempt.send_time, now);
     context_.retry_budget.RecordSuccess();
+    overload_budget_.RecordSuccess();
   } else if (attempt.part.history.last_error.code() == StatusCode::kOverloaded) {
     ReleaseSlotAfterPause(group);
     RetryAttempt(std::move(attempt));
@@ -227,6 +251,12 @@ void Writer::ApplyCodes(WriteAttempt& attempt, const wire::WriteReply& reply) {
       context_.view.InvalidateOwner(KeyRange::ForKey(mutation.key), attempt.owner);
     }
     if (IsFinalWriteCode(code, mutation.kind)) {
+      if (mutation.kind == kEraseRangeKind && history.unanswered) {
+        // With a last_error, the next interval counts as a retry, which keeps its history.
+        erasures_.at(batch.first_sequence) = {.first_send_time_us = history.first_send_time_us,
+                                              .unanswered = true,
+                                              .last_error = history.last_error};
+      }
       batch.FinishMutation(index, DetermineOutcome(std::move(status), history, context_.runtime),
                            released);
     } else {
@@ -256,7 +286,9 @@ void Writer::RetryAttempt(WriteAttempt attempt) {
   if (code != StatusCode::kOverloaded && code != StatusCode::kMisdirected) {
     history.retry.AddFailedPeer(attempt.target);
   }
-  Backoff backoff = ComputeBackoff(context_.runtime, context_.retry_budget, code, history.retry);
+  RequestBudget& budget =
+      code == StatusCode::kOverloaded ? overload_budget_ : context_.retry_budget;
+  Backoff backoff = ComputeBackoff(context_.runtime, budget, code, history.retry);
   if (code == StatusCode::kNotLeader && attempt.HasNewLeader(context_.view)) {
     backoff.delay = {};
   } else if (attempt.is_relayed) {
@@ -306,6 +338,11 @@ std::uint64_t Writer::GetClusterTimeMicroseconds() const {
   const auto local_time = context_.runtime.GetWallTime().time_since_epoch();
   return std::chrono::duration_cast<std::chrono::microseconds>(local_time).count() +
          clock_offset_us_;
+}
+
+std::uint64_t Writer::GetLowWaterMark() const {
+  const std::uint64_t sequence = batches_.begin()->first;
+  return erasures_.empty() ? sequence : std::min(sequence, erasures_.begin()->first);
 }
 
 void Writer::ResendToNewLeaders() {

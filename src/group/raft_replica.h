@@ -20,6 +20,7 @@ class RaftReplica final : public Replica {
 
   GroupId group() const override { return group_; }
   bool IsLeader() const override { return applier_.leader_term() != Term{}; }
+  bool IsDiskSuspected() const override;
   GroupRoute GetRoute() const override;
   ReplicaStatus GetStatus() const override;
   Result<LogPosition> Propose(Slice command, Urgency urgency) override;

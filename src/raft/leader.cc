@@ -69,13 +69,15 @@ void Raft::TickLeader() {
   if (tick_count_ - quorum_contact_tick_ >= kStepDownTicks) return BecomeFollower(term(), NodeId{});
 
   if (tick_count_ >= transfer_deadline_tick_) transfer_target_ = NodeId{};
-  if (transfer_target_ == NodeId{} && IsDiskStalled()) {
-    // If every disk is stalled, an election would gain nothing.
-    const Progress* successor = FindBestSuccessor();
-    if (successor != nullptr && successor->match_index > persisted_index_) {
-      std::ignore = TransferLeadership(successor->node);
-    }
+  // If every disk is stalled, an election would gain nothing.
+  if (transfer_target_ == NodeId{} && IsDiskStalled() && IsSuccessorAheadOfDisk()) {
+    std::ignore = TransferLeadership(FindBestSuccessor()->node);
   }
+}
+
+bool Raft::IsSuccessorAheadOfDisk() const {
+  const Progress* successor = FindBestSuccessor();
+  return successor != nullptr && successor->match_index > persisted_index_;
 }
 
 bool Raft::IsReachable(const Progress& follower) const {

@@ -155,9 +155,8 @@ void Raft::OnPersisted(std::uint64_t write_id) {
   UpdateLeaderCommit();
 }
 
-bool Raft::IsDiskStalled() const {
-  return !pending_writes_.empty() &&
-         tick_count_ - pending_writes_.front().start_tick >= options_.disk_stall_ticks;
+std::int64_t Raft::GetSyncDelayTicks() const {
+  return pending_writes_.empty() ? 0 : tick_count_ - pending_writes_.front().start_tick;
 }
 
 void Raft::AppendToLog(Entry entry) {

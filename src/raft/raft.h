@@ -144,7 +144,11 @@ class Raft {
   // The other members, on a leader. A learner is ready for promotion once its verified_match_index
   // is near commit_index().
   const std::vector<Progress>& followers() const { return followers_; }
-  bool IsDiskStalled() const;
+  // Returns the age of the oldest unsynced write, or 0.
+  std::int64_t GetSyncDelayTicks() const;
+  bool IsDiskStalled() const { return GetSyncDelayTicks() >= options_.disk_stall_ticks; }
+  // Returns whether a follower that could lead has synced more of the log than this replica.
+  bool IsSuccessorAheadOfDisk() const;
 
  private:
   struct PendingWrite {

@@ -36,6 +36,20 @@ class WriteFaultTest : public testing::Test {
     return load.acknowledged_count();
   }
 
+  void IsolateAtNextWriteReply(SimClient& client) {
+    world_.network().SetFrameFilter(
+        [this, &client](SimulatedMachine&, SimulatedMachine& to, const Slice& frame) {
+          if (&to != &client.machine()) return FrameFault{};
+          const FrameHeader header = DecodeFrame(frame)->header;
+          if (header.kind != FrameKind::kReply || header.type != MessageType::kWrite) {
+            return FrameFault{};
+          }
+          world_.network().IsolateMachine(to);
+          world_.network().SetFrameFilter(nullptr);
+          return FrameFault{.drop = true};
+        });
+  }
+
   std::size_t CountRecords() { return cluster_.AddClient().Scan().value().records.size(); }
 
   void TearDown() override {
@@ -68,14 +82,7 @@ TEST_F(WriteFaultTest, RangeErasureWithAnOversizedBoundIsRefused) {
 
 TEST_F(WriteFaultTest, RetryAfterALostAcknowledgmentAndAMoveDoesNotRestoreTheOldValue) {
   SimClient& retrying_client = cluster_.AddClient({.timeout = 60s});
-  world_.network().SetFrameFilter([&](SimulatedMachine&, SimulatedMachine& to, const Slice& frame) {
-    if (&to != &retrying_client.machine() || DecodeFrame(frame)->header.kind != FrameKind::kReply) {
-      return FrameFault{};
-    }
-    world_.network().IsolateMachine(to);
-    world_.network().SetFrameFilter(nullptr);
-    return FrameFault{.drop = true};
-  });
+  IsolateAtNextWriteReply(retrying_client);
   std::vector<Status> statuses;
   retrying_client.StartWrite(
       {{Mutation::Kind::kInsert, "erased", "old"}, {Mutation::Kind::kPut, "overwritten", "old"}},
@@ -102,6 +109,25 @@ TEST_F(WriteFaultTest, RetryAfterALostAcknowledgmentAndAMoveDoesNotRestoreTheOld
   EXPECT_TRUE(statuses[0].ok() && statuses[1].ok());
   EXPECT_FALSE(other_client.Get("erased").has_value());
   EXPECT_EQ(other_client.Get("overwritten"), "new");
+}
+
+TEST_F(WriteFaultTest, UnansweredRangeErasureSucceedsAcrossNewOwnersAndErasesNoKeyTwice) {
+  SimClient& erasing_client = cluster_.AddClient({.timeout = 60s});
+  ASSERT_TRUE(erasing_client.Put("erased", "old").ok());
+  IsolateAtNextWriteReply(erasing_client);
+  std::optional<Status> status;
+  erasing_client.StartEraseRange(KeyRange::All(),
+                                 [&](Status result) { status = std::move(result); });
+  world_.RunFor(100ms);
+  ASSERT_EQ(CountRecords(), 0);
+
+  const std::size_t inserted_count = RunLoad(2s);
+  ASSERT_FALSE(status);
+  world_.network().HealAllLinks();
+  ASSERT_TRUE(world_.RunUntil([&] { return status.has_value(); }));
+  EXPECT_EQ(status->ToString(), "ok");
+  EXPECT_GT(world_.GetProbeCount("client.unanswered_erasure_divided"), 0);
+  EXPECT_EQ(CountRecords(), inserted_count);
 }
 
 TEST_F(WriteFaultTest, ConstantMovesLoseAndDuplicateNoKey) {
@@ -197,6 +223,30 @@ TEST(FullDiskTest, FullFollowerStopsWritesUntilItIsReplaced) {
   EXPECT_EQ(cluster.WaitUntilFullyReplicated().ToString(), "ok");
   EXPECT_EQ(cluster.CheckReplicasAgree().ToString(), "ok");
   EXPECT_TRUE(cluster.CheckHistory().ok());
+}
+
+// The memtable fills after half a second: later than the disk is suspected, and before the leader
+// yields.
+TEST(HungDiskTest, LeaderWithAFullMemtableFailsNoInsert) {
+  SimCluster cluster({.node_count = 3, .configure_node = [](NodeOptions& options) {
+                        options.storage.memtable_bytes = 512 << 10;
+                      }});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  SimClient& client = cluster.AddClient();
+  ASSERT_TRUE(client.Put("key", "value").ok());
+  cluster.world().RunFor(10s);
+  cluster.machine(cluster.FindReplicaNodes("key").at(0)).disk().SetHung(true);
+  std::vector<std::string> statuses;
+  for (int index = 0; index < 2000; ++index) {
+    client.StartWrite(
+        {{Mutation::Kind::kInsert, std::to_string(index), std::string(1000, 'v')}},
+        [&](const std::vector<Status>& result) { statuses.push_back(result[0].ToString()); });
+    cluster.world().RunFor(1ms);
+  }
+  ASSERT_TRUE(cluster.world().RunUntil([&] { return statuses.size() == 2000; }));
+  std::erase(statuses, "ok");
+  EXPECT_EQ(statuses, std::vector<std::string>());
+  EXPECT_GT(cluster.world().GetProbeCount("bucket.write_refused_by_suspected_disk"), 0);
 }
 
 }  // namespace

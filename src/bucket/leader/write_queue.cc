@@ -122,10 +122,18 @@ bool WriteQueue::IsQueueDelayExceeded() {
   return true;
 }
 
+// A client sheds load on kOverloaded, but retries kUnavailable, and a leader whose disk hangs is
+// replaced within its timeout.
+WriteQueue::Verdict WriteQueue::GetBacklogVerdict(const char* message) const {
+  if (!context_.replica.IsDiskSuspected()) return {StatusCode::kOverloaded, message};
+  context_.host.runtime.HitProbe("bucket.write_refused_by_suspected_disk");
+  return {StatusCode::kUnavailable, "the leader's disk does not complete writes"};
+}
+
 std::optional<WriteQueue::Verdict> WriteQueue::AdmitRequest(const RequestStamp& stamp) {
   if (proposed_bytes_ > kMaxProposedBytes || IsQueueDelayExceeded()) {
     context_.host.runtime.HitProbe("bucket.write_queue_full");
-    return Verdict{StatusCode::kOverloaded, "the group has too many unapplied writes"};
+    return GetBacklogVerdict("the group has too many unapplied writes");
   }
   if (stamp.newest_send_time_us < stamp.oldest_send_time_us ||
       floor_.IsTooFarInFuture(stamp.newest_send_time_us)) {
@@ -145,7 +153,7 @@ std::optional<WriteQueue::Verdict> WriteQueue::AdmitMutation(const MutationView&
     return Verdict{StatusCode::kDiskFull, "the disk of a member of the group is nearly full"};
   }
   if (mutation.kind != wire::Mutation::ERASE_RANGE && context_.host.storage.IsOverloaded()) {
-    return Verdict{StatusCode::kOverloaded, "memtable flushes lag behind the writes"};
+    return GetBacklogVerdict("memtable flushes lag behind the writes");
   }
   if (floor_.IsTableFull()) {
     return Verdict{StatusCode::kOverloaded, "the group's deduplication table is full"};

@@ -70,6 +70,7 @@ class WriteQueue {
   static Verdict GetVerdict(MutationOutcome outcome);
 
   bool IsQueueDelayExceeded();
+  Verdict GetBacklogVerdict(const char* message) const;
   std::optional<Verdict> AdmitRequest(const RequestStamp& stamp);
   std::optional<Verdict> AdmitMutation(const MutationView& mutation, bool is_routing_key) const;
   // The mutations appended between BeginRequest and EndRequest are the undecided ones of `write`.

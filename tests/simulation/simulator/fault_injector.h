@@ -27,7 +27,6 @@ class FaultInjector {
   const std::set<NodeId>& lost_nodes() const { return lost_nodes_; }
   // When two machines were lost at once, if ever.
   std::optional<TimePoint> quorum_loss_time() const { return quorum_loss_time_; }
-  bool has_hung_disk() const { return has_hung_disk_; }
 
  private:
   struct FaultKind {
@@ -94,7 +93,6 @@ class FaultInjector {
   std::optional<TimePoint> quorum_loss_time_;
   int overload_count_ = 0;
   bool has_failed_one_node_ = false;
-  bool has_hung_disk_ = false;
 
   std::optional<std::size_t> damaged_node_;
   std::optional<DiskImage> old_disk_image_;

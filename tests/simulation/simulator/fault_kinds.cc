@@ -183,7 +183,6 @@ void FaultInjector::SlowDisk(std::size_t node_index) {
 
 void FaultInjector::HangDisk(std::size_t node_index) {
   cluster_.machine(node_index).disk().SetHung(true);
-  has_hung_disk_ = true;
   ScheduleUndo([this, node_index] { cluster_.machine(node_index).disk().SetHung(false); });
 }
 

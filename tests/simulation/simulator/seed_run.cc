@@ -67,22 +67,13 @@ void LogHistory(const SimCluster& cluster) {
   }
 }
 
-// The exceptions to guarantee 14 in docs/guarantees.md. Neither is a timeout.
-bool IsPermittedFailure(const history::Operation& operation, const FaultInjector& faults) {
-  if (operation.status == StatusCode::kOverloaded) return faults.has_hung_disk();
-  return operation.kind == history::OperationKind::kEraseRange &&
-         operation.status == StatusCode::kOutcomeUnknown &&
-         Duration(operation.end_ns - operation.start_ns) < ClientOptions{}.timeout;
-}
-
 // A request that was pending when its client restarted has no result.
-Status CheckNoRequestFailed(const SimCluster& cluster, const FaultInjector& faults) {
+Status CheckNoRequestFailed(const SimCluster& cluster) {
   for (const history::Operation& operation : cluster.history()) {
     const bool is_abandoned =
         operation.end_ns == history::kNeverNs || (operation.kind == history::OperationKind::kScan &&
                                                   operation.status == StatusCode::kOutcomeUnknown);
     if (is_abandoned || history::IsAnswer(operation.status)) continue;
-    if (IsPermittedFailure(operation, faults)) continue;
     return MakeStatus(operation.status, "{} of machine {} from {:.3f} to {:.3f} ended as {}",
                       GetOperationKindName(operation.kind), operation.client,
                       operation.start_ns / 1e9, operation.end_ns / 1e9,
@@ -132,7 +123,7 @@ SeedResult RunSeed(std::uint64_t seed, SimulatorProfile profile) {
   cluster.world().RunFor(6s);
   if (recovery.ok()) recovery = CheckRecovery(cluster, faults, expiry);
   if (recovery.ok() && profile == SimulatorProfile::kOneFailure)
-    recovery = CheckNoRequestFailed(cluster, faults);
+    recovery = CheckNoRequestFailed(cluster);
 
   LogHistory(cluster);
   const history::CheckReport report = CheckSeedHistory(cluster, expiry, faults.quorum_loss_time());
