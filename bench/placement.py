@@ -133,7 +133,8 @@ def measure_spreading(cluster: Cluster, options: argparse.Namespace) -> list[Jso
             undrained_count = 0
         time.sleep(options.sample_seconds)
     print(f"second half of the run:\n{run.process.wait_for_success()}", end="")
-    print_balance(timeline[len(timeline) // 2 - 1:])
+    if not options.drained_nodes:  # The counters of retired groups are gone.
+        print_balance(timeline[len(timeline) // 2 - 1:])
     if options.settle_seconds:
         time.sleep(options.settle_seconds)
         print_timeline_row(time.monotonic() - start_time, cluster.get_status())
