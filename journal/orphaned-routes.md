@@ -32,9 +32,10 @@ would also have failed until all nodes restarted at once, since routes are not s
 `OrphanedRouteTest` failed before the change, in the way that the seed did. It also showed that no wiped
 disk is needed: a power loss of the founder that lasts 30 s orphaned the route too.
 
-A range that lost all three replicas can now be recreated in place. The exception is a range whose
-handoff to the lost group was committed but not confirmed. The source must not take it back, because the
-target may have passed it on, so `repair` fails and names the range.
+A range that lost all three replicas can now be recreated in place. We first left out ranges
+with an open handoff to the lost group, as too rare. The audit's second such loss then left 12 gaps that
+`repair` could not close. It now makes the source abandon the attempt. The source withholds a committed
+range and confirms it like a recovered group, because the target may have passed it on.
 
 ## The wrong answer that this exposed
 

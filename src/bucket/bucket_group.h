@@ -46,6 +46,7 @@ struct OpenHandoff {
   std::uint64_t attempt = 0;
   KeyRange range;
   bool prepared = false;  // Set only by the target.
+  GroupId target{};       // Set only by the source.
 };
 
 // An owned interval of a read, made of one or more adjacent buckets, pinned after the barrier.

@@ -121,6 +121,9 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
       if (state_machine != nullptr) ForwardDecision(state_machine->replica().GetRoute(), request);
       return reply(MakeNotLeaderStatus(group));
     }
+    if (request.abandoned_attempt() != 0) {
+      return reply(state_machine->leader()->AbandonHandoff(request.abandoned_attempt()));
+    }
     state_machine->leader()->ReceiveHandoffCommand(request.command(), incoming.attachment, reply);
   }
 

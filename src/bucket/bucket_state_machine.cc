@@ -179,7 +179,8 @@ std::vector<BucketDescriptor> BucketStateMachine::ListWithheldBuckets() const {
 std::vector<OpenHandoff> BucketStateMachine::ListOpenHandoffs() const {
   std::vector<OpenHandoff> handoffs;
   for (const auto& [attempt, handoff] : state_.outgoing) {
-    handoffs.push_back({state_.group, attempt, handoff.range});
+    handoffs.push_back(
+        {state_.group, attempt, handoff.range, /*prepared=*/false, handoff.target.group});
   }
   for (const auto& [id, handoff] : state_.incoming) {
     handoffs.push_back({id.first, id.second, handoff.range, handoff.IsPrepared()});

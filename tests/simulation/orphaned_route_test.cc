@@ -181,7 +181,7 @@ TEST_P(OrphanedRouteTest, RepairRecreatesNoRangeOfAStoppedGroupThatGossipForgot)
   EXPECT_EQ(cluster_.AddClient().Get("key"), "value");
 }
 
-TEST_P(OrphanedRouteTest, RepairFailsWhileAHandoffWaitsForALostGroup) {
+TEST_P(OrphanedRouteTest, RepairRestoresARangeThatWasCommittedToALostGroup) {
   BucketGroup& source = *cluster_.FindLeader("key");
   const std::vector<Peer> source_members = source.replica().GetRoute().members;
   for (const auto& [group, route] : cluster_.node(0)->context().membership.groups()) {
@@ -204,8 +204,12 @@ TEST_P(OrphanedRouteTest, RepairFailsWhileAHandoffWaitsForALostGroup) {
   world_.RunFor(60s);
 
   const json repair = client_.Administer("repair", {{"accept_data_loss", true}}).value();
-  EXPECT_NE(repair["error"].dump().find("is in a handoff"), std::string::npos) << repair;
-  EXPECT_EQ(client_.Administer("status").value()["unavailable_ranges"].size(), 1);
+  EXPECT_EQ(repair["error"], "");
+  EXPECT_NE(repair["changes"].dump().find("abandoned its handoff"), std::string::npos) << repair;
+  EXPECT_GT(world_.GetProbeCount("recovery.copy_withheld"), 0);
+  EXPECT_EQ(client_.Get("key"), "value");
+  world_.RunFor(1s);
+  ExpectHealthyCluster();
 }
 
 INSTANTIATE_TEST_SUITE_P(, OrphanedRouteTest, testing::Values(1, 2, 3));

@@ -182,6 +182,10 @@ void HandoffDriver::DeliverDecision() {
     host.runtime.HitProbe("handoff.target_retired");
     return Finish();
   }
+  if (is_target_lost_) {
+    host.runtime.HitProbe("handoff.target_lost");
+    return committed ? WithholdCopy() : Finish();
+  }
   wire::BucketCommand command;
   wire::HandoffDecision& decision = *command.mutable_decision();
   FillId(*decision.mutable_id());

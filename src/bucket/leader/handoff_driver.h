@@ -25,6 +25,9 @@ class HandoffDriver {
   void Abort(const Status& cause);
   // Adds a mutation that was applied to the range to the delta.
   void RecordMutation(const MutationView& mutation);
+  // Ends the attempt without the target's confirmation, after the current call has failed. A
+  // committed range is withheld, since the target may have passed it on.
+  void MarkTargetLost() { is_target_lost_ = true; }
 
  private:
   using Step = void (HandoffDriver::*)();
@@ -54,6 +57,7 @@ class HandoffDriver {
   Callback<Status> on_decided_;
   Task on_finished_;
   GroupRoute target_;
+  bool is_target_lost_ = false;
   Status abort_cause_;
 
   std::shared_ptr<RangeSnapshot> snapshot_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "bucket/state/source_commands.h"
 #include "routing/wire_conversion.h"
 
@@ -55,6 +56,15 @@ HandoffDriver& Leader::AddDriver(AttemptNumber attempt, Callback<Status> on_deci
   return drivers_
       .try_emplace(attempt, context_, attempt, std::move(on_decided), std::move(remove_driver))
       .first->second;
+}
+
+Status Leader::AbandonHandoff(AttemptNumber attempt) {
+  const auto driver = drivers_.find(attempt);
+  if (driver == drivers_.end()) {
+    return MakeStatus(StatusCode::kNotFound, "attempt {} is not open", attempt);
+  }
+  driver->second.MarkTargetLost();
+  return Status::Ok();
 }
 
 void Leader::ReceiveHandoffCommand(const wire::BucketCommand& command, const Slice& payload,

@@ -26,6 +26,8 @@ class Leader {
   // Logs a chunk or a decision from the source of a handoff, or a repair.
   void ReceiveHandoffCommand(const wire::BucketCommand& command, const Slice& payload,
                              Callback<Status> done);
+  // See HandoffDriver::MarkTargetLost.
+  Status AbandonHandoff(AttemptNumber attempt);
 
   void OnRecordsChanged(OwnedBucket& bucket, const MutationView& mutation);
   void OnBucketsChanged(const BucketEvent& event);

@@ -85,6 +85,7 @@ void DescribeHandoffs(const BucketGroup& group, wire::ReplicaReport& report) {
     message.set_attempt(handoff.attempt);
     ToWire(handoff.range, *message.mutable_range());
     message.set_prepared(handoff.prepared);
+    message.set_target(ToInteger(handoff.target));
   }
 }
 

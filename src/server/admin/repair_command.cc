@@ -33,7 +33,10 @@ class RepairPlanner {
   std::deque<OwnershipChange> PlanChanges() && {
     PlanReleases();
     for (const auto& [id, group] : survey_.groups) {
-      for (const auto& handoff : group.GetBestReplica().open_handoffs()) PlanDecision(id, handoff);
+      for (const auto& handoff : group.GetBestReplica().open_handoffs()) {
+        PlanDecision(id, handoff);
+        PlanAbandonment(id, handoff);
+      }
     }
     for (const KeyRange& gap : gaps_) PlanAdoption(gap);
     return std::move(changes_);
@@ -83,6 +86,12 @@ class RepairPlanner {
     decision.mutable_id()->set_source(handoff.source());
     decision.mutable_id()->set_attempt(handoff.attempt());
     decision.set_committed(activates);
+  }
+
+  void PlanAbandonment(GroupId source, const wire::HandoffReport& handoff) {
+    if (handoff.target() == 0 || survey_.groups.contains(GroupId{handoff.target()})) return;
+    AddChange(source, "abandoned its handoff to a lost group of", FromWire(handoff.range()));
+    changes_.back().request.set_abandoned_attempt(handoff.attempt());
   }
 
   void PlanAdoption(const KeyRange& gap) {
@@ -155,10 +164,16 @@ class Repair : public std::enable_shared_from_this<Repair> {
     for (const GroupRoute& route : orphaned_routes_) survey_.groups.erase(route.group);
   }
 
+  void SchedulePass() {
+    invocation_->ScheduleStep(kPassInterval, [self = shared_from_this()] { self->StartPass(); });
+  }
+
   void ListNextPage() {
     if (survey_.groups.empty()) return Reply("no group is known");
     for (const auto& [id, group] : survey_.groups) {
       if (!group.GetBestReplica().withheld().empty()) {
+        // An abandoned handoff withholds its range for a moment.
+        if (!executed_.empty()) return SchedulePass();
         return Reply(fmt::format("group {} is still confirming its ranges", FormatHexId(id)));
       }
       if (group.IsAvailable()) continue;
@@ -173,8 +188,7 @@ class Repair : public std::enable_shared_from_this<Repair> {
   void AddPage(const BucketPage& page) {
     if (page.group_count != survey_.groups.size()) {
       // A replica has moved or failed since the survey.
-      return invocation_->ScheduleStep(kPassInterval,
-                                       [self = shared_from_this()] { self->StartPass(); });
+      return SchedulePass();
     }
     // A bucket that starts earlier was on the previous page too.
     std::copy_if(page.buckets.begin(), page.buckets.end(), std::back_inserter(listing_.buckets),
@@ -191,7 +205,14 @@ class Repair : public std::enable_shared_from_this<Repair> {
                return earlier.description == change.description;
              });
     });
+    const bool was_abandoning = absl::c_any_of(
+        changes_, [](const auto& change) { return change.request.abandoned_attempt() != 0; });
     changes_ = std::move(planned);
+    if (changes_.empty() && was_abandoning) {
+      // The attempt ended during this round, whose first pass left the gaps in its range alone.
+      pass_count_ = 0;
+      return SchedulePass();
+    }
     if (changes_.empty()) return Finish();
     // After a restart of the other nodes, gossip has no route of a group whose hosts are silent.
     const auto silent_hosts = ListSilentHosts(invocation_->context.membership, survey_);
@@ -200,7 +221,7 @@ class Repair : public std::enable_shared_from_this<Repair> {
                                silent_hosts.size(), *silent_hosts.begin()));
     }
     if (++pass_count_ == kConfirmingPasses) return ExecuteNextChange();
-    invocation_->ScheduleStep(kPassInterval, [self = shared_from_this()] { self->StartPass(); });
+    SchedulePass();
   }
 
   // `status` looks for keys with no owner only while some route is unavailable.
@@ -227,9 +248,11 @@ class Repair : public std::enable_shared_from_this<Repair> {
         MessageType::kHandoff, request, {}, kCallTimeout,
         [self = shared_from_this()](const Result<Incoming>& incoming) {
           // The next round plans a failed change again.
+          const std::string& description = self->changes_.front().description;
           wire::HandoffReply reply;
-          if (incoming && incoming->ParseBody(reply) && reply.code() == 0) {
-            self->executed_.push_back(self->changes_.front().description);
+          if (incoming && incoming->ParseBody(reply) && reply.code() == 0 &&
+              !absl::c_linear_search(self->executed_, description)) {
+            self->executed_.push_back(description);
           }
           self->changes_.pop_front();
           self->ExecuteNextChange();
