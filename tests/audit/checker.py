@@ -47,11 +47,9 @@ def select_failover_operations(operations: Sequence[Operation],
 
 def check_failover(operations: Sequence[Operation],
                    single_failures: Sequence[Interval]) -> list[Violation]:
-    """The unknown outcome of a range erasure is a documented exception."""
     return [Violation("failed_with_one_node_down", str(operation)[:400])
             for operation in select_failover_operations(operations, single_failures)
-            if operation.status not in (OK, ALREADY_EXISTS)
-            and (operation.kind, operation.status) != ("erase_range", OUTCOME_UNKNOWN)]
+            if operation.status not in (OK, ALREADY_EXISTS)]
 
 
 def _check_operation(operation: Operation, outages: Sequence[Interval]) -> Iterator[str]:
