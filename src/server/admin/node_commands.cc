@@ -21,8 +21,8 @@ using NodeSet = std::set<NodeId>;
 constexpr Duration kSaveRemovalTimeout = std::chrono::seconds(3);
 constexpr std::string_view kForcedRecoveryPrecondition =
     "The removed nodes must be stopped, not merely unreachable: two that keep running go on "
-    "serving their own clients. If they are a majority of the cluster, also power their machines "
-    "off or empty their data directories.";
+    "serving their own clients. If they are three or more, or a majority of the nodes that they "
+    "knew, also power their machines off or empty their data directories.";
 
 // A node that lost its disk shares its address with its successor. An address names the one that is
 // up if `prefer_up`, and otherwise those that are down.
