@@ -17,8 +17,11 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::uint32_t kViewFormatVersion = 1;
-// Node changes are saved at most this often. The cluster id and settings are saved at once.
-constexpr Duration kSaveInterval = 5s;
+// Node changes are saved at most this often. A small view is saved soonest, since a few missing
+// nodes change its majority for restart confirmation. The cluster id and settings are saved at
+// once.
+constexpr Duration kSaveIntervalPerNode = 10ms;
+constexpr Duration kMaxSaveInterval = 5s;
 constexpr Duration kForgetInterval = 2s;
 // A removed node stays listed for this long after it went down.
 constexpr Duration kRemovedNodeRetention = 60s;
@@ -135,11 +138,13 @@ class GossipMembership final : public Membership {
   }
 
   void SaveView(Callback<Status> done = nullptr) {
-    next_save_time_ = runtime_.Now() + kSaveInterval;
+    next_save_time_ = runtime_.Now() +
+                      std::min(kMaxSaveInterval, kSaveIntervalPerNode * std::ssize(view_.nodes()));
     file_.Write(view_.Save(), [this, done = std::move(done)](const Status& status) mutable {
       if (done) done(status);
       if (status.ok()) return;
       spdlog::warn("cannot save the membership view: {}", status.message());
+      next_save_time_ = runtime_.Now() + kMaxSaveInterval;
       ScheduleSave();
     });
     save_timer_.reset();
