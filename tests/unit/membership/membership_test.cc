@@ -174,6 +174,17 @@ TEST_F(MembershipTest, RestartedNodeNeedsNoSeed) {
   EXPECT_THAT(nodes_[5]->page_bounds(), testing::ElementsAre("", "m"));
 }
 
+TEST_F(MembershipTest, SmallViewIsSavedSoonAfterEachJoin) {
+  StartCluster(3);
+  for (int count = 0; count < 3; ++count) {
+    AddNodes(1);
+    world_.RunFor(200ms);
+  }
+  world_.machine(1).CutPower();
+  StartNode(1, {}, ids_[1]);
+  EXPECT_EQ(nodes_[1]->nodes().size(), 6);
+}
+
 TEST_F(MembershipTest, WipedSeedRejoinsAndItsOldIdIsForgotten) {
   StartCluster(5);
   nodes_[1]->PublishGroup({GroupId{1}, 1, {nodes_[1]->self().peer}});
