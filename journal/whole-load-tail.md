@@ -40,8 +40,10 @@ Together with the other changes between the two commits, in alternating runs on 
 | At 65% of the load: p99 of the smallest scans, ms | 5.8; 5.3; 5.5 | 11.2; 7.9; 7.4 |
 | At 65%: server cores | 8.2; 8.0; 7.6 | 8.4; 8.4; 8.4 |
 
-The ranges at the whole load overlap, so no gain is established. The 65% step is worse, for a reason that was not isolated;
-only fe836cb ran a 30% step before it. No request failed in the measured time of either commit. In every run the generator
+The ranges at the whole load overlap, so no gain is established. The 65% step looks worse, but that comparison is flawed:
+only fe836cb ran a 30% step before it, and after such a step 89c00d2 too had 8.3 to 12 ms, at 9.0 cores.
+
+No request failed in the measured time of either commit. In every run the generator
 refused some inserts in the warm-up, in which 5,000 new clients open 80,000 connections.
 
 ## What is left
