@@ -15,7 +15,6 @@ from harness import Node, faults, get_binary_path, wait_until
 
 _RANGE_PATTERN = re.compile(r'\[("[^"]*"), ("[^"]*"|end)\)')
 _MAX_REQUEST_SECONDS = 6
-_VIEW_SAVE_SECONDS = 7  # A node saves the nodes that have joined every 5 s.
 
 
 def back_up_during_crash(injector: Injector) -> None:
@@ -93,9 +92,8 @@ def recover_from_lost_group(injector: Injector) -> None:
     """All three replicas of a group are lost, and `repair` recreates its ranges.
 
     Restarting three removed nodes violates the precondition of a forced recovery. They must still
-    serve nothing if their saved views list six hosts.
+    serve nothing if they knew six or more hosts.
     """
-    time.sleep(_VIEW_SAVE_SECONDS)
     lost_nodes = injector.find_replicas()
     with _restart_after_removal(injector, *lost_nodes):
         start = time.monotonic()
