@@ -90,3 +90,54 @@ Runs that gave no figure: one generator process for 2,600 writers exceeded its d
 script now uses four. At this load, the runs with a cut-off leader failed once on a bug in the script and
 twice because other jobs starved the generator. So did two of three 200 s runs without a fault; the third
 had no election, but its generator refused over a third of the inserts.
+
+## Decomposing the stalls
+
+A throwaway patch logged every attempt of each slow write. Unless stated otherwise, the figures are from six nodes at
+78,000 inserts/s on reserved cores of a shared machine, a few faults each.
+
+### Killed
+
+| Part | ms |
+|---|---|
+| The kernel closes the process's sockets | 28 to 41 |
+| The election, after that | 7 to 14 |
+| The client tries both survivors and the dead node, and backs off, until | 65 to 90 after the kill |
+| The new leader commits the retry among the backlog | 30 to 75 |
+| Longest write | 123, 132, 139, 149, 187, 191, 322 |
+
+**The followers were the last to learn of the death.** Linux releases an exiting process's files from the highest
+descriptor down, and the connections between nodes are the oldest. In a test process with 2,600 sockets, the peer of
+the first saw it close after 61 ms. With a duplicate of that descriptor at number 16,000, it took 3 ms. Nodes now keep
+such a duplicate of each connection with another node. The longest writes were then 75, 159 and 167 ms, so the gain
+from end to end is within the noise.
+
+**The target is still missed:** 149 to 267 ms with 12 nodes on an idle machine. Five seconds of the same runs without
+any fault had writes of 107 to 239 ms, so no failover can meet it at this load.
+
+### Paused or cut off
+
+The election ends after 240 to 400 ms, and the resent writes complete 20 to 40 ms later. Every longer stall was a
+second wait:
+
+| Cause | Stall, ms | State |
+|---|---|---|
+| A few slow answers raise the stall threshold by 4/3 each. The poll timer was armed with that value, and slept on after it had fallen | 753 in a unit test | Fixed: at most 310 in that test |
+| During the election both survivors answer `not_leader`, so the only untried member is the paused one | 537 to 646 | Fixed, with a unit test |
+| The relay is the paused node, and the client resends through it | Not seen alone | [Fixed](hot-route-recovery.md): a relay that ignores a poll is replaced |
+| A new leader declines relayed writes until it has applied its log. If the shared look-up names another bucket, the relay forwards the write, and the forward can be lost at the paused node. The relay answers polls, so the client waits for its timeout | 1,083 to 1,135 | **Open** |
+| A write leaves the congestion window after the election, and its relay is the paused node. With 12 nodes a leader assigns all the others, until gossip or two silent windows exclude one | 600 to 797 | **Open** |
+
+Wrong guess: the first cause explained the stalls of 800 to 1,111 ms, because 250 ms times (4/3)^4 and (4/3)^5 are 790
+and 1,053. After the first three fixes, 12 nodes on an idle machine still gave 794 to 1,122 ms paused and 551 to
+1,103 ms cut off. Insert p99 over the 5 s after a pause was 123 to 187 ms, against 199 to 626 ms for 0.2.0, but other
+changes lie between those builds.
+
+The two open causes come from ten traced pauses of 12 unpinned nodes at 50,000 and 70,000 inserts/s. For the first,
+the relays logged 13 forwards that got no answer in the one pause of three that took over a second. In three pauses in
+between, a patch made the elected leader answer `not_leader` instead of declining. No relay forwarded a write during
+those elections, and the longest writes were 795 to 799 ms, from the second cause. The patch is not committed: it came
+after the final fault tests had begun, and does not meet the target alone. For the second cause, a new leader should
+not assign a member that it has not heard from.
+
+At 5b5372e, ten minutes at 157,500 inserts/s without a fault had no election.

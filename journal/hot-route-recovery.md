@@ -114,3 +114,7 @@ On 240 servers with 20 routes the overload ends by itself, but is not gone:
 Clients that know the leader and start at once send it 300 ms of traffic before their first poll. In
 `HotRouteTest` that fails 12,500 inserts over 3 s. A smaller initial window would not help, since each client
 sends only one or two requests in that time.
+
+A shared look-up of a group returns one bucket. Declined writes to the group's other buckets are still forwarded one
+by one: about 4,400 in the second of a leadership transfer, for a hot group with many routes on 12 nodes. The
+simulation has one route, and so hides this.
