@@ -147,3 +147,58 @@ three nodes under `balanced` and five under `scatter`, one run each. A benchmark
 throughout, at 1,500 inserts and 30 scans a second, and then read everything back. No request failed, no
 answer was wrong, and `verify` passed. A forced recovery in a mixed cluster was not tried; the old nodes
 do not know its log entries.
+
+## Third audit: lost groups, write buffers, streams and restores
+
+A third model, which wrote none of the product, compared the list of guarantees with the other pages and
+the audit with the changes since 5b5372e.
+
+| Gap | Change |
+|---|---|
+| Four promises of other pages were not listed | Guarantees 20 to 23, and the `drain` scenario |
+| A request that failed with one node down was only counted, so its run passed and its logs were deleted | The rule `failed_with_one_node_down`, which includes requests in flight. Recorders log every error message |
+| The hot tail was neither scanned nor read back | It now is |
+| No recorded client made a store busy enough to buffer its overwrites | `--wide-records`: bursts of puts, erasures and range erasures on 100 keys with 8 KB values, then 3 s of reads |
+| A scan rarely spanned two batches, and a failed stream's records were discarded | Scans of 24 MB; `kill-pair` and `pause-pair`. A failed stream counts as a scan with a limit |
+| A backup had one part | Parts of 64 KiB. The restore loses its quorum and is resumed |
+| No group lost all three replicas | `lose-group` |
+
+Four bugs were planted in an uncommitted build, one run each:
+
+| Bug | Result |
+|---|---|
+| An HTTP scan that fails after its first batch returns 200 | 2,677 keys not linearizable |
+| A flush prefers a leaf's record to the buffered one | `verify` failed; 795 keys not linearizable, 788 of them from the new bursts |
+| Concatenating two memtables drops a write buffer | `verify` failed; 12 keys not linearizable |
+| A failed restore names the last part in flight instead of the first | Missed at first, probably because the leader survived and committed those parts later. With the leader killed, the resumed restore failed |
+
+### Finding: three removed nodes revived their group
+
+In the first run of `lose-group` (seed 10002), the removed nodes restarted behind a partition and served
+15 s old values of four keys to HTTP, Python and the command line. Restart confirmation refused them, but three
+unverified replicas were a quorum without it. Since 3a3c847 an unconfirmed replica starts no election.
+
+That was not enough. At 9a70eaa, seeds 11011 and 11012 had 12,012 and 295 keys that were not linearizable, because
+the confirmation itself succeeded. It counts the hosts in the node's saved view, which was written every 5 s, and
+three nodes had joined about 2 s before the kill. The removed nodes were three of three or four hosts that they
+knew, although only three of six or seven in the cluster. There were two changes:
+
+- A small cluster saves its view at once (9354dc6). That replaced a first reaction, a 7 s wait in the scenario.
+- The precondition of a forced recovery is stricter: three or more removed nodes must be powered off or emptied.
+  **This narrows the guarantee.** No node can know of replacements that join after it stopped, so three of five
+  that are removed from what has become a cluster of eight would still revive their group. That case was
+  found by reading, and not run.
+
+### Finding: `repair` left ranges without an owner
+
+In seed 10010 (9a70eaa), `repair` recreated 49 ranges and skipped 12 for good, without a reason in its output. A
+source still had a handoff open that covered them, and whose target was lost. Since 0d74aaa `repair` abandons such
+a handoff. The audit now logs the command's errors.
+
+### Mistakes in this audit
+
+- **Fourteen runs had almost no handoffs.** The host's disk had fallen below 5% free, so every node counted as
+  low on space, and only five of the runs missed a coverage probe. Under `scatter` a handoff is now an
+  expected probe; also compare the summary's `handoffs` with `splits`.
+- In seed 13002 the new rule reported 67 `disk_full` refusals. They came within a second of the disk's report of free
+  space and before the next kill: `full-disk` ended before the documented 3 s had passed. It now waits for them.

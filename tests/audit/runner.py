@@ -99,7 +99,8 @@ def run_audit(options: argparse.Namespace, directory: Path,
 
 def _list_expected_probes(options: argparse.Namespace) -> list[str]:
     return ["group.term_claim_accepted", "group.read_needs_unsent_entry",
-            *(["client.scan_redirected"] if options.placement == "scatter" else []),
+            *(["client.scan_redirected", "handoff.commit_applied"]
+              if options.placement == "scatter" else []),
             *(["storage.compaction_finished"] if options.bulk_records else [])]
 
 

@@ -13,6 +13,7 @@ from audit.injector import Injector
 from harness import Node, Process, faults, wait_until
 
 _TMPFS_FREE_BYTES = 512 << 20
+_DISK_REPORT_SECONDS = 3  # The documented time until a leader knows of a follower's free space.
 
 
 def restore_old_disk(injector: Injector) -> None:
@@ -107,10 +108,11 @@ def fill_follower_disk(injector: Injector) -> None:
         result = subprocess.run(["cp", "/dev/zero", filler_path], capture_output=True, check=False,
                                 env={"LC_ALL": "C"})
         assert b"No space left" in result.stderr, result
-        time.sleep(3)  # The documented time until the leader knows of the full disk.
+        time.sleep(_DISK_REPORT_SECONDS)
         with injector.inject_fault(faults.kill_nodes, leader):
             injector.sleep_randomly()
         filler_path.unlink()
+        time.sleep(_DISK_REPORT_SECONDS)
         injector.cluster.wait_until_healthy()
 
 
