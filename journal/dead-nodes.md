@@ -81,3 +81,17 @@ that no replica lists now count as unavailable and at risk whenever a group lack
 A writer whose three cached members were all powered off did not find the group within 30 s. It tried
 another node only at every fifth attempt, and each attempt waited for a connection timeout. Its polls for
 the route now go to any node once the members are unreachable.
+
+## A client that did not learn of the fence
+
+`ClientThatKnowsOfTheRecoveryRefusesTheOldGroup` failed after an unrelated change of the schedule, and
+then on 8 of 40 other schedules. The client had written to the recovered group, yet accepted replies from
+the removed pair, which was still running against the command's precondition. It had never been told.
+
+Only replicas knew the fenced nodes, and the client's route came from gossip. Gossiped routes now carry
+them, which leaves 1 of 100 schedules (`RPSTORE_SEED_OFFSET=13`).
+
+Wrong guess for that one: the client had guessed the survivor and so got no route. Forcing a route into
+such replies changed nothing, and was dropped. In fact the recovered group had handed its range off and
+retired before the client's next retry, so the client never saw it. The client's refusal is a second line
+of defence only; the precondition remains necessary.

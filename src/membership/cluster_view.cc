@@ -162,7 +162,8 @@ void ClusterView::SetGroup(const GroupRoute& route) {
   }
   if (!route.members.empty() && (is_new || route.version > known->second.version)) {
     wire::Route message;
-    ToWire(GroupRoute{.version = route.version, .members = route.members}, message);
+    ToWire(GroupRoute{.version = route.version, .members = route.members, .fenced = route.fenced},
+           message);
     const std::string key = MakeKey(EntryKind::kGroupMembers, route.group);
     MergeEntry(key, {std::max(route.version, GetVersion(key) + 1), message.SerializeAsString()});
   }

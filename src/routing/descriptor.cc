@@ -10,6 +10,7 @@ bool MergeGroupRoute(GroupRoute& route, const GroupRoute& update) {
     route.version = update.version;
     route.members = update.members;
   }
+  if (route.fenced.empty()) route.fenced = update.fenced;
   // A term has at most one leader, but a route may have been made before it was elected.
   const bool has_newer_leader =
       update.term > route.term ||

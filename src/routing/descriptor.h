@@ -24,13 +24,13 @@ struct GroupRoute {
   std::vector<Peer> members;  // The voters.
   NodeId leader{};
   Term term{};
-  // The most recent members that were declared dead. Known only to the group's replicas.
+  // The most recent members that were declared dead. Clients refuse their replies.
   std::vector<NodeId> fenced;
   bool operator==(const GroupRoute&) const = default;
 };
 
 // Updates `route` with the parts of `update`, a route of the same group, that are newer. Returns
-// whether `route` changed. A default-constructed `route` adopts `update`.
+// whether its members or leader changed. A default-constructed `route` adopts `update`.
 bool MergeGroupRoute(GroupRoute& route, const GroupRoute& update);
 
 }  // namespace rpstore
