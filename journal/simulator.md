@@ -122,7 +122,7 @@ fails no request. Of the first 1,800 `one-failure` seeds, 12 failed:
 | Seeds | Cause | Result |
 |---|---|---|
 | 1 | The link between a handoff's two leaders failed after the commit. The target's followers only answered `not_leader`, so nobody served the range until the link returned | Fixed: a follower forwards the decision. It does not wait for the reply, which would delay its `not_leader` if the leader is dead |
-| 2 | Timeouts counted as latency samples, so a few writes to one dead node gave the next attempt the whole deadline. Only `broadcast` addressing, whose clients do not poll for a new leader, then failed | See [failover.md](failover.md) |
+| 2 | Timeouts counted as latency samples, so a few writes to one dead node gave the next attempt the whole deadline. Only `broadcast` addressing, whose clients do not poll for a new leader, then failed | Fixed: an unanswered attempt is no longer a latency sample |
 | 4 | A range erasure had an unanswered attempt, and the next was `misdirected`. The client cannot divide the range and repeat it: the first attempt may yet execute, and erase a key twice | Excused at first, then [fixed](one-failure.md) |
 | 2 | A leader with a hung disk answered `overloaded`, and the client shed load before the election | Excused at first, then [fixed](one-failure.md). Our first guess, the seed's 16 KiB memtable, explained only one: an insert that waits for a disk read also fills the queue |
 | 3 | One-way cuts around a node that kept leading. Each attempt on a broken path doubled the timeout | Not a failed node, so this fault was taken out of the profile and documented. The mixed seeds keep it |
@@ -135,7 +135,8 @@ Two loose ends:
   150 other schedules. In 20 more, the last replica left after 13 to 21 s of the 60 s allowed.
 
 A third CPU profile of the simulator was flat again: 17% in the allocator, 10% in `memcmp` and `memmove`,
-8% in the kernel and no other named function above 1%. Nothing was changed.
+8% in the kernel and no other named function above 1%. Nothing was changed. A profile-guided
+build was abandoned unmeasured, because its two compilations would have cost what it could save in one run.
 
 ## Long runs
 
