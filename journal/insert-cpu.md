@@ -47,3 +47,16 @@ The earlier floor of 11 to 12 µs came from a loop over 400 connections. A bare 
 benchmark's shape (three servers, 5,000 closed-loop clients, 15,000 connections) took 13.8 to 15.3 µs per request, in the
 same ten minutes in which rpstore took 34 to 36. Of those, the reply's `send` alone was 13 to 14 µs: on loopback it also
 runs the client's receive path and its acknowledgment, on socket state that another core wrote last. Its profile is flat.
+
+## Result
+
+Alternating runs on an idle machine, as thousands of inserts/s and µs of server CPU time:
+
+| Load | `baseline` | 3e87114 |
+|---|---|---|
+| Unbatched, 5,000 writers | 83, 70, 73; 45.7, 52.6, 49.4 | 166, 168, 173; 29.1, 29.5, 27.7 |
+| Batches, 512 writers | 369, 432, 377; 14.0, 14.5, 13.9 | 928, 864, 818; 6.7, 6.7, 7.0 |
+| Batches, 16 writers with 48 in flight | 410, 412, 456; 14.0, 16.1, 12.0 | 1,148, 909, 966; 6.1, 6.7, 6.6 |
+
+**The unbatched CPU target is missed.** 89c00d2 had measured 201,000/s at 24.2 µs, in an earlier run with 10 generator cores
+instead of 18.

@@ -57,6 +57,27 @@ three corrected together, on an idle machine:
 The suspects are a quarter of the requests per connection and per sync, and that the machine's virtual CPUs share caches
 and physical cores once nearly all are busy. They were not separated.
 
+## Separating the causes
+
+That benchmark gave four loops the memory and the requests of one. `bench/thread_scaling.py` scales both, and adds a control:
+four independent one-loop clusters on the same cores. Medians of three on an idle machine at 3e87114, with 65,000 routes:
+
+| Load | One loop, inserts/s (µs each) | Four loops | Four clusters |
+|---|---|---|---|
+| 1,000 writers per loop, one insert in flight | 70,000 (23.8) | 229,000 (37.9): 3.3x | 266,000 (26.4): 3.8x |
+| 4 writers per loop, 4,096 in flight | 413,000 (7.2) | 772,000 (15.1): 1.9x | Exceeded the command's time limit |
+
+- **The workload's own writers meet the target**, but do not saturate either variant. Of the 14 µs that an insert costs more,
+  the machine explains 2.6. The rest comes with twelve loops in place of three: each has four times the sockets, and
+  replicates to up to eleven peers instead of two, so fewer messages share a packet.
+- **Pipelined writers miss it.** In profiles on the busy development machine, before memory and requests were scaled, an
+  insert cost 5.8 µs more: 2.0 in the loops' kernel time (wake-ups and TCP), 1.7 in their user time and 1.8 in compaction.
+  With both scaled, and storage changes in between, compaction fell from 4.2 to 1.8 µs.
+- Admitting 512 writes per iteration of a client's loop instead of 64, so that more share a system call, changed nothing
+  (10.7 µs in both local runs).
+
+The remedy is the first option above, one set of connections and one log per process. It was not built.
+
 ## Consequences
 
 - Lowering `--threads` would silently drop replicas, so the server refuses it.
