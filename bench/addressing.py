@@ -141,7 +141,8 @@ class Scenarios:
 
     def measure_held_writes(self) -> None:
         """A freeze is short, so it takes thousands of handoffs to hold hundreds of writes."""
-        load = ["--routes", 40, "--insert-rate", self.options.held_write_rate, "--scan-rate", 10]
+        load = ["--routes", 40, "--insert-rate", self.options.held_write_rate, "--scan-rate", 10,
+                "--writers", 20]  # Each may connect to every node, and they share one process.
         self.run_hot_tail("many tails", self.preload_dataset("hot-tail", *load), *load)
 
     def measure_new_clients(self) -> None:

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures the scenarios of docs/addressing.md and docs/scaling.md with 600 and 1,000 processes.
-# It takes about 23 minutes on 32 cores, and needs 50 GiB of memory.
+# It takes about 20 minutes on 32 cores, and needs 50 GiB of memory.
 # Usage: scale.sh [DIRECTORY]; the default is tmpfs, since one disk cannot sync for 600 nodes.
 set -u
 cd "$(dirname "$0")"
@@ -12,7 +12,7 @@ run_script() {
   "./$1" --directory "$directory" "${@:2}" || exit_status=1
 }
 
-addressing=(addressing.py --nodes 600 --settle-seconds 2 --seconds 15 --burst-seconds 1 1 1)
+addressing=(addressing.py --nodes 600 --settle-seconds 2 --burst-seconds 1 1)
 run_script "${addressing[@]}" --capacities 32KiB --splits 2000 20000 \
   --scenarios hot-tail new-clients wide-scan stale-clients held-writes
 run_script "${addressing[@]}" --capacities 32MiB --scenarios hot-tail new-clients stale-clients

@@ -72,4 +72,3 @@ so the benchmark pins them.
   1.5 eight seconds later, as their files were reclaimed. Placement does not react to it, or it would
   move the same excess twice.
 - Steady state was not measured with 32 MiB buckets. 100 of them per node on 20 nodes is 14 GB of records.
-- Shrinking under load (20 to 3 nodes) is tested only in the simulator.

@@ -27,19 +27,38 @@ the samples in compilers. Rehearsals were good for counts, and found these:
 
 - **Seeds that cache page entries for a second.** At best it saves one connection in five, and the
   client's threads were saturated too.
-- **A read barrier that asks one peer instead of two.** It would save about 40% of a wide scan's
-  messages, but the scan would wait for the slowest of 500 single replies.
+
+## Second pass
+
+| Symptom | Cause | Change | Result |
+|---|---|---|---|
+| `scatter`, 32 MiB: scans that met a move took 39 to 157 ms | [Page faults on the tail's new nodes, and large chunks](handoff.md) | A hot tail stays; smaller chunks | 10.6 ms, against 11.2 without splits |
+| 0.22 bytes moved per byte; disk max/mean 1.9 to 3.6 | [Tails stayed too long; obsolete files did too](node-load.md) | Urgent rotation; prompt deletion | 0.048; 1.27 to 1.82. The run was also 400 s instead of 110. From second 60 to 110 it moved 0.15, with disks at 1.7 to 2.2 |
+| An idle node with 72 MiB | [The allocator](allocator.md) | Retention only under requests | See docs/scaling.md |
+| Profiles of 600 nodes showed costs that grow with the cluster | A pass over all groups each second, one over all nodes per relay window, and a gossip look-up per Raft message: about 6% of the samples | Rarer, skipped and filtered | Not timed |
+| Draining 97 of 100 nodes never ended | Surplus groups took all 24 memberships of the other three, so no retained group could move there to receive their buckets. The test with 20 nodes had passed | They get only 12 | 19 s |
+
+All of these are single local runs, not alternating ones.
+
+**A second control for hot tails.** The one with a single large bucket reads one group, and 32 KiB buckets spread
+the same records over up to 12. Scanning those very buckets without inserts separates the two effects. Against
+that control the ratios are 1.5 and 1.9, instead of 2.8 and 2.6. Traces show the rest: a stale image costs one or
+two more round trips, each to a node with no connection yet.
+
+**A barrier that asks one peer first** was built for scans of 64 or more nodes, with the other peer asked after
+10 ms. It should have saved 40% of their messages. At 220 nodes, one run each, the median was 25 to 27 ms with it and
+22 to 25 ms without, and the servers' CPU time per scan did not fall. We dropped it.
 
 ## Open
 
-- **`scatter` with 32 MiB buckets** moves a tail of 50,000 records/s, and scans that meet the move took
-  157, 39 and 58 ms at p99. Unpinned processes took 29 and 30. Here each node has one core, so the
-  [flush that builds the filters](handoff.md) may finish after the move. That is not confirmed.
-- **1.5 times the latency without splits** is missed with 32 KiB buckets. The scan then reads 10 to 12
-  buckets instead of one, under `scatter` on as many groups, so the ratio is mostly the fan-out.
-- **A young file on 600 nodes** had a data max/mean of 2.1-2.4 after 110 s, and moved 0.22 bytes per
-  byte. On 200 nodes the same figures were 1.36 and 0.082 after 160 s, and the first was still falling. A
-  run long enough for a steady state at 600 was not made.
-- One of 1,000 idle nodes had 72 MiB resident, against a median of 18. It may be the one that answered
-  `status`; we did not check.
-- Only 31 writes were held in all the final runs with splits, which is too few for a p99.
+- **`scatter` with 32 KiB buckets was slower than in the first pass**, with the same numbers of messages: the wide
+  scan's median rose from 18 to 24 ms, and its p99 from 36 to 63; new clients rose from 33-51 to 71-112 ms. The control
+  that reads one bucket rose from 2.9 to 4.8 ms too, and the cluster took twice as long to start, which suggests the
+  host. But no alternating comparison was made, and the shorter memory retention, the earlier checkpoints and the
+  preference for leaders are all new.
+- **`balanced` with 32 KiB buckets** reads 4.6 groups per tail scan instead of 1.8, and p99 rose from 4.5 to 8.5 ms.
+  The file is nearly empty there. Urgent rotation is the likely cause; we did not isolate it.
+- 10 of 299 held writes exceeded 20 ms under `scatter`, in a run whose clients ran out of descriptors. It was not repeated.
+- A stale scan under `balanced` took up to 19 forwards across its retries, although p99 is 2.
+- The load generator saturated after 280 s of the long run, when fault tests shared the machine. It did so again with
+  60,000 buckets on 30 nodes, and its profile was flat.
