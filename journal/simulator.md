@@ -149,8 +149,12 @@ build was abandoned unmeasured, because its two compilations would have cost wha
 | e0fa3b8 | 5,000,000 | 13,000 | 0 |
 | e0fa3b8 | 6,000,000 | 62,400 | 1 (seed 6058166); see [orphaned-routes.md](orphaned-routes.md) |
 | 1851a63 | 7,000,000 | 31,300 | 0 |
+| Several, from 2422efc to 43474d1 | 10,010,000 and 12,000,000 | 1,700 `mixed`, 7,200 `data-loss`, 1,180 `hot-group` | 0 |
+| The same | 10,010,000 | 5,400 `one-failure` | 24, all before 3a3c847. Those that we traced are of the kinds under [Profiles](#profiles), apart from one `overloaded` after a power loss. The 900 at 3a3c847 passed, with two excuses that were later removed |
+| 2af4b1f | 14,000,000 | 5,000 | 0 |
 
-None of these histories had a violation.
+None of these histories had a violation. No seed reached `lifecycle.route_withdrawn` or `handoff.target_lost`,
+which only `OrphanedRouteTest` covers.
 
 ## Review of the changes to fault tests
 
