@@ -59,4 +59,5 @@ Alternating runs on an idle machine, as thousands of inserts/s and µs of server
 | Batches, 16 writers with 48 in flight | 410, 412, 456; 14.0, 16.1, 12.0 | 1,148, 909, 966; 6.1, 6.7, 6.6 |
 
 **The unbatched CPU target is missed.** 89c00d2 had measured 201,000/s at 24.2 µs, in an earlier run with 10 generator cores
-instead of 18.
+instead of 18. That difference was not explained; the last simultaneous comparison, midway through the changes, had the new
+build 4% cheaper than 5b5372e.

@@ -85,3 +85,9 @@ All local.
 | Huge pages for the servers' heap | Page faults fell from 41,000/s to 5,000/s, but CPU time did not (6.27 cores against 6.10), and one run stalled for 2 s |
 | Scheduler slices of 0.3 to 1 ms (`sched_setattr`) | Scan p99 14/23/32/40 ms against 13/22/38/39 |
 | A closed-loop gap of 2 ms instead of 0.5 ms | 3 to 4% more inserts/s at 200 and 1,000 writers, for up to 17% more CPU time per insert |
+
+## Open problem
+
+About a second after a bulk load, one client's sequential puts took 8 ms instead of 0.8 in 8 of 24 runs (188c9a8 and 8f8798c).
+The likely cause, read from the code and not traced, is that the estimate of a round's latency falls by only 20 µs per round,
+so the longest interval outlasts the load by a few seconds.

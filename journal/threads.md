@@ -69,14 +69,14 @@ four independent one-loop clusters on the same cores. Medians of three on an idl
 
 - **The workload's own writers meet the target**, but do not saturate either variant. Of the 14 µs that an insert costs more,
   the machine explains 2.6. The rest comes with twelve loops in place of three: each has four times the sockets, and
-  replicates to up to eleven peers instead of two, so fewer messages share a packet.
+  replicates to up to eleven peers instead of two, so fewer messages share a packet. Those two were not separated.
 - **Pipelined writers miss it.** In profiles on the busy development machine, before memory and requests were scaled, an
   insert cost 5.8 µs more: 2.0 in the loops' kernel time (wake-ups and TCP), 1.7 in their user time and 1.8 in compaction.
   With both scaled, and storage changes in between, compaction fell from 4.2 to 1.8 µs.
 - Admitting 512 writes per iteration of a client's loop instead of 64, so that more share a system call, changed nothing
   (10.7 µs in both local runs).
 
-The remedy is the first option above, one set of connections and one log per process. It was not built.
+The likely remedy is the first option above, one set of connections and one log per process. It was not built.
 
 ## Consequences
 
