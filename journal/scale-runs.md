@@ -34,7 +34,7 @@ the samples in compilers. Rehearsals were good for counts, and found these:
 |---|---|---|---|
 | `scatter`, 32 MiB: scans that met a move took 39 to 157 ms | [Page faults on the tail's new nodes, and large chunks](handoff.md) | A hot tail stays; smaller chunks | 10.6 ms, against 11.2 without splits |
 | 0.22 bytes moved per byte; disk max/mean 1.9 to 3.6 | [Tails stayed too long; obsolete files did too](node-load.md) | Urgent rotation; prompt deletion | 0.048; 1.27 to 1.82. The run was also 400 s instead of 110. From second 60 to 110 it moved 0.15, with disks at 1.7 to 2.2 |
-| An idle node with 72 MiB | [The allocator](allocator.md) | Retention only under requests | See docs/scaling.md |
+| An idle node with 72 MiB | [The allocator](allocator.md) | Retention only under requests | 37 MiB |
 | Profiles of 600 nodes showed costs that grow with the cluster | A pass over all groups each second, one over all nodes per relay window, and a gossip look-up per Raft message: about 6% of the samples | Rarer, skipped and filtered | Not timed |
 | Draining 97 of 100 nodes never ended | Surplus groups took all 24 memberships of the other three, so no retained group could move there to receive their buckets. The test with 20 nodes had passed | They get only 12 | 19 s |
 
