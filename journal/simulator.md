@@ -175,7 +175,7 @@ which only `OrphanedRouteTest` covers.
 | A node whose sync was made to fail gets one more start, 1 s after the faults end | Kept. Its exit is the documented reaction, only such nodes are started, and one that stays down still fails the seed |
 | A final write may be refused if its key may have expired | Kept, and stricter than before: the excuse used to cover every timestamped key, and now needs two clocks past that key's expiry |
 | Full replication also requires confirmed ownership | Stricter: one more condition under the same final timeout |
-| The new `one-failure` profile excuses two errors and omits one-way cuts | Weaker than its first version, and no older test changed. The three cases are unfixed limits of the product, which `docs/guarantees.md` now states |
+| The new `one-failure` profile excuses two errors and omits one-way cuts | Weaker than its first version, and no older test changed. The two errors were [then fixed](one-failure.md), and their excuses removed. One-way cuts remain a documented limit |
 | The redirect test ignores the forwards of the client's first ten reads | Kept. Servers forward for a new client by design, and every later forward must still be a redirect |
 
 Two scenarios had tests only on a toy state machine or on the store alone: a follower that misses 200 tail
