@@ -1,6 +1,6 @@
 # One node's share: 200 million records in 4 GiB
 
-Every run of `bench/large_node.py` shared the machine's caches and its one disk with other jobs.
+Except in the last section, every run of `bench/large_node.py` shared the machine's caches and its one disk with other jobs.
 
 ## First runs
 
@@ -65,5 +65,16 @@ inserts had added 13 million records. Its p99 was 44, 66, 70 and 71 ms. What is 
   after the last flush, is the likely rest.
 - A profile of the last run showed another cluster using a fifth of every core, and the client's two cores 60% busy.
 
-The shares of these causes are not isolated, and no run had an idle machine. So a slowdown of the final source against the runs
-above is not excluded either. The next step is one alternating comparison on an idle machine.
+## On an idle machine
+
+That left a slowdown of the final source possible. So e326f7c loaded a cluster on an idle machine, and the two builds then
+alternately restarted and scanned it for 36 s.
+
+| Build | Scan p99, ms | Scan p50, ms | Insert p99, ms | Restart, s |
+|---|---|---|---|---|
+| 5b5372e | 28.5, 23.4, 25.3 | 9.0, 8.0, 8.5 | 10.8, 8.2, 8.3 | 0.9, 1.1, 1.2 |
+| e326f7c | 21.6, 24.8, 21.6 | 7.7, 7.9, 7.4 | 8.9, 9.8, 8.3 | 1.1, 1.5, 1.3 |
+
+The old build meets the target too, so the other jobs had caused its miss. The gain of about a tenth includes every change
+between the two commits. One difference from the busy runs remains: only the first of these six followed heavy writes, and it
+was the slowest. The restart after heavy writes took 1.8 s. An insert cost 12.5 µs, against 9.2 with 20 million records.
