@@ -65,7 +65,7 @@ the machine.
 | 4 | 6 nodes, `scatter`, 4 KiB | 361,951 |
 | 5 | 4 nodes, `balanced`, 64 KiB | 402,787 |
 | 6 | 5 nodes, `scatter`, 16 KiB, `broadcast` addressing | 159,992 |
-| 7001, 7002 | Commit 16f76f8; see `docs/guarantees.md` | 359,303 |
+| 7001, 7002 | Commit 16f76f8 | 359,303 |
 
 ## Second audit: leader reads, relays and forced recovery
 
@@ -102,7 +102,7 @@ repeated import.
 | 8001, 8011-8017 | 4419c0a, with the probes | No violation in 618,000 operations |
 | 9101, 9107 | 49137b0 | No violation in 274,810 operations |
 | 9108 | 49137b0 | The finding above. Seeds 9102-9105 were stopped unchecked, to audit the fix |
-| 9201-9210 | 1851a63 | See `docs/guarantees.md` |
+| 9201-9210 | 1851a63 | No wrong answer in 770,254 operations; 1 of 47,014 requests failed with one node down |
 
 The last runs competed with the simulator's seeds: tasks waited for a CPU 91% of the time. In seed 9205 one
 request with the default timeout failed while one node was down; its history was deleted before anyone read it.
@@ -114,7 +114,8 @@ cause, but was not proved. Its 89,527 recorded operations have no violation.
 
 The second attempt passed all 28 scenarios, and failed the rule `read_back_failed`: one of three concurrent
 final scans, each by a new client, timed out in a healthy cluster. The machine was still overloaded. Whether
-a scan of 6,700 buckets with an empty image is also that slow on an idle machine was not measured.
+a scan of 6,700 buckets with an empty image is also that slow on an idle machine was not measured. A third
+attempt, with scheduling priority over the other jobs, passed: 340,236 operations.
 
 ### Planted bugs
 
@@ -194,6 +195,22 @@ knew, although only three of six or seven in the cluster. There were two changes
 In seed 10010 (9a70eaa), `repair` recreated 49 ranges and skipped 12 for good, without a reason in its output. A
 source still had a handoff open that covered them, and whose target was lost. Since 0d74aaa `repair` abandons such
 a handoff. The audit now logs the command's errors.
+
+### Runs of the third audit
+
+| Seeds | Source | Result |
+|---|---|---|
+| 10001, 10003, 10004 | Development builds | No violation in 303,430 operations |
+| 10002 | A development build | Wrong answers; the first finding |
+| 10005-10009 | With the planted bugs | See above |
+| 10011, 10012, 11001-11010 | 9a70eaa | No wrong answer in 2,216,769 operations. With one node down, 1 of 289,737 requests failed: a range erasure ended as `outcome_unknown`, then a documented exception. 284a439 removed it, and so did the checker |
+| 10010 | 9a70eaa | `repair` never succeeded; the second finding. Its history could not be checked, since the listed ranges were not saved |
+| 11011, 11012 | 9a70eaa | Wrong answers; the first finding |
+| 12001-12006, 12009, 12011, 12012; 11011, 11012, 13001-13003 | 0d74aaa; 9354dc6 | No wrong answer in 2,787,709 operations, but see the mistakes below. 12011 and 12012 had the 7 s wait |
+| 11011, 11012, and eight of 14001-14010 | 40ecdda | No violation in 1,697,166 operations; see `docs/guarantees.md` |
+
+A seed does not fix the timing of real processes, so the last runs of 11011 and 11012 need not have removed
+the same nodes as the failed ones.
 
 ### Mistakes in this audit
 
