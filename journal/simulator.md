@@ -153,8 +153,29 @@ build was abandoned unmeasured, because its two compilations would have cost wha
 | The same | 10,010,000 | 5,400 `one-failure` | 24, all before 3a3c847. Those that we traced are of the kinds under [Profiles](#profiles), apart from one `overloaded` after a power loss. The 900 at 3a3c847 passed, with two excuses that were later removed |
 | 2af4b1f | 14,000,000 | 5,000 | 0 |
 
-None of these histories had a violation. No seed reached `lifecycle.route_withdrawn` or `handoff.target_lost`,
-which only `OrphanedRouteTest` covers.
+None of these histories had a violation. Up to 2af4b1f, no seed reached `lifecycle.route_withdrawn`, which
+only `OrphanedRouteTest` covers.
+
+### Seed 16025950 at 40ecdda, not fixed
+
+Two groups had aborted handoffs to a third, which retired. All nodes lost power 0.4 s later, and gossip
+forgot the tombstone. A retirement is republished only for a group that still has a route, so the sources
+went on delivering their decisions. `repair` abandoned both attempts, and the seed failed, because its
+check allows `repair` only to recreate empty ranges. With that check disabled in a throwaway build, the
+rest of the seed passes. We kept the check: the groups should settle this without an operator.
+
+The likely fix is to republish a node's retirement tombstones at its start. Answering the decision from a
+tombstone is not enough, since the source may know only former members of the target.
+
+A review of the last fixes found three more faults by reading. None is reproduced or fixed:
+
+- `repair` takes a group for lost if gossip has no route of it. If its nodes were superseded but never
+  declared dead, and all their old disks return, the range has two owners. The guarantees now state that
+  precondition. For a handoff, `may_return` could check the target's stored members.
+- S commits to T, T prepares the range at U, and T is lost. If `repair` abandons S's attempt but its
+  decision for U fails, S withholds the range until U decides, and `repair` plans nothing while a range is
+  withheld. Abandonment should wait for overlapping incoming handoffs.
+- `MergeGroupRoute` keeps an older, non-empty list of fenced nodes instead of merging the two.
 
 ## Review of the changes to fault tests
 
