@@ -152,6 +152,8 @@ build was abandoned unmeasured, because its two compilations would have cost wha
 | Several, from 2422efc to 43474d1 | 10,010,000 and 12,000,000 | 1,700 `mixed`, 7,200 `data-loss`, 1,180 `hot-group` | 0 |
 | The same | 10,010,000 | 5,400 `one-failure` | 24, all before 3a3c847. Those that we traced are of the kinds under [Profiles](#profiles), apart from one `overloaded` after a power loss. The 900 at 3a3c847 passed, with two excuses that were later removed |
 | 2af4b1f | 14,000,000 | 5,000 | 0 |
+| 40ecdda | 16,000,000 | 100,000 | 1, described below |
+| 40ecdda | 17,000,000 | 1,000 `one-failure` | 0 |
 
 None of these histories had a violation. Up to 2af4b1f, no seed reached `lifecycle.route_withdrawn`, which
 only `OrphanedRouteTest` covers.
