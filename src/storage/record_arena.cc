@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/prefetch.h"
 #include "format/exponential_search.h"
 #include "storage/bloom_filter.h"
 
@@ -12,7 +13,6 @@ namespace {
 constexpr std::size_t kMinChunkBytes = std::size_t{1} << 10;
 // Below the allocator's mmap threshold, so that chunks are reused without page faults.
 constexpr std::size_t kMaxChunkBytes = std::size_t{64} << 10;
-constexpr std::size_t kCacheLineBytes = 64;
 constexpr std::size_t kPrefetchDistanceBytes = 512;
 // 14 filter bits per record of 200 bytes, if one store fills the whole memory budget.
 constexpr std::uint64_t kArenaBytesPerFilterBucket = 4096;
