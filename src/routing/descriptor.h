@@ -4,16 +4,22 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "base/key_range.h"
+#include "base/key_region.h"
 #include "base/peer.h"
 
 namespace rpstore {
 
-// A hint that `group` owns `range`. For each key, the descriptor with the higher epoch wins.
+// A hint that `group` owns the keys of `range` whose hash slot is in `slots`. For each key and
+// slot, the descriptor with the higher epoch wins. Siblings, which hold other slots of the same
+// keys, need not have the same bounds.
 struct BucketDescriptor {
   KeyRange range;
   Epoch epoch{};
   GroupId group{};
+  SlotMask slots;
+
+  KeyRegion GetRegion() const { return {range, slots}; }
+  bool Contains(std::string_view key) const { return range.Contains(key) && slots.Contains(key); }
   bool operator==(const BucketDescriptor&) const = default;
 };
 

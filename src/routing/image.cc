@@ -3,6 +3,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "base/checksum.h"
+#include "routing/coverage_set.h"
 
 namespace rpstore {
 
@@ -23,41 +24,56 @@ Image::EntrySet::iterator Image::RemoveEntry(EntrySet::iterator entry) {
   return entries_.erase(entry);
 }
 
-void Image::Insert(const BucketDescriptor& descriptor) {
-  const KeyRange& range = descriptor.range;
-  if (range.empty()) return;
-  std::vector<KeyRange> outdated_parts;
-  std::string_view low = range.low;
-  for (auto entry = entries_.upper_bound(SearchKey(range.low));
-       entry != entries_.end() && entry->range().low < range.high; ++entry) {
-    const BucketDescriptor& existing = *entry->descriptor;
-    // Otherwise a bucket of which a part was erased would count as several entries for good.
-    const bool is_fragment = existing.epoch == descriptor.epoch &&
-                             existing.group == descriptor.group && existing.range != range &&
-                             range.Covers(existing.range);
-    if (existing.epoch < descriptor.epoch || is_fragment) continue;
-    if (low < existing.range.low) outdated_parts.push_back({std::string(low), existing.range.low});
-    low = existing.range.high;
+Image::EntryList Image::ListFrom(EntrySet::const_iterator entry, std::string_view high,
+                                 SlotMask slots, std::size_t max_count) const {
+  EntryList list;
+  for (; entry != entries_.end() && !slots.empty() && list.size() < max_count; ++entry) {
+    const BucketDescriptor& descriptor = *entry->descriptor;
+    if (!descriptor.slots.Overlaps(slots)) continue;
+    if (descriptor.range.low < high) list.push_back(&descriptor);
+    if (descriptor.range.high >= high) slots -= descriptor.slots;
   }
-  if (low < range.high) outdated_parts.push_back({std::string(low), range.high});
+  return list;
+}
 
-  for (const KeyRange& part : outdated_parts) {
-    Erase(part);
-    AddEntry({part, descriptor.epoch, descriptor.group});
+void Image::Insert(const BucketDescriptor& descriptor) {
+  const auto& [range, epoch, group, slots] = descriptor;
+  if (range.empty()) return;
+  CoverageSet current;
+  for (const BucketDescriptor* existing :
+       ListFrom(entries_.upper_bound(SearchKey(range.low)), range.high, slots)) {
+    if (existing->epoch < epoch) continue;
+    if (existing->range.Covers(range) && existing->slots.Covers(slots)) return;
+    // Otherwise a bucket of which a part was erased would count as several entries for good.
+    const bool is_fragment = existing->epoch == epoch && existing->group == group &&
+                             range.Covers(existing->range) && slots.Covers(existing->slots);
+    if (!is_fragment) current.Add(existing->range, existing->slots);
+  }
+  for (KeyRegion& part : current.ListGapRegions(descriptor.GetRegion())) {
+    Erase(part.range, part.slots);
+    AddEntry({std::move(part.range), epoch, group, part.slots});
   }
   while (entries_.size() > max_entries_) EvictOneEntry(range);
 }
 
-void Image::Erase(const KeyRange& range) {
+void Image::Erase(const KeyRange& range, SlotMask slots) {
   // `range` may belong to an entry, which the loop moves or destroys.
   const KeyRange erased = range;  // NOLINT(performance-unnecessary-copy-initialization)
   if (erased.empty()) return;
   std::vector<BucketDescriptor> remainders;
   auto entry = entries_.upper_bound(SearchKey(erased.low));
-  while (entry != entries_.end() && entry->range().low < erased.high) {
-    const auto& [bounds, epoch, group] = *entry->descriptor;
-    if (bounds.low < erased.low) remainders.push_back({{bounds.low, erased.low}, epoch, group});
-    if (erased.high < bounds.high) remainders.push_back({{erased.high, bounds.high}, epoch, group});
+  for (const BucketDescriptor* overlapping : ListFrom(entry, erased.high, slots)) {
+    const auto& [bounds, epoch, group, held] = *overlapping;
+    if (bounds.low < erased.low) {
+      remainders.push_back({{bounds.low, erased.low}, epoch, group, held});
+    }
+    if (!slots.Covers(held)) {
+      remainders.push_back({bounds.Intersect(erased), epoch, group, held - slots});
+    }
+    if (erased.high < bounds.high) {
+      remainders.push_back({{erased.high, bounds.high}, epoch, group, held});
+    }
+    while (entry->descriptor.get() != overlapping) ++entry;
     entry = RemoveEntry(entry);
   }
   for (BucketDescriptor& remainder : remainders) AddEntry(std::move(remainder));
@@ -80,33 +96,57 @@ const BucketDescriptor*& Image::GetRecentSlot(std::string_view key) const {
 
 const BucketDescriptor* Image::Find(std::string_view key) const {
   const BucketDescriptor*& recent = GetRecentSlot(key);
-  if (recent != nullptr && recent->range.Contains(key)) return recent;
-  const auto entry = entries_.upper_bound(SearchKey(key));
+  if (recent != nullptr && recent->Contains(key)) return recent;
+  auto entry = entries_.upper_bound(SearchKey(key));
+  if (entry != entries_.end() && !entry->descriptor->slots.IsAll()) {
+    const SlotMask slot = SlotMask::ForKey(key);
+    while (entry != entries_.end() && !entry->descriptor->slots.Overlaps(slot)) ++entry;
+  }
   recent = entry != entries_.end() && entry->range().low <= key ? entry->descriptor.get() : nullptr;
   return recent;
 }
 
-const BucketDescriptor* Image::FindFirst(std::string_view low, std::string_view high,
-                                         bool reverse) const {
+const BucketDescriptor* Image::FindFirst(std::string_view low, std::string_view high, bool reverse,
+                                         SlotMask slots) const {
   if (low >= high) return nullptr;
-  auto entry =
-      reverse ? entries_.lower_bound(SearchKey(high)) : entries_.upper_bound(SearchKey(low));
-  if (entry != entries_.end() && entry->range().low < high) return entry->descriptor.get();
-  if (!reverse || entry == entries_.begin()) return nullptr;
-  --entry;
-  return low < entry->key() ? entry->descriptor.get() : nullptr;
+  if (reverse) {
+    const EntryList last = ListDescending(low, high, slots, 1);
+    return last.empty() ? nullptr : last.front();
+  }
+  const BucketDescriptor* first = nullptr;
+  for (auto entry = entries_.upper_bound(SearchKey(low)); entry != entries_.end() && !slots.empty();
+       ++entry) {
+    const BucketDescriptor& descriptor = *entry->descriptor;
+    if (descriptor.slots.Overlaps(slots) && descriptor.range.low < high) {
+      first = &descriptor;
+      high = descriptor.range.low;
+    }
+    slots -= descriptor.slots;
+  }
+  return first;
+}
+
+Image::EntryList Image::ListDescending(std::string_view low, std::string_view high, SlotMask slots,
+                                       std::size_t max_count) const {
+  auto entry = entries_.lower_bound(SearchKey(high));
+  EntryList list = ListFrom(entry, high, slots);
+  std::ranges::reverse(list);
+  list.resize(std::min(list.size(), max_count));
+  while (list.size() < max_count && entry != entries_.begin() && low < (--entry)->key()) {
+    if (entry->descriptor->slots.Overlaps(slots)) list.push_back(entry->descriptor.get());
+  }
+  return list;
 }
 
 std::vector<BucketDescriptor> Image::List(const KeyRange& range, std::size_t max_count,
-                                          bool reverse) const {
+                                          bool reverse, SlotMask slots) const {
   std::vector<BucketDescriptor> descriptors;
   if (range.empty()) return descriptors;
-  auto begin = entries_.upper_bound(SearchKey(range.low));
-  auto end = entries_.lower_bound(SearchKey(range.high));
-  if (end != entries_.end() && end->range().low < range.high) ++end;
-  while (begin != end && descriptors.size() < max_count) {
-    descriptors.push_back(reverse ? *(--end)->descriptor : *(begin++)->descriptor);
-  }
+  const EntryList list =
+      reverse ? ListDescending(range.low, range.high, slots, max_count)
+              : ListFrom(entries_.upper_bound(SearchKey(range.low)), range.high, slots, max_count);
+  descriptors.reserve(list.size());
+  for (const BucketDescriptor* descriptor : list) descriptors.push_back(*descriptor);
   return descriptors;
 }
 

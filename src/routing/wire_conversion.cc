@@ -7,6 +7,11 @@ void ToWire(const KeyRange& range, wire::Range& message) {
   message.set_high(range.high);
 }
 
+void ToWire(const KeyRegion& region, wire::Range& message) {
+  ToWire(region.range, message);
+  message.set_excluded_slots((~region.slots).bits());
+}
+
 void ToWire(const Peer& peer, wire::Member& message) {
   message.set_node(ToInteger(peer.id));
   message.set_address(peer.address);
@@ -14,6 +19,7 @@ void ToWire(const Peer& peer, wire::Member& message) {
 
 void ToWire(const BucketDescriptor& descriptor, wire::Bucket& message) {
   ToWire(descriptor.range, *message.mutable_range());
+  message.mutable_range()->set_excluded_slots((~descriptor.slots).bits());
   message.set_epoch(ToInteger(descriptor.epoch));
   message.set_group(ToInteger(descriptor.group));
 }
@@ -31,10 +37,15 @@ void ToWire(const GroupRoute& route, wire::Route& message) {
 
 KeyRange FromWire(const wire::Range& message) { return {message.low(), message.high()}; }
 
+KeyRegion ParseRegion(const wire::Range& message) {
+  return {FromWire(message), ~SlotMask(message.excluded_slots())};
+}
+
 Peer FromWire(const wire::Member& message) { return {NodeId{message.node()}, message.address()}; }
 
 BucketDescriptor FromWire(const wire::Bucket& message) {
-  return {FromWire(message.range()), Epoch{message.epoch()}, GroupId{message.group()}};
+  return {FromWire(message.range()), Epoch{message.epoch()}, GroupId{message.group()},
+          ~SlotMask(message.range().excluded_slots())};
 }
 
 GroupRoute FromWire(const wire::Route& message) {
