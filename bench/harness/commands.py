@@ -1,6 +1,7 @@
 """Commands of `rpstore` that belong to no running Cluster."""
 
 import subprocess
+from collections.abc import Sequence
 from pathlib import Path
 
 from harness.cluster import get_binary_path
@@ -15,11 +16,13 @@ def run_rpstore(*arguments: object, check: bool = False) -> subprocess.Completed
     return result
 
 
-def issue_certificates(directory: Path) -> dict[str, Path]:
+def issue_certificates(directory: Path,
+                       roles: Sequence[str] = ("node", "admin", "writer", "reader")
+                       ) -> dict[str, Path]:
     """Creates an authority in `directory`, and returns a TLS directory for each role."""
     run_rpstore("cert", "create-ca", "--ca-dir", directory / "ca", check=True)
-    directories = {role: directory / role for role in ("node", "admin", "writer", "reader")}
+    directories = {role: directory / role for role in roles}
     for role, output_directory in directories.items():
         run_rpstore("cert", "issue", "--ca-dir", directory / "ca", "--role", role,
-                    "--out", output_directory, check=True)
+                    "--name", f"test-{role}", "--out", output_directory, check=True)
     return directories

@@ -1,4 +1,4 @@
-// The commands insert, put, get, erase, erase-range and locate.
+// The commands insert, put, get, erase and locate.
 
 #include <fmt/format.h>
 
@@ -46,14 +46,6 @@ void AddEraseCommand(Command command) {
   });
 }
 
-void AddEraseRangeCommand(Command command) {
-  const auto range = std::make_shared<KeyRange>();
-  command.AddRequiredOption("--from", &range->low, "First key to erase");
-  command.AddRequiredOption("--to", &range->high, "First key to keep");
-  SetClientAction(command,
-                  [range](Client& client) { return client.EraseRange(range->low, range->high); });
-}
-
 KeyRange GetBucketRange(const Location& location) {
   return {location.low, location.high.value_or(GetEndKey())};
 }
@@ -89,7 +81,6 @@ void AddRecordCommands(Command& root) {
   AddWriteCommand(root.AddSubcommand("put", "Store a record, replacing any value"), &Client::Put);
   AddGetCommand(root.AddSubcommand("get", "Print the value of a key"));
   AddEraseCommand(root.AddSubcommand("erase", "Erase a record"));
-  AddEraseRangeCommand(root.AddSubcommand("erase-range", "Erase the records in [from, to)"));
   AddLocateCommand(root.AddSubcommand("locate", "Show the bucket and the replicas of a key"));
 }
 

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "cli/connection_flags.h"
 #include "cli/console.h"
+#include "cli/range_flags.h"
 #include "transfer/record_output.h"
 #include "transfer/scan_query.h"
 
@@ -143,16 +144,7 @@ void AddScanCommand(Command& root) {
   Command command = root.AddSubcommand("scan", "Print the records of a range, in key order");
   const auto arguments = std::make_shared<ScanArguments>();
   ScanQuery& query = arguments->query;
-  command.AddOption("--from", &query.from, "First key of the range");
-  command.AddOption("--to", &query.to, "First key after the range");
-  command.AddOption("--prefix", &query.prefix, "Only keys that start with this prefix");
-  command.AddOption("--route", &query.route, "Only the codec keys of this route");
-  command.AddOption("--since", &query.since,
-                    "First time of --route, such as 06:00, \"yesterday 22:00\" or \"2h ago\"");
-  command.AddOption("--until", &query.until, "First time after the range");
-  command.AddOption("--time-zone", &query.time_zone, "Zone of times that state none");
-  command.AddOption("--time-format", &query.time_format,
-                    "auto, dmy, mdy, unix, unix-ms, unix-us or excel");
+  AddRangeOptions(command, query);
   command.AddOption("--limit", &query.limit, "Maximum number of records");
   command.AddFlag("--reverse", &query.reverse, "Start at the highest key");
   command.AddChoice("--format", &arguments->format, {"table", "jsonl", "csv"}, "Output format");

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "protocol/json_bytes.h"
+#include "runtime/audit_log.h"
 #include "transfer/record_input.h"
 #include "transfer/record_output.h"
 #include "transfer/scan_query.h"
@@ -75,6 +76,7 @@ Result<HttpResponse> AccessRecord(Client& client, HttpRequest& request) {
     AppendJsonRecord({*key, *value}, output);
     return MakeJsonResponse(output);
   }
+  if (request.method == "DELETE") LogKeyErasure(request.caller, {{std::string_view(*key)}});
   const auto store = request.method == "PUT" ? &Client::Put : &Client::Insert;
   const Status status = request.method == "DELETE" ? client.Erase(*key)
                                                    : (client.*store)(*key, std::move(request.body));
@@ -140,10 +142,13 @@ Result<HttpResponse> ScanRecords(Client& client, HttpRequest& request) {
 }
 
 Result<HttpResponse> EraseRecords(Client& client, HttpRequest& request) {
-  if (request.parameters.size() != 2)
-    return MakeError(StatusCode::kInvalidArgument, "both from and to are required");
-  const Status status =
-      client.EraseRange(request.parameters.at("from"), request.parameters.at("to"));
+  const KeyRange range{request.parameters["from"], request.parameters["to"]};
+  if (range.low.empty() || range.high.empty()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "both from and to are required, and neither may be empty");
+  }
+  LogRangeErasure(request.caller, range);
+  const Status status = client.EraseRange(range.low, range.high);
   if (!status.ok()) return MakeError(status);
   return MakeJsonResponse("{}");
 }
@@ -165,6 +170,19 @@ Result<Mutation> ParseMutation(Fields& fields) {
   return Mutation{kind->second, std::move(fields["key"]), std::move(fields["value"])};
 }
 
+// The node's own client executes `mutations` with the role node, so only this check applies.
+Status AuthorizeMutations(const Caller& caller, const std::vector<Mutation>& mutations) {
+  std::vector<std::string_view> erased_keys;
+  for (const Mutation& mutation : mutations) {
+    if (mutation.kind != Mutation::Kind::kInsert && caller.role < Role::kWriter) {
+      return MakeRoleError(caller.role, Role::kWriter);
+    }
+    if (mutation.kind == Mutation::Kind::kErase) erased_keys.emplace_back(mutation.key);
+  }
+  if (!erased_keys.empty()) LogKeyErasure(caller, erased_keys);
+  return Status::Ok();
+}
+
 Result<HttpResponse> WriteRecords(Client& client, HttpRequest& request) {
   std::vector<Fields> items;
   try {
@@ -180,6 +198,9 @@ Result<HttpResponse> WriteRecords(Client& client, HttpRequest& request) {
     if (!mutation)
       return MakeError(mutation.error().AddContext(fmt::format("element {}", mutations.size())));
     mutations.push_back(std::move(*mutation));
+  }
+  if (const Status status = AuthorizeMutations(request.caller, mutations); !status.ok()) {
+    return MakeError(status);
   }
   json failures = json::array();
   const std::vector<Status> statuses = client.Write(std::move(mutations));
@@ -213,7 +234,7 @@ const std::vector<Endpoint>& GetEndpoints() {
   static const std::vector<std::string> kKeyNames = {"key", "route", "time", "id"};
   static const std::vector<Endpoint> kEndpoints = {
       {"GET", "/v1/record", Role::kReader, kKeyNames, AccessRecord},
-      {"POST", "/v1/record", Role::kWriter, kKeyNames, AccessRecord},
+      {"POST", "/v1/record", Role::kInserter, kKeyNames, AccessRecord},
       {"PUT", "/v1/record", Role::kWriter, kKeyNames, AccessRecord},
       {"DELETE", "/v1/record", Role::kWriter, kKeyNames, AccessRecord},
       {"GET",
@@ -221,8 +242,8 @@ const std::vector<Endpoint>& GetEndpoints() {
        Role::kReader,
        {"from", "to", "prefix", "route", "since", "until", "time_zone", "limit", "reverse"},
        ScanRecords},
-      {"POST", "/v1/records", Role::kWriter, {}, WriteRecords},
-      {"DELETE", "/v1/records", Role::kWriter, {"from", "to"}, EraseRecords},
+      {"POST", "/v1/records", Role::kInserter, {}, WriteRecords},
+      {"DELETE", "/v1/records", Role::kAdmin, {"from", "to"}, EraseRecords},
       {"GET", "/v1/status", Role::kReader, {}, InspectCluster},
       {"GET", "/v1/buckets", Role::kReader, {"low", "high"}, InspectCluster},
   };
@@ -234,8 +255,8 @@ const std::vector<Endpoint>& GetEndpoints() {
 HttpResponse HandleApiRequest(Client& client, HttpRequest request) {
   for (const Endpoint& endpoint : GetEndpoints()) {
     if (endpoint.method != request.method || endpoint.path != request.path) continue;
-    if (request.role < endpoint.required_role)
-      return MakeErrorResponse(MakeRoleError(request.role, endpoint.required_role));
+    if (request.caller.role < endpoint.required_role)
+      return MakeErrorResponse(MakeRoleError(request.caller.role, endpoint.required_role));
     if (const Status status = NormalizeFields(request.parameters, endpoint.parameter_names);
         !status.ok())
       return MakeErrorResponse(status);

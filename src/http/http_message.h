@@ -13,7 +13,7 @@ struct HttpRequest {
   std::string path;
   std::map<std::string, std::string> parameters;  // The decoded query string.
   std::string body;
-  Role role = Role::kReader;
+  Caller caller;
 };
 
 struct HttpResponse {

@@ -50,18 +50,22 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection<Stream
   ~HttpConnection() { --server_.connection_count; }
 
   void Start() {
+    beast::error_code ignored;
+    const auto peer = beast::get_lowest_layer(stream_).socket().remote_endpoint(ignored);
+    caller_.address = NetworkAddress{peer.address().to_string(), peer.port()}.ToString();
     if constexpr (std::is_same_v<Stream, TlsStream>) {
       beast::get_lowest_layer(stream_).expires_after(kTransferTimeout);
       stream_.async_handshake(
           TlsStream::server, [self = this->shared_from_this()](beast::error_code error) {
-            const std::optional<Role> role =
-                GetCertificateRole(SSL_get0_peer_certificate(self->stream_.native_handle()));
+            const X509* certificate = SSL_get0_peer_certificate(self->stream_.native_handle());
+            const std::optional<Role> role = GetCertificateRole(certificate);
             if (error || !role) return;
-            self->role_ = *role;
+            self->caller_.role = *role;
+            self->caller_.certificate_name = GetCertificateName(certificate);
             self->ReadHeader();
           });
     } else {
-      role_ = Role::kNode;
+      caller_.role = Role::kNode;
       ReadHeader();
     }
   }
@@ -103,7 +107,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection<Stream
     }
     auto& message = parser_->get();
     HttpRequest request{
-        .method = message.method_string(), .body = std::move(message.body()), .role = role_};
+        .method = message.method_string(), .body = std::move(message.body()), .caller = caller_};
     Status status = ParseTarget(message.target(), request);
     const bool is_api = request.path.starts_with("/v1/");
     // A link from another site may open the dashboard, but not the API.
@@ -166,7 +170,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection<Stream
 
   ServerState& server_;
   Stream stream_;
-  Role role_ = Role::kReader;
+  Caller caller_;
   beast::flat_buffer buffer_;
   std::unique_ptr<http::request_parser<http::string_body>> parser_;
   http::response<http::string_body> response_;

@@ -60,7 +60,8 @@ constexpr std::size_t kMaxRelayedWriteBytes = 2048;
 
 constexpr Role GetRequiredRole(MessageType type) {
   if (type <= MessageType::kInspect || type == MessageType::kCheckTerm) return Role::kReader;
-  if (type == MessageType::kWrite) return Role::kWriter;
+  // The write service also checks the role that each mutation needs.
+  if (type == MessageType::kWrite) return Role::kInserter;
   return type == MessageType::kAdminister ? Role::kAdmin : Role::kNode;
 }
 

@@ -123,6 +123,13 @@ class PooledTransport final : public Transport {
     std::ignore = SendReply({token.connection_id, 0, type}, FrameKind::kMessage, {&body});
   }
 
+  Caller GetCurrentCaller() const override {
+    const Channel* channel = channels_.Find(current_channel_id_);
+    if (channel == nullptr || !channel->connection) return {};
+    const Connection& connection = *channel->connection;
+    return {connection.GetPeerRole(), connection.GetPeerName(), connection.GetPeerAddress()};
+  }
+
   void PrefetchCall(const Peer& peer, CallPrefetchStep step) const override {
     if (step == CallPrefetchStep::kTransport) return PrefetchObject(this);
     if (step == CallPrefetchStep::kPoolSlot)
@@ -389,13 +396,16 @@ class PooledTransport final : public Transport {
                         MakeStatus(StatusCode::kUnavailable, "no handler for message type {}",
                                    ToInteger(header.type)));
     }
-    handler->second({channel.peer_id, token, std::move(frame.body), std::move(frame.attachment)});
+    current_channel_id_ = channel.id;
+    handler->second(
+        {channel.peer_id, token, std::move(frame.body), std::move(frame.attachment), role});
   }
 
   Runtime& runtime_;
   const TransportOptions options_;
   TransportIdentity self_{options_.self};
   bool listening_ = false;
+  std::uint64_t current_channel_id_ = 0;  // Of the last frame that was passed to a handler.
   std::map<MessageType, Callback<Incoming>> handlers_;
   std::vector<Callback<NodeId>> disconnect_listeners_;
   ChannelPool channels_;

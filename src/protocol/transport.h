@@ -34,6 +34,7 @@ struct Incoming {
   Slice body;
   // The sender's attachment slices, concatenated. The frame checksum covers only their size.
   Slice attachment;
+  Role sender_role = Role::kReader;  // Not set in a reply.
 
   [[nodiscard]] bool ParseBody(MessageBody& message) const {
     return message.ParseFromArray(body.data(), static_cast<int>(body.size()));
@@ -113,6 +114,8 @@ class Transport {
   virtual void ReplyError(ReplyToken token, const Status& status) = 0;
   // Sends a one-way message to the caller of `token`, unless that connection has closed.
   virtual void SendToCaller(ReplyToken token, MessageType type, const MessageBody& body) = 0;
+  // Identifies the sender of the request or message whose handler is running.
+  virtual Caller GetCurrentCaller() const = 0;
 
   // Starts loading one object that a Call to `peer` reads into the processor's cache.
   virtual void PrefetchCall(const Peer& peer, CallPrefetchStep step) const = 0;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -47,6 +48,8 @@ class Connection {
   virtual void SetReceiverState(std::span<const std::span<const std::byte>> /*state*/) {}
   // Returns the role in the peer's certificate, or kNode without TLS.
   virtual Role GetPeerRole() const = 0;
+  // Returns the common name in the peer's certificate, or nullopt without TLS.
+  virtual std::optional<std::string> GetPeerName() const { return std::nullopt; }
   // For logs and error messages only.
   virtual std::string GetPeerAddress() const = 0;
 };

@@ -8,7 +8,8 @@
 namespace rpstore {
 namespace {
 
-constexpr std::array<std::string_view, 4> kRoleNames = {"reader", "writer", "admin", "node"};
+constexpr std::array<std::string_view, 5> kRoleNames = {"reader", "inserter", "writer", "admin",
+                                                        "node"};
 
 }  // namespace
 

@@ -41,7 +41,7 @@ def test_interrupted_backup_and_restore_resume(cluster: Cluster, tmp_path: Path)
     assert "Resuming" in cluster.run_command("backup", directory).stderr
     assert "5000 records" in cluster.run_command("restore", directory, "--verify-only").stdout
 
-    cluster.run_command("erase-range", "--from", "", "--to", "z")
+    cluster.run_command("erase-range", "--from", "\x01", "--to", "z")
     cluster.run_command("restore", directory, "--from-part", 3)
     restored = scan_records(cluster)
     assert 0 < len(restored) < len(records) and restored == records[-len(restored):]
@@ -52,7 +52,7 @@ def test_interrupted_backup_and_restore_resume(cluster: Cluster, tmp_path: Path)
 def test_damaged_backup_restores_nothing(cluster: Cluster, tmp_path: Path) -> None:
     _, parts = create_backup(cluster, tmp_path / "backup")
     _, other_parts = create_backup(cluster, tmp_path / "other")
-    cluster.run_command("erase-range", "--from", "", "--to", "z")
+    cluster.run_command("erase-range", "--from", "\x01", "--to", "z")
     content = parts[4].read_bytes()
     flipped = content[:1000] + bytes([content[1000] ^ 1]) + content[1001:]
     for damaged_content in (flipped, content[:-1], other_parts[4].read_bytes(), None):

@@ -1,43 +1,93 @@
 """Mutual TLS and roles, with certificates from `rpstore cert`."""
 
 import itertools
+import json
 import shutil
+import ssl
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from http.client import HTTPSConnection
 from pathlib import Path
 
 import pytest
 
 from harness import Cluster, issue_certificates, run_rpstore
 
+CLIENT_ROLES = ["reader", "inserter", "writer", "admin"]
+
 
 @pytest.fixture(scope="module")
 def certificates(tmp_path_factory: pytest.TempPathFactory) -> dict[str, Path]:
-    return issue_certificates(tmp_path_factory.mktemp("certificates"))
+    return issue_certificates(tmp_path_factory.mktemp("certificates"), ["node", *CLIENT_ROLES])
 
 
 @pytest.fixture(scope="module")
 def tls_cluster(tmp_path_factory: pytest.TempPathFactory,
                 certificates: dict[str, Path]) -> Iterator[Cluster]:
-    with Cluster(tmp_path_factory.mktemp("cluster"), node_count=4,
+    with Cluster(tmp_path_factory.mktemp("cluster"), node_count=4, http=True,
                  server_options=["--tls-dir", certificates["node"], "--threads", 2],
                  client_options=["--tls-dir", certificates["admin"]]) as cluster:
         yield cluster
 
 
-@pytest.mark.parametrize("role, allowed_count", [("reader", 2), ("writer", 4), ("admin", 6)])
+@pytest.mark.parametrize("role, allowed_count", zip(CLIENT_ROLES, [2, 3, 5, 8]))
 def test_role_limits_commands_at_every_node(tls_cluster: Cluster, certificates: dict[str, Path],
                                             role: str, allowed_count: int) -> None:
     """At least one of the four nodes has no replica of the key, and would forward the request."""
-    commands = ["scan", "status", "put key value", "erase-range --from a --to b",
-                "config set replace-after 2m", "init"]
+    commands = ["scan", "status", "insert new value", "put key value", "erase key",
+                "erase-range --from a --to b", "config set replace-after 2m", "init"]
     for node in tls_cluster.nodes:
         for index, command in enumerate(commands):
             result = run_rpstore(*command.split(), "--seeds", node.address,
                                  "--tls-dir", certificates[role])
             expected = (0, False) if index < allowed_count else (3, True)
             assert (result.returncode, "permission_denied" in result.stderr) == expected, result
+
+
+def send_https_request(cluster, tls_directory, method, target, body=None):
+    context = ssl.create_default_context(cafile=tls_directory / "ca.crt")
+    context.load_cert_chain(tls_directory / "tls.crt", tls_directory / "tls.key")
+    connection = HTTPSConnection(cluster.nodes[0].http_address, context=context, timeout=60)
+    connection.request(method, target, body)
+    with connection.getresponse() as response:
+        result = response.status, response.read().decode()
+    connection.close()
+    return result
+
+
+@pytest.mark.parametrize("role, allowed_count", zip(CLIENT_ROLES, [1, 3, 7, 8]))
+def test_role_limits_http_requests(tls_cluster, certificates, role, allowed_count):
+    insert = {"key": f"http/{role}", "value": "v"}
+    requests = [("GET", "/v1/records"),
+                ("POST", "/v1/record?key=http/new", "v"),
+                ("POST", "/v1/records", json.dumps([{"key": "http/new", "value": "v"}])),
+                ("PUT", "/v1/record?key=http/old", "v"),
+                ("DELETE", "/v1/record?key=http/old"),
+                ("POST", "/v1/records", json.dumps([insert, {"operation": "put", **insert}])),
+                ("POST", "/v1/records", json.dumps([insert, {"operation": "erase", "key": "k"}])),
+                ("DELETE", "/v1/records?from=a&to=b")]
+    statuses = [send_https_request(tls_cluster, certificates[role], *request)[0]
+                for request in requests]
+    assert statuses == [200] * allowed_count + [403] * (len(requests) - allowed_count)
+    is_stored = tls_cluster.run_command("get", insert["key"], check=False).returncode == 0
+    assert is_stored == (role in ("writer", "admin"))
+
+
+def test_destructive_and_administrative_requests_are_logged(tls_cluster, certificates):
+    tls_cluster.run_command("erase-range", "--from", "audit/a", "--to", "audit/b")
+    tls_cluster.run_command("erase", "audit/line\nbreak")
+    tls_cluster.run_command("config", "set", "replace-after", "3m")
+    send_https_request(tls_cluster, certificates["writer"], "DELETE", "/v1/record?key=audit/c")
+    send_https_request(tls_cluster, certificates["admin"], "DELETE",
+                       "/v1/records?from=audit/d&to=audit/e")
+    lines = [line for node in tls_cluster.nodes for line in node.log_path.read_text().splitlines()]
+    for role, request in [("admin", 'erase-range ["audit/a", "audit/b")'),
+                          ("admin", r'erase "audit/line\nbreak"'), ("admin", "config-set {"),
+                          ("writer", 'erase "audit/c"'),
+                          ("admin", 'erase-range ["audit/d", "audit/e")')]:
+        assert any(f'audit: certificate "test-{role}" ({role}) at 127.0.0.1:' in line
+                   and f"requests {request}" in line for line in lines), request
 
 
 def test_client_without_trusted_certificate_stores_nothing(tls_cluster: Cluster,

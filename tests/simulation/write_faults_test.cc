@@ -80,6 +80,36 @@ TEST_F(WriteFaultTest, RangeErasureWithAnOversizedBoundIsRefused) {
   }
 }
 
+TEST_F(WriteFaultTest, NoNodeExecutesForwardsOrRelaysAMutationAboveItsSendersRole) {
+  SimClient& client = cluster_.AddClient();
+  ASSERT_TRUE(client.Insert("key", "value").ok());
+  const GroupRoute route = cluster_.FindLeader("key")->replica().GetRoute();
+  const auto transport = Transport::Create(client.machine().runtime(), {});
+  for (const auto& [role, kind] : {std::pair(Role::kInserter, wire::Mutation::PUT),
+                                   std::pair(Role::kInserter, wire::Mutation::ERASE),
+                                   std::pair(Role::kWriter, wire::Mutation::ERASE_RANGE)}) {
+    world_.network().SetRole(client.machine(), role);
+    wire::WriteRequest request;
+    request.add_mutations()->set_key("allowed");
+    wire::Mutation& mutation = *request.add_mutations();
+    mutation.set_kind(kind);
+    mutation.set_key("key");
+    mutation.set_value("z");
+    request.set_relay_group(ToInteger(route.group));
+    for (std::size_t index = 0; index < 10; ++index) {
+      request.set_relay_leader(index % 2 == 0 ? 0 : ToInteger(route.leader));
+      const auto reply = AwaitResult<Result<Incoming>>(world_, [&](auto done) {
+        transport->Call(cluster_.node(index / 2)->context().membership.self().peer,
+                        MessageType::kWrite, request, {}, 5s, done);
+      });
+      ASSERT_FALSE(reply);
+      EXPECT_EQ(reply.error().code(), StatusCode::kPermissionDenied);
+    }
+  }
+  EXPECT_EQ(client.Get("key"), "value");
+  EXPECT_EQ(CountRecords(), 1);
+}
+
 TEST_F(WriteFaultTest, RetryAfterALostAcknowledgmentAndAMoveDoesNotRestoreTheOldValue) {
   SimClient& retrying_client = cluster_.AddClient({.timeout = 60s});
   IsolateAtNextWriteReply(retrying_client);

@@ -98,9 +98,10 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: eraseRange
+      description: Needs the role admin.
       parameters:
-        - {name: from, in: query, required: true, schema: {type: string}}
-        - {name: to, in: query, required: true, schema: {type: string}}
+        - {name: from, in: query, required: true, schema: {type: string, minLength: 1}}
+        - {name: to, in: query, required: true, schema: {type: string, minLength: 1}}
       responses:
         "200": {description: The range is erased.}
         default: {$ref: "#/components/responses/Error"}

@@ -52,6 +52,7 @@ class TcpConnection final : public Connection {
     stream_->set_receiver_state(ranges);
   }
   Role GetPeerRole() const override { return stream_->GetPeerRole(); }
+  std::optional<std::string> GetPeerName() const override { return stream_->GetPeerName(); }
   std::string GetPeerAddress() const override { return stream_->peer_address(); }
 
  private:

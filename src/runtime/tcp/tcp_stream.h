@@ -69,6 +69,9 @@ class TcpStream final : public SocketPoller::Socket,
 
   std::size_t GetQueuedBytes() const { return plaintext_queue_.size() + socket_queue_.size(); }
   Role GetPeerRole() const { return tls_ ? tls_->GetPeerRole() : Role::kNode; }
+  std::optional<std::string> GetPeerName() const {
+    return tls_ ? std::optional(tls_->GetPeerName()) : std::nullopt;
+  }
   const std::string& peer_address() const { return peer_address_; }
 
   // For ReplyWriter.

@@ -40,6 +40,14 @@ std::string ReadFileVersions(const std::string& directory) {
   return versions;
 }
 
+std::string GetSubjectAttribute(const X509* certificate, int nid) {
+  if (certificate == nullptr) return "";
+  std::array<char, 257> text{};  // RFC 5280 allows 64 characters, of up to 4 bytes each.
+  const int length =
+      X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), nid, text.data(), text.size());
+  return length < 0 ? "" : std::string(text.data(), length);
+}
+
 struct Credentials {
   std::shared_ptr<SSL_CTX> context;
   Role role{};
@@ -70,7 +78,8 @@ Result<Credentials> LoadCredentials(const std::string& directory) {
     return make_error(key_path, TakeOpenSslError());
   }
   const std::optional<Role> role = GetCertificateRole(SSL_CTX_get0_certificate(context));
-  if (!role) return make_error(certificate_path, "its OU is not node, admin, writer or reader");
+  if (!role)
+    return make_error(certificate_path, "its OU is not node, admin, writer, inserter or reader");
   return Credentials{std::move(owner), *role};
 }
 
@@ -112,11 +121,11 @@ void TlsContext::ReloadChangedFiles() const {
 }
 
 std::optional<Role> GetCertificateRole(const X509* certificate) {
-  if (certificate == nullptr) return std::nullopt;
-  std::array<char, 64> unit{};
-  const int length = X509_NAME_get_text_by_NID(
-      X509_get_subject_name(certificate), NID_organizationalUnitName, unit.data(), unit.size());
-  return length < 0 ? std::nullopt : ParseRole(std::string_view(unit.data(), length));
+  return ParseRole(GetSubjectAttribute(certificate, NID_organizationalUnitName));
+}
+
+std::string GetCertificateName(const X509* certificate) {
+  return GetSubjectAttribute(certificate, NID_commonName);
 }
 
 std::string TakeOpenSslError() {

@@ -46,6 +46,8 @@ class TlsContext {
 
 // Returns the role named by the subject's organizational unit. `certificate` may be null.
 std::optional<Role> GetCertificateRole(const X509* certificate);
+// Returns the subject's common name, or "" if it has none. `certificate` may be null.
+std::string GetCertificateName(const X509* certificate);
 
 // Describes the oldest error in this thread's OpenSSL error queue, and empties the queue.
 std::string TakeOpenSslError();

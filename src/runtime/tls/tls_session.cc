@@ -81,6 +81,10 @@ Status TlsSession::AdvanceHandshake() {
   return Status::Ok();
 }
 
+std::string TlsSession::GetPeerName() const {
+  return GetCertificateName(SSL_get0_peer_certificate(ssl_.get()));
+}
+
 Result<std::size_t> TlsSession::Decrypt(std::span<char> buffer) {
   if (!IsEstablished()) {
     if (Status status = AdvanceHandshake(); !status.ok()) return MakeError(std::move(status));

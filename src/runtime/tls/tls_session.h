@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "base/callback.h"
@@ -34,6 +35,7 @@ class TlsSession {
   // Whether the peer has proved a certificate with a role. A server's role must be kNode.
   bool IsEstablished() const { return peer_role_.has_value(); }
   Role GetPeerRole() const { return peer_role_.value_or(Role::kReader); }
+  std::string GetPeerName() const;
 
  private:
   static const BIO_METHOD* GetBioMethod();

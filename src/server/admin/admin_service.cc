@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "runtime/audit_log.h"
 #include "server/admin/commands.h"
 #include "server/admin/node_report.h"
 
@@ -36,6 +37,12 @@ constexpr std::array<CommandDefinition, 10> kCommands = {{
     {.name = "node-remove", .run = admin::RunNodeRemove},
     {.name = "node-safe-to-stop", .run = admin::RunNodeSafeToStop},
 }};
+
+// In valid JSON, a line break can occur only between tokens.
+std::string FormatArguments(std::string arguments_json) {
+  std::erase_if(arguments_json, [](char byte) { return byte == '\n' || byte == '\r'; });
+  return arguments_json;
+}
 
 class CommandDispatcher final : public AdminService {
  public:
@@ -77,6 +84,11 @@ class CommandDispatcher final : public AdminService {
     }
     Result<nlohmann::json> arguments = ParseArguments(request.arguments_json());
     if (!arguments) return arguments.error();
+    if (!command->read_only) {
+      LogAuditedRequest(
+          context_.transport.GetCurrentCaller(),
+          fmt::format("{} {}", command->name, FormatArguments(request.arguments_json())));
+    }
     // A tenth of the timeout is left for the reply to arrive.
     const Duration timeout = std::chrono::milliseconds(request.timeout_ms());
     RunCommand(*command, std::move(*arguments), timeout * 9 / 10, incoming.reply_token);

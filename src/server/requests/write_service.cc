@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "base/error.h"
+#include "server/requests/write_authorization.h"
 
 namespace rpstore {
 namespace {
@@ -54,12 +55,12 @@ WriteService::WriteService(const NodeContext& context, Locator& locator, Forward
           "write_request_duration_seconds",
           "Time from a write request's arrival at its leader to the reply.")),
       relay_selector_(context),
-      relay_(context, relay_selector_,
-             [this](const Incoming& incoming) { HandleWrite(incoming, /*may_relay=*/false); }) {
+      relay_(context, relay_selector_, [this](const Incoming& incoming) {
+        RP_CHECK(ParseRequest(incoming.body.view()).ok());
+        DispatchWrite(incoming, /*may_relay=*/false);
+      }) {
   context.transport.SetHandler(MessageType::kWrite, [this](const Incoming& incoming) {
-    // A relay retains the whole frame, so an attachment counts toward the limit.
-    const std::size_t size_bytes = incoming.body.size() + incoming.attachment.size();
-    HandleWrite(incoming, /*may_relay=*/size_bytes <= kMaxRelayedWriteBytes);
+    HandleWrite(incoming);
     if (incoming.body.size() > kMaxRetainedRequestBytes) request_ = {};
   });
   context.transport.SetHandler(MessageType::kRelayWrites,
@@ -104,10 +105,16 @@ void WriteService::ExecuteWrite(BucketGroup& group, std::size_t size_bytes, Requ
       });
 }
 
-void WriteService::HandleWrite(const Incoming& incoming, bool may_relay) {
-  const Status status = ParseRequest(incoming.body.view());
+void WriteService::HandleWrite(const Incoming& incoming) {
+  Status status = ParseRequest(incoming.body.view());
+  if (status.ok()) status = AuthorizeWrite(context_.transport, incoming, request_);
   if (!status.ok()) return context_.transport.ReplyError(incoming.reply_token, status);
+  // A relay retains the whole frame, so an attachment counts toward the limit.
+  const std::size_t size_bytes = incoming.body.size() + incoming.attachment.size();
+  DispatchWrite(incoming, /*may_relay=*/size_bytes <= kMaxRelayedWriteBytes);
+}
 
+void WriteService::DispatchWrite(const Incoming& incoming, bool may_relay) {
   const std::string& key = request_.mutations(0).key();
   BucketGroup* group = context_.buckets.FindOwner(key);
   if (group != nullptr && group->replica().IsLeader()) {

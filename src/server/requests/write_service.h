@@ -18,7 +18,9 @@ class WriteService {
  private:
   // Parses `body` into `request_`.
   Status ParseRequest(std::string_view body);
-  void HandleWrite(const Incoming& incoming, bool may_relay);
+  void HandleWrite(const Incoming& incoming);
+  // Executes, relays or redirects `request_`, the authorized body of `incoming`.
+  void DispatchWrite(const Incoming& incoming, bool may_relay);
   void HandleRelayedWrites(const Incoming& incoming);
   // Executes `request_`, which had `size_bytes`.
   template <typename ReplySender>

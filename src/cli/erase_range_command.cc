@@ -1,0 +1,114 @@
+// The erase-range command.
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <iostream>
+#include <set>
+
+#include "base/error.h"
+#include "cli/connection_flags.h"
+#include "cli/console.h"
+#include "cli/range_flags.h"
+#include "transfer/record_output.h"
+
+namespace rpstore {
+namespace {
+
+// An erasure takes constant time per group, so only a dry run counts further than this.
+constexpr std::uint64_t kMaxCountedRecords = 1'000'000;
+constexpr std::size_t kMaxListedRoutes = 10;
+
+struct EraseRangeArguments {
+  ScanQuery query;
+  bool dry_run = false;
+  bool yes = false;
+};
+
+Status ValidateBounds(const ScanQuery& query) {
+  for (const auto& [name, bound] :
+       {std::pair("--from", &query.from), std::pair("--to", &query.to),
+        std::pair("--prefix", &query.prefix), std::pair("--route", &query.route),
+        std::pair("--since", &query.since), std::pair("--until", &query.until)}) {
+    if (*bound == "") return MakeStatus(StatusCode::kInvalidArgument, "{} is empty", name);
+  }
+  if (query.route || query.prefix || (query.from && query.to)) return Status::Ok();
+  return {StatusCode::kInvalidArgument, "--route, --prefix, or both --from and --to are required"};
+}
+
+std::string QuoteText(std::string_view text) {
+  std::string quoted = "\"";
+  AppendPrintable(text, quoted);
+  return quoted + '"';
+}
+
+// Returns the count, the first and last key, and the routes of the records that `options` selects.
+Result<std::string> DescribeRecords(Client& client, const ScanOptions& options) {
+  std::string first_key;
+  std::string last_key;
+  std::set<std::string> routes;
+  const ScanEnd end = client.ScanStream(options, [&](const ScanResult& batch) {
+    for (const Record& record : batch.records) {
+      if (first_key.empty()) first_key = record.key;
+      last_key = record.key;
+      if (routes.size() > kMaxListedRoutes) continue;
+      if (const auto parts = DecodeKey(record.key)) routes.insert(QuoteText(parts->route));
+    }
+    return true;
+  });
+  if (!end.status.ok()) return MakeError(end.status.AddContext("nothing was erased"));
+  const std::uint64_t count = end.stats.records;
+  if (count == 0) return "0 records";
+  const bool is_truncated = count == options.limit;
+  std::string text = is_truncated
+                         ? fmt::format("at least {} records, from {}", count, QuoteText(first_key))
+                         : fmt::format("{} record{}, from {} to {}", count, count == 1 ? "" : "s",
+                                       QuoteText(first_key), QuoteText(last_key));
+  if (routes.empty()) return text;
+  return fmt::format("{}, of the route{} {}{}", text, routes.size() == 1 ? "" : "s",
+                     fmt::join(routes, ", "),
+                     is_truncated || routes.size() > kMaxListedRoutes ? " and possibly more" : "");
+}
+
+Status ConfirmErasure(const std::string& description) {
+  fmt::print(stderr, "Erase {}? This cannot be undone. [y/N] ", description);
+  std::string answer;
+  std::getline(std::cin, answer);
+  answer = absl::AsciiStrToLower(absl::StripAsciiWhitespace(answer));
+  if (answer == "y" || answer == "yes") return Status::Ok();
+  return {StatusCode::kInvalidArgument, "nothing was erased: the erasure was not confirmed"};
+}
+
+Status RunEraseRange(Client& client, const EraseRangeArguments& arguments) {
+  RP_RETURN_IF_ERROR(ValidateBounds(arguments.query));
+  Result<ResolvedScanQuery> resolved = ResolveScanQuery(
+      arguments.query, std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now()));
+  if (!resolved) return resolved.error();
+  if (!resolved->time_range_description.empty()) {
+    fmt::print(stderr, "Selecting {}\n", resolved->time_range_description);
+  }
+  ScanOptions& options = resolved->options;
+  if (!arguments.dry_run) options.limit = kMaxCountedRecords;
+  const Result<std::string> description = DescribeRecords(client, options);
+  if (!description) return description.error();
+  if (arguments.dry_run) return WriteStandardOutput(fmt::format("Would erase {}\n", *description));
+  if (!arguments.yes && isatty(STDIN_FILENO) == 1 && isatty(STDERR_FILENO) == 1) {
+    RP_RETURN_IF_ERROR(ConfirmErasure(*description));
+  }
+  RP_RETURN_IF_ERROR(client.EraseRange(options.from, options.to));
+  return WriteStandardOutput(fmt::format("Erased {}\n", *description));
+}
+
+const CommandRegistration kRegistration([](Command& root) {
+  Command command = root.AddSubcommand("erase-range", "Erase the records of a range");
+  const auto arguments = std::make_shared<EraseRangeArguments>();
+  AddRangeOptions(command, arguments->query);
+  command.AddFlag("--dry-run", &arguments->dry_run, "Describe the records, and erase nothing");
+  command.AddFlag("--yes", &arguments->yes, "Do not ask for confirmation on a terminal");
+  SetClientAction(command,
+                  [arguments](Client& client) { return RunEraseRange(client, *arguments); });
+});
+
+}  // namespace
+}  // namespace rpstore

@@ -1,0 +1,18 @@
+#include "cli/range_flags.h"
+
+namespace rpstore {
+
+void AddRangeOptions(Command& command, ScanQuery& query) {
+  command.AddOption("--from", &query.from, "First key of the range");
+  command.AddOption("--to", &query.to, "First key after the range");
+  command.AddOption("--prefix", &query.prefix, "Only keys that start with this prefix");
+  command.AddOption("--route", &query.route, "Only the codec keys of this route");
+  command.AddOption("--since", &query.since,
+                    "First time of --route, such as 06:00, \"yesterday 22:00\" or \"2h ago\"");
+  command.AddOption("--until", &query.until, "First time after the range");
+  command.AddOption("--time-zone", &query.time_zone, "Zone of times that state none");
+  command.AddOption("--time-format", &query.time_format,
+                    "auto, dmy, mdy, unix, unix-ms, unix-us or excel");
+}
+
+}  // namespace rpstore

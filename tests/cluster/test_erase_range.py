@@ -1,0 +1,60 @@
+"""The safeguards of `rpstore erase-range`."""
+
+import os
+import pty
+import subprocess
+
+import pytest
+
+from record_files import scan_records
+
+KEYS = [f"{route}/2027-01-08T0{hour}:00:00.000000Z/P1"
+        for route in ("R1", "R17") for hour in (6, 7)]
+
+
+@pytest.fixture
+def cluster(shared_cluster):
+    for key in KEYS:
+        shared_cluster.run_command("put", key, "value")
+    return shared_cluster
+
+
+def list_keys(cluster):
+    return [record["key"] for record in scan_records(cluster)]
+
+
+@pytest.mark.parametrize("options", [
+    [], ["--from", "R1"], ["--to", "R2"], ["--from", "", "--to", "~"], ["--from", "R", "--to", ""],
+    ["--prefix", ""], ["--route", ""], ["--route", "R1", "--until", ""],
+    ["--from", "R9", "--to", "R10"], ["--from", "R", "--to", "S", "--since", "07:00"]], ids=str)
+def test_missing_empty_or_reversed_bound_erases_nothing(cluster, options):
+    assert cluster.run_command("erase-range", *options, check=False).returncode == 2
+    assert list_keys(cluster) == KEYS
+
+
+def test_dry_run_names_every_route_and_erases_nothing(cluster):
+    output = cluster.run_command("erase-range", "--from", "R1", "--to", "R2", "--dry-run").stdout
+    assert output == (f'Would erase 4 records, from "{KEYS[0]}" to "{KEYS[3]}", '
+                      'of the routes "R1", "R17"\n')
+    assert list_keys(cluster) == KEYS
+
+
+def test_route_and_times_select_the_records(cluster):
+    result = cluster.run_command("erase-range", "--route", "R1", "--since", "2027-01-08T06:30Z",
+                                 "--until", "2027-01-08T08:00Z")
+    assert result.stdout.startswith("Erased 1 record,")
+    assert list_keys(cluster) == [KEYS[0], *KEYS[2:]]
+    cluster.run_command("erase-range", "--route", "R1")
+    assert list_keys(cluster) == KEYS[2:]
+
+
+@pytest.mark.parametrize("answer, options, is_confirmed", [
+    (b"\n", [], False), (b"\x04", [], False), (b"Yes\n", [], True), (b"", ["--yes"], True)])
+def test_terminal_requires_confirmation(cluster, answer, options, is_confirmed):
+    primary, secondary = pty.openpty()
+    os.write(primary, answer)
+    result = subprocess.run(cluster.make_client_command(["erase-range", "--prefix", "R", *options]),
+                            stdin=secondary, stdout=secondary, stderr=secondary, timeout=60)
+    os.close(primary)
+    os.close(secondary)
+    assert (result.returncode, list_keys(cluster)) == ((0, []) if is_confirmed else (2, KEYS))
