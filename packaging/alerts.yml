@@ -28,11 +28,12 @@ groups:
       - alert: RpstoreSlowScans
         expr: >
           histogram_quantile(0.99,
-            sum by (le) (rate(rpstore_scan_request_duration_seconds_bucket[5m]))) > 0.05
+            sum by (le, size_class)
+              (rate(rpstore_scan_duration_seconds_bucket{size_class!="50001+"}[5m]))) > 0.05
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: The p99 of scan requests exceeds 50 ms on the servers.
+          summary: "The p99 of scans of {{ $labels.size_class }} records exceeds 50 ms."
       - alert: RpstoreSlowDisk
         expr: histogram_quantile(0.99, rate(rpstore_wal_sync_seconds_bucket[5m])) > 0.1
         for: 10m

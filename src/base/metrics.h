@@ -14,10 +14,12 @@ namespace rpstore {
 class Metrics {
  public:
   // `name` ends in "_total".
-  prometheus::Counter& GetCounter(const std::string& name, const std::string& help);
+  prometheus::Counter& GetCounter(const std::string& name, const std::string& help,
+                                  const prometheus::Labels& labels = {});
   prometheus::Gauge& GetGauge(const std::string& name, const std::string& help);
   // `name` ends in "_seconds".
-  prometheus::Histogram& GetLatencyHistogram(const std::string& name, const std::string& help);
+  prometheus::Histogram& GetLatencyHistogram(const std::string& name, const std::string& help,
+                                             const prometheus::Labels& labels = {});
 
   const prometheus::Registry& registry() const { return registry_; }
 

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include <nlohmann/json.hpp>
+
 #include "base/error.h"
 #include "cli/connection_flags.h"
 #include "cli/console.h"
@@ -102,12 +104,33 @@ std::string FormatResumeOptions(const ScanOptions& resume) {
   return text + (resume.limit ? fmt::format("' --limit {}", *resume.limit) : "'");
 }
 
-void PrintStats(const ScanStats& stats, std::chrono::duration<double, std::milli> elapsed) {
-  fmt::print(stderr,
-             R"({{"records":{},"buckets":{},"groups":{},"forwards":{},"iams":{},"wire_bytes":{},)"
-             "\"elapsed_ms\":{:.3f}}}\n",
-             stats.records, stats.buckets, stats.groups, stats.forwards, stats.iams,
-             stats.wire_bytes, elapsed.count());
+double ToMilliseconds(Clock::duration time) {
+  return static_cast<double>(time / std::chrono::microseconds(1)) / 1000;
+}
+
+// `output_duration` is the time for printing records, which is not the scan's.
+void PrintStats(ScanStats stats, Clock::duration output_duration) {
+  const auto excluded_time = std::min(
+      stats.phases.client_wait, std::chrono::floor<std::chrono::microseconds>(output_duration));
+  stats.phases.client_wait -= excluded_time;
+  nlohmann::ordered_json phases;
+  for (const auto& [name, time] : stats.phases.ListByName())
+    phases[std::string(name)] = ToMilliseconds(time);
+  const nlohmann::ordered_json json = {
+      {"records", stats.records},
+      {"buckets", stats.buckets},
+      {"groups", stats.groups},
+      {"forwards", stats.forwards},
+      {"iams", stats.iams},
+      {"wire_bytes", stats.wire_bytes},
+      {"elapsed_ms", ToMilliseconds(stats.elapsed - excluded_time)},
+      {"phases_ms", phases},
+      {"requests", stats.requests},
+      {"retries", stats.retries},
+      {"hedges", stats.hedges},
+      {"slowest_node", stats.slowest_node},
+      {"slowest_node_ms", ToMilliseconds(stats.slowest_node_time)}};
+  fmt::print(stderr, "{}\n", json.dump());
 }
 
 Status RunScan(Client& client, const ScanArguments& arguments) {
@@ -120,15 +143,14 @@ Status RunScan(Client& client, const ScanArguments& arguments) {
   ScanPrinter printer(arguments.format);
   Status output_status;
   Clock::duration output_duration{};
-  const Clock::time_point start_time = Clock::now();
   const ScanEnd end = client.ScanStream(resolved->options, [&](ScanResult batch) {
     const Clock::time_point output_start_time = Clock::now();
     if (!arguments.count) output_status = printer.AddBatch(std::move(batch));
     if (printer.has_printed()) output_duration += Clock::now() - output_start_time;
     return output_status.ok();
   });
-  const Clock::duration elapsed = Clock::now() - start_time - output_duration;
   RP_RETURN_IF_ERROR(output_status);
+  if (!end.status.ok() && arguments.stats) PrintStats(end.stats, output_duration);
   if (!end.status.ok() && printer.has_printed() && end.resume) {
     return end.status.AddContext("the output is incomplete; resume with " +
                                  FormatResumeOptions(*end.resume));
@@ -136,7 +158,7 @@ Status RunScan(Client& client, const ScanArguments& arguments) {
   RP_RETURN_IF_ERROR(end.status);
   RP_RETURN_IF_ERROR(arguments.count ? WriteStandardOutput(fmt::format("{}\n", end.stats.records))
                                      : printer.PrintWithheldBatches());
-  if (arguments.stats) PrintStats(end.stats, elapsed);
+  if (arguments.stats) PrintStats(end.stats, output_duration);
   return Status::Ok();
 }
 

@@ -7,6 +7,7 @@
 #include "client/hedge_policy.h"
 #include "client/image_prefetcher.h"
 #include "client/pushed_adjustments.h"
+#include "client/scan/reporter.h"
 #include "client/scan_window.h"
 #include "protocol/transport.h"
 
@@ -56,6 +57,7 @@ struct Context {
   const std::uint64_t follower_rotation =
       runtime.random()();  // Selects the targets of term checks.
   ScanWindow scan_window{runtime};
+  ScanReporter scan_reporter{runtime, *transport};
   ClientStats stats;
   std::list<std::unique_ptr<Operation>> operations;
   CallbackGuard guard;

@@ -54,8 +54,9 @@ class ScanOperation final : public Operation {
         limit_(options.limit),
         consume_(std::move(consume)),
         done_(std::move(done)),
-        segments_(NormalizeRange(std::move(options.from), std::move(options.to)), reverse_),
-        fetcher_(context, segments_, options, [this] { ScheduleAdvance(); }) {}
+        range_(NormalizeRange(std::move(options.from), std::move(options.to))),
+        segments_(range_, reverse_),
+        fetcher_(context, segments_, timeline_, options, [this] { ScheduleAdvance(); }) {}
 
  private:
   void Start() override {
@@ -89,6 +90,13 @@ class ScanOperation final : public Operation {
 
   bool IsComplete() const { return segments_.empty() || GetRemainingLimit() == 0; }
 
+  ScanTimeline::Phase GetLocalPhase() {
+    if (!IsComplete() && fetcher_.HasPendingRequests()) return nullptr;
+    if (is_consumer_busy_) return &ScanPhases::client_wait;
+    return !IsComplete() && segments_.front().IsMissing() ? &ScanPhases::retry
+                                                          : &ScanPhases::decode;
+  }
+
   // Coalesces the events of one loop iteration.
   void ScheduleAdvance() {
     if (std::exchange(is_advance_scheduled_, true)) return;
@@ -102,6 +110,7 @@ class ScanOperation final : public Operation {
   void Advance() {
     const TimePoint now = context_.runtime.Now();
     wake_time_ = TimePoint::max();
+    if (local_phase_ != nullptr) timeline_.AttributeUntil(now, local_phase_);
     CollectDecodedSegments();
     if (!IsComplete() && fetcher_.fatal_error().ok()) {
       fetcher_.HedgeSlowRequests(now);
@@ -111,6 +120,7 @@ class ScanOperation final : public Operation {
       wake_time_ = std::min(wake_time_, fetcher_.GetNextHedgeTime());
     }
     SetWindowShare(fetcher_.CountExtraIntervals());
+    local_phase_ = GetLocalPhase();
     const bool has_batch = consume_ && !collected_.empty();
     if (!is_consumer_busy_ && !has_batch) {
       if (IsComplete()) return EndScan(Status::Ok());
@@ -245,6 +255,8 @@ class ScanOperation final : public Operation {
 
   void DeliverBatch() {
     is_consumer_busy_ = true;
+    if (local_phase_ != nullptr) timeline_.AttributeUntil(context_.runtime.Now(), local_phase_);
+    local_phase_ = GetLocalPhase();
     consume_(TakeCollectedRecords(), guard_.Wrap([this](bool should_continue) {
       // The consumer may still be on the stack.
       context_.runtime.Defer(guard_.Wrap([this, should_continue] {
@@ -259,6 +271,8 @@ class ScanOperation final : public Operation {
   ScanStats GetStats() const {
     ScanStats stats = fetcher_.GetStats();
     stats.records = record_count_;
+    timeline_.FillStats(context_.runtime.Now(), local_phase_ ? local_phase_ : &ScanPhases::retry,
+                        stats);
     return stats;
   }
 
@@ -282,6 +296,13 @@ class ScanOperation final : public Operation {
   void EndScan(Status status) {
     SetWindowShare(0);
     ScanOutcome outcome{.end = {.status = std::move(status), .stats = GetStats()}};
+    const StatusCode code = outcome.end.status.code();
+    if (range_ != KeyRange::ForKey(range_.low))
+      context_.scan_reporter.RecordScan(range_, code, outcome.end.stats);
+    if (code != StatusCode::kOk) {
+      outcome.end.status = MakeStatus(code, "{}; {}", outcome.end.status.message(),
+                                      DescribeScanTime(outcome.end.stats));
+    }
     if (IsComplete()) {
       outcome.result = TakeCollectedRecords();
     } else {
@@ -294,7 +315,11 @@ class ScanOperation final : public Operation {
   const std::optional<std::uint64_t> limit_;
   ClientCore::BatchConsumer consume_;
   Callback<ScanOutcome> done_;
+  const KeyRange range_;
   ScanSegments segments_;
+  ScanTimeline timeline_{context_.runtime.Now()};
+  // What the scan waits for, unless that is a request.
+  ScanTimeline::Phase local_phase_ = &ScanPhases::client_wait;
   ScanFetcher fetcher_;
   // Invariant: empty while the consumer is busy, so that `segments_` is what a resumed scan needs.
   std::vector<DecodedEntries> collected_;

@@ -43,6 +43,7 @@ bool HasCoveringPiece(const wire::ScanReply& reply) {
 
 void RecordReply(Context& context, const Peer& target, RequestClass request_class,
                  TimePoint send_time, const wire::ScanReply& reply) {
+  context.scan_reporter.SetRecipient(target);
   if (!HasCoveringPiece(reply)) return;
   const TimePoint now = context.runtime.Now();
   context.health.ClearSuspicion(target, Suspicion::kSlow);
@@ -60,10 +61,11 @@ const Peer& ScanFetcher::Request::GetAwaitedPeer() const {
   return follower ? *follower : target;
 }
 
-ScanFetcher::ScanFetcher(Context& context, ScanSegments& segments, const ScanOptions& options,
-                         Task on_change)
+ScanFetcher::ScanFetcher(Context& context, ScanSegments& segments, ScanTimeline& timeline,
+                         const ScanOptions& options, Task on_change)
     : context_(context),
       segments_(segments),
+      timeline_(timeline),
       reverse_(options.reverse),
       has_limit_(options.limit.has_value()),
       is_point_read_(options.limit == 1),
@@ -199,6 +201,8 @@ wire::ScanRequest ScanFetcher::BuildMessage(const Request& request, std::uint64_
 void ScanFetcher::SendRequest(std::uint64_t request_id, Request& request,
                               const wire::ScanRequest& message, Duration timeout) {
   const TimePoint send_time = context_.runtime.Now();
+  request.send_time = send_time;
+  ++stats_.requests;
   // A miss takes two more hops, so it starts with a doubled delay. That grows eightfold per hedge,
   // since each opens connections, and the budgets of many new clients limit nothing.
   request.hedge_time =
@@ -215,16 +219,18 @@ void ScanFetcher::SendRequest(std::uint64_t request_id, Request& request,
       [&context = context_, target = request.target, request_class = request.GetClass(), send_time,
        term_check = request.term_check,
        handle_reply = std::move(handle_reply)](Result<Incoming> answer) mutable {
+        const ScanTimeline::RequestTimes times{
+            send_time, context.transport->GetHandshakeTime(target), context.runtime.Now()};
         wire::ScanReply reply;
         const Status status = context.ReceiveReply(target, answer, reply);
         if (status.ok()) RecordReply(context, target, request_class, send_time, reply);
         if (!status.ok() || !term_check || !HasCoveringPiece(reply)) {
-          return handle_reply(status, reply, answer);
+          return handle_reply(times, status, reply, answer);
         }
         term_check->AwaitVerdict(
-            [reply = std::move(reply), answer = std::move(answer),
+            [times, reply = std::move(reply), answer = std::move(answer),
              handle_reply = std::move(handle_reply)](const Status& verdict) mutable {
-              handle_reply(verdict, reply, answer);
+              handle_reply(times, verdict, reply, answer);
             });
       });
   // Connections flush in this order, and the leader has more work to do than the follower.
@@ -289,6 +295,10 @@ void ScanFetcher::HedgeSlowRequests(TimePoint now) {
         continue;
       }
       ++context_.stats.hedges;
+      ++stats_.hedges;
+      timeline_.AttributeUntil(now, &ScanPhases::retry);
+      RecordNodeTime(slow_peer.address, now - request.send_time, stats_);
+      unanswered_hedged_[entry->first] = {slow_peer.address, request.send_time};
       context_.runtime.HitProbe("client.scan_hedged");
     }
     for (ScanSegment* segment : unanswered) {
@@ -309,6 +319,12 @@ std::size_t ScanFetcher::CountExtraIntervals() const {
 
 ScanStats ScanFetcher::GetStats() const {
   ScanStats stats = stats_;
+  for (const auto& [id, request] : requests_) {
+    RecordNodeTime(request.GetAwaitedPeer().address, context_.runtime.Now() - request.send_time,
+                   stats);
+  }
+  for (const auto& [id, awaited] : unanswered_hedged_)
+    RecordNodeTime(awaited.first, context_.runtime.Now() - awaited.second, stats);
   stats.groups = groups_.size();
   if (starts_inside_bucket_) ++stats.buckets;
   return stats;

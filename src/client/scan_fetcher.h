@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/context.h"
+#include "client/scan/timeline.h"
 #include "client/scan_segments.h"
 #include "client/term_check.h"
 
@@ -24,7 +25,8 @@ class ScanFetcher {
   };
 
   // `on_change` runs after each reply, and must not destroy the fetcher.
-  ScanFetcher(Context& context, ScanSegments& segments, const ScanOptions& options, Task on_change);
+  ScanFetcher(Context& context, ScanSegments& segments, ScanTimeline& timeline,
+              const ScanOptions& options, Task on_change);
 
   bool CanPlanRequest() const;
   // Clips the queued `segment` to its first owner and adds it to a request.
@@ -54,6 +56,7 @@ class ScanFetcher {
     Epoch epoch{};
     std::uint32_t hedge_count = 0;
     std::vector<KeyRange> intervals;  // In scan order.
+    TimePoint send_time;
     TimePoint hedge_time;
     bool accepts_redirect = false;
     absl::InlinedVector<GroupId, 2> leader_read_groups;  // `target` was chosen as their leader.
@@ -80,7 +83,8 @@ class ScanFetcher {
   Duration GetHedgeDelay(const Request& request, std::uint32_t doubling_count) const;
   TimePoint GetHedgeTime(const Request& request) const;
 
-  void HandleReply(std::uint64_t request_id, const Peer& target, Status status,
+  void HandleReply(std::uint64_t request_id, const Peer& target,
+                   const ScanTimeline::RequestTimes& times, Status status,
                    const wire::ScanReply& reply, const Result<Incoming>& answer);
   void CountForwards(std::uint64_t request_id, const Request& request,
                      const wire::ScanReply& reply);
@@ -98,6 +102,7 @@ class ScanFetcher {
 
   Context& context_;
   ScanSegments& segments_;
+  ScanTimeline& timeline_;
   const bool reverse_;
   const bool has_limit_;
   const bool is_point_read_;
@@ -105,6 +110,8 @@ class ScanFetcher {
   const std::uint64_t rotation_;
   // Invariant: every requested segment has its request here. Hedged requests are removed.
   std::map<std::uint64_t, Request> requests_;
+  // The awaited node and the send time of each hedged request that has had no answer.
+  std::map<std::uint64_t, std::pair<std::string, TimePoint>> unanswered_hedged_;
   std::uint64_t next_request_id_ = 1;
   std::uint64_t first_planned_id_ = 1;  // Requests from this id on have not been sent.
   std::map<std::pair<std::uint64_t, NodeId>, std::uint64_t> planned_ids_;  // By stripe and target.

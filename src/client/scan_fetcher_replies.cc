@@ -21,12 +21,18 @@ Status GetPieceError(const wire::ScanPiece& piece) {
 
 }  // namespace
 
-void ScanFetcher::HandleReply(std::uint64_t request_id, const Peer& target, Status status,
+void ScanFetcher::HandleReply(std::uint64_t request_id, const Peer& target,
+                              const ScanTimeline::RequestTimes& times, Status status,
                               const wire::ScanReply& reply, const Result<Incoming>& answer) {
   const auto entry = requests_.extract(request_id);
   const Request request = entry ? std::move(entry.mapped()) : Request{};
   bool made_progress = false;
+  const TimePoint now = context_.runtime.Now();
+  RecordNodeTime(target.address, times.reply_time - times.send_time, stats_);
+  if (entry && !status.ok()) timeline_.AttributeUntil(now, &ScanPhases::retry);
   if (status.ok()) {
+    unanswered_hedged_.erase(request_id);
+    timeline_.AttributeReply(times, reply, now);
     stats_.wire_bytes += answer->body.size() + answer->attachment.size();
     if (reply.header().has_adjustment()) ++stats_.iams;
     CountForwards(request_id, request, reply);
@@ -161,6 +167,7 @@ void ScanFetcher::RequeueFailed(const std::vector<ScanSegment*>& failed, const P
                                 const Status& error) {
   if (failed.empty()) return;
   ++context_.stats.retries;
+  ++stats_.retries;
   last_error_ = error;
   RetryState retry = failed.front()->retry;
   if (failed_peer != nullptr) retry.AddFailedPeer(*failed_peer);

@@ -43,6 +43,7 @@ struct Channel {
 
   // The handshake.
   bool received_hello = false;
+  TimePoint handshake_time;  // When the hello was received. Outbound only.
   bool peer_has_hello = false;
   NodeId peer_id{};
   std::uint8_t version = kMinWireVersion;

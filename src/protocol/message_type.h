@@ -17,6 +17,7 @@ enum class MessageType : std::uint8_t {
   kWrite = 5,
   kAdminister = 6,
   kCheckTerm = 8,
+  kReportScans = 9,
   kAdjustImage = 12,
 
   // 16-31: membership.
@@ -59,7 +60,9 @@ enum class MessageType : std::uint8_t {
 constexpr std::size_t kMaxRelayedWriteBytes = 2048;
 
 constexpr Role GetRequiredRole(MessageType type) {
-  if (type <= MessageType::kInspect || type == MessageType::kCheckTerm) return Role::kReader;
+  if (type <= MessageType::kInspect || type == MessageType::kCheckTerm ||
+      type == MessageType::kReportScans)
+    return Role::kReader;
   // The write service also checks the role that each mutation needs.
   if (type == MessageType::kWrite) return Role::kInserter;
   return type == MessageType::kAdminister ? Role::kAdmin : Role::kNode;

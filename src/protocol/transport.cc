@@ -144,6 +144,12 @@ class PooledTransport final : public Transport {
 
   TransportStats GetStats() const override { return stats_; }
 
+  std::optional<TimePoint> GetHandshakeTime(const Peer& peer) const override {
+    const Channel* channel = channels_.FindOutbound(peer, Lane::kControl);
+    if (channel == nullptr || !channel->received_hello) return std::nullopt;
+    return channel->handshake_time;
+  }
+
  private:
   // Returns the channel to `peer`. Its connection is null during the reconnect delay.
   Channel& OpenChannel(const Peer& peer, Lane lane, TimePoint now) {
@@ -322,6 +328,7 @@ class PooledTransport final : public Transport {
     if (is_client && self_.cluster == ClusterId{}) self_.cluster = header.cluster_id;
     const bool is_first_reply = channel.outbound && !channel.received_hello;
     RP_RETURN_IF_ERROR(channel.AcceptHeader(self_, header));
+    if (is_first_reply) channel.handshake_time = runtime_.Now();
     if (is_client && is_first_reply) channels_.AddAliases(channel);
     return Status::Ok();
   }

@@ -120,6 +120,8 @@ class Transport {
   // Starts loading one object that a Call to `peer` reads into the processor's cache.
   virtual void PrefetchCall(const Peer& peer, CallPrefetchStep step) const = 0;
   virtual TransportStats GetStats() const = 0;
+  // Returns when the first frame arrived on the open control connection to `peer`, if one has.
+  virtual std::optional<TimePoint> GetHandshakeTime(const Peer& peer) const = 0;
 };
 
 }  // namespace rpstore

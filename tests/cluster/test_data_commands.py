@@ -68,7 +68,9 @@ def test_scan_options_across_buckets(shared_cluster: Cluster) -> None:
     stats = json.loads(result.stderr.splitlines()[-1])
     assert (result.stdout, stats["records"]) == ("200\n", 200)
     assert set(stats) == {"records", "buckets", "groups", "forwards", "iams", "wire_bytes",
-                          "elapsed_ms"}
+                          "elapsed_ms", "phases_ms", "requests", "retries", "hedges",
+                          "slowest_node", "slowest_node_ms"}
+    assert abs(sum(stats["phases_ms"].values()) - stats["elapsed_ms"]) < 0.01
 
 
 def test_binary_and_largest_records_round_trip(shared_cluster: Cluster) -> None:

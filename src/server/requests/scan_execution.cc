@@ -72,6 +72,11 @@ void ScanExecution::Start(std::vector<BucketGroup*> groups, Duration timeout) {
   }
 }
 
+std::uint32_t ScanExecution::EndPhase() {
+  const TimePoint start_time = std::exchange(phase_start_time_, context_.runtime.Now());
+  return (phase_start_time_ - start_time) / std::chrono::microseconds(1);
+}
+
 void ScanExecution::OnPinned(GroupId group, Result<std::vector<PinnedInterval>> pinned) {
   if (pinned) {
     for (PinnedInterval& interval : *pinned) parts_.push_back({std::move(interval), group});
@@ -84,6 +89,7 @@ void ScanExecution::OnPinned(GroupId group, Result<std::vector<PinnedInterval>> 
     }
   }
   if (--pending_barrier_count_ > 0) return;
+  reply_.set_barrier_time_us(EndPhase());
   absl::c_stable_sort(parts_, [](const Part& left, const Part& right) {
     return left.interval.range.low < right.interval.range.low;
   });
@@ -137,7 +143,9 @@ void ScanExecution::ReadParts() {
     }
   }
   in_read_loop_ = false;
-  if (pending_read_count_ == 0) done_(reply_, attachment_);
+  if (pending_read_count_ > 0) return;
+  reply_.set_read_time_us(EndPhase());
+  done_(reply_, attachment_);
 }
 
 void ScanExecution::OnRead(const Part& part, Result<ReadResult> result) {

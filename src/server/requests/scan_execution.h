@@ -31,6 +31,8 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
     Status status;
   };
 
+  // Starts the next phase, and returns the microseconds of the one that ends.
+  std::uint32_t EndPhase();
   void OnPinned(GroupId group, Result<std::vector<PinnedInterval>> pinned);
   void RefuseAsMisdirected(const KeyRange& range);
   void ReportUnownedIntervals();
@@ -52,6 +54,7 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   bool stale_image_;
   Completion done_;
 
+  TimePoint phase_start_time_ = context_.runtime.Now();
   std::size_t pending_barrier_count_ = 0;
   std::vector<Part> parts_;
   std::size_t next_part_index_ = 0;

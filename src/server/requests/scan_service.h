@@ -3,6 +3,7 @@
 #include "server/requests/forwarder.h"
 #include "server/requests/leader_load.h"
 #include "server/requests/recent_readers.h"
+#include "server/requests/scan_report_service.h"
 
 namespace rpstore {
 
@@ -24,6 +25,7 @@ class ScanService {
   Forwarder& forwarder_;
   LeaderLoad leader_load_{context_};
   RecentReaders recent_readers_{context_, locator_};
+  ScanReportService reports_{context_.runtime, context_.metrics, context_.transport};
   prometheus::Histogram& latency_;
   prometheus::Counter& sent_bytes_;
   // Each execution holds a copy, so the use count also falls when one is dropped unfinished.
