@@ -65,8 +65,9 @@ bool HasTooManyTombstones(std::span<const Run> runs) {
 }
 
 // Size-tiered selection: returns the newest runs that are to be merged, if any.
-std::span<const Run> SelectRunsToMerge(std::span<const Run> runs, const CompactionLimits& limits) {
-  if (HasTooManyTombstones(runs)) return runs;
+std::span<const Run> SelectRunsToMerge(const Partition& partition, const CompactionLimits& limits) {
+  const std::span<const Run> runs = GetStoredRuns(partition);
+  if (partition.needs_full_merge || HasTooManyTombstones(runs)) return runs;
   if (runs.size() <= limits.ignored_runs) return {};
   std::size_t count = runs.size() > limits.max_runs ? runs.size() - limits.max_runs + 1 : 0;
   std::uint64_t newer_bytes = runs.front().CountRawBytes();
@@ -116,7 +117,7 @@ void PlanMerges(std::span<Partition* const> partitions, const CompactionLimits& 
                 JobBuilder& job) {
   std::vector<std::pair<Partition*, std::span<const Run>>> candidates;
   for (Partition* partition : partitions) {
-    const std::span<const Run> runs = SelectRunsToMerge(GetStoredRuns(*partition), limits);
+    const std::span<const Run> runs = SelectRunsToMerge(*partition, limits);
     if (!runs.empty()) candidates.emplace_back(partition, runs);
   }
   std::stable_sort(candidates.begin(), candidates.end(), [](const auto& left, const auto& right) {
@@ -124,6 +125,7 @@ void PlanMerges(std::span<Partition* const> partitions, const CompactionLimits& 
   });
   for (const auto& [partition, runs] : candidates) {
     if (job.IsFull()) return;
+    partition->needs_full_merge = false;
     PlanMerge(*partition, runs, job);
   }
 }

@@ -38,6 +38,7 @@ class Partition {
 
   KeyRange range;
   Memtable memtable;
+  bool needs_full_merge = false;          // Its tombstones have slowed a read.
   std::optional<PartitionFilter> filter;  // Built by lookups; reset when the runs change.
 
  private:

@@ -18,6 +18,8 @@ constexpr std::uint64_t kQuietBytesPerSecond = kBusyBytesPerSecond / 2;
 constexpr Duration kMaxQuietFlushDelay = std::chrono::milliseconds(200);
 // Buffered overwrites inflate the size of a partition, by at most this fraction of it.
 constexpr std::uint64_t kBufferSizeDivisor = 4;
+// Bounds the flushes and merges that reads of erased records cause.
+constexpr Duration kErasedSpanMergeInterval = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -143,9 +145,24 @@ void PartitionedStore::RunMaintenance(std::uint64_t scrub_bytes) {
     flush_timer_ = runtime.Schedule(Duration(runtime.random()() % kMaxQuietFlushDelay.count()),
                                     [this] { StartFlush(); });
   }
+  MergeErasedSpan();
   flusher_.RetryFailedFlush();
   scrubber_.ContinuePass(scrub_bytes);
   segments_.DeleteUnreferencedFiles();
+}
+
+void PartitionedStore::MergeErasedSpan() {
+  std::optional<std::string> key = context_->TakeErasedSpan();
+  const TimePoint now = context_->runtime().Now();
+  if (!key || now < next_erased_span_merge_time_) return;
+  next_erased_span_merge_time_ = now + kErasedSpanMergeInterval;
+  FreezeMemtables();
+  FlushTables([this, key = std::move(*key)](const Status& status) {
+    if (!status.ok()) return;
+    partitions_.Find(key).needs_full_merge = true;
+    compactor_.NotifyChanged();
+    scheduler_->RequestCompaction();
+  });
 }
 
 void PartitionedStore::Write(const Entry& entry) {

@@ -64,6 +64,8 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   // Turns every memtable into an in-memory run, and starts a new arena.
   void FreezeMemtables();
   void FlushTables(Callback<Status> done);
+  // Flushes and then merges the partition in which reads last had to skip erased records.
+  void MergeErasedSpan();
   void HandleFlushed(std::uint64_t memory_bytes);
 
   const std::shared_ptr<StoreScheduler> scheduler_;
@@ -81,6 +83,7 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   std::uint64_t bytes_since_maintenance_ = 0;
   bool is_busy_ = false;  // Set while the write rate is high.
   std::unique_ptr<Timer> flush_timer_;
+  TimePoint next_erased_span_merge_time_;
 };
 
 }  // namespace rpstore::storage

@@ -85,14 +85,17 @@ void ReadSources(StoreContext& context, std::span<const ReadSource> sources, con
   // A handoff, or a scan of many buckets, would carry the records outside the range many times.
   const bool is_whole_scan = options.stripe_bytes != 0;
   const bool is_cut = is_small && (!is_whole_scan || fetch.raw_bytes() > kMaxUncutInputBytes);
+  const bool is_stopped_by_limit = is_cut && options.limit != 0 && plan.covered != range;
   FetchRuns(
       context, std::move(fetch), expiry,
-      [&context, plan = std::move(plan), options, is_cut,
+      [&context, plan = std::move(plan), options, is_cut, is_stopped_by_limit,
        done = std::move(done)](Result<std::vector<BlockRun>> runs) mutable {
         if (!runs) return done(MakeError(runs.error()));
         ReadResult result{std::move(plan.covered), std::move(*runs), std::move(plan.cut_keys)};
         const Status status = is_cut ? CutResult(result, options) : Status::Ok();
         if (!status.ok()) return done(MakeError(context.ReportIfCorrupt(status)));
+        if (is_stopped_by_limit && result.runs.empty())
+          context.ReportErasedSpan(result.covered.low);
         done(std::move(result));
       });
 }

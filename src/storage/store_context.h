@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -47,6 +48,11 @@ class StoreContext {
     RunOnWorker(engine_.runtime, work_class, std::move(work), guard_.Wrap(std::move(done)));
   }
 
+  // Notes that a read near `key` decoded whole blocks and found only erased records.
+  void ReportErasedSpan(const std::string& key) { erased_span_key_ = key; }
+  // Returns the last key that was reported since the previous call.
+  std::optional<std::string> TakeErasedSpan() { return std::exchange(erased_span_key_, {}); }
+
   EngineResources& engine() const { return engine_; }
   Runtime& runtime() const { return engine_.runtime; }
   const std::string& directory() const { return directory_; }
@@ -59,6 +65,7 @@ class StoreContext {
   // Shared with the posted task, because the callback may destroy the store.
   const std::shared_ptr<Callback<Status>> on_corruption_;
   ExpiryFilter expiry_;
+  std::optional<std::string> erased_span_key_;
   bool report_posted_ = false;
   CallbackGuard guard_;
 };

@@ -178,6 +178,25 @@ TEST(RecordStoreTest, LimitedReadReturnsAtLeastTheLimitAndLittleMore) {
   }
 }
 
+TEST(RecordStoreTest, LimitedReadOfErasedRecordsGetsThemCompacted) {
+  for (const bool reverse : {false, true}) {
+    StoreHarness harness;
+    harness.PutRecords(0, 14000);
+    harness.SettleCompaction();
+    for (int index = 0; index < 3000; ++index)
+      harness.store().Erase(MakeNumberedKey(reverse ? 13999 - index : index));
+    const auto count_records_of_one_read = [&] {
+      const KeyRange range = KeyRange::All();
+      const ReadResult result =
+          harness.ReadOnce(*harness.store().PinRange(range), range, {reverse, 1}).value();
+      return DecodeRuns(result.runs, result.covered).value().entries.size();
+    };
+    ASSERT_EQ(count_records_of_one_read(), 0);
+    harness.world().RunFor(std::chrono::seconds(2));
+    EXPECT_EQ(count_records_of_one_read(), 1);
+  }
+}
+
 TEST(RecordStoreTest, ExistenceChecksOfNewKeysRarelyDecodeABlock) {
   StoreHarness harness({.cache_bytes = 1 << 20, .block_bytes = 1 << 10});
   harness.PutRecords(0, 40000, /*step=*/2);
