@@ -11,6 +11,7 @@ Duration SimulatedCpu::ComputeFrameCost(std::size_t size_bytes, bool starts_pack
 }
 
 void SimulatedCpu::ChargeTime(Duration cost) {
+  if (busy_until_ < events_.Now()) cost += costs_.per_wake_up;
   busy_until_ = std::max(busy_until_, events_.Now()) + cost;
   busy_time_ += cost;
 }

@@ -14,6 +14,11 @@ struct CpuCosts {
   Duration per_byte{};
   Duration per_connection{};  // Opened or accepted.
   Duration per_log_sync{};
+  // In addition to `per_byte`. It stands for logging and storing, since servers mostly receive
+  // records.
+  Duration per_received_byte{};
+  // For work that finds the core idle. It makes an isolated packet dearer than one of a burst.
+  Duration per_wake_up{};
 };
 
 // One core that receives packets in arrival order, as a network stack does. It is infinitely fast

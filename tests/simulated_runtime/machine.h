@@ -9,6 +9,7 @@
 #include "runtime/runtime.h"
 #include "simulated_runtime/cpu.h"
 #include "simulated_runtime/disk.h"
+#include "simulated_runtime/network_interface.h"
 
 namespace rpstore {
 
@@ -29,6 +30,7 @@ class SimulatedMachine {
   std::string address() const { return name_ + ":7000"; }
   SimulatedCpu& cpu() { return cpu_; }
   SimulatedDisk& disk() { return disk_; }
+  SimulatedNetworkInterface& network_interface() { return network_interface_; }
 
   // Powers the machine on and starts a process. Requires !IsRunning(). The runtime stays valid for
   // the life of the world. Once the process has ended, it runs no callback and has no effect.
@@ -81,6 +83,7 @@ class SimulatedMachine {
   const std::string name_;
   SimulatedCpu cpu_;
   SimulatedDisk disk_;
+  SimulatedNetworkInterface network_interface_;
   std::vector<std::unique_ptr<SimulatedProcess>> processes_;  // Only the last can be running.
   Callback<const Status&> exit_handler_;
   bool powered_on_ = true;

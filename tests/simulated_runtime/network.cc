@@ -1,6 +1,7 @@
 #include "simulated_runtime/network.h"
 
 #include <algorithm>
+#include <list>
 
 #include "base/error.h"
 #include "simulated_runtime/process.h"
@@ -12,10 +13,20 @@ namespace {
 constexpr Duration kConnectRetryInterval = std::chrono::milliseconds(250);
 constexpr int kConnectAttempts = 12;
 constexpr Duration kTransmissionTimePerByte{1};
+constexpr Duration kMinIdleTime = std::chrono::seconds(30);
+// Connections share a rate-limited interface in turns of this size.
+constexpr std::size_t kSegmentBytes = std::size_t{16} << 10;
 
 Status MakeResetStatus() { return {StatusCode::kOutcomeUnknown, "connection reset by peer"}; }
 
 }  // namespace
+
+struct SimulatedNetwork::OutgoingFrame {
+  Slice frame;
+  FrameFault fault;
+  bool starts_packet = false;
+  std::size_t unsent_bytes = frame.size();
+};
 
 // One end of a connection. A closed socket keeps only a weak reference to its peer, which breaks
 // the cycle.
@@ -29,6 +40,8 @@ struct SimulatedNetwork::Socket {
   Callback<Slice> on_frame;
   Callback<Status> on_close;
   std::vector<Slice> frames_before_connect;
+  std::list<OutgoingFrame> unsent_frames;  // They wait for a rate-limited interface.
+  std::size_t unsent_bytes = 0;
   std::size_t unread_bytes = 0;
   TimePoint last_send_time;
   TimePoint last_arrival_time;
@@ -53,7 +66,7 @@ class SimulatedNetwork::SocketHandle final : public Connection {
   }
 
   std::size_t GetQueuedBytes() const override {
-    return socket_->peer ? socket_->peer->unread_bytes : 0;
+    return socket_->peer ? socket_->unsent_bytes + socket_->peer->unread_bytes : 0;
   }
 
   std::string GetPeerAddress() const override {
@@ -200,9 +213,16 @@ FrameFault SimulatedNetwork::DrawFault(SimulatedMachine& from, SimulatedMachine&
   return fault;
 }
 
-TimePoint SimulatedNetwork::DrawArrivalTime(Socket& sender, std::size_t size_bytes) {
-  const Duration latency = events_.DrawDuration(conditions_.min_latency, conditions_.max_latency);
-  sender.last_arrival_time = std::max(sender.last_arrival_time, events_.Now() + latency) +
+TimePoint SimulatedNetwork::DrawArrivalTime(Socket& sender, TimePoint departure_time,
+                                            std::size_t size_bytes) {
+  Duration latency = events_.DrawDuration(conditions_.min_latency, conditions_.max_latency);
+  const TimePoint last_use =
+      sender.peer ? std::max(sender.last_arrival_time, sender.peer->last_arrival_time)
+                  : TimePoint{};
+  if (last_use != TimePoint{} && departure_time - last_use > kMinIdleTime) {
+    latency += conditions_.extra_delay_after_idle;
+  }
+  sender.last_arrival_time = std::max(sender.last_arrival_time, departure_time + latency) +
                              kTransmissionTimePerByte * static_cast<std::int64_t>(size_bytes);
   return sender.last_arrival_time;
 }
@@ -222,14 +242,49 @@ void SimulatedNetwork::SendFrame(const SocketPointer& socket, const Slice& frame
     ReportClose(peer, MakeResetStatus());
   }
   if (fault.drop || fault.reset_connection) return;
-  const TimePoint arrival_time = DrawArrivalTime(*socket, frame.size()) + fault.extra_delay;
-  const auto receive = [this, peer, frame, starts_packet] {
-    ReceiveFrame(peer, frame, starts_packet);
+  OutgoingFrame outgoing{frame, fault, starts_packet};
+  SimulatedNetworkInterface& source = socket->process->machine().network_interface();
+  SimulatedNetworkInterface& destination = socket->peer_machine->network_interface();
+  if (starts_packet) source.CountPacket(destination);
+  const bool is_rate_limited = source.IsRateLimited() || destination.IsRateLimited();
+  if (socket->unsent_frames.empty() && (!is_rate_limited || frame.size() <= kSegmentBytes)) {
+    return DeliverFrame(*socket, peer, outgoing,
+                        source.TransferBytes(destination, frame.size(), events_.Now()));
+  }
+  socket->unsent_bytes += frame.size();
+  socket->unsent_frames.push_back(std::move(outgoing));
+  if (socket->unsent_frames.size() == 1) SendNextSegment(socket);
+}
+
+void SimulatedNetwork::SendNextSegment(const SocketPointer& socket) {
+  const std::size_t size_bytes = std::min(kSegmentBytes, socket->unsent_bytes);
+  const TimePoint end_time = socket->process->machine().network_interface().TransferBytes(
+      socket->peer_machine->network_interface(), size_bytes, events_.Now());
+  events_.ScheduleAt(end_time, [this, socket, remaining_bytes = size_bytes]() mutable {
+    std::list<OutgoingFrame>& frames = socket->unsent_frames;
+    if (socket->closed) return frames.clear();
+    socket->unsent_bytes -= remaining_bytes;
+    for (; !frames.empty() && frames.front().unsent_bytes <= remaining_bytes; frames.pop_front()) {
+      remaining_bytes -= frames.front().unsent_bytes;
+      DeliverFrame(*socket, socket->peer, frames.front(), events_.Now());
+    }
+    if (frames.empty()) return;
+    frames.front().unsent_bytes -= remaining_bytes;
+    SendNextSegment(socket);
+  });
+}
+
+void SimulatedNetwork::DeliverFrame(Socket& sender, const SocketPointer& receiver,
+                                    const OutgoingFrame& outgoing, TimePoint departure_time) {
+  const TimePoint arrival_time =
+      DrawArrivalTime(sender, departure_time, outgoing.frame.size()) + outgoing.fault.extra_delay;
+  const auto receive = [this, receiver, frame = outgoing.frame,
+                        starts_packet = outgoing.starts_packet] {
+    ReceiveFrame(receiver, frame, starts_packet);
   };
-  Transmit(*socket, arrival_time, receive);
-  if (fault.duplicate) {
-    Transmit(*socket, arrival_time + events_.DrawDuration({}, conditions_.max_extra_delay),
-             receive);
+  Transmit(sender, arrival_time, receive);
+  if (outgoing.fault.duplicate) {
+    Transmit(sender, arrival_time + events_.DrawDuration({}, conditions_.max_extra_delay), receive);
   }
 }
 
@@ -248,7 +303,9 @@ void SimulatedNetwork::ReceiveFrame(const SocketPointer& socket, const Slice& fr
   if (socket->closed) return SendReset(socket);
   socket->unread_bytes += frame.size();
   SimulatedCpu& cpu = socket->process->machine().cpu();
-  cpu.EnqueueWork(cpu.ComputeFrameCost(frame.size(), starts_packet), [socket, frame] {
+  const Duration cost = cpu.ComputeFrameCost(frame.size(), starts_packet) +
+                        cpu.costs().per_received_byte * static_cast<std::int64_t>(frame.size());
+  cpu.EnqueueWork(cost, [socket, frame] {
     socket->process->Dispatch([socket, frame] {
       socket->unread_bytes -= frame.size();
       if (!socket->closed && socket->on_frame) socket->on_frame(frame);
@@ -259,7 +316,7 @@ void SimulatedNetwork::ReceiveFrame(const SocketPointer& socket, const Slice& fr
 void SimulatedNetwork::SendReset(const SocketPointer& socket) {
   const SocketPointer peer = socket->weak_peer.lock();
   if (!peer || peer->closed || !socket->process->machine().IsPoweredOn()) return;
-  Transmit(*socket, DrawArrivalTime(*socket, 0),
+  Transmit(*socket, DrawArrivalTime(*socket, events_.Now(), 0),
            [this, peer] { ReportClose(peer, MakeResetStatus()); });
 }
 

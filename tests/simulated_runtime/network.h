@@ -20,6 +20,8 @@ struct NetworkConditions {
   Duration min_latency = std::chrono::microseconds(50);
   Duration max_latency = std::chrono::microseconds(500);
   Duration extra_connect_delay{};
+  // For the first frame after 30 s of silence on a connection.
+  Duration extra_delay_after_idle{};
   double drop_probability = 0;
   double duplicate_probability = 0;
   // A delayed frame, like a duplicate, takes up to `max_extra_delay` longer, and later frames
@@ -73,6 +75,7 @@ class SimulatedNetwork {
 
  private:
   friend class SimulatedProcess;
+  struct OutgoingFrame;
   struct Socket;
   class SocketHandle;
   using SocketPointer = std::shared_ptr<Socket>;
@@ -99,7 +102,10 @@ class SimulatedNetwork {
   void Establish(const SocketPointer& socket, const std::shared_ptr<Listener>& listener);
   void SendFrame(const SocketPointer& socket, const Slice& frame);
   FrameFault DrawFault(SimulatedMachine& from, SimulatedMachine& to, const Slice& frame);
-  TimePoint DrawArrivalTime(Socket& sender, std::size_t size_bytes);
+  void SendNextSegment(const SocketPointer& socket);
+  void DeliverFrame(Socket& sender, const SocketPointer& receiver, const OutgoingFrame& outgoing,
+                    TimePoint departure_time);
+  TimePoint DrawArrivalTime(Socket& sender, TimePoint departure_time, std::size_t size_bytes);
   void Transmit(const Socket& sender, TimePoint arrival_time, Task on_arrival);
   void ReceiveFrame(const SocketPointer& socket, const Slice& frame, bool starts_packet);
   void CloseSocket(const SocketPointer& socket);

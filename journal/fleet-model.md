@@ -1,0 +1,51 @@
+# A model of the fleet
+
+0.4.0 met its targets on one machine and failed them on 600 in three ways, none of which a test showed. `HotRouteTest`
+had a CPU model, but one route, no scans, equal machines and unlimited links.
+
+## Options
+
+- **Real processes in rate-limited network namespaces.** They reproduce the bulk load, but not the cost of a packet on a
+  one-core machine, and 5,000 writers on a shared host give no repeatable figure.
+- **Charge the simulator's own CPU time to the simulated machine.** It would include scans and compaction, but a run
+  would no longer be a function of its seed.
+- **Fixed costs per packet, frame, byte, connection and sync** (chosen).
+
+## Fitting the costs
+
+A constant cost per packet cannot fit `tcp_floor` ([fleet.md](fleet.md#what-a-one-core-machine-pays)), where a request costs
+420 µs at 500 a second and 83 µs at saturation. One more constant does: work that finds the core idle pays a wake-up W, so
+that busy = rate x (84 µs + W x (1 - busy)).
+
+| Requests/s | Measured busy | W that fits |
+|---|---|---|
+| 500 | 21% | 425 µs |
+| 2,000 | 56% | 445 µs |
+| 5,000 | 81% | 410 µs |
+
+So a busy fraction of 50% means about a seventh of the capacity in packets. A follower moved 15 MB/s for a tenth of a core, which gives 7 ns
+per byte. The costs per frame and per received byte are estimates from the 33 µs per unbatched and 8 µs per batched record.
+
+**The first fit was too kind.** With these costs the small busiest route failed only after the popular route changed (267 inserts), and the
+cold start kept the median server 91% busy but failed nothing. The median of 600 real servers was 58 to 64% busy where
+that of 30 or 100 was about 50% at the same load per server, so the scenarios of single inserts have a slowdown of 1.25. That factor was
+chosen after seeing these runs. It makes the model fail harder than the fleet did.
+
+## Scaling down
+
+- The busiest route keeps its rate, and the other routes are left out. The small scenario halves the rates and the writers, and doubles the costs.
+- The cold start keeps 5,000 writers and 500 inserts/s per server. Buckets are smaller, so that a server has about as many as on the fleet. A writer then
+  needs about as many seconds to fill its image.
+
+## The mechanisms of 0.4.0
+
+Seed 1. Scan p99 is by size class, in ms.
+
+| Scenario | Result | CPU time |
+|---|---|---|
+| `busiest-route-small`, seconds 8 to 20 | 45% of the inserts fail; scan p99 638 / 614 / 2,933 / 3,440; two servers 99% busy, the median 37% | 21 s |
+| `cold-start-small`, 12 s | 79% of the inserts and 54% of the scans fail. Clients send up to 99,000 messages a second for 12,000 inserts, and a server's queue reaches 14 s | 64 s |
+| `bulk-load-small` | No record is stored in 15 s, while each server receives 13 to 18 MB/s; 7 leader changes | 6 s |
+| `bulk-load-small --loaders 4` | 47,600 records/s, with as many refusals | 3 s |
+
+In the cold start, forwards bring the servers to saturation, and polls for a new leader then multiply the traffic by eight.

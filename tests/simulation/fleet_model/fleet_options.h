@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+namespace rpstore::fleet_model {
+
+enum class FaultKind : std::uint8_t { kNone, kPowerLoss, kCrash, kPause, kCutOff };
+// Relative to the group that owns the tail of the busiest route.
+enum class FaultTarget : std::uint8_t { kLeader, kFollower, kZone };
+
+// Times are in simulated seconds since the first client started. main.cc describes each field.
+struct FleetOptions {
+  std::uint64_t seed = 1;
+  std::size_t server_count = 6;
+  double slowdown = 1;
+  double speed_ratio = 2;
+  double server_megabits_per_second = 700;
+  std::map<std::string, std::string> settings;
+
+  std::uint64_t route_count = 100;
+  std::uint64_t preload_records = 0;
+  std::string profile = "depots";
+  std::size_t writer_count = 0;
+  double insert_rate = 0;
+  std::size_t dispatcher_count = 20;
+  double scan_rate = 0;
+
+  std::size_t loader_count = 0;
+  std::size_t loader_batch_records = 500;
+  std::size_t loader_concurrency = 9;
+  int loader_timeout_ms = 2000;
+
+  double ramp_up_seconds = 1;
+  int warmup_seconds = 0;
+  int duration_seconds = 15;
+
+  FaultKind fault = FaultKind::kNone;
+  FaultTarget fault_target = FaultTarget::kLeader;
+  int fault_second = 10;
+  int fault_duration_seconds = 30;
+
+  std::size_t listed_server_count = 5;
+  bool prints_probes = false;
+  bool prints_messages = false;
+};
+
+// Returns the default options of each scenario, by its name.
+std::map<std::string, FleetOptions> ListScenarios();
+
+}  // namespace rpstore::fleet_model

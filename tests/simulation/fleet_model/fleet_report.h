@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "protocol/message_type.h"
+#include "simulation/fleet_model/request_statistics.h"
+#include "simulation/harness/sim_cluster.h"
+
+namespace rpstore::fleet_model {
+
+// Prints a row for each simulated second, and a summary of the seconds since ResetSummary.
+class FleetReport {
+ public:
+  FleetReport(SimCluster& cluster, std::vector<SimClient*> clients);
+
+  static void PrintHeader();
+  // `second` holds the requests that ended since the previous call.
+  void PrintSecond(int second_index, const RequestStatistics& second);
+  void ResetSummary();
+  // Makes PrintMessages possible, at the cost of decoding every frame twice.
+  void StartCountingMessages();
+
+  void PrintRequests() const;
+  // Lists the `count` busiest servers and the median one.
+  void PrintServers(std::size_t count) const;
+  void PrintProbes() const;
+  void PrintMessages() const;
+  bool HasFailedRequests() const { return !summary_.errors.empty(); }
+
+ private:
+  struct ServerCounters {
+    std::size_t index = 0;
+    Duration busy_time{};
+    SimulatedNetworkInterface::Counters traffic;
+  };
+  struct Counters {
+    TimePoint time;
+    std::vector<ServerCounters> servers;
+    ClientStats clients;  // Only the messages, retries, hedges and forwards.
+    std::uint64_t election_count = 0;
+    std::uint64_t handoff_count = 0;
+  };
+  struct MessageCounters {
+    std::uint64_t frame_count = 0;
+    std::uint64_t size_bytes = 0;
+  };
+
+  Counters ReadCounters() const;
+  // Returns the increase of the counters since `earlier`, with the busiest server first.
+  Counters ComputeIncrease(const Counters& earlier) const;
+
+  SimCluster& cluster_;
+  const std::vector<SimClient*> clients_;
+  Counters latest_;
+  Counters summary_start_;
+  SimulatedWorld::ProbeCounts summary_start_probes_;
+  RequestStatistics summary_;
+  // By type, and by whether both ends are servers.
+  std::map<std::pair<MessageType, bool>, MessageCounters> messages_;
+};
+
+}  // namespace rpstore::fleet_model

@@ -1,0 +1,80 @@
+#include "simulation/fleet_model/parcel_load.h"
+
+#include "workload/parcel/scan_planner.h"
+
+namespace rpstore::fleet_model {
+
+using std::chrono::microseconds;
+
+ParcelLoad::ParcelLoad(SimulatedWorld& world, const workload::Dataset& dataset,
+                       RequestStatistics& statistics)
+    : world_(world),
+      dataset_(dataset),
+      statistics_(statistics),
+      start_time_(world.Now()),
+      formatter_(dataset),
+      random_(dataset.options().seed) {}
+
+workload::DatasetTime ParcelLoad::GetDatasetTime() const {
+  return (world_.Now() - start_time_) / microseconds(1);
+}
+
+void ParcelLoad::StartInserts(std::vector<SimClient*> writers, double ramp_up_seconds,
+                              bool writes_any_route) {
+  writers_ = std::move(writers);
+  ramp_up_seconds_ = ramp_up_seconds;
+  writes_any_route_ = writes_any_route;
+  schedule_.emplace(dataset_, writers_.size(), workload::Shard{}, GetDatasetTime());
+  ScheduleInserts();
+}
+
+void ParcelLoad::ScheduleInserts() {
+  constexpr microseconds kPlanningInterval{20'000};
+  const double start_interval_us =
+      ramp_up_seconds_ * workload::kDatasetSecond / static_cast<double>(writers_.size());
+  const workload::DatasetTime now = GetDatasetTime();
+  for (const auto& arrival : schedule_->TakeArrivals(now + kPlanningInterval.count())) {
+    if (arrival.time < std::llround(start_interval_us * static_cast<double>(arrival.writer))) {
+      continue;
+    }
+    world_.ScheduleAction(microseconds(arrival.time - now),
+                          [this, arrival] { StartInsert(arrival); });
+  }
+  world_.ScheduleAction(kPlanningInterval, [this] { ScheduleInserts(); });
+}
+
+void ParcelLoad::StartInsert(const workload::Arrival& arrival) {
+  const auto record = dataset_.GetRecord(workload::RecordId::Unpack(arrival.packed_id));
+  writers_[writes_any_route_ ? record.content_seed % writers_.size() : arrival.writer]
+      ->core()
+      .Write({formatter_.MakeInsert(record)},
+             [this, start_time = world_.Now()](const std::vector<Status>& statuses) {
+               statistics_.RecordInsert(world_.Now() - start_time, statuses.front());
+             });
+}
+
+void ParcelLoad::StartScans(std::vector<SimClient*> dispatchers, double scans_per_second) {
+  dispatchers_ = std::move(dispatchers);
+  scans_per_second_ = scans_per_second;
+  ScheduleNextScan();
+}
+
+void ParcelLoad::ScheduleNextScan() {
+  world_.ScheduleAction(Duration(random_.DrawIntervalNs(scans_per_second_)), [this] {
+    StartScan();
+    ScheduleNextScan();
+  });
+}
+
+void ParcelLoad::StartScan() {
+  const workload::ScanPlan plan =
+      workload::PlanScan(dataset_, GetDatasetTime(), workload::DrawScanSize(random_), random_);
+  dispatchers_[random_.DrawBelow(dispatchers_.size())]->core().Scan(
+      formatter_.MakeScan(plan.interval),
+      [this, plan, start_time = world_.Now()](const Result<ScanResult>& result) {
+        statistics_.RecordScan(plan.record_count, world_.Now() - start_time,
+                               result ? Status::Ok() : result.error());
+      });
+}
+
+}  // namespace rpstore::fleet_model

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <vector>
+
+#include "simulation/fleet_model/request_statistics.h"
+#include "simulation/harness/sim_client.h"
+#include "workload/parcel/arrival_schedule.h"
+#include "workload/parcel/record_formatter.h"
+
+namespace rpstore::fleet_model {
+
+// The open-loop inserts and scans of the parcel workload. Dataset time zero is its construction.
+class ParcelLoad {
+ public:
+  ParcelLoad(SimulatedWorld& world, const workload::Dataset& dataset,
+             RequestStatistics& statistics);
+
+  // The writers start evenly over `ramp_up_seconds`, and skip their earlier records.
+  void StartInserts(std::vector<SimClient*> writers, double ramp_up_seconds, bool writes_any_route);
+  void StartScans(std::vector<SimClient*> dispatchers, double scans_per_second);
+
+ private:
+  workload::DatasetTime GetDatasetTime() const;
+  void ScheduleInserts();
+  void StartInsert(const workload::Arrival& arrival);
+  void ScheduleNextScan();
+  void StartScan();
+
+  SimulatedWorld& world_;
+  const workload::Dataset& dataset_;
+  RequestStatistics& statistics_;
+  const TimePoint start_time_;
+  workload::RecordFormatter formatter_;
+  workload::RandomStream random_;
+  std::vector<SimClient*> writers_;
+  double ramp_up_seconds_ = 0;
+  bool writes_any_route_ = false;
+  std::optional<workload::ArrivalSchedule> schedule_;
+  std::vector<SimClient*> dispatchers_;
+  double scans_per_second_ = 0;
+};
+
+}  // namespace rpstore::fleet_model
