@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from rpstore import _native
 from rpstore.errors import Error, InvalidArgumentError
-from rpstore.key_codec import encode_key
+from rpstore.key_codec import encode_route_bounds
 
 Data = bytes | str
 Record = tuple[bytes, bytes]
@@ -122,11 +122,11 @@ class Client:
             yield from records
 
     def scan_route(
-        self, route: str, since: datetime, until: datetime, *,
+        self, route: str, since: datetime | None = None, until: datetime | None = None, *,
         limit: int | None = None, reverse: bool = False,
     ) -> list[Record]:
-        """Returns the records of `route` with a time in [since, until)."""
-        start, end = encode_key(route, since, ""), encode_key(route, until, "")
+        """Returns the records of `route` with a time in [since, until). None is unbounded."""
+        start, end = encode_route_bounds(route, since, until)
         return self.scan(start, end, limit=limit, reverse=reverse)
 
     def locate(self, key: Data) -> Location:

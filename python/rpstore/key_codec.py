@@ -25,6 +25,18 @@ def encode_key(route: str, time: datetime, record_id: str) -> bytes:
     return _native.encode_key(route, (time - _UNIX_EPOCH) // _MICROSECOND, record_id)
 
 
+def encode_route_bounds(
+    route: str, since: datetime | None, until: datetime | None
+) -> tuple[bytes, bytes]:
+    """Returns the scan bounds of the times [since, until) on `route`. None is unbounded."""
+    route_bytes = encode_key(route, _UNIX_EPOCH, "").partition(b"/")[0]
+    start = route_bytes + b"/" if since is None else encode_key(route, since, "")
+    end = route_bytes + b"0" if until is None else encode_key(route, until, "")  # "0" follows "/".
+    if start > end:
+        raise InvalidArgumentError(f"since ({since}) is after until ({until})")
+    return start, end
+
+
 def compute_default_id(value: bytes | str) -> str:
     """Returns the id of a record that has none: a hash of `value`."""
     return _native.compute_default_id(value)

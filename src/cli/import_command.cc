@@ -87,6 +87,8 @@ void AddImportCommand(Command& root) {
                     "auto means csv for *.csv and *.tsv, and otherwise jsonl");
   command.AddOption("--route-column", &mapping.route_column, "Column with the key's route");
   command.AddOption("--time-column", &mapping.time_column, "Column with the key's time");
+  command.AddOption("--date-column", &mapping.date_column,
+                    "Column with the date, if --time-column has only the time of day");
   command.AddOption("--id-column", &mapping.id_column,
                     "Column with the key's id; the default id is a hash of the value");
   command.AddOption("--key-column", &mapping.key_column, "Column with the whole key");

@@ -1,5 +1,7 @@
 // The scan command.
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -27,6 +29,8 @@ constexpr std::size_t kMaxKeyColumnWidth = 72;
 
 struct ScanArguments {
   ScanQuery query;
+  std::optional<std::string> from_base64;
+  std::optional<std::string> to_base64;
   std::string format = "table";
   bool count = false;
   bool stats = false;
@@ -94,14 +98,33 @@ class ScanPrinter {
   std::string buffer_;
 };
 
-// Returns the options to add to the command line, with the key in the shell's $'...' quoting.
+// An argument cannot contain a null byte, and only printable ASCII survives every terminal and
+// shell.
+std::string FormatKeyOption(std::string_view name, const std::string& key) {
+  const bool is_literal = std::all_of(key.begin(), key.end(), [](char byte) {
+    return absl::ascii_isprint(byte) && byte != '\'' && byte != '\\';
+  });
+  return is_literal ? fmt::format("{} '{}'", name, key)
+                    : fmt::format("{}-base64 {}", name, absl::Base64Escape(key));
+}
+
+// States both bounds, because times such as "2h ago" resolve differently in the next run.
 std::string FormatResumeOptions(const ScanOptions& resume) {
-  std::string text = resume.reverse ? "--to $'" : "--from $'";
-  for (const unsigned char byte : resume.reverse ? resume.to.value_or("") : resume.from) {
-    const bool is_literal = byte >= ' ' && byte <= '~' && byte != '\'' && byte != '\\';
-    text += is_literal ? std::string(1, static_cast<char>(byte)) : fmt::format("\\x{:02x}", byte);
+  std::string text = FormatKeyOption("--from", resume.from);
+  if (resume.to) text += " " + FormatKeyOption("--to", *resume.to);
+  if (resume.reverse) text += " --reverse";
+  if (resume.limit) text += fmt::format(" --limit {}", *resume.limit);
+  return text;
+}
+
+Status DecodeKeyOption(std::string_view name, const std::optional<std::string>& base64,
+                       std::optional<std::string>& key) {
+  if (!base64) return Status::Ok();
+  if (key) {
+    return MakeStatus(StatusCode::kInvalidArgument, "{0} and {0}-base64 cannot be combined", name);
   }
-  return text + (resume.limit ? fmt::format("' --limit {}", *resume.limit) : "'");
+  if (absl::Base64Unescape(*base64, &key.emplace())) return Status::Ok();
+  return MakeStatus(StatusCode::kInvalidArgument, "{}-base64 \"{}\" is not base64", name, *base64);
 }
 
 double ToMilliseconds(Clock::duration time) {
@@ -134,8 +157,11 @@ void PrintStats(ScanStats stats, Clock::duration output_duration) {
 }
 
 Status RunScan(Client& client, const ScanArguments& arguments) {
+  ScanQuery query = arguments.query;
+  RP_RETURN_IF_ERROR(DecodeKeyOption("--from", arguments.from_base64, query.from));
+  RP_RETURN_IF_ERROR(DecodeKeyOption("--to", arguments.to_base64, query.to));
   const Result<ResolvedScanQuery> resolved = ResolveScanQuery(
-      arguments.query, std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now()));
+      query, std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now()));
   if (!resolved) return resolved.error();
   if (!resolved->time_range_description.empty()) {
     fmt::print(stderr, "Scanning {}\n", resolved->time_range_description);
@@ -152,8 +178,9 @@ Status RunScan(Client& client, const ScanArguments& arguments) {
   RP_RETURN_IF_ERROR(output_status);
   if (!end.status.ok() && arguments.stats) PrintStats(end.stats, output_duration);
   if (!end.status.ok() && printer.has_printed() && end.resume) {
-    return end.status.AddContext("the output is incomplete; resume with " +
-                                 FormatResumeOptions(*end.resume));
+    return MakeStatus(end.status.code(),
+                      "{}. The output is incomplete; to resume, replace the range options with {}",
+                      end.status.message(), FormatResumeOptions(*end.resume));
   }
   RP_RETURN_IF_ERROR(end.status);
   RP_RETURN_IF_ERROR(arguments.count ? WriteStandardOutput(fmt::format("{}\n", end.stats.records))
@@ -170,6 +197,8 @@ void AddScanCommand(Command& root) {
   command.AddOption("--limit", &query.limit, "Maximum number of records");
   command.AddFlag("--reverse", &query.reverse, "Start at the highest key");
   command.AddChoice("--format", &arguments->format, {"table", "jsonl", "csv"}, "Output format");
+  command.AddOption("--from-base64", &arguments->from_base64, "--from, for any bytes");
+  command.AddOption("--to-base64", &arguments->to_base64, "--to, for any bytes");
   command.AddFlag("--count", &arguments->count, "Print only the number of records");
   command.AddFlag("--stats", &arguments->stats, "End standard error with statistics as JSON");
   SetClientAction(command, [arguments](Client& client) { return RunScan(client, *arguments); });

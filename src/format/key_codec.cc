@@ -1,5 +1,7 @@
 #include "rpstore/key_codec.h"
 
+#include <absl/strings/ascii.h>
+
 #include <array>
 
 #include "base/checksum.h"
@@ -93,6 +95,10 @@ Result<std::string> EncodeKey(std::string_view route, Timestamp time, std::strin
   if (route.empty()) return MakeError(StatusCode::kInvalidArgument, "route is empty");
   if (route.find('/') != std::string_view::npos) {
     return MakeError(StatusCode::kInvalidArgument, "route \"{}\" contains '/'", route);
+  }
+  if (absl::ascii_isspace(route.front()) || absl::ascii_isspace(route.back())) {
+    return MakeError(StatusCode::kInvalidArgument, "route \"{}\" starts or ends with whitespace",
+                     route);
   }
   if (time < kMinTime || time >= kEndTime) {
     return MakeError(StatusCode::kInvalidArgument,

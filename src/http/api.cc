@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "protocol/json_bytes.h"
 #include "runtime/audit_log.h"
+#include "transfer/json_object_parser.h"
 #include "transfer/record_input.h"
 #include "transfer/record_output.h"
 #include "transfer/scan_query.h"
@@ -53,21 +54,22 @@ std::string DumpJson(const json& value) {
   return value.dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
-Result<std::string> ResolveKey(const HttpRequest& request) {
-  const Fields& fields = request.parameters;
+// `value` is set for a write, and then provides the default id.
+Result<std::string> ResolveKey(const Fields& fields, std::optional<std::string_view> value) {
   if (fields.contains("key") && fields.size() == 1) return fields.at("key");
-  const bool has_value = request.method == "POST" || request.method == "PUT";
   if (fields.contains("key") || !fields.contains("route") || !fields.contains("time") ||
-      !(has_value || fields.contains("id"))) {
+      !(value || fields.contains("id"))) {
     return MakeError(StatusCode::kInvalidArgument, "give either key, or route, time and id");
   }
-  const std::optional<std::string> id = FindField(fields, "id");
-  return MakeCodecRecord({fields.at("route"), fields.at("time"), id}, request.body, {})
+  const std::string id = fields.contains("id") ? fields.at("id") : ComputeDefaultId(*value);
+  return MakeCodecRecord({fields.at("route"), fields.at("time"), id}, "", {.suggests_flags = false})
       .map([](const InputRecord& record) { return record.key; });
 }
 
 Result<HttpResponse> AccessRecord(Client& client, HttpRequest& request) {
-  const Result<std::string> key = ResolveKey(request);
+  std::optional<std::string_view> new_value;
+  if (request.method == "POST" || request.method == "PUT") new_value = request.body;
+  const Result<std::string> key = ResolveKey(request.parameters, new_value);
   if (!key) return MakeError(key.error());
   std::string output;
   if (request.method == "GET") {
@@ -92,7 +94,8 @@ Result<ScanOptions> ResolveScanOptions(const Fields& fields) {
                   .route = FindField(fields, "route"),
                   .since = FindField(fields, "since"),
                   .until = FindField(fields, "until"),
-                  .time_zone = FindField(fields, "time_zone").value_or("UTC")};
+                  .time_zone = FindField(fields, "time_zone").value_or("UTC"),
+                  .suggests_flags = false};
   if (fields.contains("limit") && !absl::SimpleAtoi(fields.at("limit"), &query.limit.emplace())) {
     return MakeError(StatusCode::kInvalidArgument, "limit \"{}\" is not a non-negative integer",
                      fields.at("limit"));
@@ -153,21 +156,35 @@ Result<HttpResponse> EraseRecords(Client& client, HttpRequest& request) {
   return MakeJsonResponse("{}");
 }
 
-Result<Mutation> ParseMutation(Fields& fields) {
+Result<Mutation> ParseMutation(std::span<const JsonMember> members) {
   static const std::map<std::string, Mutation::Kind> kKinds = {{"insert", Mutation::Kind::kInsert},
                                                                {"put", Mutation::Kind::kPut},
                                                                {"erase", Mutation::Kind::kErase}};
-  static const std::vector<std::string> kNames = {"operation", "key", "value"};
+  static const std::vector<std::string> kNames = {"operation", "key", "route",
+                                                  "time",      "id",  "value"};
+  Fields fields;
+  for (const auto& [name, type, text] : members) {
+    // As on import, a value may be any JSON, and a part of a key may be a number.
+    if (type == JsonMember::Type::kOther && (name != "value" || text == "null")) {
+      return MakeError(StatusCode::kInvalidArgument, "\"{}\" cannot be {:.40}", name, text);
+    }
+    if (!fields.emplace(name, text).second) {
+      return MakeError(StatusCode::kInvalidArgument, "\"{}\" is repeated", name);
+    }
+  }
   if (const Status status = NormalizeFields(fields, kNames); !status.ok()) return MakeError(status);
   const auto kind = kKinds.find(FindField(fields, "operation").value_or("insert"));
   if (kind == kKinds.end())
     return MakeError(StatusCode::kInvalidArgument, "operation must be insert, put or erase");
-  if (!fields.contains("key") ||
-      fields.contains("value") == (kind->second == Mutation::Kind::kErase)) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "insert and put take a key and a value; erase takes a key");
+  const std::optional<std::string> value = FindField(fields, "value");
+  if (value.has_value() == (kind->second == Mutation::Kind::kErase)) {
+    return MakeError(StatusCode::kInvalidArgument, "insert and put take a value; erase takes none");
   }
-  return Mutation{kind->second, std::move(fields["key"]), std::move(fields["value"])};
+  fields.erase("operation");
+  fields.erase("value");
+  return ResolveKey(fields, value).map([&](std::string key) {
+    return Mutation{kind->second, std::move(key), value.value_or("")};
+  });
 }
 
 // The node's own client executes `mutations` with the role node, so only this check applies.
@@ -184,21 +201,15 @@ Status AuthorizeMutations(const Caller& caller, const std::vector<Mutation>& mut
 }
 
 Result<HttpResponse> WriteRecords(Client& client, HttpRequest& request) {
-  std::vector<Fields> items;
-  try {
-    json::parse(request.body).get_to(items);
-  } catch (const json::exception& error) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "the body must be a JSON array of objects with string members: {}",
-                     error.what());
-  }
   std::vector<Mutation> mutations;
-  for (Fields& item : items) {
-    Result<Mutation> mutation = ParseMutation(item);
-    if (!mutation)
-      return MakeError(mutation.error().AddContext(fmt::format("element {}", mutations.size())));
+  JsonObjectParser parser;
+  const Status parse_status = parser.ParseArray(TrimCell(request.body), [&] {
+    Result<Mutation> mutation = ParseMutation(parser.GetMembers());
+    if (!mutation) return mutation.error().AddContext(fmt::format("element {}", mutations.size()));
     mutations.push_back(std::move(*mutation));
-  }
+    return Status::Ok();
+  });
+  if (!parse_status.ok()) return MakeError(parse_status);
   if (const Status status = AuthorizeMutations(request.caller, mutations); !status.ok()) {
     return MakeError(status);
   }

@@ -41,6 +41,33 @@ struct ServerState {
   asio::thread_pool api_threads{kApiThreadCount};
 };
 
+// Refuses a header under which the bytes that Beast delivers would not be the intended body.
+Status ValidateFraming(const http::request_parser<http::string_body>& parser) {
+  const auto& header = parser.get();
+  for (const auto& field : header) {
+    const bool is_unsupported = (field.name() == http::field::transfer_encoding &&
+                                 !beast::iequals(field.value(), "chunked")) ||
+                                (field.name() == http::field::content_encoding &&
+                                 !beast::iequals(field.value(), "identity")) ||
+                                field.name() == http::field::content_range;
+    if (!is_unsupported) continue;
+    return MakeStatus(StatusCode::kInvalidArgument,
+                      "the header \"{}: {}\" is not supported; send the whole body unencoded, with "
+                      "Content-Length or Transfer-Encoding: chunked",
+                      std::string_view(field.name_string()), std::string_view(field.value()));
+  }
+  const std::string_view method = header.method_string();
+  if (method == "POST" || method == "PUT") {
+    if (parser.chunked() || parser.content_length()) return Status::Ok();
+    return MakeStatus(StatusCode::kInvalidArgument,
+                      "{} requires Content-Length or Transfer-Encoding: chunked", method);
+  }
+  // `curl -X GET -d route=R17` would otherwise scan every route.
+  if (header.body().empty()) return Status::Ok();
+  return MakeStatus(StatusCode::kInvalidArgument, "{} takes no body; put the parameters in the URL",
+                    method);
+}
+
 template <typename Stream>
 class HttpConnection : public std::enable_shared_from_this<HttpConnection<Stream>> {
  public:
@@ -105,6 +132,10 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection<Stream
           "malformed request: {} (the limits are {} bytes of header and {} bytes of body)",
           error.message(), kMaxHeaderBytes, kMaxBodyBytes)));
     }
+    if (const Status status = ValidateFraming(*parser_); !status.ok()) {
+      parser_->get().keep_alive(false);  // An unread body must not be taken for the next request.
+      return SendResponse(MakeErrorResponse(status));
+    }
     auto& message = parser_->get();
     HttpRequest request{
         .method = message.method_string(), .body = std::move(message.body()), .caller = caller_};
@@ -131,7 +162,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection<Stream
   void SendResponse(HttpResponse response) {
     response_ = {};
     response_.result(response.status);
-    response_.keep_alive(parser_->is_done() && parser_->keep_alive());
+    response_.keep_alive(parser_->is_done() && parser_->get().keep_alive());
     response_.set(http::field::content_type, response.content_type);
     response_.set(http::field::cache_control, "no-store");
     response_.set("X-Content-Type-Options", "nosniff");

@@ -1,10 +1,9 @@
 #include "protocol/channel.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/logger.h"
 
 namespace rpstore {
 namespace {
@@ -27,7 +26,7 @@ Result<std::size_t> Channel::SendFrame(const TransportIdentity& self, FrameHeade
     Status status =
         MakeStatus(StatusCode::kUnavailable, "a type {} message of {} bytes exceeds {} bytes",
                    ToInteger(header.type), frame_bytes, kMaxFrameBytes);
-    spdlog::error("{}", status.message());
+    GetLogger().error("{}", status.message());
     return MakeError(std::move(status));
   }
   const auto encode_head = [&](char* buffer) {

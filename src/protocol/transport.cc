@@ -1,12 +1,11 @@
 #include "protocol/transport.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <map>
 #include <utility>
 
 #include "base/error.h"
+#include "base/logger.h"
 #include "protocol/channel_pool.h"
 #include "protocol/field_count.h"
 #include "protocol/frame.h"
@@ -223,7 +222,7 @@ class PooledTransport final : public Transport {
   void AbortChannel(Channel& channel, const std::string& reason) {
     const std::string message = fmt::format("closed the connection with {}: {}",
                                             channel.connection->GetPeerAddress(), reason);
-    spdlog::error("{}", message);
+    GetLogger().error("{}", message);
     const Status status(StatusCode::kOutcomeUnknown, message);
     if (!channel.outbound) SendGoodbye(channel, status);
     FailChannel(channel, status, CloseCause::kFailure);

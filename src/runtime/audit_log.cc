@@ -1,9 +1,10 @@
 #include "runtime/audit_log.h"
 
 #include <absl/strings/escaping.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
+
+#include "base/logger.h"
 
 namespace rpstore {
 
@@ -13,7 +14,7 @@ void LogAuditedRequest(const Caller& caller, std::string_view request) {
                                                  absl::Utf8SafeCHexEscape(*caller.certificate_name),
                                                  GetRoleName(caller.role))
                                    : "a client without TLS";
-  spdlog::info("audit: {} at {} requests {}", identity, caller.address, request);
+  GetLogger().info("audit: {} at {} requests {}", identity, caller.address, request);
 }
 
 void LogRangeErasure(const Caller& caller, const KeyRange& range) {

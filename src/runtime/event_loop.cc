@@ -1,6 +1,5 @@
 #include "runtime/event_loop.h"
 
-#include <spdlog/spdlog.h>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
@@ -13,6 +12,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/logger.h"
 #include "runtime/posix_file_system.h"
 #include "runtime/reactor.h"
 #include "runtime/tcp/tcp_network.h"
@@ -92,12 +92,12 @@ class AsioEventLoop final : public EventLoop {
   FileSystem& file_system() override { return GetPosixFileSystem(); }
   Network& network() override { return network_; }
   void HitProbe(std::string_view name) override {
-    if (logs_probes_) spdlog::trace("probe {}", name);
+    if (logs_probes_) GetLogger().trace("probe {}", name);
   }
 
   void StopProcess(const Status& reason) override {
-    spdlog::critical("stopping the process: {}", reason.ToString());
-    spdlog::default_logger()->flush();
+    GetLogger().critical("stopping the process: {}", reason.ToString());
+    GetLogger().flush();
     std::_Exit(EXIT_FAILURE);
   }
 
@@ -114,7 +114,7 @@ class AsioEventLoop final : public EventLoop {
     });
   }
 
-  const bool logs_probes_ = spdlog::should_log(spdlog::level::trace);
+  const bool logs_probes_ = GetLogger().should_log(spdlog::level::trace);
   Reactor reactor_;
   std::mt19937_64 random_ = CreateSeededGenerator();
   ReplyWriter reply_writer_;

@@ -1,4 +1,5 @@
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -6,6 +7,7 @@
 
 #include "base/error.h"
 #include "transfer/csv_parser.h"
+#include "transfer/line_buffer.h"
 #include "transfer/parallel_parsing.h"
 #include "transfer/record_input.h"
 #include "transfer/record_output.h"
@@ -36,7 +38,8 @@ std::vector<std::size_t> FindColumns(const CsvRow& names, const std::string& nam
 
 std::vector<std::string> ListRequiredColumns(const ColumnMapping& mapping) {
   std::vector<std::string> names = {mapping.route_column.value_or(mapping.key_column)};
-  for (const auto& name : {mapping.time_column, mapping.id_column, mapping.value_column}) {
+  for (const auto& name :
+       {mapping.date_column, mapping.time_column, mapping.id_column, mapping.value_column}) {
     if (name) names.push_back(*name);
   }
   return names;
@@ -106,6 +109,7 @@ class CsvRowMapper {
       : names_(std::move(names)),
         time_options_(mapping.time),
         key_or_route_(*FindColumn(mapping.route_column.value_or(mapping.key_column))),
+        date_(FindColumn(mapping.date_column)),
         time_(FindColumn(mapping.time_column)),
         id_(FindColumn(mapping.id_column)),
         value_(FindColumn(mapping.value_column)) {
@@ -138,7 +142,16 @@ class CsvRowMapper {
     if (!time_) return InputRecord{std::move(row[key_or_route_]), std::move(value)};
     CodecKeyCells cells{row[key_or_route_], row[*time_]};
     if (id_) cells.id = row[*id_];
+    if (date_) cells.date = row[*date_];
     return MakeCodecRecord(cells, std::move(value), time_options_);
+  }
+
+  // Returns whether `row` has every column, and a valid time in the time column.
+  bool HasValidTime(const CsvRow& row) const {
+    if (!time_ || row.size() < names_.size()) return false;
+    CodecKeyCells cells{.time = row[*time_]};
+    if (date_) cells.date = row[*date_];
+    return ParseTimeCells(cells, time_options_).has_value();
   }
 
  private:
@@ -161,6 +174,7 @@ class CsvRowMapper {
   const TimeParsingOptions time_options_;
   // Column indexes.
   const std::size_t key_or_route_;
+  const std::optional<std::size_t> date_;
   const std::optional<std::size_t> time_;
   const std::optional<std::size_t> id_;
   std::optional<std::size_t> value_;
@@ -168,41 +182,96 @@ class CsvRowMapper {
   std::string json_buffer_;
 };
 
+// A stray opening quote makes the following lines part of its cell. The parser therefore keeps the
+// lines of an open row, and parses all but the first again if the quote turns out to be stray.
 class CsvRecordParser final : public RecordParser {
  public:
   CsvRecordParser(const CsvHeader& header, const ColumnMapping& mapping)
-      : parser_(header.dialect), mapper_(header.names, mapping) {}
+      : delimiter_(header.dialect.delimiter),
+        parser_(header.dialect),
+        mapper_(header.names, mapping) {}
 
   Status ParseLine(std::uint64_t line_number, std::string_view line,
                    const RecordSink& sink) override {
-    if (!has_open_row_) row_line_number_ = line_number;
     Result<std::optional<CsvRow>> row = parser_.ParseLine(line);
-    has_open_row_ = row && !*row;
-    if (!row) return sink(row_line_number_, MakeError(row.error()));
-    if (has_open_row_ || !mapper_.IsDataRow(**row)) return Status::Ok();
-    return sink(row_line_number_, mapper_.MapRow(std::move(**row)));
+    const bool is_row_open = row && !*row;
+    if (!HasOpenRecord() && !is_row_open) {
+      if (!row) return sink(line_number, MakeError(row.error()));
+      if (!mapper_.IsDataRow(**row)) return Status::Ok();
+      return sink(line_number, mapper_.MapRow(std::move(**row)));
+    }
+    open_lines_.AppendLine(line_number, line);
+    if (is_row_open) return Status::Ok();
+    if (row) return DeliverMultilineRow(std::move(**row), line_number, sink);
+    return RejectFirstOpenLine(
+        fmt::format("a quoted cell is not closed correctly by line {}", line_number), sink);
   }
 
-  bool HasOpenRecord() const override { return has_open_row_; }
+  bool HasOpenRecord() const override { return open_lines_.line_count() > 0; }
 
   Status ReportOpenRecord(const RecordSink& sink) override {
-    return sink(row_line_number_,
-                MakeError(StatusCode::kInvalidArgument, "the file ends inside a quoted cell"));
+    while (HasOpenRecord()) {
+      RP_RETURN_IF_ERROR(RejectFirstOpenLine("the file ends inside a quoted cell", sink));
+    }
+    return Status::Ok();
   }
 
  private:
+  Status DeliverMultilineRow(CsvRow row, std::uint64_t last_line_number, const RecordSink& sink) {
+    if (HasSeveralOpenRows()) {
+      return RejectFirstOpenLine(
+          fmt::format("a quoted cell encloses other rows, up to line {}", last_line_number), sink);
+    }
+    const std::uint64_t line_number = std::exchange(open_lines_, {}).GetLineNumber(0);
+    if (!mapper_.IsDataRow(row)) return Status::Ok();
+    Result<InputRecord> record = mapper_.MapRow(std::move(row));
+    if (const Status status = ValidateRecord(record); !status.ok()) {
+      record = MakeError(
+          status.AddContext(fmt::format("in the row that ends on line {}", last_line_number)));
+    }
+    return sink(line_number, std::move(record));
+  }
+
+  // Two stray quotes, as in `"fragile` and a later `12"`, are valid CSV. Only a time column tells
+  // the rows between them from the lines of one cell.
+  bool HasSeveralOpenRows() const {
+    std::size_t row_count = 0;
+    for (std::size_t index = 0; index < open_lines_.line_count() && row_count < 2; ++index) {
+      std::string line(open_lines_.GetLine(index));
+      std::erase(line, '"');
+      if (mapper_.HasValidTime(absl::StrSplit(line, delimiter_))) ++row_count;
+    }
+    return row_count == 2;
+  }
+
+  // A line that leaves a row open has an odd number of quotes, and so cannot be inside another open
+  // row. No line is therefore parsed more than twice.
+  Status RejectFirstOpenLine(const std::string& reason, const RecordSink& sink) {
+    const LineBuffer lines = std::exchange(open_lines_, {});
+    parser_.DiscardRow();
+    RP_RETURN_IF_ERROR(sink(lines.GetLineNumber(0),
+                            MakeError(StatusCode::kInvalidArgument,
+                                      "{}; close or remove the quote on this line", reason)));
+    for (std::size_t index = 1; index < lines.line_count(); ++index) {
+      RP_RETURN_IF_ERROR(ParseLine(lines.GetLineNumber(index), lines.GetLine(index), sink));
+    }
+    return Status::Ok();
+  }
+
+  const char delimiter_;
   CsvParser parser_;
   CsvRowMapper mapper_;
-  std::uint64_t row_line_number_ = 0;  // Where the latest row began.
-  bool has_open_row_ = false;
+  LineBuffer open_lines_;  // CsvParser bounds their size.
 };
 
 }  // namespace
 
-Status ReadCsvRecords(LineReader& lines, const ColumnMapping& mapping, const RecordSink& sink) {
+Status ReadCsvRecords(LineReader& lines, const ColumnMapping& mapping, const RecordSink& sink,
+                      const std::function<void(std::uint64_t line_number)>& on_header) {
   const Result<std::optional<CsvHeader>> header = FindHeader(lines, mapping);
   if (!header) return header.error();
   if (!*header) return Status::Ok();
+  on_header(lines.line_number());
   return ParseLinesInParallel(
       lines, [&] { return std::make_unique<CsvRecordParser>(**header, mapping); }, sink);
 }

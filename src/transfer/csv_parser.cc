@@ -20,6 +20,13 @@ void CsvParser::InitializeParser() {
   }
 }
 
+void CsvParser::DiscardRow() {
+  csv_free(&parser_);
+  InitializeParser();
+  row_.clear();
+  row_bytes_ = 0;
+}
+
 bool CsvParser::ParseText(std::string_view text) {
   const auto add_cell = [](void* bytes, std::size_t size, void* parser) {
     static_cast<CsvParser*>(parser)->row_.emplace_back(static_cast<const char*>(bytes), size);
@@ -35,10 +42,7 @@ Result<std::optional<CsvRow>> CsvParser::ParseLine(std::string_view line) {
   const bool is_terminated = line.ends_with('\n') || line.ends_with('\r');
   if (row_bytes_ > kMaxImportLineBytes || !ParseText(line) || !(is_terminated || ParseText("\n"))) {
     const std::size_t column = row_.size() + 1;
-    csv_free(&parser_);
-    InitializeParser();
-    row_.clear();
-    row_bytes_ = 0;
+    DiscardRow();
     return MakeError(StatusCode::kInvalidArgument,
                      "misplaced or unclosed quote in column {}; enclose the cell in quotes and "
                      "double the quotes inside it",

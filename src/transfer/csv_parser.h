@@ -29,6 +29,8 @@ class CsvParser {
   // Returns the row that `line` completes, or nullopt if it ends inside a quoted cell. After
   // kInvalidArgument the next line starts a new row.
   Result<std::optional<CsvRow>> ParseLine(std::string_view line);
+  // Makes the next line start a new row.
+  void DiscardRow();
 
  private:
   void InitializeParser();

@@ -1,7 +1,6 @@
 #include "transfer/import.h"
 
 #include "base/error.h"
-#include "base/key_range.h"
 #include "transfer/bulk_writer.h"
 
 namespace rpstore {
@@ -24,24 +23,22 @@ Status HandleLineError(std::uint64_t line_number, const Status& error, const Imp
   return Status::Ok();
 }
 
-Status ValidateRecord(const Result<InputRecord>& record) {
-  if (!record) return record.error();
-  RP_RETURN_IF_ERROR(ValidateKey(record->key));
-  return ValidateValue(record->value);
-}
-
 Status ReadValidRecords(std::FILE* file, const ImportOptions& options, ImportSummary& summary,
                         const std::function<Status(std::uint64_t, InputRecord&)>& consume) {
   RP_RETURN_IF_ERROR(options.mapping.Validate());
   Result<LineReader> lines = LineReader::Create(file, options.encoding);
   if (!lines) return lines.error();
-  const auto read_records = options.format == ImportFormat::kCsv ? ReadCsvRecords : ReadJsonRecords;
-  return read_records(*lines, options.mapping,
-                      [&](std::uint64_t line_number, Result<InputRecord> record) {
-                        const Status status = ValidateRecord(record);
-                        return status.ok() ? consume(line_number, *record)
-                                           : HandleLineError(line_number, status, options, summary);
-                      });
+  const RecordSink sink = [&](std::uint64_t line_number, Result<InputRecord> record) {
+    const Status status = ValidateRecord(record);
+    return status.ok() ? consume(line_number, *record)
+                       : HandleLineError(line_number, status, options, summary);
+  };
+  if (options.format != ImportFormat::kCsv) return ReadJsonRecords(*lines, options.mapping, sink);
+  return ReadCsvRecords(*lines, options.mapping, sink, [&](std::uint64_t header_line_number) {
+    if (header_line_number == 1) return;
+    options.report_line(MakeStatus(StatusCode::kInvalidArgument,
+                                   "the text above the header on line {}", header_line_number));
+  });
 }
 
 }  // namespace

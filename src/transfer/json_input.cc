@@ -54,6 +54,12 @@ Result<InputRecord> ParseRecord(JsonObjectParser& object, std::string_view line,
     if (!id) return MakeError(id.error());
     cells.id = *id;
   }
+  Result<std::string> date;
+  if (mapping.date_column) {
+    date = GetMember(object, *mapping.date_column, MemberRole::kKey);
+    if (!date) return MakeError(date.error());
+    cells.date = *date;
+  }
   return MakeCodecRecord(cells, std::move(*value), mapping.time);
 }
 

@@ -25,6 +25,7 @@ class MemberCollector {
 
   bool on_document_begin(ErrorCode&) {
     member_count = depth_ = 0;
+    is_inside_array_ = false;
     token_.clear();
     return true;
   }
@@ -32,10 +33,23 @@ class MemberCollector {
   bool on_comment_part(std::string_view, ErrorCode&) { return true; }
   bool on_comment(std::string_view, ErrorCode&) { return true; }
 
-  bool on_object_begin(ErrorCode&) { return OpenContainer('{'); }
-  bool on_array_begin(ErrorCode&) { return OpenContainer('['); }
-  bool on_object_end(std::size_t, ErrorCode&) { return CloseContainer("}"); }
-  bool on_array_end(std::size_t, ErrorCode&) { return CloseContainer("]"); }
+  bool on_object_begin(ErrorCode&) {
+    if (depth_ == 0) member_count = 0;
+    return OpenContainer('{');
+  }
+  bool on_array_begin(ErrorCode& error) {
+    if (depth_ > 0) return OpenContainer('[');
+    return !std::exchange(is_inside_array_, true) || RejectElement(error);
+  }
+  bool on_object_end(std::size_t, ErrorCode& error) {
+    if (--depth_ > 0) return CloseContainer("}", error);
+    return !consume_object || consume_object() || RejectElement(error);
+  }
+  bool on_array_end(std::size_t, ErrorCode& error) {
+    if (depth_ == 0) return true;
+    --depth_;
+    return CloseContainer("]", error);
+  }
 
   bool on_key_part(std::string_view part, std::size_t, ErrorCode&) { return AddPart(part); }
   bool on_string_part(std::string_view part, std::size_t, ErrorCode&) { return AddPart(part); }
@@ -55,19 +69,31 @@ class MemberCollector {
     return true;
   }
 
-  bool on_string(std::string_view part, std::size_t, ErrorCode&) {
-    return EndValue(part, Type::kString);
+  bool on_string(std::string_view part, std::size_t, ErrorCode& error) {
+    return EndValue(part, Type::kString, error);
   }
-  bool on_int64(std::int64_t, std::string_view part, ErrorCode&) { return EndNumber(part); }
-  bool on_uint64(std::uint64_t, std::string_view part, ErrorCode&) { return EndNumber(part); }
-  bool on_double(double, std::string_view part, ErrorCode&) { return EndNumber(part); }
-  bool on_bool(bool value, ErrorCode&) { return EndValue(value ? "true" : "false", Type::kOther); }
-  bool on_null(ErrorCode&) { return EndValue("null", Type::kOther); }
+  bool on_int64(std::int64_t, std::string_view part, ErrorCode& error) {
+    return EndNumber(part, error);
+  }
+  bool on_uint64(std::uint64_t, std::string_view part, ErrorCode& error) {
+    return EndNumber(part, error);
+  }
+  bool on_double(double, std::string_view part, ErrorCode& error) { return EndNumber(part, error); }
+  bool on_bool(bool value, ErrorCode& error) {
+    return EndValue(value ? "true" : "false", Type::kOther, error);
+  }
+  bool on_null(ErrorCode& error) { return EndValue("null", Type::kOther, error); }
 
   std::vector<JsonMember> members;  // Only the first `member_count` are in use.
   std::size_t member_count = 0;
+  std::function<bool()> consume_object;  // Optional. Returns false to stop the parser.
 
  private:
+  static bool RejectElement(ErrorCode& error) {
+    error = boost::json::error::not_object;
+    return false;
+  }
+
   JsonMember& GetMember() { return members[member_count - 1]; }
 
   bool AddPart(std::string_view part) {
@@ -80,15 +106,17 @@ class MemberCollector {
     return true;
   }
 
-  bool CloseContainer(std::string_view bracket) {
-    if (--depth_ == 0) return true;
+  bool CloseContainer(std::string_view bracket, ErrorCode& error) {
     if (GetMember().text.ends_with(',')) GetMember().text.pop_back();
-    return EndValue(bracket, Type::kOther);
+    return EndValue(bracket, Type::kOther, error);
   }
 
-  bool EndNumber(std::string_view last_part) { return EndValue(last_part, Type::kNumber); }
+  bool EndNumber(std::string_view last_part, ErrorCode& error) {
+    return EndValue(last_part, Type::kNumber, error);
+  }
 
-  bool EndValue(std::string_view last_part, Type type) {
+  bool EndValue(std::string_view last_part, Type type, ErrorCode& error) {
+    if (depth_ == 0) return RejectElement(error);
     AddPart(last_part);
     JsonMember& member = GetMember();
     if (depth_ > 1 && type == Type::kString) {
@@ -102,13 +130,24 @@ class MemberCollector {
     return true;
   }
 
-  std::size_t depth_ = 0;
+  std::size_t depth_ = 0;  // Not counting an array around the objects.
+  bool is_inside_array_ = false;
   std::string token_;
 };
 
 }  // namespace
 
 struct JsonObjectParser::State {
+  // Returns the reason if `text` is not exactly one JSON value.
+  std::optional<std::string> FindSyntaxError(std::string_view text) {
+    ErrorCode error;
+    parser.reset();
+    const std::size_t parsed_size =
+        parser.write_some(/*more=*/false, text.data(), text.size(), error);
+    if (!error && parsed_size == text.size()) return std::nullopt;
+    return fmt::format("{} at byte {}", error ? error.message() : "extra text", parsed_size + 1);
+  }
+
   boost::json::basic_parser<MemberCollector> parser{{.max_depth = kMaxDepth}};
 };
 
@@ -122,14 +161,29 @@ Status JsonObjectParser::ParseObject(std::string_view text) {
         StatusCode::kInvalidArgument, "expected one JSON object per line; {}",
         text.starts_with('[') ? "`jq -c '.[]'` converts an array" : "for CSV, pass --format csv");
   }
-  ErrorCode error;
-  state_->parser.reset();
-  const std::size_t parsed_size =
-      state_->parser.write_some(/*more=*/false, text.data(), text.size(), error);
-  if (!error && parsed_size == text.size()) return Status::Ok();
+  const std::optional<std::string> error = state_->FindSyntaxError(text);
+  if (!error) return Status::Ok();
+  return MakeStatus(StatusCode::kInvalidArgument, "expected one JSON object per line; {}", *error);
+}
+
+Status JsonObjectParser::ParseArray(std::string_view text,
+                                    const std::function<Status()>& consume_object) {
+  Status status;
+  std::optional<std::string> error = "it does not start with [";
+  if (const std::size_t start = text.find_first_not_of(" \t\r\n");
+      start != std::string_view::npos && text[start] == '[') {
+    state_->parser.handler().consume_object = [&] { return (status = consume_object()).ok(); };
+    error = state_->FindSyntaxError(text);
+    state_->parser.handler().consume_object = nullptr;
+  }
+  if (!error || !status.ok()) return status;
   return MakeStatus(StatusCode::kInvalidArgument,
-                    "expected one JSON object per line; {} at byte {}",
-                    error ? error.message() : "extra text", parsed_size + 1);
+                    "expected a JSON array of objects, nested at most {} deep; {}", kMaxDepth,
+                    *error);
+}
+
+std::span<const JsonMember> JsonObjectParser::GetMembers() const {
+  return {state_->parser.handler().members.data(), GetMemberCount()};
 }
 
 const JsonMember* JsonObjectParser::FindMember(std::string_view name) const {

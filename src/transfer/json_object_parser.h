@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -25,9 +27,13 @@ class JsonObjectParser {
 
   // Returns kInvalidArgument unless `text` is exactly one object.
   Status ParseObject(std::string_view text);
+  // Calls `consume_object` after each element of `text`, and returns its first error. Returns
+  // kInvalidArgument unless `text` is exactly one array of objects.
+  Status ParseArray(std::string_view text, const std::function<Status()>& consume_object);
 
   // These describe the object parsed last. FindMember returns nullptr if there is none.
   const JsonMember* FindMember(std::string_view name) const;
+  std::span<const JsonMember> GetMembers() const;
   std::size_t GetMemberCount() const;
 
  private:

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "transfer/line_buffer.h"
 
 namespace rpstore {
 namespace {
@@ -29,13 +30,12 @@ class Chunk {
 
   // Returns whether `lines` may have more. The lines before an error are kept.
   Result<bool> ReadLines(LineReader& lines) {
-    first_line_number_ = lines.line_number() + 1;
-    text_.reserve(2 * kChunkBytes);
-    while (text_.size() < kChunkBytes && line_ends_.size() < kMaxChunkLines) {
+    lines_.ReserveBytes(2 * kChunkBytes);
+    while (lines_.size_bytes() < kChunkBytes && lines_.line_count() < kMaxChunkLines) {
       const Result<std::string_view> line = lines.ReadLine();
       if (!line) return MakeError(line.error());
       if (line->empty()) return false;
-      line_ends_.push_back(text_.append(*line).size());
+      lines_.AppendLine(lines.line_number(), *line);
     }
     return true;
   }
@@ -55,35 +55,31 @@ class Chunk {
         RP_RETURN_IF_ERROR(sink(line_number, std::move(record)));
       }
     }
-    while (parsed_line_count_ < line_ends_.size()) RP_RETURN_IF_ERROR(ParseNextLine(*parser, sink));
+    while (parsed_line_count_ < lines_.line_count())
+      RP_RETURN_IF_ERROR(ParseNextLine(*parser, sink));
     return Status::Ok();
   }
 
  private:
   void BufferRecords() {
     std::size_t record_bytes = 0;
-    records_.reserve(line_ends_.size());
+    records_.reserve(lines_.line_count());
     const RecordSink sink = [&](std::uint64_t line_number, Result<InputRecord> record) {
       if (record) record_bytes += record->key.size() + record->value.size();
       records_.emplace_back(line_number, std::move(record));
       return Status::Ok();
     };
-    while (parsed_line_count_ < line_ends_.size() && record_bytes < kMaxChunkRecordBytes) {
+    while (parsed_line_count_ < lines_.line_count() && record_bytes < kMaxChunkRecordBytes) {
       RP_CHECK(ParseNextLine(*parser_, sink).ok());
     }
   }
 
   Status ParseNextLine(RecordParser& parser, const RecordSink& sink) {
     const std::size_t index = parsed_line_count_++;
-    const std::size_t offset = index == 0 ? 0 : line_ends_[index - 1];
-    return parser.ParseLine(first_line_number_ + index,
-                            std::string_view(text_).substr(offset, line_ends_[index] - offset),
-                            sink);
+    return parser.ParseLine(lines_.GetLineNumber(index), lines_.GetLine(index), sink);
   }
 
-  std::uint64_t first_line_number_ = 0;
-  std::string text_;
-  std::vector<std::size_t> line_ends_;  // Offsets in `text_`.
+  LineBuffer lines_;
   std::future<void> parsing_;
   // These belong to the worker thread until `parsing_` is ready.
   std::unique_ptr<RecordParser> parser_;

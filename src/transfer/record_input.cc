@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "base/error.h"
+#include "base/key_range.h"
 
 namespace rpstore {
 
@@ -10,13 +11,20 @@ Status ColumnMapping::Validate() const {
   if (route_column.has_value() != time_column.has_value()) {
     return {StatusCode::kInvalidArgument, "--route-column and --time-column require each other"};
   }
-  if (id_column && !route_column) {
-    return {StatusCode::kInvalidArgument, "--id-column requires --route-column and --time-column"};
+  if ((id_column || date_column) && !route_column) {
+    return MakeStatus(StatusCode::kInvalidArgument, "{} requires --route-column and --time-column",
+                      id_column ? "--id-column" : "--date-column");
   }
   if (route_column && key_column != ColumnMapping().key_column) {
     return {StatusCode::kInvalidArgument, "--key-column and --route-column cannot be combined"};
   }
   return Status::Ok();
+}
+
+Status ValidateRecord(const Result<InputRecord>& record) {
+  if (!record) return record.error();
+  RP_RETURN_IF_ERROR(ValidateKey(record->key));
+  return ValidateValue(record->value);
 }
 
 std::string_view TrimCell(std::string_view cell) {
@@ -34,9 +42,14 @@ std::string_view TrimCell(std::string_view cell) {
   return cell;
 }
 
+Result<Timestamp> ParseTimeCells(const CodecKeyCells& cells, const TimeParsingOptions& options) {
+  return cells.date ? ParseDateAndTime(TrimCell(*cells.date), TrimCell(cells.time), options)
+                    : ParseTimestamp(TrimCell(cells.time), options);
+}
+
 Result<InputRecord> MakeCodecRecord(const CodecKeyCells& cells, std::string value,
                                     const TimeParsingOptions& options) {
-  const Result<Timestamp> time = ParseTimestamp(TrimCell(cells.time), options);
+  const Result<Timestamp> time = ParseTimeCells(cells, options);
   if (!time) return MakeError(time.error());
   const std::string id = cells.id ? std::string(TrimCell(*cells.id)) : ComputeDefaultId(value);
   if (id.empty()) return MakeError(StatusCode::kInvalidArgument, "the id is empty");

@@ -15,7 +15,8 @@ struct ColumnMapping {
   // If set, the key codec builds the key. Otherwise `key_column` holds it.
   std::optional<std::string> route_column;
   std::optional<std::string> time_column;
-  std::optional<std::string> id_column;  // If not set, the id is a hash of the value.
+  std::optional<std::string> date_column;  // If set, `time_column` holds only the time of day.
+  std::optional<std::string> id_column;    // If not set, the id is a hash of the value.
   std::string key_column = "key";
   // If not set, the value is the whole row as a JSON object, unless the row has only the key
   // column and "value".
@@ -30,12 +31,17 @@ struct InputRecord {
   std::string value;
 };
 
+// Returns the error of `record`, or kInvalidArgument if its key or value exceeds a limit.
+Status ValidateRecord(const Result<InputRecord>& record);
+
 // Receives the record that starts on a line, or the reason why that line is invalid. An error that
 // it returns stops the reader.
 using RecordSink = std::function<Status(std::uint64_t line_number, Result<InputRecord> record)>;
 
 // These return the error of `sink`, or kInvalidArgument if the rest of the input is unreadable.
-Status ReadCsvRecords(LineReader& lines, const ColumnMapping& mapping, const RecordSink& sink);
+// The lines above a CSV header do not reach `sink`.
+Status ReadCsvRecords(LineReader& lines, const ColumnMapping& mapping, const RecordSink& sink,
+                      const std::function<void(std::uint64_t line_number)>& on_header);
 Status ReadJsonRecords(LineReader& lines, const ColumnMapping& mapping, const RecordSink& sink);
 
 // Removes the surrounding whitespace, including no-break and zero-width spaces.
@@ -45,7 +51,9 @@ struct CodecKeyCells {
   std::string_view route;
   std::string_view time;
   std::optional<std::string_view> id;
+  std::optional<std::string_view> date;  // If set, `time` is a time of day.
 };
+Result<Timestamp> ParseTimeCells(const CodecKeyCells& cells, const TimeParsingOptions& options);
 // Returns the record with `value` whose codec key consists of the trimmed `cells`.
 Result<InputRecord> MakeCodecRecord(const CodecKeyCells& cells, std::string value,
                                     const TimeParsingOptions& options);

@@ -1,6 +1,7 @@
 #include "transfer/scan_query.h"
 
 #include "base/error.h"
+#include "transfer/record_input.h"
 #include "transfer/time_parsing.h"
 
 namespace rpstore {
@@ -11,27 +12,58 @@ struct TimeBound {
   std::string description;
 };
 
-Result<TimeBound> ResolveTimeBound(const std::string& route, const std::string& text,
-                                   const TimeParsingOptions& options) {
-  const Result<Timestamp> time = ParseTimestamp(text, options);
+// Returns the occurrence of `time_of_day` that is nearest to `anchor`, after it if `direction` is 1
+// and before it if `direction` is -1.
+Result<Timestamp> FindOccurrence(const std::string& time_of_day, Timestamp anchor, int direction,
+                                 const TimeParsingOptions& options) {
+  // With a UTC offset of its own, `time_of_day` may belong to an adjacent date.
+  const absl::CivilDay first_date = absl::ToCivilDay(ToAbslTime(anchor), *options.zone) - direction;
+  for (absl::CivilDay date = first_date;; date += direction) {
+    Result<Timestamp> time = ParseTimeOnDate(date, time_of_day, options);
+    if (time ? (*time - anchor).count() * direction > 0 : date != first_date) return time;
+  }
+}
+
+// A time of day takes its date from `other_text`, the opposite bound, if that has one. `direction`
+// is 1 for the upper bound and -1 for the lower.
+Result<Timestamp> ParseTimeBound(const std::string& text,
+                                 const std::optional<std::string>& other_text, int direction,
+                                 const TimeParsingOptions& options) {
+  if (options.format < TimeFormat::kUnixSeconds && ClassifyTime(text) == TimeKind::kTimeOfDay &&
+      other_text && ClassifyTime(*other_text) == TimeKind::kDated) {
+    const Result<Timestamp> anchor = ParseTimestamp(*other_text, options);
+    // "06:00" until "tomorrow 09:00" starts today.
+    if (anchor && (direction > 0 || *anchor < ParseTimestamp("tomorrow", options).value())) {
+      return FindOccurrence(text, *anchor, direction, options);
+    }
+  }
+  return ParseTimestamp(text, options);
+}
+
+Result<TimeBound> EncodeTimeBound(const std::string& route, const Result<Timestamp>& time,
+                                  absl::TimeZone zone) {
   if (!time) return MakeError(time.error());
   return EncodeKey(route, *time, "").map([&](std::string key) {
-    return TimeBound{std::move(key), FormatTimestamp(*time, *options.zone)};
+    return TimeBound{std::move(key), FormatTimestamp(*time, zone)};
   });
 }
 
 Result<ResolvedScanQuery> ResolveRouteQuery(const ScanQuery& query,
                                             const TimeParsingOptions& options) {
-  const std::string& route = *query.route;
+  const std::string route(TrimCell(*query.route));  // As on import.
   if (const auto key = EncodeKey(route, Timestamp{}, ""); !key) return MakeError(key.error());
   const ScanOptions whole_route = ScanOptions::ForPrefix(route + '/');
   if (!query.since && !query.until) return ResolvedScanQuery{whole_route};
 
-  const Result<TimeBound> since = query.since ? ResolveTimeBound(route, *query.since, options)
-                                              : TimeBound{whole_route.from, "its first record"};
+  const Result<TimeBound> since =
+      query.since ? EncodeTimeBound(route, ParseTimeBound(*query.since, query.until, -1, options),
+                                    *options.zone)
+                  : TimeBound{whole_route.from, "its first record"};
   if (!since) return MakeError(since.error().AddContext("since"));
-  const Result<TimeBound> until = query.until ? ResolveTimeBound(route, *query.until, options)
-                                              : TimeBound{*whole_route.to, "its end"};
+  const Result<TimeBound> until =
+      query.until ? EncodeTimeBound(route, ParseTimeBound(*query.until, query.since, 1, options),
+                                    *options.zone)
+                  : TimeBound{*whole_route.to, "its end"};
   if (!until) return MakeError(until.error().AddContext("until"));
   if (since->key > until->key) {
     return MakeError(StatusCode::kInvalidArgument,
@@ -53,12 +85,17 @@ Result<ResolvedScanQuery> ResolveScanQuery(const ScanQuery& query, Timestamp now
   if (!query.route && (query.since || query.until)) {
     return MakeError(StatusCode::kInvalidArgument, "since and until require a route");
   }
-  const Result<absl::TimeZone> zone = ParseTimeZone(query.time_zone);
+  // A query without times does not depend on the environment variable TZ.
+  const bool uses_zone = query.since || query.until || query.time_zone != "local";
+  const Result<absl::TimeZone> zone = ParseTimeZone(uses_zone ? query.time_zone : "UTC");
   if (!zone) return MakeError(zone.error());
   const Result<TimeFormat> format = ParseTimeFormat(query.time_format);
   if (!format) return MakeError(format.error());
   Result<ResolvedScanQuery> resolved =
-      query.route ? ResolveRouteQuery(query, {.format = *format, .zone = *zone, .now = now})
+      query.route ? ResolveRouteQuery(query, {.format = *format,
+                                              .zone = *zone,
+                                              .now = now,
+                                              .suggests_flags = query.suggests_flags})
                   : ResolvedScanQuery{ScanOptions::ForPrefix(query.prefix.value_or(""))};
   if (!resolved) return resolved;
   ScanOptions& options = resolved->options;

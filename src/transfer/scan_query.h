@@ -21,6 +21,7 @@ struct ScanQuery {
   std::string time_format = "auto";
   std::optional<std::uint64_t> limit;
   bool reverse = false;
+  bool suggests_flags = true;  // Whether an error may name a command-line option.
 };
 
 struct ResolvedScanQuery {
@@ -29,7 +30,8 @@ struct ResolvedScanQuery {
   std::string time_range_description;
 };
 
-// A time without a date means the day of `now`. Errors are kInvalidArgument.
+// A time of day takes its date from the other bound if that has one, and otherwise from `now`.
+// Errors are kInvalidArgument.
 Result<ResolvedScanQuery> ResolveScanQuery(const ScanQuery& query, Timestamp now);
 
 }  // namespace rpstore

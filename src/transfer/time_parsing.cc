@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <cstdlib>
 #include <span>
 
 #include "base/error.h"
@@ -24,9 +25,20 @@ constexpr std::string_view kWeekdayNames[] = {"monday", "tuesday",  "wednesday",
 constexpr std::string_view kFormatNames[] = {"auto",    "dmy",     "mdy",  "unix",
                                              "unix-ms", "unix-us", "excel"};
 constexpr int kFirstTwoDigitYear = 1969;  // As in POSIX strptime.
+// A number that is outside these years in one unit, and inside them in another, has the wrong unit.
+constexpr int kFirstPlausibleYear = 1980;
+constexpr int kLastPlausibleYear = 2199;
+constexpr absl::CivilDay kSpreadsheetEpoch(1899, 12, 30);
+constexpr std::string_view kRelativeSuffix = " ago";
 
 tl::unexpected<Status> MakeTimeError(std::string reason) {
   return MakeError({StatusCode::kInvalidArgument, std::move(reason)});
+}
+
+tl::unexpected<Status> MakeTimeError(const std::string& reason, std::string_view flags,
+                                     const TimeParsingOptions& options) {
+  return MakeTimeError(options.suggests_flags ? fmt::format("{}, or pass {}", reason, flags)
+                                              : reason);
 }
 
 tl::unexpected<Status> MakeSyntaxError() {
@@ -98,11 +110,14 @@ Result<absl::CivilDay> MakeDate(DateField year, DateField month, DateField day) 
       fmt::format("has day {} of month {}, which does not exist", day.value, month.value));
 }
 
-Result<absl::CivilDay> ConsumeDate(Scanner& scanner, TimeFormat format) {
-  if (const std::string_view digits = Scanner(scanner).ConsumeDigits(); digits.size() == 8) {
-    scanner.ConsumeDigits();
+Result<absl::CivilDay> ConsumeDate(Scanner& scanner, const TimeParsingOptions& options) {
+  if (scanner.ConsumeName(kWeekdayNames) != 0) scanner.ConsumeAnyOf("., ");
+  // YYYYMMDD, which HHMM or HHMMSS may follow without a separator.
+  if (const std::string_view digits = Scanner(scanner).ConsumeDigits();
+      digits.size() == 8 || digits.size() == 12 || digits.size() == 14) {
+    scanner.text.remove_prefix(8);
     return MakeDate({ParseDigits(digits.substr(0, 4)), 4}, {ParseDigits(digits.substr(4, 2)), 2},
-                    {ParseDigits(digits.substr(6)), 2});
+                    {ParseDigits(digits.substr(6, 2)), 2});
   }
   std::array<DateField, 3> fields;
   for (DateField& field : fields) {
@@ -115,10 +130,12 @@ Result<absl::CivilDay> ConsumeDate(Scanner& scanner, TimeFormat format) {
   if (first.digit_count == 4) return MakeDate(first, second, third);
   if (first.digit_count == 0) return MakeDate(third, first, second);
   if (second.digit_count == 0) return MakeDate(third, second, first);
+  TimeFormat format = options.format;
   if (format == TimeFormat::kAuto) {
     const bool has_one_order = first.value > 12 || second.value > 12 || first.value == second.value;
     if (!has_one_order || third.digit_count != 4) {
-      return MakeTimeError("has an ambiguous date; pass --time-format dmy or --time-format mdy");
+      return MakeTimeError("has an ambiguous date; write it as YYYY-MM-DD",
+                           "--time-format dmy or --time-format mdy", options);
     }
     format = first.value > 12 ? TimeFormat::kDayFirst : TimeFormat::kMonthFirst;
   }
@@ -189,22 +206,32 @@ std::optional<absl::Duration> ParseUtcOffset(std::string_view text) {
   return is_negative ? -offset : offset;
 }
 
-Result<absl::Time> ResolveLocalTime(absl::CivilDay date, absl::Duration time_of_day,
-                                    const std::optional<absl::TimeZone>& zone) {
-  if (!zone) {
-    return MakeTimeError("has no time zone; pass --time-zone, such as UTC, local or Europe/Berlin");
+// Without `time_of_day`, returns the first instant of `date`, which is not always 00:00.
+Result<absl::Time> ResolveLocalTime(absl::CivilDay date, std::optional<absl::Duration> time_of_day,
+                                    const TimeParsingOptions& options) {
+  if (!options.zone) {
+    return MakeTimeError("has no time zone; add Z or an offset such as +01:00",
+                         "--time-zone, such as UTC, local or Europe/Berlin", options);
   }
+  if (!time_of_day) return absl::FromCivil(date, *options.zone);
   absl::Duration fraction;
-  const absl::TimeZone::TimeInfo time = zone->At(
-      absl::CivilSecond(date) + absl::IDivDuration(time_of_day, absl::Seconds(1), &fraction));
+  const absl::TimeZone::TimeInfo time = options.zone->At(
+      absl::CivilSecond(date) + absl::IDivDuration(*time_of_day, absl::Seconds(1), &fraction));
   if (time.kind == absl::TimeZone::TimeInfo::UNIQUE) return time.pre + fraction;
-  return MakeTimeError(fmt::format(
-      "is {} by a clock change in {}; add its UTC offset, or pass the offset as --time-zone",
-      time.kind == absl::TimeZone::TimeInfo::SKIPPED ? "skipped" : "repeated", zone->name()));
+  return MakeTimeError(
+      fmt::format("is {} by a clock change in {}; add its UTC offset",
+                  time.kind == absl::TimeZone::TimeInfo::SKIPPED ? "skipped" : "repeated",
+                  options.zone->name()),
+      "the offset as --time-zone", options);
 }
 
-absl::Time ToAbslTime(Timestamp time) {
-  return absl::FromUnixMicros(time.time_since_epoch().count());
+bool IsTimeOfDay(std::string_view text) {
+  // "08.01.27" and "270108" are more likely dates than times.
+  if (text.size() > 5 && text.find_first_not_of("0123456789.-") == std::string_view::npos) {
+    return false;
+  }
+  Scanner scanner{text};
+  return ConsumeTimeOfDay(scanner) && (scanner.text.empty() || ParseUtcOffset(scanner.text));
 }
 
 // Consumes "today", "yesterday" or "tomorrow", or nothing if only a time of day follows.
@@ -212,36 +239,42 @@ std::optional<absl::CivilDay> ConsumeRelativeDate(Scanner& scanner,
                                                   const TimeParsingOptions& options) {
   if (!options.now || !options.zone) return std::nullopt;
   const absl::CivilDay today = absl::ToCivilDay(ToAbslTime(*options.now), *options.zone);
-  if (scanner.ConsumePrefix("today")) return today;
   if (scanner.ConsumePrefix("yesterday")) return today - 1;
   if (scanner.ConsumePrefix("tomorrow")) return today + 1;
-  // "08.01.27" and "270108" are more likely dates than times.
-  const bool could_be_date =
-      scanner.text.size() > 5 &&
-      scanner.text.find_first_not_of("0123456789.-") == std::string_view::npos;
-  if (could_be_date) return std::nullopt;
-  Scanner rest = scanner;
-  if (ConsumeTimeOfDay(rest) && (rest.text.empty() || ParseUtcOffset(rest.text))) return today;
+  if (scanner.ConsumePrefix("today") || IsTimeOfDay(scanner.text)) return today;
   return std::nullopt;
+}
+
+// `text` is a time of day with an optional UTC offset.
+Result<absl::Time> ResolveTimeOfDay(absl::CivilDay date, std::string_view text,
+                                    const TimeParsingOptions& options) {
+  Scanner scanner{text};
+  const std::optional<absl::Duration> time_of_day = ConsumeTimeOfDay(scanner);
+  if (!time_of_day) return MakeTimeError("has no valid time of day such as 06:00 or 6:00:30 PM");
+  if (scanner.text.empty()) return ResolveLocalTime(date, time_of_day, options);
+  const std::optional<absl::Duration> offset = ParseUtcOffset(scanner.text);
+  if (!offset) return MakeTimeError("ends in text that is not Z, UTC or an offset such as +01:00");
+  return absl::FromCivil(date, absl::UTCTimeZone()) + *time_of_day - *offset;
+}
+
+void ConsumeTimeSeparator(Scanner& scanner) {
+  if (!scanner.ConsumePrefix("t") && !scanner.ConsumePrefix(" at ")) scanner.ConsumeAnyOf(", ");
 }
 
 Result<absl::Time> ParseCalendarTime(std::string_view text, const TimeParsingOptions& options) {
   Scanner scanner{text};
   std::optional<absl::CivilDay> date = ConsumeRelativeDate(scanner, options);
   if (!date) {
-    if (scanner.ConsumeName(kWeekdayNames) != 0) scanner.ConsumeAnyOf("., ");
-    const Result<absl::CivilDay> parsed = ConsumeDate(scanner, options.format);
+    const Result<absl::CivilDay> parsed = ConsumeDate(scanner, options);
+    if (!parsed && IsTimeOfDay(text)) {
+      return MakeTimeError("has no date; add one", "--date-column", options);
+    }
     if (!parsed) return MakeError(parsed.error());
     date = *parsed;
   }
-  if (scanner.text.empty()) return ResolveLocalTime(*date, absl::ZeroDuration(), options.zone);
-  if (!scanner.ConsumePrefix("t") && !scanner.ConsumePrefix(" at ")) scanner.ConsumeAnyOf(", ");
-  const std::optional<absl::Duration> time_of_day = ConsumeTimeOfDay(scanner);
-  if (!time_of_day) return MakeSyntaxError();
-  if (scanner.text.empty()) return ResolveLocalTime(*date, *time_of_day, options.zone);
-  const std::optional<absl::Duration> offset = ParseUtcOffset(scanner.text);
-  if (!offset) return MakeTimeError("ends in text that is not Z, UTC or an offset such as +01:00");
-  return absl::FromCivil(*date, absl::UTCTimeZone()) + *time_of_day - *offset;
+  if (scanner.text.empty()) return ResolveLocalTime(*date, std::nullopt, options);
+  ConsumeTimeSeparator(scanner);
+  return ResolveTimeOfDay(*date, scanner.text, options);
 }
 
 bool IsDecimalNumber(std::string_view text) {
@@ -251,37 +284,126 @@ bool IsDecimalNumber(std::string_view text) {
   return scanner.text.empty();
 }
 
-Result<absl::Time> ParseNumericTime(std::string text, const TimeParsingOptions& options) {
+// Parses a decimal number in the unit of `format`, which is a numeric one.
+Result<absl::Duration> ParseNumericDuration(std::string text, TimeFormat format) {
   constexpr double kMaxSpreadsheetDays = 2958466;  // The year 10000.
   if (!IsDecimalNumber(text)) return MakeTimeError("is not a number, which --time-format requires");
   std::replace(text.begin(), text.end(), ',', '.');
-  if (options.format == TimeFormat::kSpreadsheetDays) {
+  if (format == TimeFormat::kSpreadsheetDays) {
     double days = 0;
     if (!absl::SimpleAtod(text, &days) || days >= kMaxSpreadsheetDays) return MakeSyntaxError();
     // Spreadsheets resolve milliseconds; further digits are rounding error.
-    return ResolveLocalTime(absl::CivilDay(1899, 12, 30),
-                            absl::Milliseconds(std::llround(days * 86'400'000)), options.zone);
+    return absl::Milliseconds(std::llround(days * 86'400'000));
   }
-  text += options.format == TimeFormat::kUnixSeconds        ? "s"
-          : options.format == TimeFormat::kUnixMilliseconds ? "ms"
-                                                            : "us";
-  absl::Duration since_epoch;
-  if (!absl::ParseDuration(text, &since_epoch)) return MakeSyntaxError();
-  return absl::UnixEpoch() + since_epoch;
+  text += format == TimeFormat::kUnixSeconds        ? "s"
+          : format == TimeFormat::kUnixMilliseconds ? "ms"
+                                                    : "us";
+  absl::Duration duration;
+  if (!absl::ParseDuration(text, &duration)) return MakeSyntaxError();
+  return duration;
+}
+
+Result<absl::Time> ParseAbsoluteTime(const std::string& text, const TimeParsingOptions& options) {
+  if (options.format < TimeFormat::kUnixSeconds) return ParseCalendarTime(text, options);
+  const Result<absl::Duration> since_epoch = ParseNumericDuration(text, options.format);
+  if (!since_epoch) return MakeError(since_epoch.error());
+  if (options.format != TimeFormat::kSpreadsheetDays) return absl::UnixEpoch() + *since_epoch;
+  absl::Duration time_of_day;
+  const std::int64_t day_count = absl::IDivDuration(*since_epoch, absl::Hours(24), &time_of_day);
+  if (day_count == 0) return MakeTimeError("has no date; add one", "--date-column", options);
+  return ResolveLocalTime(
+      kSpreadsheetEpoch + day_count,
+      time_of_day == absl::ZeroDuration() ? std::nullopt : std::optional(time_of_day), options);
+}
+
+bool IsPlausible(const Result<absl::Time>& time) {
+  if (!time) return false;
+  const absl::civil_year_t year = absl::ToCivilYear(*time, absl::UTCTimeZone()).year();
+  return year >= kFirstPlausibleYear && year <= kLastPlausibleYear;
+}
+
+// Digits can be a compact date or a count in one of four units, and a wrong choice is still a time.
+Result<absl::Time> ParseNumber(const std::string& text, const TimeParsingOptions& options) {
+  Result<absl::Time> time = ParseAbsoluteTime(text, options);
+  if (IsPlausible(time)) return time;
+  const bool is_calendar_format = options.format < TimeFormat::kUnixSeconds;
+  for (const TimeFormat format :
+       {TimeFormat::kAuto, TimeFormat::kUnixSeconds, TimeFormat::kUnixMilliseconds,
+        TimeFormat::kUnixMicroseconds, TimeFormat::kSpreadsheetDays}) {
+    const Result<absl::Time> alternative =
+        ParseAbsoluteTime(text, {.format = format, .zone = absl::UTCTimeZone()});
+    if (!IsPlausible(alternative)) continue;
+    // The format is right, so the error is about the zone.
+    if (format == (is_calendar_format ? TimeFormat::kAuto : options.format)) return time;
+    if (!options.suggests_flags) break;
+    return MakeTimeError(fmt::format(
+        "does not fit the time format {}; with --time-format {} it is {}",
+        kFormatNames[static_cast<int>(options.format)], kFormatNames[static_cast<int>(format)],
+        absl::FormatTime("%Y-%m-%d %H:%M:%S", *alternative, absl::UTCTimeZone())));
+  }
+  return is_calendar_format && text.size() != 8 ? MakeSyntaxError() : time;
 }
 
 Result<absl::Time> ParseNormalizedTime(const std::string& text, const TimeParsingOptions& options) {
   if (text.empty()) return MakeTimeError("is empty");
-  if (options.format >= TimeFormat::kUnixSeconds) return ParseNumericTime(text, options);
   if (options.now && text == "now") return ToAbslTime(*options.now);
-  if (constexpr std::string_view kSuffix = " ago"; options.now && text.ends_with(kSuffix)) {
-    const auto age = ParseDuration(text.substr(0, text.size() - kSuffix.size()));
+  if (options.now && text.ends_with(kRelativeSuffix)) {
+    const auto age = ParseDuration(text.substr(0, text.size() - kRelativeSuffix.size()));
     if (!age) return MakeTimeError("is not a relative time such as \"90m ago\"");
     return ToAbslTime(*options.now) - absl::FromChrono(*age);
   }
-  Result<absl::Time> time = ParseCalendarTime(text, options);
-  if (time || options.now || !IsDecimalNumber(text)) return time;
-  return MakeTimeError("is a number; pass --time-format unix, unix-ms, unix-us or excel");
+  const bool is_number =
+      IsDecimalNumber(text) && (options.format >= TimeFormat::kUnixSeconds || !IsTimeOfDay(text));
+  return is_number ? ParseNumber(text, options) : ParseAbsoluteTime(text, options);
+}
+
+// Spreadsheets and data frames write a date as its midnight, so that time of day is allowed.
+Result<absl::CivilDay> ParseDateCell(const std::string& text, const TimeParsingOptions& options) {
+  const Result<absl::Time> time =
+      ParseNormalizedTime(text, {.format = options.format, .zone = absl::UTCTimeZone()});
+  if (!time) return MakeError(time.error());
+  const absl::CivilDay date = absl::ToCivilDay(*time, absl::UTCTimeZone());
+  if (absl::FromCivil(date, absl::UTCTimeZone()) == *time) return date;
+  return MakeTimeError("has a time of day, but is in the --date-column");
+}
+
+std::string NormalizeText(std::string_view text) {
+  std::string normalized(text);
+  absl::StrReplaceAll({{"\u00a0", " "}, {"\u202f", " "}}, &normalized);  // No-break spaces.
+  absl::RemoveExtraAsciiWhitespace(&normalized);
+  absl::AsciiStrToLower(&normalized);
+  return normalized;
+}
+
+// Adds `text`, from which `time` was parsed, to an error.
+Result<Timestamp> ToTimestamp(const Result<absl::Time>& time, std::string_view text) {
+  if (time) return Timestamp(std::chrono::microseconds(absl::ToUnixMicros(*time)));
+  return MakeError(StatusCode::kInvalidArgument, "time \"{:.80}\" {}", text,
+                   time.error().message());
+}
+
+absl::TimeZone MakeFixedZone(absl::Duration offset) {
+  return absl::FixedTimeZone(static_cast<int>(absl::ToInt64Seconds(offset)));
+}
+
+// absl::LocalTimeZone returns UTC for every value of TZ that it cannot load.
+Result<absl::TimeZone> LoadLocalZone() {
+  const char* const variable = std::getenv("TZ");
+  if (variable == nullptr) return absl::LocalTimeZone();
+  const std::string name = variable[0] == ':' ? variable + 1 : variable;
+  if (name.empty() || name == "localtime") return absl::LocalTimeZone();
+  if (absl::TimeZone zone; absl::LoadTimeZone(name, &zone)) return zone;
+  // POSIX: an abbreviation, and the offset west of Greenwich.
+  Scanner scanner{name};
+  if (scanner.ConsumeWhile(absl::ascii_isalpha).size() >= 3) {
+    const bool has_sign = scanner.text.starts_with('+') || scanner.text.starts_with('-');
+    const auto offset = ParseUtcOffset(fmt::format("{}{}", has_sign ? "" : "+", scanner.text));
+    if (offset) return MakeFixedZone(-*offset);
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "unknown time zone \"{}\" in the environment variable TZ; use a name such as "
+                   "Europe/Berlin",
+                   variable);
 }
 
 }  // namespace
@@ -296,9 +418,9 @@ Result<TimeFormat> ParseTimeFormat(std::string_view name) {
 
 Result<absl::TimeZone> ParseTimeZone(const std::string& name) {
   const std::string lower_name = absl::AsciiStrToLower(name);
-  if (lower_name == "local") return absl::LocalTimeZone();
+  if (lower_name == "local") return LoadLocalZone();
   if (const std::optional<absl::Duration> offset = ParseUtcOffset(lower_name)) {
-    return absl::FixedTimeZone(static_cast<int>(absl::ToInt64Seconds(*offset)));
+    return MakeFixedZone(*offset);
   }
   // LoadTimeZone would also open any file path.
   const bool is_zone_name = !name.empty() && absl::ascii_isalpha(name.front()) &&
@@ -311,16 +433,37 @@ Result<absl::TimeZone> ParseTimeZone(const std::string& name) {
 }
 
 Result<Timestamp> ParseTimestamp(std::string_view text, const TimeParsingOptions& options) {
-  std::string normalized(text);
-  absl::StrReplaceAll({{"\u00a0", " "}, {"\u202f", " "}}, &normalized);  // No-break spaces.
-  absl::RemoveExtraAsciiWhitespace(&normalized);
-  absl::AsciiStrToLower(&normalized);
-  const Result<absl::Time> time = ParseNormalizedTime(normalized, options);
-  if (!time) {
-    return MakeError(StatusCode::kInvalidArgument, "time \"{:.80}\" {}", text,
-                     time.error().message());
+  return ToTimestamp(ParseNormalizedTime(NormalizeText(text), options), text);
+}
+
+Result<Timestamp> ParseDateAndTime(std::string_view date_text, std::string_view time_text,
+                                   const TimeParsingOptions& options) {
+  const Result<absl::CivilDay> date = ParseDateCell(NormalizeText(date_text), options);
+  if (date) return ParseTimeOnDate(*date, time_text, options);
+  return MakeError(StatusCode::kInvalidArgument, "date \"{:.80}\" {}", date_text,
+                   date.error().message());
+}
+
+TimeKind ClassifyTime(std::string_view text) {
+  const std::string normalized = NormalizeText(text);
+  if (normalized == "now" || normalized.ends_with(kRelativeSuffix)) return TimeKind::kRelative;
+  return IsTimeOfDay(normalized) ? TimeKind::kTimeOfDay : TimeKind::kDated;
+}
+
+Result<Timestamp> ParseTimeOnDate(absl::CivilDay date, std::string_view text,
+                                  const TimeParsingOptions& options) {
+  const std::string normalized = NormalizeText(text);
+  if (options.format == TimeFormat::kSpreadsheetDays) {
+    const Result<absl::Duration> time_of_day = ParseNumericDuration(normalized, options.format);
+    if (time_of_day && *time_of_day < absl::Hours(24)) {
+      return ToTimestamp(ResolveLocalTime(date, *time_of_day, options), text);
+    }
   }
-  return Timestamp(std::chrono::microseconds(absl::ToUnixMicros(*time)));
+  return ToTimestamp(ResolveTimeOfDay(date, normalized, options), text);
+}
+
+absl::Time ToAbslTime(Timestamp time) {
+  return absl::FromUnixMicros(time.time_since_epoch().count());
 }
 
 std::string FormatTimestamp(Timestamp time, absl::TimeZone zone) {

@@ -5,6 +5,7 @@ import csv
 import io
 import json
 import re
+import shlex
 import subprocess
 from pathlib import Path
 
@@ -140,21 +141,36 @@ def test_lost_quorum_is_an_error_without_output(cluster: Cluster) -> None:
         assert (result.returncode, result.stdout) == (3, ""), result.stderr
 
 
-def test_streamed_scan_names_the_key_to_resume_from(cluster: Cluster) -> None:
-    records = make_records("large/", 2000, value_bytes=100_000)
-    import_records(cluster, records)
+@pytest.mark.parametrize("options", [[], ["--reverse", "--limit", "1990"]])
+def test_streamed_scan_names_the_options_that_resume_it(cluster: Cluster,
+                                                        options: list[str]) -> None:
+    records = make_records("large/\0'" if options else "large/", 2000, value_bytes=100_000)
+    import_records(cluster, [{"key": "a", "value": ""}, *records, {"key": "z", "value": ""}])
     command = [str(cluster.binary_path), "scan", "--format", "jsonl", "--seeds", cluster.seeds]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
-                          text=True) as scan:
+    with subprocess.Popen([*command, "--prefix", "large/", *options], stdout=subprocess.PIPE,
+                          stderr=subprocess.PIPE, text=True) as scan:
         assert scan.stdout and scan.stderr
         lines = [scan.stdout.readline()]  # The scan now blocks on the full pipe.
         for node in cluster.nodes:
             node.kill()
         lines += scan.stdout.readlines()
-        resume_key = re.search(r"resume with --from \$'(.*?)'", scan.stderr.read())
-    assert scan.returncode == 3 and resume_key
+        advice = re.search(r"replace the range options with (.*)", scan.stderr.read())
+    assert scan.returncode == 3 and advice
     for node in cluster.nodes:
         node.start()
     cluster.wait_until_healthy()
-    remaining_records = scan_records(cluster, "--from", resume_key[1])
-    assert [json.loads(line) for line in lines] + remaining_records == records
+    lines += subprocess.check_output(f"{shlex.join(command)} {advice[1]}", shell=True,
+                                     text=True).splitlines()
+    assert [json.loads(line) for line in lines] == (records[:9:-1] if options else records)
+
+
+@pytest.mark.parametrize("zone, expected_text", [
+    ("JST-9", "06:00:00+09:00"), (":Europe/Oslo", "06:00:00+01:00"), ("UTC0", "06:00:00+00:00"),
+    ("Europe/Olso", '"Europe/Olso" in the environment variable TZ'),
+    ("CET-1CEST,M3.5.0,M10.5.0/3", "environment variable TZ")])
+def test_local_zone_never_falls_back_to_utc(shared_cluster, monkeypatch, zone, expected_text):
+    monkeypatch.setenv("TZ", zone)
+    result = shared_cluster.run_command("scan", "--route", "R1", "--since", "2027-01-08 06:00",
+                                        check=False)
+    assert expected_text in result.stderr
+    assert get_exit_status(shared_cluster, "scan", "--route", "R1") == 0

@@ -3,6 +3,7 @@
 import base64
 import json
 import re
+import socket
 import subprocess
 from http.client import HTTPConnection
 from pathlib import Path
@@ -67,6 +68,34 @@ def test_batch_scan_and_range_erasure(node):
     assert scan_records() == [records[0], records[-1]]
 
 
+def test_batch_builds_keys_from_route_time_and_id(node):
+    batch = [{"route": "B1", "time": "2027-01-08T07:00:00+01:00", "id": 7, "value": {"a": [1]}}]
+    assert send_request(node, "POST", "/v1/records", body=json.dumps(batch))[1]["stored"] == 1
+    query = {"route": "B1 ", "since": "2027-01-08 06:00", "until": "06:01"}
+    assert send_request(node, "GET", "/v1/records", query)[1]["records"] == [
+        {"key": "B1/2027-01-08T06:00:00.000000Z/7", "value": '{"a":[1]}'}]
+
+
+def send_raw_request(node, text):
+    """Returns all that the node sends before it closes the connection."""
+    host, _, port = node.http_address.partition(":")
+    with socket.create_connection((host, int(port)), timeout=20) as connection:
+        connection.sendall(text.encode())
+        return connection.makefile(newline="").read()
+
+
+@pytest.mark.parametrize("headers", [
+    "Transfer-Encoding: identity", "Accept: */*", "Transfer-Encoding: gzip, chunked",
+    "Content-Length: 11\r\nContent-Encoding: gzip",
+    "Content-Length: 11\r\nContent-Range: bytes 5-15/16"])
+def test_body_with_unsupported_framing_is_not_stored(node, headers):
+    send_request(node, "PUT", "/v1/record", {"key": "framing"}, "old")
+    response = send_raw_request(node, "PUT /v1/record?key=framing HTTP/1.1\r\nHost: localhost\r\n"
+                                      f"{headers}\r\n\r\n1\r\nx\r\n0\r\n\r\n")
+    assert response.startswith("HTTP/1.1 400") and response.count("HTTP/1.1") == 1
+    assert send_request(node, "GET", "/v1/record", {"key": "framing"})[1]["value"] == "old"
+
+
 @pytest.mark.parametrize("method, path, parameters, body, expected_text", [
     ("GET", "/v1/records", {"rout": "R17"}, None, "rout"),
     ("GET", "/v1/records", {"limit": "-1"}, None, "limit"),
@@ -78,6 +107,13 @@ def test_batch_scan_and_range_erasure(node):
     ("PUT", "/v1/record", {"key": "k" * 1025}, "", "1024"),
     ("POST", "/v1/records", {}, "{", "JSON array"),
     ("POST", "/v1/records", {}, '[{"key": "a"}]', "element 0"),
+    ("POST", "/v1/records", {}, '[{"key": "a", "value": null}]', "null"),
+    ("POST", "/v1/records", {}, '[{"key": "a", "value": ""}, 1]', "array of objects"),
+    ("POST", "/v1/records", {}, '[[{"key": "a", "value": ""}]]', "array of objects"),
+    pytest.param("POST", "/v1/records", {}, '[{"value":' + "[" * 300, "too deep", id="depth"),
+    ("POST", "/v1/records", {}, '[{"route": "a", "time": "2027-01-08 06:00", "value": ""}]',
+     "no time zone"),
+    ("GET", "/v1/records", {}, "route=R17", "takes no body"),
 ])
 def test_bad_request_names_its_cause(node, method, path, parameters, body, expected_text):
     status, error = send_request(node, method, path, parameters, body)

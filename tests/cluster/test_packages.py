@@ -3,10 +3,13 @@
 import os
 import subprocess
 import sys
+import textwrap
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta, timezone
 
 import pytest
+
+from harness import run_rpstore
 
 
 @pytest.fixture
@@ -48,6 +51,36 @@ def test_python_key_codec_requires_a_time_zone(rpstore):
     assert rpstore.decode_key(key) == ("R17", time, "42")
     with pytest.raises(rpstore.InvalidArgumentError, match="time zone"):
         rpstore.encode_key("R17", datetime(2027, 1, 8), "42")
+
+
+def test_python_route_query_is_never_silently_empty(rpstore, client):
+    now = datetime.now(timezone.utc)
+    with pytest.raises(rpstore.InvalidArgumentError, match="is after until"):
+        client.scan_route("R17", now, now - timedelta(hours=1))
+    with pytest.raises(rpstore.InvalidArgumentError, match="whitespace"):
+        client.scan_route("R17 ", now, now)
+
+
+def run_python(install_root, program, *arguments):
+    return subprocess.run([sys.executable, "-c", textwrap.dedent(program), *arguments], text=True,
+                          env={**os.environ, "PYTHONPATH": install_root / "python"},
+                          capture_output=True, timeout=60)
+
+
+def test_client_library_logs_to_standard_error(install_root, tmp_path):
+    run_rpstore("cert", "create-ca", "--ca-dir", tmp_path / "ca")
+    run_rpstore("cert", "issue", "--ca-dir", tmp_path / "ca", "--role", "reader",
+                "--out", tmp_path / "reader")
+    result = run_python(install_root, """
+        import pathlib, socket, sys, time, rpstore
+        listener = socket.create_server(("127.0.0.1", 0))
+        client = rpstore.Client("%s:%d" % listener.getsockname(), timeout=1, tls_dir=sys.argv[1])
+        pathlib.Path(sys.argv[1], "tls.crt").write_text("not a certificate")
+        time.sleep(1.1)  # The next connection checks the files again.
+        client.get("key")""", tmp_path / "reader")
+    assert result.stdout == "" and "[warning]" in result.stderr
+    [library_path] = install_root.glob("python/rpstore/_native*.so")
+    assert b"default_logger" not in subprocess.check_output(["nm", "--dynamic", library_path])
 
 
 def test_python_scan_without_quorum_raises(rpstore, cluster):

@@ -79,7 +79,11 @@ paths:
               items:
                 allOf:
                   - $ref: "#/components/schemas/Record"
-                  - properties: {operation: {type: string, enum: [insert, put, erase], default: insert}}
+                  - properties:
+                      operation: {type: string, enum: [insert, put, erase], default: insert}
+                      route: {type: string, description: "With time and id, instead of key."}
+                      time: {type: string, format: date-time}
+                      id: {type: string, description: Defaults to a hash of the value.}
       responses:
         "200":
           description: The number of mutations stored, and the status of every other.

@@ -1,7 +1,6 @@
 #include "runtime/tcp/tcp_network.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <unistd.h>
 #include <boost/asio/post.hpp>
@@ -11,6 +10,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/logger.h"
 #include "runtime/address.h"
 
 namespace rpstore {
@@ -137,7 +137,7 @@ bool TcpNetwork::AcceptWaitingSockets() {
     if (error == boost::asio::error::would_block) break;
     if (error == boost::asio::error::connection_aborted) continue;
     if (error) {
-      spdlog::error("cannot accept a connection: {}", error.message());
+      GetLogger().error("cannot accept a connection: {}", error.message());
       return false;
     }
     if (IsReservedDescriptor(socket.native_handle())) {
@@ -177,8 +177,8 @@ void TcpNetwork::RouteSocket(TcpSocket socket, const Preamble& preamble) {
   const tcp::endpoint peer = socket.remote_endpoint(error);
   if (error) return;
   if (preamble.magic != Preamble::kMagic) {
-    return spdlog::error("closed the connection with {}: it does not use the rpstore protocol",
-                         peer.address().to_string());
+    return GetLogger().error("closed the connection with {}: it does not use the rpstore protocol",
+                             peer.address().to_string());
   }
   if (preamble.kind != (context_.tls ? Kind::kTlsRequest : Kind::kPlainRequest)) {
     return RefuseSocket(std::move(socket),

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <netinet/tcp.h>
-#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <boost/asio/post.hpp>
 
@@ -13,6 +12,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/logger.h"
 #include "base/prefetch.h"
 #include "runtime/address.h"
 
@@ -182,7 +182,7 @@ SocketPoller::ReadResult TcpStream::ReceiveBytes() {
   context_.received_frames.clear();
   if (!status.ok()) {
     if (accepted_)
-      spdlog::error("closed the connection with {}: {}", peer_address_, status.message());
+      GetLogger().error("closed the connection with {}: {}", peer_address_, status.message());
     Fail(status.code(), status.message());
   }
   return {static_cast<std::size_t>(count), std::cmp_equal(count, buffer.size())};

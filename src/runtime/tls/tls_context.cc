@@ -2,7 +2,6 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
-#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <array>
@@ -10,6 +9,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/logger.h"
 
 namespace rpstore {
 namespace {
@@ -112,9 +112,9 @@ void TlsContext::ReloadChangedFiles() const {
   if (credentials && credentials->role == role_) {
     context_ = std::move(credentials->context);
     loaded_version_ = std::move(version);
-    spdlog::info("loaded new TLS files from {}", directory_);
+    GetLogger().info("loaded new TLS files from {}", directory_);
   } else if (std::exchange(refused_version_, version) != version) {
-    spdlog::warn(
+    GetLogger().warn(
         "still using the previous TLS files of {}: {}", directory_,
         credentials ? "the new certificate has another role" : credentials.error().message());
   }

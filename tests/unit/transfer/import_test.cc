@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include <random>
+#include <set>
 
 #include "transfer/record_output.h"
 
@@ -89,6 +90,73 @@ TEST(CsvImportTest, SkipInvalidReportsAndContinues) {
   EXPECT_THAT(PreviewText("key,value\na,\"5\" box\nb,2\nTotal\n", options).records,
               ElementsAre(Pair("b", "2")));
   EXPECT_THAT(reports, ElementsAre(HasSubstr("line 2"), HasSubstr("line 4")));
+}
+
+// Imports one row per note, and returns the ids that were stored and the reports.
+auto ImportNotes(const std::vector<std::string>& notes) {
+  std::string text = "route,scanned_at,parcel,note\n";
+  for (std::size_t index = 0; index < notes.size(); ++index) {
+    text += "R17,2027-01-08T06:01:00Z," + std::to_string(index + 2) + "," + notes[index] + "\n";
+  }
+  std::vector<std::string> reports;
+  ImportOptions options{
+      .format = ImportFormat::kCsv, .mapping = kParcelMapping, .skip_invalid = true};
+  options.report_line = [&](const Status& error) { reports.push_back(error.message()); };
+  std::vector<int> ids;
+  for (const auto& [key, value] : PreviewText(text, options).records) {
+    ids.push_back(std::stoi(std::string(DecodeKey(key).value().id)));
+  }
+  return std::pair(ids, reports);
+}
+
+TEST(CsvImportTest, StrayQuoteInvalidatesOnlyItsOwnLine) {
+  using testing::StartsWith;
+  EXPECT_THAT(ImportNotes({"a", "\"fragile", "b", "c"}),
+              Pair(ElementsAre(2, 4, 5), ElementsAre(StartsWith("line 3: "))));
+  EXPECT_THAT(ImportNotes({"\"fragile", "b", "\"c,d\"", "\"two\nlines\""}),
+              Pair(ElementsAre(3, 4, 5), ElementsAre(StartsWith("line 2: "))));
+  EXPECT_THAT(ImportNotes({"\"fragile", "b", "12\"", "c"}),
+              Pair(ElementsAre(3, 5), ElementsAre(StartsWith("line 2: "), StartsWith("line 4: "))));
+}
+
+TEST(CsvImportTest, EveryLineIsStoredOrReported) {
+  const std::vector<std::string> quoted_notes = {"\"a",  "a\"", "\"a\"",    "\"a\"b",
+                                                 "\"\"", "\"",  "\"a\",\"b"};
+  std::mt19937_64 random(1);
+  for (const int plain_weight : {1, 50, 40'000}) {
+    std::vector<std::string> notes(30'000, "plain");
+    for (std::string& note : notes) {
+      const std::size_t index = random() % (quoted_notes.size() + plain_weight);
+      if (index < quoted_notes.size()) note = quoted_notes[index];
+    }
+    auto [line_numbers, reports] = ImportNotes(notes);
+    for (const std::string& report : reports) {
+      line_numbers.push_back(std::stoi(report.substr(report.find(' '))));
+      ASSERT_NE(notes[line_numbers.back() - 2], "plain") << report;
+    }
+    EXPECT_EQ(line_numbers.size(), notes.size());
+    EXPECT_EQ(std::set(line_numbers.begin(), line_numbers.end()).size(), notes.size());
+  }
+}
+
+TEST(CsvImportTest, ReportsCoverTitlesAndAllLinesOfAnInvalidRow) {
+  std::vector<std::string> reports;
+  ImportOptions options{.format = ImportFormat::kCsv, .skip_invalid = true};
+  options.report_line = [&](const Status& error) { reports.push_back(error.message()); };
+  EXPECT_THAT(PreviewText("a,1\nkey,value\n,\"1\nx,y\n\"\nb,2\n", options).records,
+              ElementsAre(Pair("b", "2")));
+  EXPECT_THAT(reports, ElementsAre(HasSubstr("above the header on line 2"),
+                                   HasSubstr("line 3: in the row that ends on line 5")));
+}
+
+TEST(CsvImportTest, DateAndTimeColumnsAreCombined) {
+  ImportOptions options{.format = ImportFormat::kCsv, .mapping = kParcelMapping};
+  options.mapping.time.zone = absl::FixedTimeZone(3600);
+  const std::string text = "route,day,scanned_at,parcel\nR1,2027-01-08,7:30,P1\n";
+  EXPECT_THAT(PreviewText(text, options).error, HasSubstr("--date-column"));
+  options.mapping.date_column = "day";
+  EXPECT_THAT(PreviewText(text, options).records,
+              ElementsAre(testing::Key("R1/2027-01-08T06:30:00.000000Z/P1")));
 }
 
 TEST(CsvImportTest, EncodingIsConverted) {

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "transfer/scan_query.h"
 
 namespace rpstore {
@@ -55,6 +57,52 @@ TEST(TimeParsingTest, FormatResolvesAmbiguity) {
   EXPECT_EQ(ParseInBerlin("46395,2916666667", TimeFormat::kSpreadsheetDays), expected);
 }
 
+TEST(TimeParsingTest, NumberInTheWrongUnitNamesTheRightOne) {
+  const std::map<std::string, std::string> examples = {{"auto", "20270108063000"},
+                                                       {"unix", "1799388000"},
+                                                       {"unix-ms", "1799388000000"},
+                                                       {"unix-us", "1799388000000000"},
+                                                       {"excel", "46395.25"}};
+  for (const auto& [right_name, text] : examples) {
+    for (const auto& [name, unused] : examples) {
+      EXPECT_THAT(
+          ParseInBerlin(text, ParseTimeFormat(name).value()),
+          HasSubstr(name == right_name ? "2027-01-08T0" : "--time-format " + right_name + " "));
+    }
+  }
+}
+
+TEST(TimeParsingTest, DigitsAreACompactTimeOnlyInAPlausibleYear) {
+  EXPECT_EQ(ParseInBerlin("20270108063000"), "2027-01-08T05:30:00+00:00");
+  EXPECT_EQ(ParseInBerlin("202701080630"), "2027-01-08T05:30:00+00:00");
+  EXPECT_THAT(ParseInBerlin("270108060000"), HasSubstr("is not a valid time"));
+  EXPECT_THAT(ParseTimestamp("20270108063000", {}).error().message(), HasSubstr("--time-zone"));
+}
+
+TEST(TimeParsingTest, DateAloneIsTheFirstInstantOfThatDay) {
+  const auto parse_date = [](const char* text, const char* zone_name) {
+    const absl::TimeZone zone = ParseTimeZone(zone_name).value();
+    return FormatTimestamp(ParseTimestamp(text, {.zone = zone}).value(), zone);
+  };
+  EXPECT_EQ(parse_date("2022-09-11", "America/Santiago"), "2022-09-11T01:00:00-03:00");
+  EXPECT_EQ(parse_date("2022-11-06", "America/Havana"), "2022-11-06T00:00:00-04:00");
+}
+
+TEST(TimeParsingTest, CombinesSeparateDateAndTimeCells) {
+  const auto parse_cells = [](const char* date, const char* time_of_day, TimeFormat format) {
+    const auto time = ParseDateAndTime(date, time_of_day, {format, absl::UTCTimeZone()});
+    return time ? FormatTimestamp(*time, absl::UTCTimeZone()) : time.error().message();
+  };
+  const std::string expected = "2027-01-08T06:00:00+00:00";
+  EXPECT_EQ(parse_cells("20270108", "060000", TimeFormat::kAuto), expected);
+  EXPECT_EQ(parse_cells("2027-01-08 00:00:00", "7:00+01:00", TimeFormat::kAuto), expected);
+  EXPECT_EQ(parse_cells("8.1.27", "6 AM", TimeFormat::kDayFirst), expected);
+  EXPECT_EQ(parse_cells("46395", "0,25", TimeFormat::kSpreadsheetDays), expected);
+  EXPECT_THAT(parse_cells("2027-01-08", "", TimeFormat::kAuto), HasSubstr("time of day"));
+  EXPECT_THAT(parse_cells("2027-01-08 05:00", "06:00", TimeFormat::kAuto),
+              HasSubstr("--date-column"));
+}
+
 TEST(TimeParsingTest, RefusesInvalidTimesAndZones) {
   for (const char* text : {"", "06:00", "2027-02-29", "2027-13-01", "2027-01-08 25:00",
                            "2027-01-08 06:60", "2027-01-08 13:00 PM", "2027-01-08 06:00 CST",
@@ -79,6 +127,28 @@ TEST(ScanQueryTest, TimeWithoutADateMeansTodayInTheZone) {
   EXPECT_EQ(query.options.to, "R17/2027-01-08T08:00:00.000000Z/");
   EXPECT_EQ(query.time_range_description,
             "route R17 from 2027-01-08T06:00:00+01:00 until 2027-01-08T09:00:00+01:00");
+}
+
+TEST(ScanQueryTest, TimeOfDayTakesTheDateOfTheOtherBound) {
+  const auto expect_range = [](const char* since, const char* until,
+                               const std::string& expected_since,
+                               const std::string& expected_until) {
+    EXPECT_EQ(
+        ResolveInBerlin({.route = "R1", .since = since, .until = until})
+            .value()
+            .time_range_description,
+        "route R1 from " + expected_since + ":00+01:00 until " + expected_until + ":00+01:00");
+  };
+  expect_range("2026-12-01 06:00", "09:00", "2026-12-01T06:00", "2026-12-01T09:00");
+  expect_range("yesterday 22:00", "02:00", "2027-01-07T22:00", "2027-01-08T02:00");
+  expect_range("2026-12-01 23:10Z", "23:30Z", "2026-12-02T00:10", "2026-12-02T00:30");
+  expect_range("06:00", "2026-12-01 09:00", "2026-12-01T06:00", "2026-12-01T09:00");
+  expect_range("06:00", "tomorrow 09:00", "2027-01-08T06:00", "2027-01-09T09:00");
+  expect_range("2d ago", "09:00", "2027-01-06T00:30", "2027-01-08T09:00");
+}
+
+TEST(ScanQueryTest, RouteIsTrimmedAsOnImport) {
+  EXPECT_EQ(ResolveInBerlin({.route = " R17\u00a0"})->options.from, "R17/");
 }
 
 TEST(ScanQueryTest, AcceptsRelativeTimes) {
