@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from harness.process import Process, measure_disk_bytes
+from harness.process import CommandError, Process, measure_disk_bytes
 
 
 @dataclass(eq=False)
@@ -40,6 +40,16 @@ class Node:
         process = self._detach_process()
         process.send_signal(signal.SIGTERM)
         process.wait_for_success(timeout_seconds=60)
+
+    def wait_for_failure(self) -> str:
+        """Requires the node to exit by itself with an error, and returns the end of its log."""
+        assert self.process is not None, f"node {self.index} is stopped"
+        try:
+            self.process.wait_for_success(timeout_seconds=60)
+        except CommandError as error:
+            self.process = None
+            return str(error)
+        raise RuntimeError(f"node {self.index} exited with status 0")
 
     def restart(self) -> None:
         self.kill()

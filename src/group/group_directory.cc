@@ -14,14 +14,15 @@ constexpr std::uint32_t kCheckpointFormatVersion = 1;
 constexpr std::string_view kStatePrefix = "state-";
 
 std::string GetGroupsPath(const std::string& data_directory) { return data_directory + "/groups"; }
-std::string GetCheckpointPath(const std::string& group_path) { return group_path + "/checkpoint"; }
 
-Status WriteCheckpointFile(FileSystem& file_system, const std::string& group_path,
-                           const StoredReplica& stored) {
+Status WriteCheckpointFile(FileSystem& file_system, FileInventory& inventory,
+                           const std::string& path, const StoredReplica& stored) {
+  // A checkpoint that was moved away needs the WAL records and files that this one would release.
+  RP_RETURN_IF_ERROR(inventory.CheckFile(path));
   wire::GroupCheckpointFile file;
   file.set_wal_sequence(stored.wal_sequence);
   EncodePosition(stored.removal_position, *file.mutable_removal_position());
-  std::string directory = group_path;
+  std::string directory = GetParentDirectory(path);
   if (!stored.IsTombstone()) {
     file.set_raft_state(raft::EncodeDurableState(stored.raft_state));
     file.set_state_directory(stored.state_directory);
@@ -30,8 +31,9 @@ Status WriteCheckpointFile(FileSystem& file_system, const std::string& group_pat
     directory += "/" + stored.state_directory;
   }
   RP_RETURN_IF_ERROR(file_system.CreateDirectories(directory));
-  return WriteCheckedFile(file_system, GetCheckpointPath(group_path), kCheckpointFormatVersion,
-                          file.SerializeAsString());
+  RP_RETURN_IF_ERROR(
+      WriteCheckedFile(file_system, path, kCheckpointFormatVersion, file.SerializeAsString()));
+  return inventory.Add(path);
 }
 
 Status RemoveOtherStates(FileSystem& file_system, const std::string& group_path,
@@ -47,8 +49,10 @@ Status RemoveOtherStates(FileSystem& file_system, const std::string& group_path,
 
 }  // namespace
 
-GroupDirectory::GroupDirectory(Runtime& runtime, const std::string& data_directory, GroupId group)
+GroupDirectory::GroupDirectory(Runtime& runtime, std::shared_ptr<FileInventory> inventory,
+                               const std::string& data_directory, GroupId group)
     : runtime_(runtime),
+      inventory_(std::move(inventory)),
       path_(fmt::format("{}/{:016x}", GetGroupsPath(data_directory), ToInteger(group))) {}
 
 Result<std::vector<GroupId>> GroupDirectory::ListGroups(FileSystem& file_system,
@@ -71,7 +75,7 @@ Result<StoredReplica> GroupDirectory::ReadCheckpoint() const {
   // After a process crash the last rename may be visible but not yet durable.
   FileSystem& file_system = runtime_.file_system();
   if (Status status = file_system.SyncDirectory(path_); !status.ok()) return MakeError(status);
-  const std::string path = GetCheckpointPath(path_);
+  const std::string path = GetCheckpointPath();
   const auto bytes = ReadCheckedFile(file_system, path, kCheckpointFormatVersion);
   if (!bytes) return MakeError(bytes.error());
   wire::GroupCheckpointFile file;
@@ -91,7 +95,7 @@ Result<StoredReplica> GroupDirectory::ReadCheckpoint() const {
 }
 
 Status GroupDirectory::WriteCheckpointNow(const StoredReplica& stored) const {
-  return WriteCheckpointFile(runtime_.file_system(), path_, stored);
+  return WriteCheckpointFile(runtime_.file_system(), *inventory_, GetCheckpointPath(), stored);
 }
 
 Status GroupDirectory::RemoveUnusedStatesNow(const std::string& used_state_directory) const {
@@ -100,8 +104,9 @@ Status GroupDirectory::RemoveUnusedStatesNow(const std::string& used_state_direc
 
 void GroupDirectory::WriteCheckpoint(StoredReplica stored, Callback<Status> done) {
   EnqueueWork(
-      [path = path_, stored = std::move(stored)](FileSystem& file_system) {
-        return WriteCheckpointFile(file_system, path, stored);
+      [inventory = inventory_, path = GetCheckpointPath(),
+       stored = std::move(stored)](FileSystem& file_system) {
+        return WriteCheckpointFile(file_system, *inventory, path, stored);
       },
       [this, done = std::move(done)](Status status) mutable {
         if (status.ok() || status.code() == StatusCode::kDiskFull) return done(std::move(status));
@@ -122,9 +127,15 @@ void GroupDirectory::RemoveState(const std::string& state_directory) {
 }
 
 void GroupDirectory::RemoveAll() {
-  EnqueueWork([path = path_](FileSystem& file_system) { return file_system.Remove(path); },
-              nullptr);
+  EnqueueWork(
+      [inventory = inventory_, path = GetCheckpointPath()](FileSystem& file_system) {
+        RP_RETURN_IF_ERROR(inventory->Remove(path));
+        return file_system.Remove(GetParentDirectory(path));
+      },
+      nullptr);
 }
+
+std::string GroupDirectory::GetCheckpointPath() const { return path_ + "/checkpoint"; }
 
 std::string GroupDirectory::GenerateStateName() const {
   return fmt::format("{}{:016x}", kStatePrefix, runtime_.random()());

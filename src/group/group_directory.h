@@ -4,6 +4,7 @@
 #include <string>
 
 #include "raft/durable_state.h"
+#include "runtime/file_inventory.h"
 #include "runtime/runtime.h"
 #include "storage/wal/witness.h"
 
@@ -33,11 +34,13 @@ struct StoredReplica {
 // asynchronous operations run on a worker thread, one at a time and in order.
 class GroupDirectory {
  public:
-  GroupDirectory(Runtime& runtime, const std::string& data_directory, GroupId group);
+  GroupDirectory(Runtime& runtime, std::shared_ptr<FileInventory> inventory,
+                 const std::string& data_directory, GroupId group);
 
   // Returns the groups that have a directory. Blocks, like the next three methods.
   static Result<std::vector<GroupId>> ListGroups(FileSystem& file_system,
                                                  const std::string& data_directory);
+  // kCorruption only if the file was read and is damaged.
   Result<StoredReplica> ReadCheckpoint() const;
   Status WriteCheckpointNow(const StoredReplica& stored) const;
   Status RemoveUnusedStatesNow(const std::string& used_state_directory) const;
@@ -52,6 +55,7 @@ class GroupDirectory {
   void EnqueueWork(Work work, Callback<Status> done);
   bool IsIdle() const { return jobs_.empty(); }
 
+  std::string GetCheckpointPath() const;
   std::string GenerateStateName() const;
   std::string GetStatePath(const std::string& state_directory) const {
     return path_ + "/" + state_directory;
@@ -66,6 +70,7 @@ class GroupDirectory {
   void StartFirstJob();
 
   Runtime& runtime_;
+  const std::shared_ptr<FileInventory> inventory_;
   const std::string path_;
   std::deque<Job> jobs_;  // The first is running.
   CallbackGuard guard_;

@@ -8,6 +8,7 @@
 #include "base/metrics.h"
 #include "group/replica.h"
 #include "protocol/transport.h"
+#include "runtime/file_inventory.h"
 
 namespace rpstore {
 
@@ -24,6 +25,7 @@ struct GroupHostOptions {
   std::string data_directory;
   std::string runtime_directory;  // On tmpfs; holds the witness.
   GroupLimits limits;
+  std::shared_ptr<FileInventory> inventory;  // Of data_directory.
   absl::AnyInvocable<std::unique_ptr<StateMachine>(Replica&)> create_state_machine;
   // Returns a node's current address, or nullptr to use the one in the group's configuration.
   absl::AnyInvocable<const Peer*(NodeId)> find_peer;

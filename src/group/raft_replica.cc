@@ -246,7 +246,7 @@ void RaftReplica::Tick() {
     raft_.Tick();
   }
   if (on_founded_) TickFounding();
-  if (raft_.IsLeader() && needs_repair_ && !applier_.is_open()) TransferLeadership(NodeId{});
+  TickClosedState();
   if (applier_.is_open() &&
       applier_.state_machine()->NeedsCheckpoint(checkpointer_.GetAgeTicks() * raft::kTickPeriod)) {
     checkpointer_.Request();
@@ -321,6 +321,7 @@ void RaftReplica::ExecuteEffects() {
     EncodePosition(raft_.log().compaction_point(), *offer.mutable_min_position());
   }
   if (effects.diverged && !std::exchange(diverged_, true)) {
+    needs_repair_ = has_wrong_contents_ = true;  // Also if the state is already closed.
     ReportCorruption({StatusCode::kCorruption, "a forced recovery discarded committed entries"});
   }
 }

@@ -79,6 +79,8 @@ class RaftReplica final : public Replica {
   void ExecuteEffects();
   void PublishRouteChange();
   void TickFounding();
+  void TickClosedState();
+  bool CanReopenState(std::int64_t delay_ticks) const;
   Status CheckCanServeSnapshot(NodeId requester, const wire::OpenSnapshotRequest& request);
 
   HostContext& context_;
@@ -101,10 +103,12 @@ class RaftReplica final : public Replica {
   Callback<Status> on_founded_;
 
   bool needs_repair_ = false;
+  // Reopening the state does not end the need for a repair.
+  bool has_wrong_contents_ = false;
   bool diverged_ = false;
   bool closing_ = false;
   std::size_t repair_attempt_count_ = 0;
-  std::int64_t damage_tick_ = 0;
+  std::optional<std::int64_t> read_failure_tick_;
   CallbackGuard guard_;
 };
 

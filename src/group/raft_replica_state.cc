@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "group/raft_replica.h"
 #include "group/wire_position.h"
+#include "storage/read_failure.h"
 
 namespace rpstore::replication {
 namespace {
@@ -17,6 +18,8 @@ constexpr std::size_t kMaxCompactedBytes = std::size_t{32} << 20;
 constexpr std::int64_t kCompactionDelayTicks = ToTicks(std::chrono::seconds(2));
 // A damaged state that no member could replace is reopened after this long.
 constexpr std::int64_t kReopenDelayTicks = ToTicks(std::chrono::seconds(3));
+// After an error of the environment, such as EMFILE, the state is reopened after this long.
+constexpr std::int64_t kRetryDelayTicks = ToTicks(std::chrono::milliseconds(500));
 
 }  // namespace
 
@@ -26,7 +29,11 @@ void RaftReplica::OpenStateMachine() {
                 manifest, checkpointer_.base().position, [this](Result<Checkpoint> opened) {
                   if (!opened) return ReportCorruption(opened.error());
                   checkpointer_.OnStateOpened(std::move(*opened));
-                  if (closing_) applier_.Disable();
+                  if (closing_) {
+                    applier_.Disable();
+                  } else {
+                    needs_repair_ = has_wrong_contents_;
+                  }
                   MarkChanged();
                 });
 }
@@ -111,18 +118,36 @@ void RaftReplica::HandleRequest(const Incoming& call, const wire::ReadSnapshotRe
 
 void RaftReplica::ReportCorruption(const Status& cause) {
   if (applier_.state_machine() == nullptr || std::exchange(closing_, true)) return;
-  spdlog::error("group {:016x} is damaged and will be repaired from a peer: {}", ToInteger(group_),
-                cause.ToString());
-  context_.runtime.HitProbe("group.corruption_reported");
-  context_.metrics.corruptions.Increment();
-  needs_repair_ = true;
+  if (cause.code() == StatusCode::kCorruption) {
+    spdlog::error("group {:016x} is damaged and will be repaired from a peer: {}",
+                  ToInteger(group_), cause.ToString());
+    context_.runtime.HitProbe("group.corruption_reported");
+    context_.metrics.corruptions.Increment();
+    needs_repair_ = true;
+    has_wrong_contents_ |= HasWrongContents(cause);
+  } else {
+    spdlog::error("group {:016x} cannot read its files and will retry: {}", ToInteger(group_),
+                  cause.ToString());
+    context_.runtime.HitProbe("group.state_unreadable");
+  }
   repair_attempt_count_ = 0;
-  damage_tick_ = context_.tick_count;
+  read_failure_tick_ = context_.tick_count;
   applier_.Disable();
   context_.runtime.Post(guard_.Wrap([this] {
     CloseStateMachine();
     TransferLeadership(NodeId{});
   }));
+}
+
+void RaftReplica::TickClosedState() {
+  if (applier_.is_open() || !read_failure_tick_) return;
+  if (raft_.IsLeader()) TransferLeadership(NodeId{});
+  if (!needs_repair_ && CanReopenState(kRetryDelayTicks)) OpenStateMachine();
+}
+
+bool RaftReplica::CanReopenState(std::int64_t delay_ticks) const {
+  return read_failure_tick_ && context_.tick_count - *read_failure_tick_ >= delay_ticks &&
+         applier_.state_machine() == nullptr && checkpointer_.IsIdle() && !diverged_;
 }
 
 std::optional<Peer> RaftReplica::SelectRepairSource() {
@@ -138,8 +163,7 @@ std::optional<Peer> RaftReplica::SelectRepairSource() {
 // Checksums keep the damaged part from being served, and the attempts to repair it continue.
 void RaftReplica::OnRepairFailed() {
   if (++repair_attempt_count_ < raft_.log().configuration().GetMembers().size() ||
-      context_.tick_count - damage_tick_ < kReopenDelayTicks ||
-      applier_.state_machine() != nullptr || !checkpointer_.IsIdle() || diverged_) {
+      !CanReopenState(kReopenDelayTicks)) {
     return;
   }
   spdlog::warn("group {:016x} has no intact peer and reopens its damaged copy", ToInteger(group_));

@@ -1,10 +1,13 @@
 // | Found on disk                        | Result                                               |
 // |--------------------------------------|------------------------------------------------------|
-// | A checkpoint and consecutive records | A replica, verified if the witness vouches for it    |
+// | A checkpoint and consecutive records | A replica, verified if its witness bit is set        |
 // | A checkpoint and a damaged WAL       | An unverified replica with a shorter log             |
 // | A checkpoint older than the witness  | An unverified replica                                |
-// | A damaged checkpoint                 | No replica; the files stay until a snapshot arrives  |
-// | No checkpoint                        | An interrupted first snapshot; the files are removed |
+// | A checkpoint with a wrong checksum   | No replica; the files stay until a snapshot arrives  |
+// | No checkpoint, and none is listed    | An interrupted first snapshot; the files are removed |
+// | A file that cannot be read           | The start fails, and nothing is discarded            |
+//
+// FileInventory::Open has already failed the start if a listed file is missing.
 #include "group/recovery.h"
 
 #include <spdlog/spdlog.h>
@@ -12,34 +15,43 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/planted_bug.h"
 #include "raft/codec.h"
 
 namespace rpstore::replication {
 namespace {
 
+GroupDirectory MakeGroupDirectory(HostContext& context, GroupId group) {
+  return {context.runtime, context.options.inventory, context.options.data_directory, group};
+}
+
 Status ReadCheckpoints(HostContext& context, RecoveredGroups& groups) {
-  const std::string& data_directory = context.options.data_directory;
-  const auto ids = GroupDirectory::ListGroups(context.runtime.file_system(), data_directory);
+  const auto ids =
+      GroupDirectory::ListGroups(context.runtime.file_system(), context.options.data_directory);
   if (!ids) return ids.error();
+  std::vector<std::string> checkpoint_paths;
   for (const GroupId group : *ids) {
-    const GroupDirectory directory(context.runtime, data_directory, group);
+    const GroupDirectory directory = MakeGroupDirectory(context, group);
     Result<StoredReplica> stored = directory.ReadCheckpoint();
     if (stored) {
       RP_RETURN_IF_ERROR(directory.RemoveUnusedStatesNow(stored->state_directory));
       groups[group] = std::move(*stored);
     } else if (stored.error().code() == StatusCode::kNotFound) {
       RP_RETURN_IF_ERROR(directory.RemoveUnusedStatesNow(""));
-    } else if (stored.error().code() == StatusCode::kInvalidArgument) {
-      return stored.error();  // Another release wrote the file.
-    } else {
+      continue;
+    } else if (stored.error().code() == StatusCode::kCorruption ||
+               IsBugPlanted("discard_unreadable_checkpoint")) {
       spdlog::error("group {:016x} will be rebuilt from a peer: {}", ToInteger(group),
                     stored.error().ToString());
       context.runtime.HitProbe("group.checkpoint_damaged");
       context.metrics.corruptions.Increment();
       groups[group] = std::nullopt;
+    } else {
+      return stored.error();
     }
+    checkpoint_paths.push_back(directory.GetCheckpointPath());
   }
-  return Status::Ok();
+  return context.options.inventory->AddRecovered(checkpoint_paths);
 }
 
 Status OpenWal(HostContext& context, const RecoveredGroups& groups, WalRecovery& recovery) {
@@ -55,7 +67,8 @@ Status OpenWal(HostContext& context, const RecoveredGroups& groups, WalRecovery&
   const GroupLimits& limits = context.options.limits;
   WalOptions options{.directory = context.options.data_directory + "/wal",
                      .initial_file_bytes = limits.initial_wal_file_bytes,
-                     .pressure_bytes = limits.max_wal_bytes};
+                     .pressure_bytes = limits.max_wal_bytes,
+                     .inventory = context.options.inventory};
   options.max_file_bytes = std::max(options.initial_file_bytes,
                                     std::min(options.max_file_bytes, limits.max_wal_bytes / 8));
   auto wal = Wal::Open(context.runtime, context.metrics.registry, *context.witness, options,
@@ -94,8 +107,7 @@ Status RecoverInto(HostContext& context, RecoveredGroups& groups) {
     context.witness->SetVerified(group, false);
     // The unusable records must not hide later ones from the next recovery.
     stored->wal_sequence = context.wal->GetLastSequence();
-    RP_RETURN_IF_ERROR(GroupDirectory(context.runtime, context.options.data_directory, group)
-                           .WriteCheckpointNow(*stored));
+    RP_RETURN_IF_ERROR(MakeGroupDirectory(context, group).WriteCheckpointNow(*stored));
   }
   return Status::Ok();
 }

@@ -75,8 +75,8 @@ class Replica {
                                 Callback<Status> done) = 0;
   // Returns whether a TermClaim with `term` holds for this replica, for a read served by `leader`.
   virtual bool ConfirmTerm(NodeId leader, Term term) const = 0;
-  // The state machine's files are damaged: the replica stops serving and is repaired from peers.
-  // An entry whose Apply calls this counts as not applied.
+  // The state machine cannot read its files. The replica stops serving until it is repaired from
+  // peers (for kCorruption) or reopened. An entry whose Apply calls this counts as not applied.
   virtual void ReportCorruption(const Status& cause) = 0;
 
   // Leader only. Adds `replacement` as a learner, then swaps it for `member` by joint consensus.

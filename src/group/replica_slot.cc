@@ -20,7 +20,8 @@ constexpr std::int64_t kRejoinTicks = ToTicks(std::chrono::minutes(1));
 ReplicaSlot::ReplicaSlot(HostContext& context, GroupId group)
     : context_(context),
       group_(group),
-      directory_(context.runtime, context.options.data_directory, group) {}
+      directory_(context.runtime, context.options.inventory, context.options.data_directory,
+                 group) {}
 
 void ReplicaSlot::Recover(std::optional<StoredReplica> stored) {
   if (!stored) {

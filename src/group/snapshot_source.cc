@@ -7,6 +7,7 @@
 #include "base/checksum.h"
 #include "base/error.h"
 #include "raft/codec.h"
+#include "storage/read_failure.h"
 
 namespace rpstore::replication {
 namespace {
@@ -23,12 +24,15 @@ struct Chunk {
 Result<Chunk> ReadFileChunk(FileSystem& file_system, const std::string& path, std::uint64_t offset,
                             std::uint64_t max_bytes) {
   const auto file = file_system.OpenFile(path, OpenMode::kExisting);
+  if (!file && file.error().code() == StatusCode::kNotFound) {
+    return MakeError(ToUnreadableDataStatus(file.error()));
+  }
   if (!file) return MakeError(file.error());
   const auto file_bytes = (*file)->GetSize();
   if (!file_bytes) return MakeError(file_bytes.error());
   offset = std::min(offset, *file_bytes);
   auto bytes = (*file)->Read(offset, std::min(max_bytes, *file_bytes - offset));
-  if (!bytes) return MakeError(bytes.error());
+  if (!bytes) return MakeError(ToUnreadableDataStatus(bytes.error()));
   Chunk chunk{std::move(*bytes)};
   chunk.reply.set_file_bytes(*file_bytes);
   chunk.reply.set_checksum(ComputeChecksum(chunk.bytes.view(), offset));
@@ -81,7 +85,8 @@ void SnapshotSource::SendChunk(std::string path, std::uint64_t offset, ReplyToke
       guard_.Wrap([this, token, on_damage = std::move(on_damage)](Result<Chunk> chunk) mutable {
         if (!chunk) {
           context_.transport.ReplyError(token, chunk.error());
-          return on_damage(chunk.error());
+          if (chunk.error().code() == StatusCode::kCorruption) on_damage(chunk.error());
+          return;
         }
         const std::uint64_t size_bytes = chunk->bytes.size();
         context_.next_snapshot_chunk_time -= GetTransferTime(GetChunkBytes() - size_bytes);

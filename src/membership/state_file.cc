@@ -4,12 +4,17 @@
 
 #include <utility>
 
+#include "base/error.h"
+#include "runtime/file_inventory.h"
+
 namespace rpstore {
 
 Status StateFile::Read(MessageBody& message) const {
   const Result<std::string> payload =
       ReadCheckedFile(runtime_.file_system(), path_, format_version_);
-  if (!payload && payload.error().code() == StatusCode::kNotFound) return Status::Ok();
+  if (!payload && payload.error().code() == StatusCode::kNotFound) {
+    return WriteCheckedFile(runtime_.file_system(), path_, format_version_, "");
+  }
   if (!payload && payload.error().code() != StatusCode::kCorruption) return payload.error();
   if (!payload || !message.ParseFromString(*payload)) {
     spdlog::warn("{} is damaged; its content will be recovered from other nodes", path_);
@@ -31,6 +36,8 @@ void StateFile::StartNextWrite() {
       runtime_, WorkClass::kBackground,
       [&file_system = runtime_.file_system(), path = path_, version = format_version_,
        payload = *std::exchange(next_payload_, std::nullopt)] {
+        // A file that was moved away would replace the new version when it is put back.
+        RP_RETURN_IF_ERROR(CheckFileExists(file_system, path));
         return WriteCheckedFile(file_system, path, version, payload);
       },
       guard_.Wrap([this, callbacks = std::exchange(next_callbacks_, {})](Status status) mutable {

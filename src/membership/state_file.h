@@ -17,7 +17,7 @@ class StateFile {
   StateFile(Runtime& runtime, std::string path, std::uint32_t format_version)
       : runtime_(runtime), path_(std::move(path)), format_version_(format_version) {}
 
-  // Blocks. A missing or damaged file leaves `message` empty, and the latter logs a warning.
+  // Blocks. Creates a missing file, and logs a damaged one. Both leave `message` empty.
   Status Read(MessageBody& message) const;
   // `done` runs when `message`, or a later one, is durable.
   void Write(const MessageBody& message, Callback<Status> done);

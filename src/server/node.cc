@@ -1,10 +1,10 @@
 #include "server/node.h"
 
-#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
 #include "server/admin/admin_service.h"
+#include "server/data_directory.h"
 #include "server/requests/locate_service.h"
 #include "server/requests/scan_service.h"
 #include "server/requests/write_service.h"
@@ -12,30 +12,6 @@
 
 namespace rpstore {
 namespace {
-
-constexpr std::uint32_t kIdentityFormatVersion = 1;
-
-// An empty directory gets a new id, so a node that lost its disk is never taken for its old self.
-Result<NodeId> LoadOrCreateNodeId(Runtime& runtime, const std::string& data_directory) {
-  FileSystem& file_system = runtime.file_system();
-  const std::string path = data_directory + "/identity";
-  const Result<std::string> stored = ReadCheckedFile(file_system, path, kIdentityFormatVersion);
-  std::uint64_t id = 0;
-  if (stored && absl::SimpleHexAtoi(*stored, &id)) return NodeId{id};
-  if (stored) return MakeError(StatusCode::kCorruption, "{} holds no node id", path);
-  if (stored.error().code() != StatusCode::kNotFound) return MakeError(stored.error());
-  if (file_system.ListDirectory(data_directory + "/wal")) {
-    return MakeError(StatusCode::kCorruption,
-                     "{} is missing although the directory holds a WAL; move the directory away to "
-                     "start as a new node",
-                     path);
-  }
-  id = runtime.random()() | 1;
-  const Status status =
-      WriteCheckedFile(file_system, path, kIdentityFormatVersion, fmt::format("{:016x}", id));
-  if (!status.ok()) return MakeError(status);
-  return NodeId{id};
-}
 
 // Moves the value of `result` into `target`, or returns its error.
 template <typename T>
@@ -67,15 +43,12 @@ class AssembledNode : public Node {
       : runtime_(runtime), options_(std::move(options)) {}
 
   Status Open() {
-    FileSystem& file_system = runtime_.file_system();
     const std::string& directory = options_.data_directory;
-    RP_RETURN_IF_ERROR(file_system.CreateDirectories(directory));
-    RP_RETURN_IF_ERROR(file_system.CreateDirectories(options_.runtime_directory));
-    RP_RETURN_IF_ERROR(AssignResult(file_system.LockFile(directory + "/lock"), lock_)
-                           .AddContext("cannot lock the data directory"));
+    RP_RETURN_IF_ERROR(runtime_.file_system().CreateDirectories(options_.runtime_directory));
+    RP_RETURN_IF_ERROR(data_directory_.Open());
     Peer self{.address = options_.advertise_address.empty() ? options_.listen_address
                                                             : options_.advertise_address};
-    RP_RETURN_IF_ERROR(AssignResult(LoadOrCreateNodeId(runtime_, directory), self.id));
+    self.id = data_directory_.node_id();
 
     transport_ = Transport::Create(runtime_, {.self = self.id});
     RP_RETURN_IF_ERROR(AssignResult(
@@ -88,6 +61,7 @@ class AssembledNode : public Node {
         GroupHost::Open(runtime_, *transport_, metrics_, MakeGroupHostOptions(self)), groups_));
     services_ = std::make_unique<NodeServices>(
         NodeContext{runtime_, metrics_, *transport_, *membership_, *groups_, *buckets_, directory});
+    RP_RETURN_IF_ERROR(data_directory_.StartMonitoring());
     RP_RETURN_IF_ERROR(transport_->Listen(options_.listen_address));
     spdlog::info("node {:016x} listens on {} with data in {}", ToInteger(self.id),
                  options_.listen_address, directory);
@@ -111,6 +85,7 @@ class AssembledNode : public Node {
   GroupHostOptions MakeGroupHostOptions(const Peer& self) {
     GroupHostOptions options{self, options_.data_directory, options_.runtime_directory,
                              options_.group_limits};
+    options.inventory = data_directory_.inventory();
     options.create_state_machine = [this](Replica& replica) {
       return buckets_->CreateStateMachine(replica);
     };
@@ -135,7 +110,7 @@ class AssembledNode : public Node {
   Runtime& runtime_;
   const NodeOptions options_;
   Metrics metrics_;
-  std::shared_ptr<File> lock_;
+  DataDirectory data_directory_{runtime_, options_.data_directory};
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<Membership> membership_;
   std::unique_ptr<StorageEngine> storage_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "storage/read_failure.h"
 
 namespace rpstore::storage {
 
@@ -47,7 +48,7 @@ Result<Slice> SegmentFile::Read(std::uint64_t offset, std::size_t length, IoMode
   auto bytes = mode == IoMode::kBlocking ? (*file)->Read(offset, length)
                                          : (*file)->ReadCached(offset, length);
   if (bytes || bytes.error().code() == StatusCode::kUnavailable) return bytes;
-  return MakeError({StatusCode::kCorruption, bytes.error().message()});
+  return MakeError(ToUnreadableDataStatus(bytes.error()));
 }
 
 void SegmentFile::StartReading(std::uint64_t offset, std::size_t length) const {
@@ -77,7 +78,7 @@ Result<std::shared_ptr<File>> SegmentFile::Open(IoMode mode) const {
   if (file) {
     open_files_->Insert(this, *file);
   } else if (file.error().code() == StatusCode::kNotFound) {
-    return MakeError({StatusCode::kCorruption, file.error().message()});
+    return MakeError(ToUnreadableDataStatus(file.error()));
   }
   return file;
 }

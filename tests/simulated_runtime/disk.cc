@@ -36,6 +36,14 @@ DiskImage CloneImage(DiskImage image) {
   return image;
 }
 
+DiskImage MergeHiddenEntries(DiskImage image, const DiskImage& hidden_entries) {
+  for (const auto& [path, inode] : hidden_entries) {
+    const std::string parent = GetParentDirectory(path);
+    if (parent == "/" || image.contains(parent)) image[path] = inode;
+  }
+  return image;
+}
+
 }  // namespace
 
 void SimulatedDisk::DirectoryOperation::ApplyTo(DiskImage& image) const {
@@ -61,18 +69,48 @@ void SimulatedDisk::LosePower() {
     }
   }
   entries_ = durable_entries_;
-  for (const auto& [path, inode] : entries_) {
+  for (const auto& [path, inode] : MergeHiddenEntries(entries_, hidden_entries_)) {
     if (inode) inode->LosePower(events_, draw_probability());
   }
   RemoveMappedFiles();
   boot_id_ = events_.random()();
 }
 
-DiskImage SimulatedDisk::CopyImage() const { return CloneImage(entries_); }
+DiskImage SimulatedDisk::CopyImage() const {
+  return CloneImage(MergeHiddenEntries(entries_, hidden_entries_));
+}
 
 void SimulatedDisk::RestoreImage(const DiskImage& image) {
   durable_entries_ = entries_ = CloneImage(image);
   unsynced_operations_.clear();
+  hidden_entries_.clear();
+}
+
+// As in Rename, a move between directories is a journal commit.
+void SimulatedDisk::HideFiles(std::string_view path_substring) {
+  std::erase_if(entries_, [&](const auto& entry) {
+    if (entry.first.find(path_substring) == std::string::npos) return false;
+    hidden_entries_.insert_or_assign(entry.first, entry.second);
+    return true;
+  });
+  durable_entries_ = entries_;
+  unsynced_operations_.clear();
+}
+
+void SimulatedDisk::RestoreHiddenFiles() {
+  if (hidden_entries_.empty()) return;
+  durable_entries_ = entries_ = MergeHiddenEntries(entries_, std::exchange(hidden_entries_, {}));
+  unsynced_operations_.clear();
+}
+
+Status SimulatedDisk::DrawError(FileOperation operation, const std::string& path) {
+  if (!error_rule_ || error_rule_->operation.value_or(operation) != operation ||
+      path.find(error_rule_->path_substring) == std::string::npos ||
+      !events_.DrawBoolean(error_rule_->probability)) {
+    return Status::Ok();
+  }
+  return MakeStatus(StatusCode::kIoError, "{}: injected error of operation {}", path,
+                    static_cast<int>(operation));
 }
 
 void SimulatedDisk::FlipBit(const std::string& path, std::uint64_t offset) {

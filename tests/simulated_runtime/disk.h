@@ -19,6 +19,30 @@ namespace rpstore {
 // Maps each path to its file, or to null for a directory.
 using DiskImage = std::map<std::string, std::shared_ptr<SimulatedInode>>;
 
+enum class FileOperation : std::uint8_t {
+  kOpen,
+  kMap,
+  kRead,
+  kWrite,
+  kSync,
+  kGetSize,
+  kCreateDirectories,
+  kListDirectory,
+  kRename,
+  kRemove,
+  kSyncDirectory,
+  kGetDiskSpace,
+};
+inline constexpr std::size_t kFileOperationCount =
+    static_cast<std::size_t>(FileOperation::kGetDiskSpace) + 1;
+
+// Selects calls that fail with kIoError and have no effect, as with EACCES, EMFILE or ENOMEM.
+struct FileErrorRule {
+  std::string path_substring;
+  std::optional<FileOperation> operation;  // All by default.
+  double probability = 1;
+};
+
 // A machine's disk, page cache and tmpfs. It outlives the machine's processes.
 class SimulatedDisk {
  public:
@@ -30,7 +54,8 @@ class SimulatedDisk {
   // Keeps none, some or all of the unsynced sectors and directory operations, removes the mapped
   // files and changes the boot id.
   void LosePower();
-  // Returns the current contents, including unsynced writes. Mapped files are not included.
+  // Returns the current contents, including unsynced writes and hidden files. Mapped files are not
+  // included.
   DiskImage CopyImage() const;
   // Rolls the disk back to `image`. Mapped files and the boot id are unchanged, as with Wipe.
   void RestoreImage(const DiskImage& image);
@@ -51,14 +76,22 @@ class SimulatedDisk {
   void SetFull(bool full) { full_ = full; }
   // The next File::Sync fails with kIoError and discards that file's unsynced writes.
   void FailNextSync() { fail_next_sync_ = true; }
-  // The next File::Read fails with kIoError.
-  void FailNextRead() { fail_next_read_ = true; }
+  // Replaces the previous rule.
+  void InjectErrors(FileErrorRule rule) { error_rule_ = std::move(rule); }
+  void ClearErrors() { error_rule_.reset(); }
+  // Moves the files and directories whose path contains `path_substring` elsewhere on the disk.
+  // Open files stay usable.
+  void HideFiles(std::string_view path_substring);
+  // Moves them back, over any newer file. Those whose directory was removed are dropped.
+  void RestoreHiddenFiles();
   // The next SyncDirectory fails with kDiskFull, as it can on a copy-on-write file system.
   void FailNextDirectorySync() { fail_next_directory_sync_ = true; }
-  // Undoes SetLatency, SetHung, SetFull and FailNextSync.
+  // Undoes SetLatency, SetHung, SetFull, FailNextSync, InjectErrors and HideFiles.
   void ClearFaults() {
     SetLatency(kDefaultMinLatency, kDefaultMaxLatency);
     hung_ = full_ = fail_next_sync_ = false;
+    ClearErrors();
+    RestoreHiddenFiles();
   }
 
   // Inspection.
@@ -77,7 +110,8 @@ class SimulatedDisk {
   Result<std::shared_ptr<std::string>> MapFile(const std::string& path, std::size_t size_bytes);
   // Makes later stores through the existing mappings invisible.
   void DetachMappings();
-  [[nodiscard]] bool TakeReadFailure() { return std::exchange(fail_next_read_, false); }
+  // Returns the injected error of this call, or ok.
+  Status DrawError(FileOperation operation, const std::string& path);
   [[nodiscard]] bool SyncFile(SimulatedInode& inode);
   void CreateDirectories(const std::string& path);
   Result<std::vector<std::string>> ListDirectory(const std::string& path) const;
@@ -107,6 +141,8 @@ class SimulatedDisk {
   std::uint64_t boot_id_;
   DiskImage entries_;
   DiskImage durable_entries_;
+  DiskImage hidden_entries_;
+  std::optional<FileErrorRule> error_rule_;
   std::vector<DirectoryOperation> unsynced_operations_;
   std::map<std::string, std::shared_ptr<std::string>> mapped_files_;
   Duration min_latency_ = kDefaultMinLatency;
@@ -115,7 +151,6 @@ class SimulatedDisk {
   bool hung_ = false;
   bool full_ = false;
   bool fail_next_sync_ = false;
-  bool fail_next_read_ = false;
   bool fail_next_directory_sync_ = false;
 };
 

@@ -20,10 +20,12 @@ std::string NormalizePath(std::string path) {
   return path;
 }
 
-// Runs `operation`, which modifies the disk, and injects the power loss that may be armed for it.
-Status ModifyDisk(SimulatedProcess& process, absl::FunctionRef<Status()> operation) {
+// Runs `operation`, which modifies the disk, and injects any error or power loss armed for it.
+Status ModifyDisk(SimulatedProcess& process, FileOperation kind, const std::string& path,
+                  absl::FunctionRef<Status()> operation) {
   if (!process.IsRunning()) return MakeProcessEndedStatus();
   SimulatedMachine& machine = process.machine();
+  RP_RETURN_IF_ERROR(machine.disk().DrawError(kind, path));
   if (!machine.CountFileOperation()) return operation();
   if (machine.world().events().DrawBoolean(0.5)) std::ignore = operation();
   machine.world().RunInsideProcess([&] { machine.CutPower(); });
@@ -36,8 +38,9 @@ class SimulatedFile final : public File {
       : process_(process), path_(std::move(path)), inode_(std::move(inode)) {}
 
   Result<Slice> Read(std::uint64_t offset, std::size_t length) override {
-    if (process_.machine().disk().TakeReadFailure()) {
-      return MakeError(StatusCode::kIoError, "cannot read {}: Input/output error", path_);
+    if (Status status = process_.machine().disk().DrawError(FileOperation::kRead, path_);
+        !status.ok()) {
+      return MakeError(std::move(status));
     }
     if (offset > inode_->size() || length > inode_->size() - offset) {
       return MakeError(StatusCode::kCorruption, "{}: read of {} bytes at offset {} passes the end",
@@ -55,7 +58,7 @@ class SimulatedFile final : public File {
   }
 
   Status Write(std::uint64_t offset, std::string_view bytes) override {
-    return ModifyDisk(process_, [&] {
+    return ModifyDisk(process_, FileOperation::kWrite, path_, [&] {
       const std::uint64_t end = offset + bytes.size();
       if (end > inode_->size() &&
           end - inode_->size() > process_.machine().disk().GetSpace().available_bytes) {
@@ -67,13 +70,19 @@ class SimulatedFile final : public File {
   }
 
   Status Sync() override {
-    return ModifyDisk(process_, [&] {
+    return ModifyDisk(process_, FileOperation::kSync, path_, [&] {
       if (process_.machine().disk().SyncFile(*inode_)) return Status::Ok();
       return MakeStatus(StatusCode::kIoError, "cannot sync {}: Input/output error", path_);
     });
   }
 
-  Result<std::uint64_t> GetSize() override { return inode_->size(); }
+  Result<std::uint64_t> GetSize() override {
+    if (Status status = process_.machine().disk().DrawError(FileOperation::kGetSize, path_);
+        !status.ok()) {
+      return MakeError(std::move(status));
+    }
+    return inode_->size();
+  }
 
  private:
   SimulatedProcess& process_;
@@ -103,7 +112,13 @@ class SimulatedFileSystem final : public FileSystem {
       file = std::make_shared<SimulatedFile>(process_, path, std::move(*inode));
       return Status::Ok();
     };
-    Status status = mode == OpenMode::kExisting ? open_file() : ModifyDisk(process_, open_file);
+    const auto open_existing_file = [&] {
+      RP_RETURN_IF_ERROR(disk_.DrawError(FileOperation::kOpen, path));
+      return open_file();
+    };
+    Status status = mode == OpenMode::kExisting
+                        ? open_existing_file()
+                        : ModifyDisk(process_, FileOperation::kOpen, path, open_file);
     if (!status.ok()) return MakeError(std::move(status));
     return file;
   }
@@ -111,6 +126,9 @@ class SimulatedFileSystem final : public FileSystem {
   Result<std::unique_ptr<MappedFile>> MapFile(const std::string& path,
                                               std::size_t size_bytes) override {
     if (!process_.IsRunning()) return MakeError(MakeProcessEndedStatus());
+    if (Status status = disk_.DrawError(FileOperation::kMap, path); !status.ok()) {
+      return MakeError(std::move(status));
+    }
     auto bytes = disk_.MapFile(NormalizePath(path), size_bytes);
     if (!bytes) return MakeError(bytes.error());
     return std::make_unique<SimulatedMapping>(std::move(*bytes));
@@ -128,33 +146,42 @@ class SimulatedFileSystem final : public FileSystem {
   }
 
   Status CreateDirectories(const std::string& path) override {
-    return ModifyDisk(process_, [&] {
+    return ModifyDisk(process_, FileOperation::kCreateDirectories, path, [&] {
       disk_.CreateDirectories(NormalizePath(path));
       return Status::Ok();
     });
   }
 
   Result<std::vector<std::string>> ListDirectory(const std::string& path) override {
+    if (Status status = disk_.DrawError(FileOperation::kListDirectory, path); !status.ok()) {
+      return MakeError(std::move(status));
+    }
     return disk_.ListDirectory(NormalizePath(path));
   }
 
   Status Rename(const std::string& from, const std::string& to) override {
-    return ModifyDisk(process_,
+    return ModifyDisk(process_, FileOperation::kRename, to,
                       [&] { return disk_.Rename(NormalizePath(from), NormalizePath(to)); });
   }
 
   Status Remove(const std::string& path) override {
-    return ModifyDisk(process_, [&] {
+    return ModifyDisk(process_, FileOperation::kRemove, path, [&] {
       disk_.Remove(NormalizePath(path));
       return Status::Ok();
     });
   }
 
   Status SyncDirectory(const std::string& path) override {
-    return ModifyDisk(process_, [&] { return disk_.SyncDirectory(NormalizePath(path)); });
+    return ModifyDisk(process_, FileOperation::kSyncDirectory, path,
+                      [&] { return disk_.SyncDirectory(NormalizePath(path)); });
   }
 
-  Result<DiskSpace> GetDiskSpace(const std::string& /*path*/) override { return disk_.GetSpace(); }
+  Result<DiskSpace> GetDiskSpace(const std::string& path) override {
+    if (Status status = disk_.DrawError(FileOperation::kGetDiskSpace, path); !status.ok()) {
+      return MakeError(std::move(status));
+    }
+    return disk_.GetSpace();
+  }
   std::string GetBootId() override { return fmt::format("{:036x}", disk_.boot_id()); }
 
  private:

@@ -36,11 +36,21 @@ Status WriteBatch(const WalFile& file, std::uint64_t offset, const WalBatch& bat
   return status.ok() ? status : Status(StatusCode::kIoError, status.message());
 }
 
+// A write to a deleted file succeeds, but no restart would find it.
+Status AppendBatch(FileSystem& file_system, const WalFile& file, const WalBatch& batch) {
+  RP_RETURN_IF_ERROR(WriteBatch(file, file.write_offset, batch));
+  const Status status = CheckFileExists(file_system, file.path);
+  return status.code() == StatusCode::kNotFound ? status : Status::Ok();
+}
+
 // Clears the verified bits that `contents` do not justify.
 void CheckWitness(Runtime& runtime, const WalContents& contents, Witness& witness) {
   const auto& newest = contents.newest_batch;
   if (!newest || !witness.IsDiskCurrent(newest->batch.incarnation, newest->batch.last_sequence)) {
     witness.ClearVerifiedBits();
+  }
+  for (const GroupId group : witness.ListVerifiedGroups()) {
+    if (!contents.chains.contains(group)) witness.SetVerified(group, false);
   }
   for (const auto& [group, chain] : contents.chains) {
     if (!chain.damaged) continue;
@@ -53,13 +63,17 @@ void CheckWitness(Runtime& runtime, const WalContents& contents, Witness& witnes
 
 // Ensures that there is a file to write to, and that everything that was read is durable.
 Status PrepareForWriting(Runtime& runtime, const WalOptions& options, WalContents& contents) {
+  std::vector<std::string> paths;
+  paths.reserve(contents.files.size());
+  for (const WalFile& file : contents.files) paths.push_back(file.path);
+  RP_RETURN_IF_ERROR(options.inventory->AddRecovered(paths));
   if (const auto& newest = contents.newest_batch) {
     // After a crash or a failed sync the batch may be only in the page cache, even in clean pages.
     return WriteBatch(contents.files.back(), newest->offset, newest->batch);
   }
   if (!contents.files.empty()) return Status::Ok();
-  Result<WalFile> file = CreateWalFile(runtime.file_system(), options.directory, runtime.random()(),
-                                       options.initial_file_bytes);
+  Result<WalFile> file = CreateWalFile(runtime.file_system(), *options.inventory, options.directory,
+                                       runtime.random()(), options.initial_file_bytes);
   if (!file) return file.error();
   contents.files.push_back(std::move(*file));
   return Status::Ok();
@@ -176,7 +190,9 @@ class GroupCommitWal final : public Wal {
     auto batch = std::make_shared<WalBatch>(TakeBatch());
     RunOnWorker(
         runtime_, WorkClass::kLog,
-        [file = files_.current(), batch] { return WriteBatch(file, file.write_offset, *batch); },
+        [&file_system = runtime_.file_system(), file = files_.current(), batch] {
+          return AppendBatch(file_system, file, *batch);
+        },
         guard_.Wrap([this, batch, start = runtime_.Now()](const Status& status) {
           if (status.code() == StatusCode::kDiskFull) return RetryWrite(*batch);
           if (!status.ok()) return runtime_.StopProcess(status.AddContext("cannot write the WAL"));

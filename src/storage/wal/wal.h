@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/metrics.h"
+#include "runtime/file_inventory.h"
 #include "runtime/runtime.h"
 #include "storage/wal/witness.h"
 
@@ -20,6 +21,8 @@ struct WalOptions {
   // A group is under pressure once the log has grown by this much, or by eight times the size of a
   // new file, since its oldest unreleased record. This bounds disk use and recovery time.
   std::uint64_t pressure_bytes = std::uint64_t{256} << 20;
+  // Of a parent of `directory`. It lists every file that may hold a record.
+  std::shared_ptr<FileInventory> inventory;
 };
 
 struct WalRecovery {
@@ -43,7 +46,8 @@ enum class WalSync : std::uint8_t {
 class Wal {
  public:
   // Recovers the log, checks `witness` against it and starts a new incarnation of both. Blocks.
-  // `checkpoints` has the sequence in each group's checkpoint; other groups' records are dropped.
+  // `checkpoints` has the sequence in each group's checkpoint; other groups lose their records
+  // and their verified bits. If a file cannot be read, it fails and modifies nothing.
   static Result<std::unique_ptr<Wal>> Open(Runtime& runtime, Metrics& metrics, Witness& witness,
                                            const WalOptions& options,
                                            const std::map<GroupId, WalSequence>& checkpoints,
@@ -52,7 +56,8 @@ class Wal {
 
   // Appends the concatenation of `parts` as one record. Records of one loop iteration, or appended
   // during one sync, share a sync. The `on_durable` callbacks run in order and never inline. A
-  // failed write or sync stops the process; on a full disk the record waits for space.
+  // failed write or sync, or a deleted file, stops the process; on a full disk the record waits for
+  // space.
   virtual void Append(GroupId group, std::vector<Slice> parts, WalSync sync, Task on_durable) = 0;
   virtual WalSequence GetLastSequence() const = 0;
   // Declares the records of `group` up to `sequence` obsolete, once the checkpoint that covers

@@ -41,15 +41,17 @@ void WalFile::RecordBatch(const WalBatch& batch, std::uint64_t offset) {
   size_bytes = std::max(size_bytes, write_offset);
 }
 
-Result<WalFile> CreateWalFile(FileSystem& file_system, const std::string& directory,
-                              std::uint64_t id, std::uint64_t size_bytes) {
+Result<WalFile> CreateWalFile(FileSystem& file_system, FileInventory& inventory,
+                              const std::string& directory, std::uint64_t id,
+                              std::uint64_t size_bytes) {
   Result<WalFile> file = OpenWalFile(file_system, directory, id, OpenMode::kCreateOrTruncate);
   if (!file) return file;
   file->size_bytes = size_bytes;
   Status status = WriteZeros(*file->handle, size_bytes);
   if (status.ok()) status = file_system.SyncDirectory(directory);
+  if (status.ok()) status = inventory.Add(file->path);
   if (status.ok()) return file;
-  std::ignore = file_system.Remove(file->path);  // A leftover is recycled after the next restart.
+  std::ignore = inventory.Remove(file->path);  // A leftover is recycled after the next restart.
   return MakeError(std::move(status));
 }
 

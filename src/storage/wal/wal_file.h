@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/file_system.h"
+#include "runtime/file_inventory.h"
 #include "storage/wal/wal_batch.h"
 
 namespace rpstore {
@@ -26,9 +26,10 @@ struct WalFile {
 
 // Both functions block.
 
-// Durably creates a file full of zeros, so that later syncs need no metadata update.
-Result<WalFile> CreateWalFile(FileSystem& file_system, const std::string& directory,
-                              std::uint64_t id, std::uint64_t size_bytes);
+// Durably creates and lists a file full of zeros, so that later syncs need no metadata update.
+Result<WalFile> CreateWalFile(FileSystem& file_system, FileInventory& inventory,
+                              const std::string& directory, std::uint64_t id,
+                              std::uint64_t size_bytes);
 // Opens every WAL file in `directory` without reading it.
 Result<std::vector<WalFile>> OpenWalFiles(FileSystem& file_system, const std::string& directory);
 

@@ -40,19 +40,20 @@ void WalFilePool::PrepareSpareFile() {
   if (creating_file_ || !free_files_.empty() || current().write_offset < current().size_bytes / 4) {
     return;
   }
-  CreateSpareFile();
+  CreateSpareFile(runtime_.random()());
 }
 
-void WalFilePool::CreateSpareFile() {
+// Retries keep `id`, so failed attempts leave at most one file behind.
+void WalFilePool::CreateSpareFile(std::uint64_t id) {
   creating_file_ = free_files_.empty();
   if (!creating_file_) return retry_timer_.reset();
   RunOnWorker(
       runtime_, WorkClass::kBackground,
-      [&file_system = runtime_.file_system(), directory = options_.directory,
-       id = runtime_.random()(), size_bytes = new_file_bytes_] {
-        return CreateWalFile(file_system, directory, id, size_bytes);
+      [&file_system = runtime_.file_system(), options = options_, id,
+       size_bytes = new_file_bytes_] {
+        return CreateWalFile(file_system, *options.inventory, options.directory, id, size_bytes);
       },
-      guard_.Wrap([this](Result<WalFile> file) {
+      guard_.Wrap([this, id](Result<WalFile> file) {
         if (file) {
           free_files_.push_back(std::move(*file));
           creating_file_ = false;
@@ -60,7 +61,7 @@ void WalFilePool::CreateSpareFile() {
         }
         if (!retry_timer_) spdlog::warn("Cannot create a WAL file: {}", file.error().ToString());
         new_file_bytes_ = options_.initial_file_bytes;
-        retry_timer_ = runtime_.Schedule(kCreationRetryDelay, [this] { CreateSpareFile(); });
+        retry_timer_ = runtime_.Schedule(kCreationRetryDelay, [this, id] { CreateSpareFile(id); });
       }));
 }
 
@@ -75,9 +76,9 @@ void WalFilePool::ReleaseFilesBefore(WalSequence sequence) {
     // A file whose removal fails is recycled after the next restart.
     runtime_.RunBlocking(
         WorkClass::kBackground,
-        [&file_system = runtime_.file_system(), file = std::move(free_files_.back())]() mutable {
+        [inventory = options_.inventory, file = std::move(free_files_.back())]() mutable {
           file.handle.reset();
-          std::ignore = file_system.Remove(file.path);
+          std::ignore = inventory->Remove(file.path);
         },
         [] {});
     free_files_.pop_back();

@@ -30,7 +30,7 @@ class WalFilePool {
  private:
   std::uint64_t GetPressureBytes() const;
   std::uint64_t GetTotalBytes() const;
-  void CreateSpareFile();
+  void CreateSpareFile(std::uint64_t id);
 
   Runtime& runtime_;
   const WalOptions options_;

@@ -1,7 +1,5 @@
 #include "storage/wal/wal_reader.h"
 
-#include <spdlog/spdlog.h>
-
 #include <absl/algorithm/container.h>
 
 #include "base/error.h"
@@ -43,15 +41,6 @@ WalSequence FindGroupTail(const WalBatch& batch, GroupId group) {
   return 0;
 }
 
-// Takes an unreadable file out of the log. The chains or the witness expose its records as a loss.
-// This run may reuse their sequences, so a later recovery must not read them.
-Status QuarantineFile(FileSystem& file_system, const WalFile& file, const Status& cause) {
-  const std::string new_path = file.path + ".unreadable";
-  spdlog::error("renaming an unreadable WAL file to {}: {}", new_path, cause.ToString());
-  RP_RETURN_IF_ERROR(file_system.Rename(file.path, new_path));
-  return file_system.SyncDirectory(GetParentDirectory(file.path));
-}
-
 }  // namespace
 
 Result<WalContents> ReadWal(FileSystem& file_system, const std::string& directory,
@@ -62,11 +51,7 @@ Result<WalContents> ReadWal(FileSystem& file_system, const std::string& director
   std::vector<StoredWalBatch> batches;
   for (WalFile& file : *files) {
     const Result<Slice> bytes = file.handle->Read(0, file.size_bytes);
-    if (!bytes) {
-      const Status status = QuarantineFile(file_system, file, bytes.error());
-      if (!status.ok()) return MakeError(status);
-      continue;
-    }
+    if (!bytes) return MakeError(bytes.error());
     Result<std::vector<StoredWalBatch>> decoded = DecodeWalBatches(file.id, *bytes);
     if (!decoded) return MakeError(decoded.error().AddContext(file.path));
     for (StoredWalBatch& stored : *decoded) {

@@ -64,6 +64,13 @@ Result<std::unique_ptr<Witness>> Witness::Open(FileSystem& file_system,
 
 bool Witness::IsVerified(GroupId group) const { return FindSlot(*file_, group) != nullptr; }
 
+std::vector<GroupId> Witness::ListVerifiedGroups() const {
+  const auto& slots = GetLayout(*file_).verified_groups;
+  std::vector<GroupId> groups(slots.begin(), slots.end());
+  std::erase(groups, GroupId{});
+  return groups;
+}
+
 void Witness::SetVerified(GroupId group, bool verified, WalSequence checkpoint_sequence) {
   std::atomic<GroupId>* slot = FindSlot(*file_, group);
   if ((slot != nullptr) == verified) return;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 #include "runtime/file_system.h"
@@ -27,6 +28,7 @@ class Witness {
 
   // Meaningful only after Wal::Open, which clears every bit unless the disk is current.
   bool IsVerified(GroupId group) const;
+  std::vector<GroupId> ListVerifiedGroups() const;
   // Clear the bit before resetting or deleting a replica.
   void SetVerified(GroupId group, bool verified, WalSequence checkpoint_sequence = 0);
   // Records the sequence in the durable checkpoint of `group`. Call it before releasing the records

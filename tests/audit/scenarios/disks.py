@@ -79,6 +79,13 @@ def corrupt_files(pattern: str, injector: Injector) -> None:
         paths = sorted(node.data_directory.rglob(pattern))
         for path in injector.generator.sample(paths, (len(paths) + 1) // 2):
             _corrupt_file(path, injector.generator)
+        missing_paths = [path for path in paths if not path.exists() and path.suffix != ".seg"]
+        inventory = (node.data_directory / "inventory").read_bytes()
+        if any(bytes(path.relative_to(node.data_directory)) in inventory for path in missing_paths):
+            node.start()
+            assert "is missing" in node.wait_for_failure().splitlines()[-1]
+            for path in missing_paths:
+                path.touch()  # The operator declares the file lost.
     injector.sleep_randomly()
     injector.wait_until_verified()
 

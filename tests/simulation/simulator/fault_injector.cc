@@ -45,9 +45,9 @@ Status FaultInjector::Stop() {
   guard_.CancelAll();
   cluster_.world().network().SetFrameFilter(nullptr);
   Status status = cluster_.HealAll();
-  // A node whose sync has already failed exits when it sees the result, which may be after this.
+  // A node exits when it sees the result of a failed file operation, which may be after this.
   cluster_.world().ScheduleAction(1s, [this] {
-    for (const std::size_t index : nodes_with_failed_sync_) std::ignore = cluster_.StartNode(index);
+    for (const std::size_t index : nodes_with_file_faults_) std::ignore = cluster_.StartNode(index);
   });
   // An old disk may be from before the node's first start.
   lost_nodes_.insert(cluster_.former_node_ids().begin(), cluster_.former_node_ids().end());

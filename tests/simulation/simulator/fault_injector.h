@@ -67,6 +67,11 @@ class FaultInjector {
   void HangDisk(std::size_t node_index);
   void FillDisk(std::size_t node_index);
   void FailSync(std::size_t node_index);
+  void FailFileOperations(std::size_t node_index);
+  void HideFiles(std::size_t node_index);
+  // Applies a temporary fault to the disk of `node_index` or to all disks, often across a restart.
+  void InjectFileFault(std::size_t node_index, absl::FunctionRef<void(SimulatedDisk&)> inject,
+                       void (SimulatedDisk::*undo)());
   void OverloadCluster(std::size_t node_index);
   void ChangeSetting(std::size_t node_index);
   void SplitIndexPage(std::size_t node_index);
@@ -102,7 +107,7 @@ class FaultInjector {
   std::set<NodeId> lost_nodes_;
   // Nodes that are draining or destroyed.
   std::set<std::size_t> departed_nodes_;
-  std::set<std::size_t> nodes_with_failed_sync_;
+  std::set<std::size_t> nodes_with_file_faults_;
   CallbackGuard guard_;
 };
 

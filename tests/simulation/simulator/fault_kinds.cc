@@ -21,6 +21,16 @@ void PublishNodeMode(const Node& publisher, NodeId node, NodeMode mode) {
   context.runtime.Post([&context, node, mode] { context.membership.PublishNodeMode(node, mode); });
 }
 
+// Returns a substring of the paths of one file of `disk`, or of all files of one kind. The whole
+// data directory is not among them: its absence is an empty disk.
+std::string DrawPathSubstring(const SimulatedDisk& disk, RandomSource& random) {
+  const std::string kind =
+      random.DrawOneOf({"/wal", ".wal", "/groups", "/checkpoint", "/state-", ".seg", "/identity",
+                        "/inventory", "/membership", "/init_ballot"});
+  const std::vector<std::string> paths = disk.ListFiles(kind);
+  return paths.empty() || random.DrawBoolean(0.7) ? kind : paths[random.DrawIndex(paths.size())];
+}
+
 // Runs `node remove --dead` on `node`. If it fails, the liveness phase repeats it.
 void StartRemoval(const Node& node, NodeId lost, bool accept_data_loss) {
   wire::AdminRequest request;
@@ -55,6 +65,8 @@ std::vector<FaultInjector::FaultKind> FaultInjector::ListFaultKinds() {
       {"hung_disk", &FaultInjector::HangDisk},
       {"full_disk", &FaultInjector::FillDisk},
       {"failed_sync", &FaultInjector::FailSync},
+      {"file_errors", &FaultInjector::FailFileOperations},
+      {"absent_files", &FaultInjector::HideFiles},
       {"overload", &FaultInjector::OverloadCluster},
       {"setting_change", &FaultInjector::ChangeSetting},
       {"index_page_split", &FaultInjector::SplitIndexPage},
@@ -193,7 +205,51 @@ void FaultInjector::FillDisk(std::size_t node_index) {
 
 void FaultInjector::FailSync(std::size_t node_index) {
   cluster_.machine(node_index).disk().FailNextSync();
-  nodes_with_failed_sync_.insert(node_index);
+  nodes_with_file_faults_.insert(node_index);
+}
+
+void FaultInjector::FailFileOperations(std::size_t node_index) {
+  FileErrorRule rule{.probability = random_.DrawOneOf({0.02, 0.3, 1.0})};
+  if (random_.DrawBoolean(0.7)) {
+    rule.path_substring = DrawPathSubstring(cluster_.machine(node_index).disk(), random_);
+  }
+  if (random_.DrawBoolean(0.7)) {
+    const auto any_operation = static_cast<FileOperation>(random_.DrawIndex(kFileOperationCount));
+    rule.operation = random_.DrawOneOf({FileOperation::kOpen, FileOperation::kRead, any_operation});
+  }
+  spdlog::warn("FAULT fails operations on '{}'", rule.path_substring);
+  InjectFileFault(
+      node_index, [&](SimulatedDisk& disk) { disk.InjectErrors(rule); },
+      &SimulatedDisk::ClearErrors);
+}
+
+void FaultInjector::HideFiles(std::size_t node_index) {
+  const std::string substring = DrawPathSubstring(cluster_.machine(node_index).disk(), random_);
+  spdlog::warn("FAULT hides '{}'", substring);
+  const auto hide_files = [&](SimulatedDisk& disk) {
+    disk.RestoreHiddenFiles();  // Several kinds together could add up to an empty disk.
+    disk.HideFiles(substring);
+  };
+  InjectFileFault(node_index, hide_files, &SimulatedDisk::RestoreHiddenFiles);
+}
+
+void FaultInjector::InjectFileFault(std::size_t node_index,
+                                    absl::FunctionRef<void(SimulatedDisk&)> inject,
+                                    void (SimulatedDisk::*undo)()) {
+  const bool affects_all_nodes = random_.DrawBoolean(0.4);
+  const bool restarts = random_.DrawBoolean(0.6);
+  const bool reboots = random_.DrawBoolean();
+  for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
+    if (index != node_index && !affects_all_nodes) continue;
+    SimulatedDisk& disk = cluster_.machine(index).disk();
+    if (restarts) reboots ? CutPower(index) : CrashProcess(index);
+    inject(disk);
+    nodes_with_file_faults_.insert(index);
+    ScheduleUndo([&disk, undo] { (disk.*undo)(); });
+    if (!restarts) continue;
+    cluster_.world().ScheduleAction(
+        1ms, guard_.Wrap([this, index] { std::ignore = cluster_.StartNode(index); }));
+  }
 }
 
 void FaultInjector::OverloadCluster(std::size_t /*node_index*/) {

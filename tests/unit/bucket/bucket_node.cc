@@ -26,6 +26,7 @@ BucketNode::BucketNode(Runtime& runtime, const Peer& self,
   };
   options.find_peer = [](NodeId /*node*/) -> const Peer* { return nullptr; };
   options.on_route_changed = [](GroupId /*group*/) {};
+  options.inventory = FileInventory::Open(runtime.file_system(), options.data_directory).value();
   groups = GroupHost::Open(runtime, *transport, metrics, std::move(options)).value();
   RP_CHECK(transport->Listen(self.address).ok());
 }

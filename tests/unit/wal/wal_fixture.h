@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/error.h"
 #include "simulated_runtime/world.h"
 #include "storage/wal/wal.h"
 
@@ -19,13 +20,20 @@ inline constexpr std::uint64_t kTestFileBytes = 8192;
 struct WalFixture {
   explicit WalFixture(std::uint64_t seed = 1) : world(seed) { Open(); }
 
-  void Open() {
+  Status TryOpen() {
     Runtime& runtime = machine.StartProcess();
     witness = &machine.Own(Witness::Open(runtime.file_system(), "/run", NodeId{1}).value());
-    const WalOptions options{"/data/wal", kTestFileBytes, 2 * kTestFileBytes, 4 * kTestFileBytes};
-    wal =
-        &machine.Own(Wal::Open(runtime, metrics, *witness, options, checkpoints, recovery).value());
+    const auto inventory = FileInventory::Open(runtime.file_system(), "/data");
+    if (!inventory) return inventory.error();
+    const WalOptions options{"/data/wal", kTestFileBytes, 2 * kTestFileBytes, 4 * kTestFileBytes,
+                             *inventory};
+    auto opened = Wal::Open(runtime, metrics, *witness, options, checkpoints, recovery);
+    if (!opened) return opened.error();
+    wal = &machine.Own(std::move(*opened));
+    return Status::Ok();
   }
+
+  void Open() { RP_CHECK(TryOpen().ok()); }
 
   void CrashAndOpen() {
     machine.Crash();

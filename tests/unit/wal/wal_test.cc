@@ -82,15 +82,33 @@ TEST_F(WalTest, BitFlipInTheMiddleUnverifiesOnlyTheAffectedGroup) {
   EXPECT_THAT(GetRecovered(kFirstGroup), ElementsAre("before", "repaired"));
 }
 
-TEST_F(WalTest, RecordsOfATransientlyUnreadableFileNeverReturn) {
+TEST_F(WalTest, UnreadableFileFailsTheStartAndKeepsItsRecords) {
   witness->SetVerified(kFirstGroup, true);
-  for (const char* payload : {"lost 1", "lost 2"}) AppendAndSync(kFirstGroup, payload);
-  machine.disk().FailNextRead();
+  for (const char* payload : {"first", "second"}) AppendAndSync(kFirstGroup, payload);
+  machine.Crash();
+  machine.disk().InjectErrors({.path_substring = ".wal", .operation = FileOperation::kRead});
+  EXPECT_EQ(TryOpen().code(), StatusCode::kIoError);
+  machine.disk().ClearFaults();
   CrashAndOpen();
-  EXPECT_FALSE(witness->IsVerified(kFirstGroup));
-  AppendAndSync(kFirstGroup, "acknowledged");
+  EXPECT_TRUE(witness->IsVerified(kFirstGroup));
+  AppendAndSync(kFirstGroup, "third");
   CrashAndOpen();
-  EXPECT_THAT(GetRecovered(kFirstGroup), ElementsAre("acknowledged"));
+  EXPECT_THAT(GetRecovered(kFirstGroup), ElementsAre("first", "second", "third"));
+}
+
+TEST_F(WalTest, GroupThatIsNotRecoveredLosesItsVerifiedBit) {
+  witness->SetVerified(kFirstGroup, true);
+  witness->SetVerified(kSecondGroup, true);
+  checkpoints.erase(kFirstGroup);
+  CrashAndOpen();
+  EXPECT_THAT(witness->ListVerifiedGroups(), ElementsAre(kSecondGroup));
+}
+
+TEST_F(WalTest, DeletedFileStopsTheProcessWithoutAcknowledging) {
+  machine.disk().Remove("/data");
+  AppendAndSync(kFirstGroup, "unlinked");
+  EXPECT_FALSE(machine.IsRunning());
+  EXPECT_EQ(durable_counts[kFirstGroup], 0);
 }
 
 TEST_F(WalTest, FailedSyncStopsTheProcessWithoutAcknowledging) {

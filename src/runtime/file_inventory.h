@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "runtime/file_system.h"
+
+namespace rpstore {
+
+// Returns kNotFound if `path` does not exist, and another error if that is unknown. Blocks.
+Status CheckFileExists(FileSystem& file_system, const std::string& path);
+
+// The durable list of the files that a data directory must contain. It distinguishes a missing file
+// from one that never existed. A file is listed after it is durable and before anything depends on
+// it, and is unlisted before its deletion. Every `path` starts with the directory. All methods
+// block and are thread-safe.
+class FileInventory {
+ public:
+  // Reads `directory`/inventory, or starts an empty list if there is none. Returns kNotFound if a
+  // listed file is missing. Modifies nothing.
+  static Result<std::shared_ptr<FileInventory>> Open(FileSystem& file_system,
+                                                     const std::string& directory);
+  FileInventory(FileSystem& file_system, const std::string& directory)
+      : file_system_(file_system), prefix_(directory + "/"), path_(prefix_ + "inventory") {}
+
+  // Returns kNotFound unless the inventory file was read or written.
+  Status CheckStored();
+  // Durably lists the existing file `path`. After an error, delete the file only through Remove.
+  Status Add(const std::string& path);
+  // Lists files that were found at start-up. On a full disk, CheckAllFiles saves the list later.
+  Status AddRecovered(const std::vector<std::string>& paths);
+  // Durably unlists `path`, and then deletes it.
+  Status Remove(const std::string& path);
+
+  // Like CheckFileExists, for `path` if it is listed, and for all listed files.
+  Status CheckFile(const std::string& path);
+  Status CheckAllFiles();
+
+ private:
+  Status Load();
+  // Requires mutex_.
+  Status SaveIfChanged();
+  std::string ToRelativePath(const std::string& path) const;
+
+  FileSystem& file_system_;
+  const std::string prefix_;
+  const std::string path_;
+  std::mutex mutex_;
+  std::set<std::string> relative_paths_;
+  bool is_stored_ = false;
+  // The file may differ from relative_paths_.
+  bool is_changed_ = false;
+};
+
+}  // namespace rpstore

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/ids.h"
+#include "runtime/file_inventory.h"
+#include "runtime/runtime.h"
+
+namespace rpstore {
+
+// The lock, the node id and the file inventory of a data directory. While the object exists, the
+// process stops if a listed file disappears. Confined to one event loop.
+class DataDirectory {
+ public:
+  DataDirectory(Runtime& runtime, std::string path) : runtime_(runtime), path_(std::move(path)) {}
+
+  // Locks the directory, and initializes it if it is empty. If a file is missing or unreadable, it
+  // fails and modifies no data. Blocks.
+  Status Open();
+  // Lists the top-level files that the node's layers created, and starts the periodic check.
+  // Blocks.
+  Status StartMonitoring();
+
+  NodeId node_id() const { return node_id_; }
+  const std::shared_ptr<FileInventory>& inventory() const { return inventory_; }
+
+ private:
+  Status LoadOrCreateIdentity();
+  Status WriteIdentity(std::uint32_t format_version);
+  void StartCheck();
+
+  Runtime& runtime_;
+  const std::string path_;
+  const std::string identity_path_ = path_ + "/identity";
+  std::shared_ptr<File> lock_;
+  std::shared_ptr<FileInventory> inventory_;
+  NodeId node_id_{};
+  std::unique_ptr<Timer> check_timer_;
+  bool is_checking_ = false;
+  CallbackGuard guard_;
+};
+
+}  // namespace rpstore

@@ -1,0 +1,42 @@
+"""A node with a missing or unreadable file stops, and loses nothing once the file is back."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster
+from record_files import import_records, make_records, scan_records
+
+
+@pytest.mark.parametrize("pattern, is_unreadable", [
+    ("groups/*/checkpoint", True), ("groups", False), ("wal/*.wal", False)])
+def test_start_without_a_file_loses_no_write(cluster: Cluster, tmp_path: Path, pattern: str,
+                                             is_unreadable: bool) -> None:
+    first, second, lagging = cluster.nodes
+    lagging.kill()
+    records = make_records("R1/", 1000)
+    import_records(cluster, records)
+    first.kill()
+    second.kill()
+
+    paths = list(first.data_directory.glob(pattern))
+    moved_paths = [path.rename(tmp_path / f"moved{index}") for index, path in enumerate(paths)]
+    for path in paths if is_unreadable else []:
+        path.symlink_to(path)  # Unlike EACCES, ELOOP applies to root too.
+    first.start()
+    log = first.wait_for_failure()
+    assert any(str(path) in log.splitlines()[-1] for path in paths), log
+    for path, moved_path in zip(paths, moved_paths):
+        moved_path.rename(path)
+
+    first.start()
+    lagging.start()
+    assert scan_records(cluster, "--timeout", "60s") == records
+
+
+def test_node_stops_when_its_data_directory_is_deleted(cluster: Cluster, tmp_path: Path) -> None:
+    node = cluster.nodes[0]
+    # The rename keeps the node from creating files during the removal.
+    shutil.rmtree(node.data_directory.rename(tmp_path / "deleted"))
+    assert str(node.data_directory) in node.wait_for_failure().splitlines()[-1]

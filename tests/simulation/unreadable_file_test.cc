@@ -1,0 +1,124 @@
+// Files that are missing or unreadable for a while cost time, but no acknowledged write.
+
+#include <gmock/gmock.h>
+
+#include "simulation/harness/sim_cluster.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+class UnreadableFileTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster_.Initialize().ok());
+    ASSERT_TRUE(client_.Put("key", "old").ok());
+    cluster_.world().RunFor(70s);  // A checkpoint moves the record into a segment file.
+  }
+
+  void ExpectIntactAfterHealing(const std::string& expected_value) {
+    ASSERT_EQ(cluster_.HealAll().ToString(), "ok");
+    EXPECT_EQ(cluster_.WaitUntilFullyReplicated().ToString(), "ok");
+    EXPECT_EQ(client_.Get("key"), expected_value);
+    EXPECT_TRUE(cluster_.CheckReplicasAgree().ok());
+    EXPECT_THAT(cluster_.former_node_ids(), testing::IsEmpty());
+  }
+
+  // Restarts all nodes, so that no file is open or cached.
+  void RestartAllNodes(absl::FunctionRef<void(SimulatedDisk&)> inject_fault) {
+    for (const std::size_t index : {0, 1, 2}) {
+      cluster_.machine(index).Crash();
+      inject_fault(cluster_.machine(index).disk());
+      ASSERT_TRUE(cluster_.StartNode(index).ok());
+    }
+  }
+
+  SimCluster cluster_{{.settings = {{"replace-after", "1h"}}}};
+  SimClient& client_ = cluster_.AddClient();
+};
+
+// Parameters: a substring of the affected paths; the failing operation, or none for absent files.
+class FileFaultAtStartTest
+    : public UnreadableFileTest,
+      public testing::WithParamInterface<std::tuple<std::string, std::optional<FileOperation>>> {
+ protected:
+  void RunWithFault(const std::vector<std::size_t>& node_indexes) {
+    const auto& [path_substring, operation] = GetParam();
+    for (const std::size_t index : node_indexes) {
+      SimulatedDisk& disk = cluster_.machine(index).disk();
+      operation ? disk.InjectErrors({path_substring, operation}) : disk.HideFiles(path_substring);
+      const Status status = cluster_.StartNode(index);
+      // A segment file is opened after the start, and affects only its group.
+      if (path_substring == ".seg") continue;
+      EXPECT_THAT(status.message(), testing::HasSubstr(path_substring));
+    }
+    cluster_.world().RunFor(1s);
+    for (const std::size_t index : node_indexes) {
+      cluster_.machine(index).Crash();
+      cluster_.machine(index).disk().ClearFaults();
+    }
+  }
+};
+
+TEST_P(FileFaultAtStartTest, OnOneNodeKeepsTheWriteThatItsPeerLacks) {
+  cluster_.machine(2).Crash();
+  ASSERT_TRUE(client_.Put("key", "new").ok());
+  cluster_.machine(0).Crash();
+  cluster_.machine(1).Crash();
+  RunWithFault({0});
+  ASSERT_TRUE(cluster_.StartNode(0).ok() && cluster_.StartNode(2).ok());
+  cluster_.world().RunFor(10s);
+  EXPECT_EQ(client_.Get("key"), "new");
+  ExpectIntactAfterHealing("new");
+}
+
+TEST_P(FileFaultAtStartTest, OnAllNodesAfterARebootKeepsTheWrite) {
+  ASSERT_TRUE(client_.Put("key", "new").ok());
+  for (const std::size_t index : {0, 1, 2}) cluster_.machine(index).CutPower();
+  RunWithFault({0, 1, 2});
+  ExpectIntactAfterHealing("new");
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    FileKinds, FileFaultAtStartTest,
+    testing::Combine(testing::Values("/checkpoint", "/groups", "/wal", ".wal", ".seg", "/identity",
+                                     "/inventory", "/membership"),
+                     testing::Values(std::nullopt, FileOperation::kOpen, FileOperation::kRead)));
+
+TEST_F(UnreadableFileTest, FailureToOpenSegmentsMarksNoReplicaAsDamaged) {
+  RestartAllNodes([](SimulatedDisk& disk) { disk.InjectErrors({".seg", FileOperation::kOpen}); });
+  cluster_.world().RunFor(5s);
+  EXPECT_EQ(client_.Get("key").error().code(), StatusCode::kUnavailable);
+  ExpectIntactAfterHealing("old");
+  EXPECT_GT(cluster_.world().GetProbeCount("group.state_unreadable"), 0);
+  EXPECT_EQ(cluster_.world().GetProbeCount("group.corruption_reported"), 0);
+}
+
+TEST_F(UnreadableFileTest, RepairAttemptsEndWhenMissingSegmentsReturn) {
+  RestartAllNodes([](SimulatedDisk& disk) { disk.HideFiles(".seg"); });
+  cluster_.world().RunFor(5s);
+  EXPECT_EQ(client_.Get("key").error().code(), StatusCode::kUnavailable);
+  ExpectIntactAfterHealing("old");
+  cluster_.world().RunFor(5s);
+  const std::uint64_t attempt_count = cluster_.world().GetProbeCount("group.snapshot_failed");
+  cluster_.world().RunFor(10s);
+  EXPECT_EQ(cluster_.world().GetProbeCount("group.snapshot_failed"), attempt_count);
+}
+
+TEST_F(UnreadableFileTest, NodesWithoutDataDirectoriesAcknowledgeNothing) {
+  for (const std::size_t index : {0, 1, 2}) cluster_.machine(index).disk().HideFiles("/data");
+  EXPECT_FALSE(client_.Put("other", "value").ok());
+  EXPECT_THAT(cluster_.ListRunningNodes(), testing::IsEmpty());
+  ExpectIntactAfterHealing("old");
+}
+
+TEST_F(UnreadableFileTest, IdleNodeStopsWhenItsCheckpointsDisappear) {
+  cluster_.machine(0).disk().HideFiles("/groups");
+  cluster_.world().RunFor(2s);
+  EXPECT_EQ(cluster_.node(0), nullptr);
+  ExpectIntactAfterHealing("old");
+}
+
+}  // namespace
+}  // namespace rpstore
