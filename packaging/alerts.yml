@@ -20,6 +20,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.instance }} fills within 6 hours. Add nodes or set retention."
+      - alert: RpstoreCertificateExpiresSoon
+        expr: (rpstore_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} or its authority expires within 30 days. The node then serves nothing."
       - alert: RpstoreCorruption
         expr: increase(rpstore_replica_corruptions_total[1h]) > 0
         labels: {severity: warning}

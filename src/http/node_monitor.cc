@@ -25,6 +25,15 @@ NodeMonitor::Sampler::Sampler(const NodeContext& node)
       disk_available_bytes(
           node.metrics.GetGauge("disk_available_bytes", "Free space in the data directory.")),
       connections(node.metrics.GetGauge("connections", "Open connections to nodes and clients.")),
+      certificate_expiry(node.metrics.GetGauge(
+          "certificate_expiry_timestamp_seconds",
+          "When this node's certificate or its authority expires. 0 without TLS.")),
+      queue_delay(node.metrics.GetGauge(
+          "loop_queue_delay_seconds",
+          "Recent mean time from the kernel's receipt of a frame until the event loop read it.")),
+      busy_fraction(node.metrics.GetGauge(
+          "loop_busy_ratio",
+          "Utilization of the event loop's thread, or of its CPUs if that is higher.")),
       sample_time(node.runtime.Now()),
       timer(node.runtime.ScheduleRepeating(kSamplePeriod, [this] { TakeSample(); })) {}
 
@@ -44,6 +53,11 @@ void NodeMonitor::Sampler::TakeSample() {
       absl::c_count_if(statuses, [](const auto& status) { return !status.waiting_for.empty(); }));
   disk_available_bytes.Set(context.membership.self().load.disk_available_bytes);
   connections.Set(context.transport.GetStats().open_connections);
+  const auto expiry_time = context.runtime.network().GetCertificateExpiry();
+  certificate_expiry.Set(expiry_time ? expiry_time->time_since_epoch().count() : 0);
+  const LoadSignal load = context.runtime.GetLoad();
+  queue_delay.Set(std::chrono::duration<double>(load.queue_delay).count());
+  busy_fraction.Set(load.busy_fraction);
   initialized = context.membership.cluster_id() != ClusterId{};
   sample_time = context.runtime.Now();
 }

@@ -35,6 +35,9 @@ class NodeMonitor {
     prometheus::Gauge& replicas_without_quorum;
     prometheus::Gauge& disk_available_bytes;
     prometheus::Gauge& connections;
+    prometheus::Gauge& certificate_expiry;
+    prometheus::Gauge& queue_delay;
+    prometheus::Gauge& busy_fraction;
     std::atomic<TimePoint> sample_time;
     std::atomic<bool> initialized = false;
     std::unique_ptr<Timer> timer;

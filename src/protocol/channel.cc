@@ -1,7 +1,5 @@
 #include "protocol/channel.h"
 
-#include <algorithm>
-
 #include "base/error.h"
 #include "base/logger.h"
 
@@ -49,6 +47,13 @@ Result<std::size_t> Channel::SendFrame(const TransportIdentity& self, FrameHeade
 }
 
 Status Channel::AcceptHeader(const TransportIdentity& self, const FrameHeader& header) {
+  if (header.version != kWireVersion) {
+    version = header.version;
+    return MakeStatus(StatusCode::kUnavailable,
+                      "the node has wire version {} and its caller has version {}; all nodes and "
+                      "clients must be upgraded together",
+                      kWireVersion, header.hello ? header.hello->sender_version : header.version);
+  }
   if (header.cluster_id != self.cluster && header.cluster_id != ClusterId{} &&
       self.cluster != ClusterId{}) {
     return MakeStatus(StatusCode::kUnavailable,
@@ -62,7 +67,6 @@ Status Channel::AcceptHeader(const TransportIdentity& self, const FrameHeader& h
                         ToInteger(self.node), ToInteger(hello.recipient));
     }
     received_hello = true;
-    version = std::clamp(hello.max_version, header.version, kMaxWireVersion);
     if (connection->GetPeerRole() == Role::kNode) peer_id = hello.sender;
   }
   // The accepting side sends only in answer to a hello. The other side stops sending its hello

@@ -46,7 +46,8 @@ struct Channel {
   TimePoint handshake_time;  // When the hello was received. Outbound only.
   bool peer_has_hello = false;
   NodeId peer_id{};
-  std::uint8_t version = kMinWireVersion;
+  std::uint8_t version =
+      kWireVersion;  // Differs only for the goodbye to a peer of another version.
 
   // Outbound: why the last attempt to connect failed; `connection` is then null.
   // Inbound: why every frame is refused.

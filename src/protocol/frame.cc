@@ -25,7 +25,7 @@ static_assert(sizeof(EncodedHeader) == 32);
 struct EncodedHello {
   boost::endian::little_uint64_t sender;
   boost::endian::little_uint64_t recipient;
-  std::uint8_t max_version;
+  std::uint8_t sender_version;
 };
 static_assert(sizeof(EncodedHello) == 17);
 
@@ -52,7 +52,7 @@ void EncodeFrameHeader(const FrameHeader& header, std::size_t attachment_bytes,
   std::memcpy(head.data(), &encoded, sizeof(encoded));
   if (header.hello) {
     const EncodedHello hello{ToInteger(header.hello->sender), ToInteger(header.hello->recipient),
-                             header.hello->max_version};
+                             header.hello->sender_version};
     std::memcpy(head.data() + sizeof(encoded), &hello, sizeof(hello));
   }
   encoded.checksum = ComputeFrameChecksum({head.data(), head.size()}, attachment_bytes);
@@ -66,11 +66,6 @@ Result<Frame> DecodeFrame(const Slice& bytes) {
                      bytes.size());
   }
   std::memcpy(&encoded, bytes.data(), sizeof(encoded));
-  if (encoded.version < kMinWireVersion || encoded.version > kMaxWireVersion) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "wire version {} is outside the supported range {} to {}", encoded.version,
-                     kMinWireVersion, kMaxWireVersion);
-  }
   FrameHeader header{encoded.kind, encoded.type, encoded.call_id, encoded.version,
                      ClusterId{encoded.cluster_id.value()}};
   if (encoded.has_hello != 0) header.hello.emplace();
@@ -84,7 +79,7 @@ Result<Frame> DecodeFrame(const Slice& bytes) {
     EncodedHello hello;
     std::memcpy(&hello, bytes.data() + sizeof(encoded), sizeof(hello));
     header.hello = {NodeId{hello.sender.value()}, NodeId{hello.recipient.value()},
-                    hello.max_version};
+                    hello.sender_version};
   }
   return Frame{header, bytes.GetSubslice(header.GetEncodedSize(), encoded.body_bytes),
                head_bytes == bytes.size() ? Slice() : bytes.GetSubslice(head_bytes)};

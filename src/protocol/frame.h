@@ -14,10 +14,9 @@ namespace rpstore {
 
 // The encoding of one transport frame. docs/wire-format.md gives the byte layout.
 
-inline constexpr std::uint8_t kMinWireVersion = 1;
-inline constexpr std::uint8_t kMaxWireVersion = 2;
-// From this version on, the accepting side of a connection between nodes may send kMessage too.
-inline constexpr std::uint8_t kSharedConnectionWireVersion = 2;
+// Peers must have the same version. The header, the hello and the goodbye are the same in all
+// versions, so that a refused peer can read the reason.
+inline constexpr std::uint8_t kWireVersion = 3;
 
 enum class FrameKind : std::uint8_t {
   // From the side that opened the connection.
@@ -37,14 +36,14 @@ enum class FrameKind : std::uint8_t {
 struct FrameHello {
   NodeId sender{};
   NodeId recipient{};
-  std::uint8_t max_version = kMaxWireVersion;
+  std::uint8_t sender_version = kWireVersion;
 };
 
 struct FrameHeader {
   FrameKind kind = FrameKind::kMessage;
   MessageType type{};  // A reply has the type of its request.
   std::uint64_t call_id = 0;
-  std::uint8_t version = kMinWireVersion;
+  std::uint8_t version = kWireVersion;
   ClusterId cluster_id{};
   std::optional<FrameHello> hello;
 

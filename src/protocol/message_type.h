@@ -18,6 +18,7 @@ enum class MessageType : std::uint8_t {
   kAdminister = 6,
   kCheckTerm = 8,
   kReportScans = 9,
+  kRequestCredit = 11,
   kAdjustImage = 12,
 
   // 16-31: membership.
@@ -59,12 +60,15 @@ enum class MessageType : std::uint8_t {
 // Only write requests up to this size count toward a hot group and go through its relays.
 constexpr std::size_t kMaxRelayedWriteBytes = 2048;
 
+// A write request with a larger body needs a credit, and is never forwarded.
+constexpr std::size_t kMaxUncreditedWriteBytes = 4096;
+
 constexpr Role GetRequiredRole(MessageType type) {
   if (type <= MessageType::kInspect || type == MessageType::kCheckTerm ||
       type == MessageType::kReportScans)
     return Role::kReader;
   // The write service also checks the role that each mutation needs.
-  if (type == MessageType::kWrite) return Role::kInserter;
+  if (type == MessageType::kWrite || type == MessageType::kRequestCredit) return Role::kInserter;
   return type == MessageType::kAdminister ? Role::kAdmin : Role::kNode;
 }
 

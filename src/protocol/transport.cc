@@ -33,9 +33,9 @@ constexpr std::size_t kPacketsPerPipeline = 8;
 enum class CloseCause : std::uint8_t { kIdle, kFailure };
 
 // Replication never waits for clients, and a scan never waits for a backlog of writes.
-ReadPriority GetReadPriority(const Channel& channel, MessageType last_type) {
-  if (channel.peer_id != NodeId{}) return ReadPriority::kHigh;
-  return last_type == MessageType::kWrite ? ReadPriority::kLow : ReadPriority::kNormal;
+TrafficClass GetTrafficClass(const Channel& channel, MessageType last_type) {
+  if (channel.peer_id != NodeId{}) return TrafficClass::kControl;
+  return last_type == MessageType::kWrite ? TrafficClass::kWrite : TrafficClass::kRead;
 }
 
 class PooledTransport final : public Transport {
@@ -127,6 +127,11 @@ class PooledTransport final : public Transport {
     if (channel == nullptr || !channel->connection) return {};
     const Connection& connection = *channel->connection;
     return {connection.GetPeerRole(), connection.GetPeerName(), connection.GetPeerAddress()};
+  }
+
+  std::size_t GetUnsentBytes(ReplyToken token) const override {
+    const Channel* channel = channels_.Find(token.connection_id);
+    return channel == nullptr ? 0 : channel->connection->GetQueuedBytes();
   }
 
   void PrefetchCall(const Peer& peer, CallPrefetchStep step) const override {
@@ -345,7 +350,7 @@ class PooledTransport final : public Transport {
       return AbortChannel(channel, status.message());
     }
     if (frame.header.kind == FrameKind::kMessage) {
-      channel.connection->SetReadPriority(GetReadPriority(channel, frame.header.type));
+      channel.connection->SetTrafficClass(GetTrafficClass(channel, frame.header.type));
       return RunHandler(channel, {}, std::move(frame));
     }
     PendingCalls::Completion done = ExtractCall(channel, frame.header.call_id);
@@ -367,9 +372,9 @@ class PooledTransport final : public Transport {
     if (!channel.failure.ok()) return SendGoodbye(channel, channel.failure);
     if (!channel.peer_has_hello) std::ignore = SendFrame(channel, {FrameKind::kWelcome}, {});
     channel.last_used_time = runtime_.Now();
-    channel.connection->SetReadPriority(GetReadPriority(channel, header.type));
+    channel.connection->SetTrafficClass(GetTrafficClass(channel, header.type));
     if (header.type == MessageType::kGroupBatch && channel.peer_id != NodeId{} &&
-        channel.peer_id < options_.self && channel.version >= kSharedConnectionWireVersion) {
+        channel.peer_id < options_.self) {
       channel.shared_until = channel.last_used_time + kSharedConnectionTimeout;
       channels_.MarkShared(channel);
     }
@@ -403,8 +408,8 @@ class PooledTransport final : public Transport {
                                    ToInteger(header.type)));
     }
     current_channel_id_ = channel.id;
-    handler->second(
-        {channel.peer_id, token, std::move(frame.body), std::move(frame.attachment), role});
+    handler->second({channel.peer_id, token, std::move(frame.body), std::move(frame.attachment),
+                     role, runtime_.network().GetArrivalTime()});
   }
 
   Runtime& runtime_;

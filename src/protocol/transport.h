@@ -35,6 +35,7 @@ struct Incoming {
   // The sender's attachment slices, concatenated. The frame checksum covers only their size.
   Slice attachment;
   Role sender_role = Role::kReader;  // Not set in a reply.
+  TimePoint arrival_time;            // When the kernel received it. Not set in a reply.
 
   [[nodiscard]] bool ParseBody(MessageBody& message) const {
     return message.ParseFromArray(body.data(), static_cast<int>(body.size()));
@@ -82,7 +83,7 @@ struct TransportStats {
 
 // Typed messages and calls over pooled connections, for nodes and clients. Confined to one event
 // loop; never runs a callback inline; destruction drops pending callbacks. The handshake adds no
-// round trip. It negotiates the wire version and checks the recipient's node id and, when both
+// round trip. It checks the wire version, the recipient's node id and, when both
 // sides have one, the cluster id. Requests are checked against GetRequiredRole.
 class Transport {
  public:
@@ -116,6 +117,8 @@ class Transport {
   virtual void SendToCaller(ReplyToken token, MessageType type, const MessageBody& body) = 0;
   // Identifies the sender of the request or message whose handler is running.
   virtual Caller GetCurrentCaller() const = 0;
+  // Returns the bytes of earlier replies that wait to be sent to the caller of `token`.
+  virtual std::size_t GetUnsentBytes(ReplyToken token) const = 0;
 
   // Starts loading one object that a Call to `peer` reads into the processor's cache.
   virtual void PrefetchCall(const Peer& peer, CallPrefetchStep step) const = 0;

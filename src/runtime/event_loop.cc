@@ -13,6 +13,7 @@
 
 #include "base/error.h"
 #include "base/logger.h"
+#include "runtime/cpu_sampler.h"
 #include "runtime/posix_file_system.h"
 #include "runtime/reactor.h"
 #include "runtime/tcp/tcp_network.h"
@@ -37,7 +38,8 @@ class AsioEventLoop final : public EventLoop {
                 std::shared_ptr<TcpNetwork::Group> group)
       : reactor_(options.busy_poll_interval),
         reply_writer_(*this, reactor_, options.offload_replies),
-        network_(reactor_, std::move(tls), reply_writer_, std::move(group)),
+        network_(reactor_, std::move(tls), reply_writer_, load_meter_,
+                 options.max_incomplete_frame_bytes, std::move(group)),
         pools_{
             CreatePool("rpstore-log", 1, 0),
             CreatePool("rpstore-read", options.foreground_workers, 0),
@@ -46,6 +48,7 @@ class AsioEventLoop final : public EventLoop {
   ~AsioEventLoop() override {
     for (auto& pool : pools_) pool = nullptr;
     reply_writer_.StopThread();
+    network_.StopResolver();
     reactor_.DiscardTasks();
   }
 
@@ -91,6 +94,7 @@ class AsioEventLoop final : public EventLoop {
 
   FileSystem& file_system() override { return GetPosixFileSystem(); }
   Network& network() override { return network_; }
+  LoadSignal GetLoad() override { return load_meter_.GetLoad(Now()); }
   void HitProbe(std::string_view name) override {
     if (logs_probes_) GetLogger().trace("probe {}", name);
   }
@@ -117,6 +121,10 @@ class AsioEventLoop final : public EventLoop {
   const bool logs_probes_ = GetLogger().should_log(spdlog::level::trace);
   Reactor reactor_;
   std::mt19937_64 random_ = CreateSeededGenerator();
+  LoadMeter load_meter_{std::chrono::steady_clock::now(),
+                        [sampler = CpuSampler()](Duration elapsed) mutable {
+                          return sampler.SampleBusyFraction(elapsed);
+                        }};
   ReplyWriter reply_writer_;
   TcpNetwork network_;
   std::optional<boost::asio::signal_set> signals_;

@@ -20,6 +20,9 @@ struct EventLoopOptions {
   bool offload_replies = false;
   // A loop with many sockets and a high rate of reads polls them at most this often.
   Duration busy_poll_interval = std::chrono::microseconds(400);
+  // A client whose frame would take the incomplete inbound frames beyond this total is
+  // disconnected.
+  std::size_t max_incomplete_frame_bytes = std::size_t{512} << 20;
 };
 
 // The real Runtime: epoll, TCP sockets, POSIX files and worker threads.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -15,10 +16,11 @@
 namespace rpstore {
 
 inline constexpr std::size_t kMaxFrameBytes = std::size_t{32} << 20;
+inline constexpr std::size_t kMaxUnsentBytes = std::size_t{4} << 20;
 
-// In each iteration, an event loop reads all readable connections of priority kHigh, and then a
-// bounded number of each other priority.
-enum class ReadPriority : std::uint8_t { kHigh, kNormal, kLow };
+// In each iteration, an event loop reads all readable connections of class kControl, and then a
+// bounded share of each other class, in this order.
+enum class TrafficClass : std::uint8_t { kControl, kRead, kWrite, kBulk };
 
 // A bidirectional sequence of frames. Destruction closes it and stops its callbacks, and is
 // allowed inside them. The simulator also drops, duplicates and reorders frames, so no safety
@@ -39,8 +41,9 @@ class Connection {
   virtual std::size_t GetQueuedBytes() const = 0;
   // Lets fewer than `frame_count` small frames wait a few milliseconds for more. Only a hint.
   virtual void SetFlushThreshold(std::size_t /*frame_count*/) {}
-  // An outbound connection starts at kHigh, and an accepted one at kNormal. Only a hint.
-  virtual void SetReadPriority(ReadPriority /*priority*/) {}
+  // An outbound connection starts as kControl, and an accepted one as kRead. Except for kControl,
+  // an accepted connection is not read while over kMaxUnsentBytes are queued. Only a hint.
+  virtual void SetTrafficClass(TrafficClass /*traffic_class*/) {}
   // With thousands of connections, the state of each has left the processor's cache between two
   // frames. These hints start loading the connection's own state now, and `state` whenever it
   // becomes readable.
@@ -64,6 +67,15 @@ class Network {
   virtual void StopListening() = 0;
   // Returns at once. Frames are queued until the connection is established.
   virtual std::unique_ptr<Connection> Connect(const std::string& address) = 0;
+
+  // Inside a frame's callback, returns when the kernel received the frame.
+  virtual std::chrono::steady_clock::time_point GetArrivalTime() const = 0;
+  // Returns the bytes that the process holds for all accepted connections until they can be sent.
+  virtual std::size_t GetUnsentBytes() const { return 0; }
+  // Returns when this side's certificate or its authority expires, or nullopt without TLS.
+  virtual std::optional<std::chrono::sys_seconds> GetCertificateExpiry() const {
+    return std::nullopt;
+  }
 };
 
 }  // namespace rpstore

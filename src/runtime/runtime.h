@@ -30,6 +30,15 @@ enum class WorkClass : std::uint8_t {
   kBackground,  // Flushes, compaction, snapshots, scrubbing.
 };
 
+// The load of an event loop. See docs/load-control.md.
+struct LoadSignal {
+  // The recent mean time from the kernel's receipt of a frame until the loop read it.
+  Duration queue_delay{};
+  // The utilization of the loop's thread, or of the CPUs that it may use if that is higher, over
+  // about the last half second. From 0 to 1. Background workers do not count.
+  double busy_fraction = 0;
+};
+
 // One event loop and its only access to the clock, randomness, disks, network and worker threads.
 // Methods are called on the loop unless stated otherwise, and never run a task inline.
 class Runtime {
@@ -55,6 +64,7 @@ class Runtime {
 
   virtual FileSystem& file_system() = 0;
   virtual Network& network() = 0;
+  virtual LoadSignal GetLoad() = 0;
 
   // Marks a protocol step or a rare path, such as "handoff.freeze_applied". The simulator counts
   // probes and injects faults at them; the real runtime logs them at the trace level.

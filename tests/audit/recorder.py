@@ -64,6 +64,8 @@ def main() -> None:
                         help="run only clients of keys in the background load's tail")
     parser.add_argument("--wide-records", action="store_true",
                         help="run only clients that overwrite and scan records with large values")
+    parser.add_argument("--without-python", action="store_true",
+                        help="run only clients that work with the version of --binary")
     parser.add_argument("--read-back", action="store_true",
                         help="scan all keys once through each interface, and exit")
     options = parser.parse_args()
@@ -73,6 +75,8 @@ def main() -> None:
     elif options.wide_records:
         clients = [(name, 5, "wide") for name in ("cli", "http", "http", "python")]
         clients += [("python", 0.3, "wide"), ("python", 5, "bursts"), ("python", 0.3, "bursts")]
+    elif options.without_python:
+        clients = [(name, 5, "mixed") for name in ("cli", "http") * 4]
     elif options.hot_tail:
         clients = [("http", 5, "tail")] * 2
         clients += [("python", timeout, "tail") for timeout in _PYTHON_TIMEOUTS_SECONDS]

@@ -7,7 +7,7 @@ import sys
 import time
 import zipfile
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -57,7 +57,7 @@ def parse_options(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     parser.add_argument("--wide-records", action="store_true",
                         help="add 24 MB of large values, overwritten in bursts and scanned whole")
     parser.add_argument("--old-binary", type=Path,
-                        help="start with this rpstore, and begin with a rolling upgrade")
+                        help="start with this rpstore, and begin with an upgrade")
     return parser.parse_args(arguments)
 
 
@@ -77,8 +77,10 @@ def run_audit(options: argparse.Namespace, directory: Path,
                             options.max_fault_seconds, has_hot_load=options.hot_rate > 0)
         result = AuditResult(injector)
         counter = ProbeCounter(cluster.nodes)
+        if options.old_binary:
+            _run_upgrade(result, options.seed)
         with _run_clients(injector, options):
-            _run_scenarios(result, options)
+            _run_scenarios(result, _draw_scenario_names(options))
         injector.wait_until_verified()
         _start_recorder(injector, "final", options.seed, "--read-back").wait_for_success()
         result.status, result.probe_counts = cluster.get_status(), counter.count_probes()
@@ -103,12 +105,23 @@ def _list_expected_probes(options: argparse.Namespace) -> list[str]:
             *(["storage.compaction_finished"] if options.bulk_records else [])]
 
 
+def _run_upgrade(result: AuditResult, seed: int) -> None:
+    """Records clients of the old version before, during and just after the upgrade."""
+    cluster = result.injector.cluster
+    recorder = _start_recorder(result.injector, "old", seed, "--without-python",
+                               "--binary", cluster.binary_path)
+    try:
+        _run_scenarios(result, ["upgrade"])
+    finally:
+        (cluster.directory / "stop").touch()
+        recorder.wait_for_success(timeout_seconds=120)
+    (cluster.directory / "stop").unlink()
+
+
 @contextmanager
 def _run_clients(injector: Injector, options: argparse.Namespace) -> Iterator[None]:
     cluster = injector.cluster
-    # With --old-binary, this gives the command line of each version one client.
-    recorders = [_start_recorder(injector, "a", options.seed),
-                 _start_recorder(injector, "b", options.seed, "--binary", cluster.binary_path)]
+    recorders = [_start_recorder(injector, name, options.seed) for name in ("a", "b")]
     if options.bulk_records:
         recorders.append(_start_recorder(injector, "bulk", options.seed,
                                          "--bulk-records", options.bulk_records))
@@ -146,8 +159,6 @@ def _draw_scenario_names(options: argparse.Namespace) -> Iterator[str]:
     names = options.scenarios or [*SCENARIOS, *(RELAY_SCENARIOS if options.hot_rate else ())]
     generator = random.Random(options.seed)
     deadline = time.monotonic() + options.seconds
-    if options.old_binary:
-        yield "upgrade"
     yield from generator.sample(names, len(names))
     while True:
         for name in generator.sample(names, len(names)):
@@ -156,10 +167,10 @@ def _draw_scenario_names(options: argparse.Namespace) -> Iterator[str]:
             yield name
 
 
-def _run_scenarios(result: AuditResult, options: argparse.Namespace) -> None:
+def _run_scenarios(result: AuditResult, names: Iterable[str]) -> None:
     cluster = result.injector.cluster
     hit_probes = set()
-    for name in _draw_scenario_names(options):
+    for name in names:
         time.sleep(0.5)
         log_progress(f"{name} at monotonic time {time.monotonic():.3f}")
         counter = ProbeCounter(cluster.nodes)

@@ -1,5 +1,6 @@
 """`rpstore server`: options, the configuration file, event loops, signals and bad connections."""
 
+import configparser
 import fcntl
 import socket
 import struct
@@ -8,7 +9,6 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-import psutil  # type: ignore[import]
 import pytest
 
 from harness import Cluster, Node, run_rpstore, wait_until
@@ -137,18 +137,8 @@ def test_connections_cannot_take_the_descriptors_that_files_need(cluster: Cluste
     cluster.run_command("put", "key", "value", "--seeds", node.address)
 
 
-def test_address_space_holder_has_no_socket_and_exits_after_its_node(cluster: Cluster) -> None:
-    server = psutil.Process(cluster.nodes[0].get_process().pid)
-    cluster.start_bench("--preload", 600_000, "--incompressible",
-                        "--duration", "0s").wait_for_report()
-    wait_until(server.children, "the node has started the holder")
-    [holder] = server.children()
-    wait_until(lambda: holder.num_fds() == 1, "the holder has only its pipe")
-    cluster.nodes[0].kill()
-
-    def has_holder_exited() -> bool:
-        with suppress(psutil.NoSuchProcess):
-            return holder.status() == psutil.STATUS_ZOMBIE
-        return True
-
-    wait_until(has_holder_exited, "the holder has exited")
+def test_systemd_unit_never_stops_restarting_after_a_temporary_fault() -> None:
+    unit = configparser.ConfigParser()
+    unit.read(Path(__file__).resolve().parents[2] / "packaging/rpstore.service")
+    assert unit["Service"]["Restart"] == "on-failure"
+    assert unit["Unit"]["StartLimitIntervalSec"] == "0"

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import re
 import shutil
 import ssl
 import subprocess
@@ -12,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, issue_certificates, run_rpstore
+from harness import Cluster, issue_certificates, run_rpstore, wait_until
 
 CLIENT_ROLES = ["reader", "inserter", "writer", "admin"]
 
@@ -45,10 +46,11 @@ def test_role_limits_commands_at_every_node(tls_cluster: Cluster, certificates: 
             assert (result.returncode, "permission_denied" in result.stderr) == expected, result
 
 
-def send_https_request(cluster, tls_directory, method, target, body=None):
+def send_https_request(node, tls_directory, method, target, body=None):
     context = ssl.create_default_context(cafile=tls_directory / "ca.crt")
+    context.check_hostname = False
     context.load_cert_chain(tls_directory / "tls.crt", tls_directory / "tls.key")
-    connection = HTTPSConnection(cluster.nodes[0].http_address, context=context, timeout=60)
+    connection = HTTPSConnection(node.http_address, context=context, timeout=60)
     connection.request(method, target, body)
     with connection.getresponse() as response:
         result = response.status, response.read().decode()
@@ -67,7 +69,8 @@ def test_role_limits_http_requests(tls_cluster, certificates, role, allowed_coun
                 ("POST", "/v1/records", json.dumps([insert, {"operation": "put", **insert}])),
                 ("POST", "/v1/records", json.dumps([insert, {"operation": "erase", "key": "k"}])),
                 ("DELETE", "/v1/records?from=a&to=b")]
-    statuses = [send_https_request(tls_cluster, certificates[role], *request)[0]
+    node = tls_cluster.nodes[0]
+    statuses = [send_https_request(node, certificates[role], *request)[0]
                 for request in requests]
     assert statuses == [200] * allowed_count + [403] * (len(requests) - allowed_count)
     is_stored = tls_cluster.run_command("get", insert["key"], check=False).returncode == 0
@@ -78,8 +81,9 @@ def test_destructive_and_administrative_requests_are_logged(tls_cluster, certifi
     tls_cluster.run_command("erase-range", "--from", "audit/a", "--to", "audit/b")
     tls_cluster.run_command("erase", "audit/line\nbreak")
     tls_cluster.run_command("config", "set", "replace-after", "3m")
-    send_https_request(tls_cluster, certificates["writer"], "DELETE", "/v1/record?key=audit/c")
-    send_https_request(tls_cluster, certificates["admin"], "DELETE",
+    node = tls_cluster.nodes[0]
+    send_https_request(node, certificates["writer"], "DELETE", "/v1/record?key=audit/c")
+    send_https_request(node, certificates["admin"], "DELETE",
                        "/v1/records?from=audit/d&to=audit/e")
     lines = [line for node in tls_cluster.nodes for line in node.log_path.read_text().splitlines()]
     for role, request in [("admin", 'erase-range ["audit/a", "audit/b")'),
@@ -136,3 +140,44 @@ def test_authority_is_replaced(start_cluster: Callable[..., Cluster], tmp_path: 
         cluster.run_command("put", "key", "value")
     result = run_rpstore("get", "key", "--seeds", cluster.seeds, "--tls-dir", revoked_directory)
     assert "permission_denied" in result.stderr
+
+
+def issue_short_certificate(authority: Path, directory: Path, expiry_time: int) -> None:
+    """Replaces the certificate in `directory` by a node's that expires at `expiry_time`."""
+    (authority / "index").touch()
+    (authority / "ca.conf").write_text(
+        "[ca]\ndefault_ca = ca\ndatabase = index\nnew_certs_dir = .\nrand_serial = yes\n"
+        "default_md = sha256\npolicy = policy\n[policy]\norganizationalUnitName = supplied\n")
+    end_date = time.strftime("%y%m%d%H%M%SZ", time.gmtime(expiry_time))
+    for command in [f"req -new -key {directory}/tls.key -subj /OU=node -out request",
+                    "ca -batch -notext -config ca.conf -cert ca.crt -keyfile ca.key -in request "
+                    f"-enddate {end_date} -out {directory}/tls.crt"]:
+        subprocess.run(["openssl", *command.split()], cwd=authority, check=True)
+
+
+def test_leader_with_expired_certificate_fails_over_until_renewed(start_cluster, tmp_path):
+    certificates = issue_certificates(tmp_path)
+    cluster = start_cluster(http=True, server_options=["--tls-dir", certificates["node"]],
+                            client_options=["--tls-dir", certificates["admin"]])
+    for node in cluster.nodes:
+        own_directory = shutil.copytree(certificates["node"], tmp_path / f"node{node.index}")
+        node.command[node.command.index(certificates["node"])] = own_directory
+        node.restart()
+    cluster.wait_until_healthy()
+    leader = cluster.find_replicas("key")[0]
+    leader_directory, expiry_time = tmp_path / f"node{leader.index}", int(time.time()) + 6
+    issue_short_certificate(tmp_path / "ca", leader_directory, expiry_time)
+
+    def is_expiry_exported():
+        _, metrics = send_https_request(leader, certificates["reader"], "GET", "/metrics")
+        value = re.search(r"^rpstore_certificate_expiry_timestamp_seconds\S* (.+)", metrics, re.M)
+        return float(value[1]) == expiry_time
+
+    wait_until(is_expiry_exported, "the metric has the new expiry time")
+    wait_until(lambda: "has expired" in leader.log_path.read_text(), "the certificate has expired")
+    for index in range(15):
+        cluster.run_command("put", "key", index)
+        assert cluster.run_command("get", "key").stdout == f"{index}\n"
+    assert not cluster.is_healthy()
+    shutil.copy(certificates["node"] / "tls.crt", leader_directory)
+    cluster.wait_until_healthy()

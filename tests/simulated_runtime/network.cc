@@ -305,8 +305,9 @@ void SimulatedNetwork::ReceiveFrame(const SocketPointer& socket, const Slice& fr
   SimulatedCpu& cpu = socket->process->machine().cpu();
   const Duration cost = cpu.ComputeFrameCost(frame.size(), starts_packet) +
                         cpu.costs().per_received_byte * static_cast<std::int64_t>(frame.size());
-  cpu.EnqueueWork(cost, [socket, frame] {
-    socket->process->Dispatch([socket, frame] {
+  cpu.EnqueueWork(cost, [socket, frame, arrival_time = socket->process->Now()] {
+    socket->process->Dispatch([socket, frame, arrival_time] {
+      socket->process->RecordArrival(arrival_time);
       socket->unread_bytes -= frame.size();
       if (!socket->closed && socket->on_frame) socket->on_frame(frame);
     });

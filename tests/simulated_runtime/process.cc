@@ -39,7 +39,18 @@ SimulatedProcess::SimulatedProcess(SimulatedMachine& machine)
     : machine_(machine),
       events_(machine.world().events()),
       random_(events_.random()()),
-      file_system_(CreateSimulatedFileSystem(*this)) {}
+      file_system_(CreateSimulatedFileSystem(*this)),
+      load_meter_(machine.Now(), [&cpu = machine.cpu(),
+                                  busy_time = machine.cpu().busy_time()](Duration elapsed) mutable {
+        const std::chrono::duration<double> used =
+            cpu.busy_time() - std::exchange(busy_time, cpu.busy_time());
+        return used / elapsed;
+      }) {}
+
+void SimulatedProcess::RecordArrival(TimePoint arrival_time) {
+  arrival_time_ = arrival_time;
+  load_meter_.RecordQueueDelay(Now(), Now() - arrival_time);
+}
 
 void SimulatedProcess::Post(Task task) {
   ready_tasks_.push_back(std::move(task));

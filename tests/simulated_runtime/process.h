@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "runtime/load_meter.h"
 #include "runtime/runtime.h"
 #include "simulated_runtime/event_queue.h"
 #include "simulated_runtime/machine.h"
@@ -28,6 +29,7 @@ class SimulatedProcess final : public Runtime, private Network {
   void RunBlocking(WorkClass work_class, Task work, Task done) override;
   FileSystem& file_system() override { return *file_system_; }
   Network& network() override { return *this; }
+  LoadSignal GetLoad() override { return load_meter_.GetLoad(Now()); }
   void HitProbe(std::string_view name) override;
   void StopProcess(const Status& reason) override;
 
@@ -35,6 +37,8 @@ class SimulatedProcess final : public Runtime, private Network {
   bool IsRunning() const { return running_; }
   // Like Post, but runs an iteration at once if the process is idle. Only for use by events.
   void Dispatch(Task task);
+  // Call just before the callback of a frame that reached the machine at `arrival_time`.
+  void RecordArrival(TimePoint arrival_time);
   void SetPaused(bool paused);
   void AddOwnedObject(std::shared_ptr<void> object);
   // Disables every effect of the process. Its code may still be on the stack.
@@ -54,6 +58,7 @@ class SimulatedProcess final : public Runtime, private Network {
                 Callback<std::unique_ptr<Connection>> on_accept) override;
   void StopListening() override;
   std::unique_ptr<Connection> Connect(const std::string& address) override;
+  TimePoint GetArrivalTime() const override { return arrival_time_; }
 
   void ScheduleIteration();
   void RunIteration();
@@ -68,6 +73,8 @@ class SimulatedProcess final : public Runtime, private Network {
   SimulatedEventQueue& events_;
   std::mt19937_64 random_;
   std::unique_ptr<FileSystem> file_system_;
+  LoadMeter load_meter_;
+  TimePoint arrival_time_;
   bool running_ = true;
   bool paused_ = false;
   bool iteration_pending_ = false;  // An iteration is scheduled or running.

@@ -3,7 +3,6 @@
 #include <pthread.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -17,7 +16,6 @@
 #include "cli/allocator.h"
 #include "cli/operator/server_flags.h"
 #include "http/http_service.h"
-#include "runtime/address_space_holder.h"
 #include "runtime/event_loop.h"
 #include "runtime/posix_file_system.h"
 #include "server/node.h"
@@ -94,10 +92,12 @@ void ExitIfRemovedAsDead(const NodeContext& context) {
 class ServerProcess {
  public:
   Status Start(const ServerFlags& flags) {
-    auto loops =
-        EventLoop::CreateGroup({.tls_directory = flags.tls_directory,
-                                .offload_replies = CountUsableCores() >= 2 * flags.thread_count},
-                               flags.thread_count);
+    auto loops = EventLoop::CreateGroup(
+        {.tls_directory = flags.tls_directory,
+         .offload_replies = CountUsableCores() >= 2 * flags.thread_count,
+         .max_incomplete_frame_bytes = std::max<std::size_t>(
+             kMaxFrameBytes, flags.memory_limit.bytes / flags.thread_count / 8)},
+        flags.thread_count);
     if (!loops) return loops.error();
     loops_ = std::move(*loops);
     HostId host{};
@@ -112,8 +112,6 @@ class ServerProcess {
           [&context](MembershipChange /*change*/) { ExitIfRemovedAsDead(context); });
     }
     loops_.front()->SetTerminationHandler([this] { BeginShutdown(); });
-    memory_timer_ = loops_.front()->ScheduleRepeating(std::chrono::seconds(5),
-                                                      [this] { StartHolderIfMemoryIsLarge(); });
     return flags.http_address.empty() ? Status::Ok() : StartHttp(flags);
   }
 
@@ -138,16 +136,6 @@ class ServerProcess {
     if (!server) return server.error();
     http_server_ = std::move(*server);
     return Status::Ok();
-  }
-
-  void StartHolderIfMemoryIsLarge() {
-    constexpr int kMinResidentKibibytes = 128 << 10;
-    rusage usage{};
-    if (getrusage(RUSAGE_SELF, &usage) != 0 || usage.ru_maxrss < kMinResidentKibibytes) return;
-    memory_timer_.reset();
-    if (const Status status = StartAddressSpaceHolder(); !status.ok()) {
-      spdlog::warn("{}; peers will detect a crash later", status.message());
-    }
   }
 
   void StartActivityReports(const NodeContext& context) {
@@ -182,7 +170,6 @@ class ServerProcess {
   bool shutting_down_ = false;                // Confined to the first loop.
   std::atomic<std::size_t> prepared_count_ = 0;
   std::unique_ptr<HttpServer> http_server_;
-  std::unique_ptr<Timer> memory_timer_;
   MemoryRetentionPolicy retention_policy_;
   std::vector<std::unique_ptr<Timer>> activity_timers_;
 };

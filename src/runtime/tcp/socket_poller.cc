@@ -19,9 +19,15 @@ namespace {
 constexpr std::size_t kEventsPerCall = 512;
 // The part of a socket that HandleReadable reads before it can prefetch the rest.
 constexpr std::size_t kPrefetchedSocketBytes = 4 * kCacheLineBytes;
-// What the sockets of each priority below kHigh may read in one loop iteration.
-constexpr std::size_t kMaxReadsPerIteration = 32;
-constexpr std::size_t kMaxBytesPerIteration = std::size_t{256} << 10;
+
+// What the sockets of a class may read in one loop iteration. It is also their minimum share.
+struct ReadBudget {
+  std::size_t read_count = 0;
+  std::size_t byte_count = 0;
+};
+constexpr ReadBudget kRequestBudget = {32, std::size_t{64} << 10};
+constexpr std::array<ReadBudget, 4> kReadBudgets = {  // By TrafficClass.
+    {{SIZE_MAX, SIZE_MAX}, kRequestBudget, kRequestBudget, {1, SIZE_MAX}}};
 
 // Waking a sleeping loop costs it and the sender more than a small message does. A loop with this
 // many sockets and reads therefore polls at most once per interval, and sleeps in between. A loop
@@ -74,7 +80,7 @@ void SocketPoller::RemoveSocket(int descriptor, Socket& socket) {
 }
 
 void SocketPoller::RequestRead(Socket& socket) {
-  EnqueueSocket(socket);
+  EnqueueSocket(socket, socket.drained_time_);
   ScheduleDispatch();
 }
 
@@ -96,12 +102,14 @@ void SocketPoller::ScheduleDispatch() {
 }
 
 void SocketPoller::DispatchEvents() {
-  dispatch_time_ = std::chrono::steady_clock::now();
-  dispatch_bytes_ = 0;
+  const TimePoint now = std::chrono::steady_clock::now();
   CollectEvents();
+  dispatch_time_ = now;
+  dispatch_bytes_ = 0;
   std::size_t read_count = 0;
-  for (const auto priority : {ReadPriority::kHigh, ReadPriority::kNormal, ReadPriority::kLow}) {
-    read_count += ReadSockets(priority);
+  for (const auto traffic_class :
+       {TrafficClass::kControl, TrafficClass::kRead, TrafficClass::kWrite, TrafficClass::kBulk}) {
+    read_count += ReadSockets(traffic_class);
   }
   if (!absl::c_all_of(readable_sockets_, std::mem_fn(&SocketQueue::empty))) ScheduleDispatch();
   CoalesceWakeUps(read_count);
@@ -119,7 +127,7 @@ void SocketPoller::CollectEvents() {
     for (const epoll_event& event : std::span(events).first(event_count)) {
       Socket& socket = *static_cast<Socket*>(event.data.ptr);
       socket.has_ended_ |= (event.events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
-      if (socket.has_ended_ || (event.events & EPOLLIN) != 0) EnqueueSocket(socket);
+      if (socket.has_ended_ || (event.events & EPOLLIN) != 0) EnqueueSocket(socket, dispatch_time_);
       if ((event.events & EPOLLOUT) != 0 && std::exchange(socket.awaits_writable_, false)) {
         socket.HandleWritable();
       }
@@ -127,20 +135,20 @@ void SocketPoller::CollectEvents() {
   }
 }
 
-void SocketPoller::EnqueueSocket(Socket& socket) {
+void SocketPoller::EnqueueSocket(Socket& socket, TimePoint drained_time) {
   if (!socket.is_added_ || socket.is_linked()) return;
-  readable_sockets_[static_cast<std::size_t>(socket.read_priority_)].push_back(socket);
+  socket.drained_time_ = drained_time;
+  readable_sockets_[static_cast<std::size_t>(socket.traffic_class_)].push_back(socket);
 }
 
-std::size_t SocketPoller::ReadSockets(ReadPriority priority) {
-  SocketQueue& queue = readable_sockets_[static_cast<std::size_t>(priority)];
+std::size_t SocketPoller::ReadSockets(TrafficClass traffic_class) {
+  SocketQueue& queue = readable_sockets_[static_cast<std::size_t>(traffic_class)];
   SocketQueue unread;
   unread.swap(queue);  // Each socket is read at most once per iteration.
   std::size_t read_count = 0;
   std::size_t byte_count = 0;
-  for (; !unread.empty() &&
-         (priority == ReadPriority::kHigh ||
-          (read_count < kMaxReadsPerIteration && byte_count < kMaxBytesPerIteration));
+  const ReadBudget budget = kReadBudgets[static_cast<std::size_t>(traffic_class)];
+  for (; !unread.empty() && read_count < budget.read_count && byte_count < budget.byte_count;
        ++read_count) {
     Socket* socket = &unread.front();
     const ReadResult result = socket->HandleReadable();
@@ -149,7 +157,7 @@ std::size_t SocketPoller::ReadSockets(ReadPriority priority) {
     if (was_removed) continue;
     unread.pop_front();
     if (result.may_have_more || (socket->has_ended_ && result.byte_count > 0))
-      EnqueueSocket(*socket);
+      EnqueueSocket(*socket, socket->drained_time_);
   }
   queue.splice(queue.begin(), unread);
   dispatch_bytes_ += byte_count;

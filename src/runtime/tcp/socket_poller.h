@@ -31,16 +31,20 @@ class SocketPoller {
     // Must not remove a socket.
     virtual void HandleWritable() = 0;
 
-    ReadPriority read_priority() const { return read_priority_; }
-    void set_read_priority(ReadPriority priority) { read_priority_ = priority; }
+    TrafficClass traffic_class() const { return traffic_class_; }
+    void set_traffic_class(TrafficClass traffic_class) { traffic_class_ = traffic_class; }
+    bool has_ended() const { return has_ended_; }
+    // Returns a time before which no unread byte arrived, unless HandleReadable declined to read.
+    TimePoint drained_time() const { return drained_time_; }
 
    private:
     friend class SocketPoller;
 
-    ReadPriority read_priority_ = ReadPriority::kHigh;
+    TrafficClass traffic_class_ = TrafficClass::kControl;
     bool is_added_ = false;
     bool has_ended_ = false;  // No further event will announce the end of the stream.
     bool awaits_writable_ = false;
+    TimePoint drained_time_;
   };
 
   // Throws boost::system::system_error if the kernel refuses the epoll set.
@@ -62,14 +66,14 @@ class SocketPoller {
   void ScheduleDispatch();
   void DispatchEvents();
   void CollectEvents();
-  void EnqueueSocket(Socket& socket);
+  void EnqueueSocket(Socket& socket, TimePoint drained_time);
   // Returns the number of sockets read.
-  std::size_t ReadSockets(ReadPriority priority);
+  std::size_t ReadSockets(TrafficClass traffic_class);
   void CoalesceWakeUps(std::size_t read_count);
 
   Reactor& reactor_;
   boost::asio::posix::basic_stream_descriptor<Reactor::executor_type> epoll_;
-  std::array<SocketQueue, 3> readable_sockets_;  // By ReadPriority.
+  std::array<SocketQueue, 4> readable_sockets_;  // By TrafficClass.
   std::size_t socket_count_ = 0;
   bool dispatch_scheduled_ = false;
 

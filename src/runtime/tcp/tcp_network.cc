@@ -40,9 +40,9 @@ class TcpConnection final : public Connection {
   void SetFlushThreshold(std::size_t frame_count) override {
     stream_->SetFlushThreshold(frame_count);
   }
-  void SetReadPriority(ReadPriority priority) override {
-    stream_->set_read_priority(priority);
-    if (priority == ReadPriority::kHigh) stream_->PrioritizeCloseAtExit();
+  void SetTrafficClass(TrafficClass traffic_class) override {
+    stream_->set_traffic_class(traffic_class);
+    if (traffic_class == TrafficClass::kControl) stream_->PrioritizeCloseAtExit();
   }
   void Prefetch() const override { stream_->Prefetch(); }
   void SetReceiverState(std::span<const MemoryRange> state) override {
@@ -76,8 +76,9 @@ void RefuseSocket(TcpSocket socket, Preamble::Kind reason) {
 }  // namespace
 
 TcpNetwork::TcpNetwork(Reactor& reactor, std::shared_ptr<const TlsContext> tls,
-                       ReplyWriter& reply_writer, std::shared_ptr<Group> group)
-    : context_{reactor, std::move(tls), reply_writer},
+                       ReplyWriter& reply_writer, LoadMeter& load_meter,
+                       std::size_t max_incomplete_frame_bytes, std::shared_ptr<Group> group)
+    : context_{reactor, std::move(tls), reply_writer, load_meter, max_incomplete_frame_bytes},
       group_(std::move(group)),
       acceptor_(reactor.get_executor()) {
   group_->push_back(this);
@@ -104,13 +105,34 @@ Status TcpNetwork::Listen(const std::string& address,
     AcceptNext();
   }
   on_accept_ = std::move(on_accept);
+  if (context_.tls) {
+    constexpr std::chrono::seconds kPeriod{1};
+    expiry_timer_ =
+        context_.reactor.StartTimer(kPeriod, kPeriod, [this] { CheckCertificateExpiry(); });
+  }
   return Status::Ok();
+}
+
+std::optional<std::chrono::sys_seconds> TcpNetwork::GetCertificateExpiry() const {
+  return context_.tls ? std::optional(context_.tls->GetExpiryTime()) : std::nullopt;
+}
+
+void TcpNetwork::CheckCertificateExpiry() {
+  const bool has_expired =
+      context_.tls->GetExpiryTime() <=
+      std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  if (!std::exchange(context_.has_node_certificate_expired, has_expired) && has_expired) {
+    GetLogger().error(
+        "this node's certificate or its authority has expired; the node serves nothing until the "
+        "files in its TLS directory are replaced");
+  }
 }
 
 void TcpNetwork::StopListening() {
   error_code ignored;
   acceptor_.close(ignored);
   accept_retry_timer_ = nullptr;
+  expiry_timer_ = nullptr;
   on_accept_ = nullptr;
 }
 

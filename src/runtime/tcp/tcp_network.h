@@ -20,14 +20,22 @@ class TcpNetwork final : public Network {
 
   // Appends this network to `group`. `tls` may be null.
   TcpNetwork(Reactor& reactor, std::shared_ptr<const TlsContext> tls, ReplyWriter& reply_writer,
+             LoadMeter& load_meter, std::size_t max_incomplete_frame_bytes,
              std::shared_ptr<Group> group);
 
   Status Listen(const std::string& address,
                 Callback<std::unique_ptr<Connection>> on_accept) override;
   void StopListening() override;
   std::unique_ptr<Connection> Connect(const std::string& address) override;
+  TimePoint GetArrivalTime() const override { return context_.arrival_time; }
+  std::size_t GetUnsentBytes() const override { return context_.unsent_bytes; }
+  std::optional<std::chrono::sys_seconds> GetCertificateExpiry() const override;
+
+  // Call once the event loop will not run again.
+  void StopResolver() { context_.resolver.Stop(); }
 
  private:
+  void CheckCertificateExpiry();
   void AcceptNext();
   // Returns false if accepting must pause.
   bool AcceptWaitingSockets();
@@ -40,6 +48,7 @@ class TcpNetwork final : public Network {
   boost::asio::basic_socket_acceptor<boost::asio::ip::tcp, Reactor::executor_type> acceptor_;
   Callback<std::unique_ptr<Connection>> on_accept_;
   std::unique_ptr<Timer> accept_retry_timer_;
+  std::unique_ptr<Timer> expiry_timer_;
   std::size_t sockets_awaiting_preamble_ = 0;
 };
 

@@ -24,7 +24,6 @@ using boost::system::error_code;
 
 constexpr Duration kConnectTimeout = std::chrono::seconds(3);
 constexpr std::chrono::seconds kIncompleteFrameTimeout{60};
-constexpr std::size_t kMaxIncompleteFrameBytes = std::size_t{512} << 20;
 // Encrypting in steps lets the peer decrypt one step while this side encrypts the next.
 constexpr std::size_t kEncryptionStepBytes = std::size_t{128} << 10;
 constexpr std::size_t kMaxOffloadedBytes = 2048;
@@ -38,6 +37,7 @@ void ConfigureSocket(int descriptor) {
   };
   fcntl(descriptor, F_SETFD, FD_CLOEXEC);
   set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(SOL_SOCKET, SO_TIMESTAMPNS, 1);
   // A restarting server can then bind its port even if this socket took it as an ephemeral port.
   set_option(SOL_SOCKET, SO_REUSEADDR, 1);
   // Ends a connection whose peer neither acknowledges nor reads. It also caps the retransmission
@@ -45,6 +45,16 @@ void ConfigureSocket(int descriptor) {
   set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, 6000);
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, 120);
+}
+
+// Returns the age of the SO_TIMESTAMPNS in `message`, or zero if it has none.
+Duration GetTimestampAge(const msghdr& message) {
+  const cmsghdr* header = CMSG_FIRSTHDR(&message);
+  if (header == nullptr) return {};
+  timespec timestamp{};
+  std::memcpy(&timestamp, CMSG_DATA(header), sizeof(timestamp));
+  return std::chrono::system_clock::now().time_since_epoch() -
+         std::chrono::seconds(timestamp.tv_sec) - Duration(timestamp.tv_nsec);
 }
 
 }  // namespace
@@ -70,38 +80,36 @@ void TcpStream::Connect(const std::string& address) {
 
   error_code not_numeric;
   const auto ip_address = boost::asio::ip::make_address(parsed->host, not_numeric);
-  if (!not_numeric) return ConnectToEndpoint({tcp::endpoint(ip_address, parsed->port)});
-  auto resolver = std::make_shared<tcp::resolver>(context_.reactor.get_executor());
-  resolver->async_resolve(
-      parsed->host, std::to_string(parsed->port), tcp::resolver::numeric_service,
-      [self = shared_from_this(), resolver](error_code error,
-                                            const tcp::resolver::results_type& results) {
-        if (self->state_ == State::kClosed) return;
-        if (error) return self->Fail(StatusCode::kUnavailable, error.message());
-        self->ConnectToEndpoint(std::vector<tcp::endpoint>(results.begin(), results.end()));
-      });
+  if (!not_numeric) return ConnectToAddress({ip_address}, parsed->port);
+  context_.resolver.Resolve(parsed->host, [reference = weak_from_this(), port = parsed->port](
+                                              const Result<NameResolver::Addresses>& addresses) {
+    const auto self = reference.lock();
+    if (!self || self->state_ == State::kClosed) return;
+    if (!addresses) return self->Fail(StatusCode::kUnavailable, addresses.error().message());
+    self->ConnectToAddress(*addresses, port);
+  });
 }
 
-// Tries the first of `endpoints`, and the others if that fails.
-void TcpStream::ConnectToEndpoint(std::vector<tcp::endpoint> endpoints) {
-  const tcp::endpoint endpoint = endpoints.front();
-  endpoints.erase(endpoints.begin());
+// Tries the first of `addresses`, and the others if that fails.
+void TcpStream::ConnectToAddress(NameResolver::Addresses addresses, std::uint16_t port) {
+  const tcp::endpoint endpoint(addresses.front(), port);
+  addresses.erase(addresses.begin());
   error_code open_error;  // async_connect opens the socket again and reports the error.
   socket_.close(open_error);
   socket_.open(endpoint.protocol(), open_error);
   if (!open_error) ConfigureSocket(socket_.native_handle());
-  socket_.async_connect(
-      endpoint, [self = shared_from_this(), endpoints = std::move(endpoints)](error_code error) {
-        if (self->state_ == State::kClosed) return;
-        if (!error) return self->StartTransfer();
-        if (!endpoints.empty()) return self->ConnectToEndpoint(endpoints);
-        self->Fail(StatusCode::kUnavailable, error.message(), std::errc{error.value()});
-      });
+  socket_.async_connect(endpoint, [self = shared_from_this(), addresses = std::move(addresses),
+                                   port](error_code error) {
+    if (self->state_ == State::kClosed) return;
+    if (!error) return self->StartTransfer();
+    if (!addresses.empty()) return self->ConnectToAddress(addresses, port);
+    self->Fail(StatusCode::kUnavailable, error.message(), std::errc{error.value()});
+  });
 }
 
 void TcpStream::Adopt(TcpSocket socket) {
   socket_ = std::move(socket);
-  set_read_priority(ReadPriority::kNormal);
+  set_traffic_class(TrafficClass::kRead);
   error_code ignored;
   const tcp::endpoint peer = socket_.remote_endpoint(ignored);
   peer_address_ = NetworkAddress{peer.address().to_string(), peer.port()}.ToString();
@@ -147,6 +155,16 @@ SocketPoller::ReadResult TcpStream::HandleReadable() {
   Prefetch();
   for (const MemoryRange range : receiver_state_) PrefetchRange(range);
   const auto self = shared_from_this();  // A callback may release the last other reference.
+  if (unsent_bytes_ > kMaxUnsentBytes && traffic_class() != TrafficClass::kControl &&
+      !has_ended()) {
+    is_reading_paused_ = true;
+    return {};
+  }
+  // With its open connections, the node would keep leaderships that no new client can reach.
+  if (context_.has_node_certificate_expired && tls_->IsEstablished()) {
+    Fail(StatusCode::kOutcomeUnknown, "this node's certificate has expired");
+    return {};
+  }
   if (!tls_ || tls_->IsEstablished()) return ReceiveBytes();
   if (!std::exchange(handshake_step_queued_, true)) {
     context_.handshakes.AddStep([self] { self->RunHandshakeStep(); },
@@ -165,8 +183,7 @@ SocketPoller::ReadResult TcpStream::ReceiveBytes() {
   const std::span<char> buffer =
       tls_ ? std::span(context_.ciphertext_scratch.get(), TcpContext::kScratchBytes)
            : reader_.SelectBuffer({context_.plaintext_scratch.get(), TcpContext::kScratchBytes});
-  const ssize_t count =
-      TEMP_FAILURE_RETRY(recv(descriptor_, buffer.data(), buffer.size(), MSG_DONTWAIT));
+  const ssize_t count = ReadSocket(buffer);
   if (count < 0 && errno == EAGAIN) return {};
   if (count <= 0) {
     const bool never_established = tls_ && !tls_->IsEstablished();
@@ -186,6 +203,23 @@ SocketPoller::ReadResult TcpStream::ReceiveBytes() {
     Fail(status.code(), status.message());
   }
   return {static_cast<std::size_t>(count), std::cmp_equal(count, buffer.size())};
+}
+
+ssize_t TcpStream::ReadSocket(std::span<char> buffer) {
+  iovec vector{buffer.data(), buffer.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control;
+  msghdr message{.msg_iov = &vector,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  const ssize_t count = TEMP_FAILURE_RETRY(recvmsg(descriptor_, &message, MSG_DONTWAIT));
+  if (count <= 0) return count;
+  const TimePoint now = std::chrono::steady_clock::now();
+  // The bounds limit the error if the wall clock has been set meanwhile.
+  const Duration delay = std::clamp(GetTimestampAge(message), Duration{}, now - drained_time());
+  context_.arrival_time = now - delay;
+  context_.load_meter.RecordQueueDelay(now, delay);
+  return count;
 }
 
 Status TcpStream::ConsumeBytes(std::string_view bytes) {
@@ -235,9 +269,10 @@ Status TcpStream::TrackIncompleteFrame() {
       std::exchange(incomplete_frame_bytes_, reader_.GetBufferBytes());
   if (!context_.received_frames.empty()) deadline_timer_ = nullptr;
   if (incomplete_frame_bytes_ == 0 || deadline_timer_) return Status::Ok();
-  if (context_.incomplete_frame_bytes > kMaxIncompleteFrameBytes) {
+  if (context_.incomplete_frame_bytes > context_.max_incomplete_frame_bytes &&
+      traffic_class() != TrafficClass::kControl) {
     return MakeStatus(StatusCode::kOutcomeUnknown, "incomplete frames exceed {} bytes in total",
-                      kMaxIncompleteFrameBytes);
+                      context_.max_incomplete_frame_bytes);
   }
   deadline_timer_ = context_.reactor.StartTimer(kIncompleteFrameTimeout, Duration::zero(), [this] {
     Fail(StatusCode::kOutcomeUnknown, "a frame stayed incomplete past its timeout");
@@ -255,11 +290,20 @@ void TcpStream::Send(std::string_view head, std::span<const Slice> tail) {
   queue.AppendCopy({reinterpret_cast<const char*>(prefix.data()), sizeof(prefix)});
   queue.AppendCopy(head);
   for (const Slice& slice : tail) queue.AppendSlice(slice);
+  TrackUnsentBytes();
   if (flush_pending_ || ++held_frame_count_ >= flush_threshold_ ||
       GetQueuedBytes() > kMaxHeldBytes) {
     return ScheduleFlush();
   }
   ScheduleDelayedFlush();
+}
+
+void TcpStream::TrackUnsentBytes() {
+  const std::size_t unsent_bytes = accepted_ && state_ != State::kClosed ? GetQueuedBytes() : 0;
+  context_.unsent_bytes += unsent_bytes - std::exchange(unsent_bytes_, unsent_bytes);
+  if (unsent_bytes <= kMaxUnsentBytes && std::exchange(is_reading_paused_, false)) {
+    context_.poller.RequestRead(*this);
+  }
 }
 
 void TcpStream::SetFlushThreshold(std::size_t frame_count) {
@@ -277,7 +321,7 @@ void TcpStream::ScheduleDelayedFlush() {
 void TcpStream::ScheduleFlush() {
   held_frame_count_ = 0;
   if (state_ != State::kOpen || std::exchange(flush_pending_, true)) return;
-  if (read_priority() == ReadPriority::kLow) {
+  if (traffic_class() == TrafficClass::kWrite) {
     return context_.reply_writer.ScheduleFlush(shared_from_this());
   }
   context_.reactor.DeferFlush([self = shared_from_this()] { self->Flush(); });
@@ -296,6 +340,7 @@ void TcpStream::Flush() {
     if (count < 0 && errno == EAGAIN) return SocketPoller::WaitUntilWritable(*this);
     if (count < 0) break;
     socket_queue_.Consume(count);
+    TrackUnsentBytes();
   }
   if (descriptor_ >= 0) shutdown(descriptor_, SHUT_RDWR);
 }
@@ -336,6 +381,7 @@ std::string_view TcpStream::BeginOffloadedSend() {
 void TcpStream::EndOffloadedSend(std::size_t sent_bytes) {
   send_offloaded_ = false;
   socket_queue_.Consume(sent_bytes);
+  TrackUnsentBytes();
   const bool was_closed = std::exchange(state_, State::kOpen) == State::kClosed;
   was_closed ? Close() : Flush();
 }
@@ -347,6 +393,8 @@ void TcpStream::Close() {
   flush_timer_ = nullptr;
   context_.incomplete_frame_bytes -= std::exchange(incomplete_frame_bytes_, 0);
   context_.poller.RemoveSocket(descriptor_, *this);
+  is_reading_paused_ = false;
+  TrackUnsentBytes();
   error_code ignored;
   socket_.close(ignored);
   if (!send_offloaded_) CloseDescriptor();

@@ -10,9 +10,11 @@
 #include <vector>
 
 #include "base/prefetch.h"
+#include "runtime/load_meter.h"
 #include "runtime/reactor.h"
 #include "runtime/tcp/frame_reader.h"
 #include "runtime/tcp/handshake_queue.h"
+#include "runtime/tcp/name_resolver.h"
 #include "runtime/tcp/preamble.h"
 #include "runtime/tcp/reply_writer.h"
 #include "runtime/tcp/send_queue.h"
@@ -30,12 +32,18 @@ struct TcpContext {
   Reactor& reactor;
   std::shared_ptr<const TlsContext> tls;  // Null without TLS.
   ReplyWriter& reply_writer;
+  LoadMeter& load_meter;
+  std::size_t max_incomplete_frame_bytes = 0;
   std::unique_ptr<char[]> plaintext_scratch = std::make_unique_for_overwrite<char[]>(kScratchBytes);
   std::unique_ptr<char[]> ciphertext_scratch =
       std::make_unique_for_overwrite<char[]>(kScratchBytes);
   std::vector<Slice> received_frames;
   // The total size of the incomplete frames of accepted connections.
   std::size_t incomplete_frame_bytes = 0;
+  std::size_t unsent_bytes = 0;  // Of all accepted connections.
+  TimePoint arrival_time;        // Of the bytes that were read last.
+  bool has_node_certificate_expired = false;
+  NameResolver resolver{reactor};
   SocketPoller poller{reactor};
   HandshakeQueue handshakes{reactor};
 };
@@ -86,15 +94,17 @@ class TcpStream final : public SocketPoller::Socket,
  private:
   enum class State : std::uint8_t { kConnecting, kOpen, kClosed };
 
-  void ConnectToEndpoint(std::vector<boost::asio::ip::tcp::endpoint> endpoints);
+  void ConnectToAddress(NameResolver::Addresses addresses, std::uint16_t port);
   void StartTransfer();
   SocketPoller::ReadResult HandleReadable() override;
   void HandleWritable() override { Flush(); }
   void RunHandshakeStep();
   SocketPoller::ReadResult ReceiveBytes();
+  ssize_t ReadSocket(std::span<char> buffer);
   Status ConsumeBytes(std::string_view bytes);
   Status ConsumePreamble(std::string_view& bytes);
   Status TrackIncompleteFrame();
+  void TrackUnsentBytes();
   void ScheduleFlush();
   void ScheduleDelayedFlush();
   Status EncryptQueuedBytes();
@@ -110,6 +120,7 @@ class TcpStream final : public SocketPoller::Socket,
   State state_ = State::kConnecting;
   bool flush_pending_ = false;  // A flush is deferred, or waits for the socket.
   bool send_offloaded_ = false;
+  bool is_reading_paused_ = false;
   std::uint32_t flush_threshold_ = 0;
   std::uint32_t held_frame_count_ = 0;  // Queued while no flush is pending.
   ReceiverState receiver_state_;
@@ -118,6 +129,7 @@ class TcpStream final : public SocketPoller::Socket,
   std::string received_preamble_;
   FrameReader reader_;
   std::size_t incomplete_frame_bytes_ = 0;  // This stream's share of the context's total.
+  std::size_t unsent_bytes_ = 0;            // Likewise.
   SendQueue socket_queue_;
 
   SendQueue plaintext_queue_;  // Awaits encryption. Unused without TLS.

@@ -48,6 +48,25 @@ std::string GetSubjectAttribute(const X509* certificate, int nid) {
   return length < 0 ? "" : std::string(text.data(), length);
 }
 
+// Returns the earliest notAfter of the chain from the certificate of `context` to its root.
+std::chrono::sys_seconds FindExpiryTime(SSL_CTX* context) {
+  STACK_OF(X509)* intermediates = nullptr;
+  SSL_CTX_get0_chain_certs(context, &intermediates);
+  const std::shared_ptr<X509_STORE_CTX> verifier(X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  RP_CHECK(X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context),
+                               SSL_CTX_get0_certificate(context), intermediates) == 1);
+  X509_verify_cert(verifier.get());
+  const auto* chain = X509_STORE_CTX_get0_chain(verifier.get());
+  auto expiry_time = std::chrono::sys_seconds::max();
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    std::tm time{};
+    ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(chain, index)), &time);
+    expiry_time =
+        std::min(expiry_time, std::chrono::sys_seconds(std::chrono::seconds(timegm(&time))));
+  }
+  return expiry_time;
+}
+
 struct Credentials {
   std::shared_ptr<SSL_CTX> context;
   Role role{};
@@ -92,25 +111,33 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::Load(const std::string& di
   Result<Credentials> credentials = LoadCredentials(directory);
   if (!credentials) return MakeError(credentials.error());
   result->context_ = std::move(credentials->context);
+  result->expiry_time_ = FindExpiryTime(result->context_.get());
   result->role_ = credentials->role;
   return result;
 }
 
 std::shared_ptr<SSL_CTX> TlsContext::AcquireNativeHandle() const {
   const std::lock_guard lock(mutex_);
-  if (const auto now = std::chrono::steady_clock::now(); now >= next_check_time_) {
-    next_check_time_ = now + kReloadCheckInterval;
-    ReloadChangedFiles();
-  }
+  ReloadChangedFiles();
   return context_;
 }
 
+std::chrono::sys_seconds TlsContext::GetExpiryTime() const {
+  const std::lock_guard lock(mutex_);
+  ReloadChangedFiles();
+  return expiry_time_;
+}
+
 void TlsContext::ReloadChangedFiles() const {
+  const auto now = std::chrono::steady_clock::now();
+  if (now < next_check_time_) return;
+  next_check_time_ = now + kReloadCheckInterval;
   std::string version = ReadFileVersions(directory_);
   if (version == loaded_version_) return;
   Result<Credentials> credentials = LoadCredentials(directory_);
   if (credentials && credentials->role == role_) {
     context_ = std::move(credentials->context);
+    expiry_time_ = FindExpiryTime(context_.get());
     loaded_version_ = std::move(version);
     GetLogger().info("loaded new TLS files from {}", directory_);
   } else if (std::exchange(refused_version_, version) != version) {

@@ -29,6 +29,9 @@ class TlsContext {
   // directory again if a file has changed. Files that Load would refuse, or a certificate with
   // another role, leave the previous credentials in use.
   std::shared_ptr<SSL_CTX> AcquireNativeHandle() const;
+  // Returns when this side's certificate or its authority expires. Reloads like
+  // AcquireNativeHandle.
+  std::chrono::sys_seconds GetExpiryTime() const;
   // The role in this side's own certificate.
   Role role() const { return role_; }
 
@@ -39,6 +42,7 @@ class TlsContext {
   Role role_ = Role::kReader;
   mutable std::mutex mutex_;  // Guards the members below.
   mutable std::shared_ptr<SSL_CTX> context_;
+  mutable std::chrono::sys_seconds expiry_time_;
   mutable std::string loaded_version_;
   mutable std::string refused_version_;
   mutable std::chrono::steady_clock::time_point next_check_time_;

@@ -67,10 +67,16 @@ Status TlsSession::AdvanceHandshake() {
   if (const int result = SSL_do_handshake(ssl_.get()); result != 1) {
     if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return Status::Ok();
     std::string reason = TakeOpenSslError();
-    if (const auto verdict = SSL_get_verify_result(ssl_.get()); verdict != X509_V_OK) {
+    const auto verdict = SSL_get_verify_result(ssl_.get());
+    if (verdict != X509_V_OK) {
       reason += fmt::format(": {}", X509_verify_cert_error_string(verdict));
     }
-    return MakeStatus(StatusCode::kPermissionDenied, "TLS handshake failed: {}", reason);
+    // A validity period concerns this one peer, so the caller should try another.
+    const bool is_peer_unavailable =
+        verdict == X509_V_ERR_CERT_HAS_EXPIRED || verdict == X509_V_ERR_CERT_NOT_YET_VALID;
+    return MakeStatus(
+        is_peer_unavailable ? StatusCode::kUnavailable : StatusCode::kPermissionDenied,
+        "TLS handshake failed: {}", reason);
   }
   const std::optional<Role> role = GetCertificateRole(SSL_get0_peer_certificate(ssl_.get()));
   if (!role) return {StatusCode::kPermissionDenied, "the peer's certificate names no role"};

@@ -27,7 +27,8 @@ class TlsSession {
   void SetReceivedCiphertext(std::string_view bytes) { received_ = bytes; }
   // Advances the handshake, then decrypts into `buffer`. Returns the number of bytes, which is 0
   // once the ciphertext is used up. Fails with kPermissionDenied if either side rejected the
-  // handshake, so that no plaintext was delivered, and with kOutcomeUnknown otherwise.
+  // handshake, or kUnavailable if the peer's certificate is outside its validity period, so that no
+  // plaintext was delivered, and with kOutcomeUnknown otherwise.
   Result<std::size_t> Decrypt(std::span<char> buffer);
   // Requires IsEstablished().
   Status Encrypt(std::string_view plaintext);

@@ -28,21 +28,21 @@ def back_up_during_crash(injector: Injector) -> None:
 
 
 def upgrade_nodes(injector: Injector) -> None:
-    """Restarts one node at a time with the current binary, and fails leaders in each mixture."""
+    """Fails leaders of the old version, then stops all nodes and starts the current binary."""
     cluster = injector.cluster
     leader_faults: list[faults.Fault] = [faults.kill_nodes, faults.pause_nodes, isolate_nodes]
-    for node in cluster.nodes:
-        for fault in leader_faults:
-            fail_leader(fault, injector)
-            cluster.wait_until_healthy()
-        if injector.has_hot_load:
-            fail_relay(injector.generator.choice(leader_faults), injector)
-            cluster.wait_until_healthy()
-        cluster.run_command("node", "safe-to-stop", node.address, "--timeout", "1m")
-        with injector.inject_fault(faults.stop_nodes, node):
-            node.command[0] = get_binary_path()
+    for fault in leader_faults * len(cluster.nodes):
+        fail_leader(fault, injector)
         cluster.wait_until_healthy()
+    with injector.inject_fault(faults.stop_nodes, *cluster.nodes):
+        for node in cluster.nodes:
+            node.command[0] = get_binary_path()
+    old_binary_path, cluster.binary_path = cluster.binary_path, get_binary_path()
+    cluster.wait_until_healthy()
+    cluster.binary_path = old_binary_path
+    old_status = cluster.run_command("status", check=False)
     cluster.binary_path = get_binary_path()
+    assert old_status.returncode == 0 or "wire version" in old_status.stderr, old_status
 
 
 def drain_leader(injector: Injector) -> None:

@@ -13,7 +13,7 @@ std::string EncodeFrame(const FrameHeader& header, const std::string& attachment
 
 const FrameHeader kHeader{
     FrameKind::kRequest, MessageType::kWrite, 7,
-    kMinWireVersion,     ClusterId{9},        FrameHello{NodeId{1}, NodeId{2}}};
+    kWireVersion,        ClusterId{9},        FrameHello{NodeId{1}, NodeId{2}}};
 
 TEST(FrameTest, RoundTripsEveryField) {
   const Frame frame = DecodeFrame(Slice(EncodeFrame(kHeader, "blocks"))).value();
@@ -37,11 +37,6 @@ TEST(FrameTest, RejectsEveryTruncation) {
   for (std::size_t size = 0; size < bytes.size(); ++size) {
     EXPECT_FALSE(DecodeFrame(Slice(bytes.substr(0, size)))) << "size " << size;
   }
-}
-
-TEST(FrameTest, RejectsNewerWireVersion) {
-  const Result<Frame> frame = DecodeFrame(Slice(EncodeFrame({.version = kMaxWireVersion + 1}, "")));
-  EXPECT_EQ(frame.error().code(), StatusCode::kInvalidArgument);
 }
 
 TEST(FrameTest, UndecodableStatusIsNeverOkOrARefusal) {

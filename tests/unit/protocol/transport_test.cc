@@ -261,6 +261,30 @@ TEST_F(TransportTest, RoleLimitsRequestsAndSenderIds) {
   EXPECT_EQ(last_sender_, NodeId{});
 }
 
+TEST_F(TransportTest, PeerOfAnotherWireVersionIsRefusedInItsOwnVersion) {
+  for (const std::uint8_t version : {1, 2, kWireVersion + 1}) {
+    const FrameHeader header{FrameKind::kRequest,
+                             MessageType::kWrite,
+                             1,
+                             version,
+                             {},
+                             FrameHello{.sender_version = version}};
+    std::string request(header.GetEncodedSize(), '\0');
+    EncodeFrameHeader(header, 0, request);
+    RecordingEndpoint endpoint;
+    endpoint.Connect(client_machine_.runtime(), peer_.address);
+    endpoint.Send(request);
+    ASSERT_TRUE(world_.RunUntil([&] { return !endpoint.frames.empty(); }, seconds(1)));
+    const Frame reply = DecodeFrame(Slice(endpoint.frames[0])).value();
+    EXPECT_EQ(reply.header.kind, FrameKind::kGoodbye);
+    EXPECT_EQ(reply.header.version, version);
+    EXPECT_EQ(reply.header.call_id, 0);
+    EXPECT_THAT(DecodeStatus(reply.body.view()).message(),
+                HasSubstr(fmt::format("its caller has version {}", version)));
+  }
+  EXPECT_TRUE(delivery_counts_.empty());
+}
+
 TEST_F(TransportTest, MalformedFrameClosesOnlyItsConnection) {
   RecordingEndpoint endpoint;
   endpoint.Connect(client_machine_.runtime(), peer_.address);

@@ -35,6 +35,67 @@ TEST_P(RuntimeContractTest, FramesOfEverySizeArriveInOrder) {
   EXPECT_EQ(client.close_status->code(), StatusCode::kOutcomeUnknown);
 }
 
+class TcpConnectionTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    const std::string address = PickFreeAddress();
+    server_.Listen(*server_loop_, address);
+    client_.Connect(*client_loop_, address);
+    client_.Send("first");
+    ASSERT_TRUE(RunBothLoopsUntil([&] { return server_.frames.size() == 1; }));
+  }
+
+  static void RunBriefly(EventLoop& loop) {
+    int poll_count = 0;
+    ASSERT_TRUE(RunLoopUntil(loop, [&] { return ++poll_count > 3; }));
+  }
+
+  bool RunBothLoopsUntil(absl::FunctionRef<bool()> condition) {
+    return RunLoopUntil(*client_loop_, [&] {
+      RunBriefly(*server_loop_);
+      return condition();
+    });
+  }
+
+  std::unique_ptr<EventLoop> server_loop_ = EventLoop::Create({}).value();
+  std::unique_ptr<EventLoop> client_loop_ = EventLoop::Create({}).value();
+  RecordingEndpoint server_;
+  RecordingEndpoint client_;
+};
+
+TEST_F(TcpConnectionTest, ArrivalTimeIsTheKernelsReceipt) {
+  // Linux starts to take timestamps a moment after the first socket has asked for them.
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  const TimePoint send_time = client_loop_->Now();
+  client_.Send("second");
+  RunBriefly(*client_loop_);
+  std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  const TimePoint resume_time = server_loop_->Now();
+  ASSERT_TRUE(RunLoopUntil(*server_loop_, [&] { return server_.frames.size() == 2; }));
+  EXPECT_GT(server_loop_->network().GetArrivalTime(), send_time - std::chrono::milliseconds(100));
+  EXPECT_LT(server_loop_->network().GetArrivalTime(), resume_time);
+}
+
+TEST_F(TcpConnectionTest, ClientWithUnsentOutputIsNotReadUntilItCatchesUp) {
+  server_.Send(std::string(kMaxFrameBytes, 'r'));
+  client_.Send("second");
+  RunBriefly(*client_loop_);
+  RunBriefly(*server_loop_);
+  EXPECT_GT(server_loop_->network().GetUnsentBytes(), kMaxUnsentBytes);
+  EXPECT_EQ(server_.frames.size(), 1);
+  ASSERT_TRUE(
+      RunBothLoopsUntil([&] { return server_.frames.size() == 2 && client_.frames.size() == 1; }));
+  EXPECT_EQ(server_loop_->network().GetUnsentBytes(), 0);
+}
+
+TEST_F(TcpConnectionTest, NodeWithUnsentOutputIsStillRead) {
+  server_.connection->SetTrafficClass(TrafficClass::kControl);
+  server_.Send(std::string(kMaxFrameBytes, 'r'));
+  client_.Send("second");
+  RunBriefly(*client_loop_);
+  EXPECT_TRUE(RunLoopUntil(*server_loop_, [&] { return server_.frames.size() == 2; }));
+}
+
 TEST_P(RuntimeContractTest, ConnectingAfterStopListeningIsUnavailable) {
   const std::string address = PickFreeAddress();
   RecordingEndpoint endpoint;

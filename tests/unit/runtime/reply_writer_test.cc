@@ -14,7 +14,7 @@ class ReplyWriterTest : public testing::Test {
     loop = EventLoop::Create(options).value();
     const std::string address = PickFreeAddress();
     const auto on_accept = [this](auto accepted) {
-      accepted->SetReadPriority(ReadPriority::kLow);
+      accepted->SetTrafficClass(TrafficClass::kWrite);
       servers.emplace_back().Attach(std::move(accepted));
     };
     ASSERT_TRUE(loop->network().Listen(address, on_accept).ok());
@@ -35,7 +35,7 @@ class ReplyWriterTest : public testing::Test {
 
 TEST_F(ReplyWriterTest, BurstOfRepliesDoesNotDelayAHigherPriority) {
   ASSERT_NO_FATAL_FAILURE(ConnectClients({}, 100));
-  servers.back().connection->SetReadPriority(ReadPriority::kNormal);
+  servers.back().connection->SetTrafficClass(TrafficClass::kRead);
   for (RecordingEndpoint& server : servers) server.Send("reply");
   loop->Post([this] {
     EXPECT_EQ(servers.back().connection->GetQueuedBytes(), 0);

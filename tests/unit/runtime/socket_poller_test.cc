@@ -49,8 +49,8 @@ class PairedSocket final : public SocketPoller::Socket {
 
 class SocketPollerTest : public testing::Test {
  protected:
-  PairedSocket& AddSocket(ReadPriority priority) {
-    sockets_.emplace_back(poller_, received_).set_read_priority(priority);
+  PairedSocket& AddSocket(TrafficClass traffic_class) {
+    sockets_.emplace_back(poller_, received_).set_traffic_class(traffic_class);
     return sockets_.back();
   }
 
@@ -62,19 +62,19 @@ class SocketPollerTest : public testing::Test {
 
 TEST_F(SocketPollerTest, HigherPrioritiesOvertakeBacklog) {
   constexpr std::size_t kBacklogCount = 300;
-  while (sockets_.size() < kBacklogCount) AddSocket(ReadPriority::kLow).SendFromPeer("w");
+  while (sockets_.size() < kBacklogCount) AddSocket(TrafficClass::kWrite).SendFromPeer("w");
   while (received_.empty()) reactor_.run_one();
   const std::size_t first_count = received_.size();
   ASSERT_LT(first_count, kBacklogCount);
 
-  AddSocket(ReadPriority::kNormal).SendFromPeer("s");
-  AddSocket(ReadPriority::kHigh).SendFromPeer("n");
+  AddSocket(TrafficClass::kRead).SendFromPeer("s");
+  AddSocket(TrafficClass::kControl).SendFromPeer("n");
   while (received_.size() < kBacklogCount + 2) reactor_.run_one();
   EXPECT_EQ(received_.find("ns"), first_count);
 }
 
 TEST_F(SocketPollerTest, OneEventDeliversAllBytesAndTheEnd) {
-  const PairedSocket& socket = AddSocket(ReadPriority::kHigh);
+  const PairedSocket& socket = AddSocket(TrafficClass::kControl);
   socket.SendFromPeer("abcde");
   socket.ShutDownPeer();
   while (!received_.ends_with("<end>")) ASSERT_EQ(reactor_.run_one_for(std::chrono::minutes(1)), 1);

@@ -1,0 +1,65 @@
+#include "runtime/tcp/name_resolver.h"
+
+#include <boost/asio/post.hpp>
+
+#include <thread>
+#include <utility>
+
+#include "base/error.h"
+
+namespace rpstore {
+namespace {
+
+constexpr std::size_t kMaxPendingNames = 1024;
+
+Result<NameResolver::Addresses> LookUpAddresses(const std::string& host) {
+  using boost::asio::ip::tcp;
+  boost::asio::io_context context;
+  boost::system::error_code error;
+  NameResolver::Addresses addresses;
+  for (const auto& entry :
+       tcp::resolver(context).resolve(host, "0", tcp::resolver::numeric_service, error)) {
+    addresses.push_back(entry.endpoint().address());
+  }
+  if (addresses.empty()) return MakeError(StatusCode::kUnavailable, "{}", error.message());
+  return addresses;
+}
+
+}  // namespace
+
+NameResolver::NameResolver(Reactor& reactor) : reactor_(reactor) { state_->resolver = this; }
+
+void NameResolver::Resolve(const std::string& host, Callback<const Result<Addresses>&> done) {
+  auto& callbacks = callbacks_by_host_[host];
+  callbacks.push_back(std::move(done));
+  if (callbacks.size() > 1) return;
+  if (callbacks_by_host_.size() > kMaxPendingNames) {
+    return PostResult(host, MakeError(StatusCode::kUnavailable,
+                                      "{} other host names are being resolved", kMaxPendingNames));
+  }
+  try {
+    std::thread([state = state_, host] {
+      Result<Addresses> result = LookUpAddresses(host);
+      const std::lock_guard lock(state->mutex);
+      if (state->resolver != nullptr) state->resolver->PostResult(host, std::move(result));
+    }).detach();
+  } catch (const std::system_error& error) {
+    PostResult(host,
+               MakeError(StatusCode::kUnavailable, "cannot start a thread: {}", error.what()));
+  }
+}
+
+void NameResolver::PostResult(const std::string& host, Result<Addresses> result) {
+  boost::asio::post(reactor_.get_executor(), [this, host, result = std::move(result)] {
+    const auto entry = callbacks_by_host_.extract(host);
+    for (auto& done : entry.mapped()) done(result);
+  });
+}
+
+void NameResolver::Stop() {
+  callbacks_by_host_.clear();
+  const std::lock_guard lock(state_->mutex);
+  state_->resolver = nullptr;
+}
+
+}  // namespace rpstore
