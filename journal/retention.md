@@ -22,8 +22,38 @@ Expiry is the only place where a clock deletes data. The leader asks another mem
 uses the earlier of the two. Capping the cutoff by clients' times, as the deduplication floor does,
 does not work: an idle range must free its space too.
 
-The cutoff never decreases, because replicas have physically dropped different amounts. It travels
-in a handoff's decision, not its last chunk, because the source may raise it between the two.
+The source's cutoff travels in a handoff's decision, not its last chunk, because the source may raise it
+between the two.
+
+## Deleting too much
+
+Until 0.4.0 a group's cutoff never decreased, since replicas have physically dropped different amounts, and a
+handoff raised the target's cutoff to the source's. Three losses were reproduced on that design:
+
+- After 30d, briefly 30m, and `none`, only some groups had logged the 30-minute cutoff. The others accepted
+  two-day-old records, and lost them when a handoff brought the higher cutoff.
+- `18m`, meant as months, erased 3 million records, and no restore into that cluster could bring them back.
+- Two of five clocks a year ahead for 25 s deleted 40% of the data, and current writes stayed refused.
+
+| Option | Verdict |
+|---|---|
+| One cutoff per bucket | A merge must pick one: the higher deletes, the lower resurrects. Buckets with different cutoffs could never merge, and a restore would still be refused. |
+| Compact everything before lowering a cutoff | Replicas finish at different log positions, and it rewrites terabytes. |
+| **Lowering turns the old cutoff into a filter on each existing table reference** | Chosen. No I/O beyond one flush, the same result on all replicas, and merges need no rule because the filter stays with the data. |
+
+Gossip delivers settings in any order relative to handoffs, so the logged cutoff carries the setting's version.
+A target adopts a newer version with the offer. A source aborts its undecided handoffs when the version changes,
+because the target may already have expired staged records under the old one.
+
+We considered lowering the cutoff whenever the clocks say it is too high, so that writes recover at once after a
+clock fault. One clock that is a year behind would then lower it by a year, and the rate limit would take a year to
+restore it. So it falls only with a new version. The limit of a jump is the wall time of the `config set`, which is
+stored with the value. The gossip version looked usable for that, but it stays a year ahead for good after one
+command on a node with a wrong clock.
+
+To count the records that a change would expire, interpolating each table's minimum, median and maximum time was
+rejected on paper: ten old records among 1,000 new ones would be reported as 500. Each leader instead decodes up to
+32 MiB of the tables whose earliest key is old enough. That is exact for a small store, and is 0 only if nothing would expire.
 
 ## Twenty periods in the simulator
 

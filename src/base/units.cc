@@ -39,17 +39,26 @@ std::string FormatSize(std::uint64_t size_bytes) {
 
 Result<std::chrono::nanoseconds> ParseDuration(const std::string& text) {
   constexpr absl::Duration kMaxDuration = absl::Hours(24 * 365 * 100);
-  absl::Duration duration = absl::InfiniteDuration();
-  double day_count = 0;
-  if (text.ends_with('d') && absl::SimpleAtod(text.substr(0, text.size() - 1), &day_count)) {
-    duration = absl::Hours(24) * day_count;
-  } else {
-    absl::ParseDuration(text, &duration);
+  // Abseil's largest unit is the hour.
+  constexpr std::array<std::pair<char, int>, 3> kDaysPerUnit = {{{'y', 365}, {'w', 7}, {'d', 1}}};
+  std::string hours_text;
+  std::string_view rest = text;
+  for (const auto& [unit, day_count] : kDaysPerUnit) {
+    const std::size_t unit_offset = rest.find_first_not_of("0123456789.");
+    double count = 0;
+    if (unit_offset == std::string_view::npos || rest[unit_offset] != unit ||
+        !absl::SimpleAtod(std::string(rest.substr(0, unit_offset)), &count)) {
+      continue;
+    }
+    hours_text += fmt::format("{:f}h", count * day_count * 24);
+    rest.remove_prefix(unit_offset + 1);
   }
+  absl::Duration duration = absl::InfiniteDuration();
+  absl::ParseDuration(hours_text.append(rest), &duration);
   if (duration < absl::ZeroDuration() || duration > kMaxDuration) {
     return MakeError(StatusCode::kInvalidArgument,
                      "\"{}\" is not a duration of up to 100 years; expected a form such as 250ms, "
-                     "5s, 1h30m or 7d",
+                     "5s, 1h30m, 1d12h, 6w or 2y",
                      text);
   }
   return absl::ToChronoNanoseconds(duration);

@@ -40,6 +40,17 @@ struct GroupCounters {
   std::uint64_t ingested_bytes = 0;
 };
 
+// See state/retention_commands.h.
+struct RetentionState {
+  std::uint64_t setting_version = 0;
+  std::uint64_t cutoff_us = 0;  // Codec keys with an earlier time are expired, unless this is 0.
+
+  Timestamp GetCutoff() const {
+    return cutoff_us == 0 ? Timestamp::min() : Timestamp(std::chrono::microseconds(cutoff_us));
+  }
+  auto operator<=>(const RetentionState&) const = default;
+};
+
 // A handoff from or to a group that the group has not finished yet.
 struct OpenHandoff {
   GroupId source{};
@@ -53,6 +64,7 @@ struct OpenHandoff {
 struct PinnedInterval {
   KeyRange range;
   std::shared_ptr<RangeSnapshot> snapshot;
+  SlotMask slots;  // The snapshot has all records of these slots, and no other.
 };
 
 // One replica's view of an RP* server: the buckets that its group owns. Confined to the event
@@ -78,6 +90,9 @@ class BucketGroup {
   virtual double GetReadsPerSecond() const = 0;
   // Returns approximate uncompressed key and value bytes, those of open handoffs included.
   virtual std::uint64_t EstimateBytes(const KeyRange& range) const = 0;
+  // See RecordStore::EstimateOlderRecords. `done` is dropped if the replica goes away.
+  virtual void EstimateOlderRecords(Timestamp time, Callback<Result<std::uint64_t>> done) const = 0;
+  virtual RetentionState GetRetention() const = 0;
   virtual GroupCounters GetCounters() const = 0;
   virtual std::uint64_t GetDiskBytes() const = 0;
   virtual bool IsRetired() const = 0;

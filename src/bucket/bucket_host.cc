@@ -28,15 +28,10 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
     transport.SetHandler(
         MessageType::kListClaims,
         context_.guard.Wrap([this](const Incoming& incoming) { HandleClaimsRequest(incoming); }));
-    transport.SetHandler(MessageType::kReadClock,
-                         context_.guard.Wrap([this](const Incoming& incoming) {
-                           wire::ClockReading reading;
-                           reading.set_time_us(context_.GetWallTimeUs());
-                           const auto& retention = context_.membership.settings().retention;
-                           reading.set_keeps_all_records(!retention);
-                           if (retention) reading.set_retention_us(ToMicroseconds(*retention));
-                           context_.transport.Reply(incoming.reply_token, reading, {});
-                         }));
+    transport.SetHandler(
+        MessageType::kReadClock, context_.guard.Wrap([this](const Incoming& incoming) {
+          context_.transport.Reply(incoming.reply_token, GroupClock::ReadLocal(context_), {});
+        }));
     context_.disk_space.StartMeasurement();
   }
 

@@ -30,7 +30,7 @@ void BucketStateMachine::Open(const std::string& directory, const std::string& m
       guard_.Wrap([this, manifest, done = std::move(done)](Result<OpenedStore> opened) mutable {
         if (!opened) return done(MakeError(opened.error()));
         state_.store = std::move(opened->store);
-        state_.RaiseRetentionCutoff(state_.retention_cutoff_us);
+        state_.store->SetExpiryCutoff(state_.retention.GetCutoff());
         registry_.AddOpened(*this);
         opened->checkpoint.manifest = manifest;
         done(std::move(opened->checkpoint));

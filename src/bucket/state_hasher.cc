@@ -20,7 +20,7 @@ Result<std::uint64_t> HashRecords(const ReadResult& read, std::uint64_t hash) {
 StateHasher::StateHasher(Runtime& runtime, const GroupState& state)
     : runtime_(runtime),
       store_(*state.store),
-      hash_(state.deduplication.ComputeHash() + state.retention_cutoff_us) {
+      hash_(state.deduplication.ComputeHash() + state.retention.cutoff_us) {
   for (const OwnedBucket& bucket : state.buckets.GetAll()) {
     hash_ =
         ComputeRangeChecksum(bucket.descriptor.range, hash_ + ToInteger(bucket.descriptor.epoch));

@@ -52,6 +52,11 @@ Status RunRestore(Client& client, RestoreArguments arguments) {
   fmt::print("Restored {} records\n", summary->stored_count);
   if (summary->expired_count > 0) {
     fmt::print("Skipped {} records older than the retention cutoff\n", summary->expired_count);
+    if (summary->stored_count + summary->conflict_count == 0) {
+      return {StatusCode::kInvalidArgument,
+              "every record of the backup is older than the retention cutoff; lengthen `retention` "
+              "with `rpstore config set`, and repeat the command"};
+    }
   }
   return MakeConflictStatus(summary->conflict_count);
 }

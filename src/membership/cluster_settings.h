@@ -34,6 +34,9 @@ struct ClusterSettings {
   LoadSplit load_split = LoadSplit::kTail;
   Duration replace_after = std::chrono::seconds(60);
   std::optional<Duration> retention;
+  // The gossip version of `retention`, and the wall time of the node on which it was set.
+  std::uint64_t retention_version = 0;
+  WallTime retention_change_time;
 
   // Sets "bucket-capacity", "placement", "addressing", "load-split", "replace-after" or "retention"
   // from its text form, such as "32MiB", "scatter", "index", "tail", "60s" or "none".

@@ -54,6 +54,7 @@ class ClusterView {
   void RetireGroup(GroupId group);
   void WithdrawGroup(const GroupRoute& route);
   void SetPageBound(const std::string& key, bool present);
+  void ApplySetting(const std::string& name, const GossipValue& value);
   // Returns whether any entry but a page bound has changed after the table's `sequence`.
   bool HasUrgentChange(std::uint64_t sequence) const;
   // A running node refutes both.

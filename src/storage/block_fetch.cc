@@ -17,7 +17,9 @@ constexpr std::size_t kMinCompressedPartRecords = 48;
 
 BlockFetch::BlockFetch(std::span<const ReadSource> sources, const KeyRange& range) {
   for (const ReadSource& source : sources) {
-    Part part{.contents = source.contents, .run = {.clip = source.clip.Intersect(range)}};
+    Part part{.contents = source.contents,
+              .filter = source.filter,
+              .run = {.clip = source.clip.Intersect(range)}};
     part.interval = source.contents->FindOverlappingBlocks(part.run.clip);
     for (std::size_t index = part.interval.begin; index < part.interval.end; ++index) {
       const BlockInfo block = source.contents->GetBlock(index);
@@ -84,22 +86,26 @@ void BlockFetch::EncodeLeaves(Part& part) const {
   part.newer_blocks = EncodeBlocks(entries, {.codec = leaf_codec_});
 }
 
-std::vector<BlockRun> BlockFetch::TakeRuns() {
-  std::vector<BlockRun> runs;
+UnfilteredRuns BlockFetch::TakeRuns(const KeyFilter& filter) {
+  UnfilteredRuns result;
+  auto& [runs, filters] = result;
   bool previous_is_extensible = false;
   for (Part& part : parts_) {
     const TableContents& contents = *part.contents;
+    const KeyFilter run_filter = part.filter.Intersect(filter);
     BlockRun& run = part.run;
     if (contents.has_leaves()) {
       for (const std::size_t index : part.encoded_leaf_indexes) {
         contents.leaves()[index]->encoding = {run.blocks[index - part.interval.begin]};
       }
       if (!part.newer_blocks.empty()) runs.push_back({run.clip, std::move(part.newer_blocks)});
+      filters.resize(runs.size(), run_filter);
       std::erase_if(run.blocks, [](const Slice& block) { return block.empty(); });
       if (run.blocks.empty()) continue;
     }
     // Consecutive parts form one run unless a clip bound between them hides entries.
-    const bool joins_previous = previous_is_extensible && runs.back().clip.high <= run.clip.low &&
+    const bool joins_previous = previous_is_extensible && filters.back() == run_filter &&
+                                runs.back().clip.high <= run.clip.low &&
                                 run.clip.low <= contents.GetBlock(part.interval.begin).first_key;
     previous_is_extensible = contents.GetBlock(part.interval.end - 1).last_key < run.clip.high;
     if (joins_previous) {
@@ -108,8 +114,9 @@ std::vector<BlockRun> BlockFetch::TakeRuns() {
     } else {
       runs.push_back(std::move(run));
     }
+    filters.resize(runs.size(), run_filter);
   }
-  return runs;
+  return result;
 }
 
 }  // namespace rpstore::storage

@@ -21,9 +21,9 @@ class BlockFetch {
   // Fetches the blocks that are still missing. With kCachedOnly it returns kUnavailable if that
   // would wait for the disk or take too long for the event loop.
   Status Fetch(IoMode mode);
-  // Returns the runs, newest first, after a successful Fetch. Leaves keep their encoded blocks for
-  // later scans.
-  std::vector<BlockRun> TakeRuns();
+  // Returns the runs, newest first, after a successful Fetch. The filter of each is that of its
+  // source, intersected with `filter`. Leaves keep their encoded blocks for later scans.
+  UnfilteredRuns TakeRuns(const KeyFilter& filter);
 
   // The raw bytes of all blocks, and of those that lie entirely in the range.
   std::uint64_t raw_bytes() const { return raw_bytes_; }
@@ -32,6 +32,7 @@ class BlockFetch {
  private:
   struct Part {
     std::shared_ptr<const TableContents> contents;
+    KeyFilter filter;
     BlockInterval interval;
     BlockRun run;  // Has an empty slice for each leaf that is not encoded yet.
     // The ascending records that override the reused blocks of leaves, and their encoding.

@@ -155,7 +155,8 @@ std::vector<CompactionTask> PlanCompaction(std::span<Partition* const> partition
                                            std::optional<std::uint64_t> step_bytes) {
   const auto is_rewritten = [&](const TableRef& reference) {
     const Table& table = *reference.table;
-    return table.is_on_disk() && (table.stats.median_key_time < expiry_cutoff ||
+    const Timestamp min_time = std::max(expiry_cutoff, reference.filter.min_time);
+    return table.is_on_disk() && (table.stats.median_key_time < min_time ||
                                   rewrites.files.contains(table.location.file->id()));
   };
   // A job has only one kind of task, so that no two of its tasks share an input.

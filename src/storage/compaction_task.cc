@@ -17,8 +17,8 @@ constexpr std::uint64_t kWindowBytes = kTableRawBytes / kTypicalCompressionRatio
 // Copies the entries of a merge that are still needed into the current table of a writer.
 class MergeWriter {
  public:
-  MergeWriter(const CompactionTask& task, ExpiryFilter expiry, SegmentWriter& writer)
-      : drops_tombstones_(task.drops_tombstones), expiry_(expiry), writer_(writer) {}
+  MergeWriter(const CompactionTask& task, KeyFilter filter, SegmentWriter& writer)
+      : drops_tombstones_(task.drops_tombstones), filter_(filter), writer_(writer) {}
 
   // The table must be finished before this object, which owns its entries, is destroyed.
   Status WriteRuns(std::span<const BlockRun> runs, const KeyRange& range) {
@@ -37,7 +37,7 @@ class MergeWriter {
 
  private:
   bool IsDropped(const Entry& entry) const {
-    return (drops_tombstones_ && entry.tombstone) || expiry_.IsExpired(entry.key);
+    return (drops_tombstones_ && entry.tombstone) || !filter_.Matches(entry.key);
   }
 
   void WriteEntries(std::span<const Entry> entries) {
@@ -62,18 +62,20 @@ class MergeWriter {
   }
 
   const bool drops_tombstones_;
-  const ExpiryFilter expiry_;
+  const KeyFilter filter_;
   SegmentWriter& writer_;
   DecodedEntries decoded_;
 };
 
 // Appends the table that holds the merged entries of `range`, if there are any, to `tables`.
-Status CompactWindow(const CompactionTask& task, const KeyRange& range, ExpiryFilter expiry,
+Status CompactWindow(const CompactionTask& task, const KeyRange& range, KeyFilter filter,
                      SegmentWriter& writer, std::vector<WrittenTable>& tables) {
   BlockFetch fetch(task.sources, range);
   RP_RETURN_IF_ERROR(fetch.Fetch(IoMode::kBlocking));
-  MergeWriter merge_writer(task, expiry, writer);
-  RP_RETURN_IF_ERROR(merge_writer.WriteRuns(fetch.TakeRuns(), range));
+  UnfilteredRuns input = fetch.TakeRuns({});
+  RP_RETURN_IF_ERROR(input.ApplyFilters(IoMode::kBlocking));
+  MergeWriter merge_writer(task, filter, writer);
+  RP_RETURN_IF_ERROR(merge_writer.WriteRuns(input.runs, range));
   if (writer.IsTableEmpty()) return {};
   auto table = writer.FinishTable();
   if (!table) return table.error();
@@ -83,7 +85,7 @@ Status CompactWindow(const CompactionTask& task, const KeyRange& range, ExpiryFi
 
 }  // namespace
 
-Result<std::vector<WrittenTable>> ExecuteCompactionTask(CompactionTask task, ExpiryFilter expiry,
+Result<std::vector<WrittenTable>> ExecuteCompactionTask(CompactionTask task, KeyFilter filter,
                                                         SegmentWriter& writer) {
   std::vector<WrittenTable> tables;
   Status status = LoadSources(task.sources, IoMode::kBlocking);
@@ -91,7 +93,7 @@ Result<std::vector<WrittenTable>> ExecuteCompactionTask(CompactionTask task, Exp
     const KeyRange window =
         PlanRead(ListBlockExtents(task.sources, remaining), remaining, {.max_bytes = kWindowBytes})
             .covered;
-    status = CompactWindow(task, window, expiry, writer, tables);
+    status = CompactWindow(task, window, filter, writer, tables);
     remaining.low = window.high;
   }
   if (!status.ok()) return MakeError(std::move(status));

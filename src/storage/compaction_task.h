@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "storage/expiry.h"
+#include "storage/key_filter.h"
 #include "storage/run_list.h"
 #include "storage/segment_writer.h"
 
@@ -20,7 +20,7 @@ struct CompactionTask {
 
 // Merges the sources of `task` and writes the result as ascending tables. Blocks whose entries are
 // unchanged are copied instead of encoded again. It blocks, and verifies all that it reads.
-Result<std::vector<WrittenTable>> ExecuteCompactionTask(CompactionTask task, ExpiryFilter expiry,
+Result<std::vector<WrittenTable>> ExecuteCompactionTask(CompactionTask task, KeyFilter filter,
                                                         SegmentWriter& writer);
 
 }  // namespace rpstore::storage

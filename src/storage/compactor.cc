@@ -54,7 +54,7 @@ bool Compactor::RunStep() {
   const bool is_lagging = std::any_of(partitions.begin(), partitions.end(), IsCompactionLagging);
   if (is_lagging) sweep_->job_bytes.reset();
   std::vector<CompactionTask> tasks = PlanCompaction(partitions, *sweep_->limits, rewrites_,
-                                                     context_.expiry().cutoff(), sweep_->job_bytes);
+                                                     context_.filter().min_time, sweep_->job_bytes);
   if (tasks.empty()) {
     FinishStep();
   } else {
@@ -68,12 +68,12 @@ void Compactor::NotifyFlushed() {
   NotifyBusy();
 }
 
-void Compactor::NotifyErased(const KeyRange& range) {
+void Compactor::NotifyErased(const Erasure& erasure) {
   NotifyChanged();
   for (RunningTask& task : running_tasks_) {
-    if (!task.range.Overlaps(range)) continue;
+    if (!task.range.Overlaps(erasure.range)) continue;
     context_.runtime().HitProbe("storage.erased_during_compaction");
-    task.erased_ranges.push_back(range);
+    task.erasures.push_back(erasure);
   }
 }
 
@@ -112,8 +112,8 @@ void Compactor::StartJob(std::vector<CompactionTask> tasks, bool may_yield) {
     raw_bytes += task.raw_bytes;
     running_tasks_.push_back({task.range, task.sequences});
     write_tasks.emplace_back(
-        [task = std::move(task), expiry = context_.expiry()](SegmentWriter& writer) mutable {
-          return ExecuteCompactionTask(std::move(task), expiry, writer);
+        [task = std::move(task), filter = context_.filter()](SegmentWriter& writer) mutable {
+          return ExecuteCompactionTask(std::move(task), filter, writer);
         });
   }
   if (sweep_->limits != &kDiskFullLimits) {
@@ -153,7 +153,7 @@ void Compactor::InstallOutput(const RunningTask& task, std::vector<WrittenTable>
     context_.engine().cache.InstallWrittenTable(table, std::move(written));
     run.tables.push_back(TableRef::ForWholeTable(std::move(table)));
   }
-  for (const KeyRange& range : task.erased_ranges) run.EraseRange(range);
+  for (const Erasure& erasure : task.erasures) run.ApplyErasure(erasure);
   partitions_.ReplaceRuns(task.range, task.sequences, {&run, 1});
 }
 

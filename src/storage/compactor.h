@@ -28,8 +28,8 @@ class Compactor {
   void NotifyChanged() { satisfied_limits_ = nullptr; }
   // Keeps the store under kBusyLimits for the next seconds.
   void NotifyBusy() { last_busy_time_ = context_.runtime().Now(); }
-  // Also removes `range` from the output of the running job.
-  void NotifyErased(const KeyRange& range);
+  // Also applies `erasure` to the output of the running job.
+  void NotifyErased(const Erasure& erasure);
 
   bool is_running() const { return !running_tasks_.empty(); }
 
@@ -45,7 +45,7 @@ class Compactor {
   struct RunningTask {
     KeyRange range;
     SequenceInterval sequences;
-    std::vector<KeyRange> erased_ranges;
+    std::vector<Erasure> erasures;
   };
 
   const CompactionLimits* ChooseLimits() const;

@@ -45,7 +45,7 @@ const PartitionFilter& KeyLookup::GetRunFilter(Partition& partition) {
 }
 
 KeyLookup::SearchResult KeyLookup::Search(std::string_view key, bool may_be_in_memtable) {
-  if (context_.expiry().IsExpired(key)) return {};
+  if (!context_.filter().Matches(key)) return {};
   Partition& partition = partitions_.Find(key);
   const std::uint64_t key_hash = HashFilterKey(key);
   if (const ArenaRecord* record =
@@ -56,7 +56,7 @@ KeyLookup::SearchResult KeyLookup::Search(std::string_view key, bool may_be_in_m
   if (partition.filter && !partition.filter->is_complete()) partition.filter.reset();
   for (const Run& run : partition.runs()) {
     const TableRef* table = run.FindTable(key);
-    if (table == nullptr) continue;
+    if (table == nullptr || !table->filter.Matches(key)) continue;
     if (const std::optional<Lookup> lookup = SearchTable(table->table, key, key_hash)) {
       return {*lookup, lookup->state == Lookup::State::kNotCached ? table : nullptr};
     }

@@ -11,8 +11,10 @@ namespace {
 
 using Manifest = wire::StoreManifest;
 
-// Also covers the layout of segment files and table indexes.
-constexpr std::uint32_t kManifestFormatVersion = 1;
+// Also covers the layout of segment files and table indexes. Version 1 has no key filters.
+constexpr std::uint32_t kManifestFormatVersion = 2;
+
+Timestamp DecodeTime(std::int64_t time_us) { return Timestamp(Timestamp::duration(time_us)); }
 
 class ManifestEncoder {
  public:
@@ -27,6 +29,9 @@ class ManifestEncoder {
         EncodeBound(table.clip.low, partition.range.low, *reference.mutable_low());
         EncodeBound(table.clip.high, partition.range.low, *reference.mutable_high());
         reference.set_raw_bytes(table.raw_bytes);
+        if (table.filter.min_time != Timestamp::min()) {
+          reference.set_min_time_us(table.filter.min_time.time_since_epoch().count());
+        }
       }
     }
   }
@@ -56,6 +61,7 @@ class ManifestEncoder {
       encoded.set_raw_bytes(table.stats.raw_bytes);
       encoded.set_median_key_time_us(table.stats.median_key_time.time_since_epoch().count());
       encoded.set_max_key_time_us(table.stats.max_key_time.time_since_epoch().count());
+      encoded.set_min_key_time_us(table.stats.min_key_time.time_since_epoch().count());
     }
     return position->second;
   }
@@ -88,8 +94,10 @@ Result<std::vector<std::shared_ptr<Table>>> DecodeTables(const Manifest& manifes
     if (encoded.segment_index() >= files.size()) return MakeManifestError("unknown segment");
     Table& table = *tables.emplace_back(std::make_shared<Table>());
     table.stats = {encoded.entry_count(), encoded.tombstone_count(), encoded.raw_bytes(),
-                   Timestamp(Timestamp::duration(encoded.median_key_time_us())),
-                   Timestamp(Timestamp::duration(encoded.max_key_time_us()))};
+                   DecodeTime(encoded.median_key_time_us()), DecodeTime(encoded.max_key_time_us())};
+    if (encoded.has_min_key_time_us()) {
+      table.stats.min_key_time = DecodeTime(encoded.min_key_time_us());
+    }
     table.location = {files[encoded.segment_index()], encoded.offset(), encoded.data_bytes(),
                       encoded.index_bytes()};
   }
@@ -115,6 +123,8 @@ Result<PartitionRuns> DecodePartition(const Manifest::Partition& partition, cons
       return MakeManifestError("invalid clip bounds");
     }
     run.tables.push_back({std::move(clip), tables[reference.table_index()], reference.raw_bytes()});
+    KeyFilter& filter = run.tables.back().filter;
+    if (reference.has_min_time_us()) filter.min_time = DecodeTime(reference.min_time_us());
   }
   runs->AddRun(std::move(run));
   return PartitionRuns{range, std::move(runs)};
@@ -125,9 +135,9 @@ Result<StoredState> DecodeManifest(const std::string& bytes, const std::string& 
   if (bytes.empty()) return StoredState{{{KeyRange::All(), std::make_shared<RunList>()}}};
   Manifest manifest;
   if (!manifest.ParseFromString(bytes)) return MakeManifestError("invalid encoding");
-  if (manifest.format_version() != kManifestFormatVersion) {
+  if (manifest.format_version() == 0 || manifest.format_version() > kManifestFormatVersion) {
     return MakeError(StatusCode::kInvalidArgument,
-                     "the store in {} has format version {}, and this build reads version {}",
+                     "the store in {} has format version {}, and this build reads versions 1 to {}",
                      directory, manifest.format_version(), kManifestFormatVersion);
   }
   const int partition_count = manifest.partitions_size();

@@ -60,7 +60,7 @@ Result<std::optional<std::string>> ComputeFromRecords(const std::vector<BlockRun
   });
 }
 
-void ReadMedian(StoreContext& context, BlockFetch fetch, const KeyRange& range, ExpiryFilter expiry,
+void ReadMedian(StoreContext& context, BlockFetch fetch, const KeyRange& range, KeyFilter filter,
                 MedianCallback done) {
   auto finish = [&context,
                  done = std::move(done)](Result<std::optional<std::string>> median) mutable {
@@ -69,7 +69,7 @@ void ReadMedian(StoreContext& context, BlockFetch fetch, const KeyRange& range, 
   };
   const bool is_small = fetch.raw_bytes() <= kMaxInlineDecodeBytes;
   fetch.DisableLeafCompression();
-  FetchRuns(context, std::move(fetch), expiry,
+  FetchRuns(context, std::move(fetch), filter,
             [&context, range, is_small,
              finish = std::move(finish)](Result<std::vector<BlockRun>> runs) mutable {
               if (!runs) return finish(std::nullopt);
@@ -84,9 +84,9 @@ void ReadMedian(StoreContext& context, BlockFetch fetch, const KeyRange& range, 
 }  // namespace
 
 void FindMedianKey(StoreContext& context, std::span<const TableRef* const> tables,
-                   const KeyRange& range, ExpiryFilter expiry, MedianCallback done) {
+                   const KeyRange& range, KeyFilter filter, MedianCallback done) {
   OpenTables(context, tables,
-             [&context, range, expiry,
+             [&context, range, filter,
               done = std::move(done)](Result<std::vector<ReadSource>> sources) mutable {
                if (!sources) return done(std::nullopt);
                BlockFetch fetch(*sources, range);
@@ -94,7 +94,7 @@ void FindMedianKey(StoreContext& context, std::span<const TableRef* const> table
                  if (auto median = EstimateFromIndexes(*sources, range))
                    return done(std::move(median));
                }
-               ReadMedian(context, std::move(fetch), range, expiry, std::move(done));
+               ReadMedian(context, std::move(fetch), range, filter, std::move(done));
              });
 }
 

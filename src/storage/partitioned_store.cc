@@ -65,8 +65,13 @@ Status PartitionedStore::ReplaceRange(const KeyRange& range, const std::vector<B
 }
 
 void PartitionedStore::SetExpiryCutoff(Timestamp cutoff) {
-  if (cutoff <= context_->expiry().cutoff()) return;
-  context_->set_expiry(ExpiryFilter(cutoff));
+  const Timestamp previous_cutoff = context_->filter().min_time;
+  if (cutoff == previous_cutoff) return;
+  context_->set_filter({.min_time = cutoff});
+  if (cutoff < previous_cutoff) {
+    EraseOlderRecords(KeyRange::All(), previous_cutoff);
+    return StartFlush();
+  }
   for (Partition& partition : partitions_.GetAll()) {
     if (partition.run_list().HasExpiredTables(cutoff)) {
       partition.GetMutableRuns().DropExpiredTables(cutoff);
@@ -115,6 +120,12 @@ std::shared_ptr<RangeSnapshot> PartitionedStore::PinRange(const KeyRange& range)
 void PartitionedStore::FindMedian(const KeyRange& range,
                                   Callback<std::optional<std::string>> done) {
   StoreSnapshot(context_, partitions_, arena_, range).FindMedian(range, std::move(done));
+}
+
+void PartitionedStore::EstimateOlderRecords(Timestamp time, Callback<Result<std::uint64_t>> done) {
+  if (time <= context_->filter().min_time) return done(0);
+  StoreSnapshot(context_, partitions_, arena_, KeyRange::All())
+      .EstimateOlderRecords(time, std::move(done));
 }
 
 void PartitionedStore::CreateCheckpoint(Callback<Result<Checkpoint>> done) {
@@ -189,7 +200,18 @@ void PartitionedStore::ReplaceContents(const KeyRange& range, std::span<const Ru
     partition.memtable.EraseRange(range);
   }
   partitions_.ReplaceRuns(range, SequenceInterval(), runs);
-  compactor_.NotifyErased(range);
+  compactor_.NotifyErased({range});
+}
+
+// Only tables have filters, and a filter must not apply to later writes.
+void PartitionedStore::EraseUnmatchedRecords(const KeyRange& range, const KeyFilter& kept) {
+  const Erasure erasure{range, kept};
+  const RunSequence sequence = partitions_.AllocateSequence();
+  for (Partition& partition : partitions_.FindOverlapping(range)) {
+    FreezeMemtable(partition, sequence);
+    partition.GetMutableRuns().ApplyErasure(erasure);
+  }
+  compactor_.NotifyErased(erasure);
 }
 
 void PartitionedStore::ChargeMemory(std::uint64_t bytes) {
@@ -203,17 +225,19 @@ void PartitionedStore::ChargeMemory(std::uint64_t bytes) {
   scheduler_->ChargeMemory(bytes);
 }
 
+void PartitionedStore::FreezeMemtable(Partition& partition, RunSequence sequence) {
+  if (partition.memtable.empty()) return;
+  Run run{sequence};
+  for (MemtableContents& part : std::exchange(partition.memtable, {}).Freeze(kTableRawBytes)) {
+    run.tables.push_back(CreateLeafTable(std::move(part), arena_));
+  }
+  flusher_.AddTables(run.tables);
+  partition.GetMutableRuns().AddRun(std::move(run));
+}
+
 void PartitionedStore::FreezeMemtables() {
   const RunSequence sequence = partitions_.AllocateSequence();
-  for (Partition& partition : partitions_.GetAll()) {
-    if (partition.memtable.empty()) continue;
-    Run run{sequence};
-    for (MemtableContents& part : std::exchange(partition.memtable, {}).Freeze(kTableRawBytes)) {
-      run.tables.push_back(CreateLeafTable(std::move(part), arena_));
-    }
-    flusher_.AddTables(run.tables);
-    partition.GetMutableRuns().AddRun(std::move(run));
-  }
+  for (Partition& partition : partitions_.GetAll()) FreezeMemtable(partition, sequence);
   arena_ = CreateArena();
 }
 

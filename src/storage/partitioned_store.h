@@ -26,6 +26,9 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   void Put(std::string_view key, std::string_view value) override { Write({key, value}); }
   void Erase(std::string_view key) override { Write({.key = key, .tombstone = true}); }
   void EraseRange(const KeyRange& range) override { ReplaceContents(range, {}); }
+  void EraseOlderRecords(const KeyRange& range, Timestamp time) override {
+    EraseUnmatchedRecords(range, {.min_time = time});
+  }
   Status ReplaceRange(const KeyRange& range, const std::vector<BlockRun>& runs) override;
   void FlushReceivedBlocks() override { flusher_.Flush(/*memory_bytes=*/0, nullptr); }
   void SetExpiryCutoff(Timestamp cutoff) override;
@@ -41,6 +44,7 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
     return partitions_.EstimateBytes(range);
   }
   void FindMedian(const KeyRange& range, Callback<std::optional<std::string>> done) override;
+  void EstimateOlderRecords(Timestamp time, Callback<Result<std::uint64_t>> done) override;
   std::uint64_t GetDiskBytes() const override { return segments_.disk_bytes(); }
   std::uint64_t GetObsoleteBytes() const override { return segments_.obsolete_bytes(); }
   void DeleteUnreferencedFiles() override { segments_.DeleteUnreferencedFiles(); }
@@ -60,7 +64,9 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   bool ShouldDrainBuffer(const Partition& partition) const;
   std::shared_ptr<RecordArena> CreateArena() const;
   void ReplaceContents(const KeyRange& range, std::span<const Run> runs);
+  void EraseUnmatchedRecords(const KeyRange& range, const KeyFilter& kept);
   void ChargeMemory(std::uint64_t bytes);
+  void FreezeMemtable(Partition& partition, RunSequence sequence);
   // Turns every memtable into an in-memory run, and starts a new arena.
   void FreezeMemtables();
   void FlushTables(Callback<Status> done);

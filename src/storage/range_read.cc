@@ -74,8 +74,7 @@ void ApplyFiltersToPointRead(const KeyRange& range, std::vector<ReadSource>& sou
 }
 
 void ReadSources(StoreContext& context, std::span<const ReadSource> sources, const KeyRange& range,
-                 ExpiryFilter expiry, const ReadOptions& options,
-                 Callback<Result<ReadResult>> done) {
+                 KeyFilter filter, const ReadOptions& options, Callback<Result<ReadResult>> done) {
   ReadPlan plan = PlanRead(ListBlockExtents(sources, range), range, options);
   BlockFetch fetch(sources, plan.covered);
   const bool is_small = fetch.raw_bytes() <= kMaxCutInputBytes &&
@@ -87,7 +86,7 @@ void ReadSources(StoreContext& context, std::span<const ReadSource> sources, con
   const bool is_cut = is_small && (!is_whole_scan || fetch.raw_bytes() > kMaxUncutInputBytes);
   const bool is_stopped_by_limit = is_cut && options.limit != 0 && plan.covered != range;
   FetchRuns(
-      context, std::move(fetch), expiry,
+      context, std::move(fetch), filter,
       [&context, plan = std::move(plan), options, is_cut, is_stopped_by_limit,
        done = std::move(done)](Result<std::vector<BlockRun>> runs) mutable {
         if (!runs) return done(MakeError(runs.error()));
@@ -141,27 +140,30 @@ void OpenTables(StoreContext& context, std::span<const TableRef* const> tables,
               });
 }
 
-void FetchRuns(StoreContext& context, BlockFetch fetch, ExpiryFilter expiry,
+void FetchRuns(StoreContext& context, BlockFetch fetch, KeyFilter filter,
                Callback<Result<std::vector<BlockRun>>> done) {
   RunReadStep(context, std::move(fetch), std::mem_fn(&BlockFetch::Fetch),
-              [&context, expiry, done = std::move(done)](Result<BlockFetch> fetched) mutable {
+              [&context, filter, done = std::move(done)](Result<BlockFetch> fetched) mutable {
                 if (!fetched) return done(MakeError(fetched.error()));
-                RunReadStep(context, fetched->TakeRuns(),
-                            std::bind_front(&ExpiryFilter::FilterRuns, expiry), std::move(done));
+                RunReadStep(context, fetched->TakeRuns(filter),
+                            std::mem_fn(&UnfilteredRuns::ApplyFilters),
+                            [done = std::move(done)](Result<UnfilteredRuns> filtered) mutable {
+                              if (!filtered) return done(MakeError(filtered.error()));
+                              done(std::move(filtered->runs));
+                            });
               });
 }
 
 void ReadTables(StoreContext& context, std::vector<const TableRef*> tables, const KeyRange& range,
-                ExpiryFilter expiry, const ReadOptions& options,
-                Callback<Result<ReadResult>> done) {
+                KeyFilter filter, const ReadOptions& options, Callback<Result<ReadResult>> done) {
   KeyRange lookahead = FindLookaheadRange(tables, range, options);
   std::erase_if(tables, [&](const TableRef* table) { return !table->clip.Overlaps(lookahead); });
   OpenTables(context, tables,
-             [&context, lookahead = std::move(lookahead), expiry, options,
+             [&context, lookahead = std::move(lookahead), filter, options,
               done = std::move(done)](Result<std::vector<ReadSource>> sources) mutable {
                if (!sources) return done(MakeError(sources.error()));
                ApplyFiltersToPointRead(lookahead, *sources);
-               ReadSources(context, *sources, lookahead, expiry, options, std::move(done));
+               ReadSources(context, *sources, lookahead, filter, options, std::move(done));
              });
 }
 

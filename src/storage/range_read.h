@@ -15,11 +15,11 @@ namespace rpstore::storage {
 void OpenTables(StoreContext& context, std::span<const TableRef* const> tables,
                 Callback<Result<std::vector<ReadSource>>> done);
 
-void FetchRuns(StoreContext& context, BlockFetch fetch, ExpiryFilter expiry,
+void FetchRuns(StoreContext& context, BlockFetch fetch, KeyFilter filter,
                Callback<Result<std::vector<BlockRun>>> done);
 
 // Implements RangeSnapshot::Read, given all `tables` that overlap `range`, newest first.
 void ReadTables(StoreContext& context, std::vector<const TableRef*> tables, const KeyRange& range,
-                ExpiryFilter expiry, const ReadOptions& options, Callback<Result<ReadResult>> done);
+                KeyFilter filter, const ReadOptions& options, Callback<Result<ReadResult>> done);
 
 }  // namespace rpstore::storage

@@ -77,6 +77,8 @@ class RecordStore {
   virtual void Erase(std::string_view key) = 0;
   // Clips or drops runs without rewriting them.
   virtual void EraseRange(const KeyRange& range) = 0;
+  // Erases the codec keys of `range` whose time is before `time`, without rewriting any run.
+  virtual void EraseOlderRecords(const KeyRange& range, Timestamp time) = 0;
   // Replaces the records of `range` with `runs` (newest first), reusing their blocks. Returns
   // kCorruption, and changes nothing, if a block fails verification.
   virtual Status ReplaceRange(const KeyRange& range, const std::vector<BlockRun>& runs) = 0;
@@ -84,8 +86,9 @@ class RecordStore {
   // filter, so the lookup of an absent key decodes one.
   virtual void FlushReceivedBlocks() = 0;
   // Hides, from FindCached and from later snapshots, every codec key whose time is before `cutoff`,
-  // and frees their space in the background. An earlier `cutoff` than the last is ignored. It is
-  // not part of a checkpoint: set it again after OpenStore.
+  // and frees their space in the background. An earlier `cutoff` than the last lets such keys be
+  // stored again, but uncovers no hidden record. The cutoff is not part of a checkpoint: set it
+  // again after OpenStore.
   virtual void SetExpiryCutoff(Timestamp cutoff) = 0;
 
   virtual Lookup FindCached(std::string_view key) = 0;
@@ -99,6 +102,9 @@ class RecordStore {
   virtual std::uint64_t EstimateBytes(const KeyRange& range) = 0;
   // Finds a key strictly inside `range` that halves its bytes, or nullopt for under two records.
   virtual void FindMedian(const KeyRange& range, Callback<std::optional<std::string>> done) = 0;
+  // Counts the codec keys whose time is before `time`, from a sample if there are many. The result
+  // is 0 only if there is none.
+  virtual void EstimateOlderRecords(Timestamp time, Callback<Result<std::uint64_t>> done) = 0;
   virtual std::uint64_t GetDiskBytes() const = 0;
   // Returns the part of GetDiskBytes in files that only earlier checkpoints and snapshots still
   // pin, as of about a second ago. Replacing the pinned checkpoint with a new one frees it.

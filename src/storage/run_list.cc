@@ -49,6 +49,16 @@ void Run::EraseRange(const KeyRange& range) {
   if (below) tables.insert(position, std::move(*below));
 }
 
+void Run::ApplyErasure(const Erasure& erasure) {
+  std::vector<TableRef> kept_tables;
+  if (erasure.kept) kept_tables = ClipTo(erasure.range).tables;
+  for (TableRef& table : kept_tables) table.filter = table.filter.Intersect(*erasure.kept);
+  EraseRange(erasure.range);
+  tables.insert(FindFirstEndingAfter(tables, erasure.range.low),
+                std::make_move_iterator(kept_tables.begin()),
+                std::make_move_iterator(kept_tables.end()));
+}
+
 std::uint64_t Run::CountRawBytes() const {
   std::uint64_t raw_bytes = 0;
   for (const TableRef& table : tables) raw_bytes += table.raw_bytes;
@@ -76,6 +86,11 @@ void RunList::EraseRange(const KeyRange& range, SequenceInterval sequences) {
   for (Run& run : runs_) {
     if (sequences.Contains(run.sequence)) run.EraseRange(range);
   }
+  RemoveEmptyRuns();
+}
+
+void RunList::ApplyErasure(const Erasure& erasure) {
+  for (Run& run : runs_) run.ApplyErasure(erasure);
   RemoveEmptyRuns();
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -21,6 +22,12 @@ struct SequenceInterval {
   bool Contains(RunSequence sequence) const { return oldest <= sequence && sequence <= newest; }
 };
 
+// Removes the entries of `range`, except those that match `kept`.
+struct Erasure {
+  KeyRange range;
+  std::optional<KeyFilter> kept;
+};
+
 // A sorted run: table references with ascending, disjoint clips.
 struct Run {
   // Returns the reference whose clip contains `key`, or nullptr.
@@ -28,6 +35,7 @@ struct Run {
   std::span<const TableRef> FindOverlappingTables(const KeyRange& range) const;
   Run ClipTo(const KeyRange& range) const;
   void EraseRange(const KeyRange& range);
+  void ApplyErasure(const Erasure& erasure);
   std::uint64_t CountRawBytes() const;
 
   RunSequence sequence = 0;
@@ -41,6 +49,7 @@ class RunList {
   // If a run with the same sequence exists, `run` must not overlap it and the two are joined.
   void AddRun(Run run);
   void EraseRange(const KeyRange& range, SequenceInterval sequences);
+  void ApplyErasure(const Erasure& erasure);
   // A table is expired if all its keys are before `cutoff`.
   bool HasExpiredTables(Timestamp cutoff) const;
   void DropExpiredTables(Timestamp cutoff);

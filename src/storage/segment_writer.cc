@@ -5,7 +5,7 @@
 #include "base/error.h"
 #include "format/block_builder.h"
 #include "storage/bloom_filter.h"
-#include "storage/expiry.h"
+#include "storage/key_filter.h"
 
 namespace rpstore::storage {
 namespace {
@@ -76,6 +76,7 @@ void SegmentWriter::AppendBlock(const Slice& block, std::span<const Entry> entri
   for (const Entry& entry : entries) {
     const Timestamp key_time = GetKeyTime(entry.key);
     table_.stats.max_key_time = std::max(table_.stats.max_key_time, key_time);
+    table_.stats.min_key_time = std::min(table_.stats.min_key_time, key_time);
     if (key_hashes_.size() % kKeyTimeSamplePeriod == 0) key_times_.push_back(key_time);
     key_hashes_.push_back(HashFilterKey(entry.key));
   }

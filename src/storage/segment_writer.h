@@ -54,7 +54,7 @@ class SegmentWriter {
  private:
   struct PendingTable {
     TableIndexBuilder index;
-    TableStats stats{.max_key_time = Timestamp::min()};
+    TableStats stats{.max_key_time = Timestamp::min(), .min_key_time = Timestamp::max()};
     std::uint32_t data_bytes = 0;
   };
 

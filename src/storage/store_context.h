@@ -6,7 +6,7 @@
 #include <string>
 #include <utility>
 
-#include "storage/expiry.h"
+#include "storage/key_filter.h"
 #include "storage/record_store.h"
 #include "storage/table_cache.h"
 
@@ -56,15 +56,16 @@ class StoreContext {
   EngineResources& engine() const { return engine_; }
   Runtime& runtime() const { return engine_.runtime; }
   const std::string& directory() const { return directory_; }
-  const ExpiryFilter& expiry() const { return expiry_; }
-  void set_expiry(ExpiryFilter expiry) { expiry_ = expiry; }
+  // Applies to every record of the store.
+  const KeyFilter& filter() const { return filter_; }
+  void set_filter(KeyFilter filter) { filter_ = filter; }
 
  private:
   EngineResources& engine_;
   const std::string directory_;
   // Shared with the posted task, because the callback may destroy the store.
   const std::shared_ptr<Callback<Status>> on_corruption_;
-  ExpiryFilter expiry_;
+  KeyFilter filter_;
   std::optional<std::string> erased_span_key_;
   bool report_posted_ = false;
   CallbackGuard guard_;

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/error.h"
+#include "storage/age_estimate.h"
 #include "storage/median.h"
 #include "storage/range_read.h"
 
@@ -17,7 +18,7 @@ constexpr std::size_t kMaxTablesPerRead = 256;
 
 StoreSnapshot::StoreSnapshot(const std::shared_ptr<StoreContext>& context, PartitionMap& partitions,
                              const std::shared_ptr<const RecordArena>& arena, const KeyRange& range)
-    : context_(context), expiry_(context->expiry()) {
+    : context_(context), filter_(context->filter()) {
   for (Partition& partition : partitions.FindOverlapping(range)) {
     PinnedPartition pinned{.range = partition.range.Intersect(range), .runs = partition.PinRuns()};
     if (PinnedLeaves leaves = partition.memtable.PinLeaves(range); !leaves.empty()) {
@@ -34,7 +35,7 @@ void StoreSnapshot::Read(const KeyRange& range, const ReadOptions& options,
   KeyRange selected_range = range;
   std::vector<const TableRef*> tables =
       SelectTables(selected_range, options.reverse, kMaxTablesPerRead);
-  ReadTables(*context, std::move(tables), selected_range, expiry_, options, std::move(done));
+  ReadTables(*context, std::move(tables), selected_range, filter_, options, std::move(done));
 }
 
 void StoreSnapshot::FindMedian(const KeyRange& range, Callback<std::optional<std::string>> done) {
@@ -42,7 +43,15 @@ void StoreSnapshot::FindMedian(const KeyRange& range, Callback<std::optional<std
   const std::vector<const TableRef*> tables =
       SelectTables(selected_range, /*reverse=*/false, std::numeric_limits<std::size_t>::max());
   StoreContext* const context = context_.lock().get();
-  if (context != nullptr) FindMedianKey(*context, tables, range, expiry_, std::move(done));
+  if (context != nullptr) FindMedianKey(*context, tables, range, filter_, std::move(done));
+}
+
+void StoreSnapshot::EstimateOlderRecords(Timestamp time, Callback<Result<std::uint64_t>> done) {
+  KeyRange range = KeyRange::All();
+  StoreContext* const context = context_.lock().get();
+  if (context == nullptr) return;
+  storage::EstimateOlderRecords(*context, SelectTables(range, /*reverse=*/false, SIZE_MAX), filter_,
+                                time, std::move(done));
 }
 
 std::vector<const TableRef*> StoreSnapshot::SelectTables(KeyRange& range, bool reverse,

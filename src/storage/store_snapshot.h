@@ -21,6 +21,8 @@ class StoreSnapshot final : public RangeSnapshot {
             Callback<Result<ReadResult>> done) override;
   // Implements RecordStore::FindMedian. After a read error the result is nullopt.
   void FindMedian(const KeyRange& range, Callback<std::optional<std::string>> done);
+  // Implements RecordStore::EstimateOlderRecords for the pinned range.
+  void EstimateOlderRecords(Timestamp time, Callback<Result<std::uint64_t>> done);
 
  private:
   struct PinnedPartition {
@@ -35,7 +37,7 @@ class StoreSnapshot final : public RangeSnapshot {
                                             std::size_t max_count) const;
 
   const std::weak_ptr<StoreContext> context_;
-  ExpiryFilter expiry_;
+  KeyFilter filter_;
   std::vector<PinnedPartition> partitions_;  // Ascending.
 };
 

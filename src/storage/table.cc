@@ -53,7 +53,7 @@ std::optional<TableRef> TableRef::ClipTo(const KeyRange& range) const {
   const std::uint64_t total_weight =
       weight + get_weight({clip.low, inside.low}) + get_weight({inside.high, clip.high});
   return TableRef{std::move(inside), table,
-                  std::max<std::uint64_t>(1, raw_bytes * weight / total_weight)};
+                  std::max<std::uint64_t>(1, raw_bytes * weight / total_weight), filter};
 }
 
 std::uint64_t TableRef::ScaleToClip(std::uint64_t table_quantity) const {

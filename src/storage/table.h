@@ -18,6 +18,7 @@ struct TableStats {
   // Over GetKeyTime of the keys. They are known once the table is on disk.
   Timestamp median_key_time = Timestamp::max();
   Timestamp max_key_time = Timestamp::max();
+  Timestamp min_key_time = Timestamp::min();  // Not known for a table of format version 1.
 
   void AddBlock(const BlockHeader& header) {
     entry_count += header.entry_count;
@@ -48,7 +49,8 @@ struct WrittenTable {
   std::shared_ptr<const TableContents> contents;
 };
 
-// The entries of a table that lie in `clip`. Splits and range erasures only narrow the clip.
+// The entries of a table that lie in `clip` and match `filter`. Splits and bulk erasures only
+// narrow these two.
 struct TableRef {
   // Returns a reference to every entry of `table`, whose contents must be loaded.
   static TableRef ForWholeTable(std::shared_ptr<Table> table);
@@ -57,11 +59,12 @@ struct TableRef {
   std::optional<TableRef> ClipTo(const KeyRange& range) const;
   // Scales a quantity of the whole table to the estimated fraction inside `clip`.
   std::uint64_t ScaleToClip(std::uint64_t table_quantity) const;
-  ReadSource ToSource() const { return {clip, table->contents, table->location}; }
+  ReadSource ToSource() const { return {clip, table->contents, table->location, filter}; }
 
   KeyRange clip;
   std::shared_ptr<Table> table;
-  std::uint64_t raw_bytes = 0;  // An estimate.
+  std::uint64_t raw_bytes = 0;  // An estimate, which includes the entries that `filter` hides.
+  KeyFilter filter;
 };
 
 // Returns an in-memory table of `contents`, which must not be empty. Its sizes include overwritten

@@ -108,7 +108,7 @@ std::uint32_t TableContents::CountEncodedBytes(BlockInterval interval) const {
 }
 
 Status LoadSources(std::span<ReadSource> sources, IoMode mode) {
-  for (const auto& [clip, contents, location] : sources) {
+  for (const auto& [clip, contents, location, filter] : sources) {
     if (mode == IoMode::kCachedOnly || contents != nullptr) continue;
     location.file->StartReading(location.offset + location.data_bytes, location.index_bytes);
   }

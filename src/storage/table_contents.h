@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "storage/key_filter.h"
 #include "storage/pinned_memtable.h"
 #include "storage/segment_file.h"
 #include "storage/table_index.h"
@@ -92,6 +93,7 @@ struct ReadSource {
   KeyRange clip;
   std::shared_ptr<const TableContents> contents;  // If null, it is loaded from `location`.
   TableLocation location;
+  KeyFilter filter;
 };
 
 // Loads the missing contents of `sources`, and stops at the first failure.

@@ -34,7 +34,7 @@ void DeduplicationFloor::Tick() {
   }
   if (client_bound_us == 0) return;
   clock_.Read([this, client_bound_us, window](const GroupClock::Reading& reading) {
-    ProposeFloor(client_bound_us, reading.time_us, window);
+    ProposeFloor(client_bound_us, reading.GetEarlierTimeUs(), window);
   });
 }
 

@@ -9,6 +9,15 @@ constexpr Duration kRequestTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
+wire::ClockReading GroupClock::ReadLocal(const HostContext& host) {
+  const ClusterSettings& settings = host.membership.settings();
+  wire::ClockReading reading;
+  reading.set_time_us(host.GetWallTimeUs());
+  reading.set_retention_us(ToMicroseconds(settings.retention.value_or(Duration::zero())));
+  reading.set_retention_version(settings.retention_version);
+  return reading;
+}
+
 void GroupClock::Read(Callback<Reading> done) {
   HostContext& host = context_.host;
   std::vector<Peer> peers = context_.replica.GetRoute().members;
@@ -17,13 +26,7 @@ void GroupClock::Read(Callback<Reading> done) {
   auto on_reply = [&host, done = std::move(done)](const Result<Incoming>& reply) mutable {
     wire::ClockReading peer;
     if (!reply || !reply->ParseBody(peer)) return;
-    Reading reading{.time_us = std::min(peer.time_us(), host.GetWallTimeUs())};
-    const std::optional<Duration> retention = host.membership.settings().retention;
-    if (retention && !peer.keeps_all_records()) {
-      reading.retention =
-          std::max<Duration>(*retention, std::chrono::microseconds(peer.retention_us()));
-    }
-    done(reading);
+    done({ReadLocal(host), std::move(peer)});
   };
   host.transport.Call(peers[request_count_++ % peers.size()], MessageType::kReadClock,
                       wire::ClockReading(), {}, kRequestTimeout, guard_.Wrap(std::move(on_reply)));

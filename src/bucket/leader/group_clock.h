@@ -1,23 +1,25 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
 #include "bucket/leader/leader_context.h"
 
 namespace rpstore::bucket {
 
-// Combines the leader's wall clock and retention setting with those of one other member, in turn.
-// The deduplication floor and the retention cutoff never decrease, so neither may rest on one node.
+// Reads the wall clock and the retention setting of the leader and of one other member, in turn.
+// The deduplication floor and expiry cannot be undone, so neither may depend on one node.
 class GroupClock {
  public:
   struct Reading {
-    std::uint64_t time_us = 0;          // The earlier of the two.
-    std::optional<Duration> retention;  // The longer of the two; unset if either is.
+    wire::ClockReading local;
+    wire::ClockReading peer;
+
+    std::uint64_t GetEarlierTimeUs() const { return std::min(local.time_us(), peer.time_us()); }
   };
 
   explicit GroupClock(LeaderContext& context) : context_(context) {}
 
+  static wire::ClockReading ReadLocal(const HostContext& host);
   // `done` runs only if the member answers.
   void Read(Callback<Reading> done);
 

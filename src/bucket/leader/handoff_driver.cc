@@ -191,7 +191,7 @@ void HandoffDriver::DeliverDecision() {
   wire::HandoffDecision& decision = *command.mutable_decision();
   FillId(*decision.mutable_id());
   decision.set_committed(committed);
-  decision.set_retention_cutoff_us(context_.state.retention_cutoff_us);
+  decision.set_retention_cutoff_us(GetHandoff().retention_cutoff_us);
   CallTarget(std::move(command), {}, kCallTimeout, [this](const Status& status) {
     if (status.code() == StatusCode::kNotFound) return WithholdCopy();
     status.ok() ? Finish() : RetryLater([this] { DeliverDecision(); });
@@ -225,7 +225,11 @@ std::string HandoffDriver::TakeDeltaChunk() {
 void HandoffDriver::SendChunk(wire::HandoffChunk chunk, std::string payload, Step next) {
   checksum_ = ComputeChecksum(payload, checksum_);
   FillId(*chunk.mutable_id());
-  if (chunk_count_ == 0) ToWire(GetHandoff().range, *chunk.mutable_range());
+  if (chunk_count_ == 0) {
+    ToWire(GetHandoff().range, *chunk.mutable_range());
+    chunk.mutable_retention()->set_setting_version(context_.state.retention.setting_version);
+    chunk.mutable_retention()->set_cutoff_us(context_.state.retention.cutoff_us);
+  }
   chunk.set_index(chunk_count_++);
   chunk.set_checksum(checksum_);
   context_.host.metrics.handoff_bytes.Increment(

@@ -7,26 +7,44 @@ namespace {
 
 // The cutoff advances in steps of 1% of the retention period, but at least this often.
 constexpr Duration kMaxProposalInterval = std::chrono::seconds(10);
+// Relative to the leader's monotonic clock. The excess lets a cutoff catch up after downtime.
+constexpr std::uint64_t kMaxCutoffRate = 2;
+
+std::uint64_t SubtractOrZero(std::uint64_t time_us, std::uint64_t period_us) {
+  return std::max(time_us, period_us) - period_us;
+}
 
 }  // namespace
 
 void RetentionCutoff::Tick() {
-  HostContext& host = context_.host;
-  if (!host.membership.settings().retention || context_.state.buckets.size() == 0 ||
-      host.runtime.Now() < next_proposal_time_) {
-    return;
-  }
+  const ClusterSettings& settings = context_.host.membership.settings();
+  const bool is_due = settings.retention_version > context_.state.retention.setting_version ||
+                      (settings.retention && context_.host.runtime.Now() >= next_proposal_time_);
+  if (!is_due || context_.state.buckets.size() == 0) return;
   clock_.Read([this](const GroupClock::Reading& reading) { ProposeCutoff(reading); });
 }
 
 void RetentionCutoff::ProposeCutoff(const GroupClock::Reading& reading) {
-  const auto& [time_us, retention] = reading;
-  if (!retention) return;
-  next_proposal_time_ =
-      context_.host.runtime.Now() + std::min(*retention / 100, kMaxProposalInterval);
-  if (time_us <= context_.state.retention_cutoff_us + ToMicroseconds(*retention)) return;
+  const std::uint64_t period_us = reading.local.retention_us();
+  if (period_us != reading.peer.retention_us()) return;
+  const ClusterSettings& settings = context_.host.membership.settings();
+  const RetentionState& current = context_.state.retention;
+  const TimePoint now = context_.host.runtime.Now();
+  const Duration elapsed = now - std::exchange(last_proposal_time_, now);
+  RetentionState next{
+      std::min(reading.local.retention_version(), reading.peer.retention_version())};
+  if (settings.retention) {
+    next_proposal_time_ = now + std::min(*settings.retention / 100, kMaxProposalInterval);
+    const std::uint64_t confirmed_cutoff_us = SubtractOrZero(
+        ToMicroseconds(settings.retention_change_time.time_since_epoch()), period_us);
+    next.cutoff_us = std::min(SubtractOrZero(reading.GetEarlierTimeUs(), period_us),
+                              std::max(current.cutoff_us + kMaxCutoffRate * ToMicroseconds(elapsed),
+                                       confirmed_cutoff_us));
+  }
+  if (next <= current) return;
   wire::BucketCommand command;
-  command.set_retention_cutoff_us(time_us - ToMicroseconds(*retention));
+  command.mutable_retention()->set_setting_version(next.setting_version);
+  command.mutable_retention()->set_cutoff_us(next.cutoff_us);
   // The next cutoff supersedes a failed proposal.
   context_.proposer.Propose(command, [](const Status& /*status*/) {});
 }

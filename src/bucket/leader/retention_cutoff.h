@@ -5,7 +5,9 @@
 namespace rpstore::bucket {
 
 // Logs the retention cutoff periodically. Expiry cannot be undone, so the cutoff derives from two
-// members: one clock that is ahead, or one outdated setting, deletes nothing.
+// members: one clock that is ahead, or one outdated setting, deletes nothing. Only a change of the
+// setting makes the cutoff jump, so several clocks that are ahead for some time expire records
+// early by at most that time.
 class RetentionCutoff {
  public:
   explicit RetentionCutoff(LeaderContext& context) : context_(context) {}
@@ -17,6 +19,7 @@ class RetentionCutoff {
   void ProposeCutoff(const GroupClock::Reading& reading);
 
   LeaderContext& context_;
+  TimePoint last_proposal_time_ = context_.host.runtime.Now();
   TimePoint next_proposal_time_;
   GroupClock clock_{context_};
 };

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "bucket/state/recovery_commands.h"
 #include "bucket/state/repair_commands.h"
+#include "bucket/state/retention_commands.h"
 #include "bucket/state/source_commands.h"
 #include "bucket/state/target_commands.h"
 #include "routing/wire_conversion.h"
@@ -137,9 +138,12 @@ Status ApplyCommand(ApplyContext& context, const wire::BucketCommand& command,
       context.state.RaiseDeduplicationFloor(command.deduplication_floor_us());
       context.runtime.HitProbe("bucket.floor_applied");
       break;
-    case wire::BucketCommand::kRetentionCutoffUs:
-      context.state.RaiseRetentionCutoff(command.retention_cutoff_us());
-      context.runtime.HitProbe("bucket.retention_cutoff_applied");
+    case wire::BucketCommand::kGroupCutoffUs:
+      ApplyRetention(context, {.cutoff_us = command.group_cutoff_us()});
+      break;
+    case wire::BucketCommand::kRetention:
+      ApplyRetention(context,
+                     {command.retention().setting_version(), command.retention().cutoff_us()});
       break;
     case wire::BucketCommand::kHashId:  // Changes no state.
     case wire::BucketCommand::COMMAND_NOT_SET:

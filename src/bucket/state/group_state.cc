@@ -11,11 +11,6 @@ void GroupState::RaiseDeduplicationFloor(std::uint64_t floor_us) {
   for (OwnedBucket& bucket : buckets.GetAll()) bucket.writers.StartGeneration();
 }
 
-void GroupState::RaiseRetentionCutoff(std::uint64_t cutoff_us) {
-  retention_cutoff_us = std::max(retention_cutoff_us, cutoff_us);
-  if (retention_cutoff_us != 0) store->SetExpiryCutoff(GetRetentionCutoff());
-}
-
 bool GroupState::IsKeyPrepared(std::string_view key) const {
   return !incoming.empty() && IsAnyKeyPrepared(KeyRange::ForKey(key));
 }

@@ -28,6 +28,7 @@ struct OutgoingHandoff {
   Phase phase = Phase::kStreaming;
   // Set by Freeze: the buckets as the target will own them.
   std::vector<BucketDescriptor> buckets;
+  std::uint64_t retention_cutoff_us = 0;  // Set by Commit.
 
   bool IsDecided() const { return phase >= Phase::kCommitted; }
 };
@@ -71,8 +72,7 @@ struct GroupState {
   std::map<std::pair<GroupId, AttemptNumber>, IncomingHandoff> incoming;
   std::map<GroupId, SourceHistory> sources;
   AttemptNumber last_attempt = 0;
-  // Codec keys with an earlier time are expired, unless this is 0. Never decreases.
-  std::uint64_t retention_cutoff_us = 0;
+  RetentionState retention;
   bool has_owned_keys = false;
   bool retired = false;
   // From a forced recovery until `lost_below` is set for every source. No offer is accepted.
@@ -89,10 +89,6 @@ struct GroupState {
   }
   bool NeedsConfirmation() const { return recovering || withheld.size() != 0; }
   void RaiseDeduplicationFloor(std::uint64_t floor_us);
-  void RaiseRetentionCutoff(std::uint64_t cutoff_us);
-  Timestamp GetRetentionCutoff() const {
-    return Timestamp(std::chrono::microseconds(retention_cutoff_us));
-  }
   bool IsKeyPrepared(std::string_view key) const;
   bool IsAnyKeyPrepared(const KeyRange& range) const;
   WriteAccess GetWriteAccess(const MutationView& mutation) const;

@@ -7,7 +7,7 @@ namespace rpstore::bucket {
 namespace {
 
 bool IsVisibleToReaders(const wire::BucketCommand& command) {
-  return command.has_create_first_bucket() || command.has_retention_cutoff_us() ||
+  return command.has_create_first_bucket() || command.has_retention() ||
          command.has_commit_attempt() || command.has_decision() || command.has_reclaim_attempt() ||
          command.has_withhold_attempt() || command.has_resolution() || command.has_adopt() ||
          command.has_release() || command.chunk().has_preparation();

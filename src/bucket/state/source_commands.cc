@@ -95,10 +95,11 @@ Status ApplyFreeze(ApplyContext& context, AttemptNumber attempt) {
 
 Status ApplyCommit(ApplyContext& context, AttemptNumber attempt) {
   GroupState& state = context.state;
-  const OutgoingHandoff* handoff = FindInPhases(state, attempt, Phase::kFrozen, Phase::kFrozen);
+  OutgoingHandoff* handoff = FindInPhases(state, attempt, Phase::kFrozen, Phase::kFrozen);
   if (handoff == nullptr) return RefuseStep(context, "Commit", attempt);
   state.buckets.RemoveBuckets(handoff->range);
   SetHandoffPhase(state, attempt, Phase::kCommitted);
+  handoff->retention_cutoff_us = state.retention.cutoff_us;
   ++state.counters.handoffs;
   if (state.recent_handoffs.size() == kMaxRecentHandoffs) state.recent_handoffs.pop_front();
   state.recent_handoffs.push_back(handoff->range);

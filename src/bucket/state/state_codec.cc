@@ -7,7 +7,8 @@
 namespace rpstore::bucket {
 namespace {
 
-constexpr std::uint32_t kCheckpointFormatVersion = 1;
+// Version 2 only adds fields.
+constexpr std::uint32_t kCheckpointFormatVersion = 2;
 
 void EncodeHandoffs(const GroupState& state, wire::BucketCheckpoint& checkpoint) {
   checkpoint.set_last_attempt(state.last_attempt);
@@ -17,6 +18,7 @@ void EncodeHandoffs(const GroupState& state, wire::BucketCheckpoint& checkpoint)
     ToWire(handoff.range, *message.mutable_begin()->mutable_range());
     ToWire(handoff.target, *message.mutable_begin()->mutable_target());
     message.set_phase(ToInteger(handoff.phase));
+    message.set_retention_cutoff_us(handoff.retention_cutoff_us);
     EncodeBuckets(handoff.buckets, *message.mutable_buckets());
   }
   for (const auto& [id, handoff] : state.incoming) {
@@ -41,9 +43,13 @@ void DecodeHandoffs(const wire::BucketCheckpoint& checkpoint, GroupState& state)
   state.last_attempt = checkpoint.last_attempt();
   for (const auto& message : checkpoint.outgoing()) {
     const wire::BeginHandoff& begin = message.begin();
-    state.outgoing[begin.attempt()] = {.range = FromWire(begin.range()),
-                                       .target = FromWire(begin.target()),
-                                       .buckets = DecodeBuckets(message.buckets())};
+    state.outgoing[begin.attempt()] = {
+        .range = FromWire(begin.range()),
+        .target = FromWire(begin.target()),
+        .buckets = DecodeBuckets(message.buckets()),
+        .retention_cutoff_us = message.has_retention_cutoff_us()
+                                   ? message.retention_cutoff_us()
+                                   : checkpoint.retention_cutoff_us()};
     SetHandoffPhase(state, begin.attempt(), static_cast<OutgoingHandoff::Phase>(message.phase()));
   }
   for (const auto& message : checkpoint.incoming()) {
@@ -84,7 +90,8 @@ wire::BucketCheckpoint EncodeState(const GroupState& state) {
   checkpoint.set_recovery_count(state.recovery_count);
   EncodeHandoffs(state, checkpoint);
   checkpoint.set_deduplication(state.deduplication.Export(KeyRange::All()));
-  checkpoint.set_retention_cutoff_us(state.retention_cutoff_us);
+  checkpoint.set_retention_cutoff_us(state.retention.cutoff_us);
+  checkpoint.set_retention_setting_version(state.retention.setting_version);
   checkpoint.set_has_owned_keys(state.has_owned_keys);
   checkpoint.set_retired(state.retired);
   checkpoint.set_splits(state.counters.splits);
@@ -101,9 +108,9 @@ Result<std::string> DecodeState(const std::string& manifest, GroupState& state) 
   if (!checkpoint.ParseFromString(manifest)) {
     return MakeError(StatusCode::kCorruption, "malformed bucket checkpoint");
   }
-  if (checkpoint.format_version() != kCheckpointFormatVersion) {
+  if (checkpoint.format_version() == 0 || checkpoint.format_version() > kCheckpointFormatVersion) {
     return MakeError(StatusCode::kInvalidArgument,
-                     "bucket checkpoint has format version {}; this build reads version {}",
+                     "bucket checkpoint has format version {}; this build reads versions 1 to {}",
                      checkpoint.format_version(), kCheckpointFormatVersion);
   }
   if (const auto merged = state.deduplication.Merge(checkpoint.deduplication()); !merged) {
@@ -118,7 +125,7 @@ Result<std::string> DecodeState(const std::string& manifest, GroupState& state) 
   state.recovering = checkpoint.recovering();
   state.recovery_count = checkpoint.recovery_count();
   DecodeHandoffs(checkpoint, state);
-  state.retention_cutoff_us = checkpoint.retention_cutoff_us();
+  state.retention = {checkpoint.retention_setting_version(), checkpoint.retention_cutoff_us()};
   state.has_owned_keys = checkpoint.has_owned_keys();
   state.retired = checkpoint.retired();
   state.counters = {checkpoint.splits(), checkpoint.merges(), checkpoint.handoffs(),

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/error.h"
+#include "bucket/state/retention_commands.h"
 #include "bucket/state/state_codec.h"
 #include "bucket/state/stored_ranges.h"
 #include "routing/wire_conversion.h"
@@ -49,6 +50,8 @@ Status AcceptOffer(ApplyContext& context, const wire::HandoffChunk& chunk) {
     return MakeStatus(StatusCode::kOverloaded, "the limit is {} incoming handoffs",
                       kMaxIncomingHandoffs);
   }
+  AdoptSourceRetention(context,
+                       {chunk.retention().setting_version(), chunk.retention().cutoff_us()});
   state.store->AddBoundary(range.low);
   state.store->AddBoundary(range.high);
   state.incoming[{GroupId{id.source()}, id.attempt()}] = {.range = range,
@@ -153,8 +156,12 @@ Status ApplyDecision(ApplyContext& context, const wire::HandoffDecision& decisio
   }
   IncomingHandoff handoff = std::move(state.incoming.extract(position).mapped());
   if (decision.committed()) {
+    ApplyRetention(context, {.cutoff_us = decision.group_cutoff_us()});
     // A record that has expired at the source must not reappear here.
-    state.RaiseRetentionCutoff(decision.retention_cutoff_us());
+    if (decision.retention_cutoff_us() > state.retention.cutoff_us) {
+      state.store->EraseOlderRecords(
+          handoff.range, Timestamp(std::chrono::microseconds(decision.retention_cutoff_us())));
+    }
     AddReceivedBuckets(context, std::move(handoff.buckets));
     context.event->source = GroupId{id.source()};
     for (OwnedBucket& bucket : state.buckets.GetOverlapping(handoff.range)) {

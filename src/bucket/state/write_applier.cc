@@ -147,9 +147,9 @@ void WriteApplier::EraseRange(const KeyRange& range, std::uint64_t client_id) {
 }
 
 bool WriteApplier::IsExpired(std::string_view key) const {
-  if (state_.retention_cutoff_us == 0) return false;
+  if (state_.retention.cutoff_us == 0) return false;
   const std::optional<DecodedKey> decoded = DecodeKey(key);
-  return decoded && decoded->time < state_.GetRetentionCutoff();
+  return decoded && decoded->time < state_.retention.GetCutoff();
 }
 
 std::optional<WriteApplier::Comparison> WriteApplier::CompareWithCached(std::string_view key,

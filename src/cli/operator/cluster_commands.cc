@@ -38,9 +38,11 @@ void PrintStatus(json& status) {
   fmt::print("Nodes    {} up, {} down\n", get_count("nodes_up"), get_count("nodes_down"));
   fmt::print("Groups   {} ({} under-replicated, {} unavailable)\n", get_count("groups"),
              get_count("groups_under_replicated"), get_count("groups_unavailable"));
-  fmt::print("Buckets  {} (splits {}, merges {}, handoffs {}, index pages {})\n\n",
+  fmt::print("Buckets  {} (splits {}, merges {}, handoffs {}, index pages {})\n",
              get_count("buckets"), get_count("splits"), get_count("merges"), get_count("handoffs"),
              get_count("index_pages"));
+  fmt::print("Expiry   retention {}, cutoff {}\n\n", status["settings"].value("retention", ""),
+             status.value("retention_cutoff", ""));
   for (json& node : status["nodes"]) {
     node["state"] = node["up"] == true ? "up" : "down";
     // 0 means not measured: the node is down or has just started.
@@ -136,6 +138,7 @@ Status PrintSettings(Client& client, const std::string& name) {
     }
     return Status::Ok();
   }
+  settings.emplace("retention-cutoff", "none");
   if (!settings.contains(name)) return ClusterSettings().SetValue(name, "");  // Lists the names.
   fmt::print("{}\n", settings.value(name, ""));
   return Status::Ok();
@@ -148,17 +151,24 @@ void AddConfigCommands(Command& root) {
 
   Command get = config.AddSubcommand("get", "Print one setting, or all");
   get.AddOption("NAME", name.get(), "The setting");
-  SetClientAction(get, [name](Client& client) { return PrintSettings(client, *name); });
+  SetClientAction(
+      get, [name](Client& client) { return PrintSettings(client, *name); }, kSurveyCommandTimeout);
 
   Command set = config.AddSubcommand("set", "Change a setting on every node");
   set.AddRequiredOption("NAME", name.get(), "The setting; `rpstore init --help` describes them");
   set.AddRequiredOption("VALUE", value.get(), "Its new value");
-  SetClientAction(set, [name, value](Client& client) {
+  auto accept_data_loss = std::make_shared<bool>();
+  set.AddFlag("--accept-data-loss", accept_data_loss.get(),
+              "Allow a retention period that deletes stored records");
+  const auto set_value = [name, value, accept_data_loss](Client& client) {
     json settings;
-    RP_RETURN_IF_ERROR(CallAdmin(client, "config-set", {{*name, *value}}, settings));
+    RP_RETURN_IF_ERROR(CallAdmin(client, "config-set",
+                                 {{*name, *value}, {"accept_data_loss", *accept_data_loss}},
+                                 settings));
     fmt::print("{} = {}\n", *name, settings.value(*name, ""));
     return Status::Ok();
-  });
+  };
+  SetClientAction(set, set_value, kSurveyCommandTimeout);
 }
 
 const CommandRegistration kRegistration([](Command& root) {

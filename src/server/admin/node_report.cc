@@ -9,6 +9,7 @@
 #include "routing/wire_conversion.h"
 #include "server/admin/ownerless_ranges.h"
 #include "server/admin/report_collection.h"
+#include "server/admin/retention_survey.h"
 
 namespace rpstore {
 namespace {
@@ -51,6 +52,8 @@ void DescribeData(const BucketGroup& group, wire::ReplicaReport& report) {
   report.set_moved_bytes(counters.moved_bytes);
   report.set_ingested_bytes(counters.ingested_bytes);
   report.set_handoff_cursor(group.GetHandoffCursor());
+  report.set_retention_setting_version(group.GetRetention().setting_version);
+  report.set_retention_cutoff_us(group.GetRetention().cutoff_us);
   for (const KeyRange& range : CoalesceRanges(group.ListWithheldBuckets())) {
     if (report.withheld_size() == kMaxWithheldRanges) return report.set_has_more_withheld(true);
     ToWire(range, *report.add_withheld());
@@ -168,6 +171,11 @@ void RegisterNodeReportHandler(const NodeContext& context) {
       return RelayReportRequest(context, std::move(request), incoming.reply_token);
     }
     if (request.start_hash()) return StartHash(context, request, incoming.reply_token);
+    if (request.has_proposed_cutoff_us()) {
+      return admin::ReplyWithExpiryEstimates(
+          context, Timestamp(Timestamp::duration(request.proposed_cutoff_us())),
+          BuildReport(context, request), incoming.reply_token);
+    }
     context.transport.Reply(incoming.reply_token, BuildReport(context, request), {});
   });
 }

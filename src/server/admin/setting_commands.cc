@@ -2,11 +2,15 @@
 
 #include "server/admin/cluster_survey.h"
 #include "server/admin/commands.h"
+#include "server/admin/retention_survey.h"
 
 namespace rpstore::admin {
 namespace {
 
 using SettingValues = std::map<std::string, std::string>;
+
+constexpr Duration kRetentionPollInterval = std::chrono::milliseconds(500);
+constexpr Duration kMaxSurveyDuration = std::chrono::seconds(3);
 
 // Checks every value first, so that a command with one bad value changes nothing.
 Result<SettingValues> ReadSettings(const Invocation& invocation) {
@@ -16,6 +20,37 @@ Result<SettingValues> ReadSettings(const Invocation& invocation) {
     if (!status.ok()) return MakeError(status);
   }
   return values;
+}
+
+// Replies once the groups follow version `retention_version` of `retention`, or at the deadline.
+void ReplyWithSettings(const InvocationPointer& invocation, std::uint64_t retention_version = 0) {
+  const ClusterSettings& settings = invocation->context.membership.settings();
+  if (!settings.retention && retention_version == 0) {
+    return invocation->reply(FormatJson(settings.ListValues()));
+  }
+  SurveyCluster(
+      invocation->context, [invocation, &settings, retention_version](const ClusterSurvey& survey) {
+        if (!IsRetentionApplied(survey, retention_version) &&
+            invocation->context.runtime.Now() + kMaxSurveyDuration < invocation->deadline) {
+          return invocation->ScheduleStep(kRetentionPollInterval, [invocation, retention_version] {
+            ReplyWithSettings(invocation, retention_version);
+          });
+        }
+        SettingValues values = settings.ListValues();
+        if (settings.retention) values["retention-cutoff"] = FormatRetentionCutoff(survey);
+        invocation->reply(FormatJson(values));
+      });
+}
+
+void PublishSettings(const InvocationPointer& invocation, const SettingValues& values) {
+  Membership& membership = invocation->context.membership;
+  for (const auto& [name, value] : values) {
+    const Status status = membership.PublishSetting(name, value);
+    if (!status.ok()) return invocation->reply(MakeError(status));
+    spdlog::info("an operator set {} to {}", name, value);
+  }
+  ReplyWithSettings(invocation,
+                    values.contains("retention") ? membership.settings().retention_version : 0);
 }
 
 }  // namespace
@@ -31,19 +66,22 @@ void RunInit(const InvocationPointer& invocation) {
   });
 }
 
-void RunConfigGet(const InvocationPointer& invocation) {
-  invocation->reply(FormatJson(invocation->context.membership.settings().ListValues()));
-}
+void RunConfigGet(const InvocationPointer& invocation) { ReplyWithSettings(invocation); }
 
 void RunConfigSet(const InvocationPointer& invocation) {
+  const bool accepts_data_loss = invocation->arguments.value("accept_data_loss", false);
+  invocation->arguments.erase("accept_data_loss");
   const Result<SettingValues> values = ReadSettings(*invocation);
   if (!values) return invocation->reply(MakeError(values.error()));
-  for (const auto& [name, value] : *values) {
-    const Status status = invocation->context.membership.PublishSetting(name, value);
-    if (!status.ok()) return invocation->reply(MakeError(status));
-    spdlog::info("an operator set {} to {}", name, value);
-  }
-  RunConfigGet(invocation);
+  ClusterSettings proposed;
+  if (values->contains("retention"))
+    RP_CHECK(proposed.SetValue("retention", values->at("retention")).ok());
+  if (accepts_data_loss || !proposed.retention) return PublishSettings(invocation, *values);
+  CheckRetentionIsLossless(invocation->context, *proposed.retention,
+                           [invocation, values = *values](const Status& status) {
+                             status.ok() ? PublishSettings(invocation, values)
+                                         : invocation->reply(MakeError(status));
+                           });
 }
 
 }  // namespace rpstore::admin

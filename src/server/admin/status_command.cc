@@ -9,6 +9,7 @@
 #include "server/admin/bucket_listing.h"
 #include "server/admin/commands.h"
 #include "server/admin/ownerless_ranges.h"
+#include "server/admin/retention_survey.h"
 #include "server/admin/unavailable_ranges.h"
 
 namespace rpstore::admin {
@@ -117,7 +118,8 @@ json DescribeCluster(const Membership& membership, const ClusterSurvey& survey) 
                  {"cluster_id", FormatHexId(membership.cluster_id())},
                  {"index_pages", membership.page_bounds().size()},
                  {"index_page_holders", PageDirectory(membership).GetHolderCount()},
-                 {"settings", membership.settings().ListValues()}};
+                 {"settings", membership.settings().ListValues()},
+                 {"retention_cutoff", FormatRetentionCutoff(survey)}};
   AddNodes(survey, status);
   AddGroups(survey, status);
   return status;

@@ -8,6 +8,7 @@ namespace {
 
 // Shorter than the shortest clock jump.
 constexpr Duration kSamplingInterval = std::chrono::milliseconds(10);
+constexpr Duration kMaxInitDuration = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -19,8 +20,10 @@ void ExpiryTracker::Start() {
   }
   std::vector<WallTime> highest = highest_readings_;
   std::sort(highest.begin(), highest.end(), std::greater<>());
-  start_times_by_cutoff_.emplace(highest[1] + kSamplingInterval - kSimulatedRetention,
-                                 cluster_.world().Now() - kSamplingInterval);
+  rate_limit_ = rate_limit_.value_or(highest[0] + kMaxInitDuration) + 2 * kSamplingInterval;
+  start_times_by_cutoff_.emplace(
+      std::min(highest[1], *rate_limit_) + kSamplingInterval - kSimulatedRetention,
+      cluster_.world().Now() - kSamplingInterval);
   cluster_.world().ScheduleAction(kSamplingInterval, [this] { Start(); });
 }
 
@@ -33,14 +36,21 @@ bool ExpiryTracker::MayHaveExpired(std::string_view key) const {
 std::vector<history::Operation> ExpiryTracker::ListPermittedErasures() const {
   std::set<std::string> keys;
   std::vector<history::Operation> erasures;
+  const auto add_erasure = [&erasures](const std::string& key, std::int64_t start_ns) {
+    erasures.push_back(history::Operation::BeginWrite(0, start_ns, {Mutation::Kind::kErase, key}));
+  };
   for (const history::Operation& operation : cluster_.history()) {
     const std::optional<DecodedKey> key = DecodeKey(operation.key);
     if (operation.kind > history::OperationKind::kPut || !key) continue;
     const auto expiry = start_times_by_cutoff_.upper_bound(key->time);
-    if (expiry == start_times_by_cutoff_.end() || !keys.insert(operation.key).second) continue;
-    erasures.push_back(
-        history::Operation::BeginWrite(0, Duration(expiry->second.time_since_epoch()).count(),
-                                       {Mutation::Kind::kErase, operation.key}));
+    if (expiry == start_times_by_cutoff_.end()) continue;
+    const std::int64_t expiry_time_ns = Duration(expiry->second.time_since_epoch()).count();
+    // After a handoff, a group whose cutoff is slightly earlier may accept an expired key again.
+    const bool may_follow_expiry =
+        operation.end_ns >= expiry_time_ns &&
+        (operation.status == StatusCode::kOk || operation.status == StatusCode::kOutcomeUnknown);
+    if (keys.insert(operation.key).second) add_erasure(operation.key, expiry_time_ns);
+    if (may_follow_expiry) add_erasure(operation.key, std::max(expiry_time_ns, operation.start_ns));
   }
   return erasures;
 }

@@ -41,17 +41,58 @@ TEST_F(RetentionTest, WriteOlderThanTheCutoffIsRefused) {
   EXPECT_THAT(reply.message(), testing::HasSubstr("retention cutoff"));
 }
 
-TEST_F(RetentionTest, CutoffSurvivesUnsettingRestartAndHandoff) {
+TEST_F(RetentionTest, ExpiredRecordStaysErasedAfterUnsettingButCanBeWrittenAgain) {
   const std::string old_key = MakeKey("R1", 2h);
   ASSERT_EQ(Write(kSource, MakePut(old_key, "1")), kOk);
   SetSetting("retention", "1h");
   WaitForProbe("bucket.retention_cutoff_applied");
   SetSetting("retention", "none");
-  const Records expected = InsertRecords(kSource, "plain", 5000);  // Causes checkpoints.
+  world_.RunFor(3s);
+  EXPECT_EQ(VerifyFile(), Records());
+  Records expected = InsertRecords(kSource, "plain", 5000);  // Causes checkpoints.
   RestartAll();
   EXPECT_EQ(VerifyFile(), expected);
   ASSERT_TRUE(HandOff(kSource, kTarget, KeyRange::All()).ok());
-  EXPECT_EQ(Write(kTarget, MakePut(old_key, "1")), kInvalidArgument);
+  EXPECT_EQ(VerifyFile(), expected);
+  EXPECT_EQ(Write(kTarget, MakeInsert(old_key, expected[old_key] = "2")), kOk);
+  EXPECT_EQ(VerifyFile(), expected);
+}
+
+TEST_F(RetentionTest, CutoffOfAnEarlierSettingAtTheTargetDeletesNothing) {
+  SetSetting("retention", "1h");
+  WaitForProbe("bucket.retention_cutoff_applied");
+  ASSERT_TRUE(HandOff(kSource, kTarget, KeyRange::All()).ok());
+  SetSetting("retention", "none");  // kSource has no bucket, and keeps its cutoff.
+  world_.RunFor(3s);
+  const Records expected = InsertRecords(kTarget, MakeKey("R1", 2h), 100);
+  ASSERT_NE(GetLeader(kSource).GetRetention().cutoff_us, 0);
+  ASSERT_TRUE(HandOff(kTarget, kSource, KeyRange::All()).ok());
+  EXPECT_EQ(VerifyFile(), expected);
+}
+
+TEST_F(RetentionTest, CutoffOfTheSourceAppliesToItsOwnRecordsOnly) {
+  const Records expected = InsertRecords(kSource, MakeKey("R2", 2h), 100);
+  InsertRecords(kSource, MakeKey("R1", 2h), 100);
+  ASSERT_TRUE(SplitAt(kSource, "R2").ok());
+  ASSERT_TRUE(HandOff(kSource, kTarget, GetKeysFrom("R2")).ok());
+  for (const std::size_t index : ListMembers(kSource)) {
+    ASSERT_TRUE(nodes_[index]->membership->PublishSetting("retention", "1h").ok());
+  }
+  WaitForProbe("bucket.retention_cutoff_applied");
+  ASSERT_TRUE(HandOff(kSource, kTarget, {"", "R2"}).ok());
+  EXPECT_EQ(VerifyFile(), expected);
+}
+
+TEST_F(RetentionTest, CutoffAdvancesAtMostTwiceAsFastAsTimeIfAllClocksAreAhead) {
+  SetSetting("retention", "1h");
+  world_.RunFor(15s);
+  Records expected = InsertRecords(kSource, MakeKey("R1", 58min), 10);
+  for (const std::size_t index : ListMembers(kSource)) world_.machine(index).JumpWallClock(8760h);
+  world_.RunFor(25s);
+  for (const std::size_t index : ListMembers(kSource)) world_.machine(index).JumpWallClock(-8760h);
+  world_.RunFor(15s);
+  expected.merge(InsertRecords(kSource, MakeKey("R1", 0s), 10));
+  EXPECT_EQ(VerifyFile(), expected);
 }
 
 TEST_F(RetentionTest, IdleRangeFreesItsDiskSpace) {

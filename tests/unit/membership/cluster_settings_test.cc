@@ -19,6 +19,18 @@ TEST(ClusterSettingsTest, ListsTheValuesThatWereSet) {
   EXPECT_FALSE(settings.retention.has_value());
 }
 
+TEST(ClusterSettingsTest, RetentionAcceptsDaysWeeksAndYears) {
+  ClusterSettings settings;
+  for (const auto& [text, hour_count] : std::map<std::string, int>{
+           {"1d12h", 36}, {"1.5d", 36}, {"2w", 336}, {"1y", 8760}, {"1y1w1d1h", 8953}}) {
+    ASSERT_TRUE(settings.SetValue("retention", text).ok()) << text;
+    EXPECT_EQ(settings.retention, std::chrono::hours(hour_count)) << text;
+  }
+  for (const char* text : {"18mo", "18M", "1d12", "d", "-1d", "101y", "30", ""}) {
+    EXPECT_FALSE(settings.SetValue("retention", text).ok()) << text;
+  }
+}
+
 TEST(ClusterSettingsTest, InvalidValueNamesTheLimitAndChangesNothing) {
   ClusterSettings settings;
   EXPECT_THAT(settings.SetValue("bucket-capacity", "4095").message(),

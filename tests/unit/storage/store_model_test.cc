@@ -26,12 +26,12 @@ class ModelRun {
   void RunSteps() {
     using Step = void (ModelRun::*)();
     const std::vector<Step> steps = {
-        &ModelRun::WriteKeys,      &ModelRun::AdvanceTime,     &ModelRun::CheckKey,
-        &ModelRun::CheckSnapshot,  &ModelRun::CheckMedian,     &ModelRun::AddBoundary,
-        &ModelRun::RemoveBoundary, &ModelRun::StartCheckpoint, &ModelRun::EraseRange,
-        &ModelRun::ReplaceRange,   &ModelRun::AdvanceExpiry,   &ModelRun::InjectDiskFault,
-        &ModelRun::LosePower};
-    std::discrete_distribution<std::size_t> weights{60, 40, 20, 20, 4, 8, 6, 8, 3, 4, 1, 3, 1};
+        &ModelRun::WriteKeys,      &ModelRun::AdvanceTime,      &ModelRun::CheckKey,
+        &ModelRun::CheckSnapshot,  &ModelRun::CheckMedian,      &ModelRun::AddBoundary,
+        &ModelRun::RemoveBoundary, &ModelRun::StartCheckpoint,  &ModelRun::EraseRange,
+        &ModelRun::ReplaceRange,   &ModelRun::ChangeExpiry,     &ModelRun::InjectDiskFault,
+        &ModelRun::LosePower,      &ModelRun::EraseOlderRecords};
+    std::discrete_distribution<std::size_t> weights{60, 40, 20, 20, 4, 8, 6, 8, 3, 4, 2, 3, 1, 2};
     for (int step = 0; step < kStepsPerSeed && !testing::Test::HasFailure(); ++step) {
       (this->*steps[weights(random_)])();
     }
@@ -137,11 +137,28 @@ class ModelRun {
     }
     EXPECT_TRUE(store().ReplaceRange(range, runs).ok());
   }
-  void AdvanceExpiry() {
+  void ChangeExpiry() {
     const Timestamp cutoff(std::chrono::seconds(DrawBelow(time_count_ * 3 / 4)));
     store().SetExpiryCutoff(cutoff);
-    model_.cutoff = std::max(model_.cutoff, cutoff);
+    model_.cutoff = cutoff;
     std::erase_if(model_.records, [this](const auto& record) { return IsExpired(record.first); });
+  }
+  void EraseOlderRecords() {
+    const KeyRange range = DrawRange();
+    const Timestamp time(std::chrono::seconds(DrawBelow(time_count_)));
+    const auto is_older = [time](const auto& record) {
+      const auto decoded = DecodeKey(record.first);
+      return decoded && decoded->time < time;
+    };
+    std::optional<Result<std::uint64_t>> estimate;
+    store().EstimateOlderRecords(time, [&](Result<std::uint64_t> count) { estimate = count; });
+    ASSERT_TRUE(harness_.world().RunUntil([&] { return estimate.has_value(); }));
+    EXPECT_EQ(estimate->value(),
+              std::count_if(model_.records.begin(), model_.records.end(), is_older));
+    store().EraseOlderRecords(range, time);
+    std::erase_if(model_.records, [&](const auto& record) {
+      return range.Contains(record.first) && is_older(record);
+    });
   }
   void StartCheckpoint() {
     if (std::exchange(checkpoint_running_, true)) return;

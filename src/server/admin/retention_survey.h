@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "server/admin/cluster_survey.h"
+
+namespace rpstore::admin {
+
+// Returns the latest cutoff of the groups that own buckets, in RFC 3339 form, or "none".
+std::string FormatRetentionCutoff(const ClusterSurvey& survey);
+// Returns whether each available group with buckets follows this version of `retention`, or a later
+// one.
+bool IsRetentionApplied(const ClusterSurvey& survey, std::uint64_t setting_version);
+
+// Passes ok to `done` if a retention of `period` would expire no stored record now. Otherwise the
+// error says about how many it would.
+void CheckRetentionIsLossless(const NodeContext& context, Duration period, Callback<Status> done);
+// The other nodes' part of that: sends `report` with an estimate for each group that it leads.
+void ReplyWithExpiryEstimates(const NodeContext& context, Timestamp cutoff, wire::NodeReport report,
+                              ReplyToken token);
+
+}  // namespace rpstore::admin

@@ -1,0 +1,32 @@
+"""The retention setting with the config, status and restore commands, against real nodes."""
+
+from datetime import datetime, timedelta, timezone
+from pathlib import Path
+
+from harness import Cluster
+from record_files import import_records, make_records, scan_records
+
+
+def test_mistaken_retention_is_refused_and_a_backup_undoes_it(cluster: Cluster,
+                                                              tmp_path: Path) -> None:
+    time = datetime.now(timezone.utc) - timedelta(days=2)
+    records = make_records(f"R17/{time:%Y-%m-%dT%H:%M:%S.%fZ}/", 1000)
+    import_records(cluster, records)
+    cluster.run_command("backup", tmp_path / "backup")
+
+    refused = cluster.run_command("config", "set", "retention", "18m", check=False)
+    assert refused.returncode != 0 and "about 1000 records" in refused.stderr
+    assert cluster.run_command("config", "get", "retention").stdout == "none\n"
+    assert scan_records(cluster) == records
+
+    cluster.run_command("config", "set", "retention", "18m", "--accept-data-loss")
+    assert scan_records(cluster) == []
+    assert "retention-cutoff = 2" in cluster.run_command("config", "get").stdout
+    assert "retention 18m, cutoff 2" in cluster.run_command("status").stdout
+    skipped = cluster.run_command("restore", tmp_path / "backup", check=False)
+    assert skipped.returncode != 0 and "retention" in skipped.stderr
+
+    cluster.run_command("config", "set", "retention", "none")
+    assert scan_records(cluster) == []
+    cluster.run_command("restore", tmp_path / "backup")
+    assert scan_records(cluster) == records
