@@ -4,19 +4,18 @@
 import argparse
 import math
 import time
-from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from pathlib import Path
 
-from harness import Cluster, Json, NamespaceNetwork, Node
+from harness import Cluster, NamespaceNetwork, Node
 from harness.network import CLIENTS
 from harness.script import create_run_directory, make_parser, select_cpus
 from harness.sharded_load import ShardedLoad, add_ramp_up_option
+from harness.timeline import SCAN_CLASSES, Histogram
 
 PHASES = ["steady", "kill", "pause", "stop", "rebuild"]
 FAULT_SECOND = 7
 OBSERVED_SECONDS = 5
-HISTOGRAM_BUCKET_RATIO = 1.02
 
 
 def parse_options() -> argparse.Namespace:
@@ -33,19 +32,6 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--steady-seconds", type=int, default=600, help="time without a fault")
     add_ramp_up_option(parser, default_seconds=3)
     return parser.parse_args()
-
-
-def compute_p99_ms(timeline: Sequence[Json], *names: str) -> float:
-    """An error counts as an infinite latency."""
-    counts: Counter[float] = Counter()
-    for histogram in (second[name] for second in timeline for name in names if name in second):
-        counts.update({**dict(histogram["buckets"]), math.inf: histogram["errors"]})
-    remaining_count = 0.99 * counts.total()
-    for index in sorted(counts):
-        remaining_count -= counts[index]
-        if remaining_count <= 0:
-            return float(HISTOGRAM_BUCKET_RATIO**index / 1000)
-    return math.nan
 
 
 class FailoverBenchmark:
@@ -133,14 +119,13 @@ class FailoverBenchmark:
     def _print_row(title: str, run: ShardedLoad, seconds: int, first: int = FAULT_SECOND) -> None:
         measurements = run.wait_for_report()["measurements"]
         timeline = measurements["timeline"][first:first + seconds]
-        error_count = sum(second[name]["errors"] for second in timeline
-                          for name in ("insert", "scan_history", "scan_tail") if name in second)
-        stall_ms = max(second["insert"]["max_ms"] for second in timeline if "insert" in second)
-        print(f"{title:9} longest write {stall_ms:4.0f} ms; p99: "
-              f"inserts {compute_p99_ms(timeline, 'insert'):.1f}, "
-              f"history scans {compute_p99_ms(timeline, 'scan_history'):.1f}, "
-              f"all scans {compute_p99_ms(timeline, 'scan_history', 'scan_tail'):.1f} ms; "
-              f"{error_count} failed", *measurements["error_examples"].values(), flush=True)
+        inserts, scans = Histogram(timeline, "insert"), Histogram(timeline, *SCAN_CLASSES)
+        print(f"{title:9} longest write {inserts.max_ms:4.0f} ms; p99: "
+              f"inserts {inserts.compute_quantile_ms():.1f}, "
+              f"history scans {Histogram(timeline, 'scan_history').compute_quantile_ms():.1f}, "
+              f"all scans {scans.compute_quantile_ms():.1f} ms; "
+              f"{inserts.error_count + scans.error_count} failed",
+              *measurements["error_examples"].values(), flush=True)
 
 
 def run_benchmark(options: argparse.Namespace, directory: Path) -> None:

@@ -11,6 +11,8 @@ namespace {
 void AddDatasetOptions(Command& command, workload::BenchOptions& options) {
   command.AddOption("--preload", &options.preload_records, "Records of history to load in batches");
   command.AddOption("--routes", &options.route_count, "Number of routes; 1 is a single hot tail");
+  command.AddOption("--quiet-routes", &options.quiet_route_count,
+                    "How many of --routes get almost no traffic until they exchange ranks");
   command.AddOption("--history-span", &options.history_span,
                     "Time that the preloaded records span");
   command.AddOption("--seed", &options.seed, "Seed of the dataset; the default is random");
@@ -21,6 +23,12 @@ void AddDatasetOptions(Command& command, workload::BenchOptions& options) {
                     "Preloading clients, each with two threads");
   command.AddOption("--preload-timeout", &options.preload_timeout,
                     "Time without progress after which the preload fails");
+  command.AddOption("--loaders", &options.loader_count,
+                    "Preload through this many clients with fixed batches, over all shards; 0 "
+                    "adapts the batches");
+  command.AddOption("--loader-batch", &options.loader_batch_size, "Records per batch of --loaders");
+  command.AddOption("--loader-pipeline", &options.loader_pipeline_depth,
+                    "Pending batches of each of --loaders");
 }
 
 void AddLoadOptions(Command& command, workload::BenchOptions& options) {
@@ -29,6 +37,11 @@ void AddLoadOptions(Command& command, workload::BenchOptions& options) {
   command.AddOption("--warmup", &options.warmup, "Time under load before the measurement");
   command.AddOption("--ramp-up", &options.ramp_up,
                     "First part of --warmup, in which the insert rate rises linearly from zero");
+  command.AddOption("--cooldown", &options.cooldown, "Time under load after the measurement");
+  command.AddOption("--surge-duration", &options.surge_duration,
+                    "First part of --cooldown, in which the insert rate is --surge-rate");
+  command.AddOption("--surge-rate", &options.surge_rate,
+                    "Records per second during --surge-duration");
   command.AddOption("--insert-rate", &options.insert_rate, "Records per second, over all shards");
   command.AddOption(
       "--writers", &options.writer_count,
@@ -76,6 +89,12 @@ void BenchFlags::AddTo(Command& command) {
   AddDatasetAndReportOptions(command);
   AddLoadOptions(command, options);
   command.AddOption("--shard", &shard, "I/N: run as process I of N, counting from 0");
+  command.AddOption("--scan-shards", &options.scan_shard_count,
+                    "How many of the last shards only scan, while the others only write; 0 means "
+                    "that all do both");
+  command.AddChoice(
+      "--profile", &profile, {"depots", "any-route"},
+      "The writers' routes and upload delay; the default is that of --resume, or depots");
   AddProcessOptions(command, options);
 }
 
@@ -89,6 +108,10 @@ Status BenchFlags::RunAndPublish(const Runner& run) {
   const Result<workload::Shard> parsed_shard = workload::ParseShard(shard);
   if (!parsed_shard) return parsed_shard.error();
   options.shard = *parsed_shard;
+  if (!profile.empty()) {
+    options.profile =
+        profile == "depots" ? workload::Profile::kDepots : workload::Profile::kAnyRoute;
+  }
   std::optional<workload::Report> previous;
   if (!resume_path.empty()) {
     Result<workload::Report> report = workload::ReadReportFile(resume_path);

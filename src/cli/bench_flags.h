@@ -16,6 +16,7 @@ struct BenchFlags {
 
   workload::BenchOptions options;
   std::string shard = "0/1";
+  std::string profile;
   std::string resume_path;
   std::string json_path;
 

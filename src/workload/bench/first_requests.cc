@@ -152,9 +152,9 @@ class FirstRequestRun {
       report_.end_position +=
           std::llround(step_records / dataset_.options().live_rate * kDatasetSecond);
       plan.to_position = report_.attempted_position = report_.end_position;
-      const Result<std::uint64_t> loaded = PreloadRecords(options_.bench, dataset_, plan, connect_);
+      const Result<Measurements> loaded = PreloadRecords(options_.bench, dataset_, plan, connect_);
       if (!loaded) return loaded.error();
-      record_count += *loaded;
+      record_count += loaded->counters.at("preloaded_records");
       RP_RETURN_IF_ERROR(ReadClusterCounters(observer_, counters));
       split_count = std::max<std::int64_t>(0, counters.splits - initial_splits);
     }

@@ -16,8 +16,13 @@ constexpr std::size_t kReservedEntriesPerChain = 8;
 
 class InsertDriver {
  public:
-  InsertDriver(const RunContext& context, InsertLedger& ledger, const StoreClients& writers)
-      : context_(context), options_(context.options), ledger_(ledger), writers_(writers) {}
+  InsertDriver(const RunContext& context, Shard shard, InsertLedger& ledger,
+               const StoreClients& writers)
+      : context_(context),
+        options_(context.options),
+        shard_(shard),
+        ledger_(ledger),
+        writers_(writers) {}
 
   void Run() {
     const std::jthread producer([this] { ProduceSlices(); });
@@ -47,7 +52,7 @@ class InsertDriver {
     const DatasetTime end_position = options_.closed_loop
                                          ? std::numeric_limits<DatasetTime>::max()
                                          : context_.GetScheduledPosition(context_.GetEndNs());
-    ArrivalSchedule schedule(context_.dataset, options_.writer_count, options_.shard,
+    ArrivalSchedule schedule(context_.dataset, options_.writer_count, shard_,
                              context_.start_position);
     for (DatasetTime position = context_.start_position; position < end_position;) {
       if (ledger_.CountExceptions() > kMaxExceptions ||
@@ -110,7 +115,7 @@ class InsertDriver {
         context_.clock.SleepUntil(wake_ns);
       }
       // The driver may be destroyed as soon as the last entry is completed.
-      SendRequest(std::move(entries), scheduled_ns, *writers_[last.writer / options_.shard.count],
+      SendRequest(std::move(entries), scheduled_ns, *writers_[last.writer / shard_.count],
                   formatter,
                   [&ledger = ledger_](LedgerEntry& entry, Status status, bool /*is_last*/) {
                     ledger.CompleteEntry(entry, std::move(status));
@@ -159,6 +164,7 @@ class InsertDriver {
 
   const RunContext& context_;
   const BenchOptions& options_;
+  const Shard shard_;
   InsertLedger& ledger_;
   const StoreClients& writers_;
   std::atomic<std::size_t> active_chain_count_ = 0;
@@ -166,9 +172,9 @@ class InsertDriver {
 
 }  // namespace
 
-Measurements RunInserts(const RunContext& context, InsertLedger& ledger,
+Measurements RunInserts(const RunContext& context, Shard shard, InsertLedger& ledger,
                         const StoreClients& writers) {
-  InsertDriver(context, ledger, writers).Run();
+  InsertDriver(context, shard, ledger, writers).Run();
   Measurements measurements = ledger.GetMeasurements();
   if (ledger.CountExceptions() > kMaxExceptions) measurements.counters["aborted_shards"] = 1;
   return measurements;

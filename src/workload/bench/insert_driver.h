@@ -5,9 +5,9 @@
 
 namespace rpstore::workload {
 
-// Sends this shard's inserts through `writers`, one per writer that it owns, from the start of the
-// run to its end. Returns when all have completed.
-Measurements RunInserts(const RunContext& context, InsertLedger& ledger,
+// Sends the inserts of `shard` through `writers`, one per writer that it owns, from the start of
+// the run to its end. Returns when all have completed.
+Measurements RunInserts(const RunContext& context, Shard shard, InsertLedger& ledger,
                         const StoreClients& writers);
 
 }  // namespace rpstore::workload

@@ -14,6 +14,27 @@ constexpr double kMaxSeconds = 30 * 86400;
 constexpr std::uint64_t kMaxClients = 100'000;
 constexpr std::uint64_t kMaxThreads = 256;
 
+Status ValidateCooldown(const BenchOptions& options) {
+  RP_RETURN_IF_ERROR(
+      ValidateRange("--cooldown in seconds", ToSeconds(options.cooldown), 0, kMaxSeconds));
+  RP_RETURN_IF_ERROR(ValidateRange("--surge-duration in seconds", ToSeconds(options.surge_duration),
+                                   0, ToSeconds(options.cooldown)));
+  if (options.surge_duration.count() == 0) return Status::Ok();
+  if (options.closed_loop || options.insert_rate == 0) {
+    return {StatusCode::kInvalidArgument, "--surge-duration requires open-loop inserts"};
+  }
+  return ValidateRange("--surge-rate", options.surge_rate, 1, kMaxRate);
+}
+
+Status ValidateLoaders(const BenchOptions& options) {
+  if (options.loader_count == 0) return Status::Ok();
+  // Each loader has a thread.
+  RP_RETURN_IF_ERROR(ValidateRange("--loaders", options.loader_count, options.shard.count,
+                                   options.shard.count * 4 * kMaxThreads));
+  RP_RETURN_IF_ERROR(ValidateRange("--loader-batch", options.loader_batch_size, 1, 10'000));
+  return ValidateRange("--loader-pipeline", options.loader_pipeline_depth, 1, 100);
+}
+
 Status ValidateLoad(const BenchOptions& options) {
   if (options.insert_rate != 0) {
     RP_RETURN_IF_ERROR(ValidateRange("--insert-rate", options.insert_rate, 1, kMaxRate));
@@ -34,10 +55,15 @@ Status ValidateLoad(const BenchOptions& options) {
   RP_RETURN_IF_ERROR(
       ValidateRange("--clock-error in seconds", ToSeconds(options.clock_error), 0, 60));
   RP_RETURN_IF_ERROR(ValidateRange("--start-time", options.start_unix_seconds, 0, kMaxUnixSeconds));
+  RP_RETURN_IF_ERROR(
+      ValidateRange("--scan-shards", options.scan_shard_count, 0, options.shard.count - 1));
   if (options.shard.count == 1) return Status::Ok();
   if (options.start_unix_seconds == 0) {
     return {StatusCode::kInvalidArgument,
             "--shard requires the same --start-time in every process"};
+  }
+  if (options.closed_loop && options.scan_shard_count > 0) {
+    return {StatusCode::kInvalidArgument, "--scan-shards requires open-loop inserts"};
   }
   if (options.closed_loop && options.read_back) {
     return {StatusCode::kInvalidArgument,
@@ -53,9 +79,21 @@ void DeriveCount(std::uint64_t& count, double load, std::uint64_t minimum) {
 
 }  // namespace
 
+std::optional<Shard> BenchOptions::GetWriterShard() const {
+  if (shard.index >= CountWriterShards()) return std::nullopt;
+  return Shard{shard.index, CountWriterShards()};
+}
+
+std::optional<Shard> BenchOptions::GetScannerShard() const {
+  const std::uint64_t first_index = shard.count - CountScannerShards();
+  if (shard.index < first_index) return std::nullopt;
+  return Shard{shard.index - first_index, CountScannerShards()};
+}
+
 bool BenchOptions::HasHighInsertRate() const {
   constexpr double kMinHighInsertRate = 20'000;
-  return !closed_loop && insert_rate >= kMinHighInsertRate * static_cast<double>(shard.count);
+  return !closed_loop && GetWriterShard().has_value() &&
+         insert_rate >= kMinHighInsertRate * static_cast<double>(CountWriterShards());
 }
 
 // The longer interval saves a tenth of the generator's CPU time.
@@ -69,25 +107,33 @@ Status ResolveOptions(BenchOptions& options) {
   constexpr double kScanRatePerClient = 10;
   constexpr double kScanRatePerThread = 500;
   RP_RETURN_IF_ERROR(ValidateLoad(options));
-  if (options.duration.count() == 0) options.warmup = options.ramp_up = {};
-  const std::uint64_t shard_count = options.shard.count;
-  const double share = 1 / static_cast<double>(shard_count);
+  RP_RETURN_IF_ERROR(ValidateCooldown(options));
+  RP_RETURN_IF_ERROR(ValidateLoaders(options));
+  if (options.duration.count() == 0) {
+    options.warmup = options.ramp_up = options.cooldown = options.surge_duration = {};
+  }
+  const std::uint64_t writer_shards = options.CountWriterShards();
+  const std::uint64_t scanner_shards = options.CountScannerShards();
   if (options.closed_loop) {
-    DeriveCount(options.writer_count, 256, shard_count);
+    DeriveCount(options.writer_count, 256, writer_shards);
     DeriveCount(options.insert_thread_count, 4, 1);
   }
   DeriveCount(options.writer_count, options.insert_rate / kInsertRatePerWriter / options.batch_size,
-              shard_count);
-  DeriveCount(options.scanner_count, options.scan_rate / kScanRatePerClient, shard_count);
+              writer_shards);
+  DeriveCount(options.scanner_count, options.scan_rate / kScanRatePerClient, scanner_shards);
   // Batches get no discount: on many groups a batch becomes almost one message per record.
-  DeriveCount(options.insert_thread_count, share * options.insert_rate / kInsertRatePerThread, 1);
-  DeriveCount(options.scan_thread_count, share * options.scan_rate / kScanRatePerThread, 2);
-  RP_RETURN_IF_ERROR(ValidateRange("--writers", options.writer_count, shard_count, kMaxClients));
-  RP_RETURN_IF_ERROR(ValidateRange("--scanners", options.scanner_count, shard_count, kMaxClients));
+  DeriveCount(options.insert_thread_count,
+              options.insert_rate / writer_shards / kInsertRatePerThread, 1);
+  DeriveCount(options.scan_thread_count, options.scan_rate / scanner_shards / kScanRatePerThread,
+              2);
+  RP_RETURN_IF_ERROR(ValidateRange("--writers", options.writer_count, writer_shards, kMaxClients));
+  RP_RETURN_IF_ERROR(
+      ValidateRange("--scanners", options.scanner_count, scanner_shards, kMaxClients));
+  const std::uint64_t max_writers_per_shard =
+      Shard{0, writer_shards}.CountOwned(options.writer_count);
   RP_RETURN_IF_ERROR(ValidateRange(
       "--writers x --pipeline x --batch per shard",
-      options.shard.CountOwned(options.writer_count) * options.pipeline_depth * options.batch_size,
-      1, 1'000'000));
+      max_writers_per_shard * options.pipeline_depth * options.batch_size, 1, 1'000'000));
   RP_RETURN_IF_ERROR(
       ValidateRange("--insert-threads", options.insert_thread_count, 1, kMaxThreads));
   RP_RETURN_IF_ERROR(
@@ -106,11 +152,13 @@ DatasetOptions MakeDatasetOptions(const BenchOptions& options) {
   return {.seed = seed,
           .route_prefix = options.route_prefix.value_or(unique_prefix),
           .route_count = options.route_count,
+          .quiet_route_count = options.quiet_route_count,
           .history_records = options.preload_records,
           .history_span = options.history_span.count() / 1000,
           .live_rate = options.insert_rate > 0 ? options.insert_rate : DatasetOptions().live_rate,
           .origin_unix_us = origin_unix_us,
-          .incompressible = options.incompressible};
+          .incompressible = options.incompressible,
+          .profile = options.profile.value_or(Profile::kDepots)};
 }
 
 Status ValidateDatasetOptions(const DatasetOptions& options) {
@@ -121,6 +169,8 @@ Status ValidateDatasetOptions(const DatasetOptions& options) {
   RP_RETURN_IF_ERROR(
       ValidateRange("the length of --route-prefix", options.route_prefix.size(), 0, 256));
   RP_RETURN_IF_ERROR(ValidateRange("--routes", options.route_count, 1, kMaxRouteCount));
+  RP_RETURN_IF_ERROR(
+      ValidateRange("--quiet-routes", options.quiet_route_count, 0, options.route_count - 1));
   RP_RETURN_IF_ERROR(ValidateRange("--preload", options.history_records, 0, 100'000'000'000));
   RP_RETURN_IF_ERROR(
       ValidateRange("--history-span in seconds", options.history_span / 1e6, 60, kMaxSeconds));

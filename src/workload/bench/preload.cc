@@ -15,8 +15,6 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr std::uint64_t kStreamsPerLoader = 16;
-constexpr std::size_t kMinBatchRecords = 16;
 constexpr std::size_t kMaxBatchRecords = 1024;
 // Live arrivals are sorted by route in sets of this size, so that a batch spans few groups.
 constexpr std::size_t kSortedArrivalCount = 256 * kMaxBatchRecords;
@@ -25,6 +23,19 @@ constexpr std::chrono::milliseconds kRetryDelay(20);
 
 // Returns the next records to load, or none at the end.
 using RecordSource = std::function<std::vector<ParcelRecord>()>;
+
+struct LoaderOptions {
+  std::uint64_t stream_count = 16;
+  std::size_t min_batch_records = 16;
+  std::size_t max_batch_records = kMaxBatchRecords;
+  std::chrono::nanoseconds timeout;  // Without any progress.
+};
+
+LoaderOptions MakeLoaderOptions(const BenchOptions& options) {
+  if (options.loader_count == 0) return {.timeout = options.preload_timeout};
+  return {options.loader_pipeline_depth, options.loader_batch_size, options.loader_batch_size,
+          options.preload_timeout};
+}
 
 bool IsRetryable(StatusCode code) {
   return code == StatusCode::kUnavailable || code == StatusCode::kOverloaded ||
@@ -36,13 +47,14 @@ bool IsRetryable(StatusCode code) {
 // of streams can start on a file of one bucket. See journal/preload.md.
 class StreamLoader {
  public:
-  StreamLoader(const Dataset& dataset, StoreClient& client, std::chrono::nanoseconds timeout)
-      : formatter_(dataset), client_(client), timeout_(timeout) {}
+  StreamLoader(const Dataset& dataset, StoreClient& client, const LoaderOptions& options)
+      : formatter_(dataset), client_(client), options_(options) {}
 
-  // Returns the number of records, once all are acknowledged.
-  Result<std::uint64_t> LoadSources(const std::vector<RecordSource>& sources) {
+  // Returns once all records are acknowledged.
+  Result<Measurements> LoadSources(const std::vector<RecordSource>& sources) {
     std::deque<Stream> streams;
-    for (const RecordSource& source : sources) SendBatch(streams.emplace_back(Stream{source}));
+    for (const RecordSource& source : sources)
+      SendBatch(streams.emplace_back(Stream{source, options_.min_batch_records}));
     while (pending_count_ > 0) {
       bool has_failures = false;
       const std::vector<Stream*> answered_streams = WaitForAnswers();
@@ -52,14 +64,14 @@ class StreamLoader {
       for (Stream* stream : answered_streams) SendBatch(*stream);
     }
     if (!error_.ok()) return MakeError(error_.AddContext("preload"));
-    return acknowledged_count_;
+    return measurements_;
   }
 
  private:
   struct Stream {
     const RecordSource& source;
+    std::size_t batch_records = 0;
     std::deque<ParcelRecord> records;  // Not yet acknowledged. The pending batch comes first.
-    std::size_t batch_records = kMinBatchRecords;
     // The answer to the last batch.
     std::vector<Status> statuses;
     Clock::duration latency{};
@@ -96,30 +108,33 @@ class StreamLoader {
 
   // Removes the acknowledged records from `stream`. Returns whether the whole batch succeeded.
   bool ApplyStatuses(Stream& stream) {
-    const bool has_timed_out = Clock::now() - last_progress_time_ > timeout_;
+    const bool has_timed_out = Clock::now() - last_progress_time_ > options_.timeout;
     std::vector<ParcelRecord> failed_records;
     for (const Status& status : stream.statuses) {
-      if (!status.ok()) failed_records.push_back(stream.records.front());
-      if (!status.ok() && (has_timed_out || !IsRetryable(status.code()))) error_ = status;
+      if (!status.ok()) {
+        failed_records.push_back(stream.records.front());
+        measurements_.AddError("preload", failed_records.back().id.route, status);
+        if (has_timed_out || !IsRetryable(status.code())) error_ = status;
+      }
       stream.records.pop_front();
     }
     stream.records.insert(stream.records.begin(), failed_records.begin(), failed_records.end());
-    acknowledged_count_ += stream.statuses.size() - failed_records.size();
+    measurements_.counters["preloaded_records"] += stream.statuses.size() - failed_records.size();
     if (failed_records.size() < stream.statuses.size()) last_progress_time_ = Clock::now();
 
     if (!failed_records.empty() || stream.latency > 2 * kTargetLatency) {
-      stream.batch_records = std::max(kMinBatchRecords, stream.batch_records / 2);
+      stream.batch_records = std::max(options_.min_batch_records, stream.batch_records / 2);
     } else if (stream.latency < kTargetLatency) {
-      stream.batch_records = std::min(kMaxBatchRecords, stream.batch_records * 3 / 2);
+      stream.batch_records = std::min(options_.max_batch_records, stream.batch_records * 3 / 2);
     }
     return failed_records.empty();
   }
 
   RecordFormatter formatter_;
   StoreClient& client_;
-  const std::chrono::nanoseconds timeout_;
+  const LoaderOptions options_;
   std::size_t pending_count_ = 0;
-  std::uint64_t acknowledged_count_ = 0;
+  Measurements measurements_;
   Clock::time_point last_progress_time_ = Clock::now();
   Status error_;
 
@@ -130,8 +145,9 @@ class StreamLoader {
 
 // The history is cut into equal key ranges, which are dealt to all loaders of all shards in turn.
 // A batch thus has adjacent keys, and is one request however many groups there are.
-std::vector<RecordSource> MakeHistorySources(const HistoryIndex& history, Shard loader) {
-  const std::uint64_t range_count = loader.count * kStreamsPerLoader;
+std::vector<RecordSource> MakeHistorySources(const HistoryIndex& history, Shard loader,
+                                             std::uint64_t stream_count) {
+  const std::uint64_t range_count = loader.count * stream_count;
   const auto get_offset = [&](std::uint64_t range) {
     return static_cast<std::uint64_t>(__uint128_t{history.GetEndOffset()} * range / range_count);
   };
@@ -197,44 +213,48 @@ class LiveSource {
 
 }  // namespace
 
-Result<std::uint64_t> PreloadRecords(const BenchOptions& options, const Dataset& dataset,
-                                     const PreloadPlan& plan, const StoreConnector& connect) {
-  const std::uint64_t thread_count = options.preload_thread_count;
-  const Result<StoreClients> clients = connect(thread_count, thread_count);
+Result<Measurements> PreloadRecords(const BenchOptions& options, const Dataset& dataset,
+                                    const PreloadPlan& plan, const StoreConnector& connect) {
+  const Shard shard = options.shard;
+  const LoaderOptions loader_options = MakeLoaderOptions(options);
+  const std::uint64_t loader_count =
+      options.loader_count > 0 ? options.loader_count : options.preload_thread_count * shard.count;
+  const Result<StoreClients> clients =
+      connect(shard.CountOwned(loader_count), options.preload_thread_count);
   if (!clients) return MakeError(clients.error());
+  Measurements measurements{.counters = {{"preloaded_records", 0}}};
   // Runs one loader per client, on the sources that `make_sources` returns for the client's index.
-  const auto run_loaders = [&](const auto& make_sources) -> Result<std::uint64_t> {
-    std::vector<std::future<Result<std::uint64_t>>> results;
-    for (std::uint64_t index = 0; index < thread_count; ++index) {
+  const auto run_loaders = [&](const auto& make_sources) -> Status {
+    std::vector<std::future<Result<Measurements>>> results;
+    for (std::uint64_t index = 0; index < clients->size(); ++index) {
       results.push_back(std::async(std::launch::async, [&, index] {
-        return StreamLoader(dataset, *(*clients)[index], options.preload_timeout)
+        return StreamLoader(dataset, *(*clients)[index], loader_options)
             .LoadSources(make_sources(index));
       }));
     }
-    std::uint64_t record_count = 0;
     for (auto& result : results) {
-      Result<std::uint64_t> count = result.get();
-      if (!count) return count;
-      record_count += *count;
+      const Result<Measurements> loaded = result.get();
+      if (!loaded) return loaded.error();
+      measurements.Merge(*loaded);
     }
-    return record_count;
+    return Status::Ok();
   };
 
-  Result<std::uint64_t> history_count = 0;
   if (plan.includes_history) {
     const HistoryIndex history(dataset);
-    history_count = run_loaders([&](std::uint64_t index) {
-      return MakeHistorySources(history, {index * options.shard.count + options.shard.index,
-                                          thread_count * options.shard.count});
+    Status status = run_loaders([&](std::uint64_t index) {
+      return MakeHistorySources(history, {index * shard.count + shard.index, loader_count},
+                                loader_options.stream_count);
     });
-    if (!history_count) return history_count;
+    if (!status.ok()) return MakeError(std::move(status));
   }
   LiveSource live_source(options, dataset, plan);
-  return run_loaders([&](std::uint64_t /*index*/) {
-           return std::vector<RecordSource>(kStreamsPerLoader,
-                                            [&] { return live_source.TakeRecords(); });
-         })
-      .map([&](std::uint64_t live_count) { return *history_count + live_count; });
+  Status status = run_loaders([&](std::uint64_t /*index*/) {
+    return std::vector<RecordSource>(loader_options.stream_count,
+                                     [&] { return live_source.TakeRecords(); });
+  });
+  if (!status.ok()) return MakeError(std::move(status));
+  return measurements;
 }
 
 }  // namespace rpstore::workload

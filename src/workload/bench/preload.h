@@ -1,6 +1,7 @@
 #pragma once
 
 #include "workload/bench/options.h"
+#include "workload/bench/report.h"
 #include "workload/bench/store_client.h"
 
 namespace rpstore::workload {
@@ -14,8 +15,9 @@ struct PreloadPlan {
 };
 
 // Inserts this shard's part of `plan` in batches, and retries until every record is
-// acknowledged. Returns their number, or an error after options.preload_timeout without progress.
-Result<std::uint64_t> PreloadRecords(const BenchOptions& options, const Dataset& dataset,
-                                     const PreloadPlan& plan, const StoreConnector& connect);
+// acknowledged. Returns the counter "preloaded_records" and the errors that were retried, or an
+// error after options.preload_timeout without progress.
+Result<Measurements> PreloadRecords(const BenchOptions& options, const Dataset& dataset,
+                                    const PreloadPlan& plan, const StoreConnector& connect);
 
 }  // namespace rpstore::workload

@@ -72,6 +72,8 @@ void Measurements::Merge(const Measurements& other) {
       timeline[second][name].Merge(histogram);
     }
   }
+  for (const auto& [name, breakdown] : other.scan_breakdowns)
+    scan_breakdowns[name].Merge(breakdown);
   for (const auto& [name, count] : other.counters) counters[name] += count;
   for (const auto& [forwards, count] : other.scans_by_forwards)
     scans_by_forwards[forwards] += count;
@@ -114,13 +116,14 @@ Result<Report> MergeReports(const std::vector<Report>& reports) {
     merged.attempted_position = std::min(merged.attempted_position, report.attempted_position);
     merged.end_position = std::max(merged.end_position, report.end_position);
     merged.preload_seconds = std::max(merged.preload_seconds, report.preload_seconds);
+    merged.lacks_record_lists |= report.lacks_record_lists;
     merged.measurements.Merge(report.measurements);
   }
   if (!merged.HasAllShards()) {
     return MakeError(StatusCode::kInvalidArgument, "the reports contain {} of {} shards",
                      merged.shards.size(), merged.run.shard_count);
   }
-  ResolveRecords(merged);
+  if (!merged.lacks_record_lists) ResolveRecords(merged);
   return merged;
 }
 
@@ -132,6 +135,10 @@ Status GetVerdict(const Report& report) {
   if (const std::uint64_t count = report.GetCounter("read_back_errors"); count > 0) {
     return MakeStatus(StatusCode::kUnavailable, "the read-back stopped after {} failed scans",
                       count);
+  }
+  if (report.lacks_record_lists) {
+    return {StatusCode::kUnavailable,
+            "the check across shards is incomplete: a report has no REPORT.records file beside it"};
   }
   if (report.GetCounter("aborted_shards") > 0) {
     return MakeStatus(StatusCode::kOverloaded,

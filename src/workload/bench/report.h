@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <string>
@@ -8,6 +9,7 @@
 #include "rpstore/status.h"
 #include "rpstore/types.h"
 #include "workload/bench/latency_histogram.h"
+#include "workload/bench/scan_breakdown.h"
 #include "workload/parcel/dataset.h"
 
 namespace rpstore::workload {
@@ -29,11 +31,22 @@ using InsertExceptions = absl::btree_map<std::uint64_t, InsertException>;
 using UnresolvedRecords = absl::btree_map<std::uint64_t, std::int64_t>;
 using HistogramsByName = std::map<std::string, LatencyHistogram>;
 
+// Returns up to `limit` pairs of the map `counts`, the largest count first.
+template <typename Map>
+auto ListLargestCounts(const Map& counts, std::size_t limit) {
+  std::vector<std::pair<typename Map::key_type, std::uint64_t>> pairs(counts.begin(), counts.end());
+  std::stable_sort(pairs.begin(), pairs.end(),
+                   [](const auto& left, const auto& right) { return left.second > right.second; });
+  pairs.resize(std::min(pairs.size(), limit));
+  return pairs;
+}
+
 // What one thread, one process or all processes of a run observed. Times count from the run's
 // start.
 struct Measurements {
-  HistogramsByName latencies;              // Of the requests scheduled after the warm-up.
-  std::vector<HistogramsByName> timeline;  // By scheduled second, with the warm-up.
+  HistogramsByName latencies;              // Of the requests scheduled in the measured time.
+  std::vector<HistogramsByName> timeline;  // By scheduled second, over the whole run.
+  std::map<std::string, ScanBreakdown> scan_breakdowns;  // By size class, in the measured time.
   std::map<std::string, std::uint64_t> counters;
   std::map<std::string, std::uint64_t> scans_by_forwards;
   std::map<std::string, std::string> error_examples;  // By operation and status code.
@@ -57,10 +70,14 @@ struct Measurements {
 struct RunDescription {
   DatasetOptions dataset;
   std::uint64_t shard_count = 1;
+  std::uint64_t scan_shard_count = 0;
   double start_unix_seconds = 0;
   double warmup_seconds = 0;
   double ramp_up_seconds = 0;
   double duration_seconds = 0;
+  double cooldown_seconds = 0;
+  double surge_seconds = 0;
+  double surge_rate = 0;
   double clock_error_seconds = 0;
   double insert_rate = 0;
   double scan_rate = 0;
@@ -79,6 +96,9 @@ struct Report {
   DatasetTime end_position = 0;
   double preload_seconds = 0;
   Measurements measurements;
+  // Whether insert_exceptions and unresolved_records are incomplete, because a report was read
+  // without its file of record lists.
+  bool lacks_record_lists = false;
 
   bool HasAllShards() const { return shards.size() == run.shard_count; }
   std::uint64_t GetCounter(const std::string& name) const;
@@ -90,7 +110,7 @@ struct Report {
 // violation unless its writer reports that it was not acknowledged before the scan began.
 Result<Report> MergeReports(const std::vector<Report>& reports);
 
-// Returns an error if `report` has a violation or an incomplete read-back.
+// Returns an error if `report` has a violation, or an incomplete read-back or check.
 Status GetVerdict(const Report& report);
 
 }  // namespace rpstore::workload

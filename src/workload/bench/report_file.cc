@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/checksum.h"
 #include "workload/bench/options.h"
 #include "workload/bench/record_lists.h"
 #include "workload/option_range.h"
@@ -21,31 +22,51 @@ struct nlohmann::adl_serializer<absl::btree_map<Key, Value>> {
   }
 };
 
-namespace rpstore::workload {
+// A timeline has thousands of histograms, so it omits the quantiles and encodes bucket indexes as
+// differences, which compress well.
+template <>
+struct nlohmann::adl_serializer<std::vector<rpstore::workload::HistogramsByName>> {
+  using Timeline = std::vector<rpstore::workload::HistogramsByName>;
 
-template <typename RecordList>
-struct RecordListSerializer {
-  static void to_json(nlohmann::json& text, const RecordList& list) {
-    text = EncodeRecordList(list);
+  static void to_json(json& seconds, const Timeline& timeline) {
+    seconds = json::array();
+    for (const auto& histograms : timeline) {
+      json& second = seconds.emplace_back(json::object());
+      for (const auto& [name, histogram] : histograms) {
+        std::vector<std::uint32_t> index_deltas;
+        std::vector<std::uint64_t> counts;
+        std::uint32_t previous_index = 0;
+        for (const auto& [index, count] : histogram.buckets) {
+          index_deltas.push_back(index - std::exchange(previous_index, index));
+          counts.push_back(count);
+        }
+        second[name] = {{"count", histogram.count},
+                        {"errors", histogram.errors},
+                        {"max_ms", std::round(histogram.max_ms * 10) / 10},
+                        {"index_deltas", index_deltas},
+                        {"counts", counts}};
+      }
+    }
   }
-  static void from_json(const nlohmann::json& json, RecordList& list) {
-    if (json.is_array()) {  // Version 1.
-      for (const nlohmann::json& pair : json)
-        pair.at(1).get_to(list[pair.at(0).get<std::uint64_t>()]);
-    } else if (!DecodeRecordList(json.get_ref<const std::string&>(), list)) {
-      throw std::invalid_argument("malformed list of records");
+
+  static void from_json(const json& seconds, Timeline& timeline) {
+    for (const json& second : seconds) {
+      auto& histograms = timeline.emplace_back();
+      for (const auto& [name, fields] : second.items()) {
+        auto& histogram = histograms[name];
+        fields.at("count").get_to(histogram.count);
+        fields.at("errors").get_to(histogram.errors);
+        fields.at("max_ms").get_to(histogram.max_ms);
+        std::uint32_t index = 0;
+        std::size_t position = 0;
+        for (const json& delta : fields.at("index_deltas")) {
+          index += delta.get<std::uint32_t>();
+          fields.at("counts").at(position++).get_to(histogram.buckets[index]);
+        }
+      }
     }
   }
 };
-
-}  // namespace rpstore::workload
-
-template <>
-struct nlohmann::adl_serializer<rpstore::workload::InsertExceptions>
-    : rpstore::workload::RecordListSerializer<rpstore::workload::InsertExceptions> {};
-template <>
-struct nlohmann::adl_serializer<rpstore::workload::UnresolvedRecords>
-    : rpstore::workload::RecordListSerializer<rpstore::workload::UnresolvedRecords> {};
 
 namespace rpstore::workload {
 
@@ -67,23 +88,31 @@ void from_json(const nlohmann::json& json, LatencyHistogram& histogram) {
   json.at("max_ms").get_to(histogram.max_ms);
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InsertException, status, end_ns)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Measurements, latencies, timeline, counters,
-                                                scans_by_forwards, error_examples, errors_by_route,
-                                                violation_count, violations, insert_exceptions,
-                                                unresolved_records)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetOptions, seed, route_prefix, route_count, history_records,
-                                   history_span, live_rate, origin_unix_us, incompressible)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunDescription, dataset, shard_count,
-                                                start_unix_seconds, warmup_seconds, ramp_up_seconds,
-                                                duration_seconds, clock_error_seconds, insert_rate,
-                                                scan_rate, writers, batch, closed_loop)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlowScan, scheduled_ms, latency_us, route, longest_phase,
+                                   slowest_node)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScanBreakdown, bands, slowest)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, latencies, timeline, scan_breakdowns, counters,
+                                   scans_by_forwards, error_examples, errors_by_route,
+                                   violation_count, violations)
+NLOHMANN_JSON_SERIALIZE_ENUM(Profile,
+                             {{Profile::kDepots, "depots"}, {Profile::kAnyRoute, "any-route"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetOptions, seed, route_prefix, route_count,
+                                   quiet_route_count, history_records, history_span, live_rate,
+                                   origin_unix_us, incompressible, profile)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunDescription, dataset, shard_count, scan_shard_count,
+                                   start_unix_seconds, warmup_seconds, ramp_up_seconds,
+                                   duration_seconds, cooldown_seconds, surge_seconds, surge_rate,
+                                   clock_error_seconds, insert_rate, scan_rate, writers, batch,
+                                   closed_loop)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, run, shards, attempted_position, end_position,
-                                   preload_seconds, measurements)
+                                   preload_seconds, measurements, lacks_record_lists)
 
 namespace {
 
-constexpr int kReportVersion = 2;
+constexpr int kReportVersion = 3;
+constexpr std::size_t kMaxListedRoutes = 100;
+
+std::string GetRecordListsPath(const std::string& report_path) { return report_path + ".records"; }
 
 template <typename Map>
 Status ValidateRecordIds(const Map& records, const DatasetOptions& dataset) {
@@ -105,13 +134,49 @@ Status GetWriteStatus(const std::ofstream& file, const std::string& path) {
                     std::strerror(errno));
 }
 
+// Writes a line for each list, and sets their checksum in `report_json`.
+Status WriteRecordLists(const std::string& path, const Measurements& measurements,
+                        nlohmann::json& report_json) {
+  const std::string exceptions = EncodeRecordList(measurements.insert_exceptions);
+  const std::string unresolved = EncodeRecordList(measurements.unresolved_records);
+  report_json["record_lists_checksum"] = ComputeChecksum(unresolved, ComputeChecksum(exceptions));
+  std::ofstream file(path);
+  file << exceptions << '\n' << unresolved << std::endl;
+  return GetWriteStatus(file, path);
+}
+
+Status ReadRecordLists(const std::string& path, std::uint64_t checksum, Report& report) {
+  std::ifstream file(path);
+  if (!file) {
+    report.lacks_record_lists = true;
+    return Status::Ok();
+  }
+  std::string exceptions;
+  std::string unresolved;
+  std::getline(std::getline(file, exceptions), unresolved);
+  if (ComputeChecksum(unresolved, ComputeChecksum(exceptions)) != checksum ||
+      !DecodeRecordList(exceptions, report.measurements.insert_exceptions) ||
+      !DecodeRecordList(unresolved, report.measurements.unresolved_records)) {
+    return MakeStatus(StatusCode::kInvalidArgument, "{} is corrupt or belongs to another report",
+                      path);
+  }
+  return Status::Ok();
+}
+
 Status ParseReport(const std::string& path, Report& report) {
   std::ifstream file(path);
   if (!file) return {StatusCode::kInvalidArgument, std::strerror(errno)};
   try {
     const nlohmann::json json = nlohmann::json::parse(file);
-    RP_RETURN_IF_ERROR(ValidateRange("version", json.at("version").get<int>(), 1, kReportVersion));
+    if (const int version = json.at("version"); version != kReportVersion) {
+      return MakeStatus(StatusCode::kInvalidArgument, "its format version is {}; expected {}",
+                        version, kReportVersion);
+    }
     json.get_to(report);
+    if (json.contains("record_lists_checksum")) {
+      RP_RETURN_IF_ERROR(
+          ReadRecordLists(GetRecordListsPath(path), json.at("record_lists_checksum"), report));
+    }
   } catch (const std::exception& error) {
     return {StatusCode::kInvalidArgument, error.what()};
   }
@@ -125,6 +190,14 @@ Status WriteReportFile(const std::string& path, const Report& report) {
   json["version"] = kReportVersion;
   json["inserts_per_second"] = report.GetRate("measured_inserts");
   json["scans_per_second"] = report.GetRate("measured_scans");
+  const Measurements& measurements = report.measurements;
+  for (const auto& [operation, counts] : measurements.errors_by_route) {
+    json["measurements"]["errors_by_route"][operation] =
+        ListLargestCounts(counts, kMaxListedRoutes);
+  }
+  if (!measurements.insert_exceptions.empty() || !measurements.unresolved_records.empty()) {
+    RP_RETURN_IF_ERROR(WriteRecordLists(GetRecordListsPath(path), measurements, json));
+  }
   std::ofstream file(path);
   file << json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) << std::endl;
   return GetWriteStatus(file, path);

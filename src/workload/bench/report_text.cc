@@ -43,8 +43,45 @@ std::string FormatLatencies(const HistogramsByName& latencies) {
   return text;
 }
 
+std::string FormatSlowestNodes(const ScanBreakdown& breakdown, std::size_t scan_count) {
+  constexpr std::size_t kMaxListedNodes = 3;
+  std::map<std::string, std::uint64_t> counts;
+  scan_count = std::min(scan_count, breakdown.slowest.size());
+  for (std::size_t index = 0; index < scan_count; ++index)
+    ++counts[breakdown.slowest[index].slowest_node];
+  std::string text = fmt::format("  slowest node of the slowest {}:", scan_count);
+  for (const auto& [node, count] : ListLargestCounts(counts, kMaxListedNodes)) {
+    text += fmt::format(" {}={}", node, count);
+  }
+  return text + '\n';
+}
+
+std::string FormatSlowestScans(const Measurements& measurements) {
+  std::string text;
+  for (const auto& [name, label] : kRowLabels) {
+    const auto found = measurements.scan_breakdowns.find(name);
+    if (found == measurements.scan_breakdowns.end()) continue;
+    ScanTotals totals = found->second.SumSlowest(0.01);
+    if (totals["requests"] == 0) continue;  // The store reports no ScanStats.
+    const auto get_mean = [&](const std::string& key) {
+      return static_cast<double>(totals[key]) / static_cast<double>(totals["scans"]);
+    };
+    text += fmt::format(
+        "slowest 1% of {}: mean {:.1f} ms, {:.1f} requests, {:.1f} retries, {:.1f} hedges\n ",
+        label, get_mean("latency_us") / 1e3, get_mean("requests"), get_mean("retries"),
+        get_mean("hedges"));
+    for (const auto& [phase, time] : ScanPhases().ListByName()) {
+      text += fmt::format(" {} {:.1f},", phase, get_mean(std::string(phase) + "_us") / 1e3);
+    }
+    text.back() = '\n';
+    text += FormatSlowestNodes(found->second, totals["scans"]);
+  }
+  return text;
+}
+
 std::string FormatTraffic(const Report& report) {
-  std::string text = FormatLatencies(report.measurements.latencies);
+  std::string text =
+      FormatLatencies(report.measurements.latencies) + FormatSlowestScans(report.measurements);
   text += fmt::format(
       "throughput: {:.0f} inserts/s ({} loop, {} writers, {}), {:.1f} scans/s\n",
       report.GetRate("measured_inserts"), report.run.closed_loop ? "closed" : "open",
@@ -99,13 +136,8 @@ std::string FormatErrorsByRoute(const Report& report) {
   constexpr std::size_t kMaxListedRoutes = 5;
   std::string text;
   for (const auto& [operation, counts] : report.measurements.errors_by_route) {
-    std::vector<std::pair<std::uint32_t, std::uint64_t>> listed(
-        std::min(counts.size(), kMaxListedRoutes));
-    std::partial_sort_copy(
-        counts.begin(), counts.end(), listed.begin(), listed.end(),
-        [](const auto& left, const auto& right) { return left.second > right.second; });
-    text += fmt::format("{} errors on {} routes, most on:", operation, counts.size());
-    for (const auto& [route, count] : listed) {
+    text += fmt::format("routes with the most {} errors:", operation);
+    for (const auto& [route, count] : ListLargestCounts(counts, kMaxListedRoutes)) {
       text += fmt::format(" {}{}={}", report.run.dataset.route_prefix, route, count);
     }
     text += '\n';

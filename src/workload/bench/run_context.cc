@@ -11,15 +11,22 @@ DatasetTime RunContext::GetScheduledPosition(std::int64_t time_ns) const {
   const double full_rate_ns = elapsed_ns >= 0 && elapsed_ns < ramp_ns
                                   ? elapsed_ns * elapsed_ns / (2 * ramp_ns)
                                   : elapsed_ns - ramp_ns / 2;
-  return start_position + std::llround(full_rate_ns * GetSpeed());
+  const double surge_ns = std::clamp(elapsed_ns - static_cast<double>(GetCooldownStartNs()), 0.0,
+                                     static_cast<double>(options.surge_duration.count()));
+  return start_position +
+         std::llround((full_rate_ns + surge_ns * (GetSurgeFactor() - 1)) * GetSpeed());
 }
 
 std::int64_t RunContext::GetScheduledTimeNs(DatasetTime position) const {
   const auto ramp_ns = static_cast<double>(options.ramp_up.count());
   const double full_rate_ns = static_cast<double>(position - start_position) / GetSpeed();
+  const double past_cooldown_start_ns =
+      full_rate_ns + ramp_ns / 2 - static_cast<double>(GetCooldownStartNs());
+  const double surge_ns = std::clamp(past_cooldown_start_ns / GetSurgeFactor(), 0.0,
+                                     static_cast<double>(options.surge_duration.count()));
   return std::llround(full_rate_ns >= 0 && full_rate_ns < ramp_ns / 2
                           ? std::sqrt(2 * ramp_ns * full_rate_ns)
-                          : full_rate_ns + ramp_ns / 2);
+                          : full_rate_ns + ramp_ns / 2 - surge_ns * (GetSurgeFactor() - 1));
 }
 
 }  // namespace rpstore::workload

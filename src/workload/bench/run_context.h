@@ -13,12 +13,16 @@ struct RunContext {
   RunClock clock;
   DatasetTime start_position = 0;  // Every earlier arrival is already stored.
 
-  std::int64_t GetEndNs() const { return (options.warmup + options.duration).count(); }
+  std::int64_t GetCooldownStartNs() const { return (options.warmup + options.duration).count(); }
+  std::int64_t GetEndNs() const { return GetCooldownStartNs() + options.cooldown.count(); }
   bool IsMeasured(std::int64_t time_ns) const {
-    return time_ns >= options.warmup.count() && time_ns < GetEndNs();
+    return time_ns >= options.warmup.count() && time_ns < GetCooldownStartNs();
   }
-  // Returns dataset microseconds per nanosecond, after the ramp-up.
+  // Returns dataset microseconds per nanosecond, outside the ramp-up and the surge.
   double GetSpeed() const { return options.insert_rate / dataset.options().live_rate / 1e3; }
+  double GetSurgeFactor() const {
+    return options.surge_duration.count() > 0 ? options.surge_rate / options.insert_rate : 1;
+  }
   // These two are inverse to each other until the end of the run.
   DatasetTime GetScheduledPosition(std::int64_t time_ns) const;
   std::int64_t GetScheduledTimeNs(DatasetTime position) const;

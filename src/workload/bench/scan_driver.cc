@@ -15,21 +15,28 @@ const char* GetSizeClassName(std::uint64_t record_count) {
 }
 
 void RecordScan(const RunContext& context, const CompletedScan& scan, Measurements& measurements) {
-  std::vector<std::string> names = {GetSizeClassName(scan.plan.record_count),
-                                    scan.plan.ends_at_tail ? "scan_tail" : "scan_history"};
-  if (!scan.result) measurements.AddError("scan", scan.plan.interval.route, scan.result.error());
-  if (scan.result && scan.result->stats.forwards > 0) names.emplace_back("scan_forwarded");
-  if (scan.result && scan.result->stats.iams > 0) names.emplace_back("scan_adjusted");
-  const bool is_measured = context.IsMeasured(scan.scheduled_ns);
+  const std::string size_class = GetSizeClassName(scan.plan.record_count);
+  const std::uint32_t route = scan.plan.interval.route;
   const std::int64_t latency_ns = scan.end_ns - scan.scheduled_ns;
-  for (const std::string& name : names) {
-    measurements.GetTimelineEntry(scan.scheduled_ns)[name].AddSample(latency_ns,
-                                                                     scan.result.has_value());
-    if (is_measured) measurements.latencies[name].AddSample(latency_ns, scan.result.has_value());
-  }
-  if (!is_measured || !scan.result) return;
-  measurements.latencies["send_delay"].AddSample(scan.start_ns - scan.scheduled_ns);
+  const auto add_sample = [&](LatencyHistogram& histogram) {
+    histogram.AddSample(latency_ns, scan.result.has_value());
+  };
+  if (!scan.result) measurements.AddError("scan", route, scan.result.error());
+  HistogramsByName& timeline_entry = measurements.GetTimelineEntry(scan.scheduled_ns);
+  add_sample(timeline_entry[size_class]);
+  if (!scan.plan.ends_at_tail) add_sample(timeline_entry["scan_history"]);
+  if (!context.IsMeasured(scan.scheduled_ns)) return;
+
+  HistogramsByName& latencies = measurements.latencies;
+  add_sample(latencies[size_class]);
+  add_sample(latencies[scan.plan.ends_at_tail ? "scan_tail" : "scan_history"]);
+  add_sample(latencies[size_class + (scan.plan.is_on_busiest_route ? "_busiest" : "_others")]);
+  if (!scan.result) return;
   const ScanStats& stats = scan.result->stats;
+  if (stats.forwards > 0) add_sample(latencies["scan_forwarded"]);
+  if (stats.iams > 0) add_sample(latencies["scan_adjusted"]);
+  latencies["send_delay"].AddSample(scan.start_ns - scan.scheduled_ns);
+  measurements.scan_breakdowns[size_class].AddScan(scan.scheduled_ns, latency_ns, route, stats);
   ++measurements.scans_by_forwards[std::to_string(stats.forwards)];
   ++measurements.counters["measured_scans"];
   measurements.counters["measured_scan_records"] += scan.result->records.size();
@@ -45,7 +52,7 @@ DatasetTime GetPosition(const RunContext& context, const InsertLedger& ledger,
 
 }  // namespace
 
-Measurements RunScans(const RunContext& context, const InsertLedger& ledger,
+Measurements RunScans(const RunContext& context, Shard shard, const InsertLedger& ledger,
                       const StoreClients& scanners) {
   const BenchOptions& options = context.options;
   ScanPipeline pipeline(context, ledger, scanners, options.max_pending_scan_records,
@@ -53,8 +60,8 @@ Measurements RunScans(const RunContext& context, const InsertLedger& ledger,
   // The default timer slack of 50 us would count as latency.
   prctl(PR_SET_TIMERSLACK, 1000);
   RandomStream random(DeriveSeed(context.dataset.options().seed + context.start_position,
-                                 kMaxRouteCount + options.shard.index));
-  const double rate = options.scan_rate / static_cast<double>(options.shard.count);
+                                 kMaxRouteCount + shard.index));
+  const double rate = options.scan_rate / static_cast<double>(shard.count);
   for (std::int64_t time_ns = random.DrawIntervalNs(rate); time_ns < context.GetEndNs();
        time_ns += random.DrawIntervalNs(rate)) {
     const std::uint64_t size = options.scan_size > 0 ? options.scan_size : DrawScanSize(random);

@@ -6,8 +6,8 @@
 
 namespace rpstore::workload {
 
-// Sends this shard's scans as a Poisson process from the start of the run to its end.
-Measurements RunScans(const RunContext& context, const InsertLedger& ledger,
+// Sends the scans of `shard` as a Poisson process from the start of the run to its end.
+Measurements RunScans(const RunContext& context, Shard shard, const InsertLedger& ledger,
                       const StoreClients& scanners);
 
 // Sends plans[i] through scanners[i], evenly spaced over a run that has no inserts.

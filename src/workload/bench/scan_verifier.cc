@@ -92,7 +92,7 @@ class ScanVerifier {
       return true;
     }
     const Arrival arrival = ledger_.assignment().AssignWriter(record);
-    if (options_.shard.Owns(arrival.writer)) {
+    if (const auto shard = options_.GetWriterShard(); shard && shard->Owns(arrival.writer)) {
       return ledger_.FindAcknowledgeTime(arrival) >= answer_.start_ns;
     }
     // A closed loop has no schedule from which to infer the progress of another shard.

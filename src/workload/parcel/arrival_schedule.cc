@@ -39,7 +39,8 @@ WriterAssignment::WriterAssignment(const Dataset& dataset, std::uint64_t writer_
 Arrival WriterAssignment::AssignWriter(const ParcelRecord& record) const {
   RandomStream random(DeriveSeed(record.content_seed, 1));
   Arrival arrival{record.arrival_time, record.id.Pack(), random.DrawBelow(writer_count_)};
-  if (arrival.writer >= depot_count_) return arrival;
+  if (arrival.writer >= depot_count_ || dataset_.options().profile == Profile::kAnyRoute)
+    return arrival;
 
   const std::uint32_t rank = dataset_.GetRank(record);
   const std::uint64_t slot =

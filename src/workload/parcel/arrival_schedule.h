@@ -20,6 +20,7 @@ struct Arrival {
 // writers take records of any route. The others are depots with 20 slots, each of which holds one
 // route and is reassigned every 5 minutes. A route has slots in proportion to its popularity, but
 // at least one. Depots therefore get more slots if there are over 16 routes per depot.
+// Profile::kAnyRoute has no depots.
 class WriterAssignment {
  public:
   WriterAssignment(const Dataset& dataset, std::uint64_t writer_count);

@@ -8,6 +8,7 @@ namespace rpstore::workload {
 namespace {
 
 constexpr double kZipfExponent = 0.99;
+constexpr std::uint32_t kQuietRank = 65'000;
 constexpr std::uint32_t kExchangeCohorts = 8;
 constexpr DatasetTime kExchangeInterval = 20 * kDatasetSecond;
 constexpr DatasetTime kHalfWave = kExchangeCohorts * kExchangeInterval;
@@ -62,7 +63,9 @@ constexpr auto kHasLowerKey = [](const ParcelRecord& left, const ParcelRecord& r
 Dataset::Dataset(DatasetOptions options) : options_(std::move(options)), rank_quantiles_{0} {
   const auto route_count = static_cast<std::uint32_t>(options_.route_count);
   for (std::uint32_t rank = 1; rank <= route_count; ++rank) {
-    rank_quantiles_.push_back(rank_quantiles_.back() + std::pow(rank, -kZipfExponent));
+    const bool is_quiet = rank + options_.quiet_route_count > route_count;
+    const double weight = std::pow(is_quiet ? std::max(rank, kQuietRank) : rank, -kZipfExponent);
+    rank_quantiles_.push_back(rank_quantiles_.back() + weight);
   }
   const double total_weight = rank_quantiles_.back();
   for (double& quantile : rank_quantiles_) quantile /= total_weight;
@@ -122,7 +125,7 @@ ParcelRecord Dataset::GetRecord(RecordId id) const {
   const Route& route = routes_[id.route];
   RandomStream random(DeriveSeed(route.seed, id.index));
   const DatasetTime time = ConvertCountToTime(route, id.index, random.DrawFraction());
-  const auto delay = static_cast<DatasetTime>(random.DrawBelow(kMaxUploadDelay));
+  const auto delay = static_cast<DatasetTime>(random.DrawBelow(GetUploadDelayBound()));
   return {.id = id,
           .key_time = time + kSkewBySlot[GetSkewSlot(id)],
           .arrival_time = time < 0 ? time : time + delay,

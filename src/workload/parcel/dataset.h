@@ -44,15 +44,23 @@ struct ParcelRecord {
   std::uint64_t content_seed = 0;
 };
 
+enum class Profile : std::uint8_t {
+  kDepots,    // Most writers have few routes, and upload a record within kMaxUploadDelay.
+  kAnyRoute,  // Every writer takes records of any route, and sends each when it is produced.
+};
+
 struct DatasetOptions {
   std::uint64_t seed = 0;
   std::string route_prefix = "R";
   std::uint64_t route_count = 1000;
+  // The last ranks, which have the popularity of the last of 65,000 routes.
+  std::uint64_t quiet_route_count = 0;
   std::uint64_t history_records = 0;
   DatasetTime history_span = kDatasetSecond * 6 * 3600;
   double live_rate = 2000;  // Records per second of dataset time.
   std::int64_t origin_unix_us = 0;
   bool incompressible = false;
+  Profile profile = Profile::kDepots;
 
   bool operator==(const DatasetOptions&) const = default;
 };
@@ -61,13 +69,17 @@ struct DatasetOptions {
 // the records of any key range without storing them or communicating. Immutable.
 //
 // Route popularity is Zipf 0.99. Every 20 s an eighth of the routes exchange ranks with routes at
-// the other end of the ranking. A live record arrives 0-2 s after it is produced. Of the key
-// timestamps, 2% are 2 minutes to 4 hours earlier than that, and 1 in 1,600 is 10 minutes later.
+// the other end of the ranking. Of the key timestamps, 2% are 2 minutes to 4 hours earlier than the
+// record's production, and 1 in 1,600 is 10 minutes later.
 class Dataset {
  public:
   explicit Dataset(DatasetOptions options);
 
   const DatasetOptions& options() const { return options_; }
+  // Returns the exclusive bound of the time from a live record's production to its arrival.
+  DatasetTime GetUploadDelayBound() const {
+    return options_.profile == Profile::kDepots ? kMaxUploadDelay : 1;
+  }
 
   ParcelRecord GetRecord(RecordId id) const;
   // Nondecreasing in id.index.

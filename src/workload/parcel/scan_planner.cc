@@ -26,14 +26,16 @@ class SizeEstimator {
         route_(plan.interval.route),
         position_(position),
         count_before_end_(dataset.CountKeysBefore(route_, plan.interval.to, position)),
-        arriving_count_(plan.ends_at_tail ? CountKeys(position - kMaxUploadDelay) : 0) {}
+        arriving_count_(plan.ends_at_tail ? CountKeys(position - dataset.GetUploadDelayBound())
+                                          : 0) {}
 
   std::uint64_t EstimateSize(DatasetTime from) const {
     const std::uint64_t count = CountKeys(from);
-    // A record of age `a` < kMaxUploadDelay has arrived with probability a / kMaxUploadDelay.
+    // A record of age `a` < delay_bound has arrived with probability a / delay_bound.
+    const DatasetTime delay_bound = dataset_.GetUploadDelayBound();
     const DatasetTime max_age = position_ - from;
-    return max_age < kMaxUploadDelay ? count * max_age / (2 * kMaxUploadDelay)
-                                     : count - arriving_count_ / 2;
+    return max_age < delay_bound ? count * max_age / (2 * delay_bound)
+                                 : count - arriving_count_ / 2;
   }
 
  private:
@@ -58,13 +60,14 @@ ScanPlan PlanScan(const Dataset& dataset, DatasetTime position, std::uint64_t si
                   RandomStream& random, double tail_share) {
   // This many consecutive records include `size` whose key timestamps are not skewed.
   const std::uint64_t index_span = size + size / 32 + 2;
-  const DatasetTime settled_time = position - kMaxUploadDelay;
+  const DatasetTime settled_time = position - dataset.GetUploadDelayBound();
   const std::uint32_t route = DrawRoute(dataset, settled_time, index_span, random);
   const std::uint64_t settled_count = dataset.CountProduced(route, settled_time);
   std::uint64_t first_index = settled_count - std::min(settled_count, index_span);
 
   ScanPlan plan{.interval = {route, 0, position},
-                .ends_at_tail = random.DrawFraction() < tail_share};
+                .ends_at_tail = random.DrawFraction() < tail_share,
+                .is_on_busiest_route = route == dataset.FindRoute(0, settled_time)};
   DatasetTime& from = plan.interval.from;
   if (!plan.ends_at_tail) {
     first_index = random.DrawBelow(first_index + 1);

@@ -13,6 +13,7 @@ struct ScanPlan {
   // An expected value, since records are still arriving.
   std::uint64_t record_count = 0;
   bool ends_at_tail = false;
+  bool is_on_busiest_route = false;
 };
 
 // Draws a size that is log-uniform from 1 to kMaxScanSize.

@@ -30,6 +30,8 @@ struct FakeStore {
   bool stores_faulty_insert = true;
   StatusCode faulty_insert_status = StatusCode::kOk;
   std::function<void(std::vector<Record>&)> damage_answer;
+  std::vector<std::size_t> batch_sizes;
+  std::size_t refused_batch_count = 0;  // The first batches.
 };
 
 class FakeClient final : public StoreClient {
@@ -47,6 +49,10 @@ class FakeClient final : public StoreClient {
   void InsertBatch(std::vector<Mutation> records,
                    std::function<void(std::vector<Status>)> done) override {
     const std::lock_guard lock(store_.mutex);
+    store_.batch_sizes.push_back(records.size());
+    if (store_.batch_sizes.size() <= store_.refused_batch_count) {
+      return Reply(done, std::vector<Status>(records.size(), Status(StatusCode::kOverloaded, "")));
+    }
     for (const Mutation& record : records) store_.records.emplace(record.key, record.value);
     Reply(done, std::vector<Status>(records.size()));
   }
@@ -159,6 +165,45 @@ TEST_F(BenchmarkTest, ResumesThroughReportFileInEveryMode) {
     ASSERT_EQ(FormatReport(*previous), FormatReport(report));
   }
   std::filesystem::remove(path);
+  std::filesystem::remove(path + ".records");
+}
+
+TEST_F(BenchmarkTest, ResumedRunChangesTheProfile) {
+  std::optional<Report> previous;
+  for (const Profile profile : {Profile::kDepots, Profile::kAnyRoute, Profile::kDepots}) {
+    options_.profile = profile;
+    previous = RunWith(options_, previous).value();
+    EXPECT_EQ(previous->run.dataset.profile, profile);
+    ASSERT_THAT(previous->measurements.violations, IsEmpty());
+    ASSERT_EQ(previous->GetCounter("read_back_records"), store_.records.size());
+  }
+}
+
+TEST_F(BenchmarkTest, SurgeMultipliesTheInsertRateAtTheStartOfTheCooldown) {
+  options_.duration = options_.surge_duration = std::chrono::seconds(2);
+  options_.cooldown = std::chrono::seconds(4);
+  options_.surge_rate = 10 * options_.insert_rate;
+  const Dataset dataset(MakeDatasetOptions(options_));
+  const RunContext context{options_, dataset, RunClock(0)};
+  const std::pair<std::int64_t, DatasetTime> cases[] = {{1, 1}, {2, 2}, {3, 12}, {4, 22}, {6, 24}};
+  for (const auto& [seconds, position] : cases) {
+    EXPECT_EQ(context.GetScheduledPosition(seconds * kSecondNs), position * kDatasetSecond);
+    EXPECT_EQ(context.GetScheduledTimeNs(position * kDatasetSecond), seconds * kSecondNs);
+    EXPECT_EQ(context.IsMeasured(seconds * kSecondNs), seconds < 2);
+  }
+}
+
+TEST_F(BenchmarkTest, LoadersResendRefusedBatchesAtTheSameSize) {
+  store_.refused_batch_count = 20;
+  options_.duration = {};
+  options_.loader_count = 3;
+  options_.loader_pipeline_depth = 2;
+  options_.loader_batch_size = 50;
+  const Report report = RunWith(options_).value();
+  EXPECT_EQ(report.GetCounter("preload_errors"), 20 * 50);
+  EXPECT_EQ(report.GetCounter("read_back_records"), options_.preload_records);
+  // Only the last batch of each of the six streams can be smaller.
+  EXPECT_THAT(store_.batch_sizes, Contains(testing::Ne(50)).Times(testing::Le(6)));
 }
 
 TEST_F(BenchmarkTest, DetectsEachKindOfWrongAnswer) {
@@ -224,9 +269,43 @@ TEST_F(BenchmarkTest, MergeDetectsLostInsertsOfOtherShards) {
   EXPECT_THAT(RunShards().measurements.violations, Contains(HasSubstr("of another shard")));
 }
 
+TEST_F(BenchmarkTest, ShardsThatOnlyWriteOrOnlyScanOfferTheWholeLoad) {
+  options_.scan_shard_count = 1;
+  const Report merged = RunShards();
+  EXPECT_THAT(merged.measurements.violations, IsEmpty());
+  EXPECT_NEAR(merged.GetCounter("acknowledged_inserts"), 600, 100);
+  EXPECT_NEAR(merged.GetCounter("measured_scans"), 60, 30);
+  EXPECT_EQ(merged.attempted_position, merged.end_position);
+  EXPECT_EQ(merged.GetCounter("read_back_records"), store_.records.size());
+}
+
+TEST_F(BenchmarkTest, ShardThatOnlyScansDetectsLostInserts) {
+  store_.stores_faulty_insert = false;
+  options_.scan_shard_count = 1;
+  EXPECT_THAT(RunShards().measurements.violations, Contains(HasSubstr("of another shard")));
+}
+
 TEST_F(BenchmarkTest, RejectsOptionOutOfRange) {
   options_.route_count = 0;
   EXPECT_EQ(RunWith(options_).error().message(), "--routes is 0; it must be from 1 to 1000000");
+}
+
+TEST(ScanBreakdownTest, MergedSlowestPercentComesFromTheSlowShard) {
+  ScanBreakdown merged;
+  ScanBreakdown slow_shard;
+  for (int index = 0; index < 990; ++index) merged.AddScan(0, 1'000'000, 0, {.slowest_node = "a"});
+  for (int index = 0; index < 10; ++index) {
+    slow_shard.AddScan(
+        0, 90'000'000, 0,
+        {.requests = 2, .hedges = 1, .phases = {.barrier = milliseconds(80)}, .slowest_node = "b"});
+  }
+  merged.Merge(slow_shard);
+  const std::string text =
+      FormatReport({.run = {.duration_seconds = 1},
+                    .measurements = {.scan_breakdowns = {{"scan_100", merged}}}});
+  EXPECT_THAT(text, HasSubstr("mean 90.0 ms, 2.0 requests, 0.0 retries, 1.0 hedges"));
+  EXPECT_THAT(text, HasSubstr("barrier 80.0"));
+  EXPECT_THAT(text, HasSubstr("slowest node of the slowest 10: b=10\n"));
 }
 
 TEST(LatencyHistogramTest, MergedQuantilesCountErrorsAsMisses) {

@@ -112,6 +112,28 @@ TEST(ArrivalScheduleTest, HasTheSpecifiedRateLatenessAndDepots) {
   }
 }
 
+TEST(ArrivalScheduleTest, AnyRouteWritersHaveManyRoutesAndSendWithoutDelay) {
+  const Dataset dataset({.live_rate = 30'000, .profile = Profile::kAnyRoute});
+  const auto arrivals =
+      ArrivalSchedule(dataset, 500, {}, kPosition).TakeArrivals(kPosition + 10 * kDatasetSecond);
+  int late_count = 0;
+  std::map<std::uint64_t, std::set<std::uint32_t>> routes_by_writer;
+  for (const Arrival& arrival : arrivals) {
+    const ParcelRecord record = dataset.GetRecord(RecordId::Unpack(arrival.packed_id));
+    late_count += arrival.time > record.key_time ? 1 : 0;
+    routes_by_writer[arrival.writer].insert(record.id.route);
+  }
+  EXPECT_NEAR(late_count, 6000, 200);
+  ASSERT_EQ(routes_by_writer.size(), 500);
+  for (const auto& [writer, routes] : routes_by_writer) EXPECT_GT(routes.size(), 150);
+}
+
+TEST(DatasetTest, QuietRouteBecomesTheBusiestAtTheFirstExchange) {
+  const Dataset dataset({.route_count = 40, .quiet_route_count = 20, .live_rate = 87'000});
+  EXPECT_LT(dataset.CountProduced(39, 20 * kDatasetSecond), 20);
+  EXPECT_NEAR(dataset.CountProduced(39, 21 * kDatasetSecond), 24'000, 500);
+}
+
 TEST(ArrivalScheduleTest, DepotsHaveTwentyRoutesAtFullScaleAndReplaceThem) {
   constexpr std::uint64_t kWriterCount = 5000;
   constexpr std::uint64_t kDepotCount = 4500;
