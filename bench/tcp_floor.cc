@@ -34,6 +34,7 @@ struct RequestHeader {
 
 struct Options {
   std::uint16_t port = 7399;
+  std::string listen_address = "0.0.0.0";
   std::string congestion_control;
   std::vector<std::string> hosts;
   int client_count = 1;
@@ -73,7 +74,8 @@ awaitable<void> AnswerRequests(tcp::socket socket, const std::string& reply) {
 
 awaitable<void> AcceptConnections(const Options& options) {
   const auto executor = co_await asio::this_coro::executor;
-  tcp::acceptor acceptor(executor, tcp::endpoint(tcp::v4(), options.port));
+  tcp::acceptor acceptor(
+      executor, tcp::endpoint(asio::ip::make_address(options.listen_address), options.port));
   const std::string& algorithm = options.congestion_control;
   if (!algorithm.empty() && setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_CONGESTION,
                                        algorithm.data(), algorithm.size()) != 0) {
@@ -197,7 +199,8 @@ int RunCommand(int argc, char** argv) {
   app.option_defaults()->always_capture_default();
   app.require_subcommand(1)->fallthrough();
   app.add_option("--port", options.port, "TCP port of the servers");
-  CLI::App* serve = app.add_subcommand("serve", "Answer requests on all interfaces");
+  CLI::App* serve = app.add_subcommand("serve", "Answer requests");
+  serve->add_option("--listen", options.listen_address, "IP address to listen on");
   serve->add_option("--congestion-control", options.congestion_control, "TCP_CONGESTION value");
   AddProbeOptions(*app.add_subcommand("probe", "Send requests and print JSON"), options);
   CLI11_PARSE(app, argc, argv);

@@ -3,12 +3,15 @@
 import argparse
 import os
 import shutil
+import subprocess
 import sys
 import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+
+from harness.process import CommandError
 
 
 def make_parser(description: str | None) -> argparse.ArgumentParser:
@@ -21,6 +24,15 @@ def make_parser(description: str | None) -> argparse.ArgumentParser:
 
 def log_progress(message: str) -> None:
     print(time.strftime("%H:%M:%S"), message, file=sys.stderr, flush=True)
+
+
+@contextmanager
+def log_failure(description: str) -> Iterator[None]:
+    """Logs and suppresses the failure of a command or of I/O, so that an unattended run goes on."""
+    try:
+        yield
+    except (CommandError, OSError, subprocess.TimeoutExpired) as error:
+        log_progress(f"{description} FAILED: {error}")
 
 
 @contextmanager

@@ -1,0 +1,123 @@
+"""What a writer or dispatcher machine does during a run."""
+
+import random
+import shlex
+from concurrent.futures import ThreadPoolExecutor
+
+from fleet.machine import MachineRun, wait_for_exit
+from fleet.report_exchange import get_report_path, merge_reports, publish_report, serve_reports
+from fleet.scenario import SideCommand, format_options
+from fleet.timetable import TrafficPhase, sleep_until
+from harness.script import log_failure, log_progress
+
+# Name, servers per request, bytes per reply, and rate as a multiple of Scenario.floor_rate.
+_FLOOR_PROBES = (("small", 1, 5000, 5), ("large", 3, 2_600_000, 1))
+_FLOOR_CLIENT_COUNT = 10
+_HISTORY_RATE = 50
+_MAX_BACKGROUND_TASKS = 32
+
+
+class ClientRole:
+    """The first writer also initializes the cluster, merges the reports and runs the checks."""
+
+    def __init__(self, run: MachineRun) -> None:
+        self._run = run
+        self._is_first_writer = run.host == run.fleet.writers[0]
+        self._shard_hosts = [*run.fleet.writers] * run.scenario.shards_per_writer
+        self._shard_hosts += run.fleet.dispatchers
+        self._previous_step_name: str | None = None
+        self._background = ThreadPoolExecutor(_MAX_BACKGROUND_TASKS)
+
+    def run_phases(self) -> None:
+        scenario, timetable = self._run.scenario, self._run.timetable
+        # A step without traffic prepares the dataset for the profile that follows it.
+        profiles = [[f"--profile={traffic.profile}"] for traffic in scenario.traffic] + [[]]
+        with serve_reports(self._run), self._background:
+            if self._is_first_writer:
+                self._run_command("init", timetable.init_time, "init",
+                                  *format_options(scenario.init))
+            sleep_until(timetable.preload_start)
+            self._run_step("preload", timetable.preload_start, timetable.floor_start,
+                           "--seed", round(timetable.start), "--route-prefix=R", "--duration=0s",
+                           *format_options(scenario.dataset), *profiles[0])
+            self._start_floor_probes("idle", timetable.floor_start, scenario.floor_seconds)
+            for phase, next_profile in zip(timetable.traffic_phases, profiles[1:]):
+                self._run_traffic(phase)
+                self._run_step(f"{phase.traffic.name}.resend", phase.end, phase.end,
+                               "--duration=0s", *next_profile)
+            self._run_step("read-back", timetable.read_back_start + 1, timetable.end,
+                           "--duration=0s", "--read-back", "--timeout=30s")
+            if self._is_first_writer:
+                self._run_command("verify", timetable.read_back_start, "verify")
+            sleep_until(timetable.end)
+
+    def _run_traffic(self, phase: TrafficPhase) -> None:
+        traffic = phase.traffic
+        self._start_floor_probes(traffic.name, phase.steady_start, traffic.steady_seconds)
+        if self._is_first_writer:
+            self._background.submit(self._check_history, phase)
+        for command in traffic.commands:
+            self._start_side_command(phase, command)
+        self._run_step(traffic.name, phase.start, phase.end,
+                       "--scan-shards", len(self._run.fleet.dispatchers),
+                       f"--warmup={traffic.cold_start_seconds}s",
+                       f"--duration={traffic.steady_seconds}s",
+                       f"--cooldown={traffic.cooldown_seconds}s", *format_options(traffic.options))
+
+    def _run_step(self, name: str, start: float, deadline: float, *options: object) -> None:
+        """Runs this machine's shards of `rpstore bench`, each resuming its previous step."""
+        run, processes = self._run, {}
+        for index, host in enumerate(self._shard_hosts):
+            if host != run.host:
+                continue
+            resume = ([f"--resume={get_report_path(run, self._previous_step_name, index)}"]
+                      if self._previous_step_name else [])
+            path = get_report_path(run, name, index)
+            processes[path] = run.start_program(
+                path.stem, "rpstore", "bench", "--shard", f"{index}/{len(self._shard_hosts)}",
+                "--start-time", start, "--json", path, *resume, *options)
+        for path, process in processes.items():
+            with log_failure(path.stem):
+                wait_for_exit(process, deadline)
+            process.kill()
+            publish_report(run, path)
+            run.save_file(path)
+        log_progress(f"{name} ended")
+        self._previous_step_name = name
+        if self._is_first_writer:
+            self._background.submit(merge_reports, run, name, self._shard_hosts, deadline)
+
+    def _run_command(self, log_name: str, start: float, *arguments: object,
+                     program: str = "rpstore") -> None:
+        sleep_until(start)
+        with log_failure(log_name):
+            process = self._run.start_program(log_name, program, *arguments)
+            wait_for_exit(process, self._run.timetable.end)
+            self._run.save_file(process.log_path)
+
+    def _start_side_command(self, phase: TrafficPhase, command: SideCommand) -> None:
+        if self._run.host in self._run.fleet.writers[:command.machine_count]:
+            self._background.submit(self._run_command, f"{phase.traffic.name}.{command.name}",
+                                    phase.start + command.at_seconds,
+                                    *shlex.split(command.arguments))
+
+    def _start_floor_probes(self, name: str, start: float, seconds: int) -> None:
+        fleet = self._run.fleet
+        if self._run.host not in fleet.dispatchers or seconds == 0:
+            return
+        for size, stripe_count, reply_bytes, rate_factor in _FLOOR_PROBES:
+            self._background.submit(
+                self._run_command, f"{name}.floor-{size}", start, "probe", "--seconds", seconds,
+                "--hosts", ",".join(random.sample(fleet.servers, len(fleet.servers))),
+                "--port", fleet.floor_port, "--clients", _FLOOR_CLIENT_COUNT,
+                "--stripes", stripe_count, "--reply-bytes", reply_bytes,
+                "--rate", rate_factor * self._run.scenario.floor_rate / len(fleet.dispatchers),
+                program="tcp_floor")
+
+    def _check_history(self, phase: TrafficPhase) -> None:
+        """Covers the first second after an acknowledgment, which dispatchers cannot check."""
+        name = phase.traffic.name
+        path = self._run.work_directory / f"{name}.history"
+        self._run_command(f"{name}.mixed", phase.start, "bench", "mixed", "--history", path,
+                          "--rate", _HISTORY_RATE, f"--duration={phase.traffic.load_seconds}s")
+        self._run_command(f"{name}.check", phase.start, "check", path)

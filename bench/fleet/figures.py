@@ -1,0 +1,124 @@
+"""Computes the rows of the result table for one run."""
+
+import json
+import math
+from collections.abc import Iterator, Sequence
+from statistics import median
+
+from fleet.results import Period, RunResult
+from fleet.timetable import TrafficPhase
+from harness import Json
+from harness.timeline import SCAN_CLASSES, Histogram
+
+Row = tuple[str, Sequence[float]]
+
+_WINDOW_SECONDS = 10
+_FAILOVER_SECONDS = 5
+_SURGE_RECOVERY_SECONDS = 2
+_USAGE_COLUMNS = ("busy_percent", "rpstore_percent", "packets", "sent_kb", "sockets")
+
+
+def _count_failures(timeline: Sequence[Json]) -> list[float]:
+    return [Histogram(timeline, "insert").error_count,
+            Histogram(timeline, *SCAN_CLASSES).error_count]
+
+
+def _compute_class_quantiles(timeline: Sequence[Json], quantile: float = 0.99) -> list[float]:
+    return [Histogram(timeline, name).compute_quantile_ms(quantile) for name in SCAN_CLASSES]
+
+
+def _compute_worst_window_p99(timeline: Sequence[Json]) -> float:
+    starts = range(max(1, len(timeline) - _WINDOW_SECONDS + 1))
+    windows = (timeline[start:start + _WINDOW_SECONDS] for start in starts)
+    return max(Histogram(window, *SCAN_CLASSES).compute_quantile_ms() for window in windows)
+
+
+def _list_floor_rows(run: RunResult, name: str) -> Iterator[Row]:
+    for size, label in (("small", "5 KB from one server"), ("large", "2.6 MB from three")):
+        samples = sorted(sample for text in run.read_files(f"{name}.floor-{size}.log")
+                         if text.startswith("{") for sample in json.loads(text)["samples_us"])
+        if samples:
+            yield (f"plain TCP, {label}: p50 / p99",
+                   [samples[len(samples) * percent // 100] / 1000 for percent in (50, 99)])
+
+
+def _list_steady_rows(phase: TrafficPhase, measurements: Json) -> Iterator[Row]:
+    start = phase.traffic.cold_start_seconds
+    timeline, latencies = measurements["timeline"], measurements["latencies"]
+    steady = timeline[start:start + phase.traffic.steady_seconds]
+    yield "cold start: failed inserts / scans", _count_failures(timeline[:start])
+    yield "next 10 s: scan p99", _compute_class_quantiles(steady[:_WINDOW_SECONDS])
+    yield "failed inserts / scans", _count_failures(steady)
+    yield "scan p50", _compute_class_quantiles(steady, 0.5)
+    yield "scan p99", _compute_class_quantiles(steady)
+    for suffix, label in (("busiest", "the busiest route"), ("others", "the other routes")):
+        yield (f"scan p99 of {label}",
+               [latencies.get(f"{name}_{suffix}", {"p99_ms": math.nan})["p99_ms"] or math.inf
+                for name in SCAN_CLASSES])
+    inserts = Histogram(steady, "insert")
+    yield "insert p50 / p99", [inserts.compute_quantile_ms(quantile) for quantile in (0.5, 0.99)]
+
+
+def _list_surge_rows(phase: TrafficPhase, report: Json) -> Iterator[Row]:
+    if not (seconds := round(report["run"]["surge_seconds"])):
+        return
+    timeline = report["measurements"]["timeline"][round(phase.steady_end - phase.start):]
+    goodput = Histogram(timeline[:seconds], "insert").success_count / seconds
+    yield "surge: goodput lost, % of the steady rate", [
+        100 * (1 - goodput / report["run"]["insert_rate"])]
+    yield "surge: scan p99", _compute_class_quantiles(timeline[:seconds])
+    after = timeline[seconds + _SURGE_RECOVERY_SECONDS:][:_WINDOW_SECONDS]
+    yield "2 s after the surge: failed inserts / scans", _count_failures(after)
+    yield "2 s after the surge: scan p99", _compute_class_quantiles(after)
+
+
+def _list_period_rows(phase: TrafficPhase, timeline: Sequence[Json],
+                      period: Period) -> Iterator[Row]:
+    """The rows include the 10 s after the period, in which a restarted node catches up."""
+    seconds = timeline[int(period.start - phase.start):
+                       int(period.end - phase.start) + _WINDOW_SECONDS]
+    yield f"{period.name}: failed inserts / scans", _count_failures(seconds)
+    yield (f"{period.name}: pooled scan p99 in the worst 10 s / the same after 5 s / longest write",
+           [_compute_worst_window_p99(seconds),
+            _compute_worst_window_p99(seconds[_FAILOVER_SECONDS:]),
+            Histogram(seconds, "insert").max_ms])
+
+
+def _list_usage_rows(run: RunResult, phase: TrafficPhase) -> Iterator[Row]:
+    metrics = map(json.loads, run.read_files(f"{phase.traffic.name}.metrics.json"))
+    yield "elections", [sum(value for changes in metrics for series, value in changes.items()
+                            if series.startswith("rpstore_elections_total"))]
+    for role, statistic in (("server", "median"), ("server", "maximum"), ("writer", "maximum"),
+                            ("dispatcher", "maximum")):
+        means = [usage for machine in run.machines if machine.role == role
+                 and (usage := machine.compute_mean_usage(phase.steady_start, phase.steady_end))]
+        columns = ([usage[name] for usage in means] or [math.nan] for name in _USAGE_COLUMNS)
+        yield (f"{role}s, {statistic}: % busy / % in rpstore / packets/s / KB/s sent / sockets",
+               [median(values) if statistic == "median" else max(values) for values in columns])
+
+
+def list_rows(run: RunResult, external_faults: Sequence[Period]) -> Iterator[Row]:
+    """Omits the rows of a step that has no merged report."""
+    if report := run.read_report("preload"):
+        counters = report["measurements"]["counters"]
+        yield ("preload: records / seconds / resent records",
+               [counters["preloaded_records"], report["preload_seconds"],
+                counters.get("preload_errors", 0)])
+    yield from ((f"idle: {label}", values) for label, values in _list_floor_rows(run, "idle"))
+    for phase in run.timetable.traffic_phases:
+        if not (report := run.read_report(phase.traffic.name)):
+            continue
+        measurements = report["measurements"]
+        rows = [*_list_steady_rows(phase, measurements), *_list_floor_rows(run, phase.traffic.name),
+                *_list_usage_rows(run, phase), *_list_surge_rows(phase, report)]
+        for period in run.list_periods(phase, external_faults):
+            rows += _list_period_rows(phase, measurements["timeline"], period)
+        rows.append(("records checked / violations",
+                     [measurements["counters"].get("checked_records", 0),
+                      measurements["violation_count"]]))
+        yield from ((f"{phase.traffic.name}: {label}", values) for label, values in rows)
+    if report := run.read_report("read-back"):
+        counters = report["measurements"]["counters"]
+        yield ("read-back: records / failed scans / violations",
+               [counters.get("read_back_records", 0), counters.get("read_back_errors", 0),
+                report["measurements"]["violation_count"]])

@@ -1,0 +1,95 @@
+"""The load, faults and phase lengths of one run, as read from a TOML file."""
+
+import tomllib
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+Options = Mapping[str, Any]  # Options of an `rpstore` command, without the leading dashes.
+
+_SCALED_OPTIONS = ("preload", "routes", "insert-rate", "scan-rate", "surge-rate")
+
+
+@dataclass(frozen=True)
+class Fault:
+    """Hits the leader of the tail of `route`, or all servers of `zone`."""
+
+    name: str
+    kind: str
+    at_seconds: int  # From the start of the traffic.
+    duration_seconds: int
+    route: int | None = None
+    zone: int | None = None
+
+    def __post_init__(self) -> None:
+        if self.kind not in ("crash", "pause"):
+            raise ValueError(f"fault {self.name!r} has kind {self.kind!r}; expected crash or pause")
+        if (self.route is None) == (self.zone is None):
+            raise ValueError(f"fault {self.name!r} needs exactly one of route and zone")
+
+
+@dataclass(frozen=True)
+class SideCommand:
+    """An `rpstore` command that the first `machine_count` writers run beside the traffic."""
+
+    name: str
+    at_seconds: int
+    arguments: str
+    duration_seconds: int = 0  # Of the period that the report shows for it.
+    machine_count: int = 1
+
+
+@dataclass(frozen=True)
+class Traffic:
+    """One set of new clients: their cold start, the steady load, and a cooldown for faults."""
+
+    name: str
+    options: Options
+    profile: str = "depots"
+    cold_start_seconds: int = 10
+    steady_seconds: int = 60
+    cooldown_seconds: int = 0
+    resend_seconds: int = 15  # For pending requests to end and failed inserts to be repeated.
+    faults: list[Fault] = field(default_factory=list)
+    commands: list[SideCommand] = field(default_factory=list)
+
+    @property
+    def load_seconds(self) -> int:
+        return self.cold_start_seconds + self.steady_seconds + self.cooldown_seconds
+
+
+@dataclass(frozen=True)
+class Scenario:
+    dataset: Options
+    traffic: list[Traffic]
+    init: Options = field(default_factory=dict)
+    shards_per_writer: int = 2
+    start_seconds: int = 15
+    preload_seconds: int = 60
+    floor_seconds: int = 10
+    floor_rate: int = 10  # Large transfers per second, over all dispatchers.
+    read_back_seconds: int = 30
+
+
+def format_options(options: Options) -> list[str]:
+    return [f"--{name}" if value is True else f"--{name}={value}"
+            for name, value in options.items()]
+
+
+def read_scenario(path: Path, server_count: int) -> Scenario:
+    """Scales the load to `server_count` if the file has the key `scale_from_servers`."""
+    try:
+        fields = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        factor = server_count / fields.pop("scale_from_servers", server_count)
+        traffic_tables = fields.get("traffic", [])
+        for options in (fields["dataset"], *(table["options"] for table in traffic_tables)):
+            options.update({name: round(options[name] * factor)
+                            for name in _SCALED_OPTIONS if name in options})
+        for table in traffic_tables:
+            table["faults"] = [Fault(**fault) for fault in table.get("faults", [])]
+            table["commands"] = [SideCommand(**command) for command in table.get("commands", [])]
+        fields["traffic"] = [Traffic(**table) for table in traffic_tables]
+        return Scenario(**fields)
+    except (OSError, KeyError, TypeError, ValueError) as error:
+        raise SystemExit(f"cannot read scenario {path}: {error!r}") from error

@@ -1,0 +1,111 @@
+"""What a server machine does during a run."""
+
+import json
+import shutil
+import signal
+import socket
+import ssl
+import tempfile
+import time
+import urllib.request
+from datetime import datetime, timezone
+from pathlib import Path
+
+from fleet.machine import MachineRun, wait_for_exit
+from fleet.scenario import Fault
+from fleet.timetable import TrafficPhase, sleep_until
+from harness import Process
+from harness.script import log_failure
+
+_ZONE_COUNT = 3
+_LOCATE_SECONDS = 2
+_TAIL_LEAD_SECONDS = 5  # The located key is just beyond the insertion point.
+
+
+class ServerRole:
+    """If started during a run, as after a real power loss, it continues with the node's data."""
+
+    def __init__(self, run: MachineRun) -> None:
+        self._run = run
+        self._ip_address = socket.gethostbyname(run.host)
+        self._address = f"{run.host}:{run.fleet.port}"
+        self._zone = run.fleet.servers.index(run.host) % _ZONE_COUNT
+        self._runtime_directory = Path(tempfile.mkdtemp(prefix="rpstore-fleet-", dir="/dev/shm"))
+        self._node = self._start_node()
+        run.start_program("floor-server", "tcp_floor", "serve", "--listen", self._ip_address,
+                          "--port", run.fleet.floor_port)
+
+    def run_phases(self) -> None:
+        for phase in self._run.timetable.traffic_phases:
+            if time.time() < phase.steady_start:
+                with log_failure("reading the metrics"):
+                    self._record_metrics(phase)
+            for fault in phase.traffic.faults:
+                with log_failure(f"fault {fault.name}"):
+                    if time.time() < phase.start + fault.at_seconds and self._is_hit(phase, fault):
+                        self._inject_fault(phase, fault)
+        sleep_until(self._run.timetable.end)
+        shutil.rmtree(self._runtime_directory, ignore_errors=True)
+        if not self._node.is_running():
+            self._node.wait_for_success()
+
+    def _start_node(self) -> Process:
+        fleet = self._run.fleet
+        tls_directory = fleet.tls_directory
+        return self._run.start_program(
+            "server", "rpstore", "server", "--data-dir", self._run.work_directory / "data",
+            "--runtime-dir", self._runtime_directory, "--join", fleet.seeds,
+            "--listen", f"{self._ip_address}:{fleet.port}", "--advertise", self._address,
+            "--http", f"{self._ip_address}:{fleet.http_port}", "--zone", f"zone{self._zone}",
+            f"--tls-dir={tls_directory / 'node'}" if tls_directory else "--insecure")
+
+    def _read_metrics(self) -> dict[str, float]:
+        fleet, context = self._run.fleet, None
+        if fleet.tls_directory:
+            directory = fleet.tls_directory / "admin"
+            context = ssl.create_default_context(cafile=directory / "ca.crt")
+            context.check_hostname = False  # All nodes share one certificate.
+            context.load_cert_chain(directory / "tls.crt", directory / "tls.key")
+        url = f"{'https' if context else 'http'}://{self._ip_address}:{fleet.http_port}/metrics"
+        with urllib.request.urlopen(url, timeout=3, context=context) as response:
+            lines = response.read().decode().splitlines()
+        samples = (line.rsplit(" ", 1) for line in lines if line and not line.startswith("#"))
+        return {series: float(value) for series, value in samples}
+
+    def _record_metrics(self, phase: TrafficPhase) -> None:
+        """Saves the change of each series during the steady load."""
+        sleep_until(phase.steady_start)
+        before = self._read_metrics()
+        sleep_until(phase.steady_end)
+        changes = {series: value - before.get(series, 0)
+                   for series, value in self._read_metrics().items()
+                   if value != before.get(series, 0)}
+        path = self._run.work_directory / f"{phase.traffic.name}.metrics.json"
+        path.write_text(json.dumps(changes))
+        self._run.save_file(path)
+
+    def _is_hit(self, phase: TrafficPhase, fault: Fault) -> bool:
+        if fault.route is None:
+            return fault.zone == self._zone
+        fault_time = phase.start + fault.at_seconds
+        sleep_until(fault_time - _LOCATE_SECONDS)
+        key_time = datetime.fromtimestamp(phase.key_time + fault.at_seconds + _TAIL_LEAD_SECONDS,
+                                          timezone.utc)
+        locate = self._run.start_program(
+            f"{phase.traffic.name}.{fault.name}.locate", "rpstore", "locate", "--json",
+            "--seeds", self._address, f"R{fault.route}/{key_time:%Y-%m-%dT%H:%M:%S.%f}Z/0")
+        return bool(json.loads(wait_for_exit(locate, fault_time))["replicas"][0] == self._address)
+
+    def _inject_fault(self, phase: TrafficPhase, fault: Fault) -> None:
+        start = phase.start + fault.at_seconds
+        sleep_until(start)
+        (self._run.output_directory / f"{phase.traffic.name}.{fault.name}.injected").touch()
+        if fault.kind == "pause":
+            self._node.send_signal(signal.SIGSTOP)
+            sleep_until(start + fault.duration_seconds)
+            self._node.send_signal(signal.SIGCONT)
+        else:
+            self._node.kill()
+            shutil.rmtree(self._runtime_directory)  # A reboot loses the witness.
+            sleep_until(start + fault.duration_seconds)
+            self._node = self._start_node()

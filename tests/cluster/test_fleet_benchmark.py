@@ -1,0 +1,75 @@
+"""The fleet benchmark, with one loopback address for each machine."""
+
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from fleet.scenario import read_scenario
+from harness import Process, get_binary_path, reserve_port
+
+BENCH_DIRECTORY = Path(__file__).parents[2] / "bench"
+SCENARIO = """
+shards_per_writer = 1
+start_seconds = 6
+preload_seconds = 8
+floor_seconds = 0
+read_back_seconds = 10
+dataset = { routes = 4, preload = 2000, insert-rate = 100 }
+
+[[traffic]]
+name = "prompt"
+profile = "any-route"
+options = { insert-rate = 100, scan-rate = 20 }
+cold_start_seconds = 1
+steady_seconds = 3
+cooldown_seconds = 4
+resend_seconds = 8
+faults = [{ name = "crash", kind = "crash", zone = 1, at_seconds = 6, duration_seconds = 1 }]
+"""
+
+
+def test_machines_run_all_phases_and_the_report_has_their_figures(tmp_path):
+    (tmp_path / "scenario.toml").write_text(SCENARIO)
+    hosts = [f"127.0.7.{index}" for index in range(1, 6)]
+    with reserve_port() as reservation:
+        command = [sys.executable, BENCH_DIRECTORY / "run_fleet.py", tmp_path / "scenario.toml",
+                   "--servers", *hosts[:3], "--writers", hosts[3], "--dispatchers", hosts[4],
+                   "--start-time", time.time() + 2, "--builds", get_binary_path().parent,
+                   "--directory", tmp_path, "--port", reservation.getsockname()[1]]
+        machines = [Process([*command, "--host", host, "--output-directory", tmp_path / host],
+                            tmp_path / f"{host}.log") for host in hosts]
+        for machine in machines:
+            machine.wait_for_success(timeout_seconds=120)
+    result = subprocess.run([sys.executable, BENCH_DIRECTORY / "report_fleet.py", tmp_path],
+                            capture_output=True, text=True, check=False)
+    assert result.returncode == 0, result.stdout + result.stderr
+    rows = dict(line.strip("| ").split(" | ") for line in result.stdout.splitlines()
+                if line.startswith("| "))
+    record_count, *problems = rows["read-back: records / failed scans / violations"].split(" / ")
+    assert int(record_count.replace(",", "")) == pytest.approx(3000, abs=10)
+    assert problems == ["0", "0"]
+    assert "prompt: crash (1 hit): failed inserts / scans" in rows
+    assert "prompt: plain TCP, 2.6 MB from three: p50 / p99" in rows
+    assert "slowest 1% of scan 1-100" in result.stdout
+    assert len(next(tmp_path.glob("*-prompt.csv")).read_text().splitlines()) == 1 + len(hosts)
+    assert "crash (1 hit)" in next(tmp_path.glob("*-prompt.svg")).read_text()
+
+
+@pytest.mark.parametrize("path", sorted((BENCH_DIRECTORY / "fleet/scenarios").glob("*.toml")),
+                         ids=lambda path: path.stem)
+def test_faults_of_shipped_scenarios_are_within_the_cooldown(path):
+    scenario = read_scenario(path, server_count=60)
+    assert scenario.dataset["preload"] > 0
+    for traffic in scenario.traffic:
+        for fault in traffic.faults:
+            assert fault.at_seconds >= traffic.cold_start_seconds + traffic.steady_seconds
+            assert fault.at_seconds + fault.duration_seconds <= traffic.load_seconds
+
+
+def test_scenario_with_an_unknown_key_is_refused(tmp_path):
+    (tmp_path / "scenario.toml").write_text("preload_second = 1" + SCENARIO)
+    with pytest.raises(SystemExit, match="preload_second"):
+        read_scenario(tmp_path / "scenario.toml", server_count=3)
