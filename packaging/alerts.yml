@@ -3,7 +3,7 @@ groups:
   - name: rpstore
     rules:
       - alert: RpstoreRangeUnavailable
-        expr: sum(rpstore_replicas_without_quorum) > 0
+        expr: sum(rpstore_replicas_without_quorum) > 0 or max(rpstore_groups_without_quorum) > 0
         for: 30s
         labels: {severity: critical}
         annotations:

@@ -21,7 +21,7 @@ struct MemberStatus {
 
 struct ReplicaStatus {
   bool verified = false;
-  // The witness vouches for the disk, but the node may have been declared dead while it was down.
+  // The witness bit is set, but the node may have been declared dead while it was down.
   bool awaits_confirmation = false;
   bool changing_members = false;
   bool has_had_leader = false;  // False while the founding of the group may still fail.

@@ -17,6 +17,9 @@ constexpr std::chrono::seconds kMaxSampleAge(5);
 NodeMonitor::Sampler::Sampler(const NodeContext& node)
     : context(node),
       nodes_down(node.metrics.GetGauge("nodes_down", "Active nodes that gossip reports as down.")),
+      groups_without_quorum(node.metrics.GetGauge(
+          "groups_without_quorum",
+          "Groups of the cluster of which gossip reports most voters as down.")),
       replicas(node.metrics.GetGauge("replicas", "Groups of which this node is a member.")),
       replicas_unverified(node.metrics.GetGauge("replicas_unverified",
                                                 "Local replicas that have not yet caught up.")),
@@ -42,6 +45,14 @@ void NodeMonitor::Sampler::TakeSample() {
   nodes_down.Set(absl::c_count_if(nodes, [&](const auto& entry) {
     return !entry.second.up && entry.second.mode == NodeMode::kActive &&
            !IsNodeSuperseded(nodes, entry.second);
+  }));
+  // A group whose members are all down has no replica that could report it.
+  const auto is_up = [&](const Peer& member) {
+    const auto node = nodes.find(member.id);
+    return node != nodes.end() && node->second.up;
+  };
+  groups_without_quorum.Set(absl::c_count_if(context.membership.groups(), [&](const auto& entry) {
+    return 2 * absl::c_count_if(entry.second.members, is_up) <= std::ssize(entry.second.members);
   }));
   std::vector<ReplicaStatus> statuses;
   for (const Replica* replica : context.groups.ListReplicas())

@@ -30,6 +30,7 @@ class NodeMonitor {
 
     const NodeContext& context;
     prometheus::Gauge& nodes_down;
+    prometheus::Gauge& groups_without_quorum;
     prometheus::Gauge& replicas;
     prometheus::Gauge& replicas_unverified;
     prometheus::Gauge& replicas_without_quorum;

@@ -71,6 +71,12 @@ void SetRangeFields(nlohmann::json& object, const KeyRange& range) {
   }
 }
 
+void SetRegionFields(nlohmann::json& object, const KeyRegion& region) {
+  SetRangeFields(object, region.range);
+  object["slots"] = nullptr;
+  if (!region.slots.IsAll()) object["slots"] = region.slots.ToString();
+}
+
 Result<KeyRange> GetRangeFields(const nlohmann::json& object) {
   const auto low = GetBytesField(object, "low");
   const auto high = GetBytesField(object, "high");

@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/key_range.h"
+#include "base/key_region.h"
 #include "rpstore/status.h"
 
 namespace rpstore {
@@ -25,6 +25,8 @@ Result<std::optional<std::string>> GetBytesField(const nlohmann::json& object,
 
 // A range is the fields "low" and "high". A null "high" is the end of the key space.
 void SetRangeFields(nlohmann::json& object, const KeyRange& range);
+// Also sets "slots": intervals such as "0-15,32", or null for all.
+void SetRegionFields(nlohmann::json& object, const KeyRegion& region);
 Result<KeyRange> GetRangeFields(const nlohmann::json& object);
 
 }  // namespace rpstore

@@ -197,7 +197,7 @@ void Raft::OnApplied(LogIndex index) {
 }
 
 void Raft::UpdateVerified() {
-  // The entry must be durable too, or the witness would vouch for a disk that lacks its prefix.
+  // The entry must be durable too, or a disk that lacks its prefix would restart verified.
   if (verified_ || verification_index_ == LogIndex{} ||
       verification_index_ > std::min(applied_index_, persisted_index_)) {
     return;

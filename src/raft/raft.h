@@ -23,7 +23,7 @@ inline constexpr std::chrono::milliseconds kTickPeriod{50};
 struct Options {
   // The incarnation must be new for every Raft object of one node and group.
   ReplicaId self;
-  // Whether the witness vouches for the durable state. False for a new or reset replica.
+  // Whether the witness proves the durable state current. False for a new or reset replica.
   bool verified = false;
   int heartbeat_ticks = 2;
   int election_ticks = 6;

@@ -76,10 +76,10 @@ std::vector<KeyRange> CoverageSet::ListGaps(const KeyRange& range) const {
   }));
 }
 
-std::vector<KeyRange> CoalesceRanges(const std::vector<BucketDescriptor>& buckets) {
+std::vector<KeyRegion> CoalesceRegions(const std::vector<BucketDescriptor>& buckets) {
   CoverageSet keys;
-  for (const BucketDescriptor& bucket : buckets) keys.Add(bucket.range);
-  return keys.ListCovered(KeyRange::All());
+  for (const BucketDescriptor& bucket : buckets) keys.Add(bucket.range, bucket.slots);
+  return keys.ListCoveredRegions({KeyRange::All()});
 }
 
 }  // namespace rpstore

@@ -43,8 +43,7 @@ class CoverageSet {
   Steps steps_;
 };
 
-// Returns the union of the ranges of `buckets`, whatever their slots, as ascending ranges that do
-// not touch.
-std::vector<KeyRange> CoalesceRanges(const std::vector<BucketDescriptor>& buckets);
+// Returns the union of `buckets`, in the form of CoverageSet::ListCoveredRegions.
+std::vector<KeyRegion> CoalesceRegions(const std::vector<BucketDescriptor>& buckets);
 
 }  // namespace rpstore

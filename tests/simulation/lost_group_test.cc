@@ -3,7 +3,7 @@
 #include "bucket/bucket.pb.h"
 #include "placement/topology.h"
 #include "protocol/frame.h"
-#include "server/admin/cluster_survey.h"
+#include "server/survey/cluster_survey.h"
 #include "simulation/forced_recovery_fixture.h"
 
 namespace rpstore {

@@ -1,5 +1,8 @@
 // init, status, buckets, verify and config.
 
+#include <absl/algorithm/container.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include "base/error.h"
@@ -30,12 +33,30 @@ void AddInitCommand(Command& root) {
   SetClientAction(command, action, std::chrono::seconds(60));
 }
 
+void PrintProblems(const json& status) {
+  constexpr std::size_t kMaxPrintedRanges = 20;
+  if (status.at("problems").empty()) fmt::print("No problems found.\n");
+  for (const json& problem : status.at("problems")) {
+    fmt::print("{:8} {}\n", absl::AsciiStrToUpper(problem.value("severity", "")),
+               absl::CHexEscape(problem.value("message", "")));
+  }
+  PrintRangeList(status, "unavailable_ranges", "Unavailable ranges:", kMaxPrintedRanges);
+  fmt::print("\n");
+}
+
 void PrintStatus(json& status) {
+  PrintProblems(status);
   const auto get_count = [&](const char* name) { return status.value(name, std::uint64_t{0}); };
   fmt::print("Cluster  {}\n", status["initialized"] == true
                                   ? status.value("cluster_id", "")
                                   : "not initialized: run `rpstore init`");
   fmt::print("Nodes    {} up, {} down\n", get_count("nodes_up"), get_count("nodes_down"));
+  std::vector<std::string> versions;
+  for (const auto& entry : status["versions"].items()) {
+    versions.push_back(
+        fmt::format("{} on {}", absl::CHexEscape(entry.key()), entry.value().dump()));
+  }
+  fmt::print("Versions {}\n", fmt::join(versions, ", "));
   fmt::print("Groups   {} ({} under-replicated, {} unavailable)\n", get_count("groups"),
              get_count("groups_under_replicated"), get_count("groups_unavailable"));
   fmt::print("Buckets  {} (splits {}, merges {}, handoffs {}, index pages {})\n",
@@ -43,18 +64,25 @@ void PrintStatus(json& status) {
              get_count("index_pages"));
   fmt::print("Expiry   retention {}, cutoff {}\n\n", status["settings"].value("retention", ""),
              status.value("retention_cutoff", ""));
+  if (status["zones"].size() > 1) {
+    PrintJsonTable(status["zones"], {"zone", "nodes_up", "nodes_down", "groups", "leaders",
+                                     "data_bytes", "writes_per_second"});
+    fmt::print("\n");
+  }
+  absl::c_stable_partition(status["nodes"], [](const json& node) { return node.at("up") != true; });
   for (json& node : status["nodes"]) {
     node["state"] = node["up"] == true ? "up" : "down";
     // 0 means not measured: the node is down or has just started.
     if (node["disk_available_bytes"] == 0) node["disk_available_bytes"] = nullptr;
   }
-  PrintJsonTable(status["nodes"], {"address", "id", "zone", "state", "mode", "groups", "leaders",
-                                   "data_bytes", "disk_available_bytes", "writes_per_second"});
-  PrintRangeList(status, "unavailable_ranges", "Unavailable ranges:");
+  PrintJsonTable(status["nodes"],
+                 {"address", "id", "zone", "state", "mode", "version", "groups", "leaders",
+                  "data_bytes", "disk_available_bytes", "writes_per_second"});
 }
 
 void AddStatusCommand(Command& root) {
-  Command command = root.AddSubcommand("status", "Show nodes, groups and unavailable ranges");
+  Command command =
+      root.AddSubcommand("status", "Show problems, unavailable ranges, zones and nodes");
   auto as_json = std::make_shared<bool>();
   command.AddFlag("--json", as_json.get(), "Print a JSON object");
   const auto action = [as_json](Client& client) {
@@ -88,7 +116,7 @@ Status PrintBuckets(Client& client, const BucketsFlags& flags) {
     } else {
       for (json& bucket : page["buckets"]) bucket["leader"] = bucket["replicas"][0];
       PrintJsonTable(page["buckets"], {"group", "leader", "epoch", "size_bytes",
-                                       "writes_per_second", "low", "high"});
+                                       "writes_per_second", "low", "high", "slots"});
     }
   }
   if (flags.as_json) fmt::print("]\n");

@@ -49,12 +49,18 @@ void PrintJsonTable(const nlohmann::json& rows, const std::vector<std::string>& 
 }
 
 void PrintRangeList(const nlohmann::json& result, const std::string& name,
-                    const std::string& heading) {
-  if (result.at(name).empty()) return;
+                    const std::string& heading, std::size_t max_count) {
+  const nlohmann::json& entries = result.at(name);
+  if (entries.empty()) return;
   fmt::print("\n{}\n", heading);
-  for (const nlohmann::json& entry : result.at(name)) {
-    fmt::print("  {} waits for {}\n", GetRangeFields(entry).value_or(KeyRange()).ToString(),
+  for (std::size_t index = 0; index < std::min(entries.size(), max_count); ++index) {
+    const nlohmann::json& entry = entries[index];
+    fmt::print("  {}{} waits for {}\n", GetRangeFields(entry).value_or(KeyRange()).ToString(),
+               entry.at("slots").is_null() ? "" : " slots " + FormatCell(entry, "slots"),
                FormatCell(entry, "waiting_for"));
+  }
+  if (entries.size() > max_count) {
+    fmt::print("  and {} more, which --json lists\n", entries.size() - max_count);
   }
   if (!result.value(name + "_complete", true)) fmt::print("  (later keys were not searched)\n");
 }

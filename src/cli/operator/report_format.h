@@ -2,6 +2,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include <cstdint>
 #include <string>
 #include <vector>
 
@@ -14,7 +15,7 @@ void PrintJsonTable(const nlohmann::json& rows, const std::vector<std::string>& 
 // Prints the array `name` of `result`, whose elements are ranges, below `heading` unless it is
 // empty.
 void PrintRangeList(const nlohmann::json& result, const std::string& name,
-                    const std::string& heading);
+                    const std::string& heading, std::size_t max_count = SIZE_MAX);
 
 // Prints the "departed_nodes" and the "precondition" of `result`, if it has them.
 void PrintRemovalNotes(const nlohmann::json& result);

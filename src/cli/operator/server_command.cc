@@ -52,7 +52,7 @@ Status CheckDirectories(const ServerFlags& flags) {
                       "the node and start it with an empty directory",
                       flags.thread_count, surplus_directory);
   }
-  // The witness vouches for the disk, so no other user may control its directory.
+  // The witness marks the disk as current, so no other user may control its directory.
   RP_RETURN_IF_ERROR(file_system.CreateDirectories(flags.runtime_directory));
   struct stat attributes {};
   if (lstat(flags.runtime_directory.c_str(), &attributes) != 0 ||

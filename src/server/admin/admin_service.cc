@@ -9,7 +9,7 @@
 #include "base/error.h"
 #include "runtime/audit_log.h"
 #include "server/admin/commands.h"
-#include "server/admin/node_report.h"
+#include "server/survey/node_report.h"
 
 namespace rpstore {
 namespace {

@@ -23,8 +23,9 @@ BucketPage AssemblePage(KeyRange range, std::size_t max_count,
     group_count += report.replicas_size();
     for (const wire::ReplicaReport& replica : report.replicas()) {
       for (const wire::BucketReport& bucket : replica.buckets()) {
-        buckets.push_back({.descriptor = {FromWire(bucket.range()), Epoch{bucket.epoch()},
-                                          GroupId{replica.route().group()}},
+        KeyRegion region = ParseRegion(bucket.range());
+        buckets.push_back({.descriptor = {std::move(region.range), Epoch{bucket.epoch()},
+                                          GroupId{replica.route().group()}, region.slots},
                            .size_bytes = bucket.size_bytes(),
                            .writes_per_second = bucket.writes_per_second(),
                            .in_handoff = bucket.in_handoff()});
@@ -50,20 +51,24 @@ BucketPage AssemblePage(KeyRange range, std::size_t max_count,
 
 }  // namespace
 
-std::vector<KeyRange> BucketPage::FindGaps() const {
+std::vector<KeyRegion> BucketPage::FindGaps() const {
   CoverageSet covered;
-  for (const BucketStats& bucket : buckets) covered.Add(bucket.descriptor.range);
-  return covered.ListGaps(range);
+  for (const BucketStats& bucket : buckets) {
+    covered.Add(bucket.descriptor.range, bucket.descriptor.slots);
+  }
+  return covered.ListGapRegions({range});
 }
 
-std::vector<KeyRange> BucketPage::FindOverlaps() const {
+std::vector<KeyRegion> BucketPage::FindOverlaps() const {
   CoverageSet covered;
   CoverageSet overlaps;
   for (const BucketStats& bucket : buckets) {
-    for (const KeyRange& part : covered.ListCovered(bucket.descriptor.range)) overlaps.Add(part);
-    covered.Add(bucket.descriptor.range);
+    for (const KeyRegion& part : covered.ListCoveredRegions(bucket.descriptor.GetRegion())) {
+      overlaps.Add(part.range, part.slots);
+    }
+    covered.Add(bucket.descriptor.range, bucket.descriptor.slots);
   }
-  return overlaps.ListCovered(range);
+  return overlaps.ListCoveredRegions({range});
 }
 
 void ListBucketPage(const NodeContext& context, const ClusterSurvey& survey, const KeyRange& range,

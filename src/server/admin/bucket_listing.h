@@ -2,22 +2,22 @@
 
 #include <vector>
 
-#include "server/admin/cluster_survey.h"
+#include "server/survey/cluster_survey.h"
 
 namespace rpstore {
 
 inline constexpr std::size_t kMaxBucketsPerPage = 10000;
 
 // The buckets that the reachable replicas reported for `range`, in key order. A range that moved
-// while they were collected may appear twice or not at all.
+// while they were collected may appear twice or not at all. Buckets may extend beyond `range`.
 struct BucketPage {
   KeyRange range;
   std::vector<BucketStats> buckets;
   std::size_t group_count = 0;  // The groups that answered.
 
   // These return the parts of `range` that no bucket covers, or that several do.
-  std::vector<KeyRange> FindGaps() const;
-  std::vector<KeyRange> FindOverlaps() const;
+  std::vector<KeyRegion> FindGaps() const;
+  std::vector<KeyRegion> FindOverlaps() const;
 };
 
 // Lists about `max_count` buckets from the best replica of each group. The page covers a prefix of

@@ -20,13 +20,14 @@ std::string FormatPage(const BucketPage& page, const KeyRange& requested_range,
                   {"size_bytes", bucket.size_bytes},
                   {"writes_per_second", std::llround(bucket.writes_per_second)},
                   {"in_handoff", bucket.in_handoff}};
-    SetRangeFields(entry, bucket.descriptor.range);
+    SetRegionFields(entry, bucket.descriptor.GetRegion());
     const auto group = survey.groups.find(bucket.descriptor.group);
     if (group != survey.groups.end()) entry["replicas"] = group->second.ListAddresses();
     result["buckets"].push_back(std::move(entry));
   }
   if (page.range.high < requested_range.high) {
     SetRangeFields(result["next"], {page.range.high, requested_range.high});
+    result["next"]["continued"] = true;
   }
   return FormatJson(result);
 }
@@ -38,9 +39,15 @@ void RunBuckets(const InvocationPointer& invocation) {
       invocation->arguments.value("limit", kMaxBucketsPerPage), 1, kMaxBucketsPerPage);
   const Result<KeyRange> range = GetRangeFields(invocation->arguments);
   if (!range) return invocation->reply(MakeError(range.error()));
-  SurveyCluster(invocation->context, [invocation, range, max_count](ClusterSurvey result) {
+  const bool is_continued = invocation->arguments.value("continued", false);
+  SurveyCluster(invocation->context, [=](ClusterSurvey result) {
     const auto survey = std::make_shared<const ClusterSurvey>(std::move(result));
     ListBucketPage(invocation->context, *survey, *range, max_count, [=](BucketPage page) {
+      // Siblings have different bounds, so the previous page may have ended inside some of them.
+      std::erase_if(page.buckets, [&](const BucketStats& bucket) {
+        return is_continued && !bucket.descriptor.slots.IsAll() &&
+               bucket.descriptor.range.low < range->low;
+      });
       RunOnWorker(
           invocation->context.runtime, WorkClass::kForeground,
           [page = std::move(page), range, survey] { return FormatPage(page, *range, *survey); },

@@ -138,7 +138,7 @@ Status MakeDataLossRefusal(const std::vector<UnavailableRange>& ranges,
       "Restart the missing nodes, or repeat with --accept-data-loss. {} Affected ranges: {}",
       kForcedRecoveryPrecondition, ranges.size());
   for (std::size_t index = 0; index < std::min(ranges.size(), kMaxListedRanges); ++index) {
-    message += "\n  " + ranges[index].range.ToString();
+    message += "\n  " + ranges[index].region.ToString();
   }
   return {StatusCode::kInvalidArgument, message + PreviewDepartedNodes(departed_nodes)};
 }
@@ -203,14 +203,14 @@ void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& 
   }
   for (const NodeInfo& node : departed_nodes)
     request.add_nodes()->set_node(ToInteger(node.peer.id));
-  FindUnavailableRanges(invocation->context, survey, [=](UnavailableRanges affected) {
+  FindUnavailableRanges(invocation, survey, [=](UnavailableRanges affected) {
     // Any unavailable group may still list a range that it has handed off to a group at risk.
     if (!risks_data_loss) affected.ranges.clear();
     if (risks_data_loss && !accept_data_loss) {
       return invocation->reply(MakeError(MakeDataLossRefusal(affected.ranges, departed_nodes)));
     }
     for (const UnavailableRange& entry : affected.ranges) {
-      spdlog::warn("an operator accepted the loss of writes in {}", entry.range.ToString());
+      spdlog::warn("an operator accepted the loss of writes in {}", entry.region.ToString());
     }
     nlohmann::json result = {{"done", true},
                              {"affected_ranges", affected.ranges},
@@ -226,7 +226,7 @@ void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& 
 }
 
 // Returns an empty string if `group` keeps a quorum without `nodes`.
-std::string FindStopObstacle(const GroupSurvey& group, const NodeSet& nodes) {
+std::string DescribeQuorumRisk(const GroupSurvey& group, const NodeSet& nodes) {
   if (!group.IsAvailable()) return "waits for " + group.DescribeWait();
   if (group.GetBestReplica().changing_members()) return "is changing its members";
   std::size_t remaining_count = 0;
@@ -270,9 +270,9 @@ void RunNodeSafeToStop(const InvocationPointer& invocation) {
   SurveyNodes(invocation, /*prefer_up=*/true, [=](const auto& survey, const NodeSet& nodes) {
     std::vector<std::string> reasons;
     for (const GroupSurvey* group : FindGroupsOn(survey, nodes)) {
-      const std::string obstacle = FindStopObstacle(*group, nodes);
-      if (obstacle.empty()) continue;
-      reasons.push_back(fmt::format("group {} {}", FormatHexId(group->route.group), obstacle));
+      const std::string risk = DescribeQuorumRisk(*group, nodes);
+      if (risk.empty()) continue;
+      reasons.push_back(fmt::format("group {} {}", FormatHexId(group->route.group), risk));
     }
     invocation->reply(FormatJson({{"safe", reasons.empty()}, {"reasons", reasons}}));
   });

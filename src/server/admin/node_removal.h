@@ -4,8 +4,8 @@
 #include <string>
 #include <string_view>
 
-#include "server/admin/cluster_survey.h"
 #include "server/lifecycle.pb.h"
+#include "server/survey/cluster_survey.h"
 
 namespace rpstore::admin {
 

@@ -7,10 +7,10 @@
 #include <deque>
 
 #include "bucket/bucket.pb.h"
-#include "routing/wire_conversion.h"
 #include "server/admin/bucket_listing.h"
 #include "server/admin/commands.h"
 #include "server/admin/node_removal.h"
+#include "server/admin/repair_plan.h"
 
 namespace rpstore::admin {
 namespace {
@@ -19,119 +19,6 @@ namespace {
 constexpr int kConfirmingPasses = 4;
 constexpr Duration kPassInterval = std::chrono::milliseconds(500);
 constexpr Duration kCallTimeout = std::chrono::seconds(5);
-
-struct OwnershipChange {
-  std::string description;  // Also identifies the change between passes.
-  wire::HandoffRequest request;
-};
-
-class RepairPlanner {
- public:
-  // `listing` covers the whole key space.
-  RepairPlanner(const ClusterSurvey& survey, const BucketPage& listing)
-      : survey_(survey), listing_(listing), gaps_(listing.FindGaps()) {}
-
-  std::deque<OwnershipChange> PlanChanges() && {
-    PlanReleases();
-    for (const auto& [id, group] : survey_.groups) {
-      for (const auto& handoff : group.GetBestReplica().open_handoffs()) {
-        PlanDecision(id, handoff);
-        PlanAbandonment(id, handoff);
-      }
-    }
-    for (const KeyRange& gap : gaps_) PlanAdoption(gap);
-    return std::move(changes_);
-  }
-
- private:
-  wire::BucketCommand& AddChange(GroupId group, const char* action, const KeyRange& range) {
-    changes_.push_back(
-        {fmt::format("group {} {} {}", FormatHexId(group), action, range.ToString())});
-    changes_.back().request.set_target(ToInteger(group));
-    return *changes_.back().request.mutable_command();
-  }
-
-  // Of two owners, the one with the higher epoch stays, since requests are routed to it.
-  void PlanReleases() {
-    const BucketDescriptor* highest_ending = nullptr;
-    for (const BucketStats& stats : listing_.buckets) {
-      const BucketDescriptor& bucket = stats.descriptor;
-      if (highest_ending != nullptr && highest_ending->range.Overlaps(bucket.range)) {
-        BucketDescriptor part = bucket.epoch <= highest_ending->epoch ? bucket : *highest_ending;
-        part.range = bucket.range.Intersect(highest_ending->range);
-        ToWire(part, *AddChange(part.group, "deleted its copy of", part.range).mutable_release());
-      }
-      if (highest_ending == nullptr || bucket.range.high > highest_ending->range.high) {
-        highest_ending = &bucket;
-      }
-    }
-  }
-
-  // Decides a handoff that `target` has open although its source does not know of it.
-  void PlanDecision(GroupId target, const wire::HandoffReport& handoff) {
-    if (HasOpenHandoff([&](GroupId group, const wire::HandoffReport& other) {
-          return group == GroupId{handoff.source()} && other.source() == handoff.source() &&
-                 other.attempt() == handoff.attempt();
-        })) {
-      return;
-    }
-    const KeyRange range = FromWire(handoff.range());
-    const bool activates =
-        handoff.prepared() && std::any_of(gaps_.begin(), gaps_.end(),
-                                          [&](const KeyRange& gap) { return gap.Overlaps(range); });
-    wire::HandoffDecision& decision =
-        *AddChange(target,
-                   activates ? "activated the staged copy of" : "discarded the staged copy of",
-                   range)
-             .mutable_decision();
-    decision.mutable_id()->set_source(handoff.source());
-    decision.mutable_id()->set_attempt(handoff.attempt());
-    decision.set_committed(activates);
-  }
-
-  void PlanAbandonment(GroupId source, const wire::HandoffReport& handoff) {
-    if (handoff.target() == 0 || survey_.groups.contains(GroupId{handoff.target()})) return;
-    const KeyRange range = FromWire(handoff.range());
-    // The source would withhold `range` until the lost group's own handoff of it is decided, and
-    // no decision is planned while a range is withheld.
-    if (HasOpenHandoff([&](GroupId /*group*/, const wire::HandoffReport& other) {
-          return !survey_.groups.contains(GroupId{other.source()}) &&
-                 FromWire(other.range()).Overlaps(range);
-        })) {
-      return;
-    }
-    AddChange(source, "abandoned its handoff to a lost group of", range);
-    changes_.back().request.set_abandoned_attempt(handoff.attempt());
-  }
-
-  void PlanAdoption(const KeyRange& gap) {
-    if (HasOpenHandoff([&](GroupId /*group*/, const wire::HandoffReport& handoff) {
-          return FromWire(handoff.range()).Overlaps(gap);
-        })) {
-      return;
-    }
-    Epoch highest{};
-    for (const auto& bucket : listing_.buckets)
-      highest = std::max(highest, bucket.descriptor.epoch);
-    const BucketDescriptor bucket{gap, highest + kRecoveryEpochStep, survey_.groups.begin()->first};
-    ToWire(bucket, *AddChange(bucket.group, "created an empty bucket for", gap).mutable_adopt());
-  }
-
-  template <typename Predicate>
-  bool HasOpenHandoff(Predicate predicate) const {
-    for (const auto& [id, group] : survey_.groups) {
-      for (const wire::HandoffReport& handoff : group.GetBestReplica().open_handoffs()) {
-        if (predicate(id, handoff)) return true;
-      }
-    }
-    return false;
-  }
-
-  const ClusterSurvey& survey_;
-  const BucketPage& listing_;
-  const std::vector<KeyRange> gaps_;
-  std::deque<OwnershipChange> changes_;
-};
 
 // Runs rounds of confirming passes and changes, until a round changes nothing.
 class Repair : public std::enable_shared_from_this<Repair> {
@@ -208,7 +95,7 @@ class Repair : public std::enable_shared_from_this<Repair> {
   }
 
   void FinishPass() {
-    std::deque<OwnershipChange> planned = RepairPlanner(survey_, listing_).PlanChanges();
+    std::deque<OwnershipChange> planned = PlanRepair(survey_, listing_);
     std::erase_if(planned, [this](const OwnershipChange& change) {
       return pass_count_ > 0 &&
              std::none_of(changes_.begin(), changes_.end(), [&](const auto& earlier) {
@@ -236,7 +123,7 @@ class Repair : public std::enable_shared_from_this<Repair> {
 
   // `status` looks for keys with no owner only while some route is unavailable.
   void Finish() const {
-    const std::vector<KeyRange> gaps = listing_.FindGaps();
+    const std::vector<KeyRegion> gaps = listing_.FindGaps();
     if (!orphaned_routes_.empty() && !gaps.empty()) {
       return Reply(
           fmt::format("{} is in a handoff, possibly to a group that has lost every replica",

@@ -75,26 +75,4 @@ void CheckRetentionIsLossless(const NodeContext& context, Duration period, Callb
       request);
 }
 
-void ReplyWithExpiryEstimates(const NodeContext& context, Timestamp cutoff, wire::NodeReport report,
-                              ReplyToken token) {
-  struct PendingReport {
-    wire::NodeReport report;
-    std::size_t open_count = 1;  // The running estimates, and this function.
-  };
-  const auto pending = std::make_shared<PendingReport>(PendingReport{std::move(report)});
-  const auto count_down = [&transport = context.transport, pending, token] {
-    if (--pending->open_count == 0) transport.Reply(token, pending->report, {});
-  };
-  for (wire::ReplicaReport& replica : *pending->report.mutable_replicas()) {
-    if (!replica.leader()) continue;
-    ++pending->open_count;
-    context.buckets.FindGroup(GroupId{replica.route().group()})
-        ->EstimateOlderRecords(cutoff, [&replica, count_down](const Result<std::uint64_t>& count) {
-          if (count) replica.set_expiring_record_count(*count);
-          count_down();
-        });
-  }
-  count_down();
-}
-
 }  // namespace rpstore::admin

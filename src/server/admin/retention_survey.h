@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "server/admin/cluster_survey.h"
+#include "server/survey/cluster_survey.h"
 
 namespace rpstore::admin {
 
@@ -15,8 +15,5 @@ bool IsRetentionApplied(const ClusterSurvey& survey, std::uint64_t setting_versi
 // Passes ok to `done` if a retention of `period` would expire no stored record now. Otherwise the
 // error says about how many it would.
 void CheckRetentionIsLossless(const NodeContext& context, Duration period, Callback<Status> done);
-// The other nodes' part of that: sends `report` with an estimate for each group that it leads.
-void ReplyWithExpiryEstimates(const NodeContext& context, Timestamp cutoff, wire::NodeReport report,
-                              ReplyToken token);
 
 }  // namespace rpstore::admin

@@ -1,8 +1,8 @@
 #include <spdlog/spdlog.h>
 
-#include "server/admin/cluster_survey.h"
 #include "server/admin/commands.h"
 #include "server/admin/retention_survey.h"
+#include "server/survey/cluster_survey.h"
 
 namespace rpstore::admin {
 namespace {

@@ -1,3 +1,5 @@
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <array>
 #include <cmath>
@@ -6,10 +8,9 @@
 #include "index/page_directory.h"
 #include "protocol/json_bytes.h"
 #include "runtime/address.h"
-#include "server/admin/bucket_listing.h"
 #include "server/admin/commands.h"
-#include "server/admin/ownerless_ranges.h"
 #include "server/admin/retention_survey.h"
+#include "server/admin/status_problems.h"
 #include "server/admin/unavailable_ranges.h"
 
 namespace rpstore::admin {
@@ -22,6 +23,19 @@ constexpr std::array kModeNames = {"active", "draining", "removed", "dead", "dea
 
 void AddToField(json& object, const char* name, std::uint64_t amount) {
   object[name] = object.value(name, std::uint64_t{0}) + amount;
+}
+
+// Returns the zone of most of the group's voters, or null. Names that differ only by case probably
+// denote one zone.
+json FindMajorityZone(const ClusterSurvey& survey, const GroupRoute& route) {
+  std::map<std::string, std::size_t> voter_counts;
+  for (const Peer& member : route.members) {
+    const std::string& zone = survey.nodes.at(member.id).zone;
+    if (!zone.empty() && 2 * ++voter_counts[absl::AsciiStrToLower(zone)] > route.members.size()) {
+      return zone;
+    }
+  }
+  return nullptr;
 }
 
 void AddGroups(const ClusterSurvey& survey, json& status) {
@@ -37,6 +51,7 @@ void AddGroups(const ClusterSurvey& survey, json& status) {
   add_totals({});
   status["groups"] = survey.groups.size();
   status["groups_unavailable"] = status["groups_under_replicated"] = 0;
+  status["groups_with_zone_majority"] = 0;
   json& entries = status["group_details"] = json::array();
   for (const auto& [id, group] : survey.groups) {
     const wire::ReplicaReport& best = group.GetBestReplica();
@@ -48,11 +63,14 @@ void AddGroups(const ClusterSurvey& survey, json& status) {
                        {"term", ToInteger(group.route.term)},
                        {"available", group.IsAvailable()},
                        {"under_replicated", group.IsUnderReplicated()},
+                       {"majority_zone", FindMajorityZone(survey, group.route)},
                        {"changing_members", best.changing_members()},
                        {"waiting_for", group.IsAvailable() ? "" : group.DescribeWait()},
                        {"buckets", best.bucket_count()},
                        {"disk_bytes", best.disk_bytes()},
                        {"writes_per_second", std::llround(best.writes_per_second())}});
+    AddToField(status, "groups_with_zone_majority",
+               entries.back()["majority_zone"].is_null() ? 0 : 1);
   }
 }
 
@@ -76,6 +94,7 @@ void AddEventLoop(const wire::NodeReport& report, std::size_t membership_count, 
   AddToField(host, "connections", report.connections());
   AddToField(host, "messages_received", report.messages_received());
   AddToField(host, "index_lookups", report.index_lookups());
+  host["version"] = report.version();
   host["disk_available_bytes"] = report.disk_available_bytes();
 }
 
@@ -113,6 +132,25 @@ void AddNodes(const ClusterSurvey& survey, json& status) {
   }
 }
 
+void SummarizeNodes(json& status) {
+  std::map<std::string, json> zones;
+  std::map<std::string, std::size_t> version_counts;
+  for (const json& node : status["nodes"]) {
+    const bool is_up = node["up"];
+    if (is_up) ++version_counts[node["version"]];
+    json& zone = zones[node["zone"]];
+    zone["zone"] = node["zone"];
+    AddToField(zone, "nodes_up", is_up ? 1 : 0);
+    AddToField(zone, "nodes_down", is_up ? 0 : 1);
+    for (const char* name : {"groups", "leaders", "data_bytes", "writes_per_second"}) {
+      AddToField(zone, name, node[name]);
+    }
+  }
+  status["versions"] = version_counts;
+  json& entries = status["zones"] = json::array();
+  for (auto& [name, zone] : zones) entries.push_back(std::move(zone));
+}
+
 json DescribeCluster(const Membership& membership, const ClusterSurvey& survey) {
   json status = {{"initialized", membership.cluster_id() != ClusterId{}},
                  {"cluster_id", FormatHexId(membership.cluster_id())},
@@ -121,22 +159,20 @@ json DescribeCluster(const Membership& membership, const ClusterSurvey& survey) 
                  {"settings", membership.settings().ListValues()},
                  {"retention_cutoff", FormatRetentionCutoff(survey)}};
   AddNodes(survey, status);
+  SummarizeNodes(status);
   AddGroups(survey, status);
   return status;
 }
 
-void ReplyWithStatus(const InvocationPointer& invocation, const ClusterSurvey& survey) {
+void ReplyWithStatus(const InvocationPointer& invocation, ClusterSurvey survey) {
   auto reply = [invocation, status = DescribeCluster(invocation->context.membership, survey)](
                    const UnavailableRanges& found) mutable {
     status["unavailable_ranges"] = found.ranges;
     status["unavailable_ranges_complete"] = found.complete;
+    status["problems"] = ListProblems(status);
     invocation->reply(FormatJson(status));
   };
-  FindUnavailableRanges(
-      invocation->context, survey,
-      [invocation, survey = survey, reply = std::move(reply)](UnavailableRanges found) mutable {
-        FindOwnerlessRanges(invocation, std::move(survey), std::move(found), std::move(reply));
-      });
+  FindUnavailableOrOwnerlessRanges(invocation, std::move(survey), std::move(reply));
 }
 
 }  // namespace
@@ -147,7 +183,8 @@ void RunStatus(const InvocationPointer& invocation) {
   request.set_computes_bounds_digest(true);
   SurveyCluster(
       invocation->context,
-      [invocation](const ClusterSurvey& survey) { ReplyWithStatus(invocation, survey); }, request);
+      [invocation](ClusterSurvey survey) { ReplyWithStatus(invocation, std::move(survey)); },
+      request);
 }
 
 }  // namespace rpstore::admin

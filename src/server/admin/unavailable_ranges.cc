@@ -1,54 +1,22 @@
 #include "server/admin/unavailable_ranges.h"
 
 #include <fmt/format.h>
-#include <nlohmann/json.hpp>
 
-#include <memory>
 #include <set>
 #include <utility>
 
-#include "protocol/json_bytes.h"
 #include "routing/wire_conversion.h"
-#include "server/admin/bucket_listing.h"
+#include "server/survey/node_report.h"
 
-namespace rpstore {
+namespace rpstore::admin {
 namespace {
 
-constexpr std::size_t kMaxRanges = 5000;
+constexpr std::size_t kMaxNamedAddresses = 12;
 
-struct RangeSearch {
-  void AddPage(const BucketPage& page) {
-    // An outdated replica lists buckets that overlap those of other groups.
-    std::multimap<std::string, BucketDescriptor> parts;
-    for (const BucketStats& bucket : page.buckets) {
-      parts.emplace(bucket.descriptor.range.low, bucket.descriptor);
-    }
-    for (const KeyRange& gap : page.FindGaps()) parts.emplace(gap.low, BucketDescriptor{gap});
-    for (const auto& [low, part] : parts) {
-      if (!waits.contains(part.group)) continue;
-      found.Append({part.range.Intersect(page.range), part.group, waits[part.group]});
-    }
-  }
-
-  const NodeContext& context;
-  ClusterSurvey survey;
-  // What each unavailable group waits for. Group zero stands for keys that no replica lists.
-  std::map<GroupId, std::string> waits;
-  Callback<UnavailableRanges> done;
-  UnavailableRanges found;
-  TimePoint deadline = context.runtime.Now() + UnavailableRanges::kMaxSearchTime;
-};
-
-void SearchFrom(const std::shared_ptr<RangeSearch>& search, const std::string& key) {
-  ListBucketPage(search->context, search->survey, {key, GetEndKey()}, kMaxBucketsPerPage,
-                 [search](const BucketPage& page) {
-                   search->AddPage(page);
-                   if (page.range.high != GetEndKey()) {
-                     search->found.complete &= search->context.runtime.Now() < search->deadline;
-                     if (search->found.complete) return SearchFrom(search, page.range.high);
-                   }
-                   search->done(std::move(search->found));
-                 });
+std::string DescribeRevivableNodes(const Membership& membership, const ClusterSurvey& survey) {
+  std::vector<NodeInfo> nodes = ListRevivableNodes(membership, survey);
+  nodes.resize(std::min(nodes.size(), kMaxNamedAddresses));
+  return fmt::to_string(fmt::join(DescribeNodes(nodes), ", "));
 }
 
 std::string DescribeConfirmationWait(const Membership& membership, const ClusterSurvey& survey) {
@@ -69,42 +37,15 @@ UnavailableRanges ListWithheldRanges(const Membership& membership, const Cluster
                                  : DescribeConfirmationWait(membership, survey);
     withheld.complete &= !group.GetBestReplica().has_more_withheld();
     for (const wire::Range& range : group.GetBestReplica().withheld()) {
-      if (withheld.ranges.size() == kMaxRanges) return {std::move(withheld.ranges), false};
-      withheld.ranges.push_back({FromWire(range), id, wait});
+      withheld.Append({ParseRegion(range), id, wait});
     }
   }
   return withheld;
 }
 
-}  // namespace
-
-void to_json(nlohmann::json& object, const UnavailableRange& range) {
-  object = {{"group", nullptr}, {"waiting_for", range.waiting_for}};
-  if (range.group != GroupId{}) object["group"] = FormatHexId(range.group);
-  SetRangeFields(object, range.range);
-}
-
-void UnavailableRanges::Append(UnavailableRange entry) {
-  if (!ranges.empty() && ranges.back().group == entry.group &&
-      ranges.back().range.high == entry.range.low) {
-    ranges.back().range.high = std::move(entry.range.high);
-  } else if (ranges.size() == kMaxRanges) {
-    complete = false;
-  } else {
-    ranges.push_back(std::move(entry));
-  }
-}
-
-std::string DescribeRevivableNodes(const Membership& membership, const ClusterSurvey& survey) {
-  std::vector<NodeInfo> nodes = ListRevivableNodes(membership, survey);
-  nodes.resize(std::min(nodes.size(), kMaxNamedAddresses));
-  return fmt::to_string(fmt::join(DescribeNodes(nodes), ", "));
-}
-
-void FindUnavailableRanges(const NodeContext& context, ClusterSurvey survey,
-                           Callback<UnavailableRanges> done) {
+RangeSearch PlanUnavailableSearch(const Membership& membership, ClusterSurvey survey) {
   std::map<GroupId, std::string> waits;
-  UnavailableRanges withheld = ListWithheldRanges(context.membership, survey);
+  UnavailableRanges withheld = ListWithheldRanges(membership, survey);
   std::set<std::string> unreachable_addresses;
   for (const auto& [id, group] : survey.groups) {
     if (group.IsAvailable()) continue;
@@ -116,7 +57,7 @@ void FindUnavailableRanges(const NodeContext& context, ClusterSurvey survey,
     }
   }
   // After a restart, a node knows of no group whose replicas have all stayed down. If every known
-  // group is available, FindOwnerlessRanges finds those without mistaking a handoff for one.
+  // group is available, PlanOwnerlessSearch finds those without mistaking a handoff for one.
   for (const auto& [id, node] : survey.nodes) {
     if (!waits.empty() && !survey.reports.contains(id) &&
         survey.reports.size() + 3 <= survey.nodes.size() &&
@@ -130,9 +71,75 @@ void FindUnavailableRanges(const NodeContext& context, ClusterSurvey survey,
     // The keys of a group with no reachable replica are those that no other group owns.
     waits[GroupId{}] = fmt::format("nodes among {}", fmt::join(unreachable_addresses, ", "));
   }
-  SearchFrom(std::make_shared<RangeSearch>(RangeSearch{context, std::move(survey), std::move(waits),
-                                                       std::move(done), std::move(withheld)}),
-             "");
+  return {std::move(survey), std::move(waits), std::move(withheld)};
 }
 
-}  // namespace rpstore
+// Spares most calls the listing of all buckets.
+bool MayHaveOwnerlessRanges(const Membership& membership, const ClusterSurvey& survey) {
+  std::uint64_t digest = ComputeBoundsDigest({{KeyRange::All()}});
+  for (const auto& [id, group] : survey.groups) {
+    if (!group.IsAvailable()) return false;  // Its replicas may not list all of its buckets.
+    digest -= group.GetBestReplica().bounds_digest();
+  }
+  return digest != 0 && ListDepartedNodes(membership, survey).size() +
+                                ListSilentHosts(membership, survey).size() >=
+                            3;
+}
+
+std::string DescribeOwnerlessWait(const Membership& membership, const ClusterSurvey& survey) {
+  std::multiset<std::string> hosts = ListSilentHosts(membership, survey);
+  while (hosts.size() > kMaxNamedAddresses) hosts.erase(std::prev(hosts.end()));
+  if (!hosts.empty()) return fmt::format("nodes among {}", fmt::join(hosts, ", "));
+  const std::string nodes = DescribeRevivableNodes(membership, survey);
+  if (nodes.empty()) return "`rpstore repair`";
+  return fmt::format("the disks of former nodes, such as {}, or else `rpstore repair`", nodes);
+}
+
+// A moving range has no owner between its source's Commit and its target's Activate.
+CoverageSet CollectMovingRanges(const ClusterSurvey& survey) {
+  CoverageSet ranges;
+  for (const auto& [id, group] : survey.groups) {
+    for (const wire::HandoffReport& handoff : group.GetBestReplica().open_handoffs()) {
+      if (handoff.prepared() && survey.groups.contains(GroupId{handoff.source()})) {
+        const KeyRegion region = ParseRegion(handoff.range());
+        ranges.Add(region.range, region.slots);
+      }
+    }
+  }
+  return ranges;
+}
+
+RangeSearch PlanOwnerlessSearch(const Membership& membership, ClusterSurvey survey) {
+  RangeSearch search{.waits = {{GroupId{}, DescribeOwnerlessWait(membership, survey)}},
+                     .found = ListWithheldRanges(membership, survey),
+                     .expected_gaps = CollectMovingRanges(survey),
+                     .confirms_gaps = true};
+  for (const UnavailableRange& withheld : search.found.ranges) {
+    search.expected_gaps.Add(withheld.region.range, withheld.region.slots);
+  }
+  // Withheld ranges that were not reported would look ownerless.
+  if (!search.found.complete) return {.found = std::move(search.found)};
+  search.survey = std::move(survey);
+  return search;
+}
+
+}  // namespace
+
+void FindUnavailableRanges(const InvocationPointer& invocation, ClusterSurvey survey,
+                           Callback<UnavailableRanges> done) {
+  RunRangeSearch(invocation,
+                 PlanUnavailableSearch(invocation->context.membership, std::move(survey)),
+                 std::move(done));
+}
+
+void FindUnavailableOrOwnerlessRanges(const InvocationPointer& invocation, ClusterSurvey survey,
+                                      Callback<UnavailableRanges> done) {
+  const Membership& membership = invocation->context.membership;
+  if (!MayHaveOwnerlessRanges(membership, survey)) {
+    return FindUnavailableRanges(invocation, std::move(survey), std::move(done));
+  }
+  invocation->context.runtime.HitProbe("admin.gap_search_started");
+  RunRangeSearch(invocation, PlanOwnerlessSearch(membership, std::move(survey)), std::move(done));
+}
+
+}  // namespace rpstore::admin

@@ -1,6 +1,7 @@
 // Checks, online, that the replicas of each group hold the same data at one log position, and that
 // the buckets tile the key space.
 
+#include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
 #include <deque>
@@ -8,6 +9,7 @@
 #include <utility>
 
 #include "protocol/frame.h"
+#include "routing/coverage_set.h"
 #include "server/admin/bucket_listing.h"
 #include "server/admin/commands.h"
 
@@ -138,20 +140,25 @@ class Verification : public std::enable_shared_from_this<Verification> {
   }
 
   void CheckPage(const BucketPage& page) {
-    if (pass_count_ == 0) bucket_count_ += page.buckets.size();
-    for (const KeyRange& gap : page.FindGaps()) anomalies_.emplace_back(gap, "no reachable owner");
-    for (const KeyRange& part : page.FindOverlaps()) anomalies_.emplace_back(part, "two owners");
+    for (const BucketStats& bucket : page.buckets) {
+      if (pass_count_ == 0 && bucket.descriptor.range.low >= page.range.low) ++bucket_count_;
+    }
+    for (const KeyRegion& gap : page.FindGaps()) anomalies_.emplace_back(gap, "no reachable owner");
+    for (const KeyRegion& part : page.FindOverlaps()) anomalies_.emplace_back(part, "two owners");
     unchecked_ranges_.front().low = page.range.high;
     if (unchecked_ranges_.front().empty()) unchecked_ranges_.pop_front();
   }
 
   void FinishPass() {
     const bool is_last_pass = anomalies_.empty() || ++pass_count_ == kMaxAttempts;
-    for (const auto& [range, description] : std::exchange(anomalies_, {})) {
-      unchecked_ranges_.push_back(range);
-      if (is_last_pass) problems_.push_back(range.ToString() + " has " + description);
+    // A gap and an overlap may concern different slots of the same keys.
+    CoverageSet suspected;
+    for (const auto& [region, description] : std::exchange(anomalies_, {})) {
+      suspected.Add(region.range);
+      if (is_last_pass) problems_.push_back(region.ToString() + " has " + description);
     }
     if (is_last_pass) return Reply();
+    absl::c_move(suspected.ListCovered(KeyRange::All()), std::back_inserter(unchecked_ranges_));
     SurveyThen(kPollInterval, [this] { CheckTiling(); });
   }
 
@@ -171,7 +178,7 @@ class Verification : public std::enable_shared_from_this<Verification> {
   std::map<GroupId, GroupProgress> unchecked_groups_;
   std::map<GroupId, GroupProgress> next_round_groups_;
   std::deque<KeyRange> unchecked_ranges_ = {KeyRange::All()};
-  std::vector<std::pair<KeyRange, const char*>> anomalies_;
+  std::vector<std::pair<KeyRegion, const char*>> anomalies_;
   int pass_count_ = 0;
   std::size_t bucket_count_ = 0;
   std::vector<std::string> problems_;

@@ -9,7 +9,7 @@
 #include "base/planted_bug.h"
 #include "routing/coverage_set.h"
 #include "routing/wire_conversion.h"
-#include "server/admin/cluster_survey.h"
+#include "server/survey/cluster_survey.h"
 
 namespace rpstore {
 namespace {
@@ -37,12 +37,14 @@ Status SelectLiveGroups(const Membership& membership, ClusterSurvey& survey) {
   return Status::Ok();
 }
 
-void AddRanges(const std::vector<KeyRange>& ranges,
-               google::protobuf::RepeatedPtrField<wire::Range>& messages) {
-  for (const KeyRange& range : ranges) {
-    if (messages.size() < kMaxRangesPerAttempt) ToWire(range, *messages.Add());
+void AddRegions(const std::vector<KeyRegion>& regions,
+                google::protobuf::RepeatedPtrField<wire::Range>& messages) {
+  for (const KeyRegion& region : regions) {
+    if (messages.size() < kMaxRangesPerAttempt) ToWire(region, *messages.Add());
   }
 }
+
+void AddToSet(const KeyRegion& region, CoverageSet& set) { set.Add(region.range, region.slots); }
 
 }  // namespace
 
@@ -53,7 +55,7 @@ class OwnershipConfirmer::Attempt {
         route_(group.replica().GetRoute()),
         withheld_(group.ListWithheldBuckets()) {
     request_.set_requester(ToInteger(route_.group));
-    AddRanges(CoalesceRanges(withheld_), *request_.mutable_ranges());
+    AddRegions(CoalesceRegions(withheld_), *request_.mutable_ranges());
     SurveyGroups(&Attempt::RecordCursors);
   }
 
@@ -100,10 +102,10 @@ class OwnershipConfirmer::Attempt {
     wire::ClaimsReply reply;
     if (!incoming) return Finish(incoming.error().AddContext("group " + FormatHexId(other)));
     if (!incoming->ParseBody(reply)) return Finish({StatusCode::kCorruption, "malformed claims"});
-    for (const wire::Range& range : reply.undecided()) claimed_.Add(FromWire(range));
+    for (const wire::Range& range : reply.undecided()) AddToSet(ParseRegion(range), claimed_);
     for (const wire::Range& range : reply.owned()) {
-      claimed_.Add(FromWire(range));
-      superseded_.Add(FromWire(range));
+      AddToSet(ParseRegion(range), claimed_);
+      AddToSet(ParseRegion(range), superseded_);
     }
     for (const wire::Bucket& bucket : reply.withheld()) AddWithheldClaim(FromWire(bucket));
     for (const std::uint64_t attempt : reply.open_attempts()) AbortIfLost(other, leader, attempt);
@@ -117,12 +119,12 @@ class OwnershipConfirmer::Attempt {
   // Of two withheld copies, the one with the lower (epoch, group) is deleted first. Only then is
   // the other one confirmed.
   void AddWithheldClaim(const BucketDescriptor& other) {
-    claimed_.Add(other.range);
+    claimed_.Add(other.range, other.slots);
     auto own = absl::c_partition_point(
         withheld_, [&](const auto& bucket) { return bucket.range.high <= other.range.low; });
     for (; own != withheld_.end() && own->range.Overlaps(other.range); ++own) {
       if (std::pair(own->epoch, own->group) < std::pair(other.epoch, other.group)) {
-        superseded_.Add(own->range.Intersect(other.range));
+        AddToSet(own->GetRegion().Intersect(other.GetRegion()), superseded_);
       }
     }
   }
@@ -150,8 +152,12 @@ class OwnershipConfirmer::Attempt {
     if (group == nullptr) return Finish(MakeNotLeaderStatus(route_.group));
     if (IsBugPlanted("recovery_ignores_claims")) claimed_ = superseded_ = {};
     for (const wire::Range& range : request_.ranges()) {
-      AddRanges(superseded_.ListCovered(FromWire(range)), *resolution_.mutable_released());
-      AddRanges(claimed_.ListGaps(FromWire(range)), *resolution_.mutable_confirmed());
+      const KeyRegion region = ParseRegion(range);
+      AddRegions(superseded_.ListCoveredRegions(region), *resolution_.mutable_released());
+      // The slots of a key are confirmed together, once those with another owner are deleted.
+      std::vector<KeyRegion> unclaimed = claimed_.ListGapRegions(region);
+      std::erase_if(unclaimed, [&](const KeyRegion& part) { return part.slots != region.slots; });
+      AddRegions(unclaimed, *resolution_.mutable_confirmed());
     }
     group->ResolveOwnership(resolution_,
                             guard_.Wrap([this](const Status& status) { Finish(status); }));

@@ -17,6 +17,8 @@ namespace rpstore {
 //      moves while the groups answer.
 //   4. Log that the ranges with no claim are served again, and that those with an owner or a newer
 //      withheld copy are deleted. The others wait for the next attempt.
+//
+// A claim on other hash slots of the same keys is not a conflict.
 class OwnershipConfirmer {
  public:
   explicit OwnershipConfirmer(LifecycleContext& context);

@@ -2,8 +2,8 @@
 
 #include <utility>
 
-#include "server/admin/cluster_survey.h"
-#include "server/admin/node_report.h"
+#include "server/survey/cluster_survey.h"
+#include "server/survey/node_report.h"
 
 namespace rpstore {
 namespace {

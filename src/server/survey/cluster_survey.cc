@@ -1,4 +1,4 @@
-#include "server/admin/cluster_survey.h"
+#include "server/survey/cluster_survey.h"
 
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/error.h"
-#include "server/admin/report_collection.h"
+#include "server/survey/report_collection.h"
 
 namespace rpstore {
 

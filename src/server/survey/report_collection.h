@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "server/admin/admin.pb.h"
 #include "server/node_context.h"
+#include "server/survey/node_report.pb.h"
 
 namespace rpstore {
 

@@ -1,15 +1,14 @@
-#include "server/admin/node_report.h"
+#include "server/survey/node_report.h"
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "index/locator.h"
 #include "placement/topology.h"
 #include "protocol/frame.h"
 #include "routing/coverage_set.h"
 #include "routing/wire_conversion.h"
-#include "server/admin/ownerless_ranges.h"
-#include "server/admin/report_collection.h"
-#include "server/admin/retention_survey.h"
+#include "server/survey/report_collection.h"
 
 namespace rpstore {
 namespace {
@@ -54,9 +53,9 @@ void DescribeData(const BucketGroup& group, wire::ReplicaReport& report) {
   report.set_handoff_cursor(group.GetHandoffCursor());
   report.set_retention_setting_version(group.GetRetention().setting_version);
   report.set_retention_cutoff_us(group.GetRetention().cutoff_us);
-  for (const KeyRange& range : CoalesceRanges(group.ListWithheldBuckets())) {
+  for (const KeyRegion& region : CoalesceRegions(group.ListWithheldBuckets())) {
     if (report.withheld_size() == kMaxWithheldRanges) return report.set_has_more_withheld(true);
-    ToWire(range, *report.add_withheld());
+    ToWire(region, *report.add_withheld());
   }
 }
 
@@ -74,7 +73,7 @@ void DescribeBuckets(const BucketGroup& group, const wire::NodeReportRequest& re
     }
     key_bytes += stats.descriptor.range.low.size() + stats.descriptor.range.high.size();
     wire::BucketReport& bucket = *report.add_buckets();
-    ToWire(stats.descriptor.range, *bucket.mutable_range());
+    ToWire(stats.descriptor.GetRegion(), *bucket.mutable_range());
     bucket.set_epoch(ToInteger(stats.descriptor.epoch));
     bucket.set_size_bytes(stats.size_bytes);
     bucket.set_writes_per_second(stats.writes_per_second);
@@ -103,6 +102,7 @@ void DescribeHash(const BucketGroup& group, std::uint64_t hash_id, wire::Replica
 wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportRequest& request) {
   const NodeInfo& self = context.membership.self();
   wire::NodeReport report;
+  report.set_version(RPSTORE_VERSION);
   report.set_connections(context.transport.GetStats().open_connections);
   report.set_messages_received(context.transport.GetStats().messages_received);
   report.set_disk_available_bytes(self.load.disk_available_bytes);
@@ -123,8 +123,8 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
     DescribeData(*group, entry);
     if (request.max_buckets() > 0) DescribeBuckets(*group, request, entry);
     if (request.computes_bounds_digest() && replica->IsLeader()) {
-      entry.set_bounds_digest(admin::ComputeBoundsDigest(
-          group->ListBuckets(KeyRange::All(), SIZE_MAX, /*reverse=*/false)));
+      entry.set_bounds_digest(
+          ComputeBoundsDigest(group->ListBuckets(KeyRange::All(), SIZE_MAX, /*reverse=*/false)));
     }
     if (request.lists_handoffs()) DescribeHandoffs(*group, entry);
     if (request.hash_id() != 0) DescribeHash(*group, request.hash_id(), entry);
@@ -146,7 +146,43 @@ void StartHash(const NodeContext& context, const wire::NodeReportRequest& reques
   group->StartHash(request.hash_id(), reply);
 }
 
+// Sends `report` with an estimate for each group that this node leads.
+void ReplyWithExpiryEstimates(const NodeContext& context, Timestamp cutoff, wire::NodeReport report,
+                              ReplyToken token) {
+  struct PendingReport {
+    wire::NodeReport report;
+    std::size_t open_count = 1;  // The running estimates, and this function.
+  };
+  const auto pending = std::make_shared<PendingReport>(PendingReport{std::move(report)});
+  const auto count_down = [&transport = context.transport, pending, token] {
+    if (--pending->open_count == 0) transport.Reply(token, pending->report, {});
+  };
+  for (wire::ReplicaReport& replica : *pending->report.mutable_replicas()) {
+    if (!replica.leader()) continue;
+    ++pending->open_count;
+    context.buckets.FindGroup(GroupId{replica.route().group()})
+        ->EstimateOlderRecords(cutoff, [&replica, count_down](const Result<std::uint64_t>& count) {
+          if (count) replica.set_expiring_record_count(*count);
+          count_down();
+        });
+  }
+  count_down();
+}
+
 }  // namespace
+
+std::uint64_t ComputeBoundsDigest(const std::vector<BucketDescriptor>& buckets) {
+  constexpr std::uint64_t kUpperSlotsFactor = 0x9e3779b97f4a7c15;
+  std::uint64_t digest = 0;
+  for (const BucketDescriptor& bucket : buckets) {
+    const KeyRange range = bucket.range.Intersect(KeyRange::All());
+    // Additive over disjoint masks, like the bits themselves, but with under 32 trailing zeros.
+    const std::uint64_t bits = bucket.slots.bits();
+    const std::uint64_t weight = (bits & UINT32_MAX) + (bits >> 32) * kUpperSlotsFactor;
+    digest += (ComputeChecksum(range.high) - ComputeChecksum(range.low)) * weight;
+  }
+  return digest;
+}
 
 std::vector<GroupId> ListAbsentGroups(const NodeContext& context) {
   const NodeId self = context.membership.self().peer.id;
@@ -172,9 +208,9 @@ void RegisterNodeReportHandler(const NodeContext& context) {
     }
     if (request.start_hash()) return StartHash(context, request, incoming.reply_token);
     if (request.has_proposed_cutoff_us()) {
-      return admin::ReplyWithExpiryEstimates(
-          context, Timestamp(Timestamp::duration(request.proposed_cutoff_us())),
-          BuildReport(context, request), incoming.reply_token);
+      return ReplyWithExpiryEstimates(context,
+                                      Timestamp(Timestamp::duration(request.proposed_cutoff_us())),
+                                      BuildReport(context, request), incoming.reply_token);
     }
     context.transport.Reply(incoming.reply_token, BuildReport(context, request), {});
   });

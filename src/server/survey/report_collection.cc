@@ -1,4 +1,4 @@
-#include "server/admin/report_collection.h"
+#include "server/survey/report_collection.h"
 
 #include <iterator>
 #include <memory>

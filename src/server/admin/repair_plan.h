@@ -1,0 +1,20 @@
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "bucket/bucket.pb.h"
+#include "server/admin/bucket_listing.h"
+
+namespace rpstore::admin {
+
+struct OwnershipChange {
+  std::string description;  // Also identifies the change between passes.
+  wire::HandoffRequest request;
+};
+
+// Returns the next changes towards one owner for each key and slot. `survey` lists the open
+// handoffs, and `listing` covers the whole key space.
+std::deque<OwnershipChange> PlanRepair(const ClusterSurvey& survey, const BucketPage& listing);
+
+}  // namespace rpstore::admin

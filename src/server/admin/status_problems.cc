@@ -1,0 +1,112 @@
+#include "server/admin/status_problems.h"
+
+#include <absl/functional/function_ref.h>
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <string>
+
+namespace rpstore::admin {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::ptrdiff_t kMaxListedNames = 8;
+
+std::string FormatCount(std::size_t count, std::string_view singular, std::string_view plural) {
+  return fmt::format("{} {}", count, count == 1 ? singular : plural);
+}
+
+// Lists the first distinct values of `field` in the selected `rows`.
+std::string ListNames(const json& rows, const char* field,
+                      absl::FunctionRef<bool(const json&)> is_selected) {
+  std::set<std::string> names;
+  for (const json& row : rows) {
+    if (is_selected(row)) names.insert(row.at(field));
+  }
+  const auto last = std::next(names.begin(), std::min(std::ssize(names), kMaxListedNames));
+  return fmt::format("{}{}", fmt::join(names.begin(), last, ", "),
+                     last == names.end() ? "" : " and others");
+}
+
+json MakeProblem(const char* severity, const char* kind, const std::string& message) {
+  return {{"severity", severity}, {"kind", kind}, {"message", message}};
+}
+
+void AddOutages(const json& status, json& problems) {
+  if (status.at("initialized") != true) {
+    problems += MakeProblem("critical", "not_initialized", "The cluster is not initialized.");
+  }
+  if (const std::size_t count = status.at("unavailable_ranges").size()) {
+    problems +=
+        MakeProblem("critical", "ranges_unavailable",
+                    fmt::format("{}{} unavailable.",
+                                status.at("unavailable_ranges_complete") == true ? "" : "At least ",
+                                FormatCount(count, "key range is", "key ranges are")));
+  }
+  if (const std::size_t count = status.at("groups_unavailable")) {
+    problems += MakeProblem("critical", "groups_unavailable",
+                            FormatCount(count, "group has", "groups have") + " no quorum.");
+  }
+}
+
+void AddNodeWarnings(const json& status, json& problems) {
+  if (const std::size_t count = status.at("nodes_down")) {
+    const auto is_down = [](const json& node) { return node.at("up") != true; };
+    problems += MakeProblem("warning", "nodes_down",
+                            fmt::format("{} down: {}.", FormatCount(count, "node is", "nodes are"),
+                                        ListNames(status.at("nodes"), "address", is_down)));
+  }
+  if (const std::size_t count = status.at("groups_under_replicated")) {
+    problems += MakeProblem(
+        "warning", "groups_under_replicated",
+        FormatCount(count, "group has", "groups have") + " fewer than three healthy replicas.");
+  }
+  if (status.at("versions").size() > 1) {
+    const auto is_up = [](const json& node) { return node.at("up") == true; };
+    problems += MakeProblem("warning", "mixed_versions",
+                            fmt::format("The nodes run different versions: {}.",
+                                        ListNames(status.at("nodes"), "version", is_up)));
+  }
+}
+
+void AddZoneWarnings(const json& status, json& problems) {
+  const std::size_t count = status.at("groups_with_zone_majority");
+  if (count > 0 && status.at("zones").size() > 1) {
+    const auto has_majority = [](const json& group) {
+      return !group.at("majority_zone").is_null();
+    };
+    problems += MakeProblem(
+        "warning", "zone_majority",
+        fmt::format("{} a majority in one zone, and would be unavailable without it: {}.",
+                    FormatCount(count, "group has", "groups have"),
+                    ListNames(status.at("group_details"), "majority_zone", has_majority)));
+  }
+  std::map<std::string, std::vector<std::string>> spellings;
+  for (const json& zone : status.at("zones")) {
+    const std::string name = zone.at("zone");
+    spellings[absl::AsciiStrToLower(name)].push_back(name);
+  }
+  for (const auto& [lowercase_name, names] : spellings) {
+    if (names.size() == 1) continue;
+    problems += MakeProblem("warning", "zone_spelling",
+                            fmt::format("The zone names {} differ only by case, but replicas are "
+                                        "placed as if they were separate zones.",
+                                        fmt::join(names, " and ")));
+  }
+}
+
+}  // namespace
+
+json ListProblems(const json& status) {
+  json problems = json::array();
+  AddOutages(status, problems);
+  AddNodeWarnings(status, problems);
+  AddZoneWarnings(status, problems);
+  return problems;
+}
+
+}  // namespace rpstore::admin

@@ -1,0 +1,1 @@
+rpstore_add_test(admin rpstore_server)
