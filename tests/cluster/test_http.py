@@ -140,6 +140,21 @@ def test_metrics_and_alert_rules_are_valid(node):
     assert set(name_pattern.findall(rules_path.read_text())) <= set(name_pattern.findall(metrics))
 
 
+def test_node_without_replicas_reports_groups_whose_members_are_all_down(start_cluster):
+    cluster = start_cluster(4, http=True)
+    observer, *members = cluster.nodes
+    cluster.run_command("node", "drain", observer.address)
+
+    def count_groups_without_quorum():
+        return cluster.sum_metrics([observer])["rpstore_groups_without_quorum"]
+
+    wait_until(lambda: cluster.sum_metrics([observer])["rpstore_replicas"] == 0
+               and count_groups_without_quorum() == 0, "the observer has no replica")
+    for member in members:
+        member.kill()
+    wait_until(count_groups_without_quorum, "the observer reports the groups")
+
+
 def test_lost_quorum_fails_scans_and_readiness(start_cluster):
     survivor, *others = start_cluster(http=True).nodes
     send_request(survivor, "PUT", "/v1/record", {"key": "a"}, "value")

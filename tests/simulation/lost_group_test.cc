@@ -47,16 +47,20 @@ class LostGroupTest : public ForcedRecoveryTest {
     world_.RunFor(settle_time);
   }
 
-  void ExpectOneOwnerAfterDisksReturn() {
-    // The nodes that started with empty directories may by now be a quorum of the new owner.
-    json addresses = json::array();
-    for (const auto& [machine, image] : detached_disks_) addresses.push_back(machine->address());
-    for (int round = 0;
-         client_.Administer("node-drain", {{"nodes", addresses}}).value()["done"] != true;
+  // `command` is "node-drain" or "node-remove".
+  void RepeatUntilDone(const char* command, const json& addresses) {
+    for (int round = 0; client_.Administer(command, {{"nodes", addresses}}).value()["done"] != true;
          ++round) {
       ASSERT_LT(round, 120);
       world_.RunFor(1s);
     }
+  }
+
+  void ExpectOneOwnerAfterDisksReturn() {
+    // The nodes that started with empty directories may by now be a quorum of the new owner.
+    json addresses = json::array();
+    for (const auto& [machine, image] : detached_disks_) addresses.push_back(machine->address());
+    ASSERT_NO_FATAL_FAILURE(RepeatUntilDone("node-drain", addresses));
     for (const auto& [machine, image] : detached_disks_) {
       machine->CutPower();
       machine->disk().RestoreImage(image);
@@ -173,11 +177,7 @@ TEST_F(LostGroupTest, StatusRechecksTheGapOfAHandoffThatItsSurveyMissed) {
 TEST_F(LostGroupTest, StatusDoesNotBlameStoppedFormerNodesForAMovingRange) {
   json addresses = json::array();
   for (const Peer& member : target_.members) addresses.push_back(member.address);
-  for (int round = 0;
-       client_.Administer("node-remove", {{"nodes", addresses}}).value()["done"] != true; ++round) {
-    ASSERT_LT(round, 120);
-    world_.RunFor(1s);
-  }
+  ASSERT_NO_FATAL_FAILURE(RepeatUntilDone("node-remove", addresses));
   world_.RunFor(60s);  // The surplus groups retire.
   for (const Peer& member : target_.members) GetMachine(member).Crash();
   ExpectNoUnavailableRangeDuringHandoff();
@@ -274,6 +274,38 @@ TEST_F(LostGroupTest, RecoveredSourceWaitsAcrossARestartUntilTheFormerNodesAreDe
                                  {{"nodes", ids}, {"dead", true}, {"accept_data_loss", true}}));
   WaitForProbe("recovery.range_confirmed");
   ExpectOneOwnerAfterDisksReturn();
+}
+
+TEST_F(LostGroupTest, RecoveryDoesNotWaitForRemovedNodesThatACheckpointStillNames) {
+  // The members change between two periodic checkpoints of the survivor.
+  const std::string checkpoint_path = "/data/groups/" + FormatHexId(source_.group) + "/checkpoint";
+  const auto read_checkpoint = [&] {
+    const auto inode = GetMachine(source_.members[0])
+                           .disk()
+                           .OpenFile(checkpoint_path, OpenMode::kExisting)
+                           .value();
+    return inode->Read(0, inode->size());
+  };
+  std::string checkpoint = read_checkpoint();
+  ASSERT_TRUE(world_.RunUntil([&] { return read_checkpoint() != checkpoint; }, 120s));
+  checkpoint = read_checkpoint();
+
+  RepeatUntilDone("node-remove",
+                  json::array({source_.members[1].address, source_.members[2].address}));
+  for (const std::size_t index : {1, 2}) {
+    cluster_.DestroyNode(*cluster_.FindNodeIndex(source_.members[index].id));
+  }
+  world_.RunFor(5s);
+  lost_nodes_ = cluster_.FindLeader("key")->replica().GetRoute().members;
+  ASSERT_EQ(std::erase(lost_nodes_, source_.members[0]), 1);
+  ASSERT_TRUE(read_checkpoint() == checkpoint);
+  CrashAllNodes();
+  DestroyLostNodes();
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  world_.RunFor(10s);
+  RemoveLostNodes();
+  WaitForProbe("recovery.range_confirmed");
+  EXPECT_EQ(client_.Get("key"), "value");
 }
 
 TEST_F(LostGroupTest, RepairDeclaresNodesDeadThatOtherGroupsAreStillReplacing) {

@@ -152,6 +152,8 @@ std::vector<NodeInfo> SelectDepartedNodes(const Membership& membership, const Cl
     if (group.IsAvailable()) continue;
     for (const NodeId voter : group.possible_voters) {
       if (named.contains(voter) || !MayNodeReturn(membership, survey, voter)) continue;
+      // A removed node has left every group, but a restarted replica has its checkpoint's route.
+      if (membership.GetNodeMode(voter) == NodeMode::kRemoved) continue;
       awaited_hosts.insert(GetHostAddress(survey.nodes.at(voter).peer.address));
     }
   }
