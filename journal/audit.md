@@ -304,13 +304,18 @@ routes returned when the dead nodes' old disks reconnected. A second `repair` re
 from replies to shared look-ups, so 4621b7d ignores such a route wherever it is published. None returned in ten executions,
 two of which paused the voters as soon as a learner had its snapshot.
 
-### Open: a second forced recovery waits for former nodes
+### Finding: a second forced recovery waited for removed nodes
 
 At 4621b7d, seeds 23014 and 23202 timed out in their second `replace-disks`: the recovered ranges stayed withheld, because
-"3 current or former nodes do not answer". These are probably the first execution's replacements, which were removed
-without `--dead`. After the restart a group in 23202 waited for one of them, and a forced recovery leaves such nodes to the
-operator, as documented. The scenario does not remove them, and that remedy was not tried. No earlier run of this audit ended
-this way, so an effect of 4621b7d is not excluded.
+"3 current or former nodes do not answer". Without the recording clients, 0.4.0 did the same in one of seven executions.
+
+After a restart, a replica without a leader reports the route of its checkpoint, which can be a minute old. That route
+still named the previous execution's replacements, which `node remove` had removed since. A forced recovery does not declare
+dead the former nodes that an unavailable group waits for, and the confirmation tolerates only one such node.
+
+`node remove` completes only when a node belongs to no group, so a removed node never holds the only copy, and no longer counts
+as awaited. Ignoring every voter that the end of the log does not name would also work, but that entry may be uncommitted.
+`RecoveryDoesNotWaitForRemovedNodesThatACheckpointStillNames` showed the same log line before the fix.
 
 ### Finding: the manual's advice lost data
 
@@ -325,6 +330,41 @@ After those three nodes were removed and stopped, 98 of 300 calls of `status` in
 group was available; before, 0 of 200 did. With three nodes that do not report, `status` lists the gaps of one bucket
 listing, and a range in a handoff can be such a gap. The new search for ownerless ranges excludes those, but the older one
 did not. With ce985f5, 0 of 300 calls listed a range (seed 23129).
+
+### Totals of the fifth audit
+
+Results for the source of commit d004afd, with five one-thread nodes, `index` addressing and
+`--max-fault-seconds 6`. Odd seeds used `scatter`, even ones `balanced`. Four runs at a time shared eight
+cores of a busy machine. Each seed ran once.
+
+| Run | Seeds | Operations | Records read | Violations |
+|---|---|---|---|---|
+| Defaults: 4 KiB buckets, 33 scenarios | 23001, 23002 | 862,569 | 9,797,746 | 0 |
+| `--hot-rate 8000`, 4 MiB buckets, 10 scenarios | 23003, 23004 | 463,941 | 6,965,547 | 0 |
+| `--wide-records --bulk-records 60000`, 4 MiB buckets, 9 scenarios | 23005, 23006 | 476,854 | 6,939,891 | 0 |
+| `force-stale` | 23007, 23008 | 218,010 | 2,771,397 | 0 |
+| `lose-group`, with six and seven nodes | 23011, 23012 | 127,901 | 1,186,819 | 0 |
+| `replace-disks`, with six and seven nodes | 23013, 23014 | 486,221 | 8,086,870 | 0 |
+| Upgrade from 0.2.0 (5b5372e), the second with `--hot-rate 8000` and 4 MiB buckets | 23009, 23010 | 265,704 | 3,123,885 | 0 |
+| The same from 0.3.0 (77c267b) | 23015, 23016 | 331,725 | 5,605,925 | 0 |
+
+Two of these runs failed without a wrong answer. Seed 23001 did not reach one expected protocol step. In seed 23014,
+`status` kept reporting a lost group after `repair`, so the run ended before `verify` and the final scans.
+Commit 4621b7d fixes that, and ran only `replace-disks`: five runs, with no wrong answer in 239,974 operations. Two of
+them timed out in a second forced recovery, whose ranges stayed withheld while they waited for former nodes.
+
+| Over these runs | Count |
+|---|---|
+| Operations (each mutation of a batch is one); of these, imported lines | 3,232,925; 120,000 |
+| Scenarios executed | 174 |
+| Succeeded without a quorum | 0 of 23,515 |
+| Failed with one node down or draining (Python and command line, default timeout) | 0 of 443,963 |
+| Splits; handoffs (without seed 23014, like the rows below) | 47,247; 33,638 |
+| Relayed writes among the HTTP requests | 10,666 |
+| Scans of over 10,000 records | 136 |
+| Restores that were interrupted and resumed | 6 |
+| Imports that met a fault; that failed without a quorum and were repeated | 4; 1 |
+| Python streams that failed after delivering records | 1 |
 
 ### Runs of the fifth audit
 

@@ -185,6 +185,19 @@ reached `handoff.target_retired` and passed.
 
 A review at 40ecdda found [three more faults](orphaned-routes.md#replaced-disks-that-return) by reading.
 
+## Runs before 0.4.0
+
+On one shared 32-core machine:
+
+| Run | Commit | Result |
+|---|---|---|
+| 100,000 new seeds, 199 million operations | e531b30 | All passed |
+| 1,000 new `one-failure` seeds | e531b30 | No request failed |
+| 76,250 new seeds | d004afd to 4621b7d | All passed |
+| 300 new `one-failure` seeds | 4621b7d | No request failed |
+| 16 planted bugs | 4621b7d | Each caught by seed 351 |
+| `bench/chaos.py --nodes 30 --seconds 1800 --seed 5117`, on six cores | d004afd | 266 faults and 5,308 handoffs. No violation in 68,172 scans, a read-back of 3.6 million records or a history of 1.4 million operations. About 5% of the parcel requests failed explicitly; some faults stop every node |
+
 ## Review of the changes to fault tests
 
 | Change | Verdict |

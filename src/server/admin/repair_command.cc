@@ -1,5 +1,5 @@
 // Gives every key exactly one owner again, after a recovery with --accept-data-loss has made a
-// group forget a handoff. docs/buckets.md lists the cases.
+// group forget a handoff. docs/forced-recovery.md lists the cases.
 
 #include <absl/algorithm/container.h>
 
