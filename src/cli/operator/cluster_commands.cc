@@ -1,14 +1,12 @@
 // init, status, buckets, verify and config.
 
-#include <absl/algorithm/container.h>
-#include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include "base/error.h"
 #include "cli/connection_flags.h"
 #include "cli/operator/admin_client.h"
 #include "cli/operator/report_format.h"
+#include "cli/operator/status_format.h"
 #include "membership/cluster_settings.h"
 #include "protocol/json_bytes.h"
 
@@ -31,53 +29,6 @@ void AddInitCommand(Command& root) {
     return Status::Ok();
   };
   SetClientAction(command, action, std::chrono::seconds(60));
-}
-
-void PrintProblems(const json& status) {
-  constexpr std::size_t kMaxPrintedRanges = 20;
-  if (status.at("problems").empty()) fmt::print("No problems found.\n");
-  for (const json& problem : status.at("problems")) {
-    fmt::print("{:8} {}\n", absl::AsciiStrToUpper(problem.value("severity", "")),
-               absl::CHexEscape(problem.value("message", "")));
-  }
-  PrintRangeList(status, "unavailable_ranges", "Unavailable ranges:", kMaxPrintedRanges);
-  fmt::print("\n");
-}
-
-void PrintStatus(json& status) {
-  PrintProblems(status);
-  const auto get_count = [&](const char* name) { return status.value(name, std::uint64_t{0}); };
-  fmt::print("Cluster  {}\n", status["initialized"] == true
-                                  ? status.value("cluster_id", "")
-                                  : "not initialized: run `rpstore init`");
-  fmt::print("Nodes    {} up, {} down\n", get_count("nodes_up"), get_count("nodes_down"));
-  std::vector<std::string> versions;
-  for (const auto& entry : status["versions"].items()) {
-    versions.push_back(
-        fmt::format("{} on {}", absl::CHexEscape(entry.key()), entry.value().dump()));
-  }
-  fmt::print("Versions {}\n", fmt::join(versions, ", "));
-  fmt::print("Groups   {} ({} under-replicated, {} unavailable)\n", get_count("groups"),
-             get_count("groups_under_replicated"), get_count("groups_unavailable"));
-  fmt::print("Buckets  {} (splits {}, merges {}, handoffs {}, index pages {})\n",
-             get_count("buckets"), get_count("splits"), get_count("merges"), get_count("handoffs"),
-             get_count("index_pages"));
-  fmt::print("Expiry   retention {}, cutoff {}\n\n", status["settings"].value("retention", ""),
-             status.value("retention_cutoff", ""));
-  if (status["zones"].size() > 1) {
-    PrintJsonTable(status["zones"], {"zone", "nodes_up", "nodes_down", "groups", "leaders",
-                                     "data_bytes", "writes_per_second"});
-    fmt::print("\n");
-  }
-  absl::c_stable_partition(status["nodes"], [](const json& node) { return node.at("up") != true; });
-  for (json& node : status["nodes"]) {
-    node["state"] = node["up"] == true ? "up" : "down";
-    // 0 means not measured: the node is down or has just started.
-    if (node["disk_available_bytes"] == 0) node["disk_available_bytes"] = nullptr;
-  }
-  PrintJsonTable(status["nodes"],
-                 {"address", "id", "zone", "state", "mode", "version", "groups", "leaders",
-                  "data_bytes", "disk_available_bytes", "writes_per_second"});
 }
 
 void AddStatusCommand(Command& root) {

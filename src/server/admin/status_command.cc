@@ -12,6 +12,7 @@
 #include "server/admin/retention_survey.h"
 #include "server/admin/status_problems.h"
 #include "server/admin/unavailable_ranges.h"
+#include "server/survey/busiest_keys.h"
 
 namespace rpstore::admin {
 namespace {
@@ -161,6 +162,8 @@ json DescribeCluster(const Membership& membership, const ClusterSurvey& survey) 
   AddNodes(survey, status);
   SummarizeNodes(status);
   AddGroups(survey, status);
+  status["busiest_routes"] = ListBusiestRoutes(survey);
+  status["busiest_ranges"] = ListBusiestRanges(survey);
   return status;
 }
 
@@ -180,6 +183,7 @@ void ReplyWithStatus(const InvocationPointer& invocation, ClusterSurvey survey) 
 void RunStatus(const InvocationPointer& invocation) {
   wire::NodeReportRequest request;
   request.set_lists_handoffs(true);
+  request.set_lists_busiest(true);
   request.set_computes_bounds_digest(true);
   SurveyCluster(
       invocation->context,

@@ -8,6 +8,7 @@
 #include "protocol/frame.h"
 #include "routing/coverage_set.h"
 #include "routing/wire_conversion.h"
+#include "server/survey/busiest_keys.h"
 #include "server/survey/report_collection.h"
 
 namespace rpstore {
@@ -110,6 +111,7 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
   report.set_reads_per_second(self.load.reads_per_second);
   report.set_index_lookups(
       static_cast<std::uint64_t>(GetIndexLookupCounter(context.metrics).Value()));
+  if (request.lists_busiest()) ReportBusiest(context.buckets, report);
   const auto& selection = request.groups();
   for (const Replica* replica : context.groups.ListReplicas()) {
     if (!selection.empty() &&

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>
 
+#include "rpstore/key_codec.h"
 #include "simulation/harness/sim_cluster.h"
 
 namespace rpstore {
@@ -10,7 +11,7 @@ using namespace std::chrono_literals;
 using nlohmann::json;
 using testing::ElementsAre;
 
-class StatusProblemsTest : public testing::Test {
+class StatusSummaryTest : public testing::Test {
  protected:
   // Node i is in zones[i].
   void StartCluster(const std::vector<std::string>& zones) {
@@ -36,7 +37,7 @@ class StatusProblemsTest : public testing::Test {
   json status_;
 };
 
-TEST_F(StatusProblemsTest, OutagePrecedesWarnings) {
+TEST_F(StatusSummaryTest, OutagePrecedesWarnings) {
   StartCluster({"a", "b", "c", "a", "b", "c"});
   EXPECT_THAT(ListProblemKinds(), ElementsAre());
   ASSERT_EQ(status_["versions"].size(), 1);
@@ -52,7 +53,7 @@ TEST_F(StatusProblemsTest, OutagePrecedesWarnings) {
   }
 }
 
-TEST_F(StatusProblemsTest, DrainingTheLastNodeOfAZoneIsReported) {
+TEST_F(StatusSummaryTest, DrainingTheLastNodeOfAZoneIsReported) {
   StartCluster({"a", "b", "c", "a"});
   ASSERT_TRUE(client_->Administer("node-drain", {{"nodes", {cluster_->machine(2).address()}}}));
   cluster_->world().RunFor(60s);
@@ -61,10 +62,42 @@ TEST_F(StatusProblemsTest, DrainingTheLastNodeOfAZoneIsReported) {
   EXPECT_EQ(status_["group_details"][0]["majority_zone"], "a");
 }
 
-TEST_F(StatusProblemsTest, ZoneNamesThatDifferByCaseAreReported) {
+TEST_F(StatusSummaryTest, ZoneNamesThatDifferByCaseAreReported) {
   StartCluster({"rack-0", "Rack-0", "rack-1"});
   EXPECT_THAT(ListProblemKinds(), ElementsAre("zone_majority", "zone_spelling"));
   EXPECT_THAT(status_["problems"].dump(), testing::HasSubstr("Rack-0 and rack-0"));
+}
+
+TEST_F(StatusSummaryTest, BusiestRoutesAndRangesAreRankedWithTheirNodes) {
+  StartCluster({"a", "b", "c", "a", "b", "c"});
+  ASSERT_TRUE(client_->Administer("config-set", {{"bucket-capacity", "32MiB"}}));
+  SimulatedWorld& world = cluster_->world();
+  ASSERT_TRUE(AwaitResult<Status>(world, [&](auto done) {
+                cluster_->FindLeader("R2")->SplitAt("R2", done);
+              }).ok());
+  // R2 receives 300 writes a second, and R1 100.
+  for (int index = 0; index < 2000; ++index) {
+    const std::string key =
+        EncodeKey(index % 4 == 0 ? "R1" : "R2", {}, std::to_string(index)).value();
+    client_->StartWrite({{.key = key}}, [](const auto& /*statuses*/) {});
+    world.RunFor(2500us);
+  }
+  const json status = client_->Administer("status").value();
+  const json& routes = status["busiest_routes"];
+  ASSERT_EQ(routes.size(), 2) << routes;
+  EXPECT_EQ(routes[0]["route"], "R2");
+  EXPECT_NEAR(routes[0]["writes_per_second"].get<double>(), 300, 60);
+  EXPECT_NEAR(routes[1]["writes_per_second"].get<double>(), 100, 60);
+  ASSERT_EQ(routes[0]["nodes"].size(), 3);
+  EXPECT_EQ(routes[0]["nodes"][0],
+            cluster_->machine(cluster_->FindReplicaNodes("R2/")[0]).address());
+  const json& range = status["busiest_ranges"].at(0);
+  EXPECT_EQ(range["low"], "R2");
+  EXPECT_NEAR(range["writes_per_second"].get<double>(), 300, 60);
+  EXPECT_EQ(range["nodes"], routes[0]["nodes"]);
+
+  world.RunFor(60s);
+  EXPECT_EQ(client_->Administer("status").value()["busiest_routes"], json::array());
 }
 
 }  // namespace
