@@ -95,9 +95,11 @@ struct ForkSafeDeleter {
 using ClientHandle = std::unique_ptr<Client, ForkSafeDeleter>;
 
 ClientHandle OpenClient(std::vector<std::string> seeds, std::chrono::milliseconds timeout,
-                        const std::string& tls_directory) {
+                        const std::string& tls_directory, std::string cluster_id) {
   auto io_thread = GetValueOrRaise(IoThread::Start({.tls_directory = tls_directory}));
-  auto client = Client::Open({.seeds = std::move(seeds), .timeout = timeout}, std::move(io_thread));
+  auto client = Client::Open(
+      {.seeds = std::move(seeds), .timeout = timeout, .cluster_id = std::move(cluster_id)},
+      std::move(io_thread));
   return ClientHandle(GetValueOrRaise(std::move(client)).release());
 }
 

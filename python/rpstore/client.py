@@ -48,8 +48,10 @@ class Location(NamedTuple):
 class Client:
     """A thread-safe connection to a cluster. Every call releases the GIL.
 
-    Keys and values are bytes; a str argument is encoded as UTF-8. `seeds` and `tls_dir` default to
-    the environment variables RPSTORE_SEEDS and RPSTORE_TLS_DIR. `timeout` is in seconds.
+    Keys and values are bytes; a str argument is encoded as UTF-8. `seeds`, `tls_dir` and
+    `cluster_id` default to the environment variables RPSTORE_SEEDS, RPSTORE_TLS_DIR and
+    RPSTORE_CLUSTER_ID. With `cluster_id`, the client refuses every other cluster. `timeout` is in
+    seconds.
     """
 
     def __init__(
@@ -58,6 +60,7 @@ class Client:
         *,
         timeout: float = 5.0,
         tls_dir: str | os.PathLike[str] | None = None,
+        cluster_id: str | None = None,
     ) -> None:
         if seeds is None:
             seeds = os.environ.get("RPSTORE_SEEDS", _LOCAL_SEEDS)
@@ -65,9 +68,12 @@ class Client:
             seeds = seeds.split(",")
         if tls_dir is None:
             tls_dir = os.environ.get("RPSTORE_TLS_DIR", "")
+        if cluster_id is None:
+            cluster_id = os.environ.get("RPSTORE_CLUSTER_ID", "")
         self._process_id = os.getpid()
         self._handle: _native.Client | None = _native.Client(
-            [seed.strip() for seed in seeds], timedelta(seconds=timeout), os.fspath(tls_dir)
+            [seed.strip() for seed in seeds], timedelta(seconds=timeout), os.fspath(tls_dir),
+            cluster_id,
         )
 
     def __enter__(self) -> "Client":

@@ -8,6 +8,9 @@ void ConnectionFlags::AddTo(Command& command) {
   command.AddOption("--seeds", &seeds,
                     "HOST:PORT,... of any nodes; the default is the local cluster");
   command.SetEnvironmentVariable("--seeds", "RPSTORE_SEEDS");
+  command.AddOption("--cluster-id", &cluster_id,
+                    "Use only the cluster with this id, which `rpstore status` shows");
+  command.SetEnvironmentVariable("--cluster-id", "RPSTORE_CLUSTER_ID");
   command.AddOption("--timeout", &timeout, "Timeout of each request");
   command.AddOption("--tls-dir", &tls_directory, "Directory with the CA, certificate and key");
   command.SetEnvironmentVariable("--tls-dir", "RPSTORE_TLS_DIR");
@@ -16,7 +19,8 @@ void ConnectionFlags::AddTo(Command& command) {
 ClientOptions ConnectionFlags::GetClientOptions() const {
   constexpr int kDefaultSeedCount = 3;
   ClientOptions options{.seeds = seeds,
-                        .timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout)};
+                        .timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout),
+                        .cluster_id = cluster_id};
   for (int index = 0; seeds.empty() && index < kDefaultSeedCount; ++index) {
     options.seeds.push_back(fmt::format("127.0.0.1:{}", kDefaultPort + index));
   }

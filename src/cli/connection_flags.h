@@ -18,6 +18,7 @@ struct ConnectionFlags {
   std::vector<std::string> seeds;
   std::chrono::nanoseconds timeout = std::chrono::seconds(5);
   std::string tls_directory;
+  std::string cluster_id;
 
   void AddTo(Command& command);
   ClientOptions GetClientOptions() const;

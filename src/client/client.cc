@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "client/admission_queue.h"
 #include "client/client_core.h"
+#include "client/rpc/cluster_binding.h"
 #include "runtime/address.h"
 #include "runtime/event_loop.h"
 
@@ -48,6 +49,7 @@ Status ValidateOptions(const ClientOptions& options) {
     if (const auto address = ParseAddress(seed); !address)
       return address.error().AddContext("seed");
   }
+  if (const auto id = client::ParseClusterId(options.cluster_id); !id) return id.error();
   if (options.timeout.count() <= 0) {
     return MakeStatus(StatusCode::kInvalidArgument, "timeout is {} ms; it must be positive",
                       options.timeout.count());

@@ -18,12 +18,20 @@ class RoutingClientCore final : public ClientCore {
 
   void Write(std::vector<Mutation> mutations, Callback<std::vector<Status>> done) override {
     ++context_.stats.operations;
-    writer_.Write(std::move(mutations), std::move(done));
+    AwaitBinding([this, mutations = std::move(mutations),
+                  done = std::move(done)](const Status& status) mutable {
+      if (status.ok()) return writer_.Write(std::move(mutations), std::move(done));
+      context_.DeferCompletion(std::move(done), std::vector(mutations.size(), status));
+    });
   }
 
   void EraseRange(KeyRange range, Callback<Status> done) override {
     ++context_.stats.operations;
-    client::StartEraseRange(context_, writer_, std::move(range), std::move(done));
+    AwaitBinding(
+        [this, range = std::move(range), done = std::move(done)](const Status& status) mutable {
+          if (!status.ok()) return context_.DeferCompletion(std::move(done), status);
+          client::StartEraseRange(context_, writer_, std::move(range), std::move(done));
+        });
   }
 
   void Get(std::string key, Callback<Result<std::string>> done) override {
@@ -55,7 +63,11 @@ class RoutingClientCore final : public ClientCore {
       return context_.DeferCompletion(std::move(done), MakeError(std::move(status)));
     }
     ++context_.stats.operations;
-    client::StartLocate(context_, std::move(key), std::move(done));
+    AwaitBinding(
+        [this, key = std::move(key), done = std::move(done)](const Status& status) mutable {
+          if (!status.ok()) return context_.DeferCompletion(std::move(done), MakeError(status));
+          client::StartLocate(context_, std::move(key), std::move(done));
+        });
   }
 
   void Administer(std::string command, std::string arguments_json,
@@ -79,6 +91,11 @@ class RoutingClientCore final : public ClientCore {
   }
 
  private:
+  template <typename Done>
+  void AwaitBinding(Done done) {
+    context_.binding.AwaitBinding(context_.runtime.Now() + context_.timeout, std::move(done));
+  }
+
   client::Context context_;
   client::Writer writer_;
 };

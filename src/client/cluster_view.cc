@@ -24,9 +24,11 @@ constexpr std::uint32_t kContactRetryPeriod = 5;
 
 }  // namespace
 
-ClusterView::ClusterView(Runtime& runtime, const NodeHealth& health, const ClientOptions& options)
+ClusterView::ClusterView(Runtime& runtime, const NodeHealth& health,
+                         const std::vector<Peer>& confirmed_seeds, const ClientOptions& options)
     : runtime_(runtime),
       health_(health),
+      confirmed_seeds_(confirmed_seeds),
       max_routes_(std::max<std::size_t>(options.max_image_entries, 1)),
       seed_count_(options.seeds.size()),
       image_(options.max_image_entries) {
@@ -154,6 +156,12 @@ void ClusterView::AddContact(const Peer& peer) {
   }
 }
 
+bool ClusterView::IsUnconfirmedSeed(const Peer& peer) const {
+  return peer.id == NodeId{} && absl::c_none_of(confirmed_seeds_, [&](const Peer& seed) {
+           return seed.address == peer.address;
+         });
+}
+
 const Peer& ClusterView::ChooseBestPeer(std::span<const Peer> peers, const RetryState& retry,
                                         std::uint64_t rotation,
                                         absl::FunctionRef<bool(const Peer&)> is_avoided) const {
@@ -168,6 +176,7 @@ const Peer& ClusterView::ChooseBestPeer(std::span<const Peer> peers, const Retry
       }
     }
     penalty = 2 * penalty + (is_avoided(peer) ? 1 : 0);
+    penalty = 2 * penalty + (IsUnconfirmedSeed(peer) ? 1 : 0);
     if (penalty < best_penalty) best_peers.clear();
     best_penalty = std::min(best_penalty, penalty);
     if (penalty == best_penalty) best_peers.push_back(&peer);

@@ -25,8 +25,9 @@ struct OwnerHint {
 // pointers that it returns are valid until the next change.
 class ClusterView {
  public:
-  // Requires at least one seed.
-  ClusterView(Runtime& runtime, const NodeHealth& health, const ClientOptions& options);
+  // Requires at least one seed. `confirmed_seeds` may grow later; they are preferred to the others.
+  ClusterView(Runtime& runtime, const NodeHealth& health, const std::vector<Peer>& confirmed_seeds,
+              const ClientOptions& options);
 
   void ApplyAdjustment(const wire::ImageAdjustment& adjustment);
   void MergeRoute(const GroupRoute& update);
@@ -57,12 +58,14 @@ class ClusterView {
 
  private:
   void AddContact(const Peer& peer);
+  bool IsUnconfirmedSeed(const Peer& peer) const;
   const Peer& ChooseBestPeer(std::span<const Peer> peers, const RetryState& retry,
                              std::uint64_t rotation,
                              absl::FunctionRef<bool(const Peer&)> is_avoided) const;
 
   Runtime& runtime_;
   const NodeHealth& health_;
+  const std::vector<Peer>& confirmed_seeds_;
   const std::size_t max_routes_;
   const std::size_t seed_count_;
   Image image_;

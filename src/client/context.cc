@@ -13,9 +13,12 @@ constexpr std::chrono::milliseconds kMaxTimeout = std::chrono::hours(24 * 30);
 Context::Context(Runtime& runtime, const ClientOptions& options)
     : runtime(runtime),
       timeout(std::min(options.timeout, kMaxTimeout)),
-      transport(Transport::Create(runtime, {.max_outbound_connections = options.max_connections})),
+      transport(
+          Transport::Create(runtime, {.max_outbound_connections = options.max_connections,
+                                      .adopts_cluster_id = !ClusterBinding::NeedsVote(options)})),
+      binding(runtime, *transport, options),
       health(runtime),
-      view(runtime, health, options),
+      view(runtime, health, binding.confirmed_seeds(), options),
       prefetcher(*this, options.max_image_entries) {}
 
 Context::~Context() = default;

@@ -7,6 +7,7 @@
 #include "client/hedge_policy.h"
 #include "client/image_prefetcher.h"
 #include "client/pushed_adjustments.h"
+#include "client/rpc/cluster_binding.h"
 #include "client/scan/reporter.h"
 #include "client/scan_window.h"
 #include "protocol/transport.h"
@@ -48,6 +49,7 @@ struct Context {
   Runtime& runtime;
   const Duration timeout;
   const std::unique_ptr<Transport> transport;
+  ClusterBinding binding;
   NodeHealth health;
   ClusterView view;
   ImagePrefetcher prefetcher;

@@ -99,6 +99,11 @@ void CallCommand(Context& context, const Peer& peer, wire::AdminRequest request,
   context.transport->Call(
       peer, is_read_only ? MessageType::kInspect : MessageType::kAdminister, request, {}, timeout,
       [&context, peer, is_read_only, done = std::move(done)](Result<Incoming> answer) mutable {
+        if (answer && answer->cluster_id == ClusterId{} &&
+            !context.binding.confirmed_seeds().empty()) {
+          return done(
+              MakeError(StatusCode::kUnavailable, "{} has not joined the cluster", peer.address));
+        }
         wire::AdminReply reply;
         const Status status = context.ParseReply(peer, answer, reply);
         if (status.ok()) return done(std::move(*reply.mutable_result_json()));
@@ -150,8 +155,15 @@ void StartAdminister(Context& context, const std::string& command,
     if (!peer) return done(MakeError(peer.error()));
     CallCommand(context, *peer, std::move(request), context.timeout, std::move(done));
   };
-  context.StartOperation(
-      std::make_unique<HedgedCall<Peer>>(context, GroupId{}, ping, std::move(run_command)));
+  context.binding.AwaitBindingOrUninitializedSeed(
+      context.runtime.Now() + context.timeout,
+      [&context, ping, run_command = std::move(run_command)](Result<Peer> seed) mutable {
+        if (!seed || !seed->address.empty()) {
+          return context.DeferCompletion<Result<Peer>>(std::move(run_command), std::move(seed));
+        }
+        context.StartOperation(
+            std::make_unique<HedgedCall<Peer>>(context, GroupId{}, ping, std::move(run_command)));
+      });
 }
 
 }  // namespace rpstore::client

@@ -65,6 +65,15 @@ class ScanOperation final : public Operation {
                                 kMaxPendingOperations));
     }
     ResetDeadline();
+    if (IsComplete()) return Advance();
+    if (!context_.binding.is_bound()) local_phase_ = &ScanPhases::connection;
+    context_.binding.AwaitBinding(deadline_, guard_.Wrap([this](const Status& status) {
+      if (!status.ok()) return EndScan(status);
+      EnterScanWindow();
+    }));
+  }
+
+  void EnterScanWindow() {
     if (context_.scan_window.HasRoom()) return Advance();
     context_.scan_window.EnqueueScan(guard_.Wrap([this] { Advance(); }));
     timer_ = context_.runtime.Schedule(context_.timeout / 2, [this] {

@@ -289,7 +289,12 @@ void ClusterView::AdvanceTime() {
 
 // An entry of an unknown kind is stored and relayed, so that a later release can add kinds.
 void ClusterView::MergeEntry(const std::string& key, const GossipValue& value, NodeId source) {
-  if (key.empty() || !table_.Merge(key, value, source)) return;
+  if (key.empty()) return;
+  if (EntryKind{key[0]} == EntryKind::kNode && ParseId<NodeId>(key) == self_.peer.id) {
+    wire::NodeDescription description;
+    if (description.ParseFromString(value.bytes)) duplicates_.AddCandidate(description.address());
+  }
+  if (!table_.Merge(key, value, source)) return;
   switch (EntryKind{key[0]}) {
     case EntryKind::kNode:
       return ApplyNode(ParseId<NodeId>(key), value);
@@ -333,6 +338,9 @@ void ClusterView::ApplyNode(NodeId node, const GossipValue& value) {
   NodeInfo& info = nodes_[node];
   bool changed = info.peer.address != description.address();
   info.peer = {node, description.address()};
+  if (changed) {
+    for (auto& [group, route] : groups_) UpdateMemberAddress(route, info.peer);
+  }
   info.host = HostId{description.host()};
   info.zone = description.zone();
   info.http_address = description.http_address();
@@ -388,8 +396,15 @@ void ClusterView::ApplyGroup(GroupId group) {
   if (!route.ParseFromString(members->bytes + (leader ? leader->bytes : ""))) return;
   route.set_group(ToInteger(group));
   const GroupRoute previous = std::exchange(groups_[group], FromWire(route));
+  UpdateMemberAddresses(groups_[group]);
   if (previous.term != Term{} && previous.term != Term{route.term()}) ++recent_leader_changes_;
   on_change_(MembershipChange::kGroups);
+}
+
+void ClusterView::UpdateMemberAddresses(GroupRoute& route) const {
+  for (Peer& member : route.members) {
+    if (const auto node = nodes_.find(member.id); node != nodes_.end()) member = node->second.peer;
+  }
 }
 
 void ClusterView::ApplyPageBound(const std::string& key, bool present) {

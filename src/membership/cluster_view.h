@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "membership/duplicate_detector.h"
 #include "membership/gossip.pb.h"
 #include "membership/gossip_table.h"
 #include "membership/load_samples.h"
@@ -34,6 +35,8 @@ class ClusterView {
   // The suspected and down nodes, with the time at which this node learned of the suspicion.
   const std::map<NodeId, TimePoint>& suspects() const { return suspects_; }
   LoadSamples& load_samples() { return load_samples_; }
+  DuplicateDetector& duplicates() { return duplicates_; }
+  const DuplicateDetector& duplicates() const { return duplicates_; }
   bool IsGroupRetired(GroupId group) const;
   std::vector<NodeInfo> ListForgottenNodes() const;
   NodeMode GetNodeMode(NodeId node) const;
@@ -73,6 +76,8 @@ class ClusterView {
   void RestoreForgottenNode(NodeId node);
   void ApplyNodeMode(NodeId node);
   void ApplyGroup(GroupId group);
+  // A route's entry has the addresses of its publication, and the node entries have current ones.
+  void UpdateMemberAddresses(GroupRoute& route) const;
   void ApplyPageBound(const std::string& key, bool present);
   // Publishes this node's description, unless the table already holds it as alive.
   void AnnounceSelf();
@@ -92,6 +97,7 @@ class ClusterView {
   std::set<std::string, std::less<>> page_bounds_ = {""};
   std::map<NodeId, TimePoint> suspects_;  // Its keys are in `nodes_`.
   LoadSamples load_samples_{runtime_, nodes_, self_};
+  DuplicateDetector duplicates_{runtime_, self_.peer};
   // A one-hash Bloom filter of the nodes with a mode entry, since every Raft message needs a mode.
   std::bitset<1024> mode_filter_;
   // Decaying counts, over the whole cluster.

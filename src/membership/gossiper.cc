@@ -6,6 +6,8 @@
 #include <iterator>
 #include <utility>
 
+#include "base/error.h"
+
 namespace rpstore {
 namespace {
 
@@ -46,17 +48,19 @@ std::size_t AddEntry(const GossipTable::Entry& entry, wire::GossipMessage& messa
 }  // namespace
 
 Gossiper::Gossiper(Runtime& runtime, Transport& transport, Metrics& metrics, ClusterView& view,
-                   const std::vector<std::string>& join_addresses)
+                   const JoinPolicy& join_policy)
     : runtime_(runtime),
       transport_(transport),
       view_(view),
+      join_policy_(join_policy),
       sent_messages_(metrics.GetCounter("gossip_sent_messages_total", "Gossip messages sent.")),
       sent_bytes_(metrics.GetCounter("gossip_sent_bytes_total", "Bytes of gossip messages sent.")),
       entry_count_(metrics.GetGauge("gossip_entries", "Entries in the gossip table.")),
       last_push_time_(runtime.Now() - kPushInterval),
       next_warning_time_(runtime.Now() + 2 * kRoundInterval),
+      next_refusal_warning_time_(next_warning_time_),
       round_timer_(runtime.ScheduleRepeating(kRoundInterval, [this] { RunRound(); })) {
-  for (const std::string& address : join_addresses) {
+  for (const std::string& address : join_policy.addresses()) {
     if (address != view_.self().peer.address) seeds_[address] = NodeId{};
   }
   transport_.SetHandler(MessageType::kGossip,
@@ -106,7 +110,9 @@ void Gossiper::HandleRequest(const Incoming& incoming) {
     return transport_.ReplyError(incoming.reply_token,
                                  {StatusCode::kInvalidArgument, "malformed GossipMessage"});
   }
-  view_.MergeMessage(request, incoming.sender);
+  if (const Status status = MergeMessage(request, incoming.sender, ""); !status.ok()) {
+    return transport_.ReplyError(incoming.reply_token, status);
+  }
   SchedulePush();
   if (incoming.reply_token.call_id == 0) return;
 
@@ -120,7 +126,7 @@ void Gossiper::HandleRequest(const Incoming& incoming) {
     if (entry_bytes >= kMaxEntryBytesPerMessage) break;
   }
   if (request.probe()) {
-    view_.AddNodeEntry(view_.self().peer.id, reply);
+    DescribeSelf(reply);
     view_.AddNodeEntry(incoming.sender, reply);
   }
   if (!request.loads().empty()) {
@@ -130,6 +136,27 @@ void Gossiper::HandleRequest(const Incoming& incoming) {
   reply.set_root_digest(table.root_digest());
   FinishMessage(reply);
   transport_.Reply(incoming.reply_token, reply, {});
+}
+
+Status Gossiper::MergeMessage(const wire::GossipMessage& message, NodeId sender,
+                              const std::string& called_address) {
+  const Peer& self = view_.self().peer;
+  if (sender == self.id) view_.duplicates().ConfirmDuplicate(message.address());
+  if (view_.cluster_id() != ClusterId{} || join_policy_.AllowsMessage(message, called_address)) {
+    view_.MergeMessage(message, sender);
+    return Status::Ok();
+  }
+  runtime_.HitProbe("membership.join_refused");
+  Status refusal = MakeStatus(
+      StatusCode::kUnavailable,
+      "the new node at {} does not join cluster {:016x}, which calls that address, until "
+      "a member of that cluster answers at one of its --join addresses",
+      self.address, message.cluster_id());
+  if (runtime_.Now() >= next_refusal_warning_time_) {
+    next_refusal_warning_time_ = runtime_.Now() + kWarningInterval;
+    spdlog::warn("{}", refusal.message());
+  }
+  return refusal;
 }
 
 void Gossiper::RunRound() {
@@ -147,6 +174,7 @@ void Gossiper::RunRound() {
   }
   CallNeighbors();
   ProbeUnreachableAddresses();
+  ProbeDuplicates();
   entry_count_.Set(static_cast<double>(view_.table().size()));
 }
 
@@ -316,13 +344,13 @@ void Gossiper::ProbeUnreachableAddresses() {
   for (const std::string& address : selected) ProbeAddress(address);
 }
 
-// The probe accepts any node at `address`, so that one with a wiped disk rejoins the cluster even
-// if it knows no other member. It exchanges only the entries of the two nodes; the rest follows
-// when either is selected as a neighbor.
+// The probe accepts any node at `address`, so that the seed nodes rejoin the cluster even if all
+// their disks were wiped. It exchanges only the entries of the two nodes; the rest follows when
+// either is selected as a neighbor.
 void Gossiper::ProbeAddress(const std::string& address) {
   wire::GossipMessage request;
   request.set_probe(true);
-  view_.AddNodeEntry(view_.self().peer.id, request);
+  DescribeSelf(request);
   for (const auto& [node, suspicion_time] : view_.suspects()) {
     if (view_.nodes().at(node).peer.address == address) view_.AddNodeEntry(node, request);
   }
@@ -332,13 +360,29 @@ void Gossiper::ProbeAddress(const std::string& address) {
            });
 }
 
+void Gossiper::ProbeDuplicates() {
+  for (const std::string& address : view_.duplicates().ListAddressesToProbe()) {
+    wire::GossipMessage request;
+    request.set_probe(true);
+    DescribeSelf(request);
+    Exchange({view_.self().peer.id, address}, request, kFirstCallTimeout,
+             [](NodeId /*replier*/, std::uint64_t /*root_digest*/) {});
+  }
+}
+
+void Gossiper::DescribeSelf(wire::GossipMessage& probe) const {
+  view_.AddNodeEntry(view_.self().peer.id, probe);
+  probe.set_address(view_.self().peer.address);
+  probe.set_join_digest(join_policy_.digest());
+}
+
 void Gossiper::Exchange(const Peer& peer, wire::GossipMessage& request, Duration timeout,
                         Callback<NodeId, std::uint64_t> done) {
   FinishMessage(request);
   auto handle_reply = [this, peer, done = std::move(done)](Result<Incoming> incoming) mutable {
     wire::GossipMessage reply;
-    if (incoming && incoming->ParseBody(reply)) {
-      view_.MergeMessage(reply, incoming->sender);
+    if (incoming && incoming->ParseBody(reply) &&
+        MergeMessage(reply, incoming->sender, peer.address).ok()) {
       SendMissingEntries(peer, reply);
       done(incoming->sender, reply.root_digest());
     } else {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "membership/cluster_view.h"
+#include "membership/join_policy.h"
 
 namespace rpstore {
 
@@ -20,7 +21,7 @@ namespace rpstore {
 class Gossiper {
  public:
   Gossiper(Runtime& runtime, Transport& transport, Metrics& metrics, ClusterView& view,
-           const std::vector<std::string>& join_addresses);
+           const JoinPolicy& join_policy);
   ~Gossiper();
 
   // Schedules a batch if the view has changes that some neighbor lacks.
@@ -42,6 +43,9 @@ class Gossiper {
   };
 
   void HandleRequest(const Incoming& incoming);
+  // Merges `message` unless the join policy forbids it. See JoinPolicy::AllowsMessage.
+  Status MergeMessage(const wire::GossipMessage& message, NodeId sender,
+                      const std::string& called_address);
   void RunRound();
   void RotateNeighbors();
   void SelectNeighbors();
@@ -55,6 +59,8 @@ class Gossiper {
   void SuspectNode(NodeId node);
   void ProbeUnreachableAddresses();
   void ProbeAddress(const std::string& address);
+  void ProbeDuplicates();
+  void DescribeSelf(wire::GossipMessage& probe) const;
   // Sends `request`, merges the reply, and sends back what the reply's shards lacked. `done`
   // receives the replier and its root digest, or a zero id after a failure.
   void Exchange(const Peer& peer, wire::GossipMessage& request, Duration timeout,
@@ -66,6 +72,7 @@ class Gossiper {
   Runtime& runtime_;
   Transport& transport_;
   ClusterView& view_;
+  const JoinPolicy& join_policy_;
   prometheus::Counter& sent_messages_;
   prometheus::Counter& sent_bytes_;
   prometheus::Gauge& entry_count_;
@@ -78,6 +85,7 @@ class Gossiper {
   std::uint64_t round_count_ = 0;
   TimePoint last_push_time_;
   TimePoint next_warning_time_;
+  TimePoint next_refusal_warning_time_;
   std::unique_ptr<Timer> push_timer_;
   std::unique_ptr<Timer> paced_push_timer_;
   std::unique_ptr<Timer> round_timer_;

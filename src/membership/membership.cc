@@ -32,10 +32,10 @@ class GossipMembership final : public Membership {
                    MembershipOptions options)
       : runtime_(runtime),
         transport_(transport),
-        join_addresses_(std::move(options.join_addresses)),
+        join_policy_(std::move(options.join_addresses)),
         file_(runtime, options.directory + "/membership", kViewFormatVersion),
         view_(runtime, options.self, [this](MembershipChange change) { RecordChange(change); }),
-        gossiper_(runtime, transport, metrics, view_, join_addresses_),
+        gossiper_(runtime, transport, metrics, view_, join_policy_),
         next_save_time_(runtime.Now()),
         forget_timer_(
             runtime.ScheduleRepeating(kForgetInterval, [this] { ForgetDepartedNodes(); })) {}
@@ -61,7 +61,14 @@ class GossipMembership final : public Membership {
     return view_.IsDataLossAccepted(node, group);
   }
   bool IsGroupRetired(GroupId group) const override { return view_.IsGroupRetired(group); }
-  std::vector<std::string> GetJoinAddresses() const override { return join_addresses_; }
+  std::vector<std::string> GetJoinAddresses() const override { return join_policy_.addresses(); }
+  bool BelongsToCluster(ClusterId id) const override {
+    return id == ClusterId{} || id == cluster_id() || join_policy_.IsProposed(id);
+  }
+  std::vector<std::string> ListDuplicateAddresses() const override {
+    return view_.duplicates().ListConfirmedAddresses();
+  }
+  void AddProposedClusterId(ClusterId id) override { join_policy_.AddProposedClusterId(id); }
 
   void AddListener(Callback<MembershipChange> listener) override {
     listeners_.push_back(std::move(listener));
@@ -187,7 +194,7 @@ class GossipMembership final : public Membership {
 
   Runtime& runtime_;
   Transport& transport_;
-  const std::vector<std::string> join_addresses_;
+  JoinPolicy join_policy_;
   std::deque<Callback<MembershipChange>> listeners_;
   std::set<MembershipChange> pending_changes_;
   CallbackGuard guard_;

@@ -104,10 +104,17 @@ class Membership {
   // Retirement is permanent, but only the most recent few thousand are remembered.
   virtual bool IsGroupRetired(GroupId group) const = 0;
   virtual std::vector<std::string> GetJoinAddresses() const = 0;
+  // Whether this node is in `cluster_id`, or takes part in its init. Zero stands for an init.
+  virtual bool BelongsToCluster(ClusterId cluster_id) const = 0;
+  // Returns the addresses at which another running node has this node's id.
+  virtual std::vector<std::string> ListDuplicateAddresses() const = 0;
 
   // `listener` is posted, once for any number of changes of one kind.
   virtual void AddListener(Callback<MembershipChange> listener) = 0;
 
+  // Records that this node was asked to accept `cluster_id` in an init. It may then learn that id
+  // from any node, and not only from those at its join addresses.
+  virtual void AddProposedClusterId(ClusterId cluster_id) = 0;
   // Sets the cluster id, which init has decided, unless one is known. `done` runs once the view is
   // saved.
   virtual void PublishClusterId(ClusterId cluster_id, Callback<Status> done) = 0;

@@ -16,10 +16,13 @@ enum class MessageType : std::uint8_t {
   kInspect = 4,
   kWrite = 5,
   kAdminister = 6,
+  kPing = 7,  // The transport answers it, for any role, with an empty body.
   kCheckTerm = 8,
   kReportScans = 9,
   kRequestCredit = 11,
   kAdjustImage = 12,
+  kFetchRoutes = 13,
+  kFetchSection = 14,
 
   // 16-31: membership.
   kGossip = 16,
@@ -39,6 +42,7 @@ enum class MessageType : std::uint8_t {
   kFindOwners = 65,
   kHandOverPage = 66,
   kFetchPage = 67,
+  kFetchPackedPage = 68,
 
   // 80-95: server, group lifecycle and placement.
   kDecideCluster = 80,
@@ -65,7 +69,8 @@ constexpr std::size_t kMaxUncreditedWriteBytes = 4096;
 
 constexpr Role GetRequiredRole(MessageType type) {
   if (type <= MessageType::kInspect || type == MessageType::kCheckTerm ||
-      type == MessageType::kReportScans)
+      type == MessageType::kReportScans || type == MessageType::kFetchRoutes ||
+      type == MessageType::kFetchSection)
     return Role::kReader;
   // The write service also checks the role that each mutation needs.
   if (type == MessageType::kWrite || type == MessageType::kRequestCredit) return Role::kInserter;

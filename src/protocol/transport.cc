@@ -329,7 +329,9 @@ class PooledTransport final : public Transport {
 
   Status AcceptHeader(Channel& channel, const FrameHeader& header) {
     const bool is_client = self_.node == NodeId{};
-    if (is_client && self_.cluster == ClusterId{}) self_.cluster = header.cluster_id;
+    if (is_client && options_.adopts_cluster_id && self_.cluster == ClusterId{}) {
+      self_.cluster = header.cluster_id;
+    }
     const bool is_first_reply = channel.outbound && !channel.received_hello;
     RP_RETURN_IF_ERROR(channel.AcceptHeader(self_, header));
     if (is_first_reply) channel.handshake_time = runtime_.Now();
@@ -358,7 +360,11 @@ class PooledTransport final : public Transport {
     if (frame.header.kind != FrameKind::kReply) {
       return done(MakeError(DecodeStatus(frame.body.view())));
     }
-    done(Incoming{channel.peer_id, {}, std::move(frame.body), std::move(frame.attachment)});
+    done(Incoming{channel.peer_id,
+                  {},
+                  std::move(frame.body),
+                  std::move(frame.attachment),
+                  frame.header.cluster_id});
   }
 
   void ReceiveRequest(Channel& channel, Frame frame) {
@@ -385,6 +391,10 @@ class PooledTransport final : public Transport {
         return runtime_.HitProbe("transport.duplicate_request");
       }
       token = {channel.id, header.call_id, header.type};
+      if (header.type == MessageType::kPing) {
+        std::ignore = SendReply(token, FrameKind::kReply, {});
+        return;
+      }
     }
     RunHandler(channel, token, std::move(frame));
   }
@@ -409,7 +419,7 @@ class PooledTransport final : public Transport {
     }
     current_channel_id_ = channel.id;
     handler->second({channel.peer_id, token, std::move(frame.body), std::move(frame.attachment),
-                     role, runtime_.network().GetArrivalTime()});
+                     header.cluster_id, role, runtime_.network().GetArrivalTime()});
   }
 
   Runtime& runtime_;

@@ -34,6 +34,7 @@ struct Incoming {
   Slice body;
   // The sender's attachment slices, concatenated. The frame checksum covers only their size.
   Slice attachment;
+  ClusterId cluster_id{};            // The sender's, or zero if it has none yet.
   Role sender_role = Role::kReader;  // Not set in a reply.
   TimePoint arrival_time;            // When the kernel received it. Not set in a reply.
 
@@ -71,6 +72,8 @@ struct TransportOptions {
   std::size_t max_inbound_connections = 16384;
   // A connection whose peer does not read is closed beyond this backlog.
   std::size_t max_queued_bytes = std::size_t{64} << 20;
+  // A client takes the cluster id of the first initialized node that it reaches.
+  bool adopts_cluster_id = true;
 };
 
 struct TransportStats {
@@ -91,7 +94,6 @@ class Transport {
   virtual ~Transport() = default;
 
   virtual Status Listen(const std::string& address) = 0;
-  // A client adopts the cluster id of the first initialized node that it reaches.
   virtual void SetClusterId(ClusterId cluster_id) = 0;
   virtual void SetHandler(MessageType type, Callback<Incoming> handler) = 0;
   // `listener` runs when the control connection to a node is reset or refused, but not

@@ -23,6 +23,8 @@ bool MergeGroupRoute(GroupRoute& route, const GroupRoute& update) {
     route.version = update.version;
     route.members = update.members;
   }
+  bool has_new_address = false;
+  for (const Peer& member : update.members) has_new_address |= UpdateMemberAddress(route, member);
   route.fenced = update.version < route.version ? MergeFencedNodes(update.fenced, route.fenced)
                                                 : MergeFencedNodes(route.fenced, update.fenced);
   // A term has at most one leader, but a route may have been made before it was elected.
@@ -33,7 +35,16 @@ bool MergeGroupRoute(GroupRoute& route, const GroupRoute& update) {
     route.term = update.term;
     route.leader = update.leader;
   }
-  return has_newer_members || has_newer_leader;
+  return has_newer_members || has_newer_leader || has_new_address;
+}
+
+bool UpdateMemberAddress(GroupRoute& route, const Peer& peer) {
+  for (Peer& member : route.members) {
+    if (member.id != peer.id || member.address == peer.address) continue;
+    member.address = peer.address;
+    return true;
+  }
+  return false;
 }
 
 }  // namespace rpstore

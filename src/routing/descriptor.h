@@ -39,6 +39,9 @@ struct GroupRoute {
 
 // Updates `route` with the parts of `update`, a route of the same group, that are newer. Returns
 // whether its members or leader changed. A default-constructed `route` adopts `update`.
+// Addresses have no version: every node sends its current ones, so those of `update` win.
 bool MergeGroupRoute(GroupRoute& route, const GroupRoute& update);
+// Sets the address of the member `peer.id`, if `route` has it. Returns whether it changed.
+bool UpdateMemberAddress(GroupRoute& route, const Peer& peer);
 
 }  // namespace rpstore

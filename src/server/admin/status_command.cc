@@ -152,6 +152,15 @@ void SummarizeNodes(json& status) {
   for (auto& [name, zone] : zones) entries.push_back(std::move(zone));
 }
 
+json ListDuplicateNodes(const ClusterSurvey& survey) {
+  json entries = json::array();
+  for (const auto& [id, report] : survey.reports) {
+    if (report.duplicate_addresses().empty()) continue;
+    entries.push_back({{"id", FormatHexId(id)}, {"addresses", report.duplicate_addresses()}});
+  }
+  return entries;
+}
+
 json DescribeCluster(const Membership& membership, const ClusterSurvey& survey) {
   json status = {{"initialized", membership.cluster_id() != ClusterId{}},
                  {"cluster_id", FormatHexId(membership.cluster_id())},
@@ -160,6 +169,7 @@ json DescribeCluster(const Membership& membership, const ClusterSurvey& survey) 
                  {"settings", membership.settings().ListValues()},
                  {"retention_cutoff", FormatRetentionCutoff(survey)}};
   AddNodes(survey, status);
+  status["duplicate_nodes"] = ListDuplicateNodes(survey);
   SummarizeNodes(status);
   AddGroups(survey, status);
   status["busiest_routes"] = ListBusiestRoutes(survey);

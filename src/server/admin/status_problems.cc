@@ -54,6 +54,13 @@ void AddOutages(const json& status, json& problems) {
 }
 
 void AddNodeWarnings(const json& status, json& problems) {
+  for (const json& duplicate : status.at("duplicate_nodes")) {
+    problems += MakeProblem(
+        "warning", "duplicate_node",
+        fmt::format("Duplicate node id {} at {}: stop the node whose data directory is a copy.",
+                    duplicate.value("id", ""),
+                    fmt::join(duplicate.at("addresses").get<std::vector<std::string>>(), " and ")));
+  }
   if (const std::size_t count = status.at("nodes_down")) {
     const auto is_down = [](const json& node) { return node.at("up") != true; };
     problems += MakeProblem("warning", "nodes_down",

@@ -67,6 +67,9 @@ void ClusterAgreement::HandleBallot(const wire::BallotRequest& request, ReplyTok
                           context_.membership.self().peer.address, ToInteger(cluster)));
   }
   if (!read_status_.ok()) return context_.transport.ReplyError(token, read_status_);
+  if (request.has_proposal()) {
+    context_.membership.AddProposedClusterId(ClusterId{request.proposal().first_group()});
+  }
   if (request.ballot() >= state_.promised_ballot()) {
     state_.set_promised_ballot(request.ballot());
     if (request.has_proposal()) {

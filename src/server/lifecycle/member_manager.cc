@@ -38,7 +38,10 @@ MemberManager::MemberManager(LifecycleContext& context)
       next_warning_time_(context.runtime.Now()) {
   context_.SetHandler<wire::ReplicaOffer>(
       MessageType::kOfferReplica, [this](const auto& offer, const Incoming& incoming) {
-        context_.ReplyWithStatus(incoming.reply_token, AdmitReplica(offer));
+        context_.ReplyWithStatus(incoming.reply_token,
+                                 context_.membership.BelongsToCluster(incoming.cluster_id)
+                                     ? AdmitReplica(offer)
+                                     : Status(StatusCode::kUnavailable, "the node has not joined"));
       });
   context_.SetHandler<wire::LeaveRequest>(
       MessageType::kLeaveGroup, [this](const auto& request, const Incoming& incoming) {

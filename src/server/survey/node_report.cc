@@ -112,6 +112,10 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
   report.set_index_lookups(
       static_cast<std::uint64_t>(GetIndexLookupCounter(context.metrics).Value()));
   if (request.lists_busiest()) ReportBusiest(context.buckets, report);
+  for (const std::string& address : context.membership.ListDuplicateAddresses()) {
+    report.add_duplicate_addresses(address);
+  }
+  if (!report.duplicate_addresses().empty()) report.add_duplicate_addresses(self.peer.address);
   const auto& selection = request.groups();
   for (const Replica* replica : context.groups.ListReplicas()) {
     if (!selection.empty() &&

@@ -55,6 +55,7 @@ void MockCluster::StartNode(std::size_t node_index) {
   Transport& transport =
       machine.Own(Transport::Create(machine.StartProcess(), {.self = NodeId{node_index + 1}}));
   const CallbackGuard& guard = machine.Own(std::make_unique<CallbackGuard>());
+  transport.SetClusterId(ClusterId{1});
   RP_CHECK(transport.Listen(machine.address()).ok());
   const auto send_reply = [&](ReplyToken token, Duration delay, auto reply,
                               const std::vector<Slice>& attachment) {

@@ -228,6 +228,50 @@ TEST_F(MembershipTest, WipedSeedRejoinsAndItsOldIdIsForgotten) {
   EXPECT_TRUE(WaitUntilAll([&](const auto& node) { return node.nodes().contains(old_id); }, 1s));
 }
 
+TEST_F(MembershipTest, EmptyNodeAtADeadAddressJoinsOnlyThroughItsOwnList) {
+  StartCluster(4);
+  const auto restart_empty = [this](const std::vector<std::size_t>& seeds) {
+    world_.machine(3).Crash();
+    world_.machine(3).disk().Wipe();
+    StartNode(3, seeds);
+    world_.RunFor(20s);
+  };
+  for (const std::vector<std::size_t>& seeds : {std::vector<std::size_t>{}, {3}, {3, 8, 9}}) {
+    restart_empty(seeds);
+    EXPECT_EQ(nodes_[3]->cluster_id(), ClusterId{});
+    EXPECT_FALSE(nodes_[3]->BelongsToCluster(kClusterId));
+    EXPECT_EQ(nodes_[3]->nodes().size(), 1);
+    EXPECT_FALSE(nodes_[0]->nodes().contains(ids_[3]));
+  }
+  EXPECT_GT(world_.GetProbeCount("membership.join_refused"), 0);
+  restart_empty({3, 1});
+  EXPECT_EQ(nodes_[3]->cluster_id(), kClusterId);
+}
+
+TEST_F(MembershipTest, DuplicateNodeIdIsReportedOnlyWhileBothNodesRun) {
+  StartCluster(3);
+  StartNode(world_.AddMachine().index(), {0}, ids_[2]);
+  world_.RunFor(5s);
+  EXPECT_THAT(nodes_[2]->ListDuplicateAddresses(), testing::ElementsAre("machine3:7000"));
+  EXPECT_THAT(nodes_[3]->ListDuplicateAddresses(), testing::ElementsAre("machine2:7000"));
+  world_.machine(2).Crash();
+  world_.RunFor(10s);
+  EXPECT_THAT(nodes_[3]->ListDuplicateAddresses(), testing::IsEmpty());
+}
+
+TEST_F(MembershipTest, RoutesFollowANodeToItsNewAddress) {
+  StartCluster(3);
+  nodes_[0]->PublishGroup({GroupId{1}, 1, {nodes_[2]->self().peer}});
+  world_.RunFor(1s);
+  world_.machine(2).Crash();
+  StartNode(world_.AddMachine().index(), {0}, ids_[2]);
+  world_.RunFor(3s);
+  for (const std::size_t index : {0, 1, 3}) {
+    EXPECT_EQ(nodes_[index]->groups().at(GroupId{1}).members[0].address, "machine3:7000");
+  }
+  EXPECT_THAT(nodes_[3]->ListDuplicateAddresses(), testing::IsEmpty());
+}
+
 TEST_F(MembershipTest, HealedPartitionMergesBothSidesWithoutMarkingAnyNodeDown) {
   StartCluster(30);
   for (std::size_t left = 0; left < 10; ++left) {

@@ -1,0 +1,197 @@
+#include "client/rpc/cluster_binding.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include "base/error.h"
+#include "base/units.h"
+#include "protocol/client.pb.h"
+
+namespace rpstore::client {
+namespace {
+
+constexpr std::size_t kClusterIdDigits = 16;
+constexpr int kParallelPingCount = 3;
+constexpr Duration kMaxConfirmationDelay = std::chrono::milliseconds(250);
+constexpr Duration kMaxPingTimeout = std::chrono::seconds(3);
+constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+
+Status MakeNoReplyStatus() { return {StatusCode::kUnavailable, "no reply from any seed"}; }
+
+}  // namespace
+
+Result<ClusterId> ParseClusterId(const std::string& text) {
+  std::uint64_t id = 0;
+  if (text.empty() ||
+      (text.size() == kClusterIdDigits && absl::c_all_of(text, absl::ascii_isxdigit) &&
+       absl::SimpleHexAtoi(text, &id) && id != 0)) {
+    return ClusterId{id};
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "the cluster id is \"{}\"; expected the {} hexadecimal digits that `rpstore "
+                   "status` shows",
+                   absl::CHexEscape(text), kClusterIdDigits);
+}
+
+bool ClusterBinding::NeedsVote(const ClientOptions& options) {
+  return options.seeds.size() > 1 || !options.cluster_id.empty();
+}
+
+ClusterBinding::ClusterBinding(Runtime& runtime, Transport& transport, const ClientOptions& options)
+    : runtime_(runtime),
+      transport_(transport),
+      pinned_id_(ParseClusterId(options.cluster_id).value()),
+      timeout_(std::min<std::chrono::milliseconds>(options.timeout, std::chrono::days(30))),
+      seeds_(options.seeds),
+      is_bound_(!NeedsVote(options)),
+      last_error_(MakeNoReplyStatus()) {}
+
+void ClusterBinding::AwaitBindingOrUninitializedSeed(TimePoint deadline,
+                                                     Callback<Result<Peer>> done) {
+  if (is_bound_) return done(Peer{});
+  AddWaiter(deadline, /*accepts_uninitialized=*/true, std::move(done));
+}
+
+void ClusterBinding::AddWaiter(TimePoint deadline, bool accepts_uninitialized,
+                               Callback<Result<Peer>> done) {
+  const auto waiter = waiters_.emplace(deadline, Waiter{accepts_uninitialized, std::move(done)});
+  if (waiter == waiters_.begin()) ScheduleExpiry();
+  if (!round_timer_) StartRound();
+}
+
+void ClusterBinding::ScheduleExpiry() {
+  expiry_timer_ = nullptr;
+  if (waiters_.empty()) return;
+  const Duration delay = std::max(waiters_.begin()->first - runtime_.Now(), Duration::zero());
+  expiry_timer_ = runtime_.Schedule(delay, [this] {
+    while (!waiters_.empty() && waiters_.begin()->first <= runtime_.Now()) {
+      waiters_.extract(waiters_.begin())
+          .mapped()
+          .done(MakeError(StatusCode::kUnavailable, "no answer within {} (last error: {})",
+                          FormatDuration(timeout_), last_error_.message()));
+    }
+    ScheduleExpiry();
+  });
+}
+
+void ClusterBinding::StartRound() {
+  if (waiters_.empty()) return StopRound();
+  absl::c_shuffle(seeds_, runtime_.random());
+  PingMoreSeeds();
+}
+
+void ClusterBinding::PingMoreSeeds() {
+  for (int count = 0; count < kParallelPingCount; ++count) PingNextSeed();
+  round_timer_ = runtime_.Schedule(kMaxConfirmationDelay, [this] { PingMoreSeeds(); });
+}
+
+void ClusterBinding::PingNextSeed() {
+  if (pinged_count_ == seeds_.size()) return;
+  const std::string& address = seeds_[pinged_count_++];
+  ++pending_count_;
+  transport_.Call({NodeId{}, address}, MessageType::kPing, wire::RequestHeader(), {},
+                  std::min(timeout_ * 3 / 4, kMaxPingTimeout),
+                  round_guard_.Wrap([this, address](const Result<Incoming>& reply) {
+                    --pending_count_;
+                    CountReply(address, reply);
+                    if (!is_bound_ && pending_count_ == 0) ConcludeRound();
+                  }));
+}
+
+void ClusterBinding::CountReply(const std::string& address, const Result<Incoming>& reply) {
+  if (!reply) {
+    if (last_error_.code() != StatusCode::kPermissionDenied) last_error_ = reply.error();
+    return PingNextSeed();
+  }
+  if (absl::c_any_of(votes_, [&](const Vote& vote) { return vote.seed.id == reply->sender; })) {
+    return PingNextSeed();
+  }
+  const ClusterId cluster_id = reply->cluster_id;
+  const bool is_confirmed =
+      pinned_id_ != ClusterId{}
+          ? cluster_id == pinned_id_
+          : absl::c_any_of(votes_, [&](const Vote& vote) { return vote.cluster_id == cluster_id; });
+  votes_.push_back({{reply->sender, address}, cluster_id});
+  if (is_confirmed && cluster_id != ClusterId{}) return Bind(cluster_id);
+  if (pinned_id_ != ClusterId{} || votes_.size() > 1) return PingNextSeed();
+  round_timer_ = runtime_.Schedule(std::min(timeout_ / 4, kMaxConfirmationDelay), [this] {
+    if (ListInitializedVotes().size() <= 1) ConcludeRound();  // A tie waits for every seed.
+  });
+}
+
+std::vector<ClusterBinding::Vote> ClusterBinding::ListInitializedVotes() const {
+  std::vector<Vote> votes = votes_;
+  std::erase_if(votes, [](const Vote& vote) { return vote.cluster_id == ClusterId{}; });
+  return votes;
+}
+
+void ClusterBinding::ConcludeRound() {
+  const std::vector<Vote> initialized = ListInitializedVotes();
+  const bool is_pinned = pinned_id_ != ClusterId{};
+  // Two uninitialized seeds are a new cluster, and outvote one node of an existing cluster.
+  if (!is_pinned && initialized.size() == 1 && votes_.size() <= 2) {
+    runtime_.HitProbe("client.bound_by_one_seed");
+    return Bind(initialized.front().cluster_id);
+  }
+  std::vector<std::string> descriptions;
+  for (const Vote& vote : initialized) {
+    descriptions.push_back(
+        fmt::format("{} is in cluster {:016x}", vote.seed.address, ToInteger(vote.cluster_id)));
+  }
+  bool is_permanent = votes_.empty() && last_error_.code() == StatusCode::kPermissionDenied;
+  std::optional<Peer> uninitialized_seed;
+  if (is_pinned && !votes_.empty()) {
+    is_permanent = initialized.size() == seeds_.size();
+    if (descriptions.empty())
+      descriptions.push_back(votes_[0].seed.address + " is not initialized");
+    last_error_ = MakeStatus(StatusCode::kInvalidArgument, "expected cluster {:016x}, but {}",
+                             ToInteger(pinned_id_), fmt::join(descriptions, ", "));
+  } else if (initialized.size() > 1) {
+    is_permanent = true;
+    last_error_ = MakeStatus(
+        StatusCode::kInvalidArgument,
+        "the seeds belong to different clusters: {}; correct the seeds, or give the cluster id",
+        fmt::join(descriptions, ", "));
+  } else if (!votes_.empty()) {
+    last_error_ = {StatusCode::kUnavailable, "the cluster is not initialized; run `rpstore init`"};
+    uninitialized_seed = absl::c_find_if(votes_, [](const Vote& vote) {
+                           return vote.cluster_id == ClusterId{};
+                         })->seed;
+  }
+  StopRound();
+  round_timer_ = runtime_.Schedule(kRetryDelay, [this] { StartRound(); });
+  const Status error = is_permanent ? std::exchange(last_error_, MakeNoReplyStatus()) : Status();
+  for (auto& [deadline, waiter] : std::exchange(waiters_, {})) {
+    if (is_permanent) {
+      waiter.done(MakeError(error));
+    } else if (uninitialized_seed && waiter.accepts_uninitialized) {
+      waiter.done(*uninitialized_seed);
+    } else {
+      waiters_.emplace(deadline, std::move(waiter));
+    }
+  }
+}
+
+void ClusterBinding::StopRound() {
+  round_guard_.CancelAll();
+  round_timer_ = nullptr;
+  pinged_count_ = pending_count_ = 0;
+  votes_.clear();
+}
+
+void ClusterBinding::Bind(ClusterId cluster_id) {
+  is_bound_ = true;
+  transport_.SetClusterId(cluster_id);
+  for (const Vote& vote : votes_) {
+    if (vote.cluster_id == cluster_id) confirmed_seeds_.push_back(vote.seed);
+  }
+  StopRound();
+  expiry_timer_ = nullptr;
+  seeds_ = std::vector<std::string>();
+  for (auto& [deadline, waiter] : std::exchange(waiters_, {})) waiter.done(Peer{});
+}
+
+}  // namespace rpstore::client

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "protocol/transport.h"
+#include "rpstore/types.h"
+
+namespace rpstore::client {
+
+// Parses ClientOptions::cluster_id. The empty string is the zero id.
+Result<ClusterId> ParseClusterId(const std::string& text);
+
+// Decides which cluster a client belongs to, before its first request. The transport then refuses
+// the nodes of every other cluster.
+//
+// Three random seeds are pinged, and a further one for each that fails or disagrees.
+// The client is bound once two nodes agree, or one has ClientOptions::cluster_id, or one answer
+// has stayed the only one for 250 ms.
+class ClusterBinding {
+ public:
+  // A single seed needs no vote: the transport can adopt the cluster id of its first reply.
+  static bool NeedsVote(const ClientOptions& options);
+
+  // Requires valid `options`.
+  ClusterBinding(Runtime& runtime, Transport& transport, const ClientOptions& options);
+
+  // Calls `done(Status)` once the client is bound, inline if it already is. The status is
+  // kInvalidArgument if the seeds disagree, and kUnavailable if no cluster answers by `deadline`.
+  template <typename Done>
+  void AwaitBinding(TimePoint deadline, Done done) {
+    if (is_bound_) return done(Status::Ok());
+    AddWaiter(deadline, /*accepts_uninitialized=*/false,
+              [done = std::move(done)](const Result<Peer>& seed) mutable {
+                done(seed ? Status::Ok() : seed.error());
+              });
+  }
+  // Like AwaitBinding, but also succeeds if the seeds are not initialized, and then passes one of
+  // them to `done`. Otherwise the peer has no address.
+  void AwaitBindingOrUninitializedSeed(TimePoint deadline, Callback<Result<Peer>> done);
+
+  bool is_bound() const { return is_bound_; }
+  // The seeds that confirmed the cluster, the fastest first. Their connections are open.
+  const std::vector<Peer>& confirmed_seeds() const { return confirmed_seeds_; }
+
+ private:
+  struct Vote {
+    Peer seed;
+    ClusterId cluster_id{};  // Zero if the seed is not initialized.
+  };
+  struct Waiter {
+    bool accepts_uninitialized = false;
+    Callback<Result<Peer>> done;
+  };
+
+  void AddWaiter(TimePoint deadline, bool accepts_uninitialized, Callback<Result<Peer>> done);
+  void ScheduleExpiry();
+  void StartRound();
+  // Pings three more seeds now, and again periodically until one answers.
+  void PingMoreSeeds();
+  void PingNextSeed();
+  void CountReply(const std::string& address, const Result<Incoming>& reply);
+  std::vector<Vote> ListInitializedVotes() const;
+  // Ends a round in which no two seeds agreed.
+  void ConcludeRound();
+  void StopRound();
+  void Bind(ClusterId cluster_id);
+
+  Runtime& runtime_;
+  Transport& transport_;
+  const ClusterId pinned_id_;
+  const Duration timeout_;
+  std::vector<std::string> seeds_;
+  bool is_bound_;
+  std::vector<Peer> confirmed_seeds_;
+  std::multimap<TimePoint, Waiter> waiters_;  // By deadline.
+  std::unique_ptr<Timer> expiry_timer_;
+
+  // The current round, which exists while `round_timer_` does.
+  std::size_t pinged_count_ = 0;  // A prefix of `seeds_`.
+  std::size_t pending_count_ = 0;
+  std::vector<Vote> votes_;  // At most one per node.
+  Status last_error_;
+  std::unique_ptr<Timer> round_timer_;
+  CallbackGuard round_guard_;
+};
+
+}  // namespace rpstore::client

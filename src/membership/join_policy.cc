@@ -1,0 +1,36 @@
+#include "membership/join_policy.h"
+
+#include <absl/algorithm/container.h>
+
+#include <set>
+
+#include "base/checksum.h"
+
+namespace rpstore {
+
+JoinPolicy::JoinPolicy(std::vector<std::string> addresses) : addresses_(std::move(addresses)) {
+  for (const std::string& address : std::set(addresses_.begin(), addresses_.end())) {
+    digest_ = ComputeChecksum(address, digest_);
+  }
+}
+
+void JoinPolicy::AddProposedClusterId(ClusterId cluster_id) {
+  constexpr std::size_t kMaxProposedIds = 64;
+  if (IsProposed(cluster_id)) return;
+  if (proposed_ids_.size() == kMaxProposedIds) proposed_ids_.pop_front();
+  proposed_ids_.push_back(cluster_id);
+}
+
+bool JoinPolicy::IsProposed(ClusterId cluster_id) const {
+  return absl::c_linear_search(proposed_ids_, cluster_id);
+}
+
+bool JoinPolicy::AllowsMessage(const wire::GossipMessage& message,
+                               const std::string& called_address) const {
+  return message.cluster_id() == 0 || IsProposed(ClusterId{message.cluster_id()}) ||
+         absl::c_linear_search(addresses_, called_address) ||
+         absl::c_linear_search(addresses_, message.address()) ||
+         (digest_ != 0 && message.join_digest() == digest_);
+}
+
+}  // namespace rpstore

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "membership/gossip.pb.h"
+
+namespace rpstore {
+
+// Decides from whom a node without a cluster id may learn one. A cluster keeps calling the address
+// of a dead member, so being called is no evidence that the new node there is meant to join it.
+class JoinPolicy {
+ public:
+  explicit JoinPolicy(std::vector<std::string> addresses);
+
+  const std::vector<std::string>& addresses() const { return addresses_; }
+  // Independent of the order of the addresses. Zero if there are none.
+  std::uint64_t digest() const { return digest_; }
+
+  void AddProposedClusterId(ClusterId cluster_id);
+  bool IsProposed(ClusterId cluster_id) const;
+  // Returns whether the node may merge `message`: if its sender has no cluster id, is at a join
+  // address or has the same join addresses, or if the node took part in the init of that cluster.
+  // `called_address` is where a reply came from, and empty for a request.
+  bool AllowsMessage(const wire::GossipMessage& message, const std::string& called_address) const;
+
+ private:
+  const std::vector<std::string> addresses_;
+  std::uint64_t digest_ = 0;
+  std::deque<ClusterId> proposed_ids_;  // The most recent ones.
+};
+
+}  // namespace rpstore

@@ -1,0 +1,89 @@
+"""Clients and nodes stay with their own cluster, and follow a node to a new address."""
+
+import json
+import shutil
+
+from harness import wait_until
+
+
+def test_seed_of_another_cluster_gets_no_request(start_cluster):
+    cluster, other = start_cluster(), start_cluster()
+    other.run_command("put", "key", "other")
+    addresses = [other.nodes[0].address, cluster.nodes[0].address, cluster.nodes[1].address]
+    seeds = ",".join(addresses)
+    for index in range(15):
+        cluster.run_command("put", "key", index, "--seeds", seeds)
+        assert cluster.run_command("get", "key", "--seeds", seeds).stdout.strip() == str(index)
+
+    cluster_id, other_id = (each.get_status()["cluster_id"] for each in (cluster, other))
+    pinned = cluster.run_command("get", "key", "--seeds", seeds, "--cluster-id", other_id)
+    assert pinned.stdout.strip() == "other"
+    for options in (["--seeds", ",".join(addresses[:2])], ["--cluster-id", other_id]):
+        result = cluster.run_command("put", "key", "refused", *options, check=False)
+        assert result.returncode == 2
+        assert cluster_id in result.stderr and other_id in result.stderr
+
+
+def remove_join_option(node):
+    index = node.command.index("--join")
+    del node.command[index:index + 2]
+
+
+def test_empty_node_at_a_dead_address_is_not_absorbed(cluster):
+    node = cluster.nodes[2]
+    node.kill()
+    node.wipe_disk()
+    remove_join_option(node)
+    node.start()
+    wait_until(lambda: "does not join cluster" in node.get_process().read_log(),
+               "the node refuses the cluster")
+    own_status = json.loads(cluster.run_command("status", "--json", "--seeds", node.address).stdout)
+    assert not own_status["initialized"]
+    assert {cluster.get_status()["nodes_up"] for _ in range(10)} == {2}
+    cluster.run_command("put", "key", "value")
+
+
+def test_node_without_a_join_list_takes_part_in_an_init_on_another_node(start_cluster):
+    cluster = start_cluster(initialize=False)
+    remove_join_option(cluster.nodes[0])
+    cluster.nodes[0].restart()
+    cluster.run_command("init", "--seeds", cluster.nodes[1].address)
+    cluster.wait_until_healthy()
+    cluster.run_command("put", "key", "value", "--seeds", cluster.nodes[0].address,
+                        "--cluster-id", cluster.get_status()["cluster_id"])
+
+
+def test_copied_data_directory_is_named_in_the_log_and_in_status(cluster):
+    original, copy = cluster.nodes[2], cluster.add_node()
+    copy.kill()
+    shutil.rmtree(copy.data_directory, ignore_errors=True)
+    original.pause()
+    shutil.copytree(original.data_directory, copy.data_directory)
+    original.resume()
+    copy.start()
+    wait_until(lambda: cluster.get_status()["duplicate_nodes"], "status lists the duplicate")
+    [duplicate] = cluster.get_status()["duplicate_nodes"]
+    assert sorted(duplicate["addresses"]) == sorted([original.address, copy.address])
+    assert f"Duplicate node id {duplicate['id']}" in cluster.run_command("status").stdout
+    assert f"duplicate node id {duplicate['id']}" in original.get_process().read_log()
+
+
+def test_writes_succeed_after_two_nodes_swap_addresses(start_cluster):
+    cluster = start_cluster(5, init_options=["--bucket-capacity", "16KiB",
+                                             "--placement", "scatter"])
+    cluster.wait_until_groups_are_founded()
+    cluster.start_bench("--preload", 5000, "--duration", "0s").wait_for_report()
+    first, second = cluster.nodes[3:]
+    for node in (first, second):
+        node.stop()
+    first.address, second.address = second.address, first.address
+    for node in (first, second):
+        node.start()
+    cluster.wait_until_healthy()
+    expected_replicas = {group["id"]: sorted(group["replicas"])
+                         for group in cluster.get_status()["group_details"]}
+    for line in cluster.run_command("scan", "--format", "jsonl").stdout.splitlines()[::200]:
+        key = json.loads(line)["key"]
+        cluster.run_command("put", key, "value")
+        location = json.loads(cluster.run_command("locate", key, "--json").stdout)
+        assert sorted(location["replicas"]) == expected_replicas[location["group"]]

@@ -1,0 +1,120 @@
+#include "client/rpc/cluster_binding.h"
+
+#include <gmock/gmock.h>
+
+#include "base/error.h"
+#include "protocol/client.pb.h"
+#include "simulated_runtime/world.h"
+
+namespace rpstore::client {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::AllOf;
+using testing::HasSubstr;
+
+constexpr char kClusterA[] = "000000000000000a";
+constexpr char kClusterB[] = "000000000000000b";
+
+class ClusterBindingTest : public testing::Test {
+ protected:
+  void StartSeeds(const std::vector<std::uint64_t>& cluster_ids) {
+    for (const std::uint64_t cluster_id : cluster_ids) {
+      SimulatedMachine& machine = world_.AddMachine();
+      Transport& transport = machine.Own(
+          Transport::Create(machine.StartProcess(), {.self = NodeId{machine.index() + 1}}));
+      transport.SetClusterId(ClusterId{cluster_id});
+      RP_CHECK(transport.Listen(machine.address()).ok());
+      options_.seeds.push_back(machine.address());
+    }
+  }
+
+  Status BindNewClient() {
+    SimulatedMachine& machine = world_.AddMachine();
+    Runtime& runtime = machine.StartProcess();
+    transport_ = &machine.Own(Transport::Create(runtime, {.adopts_cluster_id = false}));
+    binding_ = &machine.Own(std::make_unique<ClusterBinding>(runtime, *transport_, options_));
+    const TimePoint start_time = world_.Now();
+    std::optional<Status> result;
+    binding_->AwaitBinding(runtime.Now() + options_.timeout,
+                           [&](const Status& status) { result = status; });
+    RP_CHECK(world_.RunUntil([&] { return result.has_value(); }));
+    elapsed_ = world_.Now() - start_time;
+    return *result;
+  }
+
+  bool CanCallSeed(std::size_t index) {
+    std::optional<bool> is_answered;
+    transport_->Call({NodeId{}, options_.seeds[index]}, MessageType::kPing, wire::RequestHeader(),
+                     {}, 1s, [&](const auto& reply) { is_answered = reply.has_value(); });
+    RP_CHECK(world_.RunUntil([&] { return is_answered.has_value(); }));
+    return *is_answered;
+  }
+
+  SimulatedWorld world_{/*seed=*/1};
+  ClientOptions options_;
+  Transport* transport_ = nullptr;
+  ClusterBinding* binding_ = nullptr;
+  Duration elapsed_{};
+};
+
+TEST_F(ClusterBindingTest, TwoSeedsOutvoteASeedOfAnotherCluster) {
+  StartSeeds({0xb, 0xa, 0xa});
+  for (int round = 0; round < 30; ++round) {
+    ASSERT_TRUE(BindNewClient().ok());
+    EXPECT_LT(elapsed_, 50ms);
+    EXPECT_FALSE(CanCallSeed(0));
+    EXPECT_TRUE(CanCallSeed(1));
+  }
+}
+
+TEST_F(ClusterBindingTest, OnlyThreeOfManySeedsArePinged) {
+  StartSeeds(std::vector<std::uint64_t>(30, 0xa));
+  ASSERT_TRUE(BindNewClient().ok());
+  EXPECT_EQ(transport_->GetStats().messages_sent, 3);
+}
+
+TEST_F(ClusterBindingTest, SingleAnswerIsAcceptedAfter250Milliseconds) {
+  StartSeeds({0xa, 0xa, 0xa});
+  world_.machine(0).CutPower();
+  world_.machine(1).CutPower();
+  ASSERT_TRUE(BindNewClient().ok());
+  EXPECT_GE(elapsed_, 250ms);
+  EXPECT_LT(elapsed_, 300ms);
+}
+
+TEST_F(ClusterBindingTest, TieNamesBothClustersAndARepeatedSeedVotesOnce) {
+  StartSeeds({0xa, 0xb, 0xa});
+  world_.machine(2).CutPower();
+  options_.seeds.push_back(options_.seeds[1]);
+  const Status status = BindNewClient();
+  EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
+  EXPECT_THAT(status.message(), AllOf(HasSubstr(kClusterA), HasSubstr(kClusterB)));
+}
+
+TEST_F(ClusterBindingTest, PinnedIdOverridesTheMajority) {
+  StartSeeds({0xb, 0xb, 0xb, 0xb, 0xa});
+  options_.cluster_id = kClusterA;
+  ASSERT_TRUE(BindNewClient().ok());
+  EXPECT_FALSE(CanCallSeed(0));
+  EXPECT_TRUE(CanCallSeed(4));
+
+  options_.seeds.resize(1);
+  EXPECT_THAT(BindNewClient().message(), AllOf(HasSubstr(kClusterA), HasSubstr(kClusterB)));
+  EXPECT_LT(elapsed_, 50ms);
+}
+
+TEST_F(ClusterBindingTest, UninitializedSeedsOutvoteASeedOfAnotherCluster) {
+  StartSeeds({0, 0, 0xb});
+  EXPECT_THAT(BindNewClient().message(), HasSubstr("not initialized"));
+}
+
+TEST(ParseClusterIdTest, RequiresSixteenHexadecimalDigits) {
+  EXPECT_EQ(ParseClusterId("00000000000000Ff"), ClusterId{255});
+  for (const char* text : {"ff", "0x000000000000ff", "0000000000000000", "production-east1"}) {
+    EXPECT_FALSE(ParseClusterId(text)) << text;
+  }
+}
+
+}  // namespace
+}  // namespace rpstore::client
