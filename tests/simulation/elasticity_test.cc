@@ -380,8 +380,11 @@ void CalibrateCpus(SimCluster& cluster) {
   constexpr double kUtilization = 0.8;
   double nanoseconds_per_byte = 100;
   double max_utilization = kUtilization;
-  for (int round = 0; round < 6; ++round) {
-    // The utilization varies by a tenth between short intervals, so the last two are long.
+  constexpr double kTolerance = 0.1;
+  for (int round = 0; round < 12; ++round) {
+    // The balancer may unload the busiest node during a round, which then needs another.
+    if (round >= 6 && std::abs(max_utilization - kUtilization) <= kTolerance) break;
+    // The utilization varies by a tenth between short intervals, so the later ones are long.
     const Duration interval = round < 4 ? 1s : 6s;
     nanoseconds_per_byte *= kUtilization / max_utilization;
     const Duration per_byte(std::lround(nanoseconds_per_byte));
@@ -396,7 +399,7 @@ void CalibrateCpus(SimCluster& cluster) {
     }
     max_utilization = 1.0 * *std::max_element(busy_times.begin(), busy_times.end()) / interval;
   }
-  EXPECT_NEAR(max_utilization, kUtilization, 0.1);
+  EXPECT_NEAR(max_utilization, kUtilization, kTolerance);
 }
 
 // The parameter says whether the CPUs are 80% busy, or infinitely fast.
