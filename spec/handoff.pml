@@ -6,6 +6,12 @@
  * the copy equals the last acknowledged write, so the number of writes is unbounded. The target's
  * record of attempts is one bit for each; its compaction to a low-water mark is not modelled.
  *
+ * In half of the behaviours the two keys are two hash slots of one key range. A handoff of one is
+ * then a spread or a gather: it needs no split, and joins the bucket that the target already has.
+ *
+ * One range erasure is retried forever, and must execute at most once on each key. When its client
+ * has finished it, any group may learn that, and replace the results with its finished set.
+ *
  * Each mutant removes one rule, and must violate an assertion.
  *
  * mutant: WRITE_IGNORES_FREEZE
@@ -18,13 +24,21 @@
  * mutant: ACCEPT_OFFER_OVER_COPY
  * mutant: MERGE_IN_HANDOFF
  * mutant: SPLIT_WHILE_FROZEN
+ * mutant: OFFER_ERASES_ALL_SLOTS
+ * mutant: ABORT_ERASES_ALL_SLOTS
+ * mutant: FINISH_ERASES_ALL_SLOTS
+ * mutant: RESULT_COVERS_ALL_SLOTS
+ * mutant: GATHER_DROPS_DEDUPLICATION
+ * mutant: GATHER_WHILE_FROZEN
+ * mutant: DROP_FINISHED_SET
+ * mutant: REPLACE_FINISHED_SET
  */
 
 #define GROUP_COUNT 3
 #define ATTEMPT_COUNT 3
 #define ALL_KEYS 3
-/* The key of one mutation that executes before the second attempt, and is retried forever. */
-#define RETRIED_KEY 2
+/* A bit of a deduplication table: the erasure is in its client's finished set. */
+#define FINISHED 4
 
 #define UNION(range) (range(0) | range(1) | range(2))
 
@@ -34,7 +48,7 @@ typedef Group {
   byte owned;
   bool is_split; /* It owns both keys, as two buckets. */
   byte current;  /* The keys whose stored record is the last one written. */
-  bool has_result /* Its deduplication table holds the retried mutation. */
+  byte results   /* The keys on which its deduplication table records the erasure, or FINISHED. */
 }
 
 typedef Attempt {
@@ -44,7 +58,8 @@ typedef Attempt {
   bool was_frozen, finished;
   /* In the source leader's memory, and then in its requests. */
   byte snapshot_current, delta, delta_current;
-  bool carries_result, carries_split;
+  byte carried_results;
+  bool carries_split;
   bool carries_stale_epoch; /* The range's buckets changed after Freeze had listed them. */
   /* In the target's log. */
   mtype target_phase;
@@ -56,7 +71,8 @@ typedef Attempt {
 Group groups[GROUP_COUNT];
 Attempt attempts[ATTEMPT_COUNT];
 byte attempt_count;
-bool file_created, retried_mutation_executed;
+bool file_created, keys_are_slots;
+byte erased_keys;
 hidden byte i;
 
 /* Ranges of group g. */
@@ -70,11 +86,15 @@ hidden byte i;
 
 #define IS_WRITABLE(key) \
   ((groups[g].owned & key) && (WRITE_IGNORES_FREEZE || !(UNION(FROZEN_BY) & key)))
+#define CAN_ERASE(key) (IS_WRITABLE(key) && !(groups[g].results & (key | FINISHED)))
 #define CAN_BEGIN(keys)                                               \
   (attempt_count < ATTEMPT_COUNT && (groups[g].owned & keys) == keys && \
-   (attempt_count == 0 || retried_mutation_executed) &&               \
-   (groups[g].owned == keys || groups[g].is_split) &&                 \
+   (attempt_count == 0 || (erased_keys & 2)) &&                       \
+   (groups[g].owned == keys || groups[g].is_split || keys_are_slots) && \
    !((UNION(FROZEN_BY) | UNION(STREAMED_BY)) & keys))
+
+/* The keys that a step meant for `keys` affects, if `mutant` makes it ignore slots. */
+#define WIDEN_IF(mutant, keys) (mutant && keys_are_slots && (keys) -> ALL_KEYS : (keys))
 
 /* The steps that group g takes by itself. */
 #define g _pid
@@ -88,6 +108,12 @@ inline write_key(key) {
     attempts[i].delta_current = (attempts[i].delta_current & ~key) | (STREAMED_BY(i) & key)
   }
   skip
+}
+
+inline erase_key(key) {
+  assert(!(erased_keys & key));
+  erased_keys = erased_keys | key;
+  groups[g].results = groups[g].results | WIDEN_IF(RESULT_COVERS_ALL_SLOTS, key)
 }
 
 inline begin_handoff(keys, group_offset) {
@@ -110,6 +136,9 @@ inline change_buckets() {
 active [GROUP_COUNT] proctype run_group() {
 end:
   do
+  :: d_step { /* Searched first, so the two mutants that need splits skip it. */
+       g == 0 && !file_created && !MERGE_IN_HANDOFF && !SPLIT_WHILE_FROZEN -> keys_are_slots = true
+     }
   :: d_step {
        g == 0 && !file_created ->
        file_created = true;
@@ -118,14 +147,11 @@ end:
      }
   :: d_step { IS_WRITABLE(1) -> write_key(1) }
   :: d_step { IS_WRITABLE(2) -> write_key(2) }
-  :: d_step {
-       IS_WRITABLE(RETRIED_KEY) && !groups[g].has_result ->
-       assert(!retried_mutation_executed);
-       retried_mutation_executed = true;
-       groups[g].has_result = true
-     }
+  :: d_step { CAN_ERASE(1) && keys_are_slots && erased_keys -> erase_key(1) }
+  :: d_step { CAN_ERASE(2) -> erase_key(2) }
+  :: d_step { groups[g].owned && erased_keys == ALL_KEYS -> groups[g].results = FINISHED }
   :: d_step { /* Split. */
-       groups[g].owned == ALL_KEYS &&
+       groups[g].owned == ALL_KEYS && !keys_are_slots &&
        !groups[g].is_split && (SPLIT_WHILE_FROZEN || !UNION(FROZEN_BY)) -> change_buckets()
      }
   :: d_step { /* Merge. */
@@ -157,7 +183,7 @@ inline reset_transfer() {
   RESET_IF_DEAD(this.was_frozen);
   RESET_IF_DEAD(this.delta);
   RESET_IF_DEAD(this.delta_current);
-  RESET_IF_DEAD(this.carries_result)
+  RESET_IF_DEAD(this.carried_results)
 }
 
 active [ATTEMPT_COUNT] proctype run_attempt() {
@@ -169,7 +195,8 @@ end:
        (ACCEPT_OFFER_OVER_COPY || !(UNION(COPY_OF) & this.range)) ->
        this.seen = true;
        this.target_phase = STAGED;
-       groups[g].current = (groups[g].current & ~this.range) | this.snapshot_current;
+       groups[g].current =
+           (groups[g].current & ~WIDEN_IF(OFFER_ERASES_ALL_SLOTS, this.range)) | this.snapshot_current;
        this.offer_acknowledged = true;
        RESET_IF_DEAD(this.snapshot_current)
      }
@@ -181,14 +208,18 @@ end:
        this.phase = FROZEN;
        this.was_frozen = true;
        this.carries_split = groups[this.source].is_split && this.range == ALL_KEYS;
-       this.carries_result = groups[this.source].has_result && (this.range & RETRIED_KEY) &&
-                             !DROP_DEDUPLICATION
+       this.carried_results =
+           groups[this.source].results &
+           ((DROP_DEDUPLICATION -> 0 : this.range) | (DROP_FINISHED_SET -> 0 : FINISHED))
      }
   :: d_step { /* The target prepares. */
        this.target_phase == STAGED && this.was_frozen ->
        groups[g].current = (SKIP_DELTA -> groups[g].current
                                         : (groups[g].current & ~this.delta) | this.delta_current);
-       groups[g].has_result = groups[g].has_result || this.carries_result;
+       groups[g].results =
+           (groups[g].results & (REPLACE_FINISHED_SET -> ALL_KEYS : ALL_KEYS | FINISHED)) |
+           (GATHER_DROPS_DEDUPLICATION && keys_are_slots && groups[g].owned -> 0 : this.carried_results);
+       groups[g].results = (groups[g].results & FINISHED -> FINISHED : groups[g].results);
        this.target_phase = PREPARED;
        this.preparation_acknowledged = true;
        reset_transfer()
@@ -196,7 +227,8 @@ end:
   :: d_step { /* Commit. */
        this.phase == FROZEN &&
        (this.preparation_acknowledged || (REPLY_IGNORES_ATTEMPT && UNION(IS_ANY_PREPARED))) ->
-       assert(groups[this.source].owned == this.range || groups[this.source].is_split);
+       assert(groups[this.source].owned == this.range || groups[this.source].is_split ||
+              keys_are_slots);
        assert(!this.carries_stale_epoch);
        groups[this.source].owned = groups[this.source].owned & ~this.range;
        groups[this.source].is_split = false;
@@ -209,10 +241,19 @@ end:
        this.phase == COMMITTED || this.phase == ABORTED ->
        if
        :: this.phase == COMMITTED && this.target_phase == PREPARED ->
-          groups[g].is_split = groups[g].owned || this.carries_split;
+          groups[g].is_split = !keys_are_slots && (groups[g].owned || this.carries_split);
+          for (i : 0 .. ATTEMPT_COUNT - 1) { /* A gather raises the epoch of the target's slots. */
+            if
+            :: keys_are_slots && GATHER_WHILE_FROZEN && FROZEN_BY(i) ->
+               attempts[i].carries_stale_epoch = true
+            :: keys_are_slots && !GATHER_WHILE_FROZEN && (FROZEN_BY(i) || STREAMED_BY(i)) ->
+               attempts[i].phase = ABORTED
+            :: else
+            fi
+          }
           groups[g].owned = groups[g].owned | this.range
        :: this.phase == ABORTED && this.target_phase ->
-          groups[g].current = groups[g].current & ~this.range
+          groups[g].current = groups[g].current & ~WIDEN_IF(ABORT_ERASES_ALL_SLOTS, this.range)
        :: else
        fi;
        this.target_phase = 0;
@@ -226,7 +267,8 @@ end:
   :: d_step { /* Finish. */
        this.decision_acknowledged && !this.finished ->
        groups[this.source].current =
-           groups[this.source].current & ~(this.phase == COMMITTED -> this.range : 0);
+           groups[this.source].current &
+           ~WIDEN_IF(FINISH_ERASES_ALL_SLOTS, (this.phase == COMMITTED -> this.range : 0));
        this.finished = true;
        RESET_IF_DEAD(this.source);
        RESET_IF_DEAD(this.target);
@@ -242,8 +284,10 @@ end:
   (attempts[a].phase == COMMITTED && attempts[a].target_phase == PREPARED -> attempts[a].range : 0)
 #define HAS_ONE_OWNER_AT_MOST (OWNED_BY(0) + OWNED_BY(1) + OWNED_BY(2) == UNION(OWNED_BY))
 #define IS_NO_KEY_ORPHANED ((UNION(OWNED_BY) | UNION(ACTIVATABLE_BY)) == ALL_KEYS)
+#define FALSE_RESULTS_OF(group) (groups[group].results & ALL_KEYS & ~erased_keys)
 
-#define INVARIANTS (HAS_ONE_OWNER_AT_MOST && IS_NO_KEY_ORPHANED && !UNION(STALE_IN))
+#define INVARIANTS \
+  (HAS_ONE_OWNER_AT_MOST && IS_NO_KEY_ORPHANED && !UNION(STALE_IN) && !UNION(FALSE_RESULTS_OF))
 
 active proctype check_invariants() {
 end:

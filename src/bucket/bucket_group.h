@@ -25,6 +25,7 @@ struct BucketStats {
   bool in_handoff = false;
   double reads_per_second = 0;  // Of this replica only.
   Duration time_since_split = Duration::max();
+  double sent_bytes_per_second = 0;  // Of this replica only.
 };
 
 struct SampledKey {
@@ -58,9 +59,11 @@ struct OpenHandoff {
   KeyRange range;
   bool prepared = false;  // Set only by the target.
   GroupId target{};       // Set only by the source.
+  SlotMask slots;
 };
 
-// An owned interval of a read, made of one or more adjacent buckets, pinned after the barrier.
+// An owned interval of a read, made of one or more adjacent buckets with equal slots, pinned after
+// the barrier.
 struct PinnedInterval {
   KeyRange range;
   std::shared_ptr<RangeSnapshot> snapshot;
@@ -76,7 +79,13 @@ class BucketGroup {
 
   virtual Replica& replica() = 0;
   // These report the applied state, without a barrier.
-  virtual const BucketDescriptor* FindBucket(std::string_view key) const = 0;
+  // Returns the bucket whose range contains `key`, whatever its slots. A group has at most one.
+  virtual const BucketDescriptor* FindBucketAt(std::string_view key) const = 0;
+  // Returns that bucket only if it has the slot of `key`.
+  const BucketDescriptor* FindBucket(std::string_view key) const {
+    const BucketDescriptor* bucket = FindBucketAt(key);
+    return bucket != nullptr && bucket->slots.Contains(key) ? bucket : nullptr;
+  }
   // Returns the first (last, if `reverse`) `max_count` buckets that overlap `range`, in scan order.
   virtual std::vector<BucketDescriptor> ListBuckets(const KeyRange& range, std::size_t max_count,
                                                     bool reverse) const = 0;
@@ -88,6 +97,10 @@ class BucketGroup {
   virtual double GetWritesPerSecond() const = 0;
   // Counts the intervals that this replica pins.
   virtual double GetReadsPerSecond() const = 0;
+  // Counts bytes that this replica sends to a reader as load of the group, and of the bucket at
+  // `key`.
+  virtual void RecordSentBytes(std::string_view key, std::uint64_t size_bytes) = 0;
+  virtual double GetSentBytesPerSecond() const = 0;
   // Returns approximate uncompressed key and value bytes, those of open handoffs included.
   virtual std::uint64_t EstimateBytes(const KeyRange& range) const = 0;
   // See RecordStore::EstimateOlderRecords. `done` is dropped if the replica goes away.
@@ -98,7 +111,8 @@ class BucketGroup {
   virtual bool IsRetired() const = 0;
   // Whether a forced recovery has left something for ResolveOwnership to decide.
   virtual bool NeedsConfirmation() const = 0;
-  // Returns the buckets that are stored, but not served until ResolveOwnership, ascending.
+  // Returns the buckets that are stored, but not served until ResolveOwnership, ascending by low
+  // bound. Those with different slots may overlap.
   virtual std::vector<BucketDescriptor> ListWithheldBuckets() const = 0;
   // Identifies a point in the sequence of handoffs that the group has committed as the source.
   virtual std::uint64_t GetHandoffCursor() const = 0;
@@ -118,10 +132,17 @@ class BucketGroup {
   // caller ensures that only one group of a cluster receives it.
   virtual void CreateFirstBucket(Callback<Status> done) = 0;
   virtual void SplitAt(std::string key, Callback<Status> done) = 0;
-  // Merges the two buckets of this group that meet at `key`.
+  // Merges the two buckets of this group that meet at `key`, if their slots are equal.
   virtual void MergeAt(std::string key, Callback<Status> done) = 0;
-  // Moves `range`, one or more whole adjacent buckets, to `target`. Several may run at once.
-  virtual void HandOff(KeyRange range, GroupRoute target, Callback<Status> done) = 0;
+  // Moves those of `slots` that the group holds in `range`, one or more whole adjacent buckets, to
+  // `target`, which may hold other slots of the same keys. Several may run at once, but only one
+  // per bucket. Buckets that give up different slots move separately, so after an error some may
+  // have moved.
+  virtual void HandOff(KeyRange range, SlotMask slots, GroupRoute target,
+                       Callback<Status> done) = 0;
+  void HandOff(KeyRange range, GroupRoute target, Callback<Status> done) {
+    HandOff(std::move(range), SlotMask::All(), std::move(target), std::move(done));
+  }
   // Logs Retired if the group owns nothing and has no open handoff. It then refuses every offer.
   virtual void Retire(Callback<Status> done) = 0;
   virtual void ResolveOwnership(const wire::OwnershipResolution& resolution,

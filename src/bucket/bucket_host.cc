@@ -49,18 +49,22 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
 
   const std::vector<BucketGroup*>& groups() const override { return groups_; }
 
-  BucketGroup* FindOwner(std::string_view key) override {
+  BucketGroup* FindOwner(std::string_view key, SlotMask slots) override {
     BucketGroup* owner = nullptr;
     Epoch highest_epoch{};
     for (BucketStateMachine* state_machine : state_machines_) {
-      const BucketDescriptor* descriptor = state_machine->FindBucket(key);
-      if (descriptor == nullptr || descriptor->epoch <= highest_epoch) continue;
+      const BucketDescriptor* descriptor = state_machine->FindBucketAt(key);
+      if (descriptor == nullptr || !descriptor->slots.Overlaps(slots) ||
+          descriptor->epoch <= highest_epoch) {
+        continue;
+      }
       owner = state_machine;
       highest_epoch = descriptor->epoch;
     }
     if (owner != nullptr) return owner;
     for (BucketStateMachine* state_machine : state_machines_) {
-      if (state_machine->state().IsKeyPrepared(key)) return state_machine;
+      if (state_machine->state().IsAnyKeyPrepared(KeyRange::ForKey(key), slots))
+        return state_machine;
     }
     return nullptr;
   }

@@ -16,7 +16,8 @@ struct BucketEvent {
   Kind kind = Kind::kCreated;
   GroupId group{};
   bool is_leader = false;
-  // The resulting buckets, ascending. For kHandedOff they name the target and its new epochs.
+  // The resulting buckets, ascending. For kHandedOff they name the target and its new epochs;
+  // the slots that stay keep their epoch.
   std::vector<BucketDescriptor> buckets;
   GroupId source{};  // Not zero if the buckets were received by a handoff.
 };
@@ -37,9 +38,11 @@ class BucketHost {
   // These return only state machines that have finished opening.
   virtual BucketGroup* FindGroup(GroupId group) = 0;
   virtual const std::vector<BucketGroup*>& groups() const = 0;
-  // Returns the local group that owns `key` with the highest epoch, or that holds it prepared.
-  virtual BucketGroup* FindOwner(std::string_view key) = 0;
-  // Returns the local groups that own, or hold prepared, some part of `range`.
+  // Returns the local group that owns any of `slots` at `key` with the highest epoch, or that holds
+  // one prepared.
+  virtual BucketGroup* FindOwner(std::string_view key, SlotMask slots) = 0;
+  BucketGroup* FindOwner(std::string_view key) { return FindOwner(key, SlotMask::ForKey(key)); }
+  // Returns the local groups that own, or hold prepared, some part of `range` in any slot.
   virtual std::vector<BucketGroup*> FindOwners(const KeyRange& range) = 0;
 
   virtual DiskPressure GetDiskPressure() const = 0;

@@ -138,8 +138,8 @@ void BucketStateMachine::OnKeyLoaded(const Status& status) {
   replica_.ReportCorruption(status);
 }
 
-const BucketDescriptor* BucketStateMachine::FindBucket(std::string_view key) const {
-  const OwnedBucket* bucket = state_.buckets.FindBucket(key);
+const BucketDescriptor* BucketStateMachine::FindBucketAt(std::string_view key) const {
+  const OwnedBucket* bucket = state_.buckets.FindBucketAt(key);
   return bucket == nullptr ? nullptr : &bucket->descriptor;
 }
 
@@ -163,27 +163,29 @@ std::vector<BucketStats> BucketStateMachine::ListBucketStats(const KeyRange& ran
                      bucket.write_rate.GetRatePerSecond(now),
                      bucket.arrival_time ? now - *bucket.arrival_time : Duration::max(),
                      bucket.attempt != 0, bucket.read_rate.GetRatePerSecond(now),
-                     bucket.split_time ? now - *bucket.split_time : Duration::max()});
+                     bucket.split_time ? now - *bucket.split_time : Duration::max(),
+                     bucket.sent_byte_rate.GetRatePerSecond(now)});
   }
   return stats;
 }
 
-std::vector<BucketDescriptor> BucketStateMachine::ListWithheldBuckets() const {
-  std::vector<BucketDescriptor> descriptors;
-  for (const OwnedBucket& bucket : state_.withheld.GetAll()) {
-    descriptors.push_back(bucket.descriptor);
+void BucketStateMachine::RecordSentBytes(std::string_view key, std::uint64_t size_bytes) {
+  const TimePoint now = host_.runtime.Now();
+  sent_byte_rate_.AddEvent(now, static_cast<double>(size_bytes));
+  if (OwnedBucket* bucket = state_.buckets.FindBucketAt(key)) {
+    bucket->sent_byte_rate.AddEvent(now, static_cast<double>(size_bytes));
   }
-  return descriptors;
 }
 
 std::vector<OpenHandoff> BucketStateMachine::ListOpenHandoffs() const {
   std::vector<OpenHandoff> handoffs;
   for (const auto& [attempt, handoff] : state_.outgoing) {
-    handoffs.push_back(
-        {state_.group, attempt, handoff.range, /*prepared=*/false, handoff.target.group});
+    handoffs.push_back({state_.group, attempt, handoff.region.range, /*prepared=*/false,
+                        handoff.target.group, handoff.region.slots});
   }
   for (const auto& [id, handoff] : state_.incoming) {
-    handoffs.push_back({id.first, id.second, handoff.range, handoff.IsPrepared()});
+    handoffs.push_back({id.first, id.second, handoff.region.range, handoff.IsPrepared(), GroupId{},
+                        handoff.region.slots});
   }
   return handoffs;
 }
@@ -236,9 +238,10 @@ void BucketStateMachine::MergeAt(std::string key, Callback<Status> done) {
   host_.runtime.HitProbe("bucket.merge_proposed");
 }
 
-void BucketStateMachine::HandOff(KeyRange range, GroupRoute target, Callback<Status> done) {
+void BucketStateMachine::HandOff(KeyRange range, SlotMask slots, GroupRoute target,
+                                 Callback<Status> done) {
   if (!leader_) return done(MakeNotLeaderStatus(state_.group));
-  leader_->HandOff(range, target, std::move(done));
+  leader_->HandOff({std::move(range), slots}, target, std::move(done));
 }
 
 void BucketStateMachine::Retire(Callback<Status> done) {

@@ -46,7 +46,7 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
 
   // BucketGroup.
   Replica& replica() override { return replica_; }
-  const BucketDescriptor* FindBucket(std::string_view key) const override;
+  const BucketDescriptor* FindBucketAt(std::string_view key) const override;
   std::vector<BucketDescriptor> ListBuckets(const KeyRange& range, std::size_t max_count,
                                             bool reverse) const override;
   std::vector<BucketStats> ListBucketStats(const KeyRange& range) const override;
@@ -55,6 +55,10 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   std::vector<SampledKey> SampleRecentKeys() const override;
   double GetWritesPerSecond() const override;
   double GetReadsPerSecond() const override { return read_gate_.GetReadsPerSecond(); }
+  void RecordSentBytes(std::string_view key, std::uint64_t size_bytes) override;
+  double GetSentBytesPerSecond() const override {
+    return sent_byte_rate_.GetRatePerSecond(host_.runtime.Now());
+  }
   std::uint64_t EstimateBytes(const KeyRange& range) const override {
     return state_.store->EstimateBytes(range);
   }
@@ -66,7 +70,9 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   std::uint64_t GetDiskBytes() const override { return state_.store->GetDiskBytes(); }
   bool IsRetired() const override { return state_.retired; }
   bool NeedsConfirmation() const override { return state_.NeedsConfirmation(); }
-  std::vector<BucketDescriptor> ListWithheldBuckets() const override;
+  std::vector<BucketDescriptor> ListWithheldBuckets() const override {
+    return state_.withheld.buckets();
+  }
   std::uint64_t GetHandoffCursor() const override { return state_.GetHandoffCursor(); }
   void Write(const wire::WriteRequest& request, Callback<wire::WriteReply&> done) override;
   void PinIntervals(std::vector<KeyRange> intervals, const BarrierOptions& options,
@@ -75,7 +81,8 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   void CreateFirstBucket(Callback<Status> done) override;
   void SplitAt(std::string key, Callback<Status> done) override;
   void MergeAt(std::string key, Callback<Status> done) override;
-  void HandOff(KeyRange range, GroupRoute target, Callback<Status> done) override;
+  using BucketGroup::HandOff;
+  void HandOff(KeyRange range, SlotMask slots, GroupRoute target, Callback<Status> done) override;
   void Retire(Callback<Status> done) override;
   void ResolveOwnership(const wire::OwnershipResolution& resolution,
                         Callback<Status> done) override;
@@ -102,6 +109,7 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   std::unique_ptr<Leader> leader_;
   std::uint64_t obsolete_bytes_after_checkpoint_ = 0;
   RateMeter write_rate_;
+  RateMeter sent_byte_rate_;
   TimePoint apply_time_;  // Read once for each write entry.
   CallbackGuard guard_;
 };

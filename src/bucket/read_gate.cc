@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "bucket/state/stored_regions.h"
 
 namespace rpstore::bucket {
 namespace {
@@ -62,11 +63,11 @@ void ReadGate::CompleteRead(std::uint64_t read_id) {
   const TimePoint now = host_.runtime.Now();
   std::vector<PinnedInterval> pinned;
   for (const KeyRange& interval : read.intervals) {
-    for (KeyRange& owned : state_.buckets.ListOwnedIntervals(interval)) {
+    for (KeyRegion& owned : state_.buckets.ListOwnedRegions(interval)) {
       read_rate_.AddEvent(now);
-      state_.buckets.FindBucket(owned.low)->read_rate.AddEvent(now);
-      std::shared_ptr<RangeSnapshot> snapshot = state_.store->PinRange(owned);
-      pinned.push_back({std::move(owned), std::move(snapshot)});
+      state_.buckets.FindBucketAt(owned.range.low)->read_rate.AddEvent(now);
+      std::shared_ptr<RangeSnapshot> snapshot = PinRegion(state_, owned);
+      pinned.push_back({std::move(owned.range), std::move(snapshot), owned.slots});
     }
   }
   read.done(std::move(pinned));

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/error.h"
+#include "bucket/state/stored_regions.h"
 
 namespace rpstore::bucket {
 namespace {
@@ -22,11 +23,11 @@ StateHasher::StateHasher(Runtime& runtime, const GroupState& state)
       store_(*state.store),
       hash_(state.deduplication.ComputeHash() + state.retention.cutoff_us) {
   for (const OwnedBucket& bucket : state.buckets.GetAll()) {
-    hash_ =
-        ComputeRangeChecksum(bucket.descriptor.range, hash_ + ToInteger(bucket.descriptor.epoch));
+    hash_ = ComputeRegionChecksum(bucket.descriptor.GetRegion(),
+                                  hash_ + ToInteger(bucket.descriptor.epoch));
   }
-  for (const KeyRange& interval : state.buckets.ListOwnedIntervals(KeyRange::All())) {
-    unread_.push_back({interval, store_.PinRange(interval)});
+  for (const KeyRegion& region : state.buckets.ListOwnedRegions(KeyRange::All())) {
+    unread_.push_back({region.range, PinRegion(state, region)});
   }
   ReadNextChunk();
 }

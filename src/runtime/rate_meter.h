@@ -18,7 +18,7 @@ class RateMeter {
   }
   double GetRatePerSecond(TimePoint now) const { return GetWeight(now) / kTimeConstant.count(); }
 
-  void Halve() { weight_ /= 2; }
+  void Scale(double factor) { weight_ *= factor; }
   void Merge(const RateMeter& other) {
     Decay(std::max(decayed_at_, other.decayed_at_));
     weight_ += other.GetWeight(decayed_at_);

@@ -156,8 +156,9 @@ std::vector<CompactionTask> PlanCompaction(std::span<Partition* const> partition
   const auto is_rewritten = [&](const TableRef& reference) {
     const Table& table = *reference.table;
     const Timestamp min_time = std::max(expiry_cutoff, reference.filter.min_time);
-    return table.is_on_disk() && (table.stats.median_key_time < min_time ||
-                                  rewrites.files.contains(table.location.file->id()));
+    return table.is_on_disk() &&
+           (table.stats.median_key_time < min_time || !reference.filter.slots.IsAll() ||
+            rewrites.files.contains(table.location.file->id()));
   };
   // A job has only one kind of task, so that no two of its tasks share an input.
   JobBuilder job{step_bytes ? kTypicalCompressionRatio * *step_bytes : kMaxJobRawBytes};

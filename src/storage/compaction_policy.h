@@ -25,9 +25,9 @@ inline constexpr CompactionLimits kSettledLimits{3, 1, 4, 4};
 inline constexpr CompactionLimits kDiskFullLimits{SIZE_MAX, SIZE_MAX, 0, 4};
 
 // Chooses the next job for `partitions`: merges of runs, or else rewrites of the tables that are
-// half expired or in one of the files of `rewrites`. A table that a merge would not change joins
-// the output run here, without I/O. Returns no task if nothing is due. If `step_bytes` is set, the
-// job writes about that much.
+// half expired, have erased slots or are in one of the files of `rewrites`. A table that a merge
+// would not change joins the output run here, without I/O. Returns no task if nothing is due. If
+// `step_bytes` is set, the job writes about that much.
 std::vector<CompactionTask> PlanCompaction(std::span<Partition* const> partitions,
                                            const CompactionLimits& limits,
                                            const FileRewrites& rewrites, Timestamp expiry_cutoff,

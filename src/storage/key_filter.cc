@@ -18,6 +18,7 @@ Timestamp GetKeyTime(std::string_view key) {
 // All codec keys between two keys of one route are on that route, in time order.
 bool KeyFilter::MayHideKeys(std::string_view first_key, std::string_view last_key) const {
   if (MatchesAll()) return false;
+  if (!slots.IsAll()) return true;
   const std::optional<DecodedKey> first = DecodeKey(first_key);
   const std::optional<DecodedKey> last = DecodeKey(last_key);
   return !first || !last || first->route != last->route || first->time < min_time;

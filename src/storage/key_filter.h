@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/key_region.h"
 #include "format/block.h"
 #include "rpstore/key_codec.h"
 #include "storage/segment_file.h"
@@ -17,14 +18,17 @@ Timestamp GetKeyTime(std::string_view key);
 // default matches every key.
 struct KeyFilter {
   Timestamp min_time = Timestamp::min();  // Of GetKeyTime.
+  SlotMask slots;
 
   bool MatchesAll() const { return *this == KeyFilter(); }
   bool Matches(std::string_view key) const {
-    return min_time == Timestamp::min() || GetKeyTime(key) >= min_time;
+    return slots.Contains(key) && (min_time == Timestamp::min() || GetKeyTime(key) >= min_time);
   }
   // Returns false only if every key from `first_key` to `last_key` matches.
   bool MayHideKeys(std::string_view first_key, std::string_view last_key) const;
-  KeyFilter Intersect(const KeyFilter& other) const { return {std::max(min_time, other.min_time)}; }
+  KeyFilter Intersect(const KeyFilter& other) const {
+    return {std::max(min_time, other.min_time), slots & other.slots};
+  }
 
   bool operator==(const KeyFilter&) const = default;
 };

@@ -29,6 +29,7 @@ class ManifestEncoder {
         EncodeBound(table.clip.low, partition.range.low, *reference.mutable_low());
         EncodeBound(table.clip.high, partition.range.low, *reference.mutable_high());
         reference.set_raw_bytes(table.raw_bytes);
+        reference.set_erased_slots((~table.filter.slots).bits());
         if (table.filter.min_time != Timestamp::min()) {
           reference.set_min_time_us(table.filter.min_time.time_since_epoch().count());
         }
@@ -124,6 +125,7 @@ Result<PartitionRuns> DecodePartition(const Manifest::Partition& partition, cons
     }
     run.tables.push_back({std::move(clip), tables[reference.table_index()], reference.raw_bytes()});
     KeyFilter& filter = run.tables.back().filter;
+    filter.slots = ~SlotMask(reference.erased_slots());
     if (reference.has_min_time_us()) filter.min_time = DecodeTime(reference.min_time_us());
   }
   runs->AddRun(std::move(run));

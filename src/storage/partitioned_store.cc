@@ -49,17 +49,34 @@ void PartitionedStore::RemoveBoundary(std::string_view key) {
   compactor_.NotifyChanged();
 }
 
-Status PartitionedStore::ReplaceRange(const KeyRange& range, const std::vector<BlockRun>& runs) {
-  std::vector<Run> replacements;
+void PartitionedStore::EraseRange(const KeyRange& range) {
+  for (Partition& partition : partitions_.FindOverlapping(range)) {
+    partition.memtable.EraseRange(range);
+  }
+  partitions_.ReplaceRuns(range, SequenceInterval(), {});
+  compactor_.NotifyErased({range});
+}
+
+void PartitionedStore::EraseSlots(const KeyRegion& region) {
+  EraseUnmatchedRecords(region.range, {.slots = ~region.slots});
+  flusher_.Flush(/*memory_bytes=*/0, nullptr);  // Only tables on disk are rewritten.
+}
+
+Status PartitionedStore::AddRuns(const KeyRange& range, const std::vector<BlockRun>& runs) {
+  std::vector<Run> added_runs;
   std::uint64_t memory_bytes = 0;
   for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
     auto tables = CreateBlockTables(*run, range);
     if (!tables) return tables.error();
-    replacements.push_back({partitions_.AllocateSequence(), std::move(*tables)});
+    added_runs.push_back({partitions_.AllocateSequence(), std::move(*tables)});
     for (const Slice& block : run->blocks) memory_bytes += block.size();
   }
-  ReplaceContents(range, replacements);
-  for (const Run& run : replacements) flusher_.AddTables(run.tables);
+  for (Partition& partition : partitions_.FindOverlapping(range)) {
+    for (const Run& run : added_runs)
+      partition.GetMutableRuns().AddRun(run.ClipTo(partition.range));
+  }
+  compactor_.NotifyChanged();
+  for (const Run& run : added_runs) flusher_.AddTables(run.tables);
   ChargeMemory(memory_bytes);
   return {};
 }
@@ -113,8 +130,8 @@ Lookup PartitionedStore::FindInPartition(Partition& partition, std::string_view 
   return lookup_.FindCached(key, may_be_in_memtable);
 }
 
-std::shared_ptr<RangeSnapshot> PartitionedStore::PinRange(const KeyRange& range) {
-  return std::make_shared<StoreSnapshot>(context_, partitions_, arena_, range);
+std::shared_ptr<RangeSnapshot> PartitionedStore::PinRegion(const KeyRange& range, SlotMask slots) {
+  return std::make_shared<StoreSnapshot>(context_, partitions_, arena_, range, slots);
 }
 
 void PartitionedStore::FindMedian(const KeyRange& range,
@@ -195,14 +212,6 @@ std::shared_ptr<RecordArena> PartitionedStore::CreateArena() const {
   return std::make_shared<RecordArena>(context_->engine().options.memtable_bytes / 2);
 }
 
-void PartitionedStore::ReplaceContents(const KeyRange& range, std::span<const Run> runs) {
-  for (Partition& partition : partitions_.FindOverlapping(range)) {
-    partition.memtable.EraseRange(range);
-  }
-  partitions_.ReplaceRuns(range, SequenceInterval(), runs);
-  compactor_.NotifyErased({range});
-}
-
 // Only tables have filters, and a filter must not apply to later writes.
 void PartitionedStore::EraseUnmatchedRecords(const KeyRange& range, const KeyFilter& kept) {
   const Erasure erasure{range, kept};
@@ -249,7 +258,7 @@ void PartitionedStore::FlushTables(Callback<Status> done) {
 }
 
 void PartitionedStore::HandleFlushed(std::uint64_t memory_bytes) {
-  if (memory_bytes == 0) return;
+  if (memory_bytes == 0) return compactor_.NotifyChanged();
   flushing_bytes_ -= memory_bytes;
   scheduler_->ReleaseFlushedMemory(memory_bytes);
   compactor_.NotifyFlushed();

@@ -25,11 +25,12 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
 
   void Put(std::string_view key, std::string_view value) override { Write({key, value}); }
   void Erase(std::string_view key) override { Write({.key = key, .tombstone = true}); }
-  void EraseRange(const KeyRange& range) override { ReplaceContents(range, {}); }
+  void EraseRange(const KeyRange& range) override;
   void EraseOlderRecords(const KeyRange& range, Timestamp time) override {
     EraseUnmatchedRecords(range, {.min_time = time});
   }
-  Status ReplaceRange(const KeyRange& range, const std::vector<BlockRun>& runs) override;
+  void EraseSlots(const KeyRegion& region) override;
+  Status AddRuns(const KeyRange& range, const std::vector<BlockRun>& runs) override;
   void FlushReceivedBlocks() override { flusher_.Flush(/*memory_bytes=*/0, nullptr); }
   void SetExpiryCutoff(Timestamp cutoff) override;
 
@@ -38,7 +39,7 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   void LoadKey(std::string_view key, Callback<Status> done) override {
     lookup_.LoadKey(key, std::move(done));
   }
-  std::shared_ptr<RangeSnapshot> PinRange(const KeyRange& range) override;
+  std::shared_ptr<RangeSnapshot> PinRegion(const KeyRange& range, SlotMask slots) override;
 
   std::uint64_t EstimateBytes(const KeyRange& range) override {
     return partitions_.EstimateBytes(range);
@@ -63,7 +64,6 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   void Write(const Entry& entry);
   bool ShouldDrainBuffer(const Partition& partition) const;
   std::shared_ptr<RecordArena> CreateArena() const;
-  void ReplaceContents(const KeyRange& range, std::span<const Run> runs);
   void EraseUnmatchedRecords(const KeyRange& range, const KeyFilter& kept);
   void ChargeMemory(std::uint64_t bytes);
   void FreezeMemtable(Partition& partition, RunSequence sequence);

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/key_region.h"
 #include "base/metrics.h"
 #include "format/block.h"
 #include "rpstore/key_codec.h"
@@ -79,10 +80,13 @@ class RecordStore {
   virtual void EraseRange(const KeyRange& range) = 0;
   // Erases the codec keys of `range` whose time is before `time`, without rewriting any run.
   virtual void EraseOlderRecords(const KeyRange& range, Timestamp time) = 0;
-  // Replaces the records of `range` with `runs` (newest first), reusing their blocks. Returns
+  // Erases the records of `region`. Reads filter the affected runs until those are rewritten.
+  virtual void EraseSlots(const KeyRegion& region) = 0;
+  // Adds the part of `runs` (newest first) in `range`, reusing their blocks. Every key of that part
+  // must be new, or be erased by EraseRange or EraseSlots since its last write. Returns
   // kCorruption, and changes nothing, if a block fails verification.
-  virtual Status ReplaceRange(const KeyRange& range, const std::vector<BlockRun>& runs) = 0;
-  // Starts writing the blocks that ReplaceRange has received. Until they are written they have no
+  virtual Status AddRuns(const KeyRange& range, const std::vector<BlockRun>& runs) = 0;
+  // Starts writing the blocks that AddRuns has received. Until they are written they have no
   // filter, so the lookup of an absent key decodes one.
   virtual void FlushReceivedBlocks() = 0;
   // Hides, from FindCached and from later snapshots, every codec key whose time is before `cutoff`,
@@ -96,7 +100,11 @@ class RecordStore {
   virtual void FindAbsentKeys(std::span<AbsenceQuery> queries) = 0;
   // After an ok status, FindCached(key) inside `done` does not return kNotCached.
   virtual void LoadKey(std::string_view key, Callback<Status> done) = 0;
-  virtual std::shared_ptr<RangeSnapshot> PinRange(const KeyRange& range) = 0;
+  // Unless `slots` has all, each read decodes and filters its blocks.
+  virtual std::shared_ptr<RangeSnapshot> PinRegion(const KeyRange& range, SlotMask slots) = 0;
+  std::shared_ptr<RangeSnapshot> PinRange(const KeyRange& range) {
+    return PinRegion(range, SlotMask::All());
+  }
 
   // Returns approximate uncompressed key and value bytes; in O(log partitions) for one partition.
   virtual std::uint64_t EstimateBytes(const KeyRange& range) = 0;

@@ -17,8 +17,9 @@ constexpr std::size_t kMaxTablesPerRead = 256;
 }  // namespace
 
 StoreSnapshot::StoreSnapshot(const std::shared_ptr<StoreContext>& context, PartitionMap& partitions,
-                             const std::shared_ptr<const RecordArena>& arena, const KeyRange& range)
-    : context_(context), filter_(context->filter()) {
+                             const std::shared_ptr<const RecordArena>& arena, const KeyRange& range,
+                             SlotMask slots)
+    : context_(context), filter_(context->filter().Intersect({.slots = slots})) {
   for (Partition& partition : partitions.FindOverlapping(range)) {
     PinnedPartition pinned{.range = partition.range.Intersect(range), .runs = partition.PinRuns()};
     if (PinnedLeaves leaves = partition.memtable.PinLeaves(range); !leaves.empty()) {

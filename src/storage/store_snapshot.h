@@ -15,7 +15,8 @@ class StoreSnapshot final : public RangeSnapshot {
  public:
   // `arena` holds the records of the memtables of `partitions`.
   StoreSnapshot(const std::shared_ptr<StoreContext>& context, PartitionMap& partitions,
-                const std::shared_ptr<const RecordArena>& arena, const KeyRange& range);
+                const std::shared_ptr<const RecordArena>& arena, const KeyRange& range,
+                SlotMask slots = SlotMask::All());
 
   void Read(const KeyRange& range, const ReadOptions& options,
             Callback<Result<ReadResult>> done) override;

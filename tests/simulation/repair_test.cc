@@ -207,10 +207,10 @@ class InconsistentOwnershipTest : public ForcedRecoveryTest {
     chunk.mutable_id()->set_source(ToInteger(source_.group));
     chunk.mutable_id()->set_attempt(1000);
     ToWire(range_, *chunk.mutable_range());
-    chunk.set_checksum(ComputeChecksum("", bucket::ComputeRangeChecksum(range_)));
+    chunk.set_checksum(ComputeChecksum("", bucket::ComputeRegionChecksum({range_})));
     ToWire(BucketDescriptor{range_, Epoch{100}, target_.group},
            *chunk.mutable_preparation()->add_buckets());
-    chunk.mutable_preparation()->set_deduplication(bucket::DeduplicationTable().Export(range_));
+    chunk.mutable_preparation()->set_deduplication(bucket::DeduplicationTable().Export({range_}));
     ApplyCommand(target_, command);
   }
 

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/planted_bug.h"
 #include "bucket/state/state_codec.h"
+#include "bucket/state/stored_regions.h"
 #include "format/block_header.h"
 #include "routing/wire_conversion.h"
 
@@ -37,6 +38,7 @@ HandoffDriver::HandoffDriver(LeaderContext& context, AttemptNumber attempt,
       attempt_(attempt),
       on_decided_(std::move(on_decided)),
       on_finished_(std::move(on_finished)),
+      region_(GetHandoff().region),
       target_(GetHandoff().target) {}
 
 HandoffDriver::~HandoffDriver() {
@@ -47,15 +49,18 @@ HandoffDriver::~HandoffDriver() {
 }
 
 void HandoffDriver::StartTransfer() {
-  unsent_range_ = GetHandoff().range;
-  checksum_ = ComputeRangeChecksum(unsent_range_);
-  snapshot_ = context_.state.store->PinRange(unsent_range_);
+  unsent_range_ = region_.range;
+  checksum_ = ComputeRegionChecksum(region_);
+  snapshot_ = PinRegion(context_.state, region_);
   recording_ = !IsBugPlanted("handoff_skips_delta");
   ReadSnapshotChunk();
 }
 
 void HandoffDriver::RecordMutation(const MutationView& mutation) {
-  if (!recording_) return;
+  if (!recording_ ||
+      (mutation.kind != wire::Mutation::ERASE_RANGE && !region_.slots.Contains(mutation.key))) {
+    return;
+  }
   if (delta_bytes_ > kMaxDeltaBytes) {
     // The delta is incomplete from here on, so no step in progress may continue.
     recording_ = false;
@@ -134,11 +139,11 @@ void HandoffDriver::SendFrozenState() {
   wire::HandoffChunk chunk;
   EncodeBuckets(handoff.buckets, *chunk.mutable_preparation()->mutable_buckets());
   WriterFilter writers = WriterFilter::CreateEmpty();
-  for (const OwnedBucket& bucket : context_.state.buckets.GetOverlapping(handoff.range)) {
+  for (const OwnedBucket& bucket : context_.state.buckets.GetOverlapping(region_.range)) {
     if (!IsBugPlanted("handoff_drops_deduplication")) writers.Merge(bucket.writers);
   }
   chunk.mutable_preparation()->set_deduplication(
-      context_.state.deduplication.Export(handoff.range, writers));
+      context_.state.deduplication.Export(region_, writers));
   if (delta_bytes_ != 0) context_.host.runtime.HitProbe("handoff.delta_sent");
   SendChunk(std::move(chunk), TakeDeltaChunk(), &HandoffDriver::Commit);
   context_.host.runtime.HitProbe("handoff.preparation_sent");
@@ -163,8 +168,8 @@ void HandoffDriver::Abort(const Status& cause) {
   context_.proposer.Propose(command, guard_.Wrap([this](const Status& status) {
     if (!status.ok()) return RetryLater([this] { Abort(abort_cause_); });
     context_.host.metrics.aborted_handoffs.Increment();
-    spdlog::debug("group {:016x}, {}: {}", ToInteger(context_.state.group),
-                  GetHandoff().range.ToString(), abort_cause_.ToString());
+    spdlog::debug("group {:016x}, {}: {}", ToInteger(context_.state.group), region_.ToString(),
+                  abort_cause_.ToString());
     DeliverDecision();
   }));
 }
@@ -191,7 +196,7 @@ void HandoffDriver::DeliverDecision() {
   wire::HandoffDecision& decision = *command.mutable_decision();
   FillId(*decision.mutable_id());
   decision.set_committed(committed);
-  decision.set_retention_cutoff_us(GetHandoff().retention_cutoff_us);
+  *decision.mutable_retention() = EncodeRetention(GetHandoff().retention);
   CallTarget(std::move(command), {}, kCallTimeout, [this](const Status& status) {
     if (status.code() == StatusCode::kNotFound) return WithholdCopy();
     status.ok() ? Finish() : RetryLater([this] { DeliverDecision(); });
@@ -223,12 +228,15 @@ std::string HandoffDriver::TakeDeltaChunk() {
 }
 
 void HandoffDriver::SendChunk(wire::HandoffChunk chunk, std::string payload, Step next) {
+  if (GetHandoff().IsDecided()) {
+    return Abort(
+        {StatusCode::kUnavailable, "the slots of the range or the retention setting changed"});
+  }
   checksum_ = ComputeChecksum(payload, checksum_);
   FillId(*chunk.mutable_id());
   if (chunk_count_ == 0) {
-    ToWire(GetHandoff().range, *chunk.mutable_range());
-    chunk.mutable_retention()->set_setting_version(context_.state.retention.setting_version);
-    chunk.mutable_retention()->set_cutoff_us(context_.state.retention.cutoff_us);
+    ToWire(region_, *chunk.mutable_range());
+    *chunk.mutable_retention() = EncodeRetention(context_.state.retention);
   }
   chunk.set_index(chunk_count_++);
   chunk.set_checksum(checksum_);

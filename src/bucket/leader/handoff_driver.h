@@ -23,7 +23,7 @@ class HandoffDriver {
   void StartTransfer();
   // Logs Abort unless the attempt is decided, then delivers the decision.
   void Abort(const Status& cause);
-  // Adds a mutation that was applied to the range to the delta.
+  // Adds a mutation that was applied to the range to the delta, unless its slots stay.
   void RecordMutation(const MutationView& mutation);
   // Ends the attempt without the target's confirmation, after the current call has failed. A
   // committed range is withheld, since the target may have passed it on.
@@ -56,6 +56,7 @@ class HandoffDriver {
   const AttemptNumber attempt_;
   Callback<Status> on_decided_;
   Task on_finished_;
+  const KeyRegion region_;
   GroupRoute target_;
   bool is_target_lost_ = false;
   Status abort_cause_;

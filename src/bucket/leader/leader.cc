@@ -33,14 +33,37 @@ Leader::Leader(HostContext& host, Replica& replica, const GroupState& state)
   splitter_.Tick();
 }
 
-void Leader::HandOff(const KeyRange& range, const GroupRoute& target, Callback<Status> done) {
-  if (Status status = ValidateBegin(context_.state, range, target.group); !status.ok()) {
-    return context_.host.DeferCallback(std::move(done), std::move(status));
+void Leader::HandOff(const KeyRegion& region, const GroupRoute& target, Callback<Status> done) {
+  const GroupState& state = context_.state;
+  const std::vector<KeyRegion> parts = state.buckets.ListOwnedRegions(region.range, region.slots);
+  Status status;
+  if (parts.empty() || !state.buckets.IsOwned(region.range, SlotMask::None())) {
+    status = MakeStatus(StatusCode::kMisdirected, "the group does not own {}", region.ToString());
   }
+  for (const KeyRegion& part : parts) {
+    if (status.ok()) status = ValidateBegin(state, part, target.group);
+  }
+  if (!status.ok()) return context_.host.DeferCallback(std::move(done), std::move(status));
+  struct Progress {
+    std::size_t undecided_count;
+    Callback<Status> done;
+    Status status;
+  };
+  const auto progress = std::make_shared<Progress>(Progress{parts.size(), std::move(done)});
+  for (const KeyRegion& part : parts) {
+    BeginAttempt(part, target, [progress](Status result) {
+      if (progress->status.ok()) progress->status = std::move(result);
+      if (--progress->undecided_count == 0) progress->done(progress->status);
+    });
+  }
+}
+
+void Leader::BeginAttempt(const KeyRegion& region, const GroupRoute& target,
+                          Callback<Status> done) {
   const AttemptNumber attempt = ++last_proposed_attempt_;
   wire::BucketCommand command;
   command.mutable_begin()->set_attempt(attempt);
-  ToWire(range, *command.mutable_begin()->mutable_range());
+  ToWire(region, *command.mutable_begin()->mutable_range());
   ToWire(target, *command.mutable_begin()->mutable_target());
   proposer().Propose(command, [this, lifetime = std::weak_ptr(lifetime_), attempt,
                                done = std::move(done)](Status status) mutable {
@@ -107,7 +130,7 @@ void Leader::OnBucketsChanged(const BucketEvent& event) {
   if (event.kind == BucketEvent::Kind::kSplit) metrics.splits.Increment();
   if (event.kind == BucketEvent::Kind::kMerged) metrics.merges.Increment();
   for (const BucketDescriptor& descriptor : event.buckets) {
-    splitter_.QueueSizeCheck(*context_.state.buckets.FindBucket(descriptor.range.low));
+    splitter_.QueueSizeCheck(*context_.state.buckets.FindBucketAt(descriptor.range.low));
   }
 }
 

@@ -22,7 +22,7 @@ class Leader {
   WriteQueue& writes() { return writes_; }
   const KeySampler& key_sampler() const { return key_sampler_; }
 
-  void HandOff(const KeyRange& range, const GroupRoute& target, Callback<Status> done);
+  void HandOff(const KeyRegion& region, const GroupRoute& target, Callback<Status> done);
   // Logs a chunk or a decision from the source of a handoff, or a repair.
   void ReceiveHandoffCommand(const wire::BucketCommand& command, const Slice& payload,
                              Callback<Status> done);
@@ -35,6 +35,7 @@ class Leader {
   void Tick();
 
  private:
+  void BeginAttempt(const KeyRegion& region, const GroupRoute& target, Callback<Status> done);
   HandoffDriver& AddDriver(AttemptNumber attempt, Callback<Status> on_decided);
 
   LeaderContext context_;

@@ -28,7 +28,7 @@ void Splitter::Tick() {
 
 void Splitter::RunSizeChecks() {
   while (!queued_low_bounds_.empty() && running_split_count_ < kMaxRunningSplits) {
-    OwnedBucket* bucket = context_.state.buckets.FindBucket(queued_low_bounds_.front());
+    OwnedBucket* bucket = context_.state.buckets.FindBucketAt(queued_low_bounds_.front());
     queued_low_bounds_.pop_front();
     if (bucket != nullptr) CheckSize(*bucket);
   }
@@ -68,7 +68,7 @@ void Splitter::ProposeSplit(const BucketDescriptor& descriptor,
 void Splitter::EndSplit(const BucketDescriptor& descriptor) {
   --running_split_count_;
   // If the bucket was not split, its next write makes another attempt.
-  OwnedBucket* bucket = context_.state.buckets.FindBucket(descriptor.range.low);
+  OwnedBucket* bucket = context_.state.buckets.FindBucketAt(descriptor.range.low);
   if (bucket != nullptr && bucket->descriptor == descriptor) bucket->size_check_pending = false;
 }
 

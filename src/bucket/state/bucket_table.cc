@@ -4,10 +4,15 @@
 
 namespace rpstore::bucket {
 
-OwnedBucket* BucketTable::FindBucket(std::string_view key) const {
+OwnedBucket* BucketTable::FindBucketAt(std::string_view key) const {
   const auto position = buckets_.upper_bound(key);
   if (position == buckets_.end() || key < position->second.descriptor.range.low) return nullptr;
   return &position->second;
+}
+
+OwnedBucket* BucketTable::FindBucket(std::string_view key) const {
+  OwnedBucket* bucket = FindBucketAt(key);
+  return bucket != nullptr && bucket->descriptor.slots.Contains(key) ? bucket : nullptr;
 }
 
 BucketTable::Buckets BucketTable::GetOverlapping(const KeyRange& range) const {
@@ -18,22 +23,35 @@ BucketTable::Buckets BucketTable::GetOverlapping(const KeyRange& range) const {
   return {first, Iterator(last)};
 }
 
-std::vector<KeyRange> BucketTable::ListOwnedIntervals(const KeyRange& range) const {
-  std::vector<KeyRange> intervals;
+std::vector<KeyRegion> BucketTable::ListOwnedRegions(const KeyRange& range, SlotMask slots) const {
+  std::vector<KeyRegion> regions;
   for (const OwnedBucket& bucket : GetOverlapping(range)) {
     const KeyRange& owned = bucket.descriptor.range;
-    if (!intervals.empty() && intervals.back().high == owned.low) {
-      intervals.back().high = std::min(owned.high, range.high);
-    } else {
-      intervals.push_back(owned.Intersect(range));
+    const SlotMask owned_slots = bucket.descriptor.slots & slots;
+    if (!regions.empty() && regions.back().slots == owned_slots &&
+        regions.back().range.high == owned.low) {
+      regions.back().range.high = std::min(owned.high, range.high);
+    } else if (!owned_slots.empty()) {
+      regions.push_back({owned.Intersect(range), owned_slots});
     }
   }
-  return intervals;
+  return regions;
 }
 
-bool BucketTable::IsOwned(const KeyRange& range) const {
-  const std::vector<KeyRange> intervals = ListOwnedIntervals(range);
-  return intervals.size() == 1 && intervals.front() == range;
+bool BucketTable::IsOwned(const KeyRange& range, SlotMask slots) const {
+  std::string_view covered_high = range.low;
+  for (const OwnedBucket& bucket : GetOverlapping(range)) {
+    if (bucket.descriptor.range.low > covered_high || !bucket.descriptor.slots.Covers(slots)) {
+      return false;
+    }
+    covered_high = bucket.descriptor.range.high;
+  }
+  return !range.empty() && covered_high >= range.high;
+}
+
+bool BucketTable::IsBucketBound(std::string_view key) const {
+  const OwnedBucket* bucket = FindBucketAt(key);
+  return buckets_.contains(key) || (bucket != nullptr && bucket->descriptor.range.low == key);
 }
 
 OwnedBucket& BucketTable::AddBucket(OwnedBucket bucket) {

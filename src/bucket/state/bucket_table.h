@@ -20,20 +20,26 @@ using AttemptNumber = std::uint64_t;
 
 struct OwnedBucket {
   BucketDescriptor descriptor;
-  AttemptNumber attempt = 0;  // The undecided handoff that includes this bucket.
-  bool frozen = false;
+  AttemptNumber attempt = 0;                 // The undecided handoff that includes this bucket.
+  SlotMask frozen_slots = SlotMask::None();  // Those that a frozen handoff moves.
 
   // The remaining fields are local to one replica, and never affect the result of an entry.
   WriterFilter writers;
   RateMeter write_rate;
   RateMeter read_rate;  // Of the pinned intervals that start in this bucket.
+  RateMeter sent_byte_rate;
   std::optional<TimePoint> arrival_time;
   std::optional<TimePoint> split_time;
   std::int64_t bytes_until_size_check = 0;
   bool size_check_pending = false;
+
+  bool IsWritable(std::string_view key) const {
+    return (descriptor.slots - frozen_slots).Contains(key);
+  }
 };
 
-// The disjoint buckets that one group owns. A bucket's address is stable until it is removed.
+// The buckets that one group owns. Their ranges are disjoint. A bucket's address is stable until it
+// is removed.
 class BucketTable {
   using Map = std::map<std::string, OwnedBucket, std::less<>>;
   struct GetBucket {
@@ -45,12 +51,18 @@ class BucketTable {
   // An ascending view of buckets.
   using Buckets = boost::iterator_range<Iterator>;
 
+  // Returns the bucket whose range contains `key`, whatever its slots.
+  OwnedBucket* FindBucketAt(std::string_view key) const;
+  // Returns that bucket only if it has the slot of `key`.
   OwnedBucket* FindBucket(std::string_view key) const;
   Buckets GetOverlapping(const KeyRange& range) const;
   Buckets GetAll() const { return {Iterator(buckets_.begin()), Iterator(buckets_.end())}; }
-  // Returns the maximal intervals of `range` that the buckets cover, ascending.
-  std::vector<KeyRange> ListOwnedIntervals(const KeyRange& range) const;
-  bool IsOwned(const KeyRange& range) const;
+  // Returns the owned parts of `slots` in `range`, as ascending maximal intervals of equal slots.
+  std::vector<KeyRegion> ListOwnedRegions(const KeyRange& range,
+                                          SlotMask slots = SlotMask::All()) const;
+  // Returns whether buckets that have all of `slots` cover the non-empty `range`.
+  bool IsOwned(const KeyRange& range, SlotMask slots) const;
+  bool IsBucketBound(std::string_view key) const;
   std::size_t size() const { return buckets_.size(); }
 
   OwnedBucket& AddBucket(OwnedBucket bucket);

@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "bucket/state/ownership_changes.h"
 #include "bucket/state/recovery_commands.h"
 #include "bucket/state/repair_commands.h"
 #include "bucket/state/retention_commands.h"
 #include "bucket/state/source_commands.h"
+#include "bucket/state/state_codec.h"
 #include "bucket/state/target_commands.h"
 #include "routing/wire_conversion.h"
 
@@ -28,25 +30,21 @@ Status ApplyCreateFirstBucket(ApplyContext& context) {
 
 Status ApplySplit(ApplyContext& context, const wire::SplitBucket& split) {
   GroupState& state = context.state;
-  OwnedBucket* right = state.buckets.FindBucket(split.key());
+  OwnedBucket* right = state.buckets.FindBucketAt(split.key());
   if (right == nullptr) return {StatusCode::kMisdirected, "the group does not own the split key"};
   if (right->descriptor.range.low == split.key()) return Status::Ok();
-  if (right->frozen) return {StatusCode::kUnavailable, "the bucket is frozen by a handoff"};
+  if (!right->frozen_slots.empty()) {
+    return {StatusCode::kUnavailable, "the bucket is frozen by a handoff"};
+  }
   if (split.expected_epoch() != 0 && Epoch{split.expected_epoch()} != right->descriptor.epoch) {
     return {StatusCode::kUnavailable, "the bucket changed after its median was found"};
   }
   right->descriptor.epoch = right->descriptor.epoch + 1;
-  right->write_rate.Halve();
-  right->read_rate = {};  // Usually nearly all of them belong to one half.
-  right->size_check_pending = false;
   right->split_time = context.runtime.Now();
-  OwnedBucket left = *right;
-  left.descriptor.range.high = split.key();
-  left.descriptor.range.high.shrink_to_fit();  // The previous bound may be the 1 KiB end key.
-  right->descriptor.range.low = split.key();
-  context.SetEvent(BucketEvent::Kind::kSplit, {left.descriptor, right->descriptor});
-  state.buckets.AddBucket(std::move(left));
-  state.store->AddBoundary(split.key());
+  const std::string low = right->descriptor.range.low;
+  CutBucket(state, split.key());
+  context.SetEvent(BucketEvent::Kind::kSplit,
+                   {state.buckets.FindBucketAt(low)->descriptor, right->descriptor});
   ++state.counters.splits;
   context.runtime.HitProbe("bucket.split_applied");
   if (right->attempt != 0) context.runtime.HitProbe("handoff.split_while_streaming");
@@ -55,7 +53,7 @@ Status ApplySplit(ApplyContext& context, const wire::SplitBucket& split) {
 
 Status ApplyMerge(ApplyContext& context, const std::string& key) {
   GroupState& state = context.state;
-  OwnedBucket* right = state.buckets.FindBucket(key);
+  OwnedBucket* right = state.buckets.FindBucketAt(key);
   const auto lower_buckets = state.buckets.GetOverlapping({"", key});
   if (right == nullptr || lower_buckets.empty() ||
       lower_buckets.back().descriptor.range.high != key) {
@@ -65,12 +63,16 @@ Status ApplyMerge(ApplyContext& context, const std::string& key) {
   if (left.attempt != 0 || right->attempt != 0) {
     return {StatusCode::kUnavailable, "a bucket at the merge key is in a handoff"};
   }
+  if (left.descriptor.slots != right->descriptor.slots) {
+    return {StatusCode::kInvalidArgument, "the buckets at the merge key have different slots"};
+  }
   state.buckets.RemoveBuckets(left.descriptor.range);
   right->descriptor.range.low = left.descriptor.range.low;
   right->descriptor.epoch = std::max(left.descriptor.epoch, right->descriptor.epoch) + 1;
   right->writers.Merge(left.writers);
   right->write_rate.Merge(left.write_rate);
   right->read_rate.Merge(left.read_rate);
+  right->sent_byte_rate.Merge(left.sent_byte_rate);
   right->arrival_time = std::max(left.arrival_time, right->arrival_time);
   right->size_check_pending = false;
   state.store->RemoveBoundary(key);
@@ -142,8 +144,7 @@ Status ApplyCommand(ApplyContext& context, const wire::BucketCommand& command,
       ApplyRetention(context, {.cutoff_us = command.group_cutoff_us()});
       break;
     case wire::BucketCommand::kRetention:
-      ApplyRetention(context,
-                     {command.retention().setting_version(), command.retention().cutoff_us()});
+      ApplyRetention(context, DecodeRetention(command.retention()));
       break;
     case wire::BucketCommand::kHashId:  // Changes no state.
     case wire::BucketCommand::COMMAND_NOT_SET:

@@ -14,6 +14,7 @@ using MutationResult = ClientResults::MutationResult;
 
 // Follows a client's results in the exported form, where each result starts with its code.
 constexpr std::uint8_t kEndOfResults = 0xFF;
+constexpr std::uint8_t kResultHasSlotsFlag = 0x40;  // Added to the code.
 // A client keeps buffers up to this size for its next requests.
 constexpr std::size_t kMaxRetainedKeyBytes = std::size_t{16} << 10;
 
@@ -41,9 +42,15 @@ std::span<const MutationResult> ClientResults::FindResults(std::uint64_t sequenc
   return {first, last};
 }
 
-KeyRange ClientResults::GetRange(const MutationResult& result) const {
-  if (result.high_size == 0) return KeyRange::ForKey(GetKey(result));
-  return {std::string(GetKey(result)), std::string(GetHigh(result))};
+KeyRegion ClientResults::GetRegion(const MutationResult& result) const {
+  if (result.high_size == 0) return KeyRegion::ForKey(GetKey(result));
+  return {{std::string(GetKey(result)), std::string(GetHigh(result))}, GetSlots(result)};
+}
+
+SlotMask ClientResults::GetSlots(const MutationResult& result) const {
+  if (!result.has_slots) return SlotMask::All();
+  const std::size_t offset = result.key_offset + result.key_size + result.high_size;
+  return SlotMask(format::ByteReader(std::string_view(keys_).substr(offset)).ReadVarint());
 }
 
 std::string_view ClientResults::GetKey(const MutationResult& result) const {
@@ -106,12 +113,17 @@ ClientResults& DeduplicationTable::UpdateClient(std::uint64_t client_id,
 }
 
 void DeduplicationTable::AddResult(ClientResults& client, std::uint64_t sequence,
-                                   std::string_view key, std::string_view high, StatusCode code) {
-  const MutationResult result{sequence, static_cast<std::uint32_t>(client.keys_.size()),
+                                   std::string_view key, std::string_view high, StatusCode code,
+                                   SlotMask slots) {
+  const MutationResult result{sequence,
+                              static_cast<std::uint32_t>(client.keys_.size()),
                               static_cast<std::uint16_t>(key.size()),
-                              static_cast<std::uint16_t>(high.size()), code};
+                              static_cast<std::uint16_t>(high.size()),
+                              code,
+                              !slots.IsAll()};
   client.keys_.append(key);
   if (!high.empty()) client.keys_.append(high);
+  if (result.has_slots) format::AppendVarint(client.keys_, slots.bits());
   auto& results = client.results_;
   std::size_t index = CountResultsBelow(results, sequence);
   while (index < results.size() && results[index].sequence == sequence) ++index;
@@ -145,27 +157,29 @@ std::size_t DeduplicationTable::CountBytesAfter(std::uint64_t time_us) const {
 }
 
 void DeduplicationTable::ExportClient(std::uint64_t client_id, const ClientResults& client,
-                                      const KeyRange& range, std::string& output) {
+                                      const KeyRegion& region, std::string& output) {
   format::AppendVarint(output, client_id);
   format::AppendVarint(output, client.low_water_mark_);
   format::AppendVarint(output, client.newest_send_time_us_);
   for (const MutationResult& result : client.GetLiveResults()) {
     const std::string_view key = client.GetKey(result);
     const std::string_view high = client.GetHigh(result);
-    if (high.empty() ? !range.Contains(key) : !range.Overlaps(client.GetRange(result))) continue;
-    output.push_back(static_cast<char>(result.code));
+    if (high.empty() ? !region.Contains(key) : !region.Overlaps(client.GetRegion(result))) continue;
+    output.push_back(static_cast<char>(static_cast<int>(result.code) |
+                                       (result.has_slots ? kResultHasSlotsFlag : 0)));
     format::AppendVarint(output, result.sequence);
     format::AppendSizedBytes(output, key);
     format::AppendSizedBytes(output, high);
+    if (result.has_slots) format::AppendVarint(output, client.GetSlots(result).bits());
   }
   output.push_back(static_cast<char>(kEndOfResults));
 }
 
-std::string DeduplicationTable::Export(const KeyRange& range, const WriterFilter& writers) const {
+std::string DeduplicationTable::Export(const KeyRegion& region, const WriterFilter& writers) const {
   std::string output;
   format::AppendVarint(output, floor_us_);
   for (const auto& [client_id, client] : clients_) {
-    if (writers.MayContain(client_id)) ExportClient(client_id, client, range, output);
+    if (writers.MayContain(client_id)) ExportClient(client_id, client, region, output);
   }
   return output;
 }
@@ -183,12 +197,16 @@ Result<WriterFilter> DeduplicationTable::Merge(std::string_view exported) {
       const std::uint64_t sequence = reader.ReadVarint();
       const std::string_view key = reader.ReadSizedBytes();
       const std::string_view high = reader.ReadSizedBytes();
+      const SlotMask slots =
+          (code & kResultHasSlotsFlag) != 0 ? SlotMask(reader.ReadVarint()) : SlotMask::All();
       const auto known = client.FindResults(sequence);
       const bool is_known = std::any_of(known.begin(), known.end(), [&](const auto& result) {
-        return client.GetKey(result) == key && client.GetHigh(result) == high;
+        return client.GetKey(result) == key && client.GetHigh(result) == high &&
+               client.GetSlots(result) == slots;
       });
       if (sequence < client.low_water_mark_ || is_known) continue;
-      AddResult(client, sequence, key, high, static_cast<StatusCode>(code));
+      AddResult(client, sequence, key, high, static_cast<StatusCode>(code & ~kResultHasSlotsFlag),
+                slots);
     }
   }
   if (reader.failed()) return MakeError(StatusCode::kCorruption, "truncated deduplication table");
@@ -196,7 +214,7 @@ Result<WriterFilter> DeduplicationTable::Merge(std::string_view exported) {
 }
 
 std::uint64_t DeduplicationTable::ComputeHash() const {
-  const KeyRange all_keys = KeyRange::All();
+  const KeyRegion all_keys{KeyRange::All()};
   std::uint64_t hash = floor_us_;
   std::string encoded;
   for (const auto& [client_id, client] : clients_) {

@@ -8,7 +8,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "base/key_range.h"
+#include "base/key_region.h"
 #include "bucket/state/writer_filter.h"
 
 namespace rpstore::bucket {
@@ -22,12 +22,13 @@ class ClientResults {
     std::uint16_t key_size = 0;
     std::uint16_t high_size = 0;
     StatusCode code = StatusCode::kOk;
+    bool has_slots = false;  // The erased slots follow the high bound.
   };
 
   std::uint64_t low_water_mark() const { return low_water_mark_; }
   // Returns at most one result, except for a range erasure: one for each part that was executed.
   std::span<const MutationResult> FindResults(std::uint64_t sequence) const;
-  KeyRange GetRange(const MutationResult& result) const;
+  KeyRegion GetRegion(const MutationResult& result) const;
 
  private:
   friend class DeduplicationTable;
@@ -37,6 +38,7 @@ class ClientResults {
   }
   std::string_view GetKey(const MutationResult& result) const;
   std::string_view GetHigh(const MutationResult& result) const;
+  SlotMask GetSlots(const MutationResult& result) const;
   std::size_t GetSizeBytes() const;
   void RaiseLowWaterMark(std::uint64_t low_water_mark);
 
@@ -59,15 +61,15 @@ class DeduplicationTable {
                               std::uint64_t newest_send_time_us);
   // Loads the state of these clients into the processor's cache.
   void PrefetchClients(std::span<const std::uint64_t> client_ids) const;
-  // `high` is empty, except for the erasure of [key, high).
+  // `high` is empty, except for the erasure of `slots` in [key, high).
   void AddResult(ClientResults& client, std::uint64_t sequence, std::string_view key,
-                 std::string_view high, StatusCode code);
+                 std::string_view high, StatusCode code, SlotMask slots = SlotMask::All());
   // Removes the clients that have sent nothing new since `floor_us`.
   void RaiseFloor(std::uint64_t floor_us);
 
   // Returns the floor and, for each client in `writers`, the low-water mark and the results for
-  // keys in `range`.
-  std::string Export(const KeyRange& range, const WriterFilter& writers = {}) const;
+  // keys in `region`.
+  std::string Export(const KeyRegion& region, const WriterFilter& writers = {}) const;
   // Adds the output of Export to this table, and returns its clients. Idempotent.
   Result<WriterFilter> Merge(std::string_view exported);
   // Returns a hash of the contents that does not depend on the order of insertion.
@@ -83,7 +85,7 @@ class DeduplicationTable {
 
  private:
   static void ExportClient(std::uint64_t client_id, const ClientResults& client,
-                           const KeyRange& range, std::string& output);
+                           const KeyRegion& region, std::string& output);
 
   // Unlike Abseil's maps, this one iterates in an order that is reproducible between runs.
   boost::unordered_flat_map<std::uint64_t, ClientResults> clients_;

@@ -11,28 +11,30 @@ void GroupState::RaiseDeduplicationFloor(std::uint64_t floor_us) {
   for (OwnedBucket& bucket : buckets.GetAll()) bucket.writers.StartGeneration();
 }
 
-bool GroupState::IsKeyPrepared(std::string_view key) const {
-  return !incoming.empty() && IsAnyKeyPrepared(KeyRange::ForKey(key));
-}
-
-bool GroupState::IsAnyKeyPrepared(const KeyRange& range) const {
+bool GroupState::IsAnyKeyPrepared(const KeyRange& range, SlotMask slots) const {
   return std::any_of(incoming.begin(), incoming.end(), [&](const auto& entry) {
-    return entry.second.IsPrepared() && entry.second.range.Overlaps(range);
+    const KeyRegion& staged = entry.second.region;
+    return entry.second.IsPrepared() && staged.slots.Overlaps(slots) &&
+           staged.range.Overlaps(range);
   });
 }
 
 WriteAccess GroupState::GetWriteAccess(const MutationView& mutation) const {
   if (mutation.kind != wire::Mutation::ERASE_RANGE) {
     if (const OwnedBucket* bucket = buckets.FindBucket(mutation.key)) {
-      return bucket->frozen ? WriteAccess::kHeld : WriteAccess::kAllowed;
+      return bucket->IsWritable(mutation.key) ? WriteAccess::kAllowed : WriteAccess::kHeld;
     }
-    return IsKeyPrepared(mutation.key) ? WriteAccess::kHeld : WriteAccess::kMisdirected;
+    const bool is_prepared = !incoming.empty() && IsAnyKeyPrepared(KeyRange::ForKey(mutation.key),
+                                                                   SlotMask::ForKey(mutation.key));
+    return is_prepared ? WriteAccess::kHeld : WriteAccess::kMisdirected;
   }
-  const KeyRange range = mutation.GetErasedRange();
-  if (IsAnyKeyPrepared(range)) return WriteAccess::kHeld;
-  if (!range.empty() && !buckets.IsOwned(range)) return WriteAccess::kMisdirected;
-  for (const OwnedBucket& bucket : buckets.GetOverlapping(range)) {
-    if (bucket.frozen) return WriteAccess::kHeld;
+  const KeyRegion region = mutation.GetErasedRegion();
+  if (IsAnyKeyPrepared(region.range, region.slots)) return WriteAccess::kHeld;
+  if (!region.empty() && !buckets.IsOwned(region.range, region.slots)) {
+    return WriteAccess::kMisdirected;
+  }
+  for (const OwnedBucket& bucket : buckets.GetOverlapping(region.range)) {
+    if (bucket.frozen_slots.Overlaps(region.slots)) return WriteAccess::kHeld;
   }
   return WriteAccess::kAllowed;
 }

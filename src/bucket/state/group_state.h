@@ -12,6 +12,7 @@
 #include "bucket/state/bucket_table.h"
 #include "bucket/state/deduplication_table.h"
 #include "bucket/state/log_entry.h"
+#include "bucket/state/withheld_buckets.h"
 
 namespace rpstore::bucket {
 
@@ -23,20 +24,20 @@ struct OutgoingHandoff {
   // The numeric values are part of the checkpoint format.
   enum class Phase : std::uint8_t { kStreaming = 0, kFrozen = 1, kCommitted = 2, kAborted = 3 };
 
-  KeyRange range;
+  KeyRegion region;
   GroupRoute target;
   Phase phase = Phase::kStreaming;
   // Set by Freeze: the buckets as the target will own them.
   std::vector<BucketDescriptor> buckets;
-  std::uint64_t retention_cutoff_us = 0;  // Set by Commit.
+  RetentionState retention;  // Set by Commit.
 
   bool IsDecided() const { return phase >= Phase::kCommitted; }
 };
 
 // A handoff to this group, from its first chunk until the decision. Its records are staged in the
-// group's store, where no owned bucket overlaps them.
+// group's store, beside any other slots of the same keys.
 struct IncomingHandoff {
-  KeyRange range;
+  KeyRegion region;
   std::uint64_t chunk_count = 0;
   std::uint64_t checksum = 0;
   std::vector<BucketDescriptor> buckets;  // Set by the last chunk.
@@ -66,7 +67,7 @@ struct GroupState {
   GroupId group{};
   std::unique_ptr<RecordStore> store;
   BucketTable buckets;
-  BucketTable withheld;  // Stored but not served. See recovery_commands.h.
+  WithheldBuckets withheld;  // Stored but not served. See recovery_commands.h.
   DeduplicationTable deduplication;
   std::map<AttemptNumber, OutgoingHandoff> outgoing;
   std::map<std::pair<GroupId, AttemptNumber>, IncomingHandoff> incoming;
@@ -79,18 +80,17 @@ struct GroupState {
   bool recovering = false;
   std::uint64_t recovery_count = 0;
   GroupCounters counters;
-  // The ranges of the last handoffs that this replica saw commit, oldest first. Local.
-  std::deque<KeyRange> recent_handoffs;
+  // The regions of the last handoffs that this replica saw commit, oldest first. Local.
+  std::deque<KeyRegion> recent_handoffs;
   // The newest first-send time in the previous generation of the writer filters. Local, like them.
   std::uint64_t writer_generation_end_us = 0;
 
   std::uint64_t GetHandoffCursor() const {
     return recovery_count * kRecoveryCounterStep + counters.handoffs;
   }
-  bool NeedsConfirmation() const { return recovering || withheld.size() != 0; }
+  bool NeedsConfirmation() const { return recovering || !withheld.buckets().empty(); }
   void RaiseDeduplicationFloor(std::uint64_t floor_us);
-  bool IsKeyPrepared(std::string_view key) const;
-  bool IsAnyKeyPrepared(const KeyRange& range) const;
+  bool IsAnyKeyPrepared(const KeyRange& range, SlotMask slots = SlotMask::All()) const;
   WriteAccess GetWriteAccess(const MutationView& mutation) const;
 };
 

@@ -37,11 +37,12 @@ RequestStamp ReadStamp(format::ByteReader& reader) {
 }
 
 void AppendMutation(std::string& output, const MutationView& mutation) {
-  output.push_back(
-      static_cast<char>(mutation.kind | (mutation.is_key_absent ? kKeyAbsentFlag : 0)));
+  output.push_back(static_cast<char>(mutation.kind | (mutation.is_key_absent ? kKeyAbsentFlag : 0) |
+                                     (mutation.slots.IsAll() ? 0 : kHasSlotsFlag)));
   format::AppendVarint(output, mutation.sequence);
   format::AppendSizedBytes(output, mutation.key);
   format::AppendSizedBytes(output, mutation.value);
+  if (!mutation.slots.IsAll()) format::AppendVarint(output, mutation.slots.bits());
 }
 
 Slice EncodeCommand(const wire::BucketCommand& command, std::string_view payload) {
@@ -67,8 +68,9 @@ Result<Slice> DecodeCommand(const Slice& entry, wire::BucketCommand& command) {
   return entry.GetSubslice(entry.size() - reader.remaining().size());
 }
 
-std::uint64_t ComputeRangeChecksum(const KeyRange& range, std::uint64_t seed) {
-  return ComputeChecksum(range.high, ComputeChecksum(range.low, seed));
+std::uint64_t ComputeRegionChecksum(const KeyRegion& region, std::uint64_t seed) {
+  return ComputeChecksum(region.range.high,
+                         ComputeChecksum(region.range.low, seed + (~region.slots).bits()));
 }
 
 bool IsEntryAffecting(const Slice& entry, std::span<const KeyRange> ranges) {

@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/key_range.h"
+#include "base/key_region.h"
 #include "base/slice.h"
 #include "bucket/bucket.pb.h"
 #include "format/byte_coding.h"
@@ -24,6 +24,7 @@ enum class EntryKind : std::uint8_t {
 inline constexpr std::uint8_t kEndOfRequest = 0xFF;
 // Added to the kind, which is the first byte of a mutation.
 inline constexpr std::uint8_t kKeyAbsentFlag = 0x10;
+inline constexpr std::uint8_t kHasSlotsFlag = 0x20;  // The mutation ends with its slot mask.
 
 // The fields of a wire::WriteRequest that deduplication needs.
 struct RequestStamp {
@@ -33,7 +34,7 @@ struct RequestStamp {
   std::uint64_t newest_send_time_us = 0;
 };
 
-// For ERASE_RANGE, the range is [key, value).
+// For ERASE_RANGE, the range is [key, value), and only the keys in `slots` are erased.
 struct MutationView {
   wire::Mutation::Kind kind = wire::Mutation::INSERT;
   std::uint64_t sequence = 0;
@@ -41,12 +42,14 @@ struct MutationView {
   std::string_view value;
   // The leader has established that the key of this insert is absent at this position of the log.
   bool is_key_absent = false;
+  SlotMask slots;
 
   static MutationView FromWire(const wire::Mutation& mutation) {
-    return {mutation.kind(), mutation.sequence(), mutation.key(), mutation.value()};
+    return {mutation.kind(),  mutation.sequence(),     mutation.key(),
+            mutation.value(), /*is_key_absent=*/false, ~SlotMask(mutation.excluded_slots())};
   }
   bool IsStoring() const { return kind == wire::Mutation::INSERT || kind == wire::Mutation::PUT; }
-  KeyRange GetErasedRange() const { return {std::string(key), std::string(value)}; }
+  KeyRegion GetErasedRegion() const { return {{std::string(key), std::string(value)}, slots}; }
 };
 
 void AppendStamp(std::string& output, const RequestStamp& stamp);
@@ -56,13 +59,14 @@ void AppendMutation(std::string& output, const MutationView& mutation);
 // Returns false after kEndOfRequest or the end of the input.
 inline bool ReadMutation(format::ByteReader& reader, MutationView& mutation) {
   const std::uint8_t tag = reader.ReadByte();
-  const std::uint8_t kind = tag & ~kKeyAbsentFlag;
+  const std::uint8_t kind = tag & ~(kKeyAbsentFlag | kHasSlotsFlag);
   if (kind > wire::Mutation::ERASE_RANGE) return false;
   mutation.kind = static_cast<wire::Mutation::Kind>(kind);
-  mutation.is_key_absent = tag != kind;
+  mutation.is_key_absent = (tag & kKeyAbsentFlag) != 0;
   mutation.sequence = reader.ReadVarint();
   mutation.key = reader.ReadSizedBytes();
   mutation.value = reader.ReadSizedBytes();
+  mutation.slots = (tag & kHasSlotsFlag) != 0 ? SlotMask(reader.ReadVarint()) : SlotMask::All();
   return !reader.failed();
 }
 
@@ -74,7 +78,7 @@ Slice EncodeCommand(const wire::BucketCommand& command, std::string_view payload
 // Returns the payload, or kInvalidArgument if `entry` is no command that this version knows.
 Result<Slice> DecodeCommand(const Slice& entry, wire::BucketCommand& command);
 
-std::uint64_t ComputeRangeChecksum(const KeyRange& range, std::uint64_t seed = 0);
+std::uint64_t ComputeRegionChecksum(const KeyRegion& region, std::uint64_t seed = 0);
 
 // Returns whether `entry` may change a record in `ranges`, or any ownership.
 bool IsEntryAffecting(const Slice& entry, std::span<const KeyRange> ranges);

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "bucket/state/source_commands.h"
-#include "bucket/state/stored_ranges.h"
+#include "bucket/state/stored_regions.h"
 
 namespace rpstore::bucket {
 
@@ -26,10 +26,19 @@ void ApplyRetention(ApplyContext& context, const RetentionState& retention) {
 void AdoptSourceRetention(ApplyContext& context, const RetentionState& source) {
   // A cutoff advances at a limited rate, so a new group starts at its first source's.
   const std::uint64_t cutoff_us =
-      IsAnyKeyStored(context.state, KeyRange::All())
+      IsAnyKeyStored(context.state, KeyRange::All(), SlotMask::All())
           ? std::min(context.state.retention.cutoff_us, source.cutoff_us)
           : source.cutoff_us;
   ApplyRetention(context, {source.setting_version, cutoff_us});
+}
+
+void EraseExpiredAtSource(GroupState& state, const KeyRegion& region,
+                          const RetentionState& source) {
+  if (source.cutoff_us <= state.retention.cutoff_us) return;
+  // The erasure affects all slots of the range, so it must not come from an outdated setting.
+  const bool is_outdated = source.setting_version < state.retention.setting_version;
+  if (is_outdated && IsAnyKeyStored(state, region.range, ~region.slots)) return;
+  state.store->EraseOlderRecords(region.range, source.GetCutoff());
 }
 
 }  // namespace rpstore::bucket

@@ -13,5 +13,7 @@ void ApplyRetention(ApplyContext& context, const RetentionState& retention);
 // Called before the group stages the records of a group whose state is `source`. From then on, no
 // setting older than the source's expires a record here.
 void AdoptSourceRetention(ApplyContext& context, const RetentionState& source);
+// Keeps the staged records of `region` that expired during their handoff from reappearing.
+void EraseExpiredAtSource(GroupState& state, const KeyRegion& region, const RetentionState& source);
 
 }  // namespace rpstore::bucket

@@ -5,7 +5,8 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "bucket/state/stored_ranges.h"
+#include "bucket/state/ownership_changes.h"
+#include "bucket/state/stored_regions.h"
 #include "routing/wire_conversion.h"
 
 namespace rpstore::bucket {
@@ -36,20 +37,22 @@ Status RefuseStep(ApplyContext& context, std::string_view step, AttemptNumber at
 void SetHandoffPhase(GroupState& state, AttemptNumber attempt, Phase phase) {
   OutgoingHandoff& handoff = state.outgoing.at(attempt);
   handoff.phase = phase;
-  for (OwnedBucket& bucket : state.buckets.GetOverlapping(handoff.range)) {
+  for (OwnedBucket& bucket : state.buckets.GetOverlapping(handoff.region.range)) {
     // A later attempt may include the buckets of an aborted one that is not finished yet.
     if (handoff.IsDecided() && bucket.attempt != attempt) continue;
     bucket.attempt = handoff.IsDecided() ? 0 : attempt;
-    bucket.frozen = phase == Phase::kFrozen;
+    bucket.frozen_slots = phase == Phase::kFrozen ? handoff.region.slots : SlotMask::None();
   }
 }
 
-Status ValidateBegin(const GroupState& state, const KeyRange& range, GroupId target) {
+Status ValidateBegin(const GroupState& state, const KeyRegion& region, GroupId target) {
   if (target == state.group || target == GroupId{}) {
     return {StatusCode::kInvalidArgument, "the target of a handoff must be another group"};
   }
+  const KeyRange& range = region.range;
   const auto buckets = state.buckets.GetOverlapping(range);
-  if (!state.buckets.IsOwned(range) || buckets.front().descriptor.range.low != range.low ||
+  if (!state.buckets.IsOwned(range, region.slots) ||
+      buckets.front().descriptor.range.low != range.low ||
       buckets.back().descriptor.range.high != range.high) {
     return MakeStatus(StatusCode::kMisdirected, "{} is not a sequence of this group's buckets",
                       range.ToString());
@@ -71,8 +74,8 @@ Status ValidateBegin(const GroupState& state, const KeyRange& range, GroupId tar
 Status ApplyBegin(ApplyContext& context, const wire::BeginHandoff& begin) {
   GroupState& state = context.state;
   if (begin.attempt() <= state.last_attempt) return RefuseStep(context, "Begin", begin.attempt());
-  OutgoingHandoff handoff{FromWire(begin.range()), FromWire(begin.target())};
-  RP_RETURN_IF_ERROR(ValidateBegin(state, handoff.range, handoff.target.group));
+  OutgoingHandoff handoff{ParseRegion(begin.range()), FromWire(begin.target())};
+  RP_RETURN_IF_ERROR(ValidateBegin(state, handoff.region, handoff.target.group));
   state.last_attempt = begin.attempt();
   state.outgoing[begin.attempt()] = std::move(handoff);
   SetHandoffPhase(state, begin.attempt(), Phase::kStreaming);
@@ -84,9 +87,9 @@ Status ApplyFreeze(ApplyContext& context, AttemptNumber attempt) {
   GroupState& state = context.state;
   OutgoingHandoff* handoff = FindInPhases(state, attempt, Phase::kStreaming, Phase::kStreaming);
   if (handoff == nullptr) return RefuseStep(context, "Freeze", attempt);
-  for (const OwnedBucket& bucket : state.buckets.GetOverlapping(handoff->range)) {
-    handoff->buckets.push_back(
-        {bucket.descriptor.range, bucket.descriptor.epoch + 1, handoff->target.group});
+  for (const OwnedBucket& bucket : state.buckets.GetOverlapping(handoff->region.range)) {
+    handoff->buckets.push_back({bucket.descriptor.range, bucket.descriptor.epoch + 1,
+                                handoff->target.group, handoff->region.slots});
   }
   SetHandoffPhase(state, attempt, Phase::kFrozen);
   context.runtime.HitProbe("handoff.freeze_applied");
@@ -97,14 +100,17 @@ Status ApplyCommit(ApplyContext& context, AttemptNumber attempt) {
   GroupState& state = context.state;
   OutgoingHandoff* handoff = FindInPhases(state, attempt, Phase::kFrozen, Phase::kFrozen);
   if (handoff == nullptr) return RefuseStep(context, "Commit", attempt);
-  state.buckets.RemoveBuckets(handoff->range);
+  RemoveOwnedRegion(state, handoff->region);
+  if (!state.buckets.GetOverlapping(handoff->region.range).empty()) {
+    context.runtime.HitProbe("handoff.slots_spread");
+  }
   SetHandoffPhase(state, attempt, Phase::kCommitted);
-  handoff->retention_cutoff_us = state.retention.cutoff_us;
+  handoff->retention = state.retention;
   ++state.counters.handoffs;
   if (state.recent_handoffs.size() == kMaxRecentHandoffs) state.recent_handoffs.pop_front();
-  state.recent_handoffs.push_back(handoff->range);
+  state.recent_handoffs.push_back(handoff->region);
   // Only a statistic, so replicas may disagree on it.
-  state.counters.moved_bytes += state.store->EstimateBytes(handoff->range);
+  state.counters.moved_bytes += state.store->EstimateBytes(handoff->region.range);
   context.SetEvent(BucketEvent::Kind::kHandedOff, handoff->buckets);
   context.runtime.HitProbe("handoff.commit_applied");
   return Status::Ok();
@@ -126,9 +132,9 @@ Status ApplyReclaim(ApplyContext& context, AttemptNumber attempt) {
   SetHandoffPhase(state, attempt, Phase::kAborted);
   std::vector<BucketDescriptor> buckets = std::exchange(handoff->buckets, {});
   for (BucketDescriptor& bucket : buckets) bucket = {bucket.range, bucket.epoch + 1, state.group};
-  AddReceivedBuckets(context, std::move(buckets));
+  AddReceivedBuckets(context, buckets);
   spdlog::warn("group {:016x} takes back {}, which group {:016x} has lost", ToInteger(state.group),
-               handoff->range.ToString(), ToInteger(handoff->target.group));
+               handoff->region.ToString(), ToInteger(handoff->target.group));
   return Status::Ok();
 }
 
@@ -138,8 +144,8 @@ Status ApplyFinish(ApplyContext& context, AttemptNumber attempt) {
     return RefuseStep(context, "Finish", attempt);
   }
   const OutgoingHandoff handoff = std::move(state.outgoing.extract(attempt).mapped());
-  // Offers that overlap the copy were refused until now, so the range has not come back.
-  if (handoff.phase == Phase::kCommitted) DeleteRange(state, handoff.range, handoff.buckets);
+  // Offers that overlap the copy were refused until now, so the region has not come back.
+  if (handoff.phase == Phase::kCommitted) DeleteRegion(state, handoff.region, handoff.buckets);
   context.runtime.HitProbe("handoff.finish_applied");
   return Status::Ok();
 }

@@ -12,11 +12,11 @@ namespace rpstore::bucket {
 // Each is refused unless its attempt is in the preceding phase, so the first of Commit and Abort is
 // the decision.
 
-// Returns whether a handoff of `range` to `target` may begin now.
-Status ValidateBegin(const GroupState& state, const KeyRange& range, GroupId target);
+// Returns whether a handoff of `region` to `target` may begin now.
+Status ValidateBegin(const GroupState& state, const KeyRegion& region, GroupId target);
 
 Status ApplyBegin(ApplyContext& context, const wire::BeginHandoff& begin);
-// Holds writes to the range, and fixes its buckets.
+// Holds writes to the region, and fixes its buckets.
 Status ApplyFreeze(ApplyContext& context, AttemptNumber attempt);
 // Gives up ownership, but keeps the records.
 Status ApplyCommit(ApplyContext& context, AttemptNumber attempt);

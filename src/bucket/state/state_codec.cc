@@ -15,17 +15,17 @@ void EncodeHandoffs(const GroupState& state, wire::BucketCheckpoint& checkpoint)
   for (const auto& [attempt, handoff] : state.outgoing) {
     auto& message = *checkpoint.add_outgoing();
     message.mutable_begin()->set_attempt(attempt);
-    ToWire(handoff.range, *message.mutable_begin()->mutable_range());
+    ToWire(handoff.region, *message.mutable_begin()->mutable_range());
     ToWire(handoff.target, *message.mutable_begin()->mutable_target());
     message.set_phase(ToInteger(handoff.phase));
-    message.set_retention_cutoff_us(handoff.retention_cutoff_us);
+    *message.mutable_retention() = EncodeRetention(handoff.retention);
     EncodeBuckets(handoff.buckets, *message.mutable_buckets());
   }
   for (const auto& [id, handoff] : state.incoming) {
     auto& message = *checkpoint.add_incoming();
     message.mutable_id()->set_source(ToInteger(id.first));
     message.mutable_id()->set_attempt(id.second);
-    ToWire(handoff.range, *message.mutable_range());
+    ToWire(handoff.region, *message.mutable_range());
     message.set_chunk_count(handoff.chunk_count);
     message.set_checksum(handoff.checksum);
     EncodeBuckets(handoff.buckets, *message.mutable_buckets());
@@ -44,17 +44,17 @@ void DecodeHandoffs(const wire::BucketCheckpoint& checkpoint, GroupState& state)
   for (const auto& message : checkpoint.outgoing()) {
     const wire::BeginHandoff& begin = message.begin();
     state.outgoing[begin.attempt()] = {
-        .range = FromWire(begin.range()),
+        .region = ParseRegion(begin.range()),
         .target = FromWire(begin.target()),
         .buckets = DecodeBuckets(message.buckets()),
-        .retention_cutoff_us = message.has_retention_cutoff_us()
-                                   ? message.retention_cutoff_us()
-                                   : checkpoint.retention_cutoff_us()};
+        .retention = message.has_retention()
+                         ? DecodeRetention(message.retention())
+                         : RetentionState{.cutoff_us = checkpoint.retention_cutoff_us()}};
     SetHandoffPhase(state, begin.attempt(), static_cast<OutgoingHandoff::Phase>(message.phase()));
   }
   for (const auto& message : checkpoint.incoming()) {
     state.incoming[{GroupId{message.id().source()}, message.id().attempt()}] = {
-        FromWire(message.range()), message.chunk_count(), message.checksum(),
+        ParseRegion(message.range()), message.chunk_count(), message.checksum(),
         DecodeBuckets(message.buckets())};
   }
   for (const auto& message : checkpoint.sources()) {
@@ -77,19 +77,28 @@ std::vector<BucketDescriptor> DecodeBuckets(const WireBuckets& messages) {
   return buckets;
 }
 
+wire::Retention EncodeRetention(const RetentionState& retention) {
+  wire::Retention message;
+  message.set_setting_version(retention.setting_version);
+  message.set_cutoff_us(retention.cutoff_us);
+  return message;
+}
+
+RetentionState DecodeRetention(const wire::Retention& message) {
+  return {message.setting_version(), message.cutoff_us()};
+}
+
 wire::BucketCheckpoint EncodeState(const GroupState& state) {
   wire::BucketCheckpoint checkpoint;
   checkpoint.set_format_version(kCheckpointFormatVersion);
   for (const OwnedBucket& bucket : state.buckets.GetAll()) {
     ToWire(bucket.descriptor, *checkpoint.add_buckets());
   }
-  for (const OwnedBucket& bucket : state.withheld.GetAll()) {
-    ToWire(bucket.descriptor, *checkpoint.add_withheld());
-  }
+  EncodeBuckets(state.withheld.buckets(), *checkpoint.mutable_withheld());
   checkpoint.set_recovering(state.recovering);
   checkpoint.set_recovery_count(state.recovery_count);
   EncodeHandoffs(state, checkpoint);
-  checkpoint.set_deduplication(state.deduplication.Export(KeyRange::All()));
+  checkpoint.set_deduplication(state.deduplication.Export({KeyRange::All()}));
   checkpoint.set_retention_cutoff_us(state.retention.cutoff_us);
   checkpoint.set_retention_setting_version(state.retention.setting_version);
   checkpoint.set_has_owned_keys(state.has_owned_keys);
@@ -120,7 +129,7 @@ Result<std::string> DecodeState(const std::string& manifest, GroupState& state) 
     state.buckets.AddBucket({FromWire(message)});
   }
   for (const wire::Bucket& message : checkpoint.withheld()) {
-    state.withheld.AddBucket({FromWire(message)});
+    state.withheld.AddBucket(FromWire(message));
   }
   state.recovering = checkpoint.recovering();
   state.recovery_count = checkpoint.recovery_count();

@@ -11,6 +11,8 @@ using WireBuckets = google::protobuf::RepeatedPtrField<wire::Bucket>;
 
 void EncodeBuckets(const std::vector<BucketDescriptor>& buckets, WireBuckets& messages);
 std::vector<BucketDescriptor> DecodeBuckets(const WireBuckets& messages);
+wire::Retention EncodeRetention(const RetentionState& retention);
+RetentionState DecodeRetention(const wire::Retention& message);
 
 // Encodes everything but the records. The caller adds the store's manifest.
 wire::BucketCheckpoint EncodeState(const GroupState& state);

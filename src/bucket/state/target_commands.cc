@@ -2,9 +2,11 @@
 
 #include "base/checksum.h"
 #include "base/error.h"
+#include "base/planted_bug.h"
+#include "bucket/state/ownership_changes.h"
 #include "bucket/state/retention_commands.h"
 #include "bucket/state/state_codec.h"
-#include "bucket/state/stored_ranges.h"
+#include "bucket/state/stored_regions.h"
 #include "routing/wire_conversion.h"
 
 namespace rpstore::bucket {
@@ -34,28 +36,27 @@ bool RegisterAttempt(GroupState& state, const wire::HandoffId& id) {
 Status AcceptOffer(ApplyContext& context, const wire::HandoffChunk& chunk) {
   GroupState& state = context.state;
   const wire::HandoffId& id = chunk.id();
-  const KeyRange range = FromWire(chunk.range());
-  if (chunk.index() != 0 || range.empty() || IsAttemptLost(state, id) ||
+  const KeyRegion region = ParseRegion(chunk.range());
+  if (chunk.index() != 0 || region.empty() || IsAttemptLost(state, id) ||
       !RegisterAttempt(state, id)) {
     context.runtime.HitProbe("handoff.stale_chunk_refused");
     return MakeStatus(StatusCode::kInvalidArgument, "handoff {} is not open", id.attempt());
   }
   if (state.retired) return {StatusCode::kInvalidArgument, "the target group is retired"};
-  if (IsAnyKeyStored(state, range)) {
+  if (IsAnyKeyStored(state, region.range, region.slots)) {
     context.runtime.HitProbe("handoff.overlapping_offer_refused");
     return MakeStatus(StatusCode::kAlreadyExists, "the target group still stores a part of {}",
-                      range.ToString());
+                      region.ToString());
   }
   if (state.incoming.size() >= kMaxIncomingHandoffs) {
     return MakeStatus(StatusCode::kOverloaded, "the limit is {} incoming handoffs",
                       kMaxIncomingHandoffs);
   }
-  AdoptSourceRetention(context,
-                       {chunk.retention().setting_version(), chunk.retention().cutoff_us()});
-  state.store->AddBoundary(range.low);
-  state.store->AddBoundary(range.high);
-  state.incoming[{GroupId{id.source()}, id.attempt()}] = {.range = range,
-                                                          .checksum = ComputeRangeChecksum(range)};
+  AdoptSourceRetention(context, DecodeRetention(chunk.retention()));
+  state.store->AddBoundary(region.range.low);
+  state.store->AddBoundary(region.range.high);
+  state.incoming[{GroupId{id.source()}, id.attempt()}] = {
+      .region = region, .checksum = ComputeRegionChecksum(region)};
   context.runtime.HitProbe("handoff.offer_applied");
   return Status::Ok();
 }
@@ -67,17 +68,19 @@ Status StageSnapshot(RecordStore& store, const KeyRange& range,
   for (const wire::Run& message : snapshot.runs()) {
     runs.push_back(FromWire(message, payload, offset));
   }
-  RP_RETURN_IF_ERROR(store.ReplaceRange(FromWire(snapshot.covered()).Intersect(range), runs));
+  RP_RETURN_IF_ERROR(store.AddRuns(FromWire(snapshot.covered()).Intersect(range), runs));
   if (snapshot.needs_filters()) store.FlushReceivedBlocks();
   return Status::Ok();
 }
 
-void StageDelta(RecordStore& store, const KeyRange& range, const Slice& payload) {
+void StageDelta(GroupState& state, const KeyRegion& region, const Slice& payload) {
+  RecordStore& store = *state.store;
   format::ByteReader reader(payload.view());
   for (MutationView mutation; ReadMutation(reader, mutation);) {
     if (mutation.kind == wire::Mutation::ERASE_RANGE) {
-      store.EraseRange(mutation.GetErasedRange().Intersect(range));
-    } else if (!range.Contains(mutation.key)) {
+      const KeyRegion erased = mutation.GetErasedRegion().Intersect(region);
+      if (!erased.empty()) EraseRecords(state, erased);
+    } else if (!region.Contains(mutation.key)) {
       continue;
     } else if (mutation.IsStoring()) {
       store.Put(mutation.key, mutation.value);
@@ -87,24 +90,31 @@ void StageDelta(RecordStore& store, const KeyRange& range, const Slice& payload)
   }
 }
 
-bool IsTiling(const std::vector<BucketDescriptor>& buckets, const KeyRange& range, GroupId group) {
-  std::string_view next_low = range.low;
+bool IsTiling(const std::vector<BucketDescriptor>& buckets, const KeyRegion& region,
+              GroupId group) {
+  std::string_view next_low = region.range.low;
   for (const BucketDescriptor& bucket : buckets) {
-    if (bucket.range.low != next_low || bucket.range.empty() || bucket.group != group) return false;
+    if (bucket.range.low != next_low || bucket.range.empty() || bucket.group != group ||
+        bucket.slots != region.slots) {
+      return false;
+    }
     next_low = bucket.range.high;
   }
-  return next_low == range.high;
+  return next_low == region.range.high;
 }
 
 Status Prepare(ApplyContext& context, IncomingHandoff& handoff,
                const wire::HandoffChunk::Preparation& preparation) {
   std::vector<BucketDescriptor> buckets = DecodeBuckets(preparation.buckets());
-  if (!IsTiling(buckets, handoff.range, context.state.group)) {
+  if (!IsTiling(buckets, handoff.region, context.state.group)) {
     return MakeStatus(StatusCode::kInvalidArgument, "the buckets of the handoff do not tile {}",
-                      handoff.range.ToString());
+                      handoff.region.ToString());
   }
+  const bool drops_entries = IsBugPlanted("gather_drops_deduplication") &&
+                             !context.state.buckets.GetOverlapping(handoff.region.range).empty();
   // The entries state facts about the past, so they need not be removed if the handoff aborts.
-  Result<WriterFilter> writers = context.state.deduplication.Merge(preparation.deduplication());
+  Result<WriterFilter> writers = context.state.deduplication.Merge(
+      drops_entries ? std::string_view() : preparation.deduplication());
   if (!writers) return writers.error();
   handoff.writers = std::move(*writers);
   handoff.buckets = std::move(buckets);
@@ -129,9 +139,10 @@ Status ApplyChunk(ApplyContext& context, const wire::HandoffChunk& chunk, const 
                       chunk.index(), handoff.chunk_count);
   }
   if (chunk.has_snapshot()) {
-    RP_RETURN_IF_ERROR(StageSnapshot(*state.store, handoff.range, chunk.snapshot(), payload));
+    RP_RETURN_IF_ERROR(
+        StageSnapshot(*state.store, handoff.region.range, chunk.snapshot(), payload));
   } else {
-    StageDelta(*state.store, handoff.range, payload);
+    StageDelta(state, handoff.region, payload);
   }
   if (chunk.has_preparation()) RP_RETURN_IF_ERROR(Prepare(context, handoff, chunk.preparation()));
   ++handoff.chunk_count;
@@ -157,19 +168,12 @@ Status ApplyDecision(ApplyContext& context, const wire::HandoffDecision& decisio
   IncomingHandoff handoff = std::move(state.incoming.extract(position).mapped());
   if (decision.committed()) {
     ApplyRetention(context, {.cutoff_us = decision.group_cutoff_us()});
-    // A record that has expired at the source must not reappear here.
-    if (decision.retention_cutoff_us() > state.retention.cutoff_us) {
-      state.store->EraseOlderRecords(
-          handoff.range, Timestamp(std::chrono::microseconds(decision.retention_cutoff_us())));
-    }
-    AddReceivedBuckets(context, std::move(handoff.buckets));
+    EraseExpiredAtSource(state, handoff.region, DecodeRetention(decision.retention()));
+    AddReceivedBuckets(context, handoff.buckets, handoff.writers);
     context.event->source = GroupId{id.source()};
-    for (OwnedBucket& bucket : state.buckets.GetOverlapping(handoff.range)) {
-      bucket.writers = handoff.writers;
-    }
     context.runtime.HitProbe("handoff.activate_applied");
   } else {
-    DeleteRange(state, handoff.range, {});
+    DeleteRegion(state, handoff.region, {});
     context.runtime.HitProbe("handoff.discard_applied");
   }
   return Status::Ok();

@@ -4,6 +4,8 @@
 
 #include "base/planted_bug.h"
 #include "base/prefetch.h"
+#include "bucket/state/stored_regions.h"
+#include "routing/coverage_set.h"
 #include "rpstore/key_codec.h"
 
 namespace rpstore::bucket {
@@ -77,7 +79,8 @@ std::optional<MutationOutcome> WriteApplier::ApplyMutation(const RequestStamp& s
                                                    : MutationOutcome::kAlreadyExists;
   }
   OwnedBucket* bucket = state_.buckets.FindBucket(mutation.key);
-  if (bucket == nullptr || (bucket->frozen && !IsBugPlanted("write_ignores_freeze"))) [[unlikely]] {
+  if (bucket == nullptr || (!bucket->frozen_slots.empty() && !bucket->IsWritable(mutation.key) &&
+                            !IsBugPlanted("write_ignores_freeze"))) [[unlikely]] {
     return GetRefusal(mutation);
   }
   if (stamp.oldest_send_time_us < state_.deduplication.floor_us()) [[unlikely]] {
@@ -113,36 +116,35 @@ MutationOutcome WriteApplier::GetRefusal(const MutationView& mutation) {
   return MutationOutcome::kHeld;
 }
 
-// A client cuts one erasure at the bounds in its image, which differ between retries. So each key
-// is deduplicated by itself: only the parts that no earlier attempt covered are erased.
+// A client cuts one erasure at the bounds and slots in its image, which differ between retries. So
+// each key is deduplicated by itself: only the parts that no earlier attempt covered are erased.
 MutationOutcome WriteApplier::ApplyRangeErasure(const RequestStamp& stamp, ClientResults& client,
                                                 const MutationView& mutation) {
   if (state_.GetWriteAccess(mutation) != WriteAccess::kAllowed) return GetRefusal(mutation);
-  std::vector<KeyRange> parts = {mutation.GetErasedRange()};
+  CoverageSet erased;
   for (const auto& result : client.FindResults(mutation.sequence)) {
     runtime_.HitProbe("bucket.write_deduplicated");
-    const KeyRange erased = client.GetRange(result);
-    for (const KeyRange& part : std::exchange(parts, {})) {
-      if (part.low < erased.low) parts.push_back({part.low, std::min(part.high, erased.low)});
-      if (erased.high < part.high) parts.push_back({std::max(part.low, erased.high), part.high});
-    }
+    const KeyRegion region = client.GetRegion(result);
+    erased.Add(region.range, region.slots);
   }
-  if (parts.empty() || parts.front().empty()) return MutationOutcome::kOk;
+  const std::vector<KeyRegion> parts = erased.ListGapRegions(mutation.GetErasedRegion());
+  if (parts.empty()) return MutationOutcome::kOk;
   if (stamp.oldest_send_time_us < state_.deduplication.floor_us()) {
     return MutationOutcome::kBelowFloor;
   }
-  for (const KeyRange& part : parts) EraseRange(part, stamp.client_id);
+  for (const KeyRegion& part : parts) EraseRegion(part, stamp.client_id);
   state_.deduplication.AddResult(client, mutation.sequence, mutation.key, mutation.value,
-                                 StatusCode::kOk);
+                                 StatusCode::kOk, mutation.slots);
   return MutationOutcome::kOk;
 }
 
-void WriteApplier::EraseRange(const KeyRange& range, std::uint64_t client_id) {
-  state_.store->EraseRange(range);
-  for (OwnedBucket& bucket : state_.buckets.GetOverlapping(range)) {
+void WriteApplier::EraseRegion(const KeyRegion& region, std::uint64_t client_id) {
+  EraseRecords(state_, region);
+  for (OwnedBucket& bucket : state_.buckets.GetOverlapping(region.range)) {
     bucket.writers.AddClient(client_id);
-    const KeyRange clipped = range.Intersect(bucket.descriptor.range);
-    observer_.OnRecordsChanged(bucket, {wire::Mutation::ERASE_RANGE, 0, clipped.low, clipped.high});
+    const KeyRange clipped = region.range.Intersect(bucket.descriptor.range);
+    observer_.OnRecordsChanged(bucket, {wire::Mutation::ERASE_RANGE, 0, clipped.low, clipped.high,
+                                        /*is_key_absent=*/false, region.slots});
   }
 }
 

@@ -57,7 +57,7 @@ class WriteApplier {
   MutationOutcome ApplyRangeErasure(const RequestStamp& stamp, ClientResults& client,
                                     const MutationView& mutation);
   MutationOutcome GetRefusal(const MutationView& mutation);
-  void EraseRange(const KeyRange& range, std::uint64_t client_id);
+  void EraseRegion(const KeyRegion& region, std::uint64_t client_id);
   bool IsExpired(std::string_view key) const;
 
   std::optional<Comparison> CompareWithCached(std::string_view key, std::string_view value);

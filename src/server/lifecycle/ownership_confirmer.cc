@@ -120,11 +120,10 @@ class OwnershipConfirmer::Attempt {
   // the other one confirmed.
   void AddWithheldClaim(const BucketDescriptor& other) {
     claimed_.Add(other.range, other.slots);
-    auto own = absl::c_partition_point(
-        withheld_, [&](const auto& bucket) { return bucket.range.high <= other.range.low; });
-    for (; own != withheld_.end() && own->range.Overlaps(other.range); ++own) {
-      if (std::pair(own->epoch, own->group) < std::pair(other.epoch, other.group)) {
-        AddToSet(own->GetRegion().Intersect(other.GetRegion()), superseded_);
+    for (const BucketDescriptor& own : withheld_) {
+      if (own.range.Overlaps(other.range) &&
+          std::pair(own.epoch, own.group) < std::pair(other.epoch, other.group)) {
+        AddToSet(own.GetRegion().Intersect(other.GetRegion()), superseded_);
       }
     }
   }

@@ -144,7 +144,7 @@ Callback<Status> RangeMover::TrackMove(GroupId source, const KeyRange& range,
 
 void RangeMover::SplitAtBound(GroupId source, const std::string& key, Callback<Status> done) {
   BucketGroup* group = context_.FindLedGroup(source);
-  const BucketDescriptor* bucket = group == nullptr ? nullptr : group->FindBucket(key);
+  const BucketDescriptor* bucket = group == nullptr ? nullptr : group->FindBucketAt(key);
   if (bucket == nullptr || bucket->range.low == key) return done(Status::Ok());
   context_.runtime.HitProbe("placement.load_split");
   // The next step is posted because the split may complete inside Apply.

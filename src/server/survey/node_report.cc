@@ -87,7 +87,7 @@ void DescribeHandoffs(const BucketGroup& group, wire::ReplicaReport& report) {
     wire::HandoffReport& message = *report.add_open_handoffs();
     message.set_source(ToInteger(handoff.source));
     message.set_attempt(handoff.attempt);
-    ToWire(handoff.range, *message.mutable_range());
+    ToWire(KeyRegion{handoff.range, handoff.slots}, *message.mutable_range());
     message.set_prepared(handoff.prepared);
     message.set_target(ToInteger(handoff.target));
   }

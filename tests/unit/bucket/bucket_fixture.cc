@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "routing/coverage_set.h"
+
 namespace rpstore::bucket {
 namespace {
 
@@ -98,6 +100,7 @@ wire::WriteRequest BucketFixture::MakeRequest(const std::vector<MutationView>& m
     message.set_sequence(request.mutations_size());
     message.set_key(std::string(mutation.key));
     message.set_value(std::string(mutation.value));
+    message.set_excluded_slots((~mutation.slots).bits());
   }
   return request;
 }
@@ -149,7 +152,10 @@ Records BucketFixture::ReadPinned(const std::vector<PinnedInterval>& intervals) 
                                 interval.snapshot->Read(unread, {}, done);
                               })).value();
       const DecodedEntries decoded = DecodeRuns(read.runs, read.covered).value();
-      for (const Entry& entry : decoded.entries) records.emplace(entry.key, entry.value);
+      for (const Entry& entry : decoded.entries) {
+        EXPECT_TRUE(interval.slots.Contains(entry.key)) << entry.key;
+        records.emplace(entry.key, entry.value);
+      }
       unread.low = read.covered.high;
     }
   }
@@ -172,13 +178,15 @@ Status BucketFixture::Retire(GroupId group) {
   return Await(StartCall<Status>([&](auto done) { GetLeader(group).Retire(done); }));
 }
 
-Future<Status> BucketFixture::StartHandoff(GroupId source, GroupId target, const KeyRange& range) {
+Future<Status> BucketFixture::StartHandoff(GroupId source, GroupId target, const KeyRange& range,
+                                           SlotMask slots) {
   return StartCall<Status>(
-      [&](auto done) { GetLeader(source).HandOff(range, GetRoute(target), done); });
+      [&](auto done) { GetLeader(source).HandOff(range, slots, GetRoute(target), done); });
 }
 
-Status BucketFixture::HandOff(GroupId source, GroupId target, const KeyRange& range) {
-  Status status = Await(StartHandoff(source, target, range));
+Status BucketFixture::HandOff(GroupId source, GroupId target, const KeyRange& range,
+                              SlotMask slots) {
+  Status status = Await(StartHandoff(source, target, range, slots));
   WaitUntilHandoffsSettle();
   return status;
 }
@@ -198,17 +206,16 @@ void BucketFixture::WaitUntilHandoffsSettle() {
 
 Records BucketFixture::VerifyFile() {
   Records records;
-  std::multimap<std::string, std::string> high_by_low;
+  CoverageSet owned;
   for (const GroupId group : kGroups) {
     ExpectEqualHashes(group);
     records.merge(ReadOwned(group));
     for (const OwnedBucket& bucket : GetLeader(group).state().buckets.GetAll()) {
-      high_by_low.emplace(bucket.descriptor.range.low, bucket.descriptor.range.high);
+      EXPECT_TRUE(owned.ListCoveredRegions(bucket.descriptor.GetRegion()).empty());
+      owned.Add(bucket.descriptor.range, bucket.descriptor.slots);
     }
   }
-  std::string expected_low;
-  for (const auto& [low, high] : high_by_low) EXPECT_EQ(low, std::exchange(expected_low, high));
-  EXPECT_EQ(expected_low, GetEndKey());
+  EXPECT_TRUE(owned.ListGaps(KeyRange::All()).empty());
   return records;
 }
 

@@ -69,9 +69,10 @@ class BucketFixture : public testing::Test {
   Status SplitAt(GroupId group, const std::string& key);
   Status MergeAt(GroupId group, const std::string& key);
   Status Retire(GroupId group);
-  Future<Status> StartHandoff(GroupId source, GroupId target, const KeyRange& range);
+  Future<Status> StartHandoff(GroupId source, GroupId target, const KeyRange& range,
+                              SlotMask slots = {});
   // Also waits until no group has an open handoff.
-  Status HandOff(GroupId source, GroupId target, const KeyRange& range);
+  Status HandOff(GroupId source, GroupId target, const KeyRange& range, SlotMask slots = {});
   void WaitUntilHandoffsSettle();
   // Expects that the buckets of all groups tile the key space and that the replicas of each group
   // have equal hashes. Returns every record.
@@ -114,8 +115,9 @@ inline MutationView MakePut(std::string_view key, std::string_view value) {
   return {wire::Mutation::PUT, 0, key, value};
 }
 inline MutationView MakeErase(std::string_view key) { return {wire::Mutation::ERASE, 0, key}; }
-inline MutationView MakeEraseRange(std::string_view low, std::string_view high) {
-  return {wire::Mutation::ERASE_RANGE, 0, low, high};
+inline MutationView MakeEraseRange(std::string_view low, std::string_view high,
+                                   SlotMask slots = {}) {
+  return {.kind = wire::Mutation::ERASE_RANGE, .key = low, .value = high, .slots = slots};
 }
 
 inline KeyRange GetKeysFrom(const std::string& low) { return {low, GetEndKey()}; }

@@ -20,7 +20,7 @@ TEST(DeduplicationTableTest, KeepsExactlyTheResultsAtOrAboveTheLowWaterMark) {
     const auto results = client.FindResults(probed);
     ASSERT_EQ(results.size(), expected.count(probed));
     if (results.empty()) continue;
-    ASSERT_EQ(client.GetRange(results[0]).low, expected[probed]);
+    ASSERT_EQ(client.GetRegion(results[0]).range.low, expected[probed]);
     ASSERT_LT(table.size_bytes(), 200'000);
   }
   table.RaiseFloor(2);
@@ -33,7 +33,7 @@ TEST(DeduplicationTableTest, ExportSelectsResultsByRangeAndMergeIsIdempotent) {
   source.AddResult(client, 1, "a", {}, kOk);
   source.AddResult(client, 2, "n", {}, kAlreadyExists);
   source.AddResult(client, 3, "a", "n", kOk);
-  const std::string exported = source.Export({"m", "z"});
+  const std::string exported = source.Export({{"m", "z"}});
   DeduplicationTable target;
   ASSERT_TRUE(target.Merge(exported).has_value());
   ASSERT_TRUE(target.Merge(exported).has_value());

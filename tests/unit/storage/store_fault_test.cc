@@ -59,7 +59,7 @@ TEST_F(CorruptMiddleBlockTest, HandoffTargetRefusesTheBlocksAndKeepsItsRecords) 
   const ReadResult result = harness_.ReadOnce(*harness_.store().PinRange(all), all, {}).value();
   StoreHarness target;
   const RecordMap records = target.PutRecords(0, 10);
-  EXPECT_EQ(target.store().ReplaceRange(all, result.runs).code(), StatusCode::kCorruption);
+  EXPECT_EQ(target.store().AddRuns(all, result.runs).code(), StatusCode::kCorruption);
   EXPECT_EQ(target.ScanRange().value(), records);
 }
 

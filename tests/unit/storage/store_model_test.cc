@@ -29,7 +29,7 @@ class ModelRun {
         &ModelRun::WriteKeys,      &ModelRun::AdvanceTime,      &ModelRun::CheckKey,
         &ModelRun::CheckSnapshot,  &ModelRun::CheckMedian,      &ModelRun::AddBoundary,
         &ModelRun::RemoveBoundary, &ModelRun::StartCheckpoint,  &ModelRun::EraseRange,
-        &ModelRun::ReplaceRange,   &ModelRun::ChangeExpiry,     &ModelRun::InjectDiskFault,
+        &ModelRun::ReplaceRegion,  &ModelRun::ChangeExpiry,     &ModelRun::InjectDiskFault,
         &ModelRun::LosePower,      &ModelRun::EraseOlderRecords};
     std::discrete_distribution<std::size_t> weights{60, 40, 20, 20, 4, 8, 6, 8, 3, 4, 2, 3, 1, 2};
     for (int step = 0; step < kStepsPerSeed && !testing::Test::HasFailure(); ++step) {
@@ -81,6 +81,7 @@ class ModelRun {
     if (range.low > range.high) std::swap(range.low, range.high);
     return range.empty() ? KeyRange::ForKey(range.low) : range;
   }
+  SlotMask DrawSlots() { return DrawBelow(2) == 0 ? SlotMask::All() : SlotMask(random_()); }
 
   RecordStore& store() { return harness_.store(); }
   bool IsExpired(const std::string& key) const {
@@ -117,15 +118,20 @@ class ModelRun {
     EraseModelRange(range);
     EXPECT_EQ(store().EstimateBytes(range), 0);
   }
-  void ReplaceRange() {
-    const KeyRange range = DrawRange();
-    EraseModelRange(range);
+  void ReplaceRegion() {
+    const KeyRegion region{DrawRange(), DrawSlots()};
+    const KeyRange& range = region.range;
+    region.slots.IsAll() ? store().EraseRange(range) : store().EraseSlots(region);
+    std::erase_if(model_.records,
+                  [&](const auto& record) { return region.Contains(record.first); });
     std::vector<BlockRun> runs(DrawBelow(4));
     for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
       run->clip = DrawRange();
       RecordMap records;
       for (std::uint64_t count = DrawBelow(100); count > 0; --count) {
-        records[DrawKey()] = DrawValue();
+        if (const std::string key = DrawKey(); region.slots.Contains(key)) {
+          records[key] = DrawValue();
+        }
       }
       std::vector<Entry> entries;
       for (const auto& [key, value] : records) {
@@ -135,7 +141,7 @@ class ModelRun {
       }
       run->blocks = EncodeBlocks(entries, {.block_bytes = 500});
     }
-    EXPECT_TRUE(store().ReplaceRange(range, runs).ok());
+    EXPECT_TRUE(store().AddRuns(range, runs).ok());
   }
   void ChangeExpiry() {
     const Timestamp cutoff(std::chrono::seconds(DrawBelow(time_count_ * 3 / 4)));
@@ -202,7 +208,10 @@ class ModelRun {
   // Reads either a new snapshot or one that has outlived many changes.
   void CheckSnapshot() {
     const KeyRange range = DrawRange();
-    pinned_.push_back({range, store().PinRange(range), ClipRecords(model_.records, range)});
+    const SlotMask slots = DrawSlots();
+    pinned_.push_back({range, store().PinRegion(range, slots), ClipRecords(model_.records, range)});
+    std::erase_if(pinned_.back().expected,
+                  [&](const auto& record) { return !slots.Contains(record.first); });
     if (pinned_.size() > 3) pinned_.pop_front();
     const PinnedRange& pinned = pinned_[DrawBelow(pinned_.size())];
     const ReadOptions options{.reverse = DrawBelow(2) == 0,
