@@ -54,6 +54,21 @@ group that has a floor takes its time from it for the first ten minutes.
 The limit on the future had only bounded the table. Now the floor ignores the clocks once clients that are
 ahead hold 4 MiB.
 
+## One client filling the table
+
+With only a low-water mark, a client's oldest unfinished mutation retained all its later results, in every group.
+Measured on 0.4.0 with three nodes: one `Write` of 400,000 records stored 261,214 and had other clients refused
+for 9 s, and one write pending on an unavailable range stalled the client's other writes for up to 23 s.
+
+| Option | Verdict |
+|---|---|
+| A low-water mark per group | Wrong after a handoff: the higher mark wins, and refuses mutations that are still unfinished. |
+| The latest request's intervals replace the earlier ones | Requests and handoffs arrive in any order, so a pruned mutation could look unfinished again. `REPLACE_FINISHED_SET` in `spec/handoff.pml` is this mistake. |
+| **Keep the union of all finished sets** | Chosen. It only grows, so order does not matter, and any request may omit any interval. |
+
+The table's limit refused all clients alike. Now the second half of it is shared equally, and a retry that has a
+result is always answered, since that is what lets its client finish.
+
 ## Layout
 
 Each client has a vector of 24-byte results, sorted by sequence number, and one buffer of keys. Both

@@ -13,6 +13,7 @@ constexpr Duration kSampleInterval = seconds(5);
 constexpr Duration kMaxClockLead = std::chrono::years(200);
 // A handoff sends a part of the table in one frame.
 constexpr std::size_t kMaxTableBytes = std::size_t{16} << 20;
+constexpr std::size_t kMinShareBytes = std::size_t{32} << 10;  // Exceeds any finished set.
 
 }  // namespace
 
@@ -67,8 +68,16 @@ bool DeduplicationFloor::IsTooFarInFuture(std::uint64_t send_time_us) {
   return send_time_us > max_accepted_time_us_;
 }
 
-bool DeduplicationFloor::IsTableFull() const {
-  return context_.state.deduplication.size_bytes() > kMaxTableBytes;
+bool DeduplicationFloor::IsTableFull(std::uint64_t client_id, std::uint64_t sequence) const {
+  const DeduplicationTable& table = context_.state.deduplication;
+  if (table.size_bytes() <= kMaxTableBytes / 2) return false;
+  const ClientResults* client = table.FindClient(client_id);
+  // A retry that is answered lets its client finish, which frees space.
+  if (client != nullptr && !client->FindResults(sequence).empty()) return false;
+  const std::size_t share_bytes =
+      std::max(kMaxTableBytes / 2 / table.client_count(), kMinShareBytes);
+  return table.size_bytes() > kMaxTableBytes ||
+         (client != nullptr && client->GetSizeBytes() > share_bytes);
 }
 
 }  // namespace rpstore::bucket

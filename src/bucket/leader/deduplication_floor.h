@@ -19,7 +19,9 @@ class DeduplicationFloor {
   std::uint64_t GetGroupTimeUs() const;
   // No clock is this wrong. Refusing such times keeps the floor from overflowing.
   bool IsTooFarInFuture(std::uint64_t send_time_us);
-  bool IsTableFull() const;
+  // Returns whether the table has no space for a new result of this client. In a table that is half
+  // full, a client gets only an equal share of the other half, so none can fill it for the others.
+  bool IsTableFull(std::uint64_t client_id, std::uint64_t sequence) const;
 
  private:
   struct Sample {

@@ -91,9 +91,7 @@ WriteQueue::~WriteQueue() {
 void WriteQueue::Write(const wire::WriteRequest& request, Callback<wire::WriteReply&> done) {
   PendingWrite write{std::move(done)};
   write.codes.resize(request.mutations_size());
-  const RequestStamp stamp{request.client_id(), request.low_water_mark(),
-                           request.first_send_time_us(),
-                           request.first_send_time_us() + request.first_send_span_us()};
+  const RequestStamp stamp = RequestStamp::FromWire(request);
   if (const std::optional<Verdict> refusal = AdmitRequest(stamp)) {
     write.DecideRemaining(*refusal);
     SendReply(write);
@@ -104,7 +102,8 @@ void WriteQueue::Write(const wire::WriteRequest& request, Callback<wire::WriteRe
   BeginRequest(stamp);
   for (int index = 0; index < request.mutations_size(); ++index) {
     const MutationView mutation = MutationView::FromWire(request.mutations(index));
-    if (const std::optional<Verdict> refusal = AdmitMutation(mutation, index == 0)) {
+    if (const std::optional<Verdict> refusal =
+            AdmitMutation(stamp.client_id, mutation, index == 0)) {
       write.Decide(index, *refusal);
     } else {
       AppendToOpenEntry(mutation);
@@ -147,7 +146,8 @@ std::optional<WriteQueue::Verdict> WriteQueue::AdmitRequest(const RequestStamp& 
   return std::nullopt;
 }
 
-std::optional<WriteQueue::Verdict> WriteQueue::AdmitMutation(const MutationView& mutation,
+std::optional<WriteQueue::Verdict> WriteQueue::AdmitMutation(std::uint64_t client_id,
+                                                             const MutationView& mutation,
                                                              bool is_routing_key) const {
   // Apply checks ownership too. This check only keeps a stale batch out of the log.
   if (!is_routing_key && context_.state.GetWriteAccess(mutation) == WriteAccess::kMisdirected) {
@@ -159,8 +159,9 @@ std::optional<WriteQueue::Verdict> WriteQueue::AdmitMutation(const MutationView&
   if (mutation.kind != wire::Mutation::ERASE_RANGE && context_.host.storage.IsOverloaded()) {
     return GetBacklogVerdict("memtable flushes lag behind the writes");
   }
-  if (floor_.IsTableFull()) {
-    return Verdict{StatusCode::kOverloaded, "the group's deduplication table is full"};
+  if (floor_.IsTableFull(client_id, mutation.sequence)) {
+    return Verdict{StatusCode::kOverloaded,
+                   "the client's share of the deduplication table is full"};
   }
   return std::nullopt;
 }

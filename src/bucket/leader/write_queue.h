@@ -72,7 +72,8 @@ class WriteQueue {
   bool IsQueueDelayExceeded();
   Verdict GetBacklogVerdict(const char* message) const;
   std::optional<Verdict> AdmitRequest(const RequestStamp& stamp);
-  std::optional<Verdict> AdmitMutation(const MutationView& mutation, bool is_routing_key) const;
+  std::optional<Verdict> AdmitMutation(std::uint64_t client_id, const MutationView& mutation,
+                                       bool is_routing_key) const;
   // The mutations appended between BeginRequest and EndRequest are the undecided ones of `write`.
   void BeginRequest(const RequestStamp& stamp);
   void AppendToOpenEntry(MutationView mutation);

@@ -4,61 +4,25 @@
 #include <span>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "base/key_region.h"
+#include "bucket/state/client_results.h"
 #include "bucket/state/writer_filter.h"
 
 namespace rpstore::bucket {
 
-// The results of one client's executed mutations at or above its low-water mark.
-class ClientResults {
- public:
-  struct MutationResult {
-    std::uint64_t sequence = 0;
-    std::uint32_t key_offset = 0;  // In `keys_`. The high bound of a range erasure follows the key.
-    std::uint16_t key_size = 0;
-    std::uint16_t high_size = 0;
-    StatusCode code = StatusCode::kOk;
-    bool has_slots = false;  // The erased slots follow the high bound.
-  };
-
-  std::uint64_t low_water_mark() const { return low_water_mark_; }
-  // Returns at most one result, except for a range erasure: one for each part that was executed.
-  std::span<const MutationResult> FindResults(std::uint64_t sequence) const;
-  KeyRegion GetRegion(const MutationResult& result) const;
-
- private:
-  friend class DeduplicationTable;
-
-  std::span<const MutationResult> GetLiveResults() const {
-    return std::span(results_).subspan(pruned_count_);
-  }
-  std::string_view GetKey(const MutationResult& result) const;
-  std::string_view GetHigh(const MutationResult& result) const;
-  SlotMask GetSlots(const MutationResult& result) const;
-  std::size_t GetSizeBytes() const;
-  void RaiseLowWaterMark(std::uint64_t low_water_mark);
-
-  std::uint64_t low_water_mark_ = 0;
-  // No mutation that this client has executed, pruned or not, was first sent later.
-  std::uint64_t newest_send_time_us_ = 0;
-  std::vector<MutationResult> results_;  // Ascending by sequence.
-  std::size_t pruned_count_ = 0;         // Leading results that await compaction.
-  std::string keys_;
-};
-
 // Makes each mutation take effect at most once. Replicated state, which a handoff copies to the new
 // owner. Invariant: each mutation that any group ever executed on a key that this group owns has a
-// result here, is below its client's low-water mark, or was first sent before the floor.
+// result here, is in its client's finished set, or was first sent before the floor.
 class DeduplicationTable {
  public:
-  // Raises the client's low-water mark and newest first-send time. The reference is valid until the
-  // next call of UpdateClient, RaiseFloor or Merge.
+  // Extends the client's finished set and raises its newest first-send time. The reference is valid
+  // until the next call of UpdateClient, RaiseFloor or Merge.
   ClientResults& UpdateClient(std::uint64_t client_id, std::uint64_t low_water_mark,
-                              std::uint64_t newest_send_time_us);
+                              std::uint64_t newest_send_time_us,
+                              std::span<const std::uint64_t> interval_lengths = {});
+  const ClientResults* FindClient(std::uint64_t client_id) const;
   // Loads the state of these clients into the processor's cache.
   void PrefetchClients(std::span<const std::uint64_t> client_ids) const;
   // `high` is empty, except for the erasure of `slots` in [key, high).
@@ -67,7 +31,7 @@ class DeduplicationTable {
   // Removes the clients that have sent nothing new since `floor_us`.
   void RaiseFloor(std::uint64_t floor_us);
 
-  // Returns the floor and, for each client in `writers`, the low-water mark and the results for
+  // Returns the floor and, for each client in `writers`, the finished set and the results for
   // keys in `region`.
   std::string Export(const KeyRegion& region, const WriterFilter& writers = {}) const;
   // Adds the output of Export to this table, and returns its clients. Idempotent.
@@ -84,8 +48,8 @@ class DeduplicationTable {
   std::size_t size_bytes() const { return size_bytes_; }
 
  private:
-  static void ExportClient(std::uint64_t client_id, const ClientResults& client,
-                           const KeyRegion& region, std::string& output);
+  // Returns the client, whose size is missing from `size_bytes_` until the caller adds it.
+  ClientResults& BeginUpdate(std::uint64_t client_id);
 
   // Unlike Abseil's maps, this one iterates in an order that is reproducible between runs.
   boost::unordered_flat_map<std::uint64_t, ClientResults> clients_;

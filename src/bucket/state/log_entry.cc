@@ -6,6 +6,9 @@
 namespace rpstore::bucket {
 namespace {
 
+// Later intervals are ignored, which only keeps their results for longer.
+constexpr int kMaxIntervalLengthCount = 128;
+
 bool IsVisibleToReaders(const wire::BucketCommand& command) {
   return command.has_create_first_bucket() || command.has_retention() ||
          command.has_commit_attempt() || command.has_decision() || command.has_reclaim_attempt() ||
@@ -20,11 +23,20 @@ bool IsMutationAffecting(const MutationView& mutation, const KeyRange& range) {
 
 }  // namespace
 
+RequestStamp RequestStamp::FromWire(const wire::WriteRequest& request) {
+  const auto& lengths = request.sequence_interval_lengths();
+  return {request.client_id(), request.low_water_mark(), request.first_send_time_us(),
+          request.first_send_time_us() + request.first_send_span_us(),
+          IntervalLengths(lengths.begin(),
+                          lengths.begin() + std::min(lengths.size(), kMaxIntervalLengthCount))};
+}
+
 void AppendStamp(std::string& output, const RequestStamp& stamp) {
   format::AppendVarint(output, stamp.client_id);
   format::AppendVarint(output, stamp.low_water_mark);
   format::AppendVarint(output, stamp.oldest_send_time_us);
   format::AppendVarint(output, stamp.newest_send_time_us - stamp.oldest_send_time_us);
+  AppendIntervalLengths(output, stamp.interval_lengths);
 }
 
 RequestStamp ReadStamp(format::ByteReader& reader) {
@@ -33,6 +45,7 @@ RequestStamp ReadStamp(format::ByteReader& reader) {
   stamp.low_water_mark = reader.ReadVarint();
   stamp.oldest_send_time_us = reader.ReadVarint();
   stamp.newest_send_time_us = stamp.oldest_send_time_us + reader.ReadVarint();
+  stamp.interval_lengths = ReadIntervalLengths(reader);
   return stamp;
 }
 

@@ -8,6 +8,7 @@
 #include "base/key_region.h"
 #include "base/slice.h"
 #include "bucket/bucket.pb.h"
+#include "bucket/state/finished_sequences.h"
 #include "format/byte_coding.h"
 
 namespace rpstore::bucket {
@@ -32,6 +33,9 @@ struct RequestStamp {
   std::uint64_t low_water_mark = 0;
   std::uint64_t oldest_send_time_us = 0;
   std::uint64_t newest_send_time_us = 0;
+  IntervalLengths interval_lengths;
+
+  static RequestStamp FromWire(const wire::WriteRequest& request);
 };
 
 // For ERASE_RANGE, the range is [key, value), and only the keys in `slots` are erased.

@@ -44,8 +44,8 @@ void WriteApplier::PrefetchClients(format::ByteReader reader) {
 
 bool WriteApplier::ApplyRequest(std::string_view entry, const RequestStamp& stamp,
                                 format::ByteReader& reader) {
-  ClientResults& client = state_.deduplication.UpdateClient(stamp.client_id, stamp.low_water_mark,
-                                                            stamp.newest_send_time_us);
+  ClientResults& client = state_.deduplication.UpdateClient(
+      stamp.client_id, stamp.low_water_mark, stamp.newest_send_time_us, stamp.interval_lengths);
   while (true) {
     const std::size_t offset = entry.size() - reader.remaining().size();
     MutationView mutation;
@@ -64,7 +64,7 @@ bool WriteApplier::ApplyRequest(std::string_view entry, const RequestStamp& stam
 std::optional<MutationOutcome> WriteApplier::ApplyMutation(const RequestStamp& stamp,
                                                            ClientResults& client,
                                                            const MutationView& mutation) {
-  if (mutation.sequence < client.low_water_mark()) [[unlikely]] {
+  if (client.finished().Contains(mutation.sequence)) [[unlikely]] {
     runtime_.HitProbe("bucket.write_below_low_water_mark");
     return MutationOutcome::kBelowLowWaterMark;
   }

@@ -38,12 +38,99 @@ TEST(DeduplicationTableTest, ExportSelectsResultsByRangeAndMergeIsIdempotent) {
   ASSERT_TRUE(target.Merge(exported).has_value());
   ASSERT_TRUE(target.Merge(exported).has_value());
   const ClientResults& merged = target.UpdateClient(1, 0, 0);
-  EXPECT_EQ(merged.low_water_mark(), 1);
+  EXPECT_EQ(merged.finished().low_water_mark(), 1);
   EXPECT_EQ(merged.FindResults(1).size(), 0);
   ASSERT_EQ(merged.FindResults(2).size(), 1);
   EXPECT_EQ(merged.FindResults(2)[0].code, kAlreadyExists);
   EXPECT_EQ(merged.FindResults(3).size(), 1);
   EXPECT_EQ(target.Merge(exported.substr(0, exported.size() - 1)).error().code(), kCorruption);
+}
+
+TEST(FinishedSequencesTest, EqualsTheUnionOfWhatWasAdded) {
+  std::mt19937_64 random(1);
+  for (int trial = 0; trial < 200; ++trial) {
+    FinishedSequences finished;
+    std::set<std::uint64_t> expected;
+    for (int step = 0; step < 5; ++step) {
+      const std::uint64_t low_water_mark = random() % 20;
+      IntervalLengths lengths(random() % 8);
+      std::uint64_t sequence = 0;
+      while (sequence < low_water_mark) expected.insert(sequence++);
+      for (std::size_t index = 0; index < lengths.size(); ++index) {
+        lengths[index] = random() % 10;
+        for (std::uint64_t count = 0; count < lengths[index]; ++count, ++sequence) {
+          if (index % 2 == 1) expected.insert(sequence);
+        }
+      }
+      finished.Add(low_water_mark, lengths);
+    }
+    FinishedSequences copy;
+    copy.Add(finished.low_water_mark(), finished.ListIntervalLengths());
+    for (std::uint64_t sequence = 0; sequence < 100; ++sequence) {
+      ASSERT_EQ(finished.Contains(sequence), expected.contains(sequence));
+      ASSERT_EQ(copy.Contains(sequence), expected.contains(sequence));
+    }
+  }
+}
+
+TEST(DeduplicationTableTest, OneUnfinishedMutationDoesNotRetainLaterResults) {
+  DeduplicationTable table;
+  for (std::uint64_t sequence = 1; sequence < 100'000; ++sequence) {
+    const IntervalLengths lengths = {1, std::max<std::uint64_t>(sequence, 2) - 2};
+    table.AddResult(table.UpdateClient(1, 1, 1, lengths), sequence, std::to_string(sequence), {},
+                    kOk);
+    ASSERT_LT(table.size_bytes(), 1000);
+  }
+  const ClientResults& client = *table.FindClient(1);
+  ASSERT_EQ(client.FindResults(1).size(), 1);
+  EXPECT_EQ(client.GetRegion(client.FindResults(1)[0]).range.low, "1");
+}
+
+TEST_F(DeduplicationTest, FinishedSetsOfSourceAndTargetMergeByUnion) {
+  ASSERT_TRUE(SplitAt(kSource, "m").ok());
+  ASSERT_TRUE(HandOff(kSource, kTarget, GetKeysFrom("m")).ok());
+  wire::WriteRequest request = MakeRequest({MakePut("", "")});
+  request.set_low_water_mark(1);
+  // The client has finished `finished_sequence`, but not sequence number 1.
+  const auto put = [&](GroupId group, const char* key, int sequence, int finished_sequence) {
+    request.clear_sequence_interval_lengths();
+    for (const int length : {finished_sequence - 1, 1})
+      request.add_sequence_interval_lengths(length);
+    request.mutable_mutations(0)->set_key(key);
+    request.mutable_mutations(0)->set_value(std::to_string(sequence));
+    request.mutable_mutations(0)->set_sequence(sequence);
+    return Write(group, request);
+  };
+  ASSERT_EQ(put(kSource, "a", 10, 2), kOk);
+  ASSERT_EQ(put(kSource, "a", 11, 10), kOk);
+  ASSERT_EQ(put(kTarget, "x", 20, 2), kOk);
+  ASSERT_EQ(put(kTarget, "x", 21, 20), kOk);
+  ASSERT_TRUE(HandOff(kSource, kTarget, {"", "m"}).ok());
+  Records expected = InsertRecords(kTarget, "n", 5000);  // Causes checkpoints.
+  RestartAll();
+
+  EXPECT_EQ(put(kTarget, "a", 10, 2), kUnavailable);
+  EXPECT_EQ(put(kTarget, "x", 20, 2), kUnavailable);
+  EXPECT_EQ(put(kTarget, "b", 1, 2), kOk);
+  expected.insert({{"a", "11"}, {"b", "1"}, {"x", "21"}});
+  EXPECT_EQ(VerifyFile(), expected);
+}
+
+TEST_F(DeduplicationTest, ClientThatFinishesNothingDoesNotFillTheTableForOthers) {
+  const std::string key(1000, 'k');
+  wire::WriteRequest request = MakeRequest(std::vector(100, MakeInsert(key, "")));
+  const wire::WriteRequest first_request = request;
+  int request_count = 0;
+  for (; Write(kSource, request) == kOk; ++request_count) {
+    for (wire::Mutation& mutation : *request.mutable_mutations()) {
+      mutation.set_sequence(mutation.sequence() + 100);
+    }
+    ASSERT_LT(request_count, 200);
+  }
+  EXPECT_GT(request_count, 50);
+  EXPECT_EQ(Write(kSource, request), kOverloaded);
+  EXPECT_EQ(Write(kSource, MakePut("other client", "1")), kOk);
+  EXPECT_EQ(Write(kSource, first_request), kOk);
 }
 
 TEST_F(DeduplicationTest, RetryAfterSplitHandoffAndRestartDoesNotRestoreTheOldValue) {
