@@ -8,7 +8,7 @@
 #include "server/requests/locate_service.h"
 #include "server/requests/scan_service.h"
 #include "server/requests/write_service.h"
-#include "storage/segment_checksum.h"
+#include "storage/segment/segment_checksum.h"
 
 namespace rpstore {
 namespace {

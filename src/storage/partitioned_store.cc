@@ -2,7 +2,7 @@
 
 #include "base/error.h"
 #include "storage/bloom_filter.h"
-#include "storage/store_snapshot.h"
+#include "storage/read/store_snapshot.h"
 
 namespace rpstore::storage {
 namespace {

@@ -3,12 +3,12 @@
 #include <memory>
 #include <string>
 
-#include "storage/compactor.h"
-#include "storage/flusher.h"
-#include "storage/key_lookup.h"
-#include "storage/manifest.h"
+#include "storage/maintenance/compactor.h"
+#include "storage/maintenance/flusher.h"
+#include "storage/maintenance/scrubber.h"
+#include "storage/partition/manifest.h"
+#include "storage/read/key_lookup.h"
 #include "storage/record_store.h"
-#include "storage/scrubber.h"
 #include "storage/store_scheduler.h"
 
 namespace rpstore::storage {

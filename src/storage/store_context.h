@@ -6,9 +6,9 @@
 #include <string>
 #include <utility>
 
-#include "storage/key_filter.h"
 #include "storage/record_store.h"
-#include "storage/table_cache.h"
+#include "storage/table/key_filter.h"
+#include "storage/table/table_cache.h"
 
 namespace rpstore::storage {
 

@@ -2,7 +2,7 @@
 
 #include "base/error.h"
 #include "storage/bloom_filter.h"
-#include "storage/table_index.h"
+#include "storage/table/table_index.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   namespace storage = rpstore::storage;

@@ -8,7 +8,7 @@
 #include "format/block_builder.h"
 #include "protocol/frame.h"
 #include "storage/bloom_filter.h"
-#include "storage/table_index.h"
+#include "storage/table/table_index.h"
 #include "storage/wal/wal_batch.h"
 
 namespace rpstore {

@@ -1,4 +1,4 @@
-#include "storage/memtable.h"
+#include "storage/memtable/memtable.h"
 
 #include <map>
 #include <random>
@@ -6,7 +6,7 @@
 #include <gtest/gtest.h>
 
 #include "storage/bloom_filter.h"
-#include "storage/pinned_memtable.h"
+#include "storage/memtable/pinned_memtable.h"
 
 namespace rpstore::storage {
 namespace {

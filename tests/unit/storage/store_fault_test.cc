@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "storage/segment_checksum.h"
+#include "storage/segment/segment_checksum.h"
 #include "unit/storage/store_harness.h"
 
 namespace rpstore {

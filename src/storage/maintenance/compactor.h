@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "storage/maintenance/compaction_policy.h"
+#include "storage/partition/partition_map.h"
+#include "storage/segment/segment_set.h"
+
+namespace rpstore::storage {
+
+// Runs the compaction jobs of one store, one at a time, and installs their output. After a change
+// it sweeps over the partitions in steps of bounded size, so that a store with tens of thousands of
+// them does not stall the event loop. Each sweep also measures the garbage in the segment files.
+class Compactor {
+ public:
+  // `request_step` is called whenever the next step may be due.
+  Compactor(StoreContext& context, PartitionMap& partitions, SegmentSet& segments,
+            Task request_step);
+
+  // Inspects the next partitions and starts a job for them if one is due. Returns false if there is
+  // nothing to inspect. Requires !is_running().
+  bool RunStep();
+
+  // The store calls these after each change of its runs.
+  void NotifyFlushed();
+  void NotifyChanged() { satisfied_limits_ = nullptr; }
+  // Keeps the store under kBusyLimits for the next seconds.
+  void NotifyBusy() { last_busy_time_ = context_.runtime().Now(); }
+  // Also applies `erasure` to the output of the running job.
+  void NotifyErased(const Erasure& erasure);
+
+  bool is_running() const { return !running_tasks_.empty(); }
+
+ private:
+  struct Sweep {
+    const CompactionLimits* limits = nullptr;
+    FileUsage usage;
+    std::optional<std::uint64_t> job_bytes;  // Set for a small store, unless its merges lag.
+    KeyRange step_range;                     // Of the latest step.
+    std::size_t step_count = 0;
+    bool started_job = false;
+  };
+  struct RunningTask {
+    KeyRange range;
+    SequenceInterval sequences;
+    std::vector<Erasure> erasures;
+  };
+
+  const CompactionLimits* ChooseLimits() const;
+  void FinishStep();
+  void StartJob(std::vector<CompactionTask> tasks, bool may_yield);
+  void FinishJob(Result<SegmentSet::JobOutput> output);
+  void InstallOutput(const RunningTask& task, std::vector<WrittenTable> tables);
+
+  StoreContext& context_;
+  PartitionMap& partitions_;
+  SegmentSet& segments_;
+  Task request_step_;
+  std::vector<RunningTask> running_tasks_;
+  std::optional<Sweep> sweep_;
+  FileRewrites rewrites_;  // As selected by the last sweep.
+  // The limits that the store is within once the current sweep ends, if any.
+  const CompactionLimits* satisfied_limits_ = nullptr;
+  bool reclaiming_space_ = false;  // From a job that found the disk full until none frees space.
+  TimePoint last_busy_time_;
+  TimePoint retry_time_ = TimePoint::min();
+};
+
+}  // namespace rpstore::storage

@@ -1,0 +1,84 @@
+#include "storage/memtable/record_arena.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "base/prefetch.h"
+#include "format/exponential_search.h"
+#include "storage/bloom_filter.h"
+
+namespace rpstore::storage {
+namespace {
+
+constexpr std::size_t kMinChunkBytes = std::size_t{1} << 10;
+// Below the allocator's mmap threshold, so that chunks are reused without page faults.
+constexpr std::size_t kMaxChunkBytes = std::size_t{64} << 10;
+constexpr std::size_t kPrefetchDistanceBytes = 512;
+// 14 filter bits per record of 200 bytes, if one store fills the whole memory budget.
+constexpr std::uint64_t kArenaBytesPerFilterBucket = 4096;
+
+}  // namespace
+
+void AppendRecordEntries(std::span<const ArenaRecord* const> records, std::vector<Entry>& entries) {
+  VisitRecords(records, [&](const ArenaRecord* record) { entries.push_back(record->ToEntry()); });
+}
+
+std::vector<const ArenaRecord*> MergeRecords(std::span<const ArenaRecord* const> newer,
+                                             std::span<const ArenaRecord* const> older) {
+  std::vector<const ArenaRecord*> merged;
+  merged.reserve(newer.size() + older.size());
+  std::set_union(newer.begin(), newer.end(), older.begin(), older.end(), std::back_inserter(merged),
+                 HasLowerKey);
+  return merged;
+}
+
+std::size_t CountRecordsBelow(std::span<const ArenaRecord* const> records, std::string_view key) {
+  return CountLeadingMatches(records, [key](const auto* record) { return record->key() < key; });
+}
+
+std::string_view RecordArena::GetFilter() const {
+  if (chunks_.empty()) {
+    static constexpr std::array<char, kFilterBucketBytes> kFilterWithoutKeys{};
+    return {kFilterWithoutKeys.data(), kFilterWithoutKeys.size()};
+  }
+  if (filter_.empty())
+    filter_.resize((max_bytes_ / kArenaBytesPerFilterBucket + 1) * kFilterBucketBytes);
+  AddKeysToFilter(unfiltered_key_hashes_, filter_);
+  unfiltered_key_hashes_.clear();
+  return filter_;
+}
+
+const ArenaRecord* RecordArena::Append(const Entry& entry, std::uint64_t key_hash) {
+  unfiltered_key_hashes_.push_back(key_hash);
+  constexpr std::size_t kAlignmentMask = alignof(ArenaRecord) - 1;
+  const std::size_t size =
+      (sizeof(ArenaRecord) + entry.key.size() + entry.value.size() + kAlignmentMask) &
+      ~kAlignmentMask;
+  const auto allocate_chunk = [this](std::size_t chunk_bytes) {
+    allocated_bytes_ += chunk_bytes;
+    chunks_.push_back(std::make_unique_for_overwrite<char[]>(chunk_bytes));
+    return std::span<char>(chunks_.back().get(), chunk_bytes);
+  };
+  char* memory = nullptr;
+  if (size > kMaxChunkBytes / 8) {
+    memory = allocate_chunk(size).data();
+  } else {
+    if (size > available_.size()) {
+      available_ =
+          allocate_chunk(std::clamp(allocated_bytes_ + size, kMinChunkBytes, kMaxChunkBytes));
+    }
+    memory = available_.data();
+    available_ = available_.subspan(size);
+    // The caller reads the record at once, which would wait for the cache misses of the copy.
+    const std::size_t end = std::min(kPrefetchDistanceBytes + size, available_.size());
+    for (std::size_t offset = kPrefetchDistanceBytes; offset < end; offset += kCacheLineBytes) {
+      __builtin_prefetch(&available_[offset], /*rw=*/1);
+    }
+  }
+  char* const value = std::copy(entry.key.begin(), entry.key.end(), memory + sizeof(ArenaRecord));
+  std::copy(entry.value.begin(), entry.value.end(), value);
+  return new (memory) ArenaRecord{static_cast<std::uint32_t>(entry.key.size()),
+                                  static_cast<std::uint32_t>(entry.value.size()), entry.tombstone};
+}
+
+}  // namespace rpstore::storage

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <boost/range/adaptor/transformed.hpp>
+#include <boost/range/iterator_range.hpp>
+
+#include "storage/memtable/memtable.h"
+#include "storage/partition/partition_filter.h"
+
+namespace rpstore::storage {
+
+// The runs of a partition at one instant.
+struct PartitionRuns {
+  KeyRange range;
+  std::shared_ptr<const RunList> runs;
+};
+
+// Invariant: every memtable key and every clip lies inside `range`.
+class Partition {
+ public:
+  const RunList& run_list() const { return *runs_; }
+  const std::vector<Run>& runs() const { return runs_->runs(); }
+  std::uint64_t raw_bytes() const { return memtable.raw_bytes() + runs_->raw_bytes(); }
+  // Returns the current runs. Later changes do not affect them.
+  std::shared_ptr<const RunList> PinRuns();
+  // Copies the list first if it has been pinned.
+  RunList& GetMutableRuns();
+  void SetRuns(RunList runs);
+
+  KeyRange range;
+  Memtable memtable;
+  bool needs_full_merge = false;          // Its tombstones have slowed a read.
+  std::optional<PartitionFilter> filter;  // Built by lookups; reset when the runs change.
+
+ private:
+  std::shared_ptr<RunList> runs_ = std::make_shared<RunList>();
+  bool pinned_ = false;
+};
+
+// The partitions that tile the key space of one store. Performs no I/O.
+class PartitionMap {
+ public:
+  // `partitions` must tile the key space in ascending order.
+  explicit PartitionMap(const std::vector<PartitionRuns>& partitions);
+
+  // `key` must be below GetEndKey().
+  Partition& Find(std::string_view key);
+  // Both return an iterable of partitions in ascending order.
+  auto GetAll() { return partitions_ | boost::adaptors::transformed(&GetPartition); }
+  auto FindOverlapping(const KeyRange& range) {
+    const auto end = partitions_.lower_bound(range.high);
+    const auto begin = range.empty() ? end : std::prev(partitions_.upper_bound(range.low));
+    return boost::make_iterator_range(begin, end) | boost::adaptors::transformed(&GetPartition);
+  }
+  // Returns the partition of `key` and as many successors as the event loop can inspect at once.
+  std::vector<Partition*> ListBatchFrom(const std::string& key);
+  // Calls `visit` for each table reference that overlaps `range`.
+  void VisitTables(const KeyRange& range, const std::function<void(const TableRef&)>& visit);
+
+  void AddBoundary(std::string_view key);
+  void RemoveBoundary(std::string_view key);
+  // Inside `range`, replaces the runs of `sequences` with `replacements`. Memtables are unchanged.
+  void ReplaceRuns(const KeyRange& range, SequenceInterval sequences,
+                   std::span<const Run> replacements);
+  // Returns a sequence above that of every existing run.
+  RunSequence AllocateSequence() { return ++last_sequence_; }
+
+  std::uint64_t EstimateBytes(const KeyRange& range);
+  std::vector<PartitionRuns> PinAllRuns();
+
+ private:
+  static Partition& GetPartition(std::pair<const std::string, Partition>& entry) {
+    return entry.second;
+  }
+
+  std::map<std::string, Partition, std::less<>> partitions_;  // By lower bound.
+  Partition* last_found_ = nullptr;
+  RunSequence last_sequence_ = 0;
+};
+
+}  // namespace rpstore::storage

@@ -1,0 +1,170 @@
+#include "storage/read/range_read.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "base/error.h"
+#include "format/block_builder.h"
+#include "storage/bloom_filter.h"
+#include "storage/read/read_plan.h"
+
+namespace rpstore::storage {
+namespace {
+
+// A read loads the indexes for this many times max_bytes, in order to propose cut keys.
+constexpr std::uint64_t kLookaheadFactor = 16;
+constexpr std::uint64_t kMaxLookaheadBytes = std::uint64_t{1} << 40;
+// A result is cut on the server if it is smaller than about a block, and if the event loop can
+// decode the blocks that hold it in about 0.1 ms. The few blocks of a whole scan are cheaper to
+// send.
+constexpr std::uint64_t kMaxUncutInputBytes = std::uint64_t{224} << 10;
+constexpr std::uint64_t kMaxCutRecords = 128;
+constexpr std::uint64_t kMaxCutInnerBytes = std::uint64_t{8} << 10;
+constexpr std::uint64_t kMaxCutInputBytes = std::uint64_t{512} << 10;
+
+// Returns the part of `range` whose indexes the read needs, judging by the tables' sizes.
+KeyRange FindLookaheadRange(std::span<const TableRef* const> tables, const KeyRange& range,
+                            ReadOptions options) {
+  std::vector<Extent> extents;
+  for (const TableRef* table : tables) {
+    if (!range.Covers(table->clip)) continue;
+    extents.push_back({table->clip.low, table->clip.high,
+                       table->raw_bytes / kTypicalCompressionRatio,
+                       table->ScaleToClip(table->table->stats.entry_count)});
+  }
+  options.max_bytes =
+      std::min(std::max(options.max_bytes, options.stripe_bytes), kMaxLookaheadBytes) *
+      kLookaheadFactor;
+  options.stripe_bytes = 0;
+  return PlanRead(std::move(extents), range, options).covered;
+}
+
+// Replaces the runs of `result` with one run of exactly the requested records.
+Status CutResult(ReadResult& result, const ReadOptions& options) {
+  const auto decoded = DecodeRuns(result.runs, result.covered);
+  if (!decoded) return decoded.error();
+  std::span<const Entry> entries = decoded->entries;
+  if (options.limit != 0 && entries.size() > options.limit) {
+    if (options.reverse) {
+      entries = entries.last(options.limit);
+      result.covered.low = entries.front().key;
+    } else {
+      result.covered.high = entries[options.limit].key;
+      entries = entries.first(options.limit);
+    }
+  }
+  result.runs.clear();
+  if (!entries.empty()) {
+    const BlockCodec codec = options.is_for_storage ? kStoredCodec : BlockCodec::kNone;
+    result.runs.push_back({result.covered, EncodeBlocks(entries, {.codec = codec})});
+  }
+  return {};
+}
+
+bool IsPointRead(const KeyRange& range) {
+  return range.high.size() == range.low.size() + 1 && range == KeyRange::ForKey(range.low);
+}
+
+// A Get is a read of one key, which the filters usually confine to one table.
+void ApplyFiltersToPointRead(const KeyRange& range, std::vector<ReadSource>& sources) {
+  if (!IsPointRead(range)) return;
+  std::erase_if(sources, [key_hash = HashFilterKey(range.low)](const ReadSource& source) {
+    return !MatchesFilter(source.contents->index().filter(), key_hash);
+  });
+}
+
+void ReadSources(StoreContext& context, std::span<const ReadSource> sources, const KeyRange& range,
+                 KeyFilter filter, const ReadOptions& options, Callback<Result<ReadResult>> done) {
+  ReadPlan plan = PlanRead(ListBlockExtents(sources, range), range, options);
+  BlockFetch fetch(sources, plan.covered);
+  const bool is_small = fetch.raw_bytes() <= kMaxCutInputBytes &&
+                        (fetch.inner_raw_bytes() <= kMaxCutInnerBytes ||
+                         (options.limit != 0 && options.limit <= kMaxCutRecords));
+  if (is_small) fetch.DisableLeafCompression();
+  // A handoff, or a scan of many buckets, would carry the records outside the range many times.
+  const bool is_whole_scan = options.stripe_bytes != 0;
+  const bool is_cut = is_small && (!is_whole_scan || fetch.raw_bytes() > kMaxUncutInputBytes);
+  const bool is_stopped_by_limit = is_cut && options.limit != 0 && plan.covered != range;
+  FetchRuns(
+      context, std::move(fetch), filter,
+      [&context, plan = std::move(plan), options, is_cut, is_stopped_by_limit,
+       done = std::move(done)](Result<std::vector<BlockRun>> runs) mutable {
+        if (!runs) return done(MakeError(runs.error()));
+        ReadResult result{std::move(plan.covered), std::move(*runs), std::move(plan.cut_keys)};
+        const Status status = is_cut ? CutResult(result, options) : Status::Ok();
+        if (!status.ok()) return done(MakeError(context.ReportIfCorrupt(status)));
+        if (is_stopped_by_limit && result.runs.empty())
+          context.ReportErasedSpan(result.covered.low);
+        done(std::move(result));
+      });
+}
+
+// Calls step(state, mode) on the event loop and, if that is not possible without blocking, again on
+// a worker thread. Passes the resulting state to `done`.
+template <typename State, typename Step, typename Done>
+void RunReadStep(StoreContext& context, State state, Step step, Done done) {
+  if (step(state, IoMode::kCachedOnly).ok()) return done(Result<State>(std::move(state)));
+  context.engine().blocking_reads.Increment();
+  context.RunJob(
+      WorkClass::kForeground,
+      [state = std::move(state), step]() mutable -> Result<State> {
+        if (Status status = step(state, IoMode::kBlocking); !status.ok()) return MakeError(status);
+        return std::move(state);
+      },
+      [&context, done = std::move(done)](Result<State> result) mutable {
+        if (!result) context.ReportIfCorrupt(result.error());
+        done(std::move(result));
+      });
+}
+
+}  // namespace
+
+void OpenTables(StoreContext& context, std::span<const TableRef* const> tables,
+                Callback<Result<std::vector<ReadSource>>> done) {
+  std::vector<ReadSource> sources;
+  sources.reserve(tables.size());
+  std::vector<std::pair<std::size_t, std::shared_ptr<Table>>> uncached;
+  for (const TableRef* table : tables) {
+    table->table->recently_used = true;
+    if (table->table->contents == nullptr) uncached.emplace_back(sources.size(), table->table);
+    sources.push_back(table->ToSource());
+  }
+  RunReadStep(context, std::move(sources), &LoadSources,
+              [&context, uncached = std::move(uncached),
+               done = std::move(done)](Result<std::vector<ReadSource>> loaded) mutable {
+                for (const auto& [index, table] : uncached) {
+                  if (loaded)
+                    context.engine().cache.InsertContents(table, (*loaded)[index].contents);
+                }
+                done(std::move(loaded));
+              });
+}
+
+void FetchRuns(StoreContext& context, BlockFetch fetch, KeyFilter filter,
+               Callback<Result<std::vector<BlockRun>>> done) {
+  RunReadStep(context, std::move(fetch), std::mem_fn(&BlockFetch::Fetch),
+              [&context, filter, done = std::move(done)](Result<BlockFetch> fetched) mutable {
+                if (!fetched) return done(MakeError(fetched.error()));
+                RunReadStep(context, fetched->TakeRuns(filter),
+                            std::mem_fn(&UnfilteredRuns::ApplyFilters),
+                            [done = std::move(done)](Result<UnfilteredRuns> filtered) mutable {
+                              if (!filtered) return done(MakeError(filtered.error()));
+                              done(std::move(filtered->runs));
+                            });
+              });
+}
+
+void ReadTables(StoreContext& context, std::vector<const TableRef*> tables, const KeyRange& range,
+                KeyFilter filter, const ReadOptions& options, Callback<Result<ReadResult>> done) {
+  KeyRange lookahead = FindLookaheadRange(tables, range, options);
+  std::erase_if(tables, [&](const TableRef* table) { return !table->clip.Overlaps(lookahead); });
+  OpenTables(context, tables,
+             [&context, lookahead = std::move(lookahead), filter, options,
+              done = std::move(done)](Result<std::vector<ReadSource>> sources) mutable {
+               if (!sources) return done(MakeError(sources.error()));
+               ApplyFiltersToPointRead(lookahead, *sources);
+               ReadSources(context, *sources, lookahead, filter, options, std::move(done));
+             });
+}
+
+}  // namespace rpstore::storage
