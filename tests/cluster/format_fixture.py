@@ -78,6 +78,12 @@ def _write_records(cluster: Cluster) -> None:
     _erase_records(cluster, 1)
 
 
+def write_archive(name: str, paths: list[Path]) -> None:
+    with tarfile.open(FIXTURE_DIRECTORY / f"{name}.tar.xz", "w:xz", preset=9) as archive:
+        for path in paths:
+            archive.add(path, path.name)
+
+
 def write_fixture(name: str) -> None:
     with tempfile.TemporaryDirectory() as directory_name:
         directory = Path(directory_name)
@@ -87,9 +93,8 @@ def write_fixture(name: str) -> None:
             cluster.run_command("backup", directory / "backup")
             for node in cluster.nodes:
                 node.kill()
-        with tarfile.open(FIXTURE_DIRECTORY / f"{name}.tar.xz", "w:xz", preset=9) as archive:
-            for path in [directory / "backup", *(node.data_directory for node in cluster.nodes)]:
-                archive.add(path, path.name)
+        write_archive(name,
+                      [directory / "backup", *(node.data_directory for node in cluster.nodes)])
 
 
 if __name__ == "__main__":

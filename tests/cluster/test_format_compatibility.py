@@ -7,8 +7,9 @@ from pathlib import Path
 import pytest
 
 from format_fixture import FIXTURE_DIRECTORY, make_expected_records
-from harness import Cluster
-from record_files import scan_records
+from handoff_fixture import NODE_COUNT, make_records_of_year
+from harness import Cluster, wait_until
+from record_files import import_records, scan_records
 
 
 @pytest.fixture(params=["3586ef3", "5b5372e", "77c267b"])
@@ -41,3 +42,15 @@ def test_old_data_directories_open_with_every_record(fixture_directory: Path) ->
 def test_old_backup_restores_every_record(fixture_directory: Path, cluster: Cluster) -> None:
     cluster.run_command("restore", fixture_directory / "backup")
     assert scan_records(cluster) == make_expected_records()
+
+
+def test_old_handoffs_and_cutoff_replay_without_uncovering_records(tmp_path: Path) -> None:
+    shutil.unpack_archive(FIXTURE_DIRECTORY / "2de3c04-handoffs.tar.xz", tmp_path)
+    with Cluster(tmp_path, NODE_COUNT, initialize=False) as cluster:
+        cluster.wait_until_healthy()
+        wait_until(lambda: cluster.get_status()["retention_cutoff"] == "none",
+                   "the groups follow the current setting")
+        assert scan_records(cluster) == make_records_of_year(2200)
+        import_records(cluster, make_records_of_year(2001))
+        assert len(scan_records(cluster)) == 2 * len(make_records_of_year(2200))
+        cluster.run_command("verify")
