@@ -317,6 +317,11 @@ dead the former nodes that an unavailable group waits for, and the confirmation 
 as awaited. Ignoring every voter that the end of the log does not name would also work, but that entry may be uncommitted.
 `RecoveryDoesNotWaitForRemovedNodesThatACheckpointStillNames` showed the same log line before the fix.
 
+With the fix, all twelve further executions confirmed their ranges. One of them then hung in `node remove`: the only node that could
+take the replicas held four leftovers of lost groups. Learners count towards the three replicas that a node receives at once,
+and these would never be promoted. A learner without a leader no longer counts
+(`LearnersOfLostGroupsDoNotBlockFurtherReplicas`). The leftovers themselves stay, since each may be the last copy of its records.
+
 ### Finding: the manual's advice lost data
 
 The manual said to restore the old disks of nodes that had started empty. Seed 23025 did that for three nodes after 15 s,

@@ -3,6 +3,7 @@
 #include "bucket/bucket.pb.h"
 #include "placement/topology.h"
 #include "protocol/frame.h"
+#include "server/lifecycle.pb.h"
 #include "server/survey/cluster_survey.h"
 #include "simulation/forced_recovery_fixture.h"
 
@@ -204,6 +205,40 @@ TEST_F(LostGroupTest, LearnerOfALostGroupDoesNotRepublishItAfterRepair) {
   }
   EXPECT_EQ(client_.Administer("status").value()["groups_unavailable"], 0);
   EXPECT_EQ(client_.Administer("verify").value()["problems"], json::array());
+}
+
+TEST_F(LostGroupTest, LearnersOfLostGroupsDoNotBlockFurtherReplicas) {
+  const Peer learner = target_.members[0];
+  const NodeContext& context = cluster_.node(*cluster_.FindNodeIndex(learner.id))->context();
+  std::vector<GroupId> groups;  // As many as a node receives at once.
+  for (const Node* node : cluster_.ListRunningNodes()) {
+    for (Replica* replica : node->context().groups.ListReplicas()) {
+      const NodeId leaving = replica->GetRoute().members.at(1).id;
+      if (groups.size() < 3 && replica->ReplaceMember(leaving, learner).ok()) {
+        groups.push_back(replica->group());
+      }
+    }
+  }
+  ASSERT_EQ(groups.size(), 3);
+  const auto is_learner_of = [&](GroupId group) {
+    const Replica* replica = context.groups.FindReplica(group);
+    return replica != nullptr &&
+           placement::FindMember(replica->GetRoute().members, learner.id) == nullptr;
+  };
+  ASSERT_TRUE(world_.RunUntil([&] { return absl::c_all_of(groups, is_learner_of); }));
+  for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
+    if (cluster_.node_id(index) != learner.id) cluster_.DestroyNode(index);
+  }
+  world_.RunFor(10s);
+  ASSERT_TRUE(absl::c_all_of(groups, is_learner_of));
+
+  wire::ReplicaOffer offer;
+  offer.set_group(1);
+  offer.set_membership_limit(100);
+  const auto reply = AwaitResult<Result<Incoming>>(world_, [&](auto done) {
+    context.transport.Call(learner, MessageType::kOfferReplica, offer, {}, 1s, done);
+  });
+  EXPECT_TRUE(reply) << reply.error().ToString();
 }
 
 TEST_F(LostGroupTest, ForgottenGroupNeverServesARangeThatRepairRecreated) {

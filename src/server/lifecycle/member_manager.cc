@@ -243,11 +243,14 @@ Status MemberManager::AdmitReplica(const wire::ReplicaOffer& offer) {
     return entry.second <= now || context_.groups.FindReplica(entry.first) != nullptr;
   });
   const std::vector<Replica*> replicas = context_.groups.ListReplicas();
-  const auto is_learner = [&self](const Replica* replica) {
-    return placement::FindMember(replica->GetRoute().members, self.peer.id) == nullptr;
+  // The learner of a group that lost all its voters stays one forever, but receives nothing.
+  const auto is_incoming = [&self](const Replica* replica) {
+    const GroupRoute route = replica->GetRoute();
+    return route.leader != NodeId{} &&
+           placement::FindMember(route.members, self.peer.id) == nullptr;
   };
   const std::size_t incoming_count =
-      reservations_.size() + std::count_if(replicas.begin(), replicas.end(), is_learner);
+      reservations_.size() + std::count_if(replicas.begin(), replicas.end(), is_incoming);
   if (incoming_count >= kMaxIncomingRebuilds ||
       replicas.size() + reservations_.size() >= offer.membership_limit()) {
     return MakeStatus(StatusCode::kOverloaded, "the node has {} replicas and is receiving {}",

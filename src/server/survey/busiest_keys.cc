@@ -29,13 +29,17 @@ void AddToRanking(double rate, Value value, Ranking<Value>& ranking) {
   if (ranking.size() > kMaxEntryCount) ranking.erase(std::prev(ranking.end()));
 }
 
+// The sample is several seconds old, so it gives only each route's share of the current rate.
 std::map<std::string, double> MeasureRouteRates(const BucketGroup& group) {
   std::map<std::string, double> rates;
+  double sampled_rate = 0;
   for (const SampledKey& sample : group.SampleRecentKeys()) {
+    sampled_rate += sample.writes_per_second;
     if (const auto key = DecodeKey(sample.key)) {
       rates[std::string(key->route)] += sample.writes_per_second;
     }
   }
+  for (auto& [route, rate] : rates) rate *= group.GetWritesPerSecond() / sampled_rate;
   return rates;
 }
 
