@@ -19,6 +19,7 @@ namespace {
 constexpr int kTimeoutPerQueueDelay = 5;
 constexpr std::chrono::milliseconds kMaxQueueDelay = std::chrono::seconds(10);
 constexpr std::chrono::microseconds kMaxBusyPollInterval{10'000};
+constexpr std::size_t kMinReadBudgetBytes = std::size_t{1} << 20;
 
 class EventLoopThread final : public IoThread {
  public:
@@ -53,6 +54,11 @@ Status ValidateOptions(const ClientOptions& options) {
   if (options.timeout.count() <= 0) {
     return MakeStatus(StatusCode::kInvalidArgument, "timeout is {} ms; it must be positive",
                       options.timeout.count());
+  }
+  if (options.read_budget_bytes < kMinReadBudgetBytes) {
+    return MakeStatus(StatusCode::kInvalidArgument,
+                      "read_budget_bytes is {}; it must be at least {}", options.read_budget_bytes,
+                      kMinReadBudgetBytes);
   }
   if (options.max_connections == 0) {
     return {StatusCode::kInvalidArgument, "max_connections is 0; it must be at least 1"};

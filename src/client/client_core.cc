@@ -5,7 +5,7 @@
 #include "base/error.h"
 #include "client/erase_range.h"
 #include "client/hedged_call.h"
-#include "client/scan.h"
+#include "client/scan/operation.h"
 #include "client/write_prefetch.h"
 
 namespace rpstore {

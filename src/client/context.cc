@@ -10,16 +10,21 @@ constexpr std::chrono::milliseconds kMaxTimeout = std::chrono::hours(24 * 30);
 
 }  // namespace
 
+Duration ClampTimeout(std::chrono::milliseconds timeout) {
+  return std::clamp(timeout, {}, kMaxTimeout);
+}
+
 Context::Context(Runtime& runtime, const ClientOptions& options)
     : runtime(runtime),
-      timeout(std::min(options.timeout, kMaxTimeout)),
+      timeout(ClampTimeout(options.timeout)),
       transport(
           Transport::Create(runtime, {.max_outbound_connections = options.max_connections,
                                       .adopts_cluster_id = !ClusterBinding::NeedsVote(options)})),
       binding(runtime, *transport, options),
       health(runtime),
       view(runtime, health, binding.confirmed_seeds(), options),
-      prefetcher(*this, options.max_image_entries) {}
+      prefetcher(*this, options.max_image_entries),
+      reads(runtime, *transport, view, health, options.read_budget_bytes) {}
 
 Context::~Context() = default;
 

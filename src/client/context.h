@@ -4,17 +4,18 @@
 #include <memory>
 
 #include "client/cluster_view.h"
-#include "client/hedge_policy.h"
 #include "client/image_prefetcher.h"
 #include "client/pushed_adjustments.h"
 #include "client/rpc/cluster_binding.h"
-#include "client/scan/reporter.h"
-#include "client/scan_window.h"
+#include "client/scan/read_state.h"
 #include "protocol/transport.h"
 
 namespace rpstore::client {
 
 class Operation;
+
+// Returns the nearest timeout that deadlines and request headers can represent.
+Duration ClampTimeout(std::chrono::milliseconds timeout);
 
 // The state that the operations of one client share. Confined to the event loop.
 struct Context {
@@ -55,11 +56,7 @@ struct Context {
   ImagePrefetcher prefetcher;
   PushedAdjustments pushed_adjustments{*this};
   RequestBudget retry_budget;
-  HedgePolicy hedge_policy;
-  const std::uint64_t follower_rotation =
-      runtime.random()();  // Selects the targets of term checks.
-  ScanWindow scan_window{runtime};
-  ScanReporter scan_reporter{runtime, *transport};
+  ReadState reads;
   ClientStats stats;
   std::list<std::unique_ptr<Operation>> operations;
   CallbackGuard guard;

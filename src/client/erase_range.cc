@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 #include "client/hedged_call.h"
-#include "client/scan.h"
+#include "client/scan/operation.h"
 
 namespace rpstore::client {
 namespace {

@@ -53,16 +53,6 @@ void NodeHealth::ListUnresponsiveNodes(Suspicion min_suspicion, wire::RequestHea
   }
 }
 
-void NodeHealth::SetLeaderBusy(GroupId group, bool is_busy) {
-  constexpr std::size_t kMaxBusyGroups = 1024;
-  if (is_busy) {
-    busy_groups_.insert(group);
-  } else {
-    busy_groups_.erase(group);
-  }
-  if (busy_groups_.size() > kMaxBusyGroups) busy_groups_.erase(busy_groups_.begin());
-}
-
 void NodeHealth::RemoveExpiredSuspects() {
   if (suspects_.empty()) return;
   const TimePoint now = runtime_.Now();

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 
 #include "client/retry.h"
@@ -32,10 +31,6 @@ class NodeHealth {
   // Adds some of the nodes with at least `min_suspicion` to `header`.
   void ListUnresponsiveNodes(Suspicion min_suspicion, wire::RequestHeader& header);
 
-  // What the latest scan reply of `group` said of its leader.
-  void SetLeaderBusy(GroupId group, bool is_busy);
-  bool IsLeaderBusy(GroupId group) const { return busy_groups_.contains(group); }
-
  private:
   struct Suspect {
     NodeId id{};
@@ -48,7 +43,6 @@ class NodeHealth {
 
   const Runtime& runtime_;
   std::map<std::string, Suspect> suspects_;  // By address, since a seed has no known id.
-  std::set<GroupId> busy_groups_;
 };
 
 }  // namespace rpstore::client

@@ -1,7 +1,6 @@
 #include "client/pushed_adjustments.h"
 
 #include "client/context.h"
-#include "client/term_check.h"
 #include "routing/wire_conversion.h"
 
 namespace rpstore::client {
@@ -49,9 +48,9 @@ void PushedAdjustments::HandleAdjustment(const Incoming& incoming) {
 // A term check without a claim is the cheapest request that completes a connection's handshake.
 void PushedAdjustments::ConnectToNewOwners() {
   for (const GroupId group : std::exchange(new_owners_, {})) {
-    const Peer* leader = TermCheck::FindReadableLeader(context_, group);
+    const Peer* leader = context_.reads.replicas.FindReadableLeader(group);
     if (leader == nullptr) continue;
-    for (const Peer* peer : {leader, &TermCheck::ChooseFollower(context_, group, 0)}) {
+    for (const Peer* peer : {leader, &context_.reads.replicas.ChooseFollower(group, 0)}) {
       context_.transport->Send(*peer, MessageType::kCheckTerm, wire::CheckTermRequest(), {});
     }
   }

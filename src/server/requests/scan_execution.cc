@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "routing/coverage_set.h"
 #include "routing/wire_conversion.h"
 #include "server/requests/scattered_range.h"
 
@@ -13,25 +14,22 @@ constexpr std::size_t kMaxPartsPerReply = 4096;
 // Parts that wait for the disk overlap, so a scan of many small buckets pays for few disk
 // latencies.
 constexpr std::size_t kMaxPendingReads = 8;
-// A busy leader leaves larger results to its followers.
-constexpr std::uint64_t kMaxBusyReplyBytes = std::uint64_t{64} << 10;
 
 }  // namespace
 
-void AddFailedPiece(const KeyRange& range, const Status& status, wire::ScanReply& reply) {
+void AddFailedPiece(const KeyRegion& region, const Status& status, wire::ScanReply& reply) {
   wire::ScanPiece& piece = *reply.add_pieces();
-  ToWire(range, *piece.mutable_range());
+  ToWire(region, *piece.mutable_range());
   piece.set_code(ToInteger(status.code()));
   piece.set_message(status.message());
 }
 
-ScanExecution::ScanExecution(const NodeContext& context, Locator& locator, LeaderLoad& leader_load,
-                             const wire::ScanRequest& request, std::vector<KeyRange> intervals,
+ScanExecution::ScanExecution(const NodeContext& context, Locator& locator,
+                             const wire::ScanRequest& request, std::vector<KeyRegion> regions,
                              Completion done)
     : context_(context),
       locator_(locator),
-      leader_load_(leader_load),
-      intervals_(std::move(intervals)),
+      regions_(std::move(regions)),
       client_epoch_(Epoch{request.header().epoch()}),
       budget_{
           request.reverse(), request.limit(),
@@ -46,14 +44,17 @@ ScanExecution::ScanExecution(const NodeContext& context, Locator& locator, Leade
 }
 
 void ScanExecution::Start(std::vector<BucketGroup*> groups, Duration timeout) {
-  if (intervals_.size() == 1 && groups.size() > 1 &&
+  if (regions_.size() == 1 && groups.size() > 1 &&
       context_.membership.settings().addressing == Addressing::kIndex) {
-    if (const auto scattered = CutScatteredRange(groups, budget_.reverse, intervals_.front())) {
+    if (const auto scattered = CutScatteredRange(groups, budget_.reverse, regions_.front().range)) {
       context_.runtime.HitProbe("scan.scattered_range_refused");
-      RefuseAsMisdirected(*scattered);
-      groups = context_.buckets.FindOwners(intervals_.front());
+      RefuseAsMisdirected({*scattered, regions_.front().slots});
+      groups = context_.buckets.FindOwners(regions_.front().range);
     }
   }
+  std::vector<KeyRange> intervals;
+  intervals.reserve(regions_.size());
+  for (const KeyRegion& region : regions_) intervals.push_back(region.range);
   pending_barrier_count_ = groups.size();
   for (BucketGroup* group : groups) {
     BarrierOptions options{.timeout = timeout, .asks_one_peer_first = is_from_new_client_};
@@ -61,11 +62,7 @@ void ScanExecution::Start(std::vector<BucketGroup*> groups, Duration timeout) {
       if (GroupId{claim.group()} != group->replica().group()) continue;
       options.claim = {NodeId{claim.follower()}, Term{claim.term()}};
     }
-    if (budget_.stripe_bytes != 0 && group->replica().IsLeader() &&
-        leader_load_.IsLeaderBusy(*group)) {
-      budget_.max_bytes = std::min(budget_.max_bytes, kMaxBusyReplyBytes);
-    }
-    group->PinIntervals(intervals_, options,
+    group->PinIntervals(intervals, options,
                         [self = shared_from_this(), id = group->replica().group()](auto pinned) {
                           self->OnPinned(id, std::move(pinned));
                         });
@@ -79,12 +76,13 @@ std::uint32_t ScanExecution::EndPhase() {
 
 void ScanExecution::OnPinned(GroupId group, Result<std::vector<PinnedInterval>> pinned) {
   if (pinned) {
-    for (PinnedInterval& interval : *pinned) parts_.push_back({std::move(interval), group});
+    for (PinnedInterval& interval : *pinned) AddPart(std::move(interval), group, Status::Ok());
   } else if (const BucketGroup* owner = context_.buckets.FindGroup(group)) {
-    for (const KeyRange& interval : intervals_) {
+    for (const KeyRegion& region : regions_) {
       for (const auto& bucket :
-           owner->ListBuckets(interval, kMaxDescriptorsPerMessage, budget_.reverse)) {
-        parts_.push_back({{bucket.range.Intersect(interval)}, group, pinned.error()});
+           owner->ListBuckets(region.range, kMaxDescriptorsPerMessage, budget_.reverse)) {
+        AddPart({.range = bucket.range.Intersect(region.range), .slots = bucket.slots}, group,
+                pinned.error());
       }
     }
   }
@@ -93,29 +91,33 @@ void ScanExecution::OnPinned(GroupId group, Result<std::vector<PinnedInterval>> 
   absl::c_stable_sort(parts_, [](const Part& left, const Part& right) {
     return left.interval.range.low < right.interval.range.low;
   });
-  ReportUnownedIntervals();
+  ReportUnownedRegions();
   if (budget_.reverse) absl::c_reverse(parts_);
   ReadParts();
 }
 
-void ScanExecution::RefuseAsMisdirected(const KeyRange& range) {
-  if (range.empty()) return;
+void ScanExecution::AddPart(PinnedInterval interval, GroupId group, const Status& status) {
+  const auto region = absl::c_partition_point(
+      regions_, [&](const KeyRegion& other) { return other.range.high <= interval.range.low; });
+  const SlotMask requested_slots = interval.slots & region->slots;
+  if (!requested_slots.empty())
+    parts_.push_back({std::move(interval), requested_slots, group, status});
+}
+
+void ScanExecution::RefuseAsMisdirected(const KeyRegion& region) {
   context_.runtime.HitProbe("scan.interval_not_owned");
   stale_image_ = true;
-  AddFailedPiece(range, {StatusCode::kMisdirected, "the node does not own the range"}, reply_);
+  AddFailedPiece(region, {StatusCode::kMisdirected, "the node does not own the range"}, reply_);
   if (std::cmp_less(reply_.header().adjustment().buckets_size(), kMaxDescriptorsPerMessage)) {
-    AddAdjustment(locator_.ListHints({range, budget_.reverse}));
+    AddAdjustment(locator_.ListHints({region.range, budget_.reverse}));
   }
 }
 
-void ScanExecution::ReportUnownedIntervals() {
-  auto part = parts_.begin();
-  for (KeyRange remaining : intervals_) {
-    for (; part != parts_.end() && part->interval.range.low < remaining.high; ++part) {
-      RefuseAsMisdirected({remaining.low, part->interval.range.low});
-      remaining.low = std::max(remaining.low, part->interval.range.high);
-    }
-    RefuseAsMisdirected(remaining);
+void ScanExecution::ReportUnownedRegions() {
+  CoverageSet owned;
+  for (const Part& part : parts_) owned.Add(part.interval.range, part.interval.slots);
+  for (const KeyRegion& region : regions_) {
+    for (const KeyRegion& gap : owned.ListGapRegions(region)) RefuseAsMisdirected(gap);
   }
 }
 
@@ -125,10 +127,10 @@ void ScanExecution::ReadParts() {
   const std::size_t max_pending_count = budget_.limit == 0 ? kMaxPendingReads : 1;
   while (pending_read_count_ < max_pending_count && next_part_index_ < parts_.size()) {
     const Part& part = parts_[next_part_index_++];
-    if (budget_spent_ || next_part_index_ > kMaxPartsPerReply) {
+    if (finished_slots_.Covers(part.requested_slots) || next_part_index_ > kMaxPartsPerReply) {
       if (stale_image_) DescribeBuckets(part, {}, nullptr);
     } else if (!part.status.ok()) {
-      AddFailedPiece(part.interval.range, part.status, reply_);
+      AddFailedPiece({part.interval.range, part.requested_slots}, part.status, reply_);
       DescribeBuckets(part, {}, nullptr);
     } else {
       ReadOptions options = budget_;
@@ -149,9 +151,10 @@ void ScanExecution::ReadParts() {
 }
 
 void ScanExecution::OnRead(const Part& part, Result<ReadResult> result) {
-  if (!result) return AddFailedPiece(part.interval.range, result.error(), reply_);
+  if (!result)
+    return AddFailedPiece({part.interval.range, part.requested_slots}, result.error(), reply_);
   wire::ScanPiece& piece = *reply_.add_pieces();
-  ToWire(result->covered, *piece.mutable_range());
+  ToWire(KeyRegion{result->covered, part.interval.slots}, *piece.mutable_range());
   piece.set_group(ToInteger(part.group));
   std::uint64_t size_bytes = 0;
   for (BlockRun& run : result->runs) {
@@ -165,7 +168,8 @@ void ScanExecution::OnRead(const Part& part, Result<ReadResult> result) {
   DescribeBuckets(part, result->covered, &piece);
 
   budget_.max_bytes -= std::min(size_bytes, budget_.max_bytes);
-  budget_spent_ |= budget_.max_bytes == 0 || result->covered != part.interval.range;
+  if (result->covered != part.interval.range) finished_slots_ |= part.interval.slots;
+  if (budget_.max_bytes == 0) finished_slots_ = SlotMask::All();
 }
 
 void ScanExecution::DescribeBuckets(const Part& part, const KeyRange& covered,
@@ -180,7 +184,6 @@ void ScanExecution::DescribeBuckets(const Part& part, const KeyRange& covered,
       std::cmp_less(reply_.header().adjustment().buckets_size(), 2 * kMaxDescriptorsPerMessage))
     AddAdjustment(buckets);
   if (piece == nullptr) return;
-  piece->set_leader_is_busy(leader_load_.IsLeaderBusy(*group));
   for (const BucketDescriptor& bucket : buckets) {
     if (covered.Contains(bucket.range.low)) piece->set_bucket_starts(piece->bucket_starts() + 1);
     if (bucket.range.low == covered.low) piece->set_starts_at_bucket(true);

@@ -4,21 +4,21 @@
 #include <vector>
 
 #include "index/locator.h"
-#include "server/requests/leader_load.h"
+#include "server/node_context.h"
 
 namespace rpstore {
 
-// Adds a piece that reports `status`, which is not ok, for `range`.
-void AddFailedPiece(const KeyRange& range, const Status& status, wire::ScanReply& reply);
+// Adds a piece that reports `status`, which is not ok, for `region`.
+void AddFailedPiece(const KeyRegion& region, const Status& status, wire::ScanReply& reply);
 
 // One scan request on the node that owns some of it: passes the read barriers of the local groups
-// in parallel, then reads their intervals in scan order until the request's budget is spent.
+// in parallel, then reads their regions in scan order until the request's budget is spent.
 class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
  public:
   using Completion = Callback<wire::ScanReply&, const std::vector<Slice>&>;
 
-  ScanExecution(const NodeContext& context, Locator& locator, LeaderLoad& leader_load,
-                const wire::ScanRequest& request, std::vector<KeyRange> intervals, Completion done);
+  ScanExecution(const NodeContext& context, Locator& locator, const wire::ScanRequest& request,
+                std::vector<KeyRegion> regions, Completion done);
 
   // `groups` is not empty.
   void Start(std::vector<BucketGroup*> groups, Duration timeout);
@@ -27,6 +27,7 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   // A part of the request. Without a snapshot, `status` tells why it cannot be read.
   struct Part {
     PinnedInterval interval;
+    SlotMask requested_slots;  // Those of interval.slots that the request names.
     GroupId group{};
     Status status;
   };
@@ -34,8 +35,10 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   // Starts the next phase, and returns the microseconds of the one that ends.
   std::uint32_t EndPhase();
   void OnPinned(GroupId group, Result<std::vector<PinnedInterval>> pinned);
-  void RefuseAsMisdirected(const KeyRange& range);
-  void ReportUnownedIntervals();
+  // Ignores `interval` if it has none of the requested slots.
+  void AddPart(PinnedInterval interval, GroupId group, const Status& status);
+  void RefuseAsMisdirected(const KeyRegion& region);
+  void ReportUnownedRegions();
   void ReadParts();
   void OnRead(const Part& part, Result<ReadResult> result);
   void DescribeBuckets(const Part& part, const KeyRange& covered, wire::ScanPiece* piece);
@@ -43,12 +46,12 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
 
   const NodeContext& context_;
   Locator& locator_;
-  LeaderLoad& leader_load_;
-  std::vector<KeyRange> intervals_;
+  std::vector<KeyRegion> regions_;
   const Epoch client_epoch_;
   ReadOptions budget_;
   const google::protobuf::RepeatedPtrField<wire::TermClaim> term_claims_;
-  bool budget_spent_ = false;
+  // The limit or the byte budget has ended the reply in these slots.
+  SlotMask finished_slots_ = SlotMask::None();
   // New clients come by the thousand, and then wait for CPU time rather than for a slow peer.
   const bool is_from_new_client_;
   bool stale_image_;

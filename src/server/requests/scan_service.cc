@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "routing/wire_conversion.h"
+#include "server/admission/load_signal.h"
 #include "server/requests/scan_execution.h"
 
 namespace rpstore {
@@ -23,7 +24,7 @@ class ForwardedScan
 
   void SetFailure(const Status& status) override {
     for (const wire::Range& interval : request().intervals())
-      AddFailedPiece(FromWire(interval), status, reply());
+      AddFailedPiece(ParseRegion(interval), status, reply());
   }
   bool IsMisdirected() const override {
     return absl::c_all_of(reply().pieces(), [](const wire::ScanPiece& piece) {
@@ -46,7 +47,7 @@ class ForwardedScan
   std::vector<std::string> page_bounds;
 };
 
-Result<std::vector<KeyRange>> ParseScan(const Incoming& incoming, wire::ScanRequest& request) {
+Result<std::vector<KeyRegion>> ParseScan(const Incoming& incoming, wire::ScanRequest& request) {
   if (!incoming.ParseBody(request))
     return MakeError(StatusCode::kInvalidArgument, "malformed scan request");
   if (request.intervals().empty() || request.intervals_size() > kMaxIntervals) {
@@ -54,33 +55,45 @@ Result<std::vector<KeyRange>> ParseScan(const Incoming& incoming, wire::ScanRequ
                      "scan request has {} intervals; the limit is 1 to {}",
                      request.intervals_size(), kMaxIntervals);
   }
-  std::vector<KeyRange> intervals;
+  std::vector<KeyRegion> regions;
   for (const wire::Range& message : request.intervals()) {
-    KeyRange interval = FromWire(message);
-    if (interval.empty() || interval.high > GetEndKey() ||
-        (!intervals.empty() && interval.low < intervals.back().high)) {
+    KeyRegion region = ParseRegion(message);
+    if (region.empty() || region.range.high > GetEndKey() ||
+        (!regions.empty() && region.range.low < regions.back().range.high)) {
       return MakeError(StatusCode::kInvalidArgument,
                        "scan interval {} is empty, out of order or outside the key space",
-                       intervals.size());
+                       regions.size());
     }
-    intervals.push_back(std::move(interval));
+    regions.push_back(std::move(region));
   }
-  return intervals;
+  return regions;
 }
 
 RoutingTarget GetRoutingTarget(const wire::ScanRequest& request,
-                               const std::vector<KeyRange>& intervals) {
+                               const std::vector<KeyRegion>& regions) {
+  const KeyRegion& first = request.reverse() ? regions.back() : regions.front();
   // Each neighbor costs three nodes a route, and a client that scans again prefetches whole pages.
-  return {.range = request.reverse() ? intervals.back() : intervals.front(),
-          .reverse = request.reverse(),
-          .needs_neighbors = request.limit() == 1};
+  return {
+      .range = first.range, .reverse = request.reverse(), .needs_neighbors = request.limit() == 1};
+}
+
+// A group with no bucket in the range holds it prepared, and may own it after the barrier.
+bool HasOnlyOtherSlots(const BucketGroup& group, const KeyRegion& region) {
+  if (region.slots.IsAll()) return false;
+  const auto buckets =
+      group.ListBuckets(region.range, kMaxDescriptorsPerMessage, /*reverse=*/false);
+  return !buckets.empty() && buckets.size() < kMaxDescriptorsPerMessage &&
+         absl::c_none_of(buckets, [&](const BucketDescriptor& bucket) {
+           return bucket.slots.Overlaps(region.slots);
+         });
 }
 
 // Returns the high bound of the bucket of `key`, or `key` if none of `groups` owns it. The next
 // scan of a tail ends later than this one, but usually in the same bucket.
-std::string_view FindBucketEnd(std::span<BucketGroup* const> groups, std::string_view key) {
+std::string FindBucketEnd(std::span<BucketGroup* const> groups, const std::string& key) {
   for (const BucketGroup* group : groups) {
-    if (const BucketDescriptor* bucket = group->FindBucket(key)) return bucket->range.high;
+    auto buckets = group->ListBuckets(KeyRange::ForKey(key), 1, /*reverse=*/false);
+    if (!buckets.empty()) return std::move(buckets.front().range.high);
   }
   return key;
 }
@@ -91,6 +104,9 @@ ScanService::ScanService(const NodeContext& context, Locator& locator, Forwarder
     : context_(context),
       locator_(locator),
       forwarder_(forwarder),
+      queue_delay_(context.metrics.GetLatencyHistogram(
+          "scan_queue_delay_seconds",
+          "Time from a scan request's arrival in the kernel to its handler.")),
       latency_(context.metrics.GetLatencyHistogram(
           "scan_request_duration_seconds",
           "Time from a scan request's arrival at a replica to the reply.")),
@@ -109,6 +125,7 @@ void ScanService::HandleTermCheck(const Incoming& incoming) {
                                          {StatusCode::kInvalidArgument, "malformed term check"});
   }
   wire::CheckTermReply reply;
+  SetLoadSignal(context_.runtime.GetLoad(), *reply.mutable_header());
   if (BucketGroup* group = context_.buckets.FindGroup(GroupId{request.claim().group()})) {
     const Term term{request.claim().term()};
     reply.set_confirmed(group->replica().ConfirmTerm(NodeId{request.leader()}, term));
@@ -123,12 +140,12 @@ void ScanService::HandleTermCheck(const Incoming& incoming) {
 void ScanService::HandleScan(const Incoming& incoming) {
   const ReplyToken token = incoming.reply_token;
   wire::ScanRequest request;
-  Result<std::vector<KeyRange>> intervals = ParseScan(incoming, request);
-  if (!intervals) return context_.transport.ReplyError(token, intervals.error());
+  Result<std::vector<KeyRegion>> regions = ParseScan(incoming, request);
+  if (!regions) return context_.transport.ReplyError(token, regions.error());
 
-  std::vector<BucketGroup*> groups = SelectGroups(request, *intervals);
+  std::vector<BucketGroup*> groups = SelectGroups(request, *regions);
   if (groups.empty()) {
-    const RoutingTarget target = GetRoutingTarget(request, *intervals);
+    const RoutingTarget target = GetRoutingTarget(request, *regions);
     const std::size_t max_page_count = request.header().forwards() == 0 ? kMaxPageCutKeys : 0;
     if (request.max_bytes() == 0 || request.max_bytes() > kMaxForwardedReplyBytes)
       request.set_max_bytes(kMaxForwardedReplyBytes);
@@ -143,44 +160,49 @@ void ScanService::HandleScan(const Incoming& incoming) {
 
   if (execution_token_.use_count() > kMaxExecutions) {
     wire::ScanReply reply;
-    for (const KeyRange& interval : *intervals) {
+    for (const KeyRegion& region : *regions) {
       AddFailedPiece(
-          interval, MakeStatus(StatusCode::kOverloaded, "{} scans are in progress", kMaxExecutions),
+          region, MakeStatus(StatusCode::kOverloaded, "{} scans are in progress", kMaxExecutions),
           reply);
     }
     return context_.transport.Reply(token, reply, {});
   }
   if (request.accepts_pushed_adjustments() && request.header().forwards() == 0) {
-    recent_readers_.RecordRead(token, intervals->front().low,
-                               FindBucketEnd(groups, intervals->back().high));
+    recent_readers_.RecordRead(token, regions->front().range.low,
+                               FindBucketEnd(groups, regions->back().range.high));
   }
-  auto send_reply = [this, token, start_time = context_.runtime.Now(),
-                     execution_token = execution_token_](wire::ScanReply& reply,
-                                                         const std::vector<Slice>& attachment) {
+  const TimePoint start_time = context_.runtime.Now();
+  const Duration queue_time = start_time - incoming.arrival_time;
+  queue_delay_.Observe(std::chrono::duration<double>(queue_time).count());
+  auto send_reply = [this, token, start_time, queue_time, execution_token = execution_token_](
+                        wire::ScanReply& reply, const std::vector<Slice>& attachment) {
+    reply.set_queue_time_us(queue_time / std::chrono::microseconds(1));
+    SetLoadSignal(context_.runtime.GetLoad(), *reply.mutable_header());
     context_.transport.Reply(token, reply, attachment);
     std::size_t size_bytes = 0;
     for (const Slice& block : attachment) size_bytes += block.size();
     sent_bytes_.Increment(static_cast<double>(size_bytes));
     latency_.Observe(std::chrono::duration<double>(context_.runtime.Now() - start_time).count());
   };
-  std::make_shared<ScanExecution>(context_, locator_, leader_load_, request, std::move(*intervals),
+  std::make_shared<ScanExecution>(context_, locator_, request, std::move(*regions),
                                   std::move(send_reply))
       ->Start(std::move(groups), GetRequestTimeout(request.header()));
 }
 
 std::vector<BucketGroup*> ScanService::SelectGroups(const wire::ScanRequest& request,
-                                                    const std::vector<KeyRange>& intervals) {
+                                                    const std::vector<KeyRegion>& regions) {
   std::vector<BucketGroup*> groups;
-  for (const KeyRange& interval : intervals) {
-    for (BucketGroup* group : context_.buckets.FindOwners(interval)) {
-      if (!absl::c_linear_search(groups, group)) groups.push_back(group);
+  for (const KeyRegion& region : regions) {
+    for (BucketGroup* group : context_.buckets.FindOwners(region.range)) {
+      if (!absl::c_linear_search(groups, group) && !HasOnlyOtherSlots(*group, region))
+        groups.push_back(group);
     }
   }
   if (request.header().epoch() != 0) return groups;
 
   // The client has no image of the range. Answering whichever parts happen to be here would teach
   // it little, so the request goes through the index page to the owner of its first key.
-  const RoutingTarget target = GetRoutingTarget(request, intervals);
+  const RoutingTarget target = GetRoutingTarget(request, regions);
   for (const BucketGroup* group : groups) {
     const auto first = group->ListBuckets(target.range, 1, target.reverse);
     if (first.empty() || target.StartsIn(first.front().range)) return groups;

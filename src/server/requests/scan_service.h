@@ -1,7 +1,6 @@
 #pragma once
 
 #include "server/requests/forwarder.h"
-#include "server/requests/leader_load.h"
 #include "server/requests/recent_readers.h"
 #include "server/requests/scan_report_service.h"
 
@@ -18,14 +17,14 @@ class ScanService {
   void HandleTermCheck(const Incoming& incoming);
   // Returns the local groups to read; none if the request should be forwarded.
   std::vector<BucketGroup*> SelectGroups(const wire::ScanRequest& request,
-                                         const std::vector<KeyRange>& intervals);
+                                         const std::vector<KeyRegion>& regions);
 
   const NodeContext& context_;
   Locator& locator_;
   Forwarder& forwarder_;
-  LeaderLoad leader_load_{context_};
   RecentReaders recent_readers_{context_, locator_};
   ScanReportService reports_{context_.runtime, context_.metrics, context_.transport};
+  prometheus::Histogram& queue_delay_;
   prometheus::Histogram& latency_;
   prometheus::Counter& sent_bytes_;
   // Each execution holds a copy, so the use count also falls when one is dropped unfinished.

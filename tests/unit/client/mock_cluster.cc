@@ -109,9 +109,9 @@ void MockCluster::AddRecords(int record_count, std::size_t value_bytes) {
   }
 }
 
-void MockCluster::AssignRange(const KeyRange& range, std::uint64_t group) {
+void MockCluster::AssignRange(const KeyRange& range, std::uint64_t group, SlotMask slots) {
   last_epoch_ = last_epoch_ + 1;
-  buckets.Insert({range, last_epoch_, GroupId{group}});
+  buckets.Insert({range, last_epoch_, GroupId{group}, slots});
 }
 
 void MockCluster::SpreadRecords(int bucket_records) {
@@ -167,11 +167,11 @@ void MockCluster::FillScanReply(ScanExchange& exchange) const {
   const wire::ScanRequest& request = exchange.request;
   std::vector<BucketDescriptor> parts;
   for (const wire::Range& message : request.intervals()) {
-    const KeyRange interval = FromWire(message);
+    const auto [interval, slots] = ParseRegion(message);
     RP_CHECK(!interval.empty() && interval.high <= GetEndKey());
     RP_CHECK(parts.empty() || parts.back().range.high <= interval.low);
-    for (const BucketDescriptor& bucket : buckets.List(interval, SIZE_MAX)) {
-      parts.push_back({bucket.range.Intersect(interval), bucket.epoch, bucket.group});
+    for (const BucketDescriptor& bucket : buckets.List(interval, SIZE_MAX, false, slots)) {
+      parts.push_back({bucket.range.Intersect(interval), bucket.epoch, bucket.group, bucket.slots});
     }
   }
   if (request.reverse()) std::reverse(parts.begin(), parts.end());
@@ -188,22 +188,23 @@ void MockCluster::FillScanReply(ScanExchange& exchange) const {
   std::size_t size_bytes = 0;
   for (const BucketDescriptor& part : parts) {
     if (IsMember(part.group, node_index)) {
-      if (!AddPiece(part.range, part.group, size_bytes, exchange)) return;
+      if (!AddPiece(part, size_bytes, exchange)) return;
     } else {
-      ToWire(part.range, *exchange.reply.add_pieces()->mutable_range());
+      ToWire(part.GetRegion(), *exchange.reply.add_pieces()->mutable_range());
       exchange.blocks.emplace_back();
       exchange.FailPiece(exchange.reply.pieces_size() - 1, ToInteger(StatusCode::kMisdirected));
     }
   }
 }
 
-bool MockCluster::AddPiece(KeyRange range, GroupId group, std::size_t& size_bytes,
+bool MockCluster::AddPiece(const BucketDescriptor& part, std::size_t& size_bytes,
                            ScanExchange& exchange) const {
   const wire::ScanRequest& request = exchange.request;
+  KeyRange range = part.range;
   std::vector<Entry> entries;
   for (auto record = records.lower_bound(range.low);
        record != records.end() && record->first < range.high; ++record) {
-    entries.push_back({record->first, record->second});
+    if (part.slots.Contains(record->first)) entries.push_back({record->first, record->second});
   }
   if (request.reverse()) std::reverse(entries.begin(), entries.end());
   std::size_t count = 0;
@@ -225,9 +226,10 @@ bool MockCluster::AddPiece(KeyRange range, GroupId group, std::size_t& size_byte
   if (ValidateKey(range.high).ok()) entries.push_back({range.high, "outdated"});
 
   wire::ScanPiece& piece = *exchange.reply.add_pieces();
-  ToWire(range, *piece.mutable_range());
-  piece.set_group(ToInteger(group));
-  piece.set_starts_at_bucket(buckets.Find(range.low)->range.low == range.low);
+  ToWire(KeyRegion{range, part.slots}, *piece.mutable_range());
+  piece.set_group(ToInteger(part.group));
+  piece.set_starts_at_bucket(
+      buckets.FindFirst(range.low, range.high, false, part.slots)->range.low == range.low);
   piece.set_bucket_starts(piece.starts_at_bucket() ? 1 : 0);
   const BlockRun run{KeyRange::All(), EncodeBlocks(entries, {.codec = BlockCodec::kNone})};
   ToWire(run, *piece.add_runs());

@@ -48,8 +48,8 @@ class MockCluster {
 
   // Adds the records MakeKey(0) to MakeKey(record_count - 1).
   void AddRecords(int record_count, std::size_t value_bytes = 8);
-  // Makes `range` a bucket of `group`, with a new highest epoch.
-  void AssignRange(const KeyRange& range, std::uint64_t group);
+  // Makes the `slots` of `range` a bucket of `group`, with a new highest epoch.
+  void AssignRange(const KeyRange& range, std::uint64_t group, SlotMask slots = SlotMask::All());
   // Deals buckets of `bucket_records` records each to the groups in turn.
   void SpreadRecords(int bucket_records);
   void ElectLeader(std::uint64_t group, std::size_t node_index);
@@ -83,7 +83,7 @@ class MockCluster {
   void AddAdjustment(const KeyRange& range, bool reverse, wire::ReplyHeader& header) const;
   void FillScanReply(ScanExchange& exchange) const;
   // Returns false if the byte budget or the limit cut the piece short.
-  bool AddPiece(KeyRange range, GroupId group, std::size_t& size_bytes,
+  bool AddPiece(const BucketDescriptor& part, std::size_t& size_bytes,
                 ScanExchange& exchange) const;
   wire::WriteReply ExecuteWrite(std::size_t node_index, const wire::WriteRequest& request,
                                 std::optional<StatusCode> refusal);

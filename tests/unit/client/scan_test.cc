@@ -6,7 +6,7 @@
 #include "protocol/frame.h"
 #include "routing/wire_conversion.h"
 #include "rpstore/limits.h"
-#include "unit/client/mock_cluster.h"
+#include "unit/client/scan_checks.h"
 
 namespace rpstore {
 namespace {
@@ -14,39 +14,6 @@ namespace {
 using Exchange = MockCluster::ScanExchange;
 using std::chrono::milliseconds;
 using testing::HasSubstr;
-
-void ExpectExactScan(MockCluster& cluster, const ScanOptions& options = {}) {
-  const Result<ScanResult> result = cluster.Scan(options);
-  ASSERT_TRUE(result) << result.error().ToString();
-  ASSERT_TRUE(CopyRecords(*result) == cluster.ListExpectedRecords(options))
-      << "from " << options.from << " to " << options.to.value_or("end") << " reverse "
-      << options.reverse << " returned " << result->records.size() << " records";
-}
-
-KeyRange DrawRange(MockCluster& cluster) {
-  const auto draw_key = [&] { return MakeKey(cluster.world.random()() % cluster.records.size()); };
-  return {draw_key(), draw_key()};
-}
-
-ScanOptions DrawScanOptions(MockCluster& cluster) {
-  std::mt19937_64& random = cluster.world.random();
-  const KeyRange range = DrawRange(cluster);
-  ScanOptions options{.reverse = random() % 2 == 0};
-  if (random() % 3 != 0) options.from = range.low;
-  if (random() % 3 != 0) options.to = range.high;
-  if (random() % 2 == 0) options.limit = random() % 100;
-  return options;
-}
-
-// Streams with a consumer that never stops, and appends the records to `received`.
-ScanEnd StreamRecords(MockCluster& cluster, const ScanOptions& options, RecordList& received) {
-  const auto consume = [&](const ScanResult& batch, Callback<bool> resume) {
-    for (auto& record : CopyRecords(batch)) received.push_back(std::move(record));
-    resume(true);
-  };
-  return cluster.Await<ScanEnd>(
-      [&](auto done) { cluster.client->ScanStream(options, consume, done); });
-}
 
 void FailPiecesWithKey(MockCluster& cluster, const std::string& key, std::uint32_t code) {
   cluster.scan_hook = [key, code](Exchange& exchange) {
@@ -320,7 +287,7 @@ TEST(ClientLargeScanTest, StripesAndLaterScansAvoidABusyLeader) {
   std::map<std::size_t, int> request_counts;
   cluster.scan_hook = [&](Exchange& exchange) {
     ++request_counts[exchange.node_index];
-    exchange.reply.mutable_pieces(0)->set_leader_is_busy(true);
+    if (exchange.node_index == 0) exchange.reply.mutable_header()->set_queue_delay_us(5000);
   };
   ExpectExactScan(cluster);
   EXPECT_NEAR(request_counts[1], request_counts[2], 1);
@@ -390,9 +357,9 @@ TEST(ClientLargeScanTest, StalledConsumerBoundsPrefetchAndDoesNotTimeOut) {
   EXPECT_EQ(cluster.records.lower_bound(end->resume.value().from)->first, MakeKey(delivered_count));
 }
 
-TEST(ClientLargeScanTest, ConcurrentWideScansWaitForTheWindowAndAllComplete) {
+TEST(ClientLargeScanTest, ConcurrentWideScansWaitForTheBudgetAndAllComplete) {
   constexpr std::size_t kScanCount = 20;
-  MockCluster cluster;
+  MockCluster cluster(1, {.read_budget_bytes = 2 << 20});
   cluster.AddRecords(1000);
   cluster.SpreadRecords(2);
   ASSERT_TRUE(cluster.Scan());

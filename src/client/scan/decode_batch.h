@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "client/scan_segments.h"
+#include "client/scan/coverage.h"
 
 namespace rpstore::client {
 
@@ -14,14 +14,14 @@ namespace rpstore::client {
 class DecodeBatch {
  public:
   struct Item {
-    ScanSegment* segment = nullptr;  // Dereferenced only on the event loop.
+    const ScanSegment* segment = nullptr;  // Dereferenced only on the event loop.
     std::shared_ptr<const ScanPiece> piece;
-    KeyRange range;
+    KeyRegion region;
     Result<DecodedEntries> result;
   };
 
   // Requires that no job has been claimed.
-  void AddSegment(ScanSegment& segment);
+  void AddSegment(const ScanSegment& segment);
   std::size_t job_count() const { return jobs_.size(); }
   std::size_t raw_bytes() const { return raw_bytes_; }
 

@@ -1,4 +1,4 @@
-#include "client/scan_piece.h"
+#include "client/scan/piece.h"
 
 #include <algorithm>
 
@@ -60,7 +60,7 @@ Result<std::vector<std::shared_ptr<const ScanPiece>>> ExtractPieces(const wire::
   std::vector<std::shared_ptr<const ScanPiece>> pieces;
   std::size_t offset = 0;
   for (const wire::ScanPiece& message : reply.pieces()) {
-    ScanPiece piece{.range = FromWire(message.range()), .group = GroupId{message.group()}};
+    ScanPiece piece{.region = ParseRegion(message.range()), .group = GroupId{message.group()}};
     if (reply.header().forwards() == 0) piece.source = target;
     for (const wire::Run& run : message.runs()) {
       piece.runs.push_back(FromWire(run, attachment, offset));
@@ -77,15 +77,15 @@ std::vector<DecodeChunk> DivideIntoChunks(const ScanPiece& piece) {
   std::size_t total_bytes = 0;
   for (const BlockHeader& header : headers) total_bytes += header.raw_bytes;
   const std::size_t chunk_bytes = total_bytes / ChooseChunkCount(total_bytes, piece.runs.size());
-  std::vector<DecodeChunk> chunks = {{piece.range}};
+  std::vector<DecodeChunk> chunks = {{piece.region.range}};
   std::size_t offset = 0;
   for (const BlockHeader& header : headers) {
     const bool is_past_cut = offset + header.raw_bytes / 2 > chunks.size() * chunk_bytes;
     offset += header.raw_bytes;
     if (is_past_cut && chunks.back().range.low < header.first_key &&
-        header.first_key < piece.range.high) {
+        header.first_key < piece.region.range.high) {
       chunks.back().range.high = header.first_key;
-      chunks.push_back({{std::string(header.first_key), piece.range.high}});
+      chunks.push_back({{std::string(header.first_key), piece.region.range.high}});
     }
     chunks.back().raw_bytes += header.raw_bytes;
     chunks.back().record_count += header.entry_count;
@@ -93,15 +93,21 @@ std::vector<DecodeChunk> DivideIntoChunks(const ScanPiece& piece) {
   return chunks;
 }
 
-Result<DecodedEntries> DecodePiece(const ScanPiece& piece, const KeyRange& range) {
+Result<DecodedEntries> DecodePiece(const ScanPiece& piece, const KeyRegion& region) {
   std::vector<BlockRun> runs;
   runs.reserve(piece.runs.size());
   for (const BlockRun& run : piece.runs) {
-    Result<BlockRun> selected = SelectOverlappingBlocks(run, range);
+    Result<BlockRun> selected = SelectOverlappingBlocks(run, region.range);
     if (!selected) return MakeError(selected.error());
     runs.push_back(std::move(*selected));
   }
-  return DecodeRuns(runs, range);
+  Result<DecodedEntries> decoded = DecodeRuns(runs, region.range);
+  // Other pieces have covered the remaining slots.
+  if (decoded && !region.slots.Covers(piece.region.slots)) {
+    std::erase_if(decoded->entries,
+                  [&](const Entry& entry) { return !region.slots.Contains(entry.key); });
+  }
+  return decoded;
 }
 
 }  // namespace rpstore::client

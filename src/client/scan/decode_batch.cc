@@ -1,14 +1,14 @@
-#include "client/decode_batch.h"
+#include "client/scan/decode_batch.h"
 
 #include <utility>
 
 namespace rpstore::client {
 
-void DecodeBatch::AddSegment(ScanSegment& segment) {
+void DecodeBatch::AddSegment(const ScanSegment& segment) {
   if (jobs_.empty() || jobs_.back().raw_bytes + segment.raw_bytes > 2 * kMinDecodeChunkBytes) {
     jobs_.emplace_back();
   }
-  jobs_.back().items.push_back({&segment, segment.piece, segment.range});
+  jobs_.back().items.push_back({&segment, segment.piece, segment.region});
   jobs_.back().raw_bytes += segment.raw_bytes;
   raw_bytes_ += segment.raw_bytes;
 }
@@ -16,7 +16,7 @@ void DecodeBatch::AddSegment(ScanSegment& segment) {
 bool DecodeBatch::RunNextJob() {
   const std::size_t index = next_job_index_++;
   if (index >= jobs_.size()) return false;
-  for (Item& item : jobs_[index].items) item.result = DecodePiece(*item.piece, item.range);
+  for (Item& item : jobs_[index].items) item.result = DecodePiece(*item.piece, item.region);
   jobs_[index].is_finished = true;
   return true;
 }

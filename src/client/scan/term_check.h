@@ -17,12 +17,6 @@ class TermCheck : public std::enable_shared_from_this<TermCheck> {
  public:
   static constexpr std::size_t kMaxRecipients = 64;
 
-  // Returns the leader of `group` if the hints allow a leader read, and otherwise nullptr.
-  static const Peer* FindReadableLeader(const Context& context, GroupId group);
-  // Returns the follower that the client usually asks if `rank` is 0, and the other if it is 1.
-  // Requires FindReadableLeader.
-  static const Peer& ChooseFollower(const Context& context, GroupId group, std::uint64_t rank);
-
   // Chooses the follower of `group`, preferably among `recipients`, whose check then shares a
   // packet with another request. Adds that follower to `recipients`, and the claim to `request`.
   // Adds neither if a further recipient would exceed kMaxRecipients; the leader then runs an

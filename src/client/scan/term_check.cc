@@ -1,4 +1,4 @@
-#include "client/term_check.h"
+#include "client/scan/term_check.h"
 
 #include "base/error.h"
 #include "base/planted_bug.h"
@@ -6,27 +6,12 @@
 
 namespace rpstore::client {
 
-const Peer* TermCheck::FindReadableLeader(const Context& context, GroupId group) {
-  const Peer* leader = context.view.FindLeader(group);
-  if (leader == nullptr || context.health.IsLeaderBusy(group) ||
-      context.health.GetSuspicion(*leader) != Suspicion::kNone) {
-    return nullptr;
-  }
-  // The avoided node is chosen only if all others are suspected.
-  return context.view.ChooseNode(group, {}, 0, leader->id).id == leader->id ? nullptr : leader;
-}
-
-const Peer& TermCheck::ChooseFollower(const Context& context, GroupId group, std::uint64_t rank) {
-  return context.view.ChooseNode(group, {}, context.follower_rotation + rank,
-                                 context.view.FindRoute(group)->leader);
-}
-
 void TermCheck::AddClaim(const Context& context, GroupId group,
                          absl::flat_hash_set<NodeId>& recipients, wire::ScanRequest& request) {
   const GroupRoute& route = *context.view.FindRoute(group);
   // By default the same follower every time, so that one connection serves all checks of a group.
-  const Peer& usual = ChooseFollower(context, group, 0);
-  const Peer& other = ChooseFollower(context, group, 1);
+  const Peer& usual = context.reads.replicas.ChooseFollower(group, 0);
+  const Peer& other = context.reads.replicas.ChooseFollower(group, 1);
   const Peer& follower =
       !recipients.contains(usual.id) && recipients.contains(other.id) ? other : usual;
   if (recipients.size() >= kMaxRecipients && !recipients.contains(follower.id)) return;
@@ -84,6 +69,8 @@ Status TermCheck::ParseVerdict(Context& context, const Peer& follower,
   const Status status = context.ParseReply(follower, answer, reply);
   if (status.ok() && reply.has_route()) context.view.MergeRoute(FromWire(reply.route()));
   if (status.ok() && reply.confirmed()) {
+    context.reads.replicas.RecordQueueDelay(
+        follower.id, std::chrono::microseconds(reply.header().queue_delay_us()));
     // A read that waited for this verdict may have been hedged, but the follower's stall has ended.
     if (on_verdict_) context.health.ClearSuspicion(follower, Suspicion::kSlow);
     return Status::Ok();

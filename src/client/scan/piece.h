@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/key_region.h"
 #include "base/peer.h"
 #include "format/block.h"
 #include "protocol/client.pb.h"
@@ -12,7 +13,7 @@ namespace rpstore::client {
 
 // A piece of a scan reply, still encoded. Immutable, so worker threads can share it.
 struct ScanPiece {
-  KeyRange range;
+  KeyRegion region;
   std::vector<BlockRun> runs;
   GroupId group{};
   std::optional<Peer> source;  // Not known if the request was forwarded.
@@ -37,7 +38,7 @@ inline constexpr std::size_t kMinDecodeChunkBytes = std::size_t{128} << 10;
 // corrupt.
 std::vector<DecodeChunk> DivideIntoChunks(const ScanPiece& piece);
 
-// Returns the records of `piece` in `range`, decoding only the blocks that overlap it.
-Result<DecodedEntries> DecodePiece(const ScanPiece& piece, const KeyRange& range);
+// Returns the records of `piece` in `region`, decoding only the blocks that overlap it.
+Result<DecodedEntries> DecodePiece(const ScanPiece& piece, const KeyRegion& region);
 
 }  // namespace rpstore::client

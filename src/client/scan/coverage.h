@@ -1,0 +1,116 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "client/cluster_view.h"
+#include "client/scan/piece.h"
+#include "client/scan/scan_order.h"
+
+namespace rpstore::client {
+
+// What the earlier requests for a segment mean for its next one.
+struct FetchHistory {
+  bool is_stripe = false;           // A part of a large result, which any replica may send.
+  std::uint64_t min_limit = 0;      // Grows while limited requests return too few records.
+  std::optional<Peer> redirect;     // Gets the next request, unless the image names an owner.
+  std::uint32_t forward_count = 0;  // Includes redirects.
+  std::uint32_t hedge_count = 0;
+  RetryState retry;
+  TimePoint retry_time;  // The segment is not requested earlier.
+};
+
+// A region of a scan whose keys are all in the same state.
+struct ScanSegment {
+  enum class State : std::uint8_t { kQueued, kRequested, kReceived, kDecoding, kDecoded };
+
+  // Whether no reply has covered the segment.
+  bool IsMissing() const { return state <= State::kRequested; }
+
+  KeyRegion region;
+  State state = State::kQueued;
+  FetchHistory history;
+  std::uint64_t request_id = 0;  // Of the latest request.
+  OwnerHint owner;               // That the latest request relied on.
+
+  // Set once received. The sizes are estimates, but `record_count` is exact once decoded.
+  std::shared_ptr<const ScanPiece> piece;
+  std::size_t raw_bytes = 0;
+  std::size_t record_count = 0;
+  DecodedEntries decoded;
+};
+
+// The undelivered part of a scan's range x hash slots, and the only code that changes a segment.
+//
+// Invariant: the segments tile that part, and one leaves only from the front, once decoded. So in
+// all slots, each key before the first segment has been covered exactly once.
+class ScanCoverage {
+ public:
+  using SegmentList = absl::InlinedVector<const ScanSegment*, 4>;
+
+  // The mean size of recent pieces, which predicts that of a missing segment.
+  struct PieceEstimate {
+    std::size_t sample_count = 0;
+    double raw_bytes = 0;
+    double record_count = 0;
+  };
+
+  ScanCoverage(const KeyRegion& region, ScanOrder order);
+
+  // Iterates over (position, segment), by start bound in scan order and then by lowest slot.
+  auto begin() const { return segments_.begin(); }
+  auto end() const { return segments_.end(); }
+  bool empty() const { return segments_.empty(); }
+  std::size_t size() const { return segments_.size(); }
+  const ScanSegment& front() const { return segments_.begin()->second; }
+  ScanOrder order() const { return order_; }
+  const PieceEstimate& estimate() const { return estimate_; }
+
+  // Shrinks the queued `segment` to its part in `owned`, which has its start and its lowest slot.
+  // It absorbs the later queued segments of `owned` that start there too.
+  void FitToOwner(const ScanSegment& segment, const KeyRegion& owned);
+  // Splits a missing `segment` if `bound` lies strictly inside it. Returns the later part.
+  const ScanSegment& SplitAt(const ScanSegment& segment, const std::string& bound);
+  // Returns the parts of `region` that still wait for the request `request_id`, as whole segments.
+  SegmentList ListUnanswered(std::uint64_t request_id, const KeyRegion& region);
+
+  void MarkRequested(const ScanSegment& segment, std::uint64_t request_id, const OwnerHint& owner);
+  // For a segment that was refused, left out, hedged, or failed to decode.
+  void Requeue(const ScanSegment& segment, FetchHistory history);
+  // Marks the missing parts of piece->region as received, and returns whether there were any.
+  // Invalidates the references to missing segments.
+  bool AcceptPiece(const std::shared_ptr<const ScanPiece>& piece);
+  void MarkDecoding(const ScanSegment& segment);
+  void MarkDecoded(const ScanSegment& segment, DecodedEntries decoded);
+  // Requires that the first segment is decoded.
+  DecodedEntries PopFront();
+
+  // Lists the first few missing regions, for an error message. Requires !empty().
+  std::string DescribeMissing() const;
+
+ private:
+  using Position = std::pair<std::string, int>;  // The start bound and the lowest slot.
+  struct PositionOrder {
+    ScanOrder order;
+    bool operator()(const Position& left, const Position& right) const;
+  };
+
+  Position GetPosition(const KeyRegion& region) const;
+  ScanSegment& AddSegment(ScanSegment segment);
+  // Splits a missing `segment` that has some but not only `slots`. Returns the part that has them.
+  const ScanSegment& SplitSlots(const ScanSegment& segment, SlotMask slots);
+  // Splits the missing segments at the edges of `region`, and returns those inside it.
+  SegmentList IsolateMissing(const KeyRegion& region);
+  // Replaces `parts` of `region` by the fewest segments with disjoint ranges.
+  SegmentList JoinSegments(const SegmentList& parts, const KeyRegion& region);
+
+  ScanOrder order_;
+  std::map<Position, ScanSegment, PositionOrder> segments_;
+  PieceEstimate estimate_;
+};
+
+}  // namespace rpstore::client

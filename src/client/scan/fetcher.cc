@@ -1,0 +1,253 @@
+#include "client/scan/fetcher.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/error.h"
+#include "routing/wire_conversion.h"
+
+namespace rpstore::client {
+namespace {
+
+constexpr std::uint64_t kMinOperationsOfEstablishedClient = 8;
+constexpr std::size_t kMaxRequests = 512;
+constexpr std::size_t kMaxRequestsOfSmallScan = 32;
+constexpr std::size_t kMinReplyBytes = std::size_t{64} << 10;
+constexpr std::size_t kMaxReplyBytes = std::size_t{768} << 10;
+// Divides 50,000 typical records into six stripes, which two or three replicas share evenly.
+constexpr std::size_t kStripeBytes = std::size_t{480} << 10;
+// A scan with more requests than this is parallel enough without stripes.
+constexpr std::size_t kMaxRequestsForStriping = 2;
+constexpr std::uint32_t kMaxHedgeDoublings = 5;
+
+// Returns how many of the next `record_limit` records the slots of `regions` are unlikely to
+// exceed.
+std::uint64_t ScaleLimitToSlots(std::uint64_t record_limit, const std::vector<KeyRegion>& regions) {
+  int slot_count = 0;
+  for (const KeyRegion& region : regions) slot_count = std::max(slot_count, region.slots.size());
+  const double mean = static_cast<double>(record_limit) * slot_count / kSlotCount;
+  const double bound = mean + 4 * std::sqrt(mean) + 4;
+  return bound < static_cast<double>(record_limit) ? static_cast<std::uint64_t>(bound)
+                                                   : record_limit;
+}
+
+}  // namespace
+
+ScanFetcher::ScanFetcher(Context& context, ScanCoverage& coverage, ScanReplyHandler& replies,
+                         ScanStatsCollector& stats, Options options, Task on_change)
+    : context_(context),
+      coverage_(coverage),
+      replies_(replies),
+      stats_(stats),
+      options_(options),
+      is_client_established_(context.stats.operations >= kMinOperationsOfEstablishedClient),
+      on_change_(std::move(on_change)),
+      planner_(coverage, context.view, context.reads.replicas, is_client_established_,
+               options.has_limit, context.runtime.random()()),
+      budget_(&context.reads.small_scan_budget) {}
+
+void ScanFetcher::SwitchToLargeBudget() {
+  ReadBudget* const large = &context_.reads.large_scan_budget;
+  if (std::exchange(budget_, large) != large) has_used_budget_ = false;
+}
+
+// Retries and hedges have budgets of their own. If they used this one, the scans of an unreachable
+// range would fill it.
+void ScanFetcher::PlanSegment(const ScanSegment& segment, TimePoint deadline) {
+  if (&segment != &coverage_.front() && requests_.size() + planner_.planned_count() >= kMaxRequests)
+    return;
+  if (segment.history.is_stripe || stats_.counters().wire_bytes > kMaxReplyBytes)
+    SwitchToLargeBudget();
+  if (segment.history.retry.failure_count == 0 && !budget_->HasRoom(deadline)) {
+    is_round_over_budget_ = true;
+    return;
+  }
+  planner_.PlanSegment(segment);
+  if (context_.pushed_adjustments.ClaimAdjustment(segment.region.range)) ++stats_.counters().iams;
+}
+
+bool ScanFetcher::SendRound(std::uint64_t record_limit, TimePoint deadline) {
+  std::vector<PlannedRequest> round = planner_.TakeRequests();
+  if (round.size() > kMaxRequestsOfSmallScan) SwitchToLargeBudget();
+  const bool has_room = budget_->HasRoom(deadline);
+  // Most replies to small scans are far below their maximum, so that shrinks as the budget fills.
+  const std::size_t share_bytes =
+      budget_ == &context_.reads.small_scan_budget
+          ? budget_->GetAvailableBytes() / kMaxRequestsOfSmallScan
+          : budget_->capacity_bytes() / (1 + requests_.size() + round.size());
+  const std::size_t max_bytes = std::clamp(share_bytes, kMinReplyBytes, kMaxReplyBytes);
+  const bool is_narrow = requests_.size() + round.size() <= kMaxRequestsForStriping;
+  absl::flat_hash_set<NodeId> recipients;
+  for (const PlannedRequest& plan : round) recipients.insert(plan.target.id);
+  for (PlannedRequest& plan : round) {
+    if (has_room || plan.is_repeated) {
+      wire::ScanRequest message = plan.is_stripe
+                                      ? BuildMessage(plan, record_limit, kMaxReplyBytes, false)
+                                      : BuildMessage(plan, record_limit, max_bytes, is_narrow);
+      SendRequest(std::move(plan), std::move(message), recipients);
+      continue;
+    }
+    is_round_over_budget_ = true;
+    planner_.FinishRequest(plan);
+    for (const ScanSegment* segment : replies_.ListUnanswered(plan))
+      coverage_.Requeue(*segment, segment->history);
+  }
+  return !std::exchange(is_round_over_budget_, false);
+}
+
+Duration ScanFetcher::GetAttemptTimeout() const {
+  return std::max<Duration>(options_.timeout / 2,
+                            std::min<Duration>(options_.timeout, std::chrono::seconds(1)));
+}
+
+wire::ScanRequest ScanFetcher::BuildMessage(const PlannedRequest& plan, std::uint64_t record_limit,
+                                            std::size_t max_bytes, bool asks_for_stripes) const {
+  wire::ScanRequest message;
+  context_.FillRequestHeader(plan.epoch, GetAttemptTimeout(), Suspicion::kSlow,
+                             *message.mutable_header());
+  const bool reverse = coverage_.order().reverse;
+  const std::size_t region_count = plan.regions.size();
+  for (std::size_t index = 0; index < region_count; ++index)
+    ToWire(plan.regions[reverse ? region_count - 1 - index : index], *message.add_intervals());
+  message.set_reverse(reverse);
+  message.set_limit(std::max(plan.min_limit, ScaleLimitToSlots(record_limit, plan.regions)));
+  message.set_accepts_redirect(plan.accepts_redirect);
+  message.set_accepts_pushed_adjustments(is_client_established_ && !options_.is_point_read &&
+                                         !context_.view.is_transient());
+  message.set_max_bytes(max_bytes);
+  if (asks_for_stripes && !options_.has_limit && region_count <= kMaxRequestsForStriping)
+    message.set_stripe_bytes(kStripeBytes);
+  return message;
+}
+
+void ScanFetcher::SendRequest(PlannedRequest plan, wire::ScanRequest message,
+                              absl::flat_hash_set<NodeId>& recipients) {
+  auto term_check = plan.leader_read_groups.empty() ? nullptr : std::make_shared<TermCheck>();
+  for (const GroupId group : plan.leader_read_groups)
+    term_check->AddClaim(context_, group, recipients, message);
+  ++stats_.counters().requests;
+  has_used_budget_ = true;
+  PendingRequest& request = requests_[plan.id];
+  if (!plan.is_repeated) request.reservation = budget_->Reserve(message.max_bytes());
+  request.call = std::make_shared<ScanCall>(
+      context_, plan.target, plan.is_stripe ? RequestClass::kStripe : RequestClass::kFirst,
+      std::move(term_check));
+  request.call->Send(message, GetAttemptTimeout(),
+                     guard_.Wrap([this, request_id = plan.id](const auto&... outcome) {
+                       HandleOutcome(request_id, outcome...);
+                     }));
+  // A miss takes two more hops, so it starts with a doubled delay. That grows eightfold per hedge,
+  // since each opens connections, and the budgets of many new clients limit nothing.
+  const std::uint32_t doubling_count = plan.is_miss ? 1 + 3 * plan.hedge_count : plan.hedge_count;
+  request.plan = std::move(plan);
+  request.hedge_time = request.call->times().send_time + GetHedgeDelay(request, doubling_count);
+}
+
+void ScanFetcher::HandleOutcome(std::uint64_t request_id, const ScanCall& call,
+                                const Status& status, const wire::ScanReply& reply,
+                                const Slice& attachment) {
+  // Its reservation outlasts `on_change_`, so that this scan continues before a waiting one does.
+  const auto entry = requests_.extract(request_id);
+  const PlannedRequest plan =
+      entry ? std::move(entry.mapped().plan) : PlannedRequest{request_id, call.target()};
+  planner_.FinishRequest(plan, reply.has_redirect());
+  const TimePoint now = context_.runtime.Now();
+  const ScanTimeline::RequestTimes& times = call.times();
+  RecordNodeTime(plan.target.address, times.reply_time - times.send_time, stats_.counters());
+  if (status.ok()) {
+    stats_.timeline().AttributeReply(times, reply, now);
+    if (!attachment.empty()) last_reply_time_ = now;
+    if (request_id == 1 && plan.is_miss && !options_.is_point_read && !reply.header().broadcast() &&
+        (reply.has_redirect() || reply.header().forwards() > 0)) {
+      context_.prefetcher.RecordMiss();
+    }
+    replies_.HandleReply(plan, reply, attachment);
+  } else if (entry) {
+    stats_.timeline().AttributeUntil(now, &ScanPhases::retry);
+    replies_.HandleError(plan, status);
+  }
+  on_change_();
+}
+
+Duration ScanFetcher::GetHedgeDelay(const PendingRequest& request,
+                                    std::uint32_t doubling_count) const {
+  const Duration delay = context_.reads.hedge_policy.GetDelay(request.call->request_class());
+  // Until some node has answered, most seeds may be gone, and each attempt tries only one of them.
+  const bool has_contact =
+      !request.plan.is_miss || context_.transport->GetStats().messages_received > 0;
+  return std::min(delay * (1 << std::min(doubling_count, kMaxHedgeDoublings)),
+                  options_.timeout / (has_contact ? 8 : 32));
+}
+
+// While other replies keep arriving, a late one is probably queued behind them on the client's own
+// link, and a hedge would only add to that queue.
+TimePoint ScanFetcher::GetHedgeTime(const PendingRequest& request) const {
+  const Duration delay = GetHedgeDelay(request, 0);
+  return std::clamp(last_reply_time_ + delay / 4, request.hedge_time,
+                    request.hedge_time + 4 * delay);
+}
+
+TimePoint ScanFetcher::GetNextHedgeTime() const {
+  TimePoint next_time = TimePoint::max();
+  for (const auto& [id, request] : requests_)
+    next_time = std::min(next_time, GetHedgeTime(request));
+  return next_time;
+}
+
+void ScanFetcher::HedgeSlowRequests(TimePoint now) {
+  for (auto next = requests_.begin(); next != requests_.end();) {
+    const auto entry = next++;
+    PendingRequest& request = entry->second;
+    if (now < request.hedge_time || now < GetHedgeTime(request) || !TryAbandonRequest(request, now))
+      continue;
+    planner_.FinishRequest(request.plan);
+    requests_.erase(entry);
+  }
+}
+
+bool ScanFetcher::TryAbandonRequest(PendingRequest& request, TimePoint now) {
+  if (replies_.ListUnanswered(request.plan).empty()) return true;
+  const Peer& slow_peer = request.call->GetAwaitedPeer();
+  const Duration age = now - request.call->times().send_time;
+  context_.health.SuspectNode(slow_peer, Suspicion::kSlow);
+  // If two replicas were slow, the whole group probably is.
+  if (context_.reads.hedge_policy.TryHedge(/*is_unlikely_to_help=*/request.plan.hedge_count > 0)) {
+    context_.runtime.HitProbe("client.scan_hedged");
+    ++context_.stats.hedges;
+    ++stats_.counters().hedges;
+    std::erase_if(hedged_calls_,
+                  [](const HedgedCall& hedged) { return hedged.call->is_answered(); });
+    hedged_calls_.push_back({request.call, slow_peer.address});
+    replies_.RequeueOverdue(request.plan, slow_peer);
+  } else if (const Duration max_age = GetHedgeDelay(request, kMaxHedgeDoublings); age < max_age) {
+    request.hedge_time = now + std::min(age, max_age - age);
+    return false;
+  } else {
+    replies_.HandleError(
+        request.plan, MakeStatus(StatusCode::kUnavailable, "no reply from {}", slow_peer.address));
+  }
+  stats_.timeline().AttributeUntil(now, &ScanPhases::retry);
+  RecordNodeTime(slow_peer.address, age, stats_.counters());
+  return true;
+}
+
+void ScanFetcher::CancelRequests() {
+  requests_.clear();
+  guard_.CancelAll();
+}
+
+void ScanFetcher::RefundHedges() {
+  for (const HedgedCall& hedged : hedged_calls_) hedged.call->RefundHedge();
+}
+
+void ScanFetcher::RecordSilentNodes(ScanStats& stats) const {
+  const TimePoint now = context_.runtime.Now();
+  for (const auto& [call, awaited_address] : hedged_calls_) {
+    if (!call->is_answered()) RecordNodeTime(awaited_address, now - call->times().send_time, stats);
+  }
+  for (const auto& [id, request] : requests_)
+    RecordNodeTime(request.call->GetAwaitedPeer().address, now - request.call->times().send_time,
+                   stats);
+}
+
+}  // namespace rpstore::client

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "client/scan/reply_handler.h"
+#include "client/scan/scan_call.h"
+
+namespace rpstore::client {
+
+// The pending requests of one scan: sends each round within the client's read budget, hedges the
+// slow requests, and passes the outcomes to a ScanReplyHandler.
+class ScanFetcher {
+ public:
+  struct Options {
+    bool has_limit = false;
+    bool is_point_read = false;
+    Duration timeout{};
+  };
+
+  // `on_change` runs after each reply, and must not destroy the fetcher.
+  ScanFetcher(Context& context, ScanCoverage& coverage, ScanReplyHandler& replies,
+              ScanStatsCollector& stats, Options options, Task on_change);
+
+  // Adds the queued `segment`, or its first part, to the current round, unless it has to wait for
+  // the budget or for other requests. `deadline` is the scan's.
+  void PlanSegment(const ScanSegment& segment, TimePoint deadline);
+  // Ends the round. `record_limit` is 0 for none. Returns false if segments wait for budget().
+  bool SendRound(std::uint64_t record_limit, TimePoint deadline);
+  // Queues the segments of overdue requests again. Their replies are still accepted.
+  void HedgeSlowRequests(TimePoint now);
+  TimePoint GetNextHedgeTime() const;
+  // Ignores all replies to earlier requests. Requires that none was for a stripe.
+  void CancelRequests();
+  // Call it when the scan has succeeded.
+  void RefundHedges();
+
+  ReadBudget& budget() const { return *budget_; }
+  // Whether the scan has sent a request on its current budget.
+  bool has_used_budget() const { return has_used_budget_; }
+  bool HasPendingRequests() const { return !requests_.empty(); }
+  // Updates stats.slowest_node with the requests that have had no answer.
+  void RecordSilentNodes(ScanStats& stats) const;
+
+ private:
+  struct PendingRequest {
+    PlannedRequest plan;
+    std::shared_ptr<ScanCall> call;
+    ReadBudget::Reservation reservation;
+    TimePoint hedge_time;
+  };
+  struct HedgedCall {
+    std::shared_ptr<ScanCall> call;
+    std::string awaited_address;
+  };
+
+  void SwitchToLargeBudget();
+  wire::ScanRequest BuildMessage(const PlannedRequest& plan, std::uint64_t record_limit,
+                                 std::size_t max_bytes, bool asks_for_stripes) const;
+  void SendRequest(PlannedRequest plan, wire::ScanRequest message,
+                   absl::flat_hash_set<NodeId>& recipients);
+  void HandleOutcome(std::uint64_t request_id, const ScanCall& call, const Status& status,
+                     const wire::ScanReply& reply, const Slice& attachment);
+  Duration GetAttemptTimeout() const;
+  Duration GetHedgeDelay(const PendingRequest& request, std::uint32_t doubling_count) const;
+  TimePoint GetHedgeTime(const PendingRequest& request) const;
+  // Returns false if `request` stays pending.
+  bool TryAbandonRequest(PendingRequest& request, TimePoint now);
+
+  Context& context_;
+  ScanCoverage& coverage_;
+  ScanReplyHandler& replies_;
+  ScanStatsCollector& stats_;
+  const Options options_;
+  const bool is_client_established_;
+  Task on_change_;
+  RequestPlanner planner_;
+  ReadBudget* budget_;
+  bool has_used_budget_ = false;
+  bool is_round_over_budget_ = false;
+  // Invariant: between rounds, every requested segment has its request here.
+  std::map<std::uint64_t, PendingRequest> requests_;
+  std::vector<HedgedCall> hedged_calls_;
+  TimePoint last_reply_time_;
+  CallbackGuard guard_;
+};
+
+}  // namespace rpstore::client

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "client/rpc/latency_estimator.h"
+
+namespace rpstore::client {
+
+// A stripe's reply takes far longer to transfer than a typical first reply.
+enum class RequestClass : std::uint8_t { kFirst, kStripe };
+
+// Decides when a client repeats a slow scan request on another replica. Successful replies fund the
+// hedges, so those of an overloaded cluster stay at 5%. See journal/client-scans.md.
+class HedgePolicy {
+ public:
+  void RecordReply(RequestClass request_class, Duration latency);
+  // Returns how long a request may take before it counts as slow.
+  Duration GetDelay(RequestClass request_class) const;
+
+  // Takes a token. A hedge that `is_unlikely_to_help` may use only half of the budget.
+  [[nodiscard]] bool TryHedge(bool is_unlikely_to_help);
+  // A hedge adds no load if the slow request is never answered, as when its node has failed. So its
+  // token is refunded when its scan succeeds, and taken again if that answer still arrives.
+  void RefundHedge();
+  void RevokeRefund();
+
+ private:
+  static constexpr double kMaxTokens = 20;
+  static constexpr Duration kMinDelay = std::chrono::milliseconds(10);
+  // When thousands of clients start together, their separate budgets limit nothing.
+  static constexpr Duration kInitialDelay = std::chrono::milliseconds(75);
+
+  std::array<LatencyEstimator, 2> estimators_ = {  // By RequestClass.
+      LatencyEstimator(kInitialDelay, kMinDelay), LatencyEstimator(kInitialDelay, 2 * kMinDelay)};
+  double tokens_ = kMaxTokens;
+};
+
+}  // namespace rpstore::client

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "client/scan/coverage.h"
+#include "client/scan/replica_selector.h"
+
+namespace rpstore::client {
+
+struct PlannedRequest {
+  std::uint64_t id = 0;
+  Peer target;
+  Epoch epoch{};
+  bool is_miss = false;
+  bool is_stripe = false;
+  bool is_repeated = true;  // All its regions are retried or hedged.
+  bool accepts_redirect = false;
+  // The maxima over the histories of its regions.
+  std::uint32_t forward_count = 0;
+  std::uint32_t hedge_count = 0;
+  std::uint64_t min_limit = 0;
+  std::vector<KeyRegion> regions;                      // In scan order, with disjoint ranges.
+  absl::InlinedVector<GroupId, 2> leader_read_groups;  // `target` was chosen as their leader.
+};
+
+// Turns the queued segments of one scan into requests: cuts them by the image, chooses a replica
+// for each, and gathers those of one node. Performs no I/O.
+class RequestPlanner {
+ public:
+  // An established client is expected to have, or to reuse, connections to many nodes.
+  RequestPlanner(ScanCoverage& coverage, const ClusterView& view, const ReplicaSelector& replicas,
+                 bool is_client_established, bool has_limit, std::uint64_t rotation)
+      : coverage_(coverage),
+        view_(view),
+        replicas_(replicas),
+        is_client_established_(is_client_established),
+        has_limit_(has_limit),
+        rotation_(rotation) {}
+
+  // Fits the queued `segment` to its first owner and marks it as requested. A stripe stays queued
+  // until a replica has few enough pending. Within a round, call it in the order of the coverage.
+  void PlanSegment(const ScanSegment& segment);
+  // Ends the round.
+  std::vector<PlannedRequest> TakeRequests();
+  // Call it when `request` is answered, has failed or is abandoned.
+  void FinishRequest(const PlannedRequest& request, bool is_redirected = false);
+  std::size_t planned_count() const { return requests_.size(); }
+
+ private:
+  bool AllowsLeaderRead() const;
+  // Returns the request of this round to `node` that `region` can join, or nullptr.
+  PlannedRequest* FindJoinableRequest(NodeId node, const KeyRegion& region);
+  // `leader` may be nullptr.
+  const Peer* ChooseFirstReplica(const ScanSegment& segment, GroupId group, const Peer* leader);
+  // Returns nullptr if the stripe must wait.
+  const Peer* ChooseStripeReplica(const ScanSegment& segment, GroupId group);
+  PlannedRequest& AddToRequest(const ScanSegment& segment, const OwnerHint& owner,
+                               const Peer& target);
+
+  ScanCoverage& coverage_;
+  const ClusterView& view_;
+  const ReplicaSelector& replicas_;
+  const bool is_client_established_;
+  const bool has_limit_;
+  const std::uint64_t rotation_;
+  std::uint64_t next_request_id_ = 1;
+  std::uint64_t redirect_count_ = 0;
+  absl::flat_hash_map<NodeId, int> pending_stripe_counts_;
+
+  // Of the current round.
+  std::vector<PlannedRequest> requests_;
+  absl::flat_hash_map<NodeId, std::size_t> joinable_indexes_;  // Into `requests_`.
+};
+
+}  // namespace rpstore::client

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "client/scan/hedge_policy.h"
+#include "client/scan/read_budget.h"
+#include "client/scan/replica_selector.h"
+#include "client/scan/reporter.h"
+
+namespace rpstore::client {
+
+// What the scans of one client share.
+struct ReadState {
+  ReadState(Runtime& runtime, Transport& transport, const ClusterView& view,
+            const NodeHealth& health, std::size_t budget_bytes)
+      : replicas(runtime, view, health),
+        small_scan_budget(runtime, budget_bytes / 2),
+        large_scan_budget(runtime, budget_bytes / 2),
+        stream_windows(runtime, budget_bytes),
+        reporter(runtime, transport) {}
+
+  ReplicaSelector replicas;
+  HedgePolicy hedge_policy;
+  // A scan uses the first until it turns out large, so small ones never wait for large ones.
+  ReadBudget small_scan_budget;
+  ReadBudget large_scan_budget;
+  // What streams have read ahead of their consumers. Nothing waits for it: once stalled consumers
+  // have spent it, a stream fetches one reply at a time.
+  ReadBudget stream_windows;
+  ScanReporter reporter;
+};
+
+}  // namespace rpstore::client

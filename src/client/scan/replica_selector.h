@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include "client/cluster_view.h"
+
+namespace rpstore::client {
+
+// Chooses the replicas that a client reads from, by their health and by the load signal in their
+// replies. The pointers that it returns are valid until the view changes.
+class ReplicaSelector {
+ public:
+  using PeerList = absl::InlinedVector<const Peer*, 3>;
+
+  ReplicaSelector(Runtime& runtime, const ClusterView& view, const NodeHealth& health)
+      : runtime_(runtime), view_(view), health_(health), follower_rotation_(runtime.random()()) {}
+
+  void RecordQueueDelay(NodeId node, Duration queue_delay);
+
+  // Returns the equally good recipients of a request for `group`, at least one. `rotation` selects
+  // the first.
+  PeerList ListReplicas(GroupId group, const RetryState& retry, std::uint64_t rotation) const;
+  // Returns the leader of `group` if the hints allow a leader read, and otherwise nullptr.
+  const Peer* FindReadableLeader(GroupId group) const;
+  // Returns the follower that the client usually asks for a term check if `rank` is 0, and the
+  // other if it is 1. Requires FindReadableLeader.
+  const Peer& ChooseFollower(GroupId group, std::uint64_t rank) const;
+
+ private:
+  struct LoadSample {
+    Duration queue_delay{};
+    TimePoint expiry_time;
+  };
+
+  // Returns the mean over all nodes if `node` has no recent sample.
+  Duration GetQueueDelay(NodeId node) const;
+  // Whether `node` is slower than `other` even if that needs a further round trip.
+  bool IsMuchSlower(NodeId node, NodeId other) const;
+
+  const Runtime& runtime_;
+  const ClusterView& view_;
+  const NodeHealth& health_;
+  const std::uint64_t follower_rotation_;
+  absl::flat_hash_map<NodeId, LoadSample> samples_;
+  Duration mean_queue_delay_{};
+};
+
+}  // namespace rpstore::client

@@ -1,0 +1,75 @@
+#include "client/scan/scan_call.h"
+
+#include <absl/algorithm/container.h>
+
+namespace rpstore::client {
+namespace {
+
+bool HasCoveringPiece(const wire::ScanReply& reply) {
+  return absl::c_any_of(reply.pieces(),
+                        [](const wire::ScanPiece& piece) { return piece.code() == 0; });
+}
+
+}  // namespace
+
+void ScanCall::Send(const wire::ScanRequest& message, Duration timeout, Completion done) {
+  times_.send_time = context_.runtime.Now();
+  context_.transport->Call(
+      target_, MessageType::kScan, message, {}, timeout,
+      [self = shared_from_this(), done = std::move(done)](const Result<Incoming>& answer) mutable {
+        self->HandleAnswer(answer, std::move(done));
+      });
+  // Connections flush in this order, and the leader has more work to do than the follower.
+  if (term_check_) term_check_->SendRequests(context_, timeout);
+}
+
+void ScanCall::HandleAnswer(const Result<Incoming>& answer, Completion done) {
+  times_.handshake_time = context_.transport->GetHandshakeTime(target_);
+  times_.reply_time = context_.runtime.Now();
+  wire::ScanReply reply;
+  const Status status = context_.ReceiveReply(target_, answer, reply);
+  if (!status.ok()) return done(*this, status, reply, {});
+  RecordReply(answer->sender, reply);
+  if (!term_check_ || !HasCoveringPiece(reply)) {
+    MarkAnswered();
+    return done(*this, status, reply, answer->attachment);
+  }
+  awaited_check_ = term_check_;
+  std::exchange(term_check_, nullptr)
+      ->AwaitVerdict([self = shared_from_this(), reply = std::move(reply),
+                      attachment = answer->attachment,
+                      done = std::move(done)](const Status& verdict) mutable {
+        if (verdict.ok()) self->MarkAnswered();
+        done(*self, verdict, reply, attachment);
+      });
+}
+
+void ScanCall::RecordReply(NodeId sender, const wire::ScanReply& reply) {
+  ReadState& reads = context_.reads;
+  reads.reporter.SetRecipient(target_);
+  if (!HasCoveringPiece(reply)) return;
+  if (reply.header().forwards() == 0)
+    reads.replicas.RecordQueueDelay(sender,
+                                    std::chrono::microseconds(reply.header().queue_delay_us()));
+  reads.hedge_policy.RecordReply(request_class_, times_.reply_time - times_.send_time);
+  context_.health.ClearSuspicion(target_, Suspicion::kSlow);
+  context_.retry_budget.RecordSuccess();
+}
+
+void ScanCall::MarkAnswered() {
+  is_answered_ = true;
+  if (is_hedge_refunded_) context_.reads.hedge_policy.RevokeRefund();
+}
+
+void ScanCall::RefundHedge() {
+  if (!is_answered_ && !std::exchange(is_hedge_refunded_, true))
+    context_.reads.hedge_policy.RefundHedge();
+}
+
+const Peer& ScanCall::GetAwaitedPeer() const {
+  const std::shared_ptr<TermCheck> check = awaited_check_.lock();
+  const Peer* follower = check ? check->FindAwaitedFollower() : nullptr;
+  return follower != nullptr ? *follower : target_;
+}
+
+}  // namespace rpstore::client

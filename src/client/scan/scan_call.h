@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+
+#include "client/context.h"
+#include "client/scan/term_check.h"
+#include "client/scan/timeline.h"
+
+namespace rpstore::client {
+
+// One scan request and its term checks. It can outlive its scan, since a late reply still updates
+// the client's hints.
+class ScanCall : public std::enable_shared_from_this<ScanCall> {
+ public:
+  // Unless the status is ok, the reply and its attachment must be discarded.
+  using Completion = Callback<const ScanCall&, const Status&, const wire::ScanReply&, const Slice&>;
+
+  // `term_check` is null unless the request is a leader read.
+  ScanCall(Context& context, Peer target, RequestClass request_class,
+           std::shared_ptr<TermCheck> term_check)
+      : context_(context),
+        target_(std::move(target)),
+        request_class_(request_class),
+        term_check_(std::move(term_check)) {}
+
+  void Send(const wire::ScanRequest& message, Duration timeout, Completion done);
+  // Returns the token of this call's hedge, unless or until the call is answered.
+  void RefundHedge();
+
+  // Returns the target or, once that has replied, a follower whose term check is pending.
+  const Peer& GetAwaitedPeer() const;
+  const Peer& target() const { return target_; }
+  RequestClass request_class() const { return request_class_; }
+  const ScanTimeline::RequestTimes& times() const { return times_; }
+  bool is_answered() const { return is_answered_; }
+
+ private:
+  void HandleAnswer(const Result<Incoming>& answer, Completion done);
+  void RecordReply(NodeId sender, const wire::ScanReply& reply);
+  void MarkAnswered();
+
+  Context& context_;
+  const Peer target_;
+  const RequestClass request_class_;
+  std::shared_ptr<TermCheck> term_check_;   // Until the reply.
+  std::weak_ptr<TermCheck> awaited_check_;  // After the reply. The check then owns this call.
+  ScanTimeline::RequestTimes times_;
+  bool is_answered_ = false;
+  bool is_hedge_refunded_ = false;
+};
+
+}  // namespace rpstore::client

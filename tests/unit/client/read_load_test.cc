@@ -1,0 +1,101 @@
+// The read budget and the hedge budget.
+
+#include <gtest/gtest.h>
+
+#include "unit/client/scan_checks.h"
+
+namespace rpstore {
+namespace {
+
+using Exchange = MockCluster::ScanExchange;
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+// A whole scan has 2 MB, which is also the budget for large scans. Every reply takes 5 ms.
+class ReadBudgetTest : public testing::Test {
+ protected:
+  ReadBudgetTest() {
+    cluster.AddRecords(200, 10'000);
+    ExpectExactScan(cluster);
+    cluster.scan_hook = [](Exchange& exchange) { exchange.delay = milliseconds(5); };
+  }
+
+  void StartScans(int count, const ScanOptions& options = {}) {
+    for (pending_count += count; count > 0; --count) {
+      cluster.client->Scan(options, [this](const Result<ScanResult>& result) {
+        --pending_count;
+        ++counts_by_code[result ? StatusCode::kOk : result.error().code()];
+        EXPECT_TRUE(!result || result->records.size() == 200);
+      });
+    }
+  }
+
+  MockCluster cluster{1, {.timeout = seconds(1), .read_budget_bytes = 4 << 20}};
+  int pending_count = 0;
+  std::map<StatusCode, int> counts_by_code;
+};
+
+TEST_F(ReadBudgetTest, BurstOfLargeScansHoldsFewResultsAndDelaysNoSmallScan) {
+  std::int64_t stripe_bytes = 0;
+  std::int64_t max_undelivered_bytes = 0;
+  cluster.scan_hook = [&](Exchange& exchange) {
+    exchange.delay = milliseconds(5);
+    if (exchange.request.stripe_bytes() != 0) return;
+    for (const Slice& block : exchange.blocks.front())
+      stripe_bytes += static_cast<std::int64_t>(block.size());
+    max_undelivered_bytes =
+        std::max(max_undelivered_bytes,
+                 stripe_bytes - std::int64_t{2'000'000} * counts_by_code[StatusCode::kOk]);
+  };
+  StartScans(60);
+  cluster.world.RunFor(milliseconds(20));
+  EXPECT_LT(cluster.Scan({.to = MakeKey(3)}).value().stats.elapsed, milliseconds(10));
+  EXPECT_GT(pending_count, 40);
+  ASSERT_TRUE(cluster.world.RunUntil([&] { return pending_count == 0; }));
+  EXPECT_EQ(counts_by_code[StatusCode::kOk], 60);
+  EXPECT_LT(max_undelivered_bytes, 10'000'000);
+}
+
+TEST_F(ReadBudgetTest, LastingOverloadRefusesTheExcessAndKeepsTheThroughput) {
+  std::vector<int> success_counts;  // Of each half second.
+  for (int step = 1; step <= 100; ++step) {
+    StartScans(20);
+    cluster.world.RunFor(milliseconds(20));
+    if (step % 25 == 0) success_counts.push_back(std::exchange(counts_by_code[StatusCode::kOk], 0));
+  }
+  EXPECT_GE(success_counts.back(), success_counts.front() * 9 / 10);
+  EXPECT_GT(counts_by_code[StatusCode::kOverloaded], 500);
+  EXPECT_EQ(counts_by_code[StatusCode::kUnavailable], 0);
+}
+
+TEST_F(ReadBudgetTest, ScansOfAnUnreachableRangeLeaveTheBudgetToOthers) {
+  cluster.AssignRange({MakeKey(100), GetEndKey()}, 4);
+  ExpectExactScan(cluster);
+  for (const int node : {3, 4, 5}) cluster.world.machine(node).Pause();
+  StartScans(200, {.from = MakeKey(100)});
+  cluster.world.RunFor(milliseconds(900));
+  EXPECT_LT(cluster.Scan({.to = MakeKey(3)}).value().stats.elapsed, milliseconds(10));
+}
+
+TEST(HedgeBudgetTest, HedgesOfRequestsThatAreNeverAnsweredCostNothing) {
+  MockCluster cluster;
+  cluster.AddRecords(10);
+  for (int round = 0; round < 10; ++round) ExpectExactScan(cluster);
+  int request_count = 0;
+  cluster.scan_hook = [&](Exchange& exchange) { exchange.drop_reply = request_count++ % 2 == 0; };
+  for (int round = 0; round < 100; ++round)
+    ASSERT_LT(cluster.Scan().value().stats.elapsed, milliseconds(15));
+  EXPECT_EQ(cluster.client->GetStats().hedges, 100);
+}
+
+TEST(LimitedScanTest, RequestLimitGrowsWhileRepliesHoldOnlyErasedRecords) {
+  MockCluster cluster;
+  cluster.AddRecords(4000);
+  cluster.scan_hook = [](Exchange& exchange) { exchange.FailPiece(0, ToInteger(StatusCode::kOk)); };
+  const ScanStats stats = cluster.Scan({.limit = 1}).value().stats;
+  EXPECT_EQ(stats.records, 0);
+  EXPECT_EQ(stats.requests, 3);
+}
+
+}  // namespace
+}  // namespace rpstore
