@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <latch>
 #include <random>
+#include <thread>
 
 #include "base/error.h"
 #include "rpstore/client.h"
@@ -28,11 +29,13 @@ std::unique_ptr<Client> OpenClient(std::shared_ptr<IoThread> io_thread = StartIo
   return Client::Open({.seeds = absl::StrSplit(seeds, ',')}, std::move(io_thread)).value();
 }
 
-double CountPageFaults() {
+rusage GetResourceUsage() {
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
-  return static_cast<double>(usage.ru_minflt);
+  return usage;
 }
+
+double CountPageFaults() { return static_cast<double>(GetResourceUsage().ru_minflt); }
 
 std::vector<std::string> ListFirstKeys(Client& client, std::uint64_t key_count) {
   std::vector<std::string> keys;
@@ -114,6 +117,49 @@ BENCHMARK(MeasureScan)
     ->Args({50'000, 1, 0})
     ->Args({50'000, 0, 1})
     ->Apply(ConfigureOperation);
+
+// For 15 s, one client starts large and small scans at the given rate each, and after the first
+// second 1,500 further large ones at once. Run it alone, since it reports the peak memory.
+void MeasureScanBurst(benchmark::State& state) {
+  constexpr std::int64_t kBurstCount = 1500;
+  const std::int64_t scans_per_second = state.range(0);
+  const std::int64_t step_count = 15 * scans_per_second;
+  std::unique_ptr<Client> client = OpenClient();
+  const std::vector<std::string> keys = ListFirstKeys(*client, 250'000);
+  std::mt19937_64 random(1);
+  const auto start_scan = [&](const std::string& kind, std::size_t record_count) {
+    const std::size_t first = random() % (keys.size() - record_count);
+    client->ScanAsync({keys[first], keys[first + record_count]},
+                      [&state, kind, start_time = std::chrono::steady_clock::now()](
+                          const Result<ScanResult>& result) {
+                        const std::chrono::duration<double, std::milli> latency =
+                            std::chrono::steady_clock::now() - start_time;
+                        state.counters[kind + "_failed"] += result ? 0 : 1;
+                        double& max_ms = state.counters[kind + "_max_ms"];
+                        max_ms = std::max(max_ms, latency.count());
+                      });
+  };
+  while (state.KeepRunning()) {
+    const auto start_time = std::chrono::steady_clock::now();
+    for (std::int64_t step = 0; step < step_count; ++step) {
+      std::this_thread::sleep_until(start_time +
+                                    std::chrono::microseconds(1'000'000) * step / scans_per_second);
+      start_scan("large", 50'000);
+      start_scan("small", 100);
+      for (int index = 0; step == scans_per_second && index < kBurstCount; ++index)
+        start_scan("burst", 50'000);
+    }
+    client = nullptr;  // Waits for the pending scans.
+  }
+  state.counters["peak_mib"] = static_cast<double>(GetResourceUsage().ru_maxrss) / 1024;
+}
+BENCHMARK(MeasureScanBurst)
+    ->ArgName("rate")
+    ->Arg(100)
+    ->Arg(300)
+    ->Iterations(1)
+    ->MeasureProcessCPUTime()
+    ->Unit(benchmark::kSecond);
 
 // Each iteration inserts one record through each of 1,000 clients that share an I/O thread.
 void MeasureThousandInserts(benchmark::State& state) {
