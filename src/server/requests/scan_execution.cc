@@ -166,6 +166,8 @@ void ScanExecution::OnRead(const Part& part, Result<ReadResult> result) {
   }
   for (std::string& key : result->cut_keys) reply_.add_cut_keys(std::move(key));
   DescribeBuckets(part, result->covered, &piece);
+  if (BucketGroup* group = context_.buckets.FindGroup(part.group))
+    group->RecordSentBytes(result->covered.low, size_bytes);
 
   budget_.max_bytes -= std::min(size_bytes, budget_.max_bytes);
   if (result->covered != part.interval.range) finished_slots_ |= part.interval.slots;

@@ -90,10 +90,9 @@ bool HasOnlyOtherSlots(const BucketGroup& group, const KeyRegion& region) {
 
 // Returns the high bound of the bucket of `key`, or `key` if none of `groups` owns it. The next
 // scan of a tail ends later than this one, but usually in the same bucket.
-std::string FindBucketEnd(std::span<BucketGroup* const> groups, const std::string& key) {
+std::string_view FindBucketEnd(std::span<BucketGroup* const> groups, std::string_view key) {
   for (const BucketGroup* group : groups) {
-    auto buckets = group->ListBuckets(KeyRange::ForKey(key), 1, /*reverse=*/false);
-    if (!buckets.empty()) return std::move(buckets.front().range.high);
+    if (const BucketDescriptor* bucket = group->FindBucketAt(key)) return bucket->range.high;
   }
   return key;
 }
