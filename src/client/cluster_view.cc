@@ -58,7 +58,7 @@ void ClusterView::InvalidateOwner(const KeyRange& range, const OwnerHint& stale_
   if (stale_owner.group == GroupId{}) return;
   for (const BucketDescriptor& entry : image_.List(range, kMaxInvalidatedEntries)) {
     if (entry.group == stale_owner.group && entry.epoch <= stale_owner.max_epoch) {
-      image_.Erase(entry.range);
+      image_.Erase(entry.range, entry.slots);
       runtime_.HitProbe("client.image_entry_invalidated");
     }
   }

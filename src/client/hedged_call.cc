@@ -68,7 +68,7 @@ Result<Location> FindLocation(const wire::ImageAdjustment& adjustment, const std
   std::optional<BucketDescriptor> bucket;
   for (const wire::Bucket& message : adjustment.buckets()) {
     BucketDescriptor candidate = FromWire(message);
-    if (candidate.range.Contains(key) &&
+    if (candidate.Contains(key) &&
         (!bucket || candidate.epoch > bucket->epoch ||
          (candidate.epoch == bucket->epoch && bucket->range.Covers(candidate.range)))) {
       bucket = std::move(candidate);

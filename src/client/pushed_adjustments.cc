@@ -38,7 +38,9 @@ void PushedAdjustments::HandleAdjustment(const Incoming& incoming) {
   }
   for (const wire::Bucket& message : adjustment.buckets()) {
     const BucketDescriptor bucket = FromWire(message);
-    if (context_.view.FindOwner(bucket.range.low).epoch >= bucket.epoch) continue;
+    const BucketDescriptor* known = context_.view.image().FindFirst(
+        bucket.range.low, bucket.range.high, /*reverse=*/false, bucket.slots);
+    if (known != nullptr && known->epoch >= bucket.epoch) continue;
     unclaimed_->Insert(bucket);
     if (new_owners_.size() < kMaxNewOwners) new_owners_.insert(bucket.group);
   }

@@ -7,10 +7,7 @@ namespace {
 
 constexpr Duration kMinRefreshPeriod = std::chrono::seconds(30);
 
-// `buckets` is ascending and not empty.
-KeyRange GetSpan(std::span<const BucketDescriptor> buckets) {
-  return {buckets.front().range.low, buckets.back().range.high};
-}
+}  // namespace
 
 std::vector<BucketDescriptor> SelectOverlapping(std::span<const BucketDescriptor> buckets,
                                                 const KeyRange& page) {
@@ -20,8 +17,6 @@ std::vector<BucketDescriptor> SelectOverlapping(std::span<const BucketDescriptor
   }
   return selected;
 }
-
-}  // namespace
 
 void PublishToPage(IndexContext& context, const KeyRange& page,
                    std::span<const BucketDescriptor> descriptors, bool relayed) {
@@ -42,7 +37,7 @@ void PublishToPage(IndexContext& context, const KeyRange& page,
 
 void DescriptorPublisher::PublishEvent(const BucketEvent& event) {
   if (!event.is_leader || event.buckets.empty()) return;
-  for (const KeyRange& page : context_.pages.ListPages(GetSpan(event.buckets))) {
+  for (const KeyRange& page : context_.pages.ListPages(GetEnclosingRange(event.buckets))) {
     PublishToPage(context_, page, SelectOverlapping(event.buckets, page), /*relayed=*/false);
   }
 }
@@ -51,7 +46,7 @@ void DescriptorPublisher::RelayToOtherPages(std::span<const BucketDescriptor> de
                                             const KeyRange& addressed_page) {
   if (descriptors.empty()) return;
   for (const KeyRange& page :
-       context_.pages.ListPages(GetSpan(descriptors).Intersect(addressed_page))) {
+       context_.pages.ListPages(GetEnclosingRange(descriptors).Intersect(addressed_page))) {
     if (page.low == addressed_page.low) continue;
     PublishToPage(context_, page, SelectOverlapping(descriptors, page), /*relayed=*/true);
   }

@@ -9,6 +9,9 @@
 
 namespace rpstore {
 
+std::vector<BucketDescriptor> SelectOverlapping(std::span<const BucketDescriptor> buckets,
+                                                const KeyRange& page);
+
 // Sends `descriptors` to every holder of `page`. The first three pass them on to the others, so
 // that the new owner of a hot bucket does not open up to 32 connections while scans wait.
 void PublishToPage(IndexContext& context, const KeyRange& page,
@@ -21,7 +24,7 @@ class DescriptorPublisher {
   explicit DescriptorPublisher(IndexContext& context) : context_(context) {}
 
   void PublishEvent(const BucketEvent& event);
-  // Passes on the ascending `descriptors` of an owner that has not learned of a page split or
+  // Passes on the `descriptors` of an owner that has not learned of a page split or
   // merge.
   void RelayToOtherPages(std::span<const BucketDescriptor> descriptors,
                          const KeyRange& addressed_page);

@@ -86,7 +86,8 @@ void Locator::RefillPage(const RoutingTarget& target, const KeyRange& page, Node
 void Locator::BroadcastQuery(const RoutingTarget& target, const KeyRange& range,
                              Callback<NextHop> done) {
   broadcast_.FindOwners(
-      range, range.Intersect(target.range), target.reverse, /*share=*/IsIndexEnabled(),
+      range, {range.Intersect(target.range), target.GetNeededSlots()}, target.reverse,
+      /*share=*/IsIndexEnabled(),
       [this, target, done = std::move(done)](std::vector<BucketDescriptor> found) mutable {
         NextHop found_hop = SelectOwner(target, std::move(found));
         found_hop.broadcast = true;
@@ -121,15 +122,12 @@ std::vector<BucketDescriptor> Locator::ListKnownDescriptors(
     append(page_store_.entries(), page.Intersect(target.range), kMaxDescriptorsPerMessage,
            target.reverse);
     if (!descriptors.empty()) {
-      const KeyRange before{page.low,
-                            std::min(descriptors.front().range.low, descriptors.back().range.low)};
-      const KeyRange after{std::max(descriptors.front().range.high, descriptors.back().range.high),
-                           page.high};
+      const KeyRange span = GetEnclosingRange(descriptors);
       const std::size_t neighbor_count = target.needs_whole_page  ? kMaxNeighborCount
                                          : target.needs_neighbors ? kNeighborCount
                                                                   : 1;
-      append(page_store_.entries(), before, neighbor_count, true);
-      append(page_store_.entries(), after, neighbor_count, false);
+      append(page_store_.entries(), {page.low, span.low}, neighbor_count, true);
+      append(page_store_.entries(), {span.high, page.high}, neighbor_count, false);
     }
   }
   recent_handoffs_.AppendEntries(target.range, target.reverse, handoff_period_count, descriptors);
@@ -138,11 +136,7 @@ std::vector<BucketDescriptor> Locator::ListKnownDescriptors(
 
 NextHop Locator::SelectOwner(const RoutingTarget& target,
                              std::vector<BucketDescriptor> descriptors) const {
-  const BucketDescriptor* newest = nullptr;
-  for (const BucketDescriptor& descriptor : descriptors) {
-    if (!target.StartsIn(descriptor.range)) continue;
-    if (newest == nullptr || descriptor.epoch > newest->epoch) newest = &descriptor;
-  }
+  const BucketDescriptor* newest = target.FindNewestOwner(descriptors);
   const bool routable = newest != nullptr && context_.adjustments.FindRoute(newest->group);
   return {.owner = routable ? newest->group : GroupId{}, .descriptors = std::move(descriptors)};
 }

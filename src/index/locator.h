@@ -7,20 +7,9 @@
 #include "index/owner_broadcast.h"
 #include "index/page_resizer.h"
 #include "index/recent_handoffs.h"
+#include "index/routing_target.h"
 
 namespace rpstore {
-
-// The keys of a request. It is routed by the first key (the last, if `reverse`) of `range`.
-struct RoutingTarget {
-  KeyRange range;
-  bool reverse = false;
-  bool needs_whole_page = false;  // In the IAM, instead of the few entries around `range`.
-  bool needs_neighbors = true;    // Otherwise the IAM has only the adjacent entry on each side.
-
-  bool StartsIn(const KeyRange& other) const {
-    return reverse ? other.low < range.high && range.high <= other.high : other.Contains(range.low);
-  }
-};
 
 // Where a misdirected request goes next: to `owner`, or else to one of `page_holders`. With
 // neither, no owner was found.
@@ -45,7 +34,7 @@ class Locator {
   // lead back here. `done` may run inline.
   void FindNextHop(const RoutingTarget& target, bool was_forwarded,
                    std::span<const NodeId> unresponsive_nodes, Callback<NextHop> done);
-  // Returns what this node knows of `target` without asking another.
+  // Returns what this node knows of `target` without asking another, in all slots.
   std::vector<BucketDescriptor> ListHints(const RoutingTarget& target);
   // The owner named for `target` was wrong or unreachable: refills its page if this node holds it.
   void ReportWrongOwner(const RoutingTarget& target);

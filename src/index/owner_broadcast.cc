@@ -23,7 +23,7 @@ OwnerBroadcast::OwnerBroadcast(IndexContext& context, Metrics& metrics)
   });
 }
 
-void OwnerBroadcast::FindOwners(const KeyRange& range, const KeyRange& needed, bool reverse,
+void OwnerBroadcast::FindOwners(const KeyRange& range, const KeyRegion& needed, bool reverse,
                                 bool share, Callback<std::vector<BucketDescriptor>> done) {
   const auto recent = !share ? queries_.end() : absl::c_find_if(queries_, [&](const auto& query) {
     return query.second.range == range;
@@ -31,7 +31,13 @@ void OwnerBroadcast::FindOwners(const KeyRange& range, const KeyRange& needed, b
   if (recent == queries_.end() && queries_.size() >= kMaxQueries) return done({});
   const std::uint64_t query_id =
       recent == queries_.end() ? StartQuery(range, reverse) : recent->first;
-  queries_.at(query_id).waiters.push_back({needed, needed, reverse, std::move(done)});
+  Query& query = queries_.at(query_id);
+  CoverageSet uncovered;
+  uncovered.Add(needed.range, needed.slots);
+  for (const BucketDescriptor& answer : query.answers.List(needed.range, SIZE_MAX)) {
+    uncovered.Remove(answer.range, answer.slots);
+  }
+  query.waiters.push_back({needed.range, std::move(uncovered), reverse, std::move(done)});
   CompleteWaiters(query_id, /*timed_out=*/false);
 }
 
@@ -86,7 +92,12 @@ void OwnerBroadcast::OnAnswer(std::uint64_t query_id,
                               std::span<const BucketDescriptor> descriptors) {
   const auto query = queries_.find(query_id);
   if (query == queries_.end()) return;
-  for (const BucketDescriptor& descriptor : descriptors) query->second.answers.Insert(descriptor);
+  for (const BucketDescriptor& descriptor : descriptors) {
+    query->second.answers.Insert(descriptor);
+    for (Waiter& waiter : query->second.waiters) {
+      waiter.uncovered.Remove(descriptor.range, descriptor.slots);
+    }
+  }
   CompleteWaiters(query_id, /*timed_out=*/false);
 }
 
@@ -94,11 +105,6 @@ void OwnerBroadcast::CompleteWaiters(std::uint64_t query_id, bool timed_out) {
   Query& query = queries_.at(query_id);
   std::vector<std::pair<Waiter, std::vector<BucketDescriptor>>> completed;
   for (Waiter& waiter : std::exchange(query.waiters, {})) {
-    while (!waiter.uncovered.empty()) {
-      const BucketDescriptor* next = query.answers.Find(waiter.uncovered.low);
-      if (next == nullptr) break;
-      waiter.uncovered.low = next->range.high;
-    }
     if (timed_out || waiter.uncovered.empty()) {
       auto descriptors =
           query.answers.List(waiter.needed, kMaxDescriptorsPerMessage, waiter.reverse);

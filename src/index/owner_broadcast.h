@@ -6,6 +6,7 @@
 
 #include "index/index.pb.h"
 #include "index/index_context.h"
+#include "routing/coverage_set.h"
 #include "routing/image.h"
 
 namespace rpstore {
@@ -19,14 +20,14 @@ class OwnerBroadcast {
   // Asks for the owners of `range`, and passes `done` the descriptors of `needed`, in scan order,
   // once they cover it or at a timeout. With `share`, a recent query of the same range is joined
   // instead, which limits the rate of broadcasts per range. `done` may run inline.
-  void FindOwners(const KeyRange& range, const KeyRange& needed, bool reverse, bool share,
+  void FindOwners(const KeyRange& range, const KeyRegion& needed, bool reverse, bool share,
                   Callback<std::vector<BucketDescriptor>> done);
   void OnAnswer(std::uint64_t query_id, std::span<const BucketDescriptor> descriptors);
 
  private:
   struct Waiter {
     KeyRange needed;
-    KeyRange uncovered;  // A suffix of `needed`.
+    CoverageSet uncovered;
     bool reverse = false;
     Callback<std::vector<BucketDescriptor>> done;
   };

@@ -20,6 +20,20 @@ std::size_t ComputePageCapacity(std::size_t page_count, std::size_t entry_count)
   return std::clamp(std::max(page_count, part_count) / 2, kMinPageCapacity, kMaxPageCapacity);
 }
 
+// Returns the distinct keys of `page` at which an entry begins, in ascending order. They measure a
+// page's size, since no bound can separate siblings that begin at the same key.
+std::vector<std::string_view> ListEntryStarts(const KeyRange& page,
+                                              std::span<const BucketDescriptor> descriptors) {
+  std::vector<std::string_view> starts;
+  starts.reserve(descriptors.size());
+  for (const BucketDescriptor& descriptor : descriptors) {
+    starts.emplace_back(std::max(page.low, descriptor.range.low));
+  }
+  std::sort(starts.begin(), starts.end());
+  starts.erase(std::unique(starts.begin(), starts.end()), starts.end());
+  return starts;
+}
+
 struct PendingSplit {
   std::vector<std::string> bounds;
   std::size_t unanswered_count = 0;
@@ -46,10 +60,11 @@ void PageResizer::ResizePages() {
   for (const KeyRange& page : store_.ListHeldPages()) {
     if (!CanResize(page)) continue;
     const std::vector<BucketDescriptor> descriptors = store_.entries().List(page, SIZE_MAX);
+    const std::vector<std::string_view> starts = ListEntryStarts(page, descriptors);
     const std::size_t capacity =
-        ComputePageCapacity(context_.membership.page_bounds().size(), descriptors.size());
-    if (descriptors.size() > capacity) SplitPage(page, descriptors, capacity / 2);
-    if (descriptors.size() > std::max<std::size_t>(1, capacity / 8) || page.low.empty()) continue;
+        ComputePageCapacity(context_.membership.page_bounds().size(), starts.size());
+    if (starts.size() > capacity) SplitPage(page, descriptors, starts, capacity / 2);
+    if (starts.size() > std::max<std::size_t>(1, capacity / 8) || page.low.empty()) continue;
     const TimePoint since = previous.try_emplace(page.low, now).first->second;
     underfull_since_.emplace(page.low, since);
     if (now - since >= kMergeDelay) MergePage(page, descriptors);
@@ -58,9 +73,9 @@ void PageResizer::ResizePages() {
 
 // The bounds are published together, since a page without its upper bound would lack entries.
 void PageResizer::SplitPage(const KeyRange& page, std::span<const BucketDescriptor> descriptors,
-                            std::size_t entries_per_part) {
+                            std::span<const std::string_view> starts, std::size_t starts_per_part) {
   changing_pages_.insert(page.low);
-  const std::size_t part_count = descriptors.size() / entries_per_part;
+  const std::size_t part_count = starts.size() / starts_per_part;
   const auto split = std::make_shared<PendingSplit>();
   split->unanswered_count = part_count - 1;
   const auto count_reply = [this, split, low = page.low](bool is_accepted) {
@@ -74,11 +89,11 @@ void PageResizer::SplitPage(const KeyRange& page, std::span<const BucketDescript
     }
   };
   for (std::size_t part = 1; part < part_count; ++part) {
-    const std::size_t begin = descriptors.size() * part / part_count;
-    const std::size_t end = descriptors.size() * (part + 1) / part_count;
-    split->bounds.push_back(descriptors[begin].range.low);
-    HandOverEntries({split->bounds.back(), page.high}, descriptors.subspan(begin, end - begin), {},
-                    count_reply);
+    const std::size_t end = starts.size() * (part + 1) / part_count;
+    const KeyRange range{std::string(starts[starts.size() * part / part_count]),
+                         end == starts.size() ? page.high : std::string(starts[end])};
+    split->bounds.push_back(range.low);
+    HandOverEntries(range, SelectOverlapping(descriptors, range), {}, count_reply);
   }
 }
 

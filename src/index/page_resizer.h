@@ -24,7 +24,7 @@ class PageResizer {
  private:
   bool CanResize(const KeyRange& page) const;
   void SplitPage(const KeyRange& page, std::span<const BucketDescriptor> descriptors,
-                 std::size_t entries_per_part);
+                 std::span<const std::string_view> starts, std::size_t starts_per_part);
   void MergePage(const KeyRange& page, std::span<const BucketDescriptor> descriptors);
   // Sends `descriptors` to the holders of `target`. `done` receives whether the first accepted.
   void HandOverEntries(const KeyRange& target, std::span<const BucketDescriptor> descriptors,

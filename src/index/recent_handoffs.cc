@@ -32,7 +32,9 @@ void RecentHandoffs::RecordReport(std::span<const BucketDescriptor> descriptors,
   if (listener_) listener_(descriptors);
   if (hop_count >= kMaxReportHops) return;
   for (std::size_t age = 0; age < std::min(kReportingPeriodCount, periods_.size()); ++age) {
-    const BucketDescriptor* receipt = periods_[age].received.Find(descriptors.front().range.low);
+    const BucketDescriptor& first = descriptors.front();
+    const BucketDescriptor* receipt = periods_[age].received.FindFirst(
+        first.range.low, first.range.high, /*reverse=*/false, first.slots);
     if (receipt == nullptr) continue;
     const std::optional<GroupRoute> source = context_.adjustments.FindRoute(receipt->group);
     if (!source) return;

@@ -15,6 +15,16 @@ std::vector<NodeId> MergeFencedNodes(std::vector<NodeId> older, const std::vecto
 
 }  // namespace
 
+KeyRange GetEnclosingRange(std::span<const BucketDescriptor> buckets) {
+  std::string_view low = buckets.front().range.low;
+  std::string_view high = buckets.front().range.high;
+  for (const BucketDescriptor& bucket : buckets) {
+    low = std::min<std::string_view>(low, bucket.range.low);
+    high = std::max<std::string_view>(high, bucket.range.high);
+  }
+  return {std::string(low), std::string(high)};
+}
+
 bool MergeGroupRoute(GroupRoute& route, const GroupRoute& update) {
   route.group = update.group;
   const bool has_newer_members =

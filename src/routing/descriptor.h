@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/ids.h"
@@ -22,6 +23,9 @@ struct BucketDescriptor {
   bool Contains(std::string_view key) const { return range.Contains(key) && slots.Contains(key); }
   bool operator==(const BucketDescriptor&) const = default;
 };
+
+// Returns the smallest range that covers all of `buckets`, which is not empty.
+KeyRange GetEnclosingRange(std::span<const BucketDescriptor> buckets);
 
 inline constexpr std::ptrdiff_t kMaxFencedNodesPerRoute = 8;
 

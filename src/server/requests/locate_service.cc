@@ -15,12 +15,14 @@ LocateService::LocateService(const NodeContext& context, Locator& locator, Forwa
 
 void LocateService::HandleRequest(const Incoming& incoming) {
   wire::LocateRequest request;
-  if (!incoming.ParseBody(request) || request.key() >= GetEndKey()) {
+  if (!incoming.ParseBody(request) || request.key() >= GetEndKey() ||
+      SlotMask(request.excluded_slots()).IsAll()) {
     return context_.transport.ReplyError(
         incoming.reply_token, {StatusCode::kInvalidArgument, "malformed locate request"});
   }
   const RoutingTarget target{.range = KeyRange::ForKey(request.key()),
-                             .needs_whole_page = request.needs_whole_page()};
+                             .needs_whole_page = request.needs_whole_page(),
+                             .slots = ~SlotMask(request.excluded_slots())};
   if (request.accepts_hint()) {
     const bool is_for_page_holder = request.header().forwards() > 0 && request.group() == 0;
     if (!is_for_page_holder && lookups_.CanAnswer(GroupId{request.group()})) {
@@ -30,7 +32,7 @@ void LocateService::HandleRequest(const Incoming& incoming) {
       return context_.transport.Reply(incoming.reply_token, *reply, {});
     }
   }
-  if (BucketGroup* group = context_.buckets.FindOwner(request.key())) {
+  if (BucketGroup* group = context_.buckets.FindOwner(request.key(), target.GetFirstSlot())) {
     return AnswerAsOwner(request, *group, incoming.reply_token);
   }
   forwarder_.ForwardToOwner(

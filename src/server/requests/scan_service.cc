@@ -72,9 +72,11 @@ Result<std::vector<KeyRegion>> ParseScan(const Incoming& incoming, wire::ScanReq
 RoutingTarget GetRoutingTarget(const wire::ScanRequest& request,
                                const std::vector<KeyRegion>& regions) {
   const KeyRegion& first = request.reverse() ? regions.back() : regions.front();
-  // Each neighbor costs three nodes a route, and a client that scans again prefetches whole pages.
-  return {
-      .range = first.range, .reverse = request.reverse(), .needs_neighbors = request.limit() == 1};
+  // Each neighbor costs three nodes a route, and a client that scans again fetches whole sections.
+  return {.range = first.range,
+          .reverse = request.reverse(),
+          .needs_neighbors = request.limit() == 1,
+          .slots = first.slots};
 }
 
 // A group with no bucket in the range holds it prepared, and may own it after the barrier.
@@ -204,7 +206,7 @@ std::vector<BucketGroup*> ScanService::SelectGroups(const wire::ScanRequest& req
   const RoutingTarget target = GetRoutingTarget(request, regions);
   for (const BucketGroup* group : groups) {
     const auto first = group->ListBuckets(target.range, 1, target.reverse);
-    if (first.empty() || target.StartsIn(first.front().range)) return groups;
+    if (first.empty() || target.StartsIn(first.front())) return groups;
   }
   return {};
 }

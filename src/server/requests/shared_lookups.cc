@@ -40,6 +40,7 @@ const wire::Bucket* FindNewestBucket(const wire::LocateReply& reply, const std::
   const wire::Bucket* newest = nullptr;
   for (const wire::Bucket& bucket : reply.header().adjustment().buckets()) {
     if (key < bucket.range().low() || key >= bucket.range().high()) continue;
+    if (!ParseRegion(bucket.range()).slots.Contains(key)) continue;
     if (newest == nullptr || bucket.epoch() > newest->epoch()) newest = &bucket;
   }
   return newest;

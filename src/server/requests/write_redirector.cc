@@ -35,7 +35,20 @@ class ForwardedWrite
   Task on_reply;
 };
 
+RoutingTarget GetRoutingTarget(const wire::WriteRequest& request) {
+  const wire::Mutation& first = request.mutations(0);
+  RoutingTarget target{KeyRange::ForKey(first.key())};
+  if (first.kind() == wire::Mutation::ERASE_RANGE) target.slots = ~SlotMask(first.excluded_slots());
+  return target;
+}
+
 }  // namespace
+
+BucketGroup* FindWriteOwner(BucketHost& buckets, const wire::WriteRequest& request) {
+  const wire::Mutation& first = request.mutations(0);
+  if (first.excluded_slots() == 0) return buckets.FindOwner(first.key());
+  return buckets.FindOwner(first.key(), GetRoutingTarget(request).GetFirstSlot());
+}
 
 void SetRefusal(const wire::WriteRequest& request, const Status& status, wire::WriteReply& reply) {
   reply.mutable_codes()->Resize(request.mutations_size(), ToInteger(status.code()));
@@ -44,7 +57,8 @@ void SetRefusal(const wire::WriteRequest& request, const Status& status, wire::W
 
 void WriteRedirector::RouteWrite(wire::WriteRequest request, bool is_small, ReplyToken token) {
   SharedLookups::Question question{GroupId{request.relay_group()}, request.mutations(0).key()};
-  if (!is_small || request.header().forwards() > 0 || !lookups_.CanAnswer(question.group)) {
+  if (!is_small || request.mutations(0).excluded_slots() != 0 || request.header().forwards() > 0 ||
+      !lookups_.CanAnswer(question.group)) {
     return ForwardWrite(std::move(request), token);
   }
   if (question.group != GroupId{}) {
@@ -105,8 +119,8 @@ void WriteRedirector::RedirectMovedWrite(wire::WriteRequest request, ReplyToken 
 
 void WriteRedirector::ForwardWrite(wire::WriteRequest request, ReplyToken token, Task on_reply) {
   request.clear_relay_leader();
-  RoutingTarget target{KeyRange::ForKey(request.mutations(0).key())};
-  BucketGroup* group = context_.buckets.FindOwner(target.range.low);
+  RoutingTarget target = GetRoutingTarget(request);
+  BucketGroup* group = FindWriteOwner(context_.buckets, request);
   auto forwarded = std::make_unique<ForwardedWrite>(std::move(request), std::move(target), token);
   forwarded->on_reply = std::move(on_reply);
   if (group != nullptr) return forwarder_.ForwardToLeader(std::move(forwarded), *group);

@@ -7,6 +7,8 @@
 
 namespace rpstore {
 
+// Returns the local group that owns the start of the first mutation of `request`, or nullptr.
+BucketGroup* FindWriteOwner(BucketHost& buckets, const wire::WriteRequest& request);
 // Makes `reply` refuse every mutation of `request` with `status`.
 void SetRefusal(const wire::WriteRequest& request, const Status& status, wire::WriteReply& reply);
 
