@@ -3,43 +3,21 @@
 #include <pybind11/chrono.h>
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
-#include <unistd.h>
 
-#include "client/bounded_scan.h"
+#include "call_queue.h"
+#include "conversions.h"
+#include "gil.h"
+#include "rpstore/client.h"
 
 namespace rpstore {
 namespace {
 
 namespace py = pybind11;
 
-py::object MakeException(const Status& status) {
-  return py::module_::import("rpstore.errors")
-      .attr("create_error")(GetStatusCodeName(status.code()), py::bytes(status.message()));
-}
-
-void RaiseOnError(const Status& status) {
-  if (status.ok()) return;
-  const py::object exception = MakeException(status);
-  PyErr_SetObject(exception.get_type().ptr(), exception.ptr());
-  throw py::error_already_set();
-}
-
-template <typename T>
-T GetValueOrRaise(Result<T> result) {
-  if (!result) RaiseOnError(result.error());
-  return std::move(*result);
-}
-
-template <typename Function>
-auto RunWithoutGil(Function function) {
-  const py::gil_scoped_release release;
-  return function();
-}
-
-template <typename... Args>
-auto BindWrite(Status (Client::*method)(Args...)) {
+template <typename Outcome, typename... Args>
+auto BindCall(Outcome (Client::*method)(Args...)) {
   return [method](Client& client, Args... args) {
-    RaiseOnError(RunWithoutGil([&] { return (client.*method)(std::move(args)...); }));
+    return ConvertOutcome(RunWithoutGil([&] { return (client.*method)(std::move(args)...); }));
   };
 }
 
@@ -47,48 +25,24 @@ py::object ConvertOptionalBytes(const std::optional<std::string>& bytes) {
   return bytes ? py::object(py::bytes(*bytes)) : py::none();
 }
 
-void AppendRecords(const ScanResult& result, py::list& records) {
-  for (const Record& record : result.records) {
-    py::tuple pair = py::make_tuple(py::bytes(record.key), py::bytes(record.value));
-    // A tuple of bytes cannot be part of a cycle, so the collector need not traverse it.
-    PyObject_GC_UnTrack(pair.ptr());
-    records.append(std::move(pair));
-  }
+py::object FetchScanPage(Client& client, const ScanOptions& options) {
+  ScanPage page;
+  page.end = RunWithoutGil([&] {
+    return client.ScanStream(options,
+                             [&](ScanResult batch) { return page.AddBatch(std::move(batch)); });
+  });
+  return ConvertOutcome(page);
 }
 
-py::list ScanAll(Client& client, const ScanOptions& options) {
-  py::list records;
-  AppendRecords(GetValueOrRaise(RunWithoutGil([&] { return client.Scan(options); })), records);
-  return records;
-}
-
-// Returns the first records of the scan, and the options that scan the rest or None.
-py::tuple ScanPage(Client& client, const ScanOptions& options) {
-  constexpr std::size_t kPageBytes = std::size_t{16} << 20;
-  const BoundedScan page = RunWithoutGil([&] { return ScanUpTo(client, options, kPageBytes); });
-  RaiseOnError(page.end.status);
-  py::list records;
-  for (const ScanResult& batch : page.batches) AppendRecords(batch, records);
-  return py::make_tuple(records, page.end.resume);
-}
-
-py::list WriteBatch(Client& client,
-                    std::vector<std::tuple<Mutation::Kind, std::string, std::string>>&& items) {
-  std::vector<Mutation> mutations;
-  mutations.reserve(items.size());
-  for (auto& [kind, key, value] : items)
-    mutations.push_back({kind, std::move(key), std::move(value)});
-  py::list outcomes;
-  for (const Status& status : RunWithoutGil([&] { return client.Write(std::move(mutations)); })) {
-    outcomes.append(status.ok() ? py::none() : MakeException(status));
-  }
-  return outcomes;
+py::object WriteBatch(Client& client, MutationTuples tuples) {
+  std::vector<Mutation> mutations = ConvertMutations(std::move(tuples));
+  return ConvertOutcome(RunWithoutGil([&] { return client.Write(std::move(mutations)); }));
 }
 
 // The I/O thread does not exist in the child of a fork(), where destruction would wait for it.
 struct ForkSafeDeleter {
   void operator()(Client* client) const {
-    if (getpid() == process_id) delete client;
+    if (getpid() == process_id) RunWithoutGil([client] { delete client; });
   }
   pid_t process_id = getpid();
 };
@@ -126,18 +80,15 @@ void BindClient(py::module_& module) {
       .def_readwrite("reverse", &ScanOptions::reverse);
   py::class_<Client, ClientHandle>(module, "Client")
       .def(py::init(&OpenClient))
-      .def("insert", BindWrite(&Client::Insert))
-      .def("put", BindWrite(&Client::Put))
-      .def("erase", BindWrite(&Client::Erase))
-      .def("erase_range", BindWrite(&Client::EraseRange))
+      .def("insert", BindCall(&Client::Insert))
+      .def("put", BindCall(&Client::Put))
+      .def("erase", BindCall(&Client::Erase))
+      .def("erase_range", BindCall(&Client::EraseRange))
       .def("write", &WriteBatch)
-      .def("scan", &ScanAll)
-      .def("scan_page", &ScanPage)
+      .def("scan", BindCall(&Client::Scan))
+      .def("scan_page", &FetchScanPage)
       .def("get_stats", &GetStats)
-      .def("get",
-           [](Client& client, const std::string& key) {
-             return py::bytes(GetValueOrRaise(RunWithoutGil([&] { return client.Get(key); })));
-           })
+      .def("get", BindCall(&Client::Get))
       .def("locate", [](Client& client, const std::string& key) {
         const Location location =
             GetValueOrRaise(RunWithoutGil([&] { return client.Locate(key); }));
@@ -166,5 +117,6 @@ void BindKeyCodec(py::module_& module) {
 
 PYBIND11_MODULE(_native, module) {
   rpstore::BindClient(module);
+  rpstore::BindCallQueue(module);
   rpstore::BindKeyCodec(module);
 }

@@ -1,5 +1,6 @@
 """Client for rpstore, a distributed record store that keeps records sorted by key."""
 
+from rpstore.async_client import AsyncClient
 from rpstore.client import Client, Location, Mutation, Record
 from rpstore.errors import (
     AlreadyExistsError, DiskFullError, Error, InvalidArgumentError, NotFoundError,
@@ -8,8 +9,8 @@ from rpstore.errors import (
 from rpstore.key_codec import DecodedKey, compute_default_id, decode_key, encode_key
 
 __all__ = [
-    "AlreadyExistsError", "Client", "DecodedKey", "DiskFullError", "Error", "InvalidArgumentError",
-    "Location", "Mutation", "NotFoundError", "OutcomeUnknownError", "OverloadedError",
-    "PermissionDeniedError", "Record", "RefusedError", "UnavailableError", "compute_default_id",
-    "decode_key", "encode_key",
+    "AlreadyExistsError", "AsyncClient", "Client", "DecodedKey", "DiskFullError", "Error",
+    "InvalidArgumentError", "Location", "Mutation", "NotFoundError", "OutcomeUnknownError",
+    "OverloadedError", "PermissionDeniedError", "Record", "RefusedError", "UnavailableError",
+    "compute_default_id", "decode_key", "encode_key",
 ]

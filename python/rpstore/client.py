@@ -45,14 +45,8 @@ class Location(NamedTuple):
     replicas: list[str]
 
 
-class Client:
-    """A thread-safe connection to a cluster. Every call releases the GIL.
-
-    Keys and values are bytes; a str argument is encoded as UTF-8. `seeds`, `tls_dir` and
-    `cluster_id` default to the environment variables RPSTORE_SEEDS, RPSTORE_TLS_DIR and
-    RPSTORE_CLUSTER_ID. With `cluster_id`, the client refuses every other cluster. `timeout` is in
-    seconds.
-    """
+class BaseClient:
+    """The connection that `Client` and `AsyncClient` have in common."""
 
     def __init__(
         self,
@@ -75,6 +69,28 @@ class Client:
             [seed.strip() for seed in seeds], timedelta(seconds=timeout), os.fspath(tls_dir),
             cluster_id,
         )
+
+    def get_stats(self) -> dict[str, int]:
+        """Returns the counters of this client, such as retries and forwards."""
+        return self._get_handle().get_stats()
+
+    def _get_handle(self) -> _native.Client:
+        handle = self._handle
+        if handle is None:
+            raise InvalidArgumentError("the client is closed")
+        if os.getpid() != self._process_id:
+            raise InvalidArgumentError("the client was opened before fork(); open a new one")
+        return handle
+
+
+class Client(BaseClient):
+    """A thread-safe connection to a cluster. Every call releases the GIL.
+
+    Keys and values are bytes; a str argument is encoded as UTF-8. `seeds`, `tls_dir` and
+    `cluster_id` default to the environment variables RPSTORE_SEEDS, RPSTORE_TLS_DIR and
+    RPSTORE_CLUSTER_ID. With `cluster_id`, the client refuses every other cluster. `timeout` is in
+    seconds.
+    """
 
     def __enter__(self) -> "Client":
         return self
@@ -115,14 +131,14 @@ class Client:
         prefix: Data | None = None, limit: int | None = None, reverse: bool = False,
     ) -> list[Record]:
         """Returns every (key, value) in [start, end), or with `prefix`, in key order."""
-        return self._get_handle().scan(_build_options(start, end, prefix, limit, reverse))
+        return self._get_handle().scan(build_scan_options(start, end, prefix, limit, reverse))
 
     def scan_stream(
         self, start: Data = b"", end: Data | None = None, *,
         prefix: Data | None = None, limit: int | None = None, reverse: bool = False,
     ) -> Iterator[Record]:
         """Like `scan`, in bounded memory. The iterator raises if the scan is incomplete."""
-        options: _native.ScanOptions | None = _build_options(start, end, prefix, limit, reverse)
+        options: _native.ScanOptions | None = build_scan_options(start, end, prefix, limit, reverse)
         while options is not None:
             records, options = self._get_handle().scan_page(options)
             yield from records
@@ -139,20 +155,8 @@ class Client:
         """Returns the bucket that contains `key`."""
         return Location(*self._get_handle().locate(key))
 
-    def get_stats(self) -> dict[str, int]:
-        """Returns the counters of this client, such as retries and forwards."""
-        return self._get_handle().get_stats()
 
-    def _get_handle(self) -> _native.Client:
-        handle = self._handle
-        if handle is None:
-            raise InvalidArgumentError("the client is closed")
-        if os.getpid() != self._process_id:
-            raise InvalidArgumentError("the client was opened before fork(); open a new one")
-        return handle
-
-
-def _build_options(
+def build_scan_options(
     start: Data, end: Data | None, prefix: Data | None, limit: int | None, reverse: bool
 ) -> _native.ScanOptions:
     if limit is not None and limit < 0:

@@ -1,5 +1,6 @@
 """The packages that `make deb wheel` leaves in dist/: the Python client and the examples."""
 
+import asyncio
 import os
 import subprocess
 import sys
@@ -65,6 +66,52 @@ def run_python(install_root, program, *arguments):
     return subprocess.run([sys.executable, "-c", textwrap.dedent(program), *arguments], text=True,
                           env={**os.environ, "PYTHONPATH": install_root / "python"},
                           capture_output=True, timeout=60)
+
+
+def test_python_exits_cleanly_with_daemon_threads_in_calls(install_root, shared_cluster):
+    for _ in range(10):
+        result = run_python(install_root, """
+            import contextlib, sys, threading, time, rpstore
+            client = rpstore.Client(sys.argv[1])
+            def repeat_call(call, *arguments):
+                while True:
+                    with contextlib.suppress(rpstore.Error):
+                        call(*arguments)
+            for call in [(client.get, ""), (client.get, "absent"), (client.put, "daemon", ""),
+                         (client.scan, "daemon", "daemon0")] * 2:
+                threading.Thread(target=repeat_call, args=call, daemon=True).start()
+            time.sleep(0.1)""", shared_cluster.seeds)
+        assert (result.returncode, result.stderr) == (0, "")
+
+
+def test_asyncio_client_runs_calls_concurrently(rpstore, shared_cluster):
+    times = [datetime(2027, 1, 8, tzinfo=timezone.utc) + timedelta(index) for index in range(1000)]
+    records = [(rpstore.encode_key("A1", time, "P"), os.urandom(20000)) for time in times]
+
+    async def run_calls():
+        async with rpstore.AsyncClient(shared_cluster.seeds, timeout=30) as client:
+            await asyncio.gather(*(client.insert(*record) for record in records))
+            assert await client.write([rpstore.Mutation.put("A10", "next")]) == [None]
+            assert await client.scan_route("A1", limit=3, reverse=True) == records[:-4:-1]
+            assert await client.scan_route("A1", until=times[2]) == records[:2]
+            assert [record async for record in client.scan_stream(prefix="A1/")] == records
+            assert await client.get("A10") == b"next"
+            await client.erase("A10")
+            with pytest.raises(rpstore.NotFoundError):
+                await client.get("A10")
+
+    asyncio.run(run_calls())
+
+
+def test_asyncio_call_can_be_cancelled_and_its_client_reused(rpstore, cluster):
+    client = rpstore.AsyncClient(cluster.seeds, timeout=60)
+    for node in cluster.nodes:
+        node.pause()
+    with pytest.raises(asyncio.TimeoutError):
+        asyncio.run(asyncio.wait_for(client.get("key"), 0.1))
+    for node in cluster.nodes:
+        node.resume()
+    assert asyncio.run(client.scan()) == []
 
 
 def test_client_library_logs_to_standard_error(install_root, tmp_path):

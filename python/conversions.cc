@@ -1,0 +1,88 @@
+#include "conversions.h"
+
+#include "gil.h"
+
+namespace rpstore {
+namespace {
+
+namespace py = pybind11;
+
+constexpr std::size_t kPageBytes = std::size_t{16} << 20;
+
+py::object MakeException(const Status& status) {
+  const std::string code_name(GetStatusCodeName(status.code()));
+  const py::bytes message(status.message());
+  PyObject* const exception = CallInterpreter([&]() -> PyObject* {
+    PyObject* const module = PyImport_ImportModule("rpstore.errors");
+    if (module == nullptr) return nullptr;
+    PyObject* const result =
+        PyObject_CallMethod(module, "create_error", "sO", code_name.c_str(), message.ptr());
+    Py_DECREF(module);
+    return result;
+  });
+  if (exception == nullptr) throw py::error_already_set();
+  return py::reinterpret_steal<py::object>(exception);
+}
+
+void AppendRecords(const ScanResult& result, py::list& records) {
+  for (const Record& record : result.records) {
+    py::tuple pair = py::make_tuple(py::bytes(record.key), py::bytes(record.value));
+    // A tuple of bytes cannot be part of a cycle, so the collector need not traverse it.
+    PyObject_GC_UnTrack(pair.ptr());
+    records.append(std::move(pair));
+  }
+}
+
+}  // namespace
+
+void RaiseOnError(const Status& status) {
+  if (status.ok()) return;
+  const py::object exception = MakeException(status);
+  PyErr_SetObject(exception.get_type().ptr(), exception.ptr());
+  throw py::error_already_set();
+}
+
+std::vector<Mutation> ConvertMutations(MutationTuples&& tuples) {
+  std::vector<Mutation> mutations;
+  mutations.reserve(tuples.size());
+  for (auto& [kind, key, value] : tuples)
+    mutations.push_back({kind, std::move(key), std::move(value)});
+  return mutations;
+}
+
+bool ScanPage::AddBatch(ScanResult batch) {
+  for (const Record& record : batch.records) size_bytes += record.key.size() + record.value.size();
+  batches.push_back(std::move(batch));
+  return size_bytes <= kPageBytes;
+}
+
+py::object ConvertOutcome(const Status& status) {
+  RaiseOnError(status);
+  return py::none();
+}
+
+py::object ConvertOutcome(const std::vector<Status>& statuses) {
+  py::list outcomes;
+  for (const Status& status : statuses)
+    outcomes.append(status.ok() ? py::none() : MakeException(status));
+  return outcomes;
+}
+
+py::object ConvertOutcome(Result<std::string> value) {
+  return py::bytes(GetValueOrRaise(std::move(value)));
+}
+
+py::object ConvertOutcome(Result<ScanResult> result) {
+  py::list records;
+  AppendRecords(GetValueOrRaise(std::move(result)), records);
+  return records;
+}
+
+py::object ConvertOutcome(const ScanPage& page) {
+  RaiseOnError(page.end.status);
+  py::list records;
+  for (const ScanResult& batch : page.batches) AppendRecords(batch, records);
+  return py::make_tuple(records, page.end.resume);
+}
+
+}  // namespace rpstore

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <pybind11/pybind11.h>
+#include <pybind11/stl.h>
+
+#include <tuple>
+#include <vector>
+
+#include "rpstore/types.h"
+
+namespace rpstore {
+
+// All functions here require the GIL.
+
+// Throws the exception of rpstore.errors for `status`, unless it is ok.
+void RaiseOnError(const Status& status);
+
+template <typename T>
+T GetValueOrRaise(Result<T> result) {
+  if (!result) RaiseOnError(result.error());
+  return std::move(*result);
+}
+
+using MutationTuples = std::vector<std::tuple<Mutation::Kind, std::string, std::string>>;
+std::vector<Mutation> ConvertMutations(MutationTuples&& tuples);
+
+// The first records of a streamed scan.
+struct ScanPage {
+  // Returns whether the page has room for more.
+  bool AddBatch(ScanResult batch);
+
+  std::vector<ScanResult> batches;
+  std::size_t size_bytes = 0;  // Keys and values.
+  ScanEnd end;
+};
+
+// Each returns the Python result of a call, or throws its exception.
+pybind11::object ConvertOutcome(const Status& status);
+pybind11::object ConvertOutcome(const std::vector<Status>& statuses);
+pybind11::object ConvertOutcome(Result<std::string> value);
+pybind11::object ConvertOutcome(Result<ScanResult> result);
+// Returns the records, and the options that scan the rest or None.
+pybind11::object ConvertOutcome(const ScanPage& page);
+
+}  // namespace rpstore

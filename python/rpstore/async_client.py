@@ -1,0 +1,115 @@
+"""The client for asyncio."""
+
+import asyncio
+import itertools
+from collections.abc import AsyncIterator, Callable, Iterable
+from datetime import datetime
+from typing import Any, cast
+
+from rpstore import _native
+from rpstore._native import CallQueue
+from rpstore.client import BaseClient, Data, Location, Mutation, Record, build_scan_options
+from rpstore.errors import Error
+from rpstore.key_codec import encode_route_bounds
+
+
+class _PendingCalls:
+    """The calls that are awaited on one event loop."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self.futures: dict[int, asyncio.Future[Any]] = {}
+        self.queue = CallQueue()
+        self.call_ids = itertools.count()
+        loop.add_reader(self.queue, self._complete_futures)
+
+    def _complete_futures(self) -> None:
+        for call_id in self.queue.take_completed_ids():
+            future = self.futures.get(call_id)
+            try:
+                result = self.queue.take_outcome(call_id)
+                if future and not future.cancelled():
+                    future.set_result(result)
+            except Exception as error:
+                if future and not future.cancelled():
+                    future.set_exception(error)
+
+
+# An entry exists only while it has calls, so it does not keep a finished event loop alive.
+_pending_calls: dict[asyncio.AbstractEventLoop, _PendingCalls] = {}
+
+
+class AsyncClient(BaseClient):
+    """Has the arguments and methods of `Client`, as coroutines. A waiting call holds no thread.
+
+    Cancelling a call stops only the wait: a write may still be stored.
+    """
+
+    async def __aenter__(self) -> "AsyncClient":
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Waits for the calls in progress, including cancelled ones, and closes the connections."""
+        last_reference, self._handle = [self._handle], None
+        await asyncio.to_thread(last_reference.clear)
+
+    async def insert(self, key: Data, value: Data) -> None:
+        await self._run_call(CallQueue.insert, key, value)
+
+    async def put(self, key: Data, value: Data) -> None:
+        await self._run_call(CallQueue.put, key, value)
+
+    async def erase(self, key: Data) -> None:
+        await self._run_call(CallQueue.erase, key)
+
+    async def erase_range(self, start: Data, end: Data | None) -> None:
+        await self._run_call(CallQueue.erase_range, start, end)
+
+    async def write(self, mutations: Iterable[Mutation]) -> list[Error | None]:
+        return cast(list[Error | None], await self._run_call(CallQueue.write, list(mutations)))
+
+    async def get(self, key: Data) -> bytes:
+        return cast(bytes, await self._run_call(CallQueue.get, key))
+
+    async def scan(
+        self, start: Data = b"", end: Data | None = None, *,
+        prefix: Data | None = None, limit: int | None = None, reverse: bool = False,
+    ) -> list[Record]:
+        options = build_scan_options(start, end, prefix, limit, reverse)
+        return cast(list[Record], await self._run_call(CallQueue.scan, options))
+
+    async def scan_stream(
+        self, start: Data = b"", end: Data | None = None, *,
+        prefix: Data | None = None, limit: int | None = None, reverse: bool = False,
+    ) -> AsyncIterator[Record]:
+        options: _native.ScanOptions | None = build_scan_options(start, end, prefix, limit, reverse)
+        while options is not None:
+            records, options = await self._run_call(CallQueue.scan_page, options)
+            for record in records:
+                yield record
+
+    async def scan_route(
+        self, route: str, since: datetime | None = None, until: datetime | None = None, *,
+        limit: int | None = None, reverse: bool = False,
+    ) -> list[Record]:
+        start, end = encode_route_bounds(route, since, until)
+        return await self.scan(start, end, limit=limit, reverse=reverse)
+
+    async def locate(self, key: Data) -> Location:
+        """Unlike the other calls, this one waits on a thread of the default executor."""
+        return Location(*await asyncio.to_thread(self._get_handle().locate, key))
+
+    async def _run_call(self, start_call: Callable[..., None], *arguments: object) -> Any:
+        loop = asyncio.get_running_loop()
+        calls = _pending_calls.get(loop) or _pending_calls.setdefault(loop, _PendingCalls(loop))
+        call_id = next(calls.call_ids)
+        future = calls.futures[call_id] = loop.create_future()
+        try:
+            start_call(calls.queue, call_id, self._get_handle(), *arguments)
+            return await future
+        finally:
+            del calls.futures[call_id]
+            if not calls.futures:
+                loop.remove_reader(_pending_calls.pop(loop).queue)
