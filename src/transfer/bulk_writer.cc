@@ -13,7 +13,16 @@ constexpr std::size_t kBatchBytes = std::size_t{512} << 10;
 constexpr std::size_t kBatchRecords = 2048;
 constexpr std::size_t kMaxSentBatches = 16;
 constexpr std::chrono::milliseconds kFirstRetryDelay{50};
-constexpr std::chrono::milliseconds kMaxRetryDelay{30'000};
+constexpr std::chrono::milliseconds kMaxRetryDelay{2000};
+
+// Returns for how long a batch that stores nothing more is retried, if a record failed with `code`.
+std::chrono::seconds GetStallTimeout(StatusCode code, bool has_reached_cluster) {
+  // Only the first of these proves that the owner is alive. An overload can also cause the others.
+  if (code == StatusCode::kOverloaded) return std::chrono::minutes(10);
+  if (code == StatusCode::kOutcomeUnknown) return std::chrono::minutes(1);
+  if (code == StatusCode::kUnavailable && has_reached_cluster) return std::chrono::seconds(15);
+  return std::chrono::seconds(0);
+}
 
 }  // namespace
 
@@ -69,16 +78,19 @@ Status BulkWriter::AwaitOldestBatch() {
   return first_error;
 }
 
-// Overload is waited out. Timeouts are retried only while each round stores some record.
+// No new batch is sent meanwhile, so an overload reduces this writer's traffic.
 void BulkWriter::RetryRefusedMutations(const Batch& batch, std::vector<Status>& statuses) {
   std::size_t sent_count = statuses.size();
-  for (auto delay = kFirstRetryDelay; delay <= kMaxRetryDelay; delay *= 2) {
+  auto progress_time = std::chrono::steady_clock::now();
+  for (auto delay = kFirstRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    has_reached_cluster_ |= absl::c_any_of(
+        statuses, [](const Status& status) { return status.code() != StatusCode::kUnavailable; });
     std::vector<std::size_t> indexes;
     std::vector<Mutation> mutations;
-    bool is_overloaded = false;
+    std::chrono::seconds stall_timeout{};
     for (std::size_t index = 0; index < statuses.size(); ++index) {
       const StatusCode code = statuses[index].code();
-      is_overloaded |= code == StatusCode::kOverloaded;
+      stall_timeout = std::max(stall_timeout, GetStallTimeout(code, has_reached_cluster_));
       if (code == StatusCode::kOverloaded || code == StatusCode::kUnavailable ||
           code == StatusCode::kOutcomeUnknown ||
           // The later puts are repeated too, so that the last value of each key still wins.
@@ -87,7 +99,9 @@ void BulkWriter::RetryRefusedMutations(const Batch& batch, std::vector<Status>& 
         mutations.push_back(batch.mutations[index]);
       }
     }
-    if (indexes.empty() || (!is_overloaded && indexes.size() == sent_count)) return;
+    const auto now = std::chrono::steady_clock::now();
+    if (indexes.size() < sent_count) progress_time = now;
+    if (now - progress_time >= stall_timeout) return;
     sent_count = indexes.size();
     // A delayed copy of an unanswered put must not apply after a later put of its key. Only the
     // client's low-water mark prevents that, and a pending batch would hold it back.

@@ -110,5 +110,16 @@ TEST(BulkWriterTest, DelayedRetryDoesNotOverwriteALaterPut) {
   EXPECT_EQ(writer.stored_count(), puts.size());
 }
 
+TEST(BulkWriterTest, BatchIsRetriedAfterRoundsThatStoreNothing) {
+  DelayingNode node({{"first", 3}, {"second", 3}}, "");
+  const auto client = Client::Open({.seeds = {node.address()}}).value();
+  BulkWriter writer(*client, Mutation::Kind::kInsert,
+                    [](std::uint64_t /*tag*/, const Status& error) { return error; });
+  for (const char* key : {"first", "second"}) EXPECT_TRUE(writer.Add(key, "value", 0).ok());
+  EXPECT_TRUE(writer.Flush().ok());
+  EXPECT_EQ(node.Stop().size(), 2);
+  EXPECT_EQ(writer.stored_count(), 2);
+}
+
 }  // namespace
 }  // namespace rpstore
