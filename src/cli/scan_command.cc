@@ -13,6 +13,7 @@
 #include "cli/connection_flags.h"
 #include "cli/console.h"
 #include "cli/range_flags.h"
+#include "transfer/record_columns.h"
 #include "transfer/record_output.h"
 #include "transfer/scan_query.h"
 
@@ -32,19 +33,23 @@ struct ScanArguments {
   std::optional<std::string> from_base64;
   std::optional<std::string> to_base64;
   std::string format = "table";
+  std::optional<std::string> columns;
   bool count = false;
   bool stats = false;
 };
 
 class ScanPrinter {
  public:
-  explicit ScanPrinter(const std::string& format)
-      : is_csv_(format == "csv"), is_table_(format == "table") {}
+  // `columns` is optional, and requires the format csv.
+  ScanPrinter(const std::string& format, std::unique_ptr<RecordColumns> columns)
+      : is_csv_(format == "csv"), is_table_(format == "table"), columns_(std::move(columns)) {}
 
   Status AddBatch(ScanResult batch) {
     for (const Record& record : batch.records) {
       total_bytes_ += record.key.size() + record.value.size();
-      if (!has_printed_) key_width_ = std::max(key_width_, record.key.size());
+      if (has_printed_) continue;
+      key_width_ = std::max(key_width_, record.key.size());
+      if (columns_) columns_->DiscoverColumns(record);
     }
     withheld_batches_.push_back(std::move(batch));
     return total_bytes_ > kMaxWithheldBytes ? PrintWithheldBatches() : Status::Ok();
@@ -54,9 +59,7 @@ class ScanPrinter {
     if (!std::exchange(has_printed_, true)) {
       // With the default capacity of a pipe, this process and its reader would take turns.
       if (total_bytes_ > kPipeBytes) fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kPipeBytes);
-      key_width_ = std::min(key_width_, kMaxKeyColumnWidth);
-      if (is_csv_) AppendRecord({"key", "value"});
-      if (is_table_ && total_bytes_ > 0) AppendRecord({"KEY", "VALUE"});
+      RP_RETURN_IF_ERROR(AppendHeader());
     }
     for (const ScanResult& batch : std::exchange(withheld_batches_, {})) {
       for (const Record& record : batch.records) {
@@ -70,7 +73,21 @@ class ScanPrinter {
   bool has_printed() const { return has_printed_; }
 
  private:
+  Status AppendHeader() {
+    if (columns_) {
+      RP_RETURN_IF_ERROR(columns_->FinishDiscovery(total_bytes_ > kMaxWithheldBytes));
+      AppendCsvCells(columns_->GetNames(), buffer_);
+    } else if (is_csv_) {
+      AppendRecord({"key", "value"});
+    } else if (is_table_ && total_bytes_ > 0) {
+      key_width_ = std::min(key_width_, kMaxKeyColumnWidth);
+      AppendRecord({"KEY", "VALUE"});
+    }
+    return Status::Ok();
+  }
+
   void AppendRecord(const Record& record) {
+    if (columns_) return AppendCsvCells(columns_->GetCells(record), buffer_);
     if (is_csv_) return AppendCsvRow(record, buffer_);
     if (is_table_) {
       const std::size_t value_offset = buffer_.size() + key_width_;
@@ -91,6 +108,7 @@ class ScanPrinter {
 
   const bool is_csv_;
   const bool is_table_;
+  const std::unique_ptr<RecordColumns> columns_;
   std::vector<ScanResult> withheld_batches_;
   std::size_t total_bytes_ = 0;
   std::size_t key_width_ = std::string_view("KEY").size();
@@ -156,6 +174,15 @@ void PrintStats(ScanStats stats, Clock::duration output_duration) {
   fmt::print(stderr, "{}\n", json.dump());
 }
 
+// Returns null without --columns.
+Result<std::unique_ptr<RecordColumns>> CreateColumns(const ScanArguments& arguments) {
+  if (!arguments.columns) return nullptr;
+  if (arguments.format != "csv") {
+    return MakeError(StatusCode::kInvalidArgument, "--columns requires --format csv");
+  }
+  return RecordColumns::Create(*arguments.columns, arguments.query.time_zone);
+}
+
 Status RunScan(Client& client, const ScanArguments& arguments) {
   ScanQuery query = arguments.query;
   RP_RETURN_IF_ERROR(DecodeKeyOption("--from", arguments.from_base64, query.from));
@@ -166,7 +193,9 @@ Status RunScan(Client& client, const ScanArguments& arguments) {
   if (!resolved->time_range_description.empty()) {
     fmt::print(stderr, "Scanning {}\n", resolved->time_range_description);
   }
-  ScanPrinter printer(arguments.format);
+  Result<std::unique_ptr<RecordColumns>> columns = CreateColumns(arguments);
+  if (!columns) return columns.error();
+  ScanPrinter printer(arguments.format, std::move(*columns));
   Status output_status;
   Clock::duration output_duration{};
   const ScanEnd end = client.ScanStream(resolved->options, [&](ScanResult batch) {
@@ -197,6 +226,8 @@ void AddScanCommand(Command& root) {
   command.AddOption("--limit", &query.limit, "Maximum number of records");
   command.AddFlag("--reverse", &query.reverse, "Start at the highest key");
   command.AddChoice("--format", &arguments->format, {"table", "jsonl", "csv"}, "Output format");
+  command.AddOption("--columns", &arguments->columns,
+                    "CSV columns from the key and the JSON value: all, or such as time,id,depot");
   command.AddOption("--from-base64", &arguments->from_base64, "--from, for any bytes");
   command.AddOption("--to-base64", &arguments->to_base64, "--to, for any bytes");
   command.AddFlag("--count", &arguments->count, "Print only the number of records");

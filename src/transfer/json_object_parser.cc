@@ -14,6 +14,7 @@ using ErrorCode = boost::json::error_code;
 using Type = JsonMember::Type;
 
 constexpr std::size_t kMaxDepth = 256;
+constexpr std::size_t kMaxMemberCount = 65536;  // A member takes 15 times its shortest text.
 
 // A Boost.JSON handler. A token may arrive as several parts, followed by its last one.
 class MemberCollector {
@@ -55,9 +56,13 @@ class MemberCollector {
   bool on_string_part(std::string_view part, std::size_t, ErrorCode&) { return AddPart(part); }
   bool on_number_part(std::string_view part, ErrorCode&) { return AddPart(part); }
 
-  bool on_key(std::string_view part, std::size_t, ErrorCode&) {
+  bool on_key(std::string_view part, std::size_t, ErrorCode& error) {
     AddPart(part);
     if (depth_ == 1) {
+      if (member_count == kMaxMemberCount) {
+        error = boost::json::error::object_too_large;
+        return false;
+      }
       if (member_count++ == members.size()) members.emplace_back();
       GetMember().name = token_;
       GetMember().text.clear();

@@ -133,10 +133,28 @@ void AppendJsonRecord(const Record& record, std::string& output) {
 }
 
 void AppendCsvRow(const Record& record, std::string& output) {
-  AppendCsvCell(record.key, output);
-  output += ',';
-  AppendCsvCell(record.value, output);
+  AppendCsvCells({{record.key, record.value}}, output);
+}
+
+void AppendCsvCells(std::span<const std::string_view> cells, std::string& output) {
+  // Readers skip an empty line.
+  if (cells.size() == 1 && cells.front().empty()) output += "\"\"";
+  for (const std::string_view& cell : cells) {
+    if (&cell != cells.data()) output += ',';
+    AppendCsvCell(cell, output);
+  }
   output += '\n';
+}
+
+void AppendJsonCells(std::span<const std::string_view> cells, std::string& output) {
+  output += '[';
+  for (const std::string_view& cell : cells) {
+    if (&cell != cells.data()) output += ',';
+    std::string printable;
+    if (!IsValidUtf8(cell)) AppendPrintable(cell, printable);
+    AppendJsonString(printable.empty() ? cell : printable, output);
+  }
+  output += ']';
 }
 
 void AppendPrintable(std::string_view bytes, std::string& output) {

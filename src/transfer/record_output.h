@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -17,6 +18,9 @@ void AppendJsonRecord(const Record& record, std::string& output);
 // Appends the key and the value as one RFC 4180 row. A cell that a spreadsheet would evaluate as a
 // formula gets a leading apostrophe.
 void AppendCsvRow(const Record& record, std::string& output);
+void AppendCsvCells(std::span<const std::string_view> cells, std::string& output);
+// Appends a JSON array of strings. A cell that is not UTF-8 appears as by AppendPrintable.
+void AppendJsonCells(std::span<const std::string_view> cells, std::string& output);
 
 // Appends `bytes` for a terminal: control characters and bytes that are not UTF-8 become \xNN.
 void AppendPrintable(std::string_view bytes, std::string& output);

@@ -100,6 +100,10 @@ def test_spreadsheet_is_queried_by_route_and_local_time(shared_cluster: Cluster,
     assert row["key"].startswith("R17/2027-01-08T05:00:00.000000Z/")
     assert json.loads(row["value"])["Parcel"] == "P2"
     assert "from 2027-01-08T06:00:00+01:00" in result.stderr
+    result = shared_cluster.run_command("scan", "--route", "R170", "--time-zone", "Europe/Berlin",
+                                        "--format", "csv", "--columns", "time,Scanned at,Parcel")
+    assert result.stdout == (
+        "time,Scanned at,Parcel\n2027-01-08T07:00:00+01:00,08.01.2027 07:00,P3\n")
 
 
 def test_invalid_line_stops_the_import_after_the_earlier_lines(shared_cluster: Cluster) -> None:
