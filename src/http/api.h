@@ -1,11 +1,13 @@
 #pragma once
 
-#include "http/http_message.h"
+#include <memory>
+
+#include "http/http_server.h"
 #include "rpstore/client.h"
 
 namespace rpstore {
 
-// Answers a request below /v1/, as assets/openapi.yaml describes. Blocks on `client`.
-HttpResponse HandleApiRequest(Client& client, HttpRequest request);
+// Returns the handler of the requests below /v1/, which assets/openapi.yaml describes.
+HttpServer::Handler CreateApiHandler(std::unique_ptr<Client> client);
 
 }  // namespace rpstore

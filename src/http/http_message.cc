@@ -1,10 +1,15 @@
 #include "http/http_message.h"
 
+#include <absl/algorithm/container.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/strip.h>
 #include <boost/url.hpp>
 #include <boost/url/src.hpp>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "protocol/json_bytes.h"
 
 namespace rpstore {
 namespace {
@@ -32,11 +37,40 @@ unsigned GetHttpStatus(StatusCode code) {
 
 }  // namespace
 
+std::optional<std::string> FindField(const Fields& fields, const std::string& name) {
+  const auto field = fields.find(name);
+  return field == fields.end() ? std::nullopt : std::optional(field->second);
+}
+
+Status NormalizeFields(Fields& fields, const std::vector<std::string>& known_names) {
+  for (auto& [given_name, value] : std::exchange(fields, {})) {
+    const std::string name(absl::StripSuffix(given_name, kBase64Suffix));
+    if (name != given_name) {
+      Result<std::string> bytes = DecodeBase64Field(name, value);
+      if (!bytes) return bytes.error();
+      value = std::move(*bytes);
+    }
+    if (!absl::c_linear_search(known_names, name) ||
+        !fields.emplace(name, std::move(value)).second) {
+      return MakeStatus(StatusCode::kInvalidArgument,
+                        "\"{}\" is unknown or repeated; the accepted names are [{}]", given_name,
+                        absl::StrJoin(known_names, ", "));
+    }
+  }
+  return Status::Ok();
+}
+
+HttpResponse MakeJsonResponse(const std::string& json) { return {.body = json + '\n'}; }
+
+std::string FormatStatusMembers(const Status& status) {
+  return fmt::format(R"("code":"{}","message":{})", GetStatusCodeName(status.code()),
+                     nlohmann::json(status.message())
+                         .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+}
+
 HttpResponse MakeErrorResponse(const Status& status) {
-  const nlohmann::json body = {{"code", GetStatusCodeName(status.code())},
-                               {"message", status.message()}};
   return {.status = GetHttpStatus(status.code()),
-          .body = body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n'};
+          .body = "{" + FormatStatusMembers(status) + "}\n"};
 }
 
 Status ParseTarget(const std::string& target, HttpRequest& request) {
@@ -59,14 +93,17 @@ Status ParseTarget(const std::string& target, HttpRequest& request) {
 
 Status CheckSameOrigin(const std::string& host, const std::string& origin,
                        const std::string& fetch_site, const std::string& server_name) {
-  if ((!origin.empty() && origin != "http://" + host && origin != "https://" + host) ||
+  if ((!origin.empty() && !absl::EqualsIgnoreCase(origin, "http://" + host) &&
+       !absl::EqualsIgnoreCase(origin, "https://" + host)) ||
       fetch_site == "cross-site" || fetch_site == "same-site") {
     return {StatusCode::kPermissionDenied, "requests from a page of another origin are refused"};
   }
-  if (server_name.empty()) return Status::Ok();
+  // Every browser sends Host, but an HTTP/1.0 client need not.
+  if (server_name.empty() || host.empty()) return Status::Ok();
   const auto authority = boost::urls::parse_authority(host);
   if (authority && (authority->host_type() != boost::urls::host_type::name ||
-                    authority->host() == "localhost" || authority->host() == server_name)) {
+                    absl::EqualsIgnoreCase(authority->host(), "localhost") ||
+                    absl::EqualsIgnoreCase(authority->host(), server_name))) {
     return Status::Ok();
   }
   return MakeStatus(

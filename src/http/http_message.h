@@ -1,19 +1,35 @@
 #pragma once
 
+#include <chrono>
+#include <functional>
 #include <map>
+#include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "http/memory_budget.h"
 #include "runtime/role.h"
 
 namespace rpstore {
 
+// The parameters of a query string, or the members of a JSON object.
+using Fields = std::map<std::string, std::string>;
+
 struct HttpRequest {
-  std::string method;
+  std::string method;  // "GET" for HEAD too.
   std::string path;
-  std::map<std::string, std::string> parameters;  // The decoded query string.
+  Fields parameters;
   std::string body;
   Caller caller;
+  // Covers `body` and its parsed forms. A handler must grow it before it builds a large response.
+  std::shared_ptr<MemoryReservation> memory;
+};
+
+// Asks the server to repeat a GET once the request's reservation has this size.
+struct MemoryDemand {
+  std::size_t size_bytes = 0;
+  std::optional<std::chrono::milliseconds> timeout;  // From the arrival of the request.
 };
 
 struct HttpResponse {
@@ -22,8 +38,19 @@ struct HttpResponse {
   std::string body;
   // Continues `body`. The allocator reuses small parts, but maps a large string anew each time.
   std::vector<std::string> further_body_parts;
+  std::optional<MemoryDemand> memory_demand;  // If set, the other fields are ignored.
 };
 
+// Call it once, on any thread.
+using Responder = std::function<void(HttpResponse)>;
+
+std::optional<std::string> FindField(const Fields& fields, const std::string& name);
+// Decodes each field NAME_base64 into NAME, and refuses names that are not in `known_names`.
+Status NormalizeFields(Fields& fields, const std::vector<std::string>& known_names);
+
+HttpResponse MakeJsonResponse(const std::string& json);
+// Returns the JSON members "code" and "message", without braces.
+std::string FormatStatusMembers(const Status& status);
 // Returns the response that reports `status`, which is not ok.
 HttpResponse MakeErrorResponse(const Status& status);
 
@@ -32,7 +59,7 @@ Status ParseTarget(const std::string& target, HttpRequest& request);
 
 // Refuses a request that a web page of another origin may have caused. `host`, `origin` and
 // `fetch_site` are the Host, Origin and Sec-Fetch-Site headers. If `server_name` is not empty,
-// `host` must be that name, localhost or an IP address, which defeats DNS rebinding.
+// `host` must be empty, that name, localhost or an IP address, which defeats DNS rebinding.
 Status CheckSameOrigin(const std::string& host, const std::string& origin,
                        const std::string& fetch_site, const std::string& server_name);
 

@@ -12,18 +12,18 @@ struct HttpServerOptions {
   std::string listen_address;
   std::string server_name;    // The host name under which clients reach this node.
   std::string tls_directory;  // Empty for plain HTTP.
+  std::size_t memory_budget_bytes = std::size_t{512} << 20;  // For request and response bodies.
 };
 
-// An HTTP/1.1 server with its own threads, so that it never delays a node's event loop. It bounds
-// connections, request sizes and the time that a slow client may take.
+// An HTTP/1.1 server with its own thread, so that it never delays a node's event loop. It bounds
+// connections, their memory and the time that a slow client may take.
 class HttpServer {
  public:
-  // Runs on a worker thread, and may block.
-  using Handler = std::function<HttpResponse(HttpRequest)>;
+  // Runs on the server's thread, and must not block. It may receive a GET more than once.
+  using Handler = std::function<void(HttpRequest, Responder)>;
 
   static Result<std::unique_ptr<HttpServer>> Start(const HttpServerOptions& options,
                                                    Handler handler);
-  // Waits for the running handlers.
   virtual ~HttpServer() = default;
 };
 

@@ -9,13 +9,18 @@
 namespace rpstore {
 namespace {
 
+// The shares of the process's memory limit for bodies, and for the replies that they are built
+// from.
+constexpr std::size_t kMemoryLimitPerBodyByte = 4;
+constexpr std::size_t kMemoryLimitPerReplyByte = 32;
+constexpr std::size_t kMinReadBudgetBytes = std::size_t{8} << 20;
+
 HttpResponse MakeCheckResponse(const Status& status) {
   return status.ok() ? HttpResponse{.body = "{\"code\":\"ok\"}\n"} : MakeErrorResponse(status);
 }
 
-HttpResponse RouteRequest(Client& client, const NodeMonitor& monitor, HttpRequest request) {
-  if (request.path.starts_with("/v1/")) return HandleApiRequest(client, std::move(request));
-  if (request.method == "GET" || request.method == "HEAD") {
+HttpResponse RenderPage(const NodeMonitor& monitor, const HttpRequest& request) {
+  if (request.method == "GET") {
     if (request.path == "/metrics") return monitor.RenderMetrics();
     if (request.path == "/healthz") return MakeCheckResponse(monitor.CheckHealth());
     if (request.path == "/readyz") return MakeCheckResponse(monitor.CheckReadiness());
@@ -29,19 +34,27 @@ HttpResponse RouteRequest(Client& client, const NodeMonitor& monitor, HttpReques
 
 Result<std::unique_ptr<HttpServer>> StartHttpService(const std::string& listen_address,
                                                      const std::string& tls_directory,
+                                                     std::size_t memory_limit_bytes,
                                                      const std::vector<const NodeContext*>& nodes) {
   const std::string& node_address = nodes.front()->membership.self().peer.address;
   const Result<NetworkAddress> parsed_address = ParseAddress(node_address);
   if (!parsed_address) return MakeError(parsed_address.error());
   const auto io_thread = IoThread::Start({.tls_directory = tls_directory});
   if (!io_thread) return MakeError(io_thread.error());
-  auto client = Client::Open({.seeds = {node_address}}, *io_thread);
+  auto client =
+      Client::Open({.seeds = {node_address},
+                    .read_budget_bytes = std::max(memory_limit_bytes / kMemoryLimitPerReplyByte,
+                                                  kMinReadBudgetBytes)},
+                   *io_thread);
   if (!client) return MakeError(client.error());
-  return HttpServer::Start({listen_address, parsed_address->host, tls_directory},
-                           [shared_client = std::shared_ptr(std::move(*client)),
-                            monitor = std::make_shared<NodeMonitor>(nodes)](HttpRequest request) {
-                             return RouteRequest(*shared_client, *monitor, std::move(request));
-                           });
+  return HttpServer::Start(
+      {listen_address, parsed_address->host, tls_directory,
+       memory_limit_bytes / kMemoryLimitPerBodyByte},
+      [handle_api_request = CreateApiHandler(std::move(*client)),
+       monitor = std::make_shared<NodeMonitor>(nodes)](HttpRequest request, Responder respond) {
+        if (!request.path.starts_with("/v1/")) return respond(RenderPage(*monitor, request));
+        handle_api_request(std::move(request), std::move(respond));
+      });
 }
 
 }  // namespace rpstore

@@ -101,6 +101,8 @@ def test_body_with_unsupported_framing_is_not_stored(node, headers):
     ("GET", "/v1/records", {"limit": "-1"}, None, "limit"),
     ("GET", "/v1/records", [("to", "a"), ("to", "b")], None, "repeated"),
     ("GET", "/v1/record", {"key_base64": "!"}, None, "base64"),
+    ("GET", "/v1/records", {"timeout": "5"}, None, "500ms"),
+    ("GET", "/v1/records", {"format": "xml"}, None, "json or csv"),
     ("GET", "/v1/missing", {}, None, "no endpoint"),
     ("DELETE", "/v1/records", {"from": "a"}, None, "required"),
     ("DELETE", "/v1/records", {"from": "R9", "to": "R10"}, None, 'from "R9" is after to "R10"'),
@@ -128,6 +130,38 @@ def test_page_of_another_origin_cannot_use_the_api(node, headers):
     key = {"key": "origin/a"}
     assert send_request(node, "POST", "/v1/record", key, "value", headers)[0] == 403
     assert send_request(node, "GET", "/v1/record", key)[0] == 404
+
+
+def test_head_old_clients_and_upper_case_hosts_are_served(node):
+    send_request(node, "PUT", "/v1/record", {"key": "head"}, "value")
+    response = send_raw_request(
+        node, "HEAD /v1/record?key=head HTTP/1.1\r\nHost: LOCALHOST\r\nConnection: close\r\n\r\n")
+    assert response.startswith("HTTP/1.1 200") and response.endswith("Content-Length: 31\r\n\r\n")
+    for header in "", "Host: balancer.example\r\n":
+        response = send_raw_request(node, f"GET /healthz HTTP/1.0\r\n{header}\r\n")
+        assert response.startswith("HTTP/1.0 200")
+
+
+def test_scan_returns_csv_columns_or_a_count(node):
+    send_request(node, "POST", "/v1/records", body=iter([json.dumps([
+        {"route": "C1", "time": "2027-01-08T06:00Z", "id": "P1", "value": {"note": "=1+1"}},
+        {"route": "C1", "time": "2027-01-08T06:01Z", "id": "P2", "value": "text"}]).encode()]))
+
+    def scan_route(**parameters):
+        return send_request(node, "GET", "/v1/records", {"route": "C1", **parameters})[1]
+
+    assert scan_route(count="true") == {"from": "C1/", "to": "C10", "count": 2}
+    assert scan_route(format="csv", reverse="true", limit=1) == (
+        "key,value\nC1/2027-01-08T06:01:00.000000Z/P2,text\n")
+    assert scan_route(format="csv", columns="all", time_zone="Asia/Tokyo") == (
+        "route,time,id,note,value\nC1,2027-01-08T15:00:00+09:00,P1,'=1+1,\n"
+        "C1,2027-01-08T15:01:00+09:00,P2,,text\n")
+    assert scan_route(columns="note,id")["rows"] == [["=1+1", "P1"], ["", "P2"]]
+    assert 'no record has the column "nope"' in scan_route(columns="nope")["message"]
+
+
+def test_bucket_list_accepts_the_parameters_of_a_next_page(node):
+    assert send_request(node, "GET", "/v1/buckets", {"low": "a", "continued": "true"})[1]["buckets"]
 
 
 def test_metrics_and_alert_rules_are_valid(node):

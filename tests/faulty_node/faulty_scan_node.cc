@@ -72,11 +72,9 @@ void RunNode(const std::string& address, const std::string& http_address, Durati
     AnswerScan(*transport, incoming, read_counts);
   });
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(http_timeout);
-  const auto client = Client::Open({.seeds = {address}, .timeout = timeout}).value();
-  const auto handle_request = [&](HttpRequest request) {
-    return HandleApiRequest(*client, std::move(request));
-  };
-  const auto http_server = HttpServer::Start({http_address}, handle_request).value();
+  auto client = Client::Open({.seeds = {address}, .timeout = timeout}).value();
+  const auto http_server =
+      HttpServer::Start({http_address}, CreateApiHandler(std::move(client))).value();
   fmt::print(stderr, "listening\n");
   loop->Run();
 }

@@ -16,6 +16,7 @@
 #include "cli/allocator.h"
 #include "cli/operator/server_flags.h"
 #include "http/http_service.h"
+#include "runtime/descriptor_budget.h"
 #include "runtime/event_loop.h"
 #include "runtime/posix_file_system.h"
 #include "server/node.h"
@@ -40,6 +41,9 @@ NodeOptions MakeNodeOptions(const ServerFlags& flags, std::size_t index, HostId 
                       .host = host};
   if (index > 0) options.join_addresses.push_back(flags.advertise_address);
   options.SetMemoryLimit(flags.memory_limit.bytes / flags.thread_count);
+  options.storage.max_open_files =
+      std::clamp<std::size_t>(GetDescriptorBudget().max_segment_files / flags.thread_count, 1,
+                              options.storage.max_open_files);
   return options;
 }
 
@@ -132,7 +136,8 @@ class ServerProcess {
     std::vector<const NodeContext*> contexts;
     contexts.reserve(nodes_.size());
     for (const auto& node : nodes_) contexts.push_back(&node->context());
-    auto server = StartHttpService(flags.http_address, flags.tls_directory, contexts);
+    auto server = StartHttpService(flags.http_address, flags.tls_directory,
+                                   flags.memory_limit.bytes, contexts);
     if (!server) return server.error();
     http_server_ = std::move(*server);
     return Status::Ok();

@@ -53,6 +53,18 @@ paths:
         - {name: time_zone, in: query, schema: {type: string, default: UTC}}
         - {name: limit, in: query, schema: {type: integer, minimum: 0}}
         - {name: reverse, in: query, schema: {type: boolean, default: false}}
+        - {name: format, in: query, schema: {type: string, enum: [json, csv], default: json}}
+        - name: columns
+          in: query
+          schema: {type: string}
+          example: time,id,depot
+          description: "Columns from the key and the JSON value instead of records: all, or their names."
+        - {name: count, in: query, schema: {type: boolean, default: false}, description: Omits the records.}
+        - name: timeout
+          in: query
+          schema: {type: string}
+          example: 500ms
+          description: How long to wait for an unavailable range, for memory or for a count; at most 5m.
       responses:
         "200":
           description: The complete result, and the keys that the range resolved to.
@@ -60,12 +72,16 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [records, count]
+                required: [count]
                 properties:
                   from: {type: string}
                   to: {type: string}
                   records: {type: array, items: {$ref: "#/components/schemas/Record"}}
+                  columns: {type: array, items: {type: string}}
+                  rows: {type: array, items: {type: array, items: {type: string}}}
+                  description: {type: string, description: The times that since and until resolved to.}
                   count: {type: integer}
+            text/csv: {schema: {type: string}}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: write
@@ -121,6 +137,7 @@ paths:
       parameters:
         - {name: low, in: query, schema: {type: string}}
         - {name: high, in: query, schema: {type: string}}
+        - {name: continued, in: query, schema: {type: boolean}, description: Omits the previous page's buckets.}
       responses:
         "200": {description: "One page of buckets. If present, next holds the parameters of the next page."}
         default: {$ref: "#/components/responses/Error"}

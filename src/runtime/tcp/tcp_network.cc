@@ -1,7 +1,6 @@
 #include "runtime/tcp/tcp_network.h"
 
 #include <fcntl.h>
-#include <sys/resource.h>
 #include <unistd.h>
 #include <boost/asio/post.hpp>
 #include <boost/asio/read.hpp>
@@ -12,6 +11,7 @@
 #include "base/error.h"
 #include "base/logger.h"
 #include "runtime/address.h"
+#include "runtime/descriptor_budget.h"
 
 namespace rpstore {
 namespace {
@@ -58,15 +58,6 @@ class TcpConnection final : public Connection {
  private:
   std::shared_ptr<TcpStream> stream_;
 };
-
-// The kernel allocates the lowest free descriptor. Keeping accepted sockets out of the highest ones
-// therefore leaves those for files and outbound connections, however many clients connect.
-bool IsReservedDescriptor(int descriptor) {
-  constexpr rlim_t kMaxReservedDescriptors = 3072;
-  rlimit limit{};
-  RP_CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
-  return descriptor + std::min(limit.rlim_cur / 2, kMaxReservedDescriptors) >= limit.rlim_cur;
-}
 
 void RefuseSocket(TcpSocket socket, Preamble::Kind reason) {
   error_code ignored;
@@ -162,7 +153,8 @@ bool TcpNetwork::AcceptWaitingSockets() {
       GetLogger().error("cannot accept a connection: {}", error.message());
       return false;
     }
-    if (IsReservedDescriptor(socket.native_handle())) {
+    if (std::cmp_greater_equal(socket.native_handle(),
+                               GetDescriptorBudget().first_reserved_descriptor)) {
       RefuseSocket(std::move(socket), Preamble::Kind::kNoFreeDescriptors);
     } else {
       ReadPreamble(std::move(socket));

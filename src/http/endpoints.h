@@ -1,0 +1,25 @@
+#pragma once
+
+#include <boost/asio/thread_pool.hpp>
+
+#include "http/http_message.h"
+#include "rpstore/client.h"
+
+namespace rpstore {
+
+// An authorized request with known parameter names.
+struct ApiCall {
+  Client& client;
+  boost::asio::thread_pool& workers;  // For computation. Never block them.
+  HttpRequest request;
+  Responder respond;
+};
+
+// Each of these either returns an error, or arranges for one call of `call.respond`.
+Status GetRecord(ApiCall& call);
+Status WriteRecord(ApiCall& call);
+Status WriteRecords(ApiCall& call);
+Status EraseRecords(ApiCall& call);
+Status ScanRecords(ApiCall& call);
+
+}  // namespace rpstore

@@ -1,0 +1,291 @@
+#include "http/http_connection.h"
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/ssl.hpp>
+
+#include "base/error.h"
+#include "runtime/address.h"
+
+namespace rpstore {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+using Clock = std::chrono::steady_clock;
+using Tcp = asio::ip::tcp;
+using TlsStream = beast::ssl_stream<beast::tcp_stream>;
+
+constexpr std::uint64_t kMaxBodyBytes = std::uint64_t{8} << 20;
+constexpr std::uint32_t kMaxHeaderBytes = 16 << 10;
+// A body also exists as mutations, as requests to the replicas, and as their outcomes.
+constexpr std::size_t kMemoryPerBodyByte = 6;
+// For each transfer, and for the wait for memory.
+constexpr std::chrono::seconds kTimeout{30};
+
+// Refuses a header under which the bytes that Beast delivers would not be the intended body.
+Status ValidateFraming(const http::request_parser<http::string_body>& parser) {
+  const auto& header = parser.get();
+  for (const auto& field : header) {
+    const bool is_unsupported = (field.name() == http::field::transfer_encoding &&
+                                 !beast::iequals(field.value(), "chunked")) ||
+                                (field.name() == http::field::content_encoding &&
+                                 !beast::iequals(field.value(), "identity")) ||
+                                field.name() == http::field::content_range;
+    if (!is_unsupported) continue;
+    return MakeStatus(StatusCode::kInvalidArgument,
+                      "the header \"{}: {}\" is not supported; send the whole body unencoded, with "
+                      "Content-Length or Transfer-Encoding: chunked",
+                      std::string_view(field.name_string()), std::string_view(field.value()));
+  }
+  const std::string_view method = header.method_string();
+  if (method == "POST" || method == "PUT") {
+    if (parser.chunked() || parser.content_length()) return Status::Ok();
+    return MakeStatus(StatusCode::kInvalidArgument,
+                      "{} requires Content-Length or Transfer-Encoding: chunked", method);
+  }
+  // `curl -X GET -d route=R17` would otherwise scan every route.
+  if (header.body().empty()) return Status::Ok();
+  return MakeStatus(StatusCode::kInvalidArgument, "{} takes no body; put the parameters in the URL",
+                    method);
+}
+
+Status CheckOrigin(const http::request_header<>& header, const std::string& path,
+                   const std::string& server_name) {
+  // These reveal nothing, and a load balancer sends its own name as Host.
+  if (path == "/healthz" || path == "/readyz") return Status::Ok();
+  // A link from another site may open the dashboard, but not the API.
+  return CheckSameOrigin(header[http::field::host], header[http::field::origin],
+                         path.starts_with("/v1/") ? header["Sec-Fetch-Site"] : "", server_name);
+}
+
+// Returns `response` if `memory` can cover it, and otherwise its replacement.
+HttpResponse ChargeResponse(HttpResponse response, bool is_repeatable, MemoryReservation& memory) {
+  std::size_t size_bytes = response.body.size();
+  for (const std::string& part : response.further_body_parts) size_bytes += part.size();
+  memory.ShrinkTo(size_bytes);
+  if (memory.TryGrowTo(size_bytes) || !is_repeatable) return response;
+  if (size_bytes <= memory.GetMaxBytes()) {
+    return {.memory_demand = MemoryDemand{size_bytes + size_bytes / 8}};  // It may grow meanwhile.
+  }
+  return MakeErrorResponse(MakeStatus(StatusCode::kInvalidArgument,
+                                      "the response has {} bytes; this node has memory for {}",
+                                      size_bytes, memory.GetMaxBytes()));
+}
+
+template <typename Stream>
+class HttpConnection final : public IdleConnection,
+                             public std::enable_shared_from_this<HttpConnection<Stream>> {
+ public:
+  HttpConnection(ConnectionContext& context, Stream stream)
+      : context_(context), stream_(std::move(stream)) {
+    ++context_.connection_count;
+  }
+  ~HttpConnection() override { --context_.connection_count; }
+
+  void Start() {
+    context_.idle_connections.push_back(*this);
+    beast::error_code ignored;
+    const auto peer = beast::get_lowest_layer(stream_).socket().remote_endpoint(ignored);
+    caller_.address = NetworkAddress{peer.address().to_string(), peer.port()}.ToString();
+    if constexpr (std::is_same_v<Stream, TlsStream>) {
+      beast::get_lowest_layer(stream_).expires_after(kTimeout);
+      stream_.async_handshake(
+          TlsStream::server, [self = this->shared_from_this()](beast::error_code error) {
+            const X509* certificate = SSL_get0_peer_certificate(self->stream_.native_handle());
+            const std::optional<Role> role = GetCertificateRole(certificate);
+            if (error || !role) return;
+            self->caller_.role = *role;
+            self->caller_.certificate_name = GetCertificateName(certificate);
+            self->ReadHeader();
+          });
+    } else {
+      caller_.role = Role::kNode;
+      ReadHeader();
+    }
+  }
+
+  void Close() override {
+    unlink();
+    beast::get_lowest_layer(stream_).close();
+  }
+
+ private:
+  auto BindHandler(void (HttpConnection::*method)(beast::error_code)) {
+    return [self = this->shared_from_this(), method](beast::error_code error, std::size_t) {
+      (*self.*method)(error);
+    };
+  }
+
+  void ReadHeader() {
+    if (!is_linked()) context_.idle_connections.push_back(*this);
+    memory_ = std::make_shared<MemoryReservation>(context_.memory_budget);
+    buffer_.shrink_to_fit();
+    parser_ = std::make_unique<http::request_parser<http::string_body>>();
+    parser_->body_limit(kMaxBodyBytes);
+    parser_->header_limit(kMaxHeaderBytes);
+    beast::get_lowest_layer(stream_).expires_after(kTimeout);
+    http::async_read_header(stream_, buffer_, *parser_, BindHandler(&HttpConnection::OnHeader));
+  }
+
+  void OnHeader(beast::error_code error) {
+    unlink();
+    arrival_time_ = Clock::now();
+    beast::get_lowest_layer(stream_).expires_after(kTimeout);
+    if (error || !beast::iequals(parser_->get()[http::field::expect], "100-continue"))
+      return ReadBody(error);
+    response_ = {http::status::continue_, parser_->get().version()};
+    http::async_write(stream_, response_, BindHandler(&HttpConnection::ReadBody));
+  }
+
+  // While a body waits for memory, TCP's flow control holds it in the sender.
+  void ReadBody(beast::error_code error) {
+    if (error || parser_->is_done()) return OnRequest(error);
+    const auto length = parser_->content_length();
+    if (!memory_->TryGrowTo(kMemoryPerBodyByte *
+                            length.value_or(parser_->get().body().size() + buffer_.max_size()))) {
+      return WaitForMemory(
+          {kMemoryPerBodyByte * length.value_or(kMaxBodyBytes + buffer_.max_size())},
+          &HttpConnection::ReadWholeBody);
+    }
+    if (length) return ReadWholeBody();
+    http::async_read_some(stream_, buffer_, *parser_, BindHandler(&HttpConnection::ReadBody));
+  }
+
+  void ReadWholeBody() {
+    beast::get_lowest_layer(stream_).expires_after(kTimeout);
+    http::async_read(stream_, buffer_, *parser_, BindHandler(&HttpConnection::OnRequest));
+  }
+
+  // Calls `proceed` once the reservation has the size of `demand`, or refuses the request.
+  void WaitForMemory(const MemoryDemand& demand, void (HttpConnection::*proceed)()) {
+    const auto timer = std::make_shared<asio::steady_timer>(
+        stream_.get_executor(), arrival_time_ + demand.timeout.value_or(kTimeout));
+    timer->async_wait([self = this->shared_from_this(), timer, proceed](beast::error_code error) {
+      if (error == asio::error::operation_aborted) return (*self.*proceed)();
+      self->memory_ = nullptr;
+      self->SendResponse(MakeErrorResponse(
+          {StatusCode::kOverloaded, "other HTTP requests use all of this node's memory for them"}));
+    });
+    memory_->WaitForSize(demand.size_bytes,
+                         [executor = stream_.get_executor(), weak_timer = std::weak_ptr(timer)] {
+                           asio::post(executor, [weak_timer] {
+                             if (const auto pending_timer = weak_timer.lock())
+                               pending_timer->cancel();
+                           });
+                         });
+  }
+
+  void OnRequest(beast::error_code error) {
+    if (error == http::error::end_of_stream) return;
+    if (error) {
+      return SendResponse(MakeErrorResponse(MakeStatus(
+          StatusCode::kInvalidArgument,
+          "malformed request: {} (the limits are {} bytes of header and {} bytes of body)",
+          error.message(), kMaxHeaderBytes, kMaxBodyBytes)));
+    }
+    if (const Status status = ValidateFraming(*parser_); !status.ok()) {
+      parser_->get().keep_alive(false);  // An unread body must not be taken for the next request.
+      return SendResponse(MakeErrorResponse(status));
+    }
+    DispatchRequest();
+  }
+
+  void DispatchRequest() {
+    auto& message = parser_->get();
+    const bool is_get = message.method() == http::verb::get || message.method() == http::verb::head;
+    HttpRequest request{.method = is_get ? "GET" : message.method_string(),
+                        .body = std::move(message.body()),
+                        .caller = caller_,
+                        .memory = memory_};
+    Status status = ParseTarget(message.target(), request);
+    if (status.ok()) status = CheckOrigin(message, request.path, context_.server_name);
+    if (!status.ok()) return SendResponse(MakeErrorResponse(status));
+    // The responder's copies share one reference, and its call returns that to this thread. The
+    // connection is thus never destroyed on another.
+    const auto reference =
+        std::make_shared<std::shared_ptr<HttpConnection>>(this->shared_from_this());
+    context_.handler(std::move(request), [reference, is_get, executor = stream_.get_executor()](
+                                             HttpResponse response) {
+      response = ChargeResponse(std::move(response), is_get, *(*reference)->memory_);
+      asio::post(executor,
+                 [self = std::move(*reference), response = std::move(response)]() mutable {
+                   if (!response.memory_demand) return self->SendResponse(std::move(response));
+                   self->WaitForMemory(*response.memory_demand, &HttpConnection::DispatchRequest);
+                 });
+    });
+  }
+
+  void SendResponse(HttpResponse response) {
+    response_ = {};
+    response_.result(response.status);
+    if (parser_->is_header_done()) response_.version(parser_->get().version());
+    response_.keep_alive(parser_->is_done() && parser_->get().keep_alive());
+    response_.set(http::field::content_type, response.content_type);
+    response_.set(http::field::cache_control, "no-store");
+    response_.set("X-Content-Type-Options", "nosniff");
+    response_.set("Cross-Origin-Resource-Policy", "same-origin");
+    response_.set("Content-Security-Policy",
+                  "default-src 'self'; img-src data:; frame-ancestors 'none'");
+    response_.body() = std::move(response.body);
+    body_parts_ = std::move(response.further_body_parts);
+    std::size_t body_bytes = response_.body().size();
+    for (const std::string& part : body_parts_) body_bytes += part.size();
+    response_.content_length(body_bytes);
+    if (parser_->get().method() == http::verb::head) ReleaseBody();
+    beast::get_lowest_layer(stream_).expires_after(kTimeout);
+    http::async_write(stream_, response_, BindHandler(&HttpConnection::SendBodyParts));
+  }
+
+  void SendBodyParts(beast::error_code error) {
+    if (error || body_parts_.empty()) return OnResponseSent(error);
+    std::vector<asio::const_buffer> buffers;
+    buffers.reserve(body_parts_.size());
+    for (const std::string& part : body_parts_) buffers.push_back(asio::buffer(part));
+    asio::async_write(stream_, buffers, BindHandler(&HttpConnection::OnResponseSent));
+  }
+
+  void ReleaseBody() {
+    std::string().swap(response_.body());
+    body_parts_.clear();
+  }
+
+  void OnResponseSent(beast::error_code error) {
+    ReleaseBody();
+    if (!error && response_.keep_alive()) ReadHeader();
+  }
+
+  ConnectionContext& context_;
+  Stream stream_;
+  Caller caller_;
+  beast::flat_buffer buffer_{std::size_t{2} * kMaxHeaderBytes};
+  // These belong to the current request.
+  Clock::time_point arrival_time_;
+  std::shared_ptr<MemoryReservation> memory_;
+  std::unique_ptr<http::request_parser<http::string_body>> parser_;
+  http::response<http::string_body> response_;
+  std::vector<std::string> body_parts_;  // Sent after `response_`.
+};
+
+}  // namespace
+
+void StartHttpConnection(ConnectionContext& context, Tcp::socket socket) {
+  beast::error_code ignored;
+  socket.set_option(Tcp::no_delay(true), ignored);
+  if (context.tls) {
+    const std::shared_ptr<SSL_CTX> handle = context.tls->AcquireNativeHandle();
+    SSL_CTX_up_ref(handle.get());
+    asio::ssl::context tls_context(handle.get());  // The stream takes a reference of its own.
+    std::make_shared<HttpConnection<TlsStream>>(context, TlsStream(std::move(socket), tls_context))
+        ->Start();
+  } else {
+    std::make_shared<HttpConnection<beast::tcp_stream>>(context,
+                                                        beast::tcp_stream(std::move(socket)))
+        ->Start();
+  }
+}
+
+}  // namespace rpstore

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/intrusive/list.hpp>
+
+#include "http/http_server.h"
+#include "runtime/tls/tls_context.h"
+
+namespace rpstore {
+
+// A connection that is waiting for a handshake or a request header.
+class IdleConnection : public boost::intrusive::list_base_hook<
+                           boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ public:
+  virtual ~IdleConnection() = default;
+  virtual void Close() = 0;
+};
+
+// What the connections of one server share. Confined to its thread, except for `memory_budget`.
+struct ConnectionContext {
+  HttpServer::Handler handler;
+  MemoryBudget memory_budget;
+  std::string server_name;  // Empty with TLS, which already authenticates the name.
+  std::shared_ptr<const TlsContext> tls;
+  std::size_t connection_count = 0;
+  // The longest idle comes first.
+  boost::intrusive::list<IdleConnection, boost::intrusive::constant_time_size<false>>
+      idle_connections;
+};
+
+// Serves the requests of `socket` in turn, until it is closed.
+void StartHttpConnection(ConnectionContext& context, boost::asio::ip::tcp::socket socket);
+
+}  // namespace rpstore

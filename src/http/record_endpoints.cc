@@ -1,0 +1,163 @@
+// The endpoints that get, write and erase records.
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/key_range.h"
+#include "http/endpoints.h"
+#include "runtime/audit_log.h"
+#include "transfer/json_object_parser.h"
+#include "transfer/record_input.h"
+#include "transfer/record_output.h"
+
+namespace rpstore {
+namespace {
+
+// `value` is set for a write, and then provides the default id.
+Result<std::string> ResolveKey(const Fields& fields, std::optional<std::string_view> value) {
+  if (fields.contains("key") && fields.size() == 1) return fields.at("key");
+  if (fields.contains("key") || !fields.contains("route") || !fields.contains("time") ||
+      !(value || fields.contains("id"))) {
+    return MakeError(StatusCode::kInvalidArgument, "give either key, or route, time and id");
+  }
+  const std::string id = fields.contains("id") ? fields.at("id") : ComputeDefaultId(*value);
+  return MakeCodecRecord({fields.at("route"), fields.at("time"), id}, "", {.suggests_flags = false})
+      .map([](const InputRecord& record) { return record.key; });
+}
+
+Result<Mutation> ParseMutation(std::span<const JsonMember> members) {
+  static const std::map<std::string, Mutation::Kind> kKinds = {{"insert", Mutation::Kind::kInsert},
+                                                               {"put", Mutation::Kind::kPut},
+                                                               {"erase", Mutation::Kind::kErase}};
+  static const std::vector<std::string> kNames = {"operation", "key", "route",
+                                                  "time",      "id",  "value"};
+  Fields fields;
+  for (const auto& [name, type, text] : members) {
+    // As on import, a value may be any JSON, and a part of a key may be a number.
+    if (type == JsonMember::Type::kOther && (name != "value" || text == "null")) {
+      return MakeError(StatusCode::kInvalidArgument, "\"{}\" cannot be {:.40}", name, text);
+    }
+    if (!fields.emplace(name, text).second) {
+      return MakeError(StatusCode::kInvalidArgument, "\"{}\" is repeated", name);
+    }
+  }
+  if (const Status status = NormalizeFields(fields, kNames); !status.ok()) return MakeError(status);
+  const auto kind = kKinds.find(FindField(fields, "operation").value_or("insert"));
+  if (kind == kKinds.end())
+    return MakeError(StatusCode::kInvalidArgument, "operation must be insert, put or erase");
+  const std::optional<std::string> value = FindField(fields, "value");
+  if (value.has_value() == (kind->second == Mutation::Kind::kErase)) {
+    return MakeError(StatusCode::kInvalidArgument, "insert and put take a value; erase takes none");
+  }
+  fields.erase("operation");
+  fields.erase("value");
+  return ResolveKey(fields, value).map([&](std::string key) {
+    return Mutation{kind->second, std::move(key), value.value_or("")};
+  });
+}
+
+// The node's own client executes `mutations` with the role node, so only this check applies.
+Status AuthorizeMutations(const Caller& caller, const std::vector<Mutation>& mutations) {
+  std::vector<std::string_view> erased_keys;
+  for (const Mutation& mutation : mutations) {
+    if (mutation.kind != Mutation::Kind::kInsert && caller.role < Role::kWriter) {
+      return MakeRoleError(caller.role, Role::kWriter);
+    }
+    if (mutation.kind == Mutation::Kind::kErase) erased_keys.emplace_back(mutation.key);
+  }
+  if (!erased_keys.empty()) LogKeyErasure(caller, erased_keys);
+  return Status::Ok();
+}
+
+HttpResponse MakeBatchResponse(const std::vector<Status>& statuses) {
+  // A message can be far longer than its mutation, whose size determined the reservation.
+  constexpr std::size_t kMaxMessageCount = 1000;
+  HttpResponse response{.body = R"({"failures":[)"};
+  std::size_t failure_count = 0;
+  for (std::size_t index = 0; index < statuses.size(); ++index) {
+    const Status& status = statuses[index];
+    if (status.ok()) continue;
+    if (failure_count++ > 0) response.body += ',';
+    response.body +=
+        fmt::format(R"({{"index":{},{}}})", index,
+                    FormatStatusMembers(
+                        failure_count <= kMaxMessageCount ? status : Status(status.code(), "")));
+  }
+  response.body += fmt::format("],\"stored\":{}}}\n", statuses.size() - failure_count);
+  return response;
+}
+
+}  // namespace
+
+Status GetRecord(ApiCall& call) {
+  const Result<std::string> key = ResolveKey(call.request.parameters, std::nullopt);
+  if (!key) return key.error();
+  call.client.GetAsync(*key, [key = *key, respond = call.respond](Result<std::string> value) {
+    if (!value) return respond(MakeErrorResponse(value.error()));
+    std::string json;
+    AppendJsonRecord({key, *value}, json);
+    respond(MakeJsonResponse(json));
+  });
+  return Status::Ok();
+}
+
+Status WriteRecord(ApiCall& call) {
+  HttpRequest& request = call.request;
+  const bool is_erasure = request.method == "DELETE";
+  const Result<std::string> key =
+      ResolveKey(request.parameters,
+                 is_erasure ? std::nullopt : std::optional<std::string_view>(request.body));
+  if (!key) return key.error();
+  const auto done = [key = *key, respond = call.respond](const Status& status) {
+    if (!status.ok()) return respond(MakeErrorResponse(status));
+    std::string member;
+    AppendJsonMember("key", key, member);
+    respond(MakeJsonResponse("{" + member + "}"));
+  };
+  if (is_erasure) {
+    LogKeyErasure(request.caller, {{std::string_view(*key)}});
+    call.client.EraseAsync(*key, done);
+  } else {
+    const auto store = request.method == "PUT" ? &Client::PutAsync : &Client::InsertAsync;
+    (call.client.*store)(*key, std::move(request.body), done);
+  }
+  return Status::Ok();
+}
+
+Status WriteRecords(ApiCall& call) {
+  const std::string body = std::move(call.request.body);
+  std::vector<Mutation> mutations;
+  constexpr std::size_t kMinElementBytes = 20;
+  mutations.reserve(std::min<std::size_t>(std::count(body.begin(), body.end(), '{'),
+                                          body.size() / kMinElementBytes));
+  JsonObjectParser parser;
+  const Status parse_status = parser.ParseArray(TrimCell(body), [&] {
+    Result<Mutation> mutation = ParseMutation(parser.GetMembers());
+    if (!mutation) return mutation.error().AddContext(fmt::format("element {}", mutations.size()));
+    mutations.push_back(std::move(*mutation));
+    return Status::Ok();
+  });
+  RP_RETURN_IF_ERROR(parse_status);
+  RP_RETURN_IF_ERROR(AuthorizeMutations(call.request.caller, mutations));
+  call.client.WriteAsync(std::move(mutations),
+                         [respond = call.respond](const std::vector<Status>& statuses) {
+                           respond(MakeBatchResponse(statuses));
+                         });
+  return Status::Ok();
+}
+
+Status EraseRecords(ApiCall& call) {
+  const KeyRange range{call.request.parameters["from"], call.request.parameters["to"]};
+  if (range.low.empty() || range.high.empty()) {
+    return {StatusCode::kInvalidArgument,
+            "both from and to are required, and neither may be empty"};
+  }
+  LogRangeErasure(call.request.caller, range);
+  call.client.EraseRangeAsync(
+      range.low, range.high, [respond = call.respond](const Status& status) {
+        respond(status.ok() ? MakeJsonResponse("{}") : MakeErrorResponse(status));
+      });
+  return Status::Ok();
+}
+
+}  // namespace rpstore

@@ -1,0 +1,192 @@
+// The endpoint GET /v1/records.
+
+#include <absl/strings/numbers.h>
+#include <boost/asio/post.hpp>
+#include <boost/asio/strand.hpp>
+
+#include <atomic>
+
+#include "base/error.h"
+#include "base/units.h"
+#include "http/endpoints.h"
+#include "http/scan_response.h"
+
+namespace rpstore {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// Keys and values. A response is sent only once it is complete, so it must fit in memory.
+constexpr std::size_t kMaxScanBytes = std::size_t{32} << 20;
+// For the second attempt of a scan of unknown size. It suffices unless most bytes need escapes.
+constexpr std::size_t kRetryReservationBytes = kMaxScanBytes + kMaxScanBytes / 2;
+constexpr std::chrono::minutes kMaxTimeout{5};
+constexpr std::chrono::seconds kDefaultCountTimeout{30};
+
+struct ScanParameters {
+  ResolvedScanQuery query;
+  ScanFormat format = ScanFormat::kJson;
+  std::unique_ptr<RecordColumns> columns;
+};
+
+Status ParseBoolean(const Fields& fields, const std::string& name, bool& value) {
+  if (!fields.contains(name) || absl::SimpleAtob(fields.at(name), &value)) return Status::Ok();
+  return MakeStatus(StatusCode::kInvalidArgument, "{} \"{}\" is not true or false", name,
+                    fields.at(name));
+}
+
+Status ParseQuery(const Fields& fields, ScanParameters& parameters) {
+  ScanQuery query{.from = FindField(fields, "from"),
+                  .to = FindField(fields, "to"),
+                  .prefix = FindField(fields, "prefix"),
+                  .route = FindField(fields, "route"),
+                  .since = FindField(fields, "since"),
+                  .until = FindField(fields, "until"),
+                  .time_zone = fields.at("time_zone"),
+                  .suggests_flags = false};
+  if (fields.contains("limit") && !absl::SimpleAtoi(fields.at("limit"), &query.limit.emplace())) {
+    return MakeStatus(StatusCode::kInvalidArgument, "limit \"{}\" is not a non-negative integer",
+                      fields.at("limit"));
+  }
+  RP_RETURN_IF_ERROR(ParseBoolean(fields, "reverse", query.reverse));
+  const auto now = std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now());
+  Result<ResolvedScanQuery> resolved = ResolveScanQuery(query, now);
+  if (!resolved) return resolved.error();
+  parameters.query = std::move(*resolved);
+  if (!fields.contains("timeout")) return Status::Ok();
+  const Result<std::chrono::nanoseconds> timeout = ParseDuration(fields.at("timeout"));
+  if (!timeout || timeout->count() == 0 || *timeout > kMaxTimeout) {
+    return MakeStatus(StatusCode::kInvalidArgument,
+                      "timeout \"{}\" is not a duration from 1ms to {}, such as 500ms or 10s",
+                      fields.at("timeout"), FormatDuration(kMaxTimeout));
+  }
+  parameters.query.options.timeout = std::chrono::ceil<std::chrono::milliseconds>(*timeout);
+  return Status::Ok();
+}
+
+Status ParseOutputOptions(const Fields& fields, ScanParameters& parameters) {
+  const std::string format = FindField(fields, "format").value_or("json");
+  if (format != "json" && format != "csv") {
+    return MakeStatus(StatusCode::kInvalidArgument, "format \"{}\" is not json or csv", format);
+  }
+  if (format == "csv") parameters.format = ScanFormat::kCsv;
+  bool counts_only = false;
+  RP_RETURN_IF_ERROR(ParseBoolean(fields, "count", counts_only));
+  if (counts_only) parameters.format = ScanFormat::kCount;
+  if (counts_only || !fields.contains("columns")) return Status::Ok();
+  auto columns = RecordColumns::Create(fields.at("columns"), fields.at("time_zone"));
+  if (!columns) return columns.error();
+  parameters.columns = std::move(*columns);
+  return Status::Ok();
+}
+
+// Reserves memory as records arrive, so a scan that waits for an unavailable range holds none. If
+// the budget is exhausted, it discards its records and has the server repeat it with a reservation.
+class ScanCall : public std::enable_shared_from_this<ScanCall> {
+ public:
+  ScanCall(ApiCall& call, ScanParameters parameters)
+      : strand_(call.workers.get_executor()),
+        memory_(call.request.memory),
+        respond_(call.respond),
+        timeout_(parameters.query.options.timeout),
+        counts_only_(parameters.format == ScanFormat::kCount),
+        builder_(std::make_unique<ScanResponseBuilder>(parameters.query, parameters.format,
+                                                       std::move(parameters.columns), *memory_)) {}
+
+  // These two run on the client's I/O thread. Each batch is formatted while the next is fetched.
+  bool OnBatch(ScanResult batch) {
+    admission_status_ = counts_only_ ? CountBatch(std::move(batch)) : QueueBatch(std::move(batch));
+    return admission_status_.ok() && !has_formatting_failed_;
+  }
+
+  void OnEnd(const ScanEnd& end) {
+    boost::asio::post(strand_, [self = shared_from_this(), end] {
+      HttpResponse response = self->BuildResponse(end);
+      self->builder_.reset();  // Before the server releases its reservation.
+      self->respond_(std::move(response));
+    });
+  }
+
+ private:
+  // A count has no size limit, and would otherwise outlive its caller by hours.
+  Status CountBatch(ScanResult batch) {
+    const Clock::duration timeout = timeout_.value_or(kDefaultCountTimeout);
+    if (Clock::now() - start_time_ <= timeout) return builder_->AddBatch(std::move(batch));
+    return MakeStatus(StatusCode::kUnavailable,
+                      "counting the records takes over {}; narrow the range or raise timeout",
+                      FormatDuration(timeout));
+  }
+
+  Status QueueBatch(ScanResult batch) {
+    for (const Record& record : batch.records)
+      record_bytes_ += record.key.size() + record.value.size();
+    record_count_ += batch.records.size();
+    if (record_bytes_ > kMaxScanBytes) return MakeSizeError(FormatSize(kMaxScanBytes));
+    // A batch is freed once it is formatted, so its reservation passes to the response.
+    if (!memory_->TryGrowTo(GetBatchBytes())) return {StatusCode::kOverloaded, ""};
+    boost::asio::post(strand_, [self = shared_from_this(), batch = std::move(batch)]() mutable {
+      if (self->has_formatting_failed_) return;
+      self->has_formatting_failed_ = !self->builder_->AddBatch(std::move(batch)).ok();
+    });
+    return Status::Ok();
+  }
+
+  std::size_t GetBatchBytes() const { return record_bytes_ + record_count_ * sizeof(Record); }
+
+  static Status MakeSizeError(const std::string& limit) {
+    return MakeStatus(StatusCode::kInvalidArgument,
+                      "the result exceeds {}; narrow the range or set a limit", limit);
+  }
+
+  HttpResponse BuildResponse(const ScanEnd& end) {
+    if (!end.status.ok()) return MakeErrorResponse(end.status);
+    Status error = has_formatting_failed_ ? Status(StatusCode::kOverloaded, "") : admission_status_;
+    if (error.ok()) {
+      Result<HttpResponse> response = builder_->Finish();
+      if (response) return std::move(*response);
+      error = response.error();
+    }
+    if (error.code() != StatusCode::kOverloaded) return MakeErrorResponse(error);
+    const std::size_t required_bytes = std::max(GetBatchBytes(), builder_->required_bytes());
+    if (required_bytes > memory_->GetMaxBytes()) {
+      return MakeErrorResponse(MakeSizeError("the memory that this node has for one response"));
+    }
+    const bool is_size_unknown = end.resume.has_value();
+    const std::size_t size_bytes = is_size_unknown && required_bytes <= kRetryReservationBytes
+                                       ? kRetryReservationBytes
+                                       : 2 * required_bytes;
+    return {.memory_demand = MemoryDemand{size_bytes, timeout_}};
+  }
+
+  const boost::asio::strand<boost::asio::thread_pool::executor_type> strand_;
+  const std::shared_ptr<MemoryReservation> memory_;
+  const Responder respond_;
+  const std::optional<std::chrono::milliseconds> timeout_;
+  const bool counts_only_;
+  const Clock::time_point start_time_ = Clock::now();
+  // Confined to the I/O thread until OnEnd.
+  Status admission_status_;
+  std::size_t record_bytes_ = 0;
+  std::size_t record_count_ = 0;
+  // Confined to `strand_`, except that a count uses it on the I/O thread until OnEnd.
+  std::unique_ptr<ScanResponseBuilder> builder_;
+  std::atomic<bool> has_formatting_failed_ = false;
+};
+
+}  // namespace
+
+Status ScanRecords(ApiCall& call) {
+  Fields& fields = call.request.parameters;
+  fields.emplace("time_zone", "UTC");
+  ScanParameters parameters;
+  RP_RETURN_IF_ERROR(ParseQuery(fields, parameters));
+  RP_RETURN_IF_ERROR(ParseOutputOptions(fields, parameters));
+  const ScanOptions options = parameters.query.options;
+  const auto scan = std::make_shared<ScanCall>(call, std::move(parameters));
+  call.client.ScanStreamAsync(
+      options, [scan](ScanResult batch) { return scan->OnBatch(std::move(batch)); },
+      [scan](const ScanEnd& end) { scan->OnEnd(end); });
+  return Status::Ok();
+}
+
+}  // namespace rpstore

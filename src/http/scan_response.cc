@@ -1,0 +1,88 @@
+#include "http/scan_response.h"
+
+#include "base/error.h"
+#include "transfer/record_output.h"
+
+namespace rpstore {
+namespace {
+
+constexpr std::size_t kBodyPartBytes = std::size_t{120} << 10;
+
+}  // namespace
+
+ScanResponseBuilder::ScanResponseBuilder(const ResolvedScanQuery& query, ScanFormat format,
+                                         std::unique_ptr<RecordColumns> columns,
+                                         MemoryReservation& memory)
+    : format_(format), columns_(std::move(columns)), memory_(memory) {
+  if (format_ == ScanFormat::kCsv) {
+    response_.content_type = "text/csv; charset=utf-8";
+  } else {
+    AppendJsonMember("from", query.options.from, *output_ += '{');
+    if (query.options.to) AppendJsonMember("to", *query.options.to, *output_ += ',');
+    if (!query.time_range_description.empty()) {
+      std::string description;
+      AppendPrintable(query.time_range_description, description);
+      AppendJsonMember("description", description, *output_ += ',');
+    }
+  }
+  if (!columns_) AppendHeader();
+}
+
+Status ScanResponseBuilder::AddBatch(ScanResult batch) {
+  if (!columns_) return AppendRecords(batch);
+  for (const Record& record : batch.records) columns_->DiscoverColumns(record);
+  withheld_batches_.push_back(std::move(batch));
+  return Status::Ok();
+}
+
+Result<HttpResponse> ScanResponseBuilder::Finish() {
+  if (columns_) {
+    Status status = columns_->FinishDiscovery(/*has_more_records=*/false);
+    AppendHeader();
+    for (ScanResult& batch : withheld_batches_) {
+      if (status.ok()) status = AppendRecords(std::exchange(batch, {}));
+    }
+    if (!status.ok()) return MakeError(status);
+  }
+  if (format_ == ScanFormat::kJson) *output_ += "\n]";
+  if (format_ != ScanFormat::kCsv) *output_ += fmt::format(",\"count\":{}}}\n", record_count_);
+  return std::move(response_);
+}
+
+void ScanResponseBuilder::AppendHeader() {
+  if (format_ == ScanFormat::kCsv) {
+    columns_ ? AppendCsvCells(columns_->GetNames(), *output_)
+             : AppendCsvRow({"key", "value"}, *output_);
+  } else if (columns_) {
+    AppendJsonCells(columns_->GetNames(), *output_ += ",\"columns\":");
+    *output_ += ",\"rows\":[";
+  } else if (format_ == ScanFormat::kJson) {
+    *output_ += ",\"records\":[";
+  }
+}
+
+Status ScanResponseBuilder::AppendRecords(const ScanResult& batch) {
+  if (format_ == ScanFormat::kCount) {
+    record_count_ += batch.records.size();
+    return Status::Ok();
+  }
+  for (const Record& record : batch.records) {
+    if (output_->size() >= kBodyPartBytes) {
+      required_bytes_ += output_->capacity();
+      if (!memory_.TryGrowTo(required_bytes_)) return {StatusCode::kOverloaded, ""};
+      output_ = &response_.further_body_parts.emplace_back();
+      output_->reserve(kBodyPartBytes + kBodyPartBytes / 16);
+    }
+    if (format_ == ScanFormat::kCsv) {
+      columns_ ? AppendCsvCells(columns_->GetCells(record), *output_)
+               : AppendCsvRow(record, *output_);
+    } else {
+      *output_ += record_count_++ == 0 ? "\n" : ",\n";
+      columns_ ? AppendJsonCells(columns_->GetCells(record), *output_)
+               : AppendJsonRecord(record, *output_);
+    }
+  }
+  return Status::Ok();
+}
+
+}  // namespace rpstore
