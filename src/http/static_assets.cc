@@ -10,7 +10,14 @@
 
 RP_EMBED_ASSET(kDashboardHtml, "index.html");
 RP_EMBED_ASSET(kDashboardStyle, "dashboard.css");
+RP_EMBED_ASSET(kClusterViewScript, "cluster_view.js");
 RP_EMBED_ASSET(kDashboardScript, "dashboard.js");
+RP_EMBED_ASSET(kHealthScript, "health.js");
+RP_EMBED_ASSET(kHeatMapScript, "heat_map.js");
+RP_EMBED_ASSET(kLatencyScript, "latency.js");
+RP_EMBED_ASSET(kPageScript, "page.js");
+RP_EMBED_ASSET(kQueryScript, "query.js");
+RP_EMBED_ASSET(kVirtualTableScript, "virtual_table.js");
 RP_EMBED_ASSET(kOpenApiDescription, "openapi.yaml");
 
 namespace rpstore {
@@ -18,8 +25,19 @@ namespace rpstore {
 std::optional<HttpResponse> FindStaticAsset(std::string_view path) {
   if (path == "/") return HttpResponse{200, "text/html; charset=utf-8", kDashboardHtml};
   if (path == "/dashboard.css") return HttpResponse{200, "text/css", kDashboardStyle};
-  if (path == "/dashboard.js") return HttpResponse{200, "text/javascript", kDashboardScript};
   if (path == "/openapi.yaml") return HttpResponse{200, "application/yaml", kOpenApiDescription};
+  static constexpr std::pair<std::string_view, const char*> kScripts[] = {
+      {"/cluster_view.js", kClusterViewScript},
+      {"/dashboard.js", kDashboardScript},
+      {"/health.js", kHealthScript},
+      {"/heat_map.js", kHeatMapScript},
+      {"/latency.js", kLatencyScript},
+      {"/page.js", kPageScript},
+      {"/query.js", kQueryScript},
+      {"/virtual_table.js", kVirtualTableScript}};
+  for (const auto& [script_path, script] : kScripts) {
+    if (path == script_path) return HttpResponse{200, "text/javascript", script};
+  }
   return std::nullopt;
 }
 

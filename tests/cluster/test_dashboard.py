@@ -1,53 +1,183 @@
 """The dashboard in a real browser."""
 
+import csv
+import json
 import os
 import shutil
+import subprocess
+from contextlib import contextmanager
+from datetime import datetime, timedelta
 
 import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
+from selenium.webdriver.support.select import Select
 
-from harness import wait_until
+from harness import run_rpstore, wait_until
+from record_files import import_records, make_records
 
 
-@pytest.fixture
-def browser():
+@contextmanager
+def run_browser(home_directory, preferences=()):
     options = webdriver.ChromeOptions()
     for argument in ["--headless", "--disable-gpu", "--disable-background-networking",
                      "--disable-component-update", "--disable-sync", "--no-first-run",
+                     "--window-size=1280,900",
                      "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*"]:
         options.add_argument(argument)
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+    options.add_experimental_option("prefs", dict(preferences))
+    service = Service(shutil.which("chromedriver"), env={**os.environ, "HOME": str(home_directory)})
+    with webdriver.Chrome(service=service, options=options) as driver:
         yield driver
 
 
-def wait_for_text(browser, element_id, expected_text):
-    wait_until(lambda: expected_text in browser.find_element(By.ID, element_id).text,
-               f"#{element_id} shows {expected_text!r}")
+@pytest.fixture
+def browser(tmp_path):
+    with run_browser(tmp_path) as driver:
+        yield driver
+
+
+def get_text(browser, element_id):
+    return browser.execute_script("return document.getElementById(arguments[0]).innerText",
+                                  element_id)
+
+
+def wait_for_text(browser, element_id, expected_text, timeout_seconds=60):
+    try:
+        wait_until(lambda: expected_text in get_text(browser, element_id),
+                   f"#{element_id} shows {expected_text!r}", timeout_seconds)
+    except TimeoutError as error:
+        raise TimeoutError(f"{error}; it shows {get_text(browser, element_id)!r}") from None
+
+
+def submit_query(browser, **fields):
+    for name, text in fields.items():
+        browser.find_element(By.NAME, name).clear()
+        browser.find_element(By.NAME, name).send_keys(text)
+    browser.find_element(By.CSS_SELECTOR, "#query button").click()
 
 
 def test_dashboard_shows_records_as_text_and_reports_failures(start_cluster, browser):
     cluster = start_cluster(http=True)
     markup = "<img src=x><b>bold</b>"
     cluster.run_command("put", "R17/2027-01-08T06:00:00.000000Z/1", markup)
+    cluster.run_command("put", "R17/2027-01-08T06:00:00.000000Z/2", json.dumps({markup: markup}))
     browser.get(f"http://{cluster.nodes[0].http_address}/")
     wait_for_text(browser, "health", "Healthy")
     wait_for_text(browser, "nodes", cluster.nodes[2].address)
     wait_for_text(browser, "heat-map-detail", "Buckets: 1")
     wait_for_text(browser, "latency", "WAL sync")
 
-    browser.find_element(By.NAME, "route").send_keys("R17\n")
+    submit_query(browser, route="R17 ")
     wait_for_text(browser, "records", markup)
     assert not browser.find_elements(By.CSS_SELECTOR, "#records img, #records b")
     assert not browser.get_log("browser")
 
+    def is_written_route_listed():
+        import_records(cluster, make_records(f"R9/{datetime.now():%FT%T.%f}Z/", 200))
+        return "R9" in get_text(browser, "busiest-routes")
+
+    wait_until(is_written_route_listed, "R9 is among the busiest routes")
+    wait_for_text(browser, "busiest-ranges", cluster.nodes[2].address)
+
     for node in cluster.nodes[1:]:
         node.kill()
-    wait_for_text(browser, "health", "nodes down: 2")
+    wait_for_text(browser, "problems", "2 nodes are down")
+    wait_for_text(browser, "health", "1 key range is unavailable")
     wait_for_text(browser, "unavailable", "[start, end)")
-    browser.find_element(By.TAG_NAME, "button").click()
-    wait_for_text(browser, "query-status", "unavailable")
-    assert browser.find_element(By.ID, "records").text == ""
+    wait_for_text(browser, "nodes", "down\tunknown")
+    submit_query(browser)
+    wait_for_text(browser, "query-status", "cannot be reached")
+    assert get_text(browser, "records") == ""
+
+
+def test_hung_nodes_are_reported_promptly(start_cluster, browser):
+    serving_node, *others = start_cluster(http=True).nodes
+    browser.get(f"http://{serving_node.http_address}/")
+    wait_for_text(browser, "health", "Healthy")
+    serving_node.pause()
+    wait_for_text(browser, "health", "Unknown", timeout_seconds=15)
+    assert int(get_text(browser, "age").split()[2]) >= 5
+    serving_node.resume()
+    wait_for_text(browser, "health", "Healthy")
+    for node, expected_text in zip(others, ["1 node is down", "2 nodes are down"]):
+        node.pause()
+        wait_for_text(browser, "problems", expected_text, timeout_seconds=15)
+
+
+def test_dispatcher_scrolls_shares_and_downloads_a_large_result(start_cluster, browser, tmp_path):
+    cluster = start_cluster(http=True)
+    import_records(cluster, [
+        {"key": f"R17/{datetime(2027, 1, 8) + timedelta(seconds=index):%FT%T.%f}Z/P{index}",
+         "value": json.dumps({"depot": "Köln", "note": "=1+1"})} for index in range(50_060)])
+    browser.get(f"http://{cluster.nodes[0].http_address}/")
+    wait_for_text(browser, "health", "Healthy")
+    Select(browser.find_element(By.NAME, "time_zone")).select_by_value("Asia/Tokyo")
+    submit_query(browser, route="R17", since="08/01/2027")
+    wait_for_text(browser, "query-status", "has an ambiguous date; write it as YYYY-MM-DD.")
+    submit_query(browser, since="2027-01-08 09:01", limit="10")
+    wait_for_text(browser, "query-status", "The first 10 of 50,000 records")
+    submit_query(browser, limit="")
+
+    query_string = browser.current_url.partition("?")[2]
+    browser.get(f"http://{cluster.nodes[1].http_address}/?{query_string}")
+    wait_for_text(browser, "query-status", "50,000 records of route R17 from 2027-01-08 09:01:00")
+    assert get_text(browser, "records").split()[:12] == [
+        "route", "time", "(Asia/Tokyo)", "id", "depot", "note",
+        "R17", "2027-01-08", "09:01:00", "P60", "Köln", "=1+1"]
+    browser.execute_script("document.getElementById('record-viewport').scrollTop = 1e9")
+    wait_for_text(browser, "records", "P50059")
+    assert len(browser.find_elements(By.CSS_SELECTOR, "#records tr")) < 100
+
+    browser.find_element(By.ID, "download").click()
+    path = tmp_path / "Downloads/R17.csv"
+    wait_until(lambda: path.exists() and path.stat().st_size, "the download is complete")
+    rows = list(csv.reader(path.read_text(encoding="utf-8-sig").splitlines()))
+    assert len(rows) == 50_001
+    assert rows[:2] == [["route", "time", "id", "depot", "note"],
+                        ["R17", "2027-01-08T09:01:00+09:00", "P60", "Köln", "'=1+1"]]
+
+
+def test_dashboard_works_with_a_reader_certificate(start_cluster, tmp_path):
+    run_rpstore("cert", "create-ca", "--ca-dir", tmp_path / "ca")
+    for role in "node", "admin", "reader":
+        run_rpstore("cert", "issue", "--ca-dir", tmp_path / "ca", "--role", role,
+                    "--out", tmp_path / role)
+    cluster = start_cluster(http=True, server_options=["--tls-dir", tmp_path / "node"],
+                            client_options=["--tls-dir", tmp_path / "admin"])
+    cluster.run_command("put", "R17/2027-01-08T06:00:00.000000Z/P1", "loaded")
+    subprocess.run(["bash", "-ec", """
+        mkdir -p .pki/nssdb
+        certutil -d sql:.pki/nssdb -N --empty-password
+        certutil -d sql:.pki/nssdb -A -n rpstore -t C,, -i ca/ca.crt
+        openssl pkcs12 -export -in reader/tls.crt -inkey reader/tls.key -out id.p12 -passout pass:
+        pk12util -d sql:.pki/nssdb -i id.p12 -W ''"""], cwd=tmp_path, check=True)
+    origin = f"https://{cluster.nodes[0].http_address}"
+    selection = {f"{origin},*": {"setting": {"filters": [{}]}}}
+    with run_browser(tmp_path, {
+            "profile.content_settings.exceptions.auto_select_certificate": selection}) as browser:
+        browser.set_page_load_timeout(60)
+        browser.get(f"{origin}/?route=R17")
+        wait_for_text(browser, "health", "Healthy")
+        wait_for_text(browser, "records", "loaded")
+        wait_for_text(browser, "heat-map-detail", "Buckets: 1")
+
+
+def test_lost_range_comes_first_among_200_nodes(start_cluster, browser):
+    cluster = start_cluster(200, http=True, server_options=["--memory-limit", "64MiB"])
+    cluster.run_command("put", "key", "value")
+    replicas = cluster.find_replicas("key")
+    serving_node = next(node for node in cluster.nodes if node not in replicas)
+    browser.get(f"http://{serving_node.http_address}/")
+    wait_for_text(browser, "summary", "200 / 200")
+    for node in replicas:
+        node.kill()
+    wait_for_text(browser, "summary", "197 / 200")
+    assert "Healthy" not in get_text(browser, "health")
+    wait_for_text(browser, "health", "1 key range is unavailable")
+    assert browser.find_element(By.ID, "unavailable").location["y"] < 400
+    first_rows = get_text(browser, "nodes").splitlines()[1:4]
+    assert {row.split()[0] for row in first_rows} == {node.address for node in replicas}

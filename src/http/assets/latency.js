@@ -1,0 +1,44 @@
+// The latency table, from the serving node's metrics.
+
+import { fetchBody, formatCount, renderTable } from "./page.js";
+
+const LATENCY_METRICS = {
+  "Scan request": "scan_request_duration",
+  "Write request": "write_request_duration",
+  "Read barrier": "read_barrier",
+  "WAL sync": "wal_sync",
+};
+
+// Returns the cumulative count per upper bound, summed over the node's threads.
+function parseHistogram(metrics, name) {
+  const counts = new Map();
+  const pattern = new RegExp(`^rpstore_${name}_seconds_bucket.*le="(.+?)".* (\\S+)$`, "gm");
+  for (const [, bound, count] of metrics.matchAll(pattern)) {
+    counts.set(bound, (counts.get(bound) ?? 0) + Number(count));
+  }
+  return counts;
+}
+
+let previousMetrics = "";
+
+export async function refreshLatency() {
+  const metrics = await fetchBody("text", "metrics", {}, 5000).catch(() => "");
+  const rows = Object.entries(LATENCY_METRICS).map(([title, name]) => {
+    const previous = parseHistogram(previousMetrics, name);
+    const counts = [...parseHistogram(metrics, name)]
+      .map(([bound, count]) => [bound, count - (previous.get(bound) ?? 0)]);
+    return { title, counts, total: counts.at(-1)?.[1] ?? 0 };
+  });
+  previousMetrics = metrics || previousMetrics;
+  const formatPercentile = (fraction) => ({ counts, total }) => {
+    if (!total) return "–";
+    const [bound] = counts.find(([, count]) => count >= fraction * total);
+    return bound === "+Inf" ? `> ${counts.at(-2)[0]} s` : `≤ ${formatCount(bound * 1000)} ms`;
+  };
+  renderTable("latency", rows, {
+    "Operation": (row) => row.title,
+    "Count": (row) => (metrics ? formatCount(row.total) : "unknown"),
+    "p50": formatPercentile(0.5),
+    "p99": formatPercentile(0.99),
+  });
+}
