@@ -32,10 +32,13 @@ constexpr std::size_t kPacketsPerPipeline = 8;
 // Whether the disconnect listeners are told of a closed channel.
 enum class CloseCause : std::uint8_t { kIdle, kFailure };
 
-// Replication never waits for clients, and a scan never waits for a backlog of writes.
-TrafficClass GetTrafficClass(const Channel& channel, MessageType last_type) {
+// A connection has the class of its last frame. Replication never waits for clients, a scan never
+// waits for a backlog of writes, and a small write never waits for a backlog of large ones.
+TrafficClass GetTrafficClass(const Channel& channel, const Frame& frame) {
   if (channel.peer_id != NodeId{}) return TrafficClass::kControl;
-  return last_type == MessageType::kWrite ? TrafficClass::kWrite : TrafficClass::kRead;
+  if (frame.header.type == MessageType::kRequestCredit) return TrafficClass::kBulk;
+  if (frame.header.type != MessageType::kWrite) return TrafficClass::kRead;
+  return frame.body.size() > kMaxUncreditedWriteBytes ? TrafficClass::kBulk : TrafficClass::kWrite;
 }
 
 class PooledTransport final : public Transport {
@@ -352,7 +355,7 @@ class PooledTransport final : public Transport {
       return AbortChannel(channel, status.message());
     }
     if (frame.header.kind == FrameKind::kMessage) {
-      channel.connection->SetTrafficClass(GetTrafficClass(channel, frame.header.type));
+      channel.connection->SetTrafficClass(GetTrafficClass(channel, frame));
       return RunHandler(channel, {}, std::move(frame));
     }
     PendingCalls::Completion done = ExtractCall(channel, frame.header.call_id);
@@ -378,7 +381,7 @@ class PooledTransport final : public Transport {
     if (!channel.failure.ok()) return SendGoodbye(channel, channel.failure);
     if (!channel.peer_has_hello) std::ignore = SendFrame(channel, {FrameKind::kWelcome}, {});
     channel.last_used_time = runtime_.Now();
-    channel.connection->SetTrafficClass(GetTrafficClass(channel, header.type));
+    channel.connection->SetTrafficClass(GetTrafficClass(channel, frame));
     if (header.type == MessageType::kGroupBatch && channel.peer_id != NodeId{} &&
         channel.peer_id < options_.self) {
       channel.shared_until = channel.last_used_time + kSharedConnectionTimeout;

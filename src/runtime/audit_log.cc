@@ -6,8 +6,6 @@
 
 #include "base/logger.h"
 
-#include "base/logger.h"
-
 namespace rpstore {
 
 void LogAuditedRequest(const Caller& caller, std::string_view request) {

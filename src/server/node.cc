@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "server/admin/admin_service.h"
+#include "server/admission/read_admission.h"
 #include "server/data_directory.h"
 #include "server/requests/locate_service.h"
 #include "server/requests/scan_service.h"
@@ -23,14 +24,23 @@ Status AssignResult(Result<T> result, T& target) {
 
 // The services above a node's layers.
 struct NodeServices {
-  explicit NodeServices(NodeContext layers) : context(std::move(layers)) {}
+  NodeServices(NodeContext layers, const StorageEngine& storage, const NodeOptions& options)
+      : context(std::move(layers)),
+        credits(context.runtime, [&storage] { return storage.IsOverloaded(); }),
+        write_admission(context.runtime, context.metrics, credits, options.max_pending_write_bytes),
+        read_admission(context.runtime, context.transport, credits, options.max_scan_reply_bytes) {
+    RegisterCreditHandler(context.transport, credits);
+  }
 
   NodeContext context;
+  CreditPool credits;
+  WriteAdmission write_admission;
+  ReadAdmission read_admission;
   Locator locator{context.runtime, context.transport, context.membership, context.buckets,
                   context.metrics};
   Forwarder forwarder{context, locator};
   SharedLookups lookups{context, locator, forwarder};
-  WriteService writes{context, locator, forwarder, lookups};
+  WriteService writes{context, locator, forwarder, lookups, write_admission};
   LocateService locates{context, locator, forwarder, lookups, writes.relay()};
   ScanService scans{context, locator, forwarder};
   std::unique_ptr<Lifecycle> lifecycle = Lifecycle::Start(context);
@@ -60,7 +70,8 @@ class AssembledNode : public Node {
     RP_RETURN_IF_ERROR(AssignResult(
         GroupHost::Open(runtime_, *transport_, metrics_, MakeGroupHostOptions(self)), groups_));
     services_ = std::make_unique<NodeServices>(
-        NodeContext{runtime_, metrics_, *transport_, *membership_, *groups_, *buckets_, directory});
+        NodeContext{runtime_, metrics_, *transport_, *membership_, *groups_, *buckets_, directory},
+        *storage_, options_);
     RP_RETURN_IF_ERROR(data_directory_.StartMonitoring());
     RP_RETURN_IF_ERROR(transport_->Listen(options_.listen_address));
     spdlog::info("node {:016x} listens on {} with data in {}", ToInteger(self.id),
@@ -121,12 +132,14 @@ class AssembledNode : public Node {
 
 }  // namespace
 
-// The remainder is for connections, replies in flight and allocator overhead. The live WAL is also
+// The remainder is for connections, incomplete frames and allocator overhead. The live WAL is also
 // held in memory, as Raft logs.
 void NodeOptions::SetMemoryLimit(std::uint64_t limit_bytes) {
   storage.memtable_bytes = limit_bytes / 8;
   storage.cache_bytes = limit_bytes / 4;
   group_limits.max_wal_bytes = std::min(limit_bytes / 8, GroupLimits{}.max_wal_bytes);
+  max_pending_write_bytes = std::min(limit_bytes / 32, NodeOptions{}.max_pending_write_bytes);
+  max_scan_reply_bytes = limit_bytes / 8;
 }
 
 Result<std::unique_ptr<Node>> Node::Start(Runtime& runtime, NodeOptions options) {

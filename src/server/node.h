@@ -20,8 +20,10 @@ struct NodeOptions {
   HostId host{};  // Defaults to the node id. Further event loops pass the host of the first.
   StorageOptions storage;
   GroupLimits group_limits;
+  std::uint64_t max_pending_write_bytes = std::uint64_t{32} << 20;
+  std::uint64_t max_scan_reply_bytes = std::uint64_t{256} << 20;
 
-  // Divides `limit_bytes` among memtables, caches and Raft logs.
+  // Divides `limit_bytes` among memtables, caches, Raft logs and requests.
   void SetMemoryLimit(std::uint64_t limit_bytes);
 };
 

@@ -9,13 +9,6 @@ namespace {
 
 // An entry is proposed early at this size, so that replication is pipelined.
 constexpr std::size_t kTargetEntryBytes = std::size_t{256} << 10;
-constexpr std::size_t kMaxProposedBytes = std::size_t{16} << 20;
-// Shedding starts below a client's attempt timeout, since a longer queue would execute writes that
-// were already sent again, but above the length of an ordinary disk stall. Once started, it keeps
-// the queue shorter. See journal/write-admission.md.
-constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(400);
-constexpr Duration kMaxQueueDelayWhileShedding = std::chrono::milliseconds(100);
-constexpr Duration kSheddingHoldTime = std::chrono::seconds(2);
 constexpr std::size_t kMaxHeldBytes = std::size_t{16} << 20;
 constexpr Duration kHoldTimeout = std::chrono::milliseconds(200);
 constexpr Duration kHoldReviewInterval = std::chrono::milliseconds(50);
@@ -112,15 +105,6 @@ void WriteQueue::Write(const wire::WriteRequest& request, Callback<wire::WriteRe
   EndRequest(std::move(write), request.is_closed_loop());
 }
 
-bool WriteQueue::IsQueueDelayExceeded() {
-  if (proposed_.empty()) return false;
-  const TimePoint now = context_.host.runtime.Now();
-  const Duration limit = now < shedding_end_time_ ? kMaxQueueDelayWhileShedding : kMaxQueueDelay;
-  if (now - proposed_.front().time <= limit) return false;
-  shedding_end_time_ = now + kSheddingHoldTime;
-  return true;
-}
-
 // A client sheds load on kOverloaded, but retries kUnavailable, and a leader that is cut off or
 // whose disk hangs is replaced within its timeout.
 WriteQueue::Verdict WriteQueue::GetBacklogVerdict(const char* message) const {
@@ -134,10 +118,6 @@ WriteQueue::Verdict WriteQueue::GetBacklogVerdict(const char* message) const {
 }
 
 std::optional<WriteQueue::Verdict> WriteQueue::AdmitRequest(const RequestStamp& stamp) {
-  if (proposed_bytes_ > kMaxProposedBytes || IsQueueDelayExceeded()) {
-    context_.host.runtime.HitProbe("bucket.write_queue_full");
-    return GetBacklogVerdict("the group has too many unapplied writes");
-  }
   if (stamp.newest_send_time_us < stamp.oldest_send_time_us ||
       floor_.IsTooFarInFuture(stamp.newest_send_time_us)) {
     context_.host.runtime.HitProbe("bucket.write_from_future");
@@ -234,8 +214,7 @@ void WriteQueue::ProposeOpenEntry(Urgency urgency) {
   open_writes_.reserve(writes.size());
   if (position) {
     unapplied_keys_.FinishEntry();
-    proposed_bytes_ += size_bytes;
-    proposed_.push_back({*position, size_bytes, std::move(writes), context_.host.runtime.Now()});
+    proposed_.push_back({*position, std::move(writes), context_.host.runtime.Now()});
     return;
   }
   for (PendingWrite& write : writes) {
@@ -249,7 +228,6 @@ void WriteQueue::OnEntryApplied(LogPosition position, const Slice& entry,
   if (proposed_.empty() || proposed_.front().position != position) return;
   ProposedEntry proposed = std::move(proposed_.front());
   proposed_.pop_front();
-  proposed_bytes_ -= proposed.size_bytes;
   context_.host.pacer.RecordRoundLatency(context_.host.runtime.Now() - proposed.time);
 
   if (absl::c_linear_search(outcomes, MutationOutcome::kHeld)) [[unlikely]] {

@@ -56,7 +56,6 @@ class WriteQueue {
 
   struct ProposedEntry {
     LogPosition position;
-    std::size_t size_bytes = 0;
     std::vector<PendingWrite> writes;
     TimePoint time;
   };
@@ -69,7 +68,6 @@ class WriteQueue {
 
   static Verdict GetVerdict(MutationOutcome outcome);
 
-  bool IsQueueDelayExceeded();
   Verdict GetBacklogVerdict(const char* message) const;
   std::optional<Verdict> AdmitRequest(const RequestStamp& stamp);
   std::optional<Verdict> AdmitMutation(std::uint64_t client_id, const MutationView& mutation,
@@ -94,9 +92,7 @@ class WriteQueue {
   std::vector<std::size_t> open_mutation_offsets_;
   std::vector<PendingWrite> open_writes_;
   std::deque<ProposedEntry> proposed_;
-  std::size_t proposed_bytes_ = 0;
   UnappliedKeys unapplied_keys_;
-  TimePoint shedding_end_time_;
   std::vector<HeldWrite> held_;
   std::size_t held_bytes_ = 0;
   std::unique_ptr<Timer> hold_timer_;  // Set while `held_` is not empty.

@@ -47,9 +47,10 @@ Status ValidateWrite(const wire::WriteRequest& request) {
 }  // namespace
 
 WriteService::WriteService(const NodeContext& context, Locator& locator, Forwarder& forwarder,
-                           SharedLookups& lookups)
+                           SharedLookups& lookups, WriteAdmission& admission)
     : context_(context),
       locator_(locator),
+      admission_(admission),
       redirector_(context, locator, forwarder, lookups),
       latency_(context.metrics.GetLatencyHistogram(
           "write_request_duration_seconds",
@@ -79,8 +80,25 @@ Status WriteService::ParseRequest(std::string_view body) {
 }
 
 template <typename ReplySender>
-void WriteService::ExecuteWrite(BucketGroup& group, std::size_t size_bytes, RequestOrigin origin,
-                                ReplySender send_reply) {
+void WriteService::ExecuteWrite(BucketGroup& group, std::size_t size_bytes, TimePoint arrival_time,
+                                RequestOrigin origin, ReplySender send_reply) {
+  const WriteAdmission::Ticket ticket{group.replica().group(), request_.client_id(), size_bytes,
+                                      request_.requested_credit_bytes(), arrival_time};
+  auto finish_request = [this, ticket, origin,
+                         send_reply = std::move(send_reply)](wire::WriteReply& reply) {
+    const TimePoint now = context_.runtime.Now();
+    const Duration latency = now - ticket.arrival_time;
+    if (ticket.size_bytes <= kMaxRelayedWriteBytes) {
+      relay_selector_.RecordRequest(ticket.group, ticket.client_id, origin, now, latency, reply);
+    }
+    send_reply(reply);
+    latency_.Observe(std::chrono::duration<double>(latency).count());
+  };
+  if (wire::WriteReply refusal;
+      !admission_.AdmitWrite(ticket, GetRequestTimeout(request_.header()), refusal)) {
+    refusal.mutable_codes()->Resize(request_.mutations_size(), ToInteger(StatusCode::kOverloaded));
+    return finish_request(refusal);
+  }
   const std::string& first_key = request_.mutations(0).key();
   const std::uint32_t forwards = request_.header().forwards();
   const BucketDescriptor* bucket = group.FindBucket(first_key);
@@ -88,20 +106,14 @@ void WriteService::ExecuteWrite(BucketGroup& group, std::size_t size_bytes, Requ
       forwards > 0 || bucket == nullptr || ToInteger(bucket->epoch) != request_.header().epoch();
   std::string last_key = request_.mutations_size() > 1 ? request_.mutations().rbegin()->key() : "";
   group.Write(
-      request_, [this, send_reply = std::move(send_reply), start_time = context_.runtime.Now(),
-                 group_id = group.replica().group(), client_id = request_.client_id(), origin,
-                 forwards, stale_image, is_small = size_bytes <= kMaxRelayedWriteBytes,
+      request_, [this, finish_request = std::move(finish_request), ticket, forwards, stale_image,
                  first_key = first_key, last_key = std::move(last_key)](wire::WriteReply& reply) {
         if (stale_image || absl::c_any_of(reply.codes(), IsRoutingFailure)) {
           reply.mutable_header()->set_forwards(forwards);
           AddAdjustment({first_key, std::max(first_key, last_key) + '\0'}, *reply.mutable_header());
         }
-        const TimePoint now = context_.runtime.Now();
-        if (is_small) {
-          relay_selector_.RecordRequest(group_id, client_id, origin, now, now - start_time, reply);
-        }
-        send_reply(reply);
-        latency_.Observe(std::chrono::duration<double>(now - start_time).count());
+        admission_.FinishWrite(ticket, reply);
+        finish_request(reply);
       });
 }
 
@@ -122,7 +134,7 @@ void WriteService::DispatchWrite(const Incoming& incoming, bool may_relay) {
     if (request_.relay_leader() != 0 || request_.bypasses_leader()) {
       request_.mutable_header()->clear_epoch();
     }
-    return ExecuteWrite(*group, incoming.body.size(), {},
+    return ExecuteWrite(*group, incoming.body.size(), incoming.arrival_time, {},
                         [this, token = incoming.reply_token](const wire::WriteReply& reply) {
                           context_.transport.DeferReply(token, reply);
                         });
@@ -154,8 +166,8 @@ void WriteService::HandleRelayedWrites(const Incoming& incoming) {
     BucketGroup* group =
         ParseRequest(body).ok() ? context_.buckets.FindOwner(request_.mutations(0).key()) : nullptr;
     if (group != nullptr && group->replica().IsLeader()) {
-      ExecuteWrite(*group, body.size(), {incoming.sender, relayed_writes_.requests_size()},
-                   std::move(send_reply));
+      ExecuteWrite(*group, body.size(), incoming.arrival_time,
+                   {incoming.sender, relayed_writes_.requests_size()}, std::move(send_reply));
     } else {
       send_reply(DeclineRelayedWrite(group));
     }

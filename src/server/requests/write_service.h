@@ -1,5 +1,6 @@
 #pragma once
 
+#include "server/admission/write_admission.h"
 #include "server/requests/relay_selector.h"
 #include "server/requests/write_redirector.h"
 #include "server/requests/write_relay.h"
@@ -11,7 +12,7 @@ namespace rpstore {
 class WriteService {
  public:
   WriteService(const NodeContext& context, Locator& locator, Forwarder& forwarder,
-               SharedLookups& lookups);
+               SharedLookups& lookups, WriteAdmission& admission);
 
   const WriteRelay& relay() const { return relay_; }
 
@@ -22,10 +23,10 @@ class WriteService {
   // Executes, relays or redirects `request_`, the authorized body of `incoming`.
   void DispatchWrite(const Incoming& incoming, bool may_relay);
   void HandleRelayedWrites(const Incoming& incoming);
-  // Executes `request_`, which had `size_bytes`.
+  // Executes `request_`, which had `size_bytes`, if it is admitted.
   template <typename ReplySender>
-  void ExecuteWrite(BucketGroup& group, std::size_t size_bytes, RequestOrigin origin,
-                    ReplySender send_reply);
+  void ExecuteWrite(BucketGroup& group, std::size_t size_bytes, TimePoint arrival_time,
+                    RequestOrigin origin, ReplySender send_reply);
   // Answers `request_` if this node does not lead `owner` (which may be null), or has been elected
   // but has not applied its log yet.
   wire::WriteReply DeclineRelayedWrite(BucketGroup* owner);
@@ -33,6 +34,7 @@ class WriteService {
 
   const NodeContext& context_;
   Locator& locator_;
+  WriteAdmission& admission_;
   WriteRedirector redirector_;
   prometheus::Histogram& latency_;
   RelaySelector relay_selector_;

@@ -81,27 +81,10 @@ TEST_F(BucketWriteTest, DeposedLeaderReportsAppendedWritesAsUnknown) {
             kNotLeader);
 }
 
-TEST_F(BucketWriteTest, SheddingStartsAtALongQueueDelayAndContinuesAtAShortOne) {
-  const auto write_after_stall = [&](Duration stall) {
-    for (const std::size_t index : ListMembers(kSource)) world_.machine(index).disk().SetHung(true);
-    StartWrite(kSource, MakeRequest({MakePut("a", "1")}));
-    world_.RunFor(stall);
-    const auto reply = StartWrite(kSource, MakeRequest({MakePut("b", "1")}));
-    for (const std::size_t index : ListMembers(kSource)) world_.machine(index).disk().ClearFaults();
-    world_.RunFor(100ms);
-    return AwaitCode(reply);
-  };
-  EXPECT_EQ(write_after_stall(150ms), kOk);
-  EXPECT_EQ(write_after_stall(410ms), kOverloaded);
-  EXPECT_EQ(write_after_stall(150ms), kOverloaded);
-  world_.RunFor(3s);
-  EXPECT_EQ(write_after_stall(150ms), kOk);
-}
-
 TEST_F(BucketWriteTest, WritesBeyondTheQueueLimitAreRefusedAndNotStored) {
   const std::string value(1 << 20, 'v');
   std::map<std::string, Future<wire::WriteReply>> replies;
-  for (int index = 0; index < 20; ++index) {
+  for (int index = 0; index < 40; ++index) {
     const std::string key = std::to_string(index);
     replies[key] = StartWrite(kSource, MakeRequest({MakePut(key, value)}));
   }

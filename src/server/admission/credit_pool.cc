@@ -1,0 +1,128 @@
+#include "server/admission/credit_pool.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/message_type.h"
+#include "server/admission/client_pacer.h"
+
+namespace rpstore {
+namespace {
+
+// Bulk writes yield before small ones are paced.
+constexpr Duration kTargetWriteDelay = ClientPacer::kTargetDelay / 2;
+constexpr Duration kTargetForegroundDelay = std::chrono::milliseconds(2);
+// The limit is divided into at least this many credits, so that receiving overlaps replication.
+constexpr std::uint64_t kMinCreditCount = 4;
+constexpr std::uint64_t kMinShareBytes = CreditPool::kMinLimitBytes / kMinCreditCount;
+constexpr std::size_t kMaxWaitingRequests = 16384;
+
+}  // namespace
+
+void CreditPool::RequestCredit(Request request) {
+  if (requests_.size() >= kMaxWaitingRequests) return request.done(0);
+  requests_.push_back(std::move(request));
+  ServeRequests();
+  if (!requests_.empty()) runtime_.HitProbe("admission.credit_awaited");
+  ScheduleExpiry();
+}
+
+// Such a credit may be speculative, so half of the limit stays free for clients that wait.
+std::uint64_t CreditPool::TryGrantCredit(std::uint64_t client_id, std::uint64_t max_bytes) {
+  if (!requests_.empty() || unspent_bytes_ >= limit_bytes_ / 2 || is_blocked_()) return 0;
+  const std::uint64_t size_bytes =
+      std::min({max_bytes, GetFreeBytes(), limit_bytes_ / 2 - unspent_bytes_});
+  if (size_bytes <= kMaxUncreditedWriteBytes || size_bytes < std::min(max_bytes, kMinShareBytes))
+    return 0;
+  AddCredit(client_id, size_bytes);
+  ScheduleExpiry();
+  return size_bytes;
+}
+
+void CreditPool::BeginWrite(std::uint64_t client_id, std::uint64_t size_bytes) {
+  executing_bytes_ += size_bytes;
+  for (auto credit = credits_.begin(); credit != credits_.end() && size_bytes > 0;) {
+    if (credit->client_id != client_id) {
+      ++credit;
+    } else if (credit->unspent_bytes > size_bytes + kMaxUncreditedWriteBytes) {
+      credit->unspent_bytes -= size_bytes;
+      unspent_bytes_ -= std::exchange(size_bytes, 0);
+    } else {
+      size_bytes -= std::min(size_bytes, credit->unspent_bytes);
+      unspent_bytes_ -= credit->unspent_bytes;
+      credit = credits_.erase(credit);
+    }
+  }
+}
+
+void CreditPool::EndWrite(std::uint64_t size_bytes) {
+  executing_bytes_ -= size_bytes;
+  ServeRequests();
+}
+
+void CreditPool::RecordWriteLatency(Duration latency) {
+  const auto window = delay_meter_.RecordLatency(runtime_.Now(), latency);
+  if (!window) return;
+  if (limit_bytes_ == kMinLimitBytes) delay_meter_.RaiseBaseLatency(*window);
+  const bool is_congested =
+      std::exchange(was_foreground_delayed_, false) || window->standing_delay > kTargetWriteDelay;
+  const std::uint64_t step_bytes = limit_bytes_ / kMinCreditCount;
+  limit_bytes_ = std::clamp(is_congested ? limit_bytes_ - step_bytes : limit_bytes_ + step_bytes,
+                            kMinLimitBytes, kMaxLimitBytes);
+}
+
+void CreditPool::RecordForegroundDelay(Duration queue_delay) {
+  was_foreground_delayed_ |= queue_delay > kTargetForegroundDelay;
+}
+
+std::uint64_t CreditPool::GetFreeBytes() const {
+  return limit_bytes_ - std::min(limit_bytes_, unspent_bytes_ + executing_bytes_);
+}
+
+void CreditPool::AddCredit(std::uint64_t client_id, std::uint64_t size_bytes) {
+  unspent_bytes_ += size_bytes;
+  // The second lifetime is for the reply's and the write's time in the network.
+  credits_.push_back({client_id, size_bytes, runtime_.Now() + 2 * kLifetime});
+}
+
+void CreditPool::ServeRequests() {
+  while (!requests_.empty() && !is_blocked_()) {
+    const std::uint64_t share_bytes = std::max(
+        kMinShareBytes, limit_bytes_ / std::max<std::uint64_t>(kMinCreditCount, requests_.size()));
+    const std::uint64_t size_bytes =
+        std::max(requests_.front().min_bytes, std::min(requests_.front().max_bytes, share_bytes));
+    // One record may exceed the whole limit.
+    const bool is_idle = executing_bytes_ == 0 && unspent_bytes_ <= limit_bytes_ / 2;
+    if (size_bytes > GetFreeBytes() && !is_idle) return;
+    Request request = std::move(requests_.front());
+    requests_.pop_front();
+    AddCredit(request.client_id, std::max<std::uint64_t>(size_bytes, kMaxUncreditedWriteBytes));
+    request.done(size_bytes);
+  }
+}
+
+void CreditPool::ScheduleExpiry() {
+  if (expiry_timer_ || (credits_.empty() && requests_.empty())) return;
+  expiry_timer_ =
+      runtime_.Schedule(StandingDelayMeter::kWindow, [this] { ExpireCreditsAndRequests(); });
+}
+
+void CreditPool::ExpireCreditsAndRequests() {
+  expiry_timer_ = nullptr;
+  const TimePoint now = runtime_.Now();
+  for (; !credits_.empty() && credits_.front().expiry_time <= now; credits_.pop_front()) {
+    unspent_bytes_ -= credits_.front().unspent_bytes;
+  }
+  for (Request& request : std::exchange(requests_, {})) {
+    // The next check would come after the caller's timeout.
+    if (request.deadline < now + StandingDelayMeter::kWindow) {
+      request.done(0);
+    } else {
+      requests_.push_back(std::move(request));
+    }
+  }
+  ServeRequests();
+  ScheduleExpiry();
+}
+
+}  // namespace rpstore

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+
+#include "server/admission/standing_delay.h"
+
+namespace rpstore {
+
+// Bounds the bytes of large writes that are on their way to one node or in progress there, however
+// many clients it has. The bound shrinks while those writes delay each other, reads or small
+// writes.
+class CreditPool {
+ public:
+  // The lower limit is the minimum share of bulk writes.
+  static constexpr std::uint64_t kMinLimitBytes = std::uint64_t{128} << 10;
+  static constexpr std::uint64_t kMaxLimitBytes = std::uint64_t{2} << 20;
+  // How long a client may keep a credit before it sends the write.
+  static constexpr std::chrono::milliseconds kLifetime{100};
+
+  struct Request {
+    std::uint64_t client_id = 0;
+    std::uint64_t min_bytes = 0;
+    std::uint64_t max_bytes = 0;
+    TimePoint deadline;
+    Callback<std::uint64_t> done;  // Receives the credit, which is 0 after `deadline`.
+  };
+
+  // Nothing is granted while `is_blocked` returns true.
+  CreditPool(Runtime& runtime, absl::AnyInvocable<bool()> is_blocked)
+      : runtime_(runtime), is_blocked_(std::move(is_blocked)) {}
+
+  // Answers requests in order of arrival, possibly inline.
+  void RequestCredit(Request request);
+  // Returns a credit of up to `max_bytes` if no request waits, or else 0.
+  std::uint64_t TryGrantCredit(std::uint64_t client_id, std::uint64_t max_bytes);
+
+  // These bracket each large write, with or without a credit.
+  void BeginWrite(std::uint64_t client_id, std::uint64_t size_bytes);
+  void EndWrite(std::uint64_t size_bytes);
+  // `latency` runs from the kernel's receipt of a large write until it was applied.
+  void RecordWriteLatency(Duration latency);
+  // Records how long a read has queued, or a small write is held back.
+  void RecordForegroundDelay(Duration queue_delay);
+
+  std::uint64_t limit_bytes() const { return limit_bytes_; }
+
+ private:
+  struct Credit {
+    std::uint64_t client_id = 0;
+    std::uint64_t unspent_bytes = 0;
+    TimePoint expiry_time;
+  };
+
+  std::uint64_t GetFreeBytes() const;
+  void AddCredit(std::uint64_t client_id, std::uint64_t size_bytes);
+  void ServeRequests();
+  void ScheduleExpiry();
+  void ExpireCreditsAndRequests();
+
+  Runtime& runtime_;
+  absl::AnyInvocable<bool()> is_blocked_;
+  std::uint64_t limit_bytes_ = kMinLimitBytes;
+  std::uint64_t unspent_bytes_ = 0;  // The sum over `credits_`.
+  std::uint64_t executing_bytes_ = 0;
+  std::deque<Credit> credits_;  // By expiry time.
+  std::deque<Request> requests_;
+  StandingDelayMeter delay_meter_;
+  bool was_foreground_delayed_ = false;
+  std::unique_ptr<Timer> expiry_timer_;
+};
+
+}  // namespace rpstore

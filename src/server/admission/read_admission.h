@@ -1,0 +1,58 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "protocol/transport.h"
+#include "server/admission/credit_pool.h"
+#include "storage/table/memory_charge.h"
+
+namespace rpstore {
+
+// Bounds the memory of scan replies. A client that does not take its replies delays only its own
+// reads; while such clients hold the whole budget, the others get short replies.
+class ReadAdmission {
+ public:
+  static constexpr std::uint64_t kShortReplyBytes = std::uint64_t{64} << 10;
+  static constexpr std::size_t kMaxWaitingReadsPerConnection = 256;
+
+  struct Reservation {
+    std::uint64_t max_bytes = 0;                    // Of the reply.
+    std::shared_ptr<storage::MemoryCharge> charge;  // Keep it until the transport has the reply.
+  };
+
+  struct Read {
+    ReplyToken reply_token;
+    TimePoint deadline;
+    std::uint64_t max_bytes = 0;
+    Callback<Result<Reservation>> start;  // An error is kOverloaded.
+  };
+
+  ReadAdmission(Runtime& runtime, const Transport& transport, CreditPool& credits,
+                std::uint64_t max_reply_bytes)
+      : runtime_(runtime),
+        transport_(transport),
+        credits_(credits),
+        max_reply_bytes_(max_reply_bytes) {}
+
+  // Bulk writes yield to reads that have waited for their handler.
+  void RecordQueueDelay(Duration delay) { credits_.RecordForegroundDelay(delay); }
+  // May run `read.start` inline.
+  void AdmitRead(Read read);
+
+ private:
+  bool TryStartRead(Read& read);
+  void RetryWaitingReads();
+
+  Runtime& runtime_;
+  const Transport& transport_;
+  CreditPool& credits_;
+  const std::uint64_t max_reply_bytes_;
+  const std::shared_ptr<storage::MemoryCounter> reserved_bytes_ =
+      std::make_shared<storage::MemoryCounter>();
+  std::map<std::uint64_t, std::deque<Read>> waiting_reads_;  // By connection.
+  std::unique_ptr<Timer> retry_timer_;  // Set while `waiting_reads_` is not empty.
+};
+
+}  // namespace rpstore

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "runtime/runtime.h"
+
+namespace rpstore {
+
+// Separates a standing queue from a burst and from a slow disk or link. As in CoDel, the lowest
+// latency of a window shows a queue that never drained. As in TCP Vegas, the lowest of all
+// is the cost of the path itself.
+class StandingDelayMeter {
+ public:
+  static constexpr Duration kWindow = std::chrono::milliseconds(50);
+
+  struct Window {
+    Duration length{};  // At least kWindow.
+    Duration standing_delay{};
+    std::int64_t request_count = 0;
+  };
+
+  // Returns the window that this request completes, if any.
+  std::optional<Window> RecordLatency(TimePoint now, Duration latency);
+  // Call if the load of `window` cannot be reduced further, so that the path itself has become
+  // slower. A base that simply rose with time would come to include a lasting queue.
+  void RaiseBaseLatency(const Window& window) { base_latency_ += window.standing_delay / 8; }
+
+ private:
+  std::optional<TimePoint> window_start_;
+  std::int64_t request_count_ = 0;
+  Duration min_latency_ = Duration::max();
+  Duration base_latency_ = Duration::max();
+};
+
+}  // namespace rpstore

@@ -1,0 +1,125 @@
+#include "server/admission/write_admission.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+
+namespace rpstore {
+namespace {
+
+// The memory of a request in progress, beyond its body.
+constexpr std::uint64_t kRequestOverheadBytes = 512;
+
+bool IsLarge(const WriteAdmission::Ticket& ticket) {
+  return ticket.size_bytes > kMaxUncreditedWriteBytes;
+}
+
+bool HasCode(const wire::WriteReply& reply, StatusCode code) {
+  return absl::c_linear_search(reply.codes(), ToInteger(code));
+}
+
+}  // namespace
+
+WriteAdmission::WriteAdmission(Runtime& runtime, Metrics& metrics, CreditPool& credits,
+                               std::uint64_t max_pending_bytes)
+    : runtime_(runtime),
+      credits_(credits),
+      max_pending_bytes_(max_pending_bytes),
+      refused_requests_(metrics.GetCounter(
+          "write_requests_shed_total",
+          "Write requests refused because they had waited too long or found no memory.")),
+      paced_replies_(metrics.GetCounter("write_replies_paced_total",
+                                        "Write replies that told their client to wait.")),
+      credit_limit_(metrics.GetGauge(
+          "credit_limit_bytes",
+          "Current bound on the large writes on their way to this node or in progress.")) {}
+
+bool WriteAdmission::AdmitWrite(const Ticket& ticket, Duration timeout, wire::WriteReply& reply) {
+  const TimePoint now = runtime_.Now();
+  const Duration queue_delay = now - ticket.arrival_time;
+  // A write that is admitted at the end of its timeout would be answered after it.
+  const bool is_expired = queue_delay > timeout / 2;
+  if (!is_expired && pending_bytes_ < max_pending_bytes_) {
+    pending_bytes_ += ticket.size_bytes + kRequestOverheadBytes;
+    if (IsLarge(ticket)) credits_.BeginWrite(ticket.client_id, ticket.size_bytes);
+    return true;
+  }
+  runtime_.HitProbe(is_expired ? "admission.write_expired" : "admission.write_memory_full");
+  refused_requests_.Increment();
+  reply.set_message(is_expired ? "the write waited at its leader for over half of its timeout"
+                               : "the leader has too many writes in progress");
+  ClientPacer& pacer = GetPacer(ticket.group, now);
+  // Unless it has waited, a refusal would lower the base latency.
+  if (queue_delay > StandingDelayMeter::kWindow) pacer.RecordReply(now, queue_delay);
+  SetRetryAfter(std::max({pacer.retry_after(), queue_delay, StandingDelayMeter::kWindow}), reply);
+  return false;
+}
+
+void WriteAdmission::FinishWrite(const Ticket& ticket, wire::WriteReply& reply) {
+  const TimePoint now = runtime_.Now();
+  pending_bytes_ -= ticket.size_bytes + kRequestOverheadBytes;
+  ClientPacer& pacer = GetPacer(ticket.group, now);
+  const bool was_replicated =
+      HasCode(reply, StatusCode::kOk) || HasCode(reply, StatusCode::kAlreadyExists);
+  if (IsLarge(ticket)) {
+    if (was_replicated) credits_.RecordWriteLatency(now - ticket.arrival_time);
+    credits_.EndWrite(ticket.size_bytes);
+    credit_limit_.Set(static_cast<double>(credits_.limit_bytes()));
+  } else {
+    credits_.RecordForegroundDelay(pacer.retry_after());
+  }
+  if (was_replicated) pacer.RecordReply(now, now - ticket.arrival_time);
+  if (HasCode(reply, StatusCode::kOverloaded)) {
+    return SetRetryAfter(std::max(pacer.retry_after(), StandingDelayMeter::kWindow), reply);
+  }
+  if (!was_replicated) return;
+  SetRetryAfter(pacer.retry_after(), reply);
+  if (ticket.requested_credit_bytes == 0) return;
+  reply.set_credit_bytes(credits_.TryGrantCredit(ticket.client_id, ticket.requested_credit_bytes));
+  reply.set_credit_lifetime_ms(CreditPool::kLifetime.count());
+}
+
+ClientPacer& WriteAdmission::GetPacer(GroupId group, TimePoint now) {
+  auto entry = groups_.find(group);
+  if (entry == groups_.end()) {
+    absl::erase_if(groups_, [now](const auto& other) {
+      return now - other.second.last_reply_time > std::chrono::minutes(1);
+    });
+    entry = groups_.try_emplace(group).first;
+  }
+  entry->second.last_reply_time = now;
+  return entry->second.pacer;
+}
+
+// One commit answers hundreds of clients, which must not all return at once.
+void WriteAdmission::SetRetryAfter(Duration max_delay, wire::WriteReply& reply) {
+  const std::int64_t max_ms =
+      std::min(max_delay, ClientPacer::kMaxRetryAfter) / std::chrono::milliseconds(1);
+  if (max_ms == 0) return;
+  runtime_.HitProbe("admission.client_paced");
+  paced_replies_.Increment();
+  reply.set_retry_after_ms(
+      static_cast<std::uint32_t>(max_ms - runtime_.random()() % (max_ms / 2 + 1)));
+}
+
+void RegisterCreditHandler(Transport& transport, CreditPool& credits) {
+  transport.SetHandler(MessageType::kRequestCredit, [&](const Incoming& incoming) {
+    constexpr std::uint32_t kMaxWaitMs = 2000;
+    wire::CreditRequest request;
+    if (!incoming.ParseBody(request) || request.min_bytes() > CreditPool::kMaxLimitBytes) {
+      return transport.ReplyError(incoming.reply_token,
+                                  {StatusCode::kInvalidArgument, "malformed credit request"});
+    }
+    const std::chrono::milliseconds max_wait(std::min(request.max_wait_ms(), kMaxWaitMs));
+    credits.RequestCredit({request.client_id(), request.min_bytes(), request.requested_bytes(),
+                           incoming.arrival_time + max_wait,
+                           [&transport, token = incoming.reply_token](std::uint64_t size_bytes) {
+                             wire::CreditReply reply;
+                             reply.set_credit_bytes(size_bytes);
+                             reply.set_lifetime_ms(CreditPool::kLifetime.count());
+                             transport.Reply(token, reply, {});
+                           }});
+  });
+}
+
+}  // namespace rpstore

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/metrics.h"
+#include "protocol/client.pb.h"
+#include "protocol/transport.h"
+#include "server/admission/client_pacer.h"
+#include "server/admission/credit_pool.h"
+
+namespace rpstore {
+
+// Decides which writes the leaders of one node execute, and tells their clients when and how much
+// to send next. See docs/load-control.md.
+class WriteAdmission {
+ public:
+  struct Ticket {
+    GroupId group{};
+    std::uint64_t client_id = 0;
+    std::uint64_t size_bytes = 0;
+    std::uint64_t requested_credit_bytes = 0;
+    TimePoint arrival_time;
+  };
+
+  // `max_pending_bytes` bounds the writes in progress.
+  WriteAdmission(Runtime& runtime, Metrics& metrics, CreditPool& credits,
+                 std::uint64_t max_pending_bytes);
+
+  // Returns true if the write may be executed; FinishWrite must then follow. Otherwise `reply`
+  // receives the reason and a `retry_after_ms`. The sender waits for `timeout` in all.
+  bool AdmitWrite(const Ticket& ticket, Duration timeout, wire::WriteReply& reply);
+  // Adds `retry_after_ms` and a credit to `reply`.
+  void FinishWrite(const Ticket& ticket, wire::WriteReply& reply);
+
+ private:
+  struct GroupLoad {
+    ClientPacer pacer;
+    TimePoint last_reply_time;
+  };
+
+  ClientPacer& GetPacer(GroupId group, TimePoint now);
+  void SetRetryAfter(Duration max_delay, wire::WriteReply& reply);
+
+  Runtime& runtime_;
+  CreditPool& credits_;
+  const std::uint64_t max_pending_bytes_;
+  std::uint64_t pending_bytes_ = 0;
+  absl::flat_hash_map<GroupId, GroupLoad> groups_;
+  prometheus::Counter& refused_requests_;
+  prometheus::Counter& paced_replies_;
+  prometheus::Gauge& credit_limit_;
+};
+
+// Answers kRequestCredit from `credits`.
+void RegisterCreditHandler(Transport& transport, CreditPool& credits);
+
+}  // namespace rpstore

@@ -1,0 +1,1 @@
+rpstore_add_test(admission rpstore_server rpstore_simulated_runtime)

@@ -1,0 +1,77 @@
+#include "server/admission/client_pacer.h"
+
+#include <gtest/gtest.h>
+
+#include <queue>
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+// One queue that serves 10,000 requests per second, and clients with one request each.
+class ClientPacerTest : public testing::Test {
+ protected:
+  struct Outcome {
+    double requests_per_second = 0;
+    Duration mean_queue_delay{};
+  };
+
+  void AddClients(int client_count) {
+    while (client_count-- > 0) arrivals_.push(now_);
+  }
+
+  // A client waits for `think_time` or its `retry_after`, whichever is longer.
+  Outcome RunClients(std::chrono::seconds duration, Duration think_time,
+                     Duration commit_latency = 5ms) {
+    std::int64_t request_count = 0;
+    Duration total_delay{};
+    for (const TimePoint end = now_ + duration; now_ < end; ++request_count) {
+      const TimePoint arrival_time = arrivals_.top();
+      arrivals_.pop();
+      now_ = std::max(now_, arrival_time) + 100us;
+      total_delay += now_ - arrival_time;
+      pacer_.RecordReply(now_ + commit_latency, now_ + commit_latency - arrival_time);
+      const Duration wait = std::max(think_time, pacer_.retry_after());
+      arrivals_.push(now_ + commit_latency + wait * static_cast<int>(500 + random_() % 500) / 1000);
+    }
+    return {static_cast<double>(request_count) / static_cast<double>(duration.count()),
+            total_delay / request_count};
+  }
+
+  ClientPacer pacer_;
+  TimePoint now_;
+  std::mt19937 random_{1};
+  std::priority_queue<TimePoint, std::vector<TimePoint>, std::greater<>> arrivals_;
+};
+
+class SaturatedClientPacerTest : public ClientPacerTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(ClientCounts, SaturatedClientPacerTest, testing::Values(500, 2000, 5000));
+
+TEST_P(SaturatedClientPacerTest, MovesTheQueueToTheClientsAndKeepsTheThroughput) {
+  AddClients(GetParam());
+  RunClients(5s, 0s);
+  const Outcome outcome = RunClients(60s, 0s);
+  EXPECT_GT(outcome.requests_per_second, 9500);
+  EXPECT_LT(outcome.mean_queue_delay, 2 * ClientPacer::kTargetDelay);
+  RunClients(2s, 3s);
+  EXPECT_EQ(pacer_.retry_after(), 0s);
+}
+
+TEST_F(ClientPacerTest, CommitsThatBecomeSlowAreNoQueue) {
+  AddClients(1000);
+  RunClients(1s, 200ms);
+  RunClients(20s, 200ms, /*commit_latency=*/100ms);
+  EXPECT_GT(RunClients(10s, 200ms, /*commit_latency=*/100ms).requests_per_second, 3000);
+  EXPECT_EQ(pacer_.retry_after(), 0s);
+}
+
+TEST_F(ClientPacerTest, FewRequestsAreNeverPaced) {
+  AddClients(10);
+  RunClients(1s, 20ms);
+  RunClients(10s, 20ms, /*commit_latency=*/500ms);
+  EXPECT_EQ(pacer_.retry_after(), 0s);
+}
+
+}  // namespace
+}  // namespace rpstore

@@ -1,0 +1,105 @@
+#include "server/admission/credit_pool.h"
+
+#include <gmock/gmock.h>
+
+#include "simulated_runtime/world.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kMebibyte = 1 << 20;
+
+class CreditPoolTest : public testing::Test {
+ protected:
+  struct Grant {
+    std::uint64_t client_id = 0;
+    std::uint64_t size_bytes = 0;
+  };
+
+  void RequestCredit(std::uint64_t client_id, std::uint64_t min_bytes = 100) {
+    pool_.RequestCredit({client_id, min_bytes, kMebibyte, runtime_.Now() + 2s,
+                         [this, client_id](std::uint64_t size_bytes) {
+                           grants_.push_back({client_id, size_bytes});
+                         }});
+  }
+
+  void RecordWrites(Duration duration, Duration latency, Duration read_delay = {}) {
+    for (; duration > 0s; duration -= 10ms) {
+      world_.RunFor(10ms);
+      pool_.RecordForegroundDelay(read_delay);
+      pool_.RecordWriteLatency(latency);
+    }
+  }
+
+  SimulatedWorld world_{/*seed=*/1};
+  Runtime& runtime_ = world_.AddMachine().StartProcess();
+  bool is_blocked_ = false;
+  CreditPool pool_{runtime_, [this] { return is_blocked_; }};
+  std::deque<Grant> grants_;
+};
+
+TEST_F(CreditPoolTest, ServesAnyNumberOfClientsInOrderWithinTheLimit) {
+  for (std::uint64_t client_id = 0; client_id < 256; ++client_id) RequestCredit(client_id);
+  for (std::uint64_t client_id = 0; client_id < 256; ++client_id) {
+    std::uint64_t granted_bytes = 0;
+    for (const Grant& grant : grants_) granted_bytes += grant.size_bytes;
+    ASSERT_LE(granted_bytes, pool_.limit_bytes());
+    ASSERT_FALSE(grants_.empty());
+    const Grant grant = grants_.front();
+    grants_.pop_front();
+    ASSERT_EQ(grant.client_id, client_id);
+    pool_.BeginWrite(client_id, grant.size_bytes);
+    pool_.EndWrite(grant.size_bytes);
+    if (client_id < 200) {
+      ASSERT_EQ(pool_.TryGrantCredit(client_id, kMebibyte), 0);
+    }
+  }
+}
+
+TEST_F(CreditPoolTest, RecordsAboveTheLimitPassOneAtATimeAndUnusedCreditsExpire) {
+  RequestCredit(1, kMebibyte);
+  RequestCredit(2, kMebibyte);
+  ASSERT_EQ(grants_.size(), 1);
+  EXPECT_EQ(grants_[0].size_bytes, kMebibyte);
+  world_.RunFor(3 * CreditPool::kLifetime);
+  ASSERT_EQ(grants_.size(), 2);
+  EXPECT_EQ(grants_[1].size_bytes, kMebibyte);
+}
+
+TEST_F(CreditPoolTest, SpeculativeCreditsLeaveRoomForARequest) {
+  for (std::uint64_t client_id = 0; client_id < 100; ++client_id)
+    pool_.TryGrantCredit(client_id, 10'000);
+  RequestCredit(100);
+  EXPECT_EQ(grants_.size(), 1);
+}
+
+TEST_F(CreditPoolTest, BlockedPoolAnswersBeforeTheDeadlineAndResumes) {
+  is_blocked_ = true;
+  RequestCredit(1);
+  world_.RunFor(1900ms);
+  RequestCredit(2);
+  EXPECT_TRUE(grants_.empty());
+  world_.RunFor(101ms);
+  ASSERT_EQ(grants_.size(), 1);
+  EXPECT_EQ(grants_[0].size_bytes, 0);
+  is_blocked_ = false;
+  world_.RunFor(100ms);
+  ASSERT_EQ(grants_.size(), 2);
+  EXPECT_GT(grants_[1].size_bytes, 0);
+}
+
+TEST_F(CreditPoolTest, LimitFallsToTheMinimumShareWhileWritesOrReadsQueue) {
+  RecordWrites(2s, 30ms);
+  EXPECT_EQ(pool_.limit_bytes(), CreditPool::kMaxLimitBytes);
+  RecordWrites(700ms, 60ms);
+  EXPECT_EQ(pool_.limit_bytes(), CreditPool::kMinLimitBytes);
+  RecordWrites(2s, 30ms, /*read_delay=*/1ms);
+  EXPECT_EQ(pool_.limit_bytes(), CreditPool::kMaxLimitBytes);
+  RecordWrites(2s, 30ms, /*read_delay=*/5ms);
+  EXPECT_EQ(pool_.limit_bytes(), CreditPool::kMinLimitBytes);
+}
+
+}  // namespace
+}  // namespace rpstore
