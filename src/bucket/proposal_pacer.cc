@@ -1,57 +1,50 @@
 #include "bucket/proposal_pacer.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace rpstore::bucket {
 namespace {
 
-// The interval doubles at this many requests per second, and again at each doubling of the rate.
-constexpr double kFirstDoublingRate = 1500;
-// The interval follows the latency of a round up to here. Slower rounds indicate packets or syncs
-// so expensive that the longest interval has the lowest p99. See journal/fleet.md.
-constexpr Duration kSlowRoundLatency = std::chrono::microseconds(2500);
-constexpr Duration kMedianStep = std::chrono::microseconds(20);
-// A higher estimate would select no longer interval, and would only take longer to fall again.
-constexpr Duration kMaxMedianRoundLatency = kSlowRoundLatency + 50 * kMedianStep;
-// Waiting gains nothing once no two writes have overlapped for this long. The estimates of rate and
-// latency outlast a burst by seconds.
-constexpr Duration kOverlapLifetime = 4 * ProposalPacer::kMaxInterval;
+// The interval of a fully busy node, in round latencies.
+constexpr double kLatenciesPerInterval = 8;
+constexpr int kAveragedSamples = 8;
 
 }  // namespace
 
-void ProposalPacer::ScheduleProposal(bool is_concurrent, Callback<Urgency> propose) {
+void ProposalPacer::ScheduleProposal(bool is_concurrent, Task propose) {
   proposals_.push_back(std::move(propose));
   if (round_deferred_ || timer_) return;
-  if (!ShouldWaitForRound(is_concurrent)) return DeferRound();
-  runtime_.HitProbe("bucket.proposal_paced");
-  const Duration wall_time = runtime_.GetWallTime().time_since_epoch();
-  timer_ = runtime_.Schedule(interval_ - wall_time % interval_, [this] { DeferRound(); });
-}
-
-bool ProposalPacer::ShouldWaitForRound(bool is_concurrent) {
   const TimePoint now = runtime_.Now();
   // The second condition detects an unanswered write of another group.
-  if (is_concurrent || now - last_round_time_ < last_round_latency_) {
-    pacing_end_time_ = now + kOverlapLifetime;
-  }
-  if (interval_ > kMinInterval) return now < pacing_end_time_;
+  if (is_concurrent || now - last_round_time_ < round_latency_)
+    pacing_end_time_ = now + kMaxInterval;
+  if (now >= pacing_end_time_) return DeferRound();
+  const Duration interval = ComputeInterval();
   const Duration wall_time = runtime_.GetWallTime().time_since_epoch();
-  return wall_time / interval_ == last_round_wall_time_ / interval_ &&
-         (is_concurrent || last_round_was_shared_);
+  if (wall_time / interval != last_round_wall_time_ / interval) return DeferRound();
+  runtime_.HitProbe("bucket.proposal_paced");
+  timer_ = runtime_.Schedule(interval - wall_time % interval, [this] { DeferRound(); });
 }
 
-void ProposalPacer::CountRequest(std::size_t mutation_count, bool is_closed_loop) {
+Duration ProposalPacer::ComputeInterval() {
+  if (closed_loop_fraction_ > 0.5) return kMinInterval;
+  const auto step_count = static_cast<unsigned>(
+      kLatenciesPerInterval * runtime_.GetLoad().busy_fraction * round_latency_ / kMinInterval);
+  return std::min(kMaxInterval, std::bit_ceil(step_count) * kMinInterval);
+}
+
+void ProposalPacer::CountRequest(std::size_t size_bytes, bool is_closed_loop) {
   ++request_count_;
-  if (is_closed_loop) ++closed_loop_request_count_;
-  mutation_count_ += mutation_count;
-  if (mutation_count_ >= kFullRoundMutations * (interval_ / kMinInterval)) DeferRound();
+  closed_loop_fraction_ += ((is_closed_loop ? 1 : 0) - closed_loop_fraction_) / kAveragedSamples;
+  size_bytes_ += size_bytes;
+  if (size_bytes_ >= kFullRoundBytes) DeferRound();
 }
 
 void ProposalPacer::RecordRoundLatency(Duration latency) {
-  median_round_latency_ += latency > median_round_latency_ ? kMedianStep : -kMedianStep;
-  median_round_latency_ = std::min(median_round_latency_, kMaxMedianRoundLatency);
-  last_round_latency_ = latency;
+  round_latency_ += (std::min(latency, kMaxInterval) - round_latency_) / kAveragedSamples;
+  last_round_time_ = {};  // A later write does not overlap with this round.
 }
 
 void ProposalPacer::DeferRound() {
@@ -60,34 +53,12 @@ void ProposalPacer::DeferRound() {
 }
 
 void ProposalPacer::RunRound() {
-  UpdateInterval();
-  last_round_was_shared_ = request_count_ > 1;
-  last_round_wall_time_ = runtime_.GetWallTime().time_since_epoch();
   last_round_time_ = runtime_.Now();
-  if (last_round_was_shared_) pacing_end_time_ = last_round_time_ + kOverlapLifetime;
-  const bool may_delay_sync =
-      last_round_time_ < pacing_end_time_ && 2 * closed_loop_request_count_ < request_count_;
-  const Urgency urgency = may_delay_sync ? Urgency::kLow : Urgency::kNormal;
-  request_count_ = closed_loop_request_count_ = mutation_count_ = 0;
+  last_round_wall_time_ = runtime_.GetWallTime().time_since_epoch();
+  if (request_count_ > 1) pacing_end_time_ = last_round_time_ + kMaxInterval;
+  request_count_ = size_bytes_ = 0;
   round_deferred_ = false;
-  for (Callback<Urgency>& propose : std::exchange(proposals_, {})) propose(urgency);
-}
-
-void ProposalPacer::UpdateInterval() {
-  const TimePoint now = runtime_.Now();
-  net_open_loop_rate_.AddEvent(now, static_cast<double>(request_count_) -
-                                        2 * static_cast<double>(closed_loop_request_count_));
-  const double rate = net_open_loop_rate_.GetRatePerSecond(now);
-  if (median_round_latency_ > kSlowRoundLatency && kMaxInterval * rate >= std::chrono::seconds(1)) {
-    interval_ = kMaxInterval;
-    return;
-  }
-  for (interval_ = kMinInterval; interval_ < kMaxInterval; interval_ *= 2) {
-    const bool is_rate_high = rate / kFirstDoublingRate * kMinInterval >= interval_;
-    const bool are_rounds_slow = interval_ < median_round_latency_ * 4 / 5;
-    const bool would_share_rounds = 2 * interval_ * rate >= std::chrono::seconds(1);
-    if (!is_rate_high && !(are_rounds_slow && would_share_rounds)) return;
-  }
+  for (Task& propose : std::exchange(proposals_, {})) propose();
 }
 
 }  // namespace rpstore::bucket

@@ -150,9 +150,9 @@ void WriteQueue::BeginRequest(const RequestStamp& stamp) {
   if (open_entry_.empty()) {
     open_entry_.push_back(static_cast<char>(EntryKind::kWrites));
     context_.host.pacer.ScheduleProposal(
-        /*is_concurrent=*/!proposed_.empty(),
-        guard_.Wrap([this](Urgency urgency) { ProposeOpenEntry(urgency); }));
+        /*is_concurrent=*/!proposed_.empty(), guard_.Wrap([this] { ProposeOpenEntry(); }));
   }
+  request_offset_ = open_entry_.size();
   AppendStamp(open_entry_, stamp);
 }
 
@@ -197,17 +197,18 @@ void WriteQueue::FlagAbsentKeys() {
 
 void WriteQueue::EndRequest(PendingWrite write, bool is_closed_loop) {
   open_entry_.push_back(static_cast<char>(kEndOfRequest));
-  context_.host.pacer.CountRequest(write.codes.size(), is_closed_loop);
+  context_.host.pacer.CountRequest(open_entry_.size() - request_offset_, is_closed_loop);
   open_writes_.push_back(std::move(write));
   if (open_entry_.size() >= kTargetEntryBytes) ProposeOpenEntry();
 }
 
-void WriteQueue::ProposeOpenEntry(Urgency urgency) {
+void WriteQueue::ProposeOpenEntry() {
   if (open_entry_.empty()) return;
   FlagAbsentKeys();
   const std::size_t size_bytes = open_entry_.size();
   // The log retains the entry, so it gets a copy of the exact size and the buffer is reused.
-  const Result<LogPosition> position = context_.replica.Propose(Slice(open_entry_), urgency);
+  const Result<LogPosition> position =
+      context_.replica.Propose(Slice(open_entry_), Urgency::kNormal);
   open_entry_.clear();
   if (size_bytes > 2 * kTargetEntryBytes) open_entry_.shrink_to_fit();
   std::vector<PendingWrite> writes = std::exchange(open_writes_, {});

@@ -77,7 +77,7 @@ class WriteQueue {
   void AppendToOpenEntry(MutationView mutation);
   void EndRequest(PendingWrite write, bool is_closed_loop);
   void FlagAbsentKeys();
-  void ProposeOpenEntry(Urgency urgency = Urgency::kNormal);
+  void ProposeOpenEntry();
 
   void AnswerOrHoldWrites(std::span<PendingWrite> writes, const Slice& entry,
                           std::span<const MutationOutcome> outcomes);
@@ -89,6 +89,7 @@ class WriteQueue {
   LeaderContext& context_;
   DeduplicationFloor& floor_;
   std::string open_entry_;
+  std::size_t request_offset_ = 0;  // Of the last request in `open_entry_`.
   std::vector<std::size_t> open_mutation_offsets_;
   std::vector<PendingWrite> open_writes_;
   std::deque<ProposedEntry> proposed_;
