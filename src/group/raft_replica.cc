@@ -304,7 +304,7 @@ void RaftReplica::ExecuteEffects() {
   const raft::Effects effects = raft_.TakeEffects();
   if (effects.write) {
     context_.wal->Append(group_, raft::EncodeLogWrite(*effects.write),
-                         effects.write->sync_may_wait ? WalSync::kMayWait : WalSync::kImmediate,
+
                          guard_.Wrap([this, write_id = effects.write->id] {
                            raft_.OnPersisted(write_id);
                            MarkChanged();

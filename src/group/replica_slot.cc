@@ -200,7 +200,7 @@ void ReplicaSlot::WritePendingCheckpoint() {
     directory_.RemoveUnusedStates(pending_->state_directory);
     if (pending_->IsTombstone()) return pending_.reset();
     // This record gives the next checkpoint a higher sequence, so the witness can tell them apart.
-    context_.wal->Append(group_, raft::EncodeLogWrite({}), WalSync::kImmediate,
+    context_.wal->Append(group_, raft::EncodeLogWrite({}),
                          guard_.Wrap([this] { StartPendingReplica(); }));
   });
 }

@@ -160,7 +160,6 @@ void EncodeMessage(const Message& message, wire::RaftMessage& encoded,
   encoded.set_commit_index(ToInteger(message.commit.index));
   EncodeEntries(message.entries, encoded, attachment);
   encoded.set_idle(message.idle);
-  encoded.set_sync_may_wait(message.sync_may_wait);
   encoded.set_rejected(message.rejected);
   encoded.set_rejected_index(ToInteger(message.rejected_index));
   encoded.set_needs_verification(message.needs_verification);
@@ -187,7 +186,6 @@ Result<Message> DecodeMessage(const wire::RaftMessage& encoded, std::string_view
       .commit = {Term{encoded.commit_term()}, LogIndex{encoded.commit_index()}},
       .entries = std::move(*entries),
       .idle = encoded.idle(),
-      .sync_may_wait = encoded.sync_may_wait(),
       .rejected = encoded.rejected(),
       .rejected_index = LogIndex{encoded.rejected_index()},
       .needs_verification = encoded.needs_verification(),

@@ -58,7 +58,6 @@ struct LogWrite {
   std::uint64_t id = 0;  // The argument of Raft::OnPersisted. It is not stored.
   std::optional<HardState> hard_state;
   std::vector<Entry> entries;
-  bool sync_may_wait = false;  // See Urgency::kLow. It is not stored.
 };
 
 // Everything that Raft keeps in a checkpoint. The default value is an empty replica (a new learner

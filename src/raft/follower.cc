@@ -41,7 +41,6 @@ void Raft::HandleAppend(Message request) {
     if (index <= commit_index_ || log_.Contains(entry.position)) continue;
     if (index <= log_.GetLastIndex()) TruncateLogFrom(index);
     AppendToLog(std::move(entry));
-    if (!request.sync_may_wait) urgent_sync_index_ = index;
   }
   const LogIndex committed = std::min(request.commit.index, matched_index_);
   if (committed > commit_index_) AdvanceCommit(log_.GetPosition(committed));

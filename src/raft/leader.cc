@@ -127,7 +127,6 @@ LogPosition Raft::AppendAsLeader(EntryType type, Slice payload, Urgency urgency)
   uncommitted_bytes_ += GetEntryBytes(entry);
   AppendToLog(std::move(entry));
   last_append_tick_ = tick_count_;
-  if (urgency != Urgency::kLow) urgent_sync_index_ = log_.GetLastIndex();
   if (urgency == Urgency::kHigh) broadcast_index_ = log_.GetLastIndex();
   if (type == EntryType::kConfiguration) AddMissingFollowers();
   return log_.GetLastPosition();

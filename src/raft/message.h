@@ -38,8 +38,6 @@ struct Message {
   // kAppend: the next heartbeat may be Options::idle_extension_ticks late. kAppendReply: the sender
   // has extended its election timeout accordingly.
   bool idle = false;
-  // kAppend: `entries` have Urgency::kLow or are already committed.
-  bool sync_may_wait = false;
   bool rejected = false;
   // A rejecting kAppendReply: position.index of the rejected kAppend.
   LogIndex rejected_index{};

@@ -136,7 +136,6 @@ std::optional<LogWrite> Raft::TakeWrite() {
   if (!hard_state_changed && written_index_ == log_.GetLastIndex()) return std::nullopt;
   LogWrite write{.id = next_write_id_++, .entries = log_.CopyEntries(written_index_ + 1)};
   if (hard_state_changed) write.hard_state = hard_state_;
-  write.sync_may_wait = !hard_state_changed && urgent_sync_index_ <= written_index_;
   written_index_ = log_.GetLastIndex();
   pending_writes_.push_back({write.id, written_index_, tick_count_});
   return write;

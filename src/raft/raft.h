@@ -229,7 +229,6 @@ class Raft {
   // persisted_index_ <= written_index_, the last entry handed to the driver.
   LogIndex persisted_index_{};
   LogIndex written_index_{};
-  LogIndex urgent_sync_index_{};  // The last entry whose sync must not be delayed.
   std::uint64_t next_write_id_ = 1;
   std::uint64_t persisted_write_id_ = 0;
   std::uint64_t hard_state_write_id_ = 0;

@@ -109,7 +109,6 @@ void Raft::SendAppend(Progress& follower, std::vector<Entry> entries) {
   if (entries.empty()) {
     follower.ticks_since_heartbeat = 0;
   } else {
-    request.sync_may_wait = urgent_sync_index_ <= std::max(request.position.index, commit_index_);
     std::size_t size_bytes = 0;
     for (const Entry& entry : entries) size_bytes += GetEntryBytes(entry);
     follower.RecordAppend(entries.back().position.index, size_bytes);

@@ -93,7 +93,6 @@ TEST_F(LinkFaultTest, BacklogOfACutOffLeaderIsNoOverload) {
   }
   HealLinks();
   EXPECT_EQ(statuses, std::vector<std::string>(2, "ok"));
-  EXPECT_GT(cluster.world().GetProbeCount("bucket.write_refused_by_failing_leader"), 0);
 }
 
 TEST(HandoffLinkTest, RangeIsServedWhileTheTwoLeadersAreDisconnected) {

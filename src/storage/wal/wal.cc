@@ -10,7 +10,6 @@
 
 #include "base/error.h"
 #include "base/planted_bug.h"
-#include "runtime/rate_meter.h"
 #include "storage/wal/wal_file_pool.h"
 #include "storage/wal/wal_reader.h"
 
@@ -20,12 +19,6 @@ namespace {
 // A restart skips this many sequences, so that it never reuses those of a lost tail.
 constexpr WalSequence kRestartSequenceGap = WalSequence{1} << 32;
 constexpr std::chrono::milliseconds kDiskFullRetryDelay{100};
-// WalSync::kMayWait waits one step for each kByteRatePerDelayStep of the log's throughput, or until
-// the batch has kFullBatchBytes. See journal/replication-rounds.md.
-constexpr std::chrono::microseconds kSyncDelayStep{500};
-constexpr double kByteRatePerDelayStep = 1 << 20;
-constexpr double kMaxSyncDelaySteps = 8;
-constexpr std::uint64_t kFullBatchBytes = 512 << 10;
 
 // Returns kDiskFull only if the write may be repeated. After a failed sync nothing is known about
 // the file's pages, whatever the cause.
@@ -108,7 +101,7 @@ class GroupCommitWal final : public Wal {
     return status.code() == StatusCode::kDiskFull ? Status::Ok() : status;
   }
 
-  void Append(GroupId group, std::vector<Slice> parts, WalSync sync, Task on_durable) override {
+  void Append(GroupId group, std::vector<Slice> parts, Task on_durable) override {
     ++last_sequence_;
     Unreleased& unreleased =
         groups_.try_emplace(group, Unreleased{last_sequence_, 0}).first->second;
@@ -117,14 +110,7 @@ class GroupCommitWal final : public Wal {
     callbacks_.push_back(std::move(on_durable));
     const std::uint64_t payload_bytes = queued_records_.back().GetPayloadBytes();
     pending_bytes_ += payload_bytes;
-    byte_rate_.AddEvent(runtime_.Now(), static_cast<double>(payload_bytes));
-    const Duration delay = sync == WalSync::kMayWait ? ComputeSyncDelay() : Duration::zero();
-    if (delay == Duration::zero()) {
-      RequestWrite();
-    } else if (!write_requested_ && !delay_timer_) {
-      runtime_.HitProbe("wal.sync_delayed");
-      delay_timer_ = runtime_.Schedule(delay, [this] { RequestWrite(); });
-    }
+    if (!std::exchange(writing_, true)) runtime_.Defer(guard_.Wrap([this] { StartWrite(); }));
   }
 
   WalSequence GetLastSequence() const override { return last_sequence_; }
@@ -172,21 +158,7 @@ class GroupCommitWal final : public Wal {
     return batch;
   }
 
-  Duration ComputeSyncDelay() const {
-    if (pending_bytes_ >= kFullBatchBytes) return Duration::zero();
-    const double step_count = byte_rate_.GetRatePerSecond(runtime_.Now()) / kByteRatePerDelayStep;
-    return static_cast<int>(std::min(step_count, kMaxSyncDelaySteps)) * kSyncDelayStep;
-  }
-
-  void RequestWrite() {
-    delay_timer_.reset();
-    write_requested_ = true;
-    if (!std::exchange(writing_, true)) runtime_.Defer(guard_.Wrap([this] { StartWrite(); }));
-  }
-
   void StartWrite() {
-    delay_timer_.reset();
-    write_requested_ = false;
     auto batch = std::make_shared<WalBatch>(TakeBatch());
     RunOnWorker(
         runtime_, WorkClass::kLog,
@@ -211,7 +183,7 @@ class GroupCommitWal final : public Wal {
   void FinishWrite(const WalBatch& batch) {
     RecordDurableBatch(batch);
     retry_timer_.reset();
-    writing_ = write_requested_;
+    writing_ = !queued_records_.empty();
     if (writing_) StartWrite();
     files_.PrepareSpareFile();
     for (const WalRecord& record : batch.records) {
@@ -250,10 +222,6 @@ class GroupCommitWal final : public Wal {
   std::uint64_t pending_bytes_ = 0;
   // A write is scheduled, running, or waiting for retry_timer_.
   bool writing_ = false;
-  // While there are queued_records_, exactly one of these two is set.
-  bool write_requested_ = false;
-  std::unique_ptr<Timer> delay_timer_;
-  RateMeter byte_rate_;
   std::unique_ptr<Timer> retry_timer_;
   CallbackGuard guard_;
 };

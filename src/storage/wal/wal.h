@@ -33,11 +33,6 @@ struct WalRecovery {
   bool damaged = false;
 };
 
-enum class WalSync : std::uint8_t {
-  kImmediate,
-  kMayWait,  // A busy log waits a few milliseconds for further records to share the sync.
-};
-
 // The write-ahead log that a node's groups share. Records are opaque. Confined to one event loop.
 // Destruction drops pending callbacks. docs/wal-format.md describes the files.
 //
@@ -58,7 +53,7 @@ class Wal {
   // during one sync, share a sync. The `on_durable` callbacks run in order and never inline. A
   // failed write or sync, or a deleted file, stops the process; on a full disk the record waits for
   // space.
-  virtual void Append(GroupId group, std::vector<Slice> parts, WalSync sync, Task on_durable) = 0;
+  virtual void Append(GroupId group, std::vector<Slice> parts, Task on_durable) = 0;
   virtual WalSequence GetLastSequence() const = 0;
   // Declares the records of `group` up to `sequence` obsolete, once the checkpoint that covers
   // them, or the group's deletion, is durable.

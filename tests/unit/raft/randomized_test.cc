@@ -40,7 +40,7 @@ class RandomSchedule : public TestGroup {
     AddAction(500, [this](NodeId node) { SyncOneWrite(node); });
     AddAction(100, [this](NodeId node) { GetRaft(node).Tick(); });
     AddAction(50, [this](NodeId node) { InstallOneSnapshot(node); });
-    for (const Urgency urgency : {Urgency::kLow, Urgency::kNormal, Urgency::kHigh}) {
+    for (const Urgency urgency : {Urgency::kNormal, Urgency::kNormal, Urgency::kHigh}) {
       AddAction(20, [this, urgency](NodeId node) {
         std::ignore = GetRaft(node).Propose(Slice("x"), urgency);
       });

@@ -40,8 +40,8 @@ struct WalFixture {
     Open();
   }
 
-  void Append(GroupId group, const std::string& payload, WalSync sync = WalSync::kImmediate) {
-    wal->Append(group, {Slice(payload)}, sync, [this, group] { ++durable_counts[group]; });
+  void Append(GroupId group, const std::string& payload) {
+    wal->Append(group, {Slice(payload)}, [this, group] { ++durable_counts[group]; });
   }
 
   void AppendAndSync(GroupId group, const std::string& payload) {

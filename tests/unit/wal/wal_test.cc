@@ -28,22 +28,6 @@ TEST_F(WalTest, RecordsOfOneIterationShareAWriteAndASync) {
   EXPECT_EQ(machine.file_operation_count() - initial_count, 2);
 }
 
-TEST_F(WalTest, OnlyABusyLogDelaysASyncAndAnImmediateRecordEndsTheDelay) {
-  constexpr std::chrono::microseconds kSyncLatency{10};
-  machine.disk().SetLatency(kSyncLatency, kSyncLatency);
-  const auto append_and_count_durable = [&](WalSync sync) {
-    Append(kFirstGroup, "x", sync);
-    world.RunFor(30 * kSyncLatency);
-    return durable_counts[kFirstGroup];
-  };
-  EXPECT_EQ(append_and_count_durable(WalSync::kMayWait), 1);
-  AppendAndSync(kSecondGroup, std::string(8 << 20, 'x'));
-  EXPECT_EQ(append_and_count_durable(WalSync::kMayWait), 1);
-  EXPECT_EQ(append_and_count_durable(WalSync::kImmediate), 3);
-  EXPECT_EQ(append_and_count_durable(WalSync::kMayWait), 3);
-  EXPECT_TRUE(world.RunUntil([&] { return durable_counts[kFirstGroup] == 4; }));
-}
-
 TEST_F(WalTest, RecoveryReturnsOnlyRecordsAfterEachCheckpoint) {
   AppendAndSync(kFirstGroup, "covered");
   AppendAndSync(kSecondGroup, "second");
