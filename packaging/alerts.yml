@@ -46,7 +46,10 @@ groups:
         annotations:
           summary: "The p99 of WAL syncs on {{ $labels.instance }} exceeds 100 ms."
       - alert: RpstoreWritesRefused
-        expr: sum(rate(rpstore_mutations_refused_total[5m])) > 0.05 * sum(rate(rpstore_mutations_total[5m]))
+        expr: >
+          sum(rate(rpstore_mutations_refused_total[5m])) > 0.05 * sum(rate(rpstore_mutations_total[5m]))
+          or sum(rate(rpstore_write_requests_shed_total[5m]))
+            > 0.05 * sum(rate(rpstore_write_request_duration_seconds_count[5m]))
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -10,7 +10,7 @@ from audit.checker import Interval
 from audit.history import DATA_LOSS, END_KEY, OK, Write
 from audit.injector import Injector
 from audit.scenarios.partitions import isolate_nodes
-from audit.scenarios.processes import fail_leader, fail_relay
+from audit.scenarios.processes import fail_leader
 from harness import Node, faults, get_binary_path, wait_until
 
 _RANGE_PATTERN = re.compile(r'\[("[^"]*"), ("[^"]*"|end)\)')
