@@ -24,11 +24,12 @@ void AddFailedPiece(const KeyRegion& region, const Status& status, wire::ScanRep
   piece.set_message(status.message());
 }
 
-ScanExecution::ScanExecution(const NodeContext& context, Locator& locator,
+ScanExecution::ScanExecution(const NodeContext& context, Locator& locator, ReadAdmission& admission,
                              const wire::ScanRequest& request, std::vector<KeyRegion> regions,
                              Completion done)
     : context_(context),
       locator_(locator),
+      admission_(admission),
       regions_(std::move(regions)),
       client_epoch_(Epoch{request.header().epoch()}),
       budget_{
@@ -43,7 +44,11 @@ ScanExecution::ScanExecution(const NodeContext& context, Locator& locator,
   if (stale_image_) reply_.mutable_header()->set_forwards(request.header().forwards());
 }
 
-void ScanExecution::Start(std::vector<BucketGroup*> groups, Duration timeout) {
+void ScanExecution::Start(std::vector<BucketGroup*> groups, ReplyToken reply_token,
+                          TimePoint deadline) {
+  reply_token_ = reply_token;
+  deadline_ = deadline;
+  const Duration timeout = std::max(Duration{}, deadline - context_.runtime.Now());
   if (regions_.size() == 1 && groups.size() > 1 &&
       context_.membership.settings().addressing == Addressing::kIndex) {
     if (const auto scattered = CutScatteredRange(groups, budget_.reverse, regions_.front().range)) {
@@ -93,6 +98,21 @@ void ScanExecution::OnPinned(GroupId group, Result<std::vector<PinnedInterval>> 
   });
   ReportUnownedRegions();
   if (budget_.reverse) absl::c_reverse(parts_);
+  admission_.AdmitRead(
+      {reply_token_, deadline_, budget_.max_bytes,
+       [self = shared_from_this()](const Result<ReadAdmission::Reservation>& reservation) {
+         self->OnAdmitted(reservation);
+       }});
+}
+
+void ScanExecution::OnAdmitted(const Result<ReadAdmission::Reservation>& reservation) {
+  if (reservation) {
+    reservation_ = *reservation;
+    budget_.max_bytes = reservation_.max_bytes;
+  }
+  for (Part& part : parts_) {
+    if (!reservation && part.status.ok()) part.status = reservation.error();
+  }
   ReadParts();
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "index/locator.h"
+#include "server/admission/read_admission.h"
 #include "server/node_context.h"
 
 namespace rpstore {
@@ -17,11 +18,11 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
  public:
   using Completion = Callback<wire::ScanReply&, const std::vector<Slice>&>;
 
-  ScanExecution(const NodeContext& context, Locator& locator, const wire::ScanRequest& request,
-                std::vector<KeyRegion> regions, Completion done);
+  ScanExecution(const NodeContext& context, Locator& locator, ReadAdmission& admission,
+                const wire::ScanRequest& request, std::vector<KeyRegion> regions, Completion done);
 
   // `groups` is not empty.
-  void Start(std::vector<BucketGroup*> groups, Duration timeout);
+  void Start(std::vector<BucketGroup*> groups, ReplyToken reply_token, TimePoint deadline);
 
  private:
   // A part of the request. Without a snapshot, `status` tells why it cannot be read.
@@ -39,6 +40,7 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   void AddPart(PinnedInterval interval, GroupId group, const Status& status);
   void RefuseAsMisdirected(const KeyRegion& region);
   void ReportUnownedRegions();
+  void OnAdmitted(const Result<ReadAdmission::Reservation>& reservation);
   void ReadParts();
   void OnRead(const Part& part, Result<ReadResult> result);
   void DescribeBuckets(const Part& part, const KeyRange& covered, wire::ScanPiece* piece);
@@ -46,6 +48,10 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
 
   const NodeContext& context_;
   Locator& locator_;
+  ReadAdmission& admission_;
+  ReplyToken reply_token_;
+  TimePoint deadline_;
+  ReadAdmission::Reservation reservation_;
   std::vector<KeyRegion> regions_;
   const Epoch client_epoch_;
   ReadOptions budget_;

@@ -101,10 +101,12 @@ std::string_view FindBucketEnd(std::span<BucketGroup* const> groups, std::string
 
 }  // namespace
 
-ScanService::ScanService(const NodeContext& context, Locator& locator, Forwarder& forwarder)
+ScanService::ScanService(const NodeContext& context, Locator& locator, Forwarder& forwarder,
+                         ReadAdmission& admission)
     : context_(context),
       locator_(locator),
       forwarder_(forwarder),
+      admission_(admission),
       queue_delay_(context.metrics.GetLatencyHistogram(
           "scan_queue_delay_seconds",
           "Time from a scan request's arrival in the kernel to its handler.")),
@@ -175,6 +177,7 @@ void ScanService::HandleScan(const Incoming& incoming) {
   const TimePoint start_time = context_.runtime.Now();
   const Duration queue_time = start_time - incoming.arrival_time;
   queue_delay_.Observe(std::chrono::duration<double>(queue_time).count());
+  admission_.RecordQueueDelay(queue_time);
   auto send_reply = [this, token, start_time, queue_time, execution_token = execution_token_](
                         wire::ScanReply& reply, const std::vector<Slice>& attachment) {
     reply.set_queue_time_us(queue_time / std::chrono::microseconds(1));
@@ -185,9 +188,10 @@ void ScanService::HandleScan(const Incoming& incoming) {
     sent_bytes_.Increment(static_cast<double>(size_bytes));
     latency_.Observe(std::chrono::duration<double>(context_.runtime.Now() - start_time).count());
   };
-  std::make_shared<ScanExecution>(context_, locator_, request, std::move(*regions),
+  std::make_shared<ScanExecution>(context_, locator_, admission_, request, std::move(*regions),
                                   std::move(send_reply))
-      ->Start(std::move(groups), GetRequestTimeout(request.header()));
+      ->Start(std::move(groups), token,
+              incoming.arrival_time + GetRequestTimeout(request.header()));
 }
 
 std::vector<BucketGroup*> ScanService::SelectGroups(const wire::ScanRequest& request,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "server/admission/read_admission.h"
 #include "server/requests/forwarder.h"
 #include "server/requests/recent_readers.h"
 #include "server/requests/scan_report_service.h"
@@ -10,7 +11,8 @@ namespace rpstore {
 // Also answers kCheckTerm, the follower's part of a leader read.
 class ScanService {
  public:
-  ScanService(const NodeContext& context, Locator& locator, Forwarder& forwarder);
+  ScanService(const NodeContext& context, Locator& locator, Forwarder& forwarder,
+              ReadAdmission& admission);
 
  private:
   void HandleScan(const Incoming& incoming);
@@ -22,6 +24,7 @@ class ScanService {
   const NodeContext& context_;
   Locator& locator_;
   Forwarder& forwarder_;
+  ReadAdmission& admission_;
   RecentReaders recent_readers_{context_, locator_};
   ScanReportService reports_{context_.runtime, context_.metrics, context_.transport};
   prometheus::Histogram& queue_delay_;
