@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "rpstore/key_codec.h"
 #include "workload/option_range.h"
 #include "workload/run_clock.h"
 
@@ -162,9 +163,8 @@ DatasetOptions MakeDatasetOptions(const BenchOptions& options) {
 }
 
 Status ValidateDatasetOptions(const DatasetOptions& options) {
-  if (options.route_prefix.find('/') != std::string::npos) {
-    return MakeStatus(StatusCode::kInvalidArgument, "--route-prefix \"{}\" contains '/'",
-                      options.route_prefix);
+  if (const auto key = EncodeKey(options.route_prefix + "1", {}, ""); !key) {
+    return key.error().AddContext("--route-prefix");
   }
   RP_RETURN_IF_ERROR(
       ValidateRange("the length of --route-prefix", options.route_prefix.size(), 0, 256));
