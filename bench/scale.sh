@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Measures the scenarios of docs/addressing.md, docs/placement.md and docs/scaling.md with 600 and
-# 1,000 processes. It needs 32 cores and 80 GiB of memory.
+# Measures the scenarios of docs/addressing.md, docs/placement.md and docs/performance.md with 600
+# and 1,000 processes. It needs 32 cores and 80 GiB of memory.
 # Usage: scale.sh [DIRECTORY [PART...]]
 #   DIRECTORY  The default is tmpfs, since one disk cannot sync for 600 nodes.
 #   PART       requests (4 minutes), wide (8), tails (5), large (3), size (1), variants (1),

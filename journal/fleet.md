@@ -2,8 +2,8 @@
 
 Loopback hides the cost of a packet, the first packet to a peer, and the loss of unsynced writes. We ran
 10 to 600 one-core virtual machines in two attempts. The first failed 26% of the inserts at 600 servers.
-The second started by measuring the machines, used 551 core-hours, and still failed 7.5%. The current
-tables are in [docs/fleet.md](../docs/fleet.md).
+The second started by measuring the machines, used 551 core-hours, and still failed 7.5%. The
+tables are in [fleet-early-results.md](fleet-early-results.md), and later runs in [fleet-benchmark.md](fleet-benchmark.md).
 
 Every figure is from one run. Machines differ in speed by a factor of two, and each new cluster puts its
 busiest group on different ones, so a p99 difference under about 1.3x is unresolved. Four scan figures

@@ -96,7 +96,7 @@ second on 3 of 40 schedules, so it now does so after 200 ms of failures, and whe
 
 ## Real machines
 
-Two clusters used 44.6 core-hours. [docs/fleet.md](../docs/fleet.md#the-busiest-routes) has the table. On 60
+Two clusters used 44.6 core-hours. [fleet-early-results.md](fleet-early-results.md#the-busiest-routes) has the table. On 60
 servers a cold start went from 316,697 failed inserts to none, and the loss of a zone failed none. That build
 was essentially the third row of the first table above. Its read-back did not run, because the script passed a start time
 in the past.

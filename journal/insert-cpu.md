@@ -93,3 +93,18 @@ The reply thread's copy of a small reply also lost its allocation, which was not
 The wrong guess was again longer rounds. With the two kept changes, the kernel is 63% of the profile: 42% is the reply's
 `send` and 16% the loop's `epoll_wait`, `recv` and page faults. No function of rpstore is above 1.6%, and the allocator is 4%.
 One request per packet is the bottleneck: the same server spends 7.3 µs per insert when a connection carries many.
+
+## Three builds compared
+
+`bench/insert_cost.py`, as the median and range of three runs. 3e87114 alternated with the tag `baseline`.
+
+| Load | Target | Thousands/s; µs each, at 07ab5e1 | Result | At 3e87114, on a quieter host | `baseline` there, medians |
+|---|---|---|---|---|---|
+| Unbatched, 5,000 writers | 168,000/s; 27 µs | 166 (132-167); 33.2 (32.4-33.3) | Missed | 168 (166-173); 29.1 (27.7-29.5) | 73; 49.4 |
+| The same on one route's tail | 100,000/s | Not run | Met at 3e87114 | 208 (179-218); 23.0 (21.5-24.5) | |
+| Batches of 100, 512 writers | 825,000/s; 7.0 µs | 626 (623-752); 8.2 (7.8-8.7) | Missed | 864 (818-928); 6.7 (6.7-7.0) | 377; 14.0 |
+| The same, 16 writers with 48 batches in flight | The same | Not run | Met at 3e87114 | 966 (909-1,148); 6.6 (6.1-6.7) | 412; 14.0 |
+
+The batched cost also follows the host: within two minutes, 07ab5e1 and 0.4.0 alternately measured 8.5, 8.7 and 7.0 µs and
+8.4, 8.3 and 7.1 µs. The targets were 8 and 5 times better than etcd's 21,000/s and 134 µs in prototype experiments, and 5 and 2.5
+times better than PostgreSQL's 165,000/s and 17.7 µs.

@@ -27,7 +27,7 @@ one batch pending, and grows it from 16 to 1,024 records while answers take unde
 first bucket, and a slow group holds back only its own streams.
 
 On six one-core nodes of a busy machine, 3 million records took 4.5 s against 5.8 s (one run each). So few nodes show
-little of the problem. On [600 machines](../docs/fleet.md), 500 million records took 56 s from one bucket. Placement had
+little of the problem. On [600 machines](fleet-early-results.md), 500 million records took 56 s from one bucket. Placement had
 changed too, so that is the gain of both.
 
 ## Price

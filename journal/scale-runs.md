@@ -4,7 +4,7 @@
 
 The first 600-process runs missed nearly every latency target, on a machine that was also compiling. We
 could not tell the product's faults from the machine's. The final figures are in
-[docs/addressing.md](../docs/addressing.md#measurements) and [docs/scaling.md](../docs/scaling.md).
+[docs/addressing.md](../docs/addressing.md#measurements) and [docs/performance.md](../docs/performance.md#cost-per-node).
 
 ## Reserved cores were not enough
 
@@ -148,3 +148,9 @@ nine cores of the nodes were never idle, and the generator mostly was. The growt
   silent members and leadership shedding; none of them, nor the host, is excluded.
 - **Answering `status`** takes 18 MiB at 600 nodes, against 8 at e531b30. A new copy of the survey is the suspect.
 - **Stale writers under `scatter`** needed a third forward at p99 once, which is within the target for moving buckets. It was not traced.
+
+## An unexplained saturation
+
+At 07ab5e1, with 32 KiB buckets and 20,000 inserts/s:
+The 600 nodes used 20 of their 24 cores on average, and were saturated from second 125 to 290. The cause is not known. At e531b30 the same load took 18
+cores and failed no request, with a p99 of 38 ms for inserts and 16 to 87 ms for scans.

@@ -61,3 +61,27 @@ allocator, the tree of waiting writes, locks and the list of failures.
 
 The servers were also busy throughout, and executed 10,000 inserts/s at first and 69,000 after 12 s. A run first preloads the
 arrivals of two seconds at the offered rate, so they may have been compacting those. We did not separate the two effects.
+
+## Tenfold overload up to 0.4.0
+
+Several nodes share one core, under 2,000 unbatched clients. The offered rate doubles until it is twice the goodput. Then ten
+times the highest goodput is offered for 12 s. Other jobs used the machine's remaining cores.
+
+    bench/overload.py --seconds 12 --threads 12 --initial-rate 30000
+    bench/overload.py --seconds 12 --threads 12 --initial-rate 25000 --nodes 8
+
+| Measure | 3 nodes, 4c3beed | 3 nodes, 4e4a540 | 8 nodes, 4e4a540, two runs |
+|---|---|---|---|
+| Highest goodput before, inserts/s | 65,000 | 90,000 | 12,300; 20,700 |
+| Offered | 648,000 | 896,000 | 123,000; 207,000 |
+| Goodput in the second half | 141% | 42% | 164%; 76% |
+| Refused as `overloaded` | 6.5 million | 9.6 million | 0.7; 1.4 million |
+| Refused as `unavailable`, such as "not sent before the timeout" | 2,700 | 162,000 | 452,000; 831,000 |
+| `outcome_unknown` | 141 | 852 | 51,000; 56,000 |
+| Resident memory of the largest node, with a limit of 2 GiB | 927 MiB | 875 MiB | 167; 205 MiB |
+
+Three further runs of three nodes at 07ab5e1 kept 122% with 293,000/s offered, but only 10% and 12% with 754,000 and 846,000/s.
+
+Memory stays bounded and the excess is refused, but **goodput is not reliably undiminished**. It was lowest above 750,000
+inserts/s, where the generator itself runs seconds behind its schedule. At equal offered rates,
+[0.4.0 is within the same range](#ten-times-the-capacity).

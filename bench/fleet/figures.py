@@ -63,9 +63,8 @@ def _list_surge_rows(phase: TrafficPhase, report: Json) -> Iterator[Row]:
     if not (seconds := round(report["run"]["surge_seconds"])):
         return
     timeline = report["measurements"]["timeline"][round(phase.steady_end - phase.start):]
-    goodput = Histogram(timeline[:seconds], "insert").success_count / seconds
-    yield "surge: goodput lost, % of the steady rate", [
-        100 * (1 - goodput / report["run"]["insert_rate"])]
+    yield ("surge: offered / failed inserts per second",
+           [report["run"]["surge_rate"], _count_failures(timeline[:seconds])[0] / seconds])
     yield "surge: scan p99", _compute_class_quantiles(timeline[:seconds])
     after = timeline[seconds + _SURGE_RECOVERY_SECONDS:][:_WINDOW_SECONDS]
     yield "2 s after the surge: failed inserts / scans", _count_failures(after)

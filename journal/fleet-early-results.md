@@ -1,14 +1,15 @@
-# Fleet measurements
+# Fleet results up to 0.4.0
 
-rpstore on 10 to 600 one-core virtual machines. **No check found a wrong answer or a lost write. The
-current build has run on 10 servers only. On 100 and more, earlier builds missed the latency targets.**
+The tables behind [fleet.md](fleet.md) and [hot-route-recovery.md](hot-route-recovery.md), from 10 to 600 one-core virtual machines.
+No check found a wrong answer or a lost write. On 100 servers and more, every build missed the latency targets. The commands are
+those of the time; [the fleet benchmark](fleet-benchmark.md) has replaced them.
 
 | Servers | Build | Load | Outcome |
 |---|---|---|---|
 | [10](#ten-servers) | e531b30 | 500 inserts/s per server | Scan p99 at most 43 ms. No request failed with a machine or a zone down |
 | 100 | 89c00d2 | The same | No request failed without a fault |
 | 600 | 89c00d2 | All 300,000 inserts/s | The busiest route never recovered from the cold start, and 7.5% of the inserts failed |
-| 60 | 0.2.0 with the first part of the [fix](../journal/hot-route-recovery.md) | The 2 busiest routes of that load | No request failed in a cold start or without a zone |
+| 60 | 0.2.0 with the first part of the [fix](hot-route-recovery.md) | The 2 busiest routes of that load | No request failed in a cold start or without a zone |
 | 240 | Development build of fe836cb, with the whole fix | Its 20 busiest routes | Recovered from a cold start in 8 s. Refused inserts twice more, for 5 s each, with a zone down or returning |
 
 The last two rows are under [The busiest routes](#the-busiest-routes). The figures for 100 and 600
@@ -21,7 +22,7 @@ servers precede that fix.
 | Insert p99 | 15 ms | Missed: 7.5% failed. At 100 servers, 55 ms |
 | Pooled scan p99 over 10 s with a machine failing | 50 ms | Missed: 1.0 to 2.5 s. At 10 servers, 29 to 53 ms |
 | Server CPU per successful request, against 100 servers | 1.25x | The process: 301 against 268 µs, 1.12x. The whole machine: 1.35x |
-| Violated [guarantees](guarantees.md) | None | None found |
+| Violated [guarantees](../docs/guarantees.md) | None | None found |
 
 ## Hardware and network
 
@@ -52,7 +53,7 @@ rpstore's own load causes. At 600 they omit 8 of the 64 probes, which did not fi
 ## Method
 
 Servers use the default settings, plain TCP and three zones. All start before `init`. Each client process
-runs one shard of the [parcel workload](benchmarking.md#several-machines), with unbatched inserts and a
+runs one shard of the [parcel workload](../docs/benchmarking.md#several-machines), with unbatched inserts and a
 5 s timeout. `T0` is the current Unix time; `T1` and `T2` are some seconds ahead.
 
     rpstore server --data-dir DIR --listen 0.0.0.0:7400 --advertise ADDRESS --join SEEDS --zone ZONE --insecure
@@ -140,7 +141,7 @@ and its insert p99 48 ms.
 ## Codecs and transfer strategies
 
 Scans of 50,000 records from three servers at 0.4.0, at 8/s under 1,000 inserts/s. Times are the medians of three alternating
-runs of about 120 scans. [The journal](../journal/scan-variants.md) has the method and all runs of 21 variants.
+runs of about 120 scans. [The journal](scan-variants.md) has the method and all runs of 21 variants.
 
 | Variant | Disk, B per record | p50 / p99, ms |
 |---|---|---|
@@ -184,7 +185,7 @@ Results vary between clusters. Two shorter 100-server runs of slightly earlier b
 
 At 600 servers, eight machines were saturated and the median one was 64% busy. Over the whole run, 63%
 of the failed inserts belonged to the two routes that took turns as the busiest. A route's tail lives in
-[one group](scaling.md). The clients' timeouts caused forwards, polls and retries that kept that group and
+one group. The clients' timeouts caused forwards, polls and retries that kept that group and
 the holders of its index page saturated.
 
 ### New clients, stale clients, hot tails and wide scans
