@@ -49,7 +49,10 @@ struct RetentionState {
   Timestamp GetCutoff() const {
     return cutoff_us == 0 ? Timestamp::min() : Timestamp(std::chrono::microseconds(cutoff_us));
   }
-  auto operator<=>(const RetentionState&) const = default;
+  bool Supersedes(const RetentionState& other) const {
+    return std::pair(setting_version, cutoff_us) >
+           std::pair(other.setting_version, other.cutoff_us);
+  }
 };
 
 // A handoff from or to a group that the group has not finished yet.

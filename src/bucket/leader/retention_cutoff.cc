@@ -41,7 +41,7 @@ void RetentionCutoff::ProposeCutoff(const GroupClock::Reading& reading) {
                               std::max(current.cutoff_us + kMaxCutoffRate * ToMicroseconds(elapsed),
                                        confirmed_cutoff_us));
   }
-  if (next <= current) return;
+  if (!next.Supersedes(current)) return;
   wire::BucketCommand command;
   command.mutable_retention()->set_setting_version(next.setting_version);
   command.mutable_retention()->set_cutoff_us(next.cutoff_us);

@@ -9,7 +9,7 @@ namespace rpstore::bucket {
 
 void ApplyRetention(ApplyContext& context, const RetentionState& retention) {
   GroupState& state = context.state;
-  if (retention <= state.retention) return;
+  if (!retention.Supersedes(state.retention)) return;
   if (retention.setting_version != state.retention.setting_version) {
     // Under the old setting, a target may have expired staged records that the new one keeps.
     for (const auto& [attempt, handoff] : state.outgoing) {
