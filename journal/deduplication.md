@@ -24,6 +24,20 @@ retires, so a cold bucket holds none. It only has to be a superset, so it is nei
 checkpointed: after a restart it matches every client for a few minutes. The gain in CPU and hold
 time was below the noise of the shared machine.
 
+## The table in a hot range's freeze
+
+All writers of a hot range move with it, and the last chunk carried them while writes were held. Since merging is
+idempotent, a state of over 16 KiB now goes before the freeze, and the last chunk has only the clients that wrote since.
+Three seeds of `rpstore_fleet_model busiest-route --duration 25 --servers 24 --preload 1000 --routes 2 --insert-rate 4000
+--scan-rate 10 --set placement scatter --set bucket-capacity 1MiB` (5,000 writers, about 28 handoffs each):
+
+| | Last chunk, KB | Mean freeze, ms | Longest freeze, ms | Insert p99, ms |
+|---|---|---|---|---|
+| All in the last chunk | 150, 150, 153 | 34, 34, 34 | 47, 46, 46 | 103, 95, 110 |
+| Sent before the freeze | 2.0, 2.1, 2.1 | 16, 14, 17 | 51, 49, 48 | 105, 99, 105 |
+
+The mean freeze halves. The longest one and the insert p99 do not change at this load.
+
 ## The floor
 
 - A floor of "the leader's clock minus two minutes" lets one clock that is a day ahead refuse all

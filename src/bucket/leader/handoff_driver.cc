@@ -81,7 +81,7 @@ void HandoffDriver::RecordMutation(const MutationView& mutation) {
 void HandoffDriver::ReadSnapshotChunk() {
   if (unsent_range_.empty()) {
     snapshot_.reset();
-    return CatchUp();
+    return SendDeduplication();
   }
   const std::shared_ptr<RangeSnapshot> snapshot = snapshot_;
   snapshot->Read(KeyRange(unsent_range_),
@@ -114,6 +114,16 @@ void HandoffDriver::SendSnapshotChunk(const ReadResult& read) {
   context_.host.runtime.HitProbe("handoff.snapshot_chunk_sent");
 }
 
+// A hot range has thousands of clients, of which few write again before the freeze.
+void HandoffDriver::SendDeduplication() {
+  wire::HandoffChunk chunk;
+  chunk.set_deduplication(ExportDeduplication());
+  if (chunk.deduplication().size() <= kMaxFrozenDeltaBytes) return CatchUp();
+  sent_deduplication_version_ = context_.state.deduplication.version();
+  SendChunk(std::move(chunk), TakeDeltaChunk(), &HandoffDriver::CatchUp);
+  context_.host.runtime.HitProbe("handoff.deduplication_sent");
+}
+
 void HandoffDriver::CatchUp() {
   // Once one chunk holds the whole delta, the next is what arrives in one round trip.
   const bool is_shrinking =
@@ -138,12 +148,7 @@ void HandoffDriver::SendFrozenState() {
   const OutgoingHandoff& handoff = GetHandoff();
   wire::HandoffChunk chunk;
   EncodeBuckets(handoff.buckets, *chunk.mutable_preparation()->mutable_buckets());
-  WriterFilter writers = WriterFilter::CreateEmpty();
-  for (const OwnedBucket& bucket : context_.state.buckets.GetOverlapping(region_.range)) {
-    if (!IsBugPlanted("handoff_drops_deduplication")) writers.Merge(bucket.writers);
-  }
-  chunk.mutable_preparation()->set_deduplication(
-      context_.state.deduplication.Export(region_, writers));
+  chunk.mutable_preparation()->set_deduplication(ExportDeduplication());
   if (delta_bytes_ != 0) context_.host.runtime.HitProbe("handoff.delta_sent");
   SendChunk(std::move(chunk), TakeDeltaChunk(), &HandoffDriver::Commit);
   context_.host.runtime.HitProbe("handoff.preparation_sent");
@@ -217,6 +222,14 @@ void HandoffDriver::Finish() {
     status.ok() ? std::exchange(on_finished_, nullptr)() : RetryLater([this] { Finish(); });
   }));
   context_.host.runtime.HitProbe("handoff.finish_proposed");
+}
+
+std::string HandoffDriver::ExportDeduplication() const {
+  WriterFilter writers = WriterFilter::CreateEmpty();
+  for (const OwnedBucket& bucket : context_.state.buckets.GetOverlapping(region_.range)) {
+    if (!IsBugPlanted("handoff_drops_deduplication")) writers.Merge(bucket.writers);
+  }
+  return context_.state.deduplication.Export(region_, writers, sent_deduplication_version_);
 }
 
 std::string HandoffDriver::TakeDeltaChunk() {

@@ -36,6 +36,7 @@ class HandoffDriver {
 
   void ReadSnapshotChunk();
   void SendSnapshotChunk(const ReadResult& read);
+  void SendDeduplication();
   void CatchUp();
   void SendFrozenState();
   void Commit();
@@ -43,6 +44,7 @@ class HandoffDriver {
   void WithholdCopy();
   void Finish();
 
+  std::string ExportDeduplication() const;
   std::string TakeDeltaChunk();
   // These two run `next` on success, and Abort otherwise.
   void SendChunk(wire::HandoffChunk chunk, std::string payload, Step next);
@@ -68,6 +70,7 @@ class HandoffDriver {
   std::size_t delta_bytes_ = 0;
   std::size_t previous_delta_bytes_ = SIZE_MAX;  // Before the last catch-up chunk.
   std::size_t catch_up_chunk_count_ = 0;
+  std::uint64_t sent_deduplication_version_ = 0;
   std::uint64_t chunk_count_ = 0;
   std::uint64_t checksum_ = 0;
   std::optional<TimePoint> frozen_at_;

@@ -56,6 +56,7 @@ class ClientResults {
   // Ascending by sequence. Finished results are ignored, and removed once they are the majority.
   std::vector<MutationResult> results_;
   std::string keys_;
+  std::uint64_t table_version_ = 0;  // At the last update.
 };
 
 }  // namespace rpstore::bucket

@@ -29,6 +29,7 @@ const ClientResults* DeduplicationTable::FindClient(std::uint64_t client_id) con
 ClientResults& DeduplicationTable::BeginUpdate(std::uint64_t client_id) {
   const auto [position, inserted] = clients_.try_emplace(client_id);
   if (!inserted) size_bytes_ -= position->second.GetSizeBytes();
+  position->second.table_version_ = ++version_;
   return position->second;
 }
 
@@ -76,11 +77,12 @@ std::size_t DeduplicationTable::CountBytesAfter(std::uint64_t time_us) const {
   return size_bytes;
 }
 
-std::string DeduplicationTable::Export(const KeyRegion& region, const WriterFilter& writers) const {
+std::string DeduplicationTable::Export(const KeyRegion& region, const WriterFilter& writers,
+                                       std::uint64_t known_version) const {
   std::string output;
   format::AppendVarint(output, floor_us_);
   for (const auto& [client_id, client] : clients_) {
-    if (!writers.MayContain(client_id)) continue;
+    if (client.table_version_ <= known_version || !writers.MayContain(client_id)) continue;
     format::AppendVarint(output, client_id);
     client.Export(region, output);
   }

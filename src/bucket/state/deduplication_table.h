@@ -32,13 +32,16 @@ class DeduplicationTable {
   void RaiseFloor(std::uint64_t floor_us);
 
   // Returns the floor and, for each client in `writers`, the finished set and the results for
-  // keys in `region`.
-  std::string Export(const KeyRegion& region, const WriterFilter& writers = {}) const;
+  // keys in `region`. Omits the clients that have not changed since version() was `known_version`.
+  std::string Export(const KeyRegion& region, const WriterFilter& writers = {},
+                     std::uint64_t known_version = 0) const;
   // Adds the output of Export to this table, and returns its clients. Idempotent.
   Result<WriterFilter> Merge(std::string_view exported);
   // Returns a hash of the contents that does not depend on the order of insertion.
   std::uint64_t ComputeHash() const;
 
+  // Local to one replica.
+  std::uint64_t version() const { return version_; }
   std::uint64_t floor_us() const { return floor_us_; }
   std::uint64_t FindNewestSendTime() const;
   // Returns the part of size_bytes() that a floor of `time_us` would keep.
@@ -54,6 +57,7 @@ class DeduplicationTable {
   // Unlike Abseil's maps, this one iterates in an order that is reproducible between runs.
   boost::unordered_flat_map<std::uint64_t, ClientResults> clients_;
   std::uint64_t floor_us_ = 0;
+  std::uint64_t version_ = 0;
   std::size_t size_bytes_ = 0;
 };
 

@@ -55,8 +55,9 @@ Status AcceptOffer(ApplyContext& context, const wire::HandoffChunk& chunk) {
   AdoptSourceRetention(context, DecodeRetention(chunk.retention()));
   state.store->AddBoundary(region.range.low);
   state.store->AddBoundary(region.range.high);
-  state.incoming[{GroupId{id.source()}, id.attempt()}] = {
-      .region = region, .checksum = ComputeRegionChecksum(region)};
+  state.incoming[{GroupId{id.source()}, id.attempt()}] = {.region = region,
+                                                          .checksum = ComputeRegionChecksum(region),
+                                                          .writers = WriterFilter::CreateEmpty()};
   context.runtime.HitProbe("handoff.offer_applied");
   return Status::Ok();
 }
@@ -103,6 +104,18 @@ bool IsTiling(const std::vector<BucketDescriptor>& buckets, const KeyRegion& reg
   return next_low == region.range.high;
 }
 
+// The entries state facts about the past, so they need not be removed if the handoff aborts.
+Status MergeDeduplication(GroupState& state, IncomingHandoff& handoff, std::string_view exported) {
+  if (IsBugPlanted("gather_drops_deduplication") &&
+      !state.buckets.GetOverlapping(handoff.region.range).empty()) {
+    return Status::Ok();
+  }
+  const Result<WriterFilter> writers = state.deduplication.Merge(exported);
+  if (!writers) return writers.error();
+  handoff.writers.Merge(*writers);
+  return Status::Ok();
+}
+
 Status Prepare(ApplyContext& context, IncomingHandoff& handoff,
                const wire::HandoffChunk::Preparation& preparation) {
   std::vector<BucketDescriptor> buckets = DecodeBuckets(preparation.buckets());
@@ -110,13 +123,7 @@ Status Prepare(ApplyContext& context, IncomingHandoff& handoff,
     return MakeStatus(StatusCode::kInvalidArgument, "the buckets of the handoff do not tile {}",
                       handoff.region.ToString());
   }
-  const bool drops_entries = IsBugPlanted("gather_drops_deduplication") &&
-                             !context.state.buckets.GetOverlapping(handoff.region.range).empty();
-  // The entries state facts about the past, so they need not be removed if the handoff aborts.
-  Result<WriterFilter> writers = context.state.deduplication.Merge(
-      drops_entries ? std::string_view() : preparation.deduplication());
-  if (!writers) return writers.error();
-  handoff.writers = std::move(*writers);
+  RP_RETURN_IF_ERROR(MergeDeduplication(context.state, handoff, preparation.deduplication()));
   handoff.buckets = std::move(buckets);
   context.runtime.HitProbe("handoff.prepare_applied");
   return Status::Ok();
@@ -143,6 +150,9 @@ Status ApplyChunk(ApplyContext& context, const wire::HandoffChunk& chunk, const 
         StageSnapshot(*state.store, handoff.region.range, chunk.snapshot(), payload));
   } else {
     StageDelta(state, handoff.region, payload);
+  }
+  if (!chunk.deduplication().empty()) {
+    RP_RETURN_IF_ERROR(MergeDeduplication(state, handoff, chunk.deduplication()));
   }
   if (chunk.has_preparation()) RP_RETURN_IF_ERROR(Prepare(context, handoff, chunk.preparation()));
   ++handoff.chunk_count;

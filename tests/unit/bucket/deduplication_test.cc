@@ -133,6 +133,25 @@ TEST_F(DeduplicationTest, ClientThatFinishesNothingDoesNotFillTheTableForOthers)
   EXPECT_EQ(Write(kSource, first_request), kOk);
 }
 
+TEST_F(DeduplicationTest, LargeTableIsSentBeforeTheFreezeAndItsLaterChangesAfter) {
+  std::vector<wire::WriteRequest> requests;
+  for (int index = 0; index < 1000; ++index) {
+    StartWrite(kSource, requests.emplace_back(MakeRequest({MakePut("x", "old")})));
+  }
+  world_.RunFor(1s);
+  const Future<Status> handoff = StartHandoff(kSource, kTarget, KeyRange::All());
+  WaitForProbe("handoff.deduplication_sent");
+  requests.emplace_back(requests.front()).mutable_mutations(0)->set_sequence(2);
+  ASSERT_EQ(Write(kSource, requests.back()), kOk);
+  ASSERT_TRUE(Await(handoff).ok());
+  WaitUntilHandoffsSettle();
+  ASSERT_TRUE(HandOff(kTarget, kThird, KeyRange::All()).ok());
+
+  ASSERT_EQ(Write(kThird, MakePut("x", "new")), kOk);
+  for (const wire::WriteRequest& request : requests) ASSERT_EQ(Write(kThird, request), kOk);
+  EXPECT_EQ(VerifyFile().at("x"), "new");
+}
+
 TEST_F(DeduplicationTest, RetryAfterSplitHandoffAndRestartDoesNotRestoreTheOldValue) {
   ASSERT_EQ(Write(kSource, MakePut("z", "first")), kOk);
   const wire::WriteRequest request =
