@@ -1,0 +1,45 @@
+# Hash slots in the state machine
+
+## Problem
+
+On 600 one-core servers with 0.4.0, two routes had 54% of the failed inserts, and their nodes sent 15 times the
+median's bytes. A split cannot cool a tail, so a bucket must be able to hold only some hash slots of its range.
+This page is about storing and moving such buckets. The policy is the balancer's.
+
+The store could only clip by key. A finished handoff erased the source's whole range, and a target refused any
+overlap, replaced the range with each chunk and erased it on abort.
+
+## Keeping slots apart in one store
+
+These were compared by reasoning; only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A second store for staged slots | Its files, checkpoint and snapshot would double the recovery paths, and activation would have to move tables between stores. It does not help the source, which must still drop some slots. |
+| Prefix stored keys with the slot | 64 sources per scan, and stored blocks could no longer be sent as they are. |
+| Write a tombstone for each key that leaves | Needs a read of the whole range inside Apply. |
+| Leave the records, and always filter by the bucket's mask | A record that the sibling erased returns with the next gather. Every read of a spread range would decode its blocks for good. |
+| **A slot filter on each table reference** | Chosen. Erasing slots takes no I/O, compaction removes the filter, and retention needed the same mechanism for its cutoff. |
+
+The invariant is that a store has no visible entry outside its owned, withheld, staged and handed-off regions,
+and that these share no key. So staging only adds runs, and a read filters only while another region overlaps its
+range. In the steady state a spread bucket is read from stored blocks like any other.
+
+## Decisions in the protocol
+
+- **One mask per attempt.** Adjacent buckets may have different masks. A list of regions per attempt would have touched
+  every step, so the leader instead starts one attempt for each run of equal masks.
+- **The slots that stay keep their epoch.** Hints about them are still true, so nothing needs publishing.
+- **A gather aborts the target's own undecided handoffs of those buckets.** It raises their epoch, after which the epochs
+  fixed by Freeze would not outrank it (`GATHER_WHILE_FROZEN` in the model). Refusing the offer instead needs a second
+  rule for Begin, and still misses the confirmation of a withheld copy, which also adds slots.
+- **Withheld copies are a list, not a table.** After a forced recovery a group may hold its own slots, a handed-off copy and
+  a prepared gather of the same keys, each with its own epoch.
+- **A range erasure records its slots.** Otherwise one sibling's result would stand for the other's after a gather.
+
+## Model
+
+`spec/handoff.pml` treats its two keys as two slots of one range in half of its behaviours, and has 18 mutants, 8 of
+them new. The first version erased both keys in either order and in both modes: 28.7 million states, and the first slot
+mutant needed 20 million, because that mode was searched last. Fixing the order by symmetry and searching slots first gives
+10.8 million states, and at most 1.1 million per mutant.
