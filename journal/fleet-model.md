@@ -43,6 +43,8 @@ Seed 1. Scan p99 is by size class, in ms.
 
 | Scenario | Result | CPU time |
 |---|---|---|
+| `busiest-route`, seconds 12 to 45 | 11% of the inserts fail, all after the popular route has changed, and for as long as the run lasts; scan p99 353 / 389 / 1,252 / 1,788, against 301 / 352 / 894 / 1,619 on 600 real servers | 194 s |
+| `cold-start`, 30 s | 92% of the inserts fail, against 93% in the first 10 s on 600 real servers; the median server is 97% busy, against 92% | 463 s |
 | `busiest-route-small`, seconds 8 to 20 | 45% of the inserts fail; scan p99 638 / 614 / 2,933 / 3,440; two servers 99% busy, the median 37% | 21 s |
 | `cold-start-small`, 12 s | 79% of the inserts and 54% of the scans fail. Clients send up to 99,000 messages a second for 12,000 inserts, and a server's queue reaches 14 s | 64 s |
 | `bulk-load-small` | No record is stored in 15 s, while each server receives 13 to 18 MB/s; 7 leader changes | 6 s |

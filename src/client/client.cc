@@ -6,7 +6,6 @@
 #include <variant>
 
 #include "base/error.h"
-#include "client/admission_queue.h"
 #include "client/client_core.h"
 #include "client/rpc/cluster_binding.h"
 #include "runtime/address.h"
@@ -15,9 +14,6 @@
 namespace rpstore {
 namespace {
 
-// A write is refused once it has waited for the I/O thread for this fraction of its timeout.
-constexpr int kTimeoutPerQueueDelay = 5;
-constexpr std::chrono::milliseconds kMaxQueueDelay = std::chrono::seconds(10);
 constexpr std::chrono::microseconds kMaxBusyPollInterval{10'000};
 constexpr std::size_t kMinReadBudgetBytes = std::size_t{1} << 20;
 
@@ -33,11 +29,9 @@ class EventLoopThread final : public IoThread {
 
   EventLoop& loop() { return *loop_; }
   bool IsCurrentThread() const { return thread_.get_id() == std::this_thread::get_id(); }
-  client::AdmissionQueue& write_queue() { return write_queue_; }
 
  private:
   std::unique_ptr<EventLoop> loop_;
-  client::AdmissionQueue write_queue_{*loop_};
   std::thread thread_;
 };
 
@@ -72,9 +66,7 @@ Status ValidateOptions(const ClientOptions& options) {
 class Client::Implementation {
  public:
   Implementation(ClientOptions options, std::shared_ptr<EventLoopThread> io_thread)
-      : io_thread_(std::move(io_thread)),
-        max_queue_delay_(std::min(options.timeout / kTimeoutPerQueueDelay, kMaxQueueDelay)),
-        options_(std::move(options)) {}
+      : io_thread_(std::move(io_thread)), options_(std::move(options)) {}
 
   // Waits for the pending operations and destroys the core.
   void Close() {
@@ -108,39 +100,24 @@ class Client::Implementation {
                  start = std::move(start)]() mutable { start(GetCore(), std::move(completion)); });
   }
 
-  // Submits `(core.*method)(arguments..., completion)`.
+  // Submits `(core.*method)(arguments..., completion, call_time)`.
   template <typename T, typename Method, typename... Arguments>
   void SubmitCall(std::function<void(T)> done, Method method, Arguments... arguments) {
-    Submit(std::move(done), [method, ... arguments = std::move(arguments)](
-                                ClientCore& core, auto completion) mutable {
-      (core.*method)(std::move(arguments)..., std::move(completion));
-    });
-  }
-
-  // `convert` turns the statuses into the argument of `done`.
-  template <typename T, typename Convert>
-  void SubmitWrite(std::vector<Mutation> mutations, std::function<void(T)> done, Convert convert) {
-    auto complete = [convert, completion = MakeCompletion(std::move(done))](
-                        std::vector<Status> statuses) mutable {
-      completion(convert(std::move(statuses)));
-    };
-    const std::size_t mutation_count = mutations.size();
-    const Mutation* const first_mutation = mutations.empty() ? nullptr : mutations.data();
-    auto run = [this, mutations = std::move(mutations),
-                complete = std::move(complete)](bool is_admitted) mutable {
-      if (is_admitted) return GetCore().Write(std::move(mutations), std::move(complete));
-      const Status refusal(StatusCode::kOverloaded, "the client's I/O thread is saturated");
-      complete(std::vector(mutations.size(), refusal));
-    };
-    io_thread_->write_queue().Push(
-        {mutation_count, loop().Now() + max_queue_delay_, std::move(run), first_mutation, &core_});
+    Submit(std::move(done),
+           [method, call_time = loop().Now(), ... arguments = std::move(arguments)](
+               ClientCore& core, auto completion) mutable {
+             (core.*method)(std::move(arguments)..., std::move(completion), call_time);
+           });
   }
 
   void SubmitMutation(Mutation mutation, std::function<void(Status)> done) {
     std::vector<Mutation> mutations;
     mutations.push_back(std::move(mutation));
-    SubmitWrite(std::move(mutations), std::move(done),
-                [](std::vector<Status> statuses) { return std::move(statuses.front()); });
+    SubmitCall<std::vector<Status>>(
+        [done = std::move(done)](std::vector<Status> statuses) {
+          if (done) done(std::move(statuses.front()));
+        },
+        &ClientCore::Write, std::move(mutations));
   }
 
   // Calls `start(done)` and blocks until `done` has received a value.
@@ -169,7 +146,6 @@ class Client::Implementation {
   }
 
   const std::shared_ptr<EventLoopThread> io_thread_;
-  const Duration max_queue_delay_;
   const ClientOptions options_;
   std::unique_ptr<ClientCore> core_;
   // One for the Client and one for each pending operation.
@@ -237,7 +213,7 @@ void Client::EraseRangeAsync(std::string from, std::optional<std::string> to,
 
 void Client::WriteAsync(std::vector<Mutation> mutations,
                         std::function<void(std::vector<Status>)> done) {
-  implementation_->SubmitWrite(std::move(mutations), std::move(done), std::identity());
+  implementation_->SubmitCall(std::move(done), &ClientCore::Write, std::move(mutations));
 }
 
 void Client::GetAsync(std::string key, std::function<void(Result<std::string>)> done) {

@@ -3,10 +3,9 @@
 #include <absl/strings/escaping.h>
 
 #include "base/error.h"
-#include "client/erase_range.h"
-#include "client/hedged_call.h"
+#include "client/rpc/hedged_call.h"
 #include "client/scan/operation.h"
-#include "client/write_prefetch.h"
+#include "client/write/erase_range.h"
 
 namespace rpstore {
 namespace {
@@ -16,64 +15,70 @@ class RoutingClientCore final : public ClientCore {
   RoutingClientCore(Runtime& runtime, const ClientOptions& options)
       : context_(runtime, options), writer_(context_) {}
 
-  void Write(std::vector<Mutation> mutations, Callback<std::vector<Status>> done) override {
+  void Write(std::vector<Mutation> mutations, Callback<std::vector<Status>> done,
+             CallTime call_time) override {
     ++context_.stats.operations;
-    AwaitBinding([this, mutations = std::move(mutations),
-                  done = std::move(done)](const Status& status) mutable {
-      if (status.ok()) return writer_.Write(std::move(mutations), std::move(done));
+    AwaitBinding(call_time, [this, mutations = std::move(mutations), done = std::move(done)](
+                                const Status& status, TimePoint deadline) mutable {
+      if (status.ok()) return writer_.Write(std::move(mutations), deadline, std::move(done));
       context_.DeferCompletion(std::move(done), std::vector(mutations.size(), status));
     });
   }
 
-  void EraseRange(KeyRange range, Callback<Status> done) override {
+  void EraseRange(KeyRange range, Callback<Status> done, CallTime call_time) override {
     ++context_.stats.operations;
-    AwaitBinding(
-        [this, range = std::move(range), done = std::move(done)](const Status& status) mutable {
-          if (!status.ok()) return context_.DeferCompletion(std::move(done), status);
-          client::StartEraseRange(context_, writer_, std::move(range), std::move(done));
-        });
+    AwaitBinding(call_time, [this, range = std::move(range), done = std::move(done)](
+                                const Status& status, TimePoint deadline) mutable {
+      if (!status.ok()) return context_.DeferCompletion(std::move(done), status);
+      client::StartEraseRange(context_, writer_, std::move(range), deadline, std::move(done));
+    });
   }
 
-  void Get(std::string key, Callback<Result<std::string>> done) override {
+  void Get(std::string key, Callback<Result<std::string>> done, CallTime call_time) override {
     if (Status status = ValidateKey(key); !status.ok()) {
       return context_.DeferCompletion(std::move(done), MakeError(std::move(status)));
     }
     KeyRange range = KeyRange::ForKey(key);
-    Scan({.from = std::move(range.low), .to = std::move(range.high), .limit = 1},
-         [key = std::move(key), done = std::move(done)](Result<ScanResult> result) mutable {
-           if (!result) return done(MakeError(result.error()));
-           if (!result->records.empty()) return done(std::string(result->records.front().value));
-           done(MakeError(StatusCode::kNotFound, "no record has the key \"{}\"",
-                          absl::CHexEscape(key)));
-         });
+    Scan(
+        {.from = std::move(range.low), .to = std::move(range.high), .limit = 1},
+        [key = std::move(key), done = std::move(done)](Result<ScanResult> result) mutable {
+          if (!result) return done(MakeError(result.error()));
+          if (!result->records.empty()) return done(std::string(result->records.front().value));
+          done(MakeError(StatusCode::kNotFound, "no record has the key \"{}\"",
+                         absl::CHexEscape(key)));
+        },
+        call_time);
   }
 
-  void Scan(ScanOptions options, Callback<Result<ScanResult>> done) override {
+  void Scan(ScanOptions options, Callback<Result<ScanResult>> done, CallTime call_time) override {
     ++context_.stats.operations;
-    client::StartScan(context_, std::move(options), std::move(done));
+    client::StartScan(context_, std::move(options), GetStartTime(call_time), std::move(done));
   }
 
-  void ScanStream(ScanOptions options, BatchConsumer consume, Callback<ScanEnd> done) override {
+  void ScanStream(ScanOptions options, BatchConsumer consume, Callback<ScanEnd> done,
+                  CallTime call_time) override {
     ++context_.stats.operations;
-    client::StartScanStream(context_, std::move(options), std::move(consume), std::move(done));
+    client::StartScanStream(context_, std::move(options), GetStartTime(call_time),
+                            std::move(consume), std::move(done));
   }
 
-  void Locate(std::string key, Callback<Result<Location>> done) override {
+  void Locate(std::string key, Callback<Result<Location>> done, CallTime call_time) override {
     if (Status status = ValidateKey(key); !status.ok()) {
       return context_.DeferCompletion(std::move(done), MakeError(std::move(status)));
     }
     ++context_.stats.operations;
-    AwaitBinding(
-        [this, key = std::move(key), done = std::move(done)](const Status& status) mutable {
-          if (!status.ok()) return context_.DeferCompletion(std::move(done), MakeError(status));
-          client::StartLocate(context_, std::move(key), std::move(done));
-        });
+    AwaitBinding(call_time, [this, key = std::move(key), done = std::move(done)](
+                                const Status& status, TimePoint deadline) mutable {
+      if (!status.ok()) return context_.DeferCompletion(std::move(done), MakeError(status));
+      client::StartLocate(context_, std::move(key), deadline, std::move(done));
+    });
   }
 
   void Administer(std::string command, std::string arguments_json,
-                  Callback<Result<std::string>> done) override {
+                  Callback<Result<std::string>> done, CallTime call_time) override {
     ++context_.stats.operations;
-    client::StartAdminister(context_, command, arguments_json, std::move(done));
+    client::StartAdminister(context_, command, arguments_json, ComputeDeadline(call_time),
+                            std::move(done));
   }
 
   ClientStats GetStats() const override {
@@ -86,14 +91,22 @@ class RoutingClientCore final : public ClientCore {
     return stats;
   }
 
-  client::PrefetchedWrite DescribeWrite(std::string_view key) const {
-    return {&context_, &writer_, key};
+ private:
+  TimePoint GetStartTime(CallTime call_time) const {
+    return call_time ? *call_time : context_.runtime.Now();
+  }
+  TimePoint ComputeDeadline(CallTime call_time) const {
+    return GetStartTime(call_time) + context_.timeout;
   }
 
- private:
-  template <typename Done>
-  void AwaitBinding(Done done) {
-    context_.binding.AwaitBinding(context_.runtime.Now() + context_.timeout, std::move(done));
+  // Calls `start(status, deadline)` once the client is bound to its cluster, or has failed to.
+  template <typename Start>
+  void AwaitBinding(CallTime call_time, Start start) {
+    const TimePoint deadline = ComputeDeadline(call_time);
+    context_.binding.AwaitBinding(
+        deadline, [deadline, start = std::move(start)](const Status& bound) mutable {
+          start(bound, deadline);
+        });
   }
 
   client::Context context_;
@@ -101,15 +114,6 @@ class RoutingClientCore final : public ClientCore {
 };
 
 }  // namespace
-
-void ClientCore::PrefetchWrites(std::span<const UpcomingWrite> writes) {
-  absl::InlinedVector<client::PrefetchedWrite, 32> prefetched;
-  for (const UpcomingWrite& write : writes) {
-    prefetched.push_back(
-        static_cast<const RoutingClientCore*>(write.client)->DescribeWrite(write.first_key));
-  }
-  client::PrefetchWriteState({prefetched.data(), prefetched.size()});
-}
 
 std::unique_ptr<ClientCore> ClientCore::Create(Runtime& runtime, const ClientOptions& options) {
   return std::make_unique<RoutingClientCore>(runtime, options);

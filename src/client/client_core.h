@@ -1,7 +1,7 @@
 #pragma once
 
 #include <memory>
-#include <span>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,26 +19,26 @@ class ClientCore {
   // Receives a batch, and a continuation to call with true for the next batch or false to stop.
   using BatchConsumer = Callback<ScanResult, Callback<bool>>;
 
-  struct UpcomingWrite {
-    const ClientCore* client = nullptr;
-    std::string_view first_key;
-  };
-
-  // Makes the calls of Write that follow cheaper, if `writes` belong to many clients.
-  static void PrefetchWrites(std::span<const UpcomingWrite> writes);
+  // When the application made a call, if that was earlier than now. Its timeout starts then.
+  using CallTime = std::optional<TimePoint>;
 
   static std::unique_ptr<ClientCore> Create(Runtime& runtime, const ClientOptions& options);
   virtual ~ClientCore() = default;
 
-  virtual void Write(std::vector<Mutation> mutations, Callback<std::vector<Status>> done) = 0;
-  virtual void EraseRange(KeyRange range, Callback<Status> done) = 0;
-  virtual void Get(std::string key, Callback<Result<std::string>> done) = 0;
-  virtual void Scan(ScanOptions options, Callback<Result<ScanResult>> done) = 0;
-  virtual void ScanStream(ScanOptions options, BatchConsumer consume, Callback<ScanEnd> done) = 0;
-  virtual void Locate(std::string key, Callback<Result<Location>> done) = 0;
+  virtual void Write(std::vector<Mutation> mutations, Callback<std::vector<Status>> done,
+                     CallTime call_time = {}) = 0;
+  virtual void EraseRange(KeyRange range, Callback<Status> done, CallTime call_time = {}) = 0;
+  virtual void Get(std::string key, Callback<Result<std::string>> done,
+                   CallTime call_time = {}) = 0;
+  virtual void Scan(ScanOptions options, Callback<Result<ScanResult>> done,
+                    CallTime call_time = {}) = 0;
+  virtual void ScanStream(ScanOptions options, BatchConsumer consume, Callback<ScanEnd> done,
+                          CallTime call_time = {}) = 0;
+  virtual void Locate(std::string key, Callback<Result<Location>> done,
+                      CallTime call_time = {}) = 0;
   // "status", "buckets" and "config-get" are sent as kInspect, other commands as kAdminister.
   virtual void Administer(std::string command, std::string arguments_json,
-                          Callback<Result<std::string>> done) = 0;
+                          Callback<Result<std::string>> done, CallTime call_time = {}) = 0;
   virtual ClientStats GetStats() const = 0;
 };
 

@@ -40,7 +40,6 @@ class ClusterView {
   // These return nullptr if the route or the leader is not known.
   const GroupRoute* FindRoute(GroupId group) const;
   const Peer* FindLeader(GroupId group) const;
-  void PrefetchRouteSlot(GroupId group) const { routes_.prefetch(group); }
 
   // Returns the healthiest member of `group` that `retry` has not tried, or any node if the group
   // is unknown. Consecutive values of `rotation` break ties in favour of different members.

@@ -55,7 +55,7 @@ struct Context {
   ClusterView view;
   ImagePrefetcher prefetcher;
   PushedAdjustments pushed_adjustments{*this};
-  RequestBudget retry_budget;
+  RetryBudget retry_budget;
   ReadState reads;
   ClientStats stats;
   std::list<std::unique_ptr<Operation>> operations;

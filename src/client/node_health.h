@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "client/retry.h"
+#include "client/rpc/retry.h"
 #include "protocol/client.pb.h"
 
 namespace rpstore::client {

@@ -62,7 +62,7 @@ enum class MessageType : std::uint8_t {
 };
 
 // Only write requests up to this size count toward a hot group and go through its relays.
-constexpr std::size_t kMaxRelayedWriteBytes = 2048;
+constexpr std::size_t kMaxRelayedWriteBytes = 4096;
 
 // A write request with a larger body needs a credit, and is never forwarded.
 constexpr std::size_t kMaxUncreditedWriteBytes = 4096;

@@ -50,9 +50,10 @@ struct ScanOutcome {
 class ScanOperation final : public Operation {
  public:
   // Without `consume`, the records are collected and passed to `done`.
-  ScanOperation(Context& context, ScanOptions options, ClientCore::BatchConsumer consume,
-                Callback<ScanOutcome> done)
+  ScanOperation(Context& context, ScanOptions options, TimePoint start_time,
+                ClientCore::BatchConsumer consume, Callback<ScanOutcome> done)
       : Operation(context),
+        start_time_(start_time),
         order_{options.reverse},
         has_limit_(options.limit.has_value()),
         timeout_option_(options.timeout),
@@ -74,7 +75,8 @@ class ScanOperation final : public Operation {
       return EndScan(MakeStatus(StatusCode::kOverloaded, "the client has over {} pending reads",
                                 kMaxPendingOperations));
     }
-    ResetDeadline();
+    deadline_ = start_time_ + timeout_;
+    stats_.timeline().AttributeUntil(context_.runtime.Now(), &ScanPhases::client_wait);
     if (IsComplete()) return Advance();
     if (!context_.binding.is_bound()) local_phase_ = &ScanPhases::connection;
     context_.binding.AwaitBinding(deadline_, guard_.Wrap([this](const Status& status) {
@@ -338,6 +340,7 @@ class ScanOperation final : public Operation {
     Finish(done_, std::move(outcome));
   }
 
+  const TimePoint start_time_;
   const ScanOrder order_;
   const bool has_limit_;
   const std::optional<std::chrono::milliseconds> timeout_option_;
@@ -350,7 +353,7 @@ class ScanOperation final : public Operation {
   // Invariant: it releases nothing while the consumer is busy, so a resumed scan starts at the
   // frontier.
   ScanMerger merger_;
-  ScanStatsCollector stats_{context_.runtime.Now()};
+  ScanStatsCollector stats_{start_time_};
   ScanReplyHandler replies_{context_, coverage_, stats_, has_limit_};
   ScanFetcher fetcher_{
       context_, coverage_, replies_, stats_, {has_limit_, is_point_read_, timeout_}, [this] {
@@ -382,18 +385,21 @@ KeyRange NormalizeRange(std::string from, std::optional<std::string> to) {
   return {NormalizeBound(std::move(from)), to ? NormalizeBound(std::move(*to)) : GetEndKey()};
 }
 
-void StartScan(Context& context, ScanOptions options, Callback<Result<ScanResult>> done) {
-  context.StartOperation(std::make_unique<ScanOperation>(
-      context, std::move(options), nullptr, [done = std::move(done)](ScanOutcome outcome) mutable {
-        if (!outcome.end.status.ok()) return done(MakeError(std::move(outcome.end.status)));
-        done(std::move(outcome.result));
-      }));
+void StartScan(Context& context, ScanOptions options, TimePoint start_time,
+               Callback<Result<ScanResult>> done) {
+  context.StartOperation(
+      std::make_unique<ScanOperation>(context, std::move(options), start_time, nullptr,
+                                      [done = std::move(done)](ScanOutcome outcome) mutable {
+                                        if (!outcome.end.status.ok())
+                                          return done(MakeError(std::move(outcome.end.status)));
+                                        done(std::move(outcome.result));
+                                      }));
 }
 
-void StartScanStream(Context& context, ScanOptions options, ClientCore::BatchConsumer consume,
-                     Callback<ScanEnd> done) {
+void StartScanStream(Context& context, ScanOptions options, TimePoint start_time,
+                     ClientCore::BatchConsumer consume, Callback<ScanEnd> done) {
   context.StartOperation(std::make_unique<ScanOperation>(
-      context, std::move(options), std::move(consume),
+      context, std::move(options), start_time, std::move(consume),
       [done = std::move(done)](ScanOutcome outcome) mutable { done(std::move(outcome.end)); }));
 }
 

@@ -10,8 +10,9 @@ namespace rpstore::client {
 KeyRange NormalizeRange(std::string from, std::optional<std::string> to);
 
 // These implement the ClientCore methods of the same name.
-void StartScan(Context& context, ScanOptions options, Callback<Result<ScanResult>> done);
-void StartScanStream(Context& context, ScanOptions options, ClientCore::BatchConsumer consume,
-                     Callback<ScanEnd> done);
+void StartScan(Context& context, ScanOptions options, TimePoint start_time,
+               Callback<Result<ScanResult>> done);
+void StartScanStream(Context& context, ScanOptions options, TimePoint start_time,
+                     ClientCore::BatchConsumer consume, Callback<ScanEnd> done);
 
 }  // namespace rpstore::client

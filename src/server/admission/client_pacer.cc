@@ -12,6 +12,9 @@ using Seconds = std::chrono::duration<double>;
 constexpr double kMinPacedRate = 1000;
 // Without a queue, the request rate rises at least this far above the saturated rate.
 constexpr double kProbeFraction = 0.05;
+// Relays and handoffs raise the capacity, so its estimate grows by this much per second without a
+// queue.
+constexpr double kCapacityGrowthRate = 0.25;
 
 }  // namespace
 
@@ -28,6 +31,7 @@ void ClientPacer::RecordReply(TimePoint now, Duration latency) {
     slope =
         Seconds(window->standing_delay - kTargetDelay) / (retry_after_ + window->standing_delay);
   } else if (retry_after_ > Duration{}) {
+    saturated_rate_ *= 1 + kCapacityGrowthRate * Seconds(window->length).count();
     // The queue at the clients drains as a real one would.
     slope = -std::max(kProbeFraction, 1 - rate / saturated_rate_);
   }

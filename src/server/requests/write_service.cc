@@ -127,8 +127,7 @@ void WriteService::HandleWrite(const Incoming& incoming) {
 }
 
 void WriteService::DispatchWrite(const Incoming& incoming, bool may_relay) {
-  const std::string& key = request_.mutations(0).key();
-  BucketGroup* group = context_.buckets.FindOwner(key);
+  BucketGroup* group = FindWriteOwner(context_.buckets, request_);
   if (group != nullptr && group->replica().IsLeader()) {
     // A client that takes the leader for a relay or a follower needs an IAM.
     if (request_.relay_leader() != 0 || request_.bypasses_leader()) {
@@ -164,7 +163,7 @@ void WriteService::HandleRelayedWrites(const Incoming& incoming) {
       context_.transport.Reply(batch->reply_token, batch->message, {});
     };
     BucketGroup* group =
-        ParseRequest(body).ok() ? context_.buckets.FindOwner(request_.mutations(0).key()) : nullptr;
+        ParseRequest(body).ok() ? FindWriteOwner(context_.buckets, request_) : nullptr;
     if (group != nullptr && group->replica().IsLeader()) {
       ExecuteWrite(*group, body.size(), incoming.arrival_time,
                    {incoming.sender, relayed_writes_.requests_size()}, std::move(send_reply));

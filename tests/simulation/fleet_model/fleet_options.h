@@ -4,6 +4,8 @@
 #include <map>
 #include <string>
 
+#include "workload/parcel/dataset.h"
+
 namespace rpstore::fleet_model {
 
 enum class FaultKind : std::uint8_t { kNone, kPowerLoss, kCrash, kPause, kCutOff };
@@ -21,7 +23,7 @@ struct FleetOptions {
 
   std::uint64_t route_count = 100;
   std::uint64_t preload_records = 0;
-  std::string profile = "depots";
+  workload::Profile profile = workload::Profile::kDepots;
   std::size_t writer_count = 0;
   double insert_rate = 0;
   std::size_t dispatcher_count = 20;

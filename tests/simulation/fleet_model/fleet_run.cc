@@ -53,7 +53,8 @@ class FleetRun {
             .route_count = options_.route_count,
             .history_records = record_count,
             .live_rate = std::max(1.0, options_.insert_rate),
-            .origin_unix_us = origin.time_since_epoch() / std::chrono::microseconds(1)};
+            .origin_unix_us = origin.time_since_epoch() / std::chrono::microseconds(1),
+            .profile = options_.profile};
   }
 
   std::vector<SimClient*> AddMeasuredClients(std::size_t count, const ClientOptions& options = {}) {
@@ -78,7 +79,7 @@ class FleetRun {
     parcel_load_.emplace(world_, dataset_, statistics_);
     if (options_.insert_rate > 0 && options_.writer_count > 0) {
       parcel_load_->StartInserts(AddMeasuredClients(options_.writer_count),
-                                 options_.ramp_up_seconds, options_.profile == "any-route");
+                                 options_.ramp_up_seconds);
     }
     if (options_.scan_rate > 0) {
       parcel_load_->StartScans(AddMeasuredClients(options_.dispatcher_count), options_.scan_rate);

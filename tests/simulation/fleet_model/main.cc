@@ -38,8 +38,9 @@ void AddLoadOptions(CLI::App& command, FleetOptions& options) {
   command.add_option("--routes", options.route_count, "Number of routes")
       ->check(CLI::PositiveNumber);
   command.add_option("--preload", options.preload_records, "Records stored before the run");
-  command.add_option("--profile", options.profile, "How writers choose routes and timestamps")
-      ->check(CLI::IsMember({"depots", "any-route"}));
+  AddChoice(command, "--profile", options.profile,
+            {{"depots", workload::Profile::kDepots}, {"any-route", workload::Profile::kAnyRoute}},
+            "How writers choose routes and timestamps");
   command.add_option("--writers", options.writer_count, "Clients that insert single records");
   command.add_option("--insert-rate", options.insert_rate, "Inserts per second of all writers");
   command.add_option("--dispatchers", options.dispatcher_count, "Clients that scan")

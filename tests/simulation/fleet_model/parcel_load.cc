@@ -19,11 +19,9 @@ workload::DatasetTime ParcelLoad::GetDatasetTime() const {
   return (world_.Now() - start_time_) / microseconds(1);
 }
 
-void ParcelLoad::StartInserts(std::vector<SimClient*> writers, double ramp_up_seconds,
-                              bool writes_any_route) {
+void ParcelLoad::StartInserts(std::vector<SimClient*> writers, double ramp_up_seconds) {
   writers_ = std::move(writers);
   ramp_up_seconds_ = ramp_up_seconds;
-  writes_any_route_ = writes_any_route;
   schedule_.emplace(dataset_, writers_.size(), workload::Shard{}, GetDatasetTime());
   ScheduleInserts();
 }
@@ -45,12 +43,11 @@ void ParcelLoad::ScheduleInserts() {
 
 void ParcelLoad::StartInsert(const workload::Arrival& arrival) {
   const auto record = dataset_.GetRecord(workload::RecordId::Unpack(arrival.packed_id));
-  writers_[writes_any_route_ ? record.content_seed % writers_.size() : arrival.writer]
-      ->core()
-      .Write({formatter_.MakeInsert(record)},
-             [this, start_time = world_.Now()](const std::vector<Status>& statuses) {
-               statistics_.RecordInsert(world_.Now() - start_time, statuses.front());
-             });
+  writers_[arrival.writer]->core().Write(
+      {formatter_.MakeInsert(record)},
+      [this, start_time = world_.Now()](const std::vector<Status>& statuses) {
+        statistics_.RecordInsert(world_.Now() - start_time, statuses.front());
+      });
 }
 
 void ParcelLoad::StartScans(std::vector<SimClient*> dispatchers, double scans_per_second) {

@@ -16,7 +16,7 @@ class ParcelLoad {
              RequestStatistics& statistics);
 
   // The writers start evenly over `ramp_up_seconds`, and skip their earlier records.
-  void StartInserts(std::vector<SimClient*> writers, double ramp_up_seconds, bool writes_any_route);
+  void StartInserts(std::vector<SimClient*> writers, double ramp_up_seconds);
   void StartScans(std::vector<SimClient*> dispatchers, double scans_per_second);
 
  private:
@@ -34,7 +34,6 @@ class ParcelLoad {
   workload::RandomStream random_;
   std::vector<SimClient*> writers_;
   double ramp_up_seconds_ = 0;
-  bool writes_any_route_ = false;
   std::optional<workload::ArrivalSchedule> schedule_;
   std::vector<SimClient*> dispatchers_;
   double scans_per_second_ = 0;

@@ -82,6 +82,15 @@ void MockCluster::StartNode(std::size_t node_index) {
     const wire::WriteReply reply = ExecuteWrite(node_index, request, script.refusal);
     if (!script.drop_reply) send_reply(incoming.reply_token, script.delay, reply, {});
   });
+  transport.SetHandler(MessageType::kRequestCredit, [this, send_reply](Incoming incoming) {
+    wire::CreditRequest request;
+    RP_CHECK(incoming.ParseBody(request));
+    wire::CreditReply reply;
+    reply.set_credit_bytes(credit_hook(request));
+    reply.set_lifetime_ms(1000);
+    const std::chrono::milliseconds delay(reply.credit_bytes() > 0 ? 0 : request.max_wait_ms());
+    send_reply(incoming.reply_token, delay, reply, {});
+  });
   transport.SetHandler(MessageType::kLocate, [this, &transport](Incoming incoming) {
     wire::LocateRequest request;
     RP_CHECK(incoming.ParseBody(request));

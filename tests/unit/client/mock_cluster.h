@@ -76,6 +76,8 @@ class MockCluster {
   std::function<void(ScanExchange&)> scan_hook = [](ScanExchange&) {};
   std::function<WriteScript(std::size_t node_index, const wire::WriteRequest&)> write_hook =
       [](std::size_t, const wire::WriteRequest&) { return WriteScript{}; };
+  std::function<std::size_t(const wire::CreditRequest&)> credit_hook =
+      &wire::CreditRequest::requested_bytes;
 
  private:
   void StartNode(std::size_t node_index);

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "client/retry.h"
 #include "rpstore/limits.h"
 #include "unit/client/mock_cluster.h"
 
@@ -164,49 +163,6 @@ TEST(ClientWriteTest, FollowsAnElectionAfterAPauseWithinOnePollInterval) {
     EXPECT_LT(MeasureFailover(seed, election_delay, [](auto& machine) { machine.Pause(); }),
               election_delay + milliseconds(60));
   }
-}
-
-TEST(ClientWriteTest, SimultaneousTimeoutsRaiseTheStallThresholdOnce) {
-  client::StallThresholdEstimator one_timeout;
-  client::StallThresholdEstimator many_timeouts;
-  const Duration initial_threshold = one_timeout.threshold();
-  one_timeout.RecordAttempt(milliseconds(750), initial_threshold, /*is_answered=*/false);
-  for (int index = 0; index < 8; ++index)
-    many_timeouts.RecordAttempt(milliseconds(750), initial_threshold, /*is_answered=*/false);
-  EXPECT_EQ(many_timeouts.threshold(), one_timeout.threshold());
-  many_timeouts.RecordAttempt(milliseconds(1000), many_timeouts.threshold(), /*is_answered=*/false);
-  EXPECT_GT(many_timeouts.threshold(), one_timeout.threshold());
-}
-
-TEST(ClientWriteTest, OnlyLateAnswersRaiseTheStallThresholdRepeatedly) {
-  const auto record_simultaneous_answers = [](Duration latency) {
-    client::StallThresholdEstimator estimator;
-    for (int index = 0; index < 8; ++index) {
-      estimator.RecordAttempt(latency, milliseconds(250), /*is_answered=*/true);
-    }
-    return estimator.threshold();
-  };
-  EXPECT_LT(record_simultaneous_answers(milliseconds(240)), milliseconds(340));
-  EXPECT_GE(record_simultaneous_answers(milliseconds(400)), milliseconds(1400));
-}
-
-// Returns the stall threshold after `slow_percent` of many overlapping attempts took 400 ms.
-Duration EstimateStallThreshold(std::size_t slow_percent) {
-  constexpr std::size_t kPendingCount = 40;
-  client::StallThresholdEstimator estimator;
-  std::vector<Duration> thresholds(kPendingCount, estimator.threshold());
-  for (std::size_t index = 0; index < 1000; ++index) {
-    const bool is_slow = index * 30 % 100 < slow_percent;
-    estimator.RecordAttempt(milliseconds(is_slow ? 400 : 5), thresholds[index],
-                            /*is_answered=*/true);
-    thresholds.push_back(estimator.threshold());
-  }
-  return estimator.threshold();
-}
-
-TEST(ClientWriteTest, StallThresholdFollowsTheMajorityOfAttempts) {
-  EXPECT_EQ(EstimateStallThreshold(30), milliseconds(250));
-  EXPECT_GT(EstimateStallThreshold(70), milliseconds(1000));
 }
 
 TEST(ClientWriteTest, RefusalsDuringAnElectionDoNotLeadBackToThePausedLeader) {

@@ -1,7 +1,8 @@
-#include "client/write_outcome.h"
+#include "client/write/write_outcome.h"
 
 #include "base/error.h"
 #include "base/planted_bug.h"
+#include "protocol/frame.h"
 
 namespace rpstore::client {
 namespace {
@@ -12,6 +13,15 @@ bool IsAppliedResult(StatusCode code) {
 }
 
 }  // namespace
+
+Status ReplyStatuses::TakeNextStatus() {
+  const StatusCode code =
+      DecodeStatusCode(reply_.codes(position_++)).value_or(StatusCode::kOutcomeUnknown);
+  if (described_code_ == StatusCode::kOk) described_code_ = code;
+  if (code == StatusCode::kOk) return Status::Ok();
+  if (code == StatusCode::kAlreadyExists) return {code, "the key already has a different value"};
+  return {code, code == described_code_ ? reply_.message() : "refused by the server"};
+}
 
 bool IsFinalWriteCode(StatusCode code, Mutation::Kind kind) {
   return IsAppliedResult(code) || IsPermanentError(code) || code == StatusCode::kDiskFull ||

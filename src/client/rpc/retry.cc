@@ -1,4 +1,4 @@
-#include "client/retry.h"
+#include "client/rpc/retry.h"
 
 #include <algorithm>
 
@@ -7,6 +7,8 @@ namespace {
 
 using std::chrono::milliseconds;
 
+constexpr double kMaxTokens = 50;
+constexpr double kTokensPerSuccess = 0.1;
 constexpr std::size_t kMaxFailedPeers = 2;
 // Enough to try each member of a group without waiting.
 constexpr std::uint32_t kImmediateRetryCount = 2;
@@ -26,43 +28,27 @@ void RetryState::AddFailedPeer(const Peer& peer) {
   failed_peers.push_back(peer);
 }
 
-void RequestBudget::RecordSuccess() {
-  tokens_ = std::min(rates_.max_tokens, tokens_ + rates_.tokens_per_success);
-}
+void RetryBudget::RecordSuccess() { tokens_ = std::min(kMaxTokens, tokens_ + kTokensPerSuccess); }
 
-bool RequestBudget::TryWithdraw(TimePoint now, double reserved_tokens) {
-  const std::chrono::duration<double> elapsed = now - refill_time_;
-  refill_time_ = now;
-  tokens_ = std::min(rates_.max_tokens, tokens_ + elapsed.count() * rates_.tokens_per_second);
-  if (tokens_ < reserved_tokens + 1) return false;
+bool RetryBudget::TryWithdraw() {
+  if (tokens_ < 1) return false;
   --tokens_;
   return true;
 }
 
-Backoff ComputeBackoff(Runtime& runtime, RequestBudget& budget, StatusCode code,
-                       RetryState& retry) {
+Backoff ComputeBackoff(Runtime& runtime, RetryBudget& budget, StatusCode code, RetryState& retry) {
   const TimePoint now = runtime.Now();
   retry.CountFailure(now);
   const bool overloaded = code == StatusCode::kOverloaded;
   if (!overloaded && retry.failure_count <= kImmediateRetryCount) return {};
 
-  const bool over_budget = !budget.TryWithdraw(now);
+  const bool over_budget = !budget.TryWithdraw();
   const Duration elapsed = now - retry.first_failure_time;
   const Duration ceiling = overloaded || over_budget
                                ? std::clamp(elapsed, kMinSlowBackoff, kMaxBackoff)
                                : std::clamp(elapsed / 4, kMinFastBackoff, kMaxBackoff);
   const Duration jitter(runtime.random()() % (ceiling.count() / 2));
   return {ceiling - jitter, over_budget};
-}
-
-// Equal steps up and down converge on four times the median.
-void StallThresholdEstimator::RecordAttempt(Duration latency, Duration threshold_at_send,
-                                            bool is_answered) {
-  const bool is_late_answer = is_answered && latency > kMinThreshold;
-  const Duration base = is_late_answer ? threshold_ : std::min(threshold_, threshold_at_send);
-  const Duration next =
-      4 * latency > threshold_ ? std::max(threshold_, base * 4 / 3) : threshold_ * 3 / 4;
-  threshold_ = std::clamp(next, kMinThreshold, kMaxThreshold);
 }
 
 }  // namespace rpstore::client

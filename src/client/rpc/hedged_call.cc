@@ -1,4 +1,4 @@
-#include "client/hedged_call.h"
+#include "client/rpc/hedged_call.h"
 
 #include <algorithm>
 
@@ -14,19 +14,24 @@ constexpr Duration kMaxHedgeDelay = std::chrono::seconds(1);
 constexpr Duration kAttemptTimeout = std::chrono::seconds(3);
 
 // Repeats an idempotent call on different nodes, whenever an attempt fails or is slow, until one
-// succeeds or the client's timeout passes.
+// succeeds or the deadline passes.
 template <typename T>
 class HedgedCall final : public Operation {
  public:
   using Sender = Callback<const Peer&, Callback<Result<T>>>;
 
   // The first attempts go to the members of `group`, if it is known.
-  HedgedCall(Context& context, GroupId group, Sender send, Callback<Result<T>> done)
-      : Operation(context), group_(group), send_(std::move(send)), done_(std::move(done)) {}
+  HedgedCall(Context& context, GroupId group, TimePoint deadline, Sender send,
+             Callback<Result<T>> done)
+      : Operation(context),
+        group_(group),
+        deadline_(deadline),
+        send_(std::move(send)),
+        done_(std::move(done)) {}
 
  private:
   void Start() override {
-    deadline_timer_ = context_.runtime.Schedule(context_.timeout, [this] {
+    deadline_timer_ = context_.runtime.Schedule(deadline_ - context_.runtime.Now(), [this] {
       Finish(done_, MakeError(StatusCode::kUnavailable, "no answer within {} (last error: {})",
                               FormatDuration(context_.timeout), last_error_));
     });
@@ -55,6 +60,7 @@ class HedgedCall final : public Operation {
   }
 
   const GroupId group_;
+  const TimePoint deadline_;
   Sender send_;
   Callback<Result<T>> done_;
   RetryState retry_;
@@ -64,11 +70,12 @@ class HedgedCall final : public Operation {
   std::unique_ptr<Timer> deadline_timer_;
 };
 
-Result<Location> FindLocation(const wire::ImageAdjustment& adjustment, const std::string& key) {
+Result<LocatedBucket> FindBucket(const wire::ImageAdjustment& adjustment, const std::string& key,
+                                 SlotMask slot) {
   std::optional<BucketDescriptor> bucket;
   for (const wire::Bucket& message : adjustment.buckets()) {
     BucketDescriptor candidate = FromWire(message);
-    if (candidate.Contains(key) &&
+    if (candidate.range.Contains(key) && candidate.slots.Overlaps(slot) &&
         (!bucket || candidate.epoch > bucket->epoch ||
          (candidate.epoch == bucket->epoch && bucket->range.Covers(candidate.range)))) {
       bucket = std::move(candidate);
@@ -79,10 +86,14 @@ Result<Location> FindLocation(const wire::ImageAdjustment& adjustment, const std
   for (const wire::Route& message : adjustment.routes()) {
     if (GroupId{message.group()} == bucket->group) MergeGroupRoute(route, FromWire(message));
   }
-  Location location{.low = bucket->range.low,
-                    .epoch = ToInteger(bucket->epoch),
-                    .group = ToInteger(bucket->group)};
-  if (bucket->range.high != GetEndKey()) location.high = bucket->range.high;
+  return LocatedBucket{std::move(*bucket), std::move(route)};
+}
+
+Location ConvertToLocation(const LocatedBucket& located) {
+  const auto& [bucket, route] = located;
+  Location location{
+      .low = bucket.range.low, .epoch = ToInteger(bucket.epoch), .group = ToInteger(bucket.group)};
+  if (bucket.range.high != GetEndKey()) location.high = bucket.range.high;
   for (const Peer& member : route.members) {
     auto& replicas = location.replicas;
     replicas.insert(member.id == route.leader ? replicas.begin() : replicas.end(), member.address);
@@ -115,29 +126,42 @@ void CallCommand(Context& context, const Peer& peer, wire::AdminRequest request,
 
 }  // namespace
 
-void StartLocate(Context& context, std::string key, Callback<Result<Location>> done) {
+void StartLocateBucket(Context& context, std::string key, SlotMask slot, TimePoint deadline,
+                       Callback<Result<LocatedBucket>> done) {
   const GroupId group = context.view.FindOwner(key).group;
-  auto send = [&context, key = std::move(key)](const Peer& peer,
-                                               Callback<Result<Location>> on_result) {
+  auto send = [&context, key = std::move(key), slot](const Peer& peer,
+                                                     Callback<Result<LocatedBucket>> on_result) {
     wire::LocateRequest request;
     context.FillRequestHeader(Epoch{}, kAttemptTimeout, Suspicion::kSlow,
                               *request.mutable_header());
     request.set_key(key);
-    context.transport->Call(
-        peer, MessageType::kLocate, request, {}, kAttemptTimeout,
-        [&context, key, peer, on_result = std::move(on_result)](Result<Incoming> answer) mutable {
-          wire::LocateReply reply;
-          const Status status = context.ReceiveReply(peer, answer, reply);
-          on_result(status.ok() ? FindLocation(reply.header().adjustment(), key)
-                                : MakeError(status));
-        });
+    request.set_excluded_slots((~slot).bits());
+    context.transport->Call(peer, MessageType::kLocate, request, {}, kAttemptTimeout,
+                            [&context, key, slot, peer,
+                             on_result = std::move(on_result)](Result<Incoming> answer) mutable {
+                              wire::LocateReply reply;
+                              const Status status = context.ReceiveReply(peer, answer, reply);
+                              on_result(status.ok()
+                                            ? FindBucket(reply.header().adjustment(), key, slot)
+                                            : MakeError(status));
+                            });
   };
-  context.StartOperation(
-      std::make_unique<HedgedCall<Location>>(context, group, std::move(send), std::move(done)));
+  context.StartOperation(std::make_unique<HedgedCall<LocatedBucket>>(
+      context, group, deadline, std::move(send), std::move(done)));
+}
+
+void StartLocate(Context& context, std::string key, TimePoint deadline,
+                 Callback<Result<Location>> done) {
+  const SlotMask slot = SlotMask::ForKey(key);
+  StartLocateBucket(context, std::move(key), slot, deadline,
+                    [done = std::move(done)](const Result<LocatedBucket>& located) mutable {
+                      done(located.map(ConvertToLocation));
+                    });
 }
 
 void StartAdminister(Context& context, const std::string& command,
-                     const std::string& arguments_json, Callback<Result<std::string>> done) {
+                     const std::string& arguments_json, TimePoint deadline,
+                     Callback<Result<std::string>> done) {
   auto ping = [&context](const Peer& peer, Callback<Result<Peer>> on_result) {
     wire::AdminRequest request;
     request.set_command("ping");
@@ -150,19 +174,20 @@ void StartAdminister(Context& context, const std::string& command,
   wire::AdminRequest request;
   request.set_command(command);
   request.set_arguments_json(arguments_json);
-  auto run_command = [&context, request = std::move(request),
+  auto run_command = [&context, deadline, request = std::move(request),
                       done = std::move(done)](Result<Peer> peer) mutable {
     if (!peer) return done(MakeError(peer.error()));
-    CallCommand(context, *peer, std::move(request), context.timeout, std::move(done));
+    CallCommand(context, *peer, std::move(request),
+                std::max(deadline - context.runtime.Now(), Duration(1)), std::move(done));
   };
   context.binding.AwaitBindingOrUninitializedSeed(
-      context.runtime.Now() + context.timeout,
-      [&context, ping, run_command = std::move(run_command)](Result<Peer> seed) mutable {
+      deadline,
+      [&context, deadline, ping, run_command = std::move(run_command)](Result<Peer> seed) mutable {
         if (!seed || !seed->address.empty()) {
           return context.DeferCompletion<Result<Peer>>(std::move(run_command), std::move(seed));
         }
-        context.StartOperation(
-            std::make_unique<HedgedCall<Peer>>(context, GroupId{}, ping, std::move(run_command)));
+        context.StartOperation(std::make_unique<HedgedCall<Peer>>(context, GroupId{}, deadline,
+                                                                  ping, std::move(run_command)));
       });
 }
 

@@ -1,4 +1,4 @@
-#include "client/relay_table.h"
+#include "client/rpc/relay_table.h"
 
 #include "routing/wire_conversion.h"
 

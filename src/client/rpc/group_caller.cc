@@ -1,0 +1,235 @@
+#include "client/rpc/group_caller.h"
+
+#include <absl/algorithm/container.h>
+
+#include "base/error.h"
+#include "routing/wire_conversion.h"
+
+namespace rpstore::client {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kMaxStallThreshold = std::chrono::seconds(2);
+constexpr int kStallThresholdsPerTimeout = 3;
+constexpr std::uint32_t kMaxTimeoutDoublings = 4;
+constexpr std::uint32_t kMemberCount = 3;
+constexpr int kClientTimeoutPerMaxBackoff = 10;
+constexpr Duration kMinLookupInterval = milliseconds(50);
+constexpr int kStallPerLookupInterval = 8;
+
+// In case no relay can reach the leader, one in kRetriesPerBypass retries goes straight to it after
+// this many timeouts. More would flood a leader that is only slow.
+constexpr std::uint32_t kMinTimeoutsForBypass = 2;
+constexpr std::uint64_t kRetriesPerBypass = 16;
+// A hot group has thousands of clients, whose faster retries would saturate its relays.
+constexpr Duration kMinRelayedBackoff = milliseconds(20);
+// A failing group's relay first changes after the election that follows a crash, during which that
+// gains nothing. The intervals then double, in case the group has lost its quorum.
+constexpr Duration kFirstRelayChangeDelay = milliseconds(200);
+
+}  // namespace
+
+const Peer* GroupCaller::FindReachableLeader() const {
+  const Peer* leader = context_.view.FindLeader(group_);
+  const std::vector<Peer>& failed_peers = retry_.failed_peers;
+  if (leader == nullptr || (!failed_peers.empty() && failed_peers.back() == *leader))
+    return nullptr;
+  // A member that is cut off also redirects, so the third member precedes a leader that failed.
+  const bool was_redirected =
+      last_error_.code() == StatusCode::kNotLeader && !absl::c_linear_search(failed_peers, *leader);
+  const bool is_suspected = context_.health.GetSuspicion(*leader) == Suspicion::kUnreachable;
+  return was_redirected || !is_suspected ? leader : nullptr;
+}
+
+const Peer* GroupCaller::ChooseRelay() {
+  const Peer* relay = shared_.relays.FindRelay(group_);
+  if (relay == nullptr) return nullptr;
+  if (timeout_count_ >= kMinTimeoutsForBypass &&
+      context_.runtime.random()() % kRetriesPerBypass == 0) {
+    context_.runtime.HitProbe("client.relay_bypassed");
+    return nullptr;
+  }
+  if (context_.health.GetSuspicion(*relay) >= Suspicion::kSilent) {
+    shared_.relays.ReplaceFailedRelay(group_, Peer(*relay));
+  }
+  context_.runtime.HitProbe("client.write_relayed");
+  return shared_.relays.FindRelay(group_);
+}
+
+const Peer& GroupCaller::ChooseMember() const {
+  const auto is_suspected = [this](const Peer& peer) {
+    return context_.health.GetSuspicion(peer) != Suspicion::kNone;
+  };
+  const Peer& untried = context_.view.ChooseNode(group_, retry_, context_.runtime.random()());
+  if (!is_suspected(untried) || last_error_.code() != StatusCode::kNotLeader) return untried;
+  // During an election both survivors refuse, which leaves the silent old leader as the untried
+  // one.
+  const auto survivor = absl::c_find_if_not(retry_.failed_peers, is_suspected);
+  return survivor == retry_.failed_peers.end() ? untried : *survivor;
+}
+
+GroupCaller::Attempt GroupCaller::PlanAttempt(bool is_large, TimePoint now) {
+  Attempt attempt{.send_time = now, .generation = generation_};
+  const Peer* target = nullptr;
+  if (const Peer* leader = context_.view.FindLeader(group_)) {
+    attempt.leader = leader->id;
+    if (!is_large) target = ChooseRelay();
+    attempt.is_relayed = target != nullptr;
+    if (!attempt.is_relayed) target = FindReachableLeader();
+  }
+  attempt.target = target != nullptr ? *target : ChooseMember();
+  // A timeout suggests a slow link or a slow group, so the next attempt waits longer. It may also
+  // be a broken link, so a small, direct request first tries each member.
+  const std::uint32_t doubling_count =
+      timeout_count_ / (attempt.is_relayed || is_large ? 1 : kMemberCount);
+  const Duration base_timeout = kStallThresholdsPerTimeout * GetStallThreshold();
+  // A lost request blocks a failing group's other requests, which must outlast it.
+  attempt.timeout = std::min(base_timeout * (1 << std::min(doubling_count, kMaxTimeoutDoublings)),
+                             std::max(base_timeout, context_.timeout / 2));
+  return attempt;
+}
+
+void GroupCaller::RecordSuccess() {
+  context_.retry_budget.RecordSuccess();
+  retry_ = {};
+  last_error_ = Status::Ok();
+  timeout_count_ = 0;
+  relay_change_delay_ = {};
+}
+
+void GroupCaller::RecordFailure(const Attempt& attempt, Status error, Duration retry_after) {
+  if (attempt.generation != generation_) return;
+  ++generation_;
+  last_error_ = std::move(error);
+  const StatusCode code = last_error_.code();
+  const TimePoint now = context_.runtime.Now();
+  retry_time_ = now + retry_after;
+  if (retry_after > Duration{}) return;
+
+  if (now - attempt.send_time >= attempt.timeout / 2) ++timeout_count_;
+  if (code != StatusCode::kOverloaded) retry_.AddFailedPeer(attempt.target);
+  Duration delay = ComputeBackoff(context_.runtime, context_.retry_budget, code, retry_).delay;
+  if (code == StatusCode::kNotLeader && HasNewLeader(attempt)) return;
+  if (attempt.is_relayed) delay = AdjustRelayedBackoff(attempt, delay);
+  retry_time_ += std::min(delay, context_.timeout / kClientTimeoutPerMaxBackoff);
+}
+
+Duration GroupCaller::AdjustRelayedBackoff(const Attempt& attempt, Duration delay) {
+  // A broken connection affects only this relay's clients, so they can all move on at once.
+  const Peer* relay = shared_.relays.FindRelay(group_);
+  if (retry_.failure_count == 1 && relay != nullptr && *relay != attempt.target) {
+    context_.runtime.HitProbe("client.lost_relay_replaced");
+    return delay;
+  }
+  // A relay that cannot reach the leader may say so at once, which starts no look-up.
+  const Duration elapsed = context_.runtime.Now() - retry_.first_failure_time;
+  if (last_error_.code() == StatusCode::kOverloaded ||
+      elapsed < std::max(kFirstRelayChangeDelay, relay_change_delay_)) {
+    return delay + kMinRelayedBackoff;
+  }
+  relay_change_delay_ = 2 * elapsed;
+  context_.runtime.HitProbe("client.failing_relay_replaced");
+  shared_.relays.ReplaceFailedRelay(group_, attempt.target);
+  return kMinRelayedBackoff;
+}
+
+Duration GroupCaller::GetStallThreshold() const {
+  return std::min(shared_.latency.GetThreshold(), kMaxStallThreshold);
+}
+
+bool GroupCaller::TryAdmitResend(TimePoint now) {
+  if (now < shared_.next_free_resend_time) return context_.retry_budget.TryWithdraw();
+  shared_.next_free_resend_time = now + kStallThresholdsPerTimeout * GetStallThreshold();
+  return true;
+}
+
+bool GroupCaller::CheckTimeout(Attempt& attempt, TimePoint now) {
+  if (now < attempt.send_time + attempt.timeout) return false;
+  if (TryAdmitResend(now)) return true;
+  context_.runtime.HitProbe("client.write_timeout_extended");
+  attempt.timeout = now - attempt.send_time + GetStallThreshold();
+  return false;
+}
+
+bool GroupCaller::TryStartLookup(const Attempt& attempt, const std::string& key, Task done) {
+  const TimePoint now = context_.runtime.Now();
+  if (now < next_lookup_time_) return false;
+  const Duration stall = now - attempt.send_time;
+  next_lookup_time_ = now + std::max(kMinLookupInterval, stall / kStallPerLookupInterval);
+  if (!shared_.leaders.TryAdmitLookup(now)) return false;
+  context_.runtime.HitProbe("client.leader_polled");
+  context_.health.SuspectNode(attempt.target, Suspicion::kSlow);
+  shared_.leaders.ResolveGroup(
+      group_, key, shared_.relays.ListRelays(group_),
+      [this, key, stall, due_time = std::exchange(next_lookup_time_, TimePoint::max()),
+       done = std::move(done)](const Result<LeaderResolver::GroupAnswer>& answer) mutable {
+        const bool is_only_slow = answer && answer->reply.is_leader_active() &&
+                                  context_.view.FindOwner(key).group == group_;
+        next_lookup_time_ = due_time + (is_only_slow ? stall : Duration{});
+        if (answer) UpdateRelay(key, *answer);
+        done();
+      });
+  return true;
+}
+
+// The look-up went to the relay first, so another node's answer means that the relay has failed.
+void GroupCaller::UpdateRelay(const std::string& key, const LeaderResolver::GroupAnswer& answer) {
+  const GroupId owner = context_.view.FindOwner(key).group;
+  const Peer* relay = shared_.relays.FindRelay(owner);
+  if (relay == nullptr ? !answer.reply.offers_relay()
+                       : owner != group_ || relay->address == answer.node.address) {
+    return;
+  }
+  if (relay != nullptr) context_.health.SuspectNode(*relay, Suspicion::kSilent);
+  context_.runtime.HitProbe("client.relay_learned_from_poll");
+  shared_.relays.SetRelay(owner,
+                          answer.reply.has_relay() ? FromWire(answer.reply.relay()) : answer.node);
+}
+
+bool GroupCaller::HasNewLeader(const Attempt& attempt) const {
+  const Peer* leader = context_.view.FindLeader(group_);
+  return leader != nullptr && leader->id != attempt.leader;
+}
+
+bool GroupCaller::HasLostRecipient(const Attempt& attempt) const {
+  if (!attempt.is_relayed) return attempt.target.id == attempt.leader && HasNewLeader(attempt);
+  const Peer* relay = shared_.relays.FindRelay(group_);
+  return HasNewLeader(attempt) ||
+         ((relay == nullptr || *relay != attempt.target) &&
+          context_.health.GetSuspicion(attempt.target) >= Suspicion::kSilent);
+}
+
+bool GroupCaller::CheckSuperseded(const Attempt& attempt, GroupId owner) {
+  const TimePoint now = context_.runtime.Now();
+  const bool is_stalled = now >= GetStallTime(attempt);
+  if (!HasLostRecipient(attempt)) {
+    // An attempt that did not go to the owner's leader may have been forwarded to a failed node.
+    const Peer* leader = owner == group_ ? FindReachableLeader() : context_.view.FindLeader(owner);
+    const NodeId recipient = attempt.is_relayed ? attempt.leader : attempt.target.id;
+    if (!is_stalled || leader == nullptr || leader->id == recipient ||
+        leader->address == attempt.target.address || !TryAdmitResend(now)) {
+      return false;
+    }
+  }
+  context_.runtime.HitProbe("client.resent_to_new_leader");
+  if (is_stalled && HasNewLeader(attempt)) SuspectDeposedLeader(attempt.leader);
+  if (owner != group_) return true;
+  ++generation_;
+  retry_.failed_peers.clear();
+  retry_time_ = {};
+  last_error_ = MakeStatus(StatusCode::kNotLeader, "{} did not reply and is not the leader",
+                           attempt.target.address);
+  return true;
+}
+
+// This keeps later requests from using the node as a relay.
+void GroupCaller::SuspectDeposedLeader(NodeId leader) {
+  for (const Peer& member : context_.view.FindRoute(group_)->members) {
+    if (member.id != leader) continue;
+    context_.runtime.HitProbe("client.deposed_leader_suspected");
+    context_.health.SuspectNode(member, Suspicion::kSilent);
+  }
+}
+
+}  // namespace rpstore::client

@@ -1,0 +1,93 @@
+#pragma once
+
+#include "client/context.h"
+#include "client/rpc/latency_estimator.h"
+#include "client/rpc/leader_resolver.h"
+#include "client/rpc/relay_table.h"
+
+namespace rpstore::client {
+
+// What the GroupCallers of one client share.
+struct SharedCallerState {
+  // Followers wait about 300 ms for a silent leader, so an earlier look-up would learn nothing.
+  static constexpr Duration kMinStallThreshold = std::chrono::milliseconds(250);
+
+  explicit SharedCallerState(Context& context) : leaders(context), relays(context.view) {}
+
+  LeaderResolver leaders;
+  RelayTable relays;
+  // One for all groups: a client has too few requests per group to notice that all are slow.
+  LatencyEstimator latency{kMinStallThreshold, kMinStallThreshold};
+  TimePoint next_free_resend_time;
+};
+
+// Gets requests to the leader of one group: chooses each one's recipient, backs off after
+// failures, and finds out whether a silent recipient has been replaced. The state belongs to the
+// group, so a client probes a failing group at the same rate however many requests wait for it.
+// With group zero, any node is asked to forward.
+class GroupCaller {
+ public:
+  struct Attempt {
+    Peer target;
+    NodeId leader{};  // According to the view at `send_time`.
+    bool is_relayed = false;
+    TimePoint send_time;
+    Duration timeout{};
+    std::uint64_t generation = 0;  // The failures of concurrent attempts count as one.
+  };
+
+  GroupCaller(Context& context, SharedCallerState& shared, GroupId group)
+      : context_(context), shared_(shared), group_(group) {}
+
+  // Returns nullptr if the leader is unknown or has just failed.
+  const Peer* FindReachableLeader() const;
+  bool HasNewLeader(const Attempt& attempt) const;
+  // A request that `is_large` is not relayed.
+  Attempt PlanAttempt(bool is_large, TimePoint now);
+
+  void RecordSuccess();
+  // `retry_after` replaces the backoff unless it is zero.
+  void RecordFailure(const Attempt& attempt, Status error, Duration retry_after = {});
+  // No attempt should start before this time.
+  TimePoint retry_time() const { return retry_time_; }
+  // Ok unless the latest attempt failed.
+  const Status& last_error() const { return last_error_; }
+
+  TimePoint GetStallTime(const Attempt& attempt) const {
+    return attempt.send_time + GetStallThreshold();
+  }
+  // Returns whether `attempt` has timed out. Its timeout is extended while no resend is admitted.
+  bool CheckTimeout(Attempt& attempt, TimePoint now);
+  // For a stalled `attempt`: asks who owns `key` and leads the group, if a look-up is due. Returns
+  // whether it did; `done` then runs once the answer is in the view.
+  bool TryStartLookup(const Attempt& attempt, const std::string& key, Task done);
+  TimePoint next_lookup_time() const { return next_lookup_time_; }
+  // Returns whether `attempt`, whose key `owner` now has, should be resent without its reply.
+  bool CheckSuperseded(const Attempt& attempt, GroupId owner);
+
+ private:
+  Duration GetStallThreshold() const;
+  // For a request whose recipient may only be slow. Beyond one per attempt timeout, the retry
+  // budget must pay.
+  bool TryAdmitResend(TimePoint now);
+  const Peer* ChooseRelay();
+  const Peer& ChooseMember() const;
+  bool HasLostRecipient(const Attempt& attempt) const;
+  void SuspectDeposedLeader(NodeId leader);
+  Duration AdjustRelayedBackoff(const Attempt& attempt, Duration delay);
+  void UpdateRelay(const std::string& key, const LeaderResolver::GroupAnswer& answer);
+
+  Context& context_;
+  SharedCallerState& shared_;
+  const GroupId group_;
+  std::uint64_t generation_ = 0;
+  TimePoint retry_time_;
+  TimePoint next_lookup_time_;
+  // A success resets the rest.
+  RetryState retry_;
+  Status last_error_;
+  std::uint32_t timeout_count_ = 0;
+  Duration relay_change_delay_{};  // From the first failure to the next change of relays.
+};
+
+}  // namespace rpstore::client

@@ -1,0 +1,88 @@
+#include "client/rpc/leader_resolver.h"
+
+#include <absl/algorithm/container.h>
+
+#include "base/error.h"
+
+namespace rpstore::client {
+namespace {
+
+constexpr Duration kFirstRoundTimeout = std::chrono::milliseconds(50);  // Doubles with each round.
+constexpr int kMaxRounds = 3;
+constexpr Duration kLookupTimeout = std::chrono::milliseconds(500);
+constexpr Duration kMaxSuspension = std::chrono::seconds(4);
+
+}  // namespace
+
+bool LeaderResolver::TryAdmitLookup(TimePoint now) {
+  return !context_.view.is_transient() && now >= suspended_until_ &&
+         (lookups_.empty() || context_.retry_budget.TryWithdraw());
+}
+
+void LeaderResolver::ResolveGroup(GroupId group, const std::string& key,
+                                  std::span<const Peer> preferred,
+                                  Callback<const Result<GroupAnswer>&> done) {
+  GroupLookup& lookup = lookups_[++lookup_count_];
+  lookup = {group, key, {preferred.begin(), preferred.end()}, std::move(done)};
+  if (const Peer* leader = context_.view.FindLeader(group)) lookup.avoided.AddFailedPeer(*leader);
+  AskNextNode(lookup_count_);
+}
+
+Peer LeaderResolver::ChooseNode(const GroupLookup& lookup) {
+  const auto is_usable = [&](const Peer& peer) {
+    return context_.health.GetSuspicion(peer) < Suspicion::kSilent &&
+           absl::c_none_of(lookup.avoided.failed_peers,
+                           [&](const Peer& other) { return other.address == peer.address; });
+  };
+  const auto preferred = absl::c_find_if(lookup.preferred, is_usable);
+  if (preferred != lookup.preferred.end()) return *preferred;
+  if (!contact_ || !is_usable(*contact_)) {
+    contact_ = context_.view.ChooseContact(lookup.group, lookup.avoided);
+  }
+  return *contact_;
+}
+
+void LeaderResolver::AskNextNode(std::uint64_t id) {
+  GroupLookup& lookup = lookups_.at(id);
+  if (lookup.round_count == kMaxRounds) {
+    for (const Peer& node : lookup.silent_nodes)
+      context_.health.SuspectNode(node, Suspicion::kSilent);
+    suspended_until_ = context_.runtime.Now() + suspension_;
+    suspension_ = std::clamp(2 * suspension_, kLookupTimeout, kMaxSuspension);
+    return lookups_.extract(id).mapped().done(
+        MakeError(StatusCode::kUnavailable, "{} look-ups got no answer", kMaxRounds));
+  }
+  lookup.timer = context_.runtime.Schedule(kFirstRoundTimeout * (1 << lookup.round_count++),
+                                           [this, id] { AskNextNode(id); });
+  const Peer node = lookup.avoided.failed_peers.emplace_back(ChooseNode(lookup));
+  lookup.silent_nodes.push_back(node);
+  wire::LocateRequest request;
+  context_.FillRequestHeader(Epoch{}, kLookupTimeout, Suspicion::kSlow, *request.mutable_header());
+  request.set_key(lookup.key);
+  request.set_accepts_hint(true);
+  request.set_group(ToInteger(lookup.group));
+  context_.transport->Call(node, MessageType::kLocate, request, {}, kLookupTimeout,
+                           [this, id, node](const Result<Incoming>& result) {
+                             GroupAnswer answer{node};
+                             const Status status =
+                                 context_.ReceiveReply(node, result, answer.reply);
+                             if (status.code() != StatusCode::kOutcomeUnknown) suspension_ = {};
+                             const auto entry = lookups_.find(id);
+                             if (entry == lookups_.end()) return;
+                             std::erase(entry->second.silent_nodes, node);
+                             if (status.ok()) lookups_.extract(entry).mapped().done(answer);
+                           });
+}
+
+void LeaderResolver::ProbeLeader(GroupId group) {
+  const Peer* leader = context_.view.FindLeader(group);
+  if (leader == nullptr || !context_.health.TryStartProbe(*leader)) return;
+  context_.runtime.HitProbe("client.unreachable_leader_probed");
+  context_.transport->Call(*leader, MessageType::kPing, wire::RequestHeader(), {}, kLookupTimeout,
+                           [this, node = *leader](const Result<Incoming>& answer) {
+                             wire::ReplyHeader reply;
+                             std::ignore = context_.ParseReply(node, answer, reply);
+                           });
+}
+
+}  // namespace rpstore::client

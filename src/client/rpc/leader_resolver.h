@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+
+#include "client/context.h"
+
+namespace rpstore::client {
+
+// Finds out who leads a group whose requests are stalled. No callback runs inline, and each runs
+// after its answer has been merged into the view.
+class LeaderResolver {
+ public:
+  struct GroupAnswer {
+    Peer node;  // The one that answered.
+    wire::LocateReply reply;
+  };
+
+  explicit LeaderResolver(Context& context) : context_(context) {}
+
+  // Returns whether ResolveGroup may be called now, and then charges the retry budget for it. One
+  // look-up at a time is free, so that a client without a budget still follows an election.
+  [[nodiscard]] bool TryAdmitLookup(TimePoint now);
+  // Asks for the leader of `group` and the owner of `key`. The look-up goes to the first healthy
+  // node of `preferred` or to an arbitrary node, which asks the group once for all of its clients.
+  // Thousands of clients that asked the followers themselves would prevent the election.
+  void ResolveGroup(GroupId group, const std::string& key, std::span<const Peer> preferred,
+                    Callback<const Result<GroupAnswer>&> done);
+  // Call after a forwarded write has succeeded. Tests an unreachable leader with a request of its
+  // own, since a write that did so after the suspicion expired would wait for its timeout.
+  void ProbeLeader(GroupId group);
+
+ private:
+  struct GroupLookup {
+    GroupId group{};
+    std::string key;
+    std::vector<Peer> preferred;
+    Callback<const Result<GroupAnswer>&> done;
+    RetryState avoided;
+    std::vector<Peer> silent_nodes;
+    int round_count = 0;
+    std::unique_ptr<Timer> timer;
+  };
+
+  void AskNextNode(std::uint64_t id);
+  Peer ChooseNode(const GroupLookup& lookup);
+
+  Context& context_;
+  std::map<std::uint64_t, GroupLookup> lookups_;
+  std::uint64_t lookup_count_ = 0;
+  // A look-up that several nodes ignore shows that the whole cluster is overloaded or unreachable.
+  TimePoint suspended_until_;
+  Duration suspension_{};        // After the next such look-up.
+  std::optional<Peer> contact_;  // Asked for groups without a relay, to reuse its connection.
+};
+
+}  // namespace rpstore::client

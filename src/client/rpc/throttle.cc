@@ -1,0 +1,69 @@
+#include "client/rpc/throttle.h"
+
+#include <absl/algorithm/container.h>
+
+#include "base/error.h"
+#include "protocol/client.pb.h"
+
+namespace rpstore::client {
+namespace {
+
+// A node answers by then even without room, which tells a saturated node from a silent one.
+constexpr std::chrono::milliseconds kMaxCreditWait{1000};
+
+}  // namespace
+
+std::size_t Throttle::GetCreditBytes(NodeId node) const {
+  const auto credit = credits_.find(node);
+  const bool is_valid = credit != credits_.end() && runtime_.Now() < credit->second.expiry_time;
+  return is_valid ? credit->second.size_bytes : 0;
+}
+
+void Throttle::AddCredit(NodeId node, std::size_t size_bytes, Duration lifetime) {
+  if (size_bytes == 0) return;
+  credits_[node] = {GetCreditBytes(node) + size_bytes, runtime_.Now() + lifetime};
+}
+
+void Throttle::SpendCredit(NodeId node, std::size_t size_bytes) {
+  if (size_bytes < GetCreditBytes(node)) {
+    credits_.at(node).size_bytes -= size_bytes;
+  } else {
+    credits_.erase(node);
+  }
+}
+
+void Throttle::RequestCredit(const Peer& node, std::size_t min_bytes, std::size_t requested_bytes,
+                             Callback<const Status&> done) {
+  CreditRequest& request = requests_[node.id];
+  if (request.waiters.empty()) runtime_.Defer(guard_.Wrap([this, node] { SendRequest(node); }));
+  request.min_bytes = std::max(request.min_bytes, min_bytes);
+  request.requested_bytes += requested_bytes;
+  request.waiters.push_back(std::move(done));
+}
+
+void Throttle::SendRequest(const Peer& node) {
+  wire::CreditRequest request;
+  request.set_client_id(client_id_);
+  request.set_min_bytes(requests_.at(node.id).min_bytes);
+  request.set_requested_bytes(requests_.at(node.id).requested_bytes);
+  request.set_max_wait_ms(kMaxCreditWait.count());
+  transport_.Call(node, MessageType::kRequestCredit, request, {}, 2 * kMaxCreditWait,
+                  [this, node](const Result<Incoming>& answer) { CompleteRequest(node, answer); });
+}
+
+void Throttle::CompleteRequest(const Peer& node, const Result<Incoming>& answer) {
+  wire::CreditReply reply;
+  Status status;
+  if (!answer) {
+    status = answer.error();
+  } else if (answer->ParseBody(reply)) {
+    AddCredit(node.id, reply.credit_bytes(), std::chrono::milliseconds(reply.lifetime_ms()));
+  } else {
+    status = MakeStatus(StatusCode::kUnavailable, "malformed reply from {}", node.address);
+  }
+  auto waiters = std::move(requests_.extract(node.id).mapped().waiters);
+  absl::c_shuffle(waiters, runtime_.random());  // The first one may spend the whole credit.
+  for (auto& done : waiters) done(status);
+}
+
+}  // namespace rpstore::client

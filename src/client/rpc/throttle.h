@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "protocol/transport.h"
+
+namespace rpstore::client {
+
+// The credits that nodes have granted this client for large write requests. See
+// docs/load-control.md.
+class Throttle {
+ public:
+  Throttle(Runtime& runtime, Transport& transport, std::uint64_t client_id)
+      : runtime_(runtime), transport_(transport), client_id_(client_id) {}
+
+  std::size_t GetCreditBytes(NodeId node) const;
+  void AddCredit(NodeId node, std::size_t size_bytes, Duration lifetime);
+  void SpendCredit(NodeId node, std::size_t size_bytes);
+  // Asks `node` for `requested_bytes`, of which fewer than `min_bytes` are useless. All callers
+  // share one request per node, so the credit may be spent again when `done` gets an ok status.
+  void RequestCredit(const Peer& node, std::size_t min_bytes, std::size_t requested_bytes,
+                     Callback<const Status&> done);
+
+ private:
+  struct Credit {
+    std::size_t size_bytes = 0;
+    TimePoint expiry_time;
+  };
+  struct CreditRequest {
+    std::size_t min_bytes = 0;
+    std::size_t requested_bytes = 0;
+    std::vector<Callback<const Status&>> waiters;
+  };
+
+  void SendRequest(const Peer& node);
+  void CompleteRequest(const Peer& node, const Result<Incoming>& answer);
+
+  Runtime& runtime_;
+  Transport& transport_;
+  const std::uint64_t client_id_;
+  std::map<NodeId, Credit> credits_;
+  std::map<NodeId, CreditRequest> requests_;
+  CallbackGuard guard_;
+};
+
+}  // namespace rpstore::client

@@ -1,0 +1,193 @@
+#include "client/write/group_writer.h"
+
+#include "base/error.h"
+
+namespace rpstore::client {
+namespace {
+
+constexpr std::size_t kMaxPendingRequests = 8;
+// More than one, so that a single slow request does not block a healthy group.
+constexpr std::size_t kMaxStalledRequests = 2;
+// A part that is sent just before its deadline turns a certain refusal into an unknown outcome. It
+// needs this fraction of the client's timeout, or the second one if the group is overloaded.
+constexpr int kTimeoutPerMinRemainingTime = 25;
+constexpr int kTimeoutPerOverloadMargin = 5;
+
+}  // namespace
+
+GroupWriter::GroupWriter(Context& context, SharedWriteState& shared, WriteDispatcher& dispatcher,
+                         GroupId group, Task request_advance)
+    : context_(context),
+      shared_(shared),
+      dispatcher_(dispatcher),
+      group_(group),
+      request_advance_(std::move(request_advance)) {}
+
+void GroupWriter::EnqueuePart(WritePart part) {
+  queue_.AddPart(std::move(part));
+  RequestAdvance();
+}
+
+void GroupWriter::RequestAdvance() {
+  if (!std::exchange(is_advance_requested_, true)) request_advance_();
+}
+
+TimePoint GroupWriter::Advance(TimePoint now) {
+  is_advance_requested_ = false;
+  const Duration min_remaining_time = context_.timeout / kTimeoutPerMinRemainingTime;
+  requests_.ReviewRequests(now);
+  RefuseParts(now + min_remaining_time, now);
+  while (!queue_.empty() && CanSend(now) && SendNextRequest(now)) continue;
+
+  TimePoint next_time =
+      std::min({ShedLoad(now), WatchForStall(now), requests_.GetNextExpiryTime()});
+  if (!queue_.empty()) {
+    next_time = std::min(next_time, queue_.front().batch->deadline - min_remaining_time);
+  }
+  for (const TimePoint time : {caller_.retry_time(), requests_.paced_until()}) {
+    if (time > now) next_time = std::min(next_time, time);
+  }
+  return next_time;
+}
+
+bool GroupWriter::IsStalled(TimePoint now) const {
+  return requests_.size() > 0 && now >= caller_.GetStallTime(requests_.GetOldestAttempt());
+}
+
+bool GroupWriter::CanSend(TimePoint now) const {
+  if (now < caller_.retry_time()) return false;
+  if (!caller_.last_error().ok()) return requests_.size() == 0;
+  return requests_.size() < (IsStalled(now) ? kMaxStalledRequests : kMaxPendingRequests);
+}
+
+bool GroupWriter::SendNextRequest(TimePoint now) {
+  const WritePart& first = queue_.front();
+  OwnerHint owner = first.FindFirstOwner(context_.view);
+  if (owner.group != group_) {
+    dispatcher_.RoutePart(queue_.TakeFront());
+    return true;
+  }
+  const bool is_bulk = queue_.wire_bytes() > kMaxPendingRequests * kMaxUncreditedPayloadBytes ||
+                       first.CountWireBytes() > kMaxUncreditedPayloadBytes;
+  // Without a reachable leader, a bulk write is cut into requests that are small enough to forward.
+  const Peer* creditor = is_bulk ? caller_.FindReachableLeader() : nullptr;
+  std::size_t max_bytes = kMaxUncreditedPayloadBytes;
+  if (creditor != nullptr) {
+    const std::size_t credit_bytes = shared_.throttle.GetCreditBytes(creditor->id);
+    const std::size_t min_bytes =
+        std::max(max_bytes, first.batch->GetWireBytes(first.indexes.front())) +
+        kRequestOverheadBytes;
+    if (credit_bytes < min_bytes) {
+      RequestCredit(*creditor, min_bytes, now);
+      return false;
+    }
+    max_bytes = std::min(kMaxPayloadBytes, credit_bytes - kRequestOverheadBytes);
+  } else if (now < requests_.paced_until()) {
+    return false;
+  }
+  if (!first.history.last_error.ok()) {
+    ++context_.stats.retries;
+    context_.runtime.HitProbe("client.write_retried");
+    if (is_bulk && first.history.unanswered) context_.runtime.HitProbe("client.bulk_write_resent");
+  }
+  PendingRequests::Parts parts = TakeParts(max_bytes, owner);
+  requests_.SendRequest(std::move(parts), owner, /*is_credited=*/creditor != nullptr, now);
+  return true;
+}
+
+PendingRequests::Parts GroupWriter::TakeParts(std::size_t max_bytes, OwnerHint& owner) {
+  const std::size_t queued_bytes = queue_.wire_bytes();
+  PendingRequests::Parts parts;
+  parts.push_back(queue_.TakeFront(max_bytes));
+  if (group_ == GroupId{} || !shared_.builder.CanCombine(parts.front())) return parts;
+  while (!queue_.empty() && shared_.builder.CanCombine(queue_.front())) {
+    const WritePart& next = queue_.front();
+    const std::size_t taken_bytes = queued_bytes - queue_.wire_bytes();
+    const OwnerHint next_owner = next.FindFirstOwner(context_.view);
+    if (next_owner.group != group_ ||
+        taken_bytes + next.batch->GetWireBytes(next.indexes.front()) > max_bytes) {
+      break;
+    }
+    owner.max_epoch = std::max(owner.max_epoch, next_owner.epoch);
+    parts.push_back(queue_.TakeFront(max_bytes - taken_bytes));
+  }
+  return parts;
+}
+
+void GroupWriter::RequestCredit(const Peer& leader, std::size_t min_bytes, TimePoint now) {
+  if (credit_attempt_ && credit_attempt_->leader == leader.id) return;
+  context_.runtime.HitProbe("client.credit_requested");
+  credit_attempt_ = caller_.PlanAttempt(/*is_large=*/true, now);
+  ++pending_callback_count_;
+  const std::size_t payload_bytes = std::min(queue_.wire_bytes(), kMaxPayloadBytes);
+  shared_.throttle.RequestCredit(
+      leader, min_bytes, std::max(min_bytes, payload_bytes + kRequestOverheadBytes),
+      [this, attempt = *credit_attempt_](const Status& status) {
+        --pending_callback_count_;
+        RequestAdvance();
+        if (!credit_attempt_ || credit_attempt_->leader != attempt.leader) return;
+        credit_attempt_.reset();
+        last_credit_wait_ = status.ok() ? context_.runtime.Now() - attempt.send_time : Duration{};
+        if (status.ok()) return;
+        context_.health.SuspectNode(attempt.target, Suspicion::kUnreachable);
+        caller_.RecordFailure(attempt, status);
+      });
+}
+
+bool GroupWriter::IsOverloaded(TimePoint now) const {
+  const Status& error = caller_.last_error();
+  return error.code() == StatusCode::kOverloaded || (error.ok() && !IsStalled(now));
+}
+
+bool GroupWriter::RefuseParts(TimePoint limit, TimePoint now) {
+  const auto is_due = [&] { return !queue_.empty() && queue_.front().batch->deadline <= limit; };
+  if (!is_due()) return false;
+  Status reason(StatusCode::kOverloaded, "not sent: the group accepts writes too slowly");
+  if (!IsOverloaded(now)) {
+    reason = {StatusCode::kUnavailable,
+              caller_.last_error().ok()
+                  ? "no reply from " + requests_.GetOldestAttempt().target.address
+                  : caller_.last_error().message()};
+  }
+  while (is_due()) {
+    context_.runtime.HitProbe("client.waiting_write_refused");
+    WritePart part = queue_.TakeFront();
+    if (part.history.last_error.ok()) part.history.last_error = reason;
+    dispatcher_.FailPart(part);
+  }
+  return true;
+}
+
+// A write may wait for most of its timeout. Once one has done so in vain, the queue is known to be
+// a standing one, and is kept short, so that it is gone soon after the overload. Batches are
+// exempt: their callers limit the queue by waiting, and would only send them again.
+TimePoint GroupWriter::ShedLoad(TimePoint now) {
+  if (queue_.empty() || !IsOverloaded(now)) return TimePoint::max();
+  const Duration margin = context_.timeout / kTimeoutPerOverloadMargin;
+  const auto get_min_remaining_time = [&] {
+    const bool is_batch = !queue_.empty() && queue_.front().batch->mutations.size() > 1;
+    return now < shedding_until_ && !is_batch ? context_.timeout - margin : margin;
+  };
+  while (RefuseParts(now + get_min_remaining_time(), now)) shedding_until_ = now + margin;
+  return queue_.empty() ? TimePoint::max()
+                        : queue_.front().batch->deadline - get_min_remaining_time();
+}
+
+TimePoint GroupWriter::WatchForStall(TimePoint now) {
+  const bool has_request = requests_.size() > 0;
+  if (!has_request && (!credit_attempt_ || queue_.empty())) return TimePoint::max();
+  const GroupCaller::Attempt& attempt =
+      has_request ? requests_.GetOldestAttempt() : *credit_attempt_;
+  const TimePoint stall_time =
+      caller_.GetStallTime(attempt) + (has_request ? Duration{} : 2 * last_credit_wait_);
+  if (now < stall_time) return stall_time;
+  const std::string& key = has_request ? requests_.GetOldestKey() : queue_.front().GetFirstKey();
+  const auto handle_answer = [this] {
+    --pending_callback_count_;
+    RequestAdvance();
+  };
+  if (caller_.TryStartLookup(attempt, key, handle_answer)) ++pending_callback_count_;
+  return caller_.next_lookup_time();
+}
+
+}  // namespace rpstore::client

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+
+#include "client/write/part_queue.h"
+#include "client/write/pending_requests.h"
+
+namespace rpstore::client {
+
+// A client's queue of writes for one group. It decides when to send, and combines everything that
+// has queued up by then. Writes that the group has no room for wait here, where they cost the
+// servers nothing and can still be refused with certainty.
+class GroupWriter {
+ public:
+  // `request_advance` must lead to a call of Advance from the event loop.
+  GroupWriter(Context& context, SharedWriteState& shared, WriteDispatcher& dispatcher,
+              GroupId group, Task request_advance);
+
+  void EnqueuePart(WritePart part);
+  // Does everything that is due, and returns when it must be called again at the latest.
+  TimePoint Advance(TimePoint now);
+  // Returns whether no callback is pending. Only then may this be destroyed before the client.
+  bool IsIdle() const { return requests_.IsIdle() && pending_callback_count_ == 0; }
+
+ private:
+  void RequestAdvance();
+  bool IsStalled(TimePoint now) const;
+  bool CanSend(TimePoint now) const;
+  // Returns false if the first part must wait.
+  bool SendNextRequest(TimePoint now);
+  PendingRequests::Parts TakeParts(std::size_t max_bytes, OwnerHint& owner);
+  void RequestCredit(const Peer& leader, std::size_t min_bytes, TimePoint now);
+  // Fails the queued parts whose deadline is `limit` or earlier, and returns whether there were
+  // any.
+  bool RefuseParts(TimePoint limit, TimePoint now);
+  bool IsOverloaded(TimePoint now) const;
+  // These two return when they must be called again.
+  TimePoint ShedLoad(TimePoint now);
+  TimePoint WatchForStall(TimePoint now);
+
+  Context& context_;
+  SharedWriteState& shared_;
+  WriteDispatcher& dispatcher_;
+  const GroupId group_;
+  Task request_advance_;
+  bool is_advance_requested_ = false;
+  GroupCaller caller_{context_, shared_.callers, group_};
+  PartQueue queue_;
+  PendingRequests requests_{context_, shared_, dispatcher_, caller_, [this] { RequestAdvance(); }};
+  std::optional<GroupCaller::Attempt> credit_attempt_;  // Set while a credit is awaited.
+  std::size_t pending_callback_count_ = 0;              // Of credits and look-ups.
+  Duration last_credit_wait_{};
+  TimePoint shedding_until_;
+};
+
+}  // namespace rpstore::client

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+
+#include "client/write/write_part.h"
+
+namespace rpstore::client {
+
+// Parts in the order of their deadlines.
+class PartQueue {
+ public:
+  bool empty() const { return parts_.empty(); }
+  const WritePart& front() const { return parts_.begin()->second; }
+  std::size_t wire_bytes() const { return wire_bytes_; }
+
+  void AddPart(WritePart part) {
+    wire_bytes_ += part.CountWireBytes();
+    const TimePoint deadline = part.batch->deadline;
+    parts_.emplace_hint(parts_.end(), deadline, std::move(part));
+  }
+
+  // Removes and returns the mutations of the first part that fit `max_bytes`, but at least one.
+  WritePart TakeFront(std::size_t max_bytes = SIZE_MAX) {
+    WritePart prefix = parts_.begin()->second.TakePrefix(max_bytes);
+    if (front().indexes.empty()) parts_.erase(parts_.begin());
+    wire_bytes_ -= prefix.CountWireBytes();
+    return prefix;
+  }
+
+ private:
+  std::multimap<TimePoint, WritePart> parts_;
+  std::size_t wire_bytes_ = 0;
+};
+
+}  // namespace rpstore::client

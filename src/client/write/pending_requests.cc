@@ -1,0 +1,201 @@
+#include "client/write/pending_requests.h"
+
+#include <absl/algorithm/container.h>
+
+#include "base/error.h"
+#include "protocol/stack_message.h"
+
+namespace rpstore::client {
+namespace {
+
+// A leader whose forwarded answers take longer may be overloaded, and probes would add to its load.
+constexpr Duration kMaxProbedLeaderLatency = std::chrono::milliseconds(50);
+constexpr int kMaxTimeoutExtension = 8;
+
+Status MakeNoReplyStatus(const Peer& target) {
+  return MakeStatus(StatusCode::kOutcomeUnknown, "no reply from {} before the timeout",
+                    target.address);
+}
+
+}  // namespace
+
+PendingRequests::PendingRequests(Context& context, SharedWriteState& shared,
+                                 WriteDispatcher& dispatcher, GroupCaller& caller, Task on_answer)
+    : context_(context),
+      shared_(shared),
+      dispatcher_(dispatcher),
+      caller_(caller),
+      on_answer_(std::move(on_answer)) {}
+
+void PendingRequests::SendRequest(Parts parts, const OwnerHint& owner, bool is_credited,
+                                  TimePoint now) {
+  const bool is_large = is_credited || parts.front().CountWireBytes() > kMaxUncreditedPayloadBytes;
+  const auto request = requests_.insert(
+      requests_.end(), {std::move(parts), owner, caller_.PlanAttempt(is_large, now)});
+  const GroupCaller::Attempt& attempt = request->attempt;
+  const Duration remaining_time = request->parts.back().batch->deadline - now;
+  StackMessage<wire::WriteRequest> message_storage;
+  wire::WriteRequest& message = message_storage.get();
+  context_.FillRequestHeader(owner.epoch, remaining_time, Suspicion::kUnreachable,
+                             *message.mutable_header());
+  message.set_is_closed_loop(now < shared_.closed_loop_until);
+  if (attempt.is_relayed) {
+    message.set_relay_leader(ToInteger(attempt.leader));
+    message.set_relay_group(ToInteger(owner.group));
+  } else if (attempt.target.id != attempt.leader) {
+    message.set_bypasses_leader(true);
+  }
+  shared_.builder.MoveMutations(request->parts, message);
+  request->mutation_count = message.mutations_size();
+  if (is_credited) {
+    // A node with room renews the credit in its reply.
+    message.set_requested_credit_bytes(message.ByteSizeLong() + kRequestOverheadBytes);
+    shared_.throttle.SpendCredit(attempt.leader, message.ByteSizeLong());
+  }
+  context_.transport->Call(attempt.target, MessageType::kWrite, message, {},
+                           kMaxTimeoutExtension * attempt.timeout,
+                           [this, request](const Result<Incoming>& answer) {
+                             HandleAnswer(request, answer);
+                             on_answer_();
+                           });
+  RequestBuilder::RestoreMutations(request->parts, message);
+}
+
+void PendingRequests::ReviewRequests(TimePoint now) {
+  std::string silent_address;
+  for (auto next = requests_.begin(); next != requests_.end();) {
+    const auto request = next++;
+    const GroupCaller::Attempt& attempt = request->attempt;
+    ExpireParts(*request, now);
+    const GroupId owner = FindCurrentOwner(*request);
+    if (caller_.CheckSuperseded(attempt, owner)) {
+      AbandonRequest(request);
+    } else if (attempt.target.address == silent_address ||
+               caller_.CheckTimeout(request->attempt, now)) {
+      // A connection delivers in order, so its later requests need not wait for their own timeouts.
+      silent_address = attempt.target.address;
+      context_.health.SuspectNode(attempt.target, Suspicion::kUnreachable);
+      shared_.callers.relays.ReplaceFailedRelay(request->owner.group, attempt.target);
+      caller_.RecordFailure(attempt, MakeNoReplyStatus(attempt.target));
+      AbandonRequest(request);
+    }
+  }
+}
+
+TimePoint PendingRequests::GetNextExpiryTime() const {
+  TimePoint time = TimePoint::max();
+  for (const Request& request : requests_) {
+    time = std::min(time, request.attempt.send_time + request.attempt.timeout);
+    if (!request.parts.empty()) time = std::min(time, request.parts.front().batch->deadline);
+  }
+  return time;
+}
+
+const std::string& PendingRequests::GetOldestKey() const {
+  const Request& request = requests_.front();
+  return request.parts.empty() ? request.expired_key : request.parts.front().GetFirstKey();
+}
+
+GroupId PendingRequests::FindCurrentOwner(const Request& request) const {
+  if (request.parts.empty()) return request.owner.group;
+  return request.parts.front().FindFirstOwner(context_.view).group;
+}
+
+void PendingRequests::ExpireParts(Request& request, TimePoint now) {
+  auto* part = request.parts.begin();
+  for (; part != request.parts.end() && part->batch->deadline <= now; ++part) {
+    part->history.unanswered = true;
+    part->history.last_error = MakeNoReplyStatus(request.attempt.target);
+    request.expired_mutation_count += part->indexes.size();
+    request.expired_key = part->GetFirstKey();
+    dispatcher_.FailPart(*part);
+  }
+  request.parts.erase(request.parts.begin(), part);
+}
+
+void PendingRequests::AbandonRequest(RequestList::iterator request) {
+  request->is_abandoned = true;
+  abandoned_requests_.splice(abandoned_requests_.end(), requests_, request);
+  for (WritePart& part : std::exchange(request->parts, {})) {
+    part.history.unanswered = true;
+    part.history.last_error = MakeNoReplyStatus(request->attempt.target);
+    dispatcher_.RoutePart(std::move(part));
+  }
+}
+
+void PendingRequests::HandleAnswer(RequestList::iterator position, const Result<Incoming>& answer) {
+  Request request = std::move(*position);
+  const bool is_abandoned = request.is_abandoned;
+  (is_abandoned ? abandoned_requests_ : requests_).erase(position);
+  if (is_abandoned && !answer) return;
+
+  const TimePoint now = context_.runtime.Now();
+  if (answer) shared_.callers.latency.RecordLatency(now - request.attempt.send_time);
+  StackMessage<wire::WriteReply> reply_storage;
+  wire::WriteReply& reply = reply_storage.get();
+  ParseAnswer(request, answer, reply);
+  if (!is_abandoned || !caller_.HasNewLeader(request.attempt)) {
+    paced_until_ = now + std::chrono::milliseconds(reply.retry_after_ms());
+  }
+  if (is_abandoned) return;
+
+  RecordResult(request, reply, now);
+  ReplyStatuses statuses(reply);
+  for (std::size_t count = 0; count < request.expired_mutation_count; ++count) {
+    std::ignore = statuses.TakeNextStatus();
+  }
+  for (WritePart& part : request.parts) {
+    dispatcher_.ApplyStatuses(std::move(part), statuses, request.owner);
+    // The request followed its first key to another group, which says nothing of the other keys.
+    if (reply.header().forwards() > 0) request.owner = {};
+  }
+}
+
+void PendingRequests::ParseAnswer(const Request& request, const Result<Incoming>& answer,
+                                  wire::WriteReply& reply) {
+  const Peer& target = request.attempt.target;
+  const GroupId group = request.owner.group;
+  Status status = context_.ReceiveReply(target, answer, reply);
+  if (status.ok() && reply.codes_size() != request.mutation_count) {
+    status = MakeStatus(StatusCode::kOutcomeUnknown, "{} sent {} codes for {} mutations",
+                        target.address, reply.codes_size(), request.mutation_count);
+  }
+  if (status.ok()) {
+    const GroupId owner = reply.header().has_adjustment() ? FindCurrentOwner(request) : group;
+    shared_.callers.relays.ApplyReply(group, owner, reply);
+    return;
+  }
+  shared_.callers.relays.ReplaceFailedRelay(group, target);
+  reply.Clear();
+  reply.mutable_codes()->Resize(request.mutation_count, ToInteger(status.code()));
+  reply.set_message(status.message());
+}
+
+void PendingRequests::RecordResult(const Request& request, const wire::WriteReply& reply,
+                                   TimePoint now) {
+  const GroupCaller::Attempt& attempt = request.attempt;
+  const std::chrono::milliseconds retry_after(reply.retry_after_ms());
+  if (reply.server_time_us() != 0) shared_.builder.CorrectClock(reply.server_time_us());
+  const bool is_forwarded = reply.header().forwards() > 0;
+  if (!is_forwarded) {
+    shared_.throttle.AddCredit(attempt.target.id, reply.credit_bytes(),
+                               std::chrono::milliseconds(reply.credit_lifetime_ms()));
+  }
+  // A misdirected mutation is no failure of the group, and backs off by itself.
+  ReplyStatuses statuses(reply);
+  Status error;
+  for (int count = 0; count < request.mutation_count; ++count) {
+    Status status = statuses.TakeNextStatus();
+    if (IsFinalWriteCode(status.code(), Mutation::Kind::kPut)) {
+      if (is_forwarded && now - attempt.send_time < kMaxProbedLeaderLatency) {
+        shared_.callers.leaders.ProbeLeader(request.owner.group);
+      }
+      return caller_.RecordSuccess();
+    }
+    if (error.ok() && status.code() != StatusCode::kMisdirected) error = std::move(status);
+  }
+  const bool has_moved = FindCurrentOwner(request) != request.owner.group;
+  if (!error.ok() && !has_moved) caller_.RecordFailure(attempt, std::move(error), retry_after);
+}
+
+}  // namespace rpstore::client

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <list>
+
+#include "client/write/write_dispatcher.h"
+
+namespace rpstore::client {
+
+// The write requests to one group that await their replies.
+//
+// An attempt has a long timeout, since resending to a leader that is only slow adds to its load.
+// Failover is prompt all the same: a stalled attempt is resent as soon as a look-up finds a new
+// leader or a failed relay.
+class PendingRequests {
+ public:
+  using Parts = absl::InlinedVector<WritePart, 1>;
+
+  // `on_answer` runs after each reply or failure.
+  PendingRequests(Context& context, SharedWriteState& shared, WriteDispatcher& dispatcher,
+                  GroupCaller& caller, Task on_answer);
+
+  // `owner` is that of the first key. A request that `is_credited` goes to the reachable leader.
+  void SendRequest(Parts parts, const OwnerHint& owner, bool is_credited, TimePoint now);
+  // Fails the parts whose deadline has passed, and returns those of expired and superseded attempts
+  // to the dispatcher.
+  void ReviewRequests(TimePoint now);
+  // Returns when the next part or attempt expires.
+  TimePoint GetNextExpiryTime() const;
+
+  // Abandoned requests do not count, except in IsIdle.
+  std::size_t size() const { return requests_.size(); }
+  bool IsIdle() const { return requests_.empty() && abandoned_requests_.empty(); }
+  // These two require size() > 0.
+  const GroupCaller::Attempt& GetOldestAttempt() const { return requests_.front().attempt; }
+  const std::string& GetOldestKey() const;
+  // The end of the latest `retry_after`.
+  TimePoint paced_until() const { return paced_until_; }
+
+ private:
+  struct Request {
+    // By deadline. The request outlasts them, since it still burdens its recipient.
+    Parts parts;
+    OwnerHint owner;
+    GroupCaller::Attempt attempt;
+    int mutation_count = 0;
+    std::size_t expired_mutation_count = 0;  // They precede those of `parts` in the request.
+    std::string expired_key;
+    bool is_abandoned = false;
+  };
+  using RequestList = std::list<Request>;
+
+  GroupId FindCurrentOwner(const Request& request) const;
+  void ExpireParts(Request& request, TimePoint now);
+  void AbandonRequest(RequestList::iterator request);
+  void HandleAnswer(RequestList::iterator position, const Result<Incoming>& answer);
+  // If the call failed, `reply` gets its error for each mutation.
+  void ParseAnswer(const Request& request, const Result<Incoming>& answer, wire::WriteReply& reply);
+  void RecordResult(const Request& request, const wire::WriteReply& reply, TimePoint now);
+
+  Context& context_;
+  SharedWriteState& shared_;
+  WriteDispatcher& dispatcher_;
+  GroupCaller& caller_;
+  Task on_answer_;
+  RequestList requests_;  // By send time.
+  // A late reply still shows that the node is alive, and how slow it is.
+  RequestList abandoned_requests_;
+  TimePoint paced_until_;
+};
+
+}  // namespace rpstore::client

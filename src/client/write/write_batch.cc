@@ -1,0 +1,64 @@
+#include "client/write/write_batch.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace rpstore::client {
+namespace {
+
+Status ValidateMutation(const Mutation& mutation) {
+  RP_RETURN_IF_ERROR(ValidateKey(mutation.key));
+  return ValidateValue(mutation.value);
+}
+
+}  // namespace
+
+MutationIndexes WriteBatch::Prepare() {
+  MutationIndexes indexes;
+  sequences.resize(mutations.size());
+  statuses.reserve(mutations.size());
+  for (std::uint32_t index = 0; index < mutations.size(); ++index) {
+    statuses.push_back(ValidateMutation(mutations[index]));
+    if (statuses.back().ok()) indexes.push_back(index);
+  }
+  unfinished_count = indexes.size();
+  if (indexes.size() <= 1) return indexes;
+
+  std::stable_sort(indexes.begin(), indexes.end(), [&](std::uint32_t left, std::uint32_t right) {
+    return mutations[left].key < mutations[right].key;
+  });
+  MutationIndexes first_indexes = {indexes.front()};
+  for (std::size_t position = 1; position < indexes.size(); ++position) {
+    const std::uint32_t previous = indexes[position - 1];
+    const std::uint32_t current = indexes[position];
+    if (mutations[previous].key == mutations[current].key) {
+      successors.resize(mutations.size());
+      successors[previous] = current;
+    } else {
+      first_indexes.push_back(current);
+    }
+  }
+  return first_indexes;
+}
+
+void WriteBatch::FinishMutation(std::uint32_t index, Status status, MutationIndexes& released) {
+  const bool may_apply_later = status.code() == StatusCode::kOutcomeUnknown;
+  statuses[index] = std::move(status);
+  --unfinished_count;
+  if (successors.empty() || successors[index] == 0) return;
+  if (!may_apply_later) return released.push_back(successors[index]);
+  for (index = successors[index]; index != 0; index = successors[index]) {
+    statuses[index] = {StatusCode::kUnavailable,
+                       "not sent: an earlier mutation of the same key has an unknown outcome"};
+    --unfinished_count;
+  }
+}
+
+std::size_t WriteBatch::GetWireBytes(std::uint32_t index) const {
+  // The tags and lengths, the kind, and a sequence number below 2^42.
+  constexpr std::size_t kMaxFramingBytes = 20;
+  return mutations[index].key.size() + mutations[index].value.size() + kMaxFramingBytes;
+}
+
+}  // namespace rpstore::client

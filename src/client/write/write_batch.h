@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "client/cluster_view.h"
+#include "client/write/sequence_tracker.h"
+
+namespace rpstore::client {
+
+// Erases [key, value). Only EraseRange creates mutations of this kind.
+inline constexpr auto kEraseRangeKind = static_cast<Mutation::Kind>(wire::Mutation::ERASE_RANGE);
+
+using MutationIndexes = absl::InlinedVector<std::uint32_t, 4>;
+
+// What all earlier attempts of some mutations have in common.
+struct WriteHistory {
+  // An attempt may have taken effect, so no refusal proves that nothing was stored. From then on
+  // the sequence numbers and the first-send time, by which servers deduplicate, must not change.
+  bool unanswered = false;
+  bool has_missed_image = false;
+  bool has_failed_lookup = false;
+  std::uint64_t first_send_time_us = 0;
+  std::shared_ptr<const SequenceLease> lease;  // Set while in flight or `unanswered`.
+  Status last_error;
+  RetryState misdirections;
+};
+
+// The region of a kEraseRangeKind mutation besides its bounds, and its state between calls.
+struct RangeErasure {
+  SlotMask slots;
+  OwnerHint owner;
+  WriteHistory history;
+};
+
+// One call of ClientCore::Write.
+struct WriteBatch {
+  // Records the status of invalid mutations, and returns the first valid mutation of each key, in
+  // key order.
+  MutationIndexes Prepare();
+  // Records the final status of a mutation, and appends the next one of its key to `released`.
+  void FinishMutation(std::uint32_t index, Status status, MutationIndexes& released);
+  // Returns at least the size of a mutation in a request.
+  std::size_t GetWireBytes(std::uint32_t index) const;
+
+  std::vector<Mutation> mutations;
+  Callback<std::vector<Status>> done;
+  TimePoint deadline;
+  RangeErasure* erasure = nullptr;  // Set if the only mutation is of kEraseRangeKind.
+  std::size_t memory_bytes = 0;
+
+  std::vector<Status> statuses;
+  absl::InlinedVector<std::uint64_t, 1> sequences;  // Valid while the mutation's part has a lease.
+  // The next mutation of the same key, or 0. Empty if all keys differ. It is sent only after its
+  // predecessor has finished, so that no retry can reorder the two.
+  std::vector<std::uint32_t> successors;
+  std::size_t unfinished_count = 0;
+};
+
+}  // namespace rpstore::client

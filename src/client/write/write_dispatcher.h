@@ -1,0 +1,37 @@
+#pragma once
+
+#include "client/rpc/group_caller.h"
+#include "client/rpc/throttle.h"
+#include "client/write/request_builder.h"
+#include "client/write/write_outcome.h"
+
+namespace rpstore::client {
+
+// What the writes of one client to all groups share.
+struct SharedWriteState {
+  explicit SharedWriteState(Context& context)
+      : builder(context.runtime),
+        throttle(context.runtime, *context.transport, builder.client_id()),
+        callers(context) {}
+
+  RequestBuilder builder;
+  Throttle throttle;
+  SharedCallerState callers;
+  TimePoint closed_loop_until;  // See WriteRequest::is_closed_loop.
+};
+
+// Takes over the parts that leave a group's queue or requests. No method sends anything inline.
+class WriteDispatcher {
+ public:
+  virtual ~WriteDispatcher() = default;
+
+  // Queues the mutations of `part` for their current owners.
+  virtual void RoutePart(WritePart part) = 0;
+  // Gives the mutations of `part` the status that follows from their history.
+  virtual void FailPart(const WritePart& part) = 0;
+  // Takes a status for each mutation of `part`, and finishes or retries it. A misdirected mutation
+  // invalidates its image entry if that is no newer than `refuser`.
+  virtual void ApplyStatuses(WritePart part, ReplyStatuses& statuses, const OwnerHint& refuser) = 0;
+};
+
+}  // namespace rpstore::client

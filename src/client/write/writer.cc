@@ -1,0 +1,207 @@
+#include "client/write/writer.h"
+
+#include "base/error.h"
+#include "client/rpc/hedged_call.h"
+
+namespace rpstore::client {
+namespace {
+
+constexpr std::size_t kMaxPendingBytes = std::size_t{64} << 20;
+// The approximate memory of a pending call, and of each mutation besides its key and value.
+constexpr std::size_t kBatchOverheadBytes = 512;
+constexpr std::size_t kMutationOverheadBytes = 128;
+// A request resolves only the owners near its first key, so keys that the image lacks are divided
+// among this many.
+constexpr std::size_t kMissFanOut = 8;
+// A request this soon after a completion is taken to be caused by it.
+constexpr Duration kMaxClosedLoopGap = std::chrono::microseconds(500);
+
+// The keys of one route probably have one owner, so they share a queue.
+std::size_t ChooseMissQueue(std::string_view key) {
+  return GetKeySlot(key.substr(0, key.find('/')));
+}
+
+}  // namespace
+
+void Writer::Write(std::vector<Mutation> mutations, TimePoint deadline,
+                   Callback<std::vector<Status>> done) {
+  if (pending_bytes_ >= kMaxPendingBytes) {
+    const Status refusal =
+        MakeStatus(StatusCode::kOverloaded, "the client has over {} bytes of pending writes",
+                   kMaxPendingBytes);
+    return context_.DeferCompletion(std::move(done), std::vector(mutations.size(), refusal));
+  }
+  StartBatch(
+      std::make_shared<WriteBatch>(WriteBatch{std::move(mutations), std::move(done), deadline}),
+      {});
+}
+
+void Writer::EraseRegion(const KeyRange& range, RangeErasure& erasure, TimePoint deadline,
+                         Callback<Status> done) {
+  auto complete = [done = std::move(done)](const std::vector<Status>& statuses) mutable {
+    done(statuses.front());
+  };
+  StartBatch(
+      std::make_shared<WriteBatch>(WriteBatch{
+          {{kEraseRangeKind, range.low, range.high}}, std::move(complete), deadline, &erasure}),
+      erasure.history);
+}
+
+void Writer::StartBatch(const std::shared_ptr<WriteBatch>& batch, const WriteHistory& history) {
+  batch->memory_bytes = kBatchOverheadBytes;
+  for (const Mutation& mutation : batch->mutations) {
+    batch->memory_bytes += mutation.key.size() + mutation.value.size() + kMutationOverheadBytes;
+  }
+  pending_bytes_ += batch->memory_bytes;
+  ContinueBatch(batch, batch->Prepare(), history);
+}
+
+void Writer::ContinueBatch(const std::shared_ptr<WriteBatch>& batch, MutationIndexes released,
+                           const WriteHistory& history) {
+  if (!released.empty()) return RoutePart({batch, std::move(released), history});
+  if (batch->unfinished_count > 0) return;
+  pending_bytes_ -= batch->memory_bytes;
+  shared_.closed_loop_until = context_.runtime.Now() + kMaxClosedLoopGap;
+  context_.DeferCompletion(std::move(batch->done), std::move(batch->statuses));
+}
+
+void Writer::FailPart(const WritePart& part) {
+  const Status status = DetermineTimeoutOutcome(part.history, context_.runtime);
+  MutationIndexes released;
+  for (const std::uint32_t index : part.indexes)
+    part.batch->FinishMutation(index, status, released);
+  ContinueBatch(part.batch, std::move(released));
+}
+
+void Writer::ApplyStatuses(WritePart part, ReplyStatuses& statuses, const OwnerHint& refuser) {
+  WriteBatch& batch = *part.batch;
+  WriteHistory& history = part.history;
+  MutationIndexes released;
+  std::size_t retried_count = 0;
+  for (const std::uint32_t index : part.indexes) {
+    const Mutation& mutation = batch.mutations[index];
+    Status status = statuses.TakeNextStatus();
+    if (IsFinalWriteCode(status.code(), mutation.kind)) {
+      history.misdirections = {};  // After progress, the rest only needs another owner.
+      batch.FinishMutation(index, DetermineOutcome(std::move(status), history, context_.runtime),
+                           released);
+      continue;
+    }
+    if (status.code() == StatusCode::kMisdirected) {
+      context_.view.InvalidateOwner(KeyRange::ForKey(mutation.key), refuser);
+    }
+    history.unanswered |= status.code() == StatusCode::kOutcomeUnknown;
+    history.last_error = std::move(status);
+    part.indexes[retried_count++] = index;
+  }
+  part.indexes.resize(retried_count);
+  if (!history.unanswered) history.lease = nullptr;
+  if (batch.erasure != nullptr) batch.erasure->history = history;
+  ContinueBatch(part.batch, std::move(released));
+  if (part.indexes.empty()) return;
+
+  const StatusCode code = history.last_error.code();
+  const Duration delay =
+      code == StatusCode::kMisdirected
+          ? ComputeBackoff(context_.runtime, context_.retry_budget, code, history.misdirections)
+                .delay
+          : Duration{};
+  if (delay == Duration{}) return RoutePart(std::move(part));
+  HoldPart(std::move(part), context_.runtime.Now() + delay);
+}
+
+void Writer::RoutePart(WritePart part) {
+  if (part.indexes.size() == 1) return RouteUniformPart(std::move(part));
+  for (WritePart& uniform : part.SplitByOwner(context_.view)) RouteUniformPart(std::move(uniform));
+}
+
+void Writer::RouteUniformPart(WritePart part) {
+  if (const GroupId group = part.FindFirstOwner(context_.view).group; group != GroupId{}) {
+    return EnqueuePart({group, 0}, std::move(part));
+  }
+  if (!std::exchange(part.history.has_missed_image, true) && TryHoldForLookup(part)) return;
+  const std::size_t max_bytes = std::min(kMaxPayloadBytes, part.CountWireBytes() / kMissFanOut);
+  while (!part.indexes.empty()) {
+    WritePart prefix = part.TakePrefix(max_bytes);
+    if (prefix.CountWireBytes() > kMaxUncreditedPayloadBytes && TryHoldForLookup(prefix)) continue;
+    const QueueId id(GroupId{}, ChooseMissQueue(prefix.GetFirstKey()));
+    EnqueuePart(id, std::move(prefix));
+  }
+}
+
+bool Writer::TryHoldForLookup(WritePart& part) {
+  const std::string& key = part.GetFirstKey();
+  const bool is_large = part.CountWireBytes() > kMaxUncreditedPayloadBytes;
+  if (part.history.has_failed_lookup || context_.view.is_transient() || !is_large) {
+    return false;
+  }
+  const HeldPartId id = HoldPart(std::move(part), TimePoint::max());
+  StartLocate(context_, key, context_.runtime.Now() + context_.timeout / 4,
+              [this, id](const Result<Location>&) { ReleaseLookedUpPart(id); });
+  return true;
+}
+
+Writer::HeldPartId Writer::HoldPart(WritePart part, TimePoint end_time) {
+  const HeldPartId id(std::min(end_time, part.batch->deadline), ++held_part_count_);
+  held_parts_.emplace(id, std::move(part));
+  ScheduleTimer(id.first);
+  return id;
+}
+
+void Writer::ReleaseLookedUpPart(HeldPartId id) {
+  auto held = held_parts_.extract(id);
+  if (!held) return;
+  WritePart& part = held.mapped();
+  part.history.has_failed_lookup = part.FindFirstOwner(context_.view).group == GroupId{};
+  RoutePart(std::move(part));
+}
+
+void Writer::EnqueuePart(QueueId id, WritePart part) {
+  std::optional<GroupWriter>& writer = queues_[id].writer;
+  if (!writer) {
+    writer.emplace(context_, shared_, static_cast<WriteDispatcher&>(*this), id.first, [this, id] {
+      context_.runtime.Defer(guard_.Wrap([this, id] { AdvanceQueue(id); }));
+    });
+  }
+  writer->EnqueuePart(std::move(part));
+}
+
+void Writer::AdvanceQueue(QueueId id) {
+  const auto entry = queues_.find(id);
+  if (entry == queues_.end()) return;
+  auto& [writer, due_time] = entry->second;
+  due_time = writer->Advance(context_.runtime.Now());
+  ScheduleTimer(due_time);
+  if (due_time == TimePoint::max() && writer->IsIdle()) queues_.erase(entry);
+}
+
+void Writer::ScheduleTimer(TimePoint time) {
+  if (time >= timer_time_) return;
+  timer_time_ = time;
+  timer_ = context_.runtime.Schedule(std::max(time - context_.runtime.Now(), Duration{}),
+                                     [this] { HandleTimer(); });
+}
+
+void Writer::HandleTimer() {
+  const TimePoint now = context_.runtime.Now();
+  while (!held_parts_.empty() && held_parts_.begin()->first.first <= now) {
+    WritePart part = std::move(held_parts_.extract(held_parts_.begin()).mapped());
+    if (now < part.batch->deadline) {
+      RoutePart(std::move(part));
+    } else {
+      FailPart(part);
+    }
+  }
+  std::vector<QueueId> due_ids;
+  for (const auto& [id, queue] : queues_) {
+    if (queue.due_time <= now) due_ids.push_back(id);
+  }
+  for (const QueueId& id : due_ids) AdvanceQueue(id);
+
+  timer_time_ = TimePoint::max();
+  TimePoint next_time = held_parts_.empty() ? TimePoint::max() : held_parts_.begin()->first.first;
+  for (const auto& [id, queue] : queues_) next_time = std::min(next_time, queue.due_time);
+  ScheduleTimer(next_time);
+}
+
+}  // namespace rpstore::client

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "client/write/group_writer.h"
+
+namespace rpstore::client {
+
+// Divides a client's mutations among the queues of their owners until each has a final status or
+// its deadline passes.
+class Writer final : private WriteDispatcher {
+ public:
+  explicit Writer(Context& context) : context_(context) {}
+
+  void Write(std::vector<Mutation> mutations, TimePoint deadline,
+             Callback<std::vector<Status>> done);
+  // Erases `erasure.slots` of `range` at `erasure.owner`, or reports kMisdirected if no one group
+  // owns them. `erasure` must outlive the call. If an attempt goes unanswered, `erasure.history`
+  // then says so, and all regions that are sent with that history erase each key at most once.
+  void EraseRegion(const KeyRange& range, RangeErasure& erasure, TimePoint deadline,
+                   Callback<Status> done);
+
+ private:
+  // Image misses have group zero, and several queues, so that one unavailable range does not delay
+  // all the others.
+  using QueueId = std::pair<GroupId, std::size_t>;
+  struct Queue {
+    std::optional<GroupWriter> writer;
+    TimePoint due_time = TimePoint::max();
+  };
+  using HeldPartId = std::pair<TimePoint, std::uint64_t>;  // The time is when the hold ends.
+
+  void StartBatch(const std::shared_ptr<WriteBatch>& batch, const WriteHistory& history);
+  // Routes the `released` mutations, and completes `batch` if it is finished.
+  void ContinueBatch(const std::shared_ptr<WriteBatch>& batch, MutationIndexes released,
+                     const WriteHistory& history = {});
+
+  void RoutePart(WritePart part) override;
+  void FailPart(const WritePart& part) override;
+  void ApplyStatuses(WritePart part, ReplyStatuses& statuses, const OwnerHint& refuser) override;
+
+  // Requires that all keys of `part` have the same owner, or none.
+  void RouteUniformPart(WritePart part);
+  // Holds `part` for a look-up of its first key, unless it should be forwarded instead.
+  bool TryHoldForLookup(WritePart& part);
+  HeldPartId HoldPart(WritePart part, TimePoint end_time);
+  void ReleaseLookedUpPart(HeldPartId id);
+  void EnqueuePart(QueueId id, WritePart part);
+
+  void AdvanceQueue(QueueId id);
+  void ScheduleTimer(TimePoint time);
+  void HandleTimer();
+
+  Context& context_;
+  SharedWriteState shared_{context_};
+  std::size_t pending_bytes_ = 0;
+  std::map<QueueId, Queue> queues_;  // Only those that are in use.
+  std::map<HeldPartId, WritePart> held_parts_;
+  std::uint64_t held_part_count_ = 0;
+  // One timer serves all queues. It is not postponed when a request ends, which would cost more
+  // than an occasional idle expiry.
+  std::unique_ptr<Timer> timer_;
+  TimePoint timer_time_ = TimePoint::max();
+  CallbackGuard guard_;
+};
+
+}  // namespace rpstore::client
