@@ -46,21 +46,21 @@ void AddEraseCommand(Command command) {
   });
 }
 
-KeyRange GetBucketRange(const Location& location) {
-  return {location.low, location.high.value_or(GetEndKey())};
+KeyRegion GetBucketRegion(const Location& location) {
+  return {{location.low, location.high.value_or(GetEndKey())}, SlotMask(location.slots)};
 }
 
 std::string FormatLocationAsJson(const Location& location) {
   nlohmann::json object = {{"epoch", location.epoch},
                            {"group", fmt::format("{:016x}", location.group)},
                            {"replicas", location.replicas}};
-  SetRangeFields(object, GetBucketRange(location));
+  SetRegionFields(object, GetBucketRegion(location));
   return object.dump() + '\n';
 }
 
 std::string FormatLocation(const Location& location) {
   return fmt::format("bucket    {}\nepoch     {}\ngroup     {:016x}\nreplicas  {} (leader first)\n",
-                     GetBucketRange(location).ToString(), location.epoch, location.group,
+                     GetBucketRegion(location).ToString(), location.epoch, location.group,
                      fmt::join(location.replicas, ", "));
 }
 

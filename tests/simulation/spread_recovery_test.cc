@@ -75,6 +75,7 @@ TEST_F(SpreadRecoveryTest, SiblingsWithDifferentBoundsAreListedOnceAndNeedNoRepa
     const Location location = client_.Locate(key).value();
     const bool has_moved = kMovedSlots.Contains(key);
     EXPECT_EQ(GroupId{location.group}, (has_moved ? target_ : source_).group);
+    EXPECT_EQ(SlotMask(location.slots), has_moved ? kMovedSlots : ~kMovedSlots);
   }
   EXPECT_EQ(client_.Administer("status").value()["problems"], json::array());
   EXPECT_EQ(Repair()["changes"], json::array());

@@ -98,6 +98,7 @@ Location ConvertToLocation(const LocatedBucket& located) {
     auto& replicas = location.replicas;
     replicas.insert(member.id == route.leader ? replicas.begin() : replicas.end(), member.address);
   }
+  location.slots = bucket.slots.bits();
   return location;
 }
 
