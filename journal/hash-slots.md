@@ -36,6 +36,9 @@ range. In the steady state a spread bucket is read from stored blocks like any o
 - **Withheld copies are a list, not a table.** After a forced recovery a group may hold its own slots, a handed-off copy and
   a prepared gather of the same keys, each with its own epoch.
 - **A range erasure records its slots.** Otherwise one sibling's result would stand for the other's after a gather.
+- **One imprecision remains.** A filter cannot say "these slots, before this time", so the source's cutoff is applied to all
+  slots of a gathered range. If the target has meanwhile applied a newer retention setting, it is not applied at all. Records
+  that expired during that one handoff can then reappear, if the new setting keeps them.
 
 ## Model
 
@@ -43,3 +46,9 @@ range. In the steady state a spread bucket is read from stored blocks like any o
 them new. The first version erased both keys in either order and in both modes: 28.7 million states, and the first slot
 mutant needed 20 million, because that mode was searched last. Fixing the order by symmetry and searching slots first gives
 10.8 million states, and at most 1.1 million per mutant.
+
+## Simulator
+
+300 seeds applied 33,000 spreads and 37,000 gathers of a bucket, counted on each replica. The first runs found no fault in the
+state machine. They failed only where other layers still ignored slots: a scan's miss was forwarded to the wrong sibling, and a
+range erasure never found an owner. The planted bug `gather_drops_deduplication` failed 2 of the first 98 seeds.

@@ -15,6 +15,13 @@ void BucketShuffler::Start(Duration duration, Duration mean_gap) {
   });
 }
 
+SlotMask BucketShuffler::DrawSlots(SlotMask owned_slots) {
+  if (!random_.DrawBoolean(spread_probability_)) return SlotMask::All();
+  if (random_.DrawBoolean()) return SlotMask(random_.engine()());
+  return owned_slots.GetLowest(
+      random_.DrawOneOf({1, owned_slots.size() / 2, owned_slots.size() - 1}));
+}
+
 void BucketShuffler::ShuffleOneBucket(const NodeContext& node) {
   std::vector<BucketGroup*> groups = node.buckets.groups();
   std::erase_if(groups, [](BucketGroup* group) {
@@ -40,7 +47,7 @@ void BucketShuffler::ShuffleOneBucket(const NodeContext& node) {
     range.high = buckets[std::min(index + 1, buckets.size() - 1)].range.high;
   const auto target =
       std::next(routes.begin(), static_cast<std::ptrdiff_t>(random_.DrawIndex(routes.size())));
-  group.HandOff(std::move(range), target->second, ignore_status);
+  group.HandOff(std::move(range), DrawSlots(buckets[index].slots), target->second, ignore_status);
 }
 
 }  // namespace rpstore

@@ -107,8 +107,9 @@ SeedResult RunSeed(std::uint64_t seed, SimulatorProfile profile) {
   const Duration fault_duration =
       random.DrawDuration(2s, profile == SimulatorProfile::kHotGroup ? 3s : 40s);
   workload.Start(calm_duration + fault_duration + 1s, random.DrawOneOf({400, 400, 1000, 2500}));
-  BucketShuffler shuffler(cluster, random.engine()());
-  if (random.DrawBoolean()) {
+  const double spread_probability = random.DrawOneOf({0.0, 0.1, 0.3, 0.5, 0.5, 0.9});
+  BucketShuffler shuffler(cluster, random.engine()(), spread_probability);
+  if (random.DrawBoolean(0.85)) {
     shuffler.Start(calm_duration + fault_duration, random.DrawDuration(5ms, 300ms));
   }
   cluster.world().RunFor(calm_duration);
