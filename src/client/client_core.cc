@@ -87,7 +87,7 @@ class RoutingClientCore final : public ClientCore {
     stats.messages = transport.messages_sent;
     stats.wire_bytes = transport.bytes_sent + transport.bytes_received;
     stats.connections = transport.open_connections;
-    stats.image_entries = context_.view.image().size();
+    stats.image_entries = context_.view.image().size() + context_.view.packed_index().size();
     return stats;
   }
 

@@ -13,11 +13,11 @@ namespace rpstore::client {
 namespace {
 
 constexpr std::size_t kMaxLearnedContacts = 16;
+constexpr std::size_t kPackedEntriesPerImageEntry = 8;
 constexpr std::size_t kMaxInvalidatedEntries = 1024;
 constexpr std::size_t kExpiryChecksPerBucket = 4;
 constexpr std::uint64_t kMaxRetentionCutoffSeconds = std::uint64_t{1} << 40;  // Fits a Timestamp.
 constexpr std::size_t kMaxFencedNodes = 4096;
-constexpr int kMaxJoinedEntries = 1024;
 // All members of a cached route may have been replaced, so every Nth attempt goes to another node.
 // N is odd because every second attempt of a write goes to the presumed leader.
 constexpr std::uint32_t kContactRetryPeriod = 5;
@@ -31,7 +31,9 @@ ClusterView::ClusterView(Runtime& runtime, const NodeHealth& health,
       confirmed_seeds_(confirmed_seeds),
       max_routes_(std::max<std::size_t>(options.max_image_entries, 1)),
       seed_count_(options.seeds.size()),
-      image_(options.max_image_entries) {
+      image_(options.max_image_entries),
+      packed_index_(kPackedEntriesPerImageEntry *
+                    std::min<std::size_t>(options.max_image_entries, UINT32_MAX)) {
   RP_CHECK(!options.seeds.empty());
   contacts_.reserve(seed_count_);
   for (const std::string& address : options.seeds) contacts_.push_back({NodeId{}, address});
@@ -39,13 +41,13 @@ ClusterView::ClusterView(Runtime& runtime, const NodeHealth& health,
 
 void ClusterView::ApplyAdjustment(const wire::ImageAdjustment& adjustment) {
   for (const wire::Route& route : adjustment.routes()) {
-    for (const std::uint64_t node : route.fenced()) {
-      if (fenced_nodes_.size() >= kMaxFencedNodes) fenced_nodes_.erase(fenced_nodes_.begin());
-      fenced_nodes_.insert(NodeId{node});
-    }
+    for (const std::uint64_t node : route.fenced()) AddFencedNode(NodeId{node});
   }
   is_transient_ = adjustment.transient();
-  if (is_transient_) return image_.Erase(KeyRange::All());
+  if (is_transient_) {
+    packed_index_.Clear();
+    return image_.Erase(KeyRange::All());
+  }
   for (const wire::Route& route : adjustment.routes()) MergeRoute(FromWire(route));
   if (const auto cutoff_s = std::min(adjustment.retention_cutoff_s(), kMaxRetentionCutoffSeconds)) {
     image_.EraseExpired(Timestamp(std::chrono::seconds(cutoff_s)),
@@ -54,10 +56,47 @@ void ClusterView::ApplyAdjustment(const wire::ImageAdjustment& adjustment) {
   for (const wire::Bucket& bucket : adjustment.buckets()) image_.Insert(FromWire(bucket));
 }
 
+void ClusterView::AddFencedNode(NodeId node) {
+  if (fenced_nodes_.size() >= kMaxFencedNodes) fenced_nodes_.erase(fenced_nodes_.begin());
+  fenced_nodes_.insert(node);
+}
+
+// The image takes precedence over the pages, so its outdated entries are replaced.
+void ClusterView::InsertPage(wire::PackedPage page) {
+  if (is_transient_ || !IsValidPage(page)) return;
+  const KeyRange range = FromWire(page.range());
+  if (image_.FindFirst(range.low, range.high, /*reverse=*/false) != nullptr) {
+    for (const BucketDescriptor& entry : UnpackPage(page, range)) {
+      if (image_.FindFirst(entry.range.low, entry.range.high, /*reverse=*/false) != nullptr) {
+        image_.Insert(entry);
+      }
+    }
+  }
+  packed_index_.InsertPage(std::move(page));
+}
+
+void ClusterView::UnpackEntries(const KeyRange& range, bool reverse) {
+  const BucketDescriptor* first = image_.FindFirst(range.low, range.high, reverse);
+  if (first != nullptr && first->slots.IsAll() &&
+      (reverse ? first->range.high >= range.high : first->range.low <= range.low)) {
+    return;
+  }
+  for (const BucketDescriptor& entry : packed_index_.UnpackFirstPage(range, reverse))
+    image_.Insert(entry);
+}
+
 void ClusterView::InvalidateOwner(const KeyRange& range, const OwnerHint& stale_owner) {
   if (stale_owner.group == GroupId{}) return;
+  const auto is_stale = [&stale_owner](const BucketDescriptor& entry) {
+    return entry.group == stale_owner.group && entry.epoch <= stale_owner.max_epoch;
+  };
+  packed_index_.EraseEntries(range, is_stale);
   for (const BucketDescriptor& entry : image_.List(range, kMaxInvalidatedEntries)) {
-    if (entry.group == stale_owner.group && entry.epoch <= stale_owner.max_epoch) {
+    if (is_stale(entry)) {
+      // Otherwise the older entries that this one hides would reappear.
+      packed_index_.EraseEntries(entry.range, [&entry](const BucketDescriptor& packed) {
+        return packed.slots.Overlaps(entry.slots) && packed.epoch <= entry.epoch;
+      });
       image_.Erase(entry.range, entry.slots);
       runtime_.HitProbe("client.image_entry_invalidated");
     }
@@ -66,32 +105,9 @@ void ClusterView::InvalidateOwner(const KeyRange& range, const OwnerHint& stale_
 
 OwnerHint ClusterView::FindOwner(std::string_view key) const {
   const BucketDescriptor* entry = image_.Find(key);
-  return entry ? OwnerHint{entry->group, entry->epoch, entry->epoch} : OwnerHint{};
-}
-
-OwnerHint ClusterView::ClipToFirstOwner(KeyRange& range, bool reverse) const {
-  const BucketDescriptor* entry = image_.FindFirst(range.low, range.high, reverse);
-  if (entry == nullptr) return {};
-  std::string_view low = range.low;
-  std::string_view high = range.high;
-  std::string_view& cursor = reverse ? high : low;
-  std::string& end = reverse ? range.low : range.high;
-  const auto starts_at_cursor = [&] {
-    return reverse ? entry->range.high >= high : entry->range.low <= low;
-  };
-  if (!starts_at_cursor()) {
-    end = reverse ? entry->range.high : entry->range.low;
-    return {};
-  }
-  OwnerHint owner{entry->group, entry->epoch, entry->epoch};
-  for (int count = 0; count < kMaxJoinedEntries; ++count) {
-    owner.max_epoch = std::max(owner.max_epoch, entry->epoch);
-    cursor = reverse ? entry->range.low : entry->range.high;
-    entry = image_.FindFirst(low, high, reverse);
-    if (entry == nullptr || entry->group != owner.group || !starts_at_cursor()) break;
-  }
-  if (low < high) end = cursor;
-  return owner;
+  if (entry != nullptr) return {entry->group, entry->epoch, entry->epoch};
+  const PackedOwner owner = packed_index_.FindOwner(key);
+  return {owner.group, owner.epoch, owner.epoch};
 }
 
 const GroupRoute* ClusterView::FindRoute(GroupId group) const {
@@ -129,6 +145,11 @@ const Peer& ClusterView::ChooseContact(GroupId group, const RetryState& retry) c
   });
 }
 
+const Peer& ClusterView::ChooseLearnedContact(const RetryState& retry) const {
+  return ChooseBestPeer(contacts_, retry, runtime_.random()(),
+                        [](const Peer& peer) { return peer.id == NodeId{}; });
+}
+
 void ClusterView::MergeRoute(const GroupRoute& update) {
   if (update.members.empty()) return;
   if (routes_.size() >= max_routes_ && !routes_.contains(update.group)) {
@@ -141,6 +162,7 @@ void ClusterView::MergeRoute(const GroupRoute& update) {
   std::unique_ptr<GroupRoute>& route = routes_[update.group];
   if (!route) route = std::make_unique<GroupRoute>();
   if (!MergeGroupRoute(*route, update)) return;
+  ++route_change_count_;
   for (const Peer& member : update.members) AddContact(member);
 }
 

@@ -10,6 +10,7 @@
 
 #include "client/node_health.h"
 #include "routing/image.h"
+#include "routing/packed_index.h"
 #include "rpstore/types.h"
 
 namespace rpstore::client {
@@ -21,8 +22,9 @@ struct OwnerHint {
   Epoch max_epoch{};  // Of all keys.
 };
 
-// A client's hints: the image, the groups' routes, and nodes to ask on a miss. References and
-// pointers that it returns are valid until the next change.
+// A client's hints: the image, packed index pages for the keys that it lacks, the groups' routes,
+// and nodes to ask on a miss. References and pointers that it returns are valid until the next
+// change.
 class ClusterView {
  public:
   // Requires at least one seed. `confirmed_seeds` may grow later; they are preferred to the others.
@@ -31,12 +33,14 @@ class ClusterView {
 
   void ApplyAdjustment(const wire::ImageAdjustment& adjustment);
   void MergeRoute(const GroupRoute& update);
+  void AddFencedNode(NodeId node);
+  void InsertPage(wire::PackedPage page);
+  // Copies packed entries into image() if that lacks the start (the end, if `reverse`) of `range`.
+  void UnpackEntries(const KeyRange& range, bool reverse);
   // Forgets the entries that overlap `range` and are no newer than `stale_owner`.
   void InvalidateOwner(const KeyRange& range, const OwnerHint& stale_owner);
 
   OwnerHint FindOwner(std::string_view key) const;
-  // Shrinks `range` to its longest first (last, if `reverse`) part that has one owner, or none.
-  OwnerHint ClipToFirstOwner(KeyRange& range, bool reverse) const;
   // These return nullptr if the route or the leader is not known.
   const GroupRoute* FindRoute(GroupId group) const;
   const Peer* FindLeader(GroupId group) const;
@@ -48,12 +52,19 @@ class ClusterView {
                          NodeId avoided = {}) const;
   // Returns the healthiest node that `retry` has not tried, preferably no member of `group`.
   const Peer& ChooseContact(GroupId group, const RetryState& retry) const;
+  // Likewise, but preferably no seed, since all clients share the seeds.
+  const Peer& ChooseLearnedContact(const RetryState& retry) const;
 
   // Whether `node` was declared dead. It may still run, and answer from an abandoned history.
   bool IsFenced(NodeId node) const { return fenced_nodes_.contains(node); }
   // Whether the cluster forbids keeping an image (RP*N).
   bool is_transient() const { return is_transient_; }
   const Image& image() const { return image_; }
+  const PackedIndex& packed_index() const { return packed_index_; }
+  // In no particular order.
+  const auto& routes() const { return routes_; }
+  // The number of times that a route was added or changed.
+  std::uint64_t route_change_count() const { return route_change_count_; }
 
  private:
   void AddContact(const Peer& peer);
@@ -68,6 +79,8 @@ class ClusterView {
   const std::size_t max_routes_;
   const std::size_t seed_count_;
   Image image_;
+  PackedIndex packed_index_;
+  std::uint64_t route_change_count_ = 0;
   absl::flat_hash_map<GroupId, std::unique_ptr<GroupRoute>> routes_;
   std::vector<Peer> contacts_;  // The seeds, then a sample of the learned members.
   absl::btree_set<NodeId> fenced_nodes_;

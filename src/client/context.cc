@@ -23,7 +23,6 @@ Context::Context(Runtime& runtime, const ClientOptions& options)
       binding(runtime, *transport, options),
       health(runtime),
       view(runtime, health, binding.confirmed_seeds(), options),
-      prefetcher(*this, options.max_image_entries),
       reads(runtime, *transport, view, health, options.read_budget_bytes) {}
 
 Context::~Context() = default;
@@ -59,6 +58,9 @@ void Context::ApplyReplyHeader(const wire::ReplyHeader& header) {
   if (!header.has_adjustment()) return;
   ++stats.iams;
   view.ApplyAdjustment(header.adjustment());
+  if (header.forwards() > 0 && !header.adjustment().buckets().empty()) {
+    resolver.RecordForward(header.adjustment().buckets(0).range().low());
+  }
 }
 
 void Context::StartOperation(std::unique_ptr<Operation> operation) {

@@ -4,9 +4,9 @@
 #include <memory>
 
 #include "client/cluster_view.h"
-#include "client/image_prefetcher.h"
 #include "client/pushed_adjustments.h"
 #include "client/rpc/cluster_binding.h"
+#include "client/rpc/route_resolver.h"
 #include "client/scan/read_state.h"
 #include "protocol/transport.h"
 
@@ -53,7 +53,7 @@ struct Context {
   ClusterBinding binding;
   NodeHealth health;
   ClusterView view;
-  ImagePrefetcher prefetcher;
+  RouteResolver resolver{*this};
   PushedAdjustments pushed_adjustments{*this};
   RetryBudget retry_budget;
   ReadState reads;

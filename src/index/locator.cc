@@ -23,6 +23,7 @@ Locator::Locator(Runtime& runtime, Transport& transport, Membership& membership,
                  BucketHost& buckets, Metrics& metrics)
     : context_{runtime, transport, membership, buckets},
       broadcast_(context_, metrics),
+      section_cache_(context_, page_store_, metrics),
       lookups_(GetIndexLookupCounter(metrics)),
       entry_count_(
           metrics.GetGauge("index_entries", "Descriptors in the index pages on this node.")),
@@ -166,6 +167,7 @@ void Locator::OnPublication(const Incoming& incoming) {
 
 void Locator::RunMaintenance() {
   recent_handoffs_.StartPeriod();
+  section_cache_.EvictUnusedPages();
   if (!IsIndexEnabled()) return;
   page_store_.StartPeriod();
   page_resizer_.ResizePages();

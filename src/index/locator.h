@@ -7,7 +7,9 @@
 #include "index/owner_broadcast.h"
 #include "index/page_resizer.h"
 #include "index/recent_handoffs.h"
+#include "index/route_table_service.h"
 #include "index/routing_target.h"
+#include "index/section_cache.h"
 
 namespace rpstore {
 
@@ -61,6 +63,8 @@ class Locator {
   PageStore page_store_{context_};
   PageResizer page_resizer_{context_, page_store_};
   OwnerBroadcast broadcast_;
+  SectionCache section_cache_;
+  RouteTableService route_table_{context_.runtime, context_.transport, context_.membership};
   RecentHandoffs recent_handoffs_{context_};
   prometheus::Counter& lookups_;
   prometheus::Gauge& entry_count_;

@@ -7,6 +7,12 @@
 
 namespace rpstore {
 
+bool EndsBefore(const KeyRange& range, Timestamp cutoff) {
+  const std::optional<DecodedKey> low = DecodeKey(range.low);
+  const std::optional<DecodedKey> high = DecodeKey(range.high);
+  return low && high && low->route == high->route && high->time < cutoff;
+}
+
 Image::SearchKey::SearchKey(std::string_view key) : text(key) {
   key.copy(reinterpret_cast<char*>(prefix.data()), sizeof(prefix));
   for (std::uint64_t& word : prefix) boost::endian::big_to_native_inplace(word);
@@ -82,10 +88,7 @@ void Image::Erase(const KeyRange& range, SlotMask slots) {
 void Image::EraseExpired(Timestamp cutoff, std::size_t max_count) {
   auto entry = entries_.lower_bound(SearchKey(expiry_cursor_));
   for (; max_count > 0 && entry != entries_.end(); --max_count) {
-    const std::optional<DecodedKey> low = DecodeKey(entry->range().low);
-    const std::optional<DecodedKey> high = DecodeKey(entry->range().high);
-    const bool is_expired = low && high && low->route == high->route && high->time < cutoff;
-    entry = is_expired ? RemoveEntry(entry) : std::next(entry);
+    entry = EndsBefore(entry->range(), cutoff) ? RemoveEntry(entry) : std::next(entry);
   }
   expiry_cursor_ = entry == entries_.end() ? "" : entry->key();
 }

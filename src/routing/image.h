@@ -17,6 +17,9 @@
 
 namespace rpstore {
 
+// Returns whether `range` lies within one route and ends before `cutoff`.
+bool EndsBefore(const KeyRange& range, Timestamp cutoff);
+
 // A partial, bounded, possibly stale map from regions to groups: a client's image, or the content
 // of an index page. Entries are disjoint, but the ranges of siblings overlap. Not thread-safe.
 class Image {

@@ -62,6 +62,7 @@ void ScanFetcher::PlanSegment(const ScanSegment& segment, TimePoint deadline) {
     is_round_over_budget_ = true;
     return;
   }
+  context_.view.UnpackEntries(segment.region.range, coverage_.order().reverse);
   planner_.PlanSegment(segment);
   if (context_.pushed_adjustments.ClaimAdjustment(segment.region.range)) ++stats_.counters().iams;
 }
@@ -159,7 +160,7 @@ void ScanFetcher::HandleOutcome(std::uint64_t request_id, const ScanCall& call,
     if (!attachment.empty()) last_reply_time_ = now;
     if (request_id == 1 && plan.is_miss && !options_.is_point_read && !reply.header().broadcast() &&
         (reply.has_redirect() || reply.header().forwards() > 0)) {
-      context_.prefetcher.RecordMiss();
+      context_.resolver.RecordReadMiss(plan.regions.front().range.low);
     }
     replies_.HandleReply(plan, reply, attachment);
   } else if (entry) {

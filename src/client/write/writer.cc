@@ -132,12 +132,20 @@ void Writer::RouteUniformPart(WritePart part) {
 bool Writer::TryHoldForLookup(WritePart& part) {
   const std::string& key = part.GetFirstKey();
   const bool is_large = part.CountWireBytes() > kMaxUncreditedPayloadBytes;
-  if (part.history.has_failed_lookup || context_.view.is_transient() || !is_large) {
-    return false;
+  if (part.history.has_failed_lookup || context_.view.is_transient()) return false;
+  if (!is_large && !context_.resolver.RecordMiss(key)) return false;
+  // The sections of the other keys are fetched in parallel.
+  const std::size_t stride = 1 + part.indexes.size() / kMissFanOut;
+  for (std::size_t position = stride; position < part.indexes.size(); position += stride) {
+    context_.resolver.RecordMiss(part.batch->mutations[part.indexes[position]].key);
   }
   const HeldPartId id = HoldPart(std::move(part), TimePoint::max());
-  StartLocate(context_, key, context_.runtime.Now() + context_.timeout / 4,
-              [this, id](const Result<Location>&) { ReleaseLookedUpPart(id); });
+  const auto release = [this, id] { ReleaseLookedUpPart(id); };
+  if (is_large) {
+    context_.resolver.ResolveOwner(key, release);
+  } else {
+    context_.resolver.AwaitLookup(key, release);
+  }
   return true;
 }
 

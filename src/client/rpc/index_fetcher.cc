@@ -1,0 +1,168 @@
+#include "client/rpc/index_fetcher.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "client/context.h"
+#include "routing/wire_conversion.h"
+
+namespace rpstore::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMinFetchInterval = 2s;  // A server's cache is not fresher than this.
+// Thousands of new clients queue at the servers for this long, and must not fetch twice then.
+constexpr Duration kHedgeDelay = 750ms;
+constexpr Duration kFetchTimeout = 5s;
+// A refresh is one request, and these forwards have cost at least as many.
+constexpr int kForwardsPerSectionRefresh = 4;
+constexpr std::uint64_t kRouteChangesPerTableRefresh = 8;
+
+}  // namespace
+
+bool IndexFetcher::RequestSection(std::string_view key, bool needs_history) {
+  if (context_.view.is_transient()) return false;
+  const auto entry = FindSection(key);
+  if (entry == sections_.end()) {
+    if (!IsRecent(table_lookup_)) FetchTable();
+    if (!table_lookup_.is_pending()) return false;
+    table_lookup_.AddWaiter(
+        [this, key = std::string(key), needs_history] { RequestSection(key, needs_history); });
+    return true;
+  }
+  Section& section = entry->second;
+  if (section.lookup.is_pending()) return true;
+  if (IsRecent(section.lookup) && (section.has_history || !needs_history)) return false;
+  section.has_history |= needs_history;
+  FetchSection(entry);
+  return true;
+}
+
+void IndexFetcher::AwaitSection(std::string_view key, Task done) {
+  const auto entry = FindSection(key);
+  if (entry == sections_.end() && table_lookup_.is_pending()) {
+    return table_lookup_.AddWaiter(
+        [this, key = std::string(key), done = std::move(done)]() mutable {
+          AwaitSection(key, std::move(done));
+        });
+  }
+  if (entry == sections_.end() || !entry->second.lookup.is_pending()) return done();
+  entry->second.lookup.AddWaiter(std::move(done));
+}
+
+void IndexFetcher::RecordForward(std::string_view key) {
+  const auto entry = FindSection(key);
+  if (entry == sections_.end() || context_.view.is_transient()) return;
+  Section& section = entry->second;
+  if (++section.forward_count >= kForwardsPerSectionRefresh && !IsRecent(section.lookup)) {
+    FetchSection(entry);
+  }
+  if (context_.view.route_change_count() >= route_change_count_ + kRouteChangesPerTableRefresh &&
+      !IsRecent(table_lookup_)) {
+    FetchTable();
+  }
+}
+
+bool IndexFetcher::IsRecent(const HedgedLookup& lookup) const {
+  return lookup.IsActiveSince(context_.runtime.Now() - kMinFetchInterval);
+}
+
+IndexFetcher::SectionMap::iterator IndexFetcher::FindSection(std::string_view key) {
+  const auto next = sections_.upper_bound(key);
+  return next == sections_.begin() ? sections_.end() : std::prev(next);
+}
+
+void IndexFetcher::FetchTable() {
+  auto send = [this, retry = RetryState()](int /*attempt*/, Callback<bool> done) mutable {
+    context_.runtime.HitProbe("client.routes_fetched");
+    const Peer node = context_.view.ChooseLearnedContact(retry);
+    retry.AddFailedPeer(node);
+    context_.transport->Call(
+        node, MessageType::kFetchRoutes, wire::RequestHeader(), {}, kFetchTimeout,
+        [this, node, done = std::move(done)](const Result<Incoming>& answer) mutable {
+          wire::RouteTableChecksum reply;
+          google::protobuf::Arena arena;
+          auto& table = *google::protobuf::Arena::CreateMessage<wire::RouteTable>(&arena);
+          const bool is_valid = context_.ParseReply(node, answer, reply).ok() &&
+                                reply.checksum() == ComputeChecksum(answer->attachment.view()) &&
+                                table.ParseFromArray(answer->attachment.data(),
+                                                     static_cast<int>(answer->attachment.size()));
+          if (is_valid) ApplyTable(table);
+          done(is_valid);
+        });
+  };
+  table_lookup_.Start(context_.runtime, kHedgeDelay, std::move(send));
+}
+
+void IndexFetcher::ApplyTable(const wire::RouteTable& table) {
+  const auto list_nodes = [&table](const auto& indexes) {
+    std::vector<Peer> nodes;
+    nodes.reserve(indexes.size());
+    for (const std::uint32_t index : indexes) {
+      if (std::cmp_less(index, table.nodes_size())) {
+        nodes.push_back(FromWire(table.nodes(static_cast<int>(index))));
+      }
+    }
+    return nodes;
+  };
+  for (const std::uint64_t node : table.fenced()) context_.view.AddFencedNode(NodeId{node});
+  for (const wire::RouteTable::Group& group : table.groups()) {
+    GroupRoute route{.group = GroupId{group.group()},
+                     .version = group.version(),
+                     .members = list_nodes(group.members()),
+                     .term = Term{group.term()}};
+    if (group.leader() != 0 && group.leader() <= route.members.size()) {
+      route.leader = route.members[group.leader() - 1].id;
+    }
+    context_.view.MergeRoute(route);
+  }
+  route_change_count_ = context_.view.route_change_count();
+
+  SectionMap previous = std::exchange(sections_, {});
+  for (const wire::RouteTable::Section& section : table.sections()) {
+    std::vector<std::uint32_t> indexes(section.servers().begin(), section.servers().end());
+    std::shuffle(indexes.begin(), indexes.end(), context_.runtime.random());
+    indexes.resize(std::min<std::size_t>(indexes.size(), HedgedLookup::kMaxAttempts));
+    std::vector<Peer> servers = list_nodes(indexes);
+    if (servers.empty()) continue;
+    sections_.insert(previous.extract(section.low()));
+    sections_[section.low()].servers = std::move(servers);
+  }
+  std::erase_if(previous, [](const auto& entry) { return !entry.second.lookup.is_pending(); });
+  sections_.merge(previous);
+}
+
+void IndexFetcher::FetchSection(SectionMap::iterator entry) {
+  Section& section = entry->second;
+  section.forward_count = 0;
+  const auto next = std::next(entry);
+  const KeyRange range{entry->first, next == sections_.end() ? GetEndKey() : next->first};
+  wire::SectionRequest request;
+  ToWire(range, *request.mutable_range());
+  request.set_omits_history(!section.has_history);
+  for (const std::uint64_t digest : context_.view.packed_index().ListDigests(range)) {
+    request.add_known_digests(digest);
+  }
+  auto send = [this, &section, request = std::move(request)](int attempt, Callback<bool> done) {
+    context_.runtime.HitProbe("client.section_fetched");
+    const Peer node = section.servers[attempt % section.servers.size()];
+    context_.transport->Call(
+        node, MessageType::kFetchSection, request, {}, kFetchTimeout,
+        [this, node, done = std::move(done)](const Result<Incoming>& answer) mutable {
+          wire::SectionReply reply;
+          const bool is_valid = context_.ParseReply(node, answer, reply).ok();
+          for (const std::string& bytes : reply.pages()) {
+            wire::PackedPage page;
+            if (page.ParseFromString(bytes)) context_.view.InsertPage(std::move(page));
+          }
+          if ((!is_valid || reply.has_split()) && !IsRecent(table_lookup_)) FetchTable();
+          done(is_valid);
+        });
+  };
+  std::ranges::stable_sort(section.servers, {},
+                           [this](const Peer& node) { return context_.health.GetSuspicion(node); });
+  section.lookup.Start(context_.runtime, kHedgeDelay, std::move(send));
+}
+
+}  // namespace rpstore::client

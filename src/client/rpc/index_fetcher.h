@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "client/rpc/retry.h"
+#include "protocol/directory.pb.h"
+#include "routing/hedged_lookup.h"
+
+namespace rpstore::client {
+
+struct Context;
+
+// Fills a client's view in bulk: first with the route table, and then with the sections of the
+// index that its keys fall in. Each is fetched at most once in two seconds.
+class IndexFetcher {
+ public:
+  explicit IndexFetcher(Context& context) : context_(context) {}
+
+  // Fetches the section of `key`, unless that was done recently. Returns whether it is on its way.
+  bool RequestSection(std::string_view key, bool needs_history);
+  // Runs `done` once no fetch for `key` is pending, which may be inline.
+  void AwaitSection(std::string_view key, Task done);
+  // A request for `key` was forwarded. Every few of these refresh its section and the routes.
+  void RecordForward(std::string_view key);
+
+ private:
+  struct Section {
+    std::vector<Peer> servers;  // One for each attempt, or fewer. Not empty.
+    bool has_history = false;
+    int forward_count = 0;  // Since the last fetch.
+    HedgedLookup lookup;
+  };
+  using SectionMap = std::map<std::string, Section, std::less<>>;  // By low bound.
+
+  bool IsRecent(const HedgedLookup& lookup) const;
+  // Returns sections_.end() if no section contains `key`.
+  SectionMap::iterator FindSection(std::string_view key);
+  void FetchTable();
+  void ApplyTable(const wire::RouteTable& table);
+  void FetchSection(SectionMap::iterator entry);
+
+  Context& context_;
+  HedgedLookup table_lookup_;
+  // ClusterView::route_change_count after the latest table.
+  std::uint64_t route_change_count_ = 0;
+  SectionMap sections_;
+};
+
+}  // namespace rpstore::client

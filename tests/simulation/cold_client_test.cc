@@ -1,0 +1,144 @@
+// New writers of arbitrary keys in a file of many buckets.
+//
+// The large files take minutes and print their figures:
+//   simulation_test --gtest_also_run_disabled_tests --gtest_filter='*LargeFile*'
+
+#include <gtest/gtest.h>
+
+#include "protocol/frame.h"
+#include "rpstore/key_codec.h"
+#include "simulation/harness/sim_cluster.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The parameter is the number of records. A bucket holds about two.
+class ColdClientTest : public testing::TestWithParam<int> {
+ protected:
+  static constexpr std::chrono::seconds kHistorySpan = 36h;
+  static constexpr int kRecordsPerRoute = 40;
+
+  void SetUp() override {
+    ASSERT_TRUE(cluster_.Initialize().ok());
+    world_.RunFor(10s);
+    SimClient& loader = cluster_.AddClient();
+    for (int count = 0; count < GetParam();) {
+      std::vector<Mutation> batch(std::clamp(count / 8, 4, 1000));
+      for (Mutation& mutation : batch) {
+        mutation = {.key = DrawKey(kHistorySpan), .value = std::string(1400, 'v')};
+        ++count;
+      }
+      for (const Status& status : loader.Write(batch))
+        ASSERT_TRUE(status.ok()) << status.ToString();
+      world_.RunFor(200ms);
+    }
+    world_.RunFor(15s);
+  }
+
+  std::string DrawKey(std::chrono::seconds max_age) {
+    const Timestamp now =
+        std::chrono::floor<std::chrono::seconds>(cluster_.machine(0).GetWallTime());
+    const std::string route =
+        fmt::format("R{}", world_.random()() % (GetParam() / kRecordsPerRoute));
+    const std::chrono::seconds age(world_.random()() % max_age.count());
+    return EncodeKey(route, now - age, std::to_string(++key_count_)).value();
+  }
+
+  // Returns how many of the inserts were forwarded. One in 50 is hours late.
+  int InsertRecords(SimClient& writer, int count, std::chrono::seconds max_age) {
+    int forwarded_count = 0;
+    for (int index = 1; index <= count; ++index) {
+      const std::uint64_t previous_forwards = writer.core().GetStats().forwards;
+      EXPECT_TRUE(writer.Insert(DrawKey(index % 50 == 0 ? 4h : max_age), "v").ok());
+      forwarded_count += writer.core().GetStats().forwards > previous_forwards ? 1 : 0;
+    }
+    return forwarded_count;
+  }
+
+  std::size_t CountBuckets() const {
+    std::size_t count = 0;
+    for (const Node* node : cluster_.ListRunningNodes()) {
+      for (BucketGroup* group : node->context().buckets.groups()) {
+        if (group->replica().IsLeader()) count += group->GetBucketCount();
+      }
+    }
+    return count;
+  }
+
+  SimCluster cluster_{{.node_count = GetParam() > 100'000 ? 60U : 24U,
+                       .settings = {{"bucket-capacity", "4KiB"}, {"placement", "scatter"}},
+                       .configure_node = [](NodeOptions& options) {
+                         options.storage = {};
+                         options.group_limits = {};
+                         options.SetMemoryLimit(64 << 20);
+                       }}};
+  SimulatedWorld& world_ = cluster_.world();
+  int key_count_ = 0;
+};
+
+using ColdWriterTest = ColdClientTest;
+INSTANTIATE_TEST_SUITE_P(, ColdClientTest, testing::Values(600));
+INSTANTIATE_TEST_SUITE_P(SmallFile, ColdWriterTest, testing::Values(4000));
+INSTANTIATE_TEST_SUITE_P(DISABLED_LargeFile, ColdWriterTest, testing::Values(16'000, 640'000));
+
+TEST_P(ColdWriterTest, AtMostTwoPercentAreForwardedAfterTheFirstHundredInserts) {
+  std::vector<std::uint64_t> entry_counts;
+  for (const std::chrono::seconds max_age : {2s, kHistorySpan}) {
+    SimClient& writer = cluster_.AddClient();
+    const int early_count = InsertRecords(writer, 100, max_age);
+    const int later_count = InsertRecords(writer, 500, max_age);
+    const ClientStats stats = writer.core().GetStats();
+    fmt::print(
+        "{} buckets, keys up to {} s old: {} of 100 and {} of 500 inserts forwarded; {} messages, "
+        "{} bytes, {} entries\n",
+        CountBuckets(), max_age.count(), early_count, later_count, stats.messages, stats.wire_bytes,
+        stats.image_entries);
+    EXPECT_LE(later_count, 10);
+    entry_counts.push_back(stats.image_entries);
+  }
+  EXPECT_LT(entry_counts[0], entry_counts[1] / 2);
+}
+
+TEST_P(ColdClientTest, ClientWithTwoRequestsFetchesNothing) {
+  const std::uint64_t fetch_count = world_.GetProbeCount("client.routes_fetched");
+  for (int round = 0; round < 20; ++round) {
+    SimClient& client = cluster_.AddClient();
+    InsertRecords(client, 1, kHistorySpan);
+    EXPECT_LE(client.core().GetStats().forwards, 2);
+    EXPECT_TRUE(client.Scan({.from = DrawKey(kHistorySpan), .limit = 100}));
+  }
+  EXPECT_EQ(world_.GetProbeCount("client.routes_fetched"), fetch_count);
+}
+
+TEST_P(ColdClientTest, WritesAreForwardedWhileBulkLookupsGetNoAnswer) {
+  for (const MessageType type :
+       {MessageType::kFetchRoutes, MessageType::kFetchSection, MessageType::kFetchPackedPage}) {
+    world_.network().SetFrameFilter([type](auto& /*from*/, auto& /*to*/, const Slice& bytes) {
+      return FrameFault{.drop = DecodeFrame(bytes).value().header.type == type};
+    });
+    EXPECT_GT(InsertRecords(cluster_.AddClient(), 30, kHistorySpan), 5);
+  }
+}
+
+TEST_P(ColdClientTest, SimultaneousClientsShareTheFetchesOfEachPage) {
+  constexpr int kClientCount = 200;
+  const std::uint64_t fetch_count = world_.GetProbeCount("index.packed_page_fetched");
+  int acknowledged_count = 0;
+  for (int index = 0; index < kClientCount; ++index) {
+    SimClient& writer = cluster_.AddClient();
+    for (int count = 0; count < 5; ++count) {
+      writer.StartWrite({{.key = DrawKey(2s), .value = "v"}},
+                        [&](const auto& statuses) { acknowledged_count += statuses[0].ok(); });
+    }
+  }
+  ASSERT_TRUE(world_.RunUntil([&] { return acknowledged_count == 5 * kClientCount; }, 1s));
+  const std::uint64_t added_count = world_.GetProbeCount("index.packed_page_fetched") - fetch_count;
+  EXPECT_GT(added_count, 0);
+  EXPECT_LE(added_count,
+            cluster_.node_count() * cluster_.node(0)->context().membership.page_bounds().size());
+}
+
+}  // namespace
+}  // namespace rpstore
