@@ -103,7 +103,9 @@ void SharedLookups::StartRound(const LookupId& id) {
     context_.runtime.HitProbe("lookup.failed");
     return CompleteWaiters(lookups_.extract(id).mapped());
   }
-  lookup.timer = context_.runtime.Schedule(kFirstRoundTimeout * (1 << lookup.round_count++),
+  // If this node is slow, the others probably are too, and a further round would only add load.
+  const Duration timeout = kFirstRoundTimeout + 4 * context_.runtime.GetLoad().queue_delay;
+  lookup.timer = context_.runtime.Schedule(timeout * (1 << lookup.round_count++),
                                            [this, id] { StartRound(LookupId(id)); });
   if (id.first == GroupId{}) return AskIndex(id, lookup);
   AskGroup(id, lookup);
@@ -185,7 +187,7 @@ void SharedLookups::HandleReply(const LookupId& id, const wire::LocateReply& rep
   if (reply.header().adjustment().routes().empty()) return;
   lookup.reply = reply;
   lookup.timer =
-      context_.runtime.Schedule(id.first == GroupId{} ? kPageReplyLifetime : kGroupReplyLifetime,
+      context_.runtime.Schedule((id.first == GroupId{} ? kPageReplyLifetime : kGroupReplyLifetime) + 2 * context_.runtime.GetLoad().queue_delay,
                                 [this, entry] { lookups_.erase(entry); });
   CompleteWaiters(lookup);
 }
