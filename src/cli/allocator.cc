@@ -1,5 +1,9 @@
 #include "cli/allocator.h"
 
+#include <unistd.h>
+
+#include <fstream>
+
 #ifdef RPSTORE_MIMALLOC
 #include <mimalloc.h>
 #endif
@@ -11,6 +15,13 @@ void ReleaseFreeMemory() {
 #ifdef RPSTORE_MIMALLOC
   mi_collect(/*force=*/true);
 #endif
+}
+
+std::uint64_t ReadResidentBytes() {
+  std::uint64_t total_pages = 0;
+  std::uint64_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> total_pages >> resident_pages;
+  return resident_pages * getpagesize();
 }
 
 }  // namespace
@@ -36,7 +47,8 @@ void MemoryRetentionPolicy::ReportActivity(TimePoint now, bool has_requests) {
   // Bursts without requests, such as many nodes joining, also leave free memory resident.
   constexpr Duration kReleasePeriod = std::chrono::seconds(10);
   if (has_requests) retention_end_time_ = now + kRetentionTime;
-  const bool retains_memory = now < retention_end_time_.load();
+  const bool retains_memory =
+      now < retention_end_time_.load() && ReadResidentBytes() < memory_limit_bytes_ / 2;
   SetMemoryRetention(retains_memory);
   if (retains_memory || now < next_release_time_.load()) return;
   next_release_time_ = now + kReleasePeriod;

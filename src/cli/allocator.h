@@ -18,13 +18,17 @@ void EnableHugePages();
 
 // Limits retention to the time in which a server has reads or writes. Each reuse of a freed page
 // postpones the release of its whole segment, so heartbeats alone would keep the peak of a burst
-// resident forever (journal/allocator.md).
+// resident forever (journal/allocator.md). It also needs half of the memory limit to be free.
 class MemoryRetentionPolicy {
  public:
+  explicit MemoryRetentionPolicy(std::uint64_t memory_limit_bytes)
+      : memory_limit_bytes_(memory_limit_bytes) {}
+
   // Every event loop calls this periodically, on its own thread.
   void ReportActivity(TimePoint now, bool has_requests);
 
  private:
+  const std::uint64_t memory_limit_bytes_;
   std::atomic<TimePoint> retention_end_time_{TimePoint::min()};
   std::atomic<TimePoint> next_release_time_{TimePoint::min()};
 };

@@ -95,6 +95,9 @@ void ExitIfRemovedAsDead(const NodeContext& context) {
 
 class ServerProcess {
  public:
+  explicit ServerProcess(std::uint64_t memory_limit_bytes)
+      : retention_policy_(memory_limit_bytes) {}
+
   Status Start(const ServerFlags& flags) {
     auto loops = EventLoop::CreateGroup(
         {.tls_directory = flags.tls_directory,
@@ -182,7 +185,7 @@ class ServerProcess {
 Status RunServer(const ServerFlags& flags) {
   RP_RETURN_IF_ERROR(CheckDirectories(flags));
   ConfigureProcess();
-  ServerProcess server;
+  ServerProcess server(flags.memory_limit.bytes);
   RP_RETURN_IF_ERROR(server.Start(flags));
   if (!flags.pid_path.empty()) RP_RETURN_IF_ERROR(WritePidFile(flags.pid_path));
   server.Run();
