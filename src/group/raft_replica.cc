@@ -16,8 +16,6 @@ namespace {
 constexpr std::size_t kMaxApplyBytesPerIteration = std::size_t{512} << 10;
 // Beyond this many unapplied or unsynced bytes, a replica accepts no further entries.
 constexpr std::size_t kMaxBacklogBytes = std::size_t{64} << 20;
-// Below the 400 ms of queue delay at which a leader starts to refuse writes.
-constexpr std::int64_t kDiskSuspicionTicks = ToTicks(std::chrono::milliseconds(200));
 
 Status MakeNotLeaderError() { return {StatusCode::kNotLeader, "the replica is not the leader"}; }
 
@@ -131,10 +129,6 @@ void RaftReplica::TransferLeadership(NodeId target) {
     return;
   }
   if (raft_.TransferLeadership(target).ok()) MarkChanged();
-}
-
-bool RaftReplica::IsDiskSuspected() const {
-  return raft_.GetSyncDelayTicks() >= kDiskSuspicionTicks && raft_.IsSuccessorAheadOfDisk();
 }
 
 void RaftReplica::RequestConfirmation() {

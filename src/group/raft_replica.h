@@ -20,10 +20,6 @@ class RaftReplica final : public Replica {
 
   GroupId group() const override { return group_; }
   bool IsLeader() const override { return applier_.leader_term() != Term{}; }
-  bool IsDiskSuspected() const override;
-  bool IsLosingLeadership() const override {
-    return raft_.CheckCanPropose().code() == StatusCode::kUnavailable;
-  }
   GroupRoute GetRoute() const override;
   ReplicaStatus GetStatus() const override;
   Result<LogPosition> Propose(Slice command, Urgency urgency) override;

@@ -57,10 +57,6 @@ class Replica {
   virtual GroupId group() const = 0;
   // The latest value passed to StateMachine::OnLeadershipChanged.
   virtual bool IsLeader() const = 0;
-  // Returns whether this leader's disk seems hung, so that it will soon yield to a follower.
-  virtual bool IsDiskSuspected() const = 0;
-  // Returns whether this leader has lost its quorum or is transferring its leadership.
-  virtual bool IsLosingLeadership() const = 0;
   virtual GroupRoute GetRoute() const = 0;
   virtual ReplicaStatus GetStatus() const = 0;
 

@@ -290,7 +290,7 @@ TEST(HungDiskTest, LeaderWithAFullMemtableFailsNoInsert) {
   ASSERT_TRUE(cluster.world().RunUntil([&] { return statuses.size() == 2000; }));
   std::erase(statuses, "ok");
   EXPECT_EQ(statuses, std::vector<std::string>());
-  EXPECT_GT(cluster.world().GetProbeCount("bucket.write_refused_by_suspected_disk"), 0);
+  EXPECT_GT(cluster.world().GetProbeCount("admission.client_paced"), 0);
 }
 
 }  // namespace

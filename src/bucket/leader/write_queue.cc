@@ -105,18 +105,6 @@ void WriteQueue::Write(const wire::WriteRequest& request, Callback<wire::WriteRe
   EndRequest(std::move(write), request.is_closed_loop());
 }
 
-// A client sheds load on kOverloaded, but retries kUnavailable, and a leader that is cut off or
-// whose disk hangs is replaced within its timeout.
-WriteQueue::Verdict WriteQueue::GetBacklogVerdict(const char* message) const {
-  if (context_.replica.IsLosingLeadership()) {
-    context_.host.runtime.HitProbe("bucket.write_refused_by_failing_leader");
-    return {StatusCode::kUnavailable, "the leader is about to step down"};
-  }
-  if (!context_.replica.IsDiskSuspected()) return {StatusCode::kOverloaded, message};
-  context_.host.runtime.HitProbe("bucket.write_refused_by_suspected_disk");
-  return {StatusCode::kUnavailable, "the leader's disk does not complete writes"};
-}
-
 std::optional<WriteQueue::Verdict> WriteQueue::AdmitRequest(const RequestStamp& stamp) {
   if (stamp.newest_send_time_us < stamp.oldest_send_time_us ||
       floor_.IsTooFarInFuture(stamp.newest_send_time_us)) {
@@ -137,7 +125,7 @@ std::optional<WriteQueue::Verdict> WriteQueue::AdmitMutation(std::uint64_t clien
     return Verdict{StatusCode::kDiskFull, "the disk of a member of the group is nearly full"};
   }
   if (mutation.kind != wire::Mutation::ERASE_RANGE && context_.host.storage.IsOverloaded()) {
-    return GetBacklogVerdict("memtable flushes lag behind the writes");
+    return Verdict{StatusCode::kOverloaded, "memtable flushes lag behind the writes"};
   }
   if (floor_.IsTableFull(client_id, mutation.sequence)) {
     return Verdict{StatusCode::kOverloaded,

@@ -68,7 +68,6 @@ class WriteQueue {
 
   static Verdict GetVerdict(MutationOutcome outcome);
 
-  Verdict GetBacklogVerdict(const char* message) const;
   std::optional<Verdict> AdmitRequest(const RequestStamp& stamp);
   std::optional<Verdict> AdmitMutation(std::uint64_t client_id, const MutationView& mutation,
                                        bool is_routing_key) const;

@@ -79,6 +79,11 @@ void WriteAdmission::FinishWrite(const Ticket& ticket, wire::WriteReply& reply) 
   reply.set_credit_lifetime_ms(CreditPool::kLifetime.count());
 }
 
+void WriteAdmission::DeclineWrite(std::uint64_t client_id, std::uint64_t size_bytes) {
+  credits_.BeginWrite(client_id, size_bytes);
+  credits_.EndWrite(size_bytes);
+}
+
 ClientPacer& WriteAdmission::GetPacer(GroupId group, TimePoint now) {
   auto entry = groups_.find(group);
   if (entry == groups_.end()) {

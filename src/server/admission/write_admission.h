@@ -31,6 +31,8 @@ class WriteAdmission {
   bool AdmitWrite(const Ticket& ticket, Duration timeout, wire::WriteReply& reply);
   // Adds `retry_after_ms` and a credit to `reply`.
   void FinishWrite(const Ticket& ticket, wire::WriteReply& reply);
+  // Releases the credit of a large write that this node cannot execute.
+  void DeclineWrite(std::uint64_t client_id, std::uint64_t size_bytes);
 
  private:
   struct GroupLoad {

@@ -138,10 +138,26 @@ void WriteService::DispatchWrite(const Incoming& incoming, bool may_relay) {
                           context_.transport.DeferReply(token, reply);
                         });
   }
+  // A single large record is forwarded, since its client cannot cut it into smaller requests.
+  if (incoming.body.size() > kMaxUncreditedWriteBytes && request_.mutations_size() > 1) {
+    return DeclineLargeWrite(incoming, group);
+  }
   if (may_relay && request_.relay_leader() != 0 && relay_.EnqueueRequest(incoming, request_))
     return;
   redirector_.RouteWrite(request_, incoming.body.size() <= kMaxRelayedWriteBytes,
                          incoming.reply_token);
+}
+
+void WriteService::DeclineLargeWrite(const Incoming& incoming, const BucketGroup* owner) {
+  context_.runtime.HitProbe("admission.large_write_declined");
+  admission_.DeclineWrite(request_.client_id(), incoming.body.size());
+  wire::WriteReply reply;
+  SetRefusal(request_,
+             {owner == nullptr ? StatusCode::kMisdirected : StatusCode::kNotLeader,
+              "a large write must be sent to its owner's leader"},
+             reply);
+  AddAdjustment(KeyRange::ForKey(request_.mutations(0).key()), *reply.mutable_header());
+  context_.transport.Reply(incoming.reply_token, reply, {});
 }
 
 void WriteService::HandleRelayedWrites(const Incoming& incoming) {

@@ -22,6 +22,8 @@ class WriteService {
   void HandleWrite(const Incoming& incoming);
   // Executes, relays or redirects `request_`, the authorized body of `incoming`.
   void DispatchWrite(const Incoming& incoming, bool may_relay);
+  // Answers `request_` with what this node knows of its owner. `owner` may be null.
+  void DeclineLargeWrite(const Incoming& incoming, const BucketGroup* owner);
   void HandleRelayedWrites(const Incoming& incoming);
   // Executes `request_`, which had `size_bytes`, if it is admitted.
   template <typename ReplySender>
