@@ -38,9 +38,6 @@ class ChannelPool {
 
   // Starts loading these channels and their connections into the processor's cache.
   void PrefetchChannels(PrefetchedIds ids) const;
-  void PrefetchOutboundSlot(const Peer& peer, Lane lane) const {
-    outbound_.prefetch({peer.id, lane, peer.address});
-  }
 
   std::size_t GetOutboundCount() const { return outbound_count_; }
   std::size_t GetInboundCount() const { return channels_.size() - outbound_count_; }

@@ -11,9 +11,9 @@ constexpr Duration kScanIntervalPerCall = std::chrono::microseconds(1);
 
 }  // namespace
 
-MemoryRange PendingCalls::Add(Key key, TimePoint deadline, Completion done) {
+void PendingCalls::Add(Key key, TimePoint deadline, Completion done) {
   if (deadline < timer_deadline_) ArmTimer(deadline);
-  return GetMemoryRange(*calls_.emplace(key, Call{deadline, std::move(done)}).first);
+  calls_.emplace(key, Call{deadline, std::move(done)});
 }
 
 PendingCalls::Completion PendingCalls::Extract(Key key) {

@@ -25,9 +25,7 @@ class PendingCalls {
   PendingCalls(Runtime& runtime, Callback<Key> on_timeout)
       : runtime_(runtime), on_timeout_(std::move(on_timeout)) {}
 
-  // Returns the call's current memory, for prefetching.
-  MemoryRange Add(Key key, TimePoint deadline, Completion done);
-  void PrefetchSlot(Key key) const { calls_.prefetch(key); }
+  void Add(Key key, TimePoint deadline, Completion done);
   // Removes the call and returns its completion, or null if it is not pending.
   Completion Extract(Key key);
   // Returns the keys in ascending order.

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/logger.h"
+#include "base/prefetch.h"
 #include "protocol/channel_pool.h"
 #include "protocol/field_count.h"
 #include "protocol/frame.h"
@@ -23,11 +24,6 @@ constexpr Duration kSweepInterval = std::chrono::seconds(10);
 // after this long without a batch.
 constexpr Duration kSharedConnectionTimeout = std::chrono::milliseconds(500);
 constexpr std::size_t kMaxClientRequestFields = 65536;
-// From this many pending calls on a connection, a client's writes wait until they amount to a
-// fraction of those. They would queue at the server anyway, and share a packet at the cost of that
-// fraction of their latency. See journal/threads.md.
-constexpr std::size_t kMinPipelinedCalls = 64;
-constexpr std::size_t kPacketsPerPipeline = 8;
 
 // Whether the disconnect listeners are told of a closed channel.
 enum class CloseCause : std::uint8_t { kIdle, kFailure };
@@ -88,21 +84,11 @@ class PooledTransport final : public Transport {
     const TimePoint now = runtime_.Now();
     Channel& channel = OpenChannel(peer, options.lane, now);
     if (!channel.connection) return PostFailure(std::move(done), channel.failure);
-    if (channel.pending_call_count >= kMinPipelinedCalls && self_.node == NodeId{}) {
-      channel.connection->SetFlushThreshold(
-          type == MessageType::kWrite ? channel.pending_call_count / kPacketsPerPipeline : 0);
-    }
     Status status = SendFrame(channel, {FrameKind::kRequest, type, ++channel.last_call_id},
                               {&body, options.attachment});
     if (!status.ok()) return PostFailure(std::move(done), std::move(status));
     ++channel.pending_call_count;
-    const MemoryRange call =
-        pending_calls_.Add({channel.id, channel.last_call_id}, now + timeout, std::move(done));
-    if (options.reply_state.empty()) return;
-    absl::InlinedVector<MemoryRange, Connection::kMaxReceiverRanges> state = {
-        GetMemoryRange(channel), GetMemoryRange(*this), call};
-    state.insert(state.end(), options.reply_state.begin(), options.reply_state.end());
-    channel.connection->SetReceiverState({state.data(), state.size()});
+    pending_calls_.Add({channel.id, channel.last_call_id}, now + timeout, std::move(done));
   }
 
   void Reply(ReplyToken token, const MessageBody& body,
@@ -135,18 +121,6 @@ class PooledTransport final : public Transport {
   std::size_t GetUnsentBytes(ReplyToken token) const override {
     const Channel* channel = channels_.Find(token.connection_id);
     return channel == nullptr ? 0 : channel->connection->GetQueuedBytes();
-  }
-
-  void PrefetchCall(const Peer& peer, CallPrefetchStep step) const override {
-    if (step == CallPrefetchStep::kTransport) return PrefetchObject(this);
-    if (step == CallPrefetchStep::kPoolSlot)
-      return channels_.PrefetchOutboundSlot(peer, Lane::kControl);
-    const Channel* channel = channels_.FindOutbound(peer, Lane::kControl);
-    if (step == CallPrefetchStep::kChannel) return PrefetchObject(channel);
-    if (channel == nullptr || !channel->connection) return;
-    if (step == CallPrefetchStep::kStream) return channel->connection->Prefetch();
-    PrefetchObject(channel->connection.get());
-    pending_calls_.PrefetchSlot({channel->id, channel->last_call_id + 1});
   }
 
   TransportStats GetStats() const override { return stats_; }
@@ -194,7 +168,7 @@ class PooledTransport final : public Transport {
     ++stats_.open_connections;
     channel.failure = Status::Ok();
     channel.connection = std::move(connection);
-    channel.connection->SetReceiverState(std::array{GetMemoryRange(channel)});
+    channel.connection->SetReceiverState(GetMemoryRange(channel));
     channel.connection->Start(
         [this, &channel](Slice bytes) { ReceiveFrame(channel, bytes); },
         [this, &channel](Status status) { FailChannel(channel, status, CloseCause::kFailure); });
@@ -262,9 +236,7 @@ class PooledTransport final : public Transport {
 
   PendingCalls::Completion ExtractCall(Channel& channel, std::uint64_t call_id) {
     PendingCalls::Completion done = pending_calls_.Extract({channel.id, call_id});
-    if (done && channel.pending_call_count-- == kMinPipelinedCalls) {
-      channel.connection->SetFlushThreshold(0);
-    }
+    if (done) --channel.pending_call_count;
     return done;
   }
 

@@ -2,14 +2,12 @@
 
 #include <google/protobuf/message_lite.h>
 
-#include <array>
 #include <cstdint>
 #include <memory>
 #include <span>
 
 #include "base/ids.h"
 #include "base/peer.h"
-#include "base/prefetch.h"
 #include "protocol/message_type.h"
 #include "runtime/runtime.h"
 
@@ -46,21 +44,7 @@ struct Incoming {
 struct SendOptions {
   Lane lane = Lane::kControl;
   std::span<const Slice> attachment;
-  // Up to four ranges that a call's completion reads. They are prefetched as the reply arrives.
-  std::span<const MemoryRange> reply_state;
 };
-
-// The objects on the path from a transport to a socket. Each holds the address of the next.
-enum class CallPrefetchStep : std::uint8_t {
-  kTransport,
-  kPoolSlot,
-  kChannel,
-  kConnection,
-  kStream
-};
-inline constexpr std::array kCallPrefetchSteps = {
-    CallPrefetchStep::kTransport, CallPrefetchStep::kPoolSlot, CallPrefetchStep::kChannel,
-    CallPrefetchStep::kConnection, CallPrefetchStep::kStream};
 
 struct TransportOptions {
   NodeId self{};  // Zero for a client.
@@ -122,8 +106,6 @@ class Transport {
   // Returns the bytes of earlier replies that wait to be sent to the caller of `token`.
   virtual std::size_t GetUnsentBytes(ReplyToken token) const = 0;
 
-  // Starts loading one object that a Call to `peer` reads into the processor's cache.
-  virtual void PrefetchCall(const Peer& peer, CallPrefetchStep step) const = 0;
   virtual TransportStats GetStats() const = 0;
   // Returns when the first frame arrived on the open control connection to `peer`, if one has.
   virtual std::optional<TimePoint> GetHandshakeTime(const Peer& peer) const = 0;

@@ -27,8 +27,6 @@ enum class TrafficClass : std::uint8_t { kControl, kRead, kWrite, kBulk };
 // property may depend on delivery.
 class Connection {
  public:
-  static constexpr std::size_t kMaxReceiverRanges = 7;  // Of SetReceiverState.
-
   virtual ~Connection() = default;
   // A small frame may share its buffer with others: copy bytes that are kept for long.
   // `on_close` runs at most once, with kUnavailable (or kPermissionDenied) if the connection was
@@ -39,8 +37,6 @@ class Connection {
   // frames queued in one loop iteration are written together.
   virtual void Send(std::string_view head, std::span<const Slice> tail) = 0;
   virtual std::size_t GetQueuedBytes() const = 0;
-  // Lets fewer than `frame_count` small frames wait a few milliseconds for more. Only a hint.
-  virtual void SetFlushThreshold(std::size_t /*frame_count*/) {}
   // An outbound connection starts as kControl, and an accepted one as kRead. Except for kControl,
   // an accepted connection is not read while over kMaxUnsentBytes are queued. Only a hint.
   virtual void SetTrafficClass(TrafficClass /*traffic_class*/) {}
@@ -48,7 +44,7 @@ class Connection {
   // frames. These hints start loading the connection's own state now, and `state` whenever it
   // becomes readable.
   virtual void Prefetch() const {}
-  virtual void SetReceiverState(std::span<const std::span<const std::byte>> /*state*/) {}
+  virtual void SetReceiverState(std::span<const std::byte> /*state*/) {}
   // Returns the role in the peer's certificate, or kNode without TLS.
   virtual Role GetPeerRole() const = 0;
   // Returns the common name in the peer's certificate, or nullopt without TLS.

@@ -37,19 +37,13 @@ class TcpConnection final : public Connection {
     stream_->Send(head, tail);
   }
   std::size_t GetQueuedBytes() const override { return stream_->GetQueuedBytes(); }
-  void SetFlushThreshold(std::size_t frame_count) override {
-    stream_->SetFlushThreshold(frame_count);
-  }
   void SetTrafficClass(TrafficClass traffic_class) override {
     stream_->set_traffic_class(traffic_class);
     if (traffic_class == TrafficClass::kControl) stream_->PrioritizeCloseAtExit();
   }
   void Prefetch() const override { stream_->Prefetch(); }
-  void SetReceiverState(std::span<const MemoryRange> state) override {
-    RP_CHECK(state.size() <= kMaxReceiverRanges);
-    TcpStream::ReceiverState ranges = {GetMemoryRange(*this)};
-    std::copy(state.begin(), state.end(), ranges.begin() + 1);
-    stream_->set_receiver_state(ranges);
+  void SetReceiverState(MemoryRange state) override {
+    stream_->set_receiver_state({GetMemoryRange(*this), state});
   }
   Role GetPeerRole() const override { return stream_->GetPeerRole(); }
   std::optional<std::string> GetPeerName() const override { return stream_->GetPeerName(); }

@@ -27,9 +27,6 @@ constexpr std::chrono::seconds kIncompleteFrameTimeout{60};
 // Encrypting in steps lets the peer decrypt one step while this side encrypts the next.
 constexpr std::size_t kEncryptionStepBytes = std::size_t{128} << 10;
 constexpr std::size_t kMaxOffloadedBytes = 2048;
-// The limits for frames that wait for the flush threshold.
-constexpr Duration kMaxFlushDelay = std::chrono::milliseconds(4);
-constexpr std::size_t kMaxHeldBytes = std::size_t{16} << 10;
 
 void ConfigureSocket(int descriptor) {
   const auto set_option = [descriptor](int level, int name, int value) {
@@ -291,11 +288,7 @@ void TcpStream::Send(std::string_view head, std::span<const Slice> tail) {
   queue.AppendCopy(head);
   for (const Slice& slice : tail) queue.AppendSlice(slice);
   TrackUnsentBytes();
-  if (flush_pending_ || ++held_frame_count_ >= flush_threshold_ ||
-      GetQueuedBytes() > kMaxHeldBytes) {
-    return ScheduleFlush();
-  }
-  ScheduleDelayedFlush();
+  ScheduleFlush();
 }
 
 void TcpStream::TrackUnsentBytes() {
@@ -306,20 +299,7 @@ void TcpStream::TrackUnsentBytes() {
   }
 }
 
-void TcpStream::SetFlushThreshold(std::size_t frame_count) {
-  flush_threshold_ = static_cast<std::uint32_t>(frame_count);
-  if (held_frame_count_ > 0 && held_frame_count_ >= flush_threshold_) ScheduleFlush();
-}
-
-void TcpStream::ScheduleDelayedFlush() {
-  if (held_frame_count_ > 1) return;
-  flush_timer_ = context_.reactor.StartTimer(kMaxFlushDelay, Duration::zero(), [this] {
-    if (held_frame_count_ > 0) ScheduleFlush();
-  });
-}
-
 void TcpStream::ScheduleFlush() {
-  held_frame_count_ = 0;
   if (state_ != State::kOpen || std::exchange(flush_pending_, true)) return;
   if (traffic_class() == TrafficClass::kWrite) {
     return context_.reply_writer.ScheduleFlush(shared_from_this());
@@ -390,7 +370,6 @@ void TcpStream::Close() {
   if (state_ == State::kOpen && !send_offloaded_) Flush();
   state_ = State::kClosed;
   deadline_timer_ = nullptr;
-  flush_timer_ = nullptr;
   context_.incomplete_frame_bytes -= std::exchange(incomplete_frame_bytes_, 0);
   context_.poller.RemoveSocket(descriptor_, *this);
   is_reading_paused_ = false;

@@ -54,7 +54,7 @@ class TcpStream final : public SocketPoller::Socket,
                         public std::enable_shared_from_this<TcpStream> {
  public:
   // The memory of the Connection and of its owner.
-  using ReceiverState = std::array<MemoryRange, 1 + Connection::kMaxReceiverRanges>;
+  using ReceiverState = std::array<MemoryRange, 2>;
 
   TcpStream(TcpContext& context, bool accepted);
   ~TcpStream() override { CloseDescriptor(); }
@@ -65,7 +65,6 @@ class TcpStream final : public SocketPoller::Socket,
 
   void SetCallbacks(Callback<Slice> on_frame, Callback<Status> on_close);
   void Send(std::string_view head, std::span<const Slice> tail);
-  void SetFlushThreshold(std::size_t frame_count);
   // Writes what the socket takes without blocking, closes it and stops the callbacks.
   void Close();
   // Makes the peer notice the death of this process before thousands of other sockets have been
@@ -106,7 +105,6 @@ class TcpStream final : public SocketPoller::Socket,
   Status TrackIncompleteFrame();
   void TrackUnsentBytes();
   void ScheduleFlush();
-  void ScheduleDelayedFlush();
   Status EncryptQueuedBytes();
   ssize_t SendQueuedBytes();
   void CloseDescriptor();
@@ -121,8 +119,6 @@ class TcpStream final : public SocketPoller::Socket,
   bool flush_pending_ = false;  // A flush is deferred, or waits for the socket.
   bool send_offloaded_ = false;
   bool is_reading_paused_ = false;
-  std::uint32_t flush_threshold_ = 0;
-  std::uint32_t held_frame_count_ = 0;  // Queued while no flush is pending.
   ReceiverState receiver_state_;
   Callback<Slice> on_frame_;
   std::unique_ptr<Timer> deadline_timer_;  // For connecting, then for an incomplete frame.
@@ -139,7 +135,6 @@ class TcpStream final : public SocketPoller::Socket,
 
   TcpSocket socket_;
   std::optional<int> high_descriptor_;  // A duplicate of `descriptor_`, or -1 if that failed.
-  std::unique_ptr<Timer> flush_timer_;
   std::string peer_address_;
   Callback<Status> on_close_;
 };

@@ -129,34 +129,6 @@ TEST_P(RuntimeContractTest, DestroyingConnectionInCallbackStopsDelivery) {
   EXPECT_EQ(frame_count, 1);
 }
 
-TEST(TcpNetworkTest, FramesWaitForTheFlushThresholdOrItsTimeout) {
-  const auto loop = EventLoop::Create({}).value();
-  const std::string address = PickFreeAddress();
-  RecordingEndpoint server;
-  RecordingEndpoint client;
-  server.Listen(*loop, address);
-  client.Connect(*loop, address);
-  client.Send("first");
-  ASSERT_TRUE(RunLoopUntil(*loop, [&] { return server.frames.size() == 1; }));
-
-  // The two tasks are adjacent in the loop's queue, so no timer fires between them.
-  const auto send_in_one_iteration = [&](const std::string& text) {
-    loop->Post([&] { client.Send(text); });
-    loop->Stop();
-    loop->Run();
-  };
-  client.connection->SetFlushThreshold(2);
-  send_in_one_iteration("second");
-  EXPECT_GT(client.connection->GetQueuedBytes(), 0);
-  ASSERT_TRUE(RunLoopUntil(*loop, [&] { return server.frames.size() == 2; }));
-
-  client.connection->SetFlushThreshold(1);
-  send_in_one_iteration("third");
-  EXPECT_EQ(client.connection->GetQueuedBytes(), 0);
-  ASSERT_TRUE(RunLoopUntil(*loop, [&] { return server.frames.size() == 3; }));
-  EXPECT_THAT(server.frames, ElementsAre("first", "second", "third"));
-}
-
 TEST(TcpNetworkTest, PreambleSelectsTheLoopBehindOnePort) {
   const auto loops = EventLoop::CreateGroup({}, 2).value();
   const std::string address = fmt::format("localhost:{}", ParseAddress(PickFreeAddress())->port);
