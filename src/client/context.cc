@@ -23,7 +23,7 @@ Context::Context(Runtime& runtime, const ClientOptions& options)
       binding(runtime, *transport, options),
       health(runtime),
       view(runtime, health, binding.confirmed_seeds(), options),
-      reads(runtime, *transport, view, health, options.read_budget_bytes) {}
+      reads(runtime, *transport, view, health, options) {}
 
 Context::~Context() = default;
 

@@ -103,12 +103,15 @@ void ReadBarriers::Register(Barrier barrier) {
 bool ReadBarriers::TryAcceptClaim(Barrier& barrier) const {
   const std::optional<TermClaim>& claim = barrier.claim;
   const Answer own_answer = barrier.answers.front();
+  const auto forms_quorum = [&](NodeId follower) {
+    return raft::IsQuorum(GetAppliedConfiguration(), raft_.hard_state(), [&](NodeId node) {
+      return node == own_answer.node || node == follower ? raft::Support::kVerified
+                                                         : raft::Support::kNone;
+    });
+  };
   if (!claim || !own_answer.established_leader || !own_answer.verified ||
-      claim->term != own_answer.term ||
-      !raft::IsQuorum(GetAppliedConfiguration(), raft_.hard_state(), [&](NodeId node) {
-        return node == own_answer.node || node == claim->follower ? raft::Support::kVerified
-                                                                  : raft::Support::kNone;
-      })) {
+      claim->term != own_answer.term || !forms_quorum(claim->follower) ||
+      (claim->alternate != NodeId{} && !forms_quorum(claim->alternate))) {
     return false;
   }
   context_.runtime.HitProbe("group.term_claim_accepted");

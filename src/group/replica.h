@@ -37,6 +37,7 @@ struct ReplicaStatus {
 struct TermClaim {
   NodeId follower{};
   Term term{};
+  NodeId alternate{};  // If set, the statement may hold for this follower instead.
 };
 
 struct BarrierOptions {

@@ -52,6 +52,24 @@ TEST_F(LeaderReadTest, ReplyOfADeposedLeaderIsDiscarded) {
   EXPECT_GT(world.GetProbeCount("client.term_check_failed"), 0);
 }
 
+TEST_F(LeaderReadTest, ClaimOfTwoFollowersCountsOnlyIfEachFormsAQuorum) {
+  const NodeId first = cluster.node_id(replicas[1]);
+  const NodeId second = cluster.node_id(replicas[2]);
+  const auto is_accepted = [&](NodeId follower, NodeId alternate) {
+    Replica& leader = cluster.FindLeader("key")->replica();
+    const std::uint64_t claim_count = world.GetProbeCount("group.term_claim_accepted");
+    const BarrierOptions options{seconds(1),
+                                 TermClaim{follower, leader.GetRoute().term, alternate}};
+    EXPECT_TRUE(AwaitResult<Status>(world, [&](auto done) {
+                  leader.StartReadBarrier({KeyRange::All()}, options, done);
+                }).ok());
+    return world.GetProbeCount("group.term_claim_accepted") > claim_count;
+  };
+  EXPECT_TRUE(is_accepted(first, second));
+  EXPECT_FALSE(is_accepted(first, NodeId{1}));
+  EXPECT_FALSE(is_accepted(NodeId{1}, second));
+}
+
 // Placement soon moves a bucket that is being read, so each pause starts from the same state.
 TEST(LeaderReadPauseTest, EachPausedReplicaCostsAtMostOneHedge) {
   std::uint64_t total_hedge_count = 0;

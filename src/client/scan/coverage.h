@@ -75,6 +75,8 @@ class ScanCoverage {
   void FitToOwner(const ScanSegment& segment, const KeyRegion& owned);
   // Splits a missing `segment` if `bound` lies strictly inside it. Returns the later part.
   const ScanSegment& SplitAt(const ScanSegment& segment, const std::string& bound);
+  // Splits the missing segments at the edges of `region`, and returns those inside it.
+  SegmentList IsolateMissing(const KeyRegion& region);
   // Returns the parts of `region` that still wait for the request `request_id`, as whole segments.
   SegmentList ListUnanswered(std::uint64_t request_id, const KeyRegion& region);
 
@@ -103,8 +105,6 @@ class ScanCoverage {
   ScanSegment& AddSegment(ScanSegment segment);
   // Splits a missing `segment` that has some but not only `slots`. Returns the part that has them.
   const ScanSegment& SplitSlots(const ScanSegment& segment, SlotMask slots);
-  // Splits the missing segments at the edges of `region`, and returns those inside it.
-  SegmentList IsolateMissing(const KeyRegion& region);
   // Replaces `parts` of `region` by the fewest segments with disjoint ranges.
   SegmentList JoinSegments(const SegmentList& parts, const KeyRegion& region);
 

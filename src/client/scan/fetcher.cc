@@ -16,8 +16,8 @@ constexpr std::size_t kMinReplyBytes = std::size_t{64} << 10;
 constexpr std::size_t kMaxReplyBytes = std::size_t{768} << 10;
 // Divides 50,000 typical records into six stripes, which two or three replicas share evenly.
 constexpr std::size_t kStripeBytes = std::size_t{480} << 10;
-// A scan with more requests than this is parallel enough without stripes.
-constexpr std::size_t kMaxRequestsForStriping = 2;
+// A request for stripes gets whole blocks, which would multiply the size of many small regions.
+constexpr std::size_t kMaxRegionsForStriping = 2;
 constexpr std::uint32_t kMaxHedgeDoublings = 5;
 
 // Returns how many of the next `record_limit` records the slots of `regions` are unlikely to
@@ -73,11 +73,10 @@ bool ScanFetcher::SendRound(std::uint64_t record_limit, TimePoint deadline) {
   const bool has_room = budget_->HasRoom(deadline);
   // Most replies to small scans are far below their maximum, so that shrinks as the budget fills.
   const std::size_t share_bytes =
-      budget_ == &context_.reads.small_scan_budget
-          ? budget_->GetAvailableBytes() / kMaxRequestsOfSmallScan
-          : budget_->capacity_bytes() / (1 + requests_.size() + round.size());
+      !IsLarge() ? budget_->GetAvailableBytes() / kMaxRequestsOfSmallScan
+                 : budget_->capacity_bytes() / (1 + requests_.size() + round.size());
   const std::size_t max_bytes = std::clamp(share_bytes, kMinReplyBytes, kMaxReplyBytes);
-  const bool is_narrow = requests_.size() + round.size() <= kMaxRequestsForStriping;
+  const bool is_narrow = requests_.size() + round.size() <= kMaxRequestsOfSmallScan;
   absl::flat_hash_set<NodeId> recipients;
   for (const PlannedRequest& plan : round) recipients.insert(plan.target.id);
   for (PlannedRequest& plan : round) {
@@ -116,49 +115,63 @@ wire::ScanRequest ScanFetcher::BuildMessage(const PlannedRequest& plan, std::uin
   message.set_accepts_pushed_adjustments(is_client_established_ && !options_.is_point_read &&
                                          !context_.view.is_transient());
   message.set_max_bytes(max_bytes);
-  if (asks_for_stripes && !options_.has_limit && region_count <= kMaxRequestsForStriping)
+  if (asks_for_stripes && !options_.has_limit && region_count <= kMaxRegionsForStriping) {
     message.set_stripe_bytes(kStripeBytes);
+  }
   return message;
+}
+
+std::shared_ptr<TermCheck> ScanFetcher::PrepareTermCheck(const PlannedRequest& plan,
+                                                         wire::ScanRequest& message,
+                                                         absl::flat_hash_set<NodeId>& recipients) {
+  if (plan.leader_read_groups.empty()) return nullptr;
+  auto check = std::make_shared<TermCheck>();
+  // Gets and wide scans are too numerous for two further messages each.
+  const bool asks_both_followers =
+      is_client_established_ && !options_.is_point_read && (plan.is_stripe || !IsLarge());
+  for (const GroupId group : plan.leader_read_groups)
+    check->AddClaims(context_, group, asks_both_followers, recipients, message);
+  if (message.stripe_bytes() == 0) return check;
+  // A follower that is slow or down then gets no stripe that would need a hedge.
+  for (const wire::TermClaim& claim : message.term_claims())
+    planner_.SuspendStripes(NodeId{claim.follower()});
+  check->SetAnswerListener(guard_.Wrap([this](NodeId follower) {
+    planner_.ResumeStripes(follower);
+    if (IsLarge()) on_change_();
+  }));
+  return check;
 }
 
 void ScanFetcher::SendRequest(PlannedRequest plan, wire::ScanRequest message,
                               absl::flat_hash_set<NodeId>& recipients) {
-  auto term_check = plan.leader_read_groups.empty() ? nullptr : std::make_shared<TermCheck>();
-  for (const GroupId group : plan.leader_read_groups)
-    term_check->AddClaim(context_, group, recipients, message);
+  std::shared_ptr<TermCheck> term_check = PrepareTermCheck(plan, message, recipients);
   ++stats_.counters().requests;
   has_used_budget_ = true;
   PendingRequest& request = requests_[plan.id];
   if (!plan.is_repeated) request.reservation = budget_->Reserve(message.max_bytes());
-  request.call = std::make_shared<ScanCall>(
-      context_, plan.target, plan.is_stripe ? RequestClass::kStripe : RequestClass::kFirst,
-      std::move(term_check));
-  request.call->Send(message, GetAttemptTimeout(),
-                     guard_.Wrap([this, request_id = plan.id](const auto&... outcome) {
-                       HandleOutcome(request_id, outcome...);
-                     }));
   // A miss takes two more hops, so it starts with a doubled delay. That grows eightfold per hedge,
   // since each opens connections, and the budgets of many new clients limit nothing.
   const std::uint32_t doubling_count = plan.is_miss ? 1 + 3 * plan.hedge_count : plan.hedge_count;
-  request.plan = std::move(plan);
+  request.call = std::make_shared<ScanCall>(context_, std::move(plan), std::move(term_check));
+  request.call->Send(
+      message, GetAttemptTimeout(),
+      reply_guard_.Wrap([this](const auto&... outcome) { HandleOutcome(outcome...); }));
   request.hedge_time = request.call->times().send_time + GetHedgeDelay(request, doubling_count);
 }
 
-void ScanFetcher::HandleOutcome(std::uint64_t request_id, const ScanCall& call,
-                                const Status& status, const wire::ScanReply& reply,
-                                const Slice& attachment) {
+void ScanFetcher::HandleOutcome(const ScanCall& call, const Status& status,
+                                const wire::ScanReply& reply, const Slice& attachment) {
+  const PlannedRequest& plan = call.plan();
   // Its reservation outlasts `on_change_`, so that this scan continues before a waiting one does.
-  const auto entry = requests_.extract(request_id);
-  const PlannedRequest plan =
-      entry ? std::move(entry.mapped().plan) : PlannedRequest{request_id, call.target()};
-  planner_.FinishRequest(plan, reply.has_redirect());
+  const auto entry = requests_.extract(plan.id);
+  if (entry) planner_.FinishRequest(plan, reply.has_redirect());
   const TimePoint now = context_.runtime.Now();
   const ScanTimeline::RequestTimes& times = call.times();
   RecordNodeTime(plan.target.address, times.reply_time - times.send_time, stats_.counters());
   if (status.ok()) {
     stats_.timeline().AttributeReply(times, reply, now);
     if (!attachment.empty()) last_reply_time_ = now;
-    if (request_id == 1 && plan.is_miss && !options_.is_point_read && !reply.header().broadcast() &&
+    if (plan.id == 1 && plan.is_miss && !options_.is_point_read && !reply.header().broadcast() &&
         (reply.has_redirect() || reply.header().forwards() > 0)) {
       context_.resolver.RecordReadMiss(plan.regions.front().range.low);
     }
@@ -172,10 +185,10 @@ void ScanFetcher::HandleOutcome(std::uint64_t request_id, const ScanCall& call,
 
 Duration ScanFetcher::GetHedgeDelay(const PendingRequest& request,
                                     std::uint32_t doubling_count) const {
-  const Duration delay = context_.reads.hedge_policy.GetDelay(request.call->request_class());
+  const Duration delay = context_.reads.hedge_policy.GetDelay(request.call->GetRequestClass());
   // Until some node has answered, most seeds may be gone, and each attempt tries only one of them.
   const bool has_contact =
-      !request.plan.is_miss || context_.transport->GetStats().messages_received > 0;
+      !request.call->plan().is_miss || context_.transport->GetStats().messages_received > 0;
   return std::min(delay * (1 << std::min(doubling_count, kMaxHedgeDoublings)),
                   options_.timeout / (has_contact ? 8 : 32));
 }
@@ -201,31 +214,32 @@ void ScanFetcher::HedgeSlowRequests(TimePoint now) {
     PendingRequest& request = entry->second;
     if (now < request.hedge_time || now < GetHedgeTime(request) || !TryAbandonRequest(request, now))
       continue;
-    planner_.FinishRequest(request.plan);
+    planner_.FinishRequest(request.call->plan());
     requests_.erase(entry);
   }
 }
 
 bool ScanFetcher::TryAbandonRequest(PendingRequest& request, TimePoint now) {
-  if (replies_.ListUnanswered(request.plan).empty()) return true;
+  if (replies_.ListUnanswered(request.call->plan()).empty()) return true;
   const Peer& slow_peer = request.call->GetAwaitedPeer();
   const Duration age = now - request.call->times().send_time;
   context_.health.SuspectNode(slow_peer, Suspicion::kSlow);
   // If two replicas were slow, the whole group probably is.
-  if (context_.reads.hedge_policy.TryHedge(/*is_unlikely_to_help=*/request.plan.hedge_count > 0)) {
+  if (context_.reads.hedge_policy.TryHedge(
+          /*is_unlikely_to_help=*/request.call->plan().hedge_count > 0)) {
     context_.runtime.HitProbe("client.scan_hedged");
     ++context_.stats.hedges;
     ++stats_.counters().hedges;
     std::erase_if(hedged_calls_,
                   [](const HedgedCall& hedged) { return hedged.call->is_answered(); });
     hedged_calls_.push_back({request.call, slow_peer.address});
-    replies_.RequeueOverdue(request.plan, slow_peer);
+    replies_.RequeueOverdue(request.call->plan(), slow_peer);
   } else if (const Duration max_age = GetHedgeDelay(request, kMaxHedgeDoublings); age < max_age) {
     request.hedge_time = now + std::min(age, max_age - age);
     return false;
   } else {
-    replies_.HandleError(
-        request.plan, MakeStatus(StatusCode::kUnavailable, "no reply from {}", slow_peer.address));
+    replies_.HandleError(request.call->plan(), MakeStatus(StatusCode::kUnavailable,
+                                                          "no reply from {}", slow_peer.address));
   }
   stats_.timeline().AttributeUntil(now, &ScanPhases::retry);
   RecordNodeTime(slow_peer.address, age, stats_.counters());
@@ -234,10 +248,11 @@ bool ScanFetcher::TryAbandonRequest(PendingRequest& request, TimePoint now) {
 
 void ScanFetcher::CancelRequests() {
   requests_.clear();
-  guard_.CancelAll();
+  reply_guard_.CancelAll();
 }
 
-void ScanFetcher::RefundHedges() {
+void ScanFetcher::RecordSuccess() {
+  if (!options_.is_point_read) context_.reads.warmer.PingDueNodes();
   for (const HedgedCall& hedged : hedged_calls_) hedged.call->RefundHedge();
 }
 

@@ -34,7 +34,7 @@ class ScanFetcher {
   // Ignores all replies to earlier requests. Requires that none was for a stripe.
   void CancelRequests();
   // Call it when the scan has succeeded.
-  void RefundHedges();
+  void RecordSuccess();
 
   ReadBudget& budget() const { return *budget_; }
   // Whether the scan has sent a request on its current budget.
@@ -45,7 +45,6 @@ class ScanFetcher {
 
  private:
   struct PendingRequest {
-    PlannedRequest plan;
     std::shared_ptr<ScanCall> call;
     ReadBudget::Reservation reservation;
     TimePoint hedge_time;
@@ -55,13 +54,18 @@ class ScanFetcher {
     std::string awaited_address;
   };
 
+  bool IsLarge() const { return budget_ == &context_.reads.large_scan_budget; }
   void SwitchToLargeBudget();
   wire::ScanRequest BuildMessage(const PlannedRequest& plan, std::uint64_t record_limit,
                                  std::size_t max_bytes, bool asks_for_stripes) const;
+  // Adds the claims to `message`. Returns null unless `plan` has a leader read.
+  std::shared_ptr<TermCheck> PrepareTermCheck(const PlannedRequest& plan,
+                                              wire::ScanRequest& message,
+                                              absl::flat_hash_set<NodeId>& recipients);
   void SendRequest(PlannedRequest plan, wire::ScanRequest message,
                    absl::flat_hash_set<NodeId>& recipients);
-  void HandleOutcome(std::uint64_t request_id, const ScanCall& call, const Status& status,
-                     const wire::ScanReply& reply, const Slice& attachment);
+  void HandleOutcome(const ScanCall& call, const Status& status, const wire::ScanReply& reply,
+                     const Slice& attachment);
   Duration GetAttemptTimeout() const;
   Duration GetHedgeDelay(const PendingRequest& request, std::uint32_t doubling_count) const;
   TimePoint GetHedgeTime(const PendingRequest& request) const;
@@ -83,6 +87,7 @@ class ScanFetcher {
   std::map<std::uint64_t, PendingRequest> requests_;
   std::vector<HedgedCall> hedged_calls_;
   TimePoint last_reply_time_;
+  CallbackGuard reply_guard_;
   CallbackGuard guard_;
 };
 

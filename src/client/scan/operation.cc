@@ -325,7 +325,7 @@ class ScanOperation final : public Operation {
   void EndScan(const Status& status) {
     ScanOutcome outcome;
     if (IsComplete()) {
-      fetcher_.RefundHedges();
+      fetcher_.RecordSuccess();
       outcome.result = merger_.TakeRecords();
     } else {
       outcome.end.resume = GetResumeOptions();

@@ -153,6 +153,14 @@ std::vector<PlannedRequest> RequestPlanner::TakeRequests() {
   return std::exchange(requests_, {});
 }
 
+void RequestPlanner::SuspendStripes(NodeId node) {
+  pending_stripe_counts_[node] += kMaxPendingStripesPerReplica;
+}
+
+void RequestPlanner::ResumeStripes(NodeId node) {
+  pending_stripe_counts_[node] -= kMaxPendingStripesPerReplica;
+}
+
 void RequestPlanner::FinishRequest(const PlannedRequest& request, bool is_redirected) {
   if (request.is_stripe) --pending_stripe_counts_[request.target.id];
   if (is_redirected) ++redirect_count_;

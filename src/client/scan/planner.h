@@ -46,6 +46,9 @@ class RequestPlanner {
   std::vector<PlannedRequest> TakeRequests();
   // Call it when `request` is answered, has failed or is abandoned.
   void FinishRequest(const PlannedRequest& request, bool is_redirected = false);
+  // Between these two calls, which nest, `node` gets no new stripe.
+  void SuspendStripes(NodeId node);
+  void ResumeStripes(NodeId node);
   std::size_t planned_count() const { return requests_.size(); }
 
  private:

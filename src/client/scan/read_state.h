@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/scan/connection_warmer.h"
 #include "client/scan/hedge_policy.h"
 #include "client/scan/read_budget.h"
 #include "client/scan/replica_selector.h"
@@ -10,12 +11,13 @@ namespace rpstore::client {
 // What the scans of one client share.
 struct ReadState {
   ReadState(Runtime& runtime, Transport& transport, const ClusterView& view,
-            const NodeHealth& health, std::size_t budget_bytes)
+            const NodeHealth& health, const ClientOptions& options)
       : replicas(runtime, view, health),
-        small_scan_budget(runtime, budget_bytes / 2),
-        large_scan_budget(runtime, budget_bytes / 2),
-        stream_windows(runtime, budget_bytes),
-        reporter(runtime, transport) {}
+        small_scan_budget(runtime, options.read_budget_bytes / 2),
+        large_scan_budget(runtime, options.read_budget_bytes / 2),
+        stream_windows(runtime, options.read_budget_bytes),
+        reporter(runtime, transport),
+        warmer(runtime, transport, view, options.max_connections) {}
 
   ReplicaSelector replicas;
   HedgePolicy hedge_policy;
@@ -26,6 +28,7 @@ struct ReadState {
   // have spent it, a stream fetches one reply at a time.
   ReadBudget stream_windows;
   ScanReporter reporter;
+  ConnectionWarmer warmer;
 };
 
 }  // namespace rpstore::client

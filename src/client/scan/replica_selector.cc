@@ -9,26 +9,29 @@ constexpr std::uint64_t kReplicaCount = 3;
 constexpr std::size_t kMaxSamples = 4096;
 // An avoided node is tried again after this long.
 constexpr Duration kSampleLifetime = std::chrono::seconds(2);
-constexpr Duration kRoundTripTime = std::chrono::milliseconds(1);
+// Differences above this are noise.
+constexpr std::uint32_t kMaxBusyPercent = 90;
 
 }  // namespace
 
-void ReplicaSelector::RecordQueueDelay(NodeId node, Duration queue_delay) {
+void ReplicaSelector::RecordLoad(NodeId node, const wire::ReplyHeader& header) {
   constexpr int kSmoothedSampleCount = 16;
+  const double idle_percent = 100 - std::min(header.busy_percent(), kMaxBusyPercent);
   if (samples_.size() == kMaxSamples) samples_.clear();
-  samples_[node] = {queue_delay, runtime_.Now() + kSampleLifetime};
-  mean_queue_delay_ += (queue_delay - mean_queue_delay_) / kSmoothedSampleCount;
+  samples_[node] = {idle_percent, runtime_.Now() + kSampleLifetime};
+  mean_idle_percent_ += (idle_percent - mean_idle_percent_) / kSmoothedSampleCount;
 }
 
-Duration ReplicaSelector::GetQueueDelay(NodeId node) const {
+double ReplicaSelector::GetIdlePercent(NodeId node) const {
   const auto sample = samples_.find(node);
   const bool is_known = sample != samples_.end() && runtime_.Now() < sample->second.expiry_time;
-  return is_known ? sample->second.queue_delay : mean_queue_delay_;
+  return is_known ? sample->second.idle_percent : mean_idle_percent_;
 }
 
+// A queue's response time is inversely proportional to its idle time. The measured queue delay is
+// too short-lived to predict it; see journal/large-scans.md.
 bool ReplicaSelector::IsMuchSlower(NodeId node, NodeId other) const {
-  const Duration delay = GetQueueDelay(node);
-  return delay > kRoundTripTime && delay > kRoundTripTime + 2 * GetQueueDelay(other);
+  return 2 * GetIdlePercent(node) < GetIdlePercent(other);
 }
 
 ReplicaSelector::PeerList ReplicaSelector::ListReplicas(GroupId group, const RetryState& retry,

@@ -16,7 +16,7 @@ class ReplicaSelector {
   ReplicaSelector(Runtime& runtime, const ClusterView& view, const NodeHealth& health)
       : runtime_(runtime), view_(view), health_(health), follower_rotation_(runtime.random()()) {}
 
-  void RecordQueueDelay(NodeId node, Duration queue_delay);
+  void RecordLoad(NodeId node, const wire::ReplyHeader& header);
 
   // Returns the equally good recipients of a request for `group`, at least one. `rotation` selects
   // the first.
@@ -29,13 +29,13 @@ class ReplicaSelector {
 
  private:
   struct LoadSample {
-    Duration queue_delay{};
+    double idle_percent = 0;
     TimePoint expiry_time;
   };
 
   // Returns the mean over all nodes if `node` has no recent sample.
-  Duration GetQueueDelay(NodeId node) const;
-  // Whether `node` is slower than `other` even if that needs a further round trip.
+  double GetIdlePercent(NodeId node) const;
+  // Whether `node` is expected to take over twice as long as `other`.
   bool IsMuchSlower(NodeId node, NodeId other) const;
 
   const Runtime& runtime_;
@@ -43,7 +43,7 @@ class ReplicaSelector {
   const NodeHealth& health_;
   const std::uint64_t follower_rotation_;
   absl::flat_hash_map<NodeId, LoadSample> samples_;
-  Duration mean_queue_delay_{};
+  double mean_idle_percent_ = 50;
 };
 
 }  // namespace rpstore::client

@@ -35,12 +35,12 @@ void ScanReplyHandler::HandleReply(const PlannedRequest& request, const wire::Sc
   if (reply.header().has_adjustment()) ++counters.iams;
   if (reply.has_redirect()) return RequeueRedirected(request, FromWire(reply.redirect()));
 
-  const Result<bool> made_progress = AcceptPieces(request.target, reply, attachment);
+  const Result<bool> made_progress = AcceptPieces(request, reply, attachment);
   if (!made_progress) return FailRequest(request, forward_count, made_progress.error());
   RequeueRefused(request, reply, *made_progress);
   if (*made_progress) return RequeueOmitted(request, reply);
   FailRequest(request, forward_count,
-              {StatusCode::kMisdirected, "the reply covered no missing key"});
+              {StatusCode::kMisdirected, "the reply covered no requested key"});
 }
 
 void ScanReplyHandler::HandleError(const PlannedRequest& request, const Status& error) {
@@ -67,9 +67,9 @@ void ScanReplyHandler::RequeueRedirected(const PlannedRequest& request, const Pe
   }
 }
 
-Result<bool> ScanReplyHandler::AcceptPieces(const Peer& source, const wire::ScanReply& reply,
-                                            const Slice& attachment) {
-  const auto pieces = ExtractPieces(reply, attachment, source);
+Result<bool> ScanReplyHandler::AcceptPieces(const PlannedRequest& request,
+                                            const wire::ScanReply& reply, const Slice& attachment) {
+  const auto pieces = ExtractPieces(reply, attachment, request.target);
   if (!pieces) return MakeError(pieces.error());
   bool made_progress = false;
   for (int index = 0; index < reply.pieces_size(); ++index) {
@@ -79,6 +79,9 @@ Result<bool> ScanReplyHandler::AcceptPieces(const Peer& source, const wire::Scan
       made_progress = true;
     } else {
       context_.runtime.HitProbe("client.duplicate_piece");
+      made_progress |= absl::c_any_of(request.regions, [&](const KeyRegion& region) {
+        return region.Overlaps((*pieces)[index]->region);
+      });
     }
   }
   return made_progress;
@@ -109,11 +112,24 @@ void ScanReplyHandler::RequeueRefused(const PlannedRequest& request, const wire:
   }
 }
 
+ScanCoverage::SegmentList ScanReplyHandler::ListOmitted(const PlannedRequest& request,
+                                                        const wire::ScanReply& reply) {
+  if (reply.cut_keys().empty() || request.is_stripe) return ListUnanswered(request);
+  ScanCoverage::SegmentList omitted;
+  for (const KeyRegion& region : request.regions) {
+    for (const ScanSegment* segment : coverage_.IsolateMissing(region)) {
+      if (segment->state == ScanSegment::State::kRequested && !segment->history.is_stripe)
+        omitted.push_back(segment);
+    }
+  }
+  return omitted;
+}
+
 void ScanReplyHandler::RequeueOmitted(const PlannedRequest& request, const wire::ScanReply& reply) {
   std::vector<std::string> cut_keys(reply.cut_keys().begin(), reply.cut_keys().end());
   absl::c_sort(cut_keys);
   if (coverage_.order().reverse) absl::c_reverse(cut_keys);
-  for (const ScanSegment* segment : ListUnanswered(request)) {
+  for (const ScanSegment* segment : ListOmitted(request, reply)) {
     context_.runtime.HitProbe("client.gap_requested");
     if (IsBugPlanted("ignore_coverage_gap")) {
       coverage_.MarkDecoded(*segment, {});

@@ -14,7 +14,7 @@ class ScanReplyHandler {
                    bool has_limit)
       : context_(context), coverage_(coverage), stats_(stats), has_limit_(has_limit) {}
 
-  // `request` has no regions if it was abandoned. Its pieces are still accepted.
+  // The pieces and cut keys of a request that was hedged are still used.
   void HandleReply(const PlannedRequest& request, const wire::ScanReply& reply,
                    const Slice& attachment);
   void HandleError(const PlannedRequest& request, const Status& error);
@@ -32,11 +32,15 @@ class ScanReplyHandler {
   // Returns the history of `segment` with `forward_count` further forwards.
   FetchHistory CountForwards(const ScanSegment& segment, std::uint32_t forward_count);
   void RequeueRedirected(const PlannedRequest& request, const Peer& next_hop);
-  // Returns whether the pieces covered any missing key.
-  Result<bool> AcceptPieces(const Peer& source, const wire::ScanReply& reply,
+  // Returns whether the pieces covered any requested key.
+  Result<bool> AcceptPieces(const PlannedRequest& request, const wire::ScanReply& reply,
                             const Slice& attachment);
   void RequeueRefused(const PlannedRequest& request, const wire::ScanReply& reply,
                       bool made_progress);
+  // Returns what `reply` has left out. If it has cut keys, that includes what a hedge of `request`
+  // awaits, since the hedge would only bring cut keys too.
+  ScanCoverage::SegmentList ListOmitted(const PlannedRequest& request,
+                                        const wire::ScanReply& reply);
   void RequeueOmitted(const PlannedRequest& request, const wire::ScanReply& reply);
   // All of `failed` continue with `history`, plus this failure. `failed_peer` may be nullptr.
   void RequeueFailed(const ScanCoverage::SegmentList& failed, FetchHistory history,

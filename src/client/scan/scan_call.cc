@@ -15,7 +15,7 @@ bool HasCoveringPiece(const wire::ScanReply& reply) {
 void ScanCall::Send(const wire::ScanRequest& message, Duration timeout, Completion done) {
   times_.send_time = context_.runtime.Now();
   context_.transport->Call(
-      target_, MessageType::kScan, message, {}, timeout,
+      plan_.target, MessageType::kScan, message, {}, timeout,
       [self = shared_from_this(), done = std::move(done)](const Result<Incoming>& answer) mutable {
         self->HandleAnswer(answer, std::move(done));
       });
@@ -24,10 +24,10 @@ void ScanCall::Send(const wire::ScanRequest& message, Duration timeout, Completi
 }
 
 void ScanCall::HandleAnswer(const Result<Incoming>& answer, Completion done) {
-  times_.handshake_time = context_.transport->GetHandshakeTime(target_);
+  times_.handshake_time = context_.transport->GetHandshakeTime(plan_.target);
   times_.reply_time = context_.runtime.Now();
   wire::ScanReply reply;
-  const Status status = context_.ReceiveReply(target_, answer, reply);
+  const Status status = context_.ReceiveReply(plan_.target, answer, reply);
   if (!status.ok()) return done(*this, status, reply, {});
   RecordReply(answer->sender, reply);
   if (!term_check_ || !HasCoveringPiece(reply)) {
@@ -46,13 +46,11 @@ void ScanCall::HandleAnswer(const Result<Incoming>& answer, Completion done) {
 
 void ScanCall::RecordReply(NodeId sender, const wire::ScanReply& reply) {
   ReadState& reads = context_.reads;
-  reads.reporter.SetRecipient(target_);
+  reads.reporter.SetRecipient(plan_.target);
   if (!HasCoveringPiece(reply)) return;
-  if (reply.header().forwards() == 0)
-    reads.replicas.RecordQueueDelay(sender,
-                                    std::chrono::microseconds(reply.header().queue_delay_us()));
-  reads.hedge_policy.RecordReply(request_class_, times_.reply_time - times_.send_time);
-  context_.health.ClearSuspicion(target_, Suspicion::kSlow);
+  if (reply.header().forwards() == 0) reads.replicas.RecordLoad(sender, reply.header());
+  reads.hedge_policy.RecordReply(GetRequestClass(), times_.reply_time - times_.send_time);
+  context_.health.ClearSuspicion(plan_.target, Suspicion::kSlow);
   context_.retry_budget.RecordSuccess();
 }
 
@@ -69,7 +67,7 @@ void ScanCall::RefundHedge() {
 const Peer& ScanCall::GetAwaitedPeer() const {
   const std::shared_ptr<TermCheck> check = awaited_check_.lock();
   const Peer* follower = check ? check->FindAwaitedFollower() : nullptr;
-  return follower != nullptr ? *follower : target_;
+  return follower != nullptr ? *follower : plan_.target;
 }
 
 }  // namespace rpstore::client

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "client/context.h"
+#include "client/scan/planner.h"
 #include "client/scan/term_check.h"
 #include "client/scan/timeline.h"
 
@@ -16,12 +17,8 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
   using Completion = Callback<const ScanCall&, const Status&, const wire::ScanReply&, const Slice&>;
 
   // `term_check` is null unless the request is a leader read.
-  ScanCall(Context& context, Peer target, RequestClass request_class,
-           std::shared_ptr<TermCheck> term_check)
-      : context_(context),
-        target_(std::move(target)),
-        request_class_(request_class),
-        term_check_(std::move(term_check)) {}
+  ScanCall(Context& context, PlannedRequest plan, std::shared_ptr<TermCheck> term_check)
+      : context_(context), plan_(std::move(plan)), term_check_(std::move(term_check)) {}
 
   void Send(const wire::ScanRequest& message, Duration timeout, Completion done);
   // Returns the token of this call's hedge, unless or until the call is answered.
@@ -29,8 +26,10 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
 
   // Returns the target or, once that has replied, a follower whose term check is pending.
   const Peer& GetAwaitedPeer() const;
-  const Peer& target() const { return target_; }
-  RequestClass request_class() const { return request_class_; }
+  RequestClass GetRequestClass() const {
+    return plan_.is_stripe ? RequestClass::kStripe : RequestClass::kFirst;
+  }
+  const PlannedRequest& plan() const { return plan_; }
   const ScanTimeline::RequestTimes& times() const { return times_; }
   bool is_answered() const { return is_answered_; }
 
@@ -40,8 +39,7 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
   void MarkAnswered();
 
   Context& context_;
-  const Peer target_;
-  const RequestClass request_class_;
+  const PlannedRequest plan_;
   std::shared_ptr<TermCheck> term_check_;   // Until the reply.
   std::weak_ptr<TermCheck> awaited_check_;  // After the reply. The check then owns this call.
   ScanTimeline::RequestTimes times_;

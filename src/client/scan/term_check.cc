@@ -1,31 +1,38 @@
 #include "client/scan/term_check.h"
 
+#include <absl/algorithm/container.h>
+
 #include "base/error.h"
 #include "base/planted_bug.h"
 #include "routing/wire_conversion.h"
 
 namespace rpstore::client {
 
-void TermCheck::AddClaim(const Context& context, GroupId group,
+void TermCheck::AddClaims(const Context& context, GroupId group, bool asks_both_followers,
                          absl::flat_hash_set<NodeId>& recipients, wire::ScanRequest& request) {
   const GroupRoute& route = *context.view.FindRoute(group);
   // By default the same follower every time, so that one connection serves all checks of a group.
   const Peer& usual = context.reads.replicas.ChooseFollower(group, 0);
   const Peer& other = context.reads.replicas.ChooseFollower(group, 1);
-  const Peer& follower =
-      !recipients.contains(usual.id) && recipients.contains(other.id) ? other : usual;
-  if (recipients.size() >= kMaxRecipients && !recipients.contains(follower.id)) return;
-  recipients.insert(follower.id);
-
-  Claim& claim = claims_.emplace_back();
-  claim.follower = follower;
-  wire::TermClaim& message = *claim.request.mutable_claim();
-  message.set_group(ToInteger(group));
-  message.set_follower(ToInteger(claim.follower.id));
-  message.set_term(ToInteger(route.term));
-  claim.request.set_leader(ToInteger(route.leader));
-  claim.request.set_route_version(route.version);
-  *request.add_term_claims() = message;
+  const auto add_claim = [&](const Peer& follower) {
+    if (recipients.size() >= kMaxRecipients && !recipients.contains(follower.id)) return;
+    recipients.insert(follower.id);
+    Claim& claim = claims_.emplace_back();
+    claim.follower = follower;
+    wire::TermClaim& message = *claim.request.mutable_claim();
+    message.set_group(ToInteger(group));
+    message.set_follower(ToInteger(follower.id));
+    message.set_term(ToInteger(route.term));
+    claim.request.set_leader(ToInteger(route.leader));
+    claim.request.set_route_version(route.version);
+    *request.add_term_claims() = message;
+  };
+  if (asks_both_followers && other.id != usual.id) {
+    add_claim(usual);
+    add_claim(other);
+  } else {
+    add_claim(!recipients.contains(usual.id) && recipients.contains(other.id) ? other : usual);
+  }
 }
 
 void TermCheck::SendRequests(Context& context, Duration timeout) {
@@ -33,12 +40,23 @@ void TermCheck::SendRequests(Context& context, Duration timeout) {
     context.transport->Call(
         claim.follower, MessageType::kCheckTerm, claim.request, {}, timeout,
         [&context, &claim, check = shared_from_this()](const Result<Incoming>& answer) {
-          const Status verdict = check->ParseVerdict(context, claim.follower, answer);
-          claim.is_confirmed = verdict.ok();
-          if (check->first_error_.ok()) check->first_error_ = verdict;
-          check->ReportVerdictIfKnown();
+          check->RecordVerdict(claim, check->ParseVerdict(context, claim.follower, answer));
         });
   }
+}
+
+void TermCheck::RecordVerdict(Claim& claim, const Status& verdict) {
+  if (on_answer_) on_answer_(claim.follower.id);
+  if (!std::exchange(claim.is_awaited, false)) return;
+  auto* const alternate = absl::c_find_if(claims_, [&](const Claim& other) {
+    return other.is_awaited && other.request.claim().group() == claim.request.claim().group();
+  });
+  if (alternate != claims_.end()) {
+    alternate->is_awaited = !verdict.ok();
+  } else if (first_error_.ok()) {
+    first_error_ = verdict;
+  }
+  ReportVerdictIfKnown();
 }
 
 void TermCheck::AwaitVerdict(Callback<Status> done) {
@@ -48,18 +66,18 @@ void TermCheck::AwaitVerdict(Callback<Status> done) {
 }
 
 const Peer* TermCheck::FindAwaitedFollower() const {
-  return on_verdict_ ? FindUnconfirmedFollower() : nullptr;
+  return on_verdict_ ? FindFirstAwaited() : nullptr;
 }
 
-const Peer* TermCheck::FindUnconfirmedFollower() const {
+const Peer* TermCheck::FindFirstAwaited() const {
   for (const Claim& claim : claims_) {
-    if (!claim.is_confirmed) return &claim.follower;
+    if (claim.is_awaited) return &claim.follower;
   }
   return nullptr;
 }
 
 void TermCheck::ReportVerdictIfKnown() {
-  if (!on_verdict_ || (first_error_.ok() && FindUnconfirmedFollower() != nullptr)) return;
+  if (!on_verdict_ || (first_error_.ok() && FindFirstAwaited() != nullptr)) return;
   std::exchange(on_verdict_, nullptr)(first_error_);
 }
 
@@ -69,8 +87,7 @@ Status TermCheck::ParseVerdict(Context& context, const Peer& follower,
   const Status status = context.ParseReply(follower, answer, reply);
   if (status.ok() && reply.has_route()) context.view.MergeRoute(FromWire(reply.route()));
   if (status.ok() && reply.confirmed()) {
-    context.reads.replicas.RecordQueueDelay(
-        follower.id, std::chrono::microseconds(reply.header().queue_delay_us()));
+    context.reads.replicas.RecordLoad(follower.id, reply.header());
     // A read that waited for this verdict may have been hedged, but the follower's stall has ended.
     if (on_verdict_) context.health.ClearSuspicion(follower, Suspicion::kSlow);
     return Status::Ok();

@@ -10,24 +10,27 @@
 namespace rpstore::client {
 
 // The client's half of the leader reads of one request. The leader answers without asking its
-// followers, and the client asks one follower per group, at the same time, whether a later term has
-// begun. That is the read barrier's quorum in one round trip instead of two. See
+// followers, and the client asks them, at the same time, whether a later term has begun. One
+// confirmation per group is the read barrier's quorum, in one round trip instead of two. See
 // docs/replication.md.
 class TermCheck : public std::enable_shared_from_this<TermCheck> {
  public:
   static constexpr std::size_t kMaxRecipients = 64;
 
-  // Chooses the follower of `group`, preferably among `recipients`, whose check then shares a
-  // packet with another request. Adds that follower to `recipients`, and the claim to `request`.
-  // Adds neither if a further recipient would exceed kMaxRecipients; the leader then runs an
-  // ordinary barrier. Requires FindReadableLeader.
-  void AddClaim(const Context& context, GroupId group, absl::flat_hash_set<NodeId>& recipients,
-                wire::ScanRequest& request);
-  // Call it once, after the last AddClaim.
+  // Chooses one follower of `group`, preferably among `recipients`, whose check then shares a
+  // packet with another request, or both. Adds them to `recipients`, and the claims to `request`.
+  // Adds nothing if a further recipient would exceed kMaxRecipients; the leader then runs an
+  // ordinary barrier. Requires ReplicaSelector::FindReadableLeader.
+  void AddClaims(const Context& context, GroupId group, bool asks_both_followers,
+                 absl::flat_hash_set<NodeId>& recipients, wire::ScanRequest& request);
+  // `listener` runs once per claim, with its follower, when that has answered or failed.
+  void SetAnswerListener(Callback<NodeId> listener) { on_answer_ = std::move(listener); }
+  // Call it once, after the last AddClaims.
   void SendRequests(Context& context, Duration timeout);
 
-  // Runs `done` once all followers have confirmed or one has not, inline if that is known. Unless
-  // the verdict is ok, the leader's reply may be stale and must be discarded. Call it at most once.
+  // Runs `done` once each group has a confirmation or one can get none, inline if that is known.
+  // Unless the verdict is ok, the leader's reply may be stale and must be discarded. Call it at most
+  // once.
   void AwaitVerdict(Callback<Status> done);
   // Returns a follower that AwaitVerdict is waiting for, or nullptr.
   const Peer* FindAwaitedFollower() const;
@@ -36,15 +39,17 @@ class TermCheck : public std::enable_shared_from_this<TermCheck> {
   struct Claim {
     Peer follower;
     wire::CheckTermRequest request;
-    bool is_confirmed = false;
+    bool is_awaited = true;  // Until it is answered, or another claim of its group is confirmed.
   };
 
-  const Peer* FindUnconfirmedFollower() const;
+  const Peer* FindFirstAwaited() const;
   Status ParseVerdict(Context& context, const Peer& follower, const Result<Incoming>& answer) const;
+  void RecordVerdict(Claim& claim, const Status& verdict);
   void ReportVerdictIfKnown();
 
   absl::InlinedVector<Claim, 2> claims_;
   Status first_error_;
+  Callback<NodeId> on_answer_;
   Callback<Status> on_verdict_;
 };
 

@@ -15,6 +15,17 @@ constexpr std::size_t kMaxPartsPerReply = 4096;
 // latencies.
 constexpr std::size_t kMaxPendingReads = 8;
 
+// The client may rely on any one of its claims for `group`, so the result includes all, or is empty.
+std::optional<TermClaim> FindTermClaim(const google::protobuf::RepeatedPtrField<wire::TermClaim>& claims, GroupId group) {
+  std::optional<TermClaim> found;
+  for (const wire::TermClaim& claim : claims) {
+    if (GroupId{claim.group()} != group) continue;
+    if (found && (found->alternate != NodeId{} || found->term != Term{claim.term()})) return std::nullopt;
+    found = {NodeId{claim.follower()}, Term{claim.term()}, found ? found->follower : NodeId{}};
+  }
+  return found;
+}
+
 }  // namespace
 
 void AddFailedPiece(const KeyRegion& region, const Status& status, wire::ScanReply& reply) {
@@ -62,11 +73,7 @@ void ScanExecution::Start(std::vector<BucketGroup*> groups, ReplyToken reply_tok
   for (const KeyRegion& region : regions_) intervals.push_back(region.range);
   pending_barrier_count_ = groups.size();
   for (BucketGroup* group : groups) {
-    BarrierOptions options{.timeout = timeout, .asks_one_peer_first = is_from_new_client_};
-    for (const wire::TermClaim& claim : term_claims_) {
-      if (GroupId{claim.group()} != group->replica().group()) continue;
-      options.claim = {NodeId{claim.follower()}, Term{claim.term()}};
-    }
+    const BarrierOptions options{timeout, FindTermClaim(term_claims_, group->replica().group()), is_from_new_client_};
     group->PinIntervals(intervals, options,
                         [self = shared_from_this(), id = group->replica().group()](auto pinned) {
                           self->OnPinned(id, std::move(pinned));

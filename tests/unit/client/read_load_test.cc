@@ -1,4 +1,4 @@
-// The read budget and the hedge budget.
+// What bounds the load that reads cause: the read budget, hedge tokens, pings and limits.
 
 #include <gtest/gtest.h>
 
@@ -86,6 +86,24 @@ TEST(HedgeBudgetTest, HedgesOfRequestsThatAreNeverAnsweredCostNothing) {
   for (int round = 0; round < 100; ++round)
     ASSERT_LT(cluster.Scan().value().stats.elapsed, milliseconds(15));
   EXPECT_EQ(cluster.client->GetStats().hedges, 100);
+}
+
+TEST(ConnectionWarmerTest, RepeatedScansPingEachKnownNodeOncePerIntervalAndGetsPingNone) {
+  MockCluster cluster;
+  cluster.AddRecords(60);
+  cluster.SpreadRecords(10);
+  ExpectExactScan(cluster);
+  const auto count_pings_after = [&](const ScanOptions& options) {
+    for (int second = 0; second < 20; ++second) {
+      ExpectExactScan(cluster, options);
+      cluster.world.RunFor(seconds(1));
+    }
+    return cluster.world.GetProbeCount("client.node_pinged");
+  };
+  EXPECT_EQ(count_pings_after({MakeKey(1), MakeKey(1) + '\0'}), 0);
+  for (std::size_t round = 1; round <= 5; ++round)
+    EXPECT_EQ(count_pings_after({.limit = 1}), round * MockCluster::kNodeCount);
+  EXPECT_EQ(cluster.client->GetStats().connections, MockCluster::kNodeCount);
 }
 
 TEST(LimitedScanTest, RequestLimitGrowsWhileRepliesHoldOnlyErasedRecords) {

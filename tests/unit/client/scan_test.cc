@@ -253,7 +253,7 @@ TEST_F(ClientScanTest, ReplyForTwoGroupsIsDiscardedUnlessBothTermsAreConfirmed) 
     for (const std::uint64_t group : groups) ++read_counts[group];
   };
   ExpectExactScan(cluster);
-  EXPECT_EQ(claim_count, 6);
+  EXPECT_EQ(claim_count, 2 * 6);
   for (const std::uint64_t group : {2, 3}) {
     cluster.ElectLeader(group, 2);
     read_counts.clear();
@@ -287,7 +287,7 @@ TEST(ClientLargeScanTest, StripesAndLaterScansAvoidABusyLeader) {
   std::map<std::size_t, int> request_counts;
   cluster.scan_hook = [&](Exchange& exchange) {
     ++request_counts[exchange.node_index];
-    if (exchange.node_index == 0) exchange.reply.mutable_header()->set_queue_delay_us(5000);
+    if (exchange.node_index == 0) exchange.reply.mutable_header()->set_busy_percent(90);
   };
   ExpectExactScan(cluster);
   EXPECT_NEAR(request_counts[1], request_counts[2], 1);
@@ -305,6 +305,34 @@ TEST(ClientLargeScanTest, OneBucketIsStripedOverItsThreeReplicas) {
     ExpectExactScan(cluster, {.reverse = reverse});
     EXPECT_THAT(nodes, testing::ElementsAre(0, 1, 2));
     ExpectExactScan(cluster, {.limit = 3333, .reverse = reverse});
+  }
+}
+
+TEST(ClientLargeScanTest, CutKeysOfAHedgedRequestAreUsed) {
+  MockCluster cluster;
+  cluster.AddRecords(3000, 1000);
+  for (int round = 0; round < 3; ++round) ExpectExactScan(cluster);
+  int first_request_count = 0;
+  cluster.scan_hook = [&](Exchange& exchange) {
+    if (exchange.request.stripe_bytes() == 0) return;
+    ++first_request_count;
+    exchange.delay = milliseconds(15);
+  };
+  const ScanStats stats = cluster.Scan().value().stats;
+  EXPECT_EQ(first_request_count, 2);
+  EXPECT_EQ(stats.retries, 0);
+  EXPECT_LT(stats.elapsed, milliseconds(25));
+}
+
+TEST(ClientLargeScanTest, PausedFollowerDelaysNoScanOfAnEstablishedClient) {
+  for (const int follower : {1, 2}) {
+    MockCluster cluster;
+    cluster.AddRecords(3000, 1000);
+    for (int round = 0; round < 8; ++round) ExpectExactScan(cluster, {.limit = 1});
+    cluster.world.machine(follower).Pause();
+    ExpectExactScan(cluster, {.limit = 10});
+    ExpectExactScan(cluster);
+    EXPECT_EQ(cluster.client->GetStats().hedges, 0);
   }
 }
 
