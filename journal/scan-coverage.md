@@ -23,6 +23,14 @@ requested and decoded once per strip, so planning joins the strips that have one
 | Pass the runs of all siblings to the existing run merger, on the workers | Nothing is decoded until the slowest sibling has answered, and each cut between chunks decodes a block of every run twice |
 | **Decode each piece alone, and merge the entries on the I/O thread** | Built. Decoding overlaps the transfer |
 
+That merge is on every spread scan's critical path. For 50,000 entries with route-and-time keys, in ms (medians of three alternating runs of a
+throwaway microbenchmark, on a busy machine):
+
+| Siblings | 4 | 16 | 64 |
+|---|---|---|---|
+| A binary heap | 1.7, 1.6, 2.1 | 3.5, 3.9, 4.5 | 6.4, 6.6, 11.4 |
+| **Batches of 1,024, sorted by the bytes after their common prefix** | 1.5, 1.6, 1.9 | 1.7, 1.6, 1.9 | 2.0, 2.1, 2.5 |
+
 ## A mistake that a test found
 
 The first window always included the first segment of each slot. With a limit, the sibling that answered first was then asked for

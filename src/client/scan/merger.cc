@@ -6,33 +6,9 @@
 #include <span>
 #include <utility>
 
+#include "client/scan/sibling_merge.h"
+
 namespace rpstore::client {
-namespace {
-
-// Each of `runs` is in scan order and not empty.
-std::vector<Entry> MergeRuns(std::vector<std::span<const Entry>> runs, ScanOrder order) {
-  const auto starts_later = [order](std::span<const Entry> left, std::span<const Entry> right) {
-    return order.Precedes(right.front().key, left.front().key);
-  };
-  std::size_t entry_count = 0;
-  for (const std::span<const Entry> run : runs) entry_count += run.size();
-  std::vector<Entry> merged;
-  merged.reserve(entry_count);
-  absl::c_make_heap(runs, starts_later);
-  while (!runs.empty()) {
-    absl::c_pop_heap(runs, starts_later);
-    merged.push_back(runs.back().front());
-    runs.back() = runs.back().subspan(1);
-    if (runs.back().empty()) {
-      runs.pop_back();
-    } else {
-      absl::c_push_heap(runs, starts_later);
-    }
-  }
-  return merged;
-}
-
-}  // namespace
 
 void ScanMerger::AddSegment(DecodedEntries entries, std::size_t raw_bytes,
                             const std::string* frontier) {
@@ -65,7 +41,7 @@ DecodedEntries ScanMerger::MergeSources(const std::string* frontier) {
     source.released_count += count;
     absl::c_copy(source.decoded.buffers, std::back_inserter(merged.buffers));
   }
-  merged.entries = MergeRuns(std::move(runs), order_);
+  merged.entries = MergeSiblings(std::move(runs), order_);
   std::erase_if(sources_, [](const Source& source) {
     return source.released_count == source.decoded.entries.size();
   });

@@ -3,6 +3,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <set>
+
+#include "client/scan/sibling_merge.h"
 #include "routing/wire_conversion.h"
 #include "unit/client/scan_checks.h"
 
@@ -113,6 +116,29 @@ TEST_F(SpreadScanTest, LargeSiblingsAreMergedAcrossChunksAndBatches) {
     RecordList received;
     EXPECT_TRUE(StreamRecords(cluster, options, received).status.ok());
     EXPECT_TRUE(received == cluster.ListExpectedRecords(options));
+  }
+}
+
+TEST(SiblingMergeTest, OrdersKeysThatAreShortOrDifferOnlyLate) {
+  std::mt19937_64 random(1);
+  const std::array<std::string, 4> parts = {std::string(1, '\0'), "\xff", "a", std::string(9, 'a')};
+  std::set<std::string> keys;
+  while (keys.size() < 5000) {
+    std::string key;
+    for (std::uint64_t count = 1 + random() % 8; count > 0; --count)
+      key += parts[random() % parts.size()];
+    keys.insert(key);
+  }
+  std::vector<Entry> expected;
+  expected.reserve(keys.size());
+  for (const std::string& key : keys) expected.push_back({key, key});
+  for (const bool reverse : {false, true}) {
+    if (reverse) std::ranges::reverse(expected);
+    for (const std::size_t run_count : {1, 3, kSlotCount}) {
+      std::vector<std::vector<Entry>> runs(run_count);
+      for (const Entry& entry : expected) runs[random() % run_count].push_back(entry);
+      EXPECT_TRUE(client::MergeSiblings({runs.begin(), runs.end()}, {reverse}) == expected);
+    }
   }
 }
 
