@@ -16,11 +16,11 @@ constexpr std::chrono::milliseconds kFirstRetryDelay{50};
 constexpr std::chrono::milliseconds kMaxRetryDelay{2000};
 
 // Returns for how long a batch that stores nothing more is retried, if a record failed with `code`.
-std::chrono::seconds GetStallTimeout(StatusCode code, bool has_reached_cluster) {
+std::chrono::seconds GetStallTimeout(StatusCode code) {
   // Only the first of these proves that the owner is alive. An overload can also cause the others.
   if (code == StatusCode::kOverloaded) return std::chrono::minutes(10);
   if (code == StatusCode::kOutcomeUnknown) return std::chrono::minutes(1);
-  if (code == StatusCode::kUnavailable && has_reached_cluster) return std::chrono::seconds(15);
+  if (code == StatusCode::kUnavailable) return std::chrono::seconds(30);
   return std::chrono::seconds(0);
 }
 
@@ -83,14 +83,12 @@ void BulkWriter::RetryRefusedMutations(const Batch& batch, std::vector<Status>& 
   std::size_t sent_count = statuses.size();
   auto progress_time = std::chrono::steady_clock::now();
   for (auto delay = kFirstRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
-    has_reached_cluster_ |= absl::c_any_of(
-        statuses, [](const Status& status) { return status.code() != StatusCode::kUnavailable; });
     std::vector<std::size_t> indexes;
     std::vector<Mutation> mutations;
     std::chrono::seconds stall_timeout{};
     for (std::size_t index = 0; index < statuses.size(); ++index) {
       const StatusCode code = statuses[index].code();
-      stall_timeout = std::max(stall_timeout, GetStallTimeout(code, has_reached_cluster_));
+      stall_timeout = std::max(stall_timeout, GetStallTimeout(code));
       if (code == StatusCode::kOverloaded || code == StatusCode::kUnavailable ||
           code == StatusCode::kOutcomeUnknown ||
           // The later puts are repeated too, so that the last value of each key still wins.
@@ -102,6 +100,11 @@ void BulkWriter::RetryRefusedMutations(const Batch& batch, std::vector<Status>& 
     const auto now = std::chrono::steady_clock::now();
     if (indexes.size() < sent_count) progress_time = now;
     if (now - progress_time >= stall_timeout) return;
+    // If no owner has ever answered this client, the seeds are wrong or the cluster is down.
+    if (stall_timeout == GetStallTimeout(StatusCode::kUnavailable) &&
+        client_.GetStats().image_entries == 0) {
+      return;
+    }
     sent_count = indexes.size();
     // A delayed copy of an unanswered put must not apply after a later put of its key. Only the
     // client's low-water mark prevents that, and a pending batch would hold it back.

@@ -50,7 +50,6 @@ class BulkWriter {
   std::deque<Batch> sent_batches_;
   absl::flat_hash_set<std::size_t> sent_key_hashes_;  // The union over `sent_batches_`.
   std::uint64_t stored_count_ = 0;
-  bool has_reached_cluster_ = false;  // Until then, unavailable probably means wrong seeds.
 };
 
 // Returns ok for no conflicts, and otherwise kAlreadyExists with their number.

@@ -1,5 +1,6 @@
 """The backup and restore commands, against real nodes."""
 
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -76,3 +77,20 @@ def test_restore_overwrites_only_on_request(cluster: Cluster, tmp_path: Path) ->
 def test_empty_cluster_has_a_complete_backup(cluster: Cluster, tmp_path: Path) -> None:
     cluster.run_command("backup", tmp_path / "backup")
     assert cluster.run_command("restore", tmp_path / "backup").stdout == "Restored 0 records\n"
+
+
+def test_restore_waits_for_a_cluster_that_stalls(cluster: Cluster, tmp_path: Path) -> None:
+    records = make_records("stall/", 100_000)
+    import_records(cluster, records)
+    cluster.run_command("backup", tmp_path / "backup", "--part-size", "64KiB")
+    cluster.run_command("erase-range", "--from", "stall/", "--to", "stall0")
+    restore = cluster.start_command("restore", tmp_path / "backup", "--timeout", "1s")
+    while restore.is_running() and not scan_records(cluster, "--from", "stall/005", "--limit", 1):
+        pass
+    for node in cluster.nodes:
+        node.pause()
+    time.sleep(4)
+    for node in cluster.nodes:
+        node.resume()
+    restore.wait_for_success()
+    assert scan_records(cluster) == records
