@@ -77,6 +77,7 @@ class Api {
  public:
   explicit Api(std::unique_ptr<Client> client) : client_(std::move(client)) {}
   ~Api() {
+    batch_parser_.join();
     workers_.join();
     blocking_threads_.join();
   }
@@ -85,7 +86,7 @@ class Api {
     const Result<const Endpoint*> endpoint = ResolveEndpoint(request);
     if (!endpoint) return respond(MakeErrorResponse(endpoint.error()));
     const auto handle = (*endpoint)->handle;
-    boost::asio::post(handle == InspectCluster ? blocking_threads_ : workers_,
+    boost::asio::post(SelectThreads(**endpoint),
                       [handle, call = ApiCall{*client_, workers_, std::move(request),
                                               std::move(respond)}]() mutable {
                         if (const Status status = handle(call); !status.ok())
@@ -94,6 +95,13 @@ class Api {
   }
 
  private:
+  boost::asio::thread_pool& SelectThreads(const Endpoint& endpoint) {
+    if (endpoint.handle == InspectCluster) return blocking_threads_;
+    return endpoint.handle == WriteRecords ? batch_parser_ : workers_;
+  }
+
+  // One thread, because the allocator keeps the memory of a large batch for each that parsed one.
+  boost::asio::thread_pool batch_parser_{1};
   boost::asio::thread_pool workers_{kWorkerCount};
   boost::asio::thread_pool blocking_threads_{kBlockingThreadCount};
   const std::unique_ptr<Client> client_;  // Its callbacks post to `workers_`.

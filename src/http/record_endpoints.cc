@@ -1,6 +1,6 @@
 // The endpoints that get, write and erase records.
 
-#include <algorithm>
+#include <deque>
 
 #include "base/error.h"
 #include "base/key_range.h"
@@ -69,23 +69,55 @@ Status AuthorizeMutations(const Caller& caller, const std::vector<Mutation>& mut
   return Status::Ok();
 }
 
-HttpResponse MakeBatchResponse(const std::vector<Status>& statuses) {
-  // A message can be far longer than its mutation, whose size determined the reservation.
-  constexpr std::size_t kMaxMessageCount = 1000;
-  HttpResponse response{.body = R"({"failures":[)"};
-  std::size_t failure_count = 0;
-  for (std::size_t index = 0; index < statuses.size(); ++index) {
-    const Status& status = statuses[index];
-    if (status.ok()) continue;
-    if (failure_count++ > 0) response.body += ',';
-    response.body +=
-        fmt::format(R"({{"index":{},{}}})", index,
-                    FormatStatusMembers(
-                        failure_count <= kMaxMessageCount ? status : Status(status.code(), "")));
+// The client's state for a tiny mutation, and an error message, are far larger than its JSON text,
+// whose size determined the request's reservation. These two limits bound the excess.
+constexpr std::size_t kMaxSliceMutations = 32768;
+constexpr std::size_t kMaxMessageCount = 1000;
+
+// Writes the slices of one batch in turn, and then responds.
+class BatchWrite : public std::enable_shared_from_this<BatchWrite> {
+ public:
+  using Slices = std::deque<std::vector<Mutation>>;
+
+  BatchWrite(Client& client, Slices slices, Responder respond)
+      : client_(client), slices_(std::move(slices)), respond_(std::move(respond)) {}
+
+  void WriteNextSlice() {
+    if (slices_.empty()) {
+      response_.further_body_parts.push_back(
+          fmt::format("],\"stored\":{}}}\n", outcome_count_ - failure_count_));
+      return respond_(std::move(response_));
+    }
+    std::vector<Mutation> slice = std::move(slices_.front());
+    slices_.pop_front();
+    client_.WriteAsync(std::move(slice),
+                       [self = shared_from_this()](const std::vector<Status>& statuses) {
+                         self->AppendFailures(statuses);
+                         self->WriteNextSlice();
+                       });
   }
-  response.body += fmt::format("],\"stored\":{}}}\n", statuses.size() - failure_count);
-  return response;
-}
+
+ private:
+  void AppendFailures(const std::vector<Status>& statuses) {
+    std::string& output = response_.further_body_parts.emplace_back();
+    for (const Status& status : statuses) {
+      const std::size_t index = outcome_count_++;
+      if (status.ok()) continue;
+      if (failure_count_++ > 0) output += ',';
+      const bool has_message = failure_count_ <= kMaxMessageCount;
+      output += fmt::format(R"({{"index":{},{}}})", index,
+                            FormatStatusMembers(has_message ? status : Status(status.code(), "")));
+    }
+    output.shrink_to_fit();
+  }
+
+  Client& client_;
+  Slices slices_;
+  const Responder respond_;
+  HttpResponse response_{.further_body_parts = {R"({"failures":[)"}};
+  std::size_t outcome_count_ = 0;
+  std::size_t failure_count_ = 0;
+};
 
 }  // namespace
 
@@ -126,23 +158,20 @@ Status WriteRecord(ApiCall& call) {
 
 Status WriteRecords(ApiCall& call) {
   const std::string body = std::move(call.request.body);
-  std::vector<Mutation> mutations;
-  constexpr std::size_t kMinElementBytes = 20;
-  mutations.reserve(std::min<std::size_t>(std::count(body.begin(), body.end(), '{'),
-                                          body.size() / kMinElementBytes));
+  BatchWrite::Slices slices;
+  std::size_t mutation_count = 0;
   JsonObjectParser parser;
   const Status parse_status = parser.ParseArray(TrimCell(body), [&] {
     Result<Mutation> mutation = ParseMutation(parser.GetMembers());
-    if (!mutation) return mutation.error().AddContext(fmt::format("element {}", mutations.size()));
-    mutations.push_back(std::move(*mutation));
+    if (!mutation) return mutation.error().AddContext(fmt::format("element {}", mutation_count));
+    if (mutation_count++ % kMaxSliceMutations == 0) slices.emplace_back();
+    slices.back().push_back(std::move(*mutation));
     return Status::Ok();
   });
   RP_RETURN_IF_ERROR(parse_status);
-  RP_RETURN_IF_ERROR(AuthorizeMutations(call.request.caller, mutations));
-  call.client.WriteAsync(std::move(mutations),
-                         [respond = call.respond](const std::vector<Status>& statuses) {
-                           respond(MakeBatchResponse(statuses));
-                         });
+  for (const auto& slice : slices)
+    RP_RETURN_IF_ERROR(AuthorizeMutations(call.request.caller, slice));
+  std::make_shared<BatchWrite>(call.client, std::move(slices), call.respond)->WriteNextSlice();
   return Status::Ok();
 }
 

@@ -68,6 +68,14 @@ def test_batch_scan_and_range_erasure(node):
     assert scan_records() == [records[0], records[-1]]
 
 
+def test_batch_of_many_mutations_keeps_their_order_and_indexes(node):
+    batch = [{"operation": "put", "key": f"many/{index % 50}" * (index % 39_999 > 0),
+              "value": index} for index in range(40_000)]
+    _, outcome = send_request(node, "POST", "/v1/records", body=json.dumps(batch))
+    assert [failure["index"] for failure in outcome["failures"]] == [0, 39_999]
+    assert send_request(node, "GET", "/v1/record", {"key": "many/1"})[1]["value"] == "39951"
+
+
 def test_batch_builds_keys_from_route_time_and_id(node):
     batch = [{"route": "B1", "time": "2027-01-08T07:00:00+01:00", "id": 7, "value": {"a": [1]}}]
     assert send_request(node, "POST", "/v1/records", body=json.dumps(batch))[1]["stored"] == 1

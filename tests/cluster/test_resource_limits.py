@@ -106,13 +106,18 @@ def test_segment_files_leave_descriptors_for_clients(start_cluster):
     cluster = start_cluster(server_wrapper=["prlimit", "--nofile=128"],
                             server_options=["--memory-limit", "32MiB"],
                             init_options=["--bucket-capacity", "1MiB"])
-    import_records(cluster, [{"key": f"{index:04}", "value": "v" * 100_000}
-                             for index in range(2000)])
-    assert len(list(cluster.nodes[0].data_directory.rglob("*.seg"))) > 45
+    keys = []
+
+    def add_segment_files():
+        keys.extend(f"{index:06}" for index in range(len(keys), len(keys) + 200))
+        import_records(cluster, [{"key": key, "value": "v" * 100_000} for key in keys[-200:]])
+        return len(list(cluster.nodes[0].data_directory.rglob("*.seg")))
+
+    wait_until(lambda: add_segment_files() > 50, "a node has over 50 segment files", 180)
     assert cluster.run_command("verify").returncode == 0  # Every node reads every file.
     for node in cluster.nodes:  # Clients are accepted only on the lower half of the descriptors.
         assert len(list(Path(f"/proc/{node.process.pid}/fd").iterdir())) < 64
     with ExitStack() as stack:
         for node in cluster.nodes * 12:
             open_socket(stack, node.address)
-        assert cluster.run_command("scan", "--count").stdout == "2000\n"
+        assert cluster.run_command("scan", "--count").stdout == f"{len(keys)}\n"
