@@ -47,14 +47,29 @@ resident size of the serving node in one run, from 41 MiB. Records have 200 byte
 The HTTP budget alone was not enough for scans: replies that the node's own client has requested are outside it.
 The last row's second gain came with sizing the vector of mutations once, instead of letting it double.
 
-The asynchronous path costs nothing measurable. Medians in ms over one connection, in three alternating runs:
+One after another, without a restart, the loads still exceeded the limit, and the test failed once at 261 MiB. The first
+guess was the client's state for 300,000 mutations. The main cause was the allocator, which keeps a large body's memory
+for every thread that has handled one.
+
+| Variant | Peak of the sequence, MiB |
+|---|---|
+| Four workers; batches written in slices of 32,768 | 273, 270 |
+| Four workers, and a fifth thread for batches; slices | 263, 245 |
+| One worker; no slices | 220, 248 |
+| One worker; slices | 201, 223 |
+| The same, reserving a chunked body at once (removed) | 218, 227 |
+| **One thread for large inputs, small ones inline; slices** | 204, 197, 200 |
+
+With the last, the 200 scans peak at 143 MiB, the brackets at 64, the valid batches at 96 and the invalid ones at 123. Its
+cost is that one node formats only one large result at a time. A single request is no slower. Medians in ms over one
+connection, in three alternating runs:
 
 | Request | 0.4.0 | Now |
 |---|---|---|
-| Get | 0.72, 0.66, 0.60 | 0.68, 0.39, 0.56 |
-| Put | 1.13, 3.93, 0.88 | 0.83, 1.29, 0.93 |
-| Scan of 100 | 0.82, 0.71, 0.66 | 0.90, 0.69, 0.59 |
-| Scan of 50,000 | 19, 27, 26 | 19, 24, 19 |
+| Get | 0.69, 0.54, 0.58 | 0.38, 0.46, 0.25 |
+| Put | 1.03, 0.96, 0.97 | 0.83, 0.84, 0.83 |
+| Scan of 100 | 1.04, 0.71, 0.66 | 0.57, 0.50, 0.42 |
+| Scan of 50,000 | 20, 19, 20 | 17, 14, 17 |
 
 **What remains.** A client that does not read its response, or does not send its body, keeps its reservation for up
 to 30 s. With a small `--memory-limit`, other large requests wait that long. Small ones do not.

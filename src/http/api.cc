@@ -11,7 +11,6 @@
 namespace rpstore {
 namespace {
 
-constexpr std::size_t kWorkerCount = 4;
 constexpr std::size_t kBlockingThreadCount = 8;
 
 // The only endpoint that blocks its thread.
@@ -77,8 +76,7 @@ class Api {
  public:
   explicit Api(std::unique_ptr<Client> client) : client_(std::move(client)) {}
   ~Api() {
-    batch_parser_.join();
-    workers_.join();
+    bulk_thread_.join();
     blocking_threads_.join();
   }
 
@@ -86,25 +84,21 @@ class Api {
     const Result<const Endpoint*> endpoint = ResolveEndpoint(request);
     if (!endpoint) return respond(MakeErrorResponse(endpoint.error()));
     const auto handle = (*endpoint)->handle;
-    boost::asio::post(SelectThreads(**endpoint),
-                      [handle, call = ApiCall{*client_, workers_, std::move(request),
-                                              std::move(respond)}]() mutable {
-                        if (const Status status = handle(call); !status.ok())
-                          call.respond(MakeErrorResponse(status));
-                      });
+    const bool is_large = request.body.size() > kMaxInlineBytes;
+    auto run = [handle, call = ApiCall{*client_, bulk_thread_, std::move(request),
+                                       std::move(respond)}]() mutable {
+      if (const Status status = handle(call); !status.ok()) call.respond(MakeErrorResponse(status));
+    };
+    if (handle == InspectCluster) return boost::asio::post(blocking_threads_, std::move(run));
+    if (is_large) return boost::asio::post(bulk_thread_, std::move(run));
+    run();
   }
 
  private:
-  boost::asio::thread_pool& SelectThreads(const Endpoint& endpoint) {
-    if (endpoint.handle == InspectCluster) return blocking_threads_;
-    return endpoint.handle == WriteRecords ? batch_parser_ : workers_;
-  }
-
-  // One thread, because the allocator keeps the memory of a large batch for each that parsed one.
-  boost::asio::thread_pool batch_parser_{1};
-  boost::asio::thread_pool workers_{kWorkerCount};
+  // The allocator keeps the memory of a large body for each thread that has handled one.
+  boost::asio::thread_pool bulk_thread_{1};
   boost::asio::thread_pool blocking_threads_{kBlockingThreadCount};
-  const std::unique_ptr<Client> client_;  // Its callbacks post to `workers_`.
+  const std::unique_ptr<Client> client_;  // Its callbacks post to `bulk_thread_`.
 };
 
 }  // namespace

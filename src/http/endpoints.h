@@ -7,10 +7,13 @@
 
 namespace rpstore {
 
+// Larger inputs are parsed or formatted on `bulk_thread`, so that they delay no small request.
+inline constexpr std::size_t kMaxInlineBytes = std::size_t{128} << 10;
+
 // An authorized request with known parameter names.
 struct ApiCall {
   Client& client;
-  boost::asio::thread_pool& workers;  // For computation. Never block them.
+  boost::asio::thread_pool& bulk_thread;  // Runs its tasks in order. Never block it.
   HttpRequest request;
   Responder respond;
 };

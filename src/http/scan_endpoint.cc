@@ -2,7 +2,6 @@
 
 #include <absl/strings/numbers.h>
 #include <boost/asio/post.hpp>
-#include <boost/asio/strand.hpp>
 
 #include <atomic>
 
@@ -85,7 +84,7 @@ Status ParseOutputOptions(const Fields& fields, ScanParameters& parameters) {
 class ScanCall : public std::enable_shared_from_this<ScanCall> {
  public:
   ScanCall(ApiCall& call, ScanParameters parameters)
-      : strand_(call.workers.get_executor()),
+      : bulk_thread_(call.bulk_thread),
         memory_(call.request.memory),
         respond_(call.respond),
         timeout_(parameters.query.options.timeout),
@@ -100,7 +99,7 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
   }
 
   void OnEnd(const ScanEnd& end) {
-    boost::asio::post(strand_, [self = shared_from_this(), end] {
+    RunFormattingTask([self = shared_from_this(), end] {
       HttpResponse response = self->BuildResponse(end);
       self->builder_.reset();  // Before the server releases its reservation.
       self->respond_(std::move(response));
@@ -108,6 +107,12 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
   }
 
  private:
+  template <typename Task>
+  void RunFormattingTask(Task task) {
+    if (record_bytes_ <= kMaxInlineBytes) return task();
+    boost::asio::post(bulk_thread_, std::move(task));
+  }
+
   // A count has no size limit, and would otherwise outlive its caller by hours.
   Status CountBatch(ScanResult batch) {
     const Clock::duration timeout = timeout_.value_or(kDefaultCountTimeout);
@@ -124,7 +129,7 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
     if (record_bytes_ > kMaxScanBytes) return MakeSizeError(FormatSize(kMaxScanBytes));
     // A batch is freed once it is formatted, so its reservation passes to the response.
     if (!memory_->TryGrowTo(GetBatchBytes())) return {StatusCode::kOverloaded, ""};
-    boost::asio::post(strand_, [self = shared_from_this(), batch = std::move(batch)]() mutable {
+    RunFormattingTask([self = shared_from_this(), batch = std::move(batch)]() mutable {
       if (self->has_formatting_failed_) return;
       self->has_formatting_failed_ = !self->builder_->AddBatch(std::move(batch)).ok();
     });
@@ -158,7 +163,7 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
     return {.memory_demand = MemoryDemand{size_bytes, timeout_}};
   }
 
-  const boost::asio::strand<boost::asio::thread_pool::executor_type> strand_;
+  boost::asio::thread_pool& bulk_thread_;
   const std::shared_ptr<MemoryReservation> memory_;
   const Responder respond_;
   const std::optional<std::chrono::milliseconds> timeout_;
@@ -168,7 +173,7 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
   Status admission_status_;
   std::size_t record_bytes_ = 0;
   std::size_t record_count_ = 0;
-  // Confined to `strand_`, except that a count uses it on the I/O thread until OnEnd.
+  // Used on the I/O thread while the result is small, and then only on `bulk_thread_`.
   std::unique_ptr<ScanResponseBuilder> builder_;
   std::atomic<bool> has_formatting_failed_ = false;
 };

@@ -69,11 +69,11 @@ def test_batch_scan_and_range_erasure(node):
 
 
 def test_batch_of_many_mutations_keeps_their_order_and_indexes(node):
-    batch = [{"operation": "put", "key": f"many/{index % 50}" * (index % 39_999 > 0),
+    batch = [{"operation": "put", "key": f"many/{index % 35_000}" * (index % 39_999 > 0),
               "value": index} for index in range(40_000)]
     _, outcome = send_request(node, "POST", "/v1/records", body=json.dumps(batch))
     assert [failure["index"] for failure in outcome["failures"]] == [0, 39_999]
-    assert send_request(node, "GET", "/v1/record", {"key": "many/1"})[1]["value"] == "39951"
+    assert send_request(node, "GET", "/v1/record", {"key": "many/1"})[1]["value"] == "35001"
 
 
 def test_batch_builds_keys_from_route_time_and_id(node):
