@@ -117,7 +117,8 @@ void Writer::RoutePart(WritePart part) {
 
 void Writer::RouteUniformPart(WritePart part) {
   if (const GroupId group = part.FindFirstOwner(context_.view).group; group != GroupId{}) {
-    return EnqueuePart({group, 0}, std::move(part));
+    const QueueId id(group, part.CountWireBytes() > kMaxUncreditedPayloadBytes ? 1 : 0);
+    return EnqueuePart(id, std::move(part));
   }
   if (!std::exchange(part.history.has_missed_image, true) && TryHoldForLookup(part)) return;
   const std::size_t max_bytes = std::min(kMaxPayloadBytes, part.CountWireBytes() / kMissFanOut);

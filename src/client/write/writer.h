@@ -23,8 +23,8 @@ class Writer final : private WriteDispatcher {
                    Callback<Status> done);
 
  private:
-  // Image misses have group zero, and several queues, so that one unavailable range does not delay
-  // all the others.
+  // A group has a second queue for large parts, so that small ones do not wait for their credits.
+  // Image misses have group zero and many queues, so that one unavailable range delays few others.
   using QueueId = std::pair<GroupId, std::size_t>;
   struct Queue {
     std::optional<GroupWriter> writer;

@@ -37,10 +37,7 @@ Fleet::Fleet(const FleetOptions& options)
                 .node_count = options.server_count,
                 .zone_count = kZoneCount,
                 .settings = options.settings,
-                .configure_node = [](NodeOptions& node) {
-                  node.storage = {};
-                  node.group_limits = {};
-                }}) {
+                .configure_node = UseDefaultLimits}) {
   if (const Status status = cluster_.Initialize(); !status.ok()) {
     throw std::runtime_error("cannot initialize the cluster: " + status.ToString());
   }

@@ -28,6 +28,12 @@ struct SimClusterOptions {
   std::function<void(NodeOptions&)> configure_node;
 };
 
+// For `configure_node`: restores the sizes of a real server.
+inline void UseDefaultLimits(NodeOptions& options) {
+  options.storage = {};
+  options.group_limits = {};
+}
+
 // Real nodes and clients in a SimulatedWorld. Inject faults through machine(i) and world().
 //
 //   SimCluster cluster({.seed = 17, .node_count = 5});

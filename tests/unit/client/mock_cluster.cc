@@ -79,7 +79,8 @@ void MockCluster::StartNode(std::size_t node_index) {
     wire::WriteRequest request;
     RP_CHECK(incoming.ParseBody(request));
     const WriteScript script = write_hook(node_index, request);
-    const wire::WriteReply reply = ExecuteWrite(node_index, request, script.refusal);
+    wire::WriteReply reply = ExecuteWrite(node_index, request, script.refusal);
+    reply.set_retry_after_ms(script.retry_after.count());
     if (!script.drop_reply) send_reply(incoming.reply_token, script.delay, reply, {});
   });
   transport.SetHandler(MessageType::kRequestCredit, [this, send_reply](Incoming incoming) {

@@ -42,6 +42,7 @@ class MockCluster {
     std::optional<StatusCode> refusal;  // Returned instead of executing the request.
     bool drop_reply = false;
     Duration delay{};
+    std::chrono::milliseconds retry_after{};
   };
 
   explicit MockCluster(std::uint64_t seed = 1, ClientOptions options = {});

@@ -1,0 +1,173 @@
+// How a client paces its writes: credits, retry_after, deadlines and its memory budget.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "rpstore/limits.h"
+#include "unit/client/mock_cluster.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+using Script = MockCluster::WriteScript;
+using testing::Each;
+using testing::ElementsAre;
+using testing::Le;
+using testing::Property;
+
+class WriteFlowTest : public testing::Test {
+ protected:
+  struct Call {
+    std::vector<Status> statuses;
+    Duration latency{};
+  };
+
+  WriteFlowTest() {
+    RP_CHECK(cluster.Put("a", "").ok());
+    cluster.write_hook = [this](std::size_t, const wire::WriteRequest& request) {
+      mutation_counts.push_back(request.mutations_size());
+      request_sizes.push_back(request.ByteSizeLong());
+      return script;
+    };
+  }
+
+  const Call& StartWrite(std::size_t record_count, std::size_t value_bytes = 8,
+                         ClientCore::CallTime call_time = {}) {
+    std::vector<Mutation> mutations(record_count, {.value = std::string(value_bytes, 'v')});
+    for (Mutation& mutation : mutations) mutation.key = MakeKey(next_key_index_++);
+    Call& call = calls.emplace_back();
+    const TimePoint start_time = call_time.value_or(cluster.world.Now());
+    const auto complete = [this, &call, start_time](std::vector<Status> statuses) {
+      call = {std::move(statuses), cluster.world.Now() - start_time};
+    };
+    cluster.client->Write(std::move(mutations), complete, call_time);
+    return call;
+  }
+
+  void ExpectOutcome(const Call& call, StatusCode expected) {
+    ASSERT_TRUE(cluster.world.RunUntil([&] { return !call.statuses.empty(); }));
+    EXPECT_THAT(call.statuses, Each(Property(&Status::code, expected)));
+    EXPECT_LT(call.latency, ClientOptions().timeout + 1ms);
+  }
+
+  MockCluster cluster;
+  Script script;
+  std::deque<Call> calls;
+  std::vector<int> mutation_counts;  // Of each request.
+  std::vector<std::size_t> request_sizes;
+
+ private:
+  int next_key_index_ = 0;
+};
+
+TEST_F(WriteFlowTest, WritesWaitForRetryAfterAndThenShareOneRequest) {
+  script.retry_after = 300ms;
+  ExpectOutcome(StartWrite(1), StatusCode::kOk);
+  for (int count = 0; count < 20; ++count) {
+    StartWrite(1);
+    cluster.world.RunFor(14ms);
+  }
+  EXPECT_THAT(mutation_counts, ElementsAre(1));
+  ExpectOutcome(calls.back(), StatusCode::kOk);
+  EXPECT_THAT(mutation_counts, ElementsAre(1, 20));
+}
+
+TEST_F(WriteFlowTest, LargeWriteIsCutToItsCredits) {
+  constexpr std::size_t kCreditBytes = 20'000;
+  std::size_t credit_count = 0;
+  cluster.credit_hook = [&](const wire::CreditRequest&) {
+    ++credit_count;
+    return kCreditBytes;
+  };
+  ExpectOutcome(StartWrite(1000, 200), StatusCode::kOk);
+  EXPECT_THAT(request_sizes, Each(Le(kCreditBytes + kMaxUncreditedWriteBytes)));
+  EXPECT_GE(credit_count * kCreditBytes, 1000 * 200);
+}
+
+TEST_F(WriteFlowTest, LargeWriteWithoutACreditIsRefusedUnsent) {
+  cluster.credit_hook = [](const wire::CreditRequest&) { return 0; };
+  ExpectOutcome(StartWrite(1000, 200), StatusCode::kOverloaded);
+  EXPECT_THAT(request_sizes, testing::IsEmpty());
+}
+
+TEST_F(WriteFlowTest, SmallWriteDoesNotWaitForTheCreditOfALargeOne) {
+  cluster.credit_hook = [](const wire::CreditRequest&) { return 0; };
+  StartWrite(1000, 200);
+  cluster.world.RunFor(10ms);
+  ExpectOutcome(StartWrite(1), StatusCode::kOk);
+  EXPECT_LT(calls.back().latency, 5ms);
+}
+
+TEST_F(WriteFlowTest, LargeWriteFollowsAnElectionWhileItAwaitsACredit) {
+  cluster.world.machine(0).Pause();
+  cluster.world.ScheduleAction(300ms, [this] { cluster.ElectLeader(1, 2); });
+  ExpectOutcome(StartWrite(1000, 200), StatusCode::kOk);
+  EXPECT_LT(calls.back().latency, 400ms);
+}
+
+TEST_F(WriteFlowTest, NewClientResolvesTheOwnerOfALargeWrite) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    MockCluster unused_cluster(seed);
+    ASSERT_TRUE(unused_cluster.Put("a", std::string(kMaxValueBytes, 'v')).ok());
+    EXPECT_EQ(unused_cluster.client->GetStats().forwards, 0);
+    EXPECT_EQ(unused_cluster.client->GetStats().retries, 0);
+  }
+}
+
+TEST_F(WriteFlowTest, EachWriteOfASharedRequestKeepsItsOwnDeadline) {
+  script.delay = 700ms;
+  const Call& early = StartWrite(2, 8, cluster.world.Now() - 4500ms);
+  cluster.records[MakeKey(2)] = "another value";
+  const Call& conflicting = StartWrite(1);
+  const Call& late = StartWrite(1);
+  ExpectOutcome(early, StatusCode::kOutcomeUnknown);
+  ExpectOutcome(conflicting, StatusCode::kAlreadyExists);
+  ExpectOutcome(late, StatusCode::kOk);
+  EXPECT_THAT(mutation_counts, ElementsAre(4));
+}
+
+TEST_F(WriteFlowTest, WriteThatExpiredBeforeItReachedTheLoopIsNotSent) {
+  const Call& call = StartWrite(1, 8, cluster.world.Now() - ClientOptions().timeout);
+  ExpectOutcome(call, StatusCode::kOverloaded);
+  EXPECT_THAT(request_sizes, testing::IsEmpty());
+}
+
+TEST_F(WriteFlowTest, SilentClusterReceivesFewerMessagesThanAHealthyOne) {
+  constexpr std::size_t kWriteCount = 1000;
+  for (std::size_t index = 0; index < MockCluster::kNodeCount; ++index) {
+    cluster.world.machine(index).Pause();
+  }
+  while (calls.size() < kWriteCount) {
+    StartWrite(1);
+    cluster.world.RunFor(20ms);
+  }
+  cluster.world.RunFor(5s);
+  EXPECT_LT(cluster.client->GetStats().messages, kWriteCount / 10);
+  for (const Call& call : calls) {
+    ASSERT_EQ(call.statuses.size(), 1);
+    EXPECT_LT(call.latency, 5001ms);
+  }
+}
+
+TEST_F(WriteFlowTest, BacklogIsGoneSoonAfterALastingOverload) {
+  script = {.refusal = StatusCode::kOverloaded, .retry_after = 100ms};
+  while (calls.size() < 800) {
+    StartWrite(1);
+    cluster.world.RunFor(10ms);
+  }
+  const auto is_pending = [](const Call& call) { return call.statuses.empty(); };
+  EXPECT_LE(std::ranges::count_if(calls, is_pending), 101);
+}
+
+TEST_F(WriteFlowTest, WritesBeyondTheMemoryBudgetAreRefusedAtOnce) {
+  const Call& large = StartWrite(64, kMaxValueBytes);
+  ExpectOutcome(StartWrite(1), StatusCode::kOverloaded);
+  EXPECT_LT(calls.back().latency, 1ms);
+  ExpectOutcome(large, StatusCode::kOk);
+  ExpectOutcome(StartWrite(1), StatusCode::kOk);
+}
+
+}  // namespace
+}  // namespace rpstore
