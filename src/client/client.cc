@@ -6,7 +6,9 @@
 #include <variant>
 
 #include "base/error.h"
+#include "client/call_queue.h"
 #include "client/client_core.h"
+#include "client/context.h"
 #include "client/rpc/cluster_binding.h"
 #include "runtime/address.h"
 #include "runtime/event_loop.h"
@@ -14,6 +16,9 @@
 namespace rpstore {
 namespace {
 
+// A write is refused once it has waited for a saturated I/O thread for this fraction of its
+// timeout.
+constexpr int kTimeoutPerMaxCallDelay = 5;
 constexpr std::chrono::microseconds kMaxBusyPollInterval{10'000};
 constexpr std::size_t kMinReadBudgetBytes = std::size_t{1} << 20;
 
@@ -28,10 +33,12 @@ class EventLoopThread final : public IoThread {
   }
 
   EventLoop& loop() { return *loop_; }
+  client::CallQueue& write_calls() { return write_calls_; }
   bool IsCurrentThread() const { return thread_.get_id() == std::this_thread::get_id(); }
 
  private:
   std::unique_ptr<EventLoop> loop_;
+  client::CallQueue write_calls_{*loop_};
   std::thread thread_;
 };
 
@@ -110,14 +117,30 @@ class Client::Implementation {
            });
   }
 
+  // `convert` turns the statuses into the argument of `done`.
+  template <typename T, typename Convert>
+  void SubmitWrite(std::vector<Mutation> mutations, std::function<void(T)> done, Convert convert) {
+    auto complete = [convert, completion = MakeCompletion(std::move(done))](
+                        std::vector<Status> statuses) mutable {
+      completion(convert(std::move(statuses)));
+    };
+    const TimePoint call_time = loop().Now();
+    io_thread_->write_calls().PushCall(
+        call_time + client::ClampTimeout(options_.timeout) / kTimeoutPerMaxCallDelay,
+        [this, call_time, mutations = std::move(mutations),
+         complete = std::move(complete)](bool is_admitted) mutable {
+          if (is_admitted)
+            return GetCore().Write(std::move(mutations), std::move(complete), call_time);
+          complete(std::vector(mutations.size(), Status(StatusCode::kOverloaded,
+                                                        "the client's I/O thread is saturated")));
+        });
+  }
+
   void SubmitMutation(Mutation mutation, std::function<void(Status)> done) {
     std::vector<Mutation> mutations;
     mutations.push_back(std::move(mutation));
-    SubmitCall<std::vector<Status>>(
-        [done = std::move(done)](std::vector<Status> statuses) {
-          if (done) done(std::move(statuses.front()));
-        },
-        &ClientCore::Write, std::move(mutations));
+    SubmitWrite(std::move(mutations), std::move(done),
+                [](std::vector<Status> statuses) { return std::move(statuses.front()); });
   }
 
   // Calls `start(done)` and blocks until `done` has received a value.

@@ -56,8 +56,18 @@ bool GroupWriter::IsStalled(TimePoint now) const {
 
 bool GroupWriter::CanSend(TimePoint now) const {
   if (now < caller_.retry_time()) return false;
-  if (!caller_.last_error().ok()) return requests_.size() == 0;
-  return requests_.size() < (IsStalled(now) ? kMaxStalledRequests : kMaxPendingRequests);
+  if (requests_.size() == 0) return true;
+  if (!caller_.last_error().ok() || requests_.is_paced()) return false;
+  const bool is_slow =
+      now - requests_.GetOldestAttempt().send_time >= SharedCallerState::kMinStallThreshold;
+  return requests_.size() < (is_slow ? kMaxStalledRequests : kMaxPendingRequests);
+}
+
+bool GroupWriter::HasBulkBacklog() const {
+  // The clients of a hot group must not all leave their relays as soon as it paces them.
+  const bool is_paced = requests_.is_paced() && shared_.callers.relays.FindRelay(group_) == nullptr;
+  return queue_.wire_bytes() > (is_paced ? 1 : kMaxPendingRequests) * kMaxUncreditedPayloadBytes ||
+         queue_.front().CountWireBytes() > kMaxUncreditedPayloadBytes;
 }
 
 bool GroupWriter::SendNextRequest(TimePoint now) {
@@ -67,8 +77,7 @@ bool GroupWriter::SendNextRequest(TimePoint now) {
     dispatcher_.RoutePart(queue_.TakeFront());
     return true;
   }
-  const bool is_bulk = queue_.wire_bytes() > kMaxPendingRequests * kMaxUncreditedPayloadBytes ||
-                       first.CountWireBytes() > kMaxUncreditedPayloadBytes;
+  const bool is_bulk = HasBulkBacklog();
   // Without a reachable leader, a bulk write is cut into requests that are small enough to forward.
   const Peer* creditor = is_bulk ? caller_.FindReachableLeader() : nullptr;
   std::size_t max_bytes = kMaxUncreditedPayloadBytes;

@@ -26,6 +26,8 @@ class GroupWriter {
   void RequestAdvance();
   bool IsStalled(TimePoint now) const;
   bool CanSend(TimePoint now) const;
+  // Returns whether the queue needs a credit.
+  bool HasBulkBacklog() const;
   // Returns false if the first part must wait.
   bool SendNextRequest(TimePoint now);
   PendingRequests::Parts TakeParts(std::size_t max_bytes, OwnerHint& owner);

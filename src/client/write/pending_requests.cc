@@ -135,6 +135,7 @@ void PendingRequests::HandleAnswer(RequestList::iterator position, const Result<
   wire::WriteReply& reply = reply_storage.get();
   ParseAnswer(request, answer, reply);
   if (!is_abandoned || !caller_.HasNewLeader(request.attempt)) {
+    is_paced_ = reply.retry_after_ms() > 0;
     paced_until_ = now + std::chrono::milliseconds(reply.retry_after_ms());
   }
   if (is_abandoned) return;

@@ -35,6 +35,7 @@ class PendingRequests {
   const std::string& GetOldestKey() const;
   // The end of the latest `retry_after`.
   TimePoint paced_until() const { return paced_until_; }
+  bool is_paced() const { return is_paced_; }
 
  private:
   struct Request {
@@ -66,6 +67,7 @@ class PendingRequests {
   // A late reply still shows that the node is alive, and how slow it is.
   RequestList abandoned_requests_;
   TimePoint paced_until_;
+  bool is_paced_ = false;  // The latest reply had a `retry_after`.
 };
 
 }  // namespace rpstore::client

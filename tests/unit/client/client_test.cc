@@ -24,8 +24,10 @@ class ThreadedClientTest : public testing::Test {
   ThreadedClientTest() {
     RP_CHECK(transport_->Listen(address_).ok());
     transport_->SetHandler(MessageType::kWrite, [this](const Incoming& incoming) {
+      wire::WriteRequest request;
+      RP_CHECK(incoming.ParseBody(request));
       wire::WriteReply reply;
-      reply.add_codes(ToInteger(StatusCode::kOk));
+      reply.mutable_codes()->Resize(request.mutations_size(), ToInteger(StatusCode::kOk));
       transport_->Reply(incoming.reply_token, reply, {});
     });
     transport_->SetHandler(MessageType::kScan,
@@ -38,10 +40,9 @@ class ThreadedClientTest : public testing::Test {
     thread_.join();
   }
 
-  std::unique_ptr<Client> OpenClient(std::shared_ptr<IoThread> io_thread = nullptr) {
-    return Client::Open({.seeds = {address_}, .timeout = std::chrono::minutes(1)},
-                        std::move(io_thread))
-        .value();
+  std::unique_ptr<Client> OpenClient(std::shared_ptr<IoThread> io_thread = nullptr,
+                                     std::chrono::milliseconds timeout = std::chrono::minutes(1)) {
+    return Client::Open({.seeds = {address_}, .timeout = timeout}, std::move(io_thread)).value();
   }
 
  private:
@@ -108,6 +109,17 @@ TEST_F(ThreadedClientTest, DeepPipelineOfWritesDrains) {
   }
   client = nullptr;
   EXPECT_EQ(success_count, kWriteCount);
+}
+
+TEST_F(ThreadedClientTest, TimeoutIncludesTheWaitForTheIoThread) {
+  const std::shared_ptr<IoThread> io_thread = IoThread::Start().value();
+  std::promise<Status> completion;
+  const std::unique_ptr<Client> client = OpenClient(io_thread, std::chrono::milliseconds(200));
+  OpenClient(io_thread)->GetAsync("a", [&](const Result<std::string>&) {
+    client->PutAsync("a", "1", [&](const Status& status) { completion.set_value(status); });
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  });
+  EXPECT_EQ(completion.get_future().get().code(), StatusCode::kOverloaded);
 }
 
 TEST_F(ThreadedClientTest, DestructorWaitsForOperationsThatCallbacksStart) {
