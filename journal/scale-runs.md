@@ -4,7 +4,7 @@
 
 The first 600-process runs missed nearly every latency target, on a machine that was also compiling. We
 could not tell the product's faults from the machine's. The final figures are in
-[docs/addressing.md](../docs/addressing.md#measurements) and [docs/performance.md](../docs/performance.md#cost-per-node).
+[addressing-at-600-processes.md](addressing-at-600-processes.md) and [docs/performance.md](../docs/performance.md#cost-per-node).
 
 ## Reserved cores were not enough
 
@@ -128,7 +128,7 @@ because the script loaded a second dataset under the same route.
 ## Fourth pass
 
 [Page handovers](index-pages.md#broadcasts-while-pages-change) and [pushed IAMs](hot-tail-scans.md#pushed-iams) removed those two misses.
-[docs/addressing.md](../docs/addressing.md#measurements) has the run at 07ab5e1. Rates and controls are those of the third pass. To save time, bursts and wide scans ran once
+[addressing-at-600-processes.md](addressing-at-600-processes.md) has the run at 07ab5e1. Rates and controls are those of the third pass. To save time, bursts and wide scans ran once
 instead of three times, and stale clients of 32 MiB buckets were left out. Other jobs were still running when the first hot-tail control began.
 
 | Other runs, all on a busy machine | Result |
