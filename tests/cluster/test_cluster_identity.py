@@ -2,6 +2,9 @@
 
 import json
 import shutil
+from urllib.request import Request, urlopen
+
+import pytest
 
 from harness import wait_until
 
@@ -68,22 +71,42 @@ def test_copied_data_directory_is_named_in_the_log_and_in_status(cluster):
     assert f"duplicate node id {duplicate['id']}" in original.get_process().read_log()
 
 
-def test_writes_succeed_after_two_nodes_swap_addresses(start_cluster):
-    cluster = start_cluster(5, init_options=["--bucket-capacity", "16KiB",
-                                             "--placement", "scatter"])
+@pytest.mark.parametrize("is_swap", [True, False])
+def test_open_and_new_clients_follow_nodes_to_other_addresses(start_cluster, is_swap):
+    cluster = start_cluster(5, http=True, init_options=["--bucket-capacity", "16KiB",
+                                                        "--placement", "scatter"])
     cluster.wait_until_groups_are_founded()
-    cluster.start_bench("--preload", 5000, "--duration", "0s").wait_for_report()
+    keys = [f"key{index:03}" for index in range(100)]
+
+    def put_with_open_client():
+        """A node's HTTP server keeps one client for its whole life."""
+        for key in keys:
+            url = f"http://{cluster.nodes[0].http_address}/v1/record?key={key}"
+            urlopen(Request(url, data=b"v" * 2000, method="PUT")).close()
+
+    def count_forwards_of_puts():
+        initial_count = cluster.sum_metrics()["rpstore_forwards_total"]
+        put_with_open_client()
+        return cluster.sum_metrics()["rpstore_forwards_total"] - initial_count
+
+    wait_until(lambda: count_forwards_of_puts() == 0, "the client knows every leader")
     first, second = cluster.nodes[3:]
     for node in (first, second):
         node.stop()
-    first.address, second.address = second.address, first.address
+    if is_swap:
+        first.address, second.address = second.address, first.address
+    else:
+        first.address, first.http_address = first.http_address, first.address
     for node in (first, second):
         node.start()
     cluster.wait_until_healthy()
+
+    wait_until(lambda: all(node["leaders"] >= 2 for node in cluster.get_status()["nodes"]
+                           if node["address"] == first.address), "the moved node leads groups")
+    wait_until(lambda: count_forwards_of_puts() == 0, "the client reaches every leader again", 20)
     expected_replicas = {group["id"]: sorted(group["replicas"])
                          for group in cluster.get_status()["group_details"]}
-    for line in cluster.run_command("scan", "--format", "jsonl").stdout.splitlines()[::200]:
-        key = json.loads(line)["key"]
+    for key in keys[::5]:
         cluster.run_command("put", key, "value")
         location = json.loads(cluster.run_command("locate", key, "--json").stdout)
         assert sorted(location["replicas"]) == expected_replicas[location["group"]]
