@@ -2,30 +2,32 @@
 
 namespace rpstore::client {
 
-void CallQueue::PushCall(TimePoint latest_start_time, Callback<bool> run) {
-  std::unique_lock lock(mutex_);
-  calls_.push_back({latest_start_time, std::move(run)});
-  if (std::exchange(is_turn_posted_, true)) return;
-  lock.unlock();
-  runtime_.Post([this] { RunTurn(/*has_backlog=*/false); });
+bool CallQueue::HasBacklogSince(TimePoint time) {
+  const std::lock_guard lock(mutex_);
+  return mutation_count_ > kMaxMutationsPerIteration && calls_.front().call_time < time;
 }
 
-void CallQueue::RunTurn(bool has_backlog) {
-  // The writes of one turn share requests, so a much shorter one would lower the capacity.
-  constexpr Duration kMaxTurnTime = std::chrono::milliseconds(20);
+void CallQueue::PushCall(TimePoint call_time, std::size_t mutation_count, Task run) {
   std::unique_lock lock(mutex_);
-  if (taken_calls_.empty()) taken_calls_.swap(calls_);
+  calls_.push_back({call_time, mutation_count, std::move(run)});
+  mutation_count_ += mutation_count;
+  if (calls_.size() > 1) return;
   lock.unlock();
-  TimePoint now = runtime_.Now();
-  for (const TimePoint end_time = now + kMaxTurnTime; !taken_calls_.empty() && now < end_time;
-       now = runtime_.Now()) {
-    Call& call = taken_calls_.front();
-    call.run(!has_backlog || now < call.latest_start_time);
-    taken_calls_.pop_front();
+  runtime_.Post([this] { RunCalls(); });
+}
+
+void CallQueue::RunCalls() {
+  std::unique_lock lock(mutex_);
+  std::size_t taken_count = 0;
+  for (; !calls_.empty() && taken_count < kMaxMutationsPerIteration; calls_.pop_front()) {
+    taken_count += calls_.front().mutation_count;
+    taken_calls_.push_back(std::move(calls_.front().run));
   }
-  lock.lock();
-  is_turn_posted_ = !taken_calls_.empty() || !calls_.empty();
-  if (is_turn_posted_) runtime_.Post([this] { RunTurn(/*has_backlog=*/true); });
+  mutation_count_ -= taken_count;
+  if (!calls_.empty()) runtime_.Post([this] { RunCalls(); });
+  lock.unlock();
+  for (Task& run : taken_calls_) std::exchange(run, nullptr)();
+  taken_calls_.clear();
 }
 
 }  // namespace rpstore::client

@@ -2,37 +2,42 @@
 
 #include <deque>
 #include <mutex>
+#include <vector>
 
 #include "runtime/runtime.h"
 
 namespace rpstore::client {
 
-// Passes write calls from any thread to an event loop, in turns of bounded length. Runtime::Post
-// would run everything that is queued in one iteration, so a saturated loop would neither read its
-// replies nor fire its deadlines in time. See journal/client-writes.md.
+// Passes write calls from any thread to an event loop, a bounded amount per iteration.
+// Runtime::Post would run everything that is queued at once, so a saturated loop would neither read
+// its replies nor fire its deadlines in time. See journal/client-flow-control.md. Thread-safe.
 class CallQueue {
  public:
+  // The writes of one iteration share requests, so far fewer would lower the loop's capacity.
+  static constexpr std::size_t kMaxMutationsPerIteration = 4096;
+
   // The loop must have stopped before the queue is destroyed.
   explicit CallQueue(Runtime& runtime) : runtime_(runtime) {}
 
-  // Thread-safe. `run` runs on the loop, in submission order. It gets false if the call must be
-  // refused, because the loop is saturated and `latest_start_time` has passed.
-  void PushCall(TimePoint latest_start_time, Callback<bool> run);
+  // Returns whether calls for more than one iteration wait, the oldest of them since before `time`.
+  bool HasBacklogSince(TimePoint time);
+  // `run` runs on the loop, in submission order.
+  void PushCall(TimePoint call_time, std::size_t mutation_count, Task run);
 
  private:
   struct Call {
-    TimePoint latest_start_time;
-    Callback<bool> run;
+    TimePoint call_time;
+    std::size_t mutation_count = 0;
+    Task run;
   };
 
-  // `has_backlog` is false in a first turn, where a late call shows only that the loop was paused.
-  void RunTurn(bool has_backlog);
+  void RunCalls();
 
   Runtime& runtime_;
-  std::deque<Call> taken_calls_;  // Confined to the loop.
+  std::vector<Task> taken_calls_;  // Confined to the loop.
   std::mutex mutex_;
-  std::deque<Call> calls_;
-  bool is_turn_posted_ = false;
+  std::deque<Call> calls_;  // RunCalls is posted while there are any.
+  std::size_t mutation_count_ = 0;
 };
 
 }  // namespace rpstore::client

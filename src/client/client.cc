@@ -16,9 +16,9 @@
 namespace rpstore {
 namespace {
 
-// A write is refused once it has waited for a saturated I/O thread for this fraction of its
+// New writes are refused while others have waited for the I/O thread for this fraction of the
 // timeout.
-constexpr int kTimeoutPerMaxCallDelay = 5;
+constexpr int kTimeoutPerMaxCallDelay = 20;
 constexpr std::chrono::microseconds kMaxBusyPollInterval{10'000};
 constexpr std::size_t kMinReadBudgetBytes = std::size_t{1} << 20;
 
@@ -125,15 +125,20 @@ class Client::Implementation {
       completion(convert(std::move(statuses)));
     };
     const TimePoint call_time = loop().Now();
-    io_thread_->write_calls().PushCall(
-        call_time + client::ClampTimeout(options_.timeout) / kTimeoutPerMaxCallDelay,
-        [this, call_time, mutations = std::move(mutations),
-         complete = std::move(complete)](bool is_admitted) mutable {
-          if (is_admitted)
-            return GetCore().Write(std::move(mutations), std::move(complete), call_time);
-          complete(std::vector(mutations.size(), Status(StatusCode::kOverloaded,
-                                                        "the client's I/O thread is saturated")));
-        });
+    const std::size_t mutation_count = mutations.size();
+    const Duration max_delay = client::ClampTimeout(options_.timeout) / kTimeoutPerMaxCallDelay;
+    if (io_thread_->write_calls().HasBacklogSince(call_time - max_delay)) {
+      return loop().Post([mutation_count, complete = std::move(complete)]() mutable {
+        complete(std::vector(mutation_count, Status(StatusCode::kOverloaded,
+                                                    "the client's I/O thread is saturated")));
+      });
+    }
+    io_thread_->write_calls().PushCall(call_time, mutation_count,
+                                       [this, call_time, mutations = std::move(mutations),
+                                        complete = std::move(complete)]() mutable {
+                                         GetCore().Write(std::move(mutations), std::move(complete),
+                                                         call_time);
+                                       });
   }
 
   void SubmitMutation(Mutation mutation, std::function<void(Status)> done) {

@@ -19,8 +19,9 @@ class Throttle {
   void SpendCredit(NodeId node, std::size_t size_bytes);
   // Asks `node` for `requested_bytes`, of which fewer than `min_bytes` are useless. All callers
   // share one request per node, so the credit may be spent again when `done` gets an ok status.
+  // `network_timeout` is in addition to the time for which the node may hold the request.
   void RequestCredit(const Peer& node, std::size_t min_bytes, std::size_t requested_bytes,
-                     Callback<const Status&> done);
+                     Duration network_timeout, Callback<const Status&> done);
 
  private:
   struct Credit {
@@ -33,7 +34,7 @@ class Throttle {
     std::vector<Callback<const Status&>> waiters;
   };
 
-  void SendRequest(const Peer& node);
+  void SendRequest(const Peer& node, Duration network_timeout);
   void CompleteRequest(const Peer& node, const Result<Incoming>& answer);
 
   Runtime& runtime_;

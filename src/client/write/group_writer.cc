@@ -131,7 +131,7 @@ void GroupWriter::RequestCredit(const Peer& leader, std::size_t min_bytes, TimeP
   const std::size_t payload_bytes = std::min(queue_.wire_bytes(), kMaxPayloadBytes);
   shared_.throttle.RequestCredit(
       leader, min_bytes, std::max(min_bytes, payload_bytes + kRequestOverheadBytes),
-      [this, attempt = *credit_attempt_](const Status& status) {
+      credit_attempt_->timeout, [this, attempt = *credit_attempt_](const Status& status) {
         --pending_callback_count_;
         RequestAdvance();
         if (!credit_attempt_ || credit_attempt_->leader != attempt.leader) return;

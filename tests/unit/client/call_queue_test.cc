@@ -11,39 +11,39 @@ using namespace std::chrono_literals;
 
 class CallQueueTest : public testing::Test {
  protected:
-  // An admitted call takes 0.1 ms.
-  void PushCalls(int count, Duration max_delay) {
+  static constexpr int kCallsPerIteration = 8;
+
+  void PushCalls(int count) {
     for (; count > 0; --count) {
-      queue.PushCall(runtime.Now() + max_delay, [this](bool is_admitted) {
-        ++(is_admitted ? admitted_count : refused_count);
-        if (is_admitted) machine.JumpClocksForward(100us);
-      });
+      queue.PushCall(runtime.Now(), CallQueue::kMaxMutationsPerIteration / kCallsPerIteration,
+                     [this] { ++run_count; });
     }
   }
 
   SimulatedWorld world{1};
-  SimulatedMachine& machine = world.AddMachine();
-  Runtime& runtime = machine.StartProcess();
+  Runtime& runtime = world.AddMachine().StartProcess();
   CallQueue queue{runtime};
-  int admitted_count = 0;
-  int refused_count = 0;
+  int run_count = 0;
 };
 
-TEST_F(CallQueueTest, BacklogYieldsToOtherTasksAndIsRefusedWhenLate) {
-  PushCalls(1000, 50ms);
+TEST_F(CallQueueTest, BacklogYieldsToOtherTasks) {
+  PushCalls(100);
   int earlier_count = 0;
-  runtime.Post([&] { earlier_count = admitted_count; });
+  runtime.Post([&] { earlier_count = run_count; });
   world.RunFor(1s);
-  EXPECT_EQ(earlier_count, 200);
-  EXPECT_NEAR(admitted_count, 490, 10);
-  EXPECT_EQ(admitted_count + refused_count, 1000);
+  EXPECT_EQ(earlier_count, kCallsPerIteration);
+  EXPECT_EQ(run_count, 100);
 }
 
-TEST_F(CallQueueTest, PauseAloneRefusesNothing) {
-  PushCalls(5, 50ms);
-  machine.JumpClocksForward(1s);
+TEST_F(CallQueueTest, NeitherAPauseNorABurstAloneIsABacklog) {
+  const TimePoint call_time = runtime.Now();
+  PushCalls(kCallsPerIteration);
+  EXPECT_FALSE(queue.HasBacklogSince(call_time + 1s));
+  PushCalls(1);
+  EXPECT_FALSE(queue.HasBacklogSince(call_time));
+  EXPECT_TRUE(queue.HasBacklogSince(call_time + 1s));
   world.RunFor(1s);
-  EXPECT_EQ(admitted_count, 5);
+  EXPECT_FALSE(queue.HasBacklogSince(runtime.Now()));
 }
 
 }  // namespace
