@@ -50,3 +50,16 @@ The hedge budget refilled by one a second, and a request was hedged regardless a
 funded only by replies. That alone would leave a client without hedges when a zone fails and it has 200 dead nodes to discover. A
 hedge adds load only if both requests are answered, so a token is refunded when the scan ends without the slow reply, and taken
 again if that reply arrives.
+
+## A slow link
+
+The budget admits more than a slow link carries in an eighth of the timeout, after which a request without a hedge token was retried. In the
+simulator, with 12 scans of 3 MB at once on a link that has just fallen to 100 Mbit/s (2.9 s of transfer):
+
+| Rule | Failed scans | Retries | Last scan ends, s |
+|---|---|---|---|
+| Retry by the request's age | 7 | 194 | 5.0 |
+| The age counts from the client's latest reply that took at least half as long | 0 | 16 | 4.7 |
+| **The same, and a call lasts the whole timeout instead of half** | 0 | 0 | 4.2 |
+
+The same rule replaced the one that postponed a hedge after each reply of its own scan. About 24 hedges remain, which is what the tokens allow.

@@ -95,15 +95,11 @@ bool ScanFetcher::SendRound(std::uint64_t record_limit, TimePoint deadline) {
   return !std::exchange(is_round_over_budget_, false);
 }
 
-Duration ScanFetcher::GetAttemptTimeout() const {
-  return std::max<Duration>(options_.timeout / 2,
-                            std::min<Duration>(options_.timeout, std::chrono::seconds(1)));
-}
-
 wire::ScanRequest ScanFetcher::BuildMessage(const PlannedRequest& plan, std::uint64_t record_limit,
                                             std::size_t max_bytes, bool asks_for_stripes) const {
   wire::ScanRequest message;
-  context_.FillRequestHeader(plan.epoch, GetAttemptTimeout(), Suspicion::kSlow,
+  // The node gives up earlier than the client, whose link may still have to carry the reply.
+  context_.FillRequestHeader(plan.epoch, options_.timeout / 2, Suspicion::kSlow,
                              *message.mutable_header());
   const bool reverse = coverage_.order().reverse;
   const std::size_t region_count = plan.regions.size();
@@ -153,9 +149,9 @@ void ScanFetcher::SendRequest(PlannedRequest plan, wire::ScanRequest message,
   // since each opens connections, and the budgets of many new clients limit nothing.
   const std::uint32_t doubling_count = plan.is_miss ? 1 + 3 * plan.hedge_count : plan.hedge_count;
   request.call = std::make_shared<ScanCall>(context_, std::move(plan), std::move(term_check));
-  request.call->Send(
-      message, GetAttemptTimeout(),
-      reply_guard_.Wrap([this](const auto&... outcome) { HandleOutcome(outcome...); }));
+  request.call->Send(message, options_.timeout, reply_guard_.Wrap([this](const auto&... outcome) {
+    HandleOutcome(outcome...);
+  }));
   request.hedge_time = request.call->times().send_time + GetHedgeDelay(request, doubling_count);
 }
 
@@ -170,7 +166,6 @@ void ScanFetcher::HandleOutcome(const ScanCall& call, const Status& status,
   RecordNodeTime(plan.target.address, times.reply_time - times.send_time, stats_.counters());
   if (status.ok()) {
     stats_.timeline().AttributeReply(times, reply, now);
-    if (!attachment.empty()) last_reply_time_ = now;
     if (plan.id == 1 && plan.is_miss && !options_.is_point_read && !reply.header().broadcast() &&
         (reply.has_redirect() || reply.header().forwards() > 0)) {
       context_.resolver.RecordReadMiss(plan.regions.front().range.low);
@@ -193,12 +188,13 @@ Duration ScanFetcher::GetHedgeDelay(const PendingRequest& request,
                   options_.timeout / (has_contact ? 8 : 32));
 }
 
-// While other replies keep arriving, a late one is probably queued behind them on the client's own
-// link, and a hedge would only add to that queue.
 TimePoint ScanFetcher::GetHedgeTime(const PendingRequest& request) const {
-  const Duration delay = GetHedgeDelay(request, 0);
-  return std::clamp(last_reply_time_ + delay / 4, request.hedge_time,
-                    request.hedge_time + 4 * delay);
+  return std::max(request.hedge_time,
+                  request.call->GetWaitStartTime() + GetHedgeDelay(request, 0) / 4);
+}
+
+TimePoint ScanFetcher::GetFailureTime(const PendingRequest& request) const {
+  return request.call->GetWaitStartTime() + GetHedgeDelay(request, kMaxHedgeDoublings);
 }
 
 TimePoint ScanFetcher::GetNextHedgeTime() const {
@@ -234,8 +230,8 @@ bool ScanFetcher::TryAbandonRequest(PendingRequest& request, TimePoint now) {
                   [](const HedgedCall& hedged) { return hedged.call->is_answered(); });
     hedged_calls_.push_back({request.call, slow_peer.address});
     replies_.RequeueOverdue(request.call->plan(), slow_peer);
-  } else if (const Duration max_age = GetHedgeDelay(request, kMaxHedgeDoublings); age < max_age) {
-    request.hedge_time = now + std::min(age, max_age - age);
+  } else if (const TimePoint failure_time = GetFailureTime(request); now < failure_time) {
+    request.hedge_time = std::min(now + age, failure_time);
     return false;
   } else {
     replies_.HandleError(request.call->plan(), MakeStatus(StatusCode::kUnavailable,

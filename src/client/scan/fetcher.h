@@ -66,9 +66,10 @@ class ScanFetcher {
                    absl::flat_hash_set<NodeId>& recipients);
   void HandleOutcome(const ScanCall& call, const Status& status, const wire::ScanReply& reply,
                      const Slice& attachment);
-  Duration GetAttemptTimeout() const;
   Duration GetHedgeDelay(const PendingRequest& request, std::uint32_t doubling_count) const;
   TimePoint GetHedgeTime(const PendingRequest& request) const;
+  // Returns when `request` is retried if it cannot be hedged.
+  TimePoint GetFailureTime(const PendingRequest& request) const;
   // Returns false if `request` stays pending.
   bool TryAbandonRequest(PendingRequest& request, TimePoint now);
 
@@ -86,7 +87,6 @@ class ScanFetcher {
   // Invariant: between rounds, every requested segment has its request here.
   std::map<std::uint64_t, PendingRequest> requests_;
   std::vector<HedgedCall> hedged_calls_;
-  TimePoint last_reply_time_;
   CallbackGuard reply_guard_;
   CallbackGuard guard_;
 };

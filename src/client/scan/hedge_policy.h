@@ -14,7 +14,11 @@ enum class RequestClass : std::uint8_t { kFirst, kStripe };
 // hedges, so those of an overloaded cluster stay at 5%. See journal/client-scans.md.
 class HedgePolicy {
  public:
-  void RecordReply(RequestClass request_class, Duration latency);
+  void RecordReply(RequestClass request_class, TimePoint send_time, TimePoint reply_time);
+  // Returns the time from which a request counts as waiting. While replies keep arriving that took
+  // at least half as long, its own is probably queued behind them on the client's link, and
+  // repeating it would only add to that queue.
+  TimePoint GetWaitStartTime(TimePoint send_time) const;
   // Returns how long a request may take before it counts as slow.
   Duration GetDelay(RequestClass request_class) const;
 
@@ -33,6 +37,9 @@ class HedgePolicy {
 
   std::array<LatencyEstimator, 2> estimators_ = {  // By RequestClass.
       LatencyEstimator(kInitialDelay, kMinDelay), LatencyEstimator(kInitialDelay, 2 * kMinDelay)};
+  // Of the latest reply.
+  TimePoint last_send_time_;
+  TimePoint last_reply_time_;
   double tokens_ = kMaxTokens;
 };
 

@@ -49,7 +49,7 @@ void ScanCall::RecordReply(NodeId sender, const wire::ScanReply& reply) {
   reads.reporter.SetRecipient(plan_.target);
   if (!HasCoveringPiece(reply)) return;
   if (reply.header().forwards() == 0) reads.replicas.RecordLoad(sender, reply.header());
-  reads.hedge_policy.RecordReply(GetRequestClass(), times_.reply_time - times_.send_time);
+  reads.hedge_policy.RecordReply(GetRequestClass(), times_.send_time, times_.reply_time);
   context_.health.ClearSuspicion(plan_.target, Suspicion::kSlow);
   context_.retry_budget.RecordSuccess();
 }

@@ -29,6 +29,9 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
   RequestClass GetRequestClass() const {
     return plan_.is_stripe ? RequestClass::kStripe : RequestClass::kFirst;
   }
+  TimePoint GetWaitStartTime() const {
+    return context_.reads.hedge_policy.GetWaitStartTime(times_.send_time);
+  }
   const PlannedRequest& plan() const { return plan_; }
   const ScanTimeline::RequestTimes& times() const { return times_; }
   bool is_answered() const { return is_answered_; }

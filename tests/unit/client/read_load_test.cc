@@ -88,6 +88,24 @@ TEST(HedgeBudgetTest, HedgesOfRequestsThatAreNeverAnsweredCostNothing) {
   EXPECT_EQ(cluster.client->GetStats().hedges, 100);
 }
 
+// The results take 2.9 s on the link.
+TEST(HedgeBudgetTest, RepliesThatQueueOnTheClientsLinkAreNotRetried) {
+  constexpr int kScanCount = 12;
+  MockCluster cluster;
+  cluster.AddRecords(300, 10'000);
+  for (int round = 0; round < 10; ++round) ExpectExactScan(cluster);
+  cluster.world.machine(MockCluster::kNodeCount).network_interface().SetBandwidth(100);
+  int finished_count = 0;
+  for (int index = 0; index < kScanCount; ++index) {
+    cluster.client->Scan({}, [&](const Result<ScanResult>& result) {
+      ++finished_count;
+      EXPECT_TRUE(result) << result.error().ToString();
+    });
+  }
+  ASSERT_TRUE(cluster.world.RunUntil([&] { return finished_count == kScanCount; }));
+  EXPECT_EQ(cluster.client->GetStats().retries, 0);
+}
+
 TEST(ConnectionWarmerTest, RepeatedScansPingEachKnownNodeOncePerIntervalAndGetsPingNone) {
   MockCluster cluster;
   cluster.AddRecords(60);
