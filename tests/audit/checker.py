@@ -7,7 +7,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from audit.history import (
-    ALREADY_EXISTS, DATA_LOSS, OK, OUTCOME_UNKNOWN, REFUSALS, Operation, Read, Write,
+    ALREADY_EXISTS, DATA_LOSS, EXPIRED, OK, OUTCOME_UNKNOWN, REFUSALS, Operation, Read, Write,
 )
 from audit.linearizability import Step, find_illegal_step
 
@@ -54,7 +54,7 @@ def check_failover(operations: Sequence[Operation],
 
 def _check_operation(operation: Operation, outages: Sequence[Interval]) -> Iterator[str]:
     answers = {OK, ALREADY_EXISTS} if operation.kind == "insert" else {OK}
-    failures = REFUSALS | {OUTCOME_UNKNOWN} if isinstance(operation, Write) else REFUSALS
+    failures = REFUSALS | {OUTCOME_UNKNOWN, EXPIRED} if isinstance(operation, Write) else REFUSALS
     if operation.status not in answers | failures:
         yield "undocumented_status"
     if operation.status in answers and any(outage.contains(operation) for outage in outages):

@@ -4,6 +4,7 @@ import json
 import time
 import zlib
 from collections.abc import Iterator
+from datetime import datetime, timezone
 from pathlib import Path
 from typing import NamedTuple
 
@@ -11,6 +12,7 @@ OK = "ok"
 ALREADY_EXISTS = "already_exists"
 OUTCOME_UNKNOWN = "outcome_unknown"
 UNAVAILABLE = "unavailable"
+EXPIRED = "expired"  # A write was refused because of the retention cutoff.
 REFUSALS = {UNAVAILABLE, "overloaded", "disk_full"}
 DATA_LOSS = "data_loss"  # A kind of write: once, each key of its range may take any earlier value.
 STREAM_PREFIX = "stream_prefix"  # A kind of read: the records of a stream before it failed.
@@ -22,6 +24,22 @@ SHARED_KEY_PREFIX = f"{HOT_ROUTE_PREFIX}1/k"
 FIRST_KEY = f"{SHARED_KEY_PREFIX}0000"
 END_KEY = "~"
 WIDE_KEY_COUNT = 3000  # With their large values, these exceed a Python stream's 16 MiB page.
+IMPORT_PREFIX = "I"
+LOADER_ROUTE = "O"
+SPREAD_ROUTES = ("S0", "S1", "S2")
+AGED_ROUTE = "T"
+DAY_SECONDS = 86_400
+LAST_KEY_SECONDS = 4_102_444_800  # The year 2100. Keys with this time stay in their route's tail.
+
+
+class ClientName(NamedTuple):
+    interface: str
+    timeout_seconds: float
+    recorder: str
+    thread_index: int
+
+    def __str__(self) -> str:
+        return f"{self.interface}-{self.timeout_seconds:g}s-{self.recorder}-{self.thread_index}"
 
 
 class KeyRange(NamedTuple):
@@ -32,10 +50,14 @@ class KeyRange(NamedTuple):
     def for_key(cls, key: str) -> "KeyRange":
         return cls(key, key + "\0")
 
+    @classmethod
+    def for_route(cls, route: str) -> "KeyRange":
+        return cls(f"{route}/", f"{route}0")
+
 
 class Write(NamedTuple):
     client: str
-    kind: str  # insert, put, erase, erase_range or DATA_LOSS.
+    kind: str  # insert, put, erase, erase_range, expire or DATA_LOSS.
     start: float
     end: float
     status: str
@@ -46,7 +68,7 @@ class Write(NamedTuple):
 
 class Read(NamedTuple):
     client: str
-    kind: str  # get, scan, backup or STREAM_PREFIX.
+    kind: str  # get, scan, stream, backup or STREAM_PREFIX.
     start: float
     end: float
     status: str
@@ -61,10 +83,23 @@ class Read(NamedTuple):
 Operation = Write | Read
 
 
+def parse_client_name(name: str) -> ClientName:
+    interface, timeout, recorder, thread_index = name.split("-")
+    return ClientName(interface, float(timeout.removesuffix("s")), recorder, int(thread_index))
+
+
+def format_time(unix_seconds: float) -> str:
+    return f"{datetime.fromtimestamp(unix_seconds, timezone.utc):%Y-%m-%dT%H:%M:%S.%fZ}"
+
+
+def format_route_key(route: str, unix_seconds: float, record_id: str = "") -> str:
+    return f"{route}/{format_time(unix_seconds)}/{record_id}"
+
+
 def format_tail_key(age_seconds: float = 0, index: int = 0) -> str:
     """Returns a key among the background load's records. All clients use it for the same second."""
-    timestamp = time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(time.time() - age_seconds))
-    return f"{HOT_ROUTE_PREFIX}1/{timestamp}.999999Z/audit{index}"
+    return format_route_key(f"{HOT_ROUTE_PREFIX}1", int(time.time() - age_seconds) + 0.999999,
+                            f"audit{index}")
 
 
 def format_wide_key(index: int) -> str:

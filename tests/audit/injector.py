@@ -2,6 +2,8 @@
 
 import json
 import random
+import signal
+import sys
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager
@@ -9,11 +11,17 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from audit.checker import Interval
-from audit.history import FIRST_KEY, Operation, format_tail_key
-from harness import Cluster, NamespaceNetwork, Node, faults, wait_until
+from audit.expiry import RetentionSetting
+from audit.history import (
+    FIRST_KEY, LAST_KEY_SECONDS, SPREAD_ROUTES, Operation, format_route_key, format_tail_key,
+)
+from harness import (
+    CLIENTS, Cluster, NamespaceNetwork, Node, Process, faults, get_binary_path, wait_until,
+)
 from harness.script import log_progress
 
 REPLACE_AFTER = "4s"
+TESTS_DIRECTORY = Path(__file__).resolve().parents[1]
 
 
 @dataclass
@@ -23,9 +31,45 @@ class Injector:
     generator: random.Random
     max_fault_seconds: float
     has_hot_load: bool
+    has_spread_routes: bool
     outages: list[Interval] = field(default_factory=list)  # No two nodes could communicate.
     single_failures: list[Interval] = field(default_factory=list)  # At most one node was down.
     backups: dict[Path, Interval] = field(default_factory=dict)
+    retention_settings: list[RetentionSetting] = field(default_factory=list)
+    _recorder_count: int = 0
+
+    def start_recorder(self, name: str, clients: str, *options: object,
+                       environment: Iterable[str] = ()) -> Process:
+        cluster = self.cluster
+        return Process(
+            ["env", f"PYTHONPATH={cluster.directory / 'python'}:{TESTS_DIRECTORY}", *environment,
+             sys.executable, "-m", "audit.recorder", "--name", name, "--clients", clients,
+             "--seed", self.generator.randrange(10**9), "--seeds", cluster.seeds,
+             "--http", ",".join(str(node.http_address) for node in cluster.nodes),
+             "--binary", get_binary_path(), "--directory", cluster.directory, *options],
+            cluster.directory / f"recorder-{name}.log",
+            wrapper=self.network.get_wrapper(CLIENTS) if self.network else ())
+
+    @contextmanager
+    def run_recorder(self, clients: str, *options: object,
+                     environment: Iterable[str] = ()) -> Iterator[str]:
+        """Runs the set `clients` of audit.recorder during the block, and yields its name."""
+        name = f"{clients.replace('-', '_')}{self._recorder_count}"
+        self._recorder_count += 1
+        recorder = self.start_recorder(name, clients, *options, environment=environment)
+        try:
+            wait_until((self.cluster.directory / f"{name}.stalls").exists, f"{name} has started")
+            yield name
+        finally:
+            recorder.send_signal(signal.SIGTERM)
+            recorder.wait_for_success(timeout_seconds=120)
+
+    @contextmanager
+    def require_success(self) -> Iterator[None]:
+        """Requests that start during the block, with the default timeout, must succeed."""
+        start = time.monotonic()
+        yield
+        self.single_failures.append(Interval(start, time.monotonic()))
 
     def record_operations(self, operations: Iterable[Operation]) -> None:
         """Saves them beside the clients' histories, so that an aborted run can be checked too."""
@@ -46,9 +90,24 @@ class Injector:
         return self.network
 
     def find_replicas(self) -> list[Node]:
-        """Returns the replicas of the hot tail, or else of the most contended key, leader first."""
+        """Returns the replicas of a spread or hot tail, or else of FIRST_KEY, leader first."""
+        if self.has_spread_routes and (routes := self.list_spread_routes()):
+            return self.find_tail_replicas(self.generator.choice(routes))
         key = format_tail_key() if self.has_hot_load else FIRST_KEY
         return self.cluster.find_replicas(key)[:3]
+
+    def find_tail_replicas(self, route: str) -> list[Node]:
+        """Returns those of a random hash slot."""
+        key = format_route_key(route, LAST_KEY_SECONDS, f"k{self.generator.random()}")
+        return self.cluster.find_replicas(key)[:3]
+
+    def count_tail_groups(self, route: str) -> int:
+        key = format_route_key(route, LAST_KEY_SECONDS + 1)
+        listing = self.cluster.run_command("buckets", "--from", key, "--to", key + "0", "--json")
+        return len({bucket["group"] for bucket in map(json.loads, listing.stdout.splitlines())})
+
+    def list_spread_routes(self) -> list[str]:
+        return [route for route in SPREAD_ROUTES if self.count_tail_groups(route) > 1]
 
     def list_other_nodes(self, *nodes: Node) -> list[Node]:
         return [node for node in self.cluster.nodes if node not in nodes]

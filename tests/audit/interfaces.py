@@ -11,7 +11,7 @@ from urllib.parse import urlencode
 
 import rpstore
 
-from audit.history import ALREADY_EXISTS, OK, OUTCOME_UNKNOWN, UNAVAILABLE, KeyRange
+from audit.history import ALREADY_EXISTS, EXPIRED, OK, OUTCOME_UNKNOWN, UNAVAILABLE, KeyRange
 
 Records = list[tuple[str, str]]
 
@@ -25,10 +25,14 @@ class Mutation(NamedTuple):
         return [self.key] if self.value is None else [self.key, self.value]
 
 
+def _classify_error(status: str, message: str) -> str:
+    return EXPIRED if status == "invalid_argument" and "retention" in message else status
+
+
 class RequestError(Exception):
     def __init__(self, status: str, message: str) -> None:
         super().__init__(message)
-        self.status = status
+        self.status = _classify_error(status, message)
         self.delivered_records: Records = []  # What a stream returned before it failed.
 
 
@@ -44,8 +48,8 @@ class Interface(Protocol):
     def get(self, key: str) -> str:
         ...
 
-    def scan(self, key_range: KeyRange, limit: int | None, reverse: bool) -> Records:
-        ...
+    def scan(self, key_range: KeyRange, limit: int | None, reverse: bool, stream: bool) -> Records:
+        """Only Python has a separate method for `stream`."""
 
 
 class PythonInterface:
@@ -61,7 +65,7 @@ class PythonInterface:
             errors = client.write(
                 getattr(rpstore.Mutation, mutation.kind)(*mutation.get_arguments())
                 for mutation in mutations)
-        return [error.code if error else OK for error in errors]
+        return [_classify_error(error.code, str(error)) if error else OK for error in errors]
 
     def erase_range(self, key_range: KeyRange) -> None:
         with self._use_client() as client:
@@ -71,11 +75,11 @@ class PythonInterface:
         with self._use_client() as client:
             return client.get(key).decode()
 
-    def scan(self, key_range: KeyRange, limit: int | None, reverse: bool) -> Records:
+    def scan(self, key_range: KeyRange, limit: int | None, reverse: bool, stream: bool) -> Records:
         records: Records = []
         try:
             with self._use_client() as client:
-                scan = self._generator.choice([client.scan, client.scan_stream])
+                scan = client.scan_stream if stream else client.scan
                 for key, value in scan(*key_range, limit=limit, reverse=reverse):
                     records.append((key.decode(), value.decode()))
         except RequestError as error:
@@ -105,7 +109,8 @@ class HttpInterface:
         body = [dict(zip(["key", "value"], mutation.get_arguments()), operation=mutation.kind)
                 for mutation in mutations]
         reply = self._send_request("POST", "records", {}, json.dumps(body))
-        codes = {failure["index"]: failure["code"] for failure in reply["failures"]}
+        codes = {failure["index"]: _classify_error(failure["code"], failure["message"])
+                 for failure in reply["failures"]}
         return [codes.get(index, OK) for index in range(len(mutations))]
 
     def erase_range(self, key_range: KeyRange) -> None:
@@ -114,7 +119,7 @@ class HttpInterface:
     def get(self, key: str) -> str:
         return str(self._send_request("GET", "record", {"key": key})["value"])
 
-    def scan(self, key_range: KeyRange, limit: int | None, reverse: bool) -> Records:
+    def scan(self, key_range: KeyRange, limit: int | None, reverse: bool, stream: bool) -> Records:
         """Reads in pages, as the API requires of a result over 32 MiB."""
         records: Records = []
         low, high = key_range
@@ -162,7 +167,7 @@ class CommandLineInterface:
     def get(self, key: str) -> str:
         return self._run_command("get", key).removesuffix("\n")
 
-    def scan(self, key_range: KeyRange, limit: int | None, reverse: bool) -> Records:
+    def scan(self, key_range: KeyRange, limit: int | None, reverse: bool, stream: bool) -> Records:
         output = self._run_command(
             "scan", "--format", "jsonl", "--from", key_range.low, "--to", key_range.high,
             *(["--limit", str(limit)] if limit else []), *(["--reverse"] if reverse else []))
@@ -176,5 +181,5 @@ class CommandLineInterface:
         if result.stdout:
             raise RequestError("partial_output", result.stderr)
         statuses = {1: "not_found" if name == "get" else ALREADY_EXISTS,
-                    3: UNAVAILABLE, 4: OUTCOME_UNKNOWN}
+                    2: "invalid_argument", 3: UNAVAILABLE, 4: OUTCOME_UNKNOWN}
         raise RequestError(statuses.get(result.returncode, str(result.returncode)), result.stderr)

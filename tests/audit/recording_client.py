@@ -9,8 +9,8 @@ from collections.abc import Callable, Collection, Iterable
 from typing import TextIO, TypeVar
 
 from audit.history import (
-    ALREADY_EXISTS, END_KEY, FIRST_KEY, OK, SHARED_KEY_PREFIX, STREAM_PREFIX, WIDE_KEY_COUNT,
-    KeyRange, Operation, Read, Write, format_tail_key, format_wide_key, hash_value,
+    ALREADY_EXISTS, END_KEY, FIRST_KEY, IMPORT_PREFIX, OK, SHARED_KEY_PREFIX, STREAM_PREFIX,
+    WIDE_KEY_COUNT, KeyRange, Operation, Read, Write, format_tail_key, format_wide_key, hash_value,
 )
 from audit.interfaces import Interface, Mutation, Records, RequestError
 
@@ -52,7 +52,7 @@ class RecordingClient:
     def send_random_request(self) -> None:
         weights = {self._append_records: 30, self._write_shared_keys: 30, self._get_shared_key: 15,
                    self._scan_shared_keys: 10, self._scan_route: 15, self._erase_shared_range: 1,
-                   self._write_repeated_keys: 3, self.scan_all_keys: 0.01}
+                   self._write_repeated_keys: 3, self._scan_all_keys: 0.01}
         self._generator.choices(list(weights), list(weights.values()))[0]()
 
     def read_contended_keys(self) -> None:
@@ -120,12 +120,16 @@ class RecordingClient:
             self._write_keys({_format_bulk_key(generator.randrange(record_count))
                               for _ in range(self._draw_batch_size())})
 
-    def scan_all_keys(self) -> None:
-        self._record_scan(KeyRange(FIRST_KEY, END_KEY), None, reverse=False)
+    def read_back(self) -> None:
+        self._scan_all_keys()
+        self._record_scan(KeyRange(IMPORT_PREFIX, IMPORT_PREFIX + END_KEY), None, reverse=False)
 
     def get_keys(self, keys: Iterable[str]) -> None:
         for key in keys:
             self._get_key(key)
+
+    def _scan_all_keys(self) -> None:
+        self._record_scan(KeyRange(FIRST_KEY, END_KEY), None, reverse=False)
 
     def _append_records(self) -> None:
         keys = [f"{self._draw_route()}/{time.monotonic():016.6f}/{self._name}/{index}"
@@ -185,17 +189,19 @@ class RecordingClient:
         self._record_scan(key_range, limit, reverse=self._generator.random() < 0.3)
 
     def _record_scan(self, key_range: KeyRange, limit: int | None, reverse: bool) -> None:
+        kind = self._generator.choice(["scan", "stream"])
+
         def send_scan() -> Records:
             start = time.monotonic()
             try:
-                return self._interface.scan(key_range, limit, reverse)
+                return self._interface.scan(key_range, limit, reverse, stream=kind == "stream")
             except RequestError as error:
                 if records := error.delivered_records:  # They must be what that limit returns.
                     self._record(Read(self._name, STREAM_PREFIX, start, time.monotonic(), OK,
                                       *key_range, *_split_records(records), len(records), reverse))
                 raise
 
-        self._record_read("scan", key_range, send_scan, limit, reverse)
+        self._record_read(kind, key_range, send_scan, limit, reverse)
 
     def _record_read(self, kind: str, key_range: KeyRange, request: Callable[[], Records],
                      limit: int | None = None, reverse: bool = False) -> None:

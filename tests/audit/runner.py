@@ -8,20 +8,20 @@ import time
 import zipfile
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from audit.checker import Violation, check_failover, check_history, select_failover_operations
-from audit.history import ALREADY_EXISTS, HOT_ROUTE_PREFIX, OK, Operation, Read, load_history
-from audit.injector import REPLACE_AFTER, Injector
+from audit.checker import Violation, check_failover, select_failover_operations
+from audit.history import ALREADY_EXISTS, HOT_ROUTE_PREFIX, OK, Operation
+from audit.injector import REPLACE_AFTER, TESTS_DIRECTORY, Injector
 from audit.probes import TRACE_WRAPPER, ProbeCounter
+from audit.record_check import check_record, format_report, load_operations
 from audit.restoration import read_backup
-from audit.scenarios import ALL_SCENARIOS, RELAY_SCENARIOS, SCENARIOS
-from harness import CLIENTS, Cluster, Json, NamespaceNetwork, Process, get_binary_path
+from audit.scenarios import ALL_SCENARIOS, RELAY_SCENARIOS, SCENARIOS, SPREAD_SCENARIOS
+from audit.scenarios.load import ensure_spread_tail
+from harness import Cluster, Json, NamespaceNetwork
 from harness.script import create_run_directory, log_progress, make_parser
-
-_TESTS_DIRECTORY = Path(__file__).resolve().parents[1]
 
 
 @dataclass
@@ -56,6 +56,8 @@ def parse_options(arguments: Sequence[str] | None = None) -> argparse.Namespace:
                         help="size of a further key range for large scans")
     parser.add_argument("--wide-records", action="store_true",
                         help="add 24 MB of large values, overwritten in bursts and scanned whole")
+    parser.add_argument("--spread", action="store_true",
+                        help="add routes that are spread over hash slots, and fail their groups")
     parser.add_argument("--old-binary", type=Path,
                         help="start with this rpstore, and begin with an upgrade")
     return parser.parse_args(arguments)
@@ -64,7 +66,7 @@ def parse_options(arguments: Sequence[str] | None = None) -> argparse.Namespace:
 def run_audit(options: argparse.Namespace, directory: Path,
               network: NamespaceNetwork | None) -> AuditResult:
     """Raises an error if a node exits or the cluster does not heal. Partitions need `network`."""
-    [wheel_path] = _TESTS_DIRECTORY.parent.glob("dist/*.whl")
+    [wheel_path] = TESTS_DIRECTORY.parent.glob("dist/*.whl")
     with zipfile.ZipFile(wheel_path) as wheel:
         wheel.extractall(directory / "python")
     settings = ["--bucket-capacity", options.bucket_capacity, "--placement", options.placement,
@@ -74,26 +76,26 @@ def run_audit(options: argparse.Namespace, directory: Path,
                  server_options=server_options, server_wrapper=TRACE_WRAPPER,
                  binary_path=options.old_binary and options.old_binary.resolve()) as cluster:
         injector = Injector(cluster, network, random.Random(options.seed),
-                            options.max_fault_seconds, has_hot_load=options.hot_rate > 0)
+                            options.max_fault_seconds, has_hot_load=options.hot_rate > 0,
+                            has_spread_routes=options.spread)
         result = AuditResult(injector)
         counter = ProbeCounter(cluster.nodes)
         if options.old_binary:
-            _run_upgrade(result, options.seed)
+            with injector.run_recorder("without-python", "--binary", cluster.binary_path):
+                _run_scenarios(result, ["upgrade"])
         with _run_clients(injector, options):
             _run_scenarios(result, _draw_scenario_names(options))
         injector.wait_until_verified()
-        _start_recorder(injector, "final", options.seed, "--read-back").wait_for_success()
+        injector.start_recorder("final", "read-back").wait_for_success()
         result.status, result.probe_counts = cluster.get_status(), counter.count_probes()
     result.missed_probes |= {("any", probe) for probe in _list_expected_probes(options)
                              if not result.probe_counts[probe]}
-    result.operations = [operation for path in sorted(directory.glob("*.history"))
-                         for operation in load_history(path)]
+    result.operations = load_operations(directory)
     result.operations += [read_backup(path, interval, injector.generator)
                           for path, interval in injector.backups.items()]
     log_progress(f"checking {len(result.operations)} operations")
-    result.violations = check_history(result.operations, injector.outages) + [
-        Violation("read_back_failed", str(operation)) for operation in result.operations
-        if "final" in operation.client and operation.status != OK]
+    result.violations = check_record(directory, result.operations, injector.outages,
+                                     injector.retention_settings)
     result.violations += check_failover(result.operations, injector.single_failures)
     return result
 
@@ -105,58 +107,25 @@ def _list_expected_probes(options: argparse.Namespace) -> list[str]:
             *(["storage.compaction_finished"] if options.bulk_records else [])]
 
 
-def _run_upgrade(result: AuditResult, seed: int) -> None:
-    """Records clients of the old version before, during and just after the upgrade."""
-    cluster = result.injector.cluster
-    recorder = _start_recorder(result.injector, "old", seed, "--without-python",
-                               "--binary", cluster.binary_path)
-    try:
-        _run_scenarios(result, ["upgrade"])
-    finally:
-        (cluster.directory / "stop").touch()
-        recorder.wait_for_success(timeout_seconds=120)
-    (cluster.directory / "stop").unlink()
-
-
 @contextmanager
 def _run_clients(injector: Injector, options: argparse.Namespace) -> Iterator[None]:
-    cluster = injector.cluster
-    recorders = [_start_recorder(injector, name, options.seed) for name in ("a", "b")]
-    if options.bulk_records:
-        recorders.append(_start_recorder(injector, "bulk", options.seed,
-                                         "--bulk-records", options.bulk_records))
-    if options.wide_records:
-        recorders.append(_start_recorder(injector, "wide", options.seed, "--wide-records"))
-    hot_load = None
-    if options.hot_rate:
-        recorders.append(_start_recorder(injector, "tail", options.seed, "--hot-tail"))
-        hot_load = cluster.start_command(
-            "bench", "--routes", 1, "--route-prefix", HOT_ROUTE_PREFIX, "--preload", 0,
-            "--insert-rate", options.hot_rate, "--scan-rate", 0, "--duration", "10h")
-    try:
+    optional_clients = {"bulk": options.bulk_records, "wide": options.wide_records,
+                        "tail": options.hot_rate, "spread": options.spread}
+    with ExitStack() as stack:
+        for clients in ["mixed", "mixed", *filter(optional_clients.get, optional_clients)]:
+            stack.enter_context(
+                injector.run_recorder(clients, "--bulk-records", options.bulk_records))
+        if options.hot_rate:
+            stack.callback(injector.cluster.start_command(
+                "bench", "--routes", 1, "--route-prefix", HOT_ROUTE_PREFIX, "--preload", 0,
+                "--insert-rate", options.hot_rate, "--scan-rate", 0, "--duration", "10h").kill)
         yield
-    finally:
-        (cluster.directory / "stop").touch()
-        if hot_load:
-            hot_load.kill()
-        for recorder in recorders:
-            recorder.wait_for_success(timeout_seconds=120)
-
-
-def _start_recorder(injector: Injector, name: str, seed: int, *options: object) -> Process:
-    cluster, network = injector.cluster, injector.network
-    return Process(
-        ["env", f"PYTHONPATH={cluster.directory / 'python'}:{_TESTS_DIRECTORY}", sys.executable,
-         "-m", "audit.recorder", "--name", name, "--seed", seed, "--seeds", cluster.seeds,
-         "--http", ",".join(str(node.http_address) for node in cluster.nodes),
-         "--binary", get_binary_path(), "--directory", cluster.directory, *options],
-        cluster.directory / f"recorder-{name}.log",
-        wrapper=network.get_wrapper(CLIENTS) if network else ())
 
 
 def _draw_scenario_names(options: argparse.Namespace) -> Iterator[str]:
     """Yields the scenarios in shuffled rounds for `options.seconds`, and each at least once."""
-    names = options.scenarios or [*SCENARIOS, *(RELAY_SCENARIOS if options.hot_rate else ())]
+    names = options.scenarios or [*SCENARIOS, *(RELAY_SCENARIOS if options.hot_rate else ()),
+                                  *(SPREAD_SCENARIOS if options.spread else ())]
     generator = random.Random(options.seed)
     deadline = time.monotonic() + options.seconds
     yield from generator.sample(names, len(names))
@@ -171,6 +140,8 @@ def _run_scenarios(result: AuditResult, names: Iterable[str]) -> None:
     cluster = result.injector.cluster
     hit_probes = set()
     for name in names:
+        if result.injector.has_spread_routes and name != "upgrade":
+            ensure_spread_tail(result.injector)
         time.sleep(0.5)
         log_progress(f"{name} at monotonic time {time.monotonic():.3f}")
         counter = ProbeCounter(cluster.nodes)
@@ -184,29 +155,18 @@ def _run_scenarios(result: AuditResult, names: Iterable[str]) -> None:
 
 def format_summary(result: AuditResult) -> str:
     operations, injector = result.operations, result.injector
-    scan_sizes = [len(read.keys) for read in operations if isinstance(read, Read)]
     single_failure_statuses = Counter(
         OK if operation.status == ALREADY_EXISTS else operation.status
         for operation in select_failover_operations(operations, injector.single_failures))
-    rows = {
-        "operations": len(operations),
-        "by kind": Counter(operation.kind for operation in operations),
-        "by interface": Counter(operation.client.partition("-")[0] for operation in operations),
-        "by status": Counter(operation.status for operation in operations),
+    return format_report(operations, result.violations, {
         "without a quorum": Counter(operation.status for operation in operations if any(
             outage.contains(operation) for outage in injector.outages)),
         "with one node down and the default timeout": single_failure_statuses,
-        "records read": sum(scan_sizes),
-        "scans of over 10,000 records": sum(size > 10_000 for size in scan_sizes),
         "scenarios": result.scenario_counts,
         **{name: result.status[name] for name in ("splits", "merges", "handoffs")},
         "probes": dict(sorted(result.probe_counts.items())),
         "missed probes": sorted(result.missed_probes) or 0,
-        "violations": Counter(violation.rule for violation in result.violations) or 0,
-    }
-    return "\n".join([*map(str, result.violations[:20]), *(
-        f"{name}: {dict(value) if isinstance(value, Counter) else value}"
-        for name, value in rows.items())])
+    })
 
 
 def main() -> None:

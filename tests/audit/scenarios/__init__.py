@@ -5,7 +5,9 @@ from functools import partial
 from typing import NamedTuple
 
 from audit.injector import Injector
-from audit.scenarios import disks, imports, maintenance, partitions, processes
+from audit.scenarios import (
+    addresses, disks, files, imports, load, maintenance, partitions, processes, retention,
+)
 from harness import faults
 
 
@@ -43,6 +45,18 @@ SCENARIOS = {
     "corrupt-checkpoint": Scenario(partial(disks.corrupt_files, "checkpoint")),
     "corrupt-membership": Scenario(partial(disks.corrupt_files, "membership")),
     "full-disk": Scenario(disks.fill_follower_disk, ("bucket.disk_full",)),
+    "missing-files": Scenario(partial(files.start_follower_without_files, files.move_away)),
+    "missing-files-all": Scenario(partial(files.start_all_without_files, files.move_away)),
+    "missing-files-running": Scenario(files.move_files_of_running_nodes),
+    "unreadable-files": Scenario(partial(files.start_follower_without_files, files.deny_access)),
+    "unreadable-files-all": Scenario(partial(files.start_all_without_files, files.deny_access)),
+    "no-descriptors": Scenario(files.exhaust_descriptors),
+    "change-address": Scenario(addresses.change_address),
+    "swap-addresses": Scenario(addresses.swap_addresses),
+    "foreign-seed": Scenario(addresses.use_foreign_seed),
+    "foreign-node": Scenario(addresses.replace_by_foreign_node),
+    "retention": Scenario(retention.change_retention, ("bucket.retention_cutoff_applied",)),
+    "overload": Scenario(load.overload_cluster, ("admission.credit_awaited",)),
     "backup": Scenario(maintenance.back_up_during_crash),
     "import": Scenario(imports.import_during_failover),
     "import-outage": Scenario(imports.import_during_outage),
@@ -59,8 +73,14 @@ RELAY_SCENARIOS = {
                         ("isolate", partitions.isolate_nodes)]
 }
 
+# These require --spread.
+SPREAD_SCENARIOS = {
+    "spread": Scenario(load.spread_tail, ("handoff.slots_spread",)),
+    "gather": Scenario(load.gather_tails, ("handoff.slots_gathered",)),
+}
+
 ALL_SCENARIOS = {
-    **SCENARIOS, **RELAY_SCENARIOS,
+    **SCENARIOS, **RELAY_SCENARIOS, **SPREAD_SCENARIOS,
     # These permit the loss of earlier writes, which would weaken the check of other scenarios.
     "force-stale": Scenario(maintenance.recover_from_stale_replica, ("recovery.buckets_withheld",)),
     "lose-group": Scenario(maintenance.recover_from_lost_group),  # Requires --nodes 6 or more.

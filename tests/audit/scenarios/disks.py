@@ -20,7 +20,7 @@ def restore_old_disk(injector: Injector) -> None:
     replicas = injector.find_replicas()
     follower = replicas[1]
     copy_directory = _copy_disk(injector, follower)
-    with _stop_acknowledging_follower(injector, *replicas):
+    with stop_acknowledging_follower(injector, *replicas):
         follower.wipe_disk()
         copy_directory.rename(follower.data_directory)
         if injector.generator.random() < 0.5:
@@ -43,7 +43,7 @@ def restore_old_file(pattern: str, injector: Injector) -> None:
         return names
 
     wait_until(list_changed_files, f"a file that matches {pattern} changes", timeout_seconds=120)
-    with _stop_acknowledging_follower(injector, *replicas):
+    with stop_acknowledging_follower(injector, *replicas):
         # The node may have deleted or renamed the files in the meantime.
         name = injector.generator.choice(list_changed_files() or [
             max(copy_directory.rglob(pattern)).relative_to(copy_directory)])
@@ -60,8 +60,8 @@ def _copy_disk(injector: Injector, node: Node) -> Path:
 
 
 @contextmanager
-def _stop_acknowledging_follower(injector: Injector, leader: Node, follower: Node,
-                                 lagging_follower: Node) -> Iterator[None]:
+def stop_acknowledging_follower(injector: Injector, leader: Node, follower: Node,
+                                lagging_follower: Node) -> Iterator[None]:
     """Yields while only the stopped `follower` and the paused `leader` have the latest writes."""
     with ExitStack() as stack:
         with injector.inject_fault(faults.kill_nodes, lagging_follower):

@@ -4,7 +4,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from audit.history import END_KEY, OK, KeyRange, Write, hash_value
+from audit.history import END_KEY, IMPORT_PREFIX, OK, KeyRange, Write, hash_value
 from audit.injector import Injector
 from audit.restoration import scan_range
 from harness import CommandError, Node, Process, faults, wait_until
@@ -39,7 +39,7 @@ def _record_import(injector: Injector) -> Iterator[tuple[Process, list[Node], li
     """Yields the running import, its range's replicas and its arguments. It must then succeed."""
     cluster, start = injector.cluster, time.monotonic()
     # No other client scans these keys: a repeated import stores the earlier values again.
-    prefix = f"I{start:.0f}/"
+    prefix = f"{IMPORT_PREFIX}{start:.0f}/"
     keys = _draw_keys(injector, prefix)
     path = cluster.directory / "import.csv"
     path.write_text("key,value\n" + "".join(f"{key},{index}\n" for index, key in enumerate(keys)))

@@ -9,6 +9,7 @@ from contextlib import contextmanager
 from audit.checker import Interval
 from audit.history import DATA_LOSS, END_KEY, OK, Write
 from audit.injector import Injector
+from audit.scenarios.imports import import_during_failover
 from audit.scenarios.partitions import isolate_nodes
 from audit.scenarios.processes import fail_leader
 from harness import Node, faults, get_binary_path, wait_until
@@ -28,13 +29,21 @@ def back_up_during_crash(injector: Injector) -> None:
 
 
 def upgrade_nodes(injector: Injector) -> None:
-    """Fails leaders of the old version, then stops all nodes and starts the current binary."""
+    """Fails leaders of the old version, then stops all nodes and starts the current binary.
+
+    The old version also writes a backup, which the current one restores after the run.
+    """
     cluster = injector.cluster
+    import_during_failover(injector)
     leader_faults: list[faults.Fault] = [faults.kill_nodes, faults.pause_nodes, isolate_nodes]
     for fault in leader_faults * len(cluster.nodes):
         fail_leader(fault, injector)
         cluster.wait_until_healthy()
-    with injector.inject_fault(faults.stop_nodes, *cluster.nodes):
+    back_up_during_crash(injector)
+    cluster.wait_until_healthy()
+    stop_fault = injector.generator.choice([faults.stop_nodes, faults.kill_nodes])
+    with injector.inject_fault(stop_fault, *cluster.nodes):
+        assert all(any(cluster.directory.rglob(name)) for name in ("*.wal", "*.seg", "checkpoint"))
         for node in cluster.nodes:
             node.command[0] = get_binary_path()
     old_binary_path, cluster.binary_path = cluster.binary_path, get_binary_path()
@@ -48,10 +57,10 @@ def upgrade_nodes(injector: Injector) -> None:
 def drain_leader(injector: Injector) -> None:
     """Neither a second `init` nor a drain may fail a request."""
     cluster = injector.cluster
-    address, start = injector.find_replicas()[0].address, time.monotonic()
-    cluster.run_command("init")
-    cluster.run_command("node", "drain", address, timeout_seconds=120)
-    injector.single_failures.append(Interval(start, time.monotonic()))
+    address = injector.find_replicas()[0].address
+    with injector.require_success():
+        cluster.run_command("init")
+        cluster.run_command("node", "drain", address, timeout_seconds=120)
     cluster.run_command("node", "drain", "--cancel", address)
 
 

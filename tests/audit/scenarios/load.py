@@ -1,0 +1,96 @@
+"""Scenarios in which clients offer more than a group, or the whole cluster, can take."""
+
+import os
+import sys
+import time
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from audit.history import LOADER_ROUTE, OK, SPREAD_ROUTES, KeyRange, Write
+from audit.injector import Injector
+from audit.record_check import load_operations
+from audit.restoration import scan_range
+from harness import Process, faults, wait_until
+from harness.script import log_progress
+
+_MAX_GATHER_SECONDS = 300
+
+
+def ensure_spread_tail(injector: Injector) -> None:
+    if not injector.list_spread_routes():
+        spread_tail(injector, with_faults=False)
+
+
+def spread_tail(injector: Injector, with_faults: bool = True) -> None:
+    """Loads the route whose tail is on the fewest groups, until it is on several."""
+    route = min(SPREAD_ROUTES, key=injector.count_tail_groups)
+    with _saturate_cpus(injector, 2), injector.run_recorder("hot", "--hot-route", route):
+        for _ in range(3):
+            time.sleep(injector.generator.uniform(0.5, 2))
+            if with_faults:
+                _fail_tail_leader(injector, route)
+        wait_until(lambda: injector.count_tail_groups(route) > 1, f"{route} is spread")
+    log_progress(f"the tail of {route} is on {injector.count_tail_groups(route)} groups")
+
+
+def gather_tails(injector: Injector) -> None:
+    """Waits until each tail is on one group, and fails a leader whenever a gather has begun."""
+    group_counts = {route: injector.count_tail_groups(route) for route in SPREAD_ROUTES}
+
+    def check_tails() -> bool:
+        for route, previous_count in group_counts.items():
+            group_counts[route] = injector.count_tail_groups(route)
+            if group_counts[route] < previous_count:
+                _fail_tail_leader(injector, route)
+        return set(group_counts.values()) == {1}
+
+    wait_until(check_tails, "each tail is on one group", _MAX_GATHER_SECONDS)
+
+
+def overload_cluster(injector: Injector) -> None:
+    """64 bulk loaders write to nodes that share one CPU, and the leader of their tail fails."""
+    cluster, key_range = injector.cluster, KeyRange.for_route(LOADER_ROUTE)
+    with (_saturate_cpus(injector, 1), injector.run_recorder("loaders") as name,
+          injector.run_recorder("loaders")):
+        time.sleep(2)
+        injector.sleep_randomly()
+        _fail_tail_leader(injector, LOADER_ROUTE)
+        time.sleep(1)
+    statuses = Counter(write.status for write in load_operations(cluster.directory, name)
+                       if isinstance(write, Write))
+    assert statuses[OK] and statuses["overloaded"], statuses
+    cluster.wait_until_healthy()
+    read = scan_range(cluster, key_range)
+    cluster.run_command("erase-range", "--route", LOADER_ROUTE)  # Keeps later scans of all small.
+    injector.record_operations([
+        read, Write("operator", "erase_range", read.end, time.monotonic(), OK, *key_range, None)])
+
+
+def _fail_tail_leader(injector: Injector, route: str) -> None:
+    fault = injector.generator.choice([faults.kill_nodes, faults.pause_nodes])
+    with injector.inject_fault(fault, injector.find_tail_replicas(route)[0]):
+        time.sleep(injector.generator.uniform(0.2, 1))
+
+
+@contextmanager
+def _saturate_cpus(injector: Injector, cpu_count: int) -> Iterator[None]:
+    """Pins all nodes to `cpu_count` CPUs, whose idle time goes to loops of the lowest priority."""
+    all_cpus = sorted(os.sched_getaffinity(0))
+    cpus = injector.generator.sample(all_cpus, min(cpu_count, len(all_cpus)))
+    loops = [Process(["nice", "-n", 19, sys.executable, "-c", "while True: pass"],
+                     Path(os.devnull), [cpu]) for cpu in cpus]
+    try:
+        _pin_nodes(injector, cpus)
+        yield
+        _pin_nodes(injector, all_cpus)
+    finally:
+        for loop in loops:
+            loop.kill()
+
+
+def _pin_nodes(injector: Injector, cpus: list[int]) -> None:
+    for node in injector.cluster.nodes:
+        node.cpus = cpus
+        node.get_process().set_cpus(cpus)
