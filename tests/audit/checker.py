@@ -88,8 +88,9 @@ class _KeyHistories:
     """Treats a scan as one read of each key in its range, whether returned or absent."""
 
     def __init__(self, writes: Sequence[Write]) -> None:
-        self._keys = sorted({write.low for write in writes
-                             if write.kind not in ("erase_range", DATA_LOSS)})
+        # A key with only refused writes needs no search: `add_read` reports any value of it.
+        self._keys = sorted({write.low for write in writes if write.status not in REFUSALS
+                             and write.kind not in ("erase_range", DATA_LOSS)})
         self._writes: dict[str, list[Write]] = defaultdict(list)
         self._reads: dict[str, list[Step]] = defaultdict(list)
         self._statuses = {(write.low, write.value_hash): write.status for write in writes}

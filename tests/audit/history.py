@@ -24,9 +24,10 @@ SHARED_KEY_PREFIX = f"{HOT_ROUTE_PREFIX}1/k"
 FIRST_KEY = f"{SHARED_KEY_PREFIX}0000"
 END_KEY = "~"
 WIDE_KEY_COUNT = 3000  # With their large values, these exceed a Python stream's 16 MiB page.
+# These three hold many records, so they are outside the range that any client may scan whole.
+SPREAD_ROUTES = ("H0", "H1", "H2")
 IMPORT_PREFIX = "I"
-LOADER_ROUTE = "O"
-SPREAD_ROUTES = ("S0", "S1", "S2")
+LOADER_ROUTE = "J"
 AGED_ROUTE = "T"
 DAY_SECONDS = 86_400
 LAST_KEY_SECONDS = 4_102_444_800  # The year 2100. Keys with this time stay in their route's tail.

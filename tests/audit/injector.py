@@ -104,7 +104,7 @@ class Injector:
     def count_tail_groups(self, route: str) -> int:
         key = format_route_key(route, LAST_KEY_SECONDS + 1)
         listing = self.cluster.run_command("buckets", "--from", key, "--to", key + "0", "--json")
-        return len({bucket["group"] for bucket in map(json.loads, listing.stdout.splitlines())})
+        return len({bucket["group"] for bucket in json.loads(listing.stdout)})
 
     def list_spread_routes(self) -> list[str]:
         return [route for route in SPREAD_ROUTES if self.count_tail_groups(route) > 1]

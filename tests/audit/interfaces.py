@@ -100,6 +100,7 @@ class PythonInterface:
 class HttpInterface:
     max_batch_size = 20
     _PAGE_RECORD_COUNT = 20_000
+    _MIN_PAGE_RECORD_COUNT = 400  # Of the largest values, these fit into a fifth of 32 MiB.
 
     def __init__(self, addresses: Sequence[str], generator: random.Random) -> None:
         self._addresses = addresses
@@ -120,15 +121,21 @@ class HttpInterface:
         return str(self._send_request("GET", "record", {"key": key})["value"])
 
     def scan(self, key_range: KeyRange, limit: int | None, reverse: bool, stream: bool) -> Records:
-        """Reads in pages, as the API requires of a result over 32 MiB."""
+        """Reads in pages, and in smaller ones if a page exceeds the node's response limit."""
         records: Records = []
-        low, high = key_range
+        (low, high), page_size = key_range, self._PAGE_RECORD_COUNT
         while True:
-            page = self._send_request("GET", "records", {
-                "from": low, "to": high, "limit": str(limit or self._PAGE_RECORD_COUNT),
-                "reverse": json.dumps(reverse)})["records"]
+            try:
+                page = self._send_request("GET", "records", {
+                    "from": low, "to": high, "limit": str(limit or page_size),
+                    "reverse": json.dumps(reverse)})["records"]
+            except RequestError as error:
+                if limit or page_size < self._MIN_PAGE_RECORD_COUNT or "exceeds" not in str(error):
+                    raise
+                page_size //= 8
+                continue
             records += [(record["key"], record["value"]) for record in page]
-            if limit or len(page) < self._PAGE_RECORD_COUNT:
+            if limit or len(page) < page_size:
                 return records
             low, high = (low, page[-1]["key"]) if reverse else (page[-1]["key"] + "\0", high)
 

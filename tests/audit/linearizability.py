@@ -40,6 +40,8 @@ class _State(NamedTuple):
 
 def find_illegal_step(writes: Sequence[Write], reads: Sequence[Step]) -> Step | None:
     """Returns the first step that no linearization explains. Each put's value must be unique."""
+    if len(writes) == 1 and _is_legal_single_store(writes[0], reads):
+        return None
     steps = [*reads, *_convert_writes(writes, reads)]
     events = sorted((time, is_end, index) for index, step in enumerate(steps)
                     for is_end, time in enumerate((step.start, step.end)) if time < math.inf)
@@ -59,6 +61,15 @@ def find_illegal_step(writes: Sequence[Write], reads: Sequence[Step]) -> Step | 
             if not states:
                 return step
     return None
+
+
+def _is_legal_single_store(write: Write, reads: Sequence[Step]) -> bool:
+    """Decides the case of most keys without a search: absent until some instant, then present."""
+    absences = [read.start for read in reads if read.value_hash is None]
+    presences = [read.end for read in reads if read.value_hash == write.value_hash]
+    return (write.status == OK and write.value_hash is not None
+            and len(absences) + len(presences) == len(reads)
+            and max([write.start, *absences]) < min([write.end, *presences]))
 
 
 def _convert_writes(writes: Sequence[Write], reads: Sequence[Step]) -> Iterator[Step]:

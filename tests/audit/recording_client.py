@@ -9,8 +9,9 @@ from collections.abc import Callable, Collection, Iterable
 from typing import TextIO, TypeVar
 
 from audit.history import (
-    ALREADY_EXISTS, END_KEY, FIRST_KEY, IMPORT_PREFIX, OK, SHARED_KEY_PREFIX, STREAM_PREFIX,
-    WIDE_KEY_COUNT, KeyRange, Operation, Read, Write, format_tail_key, format_wide_key, hash_value,
+    ALREADY_EXISTS, END_KEY, FIRST_KEY, HOT_ROUTE_PREFIX, OK, SHARED_KEY_PREFIX, SPREAD_ROUTES,
+    STREAM_PREFIX, WIDE_KEY_COUNT, KeyRange, Operation, Read, Write, format_tail_key,
+    format_wide_key, hash_value,
 )
 from audit.interfaces import Interface, Mutation, Records, RequestError
 
@@ -122,7 +123,7 @@ class RecordingClient:
 
     def read_back(self) -> None:
         self._scan_all_keys()
-        self._record_scan(KeyRange(IMPORT_PREFIX, IMPORT_PREFIX + END_KEY), None, reverse=False)
+        self._record_scan(KeyRange(SPREAD_ROUTES[0], HOT_ROUTE_PREFIX), None, reverse=False)
 
     def get_keys(self, keys: Iterable[str]) -> None:
         for key in keys:

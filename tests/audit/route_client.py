@@ -20,7 +20,10 @@ class RouteClient(RecordingClient):
         route = generator.choice(SPREAD_ROUTES)
         seconds = generator.choice([LAST_KEY_SECONDS, time.time() + generator.uniform(-2, 2),
                                     time.time() - 300 * generator.random() ** 2])
-        if generator.random() < 0.15:
+        choice = generator.random()
+        if choice < 0.0003:
+            self._record_scan(KeyRange.for_route(route), None, reverse=generator.random() < 0.5)
+        elif choice < 0.15:
             self.append_to_route(route, self._draw_batch_size())
         else:
             self._send_route_request(route, int(seconds))
@@ -35,7 +38,7 @@ class RouteClient(RecordingClient):
             self._send_route_request(AGED_ROUTE, seconds, max_padding_bytes=600)
 
     def send_loader_batch(self) -> None:
-        self.append_to_route(LOADER_ROUTE, 250, max_padding_bytes=1000)
+        self.append_to_route(LOADER_ROUTE, 250, max_padding_bytes=400)
 
     def append_to_route(self, route: str, record_count: int,
                         max_padding_bytes: int = _SHORT_PADDING_BYTES) -> None:

@@ -5,13 +5,14 @@ import shutil
 import pytest
 
 from audit.checker import check_history
-from audit.history import OK, Read, Write
+from audit.history import END_KEY, OK, Read, Write
 from audit.runner import format_summary, parse_options, run_audit
 from harness import NamespaceNetwork
 
 
 @pytest.mark.parametrize("placement, scenarios, network_scenarios", [
-    ("scatter", ["kill", "pause-quorum", "rollback", "corrupt-segment"], ["partition-one-way"]),
+    ("scatter", ["kill", "pause-quorum", "rollback", "corrupt-segment", "missing-files"],
+     ["partition-one-way", "change-address", "swap-addresses"]),
     ("balanced", ["pause", "reboot-all", "wipe", "corrupt-wal"], ["partition", "force-current"]),
 ])
 def test_guarantees_hold_under_faults(tmp_path, placement, scenarios, network_scenarios):
@@ -28,7 +29,8 @@ def test_guarantees_hold_under_faults(tmp_path, placement, scenarios, network_sc
     writes = [write for write in result.operations if isinstance(write, Write)]
     lost_key = next(write.low for write in writes
                     if (write.kind, write.status, write.low[0]) == ("insert", OK, "R"))
-    read_back = next(read for read in result.operations if "final" in read.client)
+    read_back = next(read for read in result.operations
+                     if "final" in read.client and read.high == END_KEY)
     assert isinstance(read_back, Read)
     index = read_back.keys.index(lost_key)
     del read_back.keys[index], read_back.value_hashes[index]

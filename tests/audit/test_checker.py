@@ -6,8 +6,11 @@ import random
 import pytest
 
 from audit.checker import Interval, check_failover, check_history
+from audit.deadlines import check_deadlines
+from audit.expiry import RetentionSetting, check_expired_writes, list_expirations
 from audit.history import (
-    ALREADY_EXISTS, DATA_LOSS, OK, OUTCOME_UNKNOWN, UNAVAILABLE, KeyRange, Operation, Read, Write,
+    ALREADY_EXISTS, DATA_LOSS, EXPIRED, OK, OUTCOME_UNKNOWN, UNAVAILABLE, KeyRange, Operation, Read,
+    Write, format_route_key, format_time,
 )
 
 
@@ -98,6 +101,37 @@ def test_altered_history_fails(name):
 def test_request_must_succeed_with_one_node_down(operation, expected_count):
     violations = check_failover([operation._replace(client="cli-5s-a0")], [Interval(40, 60)])
     assert len(violations) == expected_count
+
+
+@pytest.mark.parametrize("duration, stalls, expected_count", [
+    (5.09, [], 0), (5.11, [], 1), (5.3, [Interval(5, 5.25)], 0), (5.3, [Interval(-1, 0.25)], 0),
+    (5.3, [Interval(1, 5.1)], 1), (5.3, [Interval(5.2, 9)], 1),
+])
+def test_only_a_stall_at_entry_or_return_excuses_a_late_call(duration, stalls, expected_count):
+    call = make_write("put", "a", 1, 0, UNAVAILABLE, duration)._replace(client="python-5s-a-0")
+    assert len(list(check_deadlines([call], {"a": stalls}))) == expected_count
+
+
+OLD, NEW = (format_route_key("r", 100), 1), (format_route_key("r", 300), 2)
+UNDATED = ("r/1970-note", 3)
+
+
+@pytest.mark.parametrize("operation, expected_rules", [
+    (make_scan([OLD, NEW, UNDATED], 5), []), (make_scan([NEW, UNDATED], 40), []),
+    (make_write("put", OLD[0], 4, 20, EXPIRED), []), (make_write("insert", OLD[0], 4, 40), []),
+    (make_scan([NEW, UNDATED], 5), ["not_linearizable"]),
+    (make_scan([OLD, NEW, UNDATED], 40), ["not_linearizable"]),
+    (make_scan([NEW]), ["not_linearizable"]), (make_scan([UNDATED]), ["not_linearizable"]),
+    (make_write("put", OLD[0], 4, 20), ["expired_key_accepted"]),
+    (make_write("put", OLD[0], 4, 40, EXPIRED), ["retained_key_refused"]),
+    (make_write("put", NEW[0], 4, 20, EXPIRED), ["retained_key_refused"]),
+])
+def test_retention_applies_only_to_old_keys_while_it_is_set(operation, expected_rules):
+    settings = [RetentionSetting(format_time(200), Interval(10, 11), Interval(30, 31))]
+    operations = [*(make_write("put", *record, 0) for record in (OLD, NEW, UNDATED)), operation]
+    violations = [*check_history([*operations, *list_expirations(operations, settings)]),
+                  *check_expired_writes(operations, settings)]
+    assert [violation.rule for violation in violations] == expected_rules
 
 
 def is_legal_sequence(sequence):

@@ -51,7 +51,7 @@ def gather_tails(injector: Injector) -> None:
 
 def overload_cluster(injector: Injector) -> None:
     """64 bulk loaders write to nodes that share one CPU, and the leader of their tail fails."""
-    cluster, key_range = injector.cluster, KeyRange.for_route(LOADER_ROUTE)
+    cluster = injector.cluster
     with (_saturate_cpus(injector, 1), injector.run_recorder("loaders") as name,
           injector.run_recorder("loaders")):
         time.sleep(2)
@@ -62,10 +62,7 @@ def overload_cluster(injector: Injector) -> None:
                        if isinstance(write, Write))
     assert statuses[OK] and statuses["overloaded"], statuses
     cluster.wait_until_healthy()
-    read = scan_range(cluster, key_range)
-    cluster.run_command("erase-range", "--route", LOADER_ROUTE)  # Keeps later scans of all small.
-    injector.record_operations([
-        read, Write("operator", "erase_range", read.end, time.monotonic(), OK, *key_range, None)])
+    injector.record_operations([scan_range(cluster, KeyRange.for_route(LOADER_ROUTE))])
 
 
 def _fail_tail_leader(injector: Injector, route: str) -> None:
