@@ -16,7 +16,7 @@ namespace {
 
 // The oldest tombstone is removed beyond this count.
 constexpr std::size_t kMaxDormantSlots = 1024;
-// Applied entries may occupy this much memory beyond twice the size of the WAL.
+// Applied entries may occupy up to this much memory beyond twice the size of the WAL.
 constexpr std::uint64_t kLogMemoryReserveBytes = std::uint64_t{32} << 20;
 constexpr Duration kLateTickInterval = raft::kTickPeriod * 3 / 2;
 // After this many late ticks in a row one counts, so that a saturated node still detects failures.
@@ -216,7 +216,9 @@ class RaftGroupHost final : public GroupHost {
 
     // Unapplied entries do not count, because committing them may take a further entry.
     context_.log_memory_exhausted =
-        total_bytes - unapplied_bytes > 2 * wal_bytes + kLogMemoryReserveBytes;
+        total_bytes - unapplied_bytes >
+        2 * wal_bytes +
+            std::clamp(wal_bytes / 2, kLogMemoryReserveBytes / 4, kLogMemoryReserveBytes);
     if (!context_.log_memory_exhausted) return;
     ForEachReplica([](RaftReplica& replica) { replica.OnWalPressure(); });
   }
