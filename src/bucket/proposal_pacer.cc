@@ -8,7 +8,7 @@ namespace rpstore::bucket {
 namespace {
 
 // The interval of a fully busy node, in round latencies.
-constexpr double kLatenciesPerInterval = 8;
+constexpr double kLatenciesPerInterval = 12;
 constexpr int kAveragedSamples = 8;
 
 }  // namespace

@@ -27,15 +27,17 @@ struct NodeServices {
   NodeServices(NodeContext layers, const StorageEngine& storage, const NodeOptions& options)
       : context(std::move(layers)),
         credits(context.runtime, [&storage] { return storage.IsOverloaded(); }),
-        write_admission(context.runtime, context.metrics, credits, options.max_pending_write_bytes),
-        read_admission(context.runtime, context.transport, credits, options.max_scan_reply_bytes) {
+        read_admission(context.runtime, context.transport, credits, options.max_scan_reply_bytes),
+        write_admission(context.runtime, context.metrics, credits, pacer,
+                        options.max_pending_write_bytes) {
     RegisterCreditHandler(context.transport, credits);
   }
 
   NodeContext context;
   CreditPool credits;
-  WriteAdmission write_admission;
   ReadAdmission read_admission;
+  ClientPacer pacer{[this] { return read_admission.GetContendedBusyFraction(); }};
+  WriteAdmission write_admission;
   Locator locator{context.runtime, context.transport, context.membership, context.buckets,
                   context.metrics};
   Forwarder forwarder{context, locator};

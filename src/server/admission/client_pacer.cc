@@ -1,42 +1,62 @@
 #include "server/admission/client_pacer.h"
 
 #include <algorithm>
-#include <numeric>
 
 namespace rpstore {
 namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-// The minimum share of small writes. Fewer requests per second cannot be the cause of a queue.
-constexpr double kMinPacedRate = 1000;
-// Without a queue, the request rate rises at least this far above the saturated rate.
-constexpr double kProbeFraction = 0.05;
-// Relays and handoffs raise the capacity, so its estimate grows by this much per second without a
-// queue.
-constexpr double kCapacityGrowthRate = 0.25;
+// The minimum share of small writes, in requests per second.
+constexpr double kMinPacedRate = 250;
+// Pacing starts only at this many queued requests. Fewer wait for a stall, which it cannot shorten.
+constexpr double kMinQueuedRequests = 64;
+// After this long without a queue, `retry_after` falls as fast as time passes.
+constexpr Seconds kDrainRampTime{1.5};
+
+// An overload that has lasted this long is no stall, and is also paced by the busy fraction.
+constexpr Duration kMinOverloadTime = std::chrono::seconds(1);
+// The relative change of `retry_after` per second and unit of excess busy fraction.
+constexpr double kBusyGain = 2;
 
 }  // namespace
 
-void ClientPacer::RecordReply(TimePoint now, Duration latency) {
+void ClientPacer::RecordReply(TimePoint now, const WriteLatency& latency) {
+  // A prompt refusal says nothing about a queue at a follower or on a link.
+  if (!latency.commit_latency && latency.queue_delay < kTargetDelay) return;
   const auto window = delay_meter_.RecordLatency(now, latency);
   if (!window) return;
   const double rate = static_cast<double>(window->request_count) / Seconds(window->length).count();
-  if (rate <= kMinPacedRate || retry_after_ == kMaxRetryAfter)
+  if (rate <= kMinPacedRate || retry_after_ > kMaxRetryAfter / 2)
     delay_meter_.RaiseBaseLatency(*window);
-  double slope = 0;
-  if (window->standing_delay > kTargetDelay && rate > kMinPacedRate) {
-    saturated_rate_ = retry_after_ == Duration{} ? rate : std::midpoint(saturated_rate_, rate);
-    // Takes up the excess within one cycle of a client. A faster rise would outrun its own effect.
-    slope =
-        Seconds(window->standing_delay - kTargetDelay) / (retry_after_ + window->standing_delay);
-  } else if (retry_after_ > Duration{}) {
-    saturated_rate_ *= 1 + kCapacityGrowthRate * Seconds(window->length).count();
-    // The queue at the clients drains as a real one would.
-    slope = -std::max(kProbeFraction, 1 - rate / saturated_rate_);
+  if (retry_after_ == Duration{}) {
+    if (rate * Seconds(window->standing_delay).count() < kMinQueuedRequests) return;
+    start_time_ = now;
   }
+  // The CPUs may be busy with other programs, so this signal leaves the writes a larger share.
+  const bool uses_busy_fraction = now - start_time_ >= kMinOverloadTime && rate > 4 * kMinPacedRate;
+  const double slope =
+      ComputeSlope(*window, rate, uses_busy_fraction ? get_contended_busy_fraction_() : 0);
   retry_after_ = std::clamp(retry_after_ + std::chrono::round<Duration>(slope * window->length),
                             Duration{}, kMaxRetryAfter);
+}
+
+double ClientPacer::ComputeSlope(const StandingDelayMeter::Window& window, double rate,
+                                 double busy_fraction) {
+  const Seconds delay = window.standing_delay;
+  const double busy_slope = kBusyGain * (busy_fraction - kTargetBusyFraction) *
+                            Seconds(retry_after_ + kTargetDelay).count();
+  // Near its target the busy fraction reacts too slowly for a drain that accelerates.
+  if (delay < kTargetDelay && busy_fraction < kTargetBusyFraction * 3 / 4) {
+    drain_slope_ =
+        std::min(1.0, drain_slope_ + (1 - delay / kTargetDelay) * (window.length / kDrainRampTime));
+    return -drain_slope_;
+  }
+  drain_slope_ = 0;
+  if (delay < kTargetDelay) return busy_slope;
+  if (rate <= kMinPacedRate) return 0;
+  // Takes up the excess delay within one cycle of a client. A faster rise would outrun its effect.
+  return std::max((delay - kTargetDelay) / (retry_after_ + delay), busy_slope);
 }
 
 }  // namespace rpstore

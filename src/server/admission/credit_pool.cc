@@ -11,7 +11,9 @@ namespace {
 
 // Bulk writes yield before small ones are paced.
 constexpr Duration kTargetWriteDelay = ClientPacer::kTargetDelay / 2;
-constexpr Duration kTargetForegroundDelay = std::chrono::milliseconds(2);
+// On a fast network even the lowest limit can saturate a core. So for kYieldTime after foreground
+// work was delayed, the limit is granted only once per kYieldPeriod: 4 MiB/s or more.
+constexpr Duration kYieldPeriod = std::chrono::milliseconds(32);
 // The limit is divided into at least this many credits, so that receiving overlaps replication.
 constexpr std::uint64_t kMinCreditCount = 4;
 constexpr std::uint64_t kMinShareBytes = CreditPool::kMinLimitBytes / kMinCreditCount;
@@ -56,23 +58,32 @@ void CreditPool::BeginWrite(std::uint64_t client_id, std::uint64_t size_bytes) {
 }
 
 void CreditPool::EndWrite(std::uint64_t size_bytes) {
-  executing_bytes_ -= size_bytes;
-  ServeRequests();
+  if (runtime_.Now() >= yield_end_time_) {
+    executing_bytes_ -= size_bytes;
+    return ServeRequests();
+  }
+  finished_bytes_ += size_bytes;
+  if (release_timer_) return;
+  release_timer_ = runtime_.Schedule(kYieldPeriod, [this] {
+    release_timer_ = nullptr;
+    executing_bytes_ -= std::exchange(finished_bytes_, 0);
+    ServeRequests();
+  });
 }
 
-void CreditPool::RecordWriteLatency(Duration latency) {
+void CreditPool::RecordWriteLatency(const WriteLatency& latency) {
   const auto window = delay_meter_.RecordLatency(runtime_.Now(), latency);
   if (!window) return;
   if (limit_bytes_ == kMinLimitBytes) delay_meter_.RaiseBaseLatency(*window);
-  const bool is_congested =
-      std::exchange(was_foreground_delayed_, false) || window->standing_delay > kTargetWriteDelay;
-  const std::uint64_t step_bytes = limit_bytes_ / kMinCreditCount;
-  limit_bytes_ = std::clamp(is_congested ? limit_bytes_ - step_bytes : limit_bytes_ + step_bytes,
-                            kMinLimitBytes, kMaxLimitBytes);
-}
-
-void CreditPool::RecordForegroundDelay(Duration queue_delay) {
-  was_foreground_delayed_ |= queue_delay > kTargetForegroundDelay;
+  if (std::exchange(was_foreground_delayed_, false)) {
+    yield_end_time_ = runtime_.Now() + kYieldTime;
+    limit_bytes_ /= 2;
+  } else if (window->standing_delay > kTargetWriteDelay) {
+    limit_bytes_ -= limit_bytes_ / 4;
+  } else {
+    limit_bytes_ += (runtime_.Now() < yield_end_time_ ? kMinShareBytes : limit_bytes_) / 4;
+  }
+  limit_bytes_ = std::clamp(limit_bytes_, kMinLimitBytes, kMaxLimitBytes);
 }
 
 std::uint64_t CreditPool::GetFreeBytes() const {

@@ -18,6 +18,7 @@ class CreditPool {
   static constexpr std::uint64_t kMaxLimitBytes = std::uint64_t{2} << 20;
   // How long a client may keep a credit before it sends the write.
   static constexpr std::chrono::milliseconds kLifetime{100};
+  static constexpr Duration kYieldTime = std::chrono::seconds(1);
 
   struct Request {
     std::uint64_t client_id = 0;
@@ -39,10 +40,9 @@ class CreditPool {
   // These bracket each large write, with or without a credit.
   void BeginWrite(std::uint64_t client_id, std::uint64_t size_bytes);
   void EndWrite(std::uint64_t size_bytes);
-  // `latency` runs from the kernel's receipt of a large write until it was applied.
-  void RecordWriteLatency(Duration latency);
-  // Records how long a read has queued, or a small write is held back.
-  void RecordForegroundDelay(Duration queue_delay);
+  void RecordWriteLatency(const WriteLatency& latency);
+  // Call while reads or small writes are short of CPU time.
+  void YieldToForeground() { was_foreground_delayed_ = true; }
 
   std::uint64_t limit_bytes() const { return limit_bytes_; }
 
@@ -64,10 +64,13 @@ class CreditPool {
   std::uint64_t limit_bytes_ = kMinLimitBytes;
   std::uint64_t unspent_bytes_ = 0;  // The sum over `credits_`.
   std::uint64_t executing_bytes_ = 0;
-  std::deque<Credit> credits_;  // By expiry time.
+  std::uint64_t finished_bytes_ = 0;  // Of `executing_bytes_`, until `release_timer_` fires.
+  std::deque<Credit> credits_;        // By expiry time.
   std::deque<Request> requests_;
   StandingDelayMeter delay_meter_;
   bool was_foreground_delayed_ = false;
+  TimePoint yield_end_time_;
+  std::unique_ptr<Timer> release_timer_;
   std::unique_ptr<Timer> expiry_timer_;
 };
 

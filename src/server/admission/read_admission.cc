@@ -3,14 +3,28 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "server/admission/client_pacer.h"
 
 namespace rpstore {
 namespace {
 
 // Far below the time in which a connection can send kMaxUnsentBytes and its socket's buffer.
 constexpr Duration kRetryPeriod = std::chrono::milliseconds(1);
+constexpr Duration kTargetQueueDelay = std::chrono::milliseconds(2);
 
 }  // namespace
+
+void ReadAdmission::RecordQueueDelay(Duration delay) {
+  contention_end_time_ = runtime_.Now() + CreditPool::kYieldTime;
+  if (delay > kTargetQueueDelay ||
+      runtime_.GetLoad().busy_fraction > ClientPacer::kTargetBusyFraction) {
+    credits_.YieldToForeground();
+  }
+}
+
+double ReadAdmission::GetContendedBusyFraction() {
+  return runtime_.Now() < contention_end_time_ ? runtime_.GetLoad().busy_fraction : 0;
+}
 
 void ReadAdmission::AdmitRead(Read read) {
   const std::uint64_t connection_id = read.reply_token.connection_id;

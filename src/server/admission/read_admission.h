@@ -36,8 +36,10 @@ class ReadAdmission {
         credits_(credits),
         max_reply_bytes_(max_reply_bytes) {}
 
-  // Bulk writes yield to reads that have waited for their handler.
-  void RecordQueueDelay(Duration delay) { credits_.RecordForegroundDelay(delay); }
+  // Call for each read, with its wait for the handler. Bulk writes yield to reads on a loaded node.
+  void RecordQueueDelay(Duration delay);
+  // Returns the node's busy fraction, or 0 if it has had no read for a second.
+  double GetContendedBusyFraction();
   // May run `read.start` inline.
   void AdmitRead(Read read);
 
@@ -51,6 +53,7 @@ class ReadAdmission {
   const std::uint64_t max_reply_bytes_;
   const std::shared_ptr<storage::MemoryCounter> reserved_bytes_ =
       std::make_shared<storage::MemoryCounter>();
+  TimePoint contention_end_time_;
   std::map<std::uint64_t, std::deque<Read>> waiting_reads_;  // By connection.
   std::unique_ptr<Timer> retry_timer_;  // Set while `waiting_reads_` is not empty.
 };

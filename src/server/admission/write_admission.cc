@@ -21,9 +21,10 @@ bool HasCode(const wire::WriteReply& reply, StatusCode code) {
 }  // namespace
 
 WriteAdmission::WriteAdmission(Runtime& runtime, Metrics& metrics, CreditPool& credits,
-                               std::uint64_t max_pending_bytes)
+                               ClientPacer& pacer, std::uint64_t max_pending_bytes)
     : runtime_(runtime),
       credits_(credits),
+      pacer_(pacer),
       max_pending_bytes_(max_pending_bytes),
       refused_requests_(metrics.GetCounter(
           "write_requests_shed_total",
@@ -35,7 +36,7 @@ WriteAdmission::WriteAdmission(Runtime& runtime, Metrics& metrics, CreditPool& c
           "Current bound on the large writes on their way to this node or in progress.")) {}
 
 bool WriteAdmission::AdmitWrite(const Ticket& ticket, Duration timeout, wire::WriteReply& reply) {
-  const TimePoint now = runtime_.Now();
+  const TimePoint now = ticket.admission_time;
   const Duration queue_delay = now - ticket.arrival_time;
   // A write that is admitted at the end of its timeout would be answered after it.
   const bool is_expired = queue_delay > timeout / 2;
@@ -48,32 +49,31 @@ bool WriteAdmission::AdmitWrite(const Ticket& ticket, Duration timeout, wire::Wr
   refused_requests_.Increment();
   reply.set_message(is_expired ? "the write waited at its leader for over half of its timeout"
                                : "the leader has too many writes in progress");
-  ClientPacer& pacer = GetPacer(ticket.group, now);
-  // Unless it has waited, a refusal would lower the base latency.
-  if (queue_delay > StandingDelayMeter::kWindow) pacer.RecordReply(now, queue_delay);
-  SetRetryAfter(std::max({pacer.retry_after(), queue_delay, StandingDelayMeter::kWindow}), reply);
+  pacer_.RecordReply(now, {queue_delay});
+  SetRetryAfter(std::max({pacer_.retry_after(), queue_delay, StandingDelayMeter::kWindow}), reply);
   return false;
 }
 
 void WriteAdmission::FinishWrite(const Ticket& ticket, wire::WriteReply& reply) {
   const TimePoint now = runtime_.Now();
   pending_bytes_ -= ticket.size_bytes + kRequestOverheadBytes;
-  ClientPacer& pacer = GetPacer(ticket.group, now);
   const bool was_replicated =
       HasCode(reply, StatusCode::kOk) || HasCode(reply, StatusCode::kAlreadyExists);
+  WriteLatency latency{ticket.admission_time - ticket.arrival_time};
+  if (was_replicated) latency.commit_latency = now - ticket.admission_time;
   if (IsLarge(ticket)) {
-    if (was_replicated) credits_.RecordWriteLatency(now - ticket.arrival_time);
+    if (was_replicated) credits_.RecordWriteLatency(latency);
     credits_.EndWrite(ticket.size_bytes);
     credit_limit_.Set(static_cast<double>(credits_.limit_bytes()));
-  } else {
-    credits_.RecordForegroundDelay(pacer.retry_after());
+  } else if (pacer_.retry_after() > Duration{}) {
+    credits_.YieldToForeground();
   }
-  if (was_replicated) pacer.RecordReply(now, now - ticket.arrival_time);
+  pacer_.RecordReply(now, latency);
   if (HasCode(reply, StatusCode::kOverloaded)) {
-    return SetRetryAfter(std::max(pacer.retry_after(), StandingDelayMeter::kWindow), reply);
+    return SetRetryAfter(std::max(pacer_.retry_after(), StandingDelayMeter::kWindow), reply);
   }
   if (!was_replicated) return;
-  SetRetryAfter(pacer.retry_after(), reply);
+  SetRetryAfter(pacer_.retry_after(), reply);
   if (ticket.requested_credit_bytes == 0) return;
   reply.set_credit_bytes(credits_.TryGrantCredit(ticket.client_id, ticket.requested_credit_bytes));
   reply.set_credit_lifetime_ms(CreditPool::kLifetime.count());
@@ -82,18 +82,6 @@ void WriteAdmission::FinishWrite(const Ticket& ticket, wire::WriteReply& reply) 
 void WriteAdmission::DeclineWrite(std::uint64_t client_id, std::uint64_t size_bytes) {
   credits_.BeginWrite(client_id, size_bytes);
   credits_.EndWrite(size_bytes);
-}
-
-ClientPacer& WriteAdmission::GetPacer(GroupId group, TimePoint now) {
-  auto entry = groups_.find(group);
-  if (entry == groups_.end()) {
-    absl::erase_if(groups_, [now](const auto& other) {
-      return now - other.second.last_reply_time > std::chrono::minutes(1);
-    });
-    entry = groups_.try_emplace(group).first;
-  }
-  entry->second.last_reply_time = now;
-  return entry->second.pacer;
 }
 
 // One commit answers hundreds of clients, which must not all return at once.

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "base/metrics.h"
 #include "protocol/client.pb.h"
 #include "protocol/transport.h"
@@ -20,10 +18,11 @@ class WriteAdmission {
     std::uint64_t size_bytes = 0;
     std::uint64_t requested_credit_bytes = 0;
     TimePoint arrival_time;
+    TimePoint admission_time;
   };
 
   // `max_pending_bytes` bounds the writes in progress.
-  WriteAdmission(Runtime& runtime, Metrics& metrics, CreditPool& credits,
+  WriteAdmission(Runtime& runtime, Metrics& metrics, CreditPool& credits, ClientPacer& pacer,
                  std::uint64_t max_pending_bytes);
 
   // Returns true if the write may be executed; FinishWrite must then follow. Otherwise `reply`
@@ -35,19 +34,13 @@ class WriteAdmission {
   void DeclineWrite(std::uint64_t client_id, std::uint64_t size_bytes);
 
  private:
-  struct GroupLoad {
-    ClientPacer pacer;
-    TimePoint last_reply_time;
-  };
-
-  ClientPacer& GetPacer(GroupId group, TimePoint now);
   void SetRetryAfter(Duration max_delay, wire::WriteReply& reply);
 
   Runtime& runtime_;
   CreditPool& credits_;
+  ClientPacer& pacer_;
   const std::uint64_t max_pending_bytes_;
   std::uint64_t pending_bytes_ = 0;
-  absl::flat_hash_map<GroupId, GroupLoad> groups_;
   prometheus::Counter& refused_requests_;
   prometheus::Counter& paced_replies_;
   prometheus::Gauge& credit_limit_;

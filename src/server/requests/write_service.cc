@@ -82,8 +82,9 @@ Status WriteService::ParseRequest(std::string_view body) {
 template <typename ReplySender>
 void WriteService::ExecuteWrite(BucketGroup& group, std::size_t size_bytes, TimePoint arrival_time,
                                 RequestOrigin origin, ReplySender send_reply) {
-  const WriteAdmission::Ticket ticket{group.replica().group(), request_.client_id(), size_bytes,
-                                      request_.requested_credit_bytes(), arrival_time};
+  const WriteAdmission::Ticket ticket{
+      group.replica().group(),           request_.client_id(), size_bytes,
+      request_.requested_credit_bytes(), arrival_time,         context_.runtime.Now()};
   auto finish_request = [this, ticket, origin,
                          send_reply = std::move(send_reply)](wire::WriteReply& reply) {
     const TimePoint now = context_.runtime.Now();

@@ -4,6 +4,8 @@
 
 #include <queue>
 
+#include "runtime/load_meter.h"
+
 namespace rpstore {
 namespace {
 
@@ -30,8 +32,9 @@ class ClientPacerTest : public testing::Test {
       const TimePoint arrival_time = arrivals_.top();
       arrivals_.pop();
       now_ = std::max(now_, arrival_time) + 100us;
+      busy_time_ += 100us;
       total_delay += now_ - arrival_time;
-      pacer_.RecordReply(now_ + commit_latency, now_ + commit_latency - arrival_time);
+      pacer_.RecordReply(now_ + commit_latency, {now_ - arrival_time, commit_latency});
       const Duration wait = std::max(think_time, pacer_.retry_after());
       arrivals_.push(now_ + commit_latency + wait * static_cast<int>(500 + random_() % 500) / 1000);
     }
@@ -39,8 +42,12 @@ class ClientPacerTest : public testing::Test {
             total_delay / request_count};
   }
 
-  ClientPacer pacer_;
   TimePoint now_;
+  std::chrono::duration<double> busy_time_{};
+  LoadMeter load_meter_{
+      now_, [this](Duration elapsed) { return std::exchange(busy_time_, {}) / elapsed; }};
+  bool has_reads_ = false;
+  ClientPacer pacer_{[this] { return has_reads_ ? load_meter_.GetLoad(now_).busy_fraction : 0; }};
   std::mt19937 random_{1};
   std::priority_queue<TimePoint, std::vector<TimePoint>, std::greater<>> arrivals_;
 };
@@ -55,6 +62,19 @@ TEST_P(SaturatedClientPacerTest, MovesTheQueueToTheClientsAndKeepsTheThroughput)
   EXPECT_GT(outcome.requests_per_second, 9500);
   EXPECT_LT(outcome.mean_queue_delay, 2 * ClientPacer::kTargetDelay);
   RunClients(2s, 3s);
+  EXPECT_EQ(pacer_.retry_after(), 0s);
+}
+
+TEST_P(SaturatedClientPacerTest, LeavesIdleTimeForReads) {
+  has_reads_ = true;
+  AddClients(GetParam());
+  RunClients(5s, 0s);
+  for (int second = 0; second < 30; ++second) {
+    const Outcome outcome = RunClients(1s, 0s);
+    EXPECT_NEAR(outcome.requests_per_second, 7500, 1500);
+    EXPECT_LT(outcome.mean_queue_delay, 2ms);
+  }
+  RunClients(3s, 3s);  // Includes up to a second in which the paced clients return.
   EXPECT_EQ(pacer_.retry_after(), 0s);
 }
 

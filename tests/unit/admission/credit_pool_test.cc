@@ -25,11 +25,11 @@ class CreditPoolTest : public testing::Test {
                          }});
   }
 
-  void RecordWrites(Duration duration, Duration latency, Duration read_delay = {}) {
+  void RecordWrites(Duration duration, Duration latency, bool are_reads_delayed = false) {
     for (; duration > 0s; duration -= 10ms) {
       world_.RunFor(10ms);
-      pool_.RecordForegroundDelay(read_delay);
-      pool_.RecordWriteLatency(latency);
+      if (are_reads_delayed) pool_.YieldToForeground();
+      pool_.RecordWriteLatency({.commit_latency = latency});
     }
   }
 
@@ -95,10 +95,21 @@ TEST_F(CreditPoolTest, LimitFallsToTheMinimumShareWhileWritesOrReadsQueue) {
   EXPECT_EQ(pool_.limit_bytes(), CreditPool::kMaxLimitBytes);
   RecordWrites(700ms, 60ms);
   EXPECT_EQ(pool_.limit_bytes(), CreditPool::kMinLimitBytes);
-  RecordWrites(2s, 30ms, /*read_delay=*/1ms);
+  RecordWrites(2s, 30ms);
   EXPECT_EQ(pool_.limit_bytes(), CreditPool::kMaxLimitBytes);
-  RecordWrites(2s, 30ms, /*read_delay=*/5ms);
+  RecordWrites(2s, 30ms, /*are_reads_delayed=*/true);
   EXPECT_EQ(pool_.limit_bytes(), CreditPool::kMinLimitBytes);
+}
+
+TEST_F(CreditPoolTest, DelayedReadsLimitTheRateOfCredits) {
+  RecordWrites(100ms, 1ms, /*are_reads_delayed=*/true);
+  pool_.BeginWrite(1, CreditPool::kMinLimitBytes);
+  pool_.EndWrite(CreditPool::kMinLimitBytes);
+  RequestCredit(1);
+  world_.RunFor(10ms);
+  EXPECT_TRUE(grants_.empty());
+  world_.RunFor(30ms);
+  EXPECT_EQ(grants_.size(), 1);
 }
 
 }  // namespace

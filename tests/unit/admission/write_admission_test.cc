@@ -22,12 +22,14 @@ class WriteAdmissionTest : public testing::Test {
   Runtime& runtime_ = world_.AddMachine().StartProcess();
   Metrics metrics_;
   CreditPool credits_{runtime_, [] { return false; }};
-  WriteAdmission admission_{runtime_, metrics_, credits_, /*max_pending_bytes=*/100'000};
+  ClientPacer pacer_{[] { return 0.0; }};
+  WriteAdmission admission_{runtime_, metrics_, credits_, pacer_, /*max_pending_bytes=*/100'000};
   wire::WriteReply refusal_;
 };
 
 TEST_F(WriteAdmissionTest, WriteThatHasWaitedTooLongIsRefusedWithRetryAfter) {
-  const WriteAdmission::Ticket ticket{.size_bytes = 200, .arrival_time = runtime_.Now()};
+  const WriteAdmission::Ticket ticket{
+      .size_bytes = 200, .arrival_time = runtime_.Now(), .admission_time = runtime_.Now() + 400ms};
   world_.RunFor(400ms);
   EXPECT_TRUE(admission_.AdmitWrite(ticket, 1s, refusal_));
   EXPECT_FALSE(admission_.AdmitWrite(ticket, 500ms, refusal_));
@@ -35,7 +37,8 @@ TEST_F(WriteAdmissionTest, WriteThatHasWaitedTooLongIsRefusedWithRetryAfter) {
 }
 
 TEST_F(WriteAdmissionTest, WritesWithoutCreditsStopAtTheMemoryLimit) {
-  const WriteAdmission::Ticket ticket{.size_bytes = 10'000, .arrival_time = runtime_.Now()};
+  const WriteAdmission::Ticket ticket{
+      .size_bytes = 10'000, .arrival_time = runtime_.Now(), .admission_time = runtime_.Now()};
   for (int count = 0; count < 10; ++count) ASSERT_TRUE(admission_.AdmitWrite(ticket, 1s, refusal_));
   EXPECT_FALSE(admission_.AdmitWrite(ticket, 1s, refusal_));
   EXPECT_GT(refusal_.retry_after_ms(), 0);
@@ -44,8 +47,10 @@ TEST_F(WriteAdmissionTest, WritesWithoutCreditsStopAtTheMemoryLimit) {
 }
 
 TEST_F(WriteAdmissionTest, OnlyAStoredWriteEarnsACredit) {
-  const WriteAdmission::Ticket ticket{
-      .size_bytes = 200, .requested_credit_bytes = 20'000, .arrival_time = runtime_.Now()};
+  const WriteAdmission::Ticket ticket{.size_bytes = 200,
+                                      .requested_credit_bytes = 20'000,
+                                      .arrival_time = runtime_.Now(),
+                                      .admission_time = runtime_.Now()};
   for (const StatusCode code : {StatusCode::kOverloaded, StatusCode::kNotLeader, StatusCode::kOk}) {
     ASSERT_TRUE(admission_.AdmitWrite(ticket, 1s, refusal_));
     const wire::WriteReply reply = FinishWrite(ticket, code);

@@ -50,8 +50,8 @@ class ProposalPacerTest : public testing::Test {
 
 TEST_F(ProposalPacerTest, IntervalFollowsTheBusyFractionAndTheRoundLatency) {
   ExpectInterval({}, ProposalPacer::kMaxInterval);
-  ExpectInterval({.round_latency = 1ms}, 4ms);
-  ExpectInterval({.busy_percent = 10}, 4ms);
+  ExpectInterval({.round_latency = 1ms}, 8ms);
+  ExpectInterval({.busy_percent = 10}, 8ms);
   ExpectInterval({.round_latency = 1s, .busy_percent = 90}, ProposalPacer::kMaxInterval);
   ExpectInterval({.busy_percent = 0}, ProposalPacer::kMinInterval);
 }
