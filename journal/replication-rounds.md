@@ -110,3 +110,28 @@ Median ms of sequential HTTP puts, 0.6 ms apart, in the third half second after 
 
 The wrong guess was that the interval was the whole cause. The leader's and the follower's sync delays alone kept the puts
 as slow, which showed as a request time of 6 ms beside a sync time of under 2.
+
+## One batching rule
+
+The pacer had thresholds on the request rate and on the latency of a round, the log had its own delay, and a client held frames to share packets. On
+faster VMs no threshold was reached at 500 inserts/s: 1.2 syncs per insert took 20 of a machine's 51 points. The interval is now a multiple of the busy
+fraction times the latency of a round. The earlier objection, that CPU time misses the tunnel, ended with [the load signal](load-control.md#the-signal).
+
+| 500 inserts/s per server | Median busy | Syncs per insert | Packets per insert | Insert p99, ms |
+|---|---|---|---|---|
+| 30 VMs, three alternations: 0.4.0's rules | 51% | 1.2 | 6.8 | 22 |
+| A multiple of 8 | 40% | 0.58 | 5.4 | 46 |
+| A fixed 16 ms | 37% | 0.38 | 4.8 | |
+| Fleet model, 12 servers: 0.4.0's rules | 55% | | | 25 |
+| A multiple of 8 | 44% | | | 39 |
+
+The third row led to a multiple of 12. A fixed interval would also delay the writers of an idle node.
+
+Deleting the sync delay cost nothing that we could measure. Six local one-core nodes at 30,000 inserts/s, alternately, with a multiple of 8:
+
+| | Server CPU per insert, µs | Syncs per 1,000 inserts | Insert p99, ms |
+|---|---|---|---|
+| Old pacer and sync delay | 48.8, 50.0, 53.0 | 33, 33, 32 | 54, 72, 38 |
+| One rule | 51.9, 48.0, 48.3 | 47, 31, 37 | 38, 42, 38 |
+
+Packet sharing began at 64 pending calls on a connection. A client now combines its queued writes into at most eight requests per group, so it no longer ran.

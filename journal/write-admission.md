@@ -4,6 +4,8 @@ All figures are from a 32-core machine shared with other work (load average 50 o
 
 ## Congestion collapse
 
+[Load control](load-control.md) has since replaced this shedding.
+
 The first limit on unapplied writes was 16 MiB per group. On a slow node that is seconds of work, so
 each admitted write finished after its client had sent it again, and goodput fell to zero.
 

@@ -1,0 +1,85 @@
+# Load control on the server
+
+## Problem
+
+In 0.4.0 an overload created traffic. A leader refused writes once its oldest one was 400 ms old, after it had paid for receiving them.
+256 bulk loaders stopped one group of a 600-server fleet for two minutes, a node took 558 MB under `--memory-limit 256MiB`, and one import
+multiplied dispatchers' p99 by seven. [docs/load-control.md](../docs/load-control.md) describes the replacement.
+
+"Local" runs shared a 32-core machine with a load average of 30 to 80. "VMs" are one-core virtual machines. Figures are single runs unless listed.
+
+## The signal
+
+| Candidate | Finding |
+|---|---|
+| The loop's CPU time | A VM that was 91% busy had 22% in rpstore. The rest was its network tunnel and steal time |
+| Queue delay from the kernel's timestamp | **Wrong guess: that it shows every overload.** On that VM it was 0.0 to 0.2 ms even for the slowest 1% of scans: packets queue before the timestamp. It rose, to 27 ms, only at 100% |
+| Busy share of the usable CPUs, from `/proc/stat` | Sees the tunnel, but also other programs. So by itself it never starts the pacing of small writes |
+| **Receipt to reply of a write** | A commit crosses the tunnel twice, a link, a follower and two disks, so it meets every queue. Its minimum over 50 ms ignores bursts and the wait for a round |
+
+The base latency that is subtracted first rose by 1 ms a second, to follow a path that had become slower. After a minute of overload it had
+absorbed the queue: the mean delay was 63 ms instead of 28. It now rises only when the load cannot be reduced further, and never includes the
+time in the sockets.
+
+## Pacing
+
+Two thirds of a small write's cost are its packets, so a refusal saves little. `retry_after` is therefore on successful replies. A queueing model
+with a capacity of 10,000 requests/s and 5,000 closed-loop clients:
+
+| How `retry_after` falls without a queue | Requests/s | Queue, mean / p99 ms | Back at 0 after |
+|---|---|---|---|
+| No pacing | 10,000 | 495 / 495 | |
+| By the unused part of the rate that was measured at saturation | 10,000 | 28 / 42 | 1.6 s |
+| Faster with time, over 1 s | 10,000 | 85 / 220 | 1.0 s |
+| Faster with time and with the distance from the target, over 1 s | 10,000 | 40 / 104 | 1.5 s |
+| The same over 2 s (**1.5 s is chosen**) | 10,000 | 25 / 56 | 2.0 s |
+| That, and rising twice as fast | 9,718 | 63 / 185 | 1.6 s |
+
+The second row was built first. Its estimate of the capacity was stale once relays had multiplied the capacity, and clients then stayed paced for over 4 s.
+
+Three more first attempts failed:
+
+- **A floor of 1,000 requests/s per group.** It disabled pacing on a slow machine. Pacing now starts at 64 queued requests, which does not depend on the speed.
+- **A pacer per group that aimed only at the queue.** At ten times the load on 60 VMs, goodput rose from 369,000 to 456,000 inserts/s, but every
+  machine stayed 100% busy, and scan p99 was 313 to 2,179 ms. Scans need idle time, not only a short queue. The pacer is now per node, and after a second of
+  overload it steers towards 75% busy if there are scans.
+- **Pacing without telling the failure detector.** Writes that took over 250 ms made their clients look for a new leader, and the look-ups took half of the CPU.
+  With 1,000 writers on three simulated nodes, four seeds had 3 to 13 elections and 25,000 to 39,000 look-ups. With the stall threshold raised by twice the
+  recent `retry_after` they had no election, under 2,000 look-ups, and stored 29% more. Four times gained nothing further.
+
+## Credits
+
+| Question | Chosen | Rejected, on paper |
+|---|---|---|
+| How a client waits | A request that the node holds until it has room | Polling, which is traffic. Holding the reply to a write, which turns a stored write into an unknown one. Granting a time slot, which needs an estimate of the rate |
+| Scope | The node | The group: the link and the core are shared |
+| A large write without a credit | Executed if there is memory | Refused, although its cost is already paid |
+
+`bench/import_interference.py`, local. Scan p99 in ms, by size class:
+
+| Build | Alone | Beside the import | Imported records/s |
+|---|---|---|---|
+| 0.4.0 | 6/7/15/18; 5/5/12/11 | 17/20/41/46; 22/23/58/59 | 877,000; 731,000 |
+| The limit falls to 128 KiB when scans queue | 6/7/13/14; 5/7/14/19 | 35/42/72/57; 17/17/38/43 | 417,000; 768,000 |
+| And it is then granted only once per 16 ms | 10/10/25/40 | 11/12/24/40 | 142,000 |
+
+**Wrong guess: that a small window is enough.** With a round trip of a millisecond, 128 KiB still saturates a core. Only a rate leaves idle time. The period later
+became 32 ms, because a VM is saturated at 30 MB/s of traffic, and a leader sends each byte twice. An import without scans is not limited in rate.
+
+## Memory
+
+Three local nodes with `--memory-limit 256MiB`, offered 600,000 inserts/s in batches of 100. Largest resident set:
+
+| Build | MiB |
+|---|---|
+| Writes in progress bounded, with the 0.4.0 client | 601 |
+| Sequence intervals and credits in the client, budgets from the limit less 128 MiB, and no retention of freed memory above half of the limit (1,200,000/s offered) | 340 |
+| **And a reserve for Raft logs that scales with the limit** | 245; 177 with unbatched inserts |
+
+We had suspected the request queues. A heap profile of the first row had 400 MB: 116 in deduplication tables and 30 in their copy for a checkpoint, 107 in
+Raft logs, 54 in memtables and 31 in a compaction. The changes of the second row were not measured separately.
+
+## Replies
+
+Pausing a socket is not enough, since one read can hold a thousand scan requests, and their replies come after the barrier. So a scan also waits, between
+its barrier and its first block, for its own connection. A single queue for the node's budget would let a few paused clients block all others.
