@@ -66,3 +66,19 @@ The model gives each client its own machine. Clients that share a machine keep e
 | All replicas in the first round trip, with a perfect prediction of the size and cuts at equal times | D | | 26.3 / 42.3 / 78.8 | No real predictor would do better, so none was built |
 | No read barrier at all (unsafe; the bound for sharing one barrier among the stripes) | D | | 24.0 / 40.2 / 55.8 | E and F removed most of it: the barrier is now 0.4 ms of the mean and 2.5 of the slowest 2% |
 | Cancelling a hedge's loser | | | | Not built. Scans receive 0.7% more bytes with hedges than without, and a server hands a stripe to its socket as soon as it has read it |
+
+## On real machines
+
+Scans of 50,000 records on 30 evenly loaded one-core servers. Four alternating rounds, about 2,200 scans per variant:
+
+| Variant | p50 / p90 / p99 | p99 of each round | Messages per scan |
+|---|---|---|---|
+| F, with connecting ahead | 16.7 / 29 / 53 | 31, 33, 38, 65 | 16 |
+| Without B and C | 16.7 / 26 / 41 | 35, 35, 31, 47 | 12 |
+| Stripes of 240 KiB, three pending | 15.7 / 26 / 45 | 30, 34, 31, 57 | 25 |
+| 160 KiB, two pending | 19.2 / 30 / 51 | 48, 31, 56, 45 | 34 |
+| Hedges after 50 to 60% of the delay | 17.7 / 28 / 49 | 37, 57, 52, 46 | |
+
+The rounds differ more than the variants. In an earlier comparison at this size, the reference commit had a p50 / p99 of 17 / 47, A had 17 / 52, and plain TCP 12 / 50
+to 71. So these machines show no gain: without a hot or failed node, and with every connection in use, scans were at plain TCP's p99 already. The gains of B, C
+and F under faults and hot nodes, and of connecting ahead on hundreds of servers, are measured only in the model.

@@ -37,6 +37,9 @@ Wrong guess: that a large scan's first reply is always one block. A scan that cr
 768 KiB of two parts in one request, which is 5 MB once decoded. The mean waiting scan held 690 KB. Starting again costs it one round trip
 after a wait of seconds. The last two rows also ask for stripes when a request has two ranges.
 
+The budget adds no capacity. At a load average of 78 the client finished only about 250 large scans a second, so at the rate of 300 it
+failed 1,082 of 6,000. No small scan failed, and its peak was 420 MiB.
+
 Single scans cost the same, in three alternating runs of 500 scans of 50,000 records:
 
 | | Before | After |

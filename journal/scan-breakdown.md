@@ -27,3 +27,6 @@ start a merge, and each request stepped over one block of them. The table index 
 
 - A limited read that finds only erased records gets its partition flushed and merged, which removes the cause.
 - Until then the client multiplies its requests' limit by 16, so 4,000 erased records take three requests.
+
+On three nodes of a busy machine, the same case then took four requests and 4 to 10 ms for the first 0.75 s. After that it took one request and 0.2 ms
+back to back, as before the erasures (one run).
