@@ -14,6 +14,7 @@ from pathlib import Path
 
 from harness import BenchRun, Cluster, Json, Node
 from harness.script import create_run_directory, divide_cpus, log_progress, make_parser
+from harness.timeline import BUCKET_RATIO
 
 _MAX_SEED_COUNT = 30
 _NEW_CLIENTS_PER_THREAD = 625
@@ -27,7 +28,6 @@ _SPLITTING = "hot tail"
 _SAME_BUCKETS = "hot tail, same buckets and inserts"
 _LARGE_BUCKETS = "hot tail, large buckets"
 _NO_INSERTS = "hot tail, no inserts"
-_HISTOGRAM_BUCKET_RATIO = 1.02  # Bucket N of a report ends at this ratio ** N microseconds.
 _ERROR_BUCKET = 1000  # A failed request counts as one of 400 s.
 _MAX_RECORDS_PER_SPLIT = 1_000_000
 _INSERT_FORWARDS_PREFIX = "inserts_by_forwards_"
@@ -92,7 +92,7 @@ def describe_latency(report: Json, name: str) -> str:
 
 
 def compute_percentile_ms(buckets: Counter[int], percent: int) -> float:
-    return _HISTOGRAM_BUCKET_RATIO ** compute_quantile(buckets, percent / 100) / 1000
+    return BUCKET_RATIO ** compute_quantile(buckets, percent / 100) / 1000
 
 
 def describe_ratio(measured: Counter[int], control: Counter[int], percent: int) -> str:

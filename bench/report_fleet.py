@@ -33,9 +33,8 @@ def format_cell(runs: Sequence[Sequence[float]]) -> str:
     columns = [[value for value in column if not math.isnan(value)] or [math.nan]
                for column in zip(*runs)]
     medians = join_values(median_high(column) for column in columns)
-    if len(runs) < 2:
-        return medians
-    return f"{medians} ({join_values(max(column) for column in columns)})"
+    maxima = join_values(max(column) for column in columns)
+    return medians if maxima == medians else f"{medians} ({maxima})"
 
 
 def print_table(runs: Sequence[RunResult], external_faults: Sequence[Period]) -> None:
