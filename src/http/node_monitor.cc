@@ -12,6 +12,14 @@ namespace {
 constexpr Duration kSamplePeriod = std::chrono::milliseconds(500);
 constexpr std::chrono::seconds kMaxSampleAge(5);
 
+// A learner outlives a group that lost every voter, since it may hold the last copy of the records.
+// Once `repair` has withdrawn the group, no request waits for it.
+bool IsLearnerOfWithdrawnGroup(const Membership& membership, const Replica& replica) {
+  const auto is_self = [&](const Peer& voter) { return voter.id == membership.self().peer.id; };
+  return !membership.groups().contains(replica.group()) &&
+         absl::c_none_of(replica.GetRoute().members, is_self);
+}
+
 }  // namespace
 
 NodeMonitor::Sampler::Sampler(const NodeContext& node)
@@ -55,8 +63,10 @@ void NodeMonitor::Sampler::TakeSample() {
     return 2 * absl::c_count_if(entry.second.members, is_up) <= std::ssize(entry.second.members);
   }));
   std::vector<ReplicaStatus> statuses;
-  for (const Replica* replica : context.groups.ListReplicas())
+  for (const Replica* replica : context.groups.ListReplicas()) {
+    if (IsLearnerOfWithdrawnGroup(context.membership, *replica)) continue;
     statuses.push_back(replica->GetStatus());
+  }
   replicas.Set(statuses.size());
   replicas_unverified.Set(
       absl::c_count_if(statuses, [](const auto& status) { return !status.verified; }));

@@ -25,4 +25,4 @@ add_executable(rpstore_fleet_model ${fleet_model_sources})
 target_link_libraries(rpstore_fleet_model PRIVATE rpstore_sim_cluster rpstore_allocator)
 add_test(NAME fleet_model_light_load COMMAND rpstore_fleet_model light-load)
 
-rpstore_add_test(simulation rpstore_sim_cluster)
+rpstore_add_test(simulation rpstore_sim_cluster rpstore_http)

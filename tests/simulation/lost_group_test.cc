@@ -1,6 +1,7 @@
 // Groups that retire or lose all three disks, and what the other groups may conclude from that.
 
 #include "bucket/bucket.pb.h"
+#include "http/node_monitor.h"
 #include "placement/topology.h"
 #include "protocol/frame.h"
 #include "server/lifecycle.pb.h"
@@ -199,6 +200,10 @@ TEST_F(LostGroupTest, LearnerOfALostGroupDoesNotRepublishItAfterRepair) {
   EXPECT_EQ(Repair()["error"], "");
   world_.RunFor(30s);
   ASSERT_NE(groups.FindReplica(source_.group), nullptr);
+  NodeMonitor& monitor = GetMachine(learner).Own(std::make_unique<NodeMonitor>(
+      std::vector{&cluster_.node(*cluster_.FindNodeIndex(learner.id))->context()}));
+  world_.RunFor(1s);
+  EXPECT_EQ(monitor.CheckReadiness().ToString(), "ok");
   // As the look-up reply of a dead node with its old disk does.
   for (const Node* node : cluster_.ListRunningNodes()) {
     node->context().membership.PublishGroup(source_);
