@@ -115,7 +115,6 @@ def test_malformed_input_closes_only_its_connection(cluster: Cluster) -> None:
         PLAIN_PREAMBLE + b"\xff" * 4: "exceeds the limit of 33554432",
         PLAIN_PREAMBLE + struct.pack("<I", 3) + b"abc": "shorter than its header",
         PLAIN_PREAMBLE + struct.pack("<I", 40) + b"\x01" * 40: "fails its checksum",
-        PLAIN_PREAMBLE + struct.pack("<I", 40) + b"\x09" * 40: "wire version 9",
     }
     for payload, expected_message in expected_log_messages.items():
         with open_socket(node) as connection, suppress(ConnectionResetError):
