@@ -51,6 +51,11 @@ restore it. So it falls only with a new version. The limit of a jump is the wall
 stored with the value. The gossip version looked usable for that, but it stays a year ahead for good after one
 command on a node with a wrong clock.
 
+The first rate limit added twice the time since the leader's last proposal to the current cutoff. An empty group proposes
+nothing and then takes its first source's cutoff, so it counted that time twice. We found that by reading, while examining a simulator
+seed whose records expired 27 s early. That seed had another cause: it made a monotonic clock jump too, which the limit
+trusts and the checker had ignored. The limit now starts from the cutoff of the same moment.
+
 To count the records that a change would expire, interpolating each table's minimum, median and maximum time was
 rejected on paper: ten old records among 1,000 new ones would be reported as 500. Each leader instead decodes up to
 32 MiB of the tables whose earliest key is old enough. That is exact for a small store, and is 0 only if nothing would expire.

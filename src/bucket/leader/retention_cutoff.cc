@@ -20,8 +20,11 @@ void RetentionCutoff::Tick() {
   const ClusterSettings& settings = context_.host.membership.settings();
   const bool is_due = settings.retention_version > context_.state.retention.setting_version ||
                       (settings.retention && context_.host.runtime.Now() >= next_proposal_time_);
-  if (!is_due || context_.state.buckets.size() == 0) return;
-  clock_.Read([this](const GroupClock::Reading& reading) { ProposeCutoff(reading); });
+  if (context_.state.buckets.size() == 0) {
+    base_time_ = context_.host.runtime.Now();
+  } else if (is_due) {
+    clock_.Read([this](const GroupClock::Reading& reading) { ProposeCutoff(reading); });
+  }
 }
 
 void RetentionCutoff::ProposeCutoff(const GroupClock::Reading& reading) {
@@ -30,7 +33,7 @@ void RetentionCutoff::ProposeCutoff(const GroupClock::Reading& reading) {
   const ClusterSettings& settings = context_.host.membership.settings();
   const RetentionState& current = context_.state.retention;
   const TimePoint now = context_.host.runtime.Now();
-  const Duration elapsed = now - std::exchange(last_proposal_time_, now);
+  const Duration elapsed = now - std::exchange(base_time_, now);
   RetentionState next{
       std::min(reading.local.retention_version(), reading.peer.retention_version())};
   if (settings.retention) {
@@ -38,9 +41,11 @@ void RetentionCutoff::ProposeCutoff(const GroupClock::Reading& reading) {
     const std::uint64_t confirmed_cutoff_us = SubtractOrZero(
         ToMicroseconds(settings.retention_change_time.time_since_epoch()), period_us);
     next.cutoff_us = std::min(SubtractOrZero(reading.GetEarlierTimeUs(), period_us),
-                              std::max(current.cutoff_us + kMaxCutoffRate * ToMicroseconds(elapsed),
+                              std::max(std::min(base_cutoff_us_, current.cutoff_us) +
+                                           kMaxCutoffRate * ToMicroseconds(elapsed),
                                        confirmed_cutoff_us));
   }
+  base_cutoff_us_ = std::max(next.cutoff_us, current.cutoff_us);
   if (!next.Supersedes(current)) return;
   wire::BucketCommand command;
   command.mutable_retention()->set_setting_version(next.setting_version);

@@ -19,7 +19,10 @@ class RetentionCutoff {
   void ProposeCutoff(const GroupClock::Reading& reading);
 
   LeaderContext& context_;
-  TimePoint last_proposal_time_ = context_.host.runtime.Now();
+  // The rate limit applies from this time and cutoff on. A handoff may have raised the cutoff
+  // since.
+  TimePoint base_time_ = context_.host.runtime.Now();
+  std::uint64_t base_cutoff_us_ = context_.state.retention.cutoff_us;
   TimePoint next_proposal_time_;
   GroupClock clock_{context_};
 };

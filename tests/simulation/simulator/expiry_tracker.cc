@@ -14,13 +14,18 @@ constexpr Duration kMaxInitDuration = std::chrono::seconds(5);
 
 void ExpiryTracker::Start() {
   highest_readings_.resize(cluster_.node_count());
+  monotonic_readings_.resize(cluster_.node_count(), cluster_.world().Now());
+  Duration elapsed = kSamplingInterval;  // Plus the jumps of the nodes' monotonic clocks.
   for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
+    const TimePoint now = cluster_.machine(index).Now();
+    elapsed += std::max(now - std::exchange(monotonic_readings_[index], now) - kSamplingInterval,
+                        Duration::zero());
     highest_readings_[index] =
         std::max(highest_readings_[index], cluster_.machine(index).GetWallTime());
   }
   std::vector<WallTime> highest = highest_readings_;
   std::sort(highest.begin(), highest.end(), std::greater<>());
-  rate_limit_ = rate_limit_.value_or(highest[0] + kMaxInitDuration) + 2 * kSamplingInterval;
+  rate_limit_ = rate_limit_.value_or(highest[0] + kMaxInitDuration) + 2 * elapsed;
   start_times_by_cutoff_.emplace(
       std::min(highest[1], *rate_limit_) + kSamplingInterval - kSimulatedRetention,
       cluster_.world().Now() - kSamplingInterval);

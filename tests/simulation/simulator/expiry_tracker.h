@@ -29,7 +29,8 @@ class ExpiryTracker {
  private:
   SimCluster& cluster_;
   std::vector<WallTime> highest_readings_;  // By node index.
-  std::optional<WallTime> rate_limit_;      // The reading of that fast clock.
+  std::vector<TimePoint> monotonic_readings_;
+  std::optional<WallTime> rate_limit_;  // The reading of that fast clock.
   std::map<WallTime, TimePoint> start_times_by_cutoff_;
 };
 

@@ -95,6 +95,16 @@ TEST_F(RetentionTest, CutoffAdvancesAtMostTwiceAsFastAsTimeIfAllClocksAreAhead) 
   EXPECT_EQ(VerifyFile(), expected);
 }
 
+TEST_F(RetentionTest, TimeWithoutBucketsDoesNotLetTheCutoffJumpLater) {
+  SetSetting("retention", "1h");
+  world_.RunFor(300s);
+  const Records expected = InsertRecords(kSource, MakeKey("R1", 58min), 10);
+  for (const std::size_t index : ListMembers(kTarget)) world_.machine(index).JumpWallClock(8760h);
+  ASSERT_TRUE(HandOff(kSource, kTarget, KeyRange::All()).ok());
+  world_.RunFor(25s);
+  EXPECT_EQ(VerifyFile(), expected);
+}
+
 TEST_F(RetentionTest, IdleRangeFreesItsDiskSpace) {
   SetSetting("retention", "60s");
   InsertRecords(kSource, MakeKey("R1", 0s), 10000);
