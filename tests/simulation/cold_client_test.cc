@@ -122,6 +122,25 @@ TEST_P(ColdClientTest, WritesAreForwardedWhileBulkLookupsGetNoAnswer) {
   }
 }
 
+TEST_P(ColdClientTest, FormerOwnerNamesTheNewOneInsteadOfForwarding) {
+  SimClient& writer = cluster_.AddClient();
+  const std::string key = DrawKey(2s);
+  ASSERT_TRUE(writer.Put(key, "old").ok());
+  const auto& routes = cluster_.node(0)->context().membership.groups();
+  BucketHost& old_leader = cluster_.node(cluster_.FindReplicaNodes(key).at(0))->context().buckets;
+  const GroupRoute target = std::ranges::find_if(routes, [&](const auto& entry) {
+                              return old_leader.FindGroup(entry.first) == nullptr;
+                            })->second;
+  ASSERT_TRUE(cluster_.MoveBucket(key, target).ok());
+  world_.RunFor(5s);
+  const std::uint64_t refusal_count = world_.GetProbeCount("write.moved_key_refused");
+  const std::uint64_t forward_count = writer.core().GetStats().forwards;
+  ASSERT_TRUE(writer.Put(key, "new").ok());
+  EXPECT_EQ(world_.GetProbeCount("write.moved_key_refused"), refusal_count + 1);
+  EXPECT_EQ(writer.core().GetStats().forwards, forward_count + 1);
+  EXPECT_EQ(writer.Get(key), "new");
+}
+
 TEST_P(ColdClientTest, SimultaneousClientsShareTheFetchesOfEachPage) {
   constexpr int kClientCount = 200;
   const std::uint64_t fetch_count = world_.GetProbeCount("index.packed_page_fetched");

@@ -56,6 +56,7 @@ void SetRefusal(const wire::WriteRequest& request, const Status& status, wire::W
 }
 
 void WriteRedirector::RouteWrite(wire::WriteRequest request, bool is_small, ReplyToken token) {
+  if (TryRefuseMovedWrite(request, token)) return;
   SharedLookups::Question question{GroupId{request.relay_group()}, request.mutations(0).key()};
   if (!is_small || request.mutations(0).excluded_slots() != 0 || request.header().forwards() > 0 ||
       !lookups_.CanAnswer(question.group)) {
@@ -78,6 +79,29 @@ void WriteRedirector::RouteWrite(wire::WriteRequest request, bool is_small, Repl
     }
   }
   RedirectWrite(std::move(question), std::move(request), token);
+}
+
+// The client's second request costs the servers two packets, where a forward would cost four, or
+// eight through the index. The client also needs its connection to the new owner in any case.
+bool WriteRedirector::TryRefuseMovedWrite(const wire::WriteRequest& request, ReplyToken token) {
+  const Epoch client_epoch{request.header().epoch()};
+  if (client_epoch == Epoch{} || request.header().forwards() > 0 ||
+      FindWriteOwner(context_.buckets, request) != nullptr) {
+    return false;
+  }
+  RoutingTarget target = GetRoutingTarget(request);
+  target.needs_neighbors = false;
+  const std::vector<BucketDescriptor> hints = locator_.ListHints(target);
+  const BucketDescriptor* owner = target.FindNewestOwner(hints);
+  if (owner == nullptr || owner->epoch <= client_epoch) return false;
+  context_.runtime.HitProbe("write.moved_key_refused");
+  wire::WriteReply reply;
+  SetRefusal(request, {StatusCode::kMisdirected, "the key has a new owner"}, reply);
+  reply.set_keeps_relay(request.relay_group() != 0);
+  reply.mutable_header()->set_forwards(1);
+  locator_.adjustments().Append(hints, *reply.mutable_header()->mutable_adjustment());
+  context_.transport.Reply(token, reply, {});
+  return true;
 }
 
 void WriteRedirector::RedirectWrite(SharedLookups::Question question, wire::WriteRequest request,

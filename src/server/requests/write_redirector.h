@@ -27,6 +27,8 @@ class WriteRedirector {
   void RouteWrite(wire::WriteRequest request, bool is_small, ReplyToken token);
 
  private:
+  // Refuses `request` with an IAM if this node knows a newer owner than the client does.
+  bool TryRefuseMovedWrite(const wire::WriteRequest& request, ReplyToken token);
   void RedirectWrite(SharedLookups::Question question, wire::WriteRequest request,
                      ReplyToken token);
   // For a relayed `request` whose group has an active leader that does not own its key.
