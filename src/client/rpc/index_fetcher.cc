@@ -12,8 +12,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kMinFetchInterval = 2s;  // A server's cache is not fresher than this.
-// Thousands of new clients queue at the servers for this long, and must not fetch twice then.
-constexpr Duration kHedgeDelay = 750ms;
+constexpr Duration kMinHedgeDelay = 150ms;
+constexpr Duration kMaxHedgeDelay = 1s;
+constexpr int kLatenciesPerHedgeDelay = 4;
 constexpr Duration kFetchTimeout = 5s;
 // A refresh is one request, and these forwards have cost at least as many.
 constexpr int kForwardsPerSectionRefresh = 4;
@@ -64,6 +65,10 @@ void IndexFetcher::RecordForward(std::string_view key) {
   }
 }
 
+Duration IndexFetcher::GetHedgeDelay() const {
+  return std::clamp(kLatenciesPerHedgeDelay * latency_, kMinHedgeDelay, kMaxHedgeDelay);
+}
+
 bool IndexFetcher::IsRecent(const HedgedLookup& lookup) const {
   return lookup.IsActiveSince(context_.runtime.Now() - kMinFetchInterval);
 }
@@ -80,7 +85,9 @@ void IndexFetcher::FetchTable() {
     retry.AddFailedPeer(node);
     context_.transport->Call(
         node, MessageType::kFetchRoutes, wire::RequestHeader(), {}, kFetchTimeout,
-        [this, node, done = std::move(done)](const Result<Incoming>& answer) mutable {
+        [this, node, send_time = context_.runtime.Now(),
+         done = std::move(done)](const Result<Incoming>& answer) mutable {
+          if (answer) RecordLatency(context_.runtime.Now() - send_time);
           wire::RouteTableChecksum reply;
           google::protobuf::Arena arena;
           auto& table = *google::protobuf::Arena::CreateMessage<wire::RouteTable>(&arena);
@@ -92,7 +99,7 @@ void IndexFetcher::FetchTable() {
           done(is_valid);
         });
   };
-  table_lookup_.Start(context_.runtime, kHedgeDelay, std::move(send));
+  table_lookup_.Start(context_.runtime, GetHedgeDelay(), std::move(send));
 }
 
 void IndexFetcher::ApplyTable(const wire::RouteTable& table) {
@@ -147,22 +154,25 @@ void IndexFetcher::FetchSection(SectionMap::iterator entry) {
   auto send = [this, &section, request = std::move(request)](int attempt, Callback<bool> done) {
     context_.runtime.HitProbe("client.section_fetched");
     const Peer node = section.servers[attempt % section.servers.size()];
-    context_.transport->Call(
-        node, MessageType::kFetchSection, request, {}, kFetchTimeout,
-        [this, node, done = std::move(done)](const Result<Incoming>& answer) mutable {
-          wire::SectionReply reply;
-          const bool is_valid = context_.ParseReply(node, answer, reply).ok();
-          for (const std::string& bytes : reply.pages()) {
-            wire::PackedPage page;
-            if (page.ParseFromString(bytes)) context_.view.InsertPage(std::move(page));
-          }
-          if ((!is_valid || reply.has_split()) && !IsRecent(table_lookup_)) FetchTable();
-          done(is_valid);
-        });
+    context_.transport->Call(node, MessageType::kFetchSection, request, {}, kFetchTimeout,
+                             [this, node, send_time = context_.runtime.Now(),
+                              done = std::move(done)](const Result<Incoming>& answer) mutable {
+                               if (answer) RecordLatency(context_.runtime.Now() - send_time);
+                               wire::SectionReply reply;
+                               const bool is_valid = context_.ParseReply(node, answer, reply).ok();
+                               for (const std::string& bytes : reply.pages()) {
+                                 wire::PackedPage page;
+                                 if (page.ParseFromString(bytes))
+                                   context_.view.InsertPage(std::move(page));
+                               }
+                               if ((!is_valid || reply.has_split()) && !IsRecent(table_lookup_))
+                                 FetchTable();
+                               done(is_valid);
+                             });
   };
   std::ranges::stable_sort(section.servers, {},
                            [this](const Peer& node) { return context_.health.GetSuspicion(node); });
-  section.lookup.Start(context_.runtime, kHedgeDelay, std::move(send));
+  section.lookup.Start(context_.runtime, GetHedgeDelay(), std::move(send));
 }
 
 }  // namespace rpstore::client

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <string>
 #include <vector>
@@ -25,6 +26,10 @@ class IndexFetcher {
   // A request for `key` was forwarded. Every few of these refresh its section and the routes.
   void RecordForward(std::string_view key);
 
+  // How long a fetch waits for one node. It follows the recent latencies, because thousands of new
+  // clients queue at the servers, and must not fetch twice then.
+  Duration GetHedgeDelay() const;
+
  private:
   struct Section {
     std::vector<Peer> servers;  // One for each attempt, or fewer. Not empty.
@@ -34,6 +39,7 @@ class IndexFetcher {
   };
   using SectionMap = std::map<std::string, Section, std::less<>>;  // By low bound.
 
+  void RecordLatency(Duration latency) { latency_ = std::max(latency, latency_ / 2); }
   bool IsRecent(const HedgedLookup& lookup) const;
   // Returns sections_.end() if no section contains `key`.
   SectionMap::iterator FindSection(std::string_view key);
@@ -42,6 +48,7 @@ class IndexFetcher {
   void FetchSection(SectionMap::iterator entry);
 
   Context& context_;
+  Duration latency_ = std::chrono::milliseconds(60);  // The decaying maximum over all fetches.
   HedgedLookup table_lookup_;
   // ClusterView::route_change_count after the latest table.
   std::uint64_t route_change_count_ = 0;

@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 
 // A client that makes one or two requests and exits would gain nothing from a fetch.
 constexpr std::uint64_t kMaxMissesWithoutFetch = 2;
+constexpr int kHedgeDelaysPerHold = 4;  // The third attempt starts after three.
 constexpr Duration kKeyHedgeDelay = 250ms;
 constexpr Duration kKeyLookupTimeout = 2s;
 
@@ -33,7 +34,8 @@ void RouteResolver::AwaitLookup(std::string_view key, Task resume) {
   };
   auto waiter = std::make_unique<Waiter>(Waiter{std::move(resume)});
   waiter->timer = context_.runtime.Schedule(
-      context_.timeout / 2, [&task = waiter->resume] { std::exchange(task, nullptr)(); });
+      std::min(kHedgeDelaysPerHold * fetcher_.GetHedgeDelay(), context_.timeout / 2),
+      [&task = waiter->resume] { std::exchange(task, nullptr)(); });
   fetcher_.AwaitSection(key, [this, waiter = std::move(waiter)] {
     waiter->timer = nullptr;
     if (waiter->resume) context_.runtime.Defer(guard_.Wrap(std::move(waiter->resume)));

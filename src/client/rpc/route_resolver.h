@@ -18,7 +18,7 @@ class RouteResolver {
   bool RecordMiss(std::string_view key);
   // The view had no owner for the first `key` of a read, which does not wait.
   void RecordReadMiss(std::string_view key);
-  // Runs `resume` when that look-up has ended, or after half of the client's timeout.
+  // Runs `resume` when that look-up has ended, or has taken several times too long.
   void AwaitLookup(std::string_view key, Task resume);
   // For a payload that must not be forwarded. If the view still has no owner of `key` when `done`
   // runs, the look-up has failed.
