@@ -76,6 +76,17 @@ With all 5,000 writers on those 60 servers, connections and first requests alone
 - **Wrong guess: forwards were the whole problem.** With them gone, 34,000 of 240,000 inserts still failed in 8 s. Stalled clients sent 313,000 leader look-ups, and the
   servers sent 229,000 more on their behalf.
 - Lengthening a node's look-up rounds and the reuse of their answers by its own queue delay halved the servers' share, and the failures (17,000).
-- With a hedge after 250 ms, 5,000 clients on 24 servers fetched the route table 7,200 times. It is now 750 ms, and they fetch it 5,700 times.
+- With a hedge after 250 ms, 5,000 clients on 24 servers fetched the route table 7,200 times. With 750 ms they fetched it 5,700 times.
 - The servers of a section were first a window on the ring of node ids. Windows overlapped, and a node sent four times the bytes of another. Now each node chooses one section.
   Those last two changes were measured together, and did not end the overload.
+- A fixed 750 ms then held a write for 2.5 s, when a zone had lost power and two chosen nodes were in it. The delay is now four times the recent latency, and bounds the wait. A first version
+  of that cost 5% more fetches of the table here, and 13,400 failures instead of 11,800.
+
+With the second design of the relays, this overload ends after about 9 s, but the busiest routes still fail inserts. None of these helped, so none was kept:
+
+| Variant | Failed inserts, of 270,000 | Look-up frames of clients |
+|---|---|---|
+| **Unchanged** | 6,500 | 259,000 |
+| Look-ups offer no relay | 20,000 | 347,000 |
+| Only idle nodes offer one, and clients wait eight reported queue delays longer before a look-up | 12,200 | 102,000 |
+| No offers, and sixteen queue delays | 9,000 | 88,000 |

@@ -14,17 +14,19 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The parameter is the number of records. A bucket holds about two.
+// The parameter is the minimum number of buckets.
 class ColdClientTest : public testing::TestWithParam<int> {
  protected:
   static constexpr std::chrono::seconds kHistorySpan = 36h;
-  static constexpr int kRecordsPerRoute = 40;
+  static constexpr int kBucketsPerRoute = 20;
+  // Further buckets come from splits without records, which take far less time to simulate.
+  static constexpr int kMaxFilledBuckets = 10'000;
 
   void SetUp() override {
     ASSERT_TRUE(cluster_.Initialize().ok());
     world_.RunFor(10s);
     SimClient& loader = cluster_.AddClient();
-    for (int count = 0; count < GetParam();) {
+    for (int count = 0; CountBuckets() < std::min(GetParam(), kMaxFilledBuckets);) {
       std::vector<Mutation> batch(std::clamp(count / 8, 4, 1000));
       for (Mutation& mutation : batch) {
         mutation = {.key = DrawKey(kHistorySpan), .value = std::string(1400, 'v')};
@@ -34,6 +36,14 @@ class ColdClientTest : public testing::TestWithParam<int> {
         ASSERT_TRUE(status.ok()) << status.ToString();
       world_.RunFor(200ms);
     }
+    while (CountBuckets() < GetParam()) {
+      for (int count = 0; count < 1000; ++count) {
+        const std::string key = DrawKey(kHistorySpan);
+        if (BucketGroup* owner = cluster_.FindLeader(key))
+          owner->SplitAt(key, [](const Status& /*status*/) {});
+      }
+      world_.RunFor(30ms);
+    }
     world_.RunFor(15s);
   }
 
@@ -41,7 +51,7 @@ class ColdClientTest : public testing::TestWithParam<int> {
     const Timestamp now =
         std::chrono::floor<std::chrono::seconds>(cluster_.machine(0).GetWallTime());
     const std::string route =
-        fmt::format("R{}", world_.random()() % (GetParam() / kRecordsPerRoute));
+        fmt::format("R{}", world_.random()() % (GetParam() / kBucketsPerRoute));
     const std::chrono::seconds age(world_.random()() % max_age.count());
     return EncodeKey(route, now - age, std::to_string(++key_count_)).value();
   }
@@ -57,14 +67,14 @@ class ColdClientTest : public testing::TestWithParam<int> {
     return forwarded_count;
   }
 
-  std::size_t CountBuckets() const {
+  std::int64_t CountBuckets() const {
     std::size_t count = 0;
     for (const Node* node : cluster_.ListRunningNodes()) {
       for (BucketGroup* group : node->context().buckets.groups()) {
         if (group->replica().IsLeader()) count += group->GetBucketCount();
       }
     }
-    return count;
+    return static_cast<std::int64_t>(count);
   }
 
   SimCluster cluster_{{.node_count = GetParam() > 100'000 ? 60U : 24U,
@@ -79,9 +89,9 @@ class ColdClientTest : public testing::TestWithParam<int> {
 };
 
 using ColdWriterTest = ColdClientTest;
-INSTANTIATE_TEST_SUITE_P(, ColdClientTest, testing::Values(600));
-INSTANTIATE_TEST_SUITE_P(SmallFile, ColdWriterTest, testing::Values(4000));
-INSTANTIATE_TEST_SUITE_P(DISABLED_LargeFile, ColdWriterTest, testing::Values(16'000, 640'000));
+INSTANTIATE_TEST_SUITE_P(, ColdClientTest, testing::Values(400));
+INSTANTIATE_TEST_SUITE_P(SmallFile, ColdWriterTest, testing::Values(2500));
+INSTANTIATE_TEST_SUITE_P(DISABLED_LargeFile, ColdWriterTest, testing::Values(10'000, 400'000));
 
 TEST_P(ColdWriterTest, AtMostTwoPercentAreForwardedAfterTheFirstHundredInserts) {
   std::vector<std::uint64_t> entry_counts;
