@@ -32,22 +32,26 @@ void Throttle::SpendCredit(NodeId node, std::size_t size_bytes) {
   }
 }
 
-void Throttle::RequestCredit(const Peer& node, std::size_t min_bytes, std::size_t requested_bytes,
-                             Duration network_timeout, Callback<const Status&> done) {
+void Throttle::RequestCredit(const Peer& node, const Demand& demand, Duration network_timeout,
+                             Callback<const Status&> done) {
   CreditRequest& request = requests_[node.id];
   if (request.waiters.empty())
     runtime_.Defer(
         guard_.Wrap([this, node, network_timeout] { SendRequest(node, network_timeout); }));
-  request.min_bytes = std::max(request.min_bytes, min_bytes);
-  request.requested_bytes += requested_bytes;
+  request.demand = {std::max(request.demand.min_bytes, demand.min_bytes),
+                    request.demand.requested_bytes + demand.requested_bytes,
+                    std::min(request.demand.deadline, demand.deadline)};
   request.waiters.push_back(std::move(done));
 }
 
 void Throttle::SendRequest(const Peer& node, Duration network_timeout) {
   wire::CreditRequest request;
   request.set_client_id(client_id_);
-  request.set_min_bytes(requests_.at(node.id).min_bytes);
-  request.set_requested_bytes(requests_.at(node.id).requested_bytes);
+  const Demand& demand = requests_.at(node.id).demand;
+  request.set_min_bytes(demand.min_bytes);
+  request.set_requested_bytes(demand.requested_bytes);
+  request.set_timeout_ms(std::max(demand.deadline - runtime_.Now(), Duration{}) /
+                         std::chrono::milliseconds(1));
   request.set_max_wait_ms(kMaxCreditWait.count());
   transport_.Call(node, MessageType::kRequestCredit, request, {}, kMaxCreditWait + network_timeout,
                   [this, node](const Result<Incoming>& answer) { CompleteRequest(node, answer); });

@@ -11,17 +11,22 @@ namespace rpstore::client {
 // docs/load-control.md.
 class Throttle {
  public:
+  struct Demand {
+    std::size_t min_bytes = 0;  // A smaller credit is useless.
+    std::size_t requested_bytes = 0;
+    TimePoint deadline = TimePoint::max();  // Of the oldest waiting write.
+  };
+
   Throttle(Runtime& runtime, Transport& transport, std::uint64_t client_id)
       : runtime_(runtime), transport_(transport), client_id_(client_id) {}
 
   std::size_t GetCreditBytes(NodeId node) const;
   void AddCredit(NodeId node, std::size_t size_bytes, Duration lifetime);
   void SpendCredit(NodeId node, std::size_t size_bytes);
-  // Asks `node` for `requested_bytes`, of which fewer than `min_bytes` are useless. All callers
-  // share one request per node, so the credit may be spent again when `done` gets an ok status.
-  // `network_timeout` is in addition to the time for which the node may hold the request.
-  void RequestCredit(const Peer& node, std::size_t min_bytes, std::size_t requested_bytes,
-                     Duration network_timeout, Callback<const Status&> done);
+  // All callers share one request per node, so the credit may be spent again when `done` gets an ok
+  // status. `network_timeout` is in addition to the time for which the node may hold the request.
+  void RequestCredit(const Peer& node, const Demand& demand, Duration network_timeout,
+                     Callback<const Status&> done);
 
  private:
   struct Credit {
@@ -29,8 +34,7 @@ class Throttle {
     TimePoint expiry_time;
   };
   struct CreditRequest {
-    std::size_t min_bytes = 0;
-    std::size_t requested_bytes = 0;
+    Demand demand;
     std::vector<Callback<const Status&>> waiters;
   };
 

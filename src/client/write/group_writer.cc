@@ -38,6 +38,7 @@ TimePoint GroupWriter::Advance(TimePoint now) {
   requests_.ReviewRequests(now);
   RefuseParts(now + min_remaining_time, now);
   while (!queue_.empty() && CanSend(now) && SendNextRequest(now)) continue;
+  slot_ = nullptr;
 
   TimePoint next_time =
       std::min({ShedLoad(now), WatchForStall(now), requests_.GetNextExpiryTime()});
@@ -91,7 +92,7 @@ bool GroupWriter::SendNextRequest(TimePoint now) {
       return false;
     }
     max_bytes = std::min(kMaxPayloadBytes, credit_bytes - kRequestOverheadBytes);
-  } else if (now < requests_.paced_until()) {
+  } else if (now < requests_.paced_until() || !ObtainSlot()) {
     return false;
   }
   if (!first.history.last_error.ok()) {
@@ -100,7 +101,8 @@ bool GroupWriter::SendNextRequest(TimePoint now) {
     if (is_bulk && first.history.unanswered) context_.runtime.HitProbe("client.bulk_write_resent");
   }
   PendingRequests::Parts parts = TakeParts(max_bytes, owner);
-  requests_.SendRequest(std::move(parts), owner, /*is_credited=*/creditor != nullptr, now);
+  requests_.SendRequest(std::move(parts), owner, creditor != nullptr ? nullptr : std::move(slot_),
+                        now);
   return true;
 }
 
@@ -123,6 +125,18 @@ PendingRequests::Parts GroupWriter::TakeParts(std::size_t max_bytes, OwnerHint& 
   return parts;
 }
 
+bool GroupWriter::ObtainSlot() {
+  if (!slot_) slot_ = shared_.slots.TryAcquireSlot();
+  if (slot_) return true;
+  if (std::exchange(awaits_slot_, true)) return false;
+  shared_.slots.AwaitSlot([this](RequestSlots::Slot slot) {
+    awaits_slot_ = false;
+    slot_ = std::move(slot);
+    RequestAdvance();
+  });
+  return false;
+}
+
 void GroupWriter::RequestCredit(const Peer& leader, std::size_t min_bytes, TimePoint now) {
   if (credit_attempt_ && credit_attempt_->leader == leader.id) return;
   context_.runtime.HitProbe("client.credit_requested");
@@ -130,7 +144,9 @@ void GroupWriter::RequestCredit(const Peer& leader, std::size_t min_bytes, TimeP
   ++pending_callback_count_;
   const std::size_t payload_bytes = std::min(queue_.wire_bytes(), kMaxPayloadBytes);
   shared_.throttle.RequestCredit(
-      leader, min_bytes, std::max(min_bytes, payload_bytes + kRequestOverheadBytes),
+      leader,
+      {min_bytes, std::max(min_bytes, payload_bytes + kRequestOverheadBytes),
+       queue_.front().batch->deadline},
       credit_attempt_->timeout, [this, attempt = *credit_attempt_](const Status& status) {
         --pending_callback_count_;
         RequestAdvance();
@@ -161,7 +177,7 @@ bool GroupWriter::RefuseParts(TimePoint limit, TimePoint now) {
   while (is_due()) {
     context_.runtime.HitProbe("client.waiting_write_refused");
     WritePart part = queue_.TakeFront();
-    if (part.history.last_error.ok()) part.history.last_error = reason;
+    if (part.history.last_error.code() != reason.code()) part.history.last_error = reason;
     dispatcher_.FailPart(part);
   }
   return true;

@@ -20,7 +20,9 @@ class GroupWriter {
   // Does everything that is due, and returns when it must be called again at the latest.
   TimePoint Advance(TimePoint now);
   // Returns whether no callback is pending. Only then may this be destroyed before the client.
-  bool IsIdle() const { return requests_.IsIdle() && pending_callback_count_ == 0; }
+  bool IsIdle() const {
+    return requests_.IsIdle() && pending_callback_count_ == 0 && !awaits_slot_;
+  }
 
  private:
   void RequestAdvance();
@@ -31,6 +33,8 @@ class GroupWriter {
   // Returns false if the first part must wait.
   bool SendNextRequest(TimePoint now);
   PendingRequests::Parts TakeParts(std::size_t max_bytes, OwnerHint& owner);
+  // Returns whether `slot_` is set, and otherwise waits for one.
+  bool ObtainSlot();
   void RequestCredit(const Peer& leader, std::size_t min_bytes, TimePoint now);
   // Fails the queued parts whose deadline is `limit` or earlier, and returns whether there were
   // any.
@@ -52,6 +56,8 @@ class GroupWriter {
   std::optional<GroupCaller::Attempt> credit_attempt_;  // Set while a credit is awaited.
   std::size_t pending_callback_count_ = 0;              // Of credits and look-ups.
   Duration last_credit_wait_{};
+  RequestSlots::Slot slot_;
+  bool awaits_slot_ = false;
   TimePoint shedding_until_;
 };
 

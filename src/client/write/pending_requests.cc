@@ -27,11 +27,13 @@ PendingRequests::PendingRequests(Context& context, SharedWriteState& shared,
       caller_(caller),
       on_answer_(std::move(on_answer)) {}
 
-void PendingRequests::SendRequest(Parts parts, const OwnerHint& owner, bool is_credited,
+void PendingRequests::SendRequest(Parts parts, const OwnerHint& owner, RequestSlots::Slot slot,
                                   TimePoint now) {
+  const bool is_credited = slot == nullptr;
   const bool is_large = is_credited || parts.front().CountWireBytes() > kMaxUncreditedPayloadBytes;
   const auto request = requests_.insert(
-      requests_.end(), {std::move(parts), owner, caller_.PlanAttempt(is_large, now)});
+      requests_.end(),
+      {std::move(parts), owner, caller_.PlanAttempt(is_large, now), std::move(slot)});
   const GroupCaller::Attempt& attempt = request->attempt;
   const Duration remaining_time = request->parts.back().batch->deadline - now;
   StackMessage<wire::WriteRequest> message_storage;
@@ -115,6 +117,7 @@ void PendingRequests::ExpireParts(Request& request, TimePoint now) {
 
 void PendingRequests::AbandonRequest(RequestList::iterator request) {
   request->is_abandoned = true;
+  request->slot = nullptr;
   abandoned_requests_.splice(abandoned_requests_.end(), requests_, request);
   for (WritePart& part : std::exchange(request->parts, {})) {
     part.history.unanswered = true;
@@ -137,6 +140,7 @@ void PendingRequests::HandleAnswer(RequestList::iterator position, const Result<
   if (!is_abandoned || !caller_.HasNewLeader(request.attempt)) {
     is_paced_ = reply.retry_after_ms() > 0;
     paced_until_ = now + std::chrono::milliseconds(reply.retry_after_ms());
+    if (is_paced_) shared_.slots.RecordPause(paced_until_);
   }
   if (is_abandoned) return;
 

@@ -19,8 +19,9 @@ class PendingRequests {
   PendingRequests(Context& context, SharedWriteState& shared, WriteDispatcher& dispatcher,
                   GroupCaller& caller, Task on_answer);
 
-  // `owner` is that of the first key. A request that `is_credited` goes to the reachable leader.
-  void SendRequest(Parts parts, const OwnerHint& owner, bool is_credited, TimePoint now);
+  // `owner` is that of the first key. A request without a `slot` spends a credit of the reachable
+  // leader.
+  void SendRequest(Parts parts, const OwnerHint& owner, RequestSlots::Slot slot, TimePoint now);
   // Fails the parts whose deadline has passed, and returns those of expired and superseded attempts
   // to the dispatcher.
   void ReviewRequests(TimePoint now);
@@ -43,6 +44,7 @@ class PendingRequests {
     Parts parts;
     OwnerHint owner;
     GroupCaller::Attempt attempt;
+    RequestSlots::Slot slot;
     int mutation_count = 0;
     std::size_t expired_mutation_count = 0;  // They precede those of `parts` in the request.
     std::string expired_key;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/rpc/group_caller.h"
+#include "client/rpc/request_slots.h"
 #include "client/rpc/throttle.h"
 #include "client/write/request_builder.h"
 #include "client/write/write_outcome.h"
@@ -12,10 +13,12 @@ struct SharedWriteState {
   explicit SharedWriteState(Context& context)
       : builder(context.runtime),
         throttle(context.runtime, *context.transport, builder.client_id()),
+        slots(context.runtime),
         callers(context) {}
 
   RequestBuilder builder;
   Throttle throttle;
+  RequestSlots slots;
   SharedCallerState callers;
   TimePoint closed_loop_until;  // See WriteRequest::is_closed_loop.
 };

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <queue>
+
+#include "runtime/runtime.h"
+
+namespace rpstore::client {
+
+// Turns the `retry_after` of many groups into a limit on the client's total request rate. In a
+// large cluster a client rarely writes to one group twice within a `retry_after`, so a pause per
+// group would not slow it down.
+//
+// Each pending request and each pause occupies a slot. Slots are unlimited while few groups pause
+// the client.
+class RequestSlots {
+ public:
+  static constexpr std::size_t kSlotCount = 32;
+  static constexpr std::size_t kMinLimitingPauseCount = 8;
+
+  struct SlotReleaser {
+    void operator()(RequestSlots* slots) const;
+  };
+  using Slot = std::unique_ptr<RequestSlots, SlotReleaser>;
+
+  explicit RequestSlots(Runtime& runtime) : runtime_(runtime) {}
+
+  void RecordPause(TimePoint end_time);
+  // Returns null if no slot is free or others wait for one.
+  Slot TryAcquireSlot();
+  // Runs `done` from the event loop, in order of the calls.
+  void AwaitSlot(Callback<Slot> done);
+
+ private:
+  void ForgetEndedPauses();
+  bool HasFreeSlot();
+  Slot AcquireSlot();
+  void ScheduleGrants();
+  void GrantSlots();
+
+  Runtime& runtime_;
+  std::size_t acquired_count_ = 0;
+  std::priority_queue<TimePoint, std::vector<TimePoint>, std::greater<>> pause_end_times_;
+  TimePoint limited_until_;
+  std::list<Callback<Slot>> waiters_;
+  bool are_grants_scheduled_ = false;
+  std::unique_ptr<Timer> timer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace rpstore::client
