@@ -90,6 +90,11 @@ GroupCaller::Attempt GroupCaller::PlanAttempt(bool is_large, TimePoint now) {
   return attempt;
 }
 
+void GroupCaller::RecordLatency(const Attempt& attempt, Duration retry_after) {
+  shared_.latency.RecordLatency(context_.runtime.Now() - attempt.send_time);
+  shared_.recent_retry_after = std::max(shared_.recent_retry_after / 2, retry_after);
+}
+
 void GroupCaller::RecordSuccess() {
   context_.retry_budget.RecordSuccess();
   retry_ = {};
@@ -135,7 +140,8 @@ Duration GroupCaller::AdjustRelayedBackoff(const Attempt& attempt, Duration dela
 }
 
 Duration GroupCaller::GetStallThreshold() const {
-  return std::min(shared_.latency.GetThreshold(), kMaxStallThreshold);
+  return std::min(shared_.latency.GetThreshold() + 2 * shared_.recent_retry_after,
+                  kMaxStallThreshold);
 }
 
 bool GroupCaller::TryAdmitResend(TimePoint now) {
@@ -205,10 +211,11 @@ bool GroupCaller::CheckSuperseded(const Attempt& attempt, GroupId owner) {
   const bool is_stalled = now >= GetStallTime(attempt);
   if (!HasLostRecipient(attempt)) {
     // An attempt that did not go to the owner's leader may have been forwarded to a failed node.
-    const Peer* leader = owner == group_ ? FindReachableLeader() : context_.view.FindLeader(owner);
+    const Peer* leader = context_.view.FindLeader(owner);
     const NodeId recipient = attempt.is_relayed ? attempt.leader : attempt.target.id;
     if (!is_stalled || leader == nullptr || leader->id == recipient ||
-        leader->address == attempt.target.address || !TryAdmitResend(now)) {
+        leader->address == attempt.target.address ||
+        context_.health.GetSuspicion(*leader) == Suspicion::kUnreachable || !TryAdmitResend(now)) {
       return false;
     }
   }

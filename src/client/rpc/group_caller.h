@@ -18,6 +18,9 @@ struct SharedCallerState {
   RelayTable relays;
   // One for all groups: a client has too few requests per group to notice that all are slow.
   LatencyEstimator latency{kMinStallThreshold, kMinStallThreshold};
+  // A node that paces its clients is slow rather than silent, and their look-ups would starve it.
+  // The stall threshold therefore grows by twice this much.
+  Duration recent_retry_after{};
   TimePoint next_free_resend_time;
 };
 
@@ -45,6 +48,8 @@ class GroupCaller {
   // A request that `is_large` is not relayed.
   Attempt PlanAttempt(bool is_large, TimePoint now);
 
+  // Call for every reply, even to an abandoned attempt.
+  void RecordLatency(const Attempt& attempt, Duration retry_after);
   void RecordSuccess();
   // `retry_after` replaces the backoff unless it is zero.
   void RecordFailure(const Attempt& attempt, Status error, Duration retry_after = {});

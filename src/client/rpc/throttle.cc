@@ -40,7 +40,7 @@ void Throttle::RequestCredit(const Peer& node, const Demand& demand, Duration ne
         guard_.Wrap([this, node, network_timeout] { SendRequest(node, network_timeout); }));
   request.demand = {std::max(request.demand.min_bytes, demand.min_bytes),
                     request.demand.requested_bytes + demand.requested_bytes,
-                    std::min(request.demand.deadline, demand.deadline)};
+                    std::min(request.demand.call_time, demand.call_time)};
   request.waiters.push_back(std::move(done));
 }
 
@@ -50,8 +50,7 @@ void Throttle::SendRequest(const Peer& node, Duration network_timeout) {
   const Demand& demand = requests_.at(node.id).demand;
   request.set_min_bytes(demand.min_bytes);
   request.set_requested_bytes(demand.requested_bytes);
-  request.set_timeout_ms(std::max(demand.deadline - runtime_.Now(), Duration{}) /
-                         std::chrono::milliseconds(1));
+  request.set_age_ms((runtime_.Now() - demand.call_time) / std::chrono::milliseconds(1));
   request.set_max_wait_ms(kMaxCreditWait.count());
   transport_.Call(node, MessageType::kRequestCredit, request, {}, kMaxCreditWait + network_timeout,
                   [this, node](const Result<Incoming>& answer) { CompleteRequest(node, answer); });

@@ -14,7 +14,7 @@ class Throttle {
   struct Demand {
     std::size_t min_bytes = 0;  // A smaller credit is useless.
     std::size_t requested_bytes = 0;
-    TimePoint deadline = TimePoint::max();  // Of the oldest waiting write.
+    TimePoint call_time = TimePoint::max();  // Of the oldest waiting write.
   };
 
   Throttle(Runtime& runtime, Transport& transport, std::uint64_t client_id)

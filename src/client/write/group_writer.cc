@@ -92,6 +92,7 @@ bool GroupWriter::SendNextRequest(TimePoint now) {
       return false;
     }
     max_bytes = std::min(kMaxPayloadBytes, credit_bytes - kRequestOverheadBytes);
+    unserved_since_ = TimePoint::max();
   } else if (now < requests_.paced_until() || !ObtainSlot()) {
     return false;
   }
@@ -142,11 +143,11 @@ void GroupWriter::RequestCredit(const Peer& leader, std::size_t min_bytes, TimeP
   context_.runtime.HitProbe("client.credit_requested");
   credit_attempt_ = caller_.PlanAttempt(/*is_large=*/true, now);
   ++pending_callback_count_;
+  unserved_since_ = std::min(unserved_since_, queue_.front().batch->deadline - context_.timeout);
   const std::size_t payload_bytes = std::min(queue_.wire_bytes(), kMaxPayloadBytes);
   shared_.throttle.RequestCredit(
       leader,
-      {min_bytes, std::max(min_bytes, payload_bytes + kRequestOverheadBytes),
-       queue_.front().batch->deadline},
+      {min_bytes, std::max(min_bytes, payload_bytes + kRequestOverheadBytes), unserved_since_},
       credit_attempt_->timeout, [this, attempt = *credit_attempt_](const Status& status) {
         --pending_callback_count_;
         RequestAdvance();

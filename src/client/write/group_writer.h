@@ -56,6 +56,9 @@ class GroupWriter {
   std::optional<GroupCaller::Attempt> credit_attempt_;  // Set while a credit is awaited.
   std::size_t pending_callback_count_ = 0;              // Of credits and look-ups.
   Duration last_credit_wait_{};
+  // The oldest call that has awaited a credit since the last one was spent. It may have been
+  // refused since, or else the same clients would lose every time.
+  TimePoint unserved_since_ = TimePoint::max();
   RequestSlots::Slot slot_;
   bool awaits_slot_ = false;
   TimePoint shedding_until_;

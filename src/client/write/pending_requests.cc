@@ -133,7 +133,6 @@ void PendingRequests::HandleAnswer(RequestList::iterator position, const Result<
   if (is_abandoned && !answer) return;
 
   const TimePoint now = context_.runtime.Now();
-  if (answer) shared_.callers.latency.RecordLatency(now - request.attempt.send_time);
   StackMessage<wire::WriteReply> reply_storage;
   wire::WriteReply& reply = reply_storage.get();
   ParseAnswer(request, answer, reply);
@@ -151,8 +150,8 @@ void PendingRequests::HandleAnswer(RequestList::iterator position, const Result<
   }
   for (WritePart& part : request.parts) {
     dispatcher_.ApplyStatuses(std::move(part), statuses, request.owner);
-    // The request followed its first key to another group, which says nothing of the other keys.
-    if (reply.header().forwards() > 0) request.owner = {};
+    // The request follows its first key, so a refusal says nothing of the other keys' entries.
+    request.owner = {};
   }
 }
 
@@ -166,6 +165,7 @@ void PendingRequests::ParseAnswer(const Request& request, const Result<Incoming>
                         target.address, reply.codes_size(), request.mutation_count);
   }
   if (status.ok()) {
+    caller_.RecordLatency(request.attempt, std::chrono::milliseconds(reply.retry_after_ms()));
     const GroupId owner = reply.header().has_adjustment() ? FindCurrentOwner(request) : group;
     shared_.callers.relays.ApplyReply(group, owner, reply);
     return;

@@ -61,7 +61,6 @@ void Writer::ContinueBatch(const std::shared_ptr<WriteBatch>& batch, MutationInd
   if (!released.empty()) return RoutePart({batch, std::move(released), history});
   if (batch->unfinished_count > 0) return;
   pending_bytes_ -= batch->memory_bytes;
-  shared_.closed_loop_until = context_.runtime.Now() + kMaxClosedLoopGap;
   context_.DeferCompletion(std::move(batch->done), std::move(batch->statuses));
 }
 
@@ -95,6 +94,9 @@ void Writer::ApplyStatuses(WritePart part, ReplyStatuses& statuses, const OwnerH
     part.indexes[retried_count++] = index;
   }
   part.indexes.resize(retried_count);
+  if (batch.unfinished_count == 0 || !released.empty()) {
+    shared_.closed_loop_until = context_.runtime.Now() + kMaxClosedLoopGap;
+  }
   if (!history.unanswered) history.lease = nullptr;
   if (batch.erasure != nullptr) batch.erasure->history = history;
   ContinueBatch(part.batch, std::move(released));

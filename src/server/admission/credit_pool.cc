@@ -23,7 +23,9 @@ constexpr std::size_t kMaxWaitingRequests = 16384;
 
 void CreditPool::RequestCredit(Request request) {
   if (requests_.size() >= kMaxWaitingRequests) return request.done(0);
-  requests_.push_back(std::move(request));
+  const auto position =
+      std::ranges::upper_bound(requests_, request.call_time, {}, &Request::call_time);
+  requests_.insert(position, std::move(request));
   ServeRequests();
   if (!requests_.empty()) runtime_.HitProbe("admission.credit_awaited");
   ScheduleExpiry();

@@ -26,13 +26,15 @@ class CreditPool {
     std::uint64_t max_bytes = 0;
     TimePoint deadline;
     Callback<std::uint64_t> done;  // Receives the credit, which is 0 after `deadline`.
+    TimePoint call_time;           // Of the oldest write that needs the credit.
   };
 
   // Nothing is granted while `is_blocked` returns true.
   CreditPool(Runtime& runtime, absl::AnyInvocable<bool()> is_blocked)
       : runtime_(runtime), is_blocked_(std::move(is_blocked)) {}
 
-  // Answers requests in order of arrival, possibly inline.
+  // Answers requests in order of `call_time`, possibly inline. A write that needs several credits,
+  // or follows a handoff, thus waits for its turn only once.
   void RequestCredit(Request request);
   // Returns a credit of up to `max_bytes` if no request waits, or else 0.
   std::uint64_t TryGrantCredit(std::uint64_t client_id, std::uint64_t max_bytes);

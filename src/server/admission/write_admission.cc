@@ -111,7 +111,8 @@ void RegisterCreditHandler(Transport& transport, CreditPool& credits) {
                              reply.set_credit_bytes(size_bytes);
                              reply.set_lifetime_ms(CreditPool::kLifetime.count());
                              transport.Reply(token, reply, {});
-                           }});
+                           },
+                           incoming.arrival_time - std::chrono::milliseconds(request.age_ms())});
   });
 }
 

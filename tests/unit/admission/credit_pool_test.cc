@@ -18,11 +18,12 @@ class CreditPoolTest : public testing::Test {
     std::uint64_t size_bytes = 0;
   };
 
-  void RequestCredit(std::uint64_t client_id, std::uint64_t min_bytes = 100) {
+  void RequestCredit(std::uint64_t client_id, std::uint64_t min_bytes = 100, Duration age = {}) {
     pool_.RequestCredit({client_id, min_bytes, kMebibyte, runtime_.Now() + 2s,
                          [this, client_id](std::uint64_t size_bytes) {
                            grants_.push_back({client_id, size_bytes});
-                         }});
+                         },
+                         runtime_.Now() - age});
   }
 
   void RecordWrites(Duration duration, Duration latency, bool are_reads_delayed = false) {
@@ -56,6 +57,15 @@ TEST_F(CreditPoolTest, ServesAnyNumberOfClientsInOrderWithinTheLimit) {
       ASSERT_EQ(pool_.TryGrantCredit(client_id, kMebibyte), 0);
     }
   }
+}
+
+TEST_F(CreditPoolTest, OldestWaitingWriteIsServedFirst) {
+  RequestCredit(1, kMebibyte);
+  RequestCredit(2, kMebibyte);
+  RequestCredit(3, kMebibyte, /*age=*/1s);
+  world_.RunFor(3 * CreditPool::kLifetime);
+  ASSERT_EQ(grants_.size(), 2);
+  EXPECT_EQ(grants_[1].client_id, 3);
 }
 
 TEST_F(CreditPoolTest, RecordsAboveTheLimitPassOneAtATimeAndUnusedCreditsExpire) {
