@@ -45,6 +45,10 @@ Gossip delivers settings in any order relative to handoffs, so the logged cutoff
 A target adopts a newer version with the offer. A source aborts its undecided handoffs when the version changes,
 because the target may already have expired staged records under the old one.
 
+The audit found that a target then had the new version with its old cutoff. It looked up to date, so `config set`
+returned, and the group served and accepted expired keys for up to 10 s more. A group now counts as current only once its
+cutoff has also reached the one that the command confirmed.
+
 We considered lowering the cutoff whenever the clocks say it is too high, so that writes recover at once after a
 clock fault. One clock that is a year behind would then lower it by a year, and the rate limit would take a year to
 restore it. So it falls only with a new version. The limit of a jump is the wall time of the `config set`, which is

@@ -75,6 +75,12 @@ Status ClusterSettings::SetValue(const std::string& name, const std::string& val
                     name);
 }
 
+std::uint64_t ClusterSettings::GetConfirmedCutoffUs() const {
+  if (!retention) return 0;
+  const Duration cutoff = retention_change_time.time_since_epoch() - *retention;
+  return std::max(cutoff, Duration::zero()) / std::chrono::microseconds(1);
+}
+
 std::map<std::string, std::string> ClusterSettings::ListValues() const {
   return {{"addressing", std::string(kAddressingNames[ToInteger(addressing)])},
           {"bucket-capacity", FormatSize(bucket_capacity_bytes)},

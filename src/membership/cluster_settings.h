@@ -42,6 +42,8 @@ struct ClusterSettings {
   // from its text form, such as "32MiB", "scatter", "index", "tail", "60s" or "none".
   Status SetValue(const std::string& name, const std::string& value);
   std::map<std::string, std::string> ListValues() const;
+  // Returns the cutoff that `retention` implied when it was set, or 0 if there is none.
+  std::uint64_t GetConfirmedCutoffUs() const;
 };
 
 }  // namespace rpstore

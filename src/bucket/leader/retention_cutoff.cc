@@ -19,6 +19,7 @@ std::uint64_t SubtractOrZero(std::uint64_t time_us, std::uint64_t period_us) {
 void RetentionCutoff::Tick() {
   const ClusterSettings& settings = context_.host.membership.settings();
   const bool is_due = settings.retention_version > context_.state.retention.setting_version ||
+                      context_.state.retention.cutoff_us < settings.GetConfirmedCutoffUs() ||
                       (settings.retention && context_.host.runtime.Now() >= next_proposal_time_);
   if (context_.state.buckets.size() == 0) {
     base_time_ = context_.host.runtime.Now();
@@ -38,12 +39,10 @@ void RetentionCutoff::ProposeCutoff(const GroupClock::Reading& reading) {
       std::min(reading.local.retention_version(), reading.peer.retention_version())};
   if (settings.retention) {
     next_proposal_time_ = now + std::min(*settings.retention / 100, kMaxProposalInterval);
-    const std::uint64_t confirmed_cutoff_us = SubtractOrZero(
-        ToMicroseconds(settings.retention_change_time.time_since_epoch()), period_us);
     next.cutoff_us = std::min(SubtractOrZero(reading.GetEarlierTimeUs(), period_us),
                               std::max(std::min(base_cutoff_us_, current.cutoff_us) +
                                            kMaxCutoffRate * ToMicroseconds(elapsed),
-                                       confirmed_cutoff_us));
+                                       settings.GetConfirmedCutoffUs()));
   }
   base_cutoff_us_ = std::max(next.cutoff_us, current.cutoff_us);
   if (!next.Supersedes(current)) return;

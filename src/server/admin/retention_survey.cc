@@ -51,11 +51,14 @@ std::string FormatRetentionCutoff(const ClusterSurvey& survey) {
   return cutoff_us == 0 ? "none" : FormatTime(static_cast<std::int64_t>(cutoff_us));
 }
 
-bool IsRetentionApplied(const ClusterSurvey& survey, std::uint64_t setting_version) {
+bool IsRetentionApplied(const ClusterSurvey& survey, const ClusterSettings& settings) {
+  // The target of a handoff may have adopted the version without the cutoff.
+  const RetentionState confirmed{settings.retention_version, settings.GetConfirmedCutoffUs()};
   return std::all_of(survey.groups.begin(), survey.groups.end(), [&](const auto& entry) {
     const wire::ReplicaReport& replica = entry.second.GetBestReplica();
     return !entry.second.IsAvailable() || replica.bucket_count() == 0 ||
-           replica.retention_setting_version() >= setting_version;
+           !confirmed.Supersedes(
+               {replica.retention_setting_version(), replica.retention_cutoff_us()});
   });
 }
 

@@ -22,18 +22,18 @@ Result<SettingValues> ReadSettings(const Invocation& invocation) {
   return values;
 }
 
-// Replies once the groups follow version `retention_version` of `retention`, or at the deadline.
-void ReplyWithSettings(const InvocationPointer& invocation, std::uint64_t retention_version = 0) {
+// With `awaits_retention`, replies once the groups follow that setting, or at the deadline.
+void ReplyWithSettings(const InvocationPointer& invocation, bool awaits_retention = false) {
   const ClusterSettings& settings = invocation->context.membership.settings();
-  if (!settings.retention && retention_version == 0) {
+  if (!settings.retention && !awaits_retention) {
     return invocation->reply(FormatJson(settings.ListValues()));
   }
   SurveyCluster(
-      invocation->context, [invocation, &settings, retention_version](const ClusterSurvey& survey) {
-        if (!IsRetentionApplied(survey, retention_version) &&
+      invocation->context, [invocation, &settings, awaits_retention](const ClusterSurvey& survey) {
+        if (awaits_retention && !IsRetentionApplied(survey, settings) &&
             invocation->context.runtime.Now() + kMaxSurveyDuration < invocation->deadline) {
-          return invocation->ScheduleStep(kRetentionPollInterval, [invocation, retention_version] {
-            ReplyWithSettings(invocation, retention_version);
+          return invocation->ScheduleStep(kRetentionPollInterval, [invocation, awaits_retention] {
+            ReplyWithSettings(invocation, awaits_retention);
           });
         }
         SettingValues values = settings.ListValues();
@@ -49,8 +49,7 @@ void PublishSettings(const InvocationPointer& invocation, const SettingValues& v
     if (!status.ok()) return invocation->reply(MakeError(status));
     spdlog::info("an operator set {} to {}", name, value);
   }
-  ReplyWithSettings(invocation,
-                    values.contains("retention") ? membership.settings().retention_version : 0);
+  ReplyWithSettings(invocation, values.contains("retention"));
 }
 
 }  // namespace

@@ -1,3 +1,4 @@
+#include "protocol/frame.h"
 #include "rpstore/key_codec.h"
 #include "unit/bucket/bucket_fixture.h"
 
@@ -103,6 +104,25 @@ TEST_F(RetentionTest, TimeWithoutBucketsDoesNotLetTheCutoffJumpLater) {
   ASSERT_TRUE(HandOff(kSource, kTarget, KeyRange::All()).ok());
   world_.RunFor(25s);
   EXPECT_EQ(VerifyFile(), expected);
+}
+
+TEST_F(RetentionTest, TargetThatLearnsOfAShorterPeriodFromAHandoffAppliesItAtOnce) {
+  SetSetting("retention", "30d");
+  InsertRecords(kSource, MakeKey("R2", 2h), 10);
+  ASSERT_TRUE(SplitAt(kSource, "R2").ok());
+  ASSERT_TRUE(HandOff(kSource, kTarget, GetKeysFrom("R2")).ok());
+  world_.RunFor(3s);
+  // The target cannot read a second clock, so the new version arrives with the offer.
+  world_.network().SetFrameFilter([](SimulatedMachine& from, auto& /*to*/, const Slice& bytes) {
+    return FrameFault{.drop = from.index() >= ListMembers(kTarget).front() &&
+                              DecodeFrame(bytes).value().header.type == MessageType::kReadClock};
+  });
+  SetSetting("retention", "1h");
+  WaitForProbe("bucket.retention_cutoff_applied");
+  ASSERT_TRUE(HandOff(kSource, kTarget, {"", "R2"}).ok());
+  world_.network().SetFrameFilter(nullptr);
+  world_.RunFor(2s);
+  EXPECT_EQ(VerifyFile(), Records());
 }
 
 TEST_F(RetentionTest, IdleRangeFreesItsDiskSpace) {
