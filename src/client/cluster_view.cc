@@ -85,13 +85,14 @@ void ClusterView::UnpackEntries(const KeyRange& range, bool reverse) {
     image_.Insert(entry);
 }
 
-void ClusterView::InvalidateOwner(const KeyRange& range, const OwnerHint& stale_owner) {
+void ClusterView::InvalidateOwner(const KeyRegion& region, const OwnerHint& stale_owner) {
   if (stale_owner.group == GroupId{}) return;
-  const auto is_stale = [&stale_owner](const BucketDescriptor& entry) {
-    return entry.group == stale_owner.group && entry.epoch <= stale_owner.max_epoch;
+  const auto is_stale = [&](const BucketDescriptor& entry) {
+    return entry.group == stale_owner.group && entry.epoch <= stale_owner.max_epoch &&
+           entry.slots.Overlaps(region.slots);
   };
-  packed_index_.EraseEntries(range, is_stale);
-  for (const BucketDescriptor& entry : image_.List(range, kMaxInvalidatedEntries)) {
+  packed_index_.EraseEntries(region.range, is_stale);
+  for (const BucketDescriptor& entry : image_.List(region.range, kMaxInvalidatedEntries)) {
     if (is_stale(entry)) {
       // Otherwise the older entries that this one hides would reappear.
       packed_index_.EraseEntries(entry.range, [&entry](const BucketDescriptor& packed) {
@@ -105,9 +106,9 @@ void ClusterView::InvalidateOwner(const KeyRange& range, const OwnerHint& stale_
 
 OwnerHint ClusterView::FindOwner(std::string_view key) const {
   const BucketDescriptor* entry = image_.Find(key);
-  if (entry != nullptr) return {entry->group, entry->epoch, entry->epoch};
+  if (entry != nullptr) return {entry->group, entry->epoch, entry->epoch, !entry->slots.IsAll()};
   const PackedOwner owner = packed_index_.FindOwner(key);
-  return {owner.group, owner.epoch, owner.epoch};
+  return {owner.group, owner.epoch, owner.epoch, !owner.slots.IsAll()};
 }
 
 const GroupRoute* ClusterView::FindRoute(GroupId group) const {

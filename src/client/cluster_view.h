@@ -20,6 +20,7 @@ struct OwnerHint {
   GroupId group{};
   Epoch epoch{};      // Of the first key.
   Epoch max_epoch{};  // Of all keys.
+  bool has_siblings = false;
 };
 
 // A client's hints: the image, packed index pages for the keys that it lacks, the groups' routes,
@@ -37,8 +38,8 @@ class ClusterView {
   void InsertPage(wire::PackedPage page);
   // Copies packed entries into image() if that lacks the start (the end, if `reverse`) of `range`.
   void UnpackEntries(const KeyRange& range, bool reverse);
-  // Forgets the entries that overlap `range` and are no newer than `stale_owner`.
-  void InvalidateOwner(const KeyRange& range, const OwnerHint& stale_owner);
+  // Forgets the entries that overlap `region` and are no newer than `stale_owner`.
+  void InvalidateOwner(const KeyRegion& region, const OwnerHint& stale_owner);
 
   OwnerHint FindOwner(std::string_view key) const;
   // These return nullptr if the route or the leader is not known.

@@ -22,6 +22,8 @@ void AddLoadSample(const NodeInfo& node, Duration age, wire::GossipMessage& mess
   sample.set_leader_writes_per_second(node.load.leader_writes_per_second);
   sample.set_group_count(node.load.group_count);
   sample.set_leader_count(node.load.leader_count);
+  sample.set_sent_bytes_per_second(node.load.sent_bytes_per_second);
+  sample.set_busy_percent(node.load.busy_percent);
   sample.set_data_bytes(node.load.data_bytes);
 }
 
@@ -47,7 +49,9 @@ void LoadSamples::MergeSample(const wire::LoadSample& sample, TimePoint now) {
                          .leader_count = sample.leader_count(),
                          .reads_per_second = sample.reads_per_second(),
                          .data_bytes = sample.data_bytes(),
-                         .disk_pressure = static_cast<DiskPressure>(sample.disk_pressure())});
+                         .disk_pressure = static_cast<DiskPressure>(sample.disk_pressure()),
+                         .sent_bytes_per_second = sample.sent_bytes_per_second(),
+                         .busy_percent = sample.busy_percent()});
 }
 
 void LoadSamples::SetLoad(NodeInfo& node, const NodeLoad& load) {

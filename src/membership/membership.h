@@ -45,6 +45,8 @@ struct NodeLoad {
   // handoff at once.
   std::uint64_t data_bytes = 0;
   DiskPressure disk_pressure = DiskPressure::kNone;
+  std::uint64_t sent_bytes_per_second = 0;  // To readers.
+  std::uint32_t busy_percent = 0;           // See LoadSignal. Zero without requests.
   bool operator==(const NodeLoad&) const = default;
 };
 

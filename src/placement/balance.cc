@@ -5,6 +5,8 @@
 namespace rpstore::placement {
 namespace {
 
+// A member that is this busy has no slack for a burst or for the failure of another.
+constexpr double kMaxUtilization = 0.7;
 // A multiple of the overload threshold.
 constexpr double kUrgentOverloadFactor = 1.2;
 // Parts of this fraction of the mean node load fit on most nodes.
@@ -43,7 +45,7 @@ ShedGoal MakeLoadGoal(MoveReason reason, double load, const ClusterMeans& means)
 
 // The leader's whole excess may come from this group. A follower's own groups relieve it five times
 // as cheaply, so this group takes on only a proportional share.
-void AddSpreadGoal(const LoadModel& model, const GroupLoad& group, std::vector<ShedGoal>& goals) {
+void AddReliefGoal(const LoadModel& model, const GroupLoad& group, std::vector<ShedGoal>& goals) {
   const ClusterMeans& means = model.means();
   const double group_load = group.rates.GetLeaderLoad();
   double load = 0;
@@ -54,7 +56,7 @@ void AddSpreadGoal(const LoadModel& model, const GroupLoad& group, std::vector<S
     load = std::max(load, std::min(fraction * (node_load - means.node_load), group_load));
   }
   if (load < kMinPartLoad) return;
-  goals.push_back(MakeLoadGoal(MoveReason::kSpread, load, means));
+  goals.push_back(MakeLoadGoal(MoveReason::kRelieve, load, means));
   goals.back().urgent =
       model.GetLoad(group.route.leader) > kUrgentOverloadFactor * means.GetOverloadThreshold();
 }
@@ -132,7 +134,11 @@ std::vector<ShedGoal> DecideShedGoals(const LoadModel& model, const GroupLoad& g
                                       std::uint64_t bucket_capacity_bytes) {
   std::vector<ShedGoal> goals;
   if (model.means().group_count < 2) return goals;
-  AddSpreadGoal(model, group, goals);
+  if (group.rates.GetDivisibleLoad() > model.means().GetHotThreshold() &&
+      model.FindMaximum(&LoadModel::GetUtilization, group.route.members) > kMaxUtilization) {
+    goals.push_back({.reason = MoveReason::kSpread, .urgent = true});
+  }
+  AddReliefGoal(model, group, goals);
   if (model.FindMaximum(&LoadModel::GetDataBytes, group.route.members) >
       std::min(kNegligibleDataBuckets * bucket_capacity_bytes, kMaxNegligibleDataBytes)) {
     AddRotationGoal(model, group, GetRotationThresholdBytes(model.means(), bucket_capacity_bytes),

@@ -15,16 +15,17 @@ inline constexpr Duration kMoveHoldTime = std::chrono::seconds(10);
 // While thousands of writers look for a hot tail's new group, and its nodes allocate the memory for
 // that rate, its requests stall. So its history moves instead, for this long.
 inline constexpr Duration kHotTailHoldTime = std::chrono::minutes(5);
-inline constexpr double kMinHotTailWritesPerSecond = 2000;
+inline constexpr double kMinHotTailWritesPerSecond = 1000;
 
 // The numeric values are part of the wire format.
 enum class MoveReason : std::uint8_t {
-  kSpread,     // A member carries more than its share of the load.
+  kRelieve,    // A member carries more than its share of the load.
   kRotate,     // A member holds more than its share of the data, and is still growing fast.
   kRebalance,  // A member holds more data than rotation will even out soon.
   kEvacuate,   // The group is surplus.
   kScatter,    // A split under the `scatter` policy.
   kDivide,     // Most of the cluster's writes went to one group. See PlanDivision.
+  kSpread,     // A hot spot saturates a member. See PlanSpreads.
 };
 
 struct GroupLoad {
@@ -40,11 +41,12 @@ struct RangeMove {
   RequestRates rates;
   std::uint64_t size_bytes = 0;
   bool starts_with_tail_cut = false;
+  SlotMask slots;  // Of these, the ones that the source holds move.
 };
 
 // What a group should give away: up to `load` in parts of about `part_load`, or else `size_bytes`.
 struct ShedGoal {
-  MoveReason reason = MoveReason::kSpread;
+  MoveReason reason = MoveReason::kRelieve;
   double load = 0;
   double part_load = 0;
   std::uint64_t size_bytes = 0;

@@ -23,14 +23,6 @@ constexpr std::size_t kMinTrendSamples = 32;
 constexpr std::ptrdiff_t kMinSweepSamples = 8;
 constexpr std::chrono::seconds kMaxTailTimeSpread{30};
 
-// Returns the lowest key above every key that starts with `prefix`.
-std::string GetPrefixEnd(std::string prefix) {
-  while (!prefix.empty() && prefix.back() == '\xff') prefix.pop_back();
-  if (prefix.empty()) return GetEndKey();
-  ++prefix.back();
-  return prefix;
-}
-
 bool HasLowerKey(const SampledKey* left, const SampledKey* right) { return left->key < right->key; }
 
 // A quantile, unlike the maximum, ignores late uploads and clocks that run ahead.
@@ -56,7 +48,10 @@ HotSpot MakeSpot(HotSpot::Kind kind, KeyRange range, const KeyList& keys) {
 }
 
 HotSpot MakeSweep(const KeyList& keys) {
-  return MakeSpot(HotSpot::Kind::kSweep, {std::string(SelectQuantile(keys, 0)), GetEndKey()}, keys);
+  HotSpot spot =
+      MakeSpot(HotSpot::Kind::kSweep, {std::string(SelectQuantile(keys, 0)), GetEndKey()}, keys);
+  spot.is_spreadable = !DecodeKey(spot.cut_key);
+  return spot;
 }
 
 // Returns the route of `key` with its separator, or "" if it is not a codec key.
@@ -105,6 +100,7 @@ std::vector<HotSpot> FindWriteSpots(const KeyList& keys) {
       spots.push_back(MakeSpot(HotSpot::Kind::kFixed,
                                {std::string(prefix), GetPrefixEnd(std::string(prefix))},
                                route_keys));
+      spots.back().is_spreadable = SelectQuantile(route_keys, 0.25) != spots.back().cut_key;
     } else {
       remaining.insert(remaining.end(), route_keys.begin(), route_keys.end());
     }
@@ -139,15 +135,15 @@ void AddReadLoad(const std::vector<BucketStats>& buckets, std::vector<HotSpot>& 
   for (const HotSpot& spot : spots) write_rates[get_index(spot)] += spot.rates.writes_per_second;
   for (HotSpot& spot : spots) {
     const auto index = get_index(spot);
-    spot.rates.reads_per_second =
-        buckets[index].reads_per_second * spot.rates.writes_per_second / write_rates[index];
+    spot.rates.Add(GetReadRates(buckets[index]), spot.rates.writes_per_second / write_rates[index]);
   }
   for (std::size_t index = 0; index < buckets.size(); ++index) {
-    const RequestRates rates{.reads_per_second = buckets[index].reads_per_second};
+    const RequestRates rates = GetReadRates(buckets[index]);
     const KeyRange& range = buckets[index].descriptor.range;
     if (rates.reads_per_second < kMinReadsPerSecond || write_rates[index] != 0) continue;
     if (buckets[index].time_since_split >= kMoveHoldTime) {
-      spots.push_back({range, range.low, rates});
+      spots.push_back(
+          {.range = range, .cut_key = range.low, .rates = rates, .is_spreadable = true});
       continue;
     }
     // The scans of a tail start in the buckets that have just split off it. Moving one of those
@@ -161,6 +157,13 @@ void AddReadLoad(const std::vector<BucketStats>& buckets, std::vector<HotSpot>& 
 
 }  // namespace
 
+std::string GetPrefixEnd(std::string prefix) {
+  while (!prefix.empty() && prefix.back() == '\xff') prefix.pop_back();
+  if (prefix.empty()) return GetEndKey();
+  ++prefix.back();
+  return prefix;
+}
+
 const BucketStats* FindBucketStats(const std::vector<BucketStats>& buckets, std::string_view key) {
   const auto found = std::partition_point(
       buckets.begin(), buckets.end(),
@@ -172,7 +175,8 @@ std::vector<HotSpot> FindHotSpots(const std::vector<BucketStats>& buckets,
                                   const std::vector<SampledKey>& sampled_keys) {
   KeyList owned_keys;
   for (const SampledKey& sample : sampled_keys) {
-    if (FindBucketStats(buckets, sample.key) != nullptr) owned_keys.push_back(&sample);
+    const BucketStats* bucket = FindBucketStats(buckets, sample.key);
+    if (bucket != nullptr && bucket->descriptor.Contains(sample.key)) owned_keys.push_back(&sample);
   }
   std::vector<HotSpot> spots = FindWriteSpots(owned_keys);
   AddReadLoad(buckets, spots);

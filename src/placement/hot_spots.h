@@ -22,6 +22,9 @@ struct HotSpot {
   RequestRates rates;
   std::size_t sample_count = 0;
   Kind kind = Kind::kFixed;
+  // Whether the load has many keys and stays within `range`. A sweep of codec keys goes on to other
+  // routes, whose small scans should not have to ask many groups.
+  bool is_spreadable = false;
 };
 
 // Returns the hot spots of a group, ascending and disjoint. `buckets` are its buckets, ascending.
@@ -30,11 +33,24 @@ struct HotSpot {
 std::vector<HotSpot> FindHotSpots(const std::vector<BucketStats>& buckets,
                                   const std::vector<SampledKey>& sampled_keys);
 
+inline RequestRates GetReadRates(const BucketStats& bucket) {
+  return {0, bucket.reads_per_second, bucket.sent_bytes_per_second};
+}
+
 RequestRates SumRates(const std::vector<HotSpot>& spots);
 // Returns the spot with the most writes. `spots` is not empty.
 const HotSpot& FindBusiestSpot(const std::vector<HotSpot>& spots);
 // Returns the writes per second of all spots but the busiest.
 double GetDivisibleWriteRate(const std::vector<HotSpot>& spots);
+
+// Returns whether the two buckets could merge, or move in one handoff.
+inline bool AreAdjacent(const BucketStats& left, const BucketStats& right) {
+  return left.descriptor.range.high == right.descriptor.range.low &&
+         left.descriptor.slots == right.descriptor.slots;
+}
+
+// Returns the lowest key above every key that starts with `prefix`.
+std::string GetPrefixEnd(std::string prefix);
 
 // Returns the one of the ascending `buckets` that contains `key`, or nullptr.
 const BucketStats* FindBucketStats(const std::vector<BucketStats>& buckets, std::string_view key);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <tuple>
 #include <utility>
 
 namespace rpstore::placement {
@@ -51,15 +50,11 @@ NodeId SelectNewLeader(const LoadModel& model, const Topology& topology, NodeId 
   const NodeMap& nodes = model.nodes();
   const bool may_stay = IsEligible(nodes, leader) && !HasDiskPressure(nodes.at(leader));
   // A hot group makes any leader hot, and a transfer stalls its many clients.
-  if (may_stay && group_load > model.means().GetHotThreshold()) return NodeId{};
+  if (may_stay && kLoadPerRelayedWrite * group_load > model.means().GetHotThreshold())
+    return NodeId{};
   // Only a follower can be replaced, so a node with disk pressure should not lead.
   const auto get_rank = [&](NodeId node, std::size_t added_count) {
-    // The factor 2 keeps a leadership from moving between nodes that are both near the threshold.
-    const double load =
-        node == leader ? model.GetLoad(node) : 2 * (model.GetLoad(node) + group_load);
-    const bool is_hot = load > model.means().GetHotThreshold();
-    return std::tuple(HasDiskPressure(nodes.at(node)), is_hot,
-                      topology.GetLeaderCount(node) + added_count);
+    return std::pair(HasDiskPressure(nodes.at(node)), topology.GetLeaderCount(node) + added_count);
   };
   NodeId best{};
   for (const NodeId follower : followers) {
@@ -93,7 +88,7 @@ std::optional<LeaderTransfer> SelectLeadershipToShed(const LoadModel& model,
   double best_load = (1 - kMinShedFraction) * leader_load;
   std::optional<LeaderTransfer> best;
   for (const LedGroup& group : groups) {
-    if (group.load > model.means().GetHotThreshold()) continue;
+    if (kLoadPerRelayedWrite * group.load > model.means().GetHotThreshold()) continue;
     const double moved_load = ComputeTransferredLoad(group.load);
     for (const NodeId follower : group.followers) {
       const double target_load = model.GetLoad(follower) + moved_load;

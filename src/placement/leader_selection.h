@@ -21,8 +21,8 @@ struct LeaderTransfer {
 };
 
 // Returns the one of `followers` that should take over from `leader` in a group with
-// `group_load`, or zero for none. Leaderships are spread by count, but kept off the nodes of
-// a hot tail, and off nodes that would have to shed them.
+// `group_load`, or zero for none. Leaderships are spread by count, but kept off nodes
+// that would have to shed them.
 NodeId SelectNewLeader(const LoadModel& model, const Topology& topology, NodeId leader,
                        const std::vector<NodeId>& followers, double group_load);
 

@@ -24,7 +24,7 @@ double GetFreeDiskFraction(const NodeLoad& sample) {
 double ComputeNodeLoad(const NodeLoad& sample) {
   return kLoadPerFollowerWrite * sample.writes_per_second +
          (1 - kLoadPerFollowerWrite) * sample.leader_writes_per_second +
-         kLoadPerRead * sample.reads_per_second;
+         kLoadPerRead * sample.reads_per_second + kLoadPerSentByte * sample.sent_bytes_per_second;
 }
 
 void ClusterMeans::RaiseTotalWritesPerSecond(double writes_per_second) {
@@ -40,7 +40,7 @@ double ClusterMeans::GetOverloadThreshold() const {
 }
 
 double ClusterMeans::GetHotThreshold() const {
-  return 3 * std::max(node_load, kNegligibleNodeLoad);
+  return std::max(node_load / 2, kNegligibleNodeLoad);
 }
 
 ClusterMeans ComputeClusterMeans(const NodeMap& nodes, const Topology& topology) {
@@ -84,6 +84,11 @@ double LoadModel::GetLoad(NodeId node) const {
   const auto correction = corrections_.find(node);
   return std::max(0.0, ComputeNodeLoad(GetSample(node)) +
                            (correction == corrections_.end() ? 0 : correction->second));
+}
+
+double LoadModel::GetUtilization(NodeId node) const {
+  const NodeLoad sample = GetSample(node);
+  return sample.busy_percent / 100.0 * (GetLoad(node) + 1) / (ComputeNodeLoad(sample) + 1);
 }
 
 double LoadModel::GetDiskWeight(NodeId node) const {

@@ -13,7 +13,11 @@
 namespace rpstore::placement {
 
 inline constexpr double kLoadPerFollowerWrite = 0.2;
-inline constexpr double kLoadPerRead = 20;
+inline constexpr double kLoadPerRelayedWrite = 0.25;
+inline constexpr double kLoadPerRead = 8;
+inline constexpr double kLoadPerSentByte = 1.0 / (16 << 10);
+// Small reads go to the leader, and large ones to all replicas.
+inline constexpr double kLeaderReadShare = 0.5;
 // A smaller load is not worth a handoff.
 inline constexpr double kMinPartLoad = 20;
 // A few percent of a core.
@@ -22,14 +26,27 @@ inline constexpr double kTypicalRecordBytes = 200;
 
 struct RequestRates {
   double writes_per_second = 0;
-  double reads_per_second = 0;  // Those that the leader serves.
+  // Both are sums over all replicas.
+  double reads_per_second = 0;
+  double sent_bytes_per_second = 0;
 
-  double GetLeaderLoad() const { return writes_per_second + kLoadPerRead * reads_per_second; }
-  // Followers serve only parts of the larger reads.
-  double GetFollowerLoad() const { return kLoadPerFollowerWrite * GetLeaderLoad(); }
-  void Add(const RequestRates& other) {
-    writes_per_second += other.writes_per_second;
-    reads_per_second += other.reads_per_second;
+  double GetReadLoad() const {
+    return kLoadPerRead * reads_per_second + kLoadPerSentByte * sent_bytes_per_second;
+  }
+  double GetLeaderLoad() const { return writes_per_second + kLeaderReadShare * GetReadLoad(); }
+  double GetFollowerLoad() const {
+    return kLoadPerFollowerWrite * writes_per_second + (1 - kLeaderReadShare) / 2 * GetReadLoad();
+  }
+  // The part of the leader's load that only hash slots can divide. Relays take over the packets of
+  // small writes, and a scan asks every sibling.
+  double GetDivisibleLoad() const {
+    return kLoadPerRelayedWrite * writes_per_second +
+           kLeaderReadShare * kLoadPerSentByte * sent_bytes_per_second;
+  }
+  void Add(const RequestRates& other, double factor = 1) {
+    writes_per_second += factor * other.writes_per_second;
+    reads_per_second += factor * other.reads_per_second;
+    sent_bytes_per_second += factor * other.sent_bytes_per_second;
   }
 };
 
@@ -50,7 +67,7 @@ struct ClusterMeans {
   void RaiseTotalWritesPerSecond(double writes_per_second);
   // A node with more load gives some away. The margin is relatively smaller on a busy cluster.
   double GetOverloadThreshold() const;
-  // A node with more load serves a tail that no balancing can bring near the mean.
+  // A tail or group with more divisible load is hot.
   double GetHotThreshold() const;
 };
 
@@ -77,6 +94,8 @@ class LoadModel {
   const ClusterMeans& means() const { return means_; }
 
   double GetLoad(NodeId node) const;
+  // Returns the measured busy fraction of the node, scaled by the corrections.
+  double GetUtilization(NodeId node) const;
   void AddLoad(NodeId node, double load) { corrections_[node] += load; }
 
   // Returns 1, unless the free fraction of the node's disk is under 3/4 of the mean. Its bytes then

@@ -12,10 +12,10 @@ namespace {
 constexpr Duration kUrgentHoldTime = std::chrono::seconds(2);
 // What a handoff costs besides its data, in bytes of data.
 constexpr double kHandoffCostBytes = 128 << 10;
-// Reads pay for copying a range only beyond this rate, which the scans of a live tail do not cause
+// Reads justify copying a range only beyond this rate, which the scans of a live tail do not cause
 // in the buckets that they pass through on their way to it.
-constexpr double kMinPayingReadsPerSecond = 10;
-constexpr double kBytesPerPayingRead = 1 << 20;
+constexpr double kMinReadsPerSecondToCopy = 10;
+constexpr double kCopiedBytesPerRead = 1 << 20;
 // A move costs each client of the range a forward, and a rarely used entry stays stale for long.
 constexpr double kMinWorthwhileLoad = 70;
 // Only a tail above this fraction of the mean node load can be hot.
@@ -25,13 +25,14 @@ constexpr std::size_t kMinSamplesPerSlice = 28;
 constexpr int kWeightLimitIterations = 8;
 constexpr std::size_t kMaxMovesPerSlice = 2;
 
-// A number of bytes that grows with a range's traffic: `seconds` of its writes, plus `fixed_bytes`.
+// A number of bytes that grows with a range's traffic: `seconds` of it, plus `fixed_bytes`.
 struct ByteAllowance {
   double fixed_bytes;
   double seconds;
   double GetBytes(const RequestRates& rates) const {
-    return fixed_bytes + seconds * kTypicalRecordBytes * rates.writes_per_second +
-           kBytesPerPayingRead * std::max(0.0, rates.reads_per_second - kMinPayingReadsPerSecond);
+    return fixed_bytes +
+           seconds * (kTypicalRecordBytes * rates.writes_per_second + rates.sent_bytes_per_second) +
+           kCopiedBytesPerRead * std::max(0.0, rates.reads_per_second - kMinReadsPerSecondToCopy);
   }
 };
 
@@ -50,21 +51,8 @@ constexpr ByteAllowance kDivisionMoveAllowance{1 << 20, 120};
 
 ByteAllowance SelectHistoryAllowance(const ShedGoal& goal) {
   if (!goal.urgent) return kHistoryAllowance;
-  return goal.reason == MoveReason::kSpread ? kUrgentHistoryAllowance
-                                            : kUrgentRotationHistoryAllowance;
-}
-
-// Returns the maximal ranges made of adjacent buckets that may move.
-std::vector<KeyRange> ListMovableSpans(const std::vector<BucketStats>& buckets,
-                                       Duration hold_time) {
-  std::vector<KeyRange> spans;
-  for (const BucketStats& bucket : buckets) {
-    if (bucket.in_handoff || bucket.time_since_arrival < hold_time) continue;
-    const KeyRange& range = bucket.descriptor.range;
-    if (spans.empty() || spans.back().high != range.low) spans.push_back(range);
-    spans.back().high = range.high;
-  }
-  return spans;
+  return goal.reason == MoveReason::kRelieve ? kUrgentHistoryAllowance
+                                             : kUrgentRotationHistoryAllowance;
 }
 
 double GetLoadPerByte(const RangeMove& move) {
@@ -120,12 +108,9 @@ class LoadPartitioner {
     if (EstimateBytes(range) <= max_bytes) return range.high;
     std::string key;
     while (key.size() < kMaxKeyBytes && (key <= range.low || key.size() < range.low.size())) {
-      key.push_back(0);
-      for (unsigned bit = 0x80; bit != 0; bit >>= 1) {
-        const char previous = key.back();
-        key.back() = static_cast<char>(static_cast<unsigned char>(previous) | bit);
-        if (key >= range.high || EstimateBytes({range.low, key}) > max_bytes) key.back() = previous;
-      }
+      AppendHighestByte(key, [&](const std::string& high) {
+        return high < range.high && EstimateBytes({range.low, high}) <= max_bytes;
+      });
     }
     return key > range.low ? std::min(key, range.high) : range.high;
   }
@@ -227,14 +212,37 @@ std::vector<KeyRange> FindSliceRanges(const std::vector<HotSpot>& spots, std::si
 
 }  // namespace
 
+std::vector<KeyRange> ListMovableSpans(const std::vector<BucketStats>& buckets,
+                                       Duration hold_time) {
+  std::vector<KeyRange> spans;
+  const BucketStats* previous = nullptr;
+  for (const BucketStats& bucket : buckets) {
+    if (bucket.in_handoff || bucket.time_since_arrival < hold_time) continue;
+    if (previous == nullptr || !AreAdjacent(*previous, bucket))
+      spans.push_back(bucket.descriptor.range);
+    spans.back().high = bucket.descriptor.range.high;
+    previous = &bucket;
+  }
+  return spans;
+}
+
+void AppendHighestByte(std::string& key, absl::FunctionRef<bool(const std::string&)> predicate) {
+  key.push_back(0);
+  for (unsigned bit = 0x80; bit != 0; bit >>= 1) {
+    const char previous = key.back();
+    key.back() = static_cast<char>(static_cast<unsigned char>(previous) | bit);
+    if (!predicate(key)) key.back() = previous;
+  }
+}
+
 std::vector<RangeMove> ListLoadParts(const GroupProfile& profile, const ClusterMeans& means,
                                      const ShedGoal& goal, Duration goal_age) {
   if (profile.spots.empty()) return {};
   ByteAllowance move_allowance = kMoveAllowance;
-  if (goal.reason == MoveReason::kSpread) {
+  if (goal.reason == MoveReason::kRelieve) {
     move_allowance.seconds += kAllowanceGrowth * std::chrono::duration<double>(goal_age).count();
   }
-  const bool is_urgent_spread = goal.urgent && goal.reason == MoveReason::kSpread;
+  const bool is_urgent_relief = goal.urgent && goal.reason == MoveReason::kRelieve;
   const Duration hold_time = goal.urgent ? kUrgentHoldTime : kMoveHoldTime;
   std::vector<RangeMove> parts =
       LoadPartitioner(profile, goal.part_load, SelectHistoryAllowance(goal))
@@ -245,7 +253,7 @@ std::vector<RangeMove> ListLoadParts(const GroupProfile& profile, const ClusterM
   const double busiest_rate = busiest.rates.writes_per_second;
   const bool has_just_arrived =
       FindBucketStats(profile.buckets, busiest.cut_key)->time_since_arrival <
-      (is_urgent_spread ? kMoveHoldTime : hold_time);
+      (is_urgent_relief ? kMoveHoldTime : hold_time);
   const bool holds_busiest = busiest.kind == HotSpot::Kind::kFixed &&
                              busiest_rate > kMinHotTailLoadFraction * means.node_load &&
                              (has_just_arrived || (busiest_rate > kMinHotTailWritesPerSecond &&

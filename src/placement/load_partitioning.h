@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <functional>
 #include <vector>
 
 #include "placement/balance.h"
@@ -10,13 +11,21 @@
 // Cuts a group's key ranges into parts that carry much load in few bytes.
 namespace rpstore::placement {
 
-// What the leader knows of one group. The referenced values outlive it.
+// What the leader knows of one group.
 struct GroupProfile {
-  const std::vector<BucketStats>& buckets;  // Ascending.
-  const std::vector<HotSpot>& spots;
+  std::vector<BucketStats> buckets;  // Ascending.
+  std::vector<HotSpot> spots;
   LoadSplit load_split = LoadSplit::kTail;
-  absl::FunctionRef<std::uint64_t(const KeyRange&)> estimate_bytes;
+  std::function<std::uint64_t(const KeyRange&)> estimate_bytes;
 };
+
+// Returns the maximal ranges of adjacent buckets that arrived at least `hold_time` ago and are in
+// no handoff.
+std::vector<KeyRange> ListMovableSpans(const std::vector<BucketStats>& buckets, Duration hold_time);
+
+// Appends the highest byte for which `key` satisfies `predicate`, or zero. The predicate holds up
+// to some key, and for none above it.
+void AppendHighestByte(std::string& key, absl::FunctionRef<bool(const std::string&)> predicate);
 
 // Returns disjoint ranges of about goal.part_load each, or of one busier hot spot, with the most
 // load per byte first. The longer a goal has lasted, the more bytes a part may have.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "placement/hot_spots.h"
+
 namespace rpstore::placement {
 namespace {
 
@@ -15,10 +17,6 @@ constexpr double kIdleWritesPerSecond = 0.1;
 constexpr std::uint64_t kNearlyEmptyDivisor = 16;
 // In a young file every bucket is nearly empty, and merging them would undo the spreading.
 constexpr std::uint64_t kNegligibleShareDivisor = 64;
-
-bool AreAdjacent(const BucketStats& left, const BucketStats& right) {
-  return left.descriptor.range.high == right.descriptor.range.low;
-}
 
 // Divides the buckets that may move into ranges of about `part_bytes` at most.
 std::vector<RangeMove> PartitionBySize(const std::vector<BucketStats>& buckets,
@@ -40,7 +38,8 @@ std::vector<RangeMove> PartitionBySize(const std::vector<BucketStats>& buckets,
       bucket_count = 0;
     }
     parts.back().range.high = range.high;
-    parts.back().rates.Add({bucket.writes_per_second, bucket.reads_per_second});
+    parts.back().rates.Add(
+        {bucket.writes_per_second, bucket.reads_per_second, bucket.sent_bytes_per_second});
     parts.back().size_bytes += bucket.size_bytes;
     ++bucket_count;
   }

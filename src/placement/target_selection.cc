@@ -24,6 +24,10 @@ constexpr double kSecondaryScoreWeight = 0.1;
 // The worst member dominates a score, and the others order the groups that share that member.
 constexpr double kScoreExponent = 8;
 
+bool IsForLoad(MoveReason reason) {
+  return reason == MoveReason::kRelieve || reason == MoveReason::kSpread;
+}
+
 // Returns the highest current load of the nodes that `changes` relieve noticeably, or 0.
 double FindRelievedLoad(const LoadModel& model, const LoadChanges& changes) {
   double maximum = 0;
@@ -46,13 +50,16 @@ double FindResultingLoad(const LoadModel& model, const LoadChanges& changes) {
   return maximum;
 }
 
-// Returns RangeOffer::max_node_load, which is 0 for a spread that relieves no node.
+// Returns RangeOffer::max_node_load, which is 0 for a move by load that relieves no node.
 double ComputeLoadLimit(const LoadModel& model, MoveReason reason, double moved_load,
                         const LoadChanges& changes) {
   const double threshold = model.means().GetOverloadThreshold();
   const double relieved_load = FindRelievedLoad(model, changes);
-  if (reason != MoveReason::kSpread)
-    return std::max(threshold, relieved_load + kNegligibleNodeLoad);
+  if (!IsForLoad(reason)) return std::max(threshold, relieved_load + kNegligibleNodeLoad);
+  if (reason == MoveReason::kSpread) {
+    return std::min(kMaxTargetLoadFraction * relieved_load,
+                    FindResultingLoad(model, changes) + moved_load / 2);
+  }
   // A large part also causes load that is not attributed to it, such as the reads of its recent
   // history. Without an allowance for that, every node would look better than its current one.
   const double unattributed_load =
@@ -68,7 +75,7 @@ std::optional<RangeOffer> MakeOffer(const LoadModel& model, const GroupLoad& sou
                                     const GroupRoute& target, std::uint64_t bucket_capacity_bytes) {
   const std::vector<Peer>& members = source.route.members;
   // Rotation would take the writes from a full target again.
-  if (goal.reason == MoveReason::kSpread && !goal.urgent &&
+  if (goal.reason == MoveReason::kRelieve && !goal.urgent &&
       model.FindMaximum(&LoadModel::GetDataBytes, target.members, members) >
           GetRotationThresholdBytes(model.means(), bucket_capacity_bytes)) {
     return std::nullopt;
@@ -113,7 +120,7 @@ std::vector<const GroupRoute*> SampleTargets(const NodeMap& nodes, const GroupMa
 double ScoreTarget(const LoadModel& model, const GroupRoute& target, MoveReason reason,
                    const LoadChanges& changes) {
   const ClusterMeans& means = model.means();
-  const bool by_load = reason == MoveReason::kSpread;
+  const bool by_load = IsForLoad(reason);
   const double load_weight = (by_load ? 1 : kSecondaryScoreWeight) / (means.node_load + 1);
   const double data_weight = (by_load ? kSecondaryScoreWeight : 1) / (means.node_data_bytes + 1);
   double score = 0;
@@ -140,7 +147,7 @@ std::vector<PlannedMove> AssignTargets(LoadModel model, GroupLoad source, const 
     const RangeMove& move = candidates[index];
     const double load = move.rates.GetLeaderLoad();
     // A rotation may overshoot, or the busiest tail would never move.
-    if (goal.load > 0 && remaining_load <= (goal.reason == MoveReason::kSpread ? load / 4 : 0))
+    if (goal.load > 0 && remaining_load <= (goal.reason == MoveReason::kRelieve ? load / 4 : 0))
       continue;
     std::multimap<std::pair<std::size_t, double>, const GroupRoute*> ranking;
     for (const GroupRoute* target : targets) {
@@ -162,7 +169,7 @@ std::vector<PlannedMove> AssignTargets(LoadModel model, GroupLoad source, const 
     for (const LoadChange& change : ComputeLoadChanges(source.route, *best, move.rates)) {
       model.AddLoad(change.node, change.load);
     }
-    if (goal.reason != MoveReason::kSpread) ++use_counts[best->group];
+    if (!IsForLoad(goal.reason)) ++use_counts[best->group];
     remaining_load -= load;
     source.size_bytes -= std::min(source.size_bytes, move.size_bytes);
     plan.push_back(std::move(planned));
@@ -180,6 +187,7 @@ bool ShouldAcceptOffer(const LoadModel& model, const RangeOffer& offer, const Gr
   const bool has_less_data = find_maximum(&LoadModel::GetDataBytes) + offer.size_bytes <
                              kMaxTargetDataFraction * offer.source_node_data_bytes;
   switch (offer.reason) {
+    case MoveReason::kRelieve:
     case MoveReason::kSpread:
       return has_spare_load;
     case MoveReason::kRotate:

@@ -12,7 +12,7 @@
 namespace rpstore::placement {
 
 struct RangeOffer {
-  MoveReason reason = MoveReason::kSpread;
+  MoveReason reason = MoveReason::kRelieve;
   GroupId target{};
   GroupRoute source;
   RequestRates rates;

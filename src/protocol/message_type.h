@@ -51,6 +51,7 @@ enum class MessageType : std::uint8_t {
   kLeaveGroup = 83,
   kOfferRange = 84,
   kSaveClusterId = 85,
+  kReportReads = 90,
   kSaveRemoval = 94,
   kCheckRemoval = 95,
 

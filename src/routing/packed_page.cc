@@ -111,7 +111,9 @@ PackedOwner FindPackedOwner(const wire::PackedPage& page, std::string_view key) 
   const SlotMask slot = page.excluded_slots().empty() ? SlotMask() : SlotMask::ForKey(key);
   PackedOwner owner;
   for (StepReader step(page); step.Advance() && step.key() <= key;) {
-    if (step.GetSlots().Overlaps(slot)) owner = step.GetOwner();
+    if (!step.GetSlots().Overlaps(slot)) continue;
+    owner = step.GetOwner();
+    owner.slots = step.GetSlots();
   }
   return owner;
 }

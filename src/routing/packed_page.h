@@ -15,6 +15,7 @@ inline constexpr std::chrono::hours kMinHistoryAge{6};
 struct PackedOwner {
   GroupId group{};  // Zero if unknown.
   Epoch epoch{};
+  SlotMask slots;
 };
 
 // Encodes the parts within `range` of the disjoint `descriptors`. Neighbors with the same group,

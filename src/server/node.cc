@@ -43,7 +43,7 @@ struct NodeServices {
   Forwarder forwarder{context, locator};
   SharedLookups lookups{context, locator, forwarder};
   WriteService writes{context, locator, forwarder, lookups, write_admission};
-  LocateService locates{context, locator, forwarder, lookups, writes.relay()};
+  LocateService locates{context, locator, forwarder, lookups};
   ScanService scans{context, locator, forwarder, read_admission};
   std::unique_ptr<Lifecycle> lifecycle = Lifecycle::Start(context);
   std::unique_ptr<AdminService> admin = AdminService::Start(context, *lifecycle);

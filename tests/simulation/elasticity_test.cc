@@ -128,7 +128,7 @@ TEST(ElasticityTest, ReadsAloneSpreadBuckets) {
     ASSERT_TRUE(load.client().Scan(options).has_value());
     cluster.world().RunFor(3ms);
   }
-  EXPECT_GT(cluster.world().GetProbeCount("placement.spread"), 2);
+  EXPECT_GT(cluster.world().GetProbeCount("placement.relieve"), 2);
 }
 
 TEST(ElasticityTest, HotTailRotatesToBalanceData) {

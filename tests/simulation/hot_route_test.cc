@@ -177,7 +177,7 @@ TEST_P(HotRouteTest, ZoneOfAFollowerLosesPower) {
   ASSERT_NO_FATAL_FAILURE(StartSteadyLoad(GetParam().client_count));
   CutZonePower(FindReplicas().at(1) % kZoneCount);
   ExpectRecovery(3);
-  EXPECT_GT(cluster_.world().GetProbeCount("relay.silent_relay_removed"), 0);
+  EXPECT_GT(cluster_.world().GetProbeCount("relay.ping_failed"), 0);
 }
 
 TEST_P(HotRouteTest, ClientsThatKnowTheLeaderStartAtOnce) {

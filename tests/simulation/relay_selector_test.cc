@@ -12,10 +12,10 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr GroupId kGroup{1};
-// 10,000 requests/s of 10 ms each: 100 are pending, which calls for 10 relays.
+// 10,000 requests/s of 10 ms each.
 constexpr int kHotRequestsPerMillisecond = 10;
 constexpr Duration kLatency = milliseconds(10);
-constexpr std::size_t kIdealRelayCount = 10;
+constexpr std::size_t kMinRelayCount = 10;
 
 class RelaySelectorTest : public testing::Test {
  protected:
@@ -45,9 +45,9 @@ class RelaySelectorTest : public testing::Test {
     if (client.relay == failed_relay_) client.relay = {};
     wire::WriteReply reply;
     reply.add_codes(ToInteger(code));
-    selector_.RecordRequest(kGroup, client.id, {client.relay, client.relay == NodeId{} ? 0 : 10},
+    selector_.RecordRequest(kGroup, client.id, {.relay = client.relay, .relay_busy_percent = 100},
                             cluster_.world().Now(), latency, reply);
-    if (reply.keeps_relay()) return;
+    if (reply.keeps_relay() && reply.relays().empty()) return;
     client.relay = reply.relays().empty() ? NodeId{} : NodeId{reply.relays(0).node()};
   }
 
@@ -58,14 +58,9 @@ class RelaySelectorTest : public testing::Test {
     return counts;
   }
 
-  void RecordBatchFromEveryNode(bool is_busy) {
-    for (std::size_t index = 1; index < cluster_.node_count(); ++index) {
-      selector_.RecordBatch(cluster_.node_id(index), is_busy);
-    }
-  }
-
   SimCluster cluster_{{.node_count = 24}};
-  RelaySelector selector_{cluster_.node(0)->context()};
+  RelaySelector selector_{cluster_.node(0)->context(),
+                          [](GroupId /*group*/) { return std::vector<const Peer*>(); }};
   std::vector<ClientState> clients_ = std::vector<ClientState>(1000);
   std::size_t next_client_ = 0;
   NodeId failed_relay_{};
@@ -73,13 +68,13 @@ class RelaySelectorTest : public testing::Test {
 
 TEST_F(RelaySelectorTest, SuddenLoadGetsRelaysBeforeTheWindowEnds) {
   RunTraffic(milliseconds(50));
-  EXPECT_GE(CountClientsByRelay().size(), kIdealRelayCount);
+  EXPECT_GE(CountClientsByRelay().size(), kMinRelayCount);
 }
 
 TEST_F(RelaySelectorTest, RelaysOutlastAFallInTrafficByTwoSeconds) {
   RunTraffic(seconds(1));
   RunTraffic(milliseconds(1500), /*latency=*/{});
-  EXPECT_GE(CountClientsByRelay().size(), kIdealRelayCount);
+  EXPECT_GE(CountClientsByRelay().size(), kMinRelayCount);
   RunTraffic(milliseconds(1500), /*latency=*/{});
   EXPECT_EQ(CountClientsByRelay().size(), 0);
 }
@@ -87,35 +82,20 @@ TEST_F(RelaySelectorTest, RelaysOutlastAFallInTrafficByTwoSeconds) {
 TEST_F(RelaySelectorTest, RelaysStayWhileRequestsAreRefusedAtOnce) {
   RunTraffic(seconds(1));
   RunTraffic(seconds(5), /*latency=*/{}, StatusCode::kOverloaded);
-  EXPECT_GE(CountClientsByRelay().size(), kIdealRelayCount);
+  EXPECT_GE(CountClientsByRelay().size(), kMinRelayCount);
 }
 
-TEST_F(RelaySelectorTest, BusyRelayIsReplacedByAFreeNode) {
+TEST_F(RelaySelectorTest, RelaysGetEqualShares) {
   RunTraffic(seconds(1));
-  const NodeId busy_relay = clients_[0].relay;
-  selector_.RecordBatch(busy_relay, /*is_busy=*/true);
-  RunTraffic(seconds(9));
-  EXPECT_FALSE(CountClientsByRelay().contains(busy_relay));
-}
-
-TEST_F(RelaySelectorTest, BusyNodesRelayIfNoneIsFree) {
-  RecordBatchFromEveryNode(/*is_busy=*/true);
-  RunTraffic(seconds(3));
-  EXPECT_GE(CountClientsByRelay().size(), kIdealRelayCount);
-  EXPECT_LE(CountClientsByRelay().size(), kIdealRelayCount * 3 / 2);
-}
-
-TEST_F(RelaySelectorTest, OverloadedRelayLosesItsExcessClients) {
-  RunTraffic(seconds(1));
-  const NodeId relay = clients_[0].relay;
-  for (std::size_t index = 0; index < clients_.size(); index += 2) clients_[index].relay = relay;
-  RunTraffic(seconds(2));
-  EXPECT_LT(CountClientsByRelay().at(relay), clients_.size() / kIdealRelayCount * 3 / 2);
+  const auto counts = CountClientsByRelay();
+  EXPECT_EQ(counts.size(), cluster_.node_count() - 1);
+  for (const auto& [relay, count] : counts) EXPECT_LT(count, 2 * clients_.size() / counts.size());
 }
 
 TEST_F(RelaySelectorTest, SilentRelayGetsNoClientsWhileGossipReportsItUp) {
   RunTraffic(seconds(1));
-  failed_relay_ = clients_[0].relay;
+  failed_relay_ = cluster_.node_id(1);
+  cluster_.machine(1).CutPower();
   RunTraffic(seconds(1));
   EXPECT_FALSE(CountClientsByRelay().contains(failed_relay_));
 }
@@ -131,13 +111,13 @@ TEST_F(RelaySelectorTest, ClientsLeaveAWorkingRelayOnlyForRunningNodes) {
     RunTraffic(milliseconds(10));
     for (const ClientState& client : clients_) ASSERT_FALSE(stopped_nodes.contains(client.relay));
   }
-  EXPECT_GE(CountClientsByRelay().size(), kIdealRelayCount / 2);
+  EXPECT_GE(CountClientsByRelay().size(), kMinRelayCount / 2);
 }
 
-TEST_F(RelaySelectorTest, BatchIntervalCountsUnassignedRelays) {
-  RunTraffic(seconds(1));
+TEST_F(RelaySelectorTest, BatchIntervalGrowsWithTheActiveRelays) {
+  selector_.RecordBatch(cluster_.node_id(1));
   const Duration interval = selector_.GetBatchInterval();
-  RecordBatchFromEveryNode(/*is_busy=*/false);
+  selector_.RecordBatch(cluster_.node_id(2));
   EXPECT_GT(selector_.GetBatchInterval(), interval * 3 / 2);
 }
 

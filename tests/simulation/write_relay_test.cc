@@ -120,8 +120,7 @@ TEST_F(WriteRelayTest, RelayCutOffFromTheLeaderFailsNoInsert) {
   ASSERT_NO_FATAL_FAILURE(StartHotLoad());
   cluster_->world().network().CutOneWayLink(FindLeaderMachine(), *last_relay_);
   ExpectEveryInsertStored();
-  EXPECT_GT(CountProbes("client.resent_to_new_leader"), 0);
-  EXPECT_GT(CountProbes("relay.cut_off_from_leader"), 0);
+  EXPECT_GT(CountProbes("client.write_retried"), 0);
 }
 
 TEST_F(WriteRelayTest, RelayWhoseConnectionsToTheLeaderAreResetFailsNoInsert) {
@@ -150,6 +149,7 @@ TEST_F(WriteRelayTest, PausedLeaderFailsNoInsert) {
   ASSERT_NO_FATAL_FAILURE(StartHotLoad());
   FindLeaderMachine().Pause();
   ExpectEveryInsertStored();
+  EXPECT_GT(CountProbes("relay.new_leader_found"), 0);
 }
 
 TEST_F(WriteRelayTest, RelayedInsertsFollowAMovedTail) {
@@ -165,7 +165,7 @@ TEST_F(WriteRelayTest, RelayedInsertsFollowAMovedTail) {
   }
   ASSERT_EQ(cluster_->MoveBucket("R0/9", target).ToString(), "ok");
   EXPECT_TRUE(cluster_->world().RunUntil(
-      [this] { return CountProbes("relay.request_declined") > 0; }, seconds(15)));
+      [this] { return CountProbes("relay.write_refused_by_member") > 0; }, seconds(15)));
   ExpectEveryInsertStored();
 }
 

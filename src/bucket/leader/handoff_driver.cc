@@ -26,7 +26,7 @@ constexpr std::size_t kMaxFrozenDeltaBytes = std::size_t{16} << 10;
 constexpr std::size_t kMaxCatchUpChunks = 128;
 constexpr std::size_t kMaxDeltaBytes = std::size_t{64} << 20;
 constexpr Duration kCallTimeout = milliseconds(3000);
-// Bounds the time for which an unresponsive target holds writes.
+// Bounds the time for which an unresponsive target holds writes, beyond two usual round trips.
 constexpr Duration kFreezeTimeout = milliseconds(500);
 constexpr Duration kRetryDelay = milliseconds(50);
 
@@ -127,7 +127,8 @@ void HandoffDriver::SendDeduplication() {
 void HandoffDriver::CatchUp() {
   // Once one chunk holds the whole delta, the next is what arrives in one round trip.
   const bool is_shrinking =
-      delta_chunks_.size() > 1 || delta_bytes_ < previous_delta_bytes_ / 4 * 3;
+      delta_bytes_ <
+      (delta_chunks_.size() > 1 ? previous_delta_bytes_ : previous_delta_bytes_ / 4 * 3);
   if (delta_bytes_ > kMaxFrozenDeltaBytes && is_shrinking &&
       catch_up_chunk_count_++ < kMaxCatchUpChunks) {
     previous_delta_bytes_ = delta_bytes_;
@@ -257,10 +258,13 @@ void HandoffDriver::SendChunk(wire::HandoffChunk chunk, std::string payload, Ste
       static_cast<double>(chunk.ByteSizeLong() + payload.size()));
   wire::BucketCommand command;
   *command.mutable_chunk() = std::move(chunk);
-  const Duration timeout =
-      frozen_at_ ? *frozen_at_ + kFreezeTimeout - context_.host.runtime.Now() : kCallTimeout;
-  CallTarget(std::move(command), std::move(payload), std::max(timeout, Duration::zero()),
-             ContinueWith(next));
+  const Duration timeout = frozen_at_ ? kFreezeTimeout + 2 * chunk_latency_ : kCallTimeout;
+  CallTarget(std::move(command), std::move(payload), std::min(timeout, kCallTimeout),
+             guard_.Wrap([this, send_time = context_.host.runtime.Now(),
+                          done = ContinueWith(next)](const Status& status) mutable {
+               chunk_latency_ = context_.host.runtime.Now() - send_time;
+               done(status);
+             }));
 }
 
 Callback<Status> HandoffDriver::ContinueWith(Step next) {

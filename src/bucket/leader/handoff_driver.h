@@ -73,6 +73,7 @@ class HandoffDriver {
   std::uint64_t sent_deduplication_version_ = 0;
   std::uint64_t chunk_count_ = 0;
   std::uint64_t checksum_ = 0;
+  Duration chunk_latency_{};  // Of the last chunk.
   std::optional<TimePoint> frozen_at_;
 
   std::unique_ptr<GroupCall> call_;

@@ -115,7 +115,7 @@ void GroupCaller::RecordFailure(const Attempt& attempt, Status error, Duration r
   if (now - attempt.send_time >= attempt.timeout / 2) ++timeout_count_;
   if (code != StatusCode::kOverloaded) retry_.AddFailedPeer(attempt.target);
   Duration delay = ComputeBackoff(context_.runtime, context_.retry_budget, code, retry_).delay;
-  if (code == StatusCode::kNotLeader && HasNewLeader(attempt)) return;
+  if ((code == StatusCode::kNotLeader || attempt.is_relayed) && HasNewLeader(attempt)) return;
   if (attempt.is_relayed) delay = AdjustRelayedBackoff(attempt, delay);
   retry_time_ += std::min(delay, context_.timeout / kClientTimeoutPerMaxBackoff);
 }
@@ -168,11 +168,13 @@ bool GroupCaller::TryStartLookup(const Attempt& attempt, const std::string& key,
   context_.health.SuspectNode(attempt.target, Suspicion::kSlow);
   shared_.leaders.ResolveGroup(
       group_, key, shared_.relays.ListRelays(group_),
-      [this, key, stall, due_time = std::exchange(next_lookup_time_, TimePoint::max()),
+      [this, key, stall, is_relayed = attempt.is_relayed,
+       due_time = std::exchange(next_lookup_time_, TimePoint::max()),
        done = std::move(done)](const Result<LeaderResolver::GroupAnswer>& answer) mutable {
         const bool is_only_slow = answer && answer->reply.is_leader_active() &&
                                   context_.view.FindOwner(key).group == group_;
-        next_lookup_time_ = due_time + (is_only_slow ? stall : Duration{});
+        // A relay that is alive reports a new leader by itself.
+        next_lookup_time_ = due_time + (is_only_slow || is_relayed ? stall : Duration{});
         if (answer) UpdateRelay(key, *answer);
         done();
       });
@@ -202,7 +204,7 @@ bool GroupCaller::HasLostRecipient(const Attempt& attempt) const {
   if (!attempt.is_relayed) return attempt.target.id == attempt.leader && HasNewLeader(attempt);
   const Peer* relay = shared_.relays.FindRelay(group_);
   return HasNewLeader(attempt) ||
-         ((relay == nullptr || *relay != attempt.target) &&
+         ((relay == nullptr || context_.health.GetSuspicion(*relay) < Suspicion::kSilent) &&
           context_.health.GetSuspicion(attempt.target) >= Suspicion::kSilent);
 }
 

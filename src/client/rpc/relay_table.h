@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -9,11 +10,12 @@
 
 namespace rpstore::client {
 
-// The relays that the leaders of hot groups have assigned to this client. Only a successful write
-// ends the relaying: a group that fails is the one that its clients must not flood.
+// The relays that the leaders of hot groups have assigned to this client. Only a successful write,
+// or a long time without any, ends the relaying: a group that fails is the one that its clients
+// must not flood.
 class RelayTable {
  public:
-  explicit RelayTable(const ClusterView& view) : view_(view) {}
+  RelayTable(Runtime& runtime, ClusterView& view) : runtime_(runtime), view_(view) {}
 
   // Returns nullptr if writes go straight to the leader of `group`.
   const Peer* FindRelay(GroupId group) const;
@@ -23,14 +25,26 @@ class RelayTable {
   void SetRelay(GroupId group, const Peer& peer) { ReplaceRelays(group, {peer}); }
   // `reply` answers a request that was addressed to `group`, and whose key `owner` now has.
   void ApplyReply(GroupId group, GroupId owner, const wire::WriteReply& reply);
+  // If `owner`, the group of `key`, has no settled entry, gives it that of a sibling.
+  void InheritSiblingRelay(GroupId owner, const std::string& key);
   // Does nothing if `peer` is not a relay of `group`.
   void ReplaceFailedRelay(GroupId group, const Peer& peer);
 
  private:
+  struct Entry {
+    std::vector<Peer> relays;  // Not empty.
+    TimePoint expiry_time;
+    bool is_settled = false;  // Whether it is shared already, or the leader wants it not to be.
+  };
+
+  std::shared_ptr<Entry> FindEntry(GroupId group) const;
+  void SetEntry(GroupId group, std::shared_ptr<Entry> entry);
   void ReplaceRelays(GroupId group, std::vector<Peer> relays);
 
-  const ClusterView& view_;
-  absl::btree_map<GroupId, std::vector<Peer>> relays_;  // No vector is empty.
+  Runtime& runtime_;
+  ClusterView& view_;
+  // The siblings of a spread range share an entry, so that a failed relay stalls only one write.
+  absl::btree_map<GroupId, std::shared_ptr<Entry>> entries_;
 };
 
 }  // namespace rpstore::client

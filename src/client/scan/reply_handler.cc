@@ -60,7 +60,7 @@ void ScanReplyHandler::RequeueRedirected(const PlannedRequest& request, const Pe
   context_.runtime.HitProbe("client.scan_redirected");
   ++context_.stats.forwards;
   for (const ScanSegment* segment : ListUnanswered(request)) {
-    context_.view.InvalidateOwner(segment->region.range, segment->owner);
+    context_.view.InvalidateOwner(segment->region, segment->owner);
     FetchHistory history = CountForwards(*segment, 1);
     history.redirect = next_hop;
     coverage_.Requeue(*segment, std::move(history));
@@ -100,7 +100,7 @@ void ScanReplyHandler::RequeueRefused(const PlannedRequest& request, const wire:
     const auto refused = coverage_.ListUnanswered(request.id, ParseRegion(piece.range()));
     if (refused.empty()) continue;
     for (const ScanSegment* segment : refused) {
-      if (is_misdirected) context_.view.InvalidateOwner(segment->region.range, segment->owner);
+      if (is_misdirected) context_.view.InvalidateOwner(segment->region, segment->owner);
     }
     FetchHistory history = CountForwards(*refused.front(), reply.header().forwards());
     if (is_misdirected && made_progress) {

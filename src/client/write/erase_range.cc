@@ -74,7 +74,7 @@ class EraseRangeOperation final : public Operation {
       context_.runtime.HitProbe("client.unanswered_erasure_divided");
       may_have_erased_ = true;
     }
-    context_.view.InvalidateOwner(region.range, erasure_.owner);
+    context_.view.InvalidateOwner(region, erasure_.owner);
     const Backoff backoff =
         ComputeBackoff(context_.runtime, context_.retry_budget, status.code(), retry_);
     if (context_.runtime.Now() + backoff.delay >= deadline_) {

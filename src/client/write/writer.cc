@@ -87,7 +87,7 @@ void Writer::ApplyStatuses(WritePart part, ReplyStatuses& statuses, const OwnerH
       continue;
     }
     if (status.code() == StatusCode::kMisdirected) {
-      context_.view.InvalidateOwner(KeyRange::ForKey(mutation.key), refuser);
+      context_.view.InvalidateOwner(KeyRegion::ForKey(mutation.key), refuser);
     }
     history.unanswered |= status.code() == StatusCode::kOutcomeUnknown;
     history.last_error = std::move(status);
@@ -118,8 +118,10 @@ void Writer::RoutePart(WritePart part) {
 }
 
 void Writer::RouteUniformPart(WritePart part) {
-  if (const GroupId group = part.FindFirstOwner(context_.view).group; group != GroupId{}) {
-    const QueueId id(group, part.CountWireBytes() > kMaxUncreditedPayloadBytes ? 1 : 0);
+  if (const OwnerHint owner = part.FindFirstOwner(context_.view); owner.group != GroupId{}) {
+    if (owner.has_siblings)
+      shared_.callers.relays.InheritSiblingRelay(owner.group, part.GetFirstKey());
+    const QueueId id(owner.group, part.CountWireBytes() > kMaxUncreditedPayloadBytes ? 1 : 0);
     return EnqueuePart(id, std::move(part));
   }
   if (!std::exchange(part.history.has_missed_image, true) && TryHoldForLookup(part)) return;

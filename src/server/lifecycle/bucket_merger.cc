@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "placement/move_planning.h"
-#include "routing/wire_conversion.h"
 
 namespace rpstore {
 namespace {
@@ -49,28 +48,10 @@ void BucketMerger::RunRound() {
       // If every bucket of a stranded run moved up at once, none would meet its neighbor.
       if (now - since >= min_idle_time && context_.runtime.random()() % 2 == 0 &&
           handoff_count++ < kMaxHandoffsPerRound) {
-        HandToUpperNeighbor(id, range);
+        mover_.MoveToOwner(id, range, range.high);
       }
     }
   }
-}
-
-void BucketMerger::HandToUpperNeighbor(GroupId source, const KeyRange& range) {
-  wire::LocateRequest request;
-  request.set_key(range.high);
-  request.mutable_header()->set_timeout_ms(LifecycleContext::kCallTimeout / 1ms);
-  auto move_range = [this, source, range](const Result<Incoming>& incoming) {
-    wire::LocateReply reply;
-    if (!incoming || !incoming->ParseBody(reply)) return;
-    for (const wire::Bucket& message : reply.header().adjustment().buckets()) {
-      const BucketDescriptor neighbor = FromWire(message);
-      if (!neighbor.range.Contains(range.high) || neighbor.group == source) continue;
-      context_.runtime.HitProbe("placement.merge_handoff");
-      return mover_.MoveRange(source, range, neighbor.group, [](const Status& /*status*/) {});
-    }
-  };
-  context_.transport.Call(context_.membership.self().peer, MessageType::kLocate, request, {},
-                          LifecycleContext::kCallTimeout, context_.Guard(std::move(move_range)));
 }
 
 }  // namespace rpstore

@@ -20,8 +20,6 @@ class BucketMerger {
   void RunRound();
 
  private:
-  void HandToUpperNeighbor(GroupId source, const KeyRange& range);
-
   LifecycleContext& context_;
   RangeMover& mover_;
   TimePoint next_round_time_;

@@ -78,7 +78,7 @@ void BucketScatterer::StartHandoff(GroupId source, const std::string& key) {
                                ? targets.front()
                                : targets.back();
   ++handoff_count_;
-  mover_.MoveRange(source, stats[0].descriptor.range, best->group, [this](const Status& status) {
+  mover_.MoveRange(source, {stats[0].descriptor.range}, best->group, [this](const Status& status) {
     if (status.ok()) context_.runtime.HitProbe("placement.scatter");
     --handoff_count_;
     context_.runtime.Post(context_.Guard([this] { StartHandoffs(); }));

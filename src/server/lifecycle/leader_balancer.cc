@@ -33,6 +33,12 @@ void LeaderBalancer::RunRound() {
   if (std::exchange(eligible_node_count_, node_count) != node_count) {
     node_change_end_time_ = context_.runtime.Now() + kSheddingPeriod;
   }
+  const NodeInfo& self = context_.membership.self();
+  if (placement::IsEligible(self) && !placement::HasDiskPressure(self) &&
+      context_.runtime.Now() >= std::max(takeover_end_time_, node_change_end_time_)) {
+    excess_round_count_ = imbalanced_round_count_ = 0;
+    return;
+  }
   const placement::LoadModel model(context_.membership.nodes(), context_.GetMeans());
   const std::vector<placement::LedGroup> groups = ListTransferableGroups();
   if (!ShedExcessLoad(model, groups)) BalanceCounts(model, groups);
@@ -65,7 +71,8 @@ std::vector<placement::LedGroup> LeaderBalancer::ListTransferableGroups() const 
       }
     }
     if (const BucketGroup* group = context_.buckets.FindGroup(replica->group())) {
-      const placement::RequestRates rates{group->GetWritesPerSecond(), group->GetReadsPerSecond()};
+      const placement::RequestRates rates{group->GetWritesPerSecond(), group->GetReadsPerSecond(),
+                                          group->GetSentBytesPerSecond()};
       groups.back().load = rates.GetLeaderLoad();
     }
   }
@@ -75,8 +82,7 @@ std::vector<placement::LedGroup> LeaderBalancer::ListTransferableGroups() const 
 bool LeaderBalancer::ShedExcessLoad(const placement::LoadModel& model,
                                     const std::vector<placement::LedGroup>& groups) {
   const TimePoint now = context_.runtime.Now();
-  const bool has_excess = now < std::max(takeover_end_time_, node_change_end_time_) &&
-                          placement::IsEligible(context_.membership.self()) &&
+  const bool has_excess = placement::IsEligible(context_.membership.self()) &&
                           placement::HasExcessLoad(model, context_.GetSelfId());
   excess_round_count_ = has_excess ? std::min(excess_round_count_ + 1, kRoundsBeforeShedding) : 0;
   if (excess_round_count_ < kRoundsBeforeShedding || !IsGossipedLeaderCountCurrent()) return false;

@@ -15,6 +15,7 @@
 #include "server/lifecycle/range_balancer.h"
 #include "server/lifecycle/restart_confirmer.h"
 #include "server/lifecycle/route_collector.h"
+#include "server/lifecycle/tail_gatherer.h"
 
 namespace rpstore {
 namespace {
@@ -62,6 +63,7 @@ class NodeLifecycle final : public Lifecycle {
     DeleteRetiredReplicas();
     PublishRoutes();
     load_reporter_.ReportLoad();
+    follower_reads_.SendReports();
     if (context_.membership.cluster_id() == ClusterId{}) return;
     initializer_.CreateFirstBucket([](const Status& /*status*/) {});
     founder_.FoundMissingGroups();
@@ -69,6 +71,7 @@ class NodeLifecycle final : public Lifecycle {
     confirmer_.RunRound();
     leader_balancer_.RunRound();
     range_balancer_.RunRound();
+    gatherer_.RunRound();
     merger_.RunRound();
   }
 
@@ -111,9 +114,11 @@ class NodeLifecycle final : public Lifecycle {
   RestartConfirmer restart_confirmer_{context_};
   RouteCollector route_collector_{context_};
   LeaderBalancer leader_balancer_{context_};
-  RangeMover mover_{context_};
+  FollowerReads follower_reads_{context_};
+  RangeMover mover_{context_, follower_reads_};
   RangeBalancer range_balancer_{context_, mover_};
   BucketScatterer scatterer_{context_, mover_};
+  TailGatherer gatherer_{context_, mover_};
   BucketMerger merger_{context_, mover_};
   std::unique_ptr<Timer> round_timer_;
 };

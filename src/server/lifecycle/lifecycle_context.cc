@@ -36,6 +36,11 @@ NodeLoad LifecycleContext::MeasureRates() const {
     load.writes_per_second += writes_per_second;
     if (group->replica().IsLeader()) load.leader_writes_per_second += writes_per_second;
     load.reads_per_second += static_cast<std::uint64_t>(group->GetReadsPerSecond());
+    load.sent_bytes_per_second += static_cast<std::uint64_t>(group->GetSentBytesPerSecond());
+  }
+  // Otherwise the sample of an idle node would keep changing, and be sent every second.
+  if (load.writes_per_second + load.reads_per_second > 0) {
+    load.busy_percent = static_cast<std::uint32_t>(100 * runtime.GetLoad().busy_fraction);
   }
   return load;
 }

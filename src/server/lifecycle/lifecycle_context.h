@@ -23,7 +23,7 @@ class LifecycleContext : public NodeContext {
   // Valid until control returns to the loop.
   const placement::Topology& GetTopology();
   const placement::ClusterMeans& GetMeans();
-  // Returns this node's current load, with only the request rates set.
+  // Returns this node's current load, with only the rates and busy_percent set.
   NodeLoad MeasureRates() const;
   // Returns nullptr unless this node leads `group`.
   BucketGroup* FindLedGroup(GroupId group) const;

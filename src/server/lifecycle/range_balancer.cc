@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "placement/move_planning.h"
+#include "placement/slot_planning.h"
 
 namespace rpstore {
 namespace {
@@ -29,8 +30,8 @@ constexpr double kMinDivisionWritesPerSecond = 3 * placement::kMinPartLoad;
 constexpr std::size_t kOffersPerSlice = 3;
 
 // Indexed by MoveReason.
-constexpr std::array<std::string_view, 6> kReasonNames = {"spread",   "rotate",  "rebalance",
-                                                          "evacuate", "scatter", "divide"};
+constexpr std::array<std::string_view, 7> kReasonNames = {
+    "relieve", "rotate", "rebalance", "evacuate", "scatter", "divide", "spread"};
 
 // Gives each of `slices` its groups from the end of `subtree`. If the first group of a slice
 // refuses, the next one takes its place.
@@ -54,20 +55,30 @@ std::vector<placement::PlannedMove> OfferSlices(const std::vector<placement::Div
   return plan;
 }
 
+std::vector<placement::RangeMove> ListCandidates(const placement::GroupProfile& profile,
+                                                 const placement::ClusterMeans& means,
+                                                 const ShedGoal& goal, Duration goal_age) {
+  if (goal.reason == MoveReason::kSpread) return placement::PlanSpreads(profile, means);
+  if (goal.load == 0) return placement::PlanDataMoves(profile.buckets, goal);
+  return placement::ListLoadParts(profile, means, goal, goal_age);
+}
+
 }  // namespace
 
 RangeBalancer::RangeBalancer(LifecycleContext& context, RangeMover& mover)
     : context_(context), mover_(mover) {
   mover_.SetAcceptanceListener([this](const placement::RangeOffer& offer) {
-    if (offer.reason != MoveReason::kDivide) return;
     GroupState& state = GetState(offer.target);
+    state.arrival_deadline = context_.runtime.Now() + kSettlingTime;
+    if (!busy_timer_) ScheduleBusyRound();
+    if (offer.reason != MoveReason::kDivide) return;
     state.division_time = context_.runtime.Now();
     state.subtree = offer.subtree;
-    if (!state.subtree.empty()) ScheduleBusyRound();
   });
 }
 
 void RangeBalancer::RunRound() {
+  busy_timer_.reset();
   std::erase_if(states_, [this](const auto& entry) { return !context_.FindLedGroup(entry.first); });
   for (BucketGroup* group : context_.buckets.groups()) {
     if (!group->replica().IsLeader()) continue;
@@ -81,7 +92,8 @@ void RangeBalancer::RunRound() {
       return now - entry.second > placement::kMoveHoldTime;
     });
     if (!mover_.IsMoving(id)) BalanceGroup(*group, state);
-    if (group->GetWritesPerSecond() >= kBusyWritesPerSecond || !state.subtree.empty()) {
+    if (group->GetWritesPerSecond() >= kBusyWritesPerSecond || !state.subtree.empty() ||
+        context_.runtime.Now() < state.arrival_deadline) {
       ScheduleBusyRound();
     }
   }
@@ -98,7 +110,7 @@ RangeBalancer::GroupState& RangeBalancer::GetState(GroupId group) {
 
 void RangeBalancer::BalanceGroup(BucketGroup& group, GroupState& state) {
   const TimePoint now = context_.runtime.Now();
-  placement::GroupLoad load = RangeMover::MeasureGroup(group);
+  placement::GroupLoad load = mover_.MeasureGroup(group);
   auto start_times = std::exchange(state.goal_start_times, {});
   load.rotation_age = now - start_times.try_emplace(MoveReason::kRotate, now).first->second;
   const placement::LoadModel model = mover_.BuildLoadModel();
@@ -128,7 +140,8 @@ void RangeBalancer::BalanceGroup(BucketGroup& group, GroupState& state) {
                    move = planned.move](const Status& status) {
       FinishMove(id, reason, move, status);
     };
-    mover_.OfferRange(planned.move.range, std::move(planned.offers), std::move(finish));
+    mover_.OfferRange({planned.move.range, planned.move.slots}, std::move(planned.offers),
+                      std::move(finish));
   }
 }
 
@@ -163,13 +176,8 @@ RangeBalancer::MovePlan RangeBalancer::PlanMoves(BucketGroup& group,
                                                  const placement::LoadModel& model,
                                                  placement::GroupLoad load, GroupState& state) {
   const ClusterSettings& settings = context_.membership.settings();
-  const std::vector<BucketStats> buckets = group.ListBucketStats(KeyRange::All());
-  const std::vector<placement::HotSpot> spots =
-      placement::FindHotSpots(buckets, group.SampleRecentKeys());
-  const auto estimate_bytes = [&group](const KeyRange& range) {
-    return group.EstimateBytes(range);
-  };
-  const placement::GroupProfile profile{buckets, spots, settings.load_split, estimate_bytes};
+  const placement::GroupProfile profile = mover_.BuildProfile(group);
+  const std::vector<placement::HotSpot>& spots = profile.spots;
   if (ShouldDivide(model, state, placement::GetDivisibleWriteRate(spots))) {
     std::vector<GroupId> subtree = state.subtree;
     if (!state.division_time) {
@@ -199,8 +207,7 @@ RangeBalancer::MovePlan RangeBalancer::PlanMoves(BucketGroup& group,
     const Duration goal_age =
         now - state.goal_start_times.try_emplace(goal.reason, now).first->second;
     std::vector<placement::RangeMove> candidates =
-        goal.load == 0 ? placement::PlanDataMoves(buckets, goal)
-                       : placement::ListLoadParts(profile, model.means(), goal, goal_age);
+        ListCandidates(profile, model.means(), goal, goal_age);
     std::erase_if(candidates, [&state](const placement::RangeMove& move) {
       return state.cut_times.contains(move.range.high);
     });
@@ -222,8 +229,8 @@ void RangeBalancer::FinishMove(GroupId group, MoveReason reason, const placement
                                const Status& status) {
   const std::string_view name = kReasonNames.at(ToInteger(reason));
   spdlog::debug("group {:016x}: {} of {} (load {:.0f}, {} bytes): {}", ToInteger(group), name,
-                move.range.ToString(), move.rates.GetLeaderLoad(), move.size_bytes,
-                status.ToString());
+                KeyRegion{move.range, move.slots}.ToString(), move.rates.GetLeaderLoad(),
+                move.size_bytes, status.ToString());
   if (!status.ok()) return;
   context_.metrics
       .GetCounter(fmt::format("placement_{}_moves_total", name),

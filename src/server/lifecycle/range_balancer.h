@@ -26,6 +26,7 @@ class RangeBalancer {
     TimePoint next_round_time;
     TimePoint last_balanced_time;  // When the group last had no goal, or moved a range.
     TimePoint leadership_start_time;
+    TimePoint arrival_deadline;  // Until then, an accepted range may make the group busy.
     std::map<placement::MoveReason, TimePoint> goal_start_times;
     // When each recent tail cut was made. The keys just below one still look busy in the sample.
     std::map<std::string, TimePoint> cut_times;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "routing/wire_conversion.h"
+
 namespace rpstore {
 namespace {
 
@@ -18,6 +20,7 @@ wire::RangeOfferRequest EncodeOffer(const placement::RangeOffer& offer) {
   request.set_source_leader(ToInteger(offer.source.leader));
   request.set_writes_per_second(offer.rates.writes_per_second);
   request.set_reads_per_second(offer.rates.reads_per_second);
+  request.set_sent_bytes_per_second(offer.rates.sent_bytes_per_second);
   request.set_size_bytes(offer.size_bytes);
   request.set_max_node_load(offer.max_node_load);
   request.set_source_size_bytes(static_cast<std::uint64_t>(offer.source_size_bytes));
@@ -32,7 +35,8 @@ placement::RangeOffer DecodeOffer(const wire::RangeOfferRequest& request) {
       .reason = static_cast<placement::MoveReason>(request.reason()),
       .target = GroupId{request.target_group()},
       .source = {.leader = NodeId{request.source_leader()}},
-      .rates = {request.writes_per_second(), request.reads_per_second()},
+      .rates = {request.writes_per_second(), request.reads_per_second(),
+                request.sent_bytes_per_second()},
       .size_bytes = request.size_bytes(),
       .max_node_load = request.max_node_load(),
       .source_size_bytes = static_cast<double>(request.source_size_bytes()),
@@ -45,20 +49,31 @@ placement::RangeOffer DecodeOffer(const wire::RangeOfferRequest& request) {
 
 }  // namespace
 
-RangeMover::RangeMover(LifecycleContext& context) : context_(context) {
+RangeMover::RangeMover(LifecycleContext& context, const FollowerReads& follower_reads)
+    : context_(context), follower_reads_(follower_reads) {
   context_.SetHandler<wire::RangeOfferRequest>(
       MessageType::kOfferRange, [this](const auto& request, const Incoming& incoming) {
         context_.ReplyWithStatus(incoming.reply_token, AdmitRange(DecodeOffer(request)));
       });
 }
 
-placement::GroupLoad RangeMover::MeasureGroup(BucketGroup& group) {
-  return {group.replica().GetRoute(),
-          {group.GetWritesPerSecond(), group.GetReadsPerSecond()},
-          group.EstimateBytes(KeyRange::All())};
+placement::GroupLoad RangeMover::MeasureGroup(BucketGroup& group) const {
+  placement::RequestRates rates = follower_reads_.GetRates(group.replica().group());
+  rates.Add({group.GetWritesPerSecond(), group.GetReadsPerSecond(), group.GetSentBytesPerSecond()});
+  return {group.replica().GetRoute(), rates, group.EstimateBytes(KeyRange::All())};
 }
 
-void RangeMover::OfferRange(const KeyRange& range, std::deque<placement::RangeOffer> offers,
+placement::GroupProfile RangeMover::BuildProfile(BucketGroup& group) const {
+  placement::GroupProfile profile{
+      .buckets = group.ListBucketStats(KeyRange::All()),
+      .load_split = context_.membership.settings().load_split,
+      .estimate_bytes = [&group](const KeyRange& range) { return group.EstimateBytes(range); }};
+  follower_reads_.AddRates(group.replica().group(), profile.buckets);
+  profile.spots = placement::FindHotSpots(profile.buckets, group.SampleRecentKeys());
+  return profile;
+}
+
+void RangeMover::OfferRange(const KeyRegion& region, std::deque<placement::RangeOffer> offers,
                             Callback<Status> done) {
   const Membership& membership = context_.membership;
   while (!offers.empty()) {
@@ -70,19 +85,20 @@ void RangeMover::OfferRange(const KeyRange& range, std::deque<placement::RangeOf
     }
     const auto move =
         forecast_.AddMove(placement::ComputeLoadChanges(offer.source, route->second, offer.rates));
-    auto handle_reply = [this, range, source = offer.source.group, target = offer.target, move,
+    auto handle_reply = [this, region, source = offer.source.group, target = offer.target, move,
                          offers = std::move(offers),
-                         done = TrackMove(offer.source.group, range, std::move(done))](
+                         done = TrackMove(offer.source.group, region.range, std::move(done))](
                             const Status& status) mutable {
       if (!status.ok()) {
         forecast_.CancelMove(move);
         context_.runtime.HitProbe("placement.offer_refused");
-        return OfferRange(range, std::move(offers), std::move(done));
+        return OfferRange(region, std::move(offers), std::move(done));
       }
-      MoveRange(source, range, target, [this, move, done = std::move(done)](Status result) mutable {
-        result.ok() ? forecast_.CompleteMove(move) : forecast_.CancelMove(move);
-        done(std::move(result));
-      });
+      MoveRange(source, region, target,
+                [this, move, done = std::move(done)](Status result) mutable {
+                  result.ok() ? forecast_.CompleteMove(move) : forecast_.CancelMove(move);
+                  done(std::move(result));
+                });
     };
     return context_.CallForStatus(membership.nodes().at(route->second.leader).peer,
                                   MessageType::kOfferRange, EncodeOffer(offer),
@@ -91,9 +107,10 @@ void RangeMover::OfferRange(const KeyRange& range, std::deque<placement::RangeOf
   done({StatusCode::kOverloaded, "no group accepted the range"});
 }
 
-void RangeMover::MoveRange(GroupId source, const KeyRange& range, GroupId target,
+void RangeMover::MoveRange(GroupId source, const KeyRegion& region, GroupId target,
                            Callback<Status> done) {
-  auto hand_off = [this, source, range, target,
+  const KeyRange& range = region.range;
+  auto hand_off = [this, source, region, target,
                    done = TrackMove(source, range, std::move(done))](const Status& status) mutable {
     if (!status.ok()) return done(status);
     BucketGroup* group = context_.FindLedGroup(source);
@@ -102,13 +119,32 @@ void RangeMover::MoveRange(GroupId source, const KeyRange& range, GroupId target
     if (route == context_.membership.groups().end()) {
       return done(MakeStatus(StatusCode::kNotFound, "group {:016x} is unknown", ToInteger(target)));
     }
-    group->HandOff(range, route->second, std::move(done));
+    group->HandOff(region.range, region.slots, route->second, std::move(done));
   };
   SplitAtBound(source, range.low,
                [this, source, range, hand_off = std::move(hand_off)](const Status& status) mutable {
                  if (!status.ok()) return hand_off(status);
                  SplitAtBound(source, range.high, std::move(hand_off));
                });
+}
+
+void RangeMover::MoveToOwner(GroupId source, const KeyRange& range, const std::string& key) {
+  wire::LocateRequest request;
+  request.set_key(key);
+  request.mutable_header()->set_timeout_ms(LifecycleContext::kCallTimeout /
+                                           std::chrono::milliseconds(1));
+  auto move_range = [this, source, range, key](const Result<Incoming>& incoming) {
+    wire::LocateReply reply;
+    if (!incoming || !incoming->ParseBody(reply)) return;
+    for (const wire::Bucket& message : reply.header().adjustment().buckets()) {
+      const BucketDescriptor owner = FromWire(message);
+      if (!owner.Contains(key) || owner.group == source) continue;
+      context_.runtime.HitProbe("placement.merge_handoff");
+      return MoveRange(source, {range}, owner.group, [](const Status& /*status*/) {});
+    }
+  };
+  context_.transport.Call(context_.membership.self().peer, MessageType::kLocate, request, {},
+                          LifecycleContext::kCallTimeout, context_.Guard(std::move(move_range)));
 }
 
 bool RangeMover::IsMoveBound(const std::string& key) const {

@@ -3,7 +3,9 @@
 #include <map>
 #include <vector>
 
+#include "placement/load_partitioning.h"
 #include "placement/target_selection.h"
+#include "server/lifecycle/follower_reads.h"
 #include "server/lifecycle/load_forecast.h"
 
 namespace rpstore {
@@ -11,18 +13,21 @@ namespace rpstore {
 // Carries out planned moves for the groups that this node leads, and answers the offers of others.
 class RangeMover {
  public:
-  explicit RangeMover(LifecycleContext& context);
+  RangeMover(LifecycleContext& context, const FollowerReads& follower_reads);
 
-  // Returns the current figures of `group`, which this node leads.
-  static placement::GroupLoad MeasureGroup(BucketGroup& group);
+  // Both return the current figures of `group`, which this node leads.
+  placement::GroupLoad MeasureGroup(BucketGroup& group) const;
+  placement::GroupProfile BuildProfile(BucketGroup& group) const;
   // Includes the moves in progress. Valid until control returns to the loop.
   placement::LoadModel BuildLoadModel() { return forecast_.BuildModel(); }
 
-  // Makes each of `offers` in turn, and moves `range` to the first target that accepts.
-  void OfferRange(const KeyRange& range, std::deque<placement::RangeOffer> offers,
+  // Makes each of `offers` in turn, and moves `region` to the first target that accepts.
+  void OfferRange(const KeyRegion& region, std::deque<placement::RangeOffer> offers,
                   Callback<Status> done);
-  // Splits the buckets that cross the bounds of `range`, and hands it off to `target`.
-  void MoveRange(GroupId source, const KeyRange& range, GroupId target, Callback<Status> done);
+  // Splits the buckets that cross the bounds of `region`, and hands it off to `target`.
+  void MoveRange(GroupId source, const KeyRegion& region, GroupId target, Callback<Status> done);
+  // Moves `range` to the owner of `key`, unless that is `source`.
+  void MoveToOwner(GroupId source, const KeyRange& range, const std::string& key);
   // Both concern the offers and moves that are in progress.
   bool IsMoving(GroupId source) const { return moving_ranges_.contains(source); }
   bool IsMoveBound(const std::string& key) const;
@@ -39,6 +44,7 @@ class RangeMover {
   void SplitAtBound(GroupId source, const std::string& key, Callback<Status> done);
 
   LifecycleContext& context_;
+  const FollowerReads& follower_reads_;
   LoadForecast forecast_{context_};
   std::multimap<GroupId, KeyRange> moving_ranges_;
   Callback<const placement::RangeOffer&> on_accepted_;

@@ -1,14 +1,12 @@
 #include "server/requests/locate_service.h"
 
+#include "routing/wire_conversion.h"
+
 namespace rpstore {
 
 LocateService::LocateService(const NodeContext& context, Locator& locator, Forwarder& forwarder,
-                             SharedLookups& lookups, const WriteRelay& relay)
-    : context_(context),
-      locator_(locator),
-      forwarder_(forwarder),
-      lookups_(lookups),
-      relay_(relay) {
+                             SharedLookups& lookups)
+    : context_(context), locator_(locator), forwarder_(forwarder), lookups_(lookups) {
   context.transport.SetHandler(MessageType::kLocate,
                                [this](const Incoming& incoming) { HandleRequest(incoming); });
 }
@@ -32,9 +30,12 @@ void LocateService::HandleRequest(const Incoming& incoming) {
       return context_.transport.Reply(incoming.reply_token, *reply, {});
     }
   }
-  if (BucketGroup* group = context_.buckets.FindOwner(request.key(), target.GetFirstSlot())) {
-    return AnswerAsOwner(request, *group, incoming.reply_token);
+  BucketGroup* owner = context_.buckets.FindOwner(request.key(), target.GetFirstSlot());
+  BucketGroup* presumed_owner = context_.buckets.FindGroup(GroupId{request.group()});
+  if (presumed_owner != nullptr && presumed_owner != owner) {
+    return AnswerAsFormerOwner(target, *presumed_owner, incoming.reply_token);
   }
+  if (owner != nullptr) return AnswerAsOwner(request, *owner, incoming.reply_token);
   forwarder_.ForwardToOwner(
       std::make_unique<ForwardedLocate>(std::move(request), target, incoming.reply_token));
 }
@@ -42,15 +43,20 @@ void LocateService::HandleRequest(const Incoming& incoming) {
 void LocateService::AnswerPoll(const wire::LocateRequest& request, ReplyToken token) {
   auto send_reply = [this, token](const Result<wire::LocateReply>& reply) {
     if (!reply) return context_.transport.ReplyError(token, reply.error());
-    for (const wire::Route& route : reply->header().adjustment().routes()) {
-      if (!reply->is_leader_active() || !relay_.IsLeaderSilent(route)) continue;
-      context_.runtime.HitProbe("relay.cut_off_from_leader");
-      return context_.transport.ReplyError(
-          token, {StatusCode::kNotLeader, "the leader answers its followers, but not this relay"});
-    }
     context_.transport.Reply(token, *reply, {});
   };
   lookups_.FindOwner({GroupId{request.group()}, request.key()}, request.header(), send_reply);
+}
+
+// The sender needs the group's leader now, and the index page may have failed with the old one.
+void LocateService::AnswerAsFormerOwner(const RoutingTarget& target, BucketGroup& group,
+                                        ReplyToken token) {
+  wire::LocateReply reply;
+  reply.set_is_leader_active(IsLeaderActive(group.replica()));
+  wire::ImageAdjustment& adjustment = *reply.mutable_header()->mutable_adjustment();
+  ToWire(group.replica().GetRoute(), *adjustment.add_routes());
+  locator_.adjustments().Append(locator_.ListHints(target), adjustment);
+  context_.transport.Reply(token, reply, {});
 }
 
 void LocateService::AnswerAsOwner(const wire::LocateRequest& request, BucketGroup& group,

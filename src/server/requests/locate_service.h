@@ -1,7 +1,6 @@
 #pragma once
 
 #include "server/requests/shared_lookups.h"
-#include "server/requests/write_relay.h"
 
 namespace rpstore {
 
@@ -9,19 +8,19 @@ namespace rpstore {
 class LocateService {
  public:
   LocateService(const NodeContext& context, Locator& locator, Forwarder& forwarder,
-                SharedLookups& lookups, const WriteRelay& relay);
+                SharedLookups& lookups);
 
  private:
   void HandleRequest(const Incoming& incoming);
   // For a client whose writes are stalled.
   void AnswerPoll(const wire::LocateRequest& request, ReplyToken token);
+  void AnswerAsFormerOwner(const RoutingTarget& target, BucketGroup& group, ReplyToken token);
   void AnswerAsOwner(const wire::LocateRequest& request, BucketGroup& group, ReplyToken token);
 
   const NodeContext& context_;
   Locator& locator_;
   Forwarder& forwarder_;
   SharedLookups& lookups_;
-  const WriteRelay& relay_;
 };
 
 }  // namespace rpstore

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -10,69 +11,56 @@ namespace rpstore {
 
 struct RequestOrigin {
   NodeId relay{};  // Zero if the request was not relayed.
-  int batch_size = 0;
+  bool is_closed_loop = false;
+  std::uint32_t relay_busy_percent = 0;
 };
 
-// Decides which groups led by this node are hot, and assigns their clients to relays.
+// Decides which groups led by this node need relays, and assigns their clients to them.
 //
-// With c requests pending on average and k relays that each keep one batch in flight, the leader
-// receives k messages per commit latency and a relay c / k. The square root of c equalizes the two.
+// A client's id selects one of the group's delegates. Each relay thus gets an equal share from the
+// first request on, with no feedback that an overload could delay.
 class RelaySelector {
  public:
-  explicit RelaySelector(const NodeContext& context);
+  using DelegateLister = std::function<std::vector<const Peer*>(GroupId)>;
+
+  RelaySelector(const NodeContext& context, DelegateLister list_delegates);
 
   // Records a small request that `group` has answered after `latency`, and sets the relay fields of
   // `reply`.
   void RecordRequest(GroupId group, std::uint64_t client_id, RequestOrigin origin, TimePoint now,
                      Duration latency, wire::WriteReply& reply);
-  // If `is_busy`, other nodes are preferred to `relay` for some seconds.
-  void RecordBatch(NodeId relay, bool is_busy);
-  bool HasHotGroup() const;
+  void RecordBatch(NodeId relay);
   // Returns the time between one relay's batches that limits this node's total rate of batches.
   Duration GetBatchInterval() const;
+  // Returns the size of a batch that limits the bytes that all relays have in flight to this node.
+  std::size_t GetMaxBatchBytes() const;
 
  private:
-  enum class Liveness : std::uint8_t { kUnknown, kConfirmed, kUnreachable };
-  struct Relay {
-    Peer peer;
-    std::size_t request_count = 0;  // In the current window.
-    double share = 0;               // Its requests in the last window, divided by the mean.
-    TimePoint first_assignment_time = TimePoint::max();
-    Liveness liveness = Liveness::kUnknown;
-  };
   struct GroupTraffic {
-    std::size_t request_count = 0;  // In the current window, as is `total_latency`.
+    std::size_t request_count = 0;  // In the current window, as are the next two.
+    std::size_t relayed_count = 0;
     Duration total_latency{};
-    std::vector<Relay> relays;
-    TimePoint shrink_time;  // `relays` does not shrink before it.
-    bool lacks_relays = false;
-    bool has_relayed_request = false;  // In the current window.
-    int relayed_window_count = 0;      // Consecutive windows before it that had one.
+    int window_count = 0;
+    double pending_count = 0;  // The mean of the last window.
+    std::vector<Peer> relays;  // Empty unless the group needs them.
+    TimePoint release_time;    // The relays stay until then.
   };
 
-  void AssignRelays(std::vector<Relay>& relays, bool has_relay, TimePoint now,
-                    wire::WriteReply& reply);
-  // Starts a ping of `peer`, unless it has just sent a batch.
-  Relay CreateRelay(const Peer& peer);
-  void RecordLiveness(NodeId node, Liveness liveness);
-  // Returns whether `traffic` has no relays, but will be hot whenever the window ends.
-  bool IsBecomingHot(const GroupTraffic& traffic) const;
-  double ComputeMinHotRate(std::chrono::duration<double> elapsed) const;
+  void AssignRelays(const GroupTraffic& traffic, std::uint64_t client_id, RequestOrigin origin,
+                    wire::WriteReply& reply) const;
+  bool NeedsRelays(GroupId group, const GroupTraffic& traffic, Duration window) const;
   void FinishWindow(TimePoint now);
-  void RemoveSilentRelays(GroupTraffic& traffic, TimePoint now);
-  bool IsEligible(NodeId node) const;
-  // Returns the nodes that could join `relays`, the best one last.
-  std::vector<const Peer*> RankCandidates(GroupId group, const std::vector<Relay>& relays);
-  void ResizeRelays(GroupId group, GroupTraffic& traffic, std::size_t relay_count);
+  std::vector<Peer> ListRelays(GroupId group) const;
+  void PingIfUnconfirmed(const Peer& relay);
 
   const NodeContext& context_;
+  DelegateLister list_delegates_;
   TimePoint window_start_;
-  std::uint64_t window_salt_ = 0;
-  double min_hot_rate_;                     // In requests per second, as of the last window.
+  double min_rate_;                         // In requests per second, as of the last window.
   std::map<GroupId, GroupTraffic> groups_;  // Those with a request in this or the last window.
-  std::map<NodeId, TimePoint> busy_until_;
-  std::map<NodeId, TimePoint> silent_until_;
-  std::map<NodeId, TimePoint> last_batch_times_;  // Those in this or the last window.
+  // Both hold recent times only. A contact is a batch or the answer to a ping.
+  std::map<NodeId, TimePoint> last_batch_times_;
+  std::map<NodeId, TimePoint> last_contact_times_;
   CallbackGuard guard_;
 };
 

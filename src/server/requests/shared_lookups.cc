@@ -13,8 +13,8 @@ using std::chrono::milliseconds;
 
 constexpr std::size_t kMaxWaiters = 8192;
 constexpr std::size_t kDelegateCount = 32;
-// Fewer simultaneous questions in the whole cluster are no reason for the extra hop of a relay.
-constexpr int kMinHotQuestionCount = 64;
+// Fewer simultaneous queries in the whole cluster are no reason for the extra hop of a relay.
+constexpr int kMinHotQueryCount = 64;
 constexpr int kMaxRounds = 3;
 constexpr Duration kFirstRoundTimeout = milliseconds(60);  // Doubles with each round.
 constexpr milliseconds kRequestTimeout{500};
@@ -69,30 +69,29 @@ bool SharedLookups::CanAnswer(GroupId group) const {
                             : locator_.adjustments().FindRoute(group).has_value();
 }
 
-SharedLookups::LookupId SharedLookups::GetLookupId(const Question& question) const {
-  if (question.group != GroupId{}) return {question.group, ""};
-  return {GroupId{}, locator_.pages().FindPage(KeyRange::ForKey(question.key)).low};
+SharedLookups::LookupId SharedLookups::GetLookupId(const Query& query) const {
+  if (query.group != GroupId{}) return {query.group, ""};
+  return {GroupId{}, locator_.pages().FindPage(KeyRange::ForKey(query.key)).low};
 }
 
-bool SharedLookups::HasLookup(const Question& question) const {
-  return lookups_.contains(GetLookupId(question));
+bool SharedLookups::HasLookup(const Query& query) const {
+  return lookups_.contains(GetLookupId(query));
 }
 
-void SharedLookups::FindOwner(Question question, const wire::RequestHeader& header,
-                              Completion done) {
-  const LookupId id = GetLookupId(question);
+void SharedLookups::FindOwner(Query query, const wire::RequestHeader& header, Completion done) {
+  const LookupId id = GetLookupId(query);
   Lookup& lookup = lookups_[id];
-  const bool is_first = lookup.question_count++ == 0;
+  const bool is_first = lookup.query_count++ == 0;
   if (is_first) {
     *lookup.request.mutable_header() = header;
     lookup.request.mutable_header()->set_timeout_ms(kRequestTimeout.count());
-    lookup.request.set_key(question.key);
+    lookup.request.set_key(query.key);
   } else {
     context_.runtime.HitProbe("lookup.shared");
     shared_answers_.Increment();
   }
-  if (lookup.reply) return done(MakeAnswer(lookup, question));
-  lookup.waiters.emplace_back(std::move(question), std::move(done));
+  if (lookup.reply) return done(MakeAnswer(lookup, query));
+  lookup.waiters.emplace_back(std::move(query), std::move(done));
   ++waiter_count_;
   if (is_first) StartRound(id);
 }
@@ -146,9 +145,11 @@ void SharedLookups::AskGroup(const LookupId& id, const Lookup& lookup) {
   // Both followers are asked, since one may be down. The leader is probably down or overloaded.
   const GroupRoute route = locator_.adjustments().FindRoute(group).value_or(GroupRoute{});
   const bool asks_leader = is_member || lookup.round_count == kMaxRounds;
+  wire::LocateRequest request = lookup.request;
+  request.set_group(ToInteger(group));
   for (const Peer& member : route.members) {
     if (member.id != self && (asks_leader || member.id != route.leader)) {
-      AskNode(id, member, lookup.request);
+      AskNode(id, member, request);
     }
   }
 }
@@ -187,20 +188,21 @@ void SharedLookups::HandleReply(const LookupId& id, const wire::LocateReply& rep
   if (reply.header().adjustment().routes().empty()) return;
   lookup.reply = reply;
   lookup.timer =
-      context_.runtime.Schedule((id.first == GroupId{} ? kPageReplyLifetime : kGroupReplyLifetime) + 2 * context_.runtime.GetLoad().queue_delay,
+      context_.runtime.Schedule((id.first == GroupId{} ? kPageReplyLifetime : kGroupReplyLifetime) +
+                                    2 * context_.runtime.GetLoad().queue_delay,
                                 [this, entry] { lookups_.erase(entry); });
   CompleteWaiters(lookup);
 }
 
 void SharedLookups::CompleteWaiters(Lookup& lookup) {
   waiter_count_ -= lookup.waiters.size();
-  for (auto& [question, done] : std::exchange(lookup.waiters, {})) {
-    done(MakeAnswer(lookup, question));
+  for (auto& [query, done] : std::exchange(lookup.waiters, {})) {
+    done(MakeAnswer(lookup, query));
   }
 }
 
 Result<wire::LocateReply> SharedLookups::MakeAnswer(const Lookup& lookup,
-                                                    const Question& question) const {
+                                                    const Query& query) const {
   if (!lookup.reply) {
     return MakeError(StatusCode::kNotLeader, "{} look-ups of the owner got no answer", kMaxRounds);
   }
@@ -208,13 +210,13 @@ Result<wire::LocateReply> SharedLookups::MakeAnswer(const Lookup& lookup,
   answer.set_is_leader_active(lookup.reply->is_leader_active());
   wire::ImageAdjustment& adjustment = *answer.mutable_header()->mutable_adjustment();
   std::vector<BucketDescriptor> descriptors;
-  if (const wire::Bucket* bucket = FindNewestBucket(*lookup.reply, question.key)) {
+  if (const wire::Bucket* bucket = FindNewestBucket(*lookup.reply, query.key)) {
     descriptors.push_back(FromWire(*bucket));
-  } else if (const auto route = locator_.adjustments().FindRoute(question.group)) {
+  } else if (const auto route = locator_.adjustments().FindRoute(query.group)) {
     ToWire(*route, *adjustment.add_routes());
   }
   locator_.adjustments().Append(descriptors, adjustment);
-  SetRelay(lookup, descriptors.empty() ? question.group : descriptors[0].group, answer);
+  SetRelay(lookup, descriptors.empty() ? query.group : descriptors[0].group, answer);
   return answer;
 }
 
@@ -225,8 +227,8 @@ void SharedLookups::SetRelay(const Lookup& lookup, GroupId owner, wire::LocateRe
     ToWire(*delegates[context_.runtime.random()() % delegates.size()], *answer.mutable_relay());
   }
   const bool is_hot =
-      lookup.question_count > 1 &&
-      lookup.question_count * std::ssize(context_.membership.nodes()) >= kMinHotQuestionCount;
+      lookup.query_count > 1 &&
+      lookup.query_count * std::ssize(context_.membership.nodes()) >= kMinHotQueryCount;
   answer.set_offers_relay((is_hot || lookup.reply->offers_relay()) &&
                           context_.buckets.FindGroup(owner) == nullptr);
 }

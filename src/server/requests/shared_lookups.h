@@ -8,51 +8,51 @@
 
 namespace rpstore {
 
-// Answers many clients' questions about one group or one index page with one request. The load on
+// Answers many clients' queries about one group or one index page with one request. The load on
 // a page's holders is then bounded by the number of nodes, and not by the number of clients.
 //
 // That is still too much for a group that must hold an election. Only its "delegates" therefore ask
-// its members, and serve as relays until the leader assigns others. They are the 32 nodes that
+// its members, and serve as its relays. They are the 32 nodes that
 // follow the group's id in the order of node ids. See journal/hot-route-recovery.md.
 class SharedLookups {
  public:
-  struct Question {
+  struct Query {
     GroupId group{};  // The client's presumed owner of `key`. If zero, the index is asked.
     std::string key;
   };
-  // The IAM has the route of the question's group, and a bucket only if it contains the key.
+  // The IAM has the route of the query's group, and a bucket only if it contains the key.
   using Completion = Callback<Result<wire::LocateReply>>;
 
   SharedLookups(const NodeContext& context, Locator& locator, Forwarder& forwarder);
 
-  // Returns whether this node knows whom to ask, and is below its limit of pending questions.
+  // Returns whether this node knows whom to ask, and is below its limit of pending queries.
   bool CanAnswer(GroupId group) const;
-  // Returns whether a look-up that would answer `question` is in progress or recent.
-  bool HasLookup(const Question& question) const;
+  // Returns whether a look-up that would answer `query` is in progress or recent.
+  bool HasLookup(const Query& query) const;
   // Requires CanAnswer. `header` is the client's. `done` may run inline.
-  void FindOwner(Question question, const wire::RequestHeader& header, Completion done);
+  void FindOwner(Query query, const wire::RequestHeader& header, Completion done);
+  std::vector<const Peer*> ListDelegates(GroupId group) const;
 
  private:
   using LookupId = std::pair<GroupId, std::string>;  // A group, or else the low bound of a page.
   struct Lookup {
     wire::LocateRequest request;
-    std::vector<std::pair<Question, Completion>> waiters;
+    std::vector<std::pair<Query, Completion>> waiters;
     int round_count = 0;
-    int question_count = 0;
+    int query_count = 0;
     std::optional<wire::LocateReply> reply;
     std::unique_ptr<Timer> timer;  // Starts the next round or, after the reply, erases the entry.
   };
 
-  LookupId GetLookupId(const Question& question) const;
+  LookupId GetLookupId(const Query& query) const;
   void StartRound(const LookupId& id);
-  std::vector<const Peer*> ListDelegates(GroupId group) const;
   void AskGroup(const LookupId& id, const Lookup& lookup);
   void AskNode(const LookupId& id, const Peer& node, const wire::LocateRequest& request);
   void AskIndex(const LookupId& id, const Lookup& lookup);
   void HandleReply(const LookupId& id, const wire::LocateReply& reply);
   void CompleteWaiters(Lookup& lookup);
   void SetRelay(const Lookup& lookup, GroupId owner, wire::LocateReply& answer) const;
-  Result<wire::LocateReply> MakeAnswer(const Lookup& lookup, const Question& question) const;
+  Result<wire::LocateReply> MakeAnswer(const Lookup& lookup, const Query& query) const;
 
   const NodeContext& context_;
   Locator& locator_;

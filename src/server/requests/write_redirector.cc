@@ -57,19 +57,19 @@ void SetRefusal(const wire::WriteRequest& request, const Status& status, wire::W
 
 void WriteRedirector::RouteWrite(wire::WriteRequest request, bool is_small, ReplyToken token) {
   if (TryRefuseMovedWrite(request, token)) return;
-  SharedLookups::Question question{GroupId{request.relay_group()}, request.mutations(0).key()};
+  SharedLookups::Query query{GroupId{request.relay_group()}, request.mutations(0).key()};
   if (!is_small || request.mutations(0).excluded_slots() != 0 || request.header().forwards() > 0 ||
-      !lookups_.CanAnswer(question.group)) {
+      !lookups_.CanAnswer(query.group)) {
     return ForwardWrite(std::move(request), token);
   }
-  if (question.group != GroupId{}) {
-    return RedirectWrite(std::move(question), std::move(request), token);
+  if (query.group != GroupId{}) {
+    return RedirectWrite(std::move(query), std::move(request), token);
   }
   if (request.header().epoch() != 0 || request.mutations_size() > 1) {
     return ForwardWrite(std::move(request), token);
   }
-  if (!lookups_.HasLookup(question)) {
-    const KeyRange page = locator_.pages().FindPage(KeyRange::ForKey(question.key));
+  if (!lookups_.HasLookup(query)) {
+    const KeyRange page = locator_.pages().FindPage(KeyRange::ForKey(query.key));
     const auto count = pending_miss_counts_.try_emplace(page.low).first;
     if (count->second < GetMaxPendingMisses(context_.membership)) {
       ++count->second;
@@ -78,7 +78,7 @@ void WriteRedirector::RouteWrite(wire::WriteRequest request, bool is_small, Repl
       });
     }
   }
-  RedirectWrite(std::move(question), std::move(request), token);
+  RedirectWrite(std::move(query), std::move(request), token);
 }
 
 // The client's second request costs the servers two packets, where a forward would cost four, or
@@ -104,12 +104,12 @@ bool WriteRedirector::TryRefuseMovedWrite(const wire::WriteRequest& request, Rep
   return true;
 }
 
-void WriteRedirector::RedirectWrite(SharedLookups::Question question, wire::WriteRequest request,
+void WriteRedirector::RedirectWrite(SharedLookups::Query query, wire::WriteRequest request,
                                     ReplyToken token) {
   const wire::RequestHeader header = request.header();
   auto send_reply = [this, request = std::move(request), token,
                      is_from_index =
-                         question.group == GroupId{}](Result<wire::LocateReply> owner) mutable {
+                         query.group == GroupId{}](Result<wire::LocateReply> owner) mutable {
     if (!owner) return context_.transport.ReplyError(token, owner.error());
     const bool has_bucket = !owner->header().adjustment().buckets().empty();
     const bool is_unchanged = NamesAddressedLeader(*owner, request);
@@ -130,15 +130,15 @@ void WriteRedirector::RedirectWrite(SharedLookups::Question question, wire::Writ
     }
     context_.transport.Reply(token, reply, {});
   };
-  lookups_.FindOwner(std::move(question), header, std::move(send_reply));
+  lookups_.FindOwner(std::move(query), header, std::move(send_reply));
 }
 
 // Unlike a forwarded write, a look-up can be repeated at another page holder if one is silent.
 void WriteRedirector::RedirectMovedWrite(wire::WriteRequest request, ReplyToken token) {
   if (!lookups_.CanAnswer(GroupId{})) return ForwardWrite(std::move(request), token);
   context_.runtime.HitProbe("relay.moved_key_looked_up");
-  SharedLookups::Question question{.key = request.mutations(0).key()};
-  RedirectWrite(std::move(question), std::move(request), token);
+  SharedLookups::Query query{.key = request.mutations(0).key()};
+  RedirectWrite(std::move(query), std::move(request), token);
 }
 
 void WriteRedirector::ForwardWrite(wire::WriteRequest request, ReplyToken token, Task on_reply) {

@@ -10,21 +10,23 @@ namespace rpstore {
 namespace {
 
 constexpr std::size_t kMaxPendingRequests = 8192;
-constexpr std::size_t kMaxBatchRequests = 256;
-// Bounds how long one slow request delays those that arrive after its batch has left. It is
-// multiplied by the square of the batches in flight, so that a slow leader receives fewer.
-constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(25);
+// The second batch leaves after kSecondBatchDelay, so that one slow request does not delay all that
+// arrive after it.
+constexpr std::size_t kMaxBatchesInFlight = 2;
+constexpr Duration kSecondBatchDelay = std::chrono::milliseconds(25);
+// Below the timeout of a client's attempt, which would send the request again.
+constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(500);
 constexpr Duration kMaxBatchInterval = std::chrono::milliseconds(100);
 constexpr Duration kMaxLeaderSilence = std::chrono::milliseconds(200);
 constexpr Duration kBatchTimeout = std::chrono::seconds(5);
-constexpr Duration kPrimaryGroupTimeout = std::chrono::seconds(1);
+constexpr Duration kLookupInterval = std::chrono::milliseconds(50);
 
 }  // namespace
 
-WriteRelay::WriteRelay(const NodeContext& context, const RelaySelector& selector,
+WriteRelay::WriteRelay(const NodeContext& context, SharedLookups& lookups,
                        DeclineHandler on_declined)
     : context_(context),
-      selector_(selector),
+      lookups_(lookups),
       on_declined_(std::move(on_declined)),
       relayed_requests_(context.metrics.GetCounter(
           "relayed_writes_total", "Write requests that this node relayed to a hot group.")),
@@ -38,25 +40,20 @@ bool WriteRelay::EnqueueRequest(const Incoming& incoming, const wire::WriteReque
     return false;
   }
   Queue& queue = queues_[destination];
-  queue.requests.push_back({incoming, request.mutations_size(), request.is_closed_loop()});
+  queue.requests.push_back(
+      {incoming, request.mutations_size(), request.is_closed_loop(), context_.runtime.Now()});
   ++pending_count_;
   if (queue.requests.size() == 1) {
     queue.leader = leader->second.peer;
-    const auto in_flight_count = static_cast<int>(queue.in_flight_count);
-    if (!queue.send_timer) {
-      ScheduleBatch(destination, in_flight_count * in_flight_count *
-                                     std::max(kMaxQueueDelay, queue.batch_interval));
-    }
-  } else if (queue.requests.size() == kMaxBatchRequests) {
-    SendBatch(destination);
+    queue.key = request.mutations(0).key();
+  }
+  RefuseDelayedRequests(queue);
+  if (!queue.send_timer) {
+    ScheduleBatch(destination, queue.sent_batches.empty()
+                                   ? Duration{}
+                                   : std::max(kSecondBatchDelay, queue.batch_interval));
   }
   return true;
-}
-
-bool WriteRelay::IsLeaderSilent(const wire::Route& route) const {
-  const auto queue = queues_.find({GroupId{route.group()}, NodeId{route.leader()}});
-  return queue != queues_.end() && queue->second.last_answer_time &&
-         context_.runtime.Now() - *queue->second.last_answer_time >= kMaxLeaderSilence;
 }
 
 void WriteRelay::ScheduleBatch(const Destination& destination, Duration delay) {
@@ -68,14 +65,18 @@ void WriteRelay::SendBatch(const Destination& destination) {
   Queue& queue = queues_.at(destination);
   queue.send_timer = nullptr;
   if (queue.requests.empty()) {
-    if (queue.in_flight_count == 0) queues_.erase(destination);
+    if (queue.sent_batches.empty()) queues_.erase(destination);
     return;
   }
-  Batch batch = std::exchange(queue.requests, {});
+  if (queue.sent_batches.size() == kMaxBatchesInFlight) return;
+  if (queue.sent_batches.empty()) {
+    ScheduleLookup(destination, KnowsOtherLeader(destination) ? Duration{} : kMaxLeaderSilence);
+  }
+  const Batch& batch = queue.sent_batches[++last_batch_id_] = TakeBatch(queue);
   queue.last_send_time = context_.runtime.Now();
-  ++queue.in_flight_count;
   message_.Clear();
-  message_.set_is_busy(CheckBusy(destination.first));
+  message_.set_busy_percent(
+      static_cast<std::uint32_t>(100 * context_.runtime.GetLoad().busy_fraction));
   for (const PendingRequest& request : batch) {
     message_.add_requests(request.incoming.body.data(), request.incoming.body.size());
   }
@@ -84,25 +85,94 @@ void WriteRelay::SendBatch(const Destination& destination) {
   context_.runtime.HitProbe("relay.batch_sent");
   context_.transport.Call(
       queue.leader, MessageType::kRelayWrites, message_, {}, kBatchTimeout,
-      [this, destination, batch = std::move(batch)](const Result<Incoming>& result) {
-        FinishBatch(destination, batch, result);
+      [this, destination, batch_id = last_batch_id_](const Result<Incoming>& result) {
+        FinishBatch(destination, batch_id, result);
       });
 }
 
-bool WriteRelay::CheckBusy(GroupId group) {
-  const TimePoint now = context_.runtime.Now();
-  if (group != primary_group_ && now < primary_expiry_time_) return true;
-  primary_group_ = group;
-  primary_expiry_time_ = now + kPrimaryGroupTimeout;
-  return selector_.HasHotGroup();
+WriteRelay::Batch WriteRelay::TakeBatch(Queue& queue) {
+  auto end = queue.requests.begin();
+  for (std::size_t size_bytes = 0;
+       end != queue.requests.end() && size_bytes <= queue.max_batch_bytes; ++end) {
+    size_bytes += end->incoming.body.size();
+  }
+  Batch batch(std::make_move_iterator(queue.requests.begin()), std::make_move_iterator(end));
+  queue.requests.erase(queue.requests.begin(), end);
+  return batch;
 }
 
-void WriteRelay::FinishBatch(const Destination& destination, const Batch& batch,
+void WriteRelay::RefuseDelayedRequests(Queue& queue) {
+  const TimePoint cutoff = context_.runtime.Now() - kMaxQueueDelay;
+  auto request = queue.requests.begin();
+  for (; request != queue.requests.end() && request->enqueue_time < cutoff; ++request) {
+    context_.runtime.HitProbe("relay.delayed_request_refused");
+    wire::WriteReply reply;
+    reply.mutable_codes()->Resize(request->mutation_count, ToInteger(StatusCode::kOverloaded));
+    reply.set_message("the group accepts relayed writes too slowly");
+    reply.set_retry_after_ms(kMaxQueueDelay / 2 / std::chrono::milliseconds(1));
+    context_.transport.Reply(request->incoming.reply_token, reply, {});
+    --pending_count_;
+  }
+  queue.requests.erase(queue.requests.begin(), request);
+}
+
+bool WriteRelay::KnowsOtherLeader(const Destination& destination) const {
+  const auto& groups = context_.membership.groups();
+  const auto route = groups.find(destination.first);
+  return (route != groups.end() && route->second.leader != destination.second) ||
+         absl::c_any_of(queues_, [&destination](const auto& entry) {
+           return entry.first.first == destination.first && entry.first != destination;
+         });
+}
+
+void WriteRelay::ScheduleLookup(const Destination& destination, Duration delay) {
+  queues_.at(destination).lookup_timer = context_.runtime.Schedule(
+      delay, [this, destination] { LookUpLeader(Destination(destination)); });
+}
+
+void WriteRelay::LookUpLeader(const Destination& destination) {
+  const Queue& queue = queues_.at(destination);
+  if (queue.sent_batches.empty()) return;
+  ScheduleLookup(destination, kLookupInterval);
+  if (!lookups_.CanAnswer(destination.first)) return;
+  wire::RequestHeader header;
+  header.set_forwards(1);  // Asks the members, also if this node is no delegate of the group.
+  lookups_.FindOwner(
+      {destination.first, queue.key}, header,
+      [this, destination](const Result<wire::LocateReply>& answer) {
+        const auto has_new_leader = [&](const wire::Route& route) {
+          return GroupId{route.group()} == destination.first && route.leader() != 0 &&
+                 NodeId{route.leader()} != destination.second;
+        };
+        if (answer && absl::c_any_of(answer->header().adjustment().routes(), has_new_leader)) {
+          AbandonQueue(destination, answer->header());
+        }
+      });
+}
+
+void WriteRelay::AbandonQueue(const Destination& destination, const wire::ReplyHeader& header) {
+  auto entry = queues_.extract(destination);
+  if (entry.empty()) return;
+  context_.runtime.HitProbe("relay.new_leader_found");
+  Queue& queue = entry.mapped();
+  for (const auto& [id, batch] : queue.sent_batches) {
+    pending_count_ -= batch.size();
+    for (const PendingRequest& request : batch) {
+      ReplyWithUnknownOutcome(request, "the group has a new leader", header);
+    }
+  }
+  pending_count_ -= queue.requests.size();
+  for (const PendingRequest& request : queue.requests) on_declined_(request.incoming);
+}
+
+void WriteRelay::FinishBatch(const Destination& destination, std::uint64_t batch_id,
                              const Result<Incoming>& result) {
+  const auto entry = queues_.find(destination);
+  if (entry == queues_.end() || !entry->second.sent_batches.contains(batch_id)) return;
+  Queue& queue = entry->second;
+  const Batch batch = std::move(queue.sent_batches.extract(batch_id).mapped());
   pending_count_ -= batch.size();
-  Queue& queue = queues_.at(destination);
-  --queue.in_flight_count;
-  if (result) queue.last_answer_time = context_.runtime.Now();
+  if (!queue.sent_batches.empty()) ScheduleLookup(destination, kMaxLeaderSilence);
   const bool is_answered =
       result && result->ParseBody(replies_) && replies_.replies_size() == std::ssize(batch);
   const bool is_open_loop =
@@ -110,6 +180,7 @@ void WriteRelay::FinishBatch(const Destination& destination, const Batch& batch,
   const std::chrono::microseconds interval(
       is_answered && is_open_loop ? replies_.batch_interval_us() : 0);
   queue.batch_interval = std::min<Duration>(interval, kMaxBatchInterval);
+  if (is_answered) queue.max_batch_bytes = replies_.max_batch_bytes();
   const Duration delay = queue.last_send_time + queue.batch_interval - context_.runtime.Now();
   if (delay > Duration{}) {
     context_.runtime.HitProbe("relay.batch_delayed");
@@ -132,16 +203,20 @@ void WriteRelay::ReplyToClients(const Batch& batch, const Result<Incoming>& resu
     } else if (reply != nullptr) {
       context_.transport.Reply(request.incoming.reply_token, *reply, {});
     } else {
-      context_.runtime.HitProbe("relay.outcome_unknown");
-      wire::WriteReply failure;
-      failure.mutable_codes()->Resize(request.mutation_count,
-                                      ToInteger(StatusCode::kOutcomeUnknown));
-      failure.set_keeps_relay(true);
-      failure.set_message(fmt::format("relaying failed: {}",
-                                      result ? "malformed reply" : result.error().message()));
-      context_.transport.Reply(request.incoming.reply_token, failure, {});
+      ReplyWithUnknownOutcome(request, result ? "malformed reply" : result.error().message(), {});
     }
   }
+}
+
+void WriteRelay::ReplyWithUnknownOutcome(const PendingRequest& request, std::string_view cause,
+                                         const wire::ReplyHeader& header) {
+  context_.runtime.HitProbe("relay.outcome_unknown");
+  wire::WriteReply reply;
+  *reply.mutable_header() = header;
+  reply.mutable_codes()->Resize(request.mutation_count, ToInteger(StatusCode::kOutcomeUnknown));
+  reply.set_keeps_relay(true);
+  reply.set_message(fmt::format("relaying failed: {}", cause));
+  context_.transport.Reply(request.incoming.reply_token, reply, {});
 }
 
 }  // namespace rpstore

@@ -7,7 +7,7 @@
 
 #include "server/node_context.h"
 #include "server/requests/relay.pb.h"
-#include "server/requests/relay_selector.h"
+#include "server/requests/shared_lookups.h"
 
 namespace rpstore {
 
@@ -15,55 +15,64 @@ namespace rpstore {
 // and decides nothing: every result comes from the leader.
 //
 // A batch leaves when the previous one is answered, so batches grow when the leader slows down.
-// Open-loop requests also wait for the end of the interval that the leader has set.
+// Open-loop requests also wait for the end of the interval that the leader has set. While
+// the leader is silent, the relay looks for a new one on behalf of all its clients.
 class WriteRelay {
  public:
   // Receives the requests that the addressed leader certainly has not executed.
   using DeclineHandler = std::function<void(const Incoming&)>;
 
-  WriteRelay(const NodeContext& context, const RelaySelector& selector, DeclineHandler on_declined);
+  WriteRelay(const NodeContext& context, SharedLookups& lookups, DeclineHandler on_declined);
 
   // Returns false, and does nothing, if the leader is unknown or too many requests are pending.
   [[nodiscard]] bool EnqueueRequest(const Incoming& incoming, const wire::WriteRequest& request);
-  // Returns whether the leader of `route` has stopped answering this node's batches.
-  bool IsLeaderSilent(const wire::Route& route) const;
 
  private:
   struct PendingRequest {
     Incoming incoming;
     int mutation_count = 0;
     bool is_closed_loop = false;
+    TimePoint enqueue_time;
   };
   using Batch = std::vector<PendingRequest>;
   using Destination = std::pair<GroupId, NodeId>;
   struct Queue {
     Peer leader;
+    std::string key;  // Of a recent request.
     Batch requests;
-    std::size_t in_flight_count = 0;  // Batches.
+    std::map<std::uint64_t, Batch> sent_batches;  // Those that await their reply.
     TimePoint last_send_time;
-    std::optional<TimePoint> last_answer_time;
     Duration batch_interval{};
+    std::size_t max_batch_bytes = std::size_t{16} << 10;  // Until the leader has answered.
     std::unique_ptr<Timer> send_timer;
+    std::unique_ptr<Timer> lookup_timer;
   };
 
   void ScheduleBatch(const Destination& destination, Duration delay);
   void SendBatch(const Destination& destination);
-  // Returns whether another node should relay for `group`.
-  bool CheckBusy(GroupId group);
-  void FinishBatch(const Destination& destination, const Batch& batch,
+  static Batch TakeBatch(Queue& queue);
+  void RefuseDelayedRequests(Queue& queue);
+  // Returns whether gossip or another client names a different leader for the group.
+  bool KnowsOtherLeader(const Destination& destination) const;
+  void ScheduleLookup(const Destination& destination, Duration delay);
+  void LookUpLeader(const Destination& destination);
+  // Ends all requests for `destination`, and names its successor in `header`.
+  void AbandonQueue(const Destination& destination, const wire::ReplyHeader& header);
+  void ReplyWithUnknownOutcome(const PendingRequest& request, std::string_view cause,
+                               const wire::ReplyHeader& header);
+  void FinishBatch(const Destination& destination, std::uint64_t batch_id,
                    const Result<Incoming>& result);
   // `is_answered` says that `replies_` holds the replies to `batch`.
   void ReplyToClients(const Batch& batch, const Result<Incoming>& result, bool is_answered);
 
   const NodeContext& context_;
-  const RelaySelector& selector_;
+  SharedLookups& lookups_;
   DeclineHandler on_declined_;
   prometheus::Counter& relayed_requests_;
   prometheus::Counter& relayed_batches_;
   std::map<Destination, Queue> queues_;  // Erased once idle for their batch interval.
   std::size_t pending_count_ = 0;
-  GroupId primary_group_{};  // The one group for which this node is not busy.
-  TimePoint primary_expiry_time_;
+  std::uint64_t last_batch_id_ = 0;
   wire::RelayedWrites message_;  // Reused, as is `replies_`, to avoid allocations.
   wire::RelayedReplies replies_;
 };

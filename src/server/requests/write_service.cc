@@ -11,6 +11,7 @@ namespace {
 constexpr std::size_t kMaxRequestBytes = std::size_t{8} << 20;
 // After a larger request, the reused message releases its memory.
 constexpr std::size_t kMaxRetainedRequestBytes = std::size_t{256} << 10;
+constexpr std::uint32_t kNewLeaderRetryAfterMs = 10;
 constexpr std::size_t kMaxAdjustmentBuckets = 32;
 
 bool IsRoutingFailure(std::uint32_t code) {
@@ -55,8 +56,8 @@ WriteService::WriteService(const NodeContext& context, Locator& locator, Forward
       latency_(context.metrics.GetLatencyHistogram(
           "write_request_duration_seconds",
           "Time from a write request's arrival at its leader to the reply.")),
-      relay_selector_(context),
-      relay_(context, relay_selector_, [this](const Incoming& incoming) {
+      relay_selector_(context, [&lookups](GroupId group) { return lookups.ListDelegates(group); }),
+      relay_(context, lookups, [this](const Incoming& incoming) {
         RP_CHECK(ParseRequest(incoming.body.view()).ok());
         DispatchWrite(incoming, /*may_relay=*/false);
       }) {
@@ -134,7 +135,9 @@ void WriteService::DispatchWrite(const Incoming& incoming, bool may_relay) {
     if (request_.relay_leader() != 0 || request_.bypasses_leader()) {
       request_.mutable_header()->clear_epoch();
     }
-    return ExecuteWrite(*group, incoming.body.size(), incoming.arrival_time, {},
+    RequestOrigin origin{.is_closed_loop = request_.is_closed_loop()};
+    if (request_.relay_leader() != 0) origin.relay = context_.membership.self().peer.id;
+    return ExecuteWrite(*group, incoming.body.size(), incoming.arrival_time, origin,
                         [this, token = incoming.reply_token](const wire::WriteReply& reply) {
                           context_.transport.DeferReply(token, reply);
                         });
@@ -142,6 +145,15 @@ void WriteService::DispatchWrite(const Incoming& incoming, bool may_relay) {
   // A single large record is forwarded, since its client cannot cut it into smaller requests.
   if (incoming.body.size() > kMaxUncreditedWriteBytes && request_.mutations_size() > 1) {
     return DeclineLargeWrite(incoming, group);
+  }
+  if (group != nullptr &&
+      group->replica().GetRoute().leader == context_.membership.self().peer.id) {
+    // Without retry_after the client would try the other members, of which one may be silent.
+    wire::WriteReply reply;
+    SetRefusal(request_, {StatusCode::kNotLeader, "the new leader has not applied its log yet"},
+               reply);
+    reply.set_retry_after_ms(kNewLeaderRetryAfterMs);
+    return context_.transport.Reply(incoming.reply_token, reply, {});
   }
   if (may_relay && request_.relay_leader() != 0 && relay_.EnqueueRequest(incoming, request_))
     return;
@@ -166,11 +178,12 @@ void WriteService::HandleRelayedWrites(const Incoming& incoming) {
     return context_.transport.ReplyError(
         incoming.reply_token, {StatusCode::kInvalidArgument, "malformed batch of relayed writes"});
   }
-  relay_selector_.RecordBatch(incoming.sender, relayed_writes_.is_busy());
+  relay_selector_.RecordBatch(incoming.sender);
   const auto batch = std::make_shared<RelayedBatch>();
   batch->reply_token = incoming.reply_token;
   batch->message.set_batch_interval_us(relay_selector_.GetBatchInterval() /
                                        std::chrono::microseconds(1));
+  batch->message.set_max_batch_bytes(relay_selector_.GetMaxBatchBytes());
   batch->unanswered_count = relayed_writes_.requests_size();
   for (const std::string& body : relayed_writes_.requests()) {
     auto send_reply = [this, batch,
@@ -183,7 +196,8 @@ void WriteService::HandleRelayedWrites(const Incoming& incoming) {
         ParseRequest(body).ok() ? FindWriteOwner(context_.buckets, request_) : nullptr;
     if (group != nullptr && group->replica().IsLeader()) {
       ExecuteWrite(*group, body.size(), incoming.arrival_time,
-                   {incoming.sender, relayed_writes_.requests_size()}, std::move(send_reply));
+                   {incoming.sender, request_.is_closed_loop(), relayed_writes_.busy_percent()},
+                   std::move(send_reply));
     } else {
       send_reply(DeclineRelayedWrite(group));
     }
@@ -193,9 +207,12 @@ void WriteService::HandleRelayedWrites(const Incoming& incoming) {
 wire::WriteReply WriteService::DeclineRelayedWrite(BucketGroup* owner) {
   wire::WriteReply reply;
   // A replica that hears from no leader may be cut off, so the relay must ask the others.
-  if (owner == nullptr || !IsLeaderActive(owner->replica())) return reply;
+  if (owner != nullptr && !IsLeaderActive(owner->replica())) return reply;
+  if (owner == nullptr &&
+      !AnswerFromHints(locator_, {KeyRange::ForKey(request_.mutations(0).key())}))
+    return reply;
   context_.runtime.HitProbe("relay.write_refused_by_member");
-  SetRefusal(request_, {StatusCode::kNotLeader, "the group has a new leader"}, reply);
+  SetRefusal(request_, {StatusCode::kNotLeader, "the key has a new owner or leader"}, reply);
   reply.set_keeps_relay(true);
   AddAdjustment(KeyRange::ForKey(request_.mutations(0).key()), *reply.mutable_header());
   return reply;

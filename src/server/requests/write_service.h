@@ -14,8 +14,6 @@ class WriteService {
   WriteService(const NodeContext& context, Locator& locator, Forwarder& forwarder,
                SharedLookups& lookups, WriteAdmission& admission);
 
-  const WriteRelay& relay() const { return relay_; }
-
  private:
   // Parses `body` into `request_`.
   Status ParseRequest(std::string_view body);

@@ -75,7 +75,7 @@ TEST_F(BalanceTest, OverloadedLeaderSpreadsDownToTheMean) {
 TEST_F(BalanceTest, SpreadSkipsAPartThatOnlyMovesTheImbalance) {
   AddLeaderWrites(1, 2000);
   AddTarget({4, 5, 6});
-  const std::vector<PlannedMove> plan = PlanMoves(MoveReason::kSpread, {1900, 900});
+  const std::vector<PlannedMove> plan = PlanMoves(MoveReason::kRelieve, {1900, 900});
   ASSERT_EQ(plan.size(), 1);
   EXPECT_EQ(plan[0].move.rates.writes_per_second, 900);
 }
@@ -83,13 +83,13 @@ TEST_F(BalanceTest, SpreadSkipsAPartThatOnlyMovesTheImbalance) {
 TEST_F(BalanceTest, LargeTailDoesNotMoveForASmallGain) {
   AddLeaderWrites(1, 10000);
   AddTarget({4, 5, 6});
-  EXPECT_THAT(PlanMoves(MoveReason::kSpread, {8000}), IsEmpty());
+  EXPECT_THAT(PlanMoves(MoveReason::kRelieve, {8000}), IsEmpty());
 }
 
 TEST_F(BalanceTest, NodeOfAHotTailKeepsNegligibleParts) {
   AddLeaderWrites(1, 30000);
   AddTarget({4, 5, 6});
-  EXPECT_THAT(PlanMoves(MoveReason::kSpread, {100}), IsEmpty());
+  EXPECT_THAT(PlanMoves(MoveReason::kRelieve, {100}), IsEmpty());
 }
 
 TEST_F(BalanceTest, PartsGoToDifferentLeadersAndAvoidABusyFollower) {
@@ -98,7 +98,7 @@ TEST_F(BalanceTest, PartsGoToDifferentLeadersAndAvoidABusyFollower) {
   AddTarget({4, 5, 6});
   const GroupId first = AddTarget({7, 8, 9})->group;
   const GroupId second = AddTarget({10, 11, 12})->group;
-  const std::vector<PlannedMove> plan = PlanMoves(MoveReason::kSpread, {1000, 1000});
+  const std::vector<PlannedMove> plan = PlanMoves(MoveReason::kRelieve, {1000, 1000});
   ASSERT_EQ(plan.size(), 2);
   EXPECT_EQ(plan[0].offers[0].target, first);
   EXPECT_EQ(plan[1].offers[0].target, second);
@@ -107,7 +107,7 @@ TEST_F(BalanceTest, PartsGoToDifferentLeadersAndAvoidABusyFollower) {
 TEST_F(BalanceTest, TargetRefusesIfItIsBusierThanItsSample) {
   AddLeaderWrites(1, 10000);
   const GroupLoad target{*AddTarget({4, 5, 6})};
-  const RangeOffer offer = PlanMoves(MoveReason::kSpread, {2000}).at(0).offers[0];
+  const RangeOffer offer = PlanMoves(MoveReason::kRelieve, {2000}).at(0).offers[0];
   EXPECT_TRUE(ShouldAcceptOffer(BuildModel(), offer, target));
   AddLeaderWrites(4, 2000);
   EXPECT_FALSE(ShouldAcceptOffer(BuildModel(), offer, target));
@@ -188,14 +188,17 @@ TEST_F(BalanceTest, TargetsAreHealthyAndRankedByTheirWorstMember) {
             ScoreTarget(BuildModel(), *full, MoveReason::kRotate));
 }
 
-TEST_F(BalanceTest, NodeOfAHotTailLeadsNoOtherGroup) {
+TEST_F(BalanceTest, HotGroupSpreadsOnlyIfAMemberIsBusy) {
   AddLeaderWrites(1, 30000);
-  const auto select_leader = [this](double writes_per_second) {
-    return SelectNewLeader(BuildModel(), cluster_.GetTopology(), NodeId{1}, {NodeId{2}},
-                           writes_per_second);
-  };
-  EXPECT_EQ(select_leader(1000), NodeId{2});
-  EXPECT_EQ(select_leader(31000), NodeId{});
+  cluster_.GetNode(1).load.busy_percent = 50;
+  EXPECT_EQ(DecideGoals().at(0).reason, MoveReason::kRelieve);
+  cluster_.GetNode(2).load.busy_percent = 90;
+  EXPECT_EQ(DecideGoals().at(0).reason, MoveReason::kSpread);
+}
+
+TEST_F(BalanceTest, EvenlySaturatedClusterSpreadsNothing) {
+  for (auto& [id, node] : cluster_.nodes) node.load.busy_percent = 100;
+  EXPECT_THAT(DecideGoals(), IsEmpty());
 }
 
 TEST_F(BalanceTest, ExcessLoadIsRelativeButAboveTheNoise) {

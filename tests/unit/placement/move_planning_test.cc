@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "placement/load_partitioning.h"
+#include "placement/slot_planning.h"
 #include "rpstore/key_codec.h"
 
 namespace rpstore::placement {
@@ -150,7 +151,7 @@ TEST_F(LoadPlanningTest, ReadsCountAsLoadAndHandedOffKeysDoNot) {
   for (const char* key : {"a1", "a1", "x"}) AddKey(key);
   ASSERT_EQ(BuildProfile().spots.size(), 2);
   EXPECT_EQ(spots_[0].rates.GetLeaderLoad(), 2);
-  EXPECT_EQ(spots_[1].rates.GetLeaderLoad(), 7 * kLoadPerRead);
+  EXPECT_EQ(spots_[1].rates.GetReadLoad(), 7 * kLoadPerRead);
 }
 
 TEST_F(LoadPlanningTest, ReadsJustBehindATailCountForTheTail) {
@@ -201,6 +202,69 @@ TEST(MergePlanningTest, SmallBucketThatIsMuchOfItsGroupsDataIsNotStranded) {
               IsEmpty());
   EXPECT_THAT(FindStrandedBuckets({MakeBucket("a", "b", 10), MakeBucket("c", "d", 900)}, 1000),
               ElementsAre(KeyRange{"a", "b"}));
+}
+
+TEST_F(LoadPlanningTest, SpreadMovesHalfOfTheSlotsAboveTheInsertionPoint) {
+  AddRoute("hot", 20000, 8000);
+  AddRoute("quiet", 20000, 500);
+  const std::vector<RangeMove> moves = PlanSpreads(BuildProfile(), {});
+  ASSERT_EQ(moves.size(), 1);
+  EXPECT_EQ(moves[0].range, (KeyRange{MakeKey("hot", 17999), "hot0"}));
+  EXPECT_EQ(moves[0].slots.ToString(), "32-63");
+  EXPECT_THAT(PlanSpreads(BuildProfile(), {.node_load = 5000}), IsEmpty());
+}
+
+TEST_F(LoadPlanningTest, SpreadEndsOnceTheKeptSlotsAreNotHot) {
+  AddRoute("hot", 12000, 12000);
+  buckets_[0].descriptor.slots = SlotMask::All().GetLowest(32);
+  EXPECT_EQ(PlanSpreads(BuildProfile(), {}).at(0).slots.ToString(), "16-31");
+  buckets_[0].descriptor.slots = SlotMask::All().GetLowest(16);
+  EXPECT_THAT(PlanSpreads(BuildProfile(), {}), IsEmpty());
+}
+
+TEST_F(LoadPlanningTest, SequentialKeysOfAnyFormatSpreadButOneKeyDoesNot) {
+  for (int index = 1000; index < 7000; ++index) AddKey(fmt::format("order-{}", index));
+  const RangeMove move = PlanSpreads(BuildProfile(), {}).at(0);
+  EXPECT_TRUE(move.range.Contains("order-9999"));
+  EXPECT_TRUE(IsSpreadTail({.range = move.range, .slots = move.slots}));
+  for (const std::string& key : {std::string("counter"), MakeKey("R", 1)}) {
+    sampled_keys_.assign(6000, {key, 1});
+    EXPECT_THAT(PlanSpreads(BuildProfile(), {}), IsEmpty());
+  }
+}
+
+TEST_F(LoadPlanningTest, HistorySpreadsForBytesSentButNotForSmallReads) {
+  buckets_[0].reads_per_second = 5000;
+  EXPECT_THAT(PlanSpreads(BuildProfile(), {}), IsEmpty());
+  buckets_[0].sent_bytes_per_second = 100e6;
+  EXPECT_EQ(PlanSpreads(BuildProfile(), {}).size(), 1);
+}
+
+TEST_F(LoadPlanningTest, CoolTailGathersIntoTheLargestBlockThatStaysCool) {
+  buckets_ = {MakeBucket(MakeKey("R", 0), "R0", 0)};
+  buckets_[0].descriptor.slots = ~SlotMask::All().GetLowest(56);
+  const auto find_target_slot = [this](int route_load) {
+    sampled_keys_.clear();
+    AddRoute("R", route_load, route_load);
+    const std::vector<CoolTail> tails = FindCoolTails(BuildProfile(), {});
+    if (tails.empty()) return -1;
+    EXPECT_TRUE(tails[0].range.Contains(tails[0].target_key));
+    return GetKeySlot(tails[0].target_key);
+  };
+  EXPECT_EQ(find_target_slot(0), 0);
+  EXPECT_EQ(find_target_slot(3000), 32);
+  EXPECT_EQ(find_target_slot(16000), -1);
+}
+
+TEST_F(LoadPlanningTest, GatherLeavesTheHistorySpread) {
+  buckets_ = {MakeBucket(MakeKey("R", 0), "R0", 0)};
+  buckets_[0].descriptor.slots = ~SlotMask::All().GetLowest(32);
+  AddRoute("R", 5000, 0);
+  const KeyRange range = SelectGatheredRange(BuildProfile(), buckets_[0].descriptor.range);
+  EXPECT_EQ(range.high, "R0");
+  EXPECT_LT(estimate_bytes_(range), 200 * kRecordBytes);
+  buckets_[0].descriptor.range.high = range.low;
+  EXPECT_THAT(FindCoolTails(BuildProfile(), {}), IsEmpty());
 }
 
 }  // namespace

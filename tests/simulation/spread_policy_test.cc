@@ -1,0 +1,99 @@
+// The balancer spreads and gathers tails by itself, on machines with a finite CPU.
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "simulation/harness/route_load.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+class SpreadPolicyTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster_.Initialize().ok());
+    cluster_.world().RunFor(10s);
+  }
+
+  // Alone, the route would take about all of a leader's CPU time.
+  void LimitCpus() {
+    for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
+      cluster_.machine(index).cpu().SetCosts({.per_frame = 30us, .per_byte = 400ns});
+    }
+  }
+
+  void StartHotRoute() {
+    while (loads_.size() < 10) {
+      loads_.emplace_back(cluster_, 600, /*route_count=*/1);
+      cluster_.world().RunFor(10ms);  // Loads that start together write equal keys.
+    }
+  }
+
+  void RunLoad(Duration duration, bool is_active) {
+    for (RouteLoad& load : loads_) load.SetSuspended(!is_active);
+    cluster_.world().RunFor(duration);
+  }
+
+  std::size_t CountTailGroups() const {
+    std::set<const BucketGroup*> leaders;
+    for (int index = 0; index < 1000; ++index) {
+      leaders.insert(cluster_.FindLeader(fmt::format("R0/9{}", index)));
+    }
+    return leaders.size();
+  }
+
+  void ExpectEveryRecordStored() {
+    std::uint64_t acknowledged_count = 0;
+    for (RouteLoad& load : loads_) {
+      load.Stop();
+      EXPECT_EQ(load.failed_count(), 0) << load.last_error().ToString();
+      acknowledged_count += load.acknowledged_count();
+    }
+    const Result<ScanResult> scan = cluster_.AddClient({.timeout = 1min}).Scan();
+    ASSERT_TRUE(scan.has_value()) << scan.error().ToString();
+    EXPECT_EQ(scan->records.size(), acknowledged_count);
+    EXPECT_TRUE(cluster_.CheckHistory().ok());
+  }
+
+  SimCluster cluster_{
+      {.node_count = 12, .settings = {}, .configure_node = [](NodeOptions& options) {
+         options.storage = {};
+         options.group_limits = {};
+       }}};
+  std::deque<RouteLoad> loads_;
+};
+
+TEST_F(SpreadPolicyTest, TailThatOneGroupSustainsStaysWhole) {
+  StartHotRoute();
+  RunLoad(5s, true);
+  EXPECT_EQ(CountTailGroups(), 1);
+}
+
+TEST_F(SpreadPolicyTest, SaturatingTailSpreadsAndIsGatheredAfterCooling) {
+  LimitCpus();
+  StartHotRoute();
+  RunLoad(5s, true);
+  EXPECT_THAT(CountTailGroups(), testing::AllOf(testing::Ge(2), testing::Le(8)));
+  for (RouteLoad& load : loads_) load.Stop();
+  cluster_.world().RunFor(5min);
+  EXPECT_EQ(CountTailGroups(), 1);
+  ExpectEveryRecordStored();
+}
+
+TEST_F(SpreadPolicyTest, PopularityThatChangesEvery20SecondsCausesNoOscillation) {
+  LimitCpus();
+  StartHotRoute();
+  for (int period = 0; period < 7; ++period) {
+    RunLoad(6s, true);
+    RunLoad(20s, false);
+  }
+  EXPECT_EQ(cluster_.world().GetProbeCount("placement.gather"), 0);
+  EXPECT_THAT(cluster_.world().GetProbeCount("placement.spread"),
+              testing::AllOf(testing::Ge(1), testing::Le(7)));
+  ExpectEveryRecordStored();
+}
+
+}  // namespace
+}  // namespace rpstore
