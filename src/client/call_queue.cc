@@ -4,7 +4,7 @@ namespace rpstore::client {
 
 bool CallQueue::HasBacklogSince(TimePoint time) {
   const std::lock_guard lock(mutex_);
-  return mutation_count_ > kMaxMutationsPerIteration && calls_.front().call_time < time;
+  return mutation_count_ > kMinBacklogMutations && calls_.front().call_time < time;
 }
 
 void CallQueue::PushCall(TimePoint call_time, std::size_t mutation_count, Task run) {

@@ -15,11 +15,13 @@ class CallQueue {
  public:
   // The writes of one iteration share requests, so far fewer would lower the loop's capacity.
   static constexpr std::size_t kMaxMutationsPerIteration = 4096;
+  // A loop that was only descheduled catches up with this many.
+  static constexpr std::size_t kMinBacklogMutations = 4 * kMaxMutationsPerIteration;
 
   // The loop must have stopped before the queue is destroyed.
   explicit CallQueue(Runtime& runtime) : runtime_(runtime) {}
 
-  // Returns whether calls for more than one iteration wait, the oldest of them since before `time`.
+  // Returns whether over kMinBacklogMutations wait, the oldest of them since before `time`.
   bool HasBacklogSince(TimePoint time);
   // `run` runs on the loop, in submission order.
   void PushCall(TimePoint call_time, std::size_t mutation_count, Task run);

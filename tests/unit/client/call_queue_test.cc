@@ -37,7 +37,7 @@ TEST_F(CallQueueTest, BacklogYieldsToOtherTasks) {
 
 TEST_F(CallQueueTest, NeitherAPauseNorABurstAloneIsABacklog) {
   const TimePoint call_time = runtime.Now();
-  PushCalls(kCallsPerIteration);
+  queue.PushCall(call_time, CallQueue::kMinBacklogMutations, [] {});
   EXPECT_FALSE(queue.HasBacklogSince(call_time + 1s));
   PushCalls(1);
   EXPECT_FALSE(queue.HasBacklogSince(call_time));
