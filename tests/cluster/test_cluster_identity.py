@@ -27,6 +27,15 @@ def test_seed_of_another_cluster_gets_no_request(start_cluster):
         assert cluster_id in result.stderr and other_id in result.stderr
 
 
+def test_python_client_can_pin_its_cluster(cluster, rpstore):
+    cluster_id = cluster.get_status()["cluster_id"]
+    rpstore.Client(cluster.seeds, cluster_id=cluster_id).put("key", "value")
+    with pytest.raises(rpstore.InvalidArgumentError, match=cluster_id):
+        rpstore.Client(cluster.seeds, cluster_id="1" * 16).get("key")
+    with pytest.raises(rpstore.InvalidArgumentError, match="hexadecimal"):
+        rpstore.Client(cluster.seeds, cluster_id="production")
+
+
 def remove_join_option(node):
     index = node.command.index("--join")
     del node.command[index:index + 2]

@@ -137,6 +137,7 @@ void ClusterBinding::ConcludeRound() {
     return Bind(initialized.front().cluster_id);
   }
   std::vector<std::string> descriptions;
+  descriptions.reserve(initialized.size());
   for (const Vote& vote : initialized) {
     descriptions.push_back(
         fmt::format("{} is in cluster {:016x}", vote.seed.address, ToInteger(vote.cluster_id)));

@@ -11,7 +11,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kMinFetchInterval = 2s;  // A server's cache is not fresher than this.
+constexpr Duration kMinFetchInterval = 2s;           // A server's cache is not fresher than this.
+constexpr Duration kSectionlessTableLifetime = 60s;  // The cluster uses no index (RP*C).
 constexpr Duration kMinHedgeDelay = 150ms;
 constexpr Duration kMaxHedgeDelay = 1s;
 constexpr int kLatenciesPerHedgeDelay = 4;
@@ -26,7 +27,8 @@ bool IndexFetcher::RequestSection(std::string_view key, bool needs_history) {
   if (context_.view.is_transient()) return false;
   const auto entry = FindSection(key);
   if (entry == sections_.end()) {
-    if (!IsRecent(table_lookup_)) FetchTable();
+    const Duration interval = has_table_ ? kSectionlessTableLifetime : kMinFetchInterval;
+    if (!table_lookup_.IsActiveSince(context_.runtime.Now() - interval)) FetchTable();
     if (!table_lookup_.is_pending()) return false;
     table_lookup_.AddWaiter(
         [this, key = std::string(key), needs_history] { RequestSection(key, needs_history); });
@@ -126,6 +128,7 @@ void IndexFetcher::ApplyTable(const wire::RouteTable& table) {
   }
   route_change_count_ = context_.view.route_change_count();
 
+  has_table_ = true;
   SectionMap previous = std::exchange(sections_, {});
   for (const wire::RouteTable::Section& section : table.sections()) {
     std::vector<std::uint32_t> indexes(section.servers().begin(), section.servers().end());

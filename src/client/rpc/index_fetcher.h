@@ -50,6 +50,7 @@ class IndexFetcher {
   Context& context_;
   Duration latency_ = std::chrono::milliseconds(60);  // The decaying maximum over all fetches.
   HedgedLookup table_lookup_;
+  bool has_table_ = false;
   // ClusterView::route_change_count after the latest table.
   std::uint64_t route_change_count_ = 0;
   SectionMap sections_;

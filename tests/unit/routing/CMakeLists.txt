@@ -1,1 +1,1 @@
-rpstore_add_test(routing rpstore_routing)
+rpstore_add_test(routing rpstore_routing rpstore_simulated_runtime)
