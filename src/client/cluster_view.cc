@@ -75,14 +75,14 @@ void ClusterView::InsertPage(wire::PackedPage page) {
   packed_index_.InsertPage(std::move(page));
 }
 
-void ClusterView::UnpackEntries(const KeyRange& range, bool reverse) {
-  const BucketDescriptor* first = image_.FindFirst(range.low, range.high, reverse);
-  if (first != nullptr && first->slots.IsAll() &&
-      (reverse ? first->range.high >= range.high : first->range.low <= range.low)) {
-    return;
+void ClusterView::UnpackEntries(const KeyRange& range, bool reverse, SlotMask slots) {
+  while (const BucketDescriptor* first = image_.FindFirst(range.low, range.high, reverse, slots)) {
+    if (reverse ? first->range.high < range.high : first->range.low > range.low) break;
+    if ((slots -= first->slots).empty()) return;
   }
-  for (const BucketDescriptor& entry : packed_index_.UnpackFirstPage(range, reverse))
-    image_.Insert(entry);
+  for (const BucketDescriptor& entry : packed_index_.UnpackFirstPage(range, reverse)) {
+    if (entry.slots.Overlaps(slots)) image_.Insert(entry);
+  }
 }
 
 void ClusterView::InvalidateOwner(const KeyRegion& region, const OwnerHint& stale_owner) {

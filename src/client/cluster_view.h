@@ -36,8 +36,9 @@ class ClusterView {
   void MergeRoute(const GroupRoute& update);
   void AddFencedNode(NodeId node);
   void InsertPage(wire::PackedPage page);
-  // Copies packed entries into image() if that lacks the start (the end, if `reverse`) of `range`.
-  void UnpackEntries(const KeyRange& range, bool reverse);
+  // Copies packed entries into image() if that lacks any of `slots` at the start (the end, if
+  // `reverse`) of `range`.
+  void UnpackEntries(const KeyRange& range, bool reverse, SlotMask slots = SlotMask::All());
   // Forgets the entries that overlap `region` and are no newer than `stale_owner`.
   void InvalidateOwner(const KeyRegion& region, const OwnerHint& stale_owner);
 

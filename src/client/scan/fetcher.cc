@@ -62,7 +62,8 @@ void ScanFetcher::PlanSegment(const ScanSegment& segment, TimePoint deadline) {
     is_round_over_budget_ = true;
     return;
   }
-  context_.view.UnpackEntries(segment.region.range, coverage_.order().reverse);
+  context_.view.UnpackEntries(segment.region.range, coverage_.order().reverse,
+                              segment.region.slots);
   planner_.PlanSegment(segment);
   if (context_.pushed_adjustments.ClaimAdjustment(segment.region.range)) ++stats_.counters().iams;
 }
