@@ -20,7 +20,11 @@ void ProposalPacer::ScheduleProposal(bool is_concurrent, Task propose) {
   // The second condition detects an unanswered write of another group.
   if (is_concurrent || now - last_round_time_ < round_latency_)
     pacing_end_time_ = now + kMaxInterval;
-  if (now >= pacing_end_time_) return DeferRound();
+  ScheduleRound();
+}
+
+void ProposalPacer::ScheduleRound() {
+  if (runtime_.Now() >= pacing_end_time_) return DeferRound();
   const Duration interval = ComputeInterval();
   const Duration wall_time = runtime_.GetWallTime().time_since_epoch();
   if (wall_time / interval != last_round_wall_time_ / interval) return DeferRound();
@@ -29,17 +33,23 @@ void ProposalPacer::ScheduleProposal(bool is_concurrent, Task propose) {
 }
 
 Duration ProposalPacer::ComputeInterval() {
-  if (closed_loop_fraction_ > 0.5) return kMinInterval;
-  const auto step_count = static_cast<unsigned>(
-      kLatenciesPerInterval * runtime_.GetLoad().busy_fraction * round_latency_ / kMinInterval);
+  const LoadSignal load = runtime_.GetLoad();
+  if (closed_loop_fraction_ > 0.5 || size_bytes_ >= kFullRoundBytes) {
+    // These writers wait only as long as that leaves no replica idle: while two rounds are in
+    // flight, or further requests are queued.
+    const Duration slack = std::min(round_latency_ / 2 + load.queue_delay, kMaxInterval / 2);
+    return std::bit_floor(static_cast<unsigned>(1 + slack / kMinInterval)) * kMinInterval;
+  }
+  const auto step_count = static_cast<unsigned>(kLatenciesPerInterval * load.busy_fraction *
+                                                round_latency_ / kMinInterval);
   return std::min(kMaxInterval, std::bit_ceil(step_count) * kMinInterval);
 }
 
 void ProposalPacer::CountRequest(std::size_t size_bytes, bool is_closed_loop) {
   ++request_count_;
   closed_loop_fraction_ += ((is_closed_loop ? 1 : 0) - closed_loop_fraction_) / kAveragedSamples;
-  size_bytes_ += size_bytes;
-  if (size_bytes_ >= kFullRoundBytes) DeferRound();
+  const bool was_full = std::exchange(size_bytes_, size_bytes_ + size_bytes) >= kFullRoundBytes;
+  if (timer_ && !was_full && size_bytes_ >= kFullRoundBytes) ScheduleRound();
 }
 
 void ProposalPacer::RecordRoundLatency(Duration latency) {

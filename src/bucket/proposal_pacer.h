@@ -17,7 +17,7 @@ class ProposalPacer {
  public:
   static constexpr Duration kMinInterval = std::chrono::milliseconds(1);
   static constexpr Duration kMaxInterval = 32 * kMinInterval;
-  // A round of this size starts at once.
+  // A round of this size waits for at most half of a round latency.
   static constexpr std::size_t kFullRoundBytes = std::size_t{28} << 10;
 
   explicit ProposalPacer(Runtime& runtime) : runtime_(runtime) {}
@@ -25,13 +25,14 @@ class ProposalPacer {
   // Runs `propose` in the next round. `is_concurrent` says that an earlier write of the group is
   // still unanswered. A lone sequential writer never waits.
   void ScheduleProposal(bool is_concurrent, Task propose);
-  // While most requests are closed-loop, whose throughput any delay reduces, the interval is
-  // minimal.
+  // While most requests are closed-loop, whose throughput any delay reduces, every round counts as
+  // full.
   void CountRequest(std::size_t size_bytes, bool is_closed_loop);
   // Records the time from a proposal until it was applied.
   void RecordRoundLatency(Duration latency);
 
  private:
+  void ScheduleRound();
   Duration ComputeInterval();
   void DeferRound();
   void RunRound();

@@ -56,8 +56,9 @@ TEST_F(ProposalPacerTest, IntervalFollowsTheBusyFractionAndTheRoundLatency) {
   ExpectInterval({.busy_percent = 0}, ProposalPacer::kMinInterval);
 }
 
-TEST_F(ProposalPacerTest, ClosedLoopWritersGetTheShortestInterval) {
-  ExpectInterval({.is_closed_loop = true}, ProposalPacer::kMinInterval);
+TEST_F(ProposalPacerTest, ClosedLoopWritersKeepTwoRoundsInFlight) {
+  ExpectInterval({.round_latency = 17ms, .is_closed_loop = true}, 8ms);
+  ExpectInterval({.round_latency = 1ms, .is_closed_loop = true}, ProposalPacer::kMinInterval);
 }
 
 TEST_F(ProposalPacerTest, SequentialWritesDoNotWaitEvenAfterABulkLoad) {
@@ -66,8 +67,8 @@ TEST_F(ProposalPacerTest, SequentialWritesDoNotWaitEvenAfterABulkLoad) {
   EXPECT_LT(MeasureLongestWait({.request_period = 5ms, .round_latency = 4ms}), 200us);
 }
 
-TEST_F(ProposalPacerTest, FullRoundsNeverWait) {
-  EXPECT_LT(MeasureLongestWait({.request_bytes = ProposalPacer::kFullRoundBytes}), 200us);
+TEST_F(ProposalPacerTest, FullRoundsWaitForHalfOfARoundLatency) {
+  ExpectInterval({.request_bytes = ProposalPacer::kFullRoundBytes}, 2ms);
 }
 
 }  // namespace
