@@ -45,10 +45,11 @@ std::uint64_t CreditPool::TryGrantCredit(std::uint64_t client_id, std::uint64_t 
 
 void CreditPool::BeginWrite(std::uint64_t client_id, std::uint64_t size_bytes) {
   executing_bytes_ += size_bytes;
-  for (auto credit = credits_.begin(); credit != credits_.end() && size_bytes > 0;) {
-    if (credit->client_id != client_id) {
-      ++credit;
-    } else if (credit->unspent_bytes > size_bytes + kMaxUncreditedWriteBytes) {
+  // Newest first. Otherwise each write would spend a credit that its client has let expire, and
+  // leave the new one, so that every client held one forever.
+  for (auto credit = credits_.end(); credit != credits_.begin() && size_bytes > 0;) {
+    if ((--credit)->client_id != client_id) continue;
+    if (credit->unspent_bytes > size_bytes + kMaxUncreditedWriteBytes) {
       credit->unspent_bytes -= size_bytes;
       unspent_bytes_ -= std::exchange(size_bytes, 0);
     } else {

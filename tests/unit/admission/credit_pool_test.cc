@@ -85,6 +85,17 @@ TEST_F(CreditPoolTest, SpeculativeCreditsLeaveRoomForARequest) {
   EXPECT_EQ(grants_.size(), 1);
 }
 
+TEST_F(CreditPoolTest, LaterWritesDoNotKeepAnUnusedCreditAlive) {
+  constexpr std::uint64_t kWriteBytes = 20'000;
+  pool_.TryGrantCredit(1, kWriteBytes);
+  for (int count = 0; count < 3; ++count) {
+    world_.RunFor(CreditPool::kLifetime * 3 / 2);
+    pool_.BeginWrite(1, pool_.TryGrantCredit(1, kWriteBytes));
+    pool_.EndWrite(kWriteBytes);
+  }
+  EXPECT_EQ(pool_.TryGrantCredit(2, kMebibyte), pool_.limit_bytes() / 2);
+}
+
 TEST_F(CreditPoolTest, BlockedPoolAnswersBeforeTheDeadlineAndResumes) {
   is_blocked_ = true;
   RequestCredit(1);
