@@ -66,6 +66,19 @@ Three more first attempts failed:
 **Wrong guess: that a small window is enough.** With a round trip of a millisecond, 128 KiB still saturates a core. Only a rate leaves idle time. The period later
 became 32 ms, because a VM is saturated at 30 MB/s of traffic, and a leader sends each byte twice. An import without scans is not limited in rate.
 
+### Unused credits
+
+512 closed-loop writers with batches of 100 need many credits of 5 to 8 KiB. Three local nodes, in thousands of records/s, with 0.4.0 at 393 to 600 in between:
+
+| Build | Rate | Cause, from a trace of the pool |
+|---|---|---|
+| First version | 262 to 350 | Nine tenths of the limit were credits that nobody would spend |
+| A write spends its client's newest credit | 138, 268, 316 | The same. Also, a brief pacing of the load's small requests limited its large ones for a second |
+| **And credits in replies have their own bound, a request that turns out small spends its credit, and bulk yields only to lasting pacing** | 424, 407 (0.4.0: 430) | |
+
+We first blamed the load generator, after misreading `top`. This load still costs 7.8 and 8.3 µs per record against 6.8: a credit is a round trip, and shorter queues make
+smaller rounds (3.4 syncs per 1,000 records against 1.6).
+
 ## Memory
 
 Three local nodes with `--memory-limit 256MiB`, offered 600,000 inserts/s in batches of 100. Largest resident set:

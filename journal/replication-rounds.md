@@ -135,3 +135,6 @@ Deleting the sync delay cost nothing that we could measure. Six local one-core n
 | One rule | 51.9, 48.0, 48.3 | 47, 31, 37 | 38, 42, 38 |
 
 Packet sharing began at 64 pending calls on a connection. A client now combines its queued writes into at most eight requests per group, so it no longer ran.
+
+With 2,000 closed-loop writers on three saturated nodes, syncs rose from 5 to 16 per 1,000 inserts. Their rounds now wait for half of a round's latency plus the loop's
+queue delay, instead of 1 ms. That left this case unchanged (27 and 29 µs per insert, against 26.5 and 28.4 for 0.4.0), and took batches of 100 from 8.4 to 9.6 syncs per 1,000 records to 5.2 to 5.7.

@@ -34,11 +34,15 @@ void ClientPacer::RecordReply(TimePoint now, const WriteLatency& latency) {
     start_time_ = now;
   }
   // The CPUs may be busy with other programs, so this signal leaves the writes a larger share.
-  const bool uses_busy_fraction = now - start_time_ >= kMinOverloadTime && rate > 4 * kMinPacedRate;
+  const bool uses_busy_fraction = IsOverloadLasting(now) && rate > 4 * kMinPacedRate;
   const double slope =
       ComputeSlope(*window, rate, uses_busy_fraction ? get_contended_busy_fraction_() : 0);
   retry_after_ = std::clamp(retry_after_ + std::chrono::round<Duration>(slope * window->length),
                             Duration{}, kMaxRetryAfter);
+}
+
+bool ClientPacer::IsOverloadLasting(TimePoint now) const {
+  return retry_after_ > Duration{} && now - start_time_ >= kMinOverloadTime;
 }
 
 double ClientPacer::ComputeSlope(const StandingDelayMeter::Window& window, double rate,

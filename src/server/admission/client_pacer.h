@@ -19,6 +19,8 @@ class ClientPacer {
 
   void RecordReply(TimePoint now, const WriteLatency& latency);
   Duration retry_after() const { return retry_after_; }
+  // Returns whether clients have been paced for longer than a stall would explain.
+  bool IsOverloadLasting(TimePoint now) const;
 
  private:
   // Returns the change of `retry_after_` per unit of time.

@@ -31,14 +31,15 @@ void CreditPool::RequestCredit(Request request) {
   ScheduleExpiry();
 }
 
-// Such a credit may be speculative, so half of the limit stays free for clients that wait.
+// Such a credit often stays unused, so it must not delay a client that waits. These credits have
+// their own bound, half of the limit.
 std::uint64_t CreditPool::TryGrantCredit(std::uint64_t client_id, std::uint64_t max_bytes) {
-  if (!requests_.empty() || unspent_bytes_ >= limit_bytes_ / 2 || is_blocked_()) return 0;
+  if (!requests_.empty() || speculative_bytes_ >= limit_bytes_ / 2 || is_blocked_()) return 0;
   const std::uint64_t size_bytes =
-      std::min({max_bytes, GetFreeBytes(), limit_bytes_ / 2 - unspent_bytes_});
+      std::min({max_bytes, GetFreeBytes(), limit_bytes_ / 2 - speculative_bytes_});
   if (size_bytes <= kMaxUncreditedWriteBytes || size_bytes < std::min(max_bytes, kMinShareBytes))
     return 0;
-  AddCredit(client_id, size_bytes);
+  AddCredit(client_id, size_bytes, speculative_bytes_);
   ScheduleExpiry();
   return size_bytes;
 }
@@ -51,10 +52,10 @@ void CreditPool::BeginWrite(std::uint64_t client_id, std::uint64_t size_bytes) {
     if ((--credit)->client_id != client_id) continue;
     if (credit->unspent_bytes > size_bytes + kMaxUncreditedWriteBytes) {
       credit->unspent_bytes -= size_bytes;
-      unspent_bytes_ -= std::exchange(size_bytes, 0);
+      *credit->total_bytes -= std::exchange(size_bytes, 0);
     } else {
       size_bytes -= std::min(size_bytes, credit->unspent_bytes);
-      unspent_bytes_ -= credit->unspent_bytes;
+      *credit->total_bytes -= credit->unspent_bytes;
       credit = credits_.erase(credit);
     }
   }
@@ -93,10 +94,11 @@ std::uint64_t CreditPool::GetFreeBytes() const {
   return limit_bytes_ - std::min(limit_bytes_, unspent_bytes_ + executing_bytes_);
 }
 
-void CreditPool::AddCredit(std::uint64_t client_id, std::uint64_t size_bytes) {
-  unspent_bytes_ += size_bytes;
+void CreditPool::AddCredit(std::uint64_t client_id, std::uint64_t size_bytes,
+                           std::uint64_t& total_bytes) {
+  total_bytes += size_bytes;
   // The second lifetime is for the reply's and the write's time in the network.
-  credits_.push_back({client_id, size_bytes, runtime_.Now() + 2 * kLifetime});
+  credits_.push_back({client_id, size_bytes, runtime_.Now() + 2 * kLifetime, &total_bytes});
 }
 
 void CreditPool::ServeRequests() {
@@ -110,7 +112,8 @@ void CreditPool::ServeRequests() {
     if (size_bytes > GetFreeBytes() && !is_idle) return;
     Request request = std::move(requests_.front());
     requests_.pop_front();
-    AddCredit(request.client_id, std::max<std::uint64_t>(size_bytes, kMaxUncreditedWriteBytes));
+    AddCredit(request.client_id, std::max<std::uint64_t>(size_bytes, kMaxUncreditedWriteBytes),
+              unspent_bytes_);
     request.done(size_bytes);
   }
 }
@@ -125,7 +128,7 @@ void CreditPool::ExpireCreditsAndRequests() {
   expiry_timer_ = nullptr;
   const TimePoint now = runtime_.Now();
   for (; !credits_.empty() && credits_.front().expiry_time <= now; credits_.pop_front()) {
-    unspent_bytes_ -= credits_.front().unspent_bytes;
+    *credits_.front().total_bytes -= credits_.front().unspent_bytes;
   }
   for (Request& request : std::exchange(requests_, {})) {
     // The next check would come after the caller's timeout.

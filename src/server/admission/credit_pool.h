@@ -53,10 +53,11 @@ class CreditPool {
     std::uint64_t client_id = 0;
     std::uint64_t unspent_bytes = 0;
     TimePoint expiry_time;
+    std::uint64_t* total_bytes = nullptr;  // The sum that includes this credit.
   };
 
   std::uint64_t GetFreeBytes() const;
-  void AddCredit(std::uint64_t client_id, std::uint64_t size_bytes);
+  void AddCredit(std::uint64_t client_id, std::uint64_t size_bytes, std::uint64_t& total_bytes);
   void ServeRequests();
   void ScheduleExpiry();
   void ExpireCreditsAndRequests();
@@ -64,7 +65,9 @@ class CreditPool {
   Runtime& runtime_;
   absl::AnyInvocable<bool()> is_blocked_;
   std::uint64_t limit_bytes_ = kMinLimitBytes;
-  std::uint64_t unspent_bytes_ = 0;  // The sum over `credits_`.
+  // The sums over `credits_`: of those that a client has waited for, and of the others.
+  std::uint64_t unspent_bytes_ = 0;
+  std::uint64_t speculative_bytes_ = 0;
   std::uint64_t executing_bytes_ = 0;
   std::uint64_t finished_bytes_ = 0;  // Of `executing_bytes_`, until `release_timer_` fires.
   std::deque<Credit> credits_;        // By expiry time.

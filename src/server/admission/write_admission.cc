@@ -10,8 +10,9 @@ namespace {
 // The memory of a request in progress, beyond its body.
 constexpr std::uint64_t kRequestOverheadBytes = 512;
 
-bool IsLarge(const WriteAdmission::Ticket& ticket) {
-  return ticket.size_bytes > kMaxUncreditedWriteBytes;
+// A client estimates sizes, so a request that spends a credit may turn out to be small.
+bool IsBulk(const WriteAdmission::Ticket& ticket) {
+  return ticket.size_bytes > kMaxUncreditedWriteBytes || ticket.requested_credit_bytes > 0;
 }
 
 bool HasCode(const wire::WriteReply& reply, StatusCode code) {
@@ -42,7 +43,7 @@ bool WriteAdmission::AdmitWrite(const Ticket& ticket, Duration timeout, wire::Wr
   const bool is_expired = queue_delay > timeout / 2;
   if (!is_expired && pending_bytes_ < max_pending_bytes_) {
     pending_bytes_ += ticket.size_bytes + kRequestOverheadBytes;
-    if (IsLarge(ticket)) credits_.BeginWrite(ticket.client_id, ticket.size_bytes);
+    if (IsBulk(ticket)) credits_.BeginWrite(ticket.client_id, ticket.size_bytes);
     return true;
   }
   runtime_.HitProbe(is_expired ? "admission.write_expired" : "admission.write_memory_full");
@@ -61,11 +62,11 @@ void WriteAdmission::FinishWrite(const Ticket& ticket, wire::WriteReply& reply) 
       HasCode(reply, StatusCode::kOk) || HasCode(reply, StatusCode::kAlreadyExists);
   WriteLatency latency{ticket.admission_time - ticket.arrival_time};
   if (was_replicated) latency.commit_latency = now - ticket.admission_time;
-  if (IsLarge(ticket)) {
+  if (IsBulk(ticket)) {
     if (was_replicated) credits_.RecordWriteLatency(latency);
     credits_.EndWrite(ticket.size_bytes);
     credit_limit_.Set(static_cast<double>(credits_.limit_bytes()));
-  } else if (pacer_.retry_after() > Duration{}) {
+  } else if (pacer_.IsOverloadLasting(now)) {
     credits_.YieldToForeground();
   }
   pacer_.RecordReply(now, latency);
