@@ -13,9 +13,8 @@ from harness import Cluster
     ("scatter", "hot-tail new-clients stale-clients wide-scan held-writes"),
     ("balanced", "new-clients stale-clients")])
 def test_scenarios_fail_no_request(tmp_path: Path, placement: str, scenarios: str) -> None:
-    # Without a limit, the fixed rate of wide scans would assert the speed of the machine.
     options = addressing.parse_options(
-        "--nodes 5 --clients 100 --splits 100 --seconds 2 --settle-seconds 1 --max-wide-scans 2 "
+        "--nodes 5 --clients 100 --splits 100 --seconds 2 --settle-seconds 1 "
         f"--held-write-rate 500 --scenarios {scenarios}".split())
     reports = addressing.run_scenarios(options, tmp_path, placement, "32KiB")
     for name, report in reports.items():

@@ -346,16 +346,15 @@ TEST(ElasticityTest, NodesThatFailTogetherWithTheirGossipNeighborsAreSoonDown) {
   // Of nodes with consecutive ids, only the first has a running predecessor.
   const placement::NodeMap nodes = cluster.node(0)->context().membership.nodes();
   const placement::NodeMap failed_nodes(nodes.begin(), std::next(nodes.begin(), 50));
+  const std::vector<GroupRoute> routes = ListLedRoutes(cluster);
   for (const auto& [id, node] : failed_nodes) cluster.DestroyNode(*cluster.FindNodeIndex(id));
-  cluster.world().RunFor(2s);
-  const auto early_routes = ListLedRoutes(cluster);
-  cluster.world().RunFor(9s);
+  cluster.world().RunFor(11s);
   const Membership& membership = cluster.ListRunningNodes().front()->context().membership;
   const auto has_failed = [&](const Peer& peer) { return failed_nodes.contains(peer.id); };
   std::set<NodeId> checked_failed_nodes;
-  for (const GroupRoute& route : ListLedRoutes(cluster)) {
-    // A new leader measures silence from its election.
-    if (std::count(early_routes.begin(), early_routes.end(), route) == 0) continue;
+  for (const GroupRoute& route : routes) {
+    // A group without a quorum has no leader to suspect its members.
+    if (std::ranges::count_if(route.members, has_failed) > 1) continue;
     for (const Peer& peer : route.members) {
       EXPECT_NE(membership.nodes().at(peer.id).up, has_failed(peer)) << peer.address;
       if (has_failed(peer)) checked_failed_nodes.insert(peer.id);

@@ -194,9 +194,8 @@ TEST_P(HotRouteTest, ClientsThatKnowTheLeaderStartAtOnce) {
   ASSERT_EQ(RunSeconds(1).failed_count, 0);
   ASSERT_EQ(cluster_.world().GetProbeCount("client.write_relayed"), relayed_count);
   for (RouteLoad& load : loads_) load.SetSuspended(false);
-  // The leader needs seconds for what is sent before the first poll, and refuses writes meanwhile.
-  RunSeconds(5);
-  ExpectRecovery(2);
+  // The leader needs seconds for what is sent before the first poll.
+  ExpectRecovery(7);
 }
 
 TEST_P(HotRouteTest, QuorumReturnsAfterTheTimeout) {
@@ -206,7 +205,12 @@ TEST_P(HotRouteTest, QuorumReturnsAfterTheTimeout) {
   cluster_.machine(replicas.at(1)).Pause();
   EXPECT_GT(RunSeconds(6).failed_count, 0);
   ASSERT_TRUE(cluster_.HealAll().ok());
+  const TimePoint heal_time = cluster_.world().Now();
   RunSeconds(5);  // The timeout of the inserts that started during the outage.
+  EXPECT_EQ(std::ranges::count_if(
+                loads_,
+                [&](const RouteLoad& load) { return load.last_failed_start_time() >= heal_time; }),
+            0);
   ExpectRecovery(3);
 }
 

@@ -120,7 +120,24 @@ TEST_F(WriteRelayTest, RelayCutOffFromTheLeaderFailsNoInsert) {
   ASSERT_NO_FATAL_FAILURE(StartHotLoad());
   cluster_->world().network().CutOneWayLink(FindLeaderMachine(), *last_relay_);
   ExpectEveryInsertStored();
-  EXPECT_GT(CountProbes("client.write_retried"), 0);
+  EXPECT_GT(CountProbes("client.resent_to_new_leader"), 0);
+}
+
+// The leader's pings succeed, so it keeps assigning this relay.
+TEST_F(WriteRelayTest, RelayCutOffFromItsClientsFailsNoInsert) {
+  ASSERT_NO_FATAL_FAILURE(StartHotLoad());
+  for (RouteLoad& load : loads_) {
+    cluster_->world().network().CutLink(load.client().machine(), *last_relay_);
+  }
+  cluster_->world().RunFor(seconds(2));
+  for (RouteLoad& load : loads_) {
+    EXPECT_LT(load.max_latency(), seconds(1));
+    load.ResetMaxLatency();
+  }
+  ExpectEveryInsertStored();
+  EXPECT_GT(CountProbes("client.resent_to_new_leader"), 0);
+  for (const RouteLoad& load : loads_)
+    EXPECT_LT(load.max_latency(), std::chrono::milliseconds(100));
 }
 
 TEST_F(WriteRelayTest, RelayWhoseConnectionsToTheLeaderAreResetFailsNoInsert) {

@@ -34,8 +34,10 @@ void RouteLoad::StartInsert() {
                      guard_.Wrap([this, &runtime,
                                   start_time = runtime.Now()](const std::vector<Status>& statuses) {
                        max_latency_ = std::max(max_latency_, runtime.Now() - start_time);
-                       if (!statuses.at(0).ok()) last_error_ = statuses.at(0);
                        ++(statuses.at(0).ok() ? acknowledged_count_ : failed_count_);
+                       if (statuses.at(0).ok()) return;
+                       last_error_ = statuses.at(0);
+                       last_failed_start_time_ = std::max(last_failed_start_time_, start_time);
                      }));
 }
 

@@ -25,6 +25,8 @@ class RouteLoad {
   std::uint64_t acknowledged_count() const { return acknowledged_count_; }
   std::uint64_t failed_count() const { return failed_count_; }
   const Status& last_error() const { return last_error_; }
+  // The latest start time of a failed insert, by the client's clock.
+  TimePoint last_failed_start_time() const { return last_failed_start_time_; }
   Duration max_latency() const { return max_latency_; }
   void ResetMaxLatency() { max_latency_ = {}; }
 
@@ -37,6 +39,7 @@ class RouteLoad {
   std::uint64_t acknowledged_count_ = 0;
   std::uint64_t failed_count_ = 0;
   Status last_error_;
+  TimePoint last_failed_start_time_;
   Duration max_latency_{};
   bool is_suspended_ = false;
   std::unique_ptr<Timer> timer_;

@@ -385,9 +385,10 @@ TEST(ClientLargeScanTest, StalledConsumerBoundsPrefetchAndDoesNotTimeOut) {
   EXPECT_EQ(cluster.records.lower_bound(end->resume.value().from)->first, MakeKey(delivered_count));
 }
 
-TEST(ClientLargeScanTest, ConcurrentWideScansWaitForTheBudgetAndAllComplete) {
+void ExpectConcurrentWideScansComplete(const ClientOptions& options,
+                                       std::size_t min_delayed_count) {
   constexpr std::size_t kScanCount = 20;
-  MockCluster cluster(1, {.read_budget_bytes = 2 << 20});
+  MockCluster cluster(1, options);
   cluster.AddRecords(1000);
   cluster.SpreadRecords(2);
   ASSERT_TRUE(cluster.Scan());
@@ -396,10 +397,18 @@ TEST(ClientLargeScanTest, ConcurrentWideScansWaitForTheBudgetAndAllComplete) {
     cluster.client->Scan({},
                          [&](Result<ScanResult> result) { results.push_back(std::move(result)); });
   }
-  EXPECT_GT(cluster.world.GetProbeCount("client.scan_delayed"), kScanCount / 2);
+  EXPECT_GE(cluster.world.GetProbeCount("client.scan_delayed"), min_delayed_count);
   ASSERT_TRUE(cluster.world.RunUntil([&] { return results.size() == kScanCount; }));
   for (const auto& result : results)
     EXPECT_EQ(CopyRecords(result.value()), cluster.ListExpectedRecords({}));
+}
+
+TEST(ClientLargeScanTest, ConcurrentWideScansCompleteWithTheDefaultBudget) {
+  ExpectConcurrentWideScansComplete({}, /*min_delayed_count=*/0);
+}
+
+TEST(ClientLargeScanTest, ConcurrentWideScansWaitForTheBudgetAndAllComplete) {
+  ExpectConcurrentWideScansComplete({.read_budget_bytes = 2 << 20}, /*min_delayed_count=*/11);
 }
 
 }  // namespace

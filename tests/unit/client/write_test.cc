@@ -258,7 +258,6 @@ TEST(ClientWriteTest, TenTimesTheCapacityKeepsGoodputAndEndsAsOverloaded) {
 TEST(ClientWriteTest, QueueDelayAloneLimitsThePendingWrites) {
   MockCluster cluster;
   ASSERT_TRUE(cluster.Put("a", "").ok());
-  const std::uint64_t initial_retry_count = cluster.client->GetStats().retries;
   TimePoint idle_time;
   Duration max_delay{};
   cluster.write_hook = [&](auto&&...) {
@@ -270,7 +269,7 @@ TEST(ClientWriteTest, QueueDelayAloneLimitsThePendingWrites) {
   EXPECT_THAT(codes, Each(testing::AnyOf(StatusCode::kOk, StatusCode::kOverloaded)));
   EXPECT_GE(std::count(codes.begin(), codes.end(), StatusCode::kOk), 500);
   EXPECT_LT(max_delay, milliseconds(600));
-  EXPECT_EQ(cluster.client->GetStats().retries, initial_retry_count);
+  EXPECT_EQ(cluster.client->GetStats().retries, 0);
 }
 
 TEST(ClientWriteTest, FastRefusalsDoNotRaiseTheRequestRate) {

@@ -240,8 +240,25 @@ TEST(RecordStoreTest, ManyTinyPartitionsShareFewFiles) {
   const RecordMap records = harness.PutRecords(0, 40000);
   harness.SettleCompaction();
   ASSERT_TRUE(harness.Restart().ok());
+  // A small store is compacted in steps, so one flush divides it into at most this many files.
   EXPECT_LE(harness.machine().disk().ListFiles(".seg").size(), 12);
   EXPECT_EQ(harness.store().EstimateBytes(MakeNumberedRange(100, 102)), 2 * kRecordBytes);
+  EXPECT_EQ(harness.ScanRange().value(), records);
+}
+
+TEST(RecordStoreTest, ManyTinyPartitionsOfALargeStoreShareOneFile) {
+  StoreHarness harness;
+  for (std::uint64_t number = 0; number <= 40000; number += 2) {
+    harness.store().AddBoundary(MakeNumberedKey(number));
+  }
+  RecordMap records = harness.PutRecords(40000, 50000, /*step=*/1, /*value_bytes=*/1000);
+  harness.SettleCompaction();
+  ASSERT_GT(harness.store().GetDiskBytes(), 8 << 20);
+  const std::size_t initial_file_count = harness.machine().disk().ListFiles(".seg").size();
+  records.merge(harness.PutRecords(0, 40000));
+  harness.SettleCompaction();
+  ASSERT_TRUE(harness.Restart().ok());
+  EXPECT_EQ(harness.machine().disk().ListFiles(".seg").size(), initial_file_count + 1);
   EXPECT_EQ(harness.ScanRange().value(), records);
 }
 
