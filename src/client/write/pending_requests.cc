@@ -148,7 +148,14 @@ void PendingRequests::HandleAnswer(RequestList::iterator position, const Result<
   for (std::size_t count = 0; count < request.expired_mutation_count; ++count) {
     std::ignore = statuses.TakeNextStatus();
   }
+  const bool is_denied = reply.codes(0) == ToInteger(StatusCode::kPermissionDenied);
   for (WritePart& part : request.parts) {
+    // A node denies a whole request, possibly because of another call's mutation.
+    if (is_denied && std::ssize(part.indexes) < request.mutation_count) {
+      part.history.needs_own_request = true;
+      dispatcher_.RoutePart(std::move(part));
+      continue;
+    }
     dispatcher_.ApplyStatuses(std::move(part), statuses, request.owner);
     // The request follows its first key, so a refusal says nothing of the other keys' entries.
     request.owner = {};

@@ -13,7 +13,7 @@ void SwapKeyAndValue(Mutation& mutation, wire::Mutation& message) {
 }  // namespace
 
 bool RequestBuilder::CanCombine(const WritePart& part) const {
-  return part.batch->erasure == nullptr &&
+  return part.batch->erasure == nullptr && !part.history.needs_own_request &&
          (!part.history.unanswered ||
           GetClusterTimeMicroseconds() - part.history.first_send_time_us <
               kMaxCombinedAgeMicroseconds);

@@ -23,6 +23,7 @@ struct WriteHistory {
   bool unanswered = false;
   bool has_missed_image = false;
   bool has_failed_lookup = false;
+  bool needs_own_request = false;
   std::uint64_t first_send_time_us = 0;
   std::shared_ptr<const SequenceLease> lease;  // Set while in flight or `unanswered`.
   Status last_error;

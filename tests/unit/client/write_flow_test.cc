@@ -128,6 +128,26 @@ TEST_F(WriteFlowTest, EachWriteOfASharedRequestKeepsItsOwnDeadline) {
   EXPECT_THAT(mutation_counts, ElementsAre(4));
 }
 
+TEST_F(WriteFlowTest, DeniedWriteDoesNotFailTheOtherWritesOfItsRequest) {
+  // Like a node whose client has the role inserter.
+  cluster.write_hook = [](std::size_t, const wire::WriteRequest& request) {
+    for (const wire::Mutation& mutation : request.mutations()) {
+      if (mutation.kind() != wire::Mutation::INSERT) return Script{StatusCode::kPermissionDenied};
+    }
+    return Script{};
+  };
+  std::map<std::string, StatusCode> codes;
+  for (const Mutation& mutation : {Mutation{Mutation::Kind::kInsert, "insert", "1"},
+                                   Mutation{Mutation::Kind::kPut, "put", "2"}}) {
+    cluster.client->Write({mutation}, [&codes, key = mutation.key](const auto& statuses) {
+      codes[key] = statuses.front().code();
+    });
+  }
+  ASSERT_TRUE(cluster.world.RunUntil([&] { return codes.size() == 2; }));
+  EXPECT_EQ(codes["insert"], StatusCode::kOk);
+  EXPECT_EQ(codes["put"], StatusCode::kPermissionDenied);
+}
+
 TEST_F(WriteFlowTest, WriteThatExpiredBeforeItReachedTheLoopIsNotSent) {
   const Call& call = StartWrite(1, 8, cluster.world.Now() - ClientOptions().timeout);
   ExpectOutcome(call, StatusCode::kOverloaded);
