@@ -86,6 +86,27 @@ INSTANTIATE_TEST_SUITE_P(
                                      "/inventory", "/membership"),
                      testing::Values(std::nullopt, FileOperation::kOpen, FileOperation::kRead)));
 
+// The parameter is a substring of the paths whose absence the inventory cannot reveal.
+class DamagedInventoryTest : public UnreadableFileTest,
+                             public testing::WithParamInterface<std::string> {};
+
+TEST_P(DamagedInventoryTest, NodeWithMissingFilesFormsNoQuorumWithAStalePeer) {
+  cluster_.machine(2).Crash();
+  ASSERT_TRUE(client_.Put("key", "new").ok());
+  cluster_.machine(0).Crash();
+  cluster_.machine(1).Crash();
+  ASSERT_TRUE(cluster_.machine(0).disk().FlipRandomBit("/inventory"));
+  for (const std::string& path : cluster_.machine(0).disk().ListFiles(GetParam())) {
+    cluster_.machine(0).disk().Remove(path);
+  }
+  ASSERT_TRUE(cluster_.StartNode(0).ok() && cluster_.StartNode(2).ok());
+  cluster_.world().RunFor(10s);
+  EXPECT_FALSE(client_.Get("key").has_value());
+  ExpectIntactAfterHealing("new");
+}
+
+INSTANTIATE_TEST_SUITE_P(FileKinds, DamagedInventoryTest, testing::Values("/checkpoint", ".wal"));
+
 TEST_F(UnreadableFileTest, FailureToOpenSegmentsMarksNoReplicaAsDamaged) {
   RestartAllNodes([](SimulatedDisk& disk) { disk.InjectErrors({".seg", FileOperation::kOpen}); });
   cluster_.world().RunFor(5s);

@@ -13,6 +13,13 @@ class RetentionTest : public BucketFixture {
     const WallTime time = world_.machine(nodes_.size() - 1).GetWallTime() - age;
     return EncodeKey(route, std::chrono::floor<std::chrono::microseconds>(time), id).value();
   }
+
+  // Only the members of `group` learn of the setting.
+  void PublishRetention(GroupId group, const std::string& period) {
+    for (const std::size_t index : ListMembers(group)) {
+      ASSERT_TRUE(nodes_[index]->membership->PublishSetting("retention", period).ok());
+    }
+  }
 };
 
 TEST_F(RetentionTest, ExpiresOnlyOldCodecKeys) {
@@ -76,11 +83,24 @@ TEST_F(RetentionTest, CutoffOfTheSourceAppliesToItsOwnRecordsOnly) {
   InsertRecords(kSource, MakeKey("R1", 2h), 100);
   ASSERT_TRUE(SplitAt(kSource, "R2").ok());
   ASSERT_TRUE(HandOff(kSource, kTarget, GetKeysFrom("R2")).ok());
-  for (const std::size_t index : ListMembers(kSource)) {
-    ASSERT_TRUE(nodes_[index]->membership->PublishSetting("retention", "1h").ok());
-  }
+  PublishRetention(kSource, "1h");
   WaitForProbe("bucket.retention_cutoff_applied");
   ASSERT_TRUE(HandOff(kSource, kTarget, {"", "R2"}).ok());
+  EXPECT_EQ(VerifyFile(), expected);
+}
+
+TEST_F(RetentionTest, GatherFromASourceWithAnOutdatedSettingKeepsTheSlotsOfTheTarget) {
+  InsertRecords(kSource, MakeKey("R1", 2h), 100);
+  ASSERT_TRUE(HandOff(kSource, kTarget, KeyRange::All(), SlotMask(0xFFFFFFFF)).ok());
+  const Records expected = ReadOwned(kTarget);
+  ASSERT_FALSE(expected.empty());
+  PublishRetention(kSource, "1h");
+  WaitForProbe("bucket.retention_cutoff_applied");
+  for (const char* period : {"20d", "30d"}) PublishRetention(kTarget, period);
+  world_.RunFor(3s);
+  ASSERT_GT(GetLeader(kTarget).GetRetention().setting_version,
+            GetLeader(kSource).GetRetention().setting_version);
+  ASSERT_TRUE(HandOff(kSource, kTarget, KeyRange::All()).ok());
   EXPECT_EQ(VerifyFile(), expected);
 }
 

@@ -152,6 +152,15 @@ TEST_F(SlotHandoffTest, GatherJoinsSiblingsWithDifferentBoundsAtHigherEpochs) {
   EXPECT_EQ(VerifyFile(), expected_);
 }
 
+TEST_F(SlotHandoffTest, GatherRaisesAnEpochThatIsAboveTheSiblings) {
+  Spread();
+  for (const char* key : {"s", "t", "u", "v"}) ASSERT_TRUE(SplitAt(kSource, key).ok());
+  const Epoch previous_epoch = GetLeader(kSource).FindBucketAt("x")->epoch;
+  ASSERT_GT(previous_epoch, GetLeader(kTarget).FindBucketAt("x")->epoch);
+  ASSERT_TRUE(HandOff(kTarget, kSource, right_).ok());
+  EXPECT_GT(GetLeader(kSource).FindBucketAt("x")->epoch, previous_epoch);
+}
+
 TEST_F(SlotHandoffTest, RangeWithSeveralMasksMovesInOneCall) {
   Spread();
   ASSERT_TRUE(HandOff(kSource, kTarget, KeyRange::All()).ok());
