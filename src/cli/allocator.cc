@@ -17,14 +17,14 @@ void ReleaseFreeMemory() {
 #endif
 }
 
+}  // namespace
+
 std::uint64_t ReadResidentBytes() {
   std::uint64_t total_pages = 0;
   std::uint64_t resident_pages = 0;
   std::ifstream("/proc/self/statm") >> total_pages >> resident_pages;
   return resident_pages * getpagesize();
 }
-
-}  // namespace
 
 void SetMemoryRetention([[maybe_unused]] bool retains_memory) {
 #ifdef RPSTORE_MIMALLOC
@@ -47,9 +47,10 @@ void MemoryRetentionPolicy::ReportActivity(TimePoint now, bool has_requests) {
   // Bursts without requests, such as many nodes joining, also leave free memory resident.
   constexpr Duration kReleasePeriod = std::chrono::seconds(10);
   if (has_requests) retention_end_time_ = now + kRetentionTime;
-  const bool retains_memory =
-      now < retention_end_time_.load() && ReadResidentBytes() < memory_limit_bytes_ / 2;
+  const bool is_memory_short = ReadResidentBytes() >= memory_limit_bytes_ / 2;
+  const bool retains_memory = now < retention_end_time_.load() && !is_memory_short;
   SetMemoryRetention(retains_memory);
+  if (is_memory_short) return ReleaseFreeMemory();
   if (retains_memory || now < next_release_time_.load()) return;
   next_release_time_ = now + kReleasePeriod;
   ReleaseFreeMemory();

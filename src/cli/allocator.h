@@ -4,8 +4,11 @@
 
 #include "runtime/runtime.h"
 
-// These have no effect in a build without mimalloc.
 namespace rpstore {
+
+std::uint64_t ReadResidentBytes();
+
+// The rest has no effect in a build without mimalloc.
 
 // Makes the allocator keep freed memory for reuse, or else return it to the kernel promptly. With
 // retention, a large scan does not fault its buffers in again (journal/scan-latency.md).

@@ -31,6 +31,11 @@ struct NodeServices {
         write_admission(context.runtime, context.metrics, credits, pacer,
                         options.max_pending_write_bytes) {
     RegisterCreditHandler(context.transport, credits);
+    if (!options.is_memory_short) return;
+    memory_timer =
+        context.runtime.ScheduleRepeating(2 * StandingDelayMeter::kWindow, [this, &options] {
+          if (options.is_memory_short()) credits.YieldToForeground();
+        });
   }
 
   NodeContext context;
@@ -38,6 +43,7 @@ struct NodeServices {
   ReadAdmission read_admission;
   ClientPacer pacer{[this] { return read_admission.GetContendedBusyFraction(); }};
   WriteAdmission write_admission;
+  std::unique_ptr<Timer> memory_timer;
   Locator locator{context.runtime, context.transport, context.membership, context.buckets,
                   context.metrics};
   Forwarder forwarder{context, locator};

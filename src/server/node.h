@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -22,6 +23,8 @@ struct NodeOptions {
   GroupLimits group_limits;
   std::uint64_t max_pending_write_bytes = std::uint64_t{32} << 20;
   std::uint64_t max_scan_reply_bytes = std::uint64_t{256} << 20;
+  // Optional. Bulk writes get only their minimum share while this returns true.
+  std::function<bool()> is_memory_short;
 
   // Divides `limit_bytes` among memtables, caches, Raft logs and requests.
   void SetMemoryLimit(std::uint64_t limit_bytes);

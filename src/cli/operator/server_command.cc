@@ -41,6 +41,12 @@ NodeOptions MakeNodeOptions(const ServerFlags& flags, std::size_t index, HostId 
                       .host = host};
   if (index > 0) options.join_addresses.push_back(flags.advertise_address);
   options.SetMemoryLimit(flags.memory_limit.bytes / flags.thread_count);
+  // No write rate would keep a busy node within a lower limit.
+  constexpr std::uint64_t kMinEnforcedLimitBytes = std::uint64_t{256} << 20;
+  options.is_memory_short = [limit_bytes =
+                                 std::max(flags.memory_limit.bytes, kMinEnforcedLimitBytes)] {
+    return ReadResidentBytes() > limit_bytes / 5 * 4;
+  };
   options.storage.max_open_files =
       std::clamp<std::size_t>(GetDescriptorBudget().max_segment_files / flags.thread_count, 1,
                               options.storage.max_open_files);
