@@ -62,6 +62,7 @@ Three more first attempts failed:
 | 0.4.0 | 6/7/15/18; 5/5/12/11 | 17/20/41/46; 22/23/58/59 | 877,000; 731,000 |
 | The limit falls to 128 KiB when scans queue | 6/7/13/14; 5/7/14/19 | 35/42/72/57; 17/17/38/43 | 417,000; 768,000 |
 | And it is then granted only once per 16 ms | 10/10/25/40 | 11/12/24/40 | 142,000 |
+| **Once per 32 ms** | 7/9/19/23 | 9/12/18/33 | 80,000 |
 
 **Wrong guess: that a small window is enough.** With a round trip of a millisecond, 128 KiB still saturates a core. Only a rate leaves idle time. The period later
 became 32 ms, because a VM is saturated at 30 MB/s of traffic, and a leader sends each byte twice. An import without scans is not limited in rate.
@@ -87,10 +88,13 @@ Three local nodes with `--memory-limit 256MiB`, offered 600,000 inserts/s in bat
 |---|---|
 | Writes in progress bounded, with the 0.4.0 client | 601 |
 | Sequence intervals and credits in the client, budgets from the limit less 128 MiB, and no retention of freed memory above half of the limit (1,200,000/s offered) | 340 |
-| **And a reserve for Raft logs that scales with the limit** | 245; 177 with unbatched inserts |
+| And a reserve for Raft logs that scales with the limit | 245; 177 with unbatched inserts; 330 at 1,200,000/s |
+| Rejected: all budgets halved again (1,200,000/s, as below) | 294; 270 with a collection every second |
+| **The collection, and bulk writes yield above 80% of the limit** | 243, 232 |
 
 We had suspected the request queues. A heap profile of the first row had 400 MB: 116 in deduplication tables and 30 in their copy for a checkpoint, 107 in
-Raft logs, 54 in memtables and 31 in a compaction. The changes of the second row were not measured separately.
+Raft logs, 54 in memtables and 31 in a compaction. The changes of the second row were not measured separately. At 330 MiB only about 216 were live, and no part was over 46, hence
+the feedback. It costs a fifth of the throughput at that limit (349,000 to 270,000 records/s). With 200 clients that together ask for 1,500 scans of 50,000 records a second, a node took 168 MiB.
 
 ## Replies
 
