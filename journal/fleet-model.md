@@ -51,3 +51,14 @@ Seed 1. Scan p99 is by size class, in ms.
 | `bulk-load-small --loaders 4` | 47,600 records/s, with as many refusals | 3 s |
 
 In the cold start, forwards bring the servers to saturation, and polls for a new leader then multiply the traffic by eight.
+
+## With flow control, bulk look-ups and the first spreading policy
+
+| Scenario | Result |
+|---|---|
+| `busiest-route-small`, seconds 8 to 20 | 17% of the inserts fail |
+| `cold-start-small`, 12 s | 15% of the inserts and 3% of the scans fail. The median insert is back at 126 ms in the last second |
+| `cold-start --writers 500 --preload 500000 --routes 2000`, with a zone's power lost after 8 s | No request fails; pooled scan p99 is under 60 ms from the fourth second after the fault |
+
+`cold-start-small` has 208 writers per server, where the fleet and the last row have eight. That was the right scale while a cold start cost forwards
+per insert. It overstates what now dominates, which is paid once per client: connections, look-ups and the initial retry budget.
