@@ -30,7 +30,7 @@ IMPORT_PREFIX = "I"
 LOADER_ROUTE = "J"
 AGED_ROUTE = "T"
 DAY_SECONDS = 86_400
-LAST_KEY_SECONDS = 4_102_444_800  # The year 2100. Keys with this time stay in their route's tail.
+LAST_KEY_SECONDS = 4_102_444_800  # The year 2100, which stays after every insertion point.
 
 
 class ClientName(NamedTuple):

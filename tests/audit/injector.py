@@ -9,12 +9,12 @@ from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
+from tempfile import mkdtemp
+from unittest import mock
 
 from audit.checker import Interval
 from audit.expiry import RetentionSetting
-from audit.history import (
-    FIRST_KEY, LAST_KEY_SECONDS, SPREAD_ROUTES, Operation, format_route_key, format_tail_key,
-)
+from audit.history import FIRST_KEY, SPREAD_ROUTES, Operation, format_route_key, format_tail_key
 from harness import (
     CLIENTS, Cluster, NamespaceNetwork, Node, Process, faults, get_binary_path, wait_until,
 )
@@ -22,6 +22,11 @@ from harness.script import log_progress
 
 REPLACE_AFTER = "4s"
 TESTS_DIRECTORY = Path(__file__).resolve().parents[1]
+
+
+def _format_next_key(route: str) -> str:
+    """Returns a key just after the route's insertion point."""
+    return format_route_key(route, time.time() + 5, "next")
 
 
 @dataclass
@@ -65,6 +70,14 @@ class Injector:
             recorder.wait_for_success(timeout_seconds=120)
 
     @contextmanager
+    def run_second_cluster(self) -> Iterator[Cluster]:
+        """Runs it on the hosts of the first, whose network must stay open afterwards."""
+        network = self.get_network()
+        directory = Path(mkdtemp(prefix="second-", dir=self.cluster.directory))
+        with mock.patch.object(network, "close"), Cluster(directory, network=network) as cluster:
+            yield cluster
+
+    @contextmanager
     def require_success(self) -> Iterator[None]:
         """Requests that start during the block, with the default timeout, must succeed."""
         start = time.monotonic()
@@ -98,11 +111,10 @@ class Injector:
 
     def find_tail_replicas(self, route: str) -> list[Node]:
         """Returns those of a random hash slot."""
-        key = format_route_key(route, LAST_KEY_SECONDS, f"k{self.generator.random()}")
-        return self.cluster.find_replicas(key)[:3]
+        return self.cluster.find_replicas(_format_next_key(route))[:3]
 
     def count_tail_groups(self, route: str) -> int:
-        key = format_route_key(route, LAST_KEY_SECONDS + 1)
+        key = _format_next_key(route)
         listing = self.cluster.run_command("buckets", "--from", key, "--to", key + "0", "--json")
         return len({bucket["group"] for bucket in json.loads(listing.stdout)})
 

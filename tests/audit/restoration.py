@@ -7,20 +7,21 @@ import time
 from pathlib import Path
 
 from audit.checker import Interval
-from audit.history import END_KEY, FIRST_KEY, OK, KeyRange, Read, hash_value
+from audit.history import END_KEY, FIRST_KEY, OK, SPREAD_ROUTES, KeyRange, Read, hash_value
 from harness import Cluster, CommandError, wait_until
 from harness.script import log_progress
 
 
-def read_backup(path: Path, interval: Interval, generator: random.Random) -> Read:
-    """Returns the backup as a scan of all keys during `interval`."""
+def read_backup(path: Path, interval: Interval, generator: random.Random) -> list[Read]:
+    """Returns the backup as scans of the recording clients' keys during `interval`."""
     arguments = ["restore", path, *generator.choice([[], ["--overwrite"]])]
     with Cluster(path.with_suffix(".restored")) as cluster:
         if resume_options := _interrupt_restore(cluster, arguments):
             log_progress(f"resuming the restore of {path.name} with {resume_options}")
             cluster.run_command(*arguments, *resume_options)
-        read = scan_range(cluster, KeyRange(FIRST_KEY, END_KEY))
-    return read._replace(kind="backup", start=interval.start, end=interval.end)
+        reads = [scan_range(cluster, key_range) for key_range
+                 in [KeyRange(FIRST_KEY, END_KEY), *map(KeyRange.for_route, SPREAD_ROUTES)]]
+    return [read._replace(kind="backup", start=interval.start, end=interval.end) for read in reads]
 
 
 def scan_range(cluster: Cluster, key_range: KeyRange) -> Read:

@@ -57,7 +57,7 @@ def parse_options(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     parser.add_argument("--wide-records", action="store_true",
                         help="add 24 MB of large values, overwritten in bursts and scanned whole")
     parser.add_argument("--spread", action="store_true",
-                        help="add routes that are spread over hash slots, and fail their groups")
+                        help="add spread routes, and fail their groups; needs --placement balanced")
     parser.add_argument("--old-binary", type=Path,
                         help="start with this rpstore, and begin with an upgrade")
     return parser.parse_args(arguments)
@@ -91,8 +91,8 @@ def run_audit(options: argparse.Namespace, directory: Path,
     result.missed_probes |= {("any", probe) for probe in _list_expected_probes(options)
                              if not result.probe_counts[probe]}
     result.operations = load_operations(directory)
-    result.operations += [read_backup(path, interval, injector.generator)
-                          for path, interval in injector.backups.items()]
+    for path, interval in injector.backups.items():
+        result.operations += read_backup(path, interval, injector.generator)
     log_progress(f"checking {len(result.operations)} operations")
     result.violations = check_record(directory, result.operations, injector.outages,
                                      injector.retention_settings)

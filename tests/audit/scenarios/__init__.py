@@ -76,6 +76,7 @@ RELAY_SCENARIOS = {
 # These require --spread.
 SPREAD_SCENARIOS = {
     "spread": Scenario(load.spread_tail, ("handoff.slots_spread",)),
+    "restore-spread": Scenario(load.restore_into_spread_tail),
     "gather": Scenario(load.gather_tails, ("handoff.slots_gathered",)),
 }
 

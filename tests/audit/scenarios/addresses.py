@@ -3,9 +3,6 @@
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
-from pathlib import Path
-from tempfile import mkdtemp
-from unittest import mock
 
 from audit.injector import Injector
 from harness import Cluster, Node, faults
@@ -68,10 +65,8 @@ def _swap_hosts(first: Node, second: Node) -> None:
 
 @contextmanager
 def _run_foreign_cluster(injector: Injector) -> Iterator[Cluster]:
-    """Runs a second cluster on the same hosts. It must receive no record and no node."""
-    network = injector.get_network()
-    directory = Path(mkdtemp(prefix="foreign-", dir=injector.cluster.directory))
-    with mock.patch.object(network, "close"), Cluster(directory, network=network) as cluster:
+    """It must receive no record and no node."""
+    with injector.run_second_cluster() as cluster:
         yield cluster
         assert not cluster.run_command("scan", "--format", "jsonl").stdout
         assert len(cluster.get_status()["nodes"]) == len(cluster.nodes)

@@ -8,7 +8,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from audit.history import LOADER_ROUTE, OK, SPREAD_ROUTES, KeyRange, Write
+from audit.history import (
+    LOADER_ROUTE, OK, SPREAD_ROUTES, KeyRange, Write, format_route_key, hash_value,
+)
 from audit.injector import Injector
 from audit.record_check import load_operations
 from audit.restoration import scan_range
@@ -49,6 +51,26 @@ def gather_tails(injector: Injector) -> None:
     wait_until(check_tails, "each tail is on one group", _MAX_GATHER_SECONDS)
 
 
+def restore_into_spread_tail(injector: Injector) -> None:
+    """Restores another cluster's backup of the tail's last seconds, while a leader fails."""
+    route, now = max(SPREAD_ROUTES, key=injector.count_tail_groups), int(time.time())
+    # No range erasure covers the middle of a second, so `restore` may repeat these inserts.
+    keys = [format_route_key(route, now - index % 20 + 0.5, f"restored{now}-{index}")
+            for index in range(10_000)]
+    with injector.run_second_cluster() as source:
+        source.run_command("import", "-", "--format", "csv",
+                           input_text="key,value\n" + "".join(f"{key},{key}\n" for key in keys))
+        source.run_command("backup", source.directory / "backup", "--part-size", "64KiB")
+    start = time.monotonic()
+    restore = injector.cluster.start_command("restore", source.directory / "backup")
+    _fail_tail_leader(injector, route)
+    restore.wait_for_success(timeout_seconds=120)
+    end = time.monotonic()
+    injector.record_operations(
+        Write("restore", "insert", start, end, OK, *KeyRange.for_key(key), hash_value(key))
+        for key in keys)
+
+
 def overload_cluster(injector: Injector) -> None:
     """64 bulk loaders write to nodes that share one CPU, and the leader of their tail fails."""
     cluster = injector.cluster
@@ -73,10 +95,13 @@ def _fail_tail_leader(injector: Injector, route: str) -> None:
 
 @contextmanager
 def _saturate_cpus(injector: Injector, cpu_count: int) -> Iterator[None]:
-    """Pins all nodes to `cpu_count` CPUs, whose idle time goes to loops of the lowest priority."""
+    """Pins all nodes to `cpu_count` CPUs, whose idle time goes to busy loops.
+
+    The loops use SCHED_IDLE, because a node counts the time of a niced process as idle.
+    """
     all_cpus = sorted(os.sched_getaffinity(0))
     cpus = injector.generator.sample(all_cpus, min(cpu_count, len(all_cpus)))
-    loops = [Process(["nice", "-n", 19, sys.executable, "-c", "while True: pass"],
+    loops = [Process(["chrt", "--idle", 0, sys.executable, "-c", "while True: pass"],
                      Path(os.devnull), [cpu]) for cpu in cpus]
     try:
         _pin_nodes(injector, cpus)
