@@ -140,7 +140,7 @@ Real processes at 30 inserts/s per node, 32 KiB buckets, one run each on a busy 
 
 Removing the allowance also failed `HotTailRotatesToBalanceData` (0.22 moved), because the idle groups of a hot tail's node gave data away
 before the tail did. The steps did not change the bytes compacted (3.7 per byte flushed before, 3.8 after), but checkpoints rose from 0.27
-to 0.42 per node and second. The least step was then halved to 32 KiB; [docs/placement.md](../docs/placement.md#measurements) has the result at 600 nodes.
+to 0.42 per node and second. The least step was then halved to 32 KiB; the last section has the result at 600 nodes.
 A review found that steps of highly compressible tables made files so small that they were rewritten without end. Rewrites that are not urgent are
 therefore not divided.
 
@@ -150,3 +150,47 @@ Data in proportion to capacity was rejected on paper: a disk ten times as large 
 writes, on the same CPU, while all disks are nearly empty. Instead a node's bytes count more once its free
 fraction falls behind the cluster's. Starting at half the mean free fraction was too late in the
 simulator, because a compaction then reached the reserve; it now starts at three quarters.
+
+## Measurements of versions 0.2.0 to 0.4.0
+
+Real processes of version 0.2.0 on one 32-vCPU machine, from an empty file to at least 100 buckets per node, under checked
+scans. One run each. Balance is the range of the last three samples under load, and moved bytes are of the
+second half. No request failed.
+
+| Nodes, buckets | Policy | Bytes moved per byte ingested | Data max/mean | Disk max/mean | Disk after an idle minute |
+|---|---|---|---|---|---|
+| 12, 32 MiB | `balanced` | 0.077 | 1.12-1.13 | 1.15-1.23 | |
+| 12, 32 MiB | `scatter` | 0.81 | 1.04-1.07 | 1.07-1.09 | |
+| 20, 2 MiB | `balanced` | 0.075 | 1.11-1.17 | 1.26-1.31 | |
+| 20, 2 MiB | `balanced`, `load-split median` | 0.26 | 1.11-1.15 | 1.26-1.34 | |
+| 20, 2 MiB | `scatter` | 0.85 | 1.04-1.07 | 1.12-1.37 | |
+
+    bench/placement.py --nodes 12 --seconds 200 --insert-rate 220000 --batch 2000 --writers 8 \
+        --scan-rate 30 --memory-limit 1GiB [--set placement scatter]
+    bench/placement.py --directory /dev/shm --nodes 20 --seconds 90 --insert-rate 60000 --batch 1000 \
+        --writers 10 --routes 1000 --memory-limit 128MiB --set bucket-capacity 2MiB
+
+100 nodes ran for 120 s at 4,000 inserts/s, and 200 nodes for 160 s at 8,000.
+
+600 processes on 24 cores, with the load generator on 8 others (`bench/scale.sh /dev/shm disk`). The file has 32 KiB buckets under `balanced`, starts
+empty, and takes 20,000 unbatched inserts and 20 scans a second for 330 s. There is one run per commit. That of 07ab5e1
+saturated the machine until shortly before its last stage, and failed 1.5% of the inserts of its second half. Balance is the median and maximum of the samples.
+
+| Commit | Buckets per node, each with three replicas | Samples | Bytes moved per byte ingested | Data max/mean | Disk max/mean |
+|---|---|---|---|---|---|
+| 07ab5e1 | 44 to 115 | 56 | 0.122 | 1.30, 1.59 | 1.45, 1.80 |
+| | 100 to 115 | 16 | 0.061 | 1.21, 1.29 | 1.33, **1.52** |
+| e531b30 | 55 to 115 | 73 | 0.095 | 1.28, 1.37 | 1.36, 1.49 |
+| | 101 to 115 | 19 | 0.059 | 1.23, 1.25 | 1.28, 1.37 |
+
+The targets, 0.1 and 1.5, apply from 100 buckets per node. On 12 saturated cores, with batched inserts of which some were refused, that stage moved
+0.13. Under `scatter`, 100 nodes had a disk max/mean of 1.14, and at most 1.23 (951e69e). With 1 MiB buckets, 600 nodes had at most 1.21 just after a
+preload of 70 million records, and still moved 0.21 (4fffd63).
+
+Growth from 3 to 200 nodes and the drain of 197 of them at once, under 1,000 unbatched inserts/s, failed no request (e531b30, eight cores). The
+drain took 19 s, and scan p99 in the last minute was 26 ms in the largest class:
+
+    bench/placement.py --directory /dev/shm --nodes 3 --added-nodes 197 --drained-nodes 197 --seconds 120 \
+        --preload 400000 --insert-rate 1000 --writers 10 --scan-rate 10 --set bucket-capacity 256KiB
+
+In an earlier growth from 3 to 100 nodes with 3 million records, data max/mean fell to 1.25 within 40 s.

@@ -5,8 +5,6 @@
 namespace rpstore::placement {
 namespace {
 
-// A member that is this busy has no slack for a burst or for the failure of another.
-constexpr double kMaxUtilization = 0.7;
 // A multiple of the overload threshold.
 constexpr double kUrgentOverloadFactor = 1.2;
 // Parts of this fraction of the mean node load fit on most nodes.

@@ -8,6 +8,8 @@ namespace {
 // Fractions of the mean load. The second applies only up to kNegligibleNodeLoad.
 constexpr double kOverloadMargin = 0.1;
 constexpr double kLightLoadMargin = 0.5;
+// Of a relayed tail with about 7,000 writes per second and their scans.
+constexpr double kMinHotLoad = 2000;
 constexpr double kMinRelativeFreeSpace = 0.75;
 constexpr double kMaxDiskWeight = 100;
 
@@ -39,9 +41,7 @@ double ClusterMeans::GetOverloadThreshold() const {
          std::min(kLightLoadMargin * node_load, kNegligibleNodeLoad) + 2 * kMinPartLoad;
 }
 
-double ClusterMeans::GetHotThreshold() const {
-  return std::max(node_load / 2, kNegligibleNodeLoad);
-}
+double ClusterMeans::GetHotThreshold() const { return std::max(node_load / 2, kMinHotLoad); }
 
 ClusterMeans ComputeClusterMeans(const NodeMap& nodes, const Topology& topology) {
   ClusterMeans means{.node_count = topology.eligible_node_count,

@@ -15,9 +15,11 @@ namespace rpstore::placement {
 inline constexpr double kLoadPerFollowerWrite = 0.2;
 inline constexpr double kLoadPerRelayedWrite = 0.25;
 inline constexpr double kLoadPerRead = 8;
-inline constexpr double kLoadPerSentByte = 1.0 / (16 << 10);
+inline constexpr double kLoadPerSentByte = 1.0 / (8 << 10);
 // Small reads go to the leader, and large ones to all replicas.
 inline constexpr double kLeaderReadShare = 0.5;
+// A node that is this busy has no slack for a burst or for the failure of another.
+inline constexpr double kMaxUtilization = 0.7;
 // A smaller load is not worth a handoff.
 inline constexpr double kMinPartLoad = 20;
 // A few percent of a core.

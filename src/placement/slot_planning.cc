@@ -4,13 +4,16 @@
 
 #include <algorithm>
 #include <bit>
-#include <utility>
 
+#include "rpstore/key_codec.h"
 #include "rpstore/limits.h"
 
 namespace rpstore::placement {
 namespace {
 
+// A tail is cut this far ahead of its insertion point, so that a busy source has few records to
+// copy.
+constexpr std::chrono::seconds kSpreadLeadTime{1};
 // Gathered slots carry at most this fraction of the load that would spread them again.
 constexpr double kGatherLoadFraction = 0.5;
 constexpr double kMaxGatheredBytes = 64 << 10;
@@ -28,9 +31,13 @@ KeyRange ClipToPrefix(const KeyRange& range) {
 
 // Returns the part of `spot` that should be spread, or an empty range if it cannot move now.
 KeyRange FindSpreadRange(const std::vector<BucketStats>& buckets, const HotSpot& spot) {
+  std::string low = spot.cut_key;
+  if (const std::optional<DecodedKey> key = DecodeKey(spot.cut_key); key && spot.sample_count > 0) {
+    low = EncodeKey(key->route, key->time + kSpreadLeadTime, "").value_or(spot.cut_key);
+  }
   for (const KeyRange& span : ListMovableSpans(buckets, Duration::zero())) {
-    if (!span.Contains(spot.cut_key)) continue;
-    const KeyRange range{spot.cut_key, std::min(span.high, spot.range.high)};
+    if (!span.Contains(low)) continue;
+    const KeyRange range{low, std::min(span.high, spot.range.high)};
     return spot.sample_count == 0 ? range : ClipToPrefix(range);
   }
   return {};
@@ -55,11 +62,11 @@ std::vector<RangeMove> PlanSpreads(const GroupProfile& profile, const ClusterMea
     RangeMove move{FindSpreadRange(profile.buckets, spot)};
     if (move.range.empty()) continue;
     const SlotMask held = FindBucketStats(profile.buckets, spot.cut_key)->descriptor.slots;
-    if (held.size() == 1) continue;
-    const double max_fraction =
-        std::min(0.5, means.GetHotThreshold() / spot.rates.GetDivisibleLoad());
-    const auto count =
-        static_cast<int>(std::bit_floor(static_cast<unsigned>(max_fraction * held.size()) | 1));
+    // Other slots ahead mean that the last spread has not taken effect yet.
+    if (held.size() == 1 ||
+        FindBucketStats(profile.buckets, move.range.low)->descriptor.slots != held)
+      continue;
+    const int count = held.size() / 2;
     move.slots = held - held.GetLowest(held.size() - count);
     move.rates.Add(spot.rates, 1.0 * count / held.size());
     move.size_bytes = profile.estimate_bytes(move.range) * count / held.size();

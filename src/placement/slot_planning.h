@@ -10,7 +10,7 @@
 // and decides alone.
 namespace rpstore::placement {
 
-// Returns, for each hot spot, a move of the largest block of slots that is not hot itself.
+// Returns a move of half of the group's slots for each hot spot.
 std::vector<RangeMove> PlanSpreads(const GroupProfile& profile, const ClusterMeans& means);
 
 bool IsSpreadTail(const BucketDescriptor& bucket);

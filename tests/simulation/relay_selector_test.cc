@@ -115,9 +115,9 @@ TEST_F(RelaySelectorTest, ClientsLeaveAWorkingRelayOnlyForRunningNodes) {
 }
 
 TEST_F(RelaySelectorTest, BatchIntervalGrowsWithTheActiveRelays) {
-  selector_.RecordBatch(cluster_.node_id(1));
+  selector_.RecordBatch(cluster_.node_id(1), /*busy_percent=*/0);
   const Duration interval = selector_.GetBatchInterval();
-  selector_.RecordBatch(cluster_.node_id(2));
+  selector_.RecordBatch(cluster_.node_id(2), /*busy_percent=*/0);
   EXPECT_GT(selector_.GetBatchInterval(), interval * 3 / 2);
 }
 

@@ -3,6 +3,8 @@
 
 #include <deque>
 
+#include <nlohmann/json.hpp>
+
 #include "simulation/harness/route_load.h"
 
 namespace rpstore {
@@ -20,13 +22,13 @@ class SpreadPolicyTest : public testing::Test {
   // Alone, the route would take about all of a leader's CPU time.
   void LimitCpus() {
     for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
-      cluster_.machine(index).cpu().SetCosts({.per_frame = 30us, .per_byte = 400ns});
+      cluster_.machine(index).cpu().SetCosts({.per_frame = 30us, .per_byte = 200ns});
     }
   }
 
   void StartHotRoute() {
     while (loads_.size() < 10) {
-      loads_.emplace_back(cluster_, 600, /*route_count=*/1);
+      loads_.emplace_back(cluster_, 1000, /*route_count=*/1);
       cluster_.world().RunFor(10ms);  // Loads that start together write equal keys.
     }
   }
@@ -82,11 +84,23 @@ TEST_F(SpreadPolicyTest, SaturatingTailSpreadsAndIsGatheredAfterCooling) {
   ExpectEveryRecordStored();
 }
 
+TEST_F(SpreadPolicyTest, OtherMovesDoNotPostponeTheGather) {
+  ASSERT_TRUE(cluster_.AddClient().Administer("config-set", {{"bucket-capacity", "64KiB"}}));
+  LimitCpus();
+  StartHotRoute();
+  RunLoad(5s, true);
+  ASSERT_GT(CountTailGroups(), 1);
+  for (RouteLoad& load : loads_) load.Stop();
+  loads_.emplace_back(cluster_, 300, /*route_count=*/1);
+  cluster_.world().RunFor(150s);
+  EXPECT_EQ(CountTailGroups(), 1);
+}
+
 TEST_F(SpreadPolicyTest, PopularityThatChangesEvery20SecondsCausesNoOscillation) {
   LimitCpus();
   StartHotRoute();
   for (int period = 0; period < 7; ++period) {
-    RunLoad(6s, true);
+    RunLoad(period == 0 ? 4s : 2s, true);
     RunLoad(20s, false);
   }
   EXPECT_EQ(cluster_.world().GetProbeCount("placement.gather"), 0);

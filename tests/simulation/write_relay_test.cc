@@ -84,6 +84,22 @@ TEST_F(WriteRelayTest, SuddenLoadOnAllGroupsIsNotRelayed) {
   EXPECT_EQ(CountProbes("relay.batch_sent"), 0);
 }
 
+TEST_F(WriteRelayTest, OnlyTheFirstWriteToALeaderOfALargeClusterIsRelayed) {
+  constexpr std::size_t kNodeCount = 36;
+  cluster_ = std::make_unique<SimCluster>(
+      SimClusterOptions{.node_count = kNodeCount,
+                        .settings = {{"bucket-capacity", "4KiB"}, {"placement", "scatter"}}});
+  ASSERT_TRUE(cluster_->Initialize().ok());
+  cluster_->world().RunFor(seconds(10));
+  loads_.emplace_back(*cluster_, 300, /*route_count=*/500);
+  cluster_->world().RunFor(seconds(20));
+  loads_.emplace_back(*cluster_, 300, /*route_count=*/500);  // A new client fetches all routes.
+  cluster_->world().RunFor(seconds(3));
+  ExpectEveryInsertStored();
+  EXPECT_GT(CountProbes("client.first_contact_relayed"), 0);
+  EXPECT_LE(CountProbes("client.write_relayed"), 2 * kNodeCount * loads_.size());
+}
+
 TEST_F(WriteRelayTest, RelayingEndsWithTheLoad) {
   ASSERT_NO_FATAL_FAILURE(StartHotLoad());
   ExpectEveryInsertStored();

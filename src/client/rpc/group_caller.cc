@@ -74,7 +74,10 @@ GroupCaller::Attempt GroupCaller::PlanAttempt(bool is_large, TimePoint now) {
   const Peer* target = nullptr;
   if (const Peer* leader = context_.view.FindLeader(group_)) {
     attempt.leader = leader->id;
-    if (!is_large) target = ChooseRelay();
+    if (!is_large) {
+      shared_.relays.RelayFirstContact(group_, leader->id);
+      target = ChooseRelay();
+    }
     attempt.is_relayed = target != nullptr;
     if (!attempt.is_relayed) target = FindReachableLeader();
   }

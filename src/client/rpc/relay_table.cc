@@ -8,6 +8,9 @@ namespace rpstore::client {
 namespace {
 
 constexpr std::size_t kMaxGroups = 256;
+constexpr std::size_t kMaxLeaders = 4096;
+constexpr std::size_t kMinGroupsOfLargeCluster = 64;
+constexpr Duration kConnectionLifetime = std::chrono::seconds(60);
 constexpr Duration kMaxIdleTime = std::chrono::seconds(10);
 
 }  // namespace
@@ -58,6 +61,19 @@ void RelayTable::InheritSiblingRelay(GroupId owner, const std::string& key) {
   }
 }
 
+void RelayTable::RelayFirstContact(GroupId group, NodeId leader) {
+  if (view_.routes().size() < kMinGroupsOfLargeCluster) return;
+  if (last_write_times_.size() >= kMaxLeaders) last_write_times_.clear();
+  const TimePoint now = runtime_.Now();
+  TimePoint& last_time =
+      last_write_times_.try_emplace(leader, now - kConnectionLifetime).first->second;
+  if (now - std::exchange(last_time, now) < kConnectionLifetime || FindEntry(group) != nullptr)
+    return;
+  if (!first_contact_relay_) first_contact_relay_ = view_.ChooseLearnedContact({});
+  runtime_.HitProbe("client.first_contact_relayed");
+  SetRelay(group, *first_contact_relay_);
+}
+
 void RelayTable::SetEntry(GroupId group, std::shared_ptr<Entry> entry) {
   if (entries_.size() >= kMaxGroups) {
     entries_.erase(absl::c_min_element(entries_, [](const auto& left, const auto& right) {
@@ -77,6 +93,7 @@ void RelayTable::ReplaceRelays(GroupId group, std::vector<Peer> relays) {
 void RelayTable::ReplaceFailedRelay(GroupId group, const Peer& peer) {
   const std::shared_ptr<Entry> entry = FindEntry(group);
   if (entry == nullptr) return;
+  if (first_contact_relay_ == peer) first_contact_relay_.reset();
   entry->expiry_time = runtime_.Now() + kMaxIdleTime;
   std::erase(entry->relays, peer);
   if (entry->relays.empty()) entry->relays = {view_.ChooseContact(group, {.failed_peers = {peer}})};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <memory>
 #include <span>
@@ -12,7 +13,7 @@ namespace rpstore::client {
 
 // The relays that the leaders of hot groups have assigned to this client. Only a successful write,
 // or a long time without any, ends the relaying: a group that fails is the one that its clients
-// must not flood.
+// must not overload.
 class RelayTable {
  public:
   RelayTable(Runtime& runtime, ClusterView& view) : runtime_(runtime), view_(view) {}
@@ -27,6 +28,10 @@ class RelayTable {
   void ApplyReply(GroupId group, GroupId owner, const wire::WriteReply& reply);
   // If `owner`, the group of `key`, has no settled entry, gives it that of a sibling.
   void InheritSiblingRelay(GroupId owner, const std::string& key);
+  // Gives `group` a relay if this is the client's first write to `leader` for a long time. If
+  // thousands of clients start on a hot group at once, its leader could not even accept their
+  // connections. The reply names a lasting relay, or none.
+  void RelayFirstContact(GroupId group, NodeId leader);
   // Does nothing if `peer` is not a relay of `group`.
   void ReplaceFailedRelay(GroupId group, const Peer& peer);
 
@@ -34,7 +39,7 @@ class RelayTable {
   struct Entry {
     std::vector<Peer> relays;  // Not empty.
     TimePoint expiry_time;
-    bool is_settled = false;  // Whether it is shared already, or the leader wants it not to be.
+    bool is_settled = false;  // Whether it is shared already, or exclusive to one group.
   };
 
   std::shared_ptr<Entry> FindEntry(GroupId group) const;
@@ -45,6 +50,8 @@ class RelayTable {
   ClusterView& view_;
   // The siblings of a spread range share an entry, so that a failed relay stalls only one write.
   absl::btree_map<GroupId, std::shared_ptr<Entry>> entries_;
+  absl::flat_hash_map<NodeId, TimePoint> last_write_times_;  // By leader.
+  std::optional<Peer> first_contact_relay_;
 };
 
 }  // namespace rpstore::client

@@ -16,9 +16,6 @@ using namespace std::chrono_literals;
 constexpr Duration kSampleDelay = 1s;
 constexpr Duration kMoveLifetime = 5s;
 
-// The time in which gossip replaces most samples.
-Duration GetSampleLifetime(std::size_t node_count) { return 2s + node_count * 15ms; }
-
 // The groups of one node are a random sample of all groups, and unlike gossip they show a rise of
 // the load at once.
 double EstimateTotalWriteRate(const BucketHost& buckets, std::size_t group_count) {
@@ -32,6 +29,8 @@ double EstimateTotalWriteRate(const BucketHost& buckets, std::size_t group_count
 }
 
 }  // namespace
+
+Duration GetSampleLifetime(std::size_t node_count) { return 2s + node_count * 15ms; }
 
 LoadForecast::MoveHandle LoadForecast::AddMove(placement::LoadChanges changes) {
   return moves_.insert(moves_.end(), {std::move(changes)});

@@ -55,12 +55,24 @@ std::vector<placement::PlannedMove> OfferSlices(const std::vector<placement::Div
   return plan;
 }
 
+bool HasMostWrites(const placement::LoadModel& model, double writes_per_second) {
+  return writes_per_second >
+         std::max(kMinDivisionWritesPerSecond, model.means().GetTotalWritesPerSecond() / 2);
+}
+
 std::vector<placement::RangeMove> ListCandidates(const placement::GroupProfile& profile,
                                                  const placement::ClusterMeans& means,
                                                  const ShedGoal& goal, Duration goal_age) {
   if (goal.reason == MoveReason::kSpread) return placement::PlanSpreads(profile, means);
-  if (goal.load == 0) return placement::PlanDataMoves(profile.buckets, goal);
-  return placement::ListLoadParts(profile, means, goal, goal_age);
+  std::vector<placement::RangeMove> moves =
+      goal.load == 0 ? placement::PlanDataMoves(profile.buckets, goal)
+                     : placement::ListLoadParts(profile, means, goal, goal_age);
+  if (goal.reason == MoveReason::kEvacuate) return moves;
+  // A move would restart the wait for the gather.
+  for (const placement::CoolTail& tail : placement::FindCoolTails(profile, means)) {
+    std::erase_if(moves, [&tail](const auto& move) { return move.range.Overlaps(tail.range); });
+  }
+  return moves;
 }
 
 }  // namespace
@@ -91,7 +103,8 @@ void RangeBalancer::RunRound() {
     std::erase_if(state.cut_times, [now = context_.runtime.Now()](const auto& entry) {
       return now - entry.second > placement::kMoveHoldTime;
     });
-    if (!mover_.IsMoving(id)) BalanceGroup(*group, state);
+    state.is_moving = mover_.IsMoving(id);
+    BalanceGroup(*group, state);
     if (group->GetWritesPerSecond() >= kBusyWritesPerSecond || !state.subtree.empty() ||
         context_.runtime.Now() < state.arrival_deadline) {
       ScheduleBusyRound();
@@ -105,7 +118,7 @@ void RangeBalancer::ScheduleBusyRound() {
 
 RangeBalancer::GroupState& RangeBalancer::GetState(GroupId group) {
   const TimePoint now = context_.runtime.Now();
-  return states_.try_emplace(group, GroupState{now, now, now}).first->second;
+  return states_.try_emplace(group, GroupState{now, now, now, now}).first->second;
 }
 
 void RangeBalancer::BalanceGroup(BucketGroup& group, GroupState& state) {
@@ -118,6 +131,14 @@ void RangeBalancer::BalanceGroup(BucketGroup& group, GroupState& state) {
   for (const ShedGoal& goal : goals)
     state.goal_start_times.insert(*start_times.try_emplace(goal.reason, now).first);
   if (goals.empty()) state.last_balanced_time = now;
+  // When an idle file gets load, a group may seem to have most of it until gossip catches up.
+  const placement::ClusterMeans& means = model.means();
+  if (2.0 * placement::kReplicasPerGroup * load.size_bytes >=
+      means.node_data_bytes * means.node_count) {
+    state.min_division_time = now;
+  } else if (!HasMostWrites(model, load.rates.writes_per_second)) {
+    state.min_division_time = now + GetSampleLifetime(means.node_count);
+  }
   const bool may_divide = ShouldDivide(model, state, load.rates.writes_per_second);
   // A load that has risen since the last attempt is a new situation.
   const double leader_load = model.GetLoad(load.route.leader);
@@ -158,6 +179,7 @@ std::vector<ShedGoal> RangeBalancer::DecideGoals(const placement::LoadModel& mod
 // While a division is under way, the samples say nothing about where the load is going. Just after
 // an election, they show the outage and its backlog, and a hot tail may look small enough to move.
 bool RangeBalancer::IsDue(const ShedGoal& goal, const GroupState& state) const {
+  if (state.is_moving && goal.reason != MoveReason::kSpread) return false;
   if (context_.runtime.Now() < state.leadership_start_time + kElectionSettlingTime) return false;
   const TimePoint cutoff = context_.runtime.Now() - kSettlingTime;
   return !(state.division_time > cutoff) && (goal.urgent || state.last_balanced_time <= cutoff);
@@ -166,10 +188,11 @@ bool RangeBalancer::IsDue(const ShedGoal& goal, const GroupState& state) const {
 bool RangeBalancer::ShouldDivide(const placement::LoadModel& model, const GroupState& state,
                                  double writes_per_second) const {
   if (context_.membership.settings().placement != PlacementPolicy::kBalanced) return false;
+  if (state.is_moving) return false;
   if (state.division_time)
     return !state.subtree.empty() && writes_per_second >= placement::kMinPartLoad;
-  return writes_per_second >
-         std::max(kMinDivisionWritesPerSecond, model.means().GetTotalWritesPerSecond() / 2);
+  return HasMostWrites(model, writes_per_second) &&
+         context_.runtime.Now() >= state.min_division_time;
 }
 
 RangeBalancer::MovePlan RangeBalancer::PlanMoves(BucketGroup& group,
@@ -199,7 +222,7 @@ RangeBalancer::MovePlan RangeBalancer::PlanMoves(BucketGroup& group,
   load.rates = placement::SumRates(spots);
   const std::vector<ShedGoal> goals = DecideGoals(model, load);
   // A goal whose offers are always refused must not starve the others.
-  const std::size_t first_goal_index = state.failed_round_count++;
+  const std::size_t first_goal_index = state.is_moving ? 0 : state.failed_round_count++;
   for (std::size_t index = 0; index < goals.size(); ++index) {
     const ShedGoal& goal = goals[(first_goal_index + index) % goals.size()];
     if (!IsDue(goal, state)) continue;
@@ -208,8 +231,9 @@ RangeBalancer::MovePlan RangeBalancer::PlanMoves(BucketGroup& group,
         now - state.goal_start_times.try_emplace(goal.reason, now).first->second;
     std::vector<placement::RangeMove> candidates =
         ListCandidates(profile, model.means(), goal, goal_age);
-    std::erase_if(candidates, [&state](const placement::RangeMove& move) {
-      return state.cut_times.contains(move.range.high);
+    std::erase_if(candidates, [&](const placement::RangeMove& move) {
+      return state.cut_times.contains(move.range.high) ||
+             mover_.IsMoving(load.route.group, move.range);
     });
     MovePlan plan = placement::AssignTargets(model, load, goal, candidates,
                                              SampleTargets(load.route.group, kSampledTargetCount),

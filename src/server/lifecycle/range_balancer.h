@@ -10,7 +10,8 @@
 namespace rpstore {
 
 // Applies the `balanced` policy to the groups that this node leads. Under either policy, it also
-// empties and retires those that are surplus. A group has one round of moves in progress at a time.
+// empties and retires those that are surplus. A group has one round of moves in progress at a time,
+// but a spread waits for none.
 class RangeBalancer {
  public:
   RangeBalancer(LifecycleContext& context, RangeMover& mover);
@@ -26,11 +27,13 @@ class RangeBalancer {
     TimePoint next_round_time;
     TimePoint last_balanced_time;  // When the group last had no goal, or moved a range.
     TimePoint leadership_start_time;
+    TimePoint min_division_time;
     TimePoint arrival_deadline;  // Until then, an accepted range may make the group busy.
     std::map<placement::MoveReason, TimePoint> goal_start_times;
     // When each recent tail cut was made. The keys just below one still look busy in the sample.
     std::map<std::string, TimePoint> cut_times;
     double attempted_load = 0;           // This node's load in the last round.
+    bool is_moving = false;              // At the start of this round.
     bool is_continuous = false;          // Of the last round's goal.
     std::size_t failed_round_count = 0;  // Consecutive rounds that moved nothing.
     // When the group last took part in a division, and the groups that are left for it to fill.

@@ -147,6 +147,12 @@ void RangeMover::MoveToOwner(GroupId source, const KeyRange& range, const std::s
                           LifecycleContext::kCallTimeout, context_.Guard(std::move(move_range)));
 }
 
+bool RangeMover::IsMoving(GroupId source, const KeyRange& range) const {
+  const auto [begin, end] = moving_ranges_.equal_range(source);
+  return std::any_of(begin, end,
+                     [&range](const auto& entry) { return entry.second.Overlaps(range); });
+}
+
 bool RangeMover::IsMoveBound(const std::string& key) const {
   return std::any_of(moving_ranges_.begin(), moving_ranges_.end(), [&key](const auto& entry) {
     return entry.second.low == key || entry.second.high == key;

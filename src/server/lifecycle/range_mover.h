@@ -29,7 +29,7 @@ class RangeMover {
   // Moves `range` to the owner of `key`, unless that is `source`.
   void MoveToOwner(GroupId source, const KeyRange& range, const std::string& key);
   // Both concern the offers and moves that are in progress.
-  bool IsMoving(GroupId source) const { return moving_ranges_.contains(source); }
+  bool IsMoving(GroupId source, const KeyRange& range = KeyRange::All()) const;
   bool IsMoveBound(const std::string& key) const;
 
   // `listener` runs for each offer that this node accepts.

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kRoundInterval = 5s;
+constexpr Duration kRoundInterval = 2s;
 // A route that is popular again within this time finds its tail still spread.
 constexpr Duration kCoolingTime = 2min;
 

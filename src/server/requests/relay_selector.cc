@@ -21,17 +21,19 @@ constexpr Duration kMinWindow = std::chrono::milliseconds(20);
 constexpr Duration kReleaseDelay = std::chrono::seconds(2);
 // Without a limit, batches shrink until their messages take all of the leader's spare CPU time.
 constexpr Duration kBatchIntervalPerRelay = std::chrono::microseconds(1500);
+constexpr Duration kMaxBatchInterval = std::chrono::milliseconds(48);
 constexpr std::size_t kBatchBytesOfAllRelays = std::size_t{384} << 10;
-constexpr std::uint32_t kMaxSpareRelayBusyPercent = 60;
+// A relay that is this busy loses the client of one in kRequestsPerMove requests to a delegate that
+// is less busy by the margin.
+constexpr std::uint32_t kBusyRelayPercent = 65;
+constexpr std::uint32_t kBusyMarginPercent = 15;
+constexpr std::uint64_t kRequestsPerMove = 16;
+constexpr std::uint32_t kSaturatedRelayPercent = 95;
 // A group needs relays above all three thresholds, and keeps them down to kHysteresis times these.
 constexpr double kMinRequestsPerSecond = 600;
 constexpr double kMinRatioToMeanNode = 2;
 constexpr double kMinPendingRequests = 9;
 constexpr double kHysteresis = 0.7;
-
-bool HasSpareRelay(const RequestOrigin& origin) {
-  return origin.relay != NodeId{} && origin.relay_busy_percent < kMaxSpareRelayBusyPercent;
-}
 
 }  // namespace
 
@@ -56,8 +58,13 @@ void RelaySelector::RecordRequest(GroupId group, std::uint64_t client_id, Reques
       absl::c_linear_search(reply.codes(), ToInteger(StatusCode::kOverloaded))) {
     traffic.release_time = now + kReleaseDelay;
   }
-  // Pacing saves packets, which here are the relay's. The size of its batches protects the leader.
-  if (HasSpareRelay(origin) && reply.codes(0) == ToInteger(StatusCode::kOk))
+  // Pacing saves packets, which here are the relay's. The size of its batches protects the group,
+  // unless the members are the relays.
+  const bool members_relay =
+      placement::FindMember(traffic.relays, context_.membership.self().peer.id) != nullptr;
+  if (!members_relay && origin.relay != NodeId{} &&
+      origin.relay_busy_percent < kSaturatedRelayPercent &&
+      reply.codes(0) == ToInteger(StatusCode::kOk))
     reply.clear_retry_after_ms();
   if (!traffic.relays.empty()) return AssignRelays(traffic, client_id, origin, reply);
   // A new leader or owner keeps its predecessor's relays until it has measured the traffic.
@@ -72,7 +79,12 @@ void RelaySelector::AssignRelays(const GroupTraffic& traffic, std::uint64_t clie
   // batches are small.
   const bool may_share = last_batch_times_.size() <= 2 * relays.size();
   reply.set_keeps_relay(may_share && origin.relay != NodeId{});
-  if (may_share && HasSpareRelay(origin)) return;
+  if (reply.keeps_relay() || placement::FindMember(relays, origin.relay) != nullptr) {
+    reply.set_keeps_relay(true);
+    if (const Peer* target = SelectLessBusyRelay(relays, origin))
+      ToWire(*target, *reply.add_relays());
+    return;
+  }
   std::size_t count = relays.size();
   // Batches of closed-loop requests cannot wait to fill. With c requests pending and k relays, the
   // leader receives k messages per round trip and a relay c / k, which the square root equalizes.
@@ -83,10 +95,10 @@ void RelaySelector::AssignRelays(const GroupTraffic& traffic, std::uint64_t clie
   const Peer* first = &relays[(client_id >> 1) % count];
   const Peer* second = &relays[(client_id >> 32) % count];
   const NodeId self = context_.membership.self().peer.id;
-  if (first->id == self) return reply.clear_keeps_relay();
-  if (first->id == origin.relay) return reply.set_keeps_relay(true);
-  // A client leaves a working relay only for another, but a flooded leader cannot wait for a ping.
-  if (!last_contact_times_.contains(first->id)) {
+  if (first->id == self) return;
+  // A client leaves a working relay only for another, but an overloaded leader cannot wait for a
+  // ping.
+  if (!contacts_.contains(first->id)) {
     if (origin.relay != NodeId{}) return reply.set_keeps_relay(true);
     first = &relays[context_.runtime.random()() % count];
     if (first->id == self) return;
@@ -95,16 +107,34 @@ void RelaySelector::AssignRelays(const GroupTraffic& traffic, std::uint64_t clie
   if (second != first && second->id != self) ToWire(*second, *reply.add_relays());
 }
 
-void RelaySelector::RecordBatch(NodeId relay) {
-  last_contact_times_[relay] = last_batch_times_[relay] = context_.runtime.Now();
+const Peer* RelaySelector::SelectLessBusyRelay(const std::vector<Peer>& relays,
+                                               RequestOrigin origin) const {
+  std::mt19937_64& random = context_.runtime.random();
+  if (origin.relay_busy_percent < kBusyRelayPercent || random() % kRequestsPerMove != 0)
+    return nullptr;
+  const Peer& target = relays[random() % relays.size()];
+  const auto contact = contacts_.find(target.id);
+  const bool is_less_busy =
+      contact != contacts_.end() &&
+      contact->second.busy_percent + kBusyMarginPercent < origin.relay_busy_percent;
+  return is_less_busy && target.id != context_.membership.self().peer.id ? &target : nullptr;
+}
+
+void RelaySelector::RecordBatch(NodeId relay, std::uint32_t busy_percent) {
+  last_batch_times_[relay] = context_.runtime.Now();
+  contacts_[relay] = {context_.runtime.Now(), busy_percent};
 }
 
 Duration RelaySelector::GetBatchInterval() const {
-  return static_cast<int>(last_batch_times_.size()) * kBatchIntervalPerRelay;
+  return std::min<Duration>(static_cast<int>(last_batch_times_.size()) * kBatchIntervalPerRelay,
+                            kMaxBatchInterval);
 }
 
 std::size_t RelaySelector::GetMaxBatchBytes() const {
-  return kBatchBytesOfAllRelays / std::max<std::size_t>(1, last_batch_times_.size());
+  // A node with spare CPU time has no queue to bound, and must not hide its demand from placement.
+  const double factor = std::max(1.0, 10 * (1 - context_.runtime.GetLoad().busy_fraction));
+  return static_cast<std::size_t>(factor * kBatchBytesOfAllRelays) /
+         std::max<std::size_t>(1, last_batch_times_.size());
 }
 
 bool RelaySelector::NeedsRelays(GroupId group, const GroupTraffic& traffic, Duration window) const {
@@ -123,11 +153,11 @@ void RelaySelector::FinishWindow(TimePoint now) {
   const Duration elapsed = now - std::exchange(window_start_, now);
   const auto is_old = [now](const auto& entry) { return now - entry.second > 4 * kWindow; };
   std::erase_if(last_batch_times_, is_old);
-  std::erase_if(last_contact_times_,
-                [now](const auto& entry) { return now - entry.second > kWindow * 3 / 2; });
+  std::erase_if(contacts_,
+                [now](const auto& entry) { return now - entry.second.time > kWindow * 3 / 2; });
   std::erase_if(groups_, [](const auto& entry) { return entry.second.request_count == 0; });
   min_rate_ = kMinRequestsPerSecond;
-  // Most nodes are spared the pass over all others.
+  // Most nodes skip the pass over all others.
   if (absl::c_any_of(groups_, [&](const auto& entry) {
         return NeedsRelays(entry.first, entry.second, elapsed);
       })) {
@@ -170,11 +200,14 @@ std::vector<Peer> RelaySelector::ListRelays(GroupId group) const {
 void RelaySelector::PingIfUnconfirmed(const Peer& relay) {
   const auto batch = last_batch_times_.find(relay.id);
   if (batch != last_batch_times_.end() && batch->second > window_start_ - kWindow) return;
-  context_.transport.Call(relay, MessageType::kPing, wire::RequestHeader(), {}, 2 * kWindow,
-                          guard_.Wrap([this, node = relay.id](const Result<Incoming>& reply) {
-                            if (!reply) return context_.runtime.HitProbe("relay.ping_failed");
-                            last_contact_times_[node] = context_.runtime.Now();
-                          }));
+  context_.transport.Call(
+      relay, MessageType::kPing, wire::RequestHeader(), {}, 2 * kWindow,
+      guard_.Wrap([this, node = relay.id,
+                   busy_percent = context_.membership.nodes().at(relay.id).load.busy_percent](
+                      const Result<Incoming>& reply) {
+        if (!reply) return context_.runtime.HitProbe("relay.ping_failed");
+        contacts_[node] = {context_.runtime.Now(), busy_percent};
+      }));
 }
 
 }  // namespace rpstore

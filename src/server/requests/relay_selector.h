@@ -18,7 +18,8 @@ struct RequestOrigin {
 // Decides which groups led by this node need relays, and assigns their clients to them.
 //
 // A client's id selects one of the group's delegates. Each relay thus gets an equal share from the
-// first request on, with no feedback that an overload could delay.
+// first request on, with no feedback that an overload could delay. Clients then drift away from the
+// busy ones.
 class RelaySelector {
  public:
   using DelegateLister = std::function<std::vector<const Peer*>(GroupId)>;
@@ -29,13 +30,17 @@ class RelaySelector {
   // `reply`.
   void RecordRequest(GroupId group, std::uint64_t client_id, RequestOrigin origin, TimePoint now,
                      Duration latency, wire::WriteReply& reply);
-  void RecordBatch(NodeId relay);
+  void RecordBatch(NodeId relay, std::uint32_t busy_percent);
   // Returns the time between one relay's batches that limits this node's total rate of batches.
   Duration GetBatchInterval() const;
   // Returns the size of a batch that limits the bytes that all relays have in flight to this node.
   std::size_t GetMaxBatchBytes() const;
 
  private:
+  struct Contact {
+    TimePoint time;
+    std::uint32_t busy_percent = 0;
+  };
   struct GroupTraffic {
     std::size_t request_count = 0;  // In the current window, as are the next two.
     std::size_t relayed_count = 0;
@@ -48,6 +53,7 @@ class RelaySelector {
 
   void AssignRelays(const GroupTraffic& traffic, std::uint64_t client_id, RequestOrigin origin,
                     wire::WriteReply& reply) const;
+  const Peer* SelectLessBusyRelay(const std::vector<Peer>& relays, RequestOrigin origin) const;
   bool NeedsRelays(GroupId group, const GroupTraffic& traffic, Duration window) const;
   void FinishWindow(TimePoint now);
   std::vector<Peer> ListRelays(GroupId group) const;
@@ -60,7 +66,7 @@ class RelaySelector {
   std::map<GroupId, GroupTraffic> groups_;  // Those with a request in this or the last window.
   // Both hold recent times only. A contact is a batch or the answer to a ping.
   std::map<NodeId, TimePoint> last_batch_times_;
-  std::map<NodeId, TimePoint> last_contact_times_;
+  std::map<NodeId, Contact> contacts_;
   CallbackGuard guard_;
 };
 

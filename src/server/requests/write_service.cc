@@ -136,7 +136,11 @@ void WriteService::DispatchWrite(const Incoming& incoming, bool may_relay) {
       request_.mutable_header()->clear_epoch();
     }
     RequestOrigin origin{.is_closed_loop = request_.is_closed_loop()};
-    if (request_.relay_leader() != 0) origin.relay = context_.membership.self().peer.id;
+    if (request_.relay_leader() != 0) {
+      origin.relay = context_.membership.self().peer.id;
+      origin.relay_busy_percent =
+          static_cast<std::uint32_t>(100 * context_.runtime.GetLoad().busy_fraction);
+    }
     return ExecuteWrite(*group, incoming.body.size(), incoming.arrival_time, origin,
                         [this, token = incoming.reply_token](const wire::WriteReply& reply) {
                           context_.transport.DeferReply(token, reply);
@@ -178,7 +182,7 @@ void WriteService::HandleRelayedWrites(const Incoming& incoming) {
     return context_.transport.ReplyError(
         incoming.reply_token, {StatusCode::kInvalidArgument, "malformed batch of relayed writes"});
   }
-  relay_selector_.RecordBatch(incoming.sender);
+  relay_selector_.RecordBatch(incoming.sender, relayed_writes_.busy_percent());
   const auto batch = std::make_shared<RelayedBatch>();
   batch->reply_token = incoming.reply_token;
   batch->message.set_batch_interval_us(relay_selector_.GetBatchInterval() /

@@ -205,17 +205,17 @@ TEST(MergePlanningTest, SmallBucketThatIsMuchOfItsGroupsDataIsNotStranded) {
 }
 
 TEST_F(LoadPlanningTest, SpreadMovesHalfOfTheSlotsAboveTheInsertionPoint) {
-  AddRoute("hot", 20000, 8000);
+  AddRoute("hot", 20000, 12000);
   AddRoute("quiet", 20000, 500);
   const std::vector<RangeMove> moves = PlanSpreads(BuildProfile(), {});
   ASSERT_EQ(moves.size(), 1);
-  EXPECT_EQ(moves[0].range, (KeyRange{MakeKey("hot", 17999), "hot0"}));
+  EXPECT_EQ(moves[0].range, (KeyRange{EncodeKey("hot", Timestamp(17999ms), "").value(), "hot0"}));
   EXPECT_EQ(moves[0].slots.ToString(), "32-63");
-  EXPECT_THAT(PlanSpreads(BuildProfile(), {.node_load = 5000}), IsEmpty());
+  EXPECT_THAT(PlanSpreads(BuildProfile(), {.node_load = 7000}), IsEmpty());
 }
 
 TEST_F(LoadPlanningTest, SpreadEndsOnceTheKeptSlotsAreNotHot) {
-  AddRoute("hot", 12000, 12000);
+  AddRoute("hot", 24000, 24000);
   buckets_[0].descriptor.slots = SlotMask::All().GetLowest(32);
   EXPECT_EQ(PlanSpreads(BuildProfile(), {}).at(0).slots.ToString(), "16-31");
   buckets_[0].descriptor.slots = SlotMask::All().GetLowest(16);
@@ -223,12 +223,12 @@ TEST_F(LoadPlanningTest, SpreadEndsOnceTheKeptSlotsAreNotHot) {
 }
 
 TEST_F(LoadPlanningTest, SequentialKeysOfAnyFormatSpreadButOneKeyDoesNot) {
-  for (int index = 1000; index < 7000; ++index) AddKey(fmt::format("order-{}", index));
+  for (int index = 10000; index < 22000; ++index) AddKey(fmt::format("order-{}", index));
   const RangeMove move = PlanSpreads(BuildProfile(), {}).at(0);
-  EXPECT_TRUE(move.range.Contains("order-9999"));
+  EXPECT_TRUE(move.range.Contains("order-99999"));
   EXPECT_TRUE(IsSpreadTail({.range = move.range, .slots = move.slots}));
   for (const std::string& key : {std::string("counter"), MakeKey("R", 1)}) {
-    sampled_keys_.assign(6000, {key, 1});
+    sampled_keys_.assign(12000, {key, 1});
     EXPECT_THAT(PlanSpreads(BuildProfile(), {}), IsEmpty());
   }
 }
@@ -252,8 +252,8 @@ TEST_F(LoadPlanningTest, CoolTailGathersIntoTheLargestBlockThatStaysCool) {
     return GetKeySlot(tails[0].target_key);
   };
   EXPECT_EQ(find_target_slot(0), 0);
-  EXPECT_EQ(find_target_slot(3000), 32);
-  EXPECT_EQ(find_target_slot(16000), -1);
+  EXPECT_EQ(find_target_slot(6000), 32);
+  EXPECT_EQ(find_target_slot(32000), -1);
 }
 
 TEST_F(LoadPlanningTest, GatherLeavesTheHistorySpread) {

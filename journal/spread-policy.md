@@ -1,0 +1,93 @@
+# When to spread a tail, and the relays that this needed
+
+[hash-slots.md](hash-slots.md) has the mechanism. This is the policy. Four figures are the scan size classes, times are
+in ms, and every figure is one run or one seed unless a list says otherwise.
+
+## Problem
+
+On 600 one-core machines, version 0.4.0 failed 2.8% of the inserts without a fault, and two routes had 54% of those
+failures. The busiest route's 24,000 inserts/s and 40 MB/s of scan results fell on three machines.
+
+## Design
+
+- **Each sibling decides alone.** Keys are uniform over the slots, so a group with 8 slots knows the whole tail's load.
+  A spread halves; a gather hands slots to the owner of the first slot of the largest aligned block that stays cool.
+  That owner never gives slots to the others, so there is no cycle and no coordinator.
+- **Rate and measured load must both be high.** By rate alone, a tail would spread on fast hardware at 20% busy. By busy
+  fraction alone it would never stop, since a fleet machine is half busy with a seventh of its capacity.
+- **A spread tail ends at the end of a prefix of its low bound.** That form tells it from spread history, so gathering needs no
+  stored state and survives restarts. Gathering whole last buckets was rejected on paper: it would copy nearly every
+  record of a 20 s burst.
+- **Two cool minutes** outlast six changes of the popular routes.
+
+## Scenarios in the fleet model
+
+| Name | Options after `busiest-route-small` |
+|---|---|
+| Steady | `--slowdown 1 --insert-rate 36000 --writers 5000 --scan-rate 240 --duration 30`: the two busiest routes on 48 servers |
+| Slow | None: half that load on servers 2.5 to 5 times slower |
+| Cold | The first load, `any-route`, on 56 servers, with `--ramp-up 1 --warmup 0 --duration 16` |
+| Cold and slow | The same with `--slowdown 1.25 --speed-ratio 2.5` |
+
+Spreading by itself, in "steady", with the same relays: scan p99 went from 64 / 88 / 289 / 319 to 15 / 16 / 26 / 53, and
+insert p99 from 859 to 128.
+
+## Slots alone do not replace relays
+
+In `HotRouteTest` without relays, a cold start acknowledged 39 inserts in four seconds: the leader's queue of over a second
+also delayed the handoff that would have ended it. A slow ramp failed 20,000. With relays and no spreading both passed.
+
+## Spreading broke the old relays
+
+With both, "slow" failed 150,000 inserts in 24 s, against 46,000 without spreading. The longest queue was at a relay, not at a
+leader. A leader started with three relays and added more by feedback, each sibling did so separately, and nothing
+protected a relay. Its stalled clients then sent 216,000 look-ups.
+
+| Change, in order | Result |
+|---|---|
+| The former owner refuses a relayed write with the new owner (together with a fourfold hot threshold) | Longest write in the fourth second of a cold start, 617 to 238 |
+| Relays are the 32 delegates, by client id; the relay looks for a new leader | "Slow": 21,000 look-ups, but still 173,000 failures. The leader now queued 1.5 s of batches, and answered after the clients had resent |
+| Relays bound their bytes in flight, and refuse after 500 ms | "Slow" recovers by second 20 instead of 30 |
+| The bound widens while the leader has spare CPU time | Made after one route on VMs stayed at 50,000 of 100,000 inserts/s for 16 s: throttled leaders were under 70% busy, and did not spread |
+| Relayed writes are not paced | Longest write 4 s after a killed leader, 392 to 105 (other changes in between) |
+| Siblings share the client's relay | With one relay per sibling, 2% of the clients had not yet met their dead relay 3 s after a zone failed |
+| A first write to a leader goes through a relay | "Cold": 42,000 failures to none. "Cold and slow": 174,000 to 19,500. A cold start on all routes: insert p99 136 to 183, no failure either way |
+| A refused relayed write names a spare relay | While one sibling had no quorum, the other acknowledged 5,000 inserts/s instead of 300 to 1,500. Its members were the only nodes that clients knew, so all had picked them as relays |
+
+`RelaySelector` lost its ranking, shares, busy and silent lists.
+
+## Faults that the tests of spreading exposed
+
+- A refusal for one slot erased the image's entries for the other slots of that key.
+- A misdirected later part of a combined request erased a valid entry.
+- A look-up about a group was answered for another if the key had moved, so a client took a dead leader for an active one: 718 ms
+  against a limit of 600.
+- A leader that had not yet applied its log sent clients on to a paused member: 946 ms.
+- Two groups that shared a relay, with every node suspected, replaced it in an endless loop (simulator seed 24).
+- A cold start on an idle file started a division over all groups, 235 handoffs on 60 servers, because the gossiped total was
+  still zero. A delay of 1.5 s left 183. Waiting for the gossip's lifetime, unless the file is new, left none.
+- Balancing leader counts had no time window, so a transfer could follow minutes after a fault.
+
+## Handoffs under saturation
+
+A tail of 12,000 writes/s produces its delta about as fast as a saturated leader can send it, and one spread took 10 s.
+
+| Option | Failed inserts in "cold and slow", three seeds | Kept |
+|---|---|---|
+| Cut at the insertion point | 72,802; 7,264; 77,294 | |
+| Delta chunks of 2 MiB | 139,995; 7,242; 77,294 | No |
+| That, and a cut 1 s ahead | 40,270; 5,941; 71,607 | The cut |
+| Blocks of the final size instead of halves | The same as halves in the one seed compared | No |
+| Four times the relayed bytes in flight (an earlier build, one seed) | 212,088 against 173,553 | No |
+
+We removed the early cut once, because in "steady" it only raised the insert p99 during the ramp, from 211 to 456.
+The freeze timeout now also allows two usual round trips, and a spread no longer waits for the group's other moves; neither was measured alone.
+
+Making relief urgent only on a busy node changed nothing, and was dropped. Raising a busy node's load to match its
+busy fraction made no difference in "cold and slow" (173,553 against 173,375) or on 120 VMs (11,917 failures
+at the route changes against 12,402), and was dropped too.
+
+## Open
+
+"Cold and slow" depends on which machines hold the tail: the last build failed 151,148, 0 and 75,768 of 556,000 inserts.
+A leader that is three times slower cannot hand off before the clients' 5 s timeout.
