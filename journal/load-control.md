@@ -37,12 +37,14 @@ with a capacity of 10,000 requests/s and 5,000 closed-loop clients:
 
 The second row was built first. Its estimate of the capacity was stale once relays had multiplied the capacity, and clients then stayed paced for over 4 s.
 
-Three more first attempts failed:
+Four more first attempts failed:
 
 - **A floor of 1,000 requests/s per group.** It disabled pacing on a slow machine. Pacing now starts at 64 queued requests, which does not depend on the speed.
 - **A pacer per group that aimed only at the queue.** At ten times the load on 60 VMs, goodput rose from 369,000 to 456,000 inserts/s, but every
   machine stayed 100% busy, and scan p99 was 313 to 2,179 ms. Scans need idle time, not only a short queue. The pacer is now per node, and after a second of
   overload it steers towards 75% busy if there are scans.
+- **The 75% target for relayed requests.** They already share packets, so pacing left a hot leader 77% busy, and `retry_after` wound up to a second
+  without any queue (fleet model, after the loss of a zone). Only direct requests now count for that target.
 - **Pacing without telling the failure detector.** Writes that took over 250 ms made their clients look for a new leader, and the look-ups took half of the CPU.
   With 1,000 writers on three simulated nodes, four seeds had 3 to 13 elections and 25,000 to 39,000 look-ups. With the stall threshold raised by twice the
   recent `retry_after` they had no election, under 2,000 look-ups, and stored 29% more. Four times gained nothing further.

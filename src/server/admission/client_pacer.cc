@@ -21,12 +21,15 @@ constexpr double kBusyGain = 2;
 
 }  // namespace
 
-void ClientPacer::RecordReply(TimePoint now, const WriteLatency& latency) {
+void ClientPacer::RecordReply(TimePoint now, const WriteLatency& latency, bool is_relayed) {
   // A prompt refusal says nothing about a queue at a follower or on a link.
   if (!latency.commit_latency && latency.queue_delay < kTargetDelay) return;
+  if (!is_relayed) ++direct_request_count_;
   const auto window = delay_meter_.RecordLatency(now, latency);
   if (!window) return;
   const double rate = static_cast<double>(window->request_count) / Seconds(window->length).count();
+  const double direct_rate =
+      std::exchange(direct_request_count_, 0) / Seconds(window->length).count();
   if (rate <= kMinPacedRate || retry_after_ > kMaxRetryAfter / 2)
     delay_meter_.RaiseBaseLatency(*window);
   if (retry_after_ == Duration{}) {
@@ -34,7 +37,8 @@ void ClientPacer::RecordReply(TimePoint now, const WriteLatency& latency) {
     start_time_ = now;
   }
   // The CPUs may be busy with other programs, so this signal leaves the writes a larger share.
-  const bool uses_busy_fraction = IsOverloadLasting(now) && rate > 4 * kMinPacedRate;
+  // Relayed requests already share their packets, so pacing them would free no CPU time.
+  const bool uses_busy_fraction = IsOverloadLasting(now) && direct_rate > 4 * kMinPacedRate;
   const double slope =
       ComputeSlope(*window, rate, uses_busy_fraction ? get_contended_busy_fraction_() : 0);
   retry_after_ = std::clamp(retry_after_ + std::chrono::round<Duration>(slope * window->length),

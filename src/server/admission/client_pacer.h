@@ -17,7 +17,7 @@ class ClientPacer {
   explicit ClientPacer(absl::AnyInvocable<double()> get_contended_busy_fraction)
       : get_contended_busy_fraction_(std::move(get_contended_busy_fraction)) {}
 
-  void RecordReply(TimePoint now, const WriteLatency& latency);
+  void RecordReply(TimePoint now, const WriteLatency& latency, bool is_relayed);
   Duration retry_after() const { return retry_after_; }
   // Returns whether clients have been paced for longer than a stall would explain.
   bool IsOverloadLasting(TimePoint now) const;
@@ -29,7 +29,8 @@ class ClientPacer {
   absl::AnyInvocable<double()> get_contended_busy_fraction_;
   StandingDelayMeter delay_meter_;
   Duration retry_after_{};
-  TimePoint start_time_;  // Since when `retry_after_` has been positive.
+  TimePoint start_time_;          // Since when `retry_after_` has been positive.
+  int direct_request_count_ = 0;  // In the current window.
   double drain_slope_ = 0;
 };
 

@@ -50,7 +50,7 @@ bool WriteAdmission::AdmitWrite(const Ticket& ticket, Duration timeout, wire::Wr
   refused_requests_.Increment();
   reply.set_message(is_expired ? "the write waited at its leader for over half of its timeout"
                                : "the leader has too many writes in progress");
-  pacer_.RecordReply(now, {queue_delay});
+  pacer_.RecordReply(now, {queue_delay}, ticket.is_relayed);
   SetRetryAfter(std::max({pacer_.retry_after(), queue_delay, StandingDelayMeter::kWindow}), reply);
   return false;
 }
@@ -69,7 +69,7 @@ void WriteAdmission::FinishWrite(const Ticket& ticket, wire::WriteReply& reply) 
   } else if (pacer_.IsOverloadLasting(now)) {
     credits_.YieldToForeground();
   }
-  pacer_.RecordReply(now, latency);
+  pacer_.RecordReply(now, latency, ticket.is_relayed);
   if (HasCode(reply, StatusCode::kOverloaded)) {
     return SetRetryAfter(std::max(pacer_.retry_after(), StandingDelayMeter::kWindow), reply);
   }

@@ -19,6 +19,7 @@ class WriteAdmission {
     std::uint64_t requested_credit_bytes = 0;
     TimePoint arrival_time;
     TimePoint admission_time;
+    bool is_relayed = false;
   };
 
   // `max_pending_bytes` bounds the writes in progress.

@@ -85,7 +85,8 @@ void WriteService::ExecuteWrite(BucketGroup& group, std::size_t size_bytes, Time
                                 RequestOrigin origin, ReplySender send_reply) {
   const WriteAdmission::Ticket ticket{
       group.replica().group(),           request_.client_id(), size_bytes,
-      request_.requested_credit_bytes(), arrival_time,         context_.runtime.Now()};
+      request_.requested_credit_bytes(), arrival_time,         context_.runtime.Now(),
+      origin.relay != NodeId{}};
   auto finish_request = [this, ticket, origin,
                          send_reply = std::move(send_reply)](wire::WriteReply& reply) {
     const TimePoint now = context_.runtime.Now();

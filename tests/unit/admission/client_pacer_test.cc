@@ -34,7 +34,7 @@ class ClientPacerTest : public testing::Test {
       now_ = std::max(now_, arrival_time) + 100us;
       busy_time_ += 100us;
       total_delay += now_ - arrival_time;
-      pacer_.RecordReply(now_ + commit_latency, {now_ - arrival_time, commit_latency});
+      pacer_.RecordReply(now_ + commit_latency, {now_ - arrival_time, commit_latency}, is_relayed_);
       const Duration wait = std::max(think_time, pacer_.retry_after());
       arrivals_.push(now_ + commit_latency + wait * static_cast<int>(500 + random_() % 500) / 1000);
     }
@@ -46,6 +46,7 @@ class ClientPacerTest : public testing::Test {
   std::chrono::duration<double> busy_time_{};
   LoadMeter load_meter_{
       now_, [this](Duration elapsed) { return std::exchange(busy_time_, {}) / elapsed; }};
+  bool is_relayed_ = false;
   bool has_reads_ = false;
   ClientPacer pacer_{[this] { return has_reads_ ? load_meter_.GetLoad(now_).busy_fraction : 0; }};
   std::mt19937 random_{1};
@@ -75,6 +76,15 @@ TEST_P(SaturatedClientPacerTest, LeavesIdleTimeForReads) {
     EXPECT_LT(outcome.mean_queue_delay, 2ms);
   }
   RunClients(3s, 3s);  // Includes up to a second in which the paced clients return.
+  EXPECT_EQ(pacer_.retry_after(), 0s);
+}
+
+TEST_F(ClientPacerTest, RelayedRequestsArePacedOnlyByTheirQueue) {
+  has_reads_ = is_relayed_ = true;
+  AddClients(2000);
+  RunClients(5s, 0s);
+  EXPECT_GT(pacer_.retry_after(), 100ms);
+  EXPECT_GT(RunClients(3s, 300ms).requests_per_second, 8500);
   EXPECT_EQ(pacer_.retry_after(), 0s);
 }
 
