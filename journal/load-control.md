@@ -44,10 +44,15 @@ Four more first attempts failed:
   machine stayed 100% busy, and scan p99 was 313 to 2,179 ms. Scans need idle time, not only a short queue. The pacer is now per node, and after a second of
   overload it steers towards 75% busy if there are scans.
 - **The 75% target for relayed requests.** They already share packets, so pacing left a hot leader 77% busy, and `retry_after` wound up to a second
-  without any queue (fleet model, after the loss of a zone). Only direct requests now count for that target.
+  without any queue (fleet model, after the loss of a zone). Only direct requests now count for that target, and insert p99 from three seconds after
+  the fault fell from 470-1,250 ms to 83-99.
 - **Pacing without telling the failure detector.** Writes that took over 250 ms made their clients look for a new leader, and the look-ups took half of the CPU.
   With 1,000 writers on three simulated nodes, four seeds had 3 to 13 elections and 25,000 to 39,000 look-ups. With the stall threshold raised by twice the
   recent `retry_after` they had no election, under 2,000 look-ups, and stored 29% more. Four times gained nothing further.
+
+With the pacer per node and the clients' total rate limit, ten times the load on 60 VMs gave 517,000 inserts/s (reference: 287,000), and scan p99 went from 55/74/166/169
+to 195/176/295/233 ms (reference: 691/1,027/826/1,227). **Small scans still miss the factor of two.** The median machine was 92% busy, not 75%. We did not find out whether
+the 10 s were too short for the controller or the minimum share was too large.
 
 ## Credits
 
