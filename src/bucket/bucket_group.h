@@ -13,7 +13,7 @@
 
 namespace rpstore {
 
-// Added to an epoch after a forced recovery, so that the bucket outranks the lost buckets that
+// Added to an epoch after a forced recovery, so that the bucket supersedes the lost buckets that
 // images and index pages still describe.
 inline constexpr std::uint64_t kRecoveryEpochStep = std::uint64_t{1} << 20;
 

@@ -126,7 +126,7 @@ Status PublishReport(const Result<workload::Report>& report, const std::string& 
   if (!report) return report.error();
   fmt::print("{}", workload::FormatReport(*report));
   if (!json_path.empty()) RP_RETURN_IF_ERROR(workload::WriteReportFile(json_path, *report));
-  return workload::GetVerdict(*report);
+  return workload::GetRunStatus(*report);
 }
 
 }  // namespace rpstore

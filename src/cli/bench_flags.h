@@ -28,7 +28,7 @@ struct BenchFlags {
   Status RunAndPublish(const Runner& run);
 };
 
-// Prints `report`, writes it to `json_path` unless that is empty, and returns its verdict.
+// Prints `report`, writes it to `json_path` unless that is empty, and returns its status.
 Status PublishReport(const Result<workload::Report>& report, const std::string& json_path);
 
 }  // namespace rpstore

@@ -88,12 +88,13 @@ void Raft::HandlePreVote(const Message& request) {
   const bool is_competing =
       role_ == ReplicaRole::kPreCandidate && tick_count_ - campaign_start_tick_ < kTieBreakTicks;
   const bool wins_tie = is_competing && request.term == term() + 1 && self() > request.from.node;
-  const bool outranks_sender = last > request.position || (last == request.position && wins_tie);
+  const bool has_higher_priority =
+      last > request.position || (last == request.position && wins_tie);
   effects_.messages.push_back(
-      MakeVoteReply(MessageKind::kPreVoteReply, request, is_timely && !outranks_sender));
+      MakeVoteReply(MessageKind::kPreVoteReply, request, is_timely && !has_higher_priority));
   if (!is_timely || role_ == ReplicaRole::kCandidate) return;
 
-  if (!outranks_sender) {
+  if (!has_higher_priority) {
     role_ = ReplicaRole::kFollower;
     election_deadline_tick_ = std::max(election_deadline_tick_, tick_count_ + kTieBreakTicks);
   } else if (is_competing) {

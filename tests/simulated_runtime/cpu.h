@@ -17,7 +17,7 @@ struct CpuCosts {
   // In addition to `per_byte`. It stands for logging and storing, since servers mostly receive
   // records.
   Duration per_received_byte{};
-  // For work that finds the core idle. It makes an isolated packet dearer than one of a burst.
+  // For work that finds the core idle. It makes an isolated packet cost more than one of a burst.
   Duration per_wake_up{};
 };
 

@@ -233,9 +233,9 @@ TEST_F(AdminTest, StoppingIsUnsafeWhileAnotherReplicaIsDown) {
   EXPECT_EQ(RunCommand("node-safe-to-stop", NameNodes({0}))["safe"], true);
   EXPECT_EQ(RunCommand("node-safe-to-stop", NameNodes({0, 1}))["safe"], false);
   cluster_->machine(1).Pause();
-  json verdict = RunCommand("node-safe-to-stop", NameNodes({0}));
-  EXPECT_EQ(verdict["safe"], false);
-  EXPECT_THAT(verdict["reasons"].dump(), HasSubstr(cluster_->machine(1).address()));
+  json result = RunCommand("node-safe-to-stop", NameNodes({0}));
+  EXPECT_EQ(result["safe"], false);
+  EXPECT_THAT(result["reasons"].dump(), HasSubstr(cluster_->machine(1).address()));
 }
 
 TEST_F(AdminTest, RemoveMovesReplicasButNeverBelowThreeNodes) {

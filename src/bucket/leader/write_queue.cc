@@ -24,19 +24,19 @@ std::size_t WriteQueue::PendingWrite::FindUndecided(std::size_t index) const {
   return index;
 }
 
-void WriteQueue::PendingWrite::Decide(std::size_t index, const Verdict& verdict) {
-  codes[index] = verdict.code;
-  if (verdict.code == StatusCode::kOk) return;
-  reports_time |= verdict.reports_time;
+void WriteQueue::PendingWrite::Decide(std::size_t index, const MutationStatus& status) {
+  codes[index] = status.code;
+  if (status.code == StatusCode::kOk) return;
+  reports_time |= status.reports_time;
   if (message == nullptr || index < message_index) {
-    message = verdict.message;
+    message = status.message;
     message_index = index;
   }
 }
 
-void WriteQueue::PendingWrite::DecideRemaining(const Verdict& verdict) {
+void WriteQueue::PendingWrite::DecideRemaining(const MutationStatus& status) {
   for (std::size_t index = 0; (index = FindUndecided(index)) < codes.size();) {
-    Decide(index, verdict);
+    Decide(index, status);
   }
 }
 
@@ -45,7 +45,7 @@ void WriteQueue::PendingWrite::FillReply(wire::WriteReply& reply) const {
   if (message != nullptr) reply.set_message(message);
 }
 
-WriteQueue::Verdict WriteQueue::GetVerdict(MutationOutcome outcome) {
+WriteQueue::MutationStatus WriteQueue::GetMutationStatus(MutationOutcome outcome) {
   switch (outcome) {
     case MutationOutcome::kOk:
       break;
@@ -85,7 +85,7 @@ void WriteQueue::Write(const wire::WriteRequest& request, Callback<wire::WriteRe
   PendingWrite write{std::move(done)};
   write.codes.resize(request.mutations_size());
   const RequestStamp stamp = RequestStamp::FromWire(request);
-  if (const std::optional<Verdict> refusal = AdmitRequest(stamp)) {
+  if (const std::optional<MutationStatus> refusal = AdmitRequest(stamp)) {
     write.DecideRemaining(*refusal);
     SendReply(write);
     return;
@@ -95,7 +95,7 @@ void WriteQueue::Write(const wire::WriteRequest& request, Callback<wire::WriteRe
   BeginRequest(stamp);
   for (int index = 0; index < request.mutations_size(); ++index) {
     const MutationView mutation = MutationView::FromWire(request.mutations(index));
-    if (const std::optional<Verdict> refusal =
+    if (const std::optional<MutationStatus> refusal =
             AdmitMutation(stamp.client_id, mutation, index == 0)) {
       write.Decide(index, *refusal);
     } else {
@@ -105,31 +105,33 @@ void WriteQueue::Write(const wire::WriteRequest& request, Callback<wire::WriteRe
   EndRequest(std::move(write), request.is_closed_loop());
 }
 
-std::optional<WriteQueue::Verdict> WriteQueue::AdmitRequest(const RequestStamp& stamp) {
+std::optional<WriteQueue::MutationStatus> WriteQueue::AdmitRequest(const RequestStamp& stamp) {
   if (stamp.newest_send_time_us < stamp.oldest_send_time_us ||
       floor_.IsTooFarInFuture(stamp.newest_send_time_us)) {
     context_.host.runtime.HitProbe("bucket.write_from_future");
-    return Verdict{StatusCode::kUnavailable, "first_send_time_us is far in the future", true};
+    return MutationStatus{StatusCode::kUnavailable, "first_send_time_us is far in the future",
+                          true};
   }
   return std::nullopt;
 }
 
-std::optional<WriteQueue::Verdict> WriteQueue::AdmitMutation(std::uint64_t client_id,
-                                                             const MutationView& mutation,
-                                                             bool is_routing_key) const {
+std::optional<WriteQueue::MutationStatus> WriteQueue::AdmitMutation(std::uint64_t client_id,
+                                                                    const MutationView& mutation,
+                                                                    bool is_routing_key) const {
   // Apply checks ownership too. This check only keeps a stale batch out of the log.
   if (!is_routing_key && context_.state.GetWriteAccess(mutation) == WriteAccess::kMisdirected) {
-    return GetVerdict(MutationOutcome::kMisdirected);
+    return GetMutationStatus(MutationOutcome::kMisdirected);
   }
   if (mutation.IsStoring() && context_.IsAnyDiskFull()) {
-    return Verdict{StatusCode::kDiskFull, "the disk of a member of the group is nearly full"};
+    return MutationStatus{StatusCode::kDiskFull,
+                          "the disk of a member of the group is nearly full"};
   }
   if (mutation.kind != wire::Mutation::ERASE_RANGE && context_.host.storage.IsOverloaded()) {
-    return Verdict{StatusCode::kOverloaded, "memtable flushes lag behind the writes"};
+    return MutationStatus{StatusCode::kOverloaded, "memtable flushes lag behind the writes"};
   }
   if (floor_.IsTableFull(client_id, mutation.sequence)) {
-    return Verdict{StatusCode::kOverloaded,
-                   "the client's share of the deduplication table is full"};
+    return MutationStatus{StatusCode::kOverloaded,
+                          "the client's share of the deduplication table is full"};
   }
   return std::nullopt;
 }
@@ -225,7 +227,7 @@ void WriteQueue::OnEntryApplied(LogPosition position, const Slice& entry,
   auto outcome = outcomes.begin();
   for (PendingWrite& write : proposed.writes) {
     for (std::size_t index = 0; (index = write.FindUndecided(index)) < write.codes.size();) {
-      write.Decide(index, GetVerdict(*outcome++));
+      write.Decide(index, GetMutationStatus(*outcome++));
     }
     SendReply(write);
   }
@@ -244,7 +246,7 @@ void WriteQueue::AnswerOrHoldWrites(std::span<PendingWrite> writes, const Slice&
       if (*outcome == MutationOutcome::kHeld) {
         AppendMutation(held_mutations, mutation);
       } else {
-        write.Decide(index, GetVerdict(*outcome));
+        write.Decide(index, GetMutationStatus(*outcome));
       }
     }
     if (held_mutations.empty()) {
@@ -261,7 +263,7 @@ void WriteQueue::HoldWrite(HeldWrite held) {
   if (!held.write.held_since) held.write.held_since = now;
   if (now - *held.write.held_since >= kHoldTimeout || held_bytes_ > kMaxHeldBytes) {
     runtime.HitProbe("handoff.held_write_refused");
-    held.write.DecideRemaining(GetVerdict(MutationOutcome::kHeld));
+    held.write.DecideRemaining(GetMutationStatus(MutationOutcome::kHeld));
     SendReply(held.write);
     return;
   }
@@ -295,7 +297,7 @@ void WriteQueue::ReviewHeldWrite(HeldWrite held) {
     const WriteAccess access = context_.state.GetWriteAccess(mutation);
     is_any_allowed |= access == WriteAccess::kAllowed;
     if (access == WriteAccess::kMisdirected) {
-      held.write.Decide(index, GetVerdict(MutationOutcome::kMisdirected));
+      held.write.Decide(index, GetMutationStatus(MutationOutcome::kMisdirected));
     } else {
       AppendMutation(held.mutations, mutation);
     }

@@ -32,7 +32,7 @@ class WriteQueue {
 
  private:
   // A mutation's code, with the static text that explains it.
-  struct Verdict {
+  struct MutationStatus {
     StatusCode code = StatusCode::kOk;
     const char* message = nullptr;
     bool reports_time = false;
@@ -49,8 +49,8 @@ class WriteQueue {
 
     // Returns the first undecided mutation at or after `index`.
     std::size_t FindUndecided(std::size_t index) const;
-    void Decide(std::size_t index, const Verdict& verdict);
-    void DecideRemaining(const Verdict& verdict);
+    void Decide(std::size_t index, const MutationStatus& status);
+    void DecideRemaining(const MutationStatus& status);
     void FillReply(wire::WriteReply& reply) const;
   };
 
@@ -66,11 +66,11 @@ class WriteQueue {
     std::string mutations;  // The undecided ones, encoded.
   };
 
-  static Verdict GetVerdict(MutationOutcome outcome);
+  static MutationStatus GetMutationStatus(MutationOutcome outcome);
 
-  std::optional<Verdict> AdmitRequest(const RequestStamp& stamp);
-  std::optional<Verdict> AdmitMutation(std::uint64_t client_id, const MutationView& mutation,
-                                       bool is_routing_key) const;
+  std::optional<MutationStatus> AdmitRequest(const RequestStamp& stamp);
+  std::optional<MutationStatus> AdmitMutation(std::uint64_t client_id, const MutationView& mutation,
+                                              bool is_routing_key) const;
   // The mutations appended between BeginRequest and EndRequest are the undecided ones of `write`.
   void BeginRequest(const RequestStamp& stamp);
   void AppendToOpenEntry(MutationView mutation);

@@ -19,7 +19,7 @@ void AddReceivedBucket(ApplyContext& context, const BucketDescriptor& received) 
   CoverageSet gathered;
   for (OwnedBucket& bucket : state.buckets.GetOverlapping(received.range)) {
     if (bucket.attempt != 0) {
-      // Its target would get an epoch that does not outrank the new one.
+      // Its target would get an epoch that does not exceed the new one.
       SetHandoffPhase(state, bucket.attempt, OutgoingHandoff::Phase::kAborted);
       context.runtime.HitProbe("handoff.aborted_by_gather");
     }

@@ -22,7 +22,7 @@ constexpr int kMaxBucketClaims = 512;
 void AbortAndWithhold(GroupState& state, AttemptNumber attempt) {
   OutgoingHandoff& handoff = state.outgoing.at(attempt);
   if (handoff.phase == Phase::kCommitted) {
-    // With the epochs from before the handoff, so that a copy at the target outranks this one.
+    // With the epochs from before the handoff, so that a copy at the target supersedes this one.
     for (const BucketDescriptor& bucket : handoff.buckets) {
       state.withheld.AddBucket({bucket.range, bucket.epoch - 1, state.group, bucket.slots});
     }

@@ -10,7 +10,7 @@
 namespace rpstore::client {
 
 // Pings the nodes that a scanning client's routes name, so that a scan finds its connections open
-// and their paths in use. Each scan funds a few pings, so their cost grows with the client's scan
+// and their paths in use. Each scan allows a few pings, so their cost grows with the client's scan
 // rate and not with the cluster. See journal/large-scans.md.
 class ConnectionWarmer {
  public:

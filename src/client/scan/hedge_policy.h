@@ -10,8 +10,8 @@ namespace rpstore::client {
 // A stripe's reply takes far longer to transfer than a typical first reply.
 enum class RequestClass : std::uint8_t { kFirst, kStripe };
 
-// Decides when a client repeats a slow scan request on another replica. Successful replies fund the
-// hedges, so those of an overloaded cluster stay at 5%. See journal/client-scans.md.
+// Decides when a client repeats a slow scan request on another replica. Successful replies add
+// tokens for the hedges, so those of an overloaded cluster stay at 5%. See journal/client-scans.md.
 class HedgePolicy {
  public:
   void RecordReply(RequestClass request_class, TimePoint send_time, TimePoint reply_time);

@@ -36,11 +36,11 @@ void ScanCall::HandleAnswer(const Result<Incoming>& answer, Completion done) {
   }
   awaited_check_ = term_check_;
   std::exchange(term_check_, nullptr)
-      ->AwaitVerdict([self = shared_from_this(), reply = std::move(reply),
-                      attachment = answer->attachment,
-                      done = std::move(done)](const Status& verdict) mutable {
-        if (verdict.ok()) self->MarkAnswered();
-        done(*self, verdict, reply, attachment);
+      ->AwaitResult([self = shared_from_this(), reply = std::move(reply),
+                     attachment = answer->attachment,
+                     done = std::move(done)](const Status& result) mutable {
+        if (result.ok()) self->MarkAnswered();
+        done(*self, result, reply, attachment);
       });
 }
 

@@ -9,7 +9,7 @@
 namespace rpstore::client {
 
 void TermCheck::AddClaims(const Context& context, GroupId group, bool asks_both_followers,
-                         absl::flat_hash_set<NodeId>& recipients, wire::ScanRequest& request) {
+                          absl::flat_hash_set<NodeId>& recipients, wire::ScanRequest& request) {
   const GroupRoute& route = *context.view.FindRoute(group);
   // By default the same follower every time, so that one connection serves all checks of a group.
   const Peer& usual = context.reads.replicas.ChooseFollower(group, 0);
@@ -40,33 +40,33 @@ void TermCheck::SendRequests(Context& context, Duration timeout) {
     context.transport->Call(
         claim.follower, MessageType::kCheckTerm, claim.request, {}, timeout,
         [&context, &claim, check = shared_from_this()](const Result<Incoming>& answer) {
-          check->RecordVerdict(claim, check->ParseVerdict(context, claim.follower, answer));
+          check->RecordResult(claim, check->ParseResult(context, claim.follower, answer));
         });
   }
 }
 
-void TermCheck::RecordVerdict(Claim& claim, const Status& verdict) {
+void TermCheck::RecordResult(Claim& claim, const Status& result) {
   if (on_answer_) on_answer_(claim.follower.id);
   if (!std::exchange(claim.is_awaited, false)) return;
   auto* const alternate = absl::c_find_if(claims_, [&](const Claim& other) {
     return other.is_awaited && other.request.claim().group() == claim.request.claim().group();
   });
   if (alternate != claims_.end()) {
-    alternate->is_awaited = !verdict.ok();
+    alternate->is_awaited = !result.ok();
   } else if (first_error_.ok()) {
-    first_error_ = verdict;
+    first_error_ = result;
   }
-  ReportVerdictIfKnown();
+  ReportResultIfKnown();
 }
 
-void TermCheck::AwaitVerdict(Callback<Status> done) {
+void TermCheck::AwaitResult(Callback<Status> done) {
   if (IsBugPlanted("skip_term_check")) return done(Status::Ok());
-  on_verdict_ = std::move(done);
-  ReportVerdictIfKnown();
+  on_result_ = std::move(done);
+  ReportResultIfKnown();
 }
 
 const Peer* TermCheck::FindAwaitedFollower() const {
-  return on_verdict_ ? FindFirstAwaited() : nullptr;
+  return on_result_ ? FindFirstAwaited() : nullptr;
 }
 
 const Peer* TermCheck::FindFirstAwaited() const {
@@ -76,20 +76,20 @@ const Peer* TermCheck::FindFirstAwaited() const {
   return nullptr;
 }
 
-void TermCheck::ReportVerdictIfKnown() {
-  if (!on_verdict_ || (first_error_.ok() && FindFirstAwaited() != nullptr)) return;
-  std::exchange(on_verdict_, nullptr)(first_error_);
+void TermCheck::ReportResultIfKnown() {
+  if (!on_result_ || (first_error_.ok() && FindFirstAwaited() != nullptr)) return;
+  std::exchange(on_result_, nullptr)(first_error_);
 }
 
-Status TermCheck::ParseVerdict(Context& context, const Peer& follower,
-                               const Result<Incoming>& answer) const {
+Status TermCheck::ParseResult(Context& context, const Peer& follower,
+                              const Result<Incoming>& answer) const {
   wire::CheckTermReply reply;
   const Status status = context.ParseReply(follower, answer, reply);
   if (status.ok() && reply.has_route()) context.view.MergeRoute(FromWire(reply.route()));
   if (status.ok() && reply.confirmed()) {
     context.reads.replicas.RecordLoad(follower.id, reply.header());
-    // A read that waited for this verdict may have been hedged, but the follower's stall has ended.
-    if (on_verdict_) context.health.ClearSuspicion(follower, Suspicion::kSlow);
+    // A read that waited for this result may have been hedged, but the follower's stall has ended.
+    if (on_result_) context.health.ClearSuspicion(follower, Suspicion::kSlow);
     return Status::Ok();
   }
   context.runtime.HitProbe("client.term_check_failed");

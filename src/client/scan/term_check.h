@@ -29,10 +29,10 @@ class TermCheck : public std::enable_shared_from_this<TermCheck> {
   void SendRequests(Context& context, Duration timeout);
 
   // Runs `done` once each group has a confirmation or one can get none, inline if that is known.
-  // Unless the verdict is ok, the leader's reply may be stale and must be discarded. Call it at most
+  // Unless the result is ok, the leader's reply may be stale and must be discarded. Call it at most
   // once.
-  void AwaitVerdict(Callback<Status> done);
-  // Returns a follower that AwaitVerdict is waiting for, or nullptr.
+  void AwaitResult(Callback<Status> done);
+  // Returns a follower that AwaitResult is waiting for, or nullptr.
   const Peer* FindAwaitedFollower() const;
 
  private:
@@ -43,14 +43,14 @@ class TermCheck : public std::enable_shared_from_this<TermCheck> {
   };
 
   const Peer* FindFirstAwaited() const;
-  Status ParseVerdict(Context& context, const Peer& follower, const Result<Incoming>& answer) const;
-  void RecordVerdict(Claim& claim, const Status& verdict);
-  void ReportVerdictIfKnown();
+  Status ParseResult(Context& context, const Peer& follower, const Result<Incoming>& answer) const;
+  void RecordResult(Claim& claim, const Status& result);
+  void ReportResultIfKnown();
 
   absl::InlinedVector<Claim, 2> claims_;
   Status first_error_;
   Callback<NodeId> on_answer_;
-  Callback<Status> on_verdict_;
+  Callback<Status> on_result_;
 };
 
 }  // namespace rpstore::client

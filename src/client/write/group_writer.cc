@@ -184,9 +184,9 @@ bool GroupWriter::RefuseParts(TimePoint limit, TimePoint now) {
   return true;
 }
 
-// A write may wait for most of its timeout. Once one has done so in vain, the queue is known to be
-// a standing one, and is kept short, so that it is gone soon after the overload. Batches are
-// exempt: their callers limit the queue by waiting, and would only send them again.
+// A write may wait for most of its timeout. Once one has been refused after that wait, the queue is
+// known to be a standing one, and is kept short, so that it is gone soon after the overload.
+// Batches are exempt: their callers limit the queue by waiting, and would only send them again.
 TimePoint GroupWriter::ShedLoad(TimePoint now) {
   if (queue_.empty() || !IsOverloaded(now)) return TimePoint::max();
   const Duration margin = context_.timeout / kTimeoutPerOverloadMargin;

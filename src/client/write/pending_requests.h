@@ -40,7 +40,7 @@ class PendingRequests {
 
  private:
   struct Request {
-    // By deadline. The request outlasts them, since it still burdens its recipient.
+    // By deadline. The request outlasts them, since its recipient may still process it.
     Parts parts;
     OwnerHint owner;
     GroupCaller::Attempt attempt;

@@ -33,8 +33,9 @@ class WriteDispatcher {
   // Gives the mutations of `part` the status that follows from their history.
   virtual void FailPart(const WritePart& part) = 0;
   // Takes a status for each mutation of `part`, and finishes or retries it. A misdirected mutation
-  // invalidates its image entry if that is no newer than `refuser`.
-  virtual void ApplyStatuses(WritePart part, ReplyStatuses& statuses, const OwnerHint& refuser) = 0;
+  // invalidates its image entry if that is no newer than `refusing_owner`.
+  virtual void ApplyStatuses(WritePart part, ReplyStatuses& statuses,
+                             const OwnerHint& refusing_owner) = 0;
 };
 
 }  // namespace rpstore::client

@@ -72,7 +72,8 @@ void Writer::FailPart(const WritePart& part) {
   ContinueBatch(part.batch, std::move(released));
 }
 
-void Writer::ApplyStatuses(WritePart part, ReplyStatuses& statuses, const OwnerHint& refuser) {
+void Writer::ApplyStatuses(WritePart part, ReplyStatuses& statuses,
+                           const OwnerHint& refusing_owner) {
   WriteBatch& batch = *part.batch;
   WriteHistory& history = part.history;
   MutationIndexes released;
@@ -87,7 +88,7 @@ void Writer::ApplyStatuses(WritePart part, ReplyStatuses& statuses, const OwnerH
       continue;
     }
     if (status.code() == StatusCode::kMisdirected) {
-      context_.view.InvalidateOwner(KeyRegion::ForKey(mutation.key), refuser);
+      context_.view.InvalidateOwner(KeyRegion::ForKey(mutation.key), refusing_owner);
     }
     history.unanswered |= status.code() == StatusCode::kOutcomeUnknown;
     history.last_error = std::move(status);

@@ -39,7 +39,8 @@ class Writer final : private WriteDispatcher {
 
   void RoutePart(WritePart part) override;
   void FailPart(const WritePart& part) override;
-  void ApplyStatuses(WritePart part, ReplyStatuses& statuses, const OwnerHint& refuser) override;
+  void ApplyStatuses(WritePart part, ReplyStatuses& statuses,
+                     const OwnerHint& refusing_owner) override;
 
   // Requires that all keys of `part` have the same owner, or none.
   void RouteUniformPart(WritePart part);

@@ -1,4 +1,4 @@
-// Polls /v1/status, and shows a verdict only while the latest answer is recent.
+// Polls /v1/status, and shows a health status only while the latest answer is recent.
 
 import { renderCluster } from "./cluster_view.js";
 import { fetchBody, getElement, refreshRepeatedly } from "./page.js";
@@ -11,8 +11,8 @@ let status = null;
 let statusTime = Date.now(); // Unlike performance.now(), it advances while the computer sleeps.
 let pollError = null;
 
-// Returns the text and the class of the verdict.
-function getVerdict(ageMs) {
+// Returns the text and the class of the health status.
+function getHealthStatus(ageMs) {
   if (pollError && pollError.code !== "no_response") return ["Unknown: the status request failed", "unknown"];
   if (pollError || ageMs > POLL_DELAY_MS + MAX_POLL_MS) {
     return [`Unknown: no recent status from ${location.host}`, "unknown"];
@@ -25,11 +25,11 @@ function getVerdict(ageMs) {
 
 function renderHealth() {
   const ageMs = Date.now() - statusTime;
-  const [textContent, className] = getVerdict(ageMs);
-  const verdict = getElement("health");
+  const [textContent, className] = getHealthStatus(ageMs);
+  const element = getElement("health");
   // A screen reader announces every assignment.
-  if (verdict.textContent !== textContent) Object.assign(verdict, { textContent, className });
-  verdict.title = pollError?.message ?? textContent;
+  if (element.textContent !== textContent) Object.assign(element, { textContent, className });
+  element.title = pollError?.message ?? textContent;
   document.body.classList.toggle("stale", className === "unknown");
   if (status) getElement("age").textContent = `Figures are ${Math.round(ageMs / 1000)} s old`;
 }

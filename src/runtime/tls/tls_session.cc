@@ -67,13 +67,13 @@ Status TlsSession::AdvanceHandshake() {
   if (const int result = SSL_do_handshake(ssl_.get()); result != 1) {
     if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return Status::Ok();
     std::string reason = TakeOpenSslError();
-    const auto verdict = SSL_get_verify_result(ssl_.get());
-    if (verdict != X509_V_OK) {
-      reason += fmt::format(": {}", X509_verify_cert_error_string(verdict));
+    const auto verify_result = SSL_get_verify_result(ssl_.get());
+    if (verify_result != X509_V_OK) {
+      reason += fmt::format(": {}", X509_verify_cert_error_string(verify_result));
     }
     // A validity period concerns this one peer, so the caller should try another.
-    const bool is_peer_unavailable =
-        verdict == X509_V_ERR_CERT_HAS_EXPIRED || verdict == X509_V_ERR_CERT_NOT_YET_VALID;
+    const bool is_peer_unavailable = verify_result == X509_V_ERR_CERT_HAS_EXPIRED ||
+                                     verify_result == X509_V_ERR_CERT_NOT_YET_VALID;
     return MakeStatus(
         is_peer_unavailable ? StatusCode::kUnavailable : StatusCode::kPermissionDenied,
         "TLS handshake failed: {}", reason);

@@ -63,7 +63,7 @@ double ClientPacer::ComputeSlope(const StandingDelayMeter::Window& window, doubl
   drain_slope_ = 0;
   if (delay < kTargetDelay) return busy_slope;
   if (rate <= kMinPacedRate) return 0;
-  // Takes up the excess delay within one cycle of a client. A faster rise would outrun its effect.
+  // Takes up the excess delay within one cycle of a client. A faster rise would overshoot.
   return std::max((delay - kTargetDelay) / (retry_after_ + delay), busy_slope);
 }
 

@@ -11,8 +11,8 @@ namespace {
 constexpr std::uint64_t kRequestOverheadBytes = 512;
 
 // A client estimates sizes, so a request that spends a credit may turn out to be small.
-bool IsBulk(const WriteAdmission::Ticket& ticket) {
-  return ticket.size_bytes > kMaxUncreditedWriteBytes || ticket.requested_credit_bytes > 0;
+bool IsBulk(const WriteAdmission::AdmittedWrite& write) {
+  return write.size_bytes > kMaxUncreditedWriteBytes || write.requested_credit_bytes > 0;
 }
 
 bool HasCode(const wire::WriteReply& reply, StatusCode code) {
@@ -36,47 +36,48 @@ WriteAdmission::WriteAdmission(Runtime& runtime, Metrics& metrics, CreditPool& c
           "credit_limit_bytes",
           "Current bound on the large writes on their way to this node or in progress.")) {}
 
-bool WriteAdmission::AdmitWrite(const Ticket& ticket, Duration timeout, wire::WriteReply& reply) {
-  const TimePoint now = ticket.admission_time;
-  const Duration queue_delay = now - ticket.arrival_time;
+bool WriteAdmission::AdmitWrite(const AdmittedWrite& write, Duration timeout,
+                                wire::WriteReply& reply) {
+  const TimePoint now = write.admission_time;
+  const Duration queue_delay = now - write.arrival_time;
   // A write that is admitted at the end of its timeout would be answered after it.
   const bool is_expired = queue_delay > timeout / 2;
   if (!is_expired && pending_bytes_ < max_pending_bytes_) {
-    pending_bytes_ += ticket.size_bytes + kRequestOverheadBytes;
-    if (IsBulk(ticket)) credits_.BeginWrite(ticket.client_id, ticket.size_bytes);
+    pending_bytes_ += write.size_bytes + kRequestOverheadBytes;
+    if (IsBulk(write)) credits_.BeginWrite(write.client_id, write.size_bytes);
     return true;
   }
   runtime_.HitProbe(is_expired ? "admission.write_expired" : "admission.write_memory_full");
   refused_requests_.Increment();
   reply.set_message(is_expired ? "the write waited at its leader for over half of its timeout"
                                : "the leader has too many writes in progress");
-  pacer_.RecordReply(now, {queue_delay}, ticket.is_relayed);
+  pacer_.RecordReply(now, {queue_delay}, write.is_relayed);
   SetRetryAfter(std::max({pacer_.retry_after(), queue_delay, StandingDelayMeter::kWindow}), reply);
   return false;
 }
 
-void WriteAdmission::FinishWrite(const Ticket& ticket, wire::WriteReply& reply) {
+void WriteAdmission::FinishWrite(const AdmittedWrite& write, wire::WriteReply& reply) {
   const TimePoint now = runtime_.Now();
-  pending_bytes_ -= ticket.size_bytes + kRequestOverheadBytes;
+  pending_bytes_ -= write.size_bytes + kRequestOverheadBytes;
   const bool was_replicated =
       HasCode(reply, StatusCode::kOk) || HasCode(reply, StatusCode::kAlreadyExists);
-  WriteLatency latency{ticket.admission_time - ticket.arrival_time};
-  if (was_replicated) latency.commit_latency = now - ticket.admission_time;
-  if (IsBulk(ticket)) {
+  WriteLatency latency{write.admission_time - write.arrival_time};
+  if (was_replicated) latency.commit_latency = now - write.admission_time;
+  if (IsBulk(write)) {
     if (was_replicated) credits_.RecordWriteLatency(latency);
-    credits_.EndWrite(ticket.size_bytes);
+    credits_.EndWrite(write.size_bytes);
     credit_limit_.Set(static_cast<double>(credits_.limit_bytes()));
   } else if (pacer_.IsOverloadLasting(now)) {
     credits_.YieldToForeground();
   }
-  pacer_.RecordReply(now, latency, ticket.is_relayed);
+  pacer_.RecordReply(now, latency, write.is_relayed);
   if (HasCode(reply, StatusCode::kOverloaded)) {
     return SetRetryAfter(std::max(pacer_.retry_after(), StandingDelayMeter::kWindow), reply);
   }
   if (!was_replicated) return;
   SetRetryAfter(pacer_.retry_after(), reply);
-  if (ticket.requested_credit_bytes == 0) return;
-  reply.set_credit_bytes(credits_.TryGrantCredit(ticket.client_id, ticket.requested_credit_bytes));
+  if (write.requested_credit_bytes == 0) return;
+  reply.set_credit_bytes(credits_.TryGrantCredit(write.client_id, write.requested_credit_bytes));
   reply.set_credit_lifetime_ms(CreditPool::kLifetime.count());
 }
 

@@ -12,7 +12,7 @@ namespace rpstore {
 // to send next. See docs/load-control.md.
 class WriteAdmission {
  public:
-  struct Ticket {
+  struct AdmittedWrite {
     GroupId group{};
     std::uint64_t client_id = 0;
     std::uint64_t size_bytes = 0;
@@ -28,9 +28,9 @@ class WriteAdmission {
 
   // Returns true if the write may be executed; FinishWrite must then follow. Otherwise `reply`
   // receives the reason and a `retry_after_ms`. The sender waits for `timeout` in all.
-  bool AdmitWrite(const Ticket& ticket, Duration timeout, wire::WriteReply& reply);
+  bool AdmitWrite(const AdmittedWrite& write, Duration timeout, wire::WriteReply& reply);
   // Adds `retry_after_ms` and a credit to `reply`.
-  void FinishWrite(const Ticket& ticket, wire::WriteReply& reply);
+  void FinishWrite(const AdmittedWrite& write, wire::WriteReply& reply);
   // Releases the credit of a large write that this node cannot execute.
   void DeclineWrite(std::uint64_t client_id, std::uint64_t size_bytes);
 

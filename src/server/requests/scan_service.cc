@@ -112,7 +112,7 @@ ScanService::ScanService(const NodeContext& context, Locator& locator, Forwarder
           "Time from a scan request's arrival in the kernel to its handler.")),
       latency_(context.metrics.GetLatencyHistogram(
           "scan_request_duration_seconds",
-          "Time from a scan request's arrival at a replica to the reply.")),
+          "Time from the start of a scan request's handler to the reply.")),
       sent_bytes_(context.metrics.GetCounter("scan_sent_bytes_total",
                                              "Encoded block bytes in scan replies.")) {
   context.transport.SetHandler(MessageType::kScan,

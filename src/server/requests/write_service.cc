@@ -83,22 +83,22 @@ Status WriteService::ParseRequest(std::string_view body) {
 template <typename ReplySender>
 void WriteService::ExecuteWrite(BucketGroup& group, std::size_t size_bytes, TimePoint arrival_time,
                                 RequestOrigin origin, ReplySender send_reply) {
-  const WriteAdmission::Ticket ticket{
+  const WriteAdmission::AdmittedWrite write{
       group.replica().group(),           request_.client_id(), size_bytes,
       request_.requested_credit_bytes(), arrival_time,         context_.runtime.Now(),
       origin.relay != NodeId{}};
-  auto finish_request = [this, ticket, origin,
+  auto finish_request = [this, write, origin,
                          send_reply = std::move(send_reply)](wire::WriteReply& reply) {
     const TimePoint now = context_.runtime.Now();
-    const Duration latency = now - ticket.arrival_time;
-    if (ticket.size_bytes <= kMaxRelayedWriteBytes) {
-      relay_selector_.RecordRequest(ticket.group, ticket.client_id, origin, now, latency, reply);
+    const Duration latency = now - write.arrival_time;
+    if (write.size_bytes <= kMaxRelayedWriteBytes) {
+      relay_selector_.RecordRequest(write.group, write.client_id, origin, now, latency, reply);
     }
     send_reply(reply);
     latency_.Observe(std::chrono::duration<double>(latency).count());
   };
   if (wire::WriteReply refusal;
-      !admission_.AdmitWrite(ticket, GetRequestTimeout(request_.header()), refusal)) {
+      !admission_.AdmitWrite(write, GetRequestTimeout(request_.header()), refusal)) {
     refusal.mutable_codes()->Resize(request_.mutations_size(), ToInteger(StatusCode::kOverloaded));
     return finish_request(refusal);
   }
@@ -109,13 +109,13 @@ void WriteService::ExecuteWrite(BucketGroup& group, std::size_t size_bytes, Time
       forwards > 0 || bucket == nullptr || ToInteger(bucket->epoch) != request_.header().epoch();
   std::string last_key = request_.mutations_size() > 1 ? request_.mutations().rbegin()->key() : "";
   group.Write(
-      request_, [this, finish_request = std::move(finish_request), ticket, forwards, stale_image,
+      request_, [this, finish_request = std::move(finish_request), write, forwards, stale_image,
                  first_key = first_key, last_key = std::move(last_key)](wire::WriteReply& reply) {
         if (stale_image || absl::c_any_of(reply.codes(), IsRoutingFailure)) {
           reply.mutable_header()->set_forwards(forwards);
           AddAdjustment({first_key, std::max(first_key, last_key) + '\0'}, *reply.mutable_header());
         }
-        admission_.FinishWrite(ticket, reply);
+        admission_.FinishWrite(write, reply);
         finish_request(reply);
       });
 }

@@ -127,7 +127,7 @@ Result<Report> MergeReports(const std::vector<Report>& reports) {
   return merged;
 }
 
-Status GetVerdict(const Report& report) {
+Status GetRunStatus(const Report& report) {
   if (report.measurements.violation_count > 0) {
     return MakeStatus(StatusCode::kCorruption, "the benchmark found {} violations",
                       report.measurements.violation_count);

@@ -111,6 +111,6 @@ struct Report {
 Result<Report> MergeReports(const std::vector<Report>& reports);
 
 // Returns an error if `report` has a violation, or an incomplete read-back or check.
-Status GetVerdict(const Report& report);
+Status GetRunStatus(const Report& report);
 
 }  // namespace rpstore::workload

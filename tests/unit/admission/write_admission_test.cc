@@ -11,10 +11,10 @@ using namespace std::chrono_literals;
 
 class WriteAdmissionTest : public testing::Test {
  protected:
-  wire::WriteReply FinishWrite(const WriteAdmission::Ticket& ticket, StatusCode code) {
+  wire::WriteReply FinishWrite(const WriteAdmission::AdmittedWrite& write, StatusCode code) {
     wire::WriteReply reply;
     reply.add_codes(ToInteger(code));
-    admission_.FinishWrite(ticket, reply);
+    admission_.FinishWrite(write, reply);
     return reply;
   }
 
@@ -28,32 +28,32 @@ class WriteAdmissionTest : public testing::Test {
 };
 
 TEST_F(WriteAdmissionTest, WriteThatHasWaitedTooLongIsRefusedWithRetryAfter) {
-  const WriteAdmission::Ticket ticket{
+  const WriteAdmission::AdmittedWrite write{
       .size_bytes = 200, .arrival_time = runtime_.Now(), .admission_time = runtime_.Now() + 400ms};
   world_.RunFor(400ms);
-  EXPECT_TRUE(admission_.AdmitWrite(ticket, 1s, refusal_));
-  EXPECT_FALSE(admission_.AdmitWrite(ticket, 500ms, refusal_));
+  EXPECT_TRUE(admission_.AdmitWrite(write, 1s, refusal_));
+  EXPECT_FALSE(admission_.AdmitWrite(write, 500ms, refusal_));
   EXPECT_GE(refusal_.retry_after_ms(), 200);
 }
 
 TEST_F(WriteAdmissionTest, WritesWithoutCreditsStopAtTheMemoryLimit) {
-  const WriteAdmission::Ticket ticket{
+  const WriteAdmission::AdmittedWrite write{
       .size_bytes = 10'000, .arrival_time = runtime_.Now(), .admission_time = runtime_.Now()};
-  for (int count = 0; count < 10; ++count) ASSERT_TRUE(admission_.AdmitWrite(ticket, 1s, refusal_));
-  EXPECT_FALSE(admission_.AdmitWrite(ticket, 1s, refusal_));
+  for (int count = 0; count < 10; ++count) ASSERT_TRUE(admission_.AdmitWrite(write, 1s, refusal_));
+  EXPECT_FALSE(admission_.AdmitWrite(write, 1s, refusal_));
   EXPECT_GT(refusal_.retry_after_ms(), 0);
-  EXPECT_EQ(FinishWrite(ticket, StatusCode::kOk).retry_after_ms(), 0);
-  EXPECT_TRUE(admission_.AdmitWrite(ticket, 1s, refusal_));
+  EXPECT_EQ(FinishWrite(write, StatusCode::kOk).retry_after_ms(), 0);
+  EXPECT_TRUE(admission_.AdmitWrite(write, 1s, refusal_));
 }
 
 TEST_F(WriteAdmissionTest, OnlyAStoredWriteEarnsACredit) {
-  const WriteAdmission::Ticket ticket{.size_bytes = 200,
-                                      .requested_credit_bytes = 20'000,
-                                      .arrival_time = runtime_.Now(),
-                                      .admission_time = runtime_.Now()};
+  const WriteAdmission::AdmittedWrite write{.size_bytes = 200,
+                                            .requested_credit_bytes = 20'000,
+                                            .arrival_time = runtime_.Now(),
+                                            .admission_time = runtime_.Now()};
   for (const StatusCode code : {StatusCode::kOverloaded, StatusCode::kNotLeader, StatusCode::kOk}) {
-    ASSERT_TRUE(admission_.AdmitWrite(ticket, 1s, refusal_));
-    const wire::WriteReply reply = FinishWrite(ticket, code);
+    ASSERT_TRUE(admission_.AdmitWrite(write, 1s, refusal_));
+    const wire::WriteReply reply = FinishWrite(write, code);
     EXPECT_EQ(reply.credit_bytes(), code == StatusCode::kOk ? 20'000 : 0);
     EXPECT_EQ(reply.retry_after_ms() > 0, code == StatusCode::kOverloaded);
   }

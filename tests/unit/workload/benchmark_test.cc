@@ -119,7 +119,7 @@ class BenchmarkTest : public testing::Test {
 
 TEST_F(BenchmarkTest, AcceptsCorrectStoreAndReadsEverythingBack) {
   const Report report = RunWith(options_).value();
-  EXPECT_TRUE(GetVerdict(report).ok()) << FormatReport(report);
+  EXPECT_TRUE(GetRunStatus(report).ok()) << FormatReport(report);
   EXPECT_NEAR(report.GetCounter("acknowledged_inserts"), 600, 100);
   EXPECT_NEAR(report.GetCounter("measured_scans"), 60, 30);
   EXPECT_EQ(report.GetCounter("read_back_records"), store_.records.size());
@@ -144,7 +144,7 @@ TEST_F(BenchmarkTest, RampUpRaisesTheInsertRateLinearly) {
 TEST_F(BenchmarkTest, RunWithRampUpReadsBackEveryRecord) {
   options_.warmup = options_.ramp_up = milliseconds(200);
   const Report report = RunWith(options_, std::nullopt).value();
-  EXPECT_TRUE(GetVerdict(report).ok()) << FormatReport(report);
+  EXPECT_TRUE(GetRunStatus(report).ok()) << FormatReport(report);
   EXPECT_EQ(report.GetCounter("read_back_records"), store_.records.size());
 }
 

@@ -87,7 +87,7 @@ TEST_F(ReportFileTest, MergeWithoutRecordListsReportsAnIncompleteCheck) {
   ASSERT_TRUE(WriteReportFile(path_, report_).ok());
   std::filesystem::remove(lists_path_);
   const Report merged = MergeReports({ReadReportFile(path_).value()}).value();
-  EXPECT_THAT(GetVerdict(merged).message(),
+  EXPECT_THAT(GetRunStatus(merged).message(),
               testing::HasSubstr("check across shards is incomplete"));
 }
 
