@@ -16,6 +16,7 @@ scan coverage, deduplication, spread and gather, and the file inventory.
 | `QueueDelayAloneLimitsThePendingWrites` | No retry in the set-up | Restored |
 | `RelayCutOffFromTheLeaderFailsNoInsert` | A probe whose mechanism still exists | Restored |
 | `SilentRelayGetsNoClients...` | A running relay that only clients cannot reach | `RelayCutOffFromItsClientsFailsNoInsert` has that fault |
+| `PopularityThatChangesEvery20Seconds...` | Hot periods of 6 s became 2 to 4 s, with the same limit on spreads | Restored |
 
 All pass without a change to the system. One stricter version does not: when 2,000 clients that know
 the leader start at once, the fourth second is not normal, as it is after the other disturbances.

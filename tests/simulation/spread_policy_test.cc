@@ -100,7 +100,7 @@ TEST_F(SpreadPolicyTest, PopularityThatChangesEvery20SecondsCausesNoOscillation)
   LimitCpus();
   StartHotRoute();
   for (int period = 0; period < 7; ++period) {
-    RunLoad(period == 0 ? 4s : 2s, true);
+    RunLoad(6s, true);
     RunLoad(20s, false);
   }
   EXPECT_EQ(cluster_.world().GetProbeCount("placement.gather"), 0);
