@@ -61,6 +61,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [node-load](node-load.md): Balancing nodes instead of groups, and dividing a new file.
 - [write-relays](write-relays.md): Relays that batch a hot group's small writes.
 - [hot-route-recovery](hot-route-recovery.md): Why a hot route stayed overloaded after a cold start.
+- [spread-policy](spread-policy.md): When to spread and gather a tail, and the relays that this needed.
 - [relays-or-more-groups](relays-or-more-groups.md): Whether hash slots make relays unnecessary.
 
 ## Writes and overload
