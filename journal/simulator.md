@@ -262,3 +262,19 @@ wrong answer. Three looked like product faults: on 3 schedules a hot route still
 2.7 s at the end of its recovery, once the index had not merged to one page after
 900 s, and on 6 schedules `status` missed some nodes whose first packet took 3 s. They were, and there
 were more: [other-schedules.md](other-schedules.md) has the causes, fixes and numbers.
+
+## Runs with file faults and hash slots
+
+| Commit | First seed | `mixed` | `data-loss` | `one-failure` | `hot-group` | Failed |
+|---|---|---|---|---|---|---|
+| bcaa931 | 5,000,000 | 6,000 | 3,000 | 800 | 200 | 2 |
+| a0eb1d1 | 6,000,000 | 6,600 | 2,000 | 1,000 | 400 | 3 |
+| 15ed50c | 7,000,000 | | | 2,500 | | 0 |
+
+None of the five was a wrong answer.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 5003209 | The checker's limit on the retention cutoff ignored jumps of monotonic clocks | In the checker ([retention.md](retention.md)) |
+| 5001907, 6001862 | Over 120 CPU-seconds: a scan of a finely spread range unpacked the same index page for every segment | It is unpacked once. A scan still walks all its segments at each step, which only such fragmentation makes slow |
+| 6000747, 6000806 (`one-failure`) | A new client's batch became a dozen or more requests, all forwarded to the failed leader. With the retry budget spent, one was resent every 750 ms, and the last ones timed out | A request without a known owner is resent at its timeout once later requests succeed promptly. In the fleet model, `cold-start-small` failed 19,304 inserts before and 19,283 after, and `busiest-route-small` was unchanged |

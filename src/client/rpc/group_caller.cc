@@ -98,7 +98,10 @@ void GroupCaller::RecordLatency(const Attempt& attempt, Duration retry_after) {
   shared_.recent_retry_after = std::max(shared_.recent_retry_after / 2, retry_after);
 }
 
-void GroupCaller::RecordSuccess() {
+void GroupCaller::RecordSuccess(const Attempt& attempt) {
+  if (context_.runtime.Now() < attempt.send_time + SharedCallerState::kMinStallThreshold) {
+    shared_.last_prompt_send_time = attempt.send_time;
+  }
   context_.retry_budget.RecordSuccess();
   retry_ = {};
   last_error_ = Status::Ok();
@@ -155,7 +158,11 @@ bool GroupCaller::TryAdmitResend(TimePoint now) {
 
 bool GroupCaller::CheckTimeout(Attempt& attempt, TimePoint now) {
   if (now < attempt.send_time + attempt.timeout) return false;
-  if (TryAdmitResend(now)) return true;
+  // A new client's batch is many requests, which may all have been forwarded to one failed node. If
+  // later requests are answered promptly, these are lost, and resending them adds to no queue.
+  const bool is_lost_forward =
+      group_ == GroupId{} && shared_.last_prompt_send_time >= GetStallTime(attempt);
+  if (is_lost_forward || TryAdmitResend(now)) return true;
   context_.runtime.HitProbe("client.write_timeout_extended");
   attempt.timeout = now - attempt.send_time + GetStallThreshold();
   return false;

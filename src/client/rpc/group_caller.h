@@ -23,6 +23,7 @@ struct SharedCallerState {
   // The stall threshold therefore grows by twice this much.
   Duration recent_retry_after{};
   TimePoint next_free_resend_time;
+  TimePoint last_prompt_send_time;  // Of the last request that succeeded without stalling.
 };
 
 // Gets requests to the leader of one group: chooses each one's recipient, backs off after
@@ -51,7 +52,7 @@ class GroupCaller {
 
   // Call for every reply, even to an abandoned attempt.
   void RecordLatency(const Attempt& attempt, Duration retry_after);
-  void RecordSuccess();
+  void RecordSuccess(const Attempt& attempt);
   // `retry_after` replaces the backoff unless it is zero.
   void RecordFailure(const Attempt& attempt, Status error, Duration retry_after = {});
   // No attempt should start before this time.

@@ -202,7 +202,7 @@ void PendingRequests::RecordResult(const Request& request, const wire::WriteRepl
       if (is_forwarded && now - attempt.send_time < kMaxProbedLeaderLatency) {
         shared_.callers.leaders.ProbeLeader(request.owner.group);
       }
-      return caller_.RecordSuccess();
+      return caller_.RecordSuccess(attempt);
     }
     if (error.ok() && status.code() != StatusCode::kMisdirected) error = std::move(status);
   }
