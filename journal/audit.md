@@ -386,3 +386,81 @@ them timed out in a second forced recovery, whose ranges stayed withheld while t
 | 23118 | ce985f5 | Never healed; two routes returned. No wrong answer in 258,724 operations |
 | 23118, 23201, 23231 | 4621b7d | No violation in 169,981 operations |
 | 23014, 23202 | 4621b7d | `repair` never succeeded; see the open item. No wrong answer in 69,993 operations |
+
+## Sixth audit: spread ranges, overload, addresses, files and retention
+
+### Promises
+
+The five of the brief are guarantees 1 to 5 of `docs/guarantees.md`, which names the rule for each of its 25. These were
+new, or had no rule:
+
+| Promise | Source | Rule | Scenario |
+|---|---|---|---|
+| Spreads and gathers change no answer: limited, reversed and streamed scans, range erasures, backup, restore, drain | `buckets.md`, `scans.md` | All existing ones | `--spread` |
+| A cool tail returns to one group | `placement.md` | Within five minutes | `gather` |
+| An `overloaded` write is never stored | `load-control.md` | `refused_write_stored` | `overload` |
+| A call returns within its timeout plus 100 ms | The design of load control | `timeout_exceeded` | All |
+| Missing or unreadable files lose nothing, on any number of nodes | Fault model | `not_linearizable`; the cluster heals | Six |
+| Clients follow a node to a new address | `membership.md` | `failed_with_one_node_down` | `change-address`, `swap-addresses` |
+| A client stays with its cluster | `membership.md` | The same; the other cluster stays empty | `foreign-seed`, `foreign-node` |
+| Retention erases and refuses exactly the expired keys, from the return of `config set` on | `operations.md` | `expired_key_accepted`, `retained_key_refused`, `not_linearizable` | `retention` |
+| A backup of 0.4.0 restores whole | Guarantee 19 | Checked as a scan | `upgrade` |
+| An acknowledged write survives power loss | Guarantee 1 | `not_linearizable` | Ten virtual machines |
+
+Reading the audit found no use of the product's checker, and four blind spots: no rule for deadlines; the hot load was
+unrecorded, so no checked scan crossed a hot tail; imported keys were never read again after later faults; and `upgrade` wrote no backup.
+
+The deadline rule has to separate the library from the recorder, whose threads wait for the GIL and for a CPU. A larger allowance
+would have hidden real overruns. Instead a thread of each recorder logs its own late wake-ups, and only those at a call's entry or
+after its deadline are subtracted. So the rule cannot see an overrun while the recorder is stalled, and each report also prints the
+longest raw excess.
+
+### The new scenarios can fail
+
+| Subject | Scenario | Result |
+|---|---|---|
+| 0.4.0 | `missing-files-all`, `unreadable-files` | Never healed: 10 of 10 groups unavailable, no bucket left |
+| 0.4.0 | `change-address`, `swap-addresses` | 25 requests failed |
+| 0.4.0 | `foreign-seed` | The other cluster stored records |
+| 0.4.0 | `overload` | 23 calls late |
+| a0eb1d1, with `fdatasync` of the WAL skipped for 8 s | Power loss of all ten machines | 20,580 keys not linearizable |
+
+### Finding: a handoff delayed a shorter retention
+
+In seed 8, `config set retention 1d12h` returned with no fault present, and a group kept returning and accepting two-day-old
+records for 6 s, until the period was unset. As the target of a handoff it had adopted the setting's new version with its old cutoff.
+Its leader and the command compared only versions. b44152d compares the cutoff too. No retained record was lost.
+
+### Finding: a cool tail that kept moving was never gathered
+
+In seed 15, a tail was still on two groups five minutes after its load had ended. Each leader timed the two cool minutes by
+itself, and the balancer moved the siblings 18 times, so no timer expired. No answer was wrong.
+
+### Mistakes in this audit
+
+- Busy loops at nice 19 made no tail spread, because a node counts niced time as idle. They now use `SCHED_IDLE`. `scatter` never spreads.
+- A key of the year 2100 was taken for the tail. A spread ends at a prefix, here `H0/21`, so the audit missed it.
+- Seed 3 reported an `invalid_argument` of an HTTP scan. That is the documented limit of a fifth of `--memory-limit`, and the client now reads smaller pages.
+- In the rehearsal of the power loss run, `timeout` also killed the recorder's commands, one of them an `erase-range` that took effect.
+- Erasing the loaders' records took about two minutes with 4 KiB buckets. They now lie outside the range that clients scan whole.
+
+### Runs before the last fix
+
+The machine had a load of 30 to 85 on 32 cores. `--max-fault-seconds` was 5, and 2 for the upgrade.
+
+| Seeds | Source | Run | Operations | Result |
+|---|---|---|---|---|
+| 1, 2 | d82a02a | Files; addresses | 68,927 | No violation |
+| 3 | d82a02a | `retention`, `overload` | 617,773 | Only the HTTP limit above |
+| 5 | 58c690c | Upgrade from 0.4.0, with its backup | 59,580 | No violation |
+| 6 | 58c690c | All 45 default scenarios | 968,350 | No violation |
+| 7 | 58c690c | 49 file faults, with wide and bulk records | 414,310 | No violation |
+| 8 | 71c0422 | `retention`, addresses | 311,010 | The first finding: 309 keys, 45 accepted writes |
+| 9, 11 | 71c0422 | Seven `replace-disks`, `lose-group`, `force-stale` | 301,305 | No violation, and no range stayed withheld |
+| 10 | 71c0422 | Four `overload`, with 1,421,161 refusals | 1,902,054 | No violation |
+| 13 | b44152d | Nine `retention` | 423,119 | No violation |
+| 12 | adf4208 | Files and addresses, with two threads | 235,731 | No violation |
+| 14, 16 | adf4208 | `--spread`, 16 scenarios | 814,207 | No violation |
+| 15 | adf4208 | `gather`, nine nodes | 1,085,485 | The second finding, so no final read-back |
+| 17 | adf4208 | Relays | 137,425 | No violation |
+| | a0eb1d1 | Ten one-core virtual machines, 32 power losses in 5 minutes, about half of all ten at once | 991,924 | No violation |
