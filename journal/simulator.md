@@ -270,6 +270,7 @@ were more: [other-schedules.md](other-schedules.md) has the causes, fixes and nu
 | bcaa931 | 5,000,000 | 6,000 | 3,000 | 800 | 200 | 2 |
 | a0eb1d1 | 6,000,000 | 6,600 | 2,000 | 1,000 | 400 | 3 |
 | 15ed50c | 7,000,000 | | | 2,500 | | 0 |
+| b9650bf | 8,000,000 | 1,500 | | 1,000 | | 0 |
 
 None of the five was a wrong answer.
 
