@@ -80,6 +80,8 @@ class ClientRole:
             with log_failure(path.stem):
                 wait_for_exit(process, deadline)
             process.kill()
+            if not path.exists() or path.stat().st_size == 0:
+                raise FileNotFoundError(f"{path.stem} wrote no report for the next step to resume")
             publish_report(run, path)
             run.save_file(path)
         log_progress(f"{name} ended")
