@@ -44,3 +44,79 @@ server, and a scan 27 ms in its queue and 59 ms in the barrier.
 1,000 clients and 120 groups are 120,000 pairs, and each pair sent only 2.4 requests a second. A pause of at most 1 s per pair cannot bring
 a node under 2,000 requests/s, and on 600 servers it would do nothing. The balancer meanwhile made 199 handoffs in 14 s between saturated nodes,
 each frozen for 550 ms.
+
+### Pacing a whole node, and a limit for the whole client
+
+The second design (99403c1) ran after the reference on the same 60 machines, once each. These machines, like all below, were on
+contended hosts: the median one had 15% steal time and the worst 58%, and plain TCP's p99 for 2.6 MB was 130 to 260 ms.
+
+| | Reference | 99403c1 |
+|---|---|---|
+| Failed inserts in the 38 s before the steady load, with the cold start and four bulk loaders | 28,728 | 127 |
+| Pooled scan p99 beside those loaders | 283 | 139 |
+| Scan p99 before the surge | 77 / 86 / 206 / 119 | 55 / 74 / 166 / 169 |
+| Goodput in the surge, per second | 287,000 | 517,000 |
+| Scan p99 in the surge | 691 / 1,027 / 826 / 1,227 | 195 / 176 / 295 / 233 |
+| From 2 to 12 s after it | 262 / 228 / 360 / 352 | 69 / 128 / 191 / 319 |
+
+The median server was still 92% busy in the surge, where the pacer aims at 75%. Goodput counts the inserts that were scheduled in the
+surge, including those acknowledged after it. No run offered ten times the highest goodput, which the writers' machines cannot generate.
+
+## 256 bulk loaders
+
+50 million records on 60 servers, one run each.
+
+| Build | Hosts | Timeout | Seconds | Resent records | Of those, with an unknown outcome |
+|---|---|---|---|---|---|
+| Reference | Quiet | 2 s | 40 | 11,773,484 | 1,943,432 |
+| Credits (03f5600) | Other quiet ones | 2 s | 33 | 4,302,149 | 10,918 |
+| bcaa931 | The same | 5 s | 30 | 487,916 | 0 |
+| Reference | Contended | 5 s | 49 | 4,077,213 | |
+| Credits to the oldest write first (a0eb1d1) | The same | 5 s | 49 | 1,096,938 | |
+
+On the contended hosts the second half of the time was spent waiting for three to five slow machines, while the median one was 30% to 45% busy.
+
+## The busiest routes
+
+120 servers, 5,000 `any-route` writers, and the 20 busiest routes at 87,000 inserts/s. Every row is one run on the same machines. "Later" is
+the 38 s after the cold start (55 s in the first two rows), in which quiet routes become the busiest and the second busiest. The rows
+from the third on are development builds with one constant changed at a time. Single runs on such hosts resolve little: the
+failures of the cold start vary tenfold between rows that should not affect them.
+
+| Build | Groups of the busiest tail | Failed inserts: cold start; later | Scan p99 of the busiest route | Of the others | Insert p50 | Median busy |
+|---|---|---|---|---|---|---|
+| Reference | 1 | 39,810; 39 | 163 / 169 / 664 / 794 | 50 / 64 / 145 / 206 | 51 | 47% |
+| First spreading | 19 | 75,338; 35,046 | 134 / 173 / 206 / 160 | 142 / 187 / 307 / 430 | 90 | 60% |
+| Fewer groups, batches of up to 48 ms, measured load | 8 | 3,037; 11,917 | 112 / 123 / 219 / 352 | 107 / 147 / 202 / 252 | 64 | 56% |
+| That, with spreading almost off | 2 | 43,589; 79,916 | 75 / 107 / 228 / 219 | 35 / 50 / 95 / 112 | 65 | 55% |
+| That, with batches of up to 20 ms | 8 | 56,108; 446 | 206 / 262 / 339 / 524 | 60 / 74 / 123 / 195 | 57 | 63% |
+| That, without measured load | 7 | 40,464; 12,402 | 95 / 119 / 202 / 211 | 48 / 90 / 145 / 332 | 62 | 57% |
+| First writes through a relay, and a relay's byte limit that follows the leader's load | 6 | 13,886; 19 | 103 / 105 / 160 / 163 | 54 / 107 / 180 / 211 | 63 | 59% |
+| That, with twice the threshold for spreading | 5 | 545; 1,255 | 110 / 116 / 421 / 247 | 45 / 58 / 121 / 163 | 56 | 55% |
+| That, without measured load | 8 | 11,527; 16,546 | 119 / 150 / 211 / 233 | 180 / 191 / 389 / 719 | 65 | 60% |
+
+**The first design spread too far.** A scan asked 5.2 groups on average, so nearly every one met one of the five slowest machines, and the median
+small scan took 11 ms in place of 6. A relay divided its writes among 19 groups, which left 3.5 per batch in place of about 14. The fleet model had
+shown none of this. It did tolerate a fault: pausing the busiest route's leader failed no request, against 211,476 inserts and 18 scans in the reference.
+
+One route at 100,000 inserts/s, on the same machines:
+
+| Build | Groups | Failed inserts | Last failure | Afterwards: insert p50; p99 of 4 s periods |
+|---|---|---|---|---|
+| First spreading | 49 | 1,274,464 | After 40 s | 80; 430 to 513 |
+| The seventh row above | 42 | 79,677 | After 12 s | 57; 121 to 346 |
+
+The first carried only half of the load for 16 s, with no machine over 81% busy. A fixed limit on relayed bytes held each group to about 15,000 inserts/s.
+
+## 100 servers
+
+500 inserts/s per server, `any-route`, one run each on the same contended hosts. 99403c1 has the first spreading, whose threshold is below the busiest route's 4,800 inserts/s.
+
+| | Reference | 99403c1 |
+|---|---|---|
+| Failed inserts: cold start; next 55 s | 283; 5 | 1,548; 0 |
+| Scan p99 | 37 / 47 / 107 / 95 | 36 / 71 / 153 / 278 |
+| Of the busiest route | 23 / 29 / 94 / 151 | 48 / 242 / 252 / 529 |
+| Of the others | 38 / 49 / 107 / 86 | 35 / 42 / 92 / 101 |
+| Plain TCP's p99 for 2.6 MB: idle; meanwhile | 213; 195 | 159; 202 |
+| Median server busy; elections | 54%; 30 | 49%; 12 |
