@@ -83,11 +83,34 @@ A tail of 12,000 writes/s produces its delta about as fast as a saturated leader
 We removed the early cut once, because in "steady" it only raised the insert p99 during the ramp, from 211 to 456.
 The freeze timeout now also allows two usual round trips, and a spread no longer waits for the group's other moves; neither was measured alone.
 
-Making relief urgent only on a busy node changed nothing, and was dropped. Raising a busy node's load to match its
-busy fraction made no difference in "cold and slow" (173,553 against 173,375) or on 120 VMs (11,917 failures
-at the route changes against 12,402), and was dropped too.
+Making relief urgent only on a busy node changed nothing, and was dropped.
+
+## On 120 virtual machines
+
+The 20 busiest routes, `any-route`, one run each on the same contended machines, where plain TCP had a p99 of about 45 for 5 KB.
+"Late" builds relay first contacts and cut ahead. [fleet-benchmark.md](fleet-benchmark.md) has the method.
+
+| Build | Hot threshold | Groups of the busiest tail | Failed inserts: cold start; afterwards | Scan p99 of the busiest route | Of the others |
+|---|---|---|---|---|---|
+| Reference | | 1 | 40,000; 39 | 163 / 169 / 664 / 794 | 50 / 64 / 145 / 206 |
+| First | 1,000 | 19 | 75,338; 35,046 | 134 / 173 / 206 / 160 | 142 / 187 / 307 / 430 |
+| Second | None | 1 | 43,589; 79,916 | 75 / 107 / 228 / 219 | 35 / 50 / 95 / 112 |
+| Second | 2,000 | 8 | 3,037; 11,917 | 112 / 123 / 219 / 352 | 107 / 147 / 202 / 252 |
+| Second, load not raised to the busy fraction | 2,000 | | 40,464; 12,402 | 95 / 119 / 202 / 211 | 48 / 90 / 145 / 332 |
+| Second, batches every 20 ms | 2,000 | | 56,108; 446 | 206 / 262 / 339 / 524 | 60 / 74 / 123 / 195 |
+| **Late** | 2,000 | 6 | 13,886; 19 | 103 / 105 / 160 / 163 | 54 / 107 / 180 / 211 |
+| Late | 4,000 | 5 | 545; 1,255 | 110 / 116 / 421 / 247 | 45 / 58 / 121 / 163 |
+| Late, load not raised | 2,000 | | Afterwards 16,500 | | 180 / 191 / 389 / 719 |
+
+The model had misled us about the number of groups. Its machines never stall, so 19 sources cost a small scan nothing. On VMs, each
+source is another chance to meet one of the five slowest machines. Spreading buys the inserts and the large scans of the
+busiest route, and costs the small scans.
+
+We removed the raising of a busy node's load after the model and the first pair showed no gain (173,553 against 173,375 failures
+in "cold and slow"), and restored it after the second pair. Runs of one build differ about as much, so this is weak evidence.
 
 ## Open
 
 "Cold and slow" depends on which machines hold the tail: the last build failed 151,148, 0 and 75,768 of 556,000 inserts.
-A leader that is three times slower cannot hand off before the clients' 5 s timeout.
+A cold start of the whole load on 600 modelled servers, with only 2 million records preloaded, failed 396,000 inserts in 9 s while
+placement made 800 handoffs a second; the cause was not isolated. A leader that is three times slower cannot hand off before the clients' 5 s timeout.

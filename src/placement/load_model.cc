@@ -21,6 +21,12 @@ double GetFreeDiskFraction(const NodeLoad& sample) {
          (static_cast<double>(sample.disk_available_bytes) + sample.disk_bytes);
 }
 
+// A machine that is half busy has about a seventh of the work that would saturate it, because
+// wake-ups and replication rounds are shared by more requests as it gets busier.
+double EstimateRelativeWork(double utilization) {
+  return utilization / (1.2 - std::min(utilization, 1.0));
+}
+
 }  // namespace
 
 double ComputeNodeLoad(const NodeLoad& sample) {
@@ -52,12 +58,13 @@ ClusterMeans ComputeClusterMeans(const NodeMap& nodes, const Topology& topology)
     ++sample_count;
     means.node_load += ComputeNodeLoad(node.load);
     means.node_writes_per_second += node.load.writes_per_second;
+    means.utilization += node.load.busy_percent / 100.0;
     means.node_data_bytes += node.load.data_bytes;
     means.free_disk_fraction += GetFreeDiskFraction(node.load);
   }
   if (sample_count == 0 || means.group_count == 0) return {};
   for (double* sum : {&means.node_load, &means.node_writes_per_second, &means.node_data_bytes,
-                      &means.free_disk_fraction}) {
+                      &means.free_disk_fraction, &means.utilization}) {
     *sum /= sample_count;
   }
   return means;
@@ -80,15 +87,25 @@ LoadChanges ComputeLoadChanges(const GroupRoute& source, const GroupRoute& targe
   return changes;
 }
 
+double LoadModel::GetSampledLoad(const NodeLoad& sample) const {
+  const double utilization = sample.busy_percent / 100.0;
+  if (utilization <= std::max(kMaxUtilization, (1 + kOverloadMargin) * means_.utilization))
+    return ComputeNodeLoad(sample);
+  // Beside idle machines, any busy one would seem to have most of the cluster's work.
+  const double mean_work = EstimateRelativeWork(std::max(means_.utilization, 0.5));
+  return std::max(ComputeNodeLoad(sample),
+                  means_.node_load * EstimateRelativeWork(utilization) / mean_work);
+}
+
 double LoadModel::GetLoad(NodeId node) const {
   const auto correction = corrections_.find(node);
-  return std::max(0.0, ComputeNodeLoad(GetSample(node)) +
+  return std::max(0.0, GetSampledLoad(GetSample(node)) +
                            (correction == corrections_.end() ? 0 : correction->second));
 }
 
 double LoadModel::GetUtilization(NodeId node) const {
   const NodeLoad sample = GetSample(node);
-  return sample.busy_percent / 100.0 * (GetLoad(node) + 1) / (ComputeNodeLoad(sample) + 1);
+  return sample.busy_percent / 100.0 * (GetLoad(node) + 1) / (GetSampledLoad(sample) + 1);
 }
 
 double LoadModel::GetDiskWeight(NodeId node) const {

@@ -59,6 +59,7 @@ struct ClusterMeans {
   double node_writes_per_second = 0;
   double node_data_bytes = 0;
   double free_disk_fraction = 0;
+  double utilization = 0;
   std::size_t node_count = 0;
   std::size_t group_count = 0;
 
@@ -113,6 +114,8 @@ class LoadModel {
 
  private:
   NodeLoad GetSample(NodeId node) const;
+  // Exceeds the counted requests on a machine that is slow, or busy with other work.
+  double GetSampledLoad(const NodeLoad& sample) const;
 
   const NodeMap& nodes_;
   ClusterMeans means_;

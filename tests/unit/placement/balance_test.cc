@@ -196,6 +196,12 @@ TEST_F(BalanceTest, HotGroupSpreadsOnlyIfAMemberIsBusy) {
   EXPECT_EQ(DecideGoals().at(0).reason, MoveReason::kSpread);
 }
 
+TEST_F(BalanceTest, SlowMachineWithAnAverageRateGivesRangesAway) {
+  for (auto& [id, node] : cluster_.nodes) node.load.busy_percent = 50;
+  cluster_.GetNode(1).load.busy_percent = 85;
+  EXPECT_THAT(DecideGoals(), ElementsAre(Field(&ShedGoal::reason, MoveReason::kRelieve)));
+}
+
 TEST_F(BalanceTest, EvenlySaturatedClusterSpreadsNothing) {
   for (auto& [id, node] : cluster_.nodes) node.load.busy_percent = 100;
   EXPECT_THAT(DecideGoals(), IsEmpty());
