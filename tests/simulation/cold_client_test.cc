@@ -1,6 +1,6 @@
 // New writers of arbitrary keys in a file of many buckets.
 //
-// The large files take minutes and print their figures:
+// The large files print their figures. The larger takes over half an hour and 15 GB:
 //   simulation_test --gtest_also_run_disabled_tests --gtest_filter='*LargeFile*'
 
 #include <gtest/gtest.h>
@@ -19,7 +19,7 @@ class ColdClientTest : public testing::TestWithParam<int> {
  protected:
   static constexpr std::chrono::seconds kHistorySpan = 36h;
   static constexpr int kBucketsPerRoute = 20;
-  // Further buckets come from splits without records, which take far less time to simulate.
+  // Further buckets come from explicit splits, which take far less time to simulate.
   static constexpr int kMaxFilledBuckets = 10'000;
 
   void SetUp() override {
@@ -37,12 +37,16 @@ class ColdClientTest : public testing::TestWithParam<int> {
       world_.RunFor(200ms);
     }
     while (CountBuckets() < GetParam()) {
-      for (int count = 0; count < 1000; ++count) {
-        const std::string key = DrawKey(kHistorySpan);
-        if (BucketGroup* owner = cluster_.FindLeader(key))
-          owner->SplitAt(key, [](const Status& /*status*/) {});
+      std::vector<Mutation> batch(2000);
+      for (Mutation& mutation : batch) {
+        mutation = {.key = DrawKey(kHistorySpan), .value = std::string(1400, 'v')};
+        if (BucketGroup* owner = cluster_.FindLeader(mutation.key)) {
+          owner->SplitAt(mutation.key, [](const Status& /*status*/) {});
+        }
       }
-      world_.RunFor(30ms);
+      for (const Status& status : loader.Write(batch))
+        ASSERT_TRUE(status.ok()) << status.ToString();
+      world_.RunFor(100ms);
     }
     world_.RunFor(15s);
   }
@@ -82,7 +86,7 @@ class ColdClientTest : public testing::TestWithParam<int> {
                        .configure_node = [](NodeOptions& options) {
                          options.storage = {};
                          options.group_limits = {};
-                         options.SetMemoryLimit(64 << 20);
+                         options.SetMemoryLimit(std::uint64_t{2} << 30);
                        }}};
   SimulatedWorld& world_ = cluster_.world();
   int key_count_ = 0;
