@@ -29,27 +29,32 @@ class ClientRole:
         self._background = ThreadPoolExecutor(_MAX_BACKGROUND_TASKS)
 
     def run_phases(self) -> None:
+        """Serves the reports of the finished steps until the end, even after a failure."""
+        with serve_reports(self._run), self._background:
+            with log_failure("the remaining steps"):
+                self._run_steps()
+            sleep_until(self._run.timetable.end)
+
+    def _run_steps(self) -> None:
         scenario, timetable = self._run.scenario, self._run.timetable
         # A step without traffic prepares the dataset for the profile that follows it.
         profiles = [[f"--profile={traffic.profile}"] for traffic in scenario.traffic] + [[]]
-        with serve_reports(self._run), self._background:
-            if self._is_first_writer:
-                self._run_command("init", timetable.init_time, "init",
-                                  *format_options(scenario.init))
-            sleep_until(timetable.preload_start)
-            self._run_step("preload", timetable.preload_start, timetable.floor_start,
-                           "--seed", round(timetable.start), "--route-prefix=R", "--duration=0s",
-                           *format_options(scenario.dataset), *profiles[0])
-            self._start_floor_probes("idle", timetable.floor_start, scenario.floor_seconds)
-            for phase, next_profile in zip(timetable.traffic_phases, profiles[1:]):
-                self._run_traffic(phase)
-                self._run_step(f"{phase.traffic.name}.resend", phase.end, phase.end,
-                               "--duration=0s", *next_profile)
-            self._run_step("read-back", timetable.read_back_start + 1, timetable.end,
-                           "--duration=0s", "--read-back", "--timeout=30s")
-            if self._is_first_writer:
-                self._run_command("verify", timetable.read_back_start, "verify")
-            sleep_until(timetable.end)
+        if self._is_first_writer:
+            self._run_command("init", timetable.init_time, "init",
+                              *format_options(scenario.init))
+        sleep_until(timetable.preload_start)
+        self._run_step("preload", timetable.preload_start, timetable.floor_start,
+                       "--seed", round(timetable.start), "--route-prefix=R", "--duration=0s",
+                       *format_options(scenario.dataset), *profiles[0])
+        self._start_floor_probes("idle", timetable.floor_start, scenario.floor_seconds)
+        for phase, next_profile in zip(timetable.traffic_phases, profiles[1:]):
+            self._run_traffic(phase)
+            self._run_step(f"{phase.traffic.name}.resend", phase.end, phase.end,
+                           "--duration=0s", *next_profile)
+        self._run_step("read-back", timetable.read_back_start + 1, timetable.end,
+                       "--duration=0s", "--read-back", "--timeout=30s")
+        if self._is_first_writer:
+            self._run_command("verify", timetable.read_back_start, "verify")
 
     def _run_traffic(self, phase: TrafficPhase) -> None:
         traffic = phase.traffic
