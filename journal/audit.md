@@ -415,6 +415,10 @@ would have hidden real overruns. Instead a thread of each recorder logs its own 
 after its deadline are subtracted. So the rule cannot see an overrun while the recorder is stalled, and each report also prints the
 longest raw excess.
 
+Limited scans of a tail count as reads of every later key, which made the check of 1.1 million operations take over 150 s. It now skips a key's absence
+before its first write, and later reads of a key's only value, and takes 78 s. Both are exact: the check still agrees with the exhaustive
+search, and finds the same 20,580 keys in the record below.
+
 ### The new scenarios can fail
 
 | Subject | Scenario | Result |
@@ -463,4 +467,6 @@ The machine had a load of 30 to 85 on 32 cores. `--max-fault-seconds` was 5, and
 | 14, 16 | adf4208 | `--spread`, 16 scenarios | 814,207 | No violation |
 | 15 | adf4208 | `gather`, nine nodes | 1,085,485 | The second finding, so no final read-back |
 | 17 | adf4208 | Relays | 137,425 | No violation |
+| 18 | 26d8f48 | `--spread` with forced recoveries and a full disk | 750,592 | No violation |
+| 19 | 26d8f48 | `gather`, 32 MiB buckets | 1,290,202 | No violation. A leader's failure delayed the second gather by two minutes |
 | | a0eb1d1 | Ten one-core virtual machines, 32 power losses in 5 minutes, about half of all ten at once | 991,924 | No violation |

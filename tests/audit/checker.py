@@ -31,9 +31,9 @@ def check_history(operations: Sequence[Operation],
     violations = [Violation(rule, str(operation)[:400]) for operation in operations
                   for rule in _check_operation(operation, outages)]
     key_histories = _KeyHistories([write for write in operations if isinstance(write, Write)])
-    for operation in operations:
-        if isinstance(operation, Read) and operation.status == OK:
-            violations += key_histories.add_read(operation)
+    reads = [read for read in operations if isinstance(read, Read) and read.status == OK]
+    for read in sorted(reads, key=lambda read: read.end):
+        violations += key_histories.add_read(read)
     return [*violations, *key_histories.check_linearizability(), *key_histories.check_batch_order()]
 
 
@@ -94,21 +94,32 @@ class _KeyHistories:
         self._writes: dict[str, list[Write]] = defaultdict(list)
         self._reads: dict[str, list[Step]] = defaultdict(list)
         self._statuses = {(write.low, write.value_hash): write.status for write in writes}
+        # Records of keys with one write. After their first read, another adds no constraint.
+        self._observed_records: set[tuple[str, int]] = set()
         for write in writes:
             for key in self._select_keys(write.low, write.high):
                 self._writes[key].append(write)
+        self._is_written = bytearray(len(self._keys))  # By the end of the latest read.
+        self._future_first_writes = sorted(
+            ((min(write.start for write in self._writes[key]), index)
+             for index, key in enumerate(self._keys)), reverse=True)
 
     def add_read(self, read: Read) -> Iterator[Violation]:
-        value_hashes = dict(zip(read.keys, read.value_hashes))
-        for record in value_hashes.items():
+        """Requires the reads in the order of their ends."""
+        for record in set(zip(read.keys, read.value_hashes)) - self._observed_records:
             if (status := self._statuses.get(record)) not in (OK, OUTCOME_UNKNOWN):
                 yield Violation("refused_write_stored" if status else "record_never_written",
                                 f"{record} in {read[:7]}")
+            key, value_hash = record
+            self._reads[key].append(Step(read.start, read.end, "read", value_hash, read.client))
+            if len(self._writes[key]) == 1:
+                self._observed_records.add(record)
         low, high = read.low, read.high
         if read.keys and len(read.keys) == read.limit:
             low, high = (read.keys[-1], high) if read.reverse else (low, read.keys[-1] + "\0")
-        for key in self._select_keys(low, high):
-            self._add_observation(key, read, value_hashes.get(key))
+        absence = Step(read.start, read.end, "read", None, read.client)
+        for key in self._select_written_keys(low, high, read.end).difference(read.keys):
+            self._reads[key].append(absence)
 
     def check_linearizability(self) -> Iterator[Violation]:
         for key in self._keys:
@@ -130,14 +141,12 @@ class _KeyHistories:
     def _select_keys(self, low: str, high: str) -> list[str]:
         return self._keys[bisect_left(self._keys, low):bisect_left(self._keys, high)]
 
-    def _add_observation(self, key: str, read: Read, value_hash: int | None) -> None:
-        steps = self._reads[key]
-        if len(self._writes[key]) == 1:
-            # Only the absence that starts last and the presence that ends first constrain it.
-            for index, step in enumerate(steps):
-                if step.value_hash == value_hash:
-                    if step.start >= read.start if value_hash is None else step.end <= read.end:
-                        return
-                    del steps[index]
-                    break
-        steps.append(Step(read.start, read.end, "read", value_hash, read.client))
+    def _select_written_keys(self, low: str, high: str, time: float) -> set[str]:
+        """Omits the keys whose first write starts after `time`: they can only be absent."""
+        while self._future_first_writes and self._future_first_writes[-1][0] <= time:
+            self._is_written[self._future_first_writes.pop()[1]] = True
+        keys = set()
+        index, end_index = bisect_left(self._keys, low) - 1, bisect_left(self._keys, high)
+        while (index := self._is_written.find(True, index + 1, end_index)) >= 0:
+            keys.add(self._keys[index])
+        return keys
