@@ -40,12 +40,14 @@ Leaving out the buckets that ended over six hours ago cut a writer's entries fro
 
 ## One client
 
-`ColdWriterTest`, on 24 simulated nodes with scattered 4 KiB buckets. The messages include the 600 inserts.
+`ColdWriterTest`, on 24 simulated nodes (60 for the large file) with scattered 4 KiB buckets. The messages include the 600 inserts.
 
 | Buckets | Keys | Forwarded of the first 100 | Of the next 500 | Messages | Bytes |
 |---|---|---|---|---|---|
 | 10,612 | Current, 2% late | 2 | 0 | 614 | 214,000 |
 | 10,612 | Uniform over 36 hours | 1 | 0 | 614 | 453,000 |
+| 400,665 | Current, 2% late | 2 | 0 | 750 | 4.5 million |
+| 400,665 | Uniform over 36 hours | 2 | 0 | 759 | 14 million |
 
 ## Many clients
 
