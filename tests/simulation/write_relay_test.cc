@@ -84,7 +84,7 @@ TEST_F(WriteRelayTest, SuddenLoadOnAllGroupsIsNotRelayed) {
   EXPECT_EQ(CountProbes("relay.batch_sent"), 0);
 }
 
-TEST_F(WriteRelayTest, OnlyTheFirstWriteToALeaderOfALargeClusterIsRelayed) {
+TEST_F(WriteRelayTest, OnlyAClientsFirstWritesToALargeClusterAreRelayed) {
   constexpr std::size_t kNodeCount = 36;
   cluster_ = std::make_unique<SimCluster>(
       SimClusterOptions{.node_count = kNodeCount,

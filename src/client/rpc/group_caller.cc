@@ -75,7 +75,7 @@ GroupCaller::Attempt GroupCaller::PlanAttempt(bool is_large, TimePoint now) {
   if (const Peer* leader = context_.view.FindLeader(group_)) {
     attempt.leader = leader->id;
     if (!is_large) {
-      shared_.relays.RelayFirstContact(group_, leader->id);
+      shared_.relays.RelayFirstContact(group_);
       target = ChooseRelay();
     }
     attempt.is_relayed = target != nullptr;

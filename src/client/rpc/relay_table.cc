@@ -8,9 +8,9 @@ namespace rpstore::client {
 namespace {
 
 constexpr std::size_t kMaxGroups = 256;
-constexpr std::size_t kMaxLeaders = 4096;
+// These probably include the busiest groups. More would double the packets of all the others.
+constexpr int kRelayedFirstWrites = 32;
 constexpr std::size_t kMinGroupsOfLargeCluster = 64;
-constexpr Duration kConnectionLifetime = std::chrono::seconds(60);
 constexpr Duration kMaxIdleTime = std::chrono::seconds(10);
 
 }  // namespace
@@ -61,14 +61,11 @@ void RelayTable::InheritSiblingRelay(GroupId owner, const std::string& key) {
   }
 }
 
-void RelayTable::RelayFirstContact(GroupId group, NodeId leader) {
-  if (view_.routes().size() < kMinGroupsOfLargeCluster) return;
-  if (last_write_times_.size() >= kMaxLeaders) last_write_times_.clear();
-  const TimePoint now = runtime_.Now();
-  TimePoint& last_time =
-      last_write_times_.try_emplace(leader, now - kConnectionLifetime).first->second;
-  if (now - std::exchange(last_time, now) < kConnectionLifetime || FindEntry(group) != nullptr)
+void RelayTable::RelayFirstContact(GroupId group) {
+  if (first_write_count_ == kRelayedFirstWrites || view_.routes().size() < kMinGroupsOfLargeCluster)
     return;
+  ++first_write_count_;
+  if (FindEntry(group) != nullptr) return;
   if (!first_contact_relay_) first_contact_relay_ = view_.ChooseLearnedContact({});
   runtime_.HitProbe("client.first_contact_relayed");
   SetRelay(group, *first_contact_relay_);

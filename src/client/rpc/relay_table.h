@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
 
 #include <memory>
 #include <span>
@@ -28,10 +27,10 @@ class RelayTable {
   void ApplyReply(GroupId group, GroupId owner, const wire::WriteReply& reply);
   // If `owner`, the group of `key`, has no settled entry, gives it that of a sibling.
   void InheritSiblingRelay(GroupId owner, const std::string& key);
-  // Gives `group` a relay if this is the client's first write to `leader` for a long time. If
-  // thousands of clients start on a hot group at once, its leader could not even accept their
-  // connections. The reply names a lasting relay, or none.
-  void RelayFirstContact(GroupId group, NodeId leader);
+  // Gives `group` a relay for one of the client's first writes. If thousands of clients start on a
+  // hot group at once, its leader could not even accept their connections. The reply names a
+  // lasting relay, or none.
+  void RelayFirstContact(GroupId group);
   // Does nothing if `peer` is not a relay of `group`.
   void ReplaceFailedRelay(GroupId group, const Peer& peer);
 
@@ -50,7 +49,7 @@ class RelayTable {
   ClusterView& view_;
   // The siblings of a spread range share an entry, so that a failed relay stalls only one write.
   absl::btree_map<GroupId, std::shared_ptr<Entry>> entries_;
-  absl::flat_hash_map<NodeId, TimePoint> last_write_times_;  // By leader.
+  int first_write_count_ = 0;
   std::optional<Peer> first_contact_relay_;
 };
 
