@@ -15,12 +15,15 @@ constexpr std::size_t kMaxPartsPerReply = 4096;
 // latencies.
 constexpr std::size_t kMaxPendingReads = 8;
 
-// The client may rely on any one of its claims for `group`, so the result includes all, or is empty.
-std::optional<TermClaim> FindTermClaim(const google::protobuf::RepeatedPtrField<wire::TermClaim>& claims, GroupId group) {
+// The client may rely on any one of its claims for `group`, so the result includes all, or is
+// empty.
+std::optional<TermClaim> FindTermClaim(
+    const google::protobuf::RepeatedPtrField<wire::TermClaim>& claims, GroupId group) {
   std::optional<TermClaim> found;
   for (const wire::TermClaim& claim : claims) {
     if (GroupId{claim.group()} != group) continue;
-    if (found && (found->alternate != NodeId{} || found->term != Term{claim.term()})) return std::nullopt;
+    if (found && (found->alternate != NodeId{} || found->term != Term{claim.term()}))
+      return std::nullopt;
     found = {NodeId{claim.follower()}, Term{claim.term()}, found ? found->follower : NodeId{}};
   }
   return found;
@@ -73,7 +76,8 @@ void ScanExecution::Start(std::vector<BucketGroup*> groups, ReplyToken reply_tok
   for (const KeyRegion& region : regions_) intervals.push_back(region.range);
   pending_barrier_count_ = groups.size();
   for (BucketGroup* group : groups) {
-    const BarrierOptions options{timeout, FindTermClaim(term_claims_, group->replica().group()), is_from_new_client_};
+    const BarrierOptions options{timeout, FindTermClaim(term_claims_, group->replica().group()),
+                                 is_from_new_client_};
     group->PinIntervals(intervals, options,
                         [self = shared_from_this(), id = group->replica().group()](auto pinned) {
                           self->OnPinned(id, std::move(pinned));
