@@ -391,7 +391,7 @@ them timed out in a second forced recovery, whose ranges stayed withheld while t
 
 ### Promises
 
-The five of the brief are guarantees 1 to 5 of `docs/guarantees.md`, which names the rule for each of its 25. These were
+The five main promises are guarantees 1 to 5 of `docs/guarantees.md`, which names the rule for each of its 25. These were
 new, or had no rule:
 
 | Promise | Source | Rule | Scenario |
