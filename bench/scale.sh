@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures the scenarios of docs/addressing.md, docs/placement.md and docs/performance.md with 600
+# Measures addressing, placement and the cost per node (see journal/scale-runs.md) with 600
 # and 1,000 processes. It needs 32 cores and 80 GiB of memory.
 # Usage: scale.sh [DIRECTORY [PART...]]
 #   DIRECTORY  The default is tmpfs, since one disk cannot sync for 600 nodes.

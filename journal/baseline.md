@@ -25,7 +25,7 @@ baseline was not measured below saturation, nor for failover, threads, TLS or th
 
 ## Rooflines
 
-Measured figures are from [the performance page](../docs/performance.md). Floors are sums of component measurements
+Measured figures are from [the one-machine results](one-machine-results.md). Floors are sums of component measurements
 from the [insert path](insert-path.md), [storage](storage-engine.md) and [block layout](block-layout.md) entries.
 
 | Path | Floor | Measured | Gap |

@@ -76,7 +76,7 @@ on a shared machine.
 | The same: data max/mean stuck at 1.24-1.29 | The fullest nodes follow a hot tail, which does not rotate | Cold buckets move once rotation has failed for 15 s; rotation starts at 1.08 | 1.10-1.12, and 0.026 moved |
 | 100 nodes, 50,000 inserts/s: 205 handoffs in 51 s, 5.8% of scans forwarded | Tails of 20 writes/s moved; so did the remnant below a cut, again and again, as its samples were still recent | Parts of at least 70, a wider margin under light load, and remnants held for 10 s (together) | 56 handoffs, 3.6% |
 | 200 nodes, 32 KiB buckets: the busiest tails moved every 2 s; 0.21 moved | Their reads counted for the node but not for the tail, so any other node looked 7% better | A large part must gain half its own load, and stays for 10 s | 0.082 |
-| 1,000 nodes on one slow disk founded about 240 surplus groups | Nodes took foundings in progress for a shortage | The wait restarts while the count is rising | See docs/performance.md |
+| 1,000 nodes on one slow disk founded about 240 surplus groups | Nodes took foundings in progress for a shortage | The wait restarts while the count is rising | See [one-machine-results.md](one-machine-results.md#cost-per-node) |
 
 The second 100-node run had a worse scan p99 (215 against 45 ms in the largest class). The machine's load
 average was about 150 then, and we did not repeat it.

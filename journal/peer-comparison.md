@@ -41,6 +41,6 @@ records, without MongoDB and etcd):
 
 So most of the rise in the 5,000-record and batched ratios comes from a slower PostgreSQL, not from a faster rpstore.
 
-A third run, at e531b30, is the one in docs/performance.md. Between the second and the third, rpstore's CPU time per scanned
+A third run, at e531b30, is the one in [one-machine-results.md](one-machine-results.md). Between the second and the third, rpstore's CPU time per scanned
 record fell from 69 to 59 ns and its 50,000-record p99 from 13.4 to 8.4 ms. Its unbatched insert did not improve (37.7 to 38.6 µs).
 That ratio rose from 5.05x to 6.5x only because etcd was slower (190 to 290 µs).

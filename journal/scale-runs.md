@@ -4,7 +4,7 @@
 
 The first 600-process runs missed nearly every latency target, on a machine that was also compiling. We
 could not tell the product's faults from the machine's. The final figures are in
-[addressing-at-600-processes.md](addressing-at-600-processes.md) and [docs/performance.md](../docs/performance.md#cost-per-node).
+[addressing-at-600-processes.md](addressing-at-600-processes.md) and [one-machine-results.md](one-machine-results.md#cost-per-node).
 
 ## Reserved cores were not enough
 
