@@ -15,6 +15,8 @@ namespace {
 constexpr std::uint64_t kLimitGrowthFactor = 16;
 constexpr std::uint64_t kMinGrownLimit = 256;
 constexpr std::uint64_t kMaxGrownLimit = std::uint64_t{1} << 20;
+// Each segment backs off by itself, and a finely spread range has thousands.
+constexpr Duration kMinOverBudgetRetryInterval = std::chrono::milliseconds(5);
 
 }  // namespace
 
@@ -179,6 +181,11 @@ void ScanReplyHandler::RequeueFailed(const ScanCoverage::SegmentList& failed, Fe
     fatal_error_ = error;
   }
   history.retry_time = context_.runtime.Now() + backoff.delay;
+  if (backoff.over_budget) {
+    next_over_budget_retry_time_ = std::max(next_over_budget_retry_time_, context_.runtime.Now()) +
+                                   kMinOverBudgetRetryInterval;
+    history.retry_time = std::max(history.retry_time, next_over_budget_retry_time_);
+  }
   for (const ScanSegment* segment : failed) {
     coverage_.Requeue(*segment, history);
     if (IsBugPlanted("ignore_coverage_gap") && error.code() == StatusCode::kMisdirected)

@@ -52,6 +52,7 @@ class ScanReplyHandler {
   ScanStatsCollector& stats_;
   const bool has_limit_;
   Status fatal_error_;
+  TimePoint next_over_budget_retry_time_;
   Status last_error_;
 };
 
