@@ -38,6 +38,9 @@ void NameResolver::Resolve(const std::string& host, Callback<const Result<Addres
                                       "{} other host names are being resolved", kMaxPendingNames));
   }
   try {
+    // The lock keeps the thread alive during detach(). glibc 2.36 reads the thread's descriptor
+    // after marking it detached, which crashes if the thread has exited and its stack is unmapped.
+    const std::lock_guard detach_lock(state_->mutex);
     std::thread([state = state_, host] {
       Result<Addresses> result = LookUpAddresses(host);
       const std::lock_guard lock(state->mutex);
