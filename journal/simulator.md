@@ -279,3 +279,9 @@ None of the five was a wrong answer.
 | 5003209 | The checker's limit on the retention cutoff ignored jumps of monotonic clocks | In the checker ([retention.md](retention.md)) |
 | 5001907, 6001862 | Over 120 CPU-seconds: a scan of a finely spread range unpacked the same index page for every segment | It is unpacked once. A scan still walks all its segments at each step, which only such fragmentation makes slow |
 | 6000747, 6000806 (`one-failure`) | A new client's batch became a dozen or more requests, all forwarded to the failed leader. With the retry budget spent, one was resent every 750 ms, and the last ones timed out | A request without a known owner is resent at its timeout once later requests succeed promptly. In the fleet model, `cold-start-small` failed 19,304 inserts before and 19,283 after, and `busiest-route-small` was unchanged |
+
+## Retries of a finely spread scan
+
+Of seeds 30000000 to 30019999 at 7cf6865, only 30005257 failed, by the limit of 120 CPU-seconds. Each of a scan's thousands of segments backed off by itself, so
+five clients drove 36,000 requests to the limit of forwards in 1.5 s. A scan now spaces its retries by 5 ms once the retry budget is empty. The whole seed then has
+833 such requests and passes in 72 s. About a quarter of that is `ScanOperation::Advance`, which visits every segment at each step.

@@ -109,6 +109,18 @@ busiest route, and costs the small scans.
 We removed the raising of a busy node's load after the model and the first pair showed no gain (173,553 against 173,375 failures
 in "cold and slow"), and restored it after the second pair. Runs of one build differ about as much, so this is weak evidence.
 
+## On 450 virtual machines
+
+Relaying the first write to *each* leader was a wrong guess that 60 modelled servers had hidden. With 450 leaders it relayed nearly all writes of the
+first ten seconds, 2.1 to a batch, and 189 servers were over 90% busy. A cold start of `any-route` writers failed 537,000 inserts. Relaying only a client's first
+32 writes left 65,000 (with the busy fraction restored to the load in the same step).
+
+## Gathers that never started
+
+The audit twice found a tail still spread five minutes after cooling. First, ordinary moves of the cool siblings restarted the wait; such a tail
+no longer moves. Then changes of leader did, so followers now keep the time too. That cluster shared its cores, and changed leaders up to 30 times a minute at a
+low load. We suspect the busy fraction, which now counts only from a load of 300.
+
 ## Open
 
 "Cold and slow" depends on which machines hold the tail: the last build failed 151,148, 0 and 75,768 of 556,000 inserts.

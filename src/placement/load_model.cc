@@ -10,6 +10,8 @@ constexpr double kOverloadMargin = 0.1;
 constexpr double kLightLoadMargin = 0.5;
 // Of a relayed tail with about 7,000 writes per second and their scans.
 constexpr double kMinHotLoad = 2000;
+// A busy node with less load is busy with other programs, and no move would relieve it.
+constexpr double kMinLoadOfBusyNode = 300;
 constexpr double kMinRelativeFreeSpace = 0.75;
 constexpr double kMaxDiskWeight = 100;
 
@@ -89,7 +91,8 @@ LoadChanges ComputeLoadChanges(const GroupRoute& source, const GroupRoute& targe
 
 double LoadModel::GetSampledLoad(const NodeLoad& sample) const {
   const double utilization = sample.busy_percent / 100.0;
-  if (utilization <= std::max(kMaxUtilization, (1 + kOverloadMargin) * means_.utilization))
+  if (ComputeNodeLoad(sample) < kMinLoadOfBusyNode ||
+      utilization <= std::max(kMaxUtilization, (1 + kOverloadMargin) * means_.utilization))
     return ComputeNodeLoad(sample);
   // Beside idle machines, any busy one would seem to have most of the cluster's work.
   const double mean_work = EstimateRelativeWork(std::max(means_.utilization, 0.5));

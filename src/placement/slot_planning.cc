@@ -88,10 +88,8 @@ std::vector<CoolTail> FindCoolTails(const GroupProfile& profile, const ClusterMe
     const KeyRange& range = bucket.descriptor.range;
     const SlotMask held = bucket.descriptor.slots;
     if (!IsSpreadTail(bucket.descriptor)) continue;
-    double load = 0;
-    for (const HotSpot& spot : profile.spots) {
-      if (spot.range.Overlaps(range)) load += spot.rates.GetDivisibleLoad();
-    }
+    const double load =
+        RequestRates{bucket.writes_per_second, 0, bucket.sent_bytes_per_second}.GetDivisibleLoad();
     int block_size = kSlotCount;
     while (block_size > 1 &&
            load * block_size > kGatherLoadFraction * means.GetHotThreshold() * held.size()) {

@@ -96,6 +96,23 @@ TEST_F(SpreadPolicyTest, OtherMovesDoNotPostponeTheGather) {
   EXPECT_EQ(CountTailGroups(), 1);
 }
 
+TEST_F(SpreadPolicyTest, ChangesOfLeaderDoNotPostponeTheGather) {
+  LimitCpus();
+  StartHotRoute();
+  RunLoad(5s, true);
+  ASSERT_GT(CountTailGroups(), 1);
+  RunLoad(90s, false);
+  std::vector<Replica*> leaders;
+  for (const Node* node : cluster_.ListRunningNodes()) {
+    for (Replica* replica : node->context().groups.ListReplicas()) {
+      if (replica->IsLeader()) leaders.push_back(replica);
+    }
+  }
+  for (Replica* leader : leaders) leader->TransferLeadership(NodeId{});
+  RunLoad(60s, false);
+  EXPECT_EQ(CountTailGroups(), 1);
+}
+
 TEST_F(SpreadPolicyTest, PopularityThatChangesEvery20SecondsCausesNoOscillation) {
   LimitCpus();
   StartHotRoute();

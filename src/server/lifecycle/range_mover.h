@@ -15,7 +15,8 @@ class RangeMover {
  public:
   RangeMover(LifecycleContext& context, const FollowerReads& follower_reads);
 
-  // Both return the current figures of `group`, which this node leads.
+  // Both return the current figures of `group`. Only a leader has hot spots and its followers'
+  // reads.
   placement::GroupLoad MeasureGroup(BucketGroup& group) const;
   placement::GroupProfile BuildProfile(BucketGroup& group) const;
   // Includes the moves in progress. Valid until control returns to the loop.

@@ -19,7 +19,7 @@ void TailGatherer::RunRound() {
   next_round_time_ = now + kRoundInterval;
   CoolingTimes previous_times = std::exchange(cool_since_, {});
   for (BucketGroup* group : context_.buckets.groups()) {
-    if (group->replica().IsLeader()) GatherCoolTails(*group, previous_times);
+    GatherCoolTails(*group, previous_times);
   }
 }
 
@@ -31,11 +31,12 @@ void TailGatherer::GatherCoolTails(BucketGroup& group, CoolingTimes& previous_ti
     return;
   }
   const placement::GroupProfile profile = mover_.BuildProfile(group);
-  const bool is_moving = mover_.IsMoving(id);
+  // Followers keep the time too, so that a change of leader does not restart it.
+  const bool may_move = group.replica().IsLeader() && !mover_.IsMoving(id);
   for (const placement::CoolTail& tail : placement::FindCoolTails(profile, context_.GetMeans())) {
     const auto entry = previous_times.try_emplace({id, tail.range.high}, now).first;
     cool_since_.insert(*entry);
-    if (now - entry->second < kCoolingTime || is_moving) continue;
+    if (now - entry->second < kCoolingTime || !may_move) continue;
     context_.runtime.HitProbe("placement.gather");
     mover_.MoveToOwner(id, placement::SelectGatheredRange(profile, tail.range), tail.target_key);
   }

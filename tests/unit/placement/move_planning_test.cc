@@ -244,8 +244,7 @@ TEST_F(LoadPlanningTest, CoolTailGathersIntoTheLargestBlockThatStaysCool) {
   buckets_ = {MakeBucket(MakeKey("R", 0), "R0", 0)};
   buckets_[0].descriptor.slots = ~SlotMask::All().GetLowest(56);
   const auto find_target_slot = [this](int route_load) {
-    sampled_keys_.clear();
-    AddRoute("R", route_load, route_load);
+    buckets_[0].writes_per_second = route_load / 8.0;
     const std::vector<CoolTail> tails = FindCoolTails(BuildProfile(), {});
     if (tails.empty()) return -1;
     EXPECT_TRUE(tails[0].range.Contains(tails[0].target_key));
