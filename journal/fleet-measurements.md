@@ -120,3 +120,53 @@ The first carried only half of the load for 16 s, with no machine over 81% busy.
 | Of the others | 38 / 49 / 107 / 86 | 35 / 42 / 92 / 101 |
 | Plain TCP's p99 for 2.6 MB: idle; meanwhile | 213; 195 | 159; 202 |
 | Median server busy; elections | 54%; 30 | 49%; 12 |
+
+## 450 servers
+
+No more than 500 machines were available, so `whole-load.toml` ran on 450 servers at three quarters of the load: 225,000 inserts/s from 3,750 writers,
+1,500 scans/s and 375 million preloaded records. 40 machines wrote and 10 scanned. Three builds ran once each on the same machines, in this order:
+26d8f48, the reference, and 58f48d8. The reference used the adaptive preload, and had 64 s of steady load.
+
+| `any-route` | Reference | 26d8f48 | 58f48d8 |
+|---|---|---|---|
+| 256 loaders: seconds; resent records | | 46; 80,562 | 50; 137,750 |
+| First 10 s: failed inserts; scans | 1,003,279; 156 | 484,256; 153 | 66,253; 1 |
+| Afterwards: the same | 809,493; 0 | 60,930; 37 | 0; 0 |
+| Scan p99 after the first 10 s | 430 / 484 / 912 / 1,227 | 374 / 278 / 763 / 1,090 | 40 / 49 / 95 / 105 |
+| After 35 s | | 55 / 59 / 121 / 123 | 42 / 50 / 97 / 114 |
+| Plain TCP's p99 for 2.6 MB meanwhile | 111 | 114 | 65 |
+| Median server busy | 70% | 49% | 44% |
+
+Most of the reference's figures are its cold start, which lasted about 50 s. In its last seconds it failed nothing, with a pooled scan p99 of 53.
+
+**Relaying each first write to a leader overloaded the cluster.** On 120 servers with 20 routes it had protected the hot leaders. Here, 3,750 writers and
+450 leaders make 1.7 million first writes, which relays cannot combine. Servers exchanged 2.3 million packets a second, against 0.66 million later, and
+189 of them were over 90% busy. 58f48d8 relays only a client's first 32 writes.
+
+With `depots`, 26d8f48 failed 9,110 inserts and 19 scans in the cold start, none in the steady load or when one machine failed, and 5,060 inserts when a zone did.
+Its scan p99 was 25 / 32 / 50 / 58 and its insert p99 86. [The performance page](../docs/performance.md#450-servers) has the figures of 58f48d8. Its slowest 1%, as means:
+
+| Profile and class | Latency | Transfer | Hedged or failed requests | Barrier | Look-up | Server queue | Groups |
+|---|---|---|---|---|---|---|---|
+| `depots`, 1-100 | 37 | 11 | 15 | 6 | 3 | 1 | 4.3 |
+| `depots`, 40,001-50,000 | 119 | 65 | 35 | 12 | 2 | 2 | 2.7 |
+| `any-route`, 1-100 | 84 | 35 | 21 | 12 | 10 | 2 | 2.5 |
+| `any-route`, 40,001-50,000 | 191 | 121 | 30 | 22 | 11 | 2 | 2.8 |
+
+No server averaged over 65% busy. The bottleneck has moved from saturated nodes to the transfer.
+
+### Neither run completed the check of its scans
+
+In both, one of the 40 writer machines dropped out before the `depots` phase, which thus had 97.5% of its inserts. Without that machine's
+lists, the records that scans lacked could not be resolved. Wrong, repeated, unordered and unwritten records, and missing preloaded ones, were still checked.
+
+- **First run:** closing 38,000 connections at once congested one machine for longer than the 25 s that the timetable allowed. Closing also seems to have failed
+  the last 7,542 inserts of the phase, which are in the table. The scenario now has a cooldown and 50 s. That run had no read-back.
+- **Second run:** one writer process crashed in `pthread_detach`, called for the thread of a name look-up. The library reads the descriptor of a thread
+  that may already have exited. The resolver now holds a lock that keeps the thread alive (7cf337d). The race was not reproduced.
+- In its `depots` phase, 36,212 scans were then reported as lacking a record, because a resumed run assumes that all earlier inserts are stored. Reports list
+  only their first violations. All 200 listed ones name a record that the lost machine was to write; the others could not be examined.
+- We inserted that machine's missing 1.2 million records before the read-back. It then found all 442,049,985 records and no violation, and `verify` and both
+  histories of `bench mixed` passed.
+
+A fixed timetable makes one late client cost the check of a whole run. That is the price of having no coordinator, and we underestimated it.
