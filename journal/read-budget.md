@@ -66,3 +66,9 @@ simulator, with 12 scans of 3 MB at once on a link that has just fallen to 100 M
 | **The same, and a call lasts the whole timeout instead of half** | 0 | 0 | 4.2 |
 
 The same rule replaced the one that postponed a hedge after each reply of its own scan. About 24 hedges remain, which is what the tokens allow.
+
+## Two streams that yielded to each other for ever
+
+The audit hung a node's HTTP API with three concurrent scans of 24 MB. A stream renews its deadline while its consumer is busy, so each resumed
+stream was later than the other waiting one, and queued itself again within the same loop. The simulator could not find this, because its clock
+stands still during a task. A resumed scan is now exempt from the order.

@@ -10,7 +10,8 @@ void ReadBudget::Releaser::operator()(ReadBudget* budget) const {
 }
 
 bool ReadBudget::HasRoom(TimePoint deadline) const {
-  return GetAvailableBytes() > 0 && (waiting_.empty() || deadline <= waiting_.begin()->first);
+  return GetAvailableBytes() > 0 &&
+         (is_resuming_ || waiting_.empty() || deadline <= waiting_.begin()->first);
 }
 
 void ReadBudget::AwaitRoom(TimePoint deadline, Task resume) {
@@ -32,9 +33,10 @@ void ReadBudget::ScheduleResumption() {
   if (waiting_.empty() || GetAvailableBytes() == 0 || std::exchange(is_resumption_scheduled_, true))
     return;
   runtime_.Defer(guard_.Wrap([this] {
+    is_resuming_ = true;
     while (!waiting_.empty() && GetAvailableBytes() > 0)
       waiting_.extract(waiting_.begin()).mapped()();
-    is_resumption_scheduled_ = false;
+    is_resuming_ = is_resumption_scheduled_ = false;
   }));
 }
 

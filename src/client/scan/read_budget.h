@@ -38,6 +38,8 @@ class ReadBudget {
   std::size_t reserved_bytes_ = 0;
   std::multimap<TimePoint, Task> waiting_;
   bool is_resumption_scheduled_ = false;
+  // A resumed scan is the first in order, even if its deadline has moved since it began to wait.
+  bool is_resuming_ = false;
   CallbackGuard guard_;
 };
 
