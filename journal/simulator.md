@@ -285,3 +285,4 @@ None of the five was a wrong answer.
 Of seeds 30000000 to 30019999 at 7cf6865, only 30005257 failed, by the limit of 120 CPU-seconds. Each of a scan's thousands of segments backed off by itself, so
 five clients drove 36,000 requests to the limit of forwards in 1.5 s. A scan now spaces its retries by 5 ms once the retry budget is empty. The whole seed then has
 833 such requests and passes in 72 s. About a quarter of that is `ScanOperation::Advance`, which visits every segment at each step.
+With that fix (f9e963b), seeds 31000000 to 31019999 all passed, with 39 million operations.
