@@ -11,7 +11,7 @@ from pathlib import Path
 from threading import Event
 
 from audit.deadlines import detect_stalls
-from audit.history import SPREAD_ROUTES, ClientName, Write
+from audit.history import FIRST_KEY, SPREAD_ROUTES, ClientName, Write
 from audit.interfaces import CommandLineInterface, HttpInterface, Interface, PythonInterface
 from audit.record_check import load_operations
 from audit.route_client import RouteClient
@@ -65,6 +65,8 @@ def _run_client(options: argparse.Namespace, name: ClientName, workload: str,
         if workload == "read-back":
             if name.interface == "python":
                 client.get_keys(_list_tail_keys(options.directory))
+            if name.interface == "http":  # Each goes to a random node, and every node must answer.
+                client.get_keys([FIRST_KEY] * 100)
             return client.read_back()
         if workload == "bursts":
             client.load_wide_records()
