@@ -440,6 +440,20 @@ Its leader and the command compared only versions. b44152d compares the cutoff t
 In seed 15, a tail was still on two groups five minutes after its load had ended. Each leader timed the two cool minutes by
 itself, and the balancer moved the siblings 18 times, so no timer expired. No answer was wrong.
 
+With cool siblings kept in place (09dae59), the seed failed again: two of three were gathered, the scenario failed a leader, and the third
+made no attempt in the remaining three minutes. Since 7659af1 followers keep the time too, and the seed passes. In the failed run, groups also changed
+leaders up to 30 times a minute with no fault.
+
+### Finding: concurrent streams could stop a client
+
+In seed 109, one node's HTTP API answered no request for the last 45 s, while `status` was healthy. Three concurrent HTTP scans of 24 MB
+reproduced it in 2 s, and the node reached 2 GB resident in 9 s with `--memory-limit 64MiB`. The client's I/O thread was in an endless loop. A
+stream's deadline moves while it waits for the read budget, so each resumed stream found another ahead of it and queued again.
+ae820e0 exempts a resumed scan from that order; the reproduction then completed 10,435 requests in 90 s.
+
+The audit saw this by chance: it permits an HTTP request to fail, and one of two final scans chose that node. The read-back now sends 100 requests
+to random nodes. A hang that a later restart ends would still pass.
+
 ### Mistakes in this audit
 
 - Busy loops at nice 19 made no tail spread, because a node counts niced time as idle. They now use `SCHED_IDLE`. `scatter` never spreads.
@@ -469,4 +483,30 @@ The machine had a load of 30 to 85 on 32 cores. `--max-fault-seconds` was 5, and
 | 17 | adf4208 | Relays | 137,425 | No violation |
 | 18 | 26d8f48 | `--spread` with forced recoveries and a full disk | 750,592 | No violation |
 | 19 | 26d8f48 | `gather`, 32 MiB buckets | 1,290,202 | No violation. A leader's failure delayed the second gather by two minutes |
-| | a0eb1d1 | Ten one-core virtual machines, 32 power losses in 5 minutes, about half of all ten at once | 991,924 | No violation |
+| | a0eb1d1 | Ten one-core virtual machines, 31 power losses in 5 minutes, 16 of them of all ten | 991,924 | No violation |
+| 101, 102, 104-107, 110 | 09dae59 | The runs of the next section | 3,006,931 | No violation |
+| 15 | 09dae59 | `gather` | 1,175,766 | The second finding again |
+| 109 | 09dae59 | Wide and bulk records | 626,052 | The third finding |
+| 201, 202, 204 | f9e963b | | | Stopped unchecked, to audit the next fix |
+| 15, 301, 302, 304-307, 310 | 7659af1 | The runs of the next section, but for 109 | 4,009,764 | No violation |
+| | 7659af1 | Ten virtual machines, 30 power losses, 15 of them of all ten; 288 spread buckets at the end | 1,148,580 | No violation |
+
+### Totals of the sixth audit
+
+Results for the source of 70b9ed8, after the last fix. Six runs at a time shared the machine, and each seed ran once.
+The power loss run was not repeated: that fix changes only the client's read budget.
+
+| Run | Seeds | Operations | Violations |
+|---|---|---|---|
+| 45 default scenarios with 4 KiB buckets, `scatter` and `balanced` | 401, 402 | 1,775,231 | 0 |
+| `--spread`, six nodes, 16 scenarios | 404 | 612,921 | 0 |
+| `gather`, nine nodes | 415 | 617,466 | 0 |
+| Wide and bulk records, two threads, 8 scenarios | 109 | 531,764 | 0 |
+| Upgrade from 0.4.0, with its backup | 405 | 65,744 | 0 |
+| `--hot-rate 8000`, 7 scenarios | 406 | 77,637 | 0 |
+| `replace-disks`, `lose-group`, `force-stale`, seven nodes | 407 | 114,719 | 0 |
+| `retention` | 410 | 161,448 | 0 |
+| All | | 3,956,930 | 0 |
+
+No run missed a probe. None of 12,951 requests succeeded without a quorum, and none of 122,961 failed with one node down.
+The longest excess over a timeout was 128 ms with the recorder's stalls, and under 100 ms without them.
