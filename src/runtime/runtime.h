@@ -37,6 +37,8 @@ struct LoadSignal {
   // The utilization of the loop's thread, or of the CPUs that it may use if that is higher, over
   // about the last half second. From 0 to 1. Background workers do not count.
   double busy_fraction = 0;
+
+  std::uint32_t GetBusyPercent() const { return static_cast<std::uint32_t>(100 * busy_fraction); }
 };
 
 // One event loop and its only access to the clock, randomness, disks, network and worker threads.

@@ -8,7 +8,7 @@ namespace rpstore {
 inline void SetLoadSignal(const LoadSignal& load, wire::ReplyHeader& header) {
   header.set_queue_delay_us(
       static_cast<std::uint32_t>(load.queue_delay / std::chrono::microseconds(1)));
-  header.set_busy_percent(static_cast<std::uint32_t>(100 * load.busy_fraction));
+  header.set_busy_percent(load.GetBusyPercent());
 }
 
 }  // namespace rpstore

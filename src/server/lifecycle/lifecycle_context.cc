@@ -40,7 +40,7 @@ NodeLoad LifecycleContext::MeasureRates() const {
   }
   // Otherwise the sample of an idle node would keep changing, and be sent every second.
   if (load.writes_per_second + load.reads_per_second > 0) {
-    load.busy_percent = static_cast<std::uint32_t>(100 * runtime.GetLoad().busy_fraction);
+    load.busy_percent = runtime.GetLoad().GetBusyPercent();
   }
   return load;
 }

@@ -75,8 +75,7 @@ void WriteRelay::SendBatch(const Destination& destination) {
   const Batch& batch = queue.sent_batches[++last_batch_id_] = TakeBatch(queue);
   queue.last_send_time = context_.runtime.Now();
   message_.Clear();
-  message_.set_busy_percent(
-      static_cast<std::uint32_t>(100 * context_.runtime.GetLoad().busy_fraction));
+  message_.set_busy_percent(context_.runtime.GetLoad().GetBusyPercent());
   for (const PendingRequest& request : batch) {
     message_.add_requests(request.incoming.body.data(), request.incoming.body.size());
   }

@@ -139,8 +139,7 @@ void WriteService::DispatchWrite(const Incoming& incoming, bool may_relay) {
     RequestOrigin origin{.is_closed_loop = request_.is_closed_loop()};
     if (request_.relay_leader() != 0) {
       origin.relay = context_.membership.self().peer.id;
-      origin.relay_busy_percent =
-          static_cast<std::uint32_t>(100 * context_.runtime.GetLoad().busy_fraction);
+      origin.relay_busy_percent = context_.runtime.GetLoad().GetBusyPercent();
     }
     return ExecuteWrite(*group, incoming.body.size(), incoming.arrival_time, origin,
                         [this, token = incoming.reply_token](const wire::WriteReply& reply) {
