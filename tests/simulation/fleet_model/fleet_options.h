@@ -12,6 +12,13 @@ enum class FaultKind : std::uint8_t { kNone, kPowerLoss, kCrash, kPause, kCutOff
 // Relative to the group that owns the tail of the busiest route.
 enum class FaultTarget : std::uint8_t { kLeader, kFollower, kZone };
 
+// A period in which the dataset's time, and thus the insert rate, is multiplied by `factor`.
+struct Surge {
+  int factor = 1;
+  int start_second = 4;
+  int duration_seconds = 10;
+};
+
 // Times are in simulated seconds since the first client started. main.cc describes each field.
 struct FleetOptions {
   std::uint64_t seed = 1;
@@ -26,6 +33,7 @@ struct FleetOptions {
   workload::Profile profile = workload::Profile::kDepots;
   std::size_t writer_count = 0;
   double insert_rate = 0;
+  Surge surge;
   std::size_t dispatcher_count = 20;
   double scan_rate = 0;
 

@@ -76,7 +76,7 @@ class FleetRun {
   }
 
   void StartParcelLoad() {
-    parcel_load_.emplace(world_, dataset_, statistics_);
+    parcel_load_.emplace(world_, dataset_, options_.surge, statistics_);
     if (options_.insert_rate > 0 && options_.writer_count > 0) {
       parcel_load_->StartInserts(AddMeasuredClients(options_.writer_count),
                                  options_.ramp_up_seconds);

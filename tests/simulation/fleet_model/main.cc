@@ -43,6 +43,12 @@ void AddLoadOptions(CLI::App& command, FleetOptions& options) {
             "How writers choose routes and timestamps");
   command.add_option("--writers", options.writer_count, "Clients that insert single records");
   command.add_option("--insert-rate", options.insert_rate, "Inserts per second of all writers");
+  command
+      .add_option("--surge-factor", options.surge.factor, "Multiplies the insert rate in a surge")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--surge-time", options.surge.start_second, "The second in which it starts");
+  command.add_option("--surge-duration", options.surge.duration_seconds, "Seconds until it ends")
+      ->check(CLI::PositiveNumber);
   command.add_option("--dispatchers", options.dispatcher_count, "Clients that scan")
       ->check(CLI::PositiveNumber);
   command.add_option("--scan-rate", options.scan_rate, "Scans per second of all dispatchers");

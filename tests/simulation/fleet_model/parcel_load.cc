@@ -6,17 +6,23 @@ namespace rpstore::fleet_model {
 
 using std::chrono::microseconds;
 
-ParcelLoad::ParcelLoad(SimulatedWorld& world, const workload::Dataset& dataset,
+ParcelLoad::ParcelLoad(SimulatedWorld& world, const workload::Dataset& dataset, const Surge& surge,
                        RequestStatistics& statistics)
     : world_(world),
       dataset_(dataset),
+      surge_(surge),
       statistics_(statistics),
       start_time_(world.Now()),
       formatter_(dataset),
       random_(dataset.options().seed) {}
 
-workload::DatasetTime ParcelLoad::GetDatasetTime() const {
-  return (world_.Now() - start_time_) / microseconds(1);
+workload::DatasetTime ParcelLoad::GetDatasetTime() const { return ToDatasetTime(world_.Now()); }
+
+workload::DatasetTime ParcelLoad::ToDatasetTime(TimePoint time) const {
+  const Duration elapsed = time - start_time_;
+  const auto surge_time = std::clamp<Duration>(elapsed - std::chrono::seconds(surge_.start_second),
+                                               {}, std::chrono::seconds(surge_.duration_seconds));
+  return (elapsed + (surge_.factor - 1) * surge_time) / microseconds(1);
 }
 
 void ParcelLoad::StartInserts(std::vector<SimClient*> writers, double ramp_up_seconds) {
@@ -31,11 +37,12 @@ void ParcelLoad::ScheduleInserts() {
   const double start_interval_us =
       ramp_up_seconds_ * workload::kDatasetSecond / static_cast<double>(writers_.size());
   const workload::DatasetTime now = GetDatasetTime();
-  for (const auto& arrival : schedule_->TakeArrivals(now + kPlanningInterval.count())) {
+  const workload::DatasetTime end_time = ToDatasetTime(world_.Now() + kPlanningInterval);
+  for (const auto& arrival : schedule_->TakeArrivals(end_time)) {
     if (arrival.time < std::llround(start_interval_us * static_cast<double>(arrival.writer))) {
       continue;
     }
-    world_.ScheduleAction(microseconds(arrival.time - now),
+    world_.ScheduleAction(kPlanningInterval * (arrival.time - now) / (end_time - now),
                           [this, arrival] { StartInsert(arrival); });
   }
   world_.ScheduleAction(kPlanningInterval, [this] { ScheduleInserts(); });

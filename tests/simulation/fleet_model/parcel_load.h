@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "simulation/fleet_model/fleet_options.h"
 #include "simulation/fleet_model/request_statistics.h"
 #include "simulation/harness/sim_client.h"
 #include "workload/parcel/arrival_schedule.h"
@@ -12,7 +13,7 @@ namespace rpstore::fleet_model {
 // The open-loop inserts and scans of the parcel workload. Dataset time zero is its construction.
 class ParcelLoad {
  public:
-  ParcelLoad(SimulatedWorld& world, const workload::Dataset& dataset,
+  ParcelLoad(SimulatedWorld& world, const workload::Dataset& dataset, const Surge& surge,
              RequestStatistics& statistics);
 
   // The writers start evenly over `ramp_up_seconds`, and skip their earlier records.
@@ -21,6 +22,7 @@ class ParcelLoad {
 
  private:
   workload::DatasetTime GetDatasetTime() const;
+  workload::DatasetTime ToDatasetTime(TimePoint time) const;
   void ScheduleInserts();
   void StartInsert(const workload::Arrival& arrival);
   void ScheduleNextScan();
@@ -28,6 +30,7 @@ class ParcelLoad {
 
   SimulatedWorld& world_;
   const workload::Dataset& dataset_;
+  const Surge surge_;
   RequestStatistics& statistics_;
   const TimePoint start_time_;
   workload::RecordFormatter formatter_;
