@@ -36,9 +36,11 @@ range. In the steady state a spread bucket is read from stored blocks like any o
 - **Withheld copies are a list, not a table.** After a forced recovery a group may hold its own slots, a handed-off copy and
   a prepared gather of the same keys, each with its own epoch.
 - **A range erasure records its slots.** Otherwise one sibling's result would stand for the other's after a gather.
-- **One imprecision remains.** A filter cannot say "these slots, before this time", so the source's cutoff is applied to all
-  slots of a gathered range. If the target has meanwhile applied a newer retention setting, it is not applied at all. Records
-  that expired during that one handoff can then reappear, if the new setting keeps them.
+- **The source's cutoff applies to its own slots.** At first a filter could not say "these slots, before this time". The cutoff was applied
+  to all slots of a gathered range, or to none if the target had a newer setting. Both were wrong, and each now has a test: the first erased
+  records that the target's setting still kept, and the second brought back records that had expired during the handoff. A filter now has a
+  list of cutoffs by slots. Two references to each table, one per set of slots, would have needed no new field. But the source's cutoff is
+  ahead of the target's in about half of all gathers under retention, and each of those would then have rewritten the whole range.
 
 ## Model
 

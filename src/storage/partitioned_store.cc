@@ -57,6 +57,12 @@ void PartitionedStore::EraseRange(const KeyRange& range) {
   compactor_.NotifyErased({range});
 }
 
+void PartitionedStore::EraseOlderRecords(const KeyRegion& region, Timestamp time) {
+  EraseUnmatchedRecords(region.range, region.slots.IsAll()
+                                          ? KeyFilter{.min_time = time}
+                                          : KeyFilter{.slot_cutoffs = {{region.slots, time}}});
+}
+
 void PartitionedStore::EraseSlots(const KeyRegion& region) {
   EraseUnmatchedRecords(region.range, {.slots = ~region.slots});
   flusher_.Flush(/*memory_bytes=*/0, nullptr);  // Only tables on disk are rewritten.
@@ -86,7 +92,7 @@ void PartitionedStore::SetExpiryCutoff(Timestamp cutoff) {
   if (cutoff == previous_cutoff) return;
   context_->set_filter({.min_time = cutoff});
   if (cutoff < previous_cutoff) {
-    EraseOlderRecords(KeyRange::All(), previous_cutoff);
+    EraseOlderRecords({KeyRange::All()}, previous_cutoff);
     return StartFlush();
   }
   for (Partition& partition : partitions_.GetAll()) {

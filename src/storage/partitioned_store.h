@@ -26,9 +26,7 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   void Put(std::string_view key, std::string_view value) override { Write({key, value}); }
   void Erase(std::string_view key) override { Write({.key = key, .tombstone = true}); }
   void EraseRange(const KeyRange& range) override;
-  void EraseOlderRecords(const KeyRange& range, Timestamp time) override {
-    EraseUnmatchedRecords(range, {.min_time = time});
-  }
+  void EraseOlderRecords(const KeyRegion& region, Timestamp time) override;
   void EraseSlots(const KeyRegion& region) override;
   Status AddRuns(const KeyRange& range, const std::vector<BlockRun>& runs) override;
   void FlushReceivedBlocks() override { flusher_.Flush(/*memory_bytes=*/0, nullptr); }

@@ -78,8 +78,8 @@ class RecordStore {
   virtual void Erase(std::string_view key) = 0;
   // Clips or drops runs without rewriting them.
   virtual void EraseRange(const KeyRange& range) = 0;
-  // Erases the codec keys of `range` whose time is before `time`, without rewriting any run.
-  virtual void EraseOlderRecords(const KeyRange& range, Timestamp time) = 0;
+  // Erases the codec keys of `region` whose time is before `time`, without rewriting any run.
+  virtual void EraseOlderRecords(const KeyRegion& region, Timestamp time) = 0;
   // Erases the records of `region`. Reads filter the affected runs until those are rewritten.
   virtual void EraseSlots(const KeyRegion& region) = 0;
   // Adds the part of `runs` (newest first) in `range`, reusing their blocks. Every key of that part

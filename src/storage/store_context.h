@@ -58,7 +58,7 @@ class StoreContext {
   const std::string& directory() const { return directory_; }
   // Applies to every record of the store.
   const KeyFilter& filter() const { return filter_; }
-  void set_filter(KeyFilter filter) { filter_ = filter; }
+  void set_filter(const KeyFilter& filter) { filter_ = filter; }
 
  private:
   EngineResources& engine_;

@@ -35,10 +35,7 @@ void AdoptSourceRetention(ApplyContext& context, const RetentionState& source) {
 void EraseExpiredAtSource(GroupState& state, const KeyRegion& region,
                           const RetentionState& source) {
   if (source.cutoff_us <= state.retention.cutoff_us) return;
-  // The erasure affects all slots of the range, so it must not come from an outdated setting.
-  const bool is_outdated = source.setting_version < state.retention.setting_version;
-  if (is_outdated && IsAnyKeyStored(state, region.range, ~region.slots)) return;
-  state.store->EraseOlderRecords(region.range, source.GetCutoff());
+  state.store->EraseOlderRecords(region, source.GetCutoff());
 }
 
 }  // namespace rpstore::bucket

@@ -17,7 +17,7 @@ constexpr std::uint64_t kWindowBytes = kTableRawBytes / kTypicalCompressionRatio
 // Copies the entries of a merge that are still needed into the current table of a writer.
 class MergeWriter {
  public:
-  MergeWriter(const CompactionTask& task, KeyFilter filter, SegmentWriter& writer)
+  MergeWriter(const CompactionTask& task, const KeyFilter& filter, SegmentWriter& writer)
       : drops_tombstones_(task.drops_tombstones), filter_(filter), writer_(writer) {}
 
   // The table must be finished before this object, which owns its entries, is destroyed.
@@ -68,7 +68,7 @@ class MergeWriter {
 };
 
 // Appends the table that holds the merged entries of `range`, if there are any, to `tables`.
-Status CompactWindow(const CompactionTask& task, const KeyRange& range, KeyFilter filter,
+Status CompactWindow(const CompactionTask& task, const KeyRange& range, const KeyFilter& filter,
                      SegmentWriter& writer, std::vector<WrittenTable>& tables) {
   BlockFetch fetch(task.sources, range);
   RP_RETURN_IF_ERROR(fetch.Fetch(IoMode::kBlocking));
@@ -85,7 +85,8 @@ Status CompactWindow(const CompactionTask& task, const KeyRange& range, KeyFilte
 
 }  // namespace
 
-Result<std::vector<WrittenTable>> ExecuteCompactionTask(CompactionTask task, KeyFilter filter,
+Result<std::vector<WrittenTable>> ExecuteCompactionTask(CompactionTask task,
+                                                        const KeyFilter& filter,
                                                         SegmentWriter& writer) {
   std::vector<WrittenTable> tables;
   Status status = LoadSources(task.sources, IoMode::kBlocking);

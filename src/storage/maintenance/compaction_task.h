@@ -20,7 +20,8 @@ struct CompactionTask {
 
 // Merges the sources of `task` and writes the result as ascending tables. Blocks whose entries are
 // unchanged are copied instead of encoded again. It blocks, and verifies all that it reads.
-Result<std::vector<WrittenTable>> ExecuteCompactionTask(CompactionTask task, KeyFilter filter,
+Result<std::vector<WrittenTable>> ExecuteCompactionTask(CompactionTask task,
+                                                        const KeyFilter& filter,
                                                         SegmentWriter& writer);
 
 }  // namespace rpstore::storage

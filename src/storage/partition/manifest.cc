@@ -33,6 +33,11 @@ class ManifestEncoder {
         if (table.filter.min_time != Timestamp::min()) {
           reference.set_min_time_us(table.filter.min_time.time_since_epoch().count());
         }
+        for (const SlotCutoff& cutoff : table.filter.slot_cutoffs) {
+          Manifest::SlotCutoff& encoded_cutoff = *reference.add_slot_cutoffs();
+          encoded_cutoff.set_slots(cutoff.slots.bits());
+          encoded_cutoff.set_min_time_us(cutoff.min_time.time_since_epoch().count());
+        }
       }
     }
   }
@@ -127,6 +132,9 @@ Result<PartitionRuns> DecodePartition(const Manifest::Partition& partition, cons
     KeyFilter& filter = run.tables.back().filter;
     filter.slots = ~SlotMask(reference.erased_slots());
     if (reference.has_min_time_us()) filter.min_time = DecodeTime(reference.min_time_us());
+    for (const Manifest::SlotCutoff& cutoff : reference.slot_cutoffs()) {
+      filter.slot_cutoffs.push_back({SlotMask(cutoff.slots()), DecodeTime(cutoff.min_time_us())});
+    }
   }
   runs->AddRun(std::move(run));
   return PartitionRuns{range, std::move(runs)};

@@ -34,7 +34,8 @@ Result<std::uint64_t> ExtrapolateCount(const std::vector<BlockRun>& runs, Timest
 }  // namespace
 
 void EstimateOlderRecords(StoreContext& context, std::vector<const TableRef*> tables,
-                          KeyFilter filter, Timestamp time, Callback<Result<std::uint64_t>> done) {
+                          const KeyFilter& filter, Timestamp time,
+                          Callback<Result<std::uint64_t>> done) {
   std::erase_if(tables, [time](const TableRef* table) {
     return std::max(table->table->stats.min_key_time, table->filter.min_time) >= time;
   });

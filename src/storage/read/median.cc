@@ -60,8 +60,8 @@ Result<std::optional<std::string>> ComputeFromRecords(const std::vector<BlockRun
   });
 }
 
-void ReadMedian(StoreContext& context, BlockFetch fetch, const KeyRange& range, KeyFilter filter,
-                MedianCallback done) {
+void ReadMedian(StoreContext& context, BlockFetch fetch, const KeyRange& range,
+                const KeyFilter& filter, MedianCallback done) {
   auto finish = [&context,
                  done = std::move(done)](Result<std::optional<std::string>> median) mutable {
     if (!median) context.ReportIfCorrupt(median.error());
@@ -84,7 +84,7 @@ void ReadMedian(StoreContext& context, BlockFetch fetch, const KeyRange& range, 
 }  // namespace
 
 void FindMedianKey(StoreContext& context, std::span<const TableRef* const> tables,
-                   const KeyRange& range, KeyFilter filter, MedianCallback done) {
+                   const KeyRange& range, const KeyFilter& filter, MedianCallback done) {
   OpenTables(context, tables,
              [&context, range, filter,
               done = std::move(done)](Result<std::vector<ReadSource>> sources) mutable {

@@ -12,7 +12,7 @@ namespace rpstore::storage {
 // It uses only the block indexes if they are precise enough, and reads the records otherwise. The
 // result is nullopt for fewer than two records and after a read error.
 void FindMedianKey(StoreContext& context, std::span<const TableRef* const> tables,
-                   const KeyRange& range, KeyFilter filter,
+                   const KeyRange& range, const KeyFilter& filter,
                    Callback<std::optional<std::string>> done);
 
 }  // namespace rpstore::storage

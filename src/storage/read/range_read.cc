@@ -74,7 +74,8 @@ void ApplyFiltersToPointRead(const KeyRange& range, std::vector<ReadSource>& sou
 }
 
 void ReadSources(StoreContext& context, std::span<const ReadSource> sources, const KeyRange& range,
-                 KeyFilter filter, const ReadOptions& options, Callback<Result<ReadResult>> done) {
+                 const KeyFilter& filter, const ReadOptions& options,
+                 Callback<Result<ReadResult>> done) {
   ReadPlan plan = PlanRead(ListBlockExtents(sources, range), range, options);
   BlockFetch fetch(sources, plan.covered);
   const bool is_small = fetch.raw_bytes() <= kMaxCutInputBytes &&
@@ -140,7 +141,7 @@ void OpenTables(StoreContext& context, std::span<const TableRef* const> tables,
               });
 }
 
-void FetchRuns(StoreContext& context, BlockFetch fetch, KeyFilter filter,
+void FetchRuns(StoreContext& context, BlockFetch fetch, const KeyFilter& filter,
                Callback<Result<std::vector<BlockRun>>> done) {
   RunReadStep(context, std::move(fetch), std::mem_fn(&BlockFetch::Fetch),
               [&context, filter, done = std::move(done)](Result<BlockFetch> fetched) mutable {
@@ -155,7 +156,8 @@ void FetchRuns(StoreContext& context, BlockFetch fetch, KeyFilter filter,
 }
 
 void ReadTables(StoreContext& context, std::vector<const TableRef*> tables, const KeyRange& range,
-                KeyFilter filter, const ReadOptions& options, Callback<Result<ReadResult>> done) {
+                const KeyFilter& filter, const ReadOptions& options,
+                Callback<Result<ReadResult>> done) {
   KeyRange lookahead = FindLookaheadRange(tables, range, options);
   std::erase_if(tables, [&](const TableRef* table) { return !table->clip.Overlaps(lookahead); });
   OpenTables(context, tables,

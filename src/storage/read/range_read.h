@@ -15,11 +15,12 @@ namespace rpstore::storage {
 void OpenTables(StoreContext& context, std::span<const TableRef* const> tables,
                 Callback<Result<std::vector<ReadSource>>> done);
 
-void FetchRuns(StoreContext& context, BlockFetch fetch, KeyFilter filter,
+void FetchRuns(StoreContext& context, BlockFetch fetch, const KeyFilter& filter,
                Callback<Result<std::vector<BlockRun>>> done);
 
 // Implements RangeSnapshot::Read, given all `tables` that overlap `range`, newest first.
 void ReadTables(StoreContext& context, std::vector<const TableRef*> tables, const KeyRange& range,
-                KeyFilter filter, const ReadOptions& options, Callback<Result<ReadResult>> done);
+                const KeyFilter& filter, const ReadOptions& options,
+                Callback<Result<ReadResult>> done);
 
 }  // namespace rpstore::storage

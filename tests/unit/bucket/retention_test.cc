@@ -14,6 +14,18 @@ class RetentionTest : public BucketFixture {
     return EncodeKey(route, std::chrono::floor<std::chrono::microseconds>(time), id).value();
   }
 
+  void DelaySnapshotChunks(Duration delay) {
+    world_.network().SetFrameFilter([=](auto& /*from*/, auto& /*to*/, const Slice& bytes) {
+      const Frame frame = DecodeFrame(bytes).value();
+      wire::HandoffRequest request;
+      const bool is_snapshot = frame.header.type == MessageType::kHandoff &&
+                               frame.header.kind == FrameKind::kRequest &&
+                               request.ParseFromString(std::string(frame.body.view())) &&
+                               request.command().chunk().has_snapshot();
+      return is_snapshot ? FrameFault{.extra_delay = delay} : FrameFault();
+    });
+  }
+
   // Only the members of `group` learn of the setting.
   void PublishRetention(GroupId group, const std::string& period) {
     for (const std::size_t index : ListMembers(group)) {
@@ -100,6 +112,45 @@ TEST_F(RetentionTest, GatherFromASourceWithAnOutdatedSettingKeepsTheSlotsOfTheTa
   world_.RunFor(3s);
   ASSERT_GT(GetLeader(kTarget).GetRetention().setting_version,
             GetLeader(kSource).GetRetention().setting_version);
+  ASSERT_TRUE(HandOff(kSource, kTarget, KeyRange::All()).ok());
+  EXPECT_EQ(VerifyFile(), expected);
+}
+
+TEST_F(RetentionTest, RecordsThatExpireDuringAGatherStayErasedUnderALongerPeriod) {
+  SetSetting("retention", "100s");
+  ASSERT_TRUE(HandOff(kSource, kTarget, KeyRange::All(), SlotMask(0xFFFFFFFF)).ok());
+  WaitUntilHandoffsSettle();
+  for (const char* period : {"20d", "30d"}) PublishRetention(kTarget, period);
+  world_.RunFor(3s);
+  const std::string key = MakeKey("R1", 99s);
+  std::array<Records, 2> records;  // Of kSource and kTarget.
+  for (int index = 0; index < 10; ++index) {
+    const std::string indexed_key = key + std::to_string(index);
+    const bool is_at_target = SlotMask(0xFFFFFFFF).Contains(indexed_key);
+    ASSERT_EQ(Write(is_at_target ? kTarget : kSource, MakePut(indexed_key, "1")), kOk);
+    records[is_at_target ? 1 : 0][indexed_key] = "1";
+  }
+  ASSERT_THAT(records, testing::Each(testing::Not(testing::IsEmpty())));
+
+  DelaySnapshotChunks(2800ms);  // The source's records expire after it has read them.
+  ASSERT_TRUE(HandOff(kSource, kTarget, KeyRange::All()).ok());
+  ASSERT_GT(GetLeader(kSource).GetRetention().GetCutoff(), DecodeKey(key)->time);
+  WaitUntilHandoffsSettle();
+  Records expected = records[1];
+  EXPECT_EQ(VerifyFile(), expected);
+  SetSetting("retention", "30d");  // A restart publishes the last value again.
+  expected.merge(InsertRecords(kTarget, "plain", 5000));  // Causes checkpoints.
+  RestartAll();
+  EXPECT_EQ(VerifyFile(), expected);
+}
+
+TEST_F(RetentionTest, CutoffOfTheSourceOfAGatherAppliesToItsOwnSlotsOnly) {
+  InsertRecords(kSource, MakeKey("R1", 2h), 100);
+  ASSERT_TRUE(HandOff(kSource, kTarget, KeyRange::All(), SlotMask(0xFFFFFFFF)).ok());
+  const Records expected = ReadOwned(kTarget);
+  ASSERT_FALSE(expected.empty());
+  PublishRetention(kSource, "1h");
+  WaitForProbe("bucket.retention_cutoff_applied");
   ASSERT_TRUE(HandOff(kSource, kTarget, KeyRange::All()).ok());
   EXPECT_EQ(VerifyFile(), expected);
 }

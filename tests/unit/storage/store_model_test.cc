@@ -150,7 +150,8 @@ class ModelRun {
     std::erase_if(model_.records, [this](const auto& record) { return IsExpired(record.first); });
   }
   void EraseOlderRecords() {
-    const KeyRange range = DrawRange();
+    const KeyRegion region{DrawRange(),
+                           DrawBelow(2) == 0 ? SlotMask::All() : SlotMask(DrawBelow(UINT64_MAX))};
     const Timestamp time(std::chrono::seconds(DrawBelow(time_count_)));
     const auto is_older = [time](const auto& record) {
       const auto decoded = DecodeKey(record.first);
@@ -161,9 +162,9 @@ class ModelRun {
     ASSERT_TRUE(harness_.world().RunUntil([&] { return estimate.has_value(); }));
     EXPECT_EQ(estimate->value(),
               std::count_if(model_.records.begin(), model_.records.end(), is_older));
-    store().EraseOlderRecords(range, time);
+    store().EraseOlderRecords(region, time);
     std::erase_if(model_.records, [&](const auto& record) {
-      return range.Contains(record.first) && is_older(record);
+      return region.Contains(record.first) && is_older(record);
     });
   }
   void StartCheckpoint() {
