@@ -66,6 +66,10 @@ def report_run(run: RunResult, external_faults: Sequence[Period], directory: Pat
         name = phase.traffic.name
         print(f"\n### {name}\n")
         print(*run.read_files(f"{name}.log"), *run.read_files(f"{name}.check.log"), sep="")
+        for counts in run.read_files(f"{name}.tail-groups.json"):
+            print(f"groups of the tail of route {phase.traffic.watched_route}, by second: {counts}")
+        for command in phase.traffic.commands:
+            print(f"\n{command.name}:", *run.read_files(f"{name}.{command.name}.log"), sep="\n")
         write_usage_table(directory / f"{run.name}-{name}.csv", run, phase)
         if report := run.read_report(name):
             write_plot(directory / f"{run.name}-{name}.svg", phase,

@@ -1,11 +1,12 @@
 """What a writer or dispatcher machine does during a run."""
 
+import json
 import random
 import shlex
 from concurrent.futures import ThreadPoolExecutor
 
 from fleet.machine import MachineRun, wait_for_exit
-from fleet.report_exchange import get_report_path, merge_reports, publish_report, serve_reports
+from fleet.report_exchange import ReportMerger, get_report_path, publish_report, serve_reports
 from fleet.scenario import SideCommand, format_options
 from fleet.timetable import TrafficPhase, sleep_until
 from harness.script import log_failure, log_progress
@@ -14,6 +15,7 @@ from harness.script import log_failure, log_progress
 _FLOOR_PROBES = (("small", 1, 5000, 5), ("large", 3, 2_600_000, 1))
 _FLOOR_CLIENT_COUNT = 10
 _HISTORY_RATE = 50
+_TAIL_SAMPLE_SECONDS = 10
 _MAX_BACKGROUND_TASKS = 32
 
 
@@ -25,12 +27,16 @@ class ClientRole:
         self._is_first_writer = run.host == run.fleet.writers[0]
         self._shard_hosts = [*run.fleet.writers] * run.scenario.shards_per_writer
         self._shard_hosts += run.fleet.dispatchers
+        self._live_shards = [index for index, host in enumerate(self._shard_hosts)
+                             if host == run.host]
+        self._merger = ReportMerger(run, self._shard_hosts)
+        self._merge_thread = ThreadPoolExecutor(max_workers=1)
         self._previous_step_name: str | None = None
         self._background = ThreadPoolExecutor(_MAX_BACKGROUND_TASKS)
 
     def run_phases(self) -> None:
         """Serves the reports of the finished steps until the end, even after a failure."""
-        with serve_reports(self._run), self._background:
+        with serve_reports(self._run), self._background, self._merge_thread:
             with log_failure("the remaining steps"):
                 self._run_steps()
             sleep_until(self._run.timetable.end)
@@ -61,6 +67,8 @@ class ClientRole:
         self._start_floor_probes(traffic.name, phase.steady_start, traffic.steady_seconds)
         if self._is_first_writer:
             self._background.submit(self._check_history, phase)
+            if traffic.watched_route:
+                self._background.submit(self._count_tail_groups, phase)
         for command in traffic.commands:
             self._start_side_command(phase, command)
         self._run_step(traffic.name, phase.start, phase.end,
@@ -72,27 +80,26 @@ class ClientRole:
     def _run_step(self, name: str, start: float, deadline: float, *options: object) -> None:
         """Runs this machine's shards of `rpstore bench`, each resuming its previous step."""
         run, processes = self._run, {}
-        for index, host in enumerate(self._shard_hosts):
-            if host != run.host:
-                continue
+        for index in self._live_shards:
             resume = ([f"--resume={get_report_path(run, self._previous_step_name, index)}"]
                       if self._previous_step_name else [])
             path = get_report_path(run, name, index)
-            processes[path] = run.start_program(
+            processes[index, path] = run.start_program(
                 path.stem, "rpstore", "bench", "--shard", f"{index}/{len(self._shard_hosts)}",
                 "--start-time", start, "--json", path, *resume, *options)
-        for path, process in processes.items():
+        for (index, path), process in processes.items():
             with log_failure(path.stem):
                 wait_for_exit(process, deadline)
             process.kill()
             if not path.exists() or path.stat().st_size == 0:
-                raise FileNotFoundError(f"{path.stem} wrote no report for the next step to resume")
+                self._live_shards.remove(index)  # The next step has no report to resume.
+                continue
             publish_report(run, path)
             run.save_file(path)
         log_progress(f"{name} ended")
         self._previous_step_name = name
         if self._is_first_writer:
-            self._background.submit(merge_reports, run, name, self._shard_hosts, deadline)
+            self._merge_thread.submit(self._merger.merge_step, name, deadline)
 
     def _run_command(self, log_name: str, start: float, *arguments: object,
                      program: str = "rpstore") -> None:
@@ -120,6 +127,21 @@ class ClientRole:
                 "--stripes", stripe_count, "--reply-bytes", reply_bytes,
                 "--rate", rate_factor * self._run.scenario.floor_rate / len(fleet.dispatchers),
                 program="tcp_floor")
+
+    def _count_tail_groups(self, phase: TrafficPhase) -> None:
+        """Saves the number of groups that own the watched route's tail, by second."""
+        traffic, counts = phase.traffic, {}
+        low, high = (f"R{traffic.watched_route}/{year}-01-01T00:00:00Z" for year in (2200, 2201))
+        for second in range(0, traffic.load_seconds + 1, _TAIL_SAMPLE_SECONDS):
+            sleep_until(phase.start + second)
+            with log_failure(f"listing the tail's buckets at second {second}"):
+                process = self._run.start_program(f"{traffic.name}.tail-{second}", "rpstore",
+                                                  "buckets", "--json", "--from", low, "--to", high)
+                buckets = json.loads(wait_for_exit(process, phase.end))
+                counts[second] = len({bucket["group"] for bucket in buckets})
+        path = self._run.work_directory / f"{traffic.name}.tail-groups.json"
+        path.write_text(json.dumps(counts))
+        self._run.save_file(path)
 
     def _check_history(self, phase: TrafficPhase) -> None:
         """Covers the first second after an acknowledgment, which dispatchers cannot check."""

@@ -6,16 +6,18 @@ import time
 import urllib.error
 import urllib.request
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import partial
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 from fleet.machine import MachineRun
-from harness import wait_until
 from harness.script import log_failure
 
 _SUFFIXES = (".records", "")  # A report is published after its record lists.
+_DOWNLOAD_TIMEOUT_SECONDS = 10
+_POLL_SECONDS = 1
 
 
 class _QuietHandler(SimpleHTTPRequestHandler):
@@ -51,28 +53,57 @@ def publish_report(run: MachineRun, path: Path) -> None:
 def _download_file(url: str, path: Path) -> bool:
     """Returns False if the server has no such file."""
     try:
-        with urllib.request.urlopen(url, timeout=30) as response, path.open("wb") as file:
+        with (urllib.request.urlopen(url, timeout=_DOWNLOAD_TIMEOUT_SECONDS) as response,
+              path.open("wb") as file):
             shutil.copyfileobj(response, file)
     except urllib.error.HTTPError:
         return False
     return True
 
 
-def merge_reports(run: MachineRun, step_name: str, shard_hosts: Sequence[str],
-                  deadline: float) -> None:
-    """Saves the merged report of a step, whose shards must publish theirs by `deadline`."""
-    directory = run.work_directory / f"{step_name}.downloads"
-    directory.mkdir()
-    merged_path = run.work_directory / f"{step_name}.json"
-    with log_failure(f"merging the reports of {step_name}"):
-        for index, host in enumerate(shard_hosts):
-            name = get_report_path(run, step_name, index).name
-            url = f"http://{host}:{run.fleet.http_port}/{name}"
-            wait_until(partial(_download_file, url, directory / name), f"{url} exists",
-                       deadline - time.time())
-            _download_file(f"{url}.records", directory / f"{name}.records")
-        run.start_program(step_name, "rpstore", "bench", "merge", *directory.glob("*.json"),
-                          "--json", merged_path).wait_for_success()
-    if merged_path.exists():
-        run.save_file(merged_path)
-        run.save_file(merged_path.with_suffix(".log"))
+def _download_report(url: str, path: Path) -> bool:
+    """Returns False if the report is not yet published, or its machine is unreachable."""
+    with suppress(OSError):
+        if _download_file(url, path):
+            _download_file(f"{url}.records", Path(f"{path}.records"))
+            return True
+    return False
+
+
+class ReportMerger:
+    """Merges the steps in their order. A shard that misses a deadline is lost for the whole run."""
+
+    def __init__(self, run: MachineRun, shard_hosts: Sequence[str]) -> None:
+        self._run = run
+        self._shard_hosts = shard_hosts
+        self._live_shards = set(range(len(shard_hosts)))
+        self._merged_paths: list[Path] = []
+
+    def merge_step(self, step_name: str, deadline: float) -> None:
+        directory = self._run.work_directory / f"{step_name}.downloads"
+        directory.mkdir()
+        with ThreadPoolExecutor(len(self._shard_hosts)) as pool:
+            paths = list(filter(None, pool.map(
+                partial(self._fetch_report, step_name, directory, deadline),
+                sorted(self._live_shards))))
+        merged_path = self._run.work_directory / f"{step_name}.json"
+        earlier_paths = self._merged_paths if len(paths) < len(self._shard_hosts) else []
+        with log_failure(f"merging the reports of {step_name}"):
+            self._run.start_program(
+                step_name, "rpstore", "bench", "merge", *paths, "--json", merged_path,
+                *(f"--earlier={path}" for path in earlier_paths)).wait_for_success()
+        if merged_path.exists():
+            self._merged_paths.append(merged_path)
+            self._run.save_file(merged_path)
+            self._run.save_file(merged_path.with_suffix(".log"))
+
+    def _fetch_report(self, step_name: str, directory: Path, deadline: float,
+                      shard_index: int) -> Path | None:
+        path = directory / get_report_path(self._run, step_name, shard_index).name
+        url = f"http://{self._shard_hosts[shard_index]}:{self._run.fleet.http_port}/{path.name}"
+        while not _download_report(url, path):
+            if time.time() > deadline:
+                self._live_shards.remove(shard_index)
+                return None
+            time.sleep(_POLL_SECONDS)
+        return path

@@ -21,6 +21,7 @@ class Fault:
     duration_seconds: int
     route: int | None = None
     zone: int | None = None
+    key_age_seconds: int = 0  # Selects a key of the history of `route`, in place of its tail.
 
     def __post_init__(self) -> None:
         if self.kind not in ("crash", "pause"):
@@ -51,6 +52,7 @@ class Traffic:
     steady_seconds: int = 60
     cooldown_seconds: int = 0
     resend_seconds: int = 15  # For pending requests to end and failed inserts to be repeated.
+    watched_route: int | None = None  # The report shows how many groups own its tail.
     faults: list[Fault] = field(default_factory=list)
     commands: list[SideCommand] = field(default_factory=list)
 

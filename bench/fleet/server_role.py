@@ -89,8 +89,9 @@ class ServerRole:
             return fault.zone == self._zone
         fault_time = phase.start + fault.at_seconds
         sleep_until(fault_time - _LOCATE_SECONDS)
-        key_time = datetime.fromtimestamp(phase.key_time + fault.at_seconds + _TAIL_LEAD_SECONDS,
-                                          timezone.utc)
+        key_time = datetime.fromtimestamp(
+            phase.key_time + fault.at_seconds + _TAIL_LEAD_SECONDS - fault.key_age_seconds,
+            timezone.utc)
         locate = self._run.start_program(
             f"{phase.traffic.name}.{fault.name}.locate", "rpstore", "locate", "--json",
             "--seeds", self._address, f"R{fault.route}/{key_time:%Y-%m-%dT%H:%M:%S.%f}Z/0")

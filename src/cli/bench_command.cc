@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/error.h"
 #include "cli/allocator.h"
 #include "cli/bench_flags.h"
 #include "cli/connection_flags.h"
@@ -15,6 +16,7 @@ namespace {
 
 struct MergeFlags {
   std::vector<std::string> paths;
+  std::vector<std::string> earlier_paths;
   std::string json_path;
 };
 
@@ -31,14 +33,22 @@ struct FirstRequestFlags {
   workload::FirstRequestOptions options;
 };
 
-Status MergeReportFiles(const MergeFlags& flags) {
+Result<std::vector<workload::Report>> ReadReportFiles(const std::vector<std::string>& paths) {
   std::vector<workload::Report> reports;
-  for (const std::string& path : flags.paths) {
+  for (const std::string& path : paths) {
     Result<workload::Report> report = workload::ReadReportFile(path);
-    if (!report) return report.error();
+    if (!report) return MakeError(report.error());
     reports.push_back(std::move(*report));
   }
-  return PublishReport(workload::MergeReports(reports), flags.json_path);
+  return reports;
+}
+
+Status MergeReportFiles(const MergeFlags& flags) {
+  const auto reports = ReadReportFiles(flags.paths);
+  if (!reports) return reports.error();
+  const auto earlier_runs = ReadReportFiles(flags.earlier_paths);
+  if (!earlier_runs) return earlier_runs.error();
+  return PublishReport(workload::MergeReports(*reports, *earlier_runs), flags.json_path);
 }
 
 void AddMergeCommand(Command& bench) {
@@ -46,6 +56,8 @@ void AddMergeCommand(Command& bench) {
       bench.AddSubcommand("merge", "Combine the reports of all shards and finish their checks");
   auto flags = std::make_shared<MergeFlags>();
   command.AddRequiredOption("REPORT", &flags->paths, "Files written by --json");
+  command.AddOption("--earlier", &flags->earlier_paths,
+                    "Merged reports of the dataset's earlier runs, if a shard was lost in one");
   command.AddOption("--json", &flags->json_path, "File to write the merged report to");
   command.SetAction([flags] { return MergeReportFiles(*flags); });
 }

@@ -8,9 +8,10 @@ from pathlib import Path
 import pytest
 
 from fleet.scenario import read_scenario
-from harness import Process, get_binary_path, reserve_port
+from harness import Process, get_binary_path, reserve_port, wait_until
 
 BENCH_DIRECTORY = Path(__file__).parents[2] / "bench"
+HOSTS = [f"127.0.7.{index}" for index in range(1, 6)]
 SCENARIO = """
 shards_per_writer = 1
 start_seconds = 6
@@ -27,34 +28,53 @@ cold_start_seconds = 1
 steady_seconds = 3
 cooldown_seconds = 4
 resend_seconds = 8
+watched_route = 1
 faults = [{ name = "crash", kind = "crash", zone = 1, at_seconds = 6, duration_seconds = 1 }]
 """
 
 
-def test_machines_run_all_phases_and_the_report_has_their_figures(tmp_path):
+def run_fleet(tmp_path, lost_writers=()):
+    """Returns the result of report_fleet.py, and the rows of its table."""
     (tmp_path / "scenario.toml").write_text(SCENARIO)
-    hosts = [f"127.0.7.{index}" for index in range(1, 6)]
     with reserve_port() as reservation:
         command = [sys.executable, BENCH_DIRECTORY / "run_fleet.py", tmp_path / "scenario.toml",
-                   "--servers", *hosts[:3], "--writers", hosts[3], "--dispatchers", hosts[4],
+                   "--servers", *HOSTS[:3], "--writers", HOSTS[3], *lost_writers,
+                   "--dispatchers", HOSTS[4],
                    "--start-time", time.time() + 2, "--builds", get_binary_path().parent,
                    "--directory", tmp_path, "--port", reservation.getsockname()[1]]
         machines = [Process([*command, "--host", host, "--output-directory", tmp_path / host],
-                            tmp_path / f"{host}.log") for host in hosts]
-        for machine in machines:
+                            tmp_path / f"{host}.log") for host in [*HOSTS, *lost_writers]]
+        for machine in machines[len(HOSTS):]:
+            wait_until(lambda: any(tmp_path.glob("*/run-*/preload.json.gz")), "the preload ends")
+            machine.kill()
+        for machine in machines[:len(HOSTS)]:
             machine.wait_for_success(timeout_seconds=120)
     result = subprocess.run([sys.executable, BENCH_DIRECTORY / "report_fleet.py", tmp_path],
                             capture_output=True, text=True, check=False)
+    return result, dict(line.strip("| ").split(" | ") for line in result.stdout.splitlines()
+                        if line.startswith("| "))
+
+
+def test_records_of_a_lost_writer_are_unknown_and_the_others_are_checked(tmp_path):
+    result, rows = run_fleet(tmp_path, lost_writers=["127.0.7.6"])
+    assert result.returncode == 1
+    assert "the reports contain 2 of 3 shards" in result.stdout
+    assert "records of shards that have no report" in result.stdout
+    assert rows["prompt: records checked / violations"].endswith(" / 0")
+    assert rows["read-back: records / failed scans / violations"].endswith(" / 0 / 0")
+
+
+def test_machines_run_all_phases_and_the_report_has_their_figures(tmp_path):
+    result, rows = run_fleet(tmp_path)
     assert result.returncode == 0, result.stdout + result.stderr
-    rows = dict(line.strip("| ").split(" | ") for line in result.stdout.splitlines()
-                if line.startswith("| "))
     record_count, *problems = rows["read-back: records / failed scans / violations"].split(" / ")
     assert int(record_count.replace(",", "")) == pytest.approx(3000, abs=10)
     assert problems == ["0", "0"]
     assert "prompt: crash (1 hit): failed inserts / scans" in rows
     assert "prompt: plain TCP, 2.6 MB from three: p50 / p99" in rows
+    assert 'tail of route 1, by second: {"0": 1}' in result.stdout
     assert "slowest 1% of scan 1-100" in result.stdout
-    assert len(next(tmp_path.glob("*-prompt.csv")).read_text().splitlines()) == 1 + len(hosts)
+    assert len(next(tmp_path.glob("*-prompt.csv")).read_text().splitlines()) == 1 + len(HOSTS)
     assert "crash (1 hit)" in next(tmp_path.glob("*-prompt.svg")).read_text()
 
 

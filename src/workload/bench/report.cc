@@ -1,6 +1,7 @@
 #include "workload/bench/report.h"
 
 #include "base/error.h"
+#include "workload/bench/lost_shards.h"
 #include "workload/parcel/record_formatter.h"
 #include "workload/run_clock.h"
 
@@ -9,7 +10,7 @@ namespace {
 
 constexpr std::size_t kMaxListedViolations = 20;
 
-void ResolveRecords(Report& report) {
+void ResolveRecords(Report& report, const LostShards& lost_shards) {
   const Dataset dataset(report.run.dataset);
   RecordFormatter formatter(dataset);
   Measurements& measurements = report.measurements;
@@ -21,9 +22,13 @@ void ResolveRecords(Report& report) {
          found->second.end_ns + clock_error_ns >= scan_start_ns)) {
       continue;
     }
+    if (lost_shards.OwnsRecord(RecordId::Unpack(packed_id))) {
+      ++measurements.counters["unknown_records"];
+      continue;
+    }
     measurements.AddViolation(fmt::format(
-        "a scan at {:.3f} s lacks acknowledged record {} of another shard", scan_start_ns / 1e9,
-        formatter.FormatKey(dataset.GetRecord(RecordId::Unpack(packed_id)))));
+        "a scan at {:.3f} s lacks acknowledged record {} of another shard or an earlier run",
+        scan_start_ns / 1e9, formatter.FormatKey(dataset.GetRecord(RecordId::Unpack(packed_id)))));
   }
   measurements.unresolved_records.clear();
 }
@@ -100,7 +105,8 @@ double Report::GetRate(const std::string& name) const {
                                   : 0;
 }
 
-Result<Report> MergeReports(const std::vector<Report>& reports) {
+Result<Report> MergeReports(const std::vector<Report>& reports,
+                            const std::vector<Report>& earlier_runs) {
   RP_CHECK(!reports.empty());
   Report merged{.run = reports[0].run, .attempted_position = reports[0].attempted_position};
   for (const Report& report : reports) {
@@ -120,10 +126,21 @@ Result<Report> MergeReports(const std::vector<Report>& reports) {
     merged.measurements.Merge(report.measurements);
   }
   if (!merged.HasAllShards()) {
-    return MakeError(StatusCode::kInvalidArgument, "the reports contain {} of {} shards",
-                     merged.shards.size(), merged.run.shard_count);
+    merged.measurements.counters["missing_shards"] = merged.run.shard_count - merged.shards.size();
   }
-  if (!merged.lacks_record_lists) ResolveRecords(merged);
+  std::vector<const Report*> runs;
+  for (const Report& earlier : earlier_runs) {
+    DatasetOptions dataset = earlier.run.dataset;
+    dataset.profile = merged.run.dataset.profile;
+    if (dataset != merged.run.dataset || earlier.run.shard_count != merged.run.shard_count) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "a report of --earlier has another dataset or number of shards");
+    }
+    runs.push_back(&earlier);
+  }
+  std::ranges::sort(runs, {}, [](const Report* report) { return report->run.start_unix_seconds; });
+  runs.push_back(&merged);
+  if (!merged.lacks_record_lists) ResolveRecords(merged, LostShards(runs));
   return merged;
 }
 
@@ -135,6 +152,10 @@ Status GetRunStatus(const Report& report) {
   if (const std::uint64_t count = report.GetCounter("read_back_errors"); count > 0) {
     return MakeStatus(StatusCode::kUnavailable, "the read-back stopped after {} failed scans",
                       count);
+  }
+  if (report.GetCounter("missing_shards") > 0) {
+    return MakeStatus(StatusCode::kInvalidArgument, "the reports contain {} of {} shards",
+                      report.shards.size(), report.run.shard_count);
   }
   if (report.lacks_record_lists) {
     return {StatusCode::kUnavailable,

@@ -106,9 +106,11 @@ struct Report {
   double GetRate(const std::string& name) const;
 };
 
-// Combines the reports of all shards of one run, and decides each unresolved record: it is a
-// violation unless its writer reports that it was not acknowledged before the scan began.
-Result<Report> MergeReports(const std::vector<Report>& reports);
+// Combines the reports of the shards of one run, and decides each unresolved record: it is a
+// violation unless its writer reports that it was not acknowledged before the scan began. It counts
+// as unknown if its writer is absent from `reports`, or from the merged reports `earlier_runs`.
+Result<Report> MergeReports(const std::vector<Report>& reports,
+                            const std::vector<Report>& earlier_runs = {});
 
 // Returns an error if `report` has a violation, or an incomplete read-back or check.
 Status GetRunStatus(const Report& report);

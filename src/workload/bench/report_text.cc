@@ -159,6 +159,9 @@ std::string FormatChecks(const Report& report) {
     text += fmt::format("unresolved: scans lack {} records of other shards; run `bench merge`\n",
                         measurements.unresolved_records.size());
   }
+  if (const std::uint64_t count = report.GetCounter("unknown_records"); count > 0) {
+    text += fmt::format("unknown: scans lack {} records of shards that have no report\n", count);
+  }
   for (const std::string& violation : measurements.violations) {
     text += fmt::format("VIOLATION: {}\n", violation);
   }

@@ -86,7 +86,12 @@ class ScanVerifier {
   }
 
   bool AcceptOmission(const ParcelRecord& record) {
-    if (record.arrival_time < context_.start_position) return false;
+    if (record.arrival_time < context_.start_position) {
+      if (record.arrival_time < kMaxUploadDelay || options_.shard.count == 1) return false;
+      // Only the merge knows whether the shard that had to write it finished the earlier run.
+      AddUnresolvedRecord(record);
+      return true;
+    }
     if (!options_.closed_loop &&
         context_.GetScheduledTimeNs(record.arrival_time) >= answer_.start_ns) {
       return true;
@@ -100,10 +105,14 @@ class ScanVerifier {
     if (context_.GetScheduledTimeNs(arrival.time) + kAssumedAcknowledgeDelayNs +
             options_.clock_error.count() <
         answer_.start_ns) {
-      std::int64_t& latest_ns = measurements_.unresolved_records[arrival.packed_id];
-      latest_ns = std::max(latest_ns, answer_.start_ns);
+      AddUnresolvedRecord(record);
     }
     return true;
+  }
+
+  void AddUnresolvedRecord(const ParcelRecord& record) {
+    std::int64_t& latest_ns = measurements_.unresolved_records[record.id.Pack()];
+    latest_ns = std::max(latest_ns, answer_.start_ns);
   }
 
   const RunContext& context_;

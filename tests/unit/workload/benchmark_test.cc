@@ -127,6 +127,51 @@ TEST_F(BenchmarkTest, AcceptsCorrectStoreAndReadsEverythingBack) {
             store_.records.size());
 }
 
+// Shard 1 of 2 preloads, and is then lost.
+class LostShardTest : public BenchmarkTest {
+ protected:
+  // Returns the merged reports of the traffic and of the read-back that resumes it.
+  std::pair<Report, Report> RunWithoutSecondShard() {
+    options_.read_back = false;
+    options_.start_unix_seconds = static_cast<double>(GetUnixTimeNs()) / kSecondNs;
+    BenchOptions idle = options_;
+    idle.duration = {};
+    idle.shard = {1, 2};
+    const Report lost_preload = RunWith(idle).value();
+    idle.shard = options_.shard = {0, 2};
+    const Report preload = RunWith(idle).value();
+    const Report traffic = ResumeRun(options_, preload);
+    idle.read_back = true;
+    std::vector<Report> earlier_runs = {MergeReports({preload, lost_preload}).value()};
+    earlier_runs.push_back(MergeReports({traffic}, earlier_runs).value());
+    return {earlier_runs.back(), MergeReports({ResumeRun(idle, traffic)}, earlier_runs).value()};
+  }
+
+  Report ResumeRun(BenchOptions options, const Report& previous) {
+    options.start_unix_seconds = static_cast<double>(GetUnixTimeNs()) / kSecondNs + 2;
+    return RunWith(options, previous).value();
+  }
+};
+
+TEST_F(LostShardTest, ItsRecordsAreUnknownAndNotViolations) {
+  options_.duration = milliseconds(1500);
+  const auto [traffic, read_back] = RunWithoutSecondShard();
+  for (const Report& report : {traffic, read_back}) {
+    EXPECT_THAT(report.measurements.violations, IsEmpty());
+    EXPECT_THAT(FormatReport(report), HasSubstr("records of shards that have no report"));
+    EXPECT_THAT(GetRunStatus(report).message(), HasSubstr("1 of 2 shards"));
+  }
+  Report other_dataset = traffic;
+  ++other_dataset.run.dataset.seed;
+  EXPECT_FALSE(MergeReports({read_back}, {other_dataset}).has_value());
+}
+
+TEST_F(LostShardTest, LostInsertOfAnotherShardIsStillAViolation) {
+  store_.stores_faulty_insert = false;
+  EXPECT_THAT(RunWithoutSecondShard().second.measurements.violations,
+              Contains(HasSubstr("lacks acknowledged record")));
+}
+
 TEST_F(BenchmarkTest, RampUpRaisesTheInsertRateLinearly) {
   options_.warmup = options_.ramp_up = options_.duration = std::chrono::seconds(4);
   const Dataset dataset(MakeDatasetOptions(options_));
