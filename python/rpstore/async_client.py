@@ -64,7 +64,7 @@ class AsyncClient(BaseClient):
     async def erase(self, key: Data) -> None:
         await self._run_call(CallQueue.erase, key)
 
-    async def erase_range(self, start: Data, end: Data | None) -> None:
+    async def erase_range(self, start: Data, end: Data) -> None:
         await self._run_call(CallQueue.erase_range, start, end)
 
     async def write(self, mutations: Iterable[Mutation]) -> list[Error | None]:

@@ -114,8 +114,8 @@ class Client(BaseClient):
         """Erases the record of `key`, if there is one."""
         self._get_handle().erase(key)
 
-    def erase_range(self, start: Data, end: Data | None) -> None:
-        """Erases [start, end). None is the end of the key space."""
+    def erase_range(self, start: Data, end: Data) -> None:
+        """Erases [start, end). Raises InvalidArgumentError if a bound is empty."""
         self._get_handle().erase_range(start, end)
 
     def write(self, mutations: Iterable[Mutation]) -> list[Error | None]:

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/key_range.h"
 #include "cli/connection_flags.h"
 #include "cli/console.h"
 #include "cli/range_flags.h"
@@ -96,7 +97,7 @@ Status RunEraseRange(Client& client, const EraseRangeArguments& arguments) {
   if (!arguments.yes && isatty(STDIN_FILENO) == 1 && isatty(STDERR_FILENO) == 1) {
     RP_RETURN_IF_ERROR(ConfirmErasure(*description));
   }
-  RP_RETURN_IF_ERROR(client.EraseRange(options.from, options.to));
+  RP_RETURN_IF_ERROR(client.EraseRange(options.from, options.to.value_or(GetEndKey())));
   return WriteStandardOutput(fmt::format("Erased {}\n", *description));
 }
 

@@ -235,8 +235,17 @@ void Client::EraseAsync(std::string key, std::function<void(Status)> done) {
 
 void Client::EraseRangeAsync(std::string from, std::optional<std::string> to,
                              std::function<void(Status)> done) {
+  if (from.empty() || !to || to->empty()) {
+    const Status status = MakeStatus(StatusCode::kInvalidArgument,
+                                     "the {} bound is empty or missing; a range erasure needs both",
+                                     from.empty() ? "lower" : "upper");
+    return implementation_->loop().Post(
+        [status, completion = implementation_->MakeCompletion(std::move(done))]() mutable {
+          completion(status);
+        });
+  }
   implementation_->SubmitCall(std::move(done), &ClientCore::EraseRange,
-                              KeyRange{std::move(from), std::move(to).value_or(GetEndKey())});
+                              KeyRange{std::move(from), std::move(*to)});
 }
 
 void Client::WriteAsync(std::vector<Mutation> mutations,

@@ -45,6 +45,14 @@ def test_python_scans_across_stream_pages(client):
     assert client.scan("large/", "large0") == records[:1]
 
 
+@pytest.mark.parametrize("bounds", [("", "bound0"), ("bound/", ""), ("bound/", None)])
+def test_python_range_erasure_needs_both_bounds(rpstore, client, bounds):
+    client.put("bound/a", "1")
+    with pytest.raises(rpstore.InvalidArgumentError, match="bound is empty or missing"):
+        client.erase_range(*bounds)
+    assert client.get("bound/a") == b"1"
+
+
 def test_python_key_codec_requires_a_time_zone(rpstore):
     time = datetime(2027, 1, 8, 7, 0, 0, 1, tzinfo=timezone(timedelta(hours=1)))
     key = rpstore.encode_key("R17", time, "42")

@@ -84,6 +84,13 @@ TEST(ScanOptionsTest, PrefixBoundCarriesOverMaximalBytes) {
   EXPECT_EQ(ScanOptions::ForPrefix("").to, std::nullopt);
 }
 
+TEST_F(ThreadedClientTest, RangeErasureNeedsBothBounds) {
+  const std::unique_ptr<Client> client = OpenClient();
+  EXPECT_EQ(client->EraseRange("", "z").code(), StatusCode::kInvalidArgument);
+  EXPECT_EQ(client->EraseRange("a", "").code(), StatusCode::kInvalidArgument);
+  EXPECT_EQ(client->EraseRange("a", std::nullopt).code(), StatusCode::kInvalidArgument);
+}
+
 TEST_F(ThreadedClientTest, ThreadsShareAClient) {
   const std::unique_ptr<Client> client = OpenClient();
   {
