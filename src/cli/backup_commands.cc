@@ -3,6 +3,8 @@
 #include "base/error.h"
 #include "cli/connection_flags.h"
 #include "cli/console.h"
+#include "cli/operator/admin_client.h"
+#include "membership/cluster_settings.h"
 #include "transfer/backup.h"
 #include "transfer/bulk_writer.h"
 #include "transfer/time_parsing.h"
@@ -38,6 +40,25 @@ struct RestoreArguments {
   RestoreOptions options;
 };
 
+Status ReportExpiredRecords(Client& client, const RestoreSummary& summary) {
+  fmt::print("Skipped {} records older than the retention cutoff, with times up to {}\n",
+             summary.expired_count,
+             FormatTimestamp(summary.latest_expired_time, absl::UTCTimeZone()));
+  nlohmann::json values;
+  if (const Status status = CallAdmin(client, "config-get", {}, values); !status.ok()) {
+    return status.AddContext("cannot compare the skipped records with `retention`");
+  }
+  const std::string period = values.value("retention", "none");
+  ClusterSettings settings;
+  RP_RETURN_IF_ERROR(settings.SetValue("retention", period));
+  RP_RETURN_IF_ERROR(CheckExpiredRecords(
+      summary, settings.retention,
+      std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now())));
+  fmt::print("`retention` is {}. To restore them too, lengthen it and repeat the command\n",
+             period);
+  return Status::Ok();
+}
+
 Status RunRestore(Client& client, RestoreArguments arguments) {
   if (arguments.verify_only) {
     const Result<BackupSummary> backup = VerifyBackup(arguments.directory);
@@ -50,14 +71,7 @@ Status RunRestore(Client& client, RestoreArguments arguments) {
       RestoreBackup(client, arguments.directory, arguments.options);
   if (!summary) return summary.error();
   fmt::print("Restored {} records\n", summary->stored_count);
-  if (summary->expired_count > 0) {
-    fmt::print("Skipped {} records older than the retention cutoff\n", summary->expired_count);
-    if (summary->stored_count + summary->conflict_count == 0) {
-      return {StatusCode::kInvalidArgument,
-              "every record of the backup is older than the retention cutoff; lengthen `retention` "
-              "with `rpstore config set`, and repeat the command"};
-    }
-  }
+  if (summary->expired_count > 0) RP_RETURN_IF_ERROR(ReportExpiredRecords(client, *summary));
   return MakeConflictStatus(summary->conflict_count);
 }
 

@@ -5,7 +5,9 @@
 #include <future>
 
 #include "base/error.h"
+#include "base/units.h"
 #include "format/block_builder.h"
+#include "rpstore/key_codec.h"
 #include "runtime/posix_file_system.h"
 #include "transfer/backup.pb.h"
 #include "transfer/bulk_writer.h"
@@ -145,6 +147,7 @@ Status CopyRecords(Client& client, std::string from, PartWriter& writer,
   return end.status;
 }
 
+// Tags each record with the time in its key, or with Timestamp::max() if there is none.
 Status WritePartRecords(const std::string& directory, std::uint64_t index, BulkWriter& writer) {
   Result<wire::BackupPart> part = ReadPart(directory, index);
   if (!part) return part.error();
@@ -152,7 +155,10 @@ Status WritePartRecords(const std::string& directory, std::uint64_t index, BulkW
     const Result<DecodedEntries> decoded = DecodeBlock(Slice(std::move(block)));
     if (!decoded) return decoded.error().AddContext(GetPartPath(directory, index));
     for (const Entry& entry : decoded->entries) {
-      RP_RETURN_IF_ERROR(writer.Add(std::string(entry.key), std::string(entry.value), index));
+      const std::optional<DecodedKey> key = DecodeKey(entry.key);
+      const Timestamp time = key ? key->time : Timestamp::max();
+      RP_RETURN_IF_ERROR(writer.Add(std::string(entry.key), std::string(entry.value),
+                                    time.time_since_epoch().count()));
     }
   }
   return writer.Flush();
@@ -161,11 +167,13 @@ Status WritePartRecords(const std::string& directory, std::uint64_t index, BulkW
 Result<RestoreSummary> RestorePart(Client& client, const std::string& directory,
                                    std::uint64_t index, Mutation::Kind kind) {
   RestoreSummary summary;
-  BulkWriter writer(client, kind, [&](std::uint64_t /*part_index*/, const Status& error) {
+  BulkWriter writer(client, kind, [&](std::uint64_t time_us, const Status& error) {
+    const Timestamp time{Timestamp::duration(time_us)};
     if (error.code() == StatusCode::kAlreadyExists) {
       ++summary.conflict_count;
-    } else if (error.code() == StatusCode::kInvalidArgument) {
+    } else if (error.code() == StatusCode::kInvalidArgument && time != Timestamp::max()) {
       ++summary.expired_count;
+      summary.latest_expired_time = std::max(summary.latest_expired_time, time);
     } else {
       return error;
     }
@@ -238,9 +246,27 @@ Result<RestoreSummary> RestoreBackup(Client& client, const std::string& director
     summary.stored_count += part->stored_count;
     summary.conflict_count += part->conflict_count;
     summary.expired_count += part->expired_count;
+    summary.latest_expired_time = std::max(summary.latest_expired_time, part->latest_expired_time);
     options.report_progress(summary.stored_count);
   }
   return summary;
+}
+
+Status CheckExpiredRecords(const RestoreSummary& summary,
+                           std::optional<std::chrono::nanoseconds> retention, Timestamp now) {
+  if (summary.expired_count == 0) return Status::Ok();
+  if (!retention ||
+      summary.latest_expired_time >= now - std::chrono::floor<Timestamp::duration>(*retention)) {
+    return MakeStatus(
+        StatusCode::kUnavailable,
+        "the restore is incomplete: `retention` is {}, which keeps some of the skipped records. "
+        "A group has not applied that setting yet, or a clock is wrong; repeat the command",
+        retention ? FormatDuration(*retention) : "none");
+  }
+  if (summary.stored_count + summary.conflict_count > 0) return Status::Ok();
+  return {StatusCode::kInvalidArgument,
+          "every record of the backup is older than the retention cutoff; lengthen `retention` "
+          "with `rpstore config set`, and repeat the command"};
 }
 
 }  // namespace rpstore

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "rpstore/client.h"
@@ -37,10 +38,16 @@ struct RestoreSummary {
   std::uint64_t stored_count = 0;
   std::uint64_t conflict_count = 0;  // Keys that already had a different value, and keep it.
   std::uint64_t expired_count = 0;   // Refused as older than the cluster's retention cutoff.
+  Timestamp latest_expired_time = Timestamp::min();  // In the keys of those records.
 };
 
 // Verifies the whole backup, and only then stores its records.
 Result<RestoreSummary> RestoreBackup(Client& client, const std::string& directory,
                                      const RestoreOptions& options);
+
+// Returns ok if the cluster's `retention` period, at `now`, explains every record that a restore
+// skipped as expired, and those were not all of its records.
+Status CheckExpiredRecords(const RestoreSummary& summary,
+                           std::optional<std::chrono::nanoseconds> retention, Timestamp now);
 
 }  // namespace rpstore

@@ -30,3 +30,16 @@ def test_mistaken_retention_is_refused_and_a_backup_undoes_it(cluster: Cluster,
     assert scan_records(cluster) == []
     cluster.run_command("restore", tmp_path / "backup")
     assert scan_records(cluster) == records
+
+
+def test_restore_reports_the_records_that_it_skips(cluster: Cluster, tmp_path: Path) -> None:
+    old_time, new_time = (f"{datetime.now(timezone.utc) - timedelta(days):%Y-%m-%dT%H:%M:%S.%fZ}"
+                          for days in (2, 1))
+    expected = make_records(f"R17/{new_time}/", 20)
+    import_records(cluster, make_records(f"R17/{old_time}/", 30) + expected)
+    cluster.run_command("backup", tmp_path / "backup")
+    cluster.run_command("config", "set", "retention", "18m", "--accept-data-loss")
+    cluster.run_command("config", "set", "retention", "1d12h")
+    output = cluster.run_command("restore", tmp_path / "backup").stdout
+    assert "Skipped 30 records" in output and f"up to {old_time[:19]}" in output
+    assert scan_records(cluster) == expected
