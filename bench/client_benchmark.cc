@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <latch>
+#include <map>
 #include <random>
 #include <thread>
 
@@ -23,10 +24,11 @@ std::shared_ptr<IoThread> StartIoThread() {
   return IoThread::Start({.tls_directory = tls_directory == nullptr ? "" : tls_directory}).value();
 }
 
-std::unique_ptr<Client> OpenClient(std::shared_ptr<IoThread> io_thread = StartIoThread()) {
+std::unique_ptr<Client> OpenClient(std::shared_ptr<IoThread> io_thread = StartIoThread(),
+ std::chrono::milliseconds timeout = ClientOptions().timeout) {
   const char* seeds = std::getenv("RPSTORE_SEEDS");
   RP_CHECK(seeds != nullptr);
-  return Client::Open({.seeds = absl::StrSplit(seeds, ',')}, std::move(io_thread)).value();
+  return Client::Open({.seeds = absl::StrSplit(seeds, ','), .timeout = timeout}, std::move(io_thread)).value();
 }
 
 rusage GetResourceUsage() {
@@ -183,6 +185,48 @@ BENCHMARK(MeasureThousandInserts)
     ->Iterations(200)
     ->MeasureProcessCPUTime()
     ->Unit(benchmark::kMillisecond);
+
+// For 8 s, 104 clients that share an I/O thread start inserts at the given total rate, with a
+// timeout of 2 s.
+void MeasureSaturatedIoThread(benchmark::State& state) {
+  constexpr std::int64_t kDurationMilliseconds = 8000;
+  const std::shared_ptr<IoThread> io_thread = StartIoThread();
+  std::vector<std::unique_ptr<Client>> clients(104);
+  for (auto& client : clients) client = OpenClient(io_thread, std::chrono::seconds(2));
+  Timestamp time = std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now());
+  std::map<StatusCode, double> counts;
+  std::chrono::duration<double, std::milli> max_latency{};
+  while (state.KeepRunning()) {
+    const auto start_time = std::chrono::steady_clock::now();
+    std::int64_t call_count = 0;
+    for (std::int64_t step = 1; step <= kDurationMilliseconds; ++step) {
+      std::this_thread::sleep_until(start_time + std::chrono::milliseconds(step));
+      for (; call_count < step * state.range(0) / 1000; ++call_count) {
+        clients[call_count % clients.size()]->InsertAsync(
+            EncodeKey("~benchmark", ++time, "P1").value(), std::string(160, 'v'),
+            [&, call_time = std::chrono::steady_clock::now()](const Status& status) {
+              ++counts[status.code()];
+              max_latency = std::max<decltype(max_latency)>(
+                  max_latency, std::chrono::steady_clock::now() - call_time);
+            });
+      }
+    }
+    clients.clear();  // Waits for the pending inserts.
+  }
+  for (const auto& [code, count] : counts) {
+    state.counters[std::string(GetStatusCodeName(code))] = count;
+  }
+  state.counters["max_ms"] = max_latency.count();
+  state.counters["peak_mib"] = static_cast<double>(GetResourceUsage().ru_maxrss) / 1024;
+}
+BENCHMARK(MeasureSaturatedIoThread)
+    ->ArgName("rate")
+    ->Arg(80'000)
+    ->Arg(320'000)
+    ->Arg(640'000)
+    ->Iterations(1)
+    ->MeasureProcessCPUTime()
+    ->Unit(benchmark::kSecond);
 
 }  // namespace
 }  // namespace rpstore
