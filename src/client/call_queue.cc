@@ -2,32 +2,42 @@
 
 namespace rpstore::client {
 
-bool CallQueue::HasBacklogSince(TimePoint time) {
-  const std::lock_guard lock(mutex_);
-  return mutation_count_ > kMinBacklogMutations && calls_.front().call_time < time;
-}
-
-void CallQueue::PushCall(TimePoint call_time, std::size_t mutation_count, Task run) {
+void CallQueue::PushCall(Receiver& receiver, Mutation mutation, std::function<void(Status)> done,
+                         Duration max_delay) {
+  const TimePoint now = runtime_.Now();
   std::unique_lock lock(mutex_);
-  calls_.push_back({call_time, mutation_count, std::move(run)});
-  mutation_count_ += mutation_count;
-  if (calls_.size() > 1) return;
-  lock.unlock();
-  runtime_.Post([this] { RunCalls(); });
-}
-
-void CallQueue::RunCalls() {
-  std::unique_lock lock(mutex_);
-  std::size_t taken_count = 0;
-  for (; !calls_.empty() && taken_count < kMaxMutationsPerIteration; calls_.pop_front()) {
-    taken_count += calls_.front().mutation_count;
-    taken_calls_.push_back(std::move(calls_.front().run));
+  const Duration delay =
+      (std::ssize(iterations_) - 1) * std::max(iteration_duration_, now - post_time_);
+  if (delay > max_delay) {
+    refusals_.push_back({&receiver, std::move(done)});
+  } else {
+    if (iterations_.back().size() == kMaxCallsPerIteration) iterations_.emplace_back();
+    iterations_.back().push_back({{&receiver, std::move(done)}, std::move(mutation), now});
   }
-  mutation_count_ -= taken_count;
-  if (!calls_.empty()) runtime_.Post([this] { RunCalls(); });
+  if (std::exchange(is_posted_, true)) return;
+  post_time_ = now;
   lock.unlock();
-  for (Task& run : taken_calls_) std::exchange(run, nullptr)();
-  taken_calls_.clear();
+  runtime_.Post([this] { RunIteration(); });
+}
+
+void CallQueue::RunIteration() {
+  std::unique_lock lock(mutex_);
+  running_calls_.swap(iterations_.front());
+  std::vector<Completion> refusals = std::exchange(refusals_, {});
+  is_posted_ = iterations_.size() > 1;
+  iteration_duration_ = {};
+  if (is_posted_) {
+    iterations_.pop_front();
+    const TimePoint now = runtime_.Now();
+    iteration_duration_ = now - std::exchange(post_time_, now);
+    runtime_.Post([this] { RunIteration(); });
+  }
+  lock.unlock();
+  for (auto& [completion, mutation, call_time] : running_calls_) {
+    completion.receiver->StartCall(std::move(mutation), call_time, std::move(completion.done));
+  }
+  running_calls_.clear();
+  for (auto& [receiver, done] : refusals) receiver->RefuseCall(std::move(done));
 }
 
 }  // namespace rpstore::client

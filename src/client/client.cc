@@ -16,9 +16,6 @@
 namespace rpstore {
 namespace {
 
-// New writes are refused while others have waited for the I/O thread for this fraction of the
-// timeout.
-constexpr int kTimeoutPerMaxCallDelay = 20;
 constexpr std::chrono::microseconds kMaxBusyPollInterval{10'000};
 constexpr std::size_t kMinReadBudgetBytes = std::size_t{1} << 20;
 
@@ -70,10 +67,12 @@ Status ValidateOptions(const ClientOptions& options) {
 }  // namespace
 
 // Passes calls from any thread to a ClientCore that lives on the I/O thread.
-class Client::Implementation {
+class Client::Implementation final : private client::CallQueue::Receiver {
  public:
   Implementation(ClientOptions options, std::shared_ptr<EventLoopThread> io_thread)
-      : io_thread_(std::move(io_thread)), options_(std::move(options)) {}
+      : io_thread_(std::move(io_thread)),
+        max_call_delay_(client::GetMaxQueueDelay(client::ClampTimeout(options.timeout))),
+        options_(std::move(options)) {}
 
   // Waits for the pending operations and destroys the core.
   void Close() {
@@ -90,19 +89,10 @@ class Client::Implementation {
     RP_CHECK(is_outside_callback);
   }
 
-  // Counts an operation as pending until the returned function has run `done`.
-  template <typename T>
-  auto MakeCompletion(std::function<void(T)> done) {
-    ++reference_count_;
-    return [this, done = std::move(done)](T result) mutable {
-      if (done) std::exchange(done, nullptr)(std::move(result));
-      ReleaseReference();
-    };
-  }
-
   // Calls `start(core, completion)` on the I/O thread, where `completion` runs `done`.
   template <typename T, typename Start>
   void Submit(std::function<void(T)> done, Start start) {
+    ++reference_count_;
     loop().Post([this, completion = MakeCompletion(std::move(done)),
                  start = std::move(start)]() mutable { start(GetCore(), std::move(completion)); });
   }
@@ -117,35 +107,10 @@ class Client::Implementation {
            });
   }
 
-  // `convert` turns the statuses into the argument of `done`.
-  template <typename T, typename Convert>
-  void SubmitWrite(std::vector<Mutation> mutations, std::function<void(T)> done, Convert convert) {
-    auto complete = [convert, completion = MakeCompletion(std::move(done))](
-                        std::vector<Status> statuses) mutable {
-      completion(convert(std::move(statuses)));
-    };
-    const TimePoint call_time = loop().Now();
-    const std::size_t mutation_count = mutations.size();
-    const Duration max_delay = client::ClampTimeout(options_.timeout) / kTimeoutPerMaxCallDelay;
-    if (io_thread_->write_calls().HasBacklogSince(call_time - max_delay)) {
-      return loop().Post([mutation_count, complete = std::move(complete)]() mutable {
-        complete(std::vector(mutation_count, Status(StatusCode::kOverloaded,
-                                                    "the client's I/O thread is saturated")));
-      });
-    }
-    io_thread_->write_calls().PushCall(call_time, mutation_count,
-                                       [this, call_time, mutations = std::move(mutations),
-                                        complete = std::move(complete)]() mutable {
-                                         GetCore().Write(std::move(mutations), std::move(complete),
-                                                         call_time);
-                                       });
-  }
-
   void SubmitMutation(Mutation mutation, std::function<void(Status)> done) {
-    std::vector<Mutation> mutations;
-    mutations.push_back(std::move(mutation));
-    SubmitWrite(std::move(mutations), std::move(done),
-                [](std::vector<Status> statuses) { return std::move(statuses.front()); });
+    ++reference_count_;
+    io_thread_->write_calls().PushCall(*this, std::move(mutation), std::move(done),
+                                       max_call_delay_);
   }
 
   // Calls `start(done)` and blocks until `done` has received a value.
@@ -165,6 +130,32 @@ class Client::Implementation {
     return *core_;
   }
 
+  // Returns a function that runs `done` and releases the reference of its operation.
+  template <typename T>
+  auto MakeCompletion(std::function<void(T)> done) {
+    return [this, done = std::move(done)](T result) mutable {
+      if (done) std::exchange(done, nullptr)(std::move(result));
+      ReleaseReference();
+    };
+  }
+
+  void StartCall(Mutation mutation, TimePoint call_time,
+                 std::function<void(Status)> done) override {
+    std::vector<Mutation> mutations;
+    mutations.push_back(std::move(mutation));
+    GetCore().Write(
+        std::move(mutations),
+        [completion = MakeCompletion(std::move(done))](std::vector<Status> statuses) mutable {
+          completion(std::move(statuses.front()));
+        },
+        call_time);
+  }
+
+  void RefuseCall(std::function<void(Status)> done) override {
+    MakeCompletion(std::move(done))(
+        {StatusCode::kOverloaded, "the client's I/O thread is saturated"});
+  }
+
   void ReleaseReference() {
     if (--reference_count_ > 0) return;
     loop().Post([this, closed = std::move(closed_)]() mutable {
@@ -174,10 +165,11 @@ class Client::Implementation {
   }
 
   const std::shared_ptr<EventLoopThread> io_thread_;
-  const ClientOptions options_;
+  const Duration max_call_delay_;
   std::unique_ptr<ClientCore> core_;
   // One for the Client and one for each pending operation.
   std::atomic<std::size_t> reference_count_ = 1;
+  const ClientOptions options_;
   std::promise<void> closed_;
 };
 

@@ -17,6 +17,12 @@ class Operation;
 // Returns the nearest timeout that deadlines and request headers can represent.
 Duration ClampTimeout(std::chrono::milliseconds timeout);
 
+// Returns how long a write with `timeout` may wait in a standing queue.
+constexpr Duration GetMaxQueueDelay(Duration timeout) {
+  constexpr int kTimeoutPerMaxQueueDelay = 5;
+  return timeout / kTimeoutPerMaxQueueDelay;
+}
+
 // The state that the operations of one client share. Confined to the event loop.
 struct Context {
   Context(Runtime& runtime, const ClientOptions& options);
@@ -55,7 +61,7 @@ struct Context {
   ClusterView view;
   RouteResolver resolver{*this};
   PushedAdjustments pushed_adjustments{*this};
-  RetryBudget retry_budget;
+  TokenBudget retry_budget;
   ReadState reads;
   ClientStats stats;
   std::list<std::unique_ptr<Operation>> operations;

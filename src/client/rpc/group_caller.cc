@@ -12,11 +12,6 @@ using std::chrono::milliseconds;
 
 constexpr Duration kMaxStallThreshold = std::chrono::seconds(2);
 constexpr int kStallThresholdsPerTimeout = 3;
-constexpr std::uint32_t kMaxTimeoutDoublings = 4;
-constexpr std::uint32_t kMemberCount = 3;
-constexpr int kClientTimeoutPerMaxBackoff = 10;
-constexpr Duration kMinLookupInterval = milliseconds(50);
-constexpr int kStallPerLookupInterval = 8;
 
 // In case no relay can reach the leader, one in kRetriesPerBypass retries goes straight to it after
 // this many timeouts. More would flood a leader that is only slow.
@@ -82,14 +77,7 @@ GroupCaller::Attempt GroupCaller::PlanAttempt(bool is_large, TimePoint now) {
     if (!attempt.is_relayed) target = FindReachableLeader();
   }
   attempt.target = target != nullptr ? *target : ChooseMember();
-  // A timeout suggests a slow link or a slow group, so the next attempt waits longer. It may also
-  // be a broken link, so a small, direct request first tries each member.
-  const std::uint32_t doubling_count =
-      timeout_count_ / (attempt.is_relayed || is_large ? 1 : kMemberCount);
-  const Duration base_timeout = kStallThresholdsPerTimeout * GetStallThreshold();
-  // A lost request blocks a failing group's other requests, which must outlast it.
-  attempt.timeout = std::min(base_timeout * (1 << std::min(doubling_count, kMaxTimeoutDoublings)),
-                             std::max(base_timeout, context_.timeout / 2));
+  attempt.timeout = GetAttemptTimeout();
   return attempt;
 }
 
@@ -123,7 +111,7 @@ void GroupCaller::RecordFailure(const Attempt& attempt, Status error, Duration r
   Duration delay = ComputeBackoff(context_.runtime, context_.retry_budget, code, retry_).delay;
   if ((code == StatusCode::kNotLeader || attempt.is_relayed) && HasNewLeader(attempt)) return;
   if (attempt.is_relayed) delay = AdjustRelayedBackoff(attempt, delay);
-  retry_time_ += std::min(delay, context_.timeout / kClientTimeoutPerMaxBackoff);
+  retry_time_ += delay;
 }
 
 Duration GroupCaller::AdjustRelayedBackoff(const Attempt& attempt, Duration delay) {
@@ -150,9 +138,13 @@ Duration GroupCaller::GetStallThreshold() const {
                   kMaxStallThreshold);
 }
 
+Duration GroupCaller::GetAttemptTimeout() const {
+  return kStallThresholdsPerTimeout * GetStallThreshold();
+}
+
 bool GroupCaller::TryAdmitResend(TimePoint now) {
   if (now < shared_.next_free_resend_time) return context_.retry_budget.TryWithdraw();
-  shared_.next_free_resend_time = now + kStallThresholdsPerTimeout * GetStallThreshold();
+  shared_.next_free_resend_time = now + GetAttemptTimeout();
   return true;
 }
 
@@ -172,7 +164,7 @@ bool GroupCaller::TryStartLookup(const Attempt& attempt, const std::string& key,
   const TimePoint now = context_.runtime.Now();
   if (now < next_lookup_time_) return false;
   const Duration stall = now - attempt.send_time;
-  next_lookup_time_ = now + std::max(kMinLookupInterval, stall / kStallPerLookupInterval);
+  next_lookup_time_ = now + LeaderResolver::kLookupInterval;
   if (!shared_.leaders.TryAdmitLookup(now)) return false;
   context_.runtime.HitProbe("client.leader_polled");
   context_.health.SuspectNode(attempt.target, Suspicion::kSlow);

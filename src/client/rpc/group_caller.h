@@ -60,6 +60,8 @@ class GroupCaller {
   // Ok unless the latest attempt failed.
   const Status& last_error() const { return last_error_; }
 
+  // Returns the time within which nearly all replies arrive.
+  Duration GetStallThreshold() const;
   TimePoint GetStallTime(const Attempt& attempt) const {
     return attempt.send_time + GetStallThreshold();
   }
@@ -73,7 +75,7 @@ class GroupCaller {
   bool CheckSuperseded(const Attempt& attempt, GroupId owner);
 
  private:
-  Duration GetStallThreshold() const;
+  Duration GetAttemptTimeout() const;
   // For a request whose recipient may only be slow. Beyond one per attempt timeout, the retry
   // budget must pay.
   bool TryAdmitResend(TimePoint now);

@@ -7,10 +7,8 @@
 namespace rpstore::client {
 namespace {
 
-constexpr Duration kFirstRoundTimeout = std::chrono::milliseconds(50);  // Doubles with each round.
 constexpr int kMaxRounds = 3;
 constexpr Duration kLookupTimeout = std::chrono::milliseconds(500);
-constexpr Duration kMaxSuspension = std::chrono::seconds(4);
 
 }  // namespace
 
@@ -48,11 +46,11 @@ void LeaderResolver::AskNextNode(std::uint64_t id) {
     for (const Peer& node : lookup.silent_nodes)
       context_.health.SuspectNode(node, Suspicion::kSilent);
     suspended_until_ = context_.runtime.Now() + suspension_;
-    suspension_ = std::clamp(2 * suspension_, kLookupTimeout, kMaxSuspension);
+    suspension_ = std::max(std::min(2 * suspension_, context_.timeout), kLookupTimeout);
     return lookups_.extract(id).mapped().done(
         MakeError(StatusCode::kUnavailable, "{} look-ups got no answer", kMaxRounds));
   }
-  lookup.timer = context_.runtime.Schedule(kFirstRoundTimeout * (1 << lookup.round_count++),
+  lookup.timer = context_.runtime.Schedule(kLookupInterval * (1 << lookup.round_count++),
                                            [this, id] { AskNextNode(id); });
   const Peer node = lookup.avoided.failed_peers.emplace_back(ChooseNode(lookup));
   lookup.silent_nodes.push_back(node);

@@ -12,6 +12,9 @@ namespace rpstore::client {
 // after its answer has been merged into the view.
 class LeaderResolver {
  public:
+  // Between the look-up requests for one group. It doubles while they get no answer.
+  static constexpr Duration kLookupInterval = std::chrono::milliseconds(50);
+
   struct GroupAnswer {
     Peer node;  // The one that answered.
     wire::LocateReply reply;

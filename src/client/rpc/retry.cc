@@ -7,14 +7,11 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr double kMaxTokens = 50;
-constexpr double kTokensPerSuccess = 0.1;
 constexpr std::size_t kMaxFailedPeers = 2;
 // Enough to try each member of a group without waiting.
 constexpr std::uint32_t kImmediateRetryCount = 2;
-constexpr Duration kMinFastBackoff = milliseconds(3);
-constexpr Duration kMinSlowBackoff = milliseconds(20);
-constexpr Duration kMaxBackoff = milliseconds(1000);
+constexpr Duration kMinBackoff = milliseconds(3);
+constexpr Duration kMaxBackoff = milliseconds(500);
 
 }  // namespace
 
@@ -28,15 +25,7 @@ void RetryState::AddFailedPeer(const Peer& peer) {
   failed_peers.push_back(peer);
 }
 
-void RetryBudget::RecordSuccess() { tokens_ = std::min(kMaxTokens, tokens_ + kTokensPerSuccess); }
-
-bool RetryBudget::TryWithdraw() {
-  if (tokens_ < 1) return false;
-  --tokens_;
-  return true;
-}
-
-Backoff ComputeBackoff(Runtime& runtime, RetryBudget& budget, StatusCode code, RetryState& retry) {
+Backoff ComputeBackoff(Runtime& runtime, TokenBudget& budget, StatusCode code, RetryState& retry) {
   const TimePoint now = runtime.Now();
   retry.CountFailure(now);
   const bool overloaded = code == StatusCode::kOverloaded;
@@ -44,9 +33,8 @@ Backoff ComputeBackoff(Runtime& runtime, RetryBudget& budget, StatusCode code, R
 
   const bool over_budget = !budget.TryWithdraw();
   const Duration elapsed = now - retry.first_failure_time;
-  const Duration ceiling = overloaded || over_budget
-                               ? std::clamp(elapsed, kMinSlowBackoff, kMaxBackoff)
-                               : std::clamp(elapsed / 4, kMinFastBackoff, kMaxBackoff);
+  const Duration ceiling =
+      std::clamp(overloaded || over_budget ? elapsed : elapsed / 4, kMinBackoff, kMaxBackoff);
   const Duration jitter(runtime.random()() % (ceiling.count() / 2));
   return {ceiling - jitter, over_budget};
 }

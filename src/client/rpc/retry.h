@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/peer.h"
+#include "client/rpc/token_budget.h"
 #include "runtime/runtime.h"
 
 namespace rpstore::client {
@@ -18,19 +19,6 @@ struct RetryState {
   void AddFailedPeer(const Peer& peer);
 };
 
-// Limits a client's fast retries and concurrent look-ups to a share of its successful requests.
-// Time adds no tokens, so thousands of failing clients cannot sustain an overload.
-class RetryBudget {
- public:
-  void RecordSuccess();
-  [[nodiscard]] bool TryWithdraw();
-
- private:
-  static constexpr double kInitialTokens = 20;
-
-  double tokens_ = kInitialTokens;
-};
-
 struct Backoff {
   Duration delay{};
   bool over_budget = false;
@@ -39,7 +27,7 @@ struct Backoff {
 // Records a failure with `code` in `retry` and returns the jittered delay before the next attempt.
 // The delay is a fraction of the time since the first failure, so a request outlasts an outage by
 // at most that fraction. The fraction is larger once `budget` is exhausted.
-Backoff ComputeBackoff(Runtime& runtime, RetryBudget& budget, StatusCode code, RetryState& retry);
+Backoff ComputeBackoff(Runtime& runtime, TokenBudget& budget, StatusCode code, RetryState& retry);
 
 // Returns whether repeating a request that failed with `code` would fail in the same way.
 inline bool IsPermanentError(StatusCode code) {

@@ -8,8 +8,7 @@ namespace rpstore::client {
 
 void HedgePolicy::RecordReply(RequestClass request_class, TimePoint send_time,
                               TimePoint reply_time) {
-  constexpr double kTokensPerReply = 0.05;
-  tokens_ = std::min(kMaxTokens, tokens_ + kTokensPerReply);
+  budget_.RecordSuccess();
   estimators_[ToInteger(request_class)].RecordLatency(reply_time - send_time);
   last_send_time_ = send_time;
   last_reply_time_ = reply_time;
@@ -25,13 +24,11 @@ Duration HedgePolicy::GetDelay(RequestClass request_class) const {
 }
 
 bool HedgePolicy::TryHedge(bool is_unlikely_to_help) {
-  if (tokens_ < 1 + (is_unlikely_to_help ? kMaxTokens / 2 : 0)) return false;
-  --tokens_;
-  return true;
+  return budget_.TryWithdraw(is_unlikely_to_help ? TokenBudget::kMaxTokens / 2 : 0);
 }
 
-void HedgePolicy::RefundHedge() { tokens_ = std::min(kMaxTokens, tokens_ + 1); }
+void HedgePolicy::RefundHedge() { budget_.Refund(); }
 
-void HedgePolicy::RevokeRefund() { tokens_ = std::max(-kMaxTokens, tokens_ - 1); }
+void HedgePolicy::RevokeRefund() { budget_.RevokeRefund(); }
 
 }  // namespace rpstore::client

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "client/rpc/latency_estimator.h"
+#include "client/rpc/token_budget.h"
 
 namespace rpstore::client {
 
@@ -30,7 +31,6 @@ class HedgePolicy {
   void RevokeRefund();
 
  private:
-  static constexpr double kMaxTokens = 20;
   static constexpr Duration kMinDelay = std::chrono::milliseconds(10);
   // When thousands of clients start together, their separate budgets limit nothing.
   static constexpr Duration kInitialDelay = std::chrono::milliseconds(75);
@@ -40,7 +40,7 @@ class HedgePolicy {
   // Of the latest reply.
   TimePoint last_send_time_;
   TimePoint last_reply_time_;
-  double tokens_ = kMaxTokens;
+  TokenBudget budget_;
 };
 
 }  // namespace rpstore::client

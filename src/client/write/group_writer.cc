@@ -6,12 +6,6 @@ namespace rpstore::client {
 namespace {
 
 constexpr std::size_t kMaxPendingRequests = 8;
-// More than one, so that a single slow request does not block a healthy group.
-constexpr std::size_t kMaxStalledRequests = 2;
-// A part that is sent just before its deadline turns a certain refusal into an unknown outcome. It
-// needs this fraction of the client's timeout, or the second one if the group is overloaded.
-constexpr int kTimeoutPerMinRemainingTime = 25;
-constexpr int kTimeoutPerOverloadMargin = 5;
 
 }  // namespace
 
@@ -34,9 +28,12 @@ void GroupWriter::RequestAdvance() {
 
 TimePoint GroupWriter::Advance(TimePoint now) {
   is_advance_requested_ = false;
-  const Duration min_remaining_time = context_.timeout / kTimeoutPerMinRemainingTime;
   requests_.ReviewRequests(now);
-  RefuseParts(now + min_remaining_time, now);
+  // A part that is sent just before its deadline turns a certain refusal into an unknown outcome.
+  const Duration max_delay = GetMaxQueueDelay(context_.timeout);
+  const Duration min_remaining_time = std::min(caller_.GetStallThreshold(), max_delay);
+  if (RefuseParts(now + min_remaining_time, now) && IsOverloaded(now))
+    shedding_until_ = now + max_delay;
   while (!queue_.empty() && CanSend(now) && SendNextRequest(now)) continue;
   slot_ = nullptr;
 
@@ -58,10 +55,8 @@ bool GroupWriter::IsStalled(TimePoint now) const {
 bool GroupWriter::CanSend(TimePoint now) const {
   if (now < caller_.retry_time()) return false;
   if (requests_.size() == 0) return true;
-  if (!caller_.last_error().ok() || requests_.is_paced()) return false;
-  const bool is_slow =
-      now - requests_.GetOldestAttempt().send_time >= SharedCallerState::kMinStallThreshold;
-  return requests_.size() < (is_slow ? kMaxStalledRequests : kMaxPendingRequests);
+  return caller_.last_error().ok() && !requests_.is_paced() &&
+         requests_.size() < kMaxPendingRequests;
 }
 
 bool GroupWriter::HasBulkBacklog() const {
@@ -178,7 +173,11 @@ bool GroupWriter::RefuseParts(TimePoint limit, TimePoint now) {
   while (is_due()) {
     context_.runtime.HitProbe("client.waiting_write_refused");
     WritePart part = queue_.TakeFront();
-    if (part.history.last_error.code() != reason.code()) part.history.last_error = reason;
+    // A part that has spent its time on misdirections says nothing of a group that it could be sent
+    // to.
+    const StatusCode code = part.history.last_error.code();
+    const bool lacks_owner = code == StatusCode::kMisdirected && IsIdle() && !requests_.is_paced();
+    if (code != reason.code() && !lacks_owner) part.history.last_error = reason;
     dispatcher_.FailPart(part);
   }
   return true;
@@ -188,15 +187,16 @@ bool GroupWriter::RefuseParts(TimePoint limit, TimePoint now) {
 // known to be a standing one, and is kept short, so that it is gone soon after the overload.
 // Batches are exempt: their callers limit the queue by waiting, and would only send them again.
 TimePoint GroupWriter::ShedLoad(TimePoint now) {
-  if (queue_.empty() || !IsOverloaded(now)) return TimePoint::max();
-  const Duration margin = context_.timeout / kTimeoutPerOverloadMargin;
-  const auto get_min_remaining_time = [&] {
-    const bool is_batch = !queue_.empty() && queue_.front().batch->mutations.size() > 1;
-    return now < shedding_until_ && !is_batch ? context_.timeout - margin : margin;
-  };
-  while (RefuseParts(now + get_min_remaining_time(), now)) shedding_until_ = now + margin;
-  return queue_.empty() ? TimePoint::max()
-                        : queue_.front().batch->deadline - get_min_remaining_time();
+  if (now >= shedding_until_ || !IsOverloaded(now)) return TimePoint::max();
+  const Duration max_delay = GetMaxQueueDelay(context_.timeout);
+  while (!queue_.empty() && queue_.front().batch->mutations.size() == 1) {
+    const TimePoint deadline = queue_.front().batch->deadline;
+    const TimePoint refusal_time = deadline - context_.timeout + max_delay;
+    if (now < refusal_time) return refusal_time;
+    RefuseParts(deadline, now);
+    shedding_until_ = now + max_delay;
+  }
+  return TimePoint::max();
 }
 
 TimePoint GroupWriter::WatchForStall(TimePoint now) {
@@ -205,7 +205,7 @@ TimePoint GroupWriter::WatchForStall(TimePoint now) {
   const GroupCaller::Attempt& attempt =
       has_request ? requests_.GetOldestAttempt() : *credit_attempt_;
   const TimePoint stall_time =
-      caller_.GetStallTime(attempt) + (has_request ? Duration{} : 2 * last_credit_wait_);
+      caller_.GetStallTime(attempt) + (has_request ? Duration{} : last_credit_wait_);
   if (now < stall_time) return stall_time;
   const std::string& key = has_request ? requests_.GetOldestKey() : queue_.front().GetFirstKey();
   const auto handle_answer = [this] {

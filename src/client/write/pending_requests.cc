@@ -8,8 +8,6 @@
 namespace rpstore::client {
 namespace {
 
-// A leader whose forwarded answers take longer may be overloaded, and probes would add to its load.
-constexpr Duration kMaxProbedLeaderLatency = std::chrono::milliseconds(50);
 constexpr int kMaxTimeoutExtension = 8;
 
 Status MakeNoReplyStatus(const Peer& target) {
@@ -143,7 +141,7 @@ void PendingRequests::HandleAnswer(RequestList::iterator position, const Result<
   }
   if (is_abandoned) return;
 
-  RecordResult(request, reply, now);
+  RecordResult(request, reply);
   ReplyStatuses statuses(reply);
   for (std::size_t count = 0; count < request.expired_mutation_count; ++count) {
     std::ignore = statuses.TakeNextStatus();
@@ -183,8 +181,7 @@ void PendingRequests::ParseAnswer(const Request& request, const Result<Incoming>
   reply.set_message(status.message());
 }
 
-void PendingRequests::RecordResult(const Request& request, const wire::WriteReply& reply,
-                                   TimePoint now) {
+void PendingRequests::RecordResult(const Request& request, const wire::WriteReply& reply) {
   const GroupCaller::Attempt& attempt = request.attempt;
   const std::chrono::milliseconds retry_after(reply.retry_after_ms());
   if (reply.server_time_us() != 0) shared_.builder.CorrectClock(reply.server_time_us());
@@ -199,9 +196,7 @@ void PendingRequests::RecordResult(const Request& request, const wire::WriteRepl
   for (int count = 0; count < request.mutation_count; ++count) {
     Status status = statuses.TakeNextStatus();
     if (IsFinalWriteCode(status.code(), Mutation::Kind::kPut)) {
-      if (is_forwarded && now - attempt.send_time < kMaxProbedLeaderLatency) {
-        shared_.callers.leaders.ProbeLeader(request.owner.group);
-      }
+      if (is_forwarded) shared_.callers.leaders.ProbeLeader(request.owner.group);
       return caller_.RecordSuccess(attempt);
     }
     if (error.ok() && status.code() != StatusCode::kMisdirected) error = std::move(status);

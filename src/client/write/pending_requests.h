@@ -58,7 +58,7 @@ class PendingRequests {
   void HandleAnswer(RequestList::iterator position, const Result<Incoming>& answer);
   // If the call failed, `reply` gets its error for each mutation.
   void ParseAnswer(const Request& request, const Result<Incoming>& answer, wire::WriteReply& reply);
-  void RecordResult(const Request& request, const wire::WriteReply& reply, TimePoint now);
+  void RecordResult(const Request& request, const wire::WriteReply& reply);
 
   Context& context_;
   SharedWriteState& shared_;

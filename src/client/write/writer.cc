@@ -174,7 +174,7 @@ void Writer::EnqueuePart(QueueId id, WritePart part) {
   std::optional<GroupWriter>& writer = queues_[id].writer;
   if (!writer) {
     writer.emplace(context_, shared_, static_cast<WriteDispatcher&>(*this), id.first, [this, id] {
-      context_.runtime.Defer(guard_.Wrap([this, id] { AdvanceQueue(id); }));
+      context_.runtime.Defer(context_.guard.Wrap([this, id] { AdvanceQueue(id); }));
     });
   }
   writer->EnqueuePart(std::move(part));

@@ -64,7 +64,6 @@ class Writer final : private WriteDispatcher {
   // than an occasional idle expiry.
   std::unique_ptr<Timer> timer_;
   TimePoint timer_time_ = TimePoint::max();
-  CallbackGuard guard_;
 };
 
 }  // namespace rpstore::client

@@ -9,41 +9,58 @@ namespace {
 
 using namespace std::chrono_literals;
 
-class CallQueueTest : public testing::Test {
+class CallQueueTest : public testing::Test, private CallQueue::Receiver {
  protected:
-  static constexpr int kCallsPerIteration = 8;
+  static constexpr std::size_t kIterationCalls = CallQueue::kMaxCallsPerIteration;
 
-  void PushCalls(int count) {
-    for (; count > 0; --count) {
-      queue.PushCall(runtime.Now(), CallQueue::kMaxMutationsPerIteration / kCallsPerIteration,
-                     [this] { ++run_count; });
-    }
+  void PushCalls(std::size_t count) {
+    for (; count > 0; --count) queue.PushCall(*this, {}, nullptr, /*max_delay=*/1s);
   }
 
+  void StartCall(Mutation /*mutation*/, TimePoint /*call_time*/,
+                 std::function<void(Status)> /*done*/) override {
+    ++started_count;
+  }
+  void RefuseCall(std::function<void(Status)> /*done*/) override { ++refused_count; }
+
   SimulatedWorld world{1};
-  Runtime& runtime = world.AddMachine().StartProcess();
+  SimulatedMachine& machine = world.AddMachine();
+  Runtime& runtime = machine.StartProcess();
   CallQueue queue{runtime};
-  int run_count = 0;
+  std::size_t started_count = 0;
+  std::size_t refused_count = 0;
 };
 
-TEST_F(CallQueueTest, BacklogYieldsToOtherTasks) {
-  PushCalls(100);
-  int earlier_count = 0;
-  runtime.Post([&] { earlier_count = run_count; });
+TEST_F(CallQueueTest, BurstYieldsToOtherTasksAndIsNotRefused) {
+  PushCalls(12 * kIterationCalls + 1);
+  std::size_t earlier_count = 0;
+  runtime.Post([&] { earlier_count = started_count; });
   world.RunFor(1s);
-  EXPECT_EQ(earlier_count, kCallsPerIteration);
-  EXPECT_EQ(run_count, 100);
+  EXPECT_EQ(earlier_count, kIterationCalls);
+  EXPECT_EQ(started_count, 12 * kIterationCalls + 1);
 }
 
-TEST_F(CallQueueTest, NeitherAPauseNorABurstAloneIsABacklog) {
-  const TimePoint call_time = runtime.Now();
-  queue.PushCall(call_time, CallQueue::kMinBacklogMutations, [] {});
-  EXPECT_FALSE(queue.HasBacklogSince(call_time + 1s));
+TEST_F(CallQueueTest, PauseWithFewCallsRefusesNone) {
+  machine.Pause();
+  PushCalls(kIterationCalls - 1);
+  world.RunFor(3s);
   PushCalls(1);
-  EXPECT_FALSE(queue.HasBacklogSince(call_time));
-  EXPECT_TRUE(queue.HasBacklogSince(call_time + 1s));
+  machine.Resume();
   world.RunFor(1s);
-  EXPECT_FALSE(queue.HasBacklogSince(runtime.Now()));
+  EXPECT_EQ(started_count, kIterationCalls);
+}
+
+TEST_F(CallQueueTest, CallsAreRefusedOnlyWhileTheBacklogExceedsTheirMaxDelay) {
+  machine.Pause();
+  PushCalls(1);
+  world.RunFor(400ms);
+  PushCalls(10 * kIterationCalls);
+  machine.Resume();
+  world.RunFor(1s);
+  EXPECT_EQ(started_count, 3 * kIterationCalls + 1);
+  PushCalls(10 * kIterationCalls);
+  world.RunFor(1s);
+  EXPECT_EQ(refused_count, 7 * kIterationCalls);
 }
 
 }  // namespace

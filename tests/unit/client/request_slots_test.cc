@@ -35,13 +35,14 @@ TEST_F(RequestSlotsTest, FewPausesLimitNothing) {
 }
 
 TEST_F(RequestSlotsTest, ManyPausesShareTheSlotsWithRequestsUntilTheyCease) {
-  RecordPauses(20, 100ms);
+  RecordPauses(10, 100ms);
+  RecordPauses(10, 1s);
   AwaitSlots(1000);
   EXPECT_EQ(held_slots.size(), RequestSlots::kSlotCount - 20);
   held_slots.pop_back();
   EXPECT_EQ(slots.TryAcquireSlot(), nullptr);
   world.RunFor(100ms);
-  EXPECT_EQ(held_slots.size(), RequestSlots::kSlotCount);
+  EXPECT_EQ(held_slots.size(), RequestSlots::kSlotCount - 10);
   world.RunFor(1s);
   EXPECT_EQ(held_slots.size(), 999);
 }
