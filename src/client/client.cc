@@ -89,10 +89,18 @@ class Client::Implementation final : private client::CallQueue::Receiver {
     RP_CHECK(is_outside_callback);
   }
 
+  // Counts an operation as pending until the returned function has run `done`.
+  template <typename T>
+  auto MakeCompletion(std::function<void(T)> done) {
+    ++reference_count_;
+    return [this, done = std::move(done)](T result) mutable {
+      CompleteOperation(done, std::move(result));
+    };
+  }
+
   // Calls `start(core, completion)` on the I/O thread, where `completion` runs `done`.
   template <typename T, typename Start>
   void Submit(std::function<void(T)> done, Start start) {
-    ++reference_count_;
     loop().Post([this, completion = MakeCompletion(std::move(done)),
                  start = std::move(start)]() mutable { start(GetCore(), std::move(completion)); });
   }
@@ -130,13 +138,10 @@ class Client::Implementation final : private client::CallQueue::Receiver {
     return *core_;
   }
 
-  // Returns a function that runs `done` and releases the reference of its operation.
   template <typename T>
-  auto MakeCompletion(std::function<void(T)> done) {
-    return [this, done = std::move(done)](T result) mutable {
-      if (done) std::exchange(done, nullptr)(std::move(result));
-      ReleaseReference();
-    };
+  void CompleteOperation(std::function<void(T)>& done, T result) {
+    if (done) std::exchange(done, nullptr)(std::move(result));
+    ReleaseReference();
   }
 
   void StartCall(Mutation mutation, TimePoint call_time,
@@ -145,15 +150,15 @@ class Client::Implementation final : private client::CallQueue::Receiver {
     mutations.push_back(std::move(mutation));
     GetCore().Write(
         std::move(mutations),
-        [completion = MakeCompletion(std::move(done))](std::vector<Status> statuses) mutable {
-          completion(std::move(statuses.front()));
+        [this, done = std::move(done)](std::vector<Status> statuses) mutable {
+          CompleteOperation(done, std::move(statuses.front()));
         },
         call_time);
   }
 
   void RefuseCall(std::function<void(Status)> done) override {
-    MakeCompletion(std::move(done))(
-        {StatusCode::kOverloaded, "the client's I/O thread is saturated"});
+    CompleteOperation(done,
+                      Status(StatusCode::kOverloaded, "the client's I/O thread is saturated"));
   }
 
   void ReleaseReference() {
