@@ -73,8 +73,8 @@ def test_unread_responses_delay_only_large_scans(start_cluster):
 
 
 def test_scans_of_an_unavailable_range_do_not_block_a_healthy_one(start_cluster):
-    cluster = start_cluster(6, http=True, init_options=["--bucket-capacity", "64KiB"])
-    cluster.run_command("config", "set", "placement", "scatter")
+    cluster = start_cluster(6, http=True,
+                            init_options=["--bucket-capacity", "64KiB", "--placement", "scatter"])
     cluster.wait_until_groups_are_founded()
     import_records(cluster, make_records("scan/", 3000, value_bytes=1000))
     first, second, node = cluster.find_replicas("scan/")
