@@ -118,9 +118,19 @@ void PendingRequests::AbandonRequest(RequestList::iterator request) {
   request->slot = nullptr;
   abandoned_requests_.splice(abandoned_requests_.end(), requests_, request);
   for (WritePart& part : std::exchange(request->parts, {})) {
+    if (part.batch->erasure == nullptr && part.indexes.size() == part.batch->mutations.size()) {
+      request->whole_batches.push_back(part.batch);
+    }
     part.history.unanswered = true;
     part.history.last_error = MakeNoReplyStatus(request->attempt.target);
     dispatcher_.RoutePart(std::move(part));
+  }
+}
+
+void PendingRequests::ApplyLateReply(const Request& request, const wire::WriteReply& reply) {
+  if (absl::c_count(reply.codes(), ToInteger(StatusCode::kOk)) != request.mutation_count) return;
+  for (const std::weak_ptr<WriteBatch>& reference : request.whole_batches) {
+    if (const auto batch = reference.lock()) dispatcher_.AcknowledgeBatch(*batch);
   }
 }
 
@@ -139,7 +149,7 @@ void PendingRequests::HandleAnswer(RequestList::iterator position, const Result<
     paced_until_ = now + std::chrono::milliseconds(reply.retry_after_ms());
     if (is_paced_) shared_.slots.RecordPause(paced_until_);
   }
-  if (is_abandoned) return;
+  if (is_abandoned) return ApplyLateReply(request, reply);
 
   RecordResult(request, reply);
   ReplyStatuses statuses(reply);

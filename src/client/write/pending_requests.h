@@ -49,12 +49,15 @@ class PendingRequests {
     std::size_t expired_mutation_count = 0;  // They precede those of `parts` in the request.
     std::string expired_key;
     bool is_abandoned = false;
+    // Of an abandoned request: the calls whose mutations were all in it.
+    std::vector<std::weak_ptr<WriteBatch>> whole_batches;
   };
   using RequestList = std::list<Request>;
 
   GroupId FindCurrentOwner(const Request& request) const;
   void ExpireParts(Request& request, TimePoint now);
   void AbandonRequest(RequestList::iterator request);
+  void ApplyLateReply(const Request& request, const wire::WriteReply& reply);
   void HandleAnswer(RequestList::iterator position, const Result<Incoming>& answer);
   // If the call failed, `reply` gets its error for each mutation.
   void ParseAnswer(const Request& request, const Result<Incoming>& answer, wire::WriteReply& reply);
@@ -66,7 +69,7 @@ class PendingRequests {
   GroupCaller& caller_;
   Task on_answer_;
   RequestList requests_;  // By send time.
-  // A late reply still shows that the node is alive, and how slow it is.
+  // A late reply still shows how slow the node is, and may precede that of the resend.
   RequestList abandoned_requests_;
   TimePoint paced_until_;
   bool is_paced_ = false;  // The latest reply had a `retry_after`.

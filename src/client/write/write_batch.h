@@ -48,7 +48,7 @@ struct WriteBatch {
   std::size_t GetWireBytes(std::uint32_t index) const;
 
   std::vector<Mutation> mutations;
-  Callback<std::vector<Status>> done;
+  Callback<std::vector<Status>> done;  // Null once the call has returned.
   TimePoint deadline;
   RangeErasure* erasure = nullptr;  // Set if the only mutation is of kEraseRangeKind.
   std::size_t memory_bytes = 0;

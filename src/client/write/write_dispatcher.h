@@ -32,6 +32,9 @@ class WriteDispatcher {
   virtual void RoutePart(WritePart part) = 0;
   // Gives the mutations of `part` the status that follows from their history.
   virtual void FailPart(const WritePart& part) = 0;
+  // Reports all mutations of `batch` as stored, unless its call has returned. Its parts continue,
+  // and servers deduplicate them.
+  virtual void AcknowledgeBatch(WriteBatch& batch) = 0;
   // Takes a status for each mutation of `part`, and finishes or retries it. A misdirected mutation
   // invalidates its image entry if that is no newer than `refusing_owner`.
   virtual void ApplyStatuses(WritePart part, ReplyStatuses& statuses,

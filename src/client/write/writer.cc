@@ -61,7 +61,15 @@ void Writer::ContinueBatch(const std::shared_ptr<WriteBatch>& batch, MutationInd
   if (!released.empty()) return RoutePart({batch, std::move(released), history});
   if (batch->unfinished_count > 0) return;
   pending_bytes_ -= batch->memory_bytes;
-  context_.DeferCompletion(std::move(batch->done), std::move(batch->statuses));
+  if (!batch->done) return;
+  context_.DeferCompletion(std::exchange(batch->done, nullptr), std::move(batch->statuses));
+}
+
+void Writer::AcknowledgeBatch(WriteBatch& batch) {
+  if (!batch.done) return;
+  context_.runtime.HitProbe("client.late_acknowledgment");
+  context_.DeferCompletion(std::exchange(batch.done, nullptr),
+                           std::vector<Status>(batch.mutations.size()));
 }
 
 void Writer::FailPart(const WritePart& part) {

@@ -39,6 +39,7 @@ class Writer final : private WriteDispatcher {
 
   void RoutePart(WritePart part) override;
   void FailPart(const WritePart& part) override;
+  void AcknowledgeBatch(WriteBatch& batch) override;
   void ApplyStatuses(WritePart part, ReplyStatuses& statuses,
                      const OwnerHint& refusing_owner) override;
 

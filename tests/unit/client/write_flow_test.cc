@@ -128,6 +128,29 @@ TEST_F(WriteFlowTest, EachWriteOfASharedRequestKeepsItsOwnDeadline) {
   EXPECT_THAT(mutation_counts, ElementsAre(4));
 }
 
+TEST_F(WriteFlowTest, LateReplyToAnAbandonedRequestCompletesItsCall) {
+  script.delay = 1s;
+  const Call& call = StartWrite(3);
+  cluster.world.RunFor(100ms);
+  script = {.drop_reply = true};
+  ExpectOutcome(call, StatusCode::kOk);
+  EXPECT_THAT(mutation_counts, ElementsAre(3, 3));
+
+  // The resends neither report a second result nor overwrite a later value.
+  cluster.records[MakeKey(0)] = "later";
+  cluster.world.RunFor(10s);
+  EXPECT_LT(call.latency, 1100ms);
+  EXPECT_EQ(cluster.records[MakeKey(0)], "later");
+}
+
+TEST_F(WriteFlowTest, LateRefusalOfAnAbandonedRequestIsNoResult) {
+  script = {.refusal = StatusCode::kDiskFull, .delay = 1s};
+  const Call& call = StartWrite(1);
+  cluster.world.RunFor(100ms);
+  script = {.drop_reply = true};
+  ExpectOutcome(call, StatusCode::kOutcomeUnknown);
+}
+
 TEST_F(WriteFlowTest, DeniedWriteDoesNotFailTheOtherWritesOfItsRequest) {
   // Like a node whose client has the role inserter.
   cluster.write_hook = [](std::size_t, const wire::WriteRequest& request) {
