@@ -8,8 +8,13 @@ void RequestSlots::SlotReleaser::operator()(RequestSlots* slots) const {
 }
 
 void RequestSlots::RecordPause(TimePoint end_time) {
+  // Outlasts a pause and a slow reply, during which all slots may be taken by requests.
+  constexpr Duration kLimitLifetime = std::chrono::seconds(1);
   ForgetEndedPauses();
   pause_end_times_.push(end_time);
+  if (pause_end_times_.size() >= kMinLimitingPauseCount) {
+    limited_until_ = std::max(limited_until_, end_time + kLimitLifetime);
+  }
 }
 
 RequestSlots::Slot RequestSlots::TryAcquireSlot() {
@@ -32,7 +37,7 @@ bool RequestSlots::HasFreeSlot() {
   };
   if (is_below_limit()) return true;
   ForgetEndedPauses();
-  return is_below_limit() || pause_end_times_.size() < kMinLimitingPauseCount;
+  return is_below_limit() || runtime_.Now() >= limited_until_;
 }
 
 RequestSlots::Slot RequestSlots::AcquireSlot() {
@@ -49,7 +54,9 @@ void RequestSlots::GrantSlots() {
   are_grants_scheduled_ = false;
   for (; !waiters_.empty() && HasFreeSlot(); waiters_.pop_front()) waiters_.front()(AcquireSlot());
   if (waiters_.empty()) return;
-  timer_ = runtime_.Schedule(pause_end_times_.top() - runtime_.Now(), [this] { ScheduleGrants(); });
+  const TimePoint next_time =
+      pause_end_times_.empty() ? limited_until_ : std::min(limited_until_, pause_end_times_.top());
+  timer_ = runtime_.Schedule(next_time - runtime_.Now(), [this] { ScheduleGrants(); });
 }
 
 }  // namespace rpstore::client

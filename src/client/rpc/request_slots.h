@@ -42,6 +42,7 @@ class RequestSlots {
   Runtime& runtime_;
   std::size_t acquired_count_ = 0;
   std::priority_queue<TimePoint, std::vector<TimePoint>, std::greater<>> pause_end_times_;
+  TimePoint limited_until_;
   std::list<Callback<Slot>> waiters_;
   bool are_grants_scheduled_ = false;
   std::unique_ptr<Timer> timer_;

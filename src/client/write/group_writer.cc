@@ -6,6 +6,8 @@ namespace rpstore::client {
 namespace {
 
 constexpr std::size_t kMaxPendingRequests = 8;
+// More than one, so that a single slow request does not block a healthy group.
+constexpr std::size_t kMaxStalledRequests = 2;
 
 }  // namespace
 
@@ -55,8 +57,10 @@ bool GroupWriter::IsStalled(TimePoint now) const {
 bool GroupWriter::CanSend(TimePoint now) const {
   if (now < caller_.retry_time()) return false;
   if (requests_.size() == 0) return true;
-  return caller_.last_error().ok() && !requests_.is_paced() &&
-         requests_.size() < kMaxPendingRequests;
+  if (!caller_.last_error().ok() || requests_.is_paced()) return false;
+  const bool is_slow =
+      now - requests_.GetOldestAttempt().send_time >= SharedCallerState::kMinStallThreshold;
+  return requests_.size() < (is_slow ? kMaxStalledRequests : kMaxPendingRequests);
 }
 
 bool GroupWriter::HasBulkBacklog() const {

@@ -35,14 +35,13 @@ TEST_F(RequestSlotsTest, FewPausesLimitNothing) {
 }
 
 TEST_F(RequestSlotsTest, ManyPausesShareTheSlotsWithRequestsUntilTheyCease) {
-  RecordPauses(10, 100ms);
-  RecordPauses(10, 1s);
+  RecordPauses(20, 100ms);
   AwaitSlots(1000);
   EXPECT_EQ(held_slots.size(), RequestSlots::kSlotCount - 20);
   held_slots.pop_back();
   EXPECT_EQ(slots.TryAcquireSlot(), nullptr);
   world.RunFor(100ms);
-  EXPECT_EQ(held_slots.size(), RequestSlots::kSlotCount - 10);
+  EXPECT_EQ(held_slots.size(), RequestSlots::kSlotCount);
   world.RunFor(1s);
   EXPECT_EQ(held_slots.size(), 999);
 }
