@@ -333,6 +333,7 @@ def parse_options(arguments: Sequence[str] | None = None) -> argparse.Namespace:
                         help="measured time of that scenario, if it differs from --seconds")
     parser.add_argument("--repetitions", type=int, default=1, help="of hot-tail and wide-scan")
     parser.add_argument("--memory-limit", default="256MiB", help="of each server process")
+    parser.add_argument("--buffer-memory", default="0", help="of each server process")
     parser.add_argument("--wide-scan-rate", type=int, default=20, help="per second")
     parser.add_argument("--max-wide-scans", type=int, default=200, help="in progress at once")
     parser.add_argument("--settle-seconds", type=float, default=4,
@@ -348,7 +349,8 @@ def run_scenarios(options: argparse.Namespace, directory: Path, placement: str,
         node_cpus = [[]]
     with Cluster(directory, options.nodes, http=True,
                  init_options=["--placement", placement, "--bucket-capacity", capacity],
-                 server_options=["--memory-limit", options.memory_limit],
+                 server_options=["--memory-limit", options.memory_limit,
+                                 "--buffer-memory", options.buffer_memory],
                  node_cpus=node_cpus, client_cpus=client_cpus) as cluster:
         cluster.wait_until_groups_are_founded()
         print(f"## {options.nodes} nodes, {placement}, {capacity}", flush=True)

@@ -56,7 +56,7 @@ for part in "${parts[@]}"; do
       ;;
     stale)
       run_script "${addressing[@]}" --capacities 32MiB --scenarios stale-clients --splits 2000 \
-        --memory-limit 64MiB --growth-threads 4 --placements balanced scatter
+        --buffer-memory 32MiB --growth-threads 4 --placements balanced scatter
       ;;
     *)
       echo "unknown part '$part'; the head of $0 lists them" >&2

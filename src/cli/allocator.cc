@@ -26,9 +26,9 @@ std::uint64_t ReadResidentBytes() {
   return resident_pages * getpagesize();
 }
 
-void SetMemoryRetention([[maybe_unused]] bool retains_memory) {
+void SetMemoryRetention([[maybe_unused]] std::chrono::milliseconds duration) {
 #ifdef RPSTORE_MIMALLOC
-  const int delay_ms = retains_memory ? 5000 : 25;
+  const auto delay_ms = duration.count();
   if (mi_option_get(mi_option_decommit_delay) == delay_ms) return;
   mi_option_set(mi_option_decommit_delay, delay_ms);
   mi_option_set(mi_option_segment_decommit_delay, delay_ms);
@@ -46,10 +46,18 @@ void MemoryRetentionPolicy::ReportActivity(TimePoint now, bool has_requests) {
   constexpr Duration kRetentionTime = std::chrono::seconds(30);
   // Bursts without requests, such as many nodes joining, also leave free memory resident.
   constexpr Duration kReleasePeriod = std::chrono::seconds(10);
+  // Even a short retention leaves tens of MiB in the heaps of threads that then go idle.
+  constexpr std::uint64_t kMinRetentionHeadroomBytes = std::uint64_t{256} << 20;
+  constexpr std::chrono::milliseconds kShortRetention{25};
   if (has_requests) retention_end_time_ = now + kRetentionTime;
-  const bool is_memory_short = ReadResidentBytes() >= memory_limit_bytes_ / 2;
+  const std::uint64_t resident_bytes = ReadResidentBytes();
+  const bool is_memory_short = resident_bytes >= memory_limit_bytes_ / 2;
   const bool retains_memory = now < retention_end_time_.load() && !is_memory_short;
-  SetMemoryRetention(retains_memory);
+  if (is_memory_short && resident_bytes + kMinRetentionHeadroomBytes > memory_limit_bytes_) {
+    SetMemoryRetention({});
+  } else {
+    SetMemoryRetention(retains_memory ? kLongMemoryRetention : kShortRetention);
+  }
   if (is_memory_short) return ReleaseFreeMemory();
   if (retains_memory || now < next_release_time_.load()) return;
   next_release_time_ = now + kReleasePeriod;

@@ -10,9 +10,11 @@ std::uint64_t ReadResidentBytes();
 
 // The rest has no effect in a build without mimalloc.
 
-// Makes the allocator keep freed memory for reuse, or else return it to the kernel promptly. With
-// retention, a large scan does not fault its buffers in again (journal/scan-latency.md).
-void SetMemoryRetention(bool retains_memory);
+// With this retention, a large scan does not fault its buffers in again (journal/scan-latency.md).
+inline constexpr std::chrono::seconds kLongMemoryRetention{5};
+
+// Makes the allocator keep freed memory for `duration` before it returns it to the kernel.
+void SetMemoryRetention(std::chrono::milliseconds duration);
 
 // Backs the heaps of threads that start later with transparent huge pages. That saves a tenth of a
 // busy load generator's CPU time, but each first touch takes milliseconds in a virtual machine, and

@@ -9,7 +9,7 @@
 #include "cli/command.h"
 
 int main(int argc, char** argv) {
-  rpstore::SetMemoryRetention(true);
+  rpstore::SetMemoryRetention(rpstore::kLongMemoryRetention);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("rpstore"));
   spdlog::cfg::load_env_levels();
   // A server, or a benchmark with thousands of clients, needs many sockets.

@@ -143,14 +143,12 @@ class AssembledNode : public Node {
 // Some memory does not scale with the limit: the program, compaction jobs, deduplication tables and
 // handoff chunks. The remainder is for connections, incomplete frames and allocator overhead. The
 // live WAL is also held in memory, as Raft logs.
-void NodeOptions::SetMemoryLimit(std::uint64_t limit_bytes) {
-  constexpr std::uint64_t kFixedBytes = std::uint64_t{128} << 20;
-  limit_bytes -= std::min(limit_bytes / 2, kFixedBytes);
-  storage.memtable_bytes = limit_bytes / 8;
-  storage.cache_bytes = limit_bytes / 4;
-  group_limits.max_wal_bytes = std::min(limit_bytes / 8, GroupLimits{}.max_wal_bytes);
-  max_pending_write_bytes = std::min(limit_bytes / 32, NodeOptions{}.max_pending_write_bytes);
-  max_scan_reply_bytes = limit_bytes / 8;
+void NodeOptions::SetBufferMemory(std::uint64_t total_bytes) {
+  storage.memtable_bytes = total_bytes / 8;
+  storage.cache_bytes = total_bytes / 4;
+  group_limits.max_wal_bytes = std::min(total_bytes / 8, GroupLimits{}.max_wal_bytes);
+  max_pending_write_bytes = std::min(total_bytes / 32, NodeOptions{}.max_pending_write_bytes);
+  max_scan_reply_bytes = total_bytes / 8;
 }
 
 Result<std::unique_ptr<Node>> Node::Start(Runtime& runtime, NodeOptions options) {

@@ -26,8 +26,8 @@ struct NodeOptions {
   // Optional. Bulk writes get only their minimum share while this returns true.
   std::function<bool()> is_memory_short;
 
-  // Divides `limit_bytes` among memtables, caches, Raft logs and requests.
-  void SetMemoryLimit(std::uint64_t limit_bytes);
+  // Divides `total_bytes` among memtables, caches, Raft logs and requests.
+  void SetBufferMemory(std::uint64_t total_bytes);
 };
 
 // A whole node on one event loop. Destroying it is equivalent to a crash.

@@ -48,8 +48,8 @@ def parse_options(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     parser.add_argument("--placement", default="scatter", help="cluster setting")
     parser.add_argument("--addressing", default="index", help="cluster setting")
     parser.add_argument("--bucket-capacity", default="4KiB", help="cluster setting")
-    parser.add_argument("--memory-limit", default="32MiB",
-                        help="of each server; the minimum causes frequent flushes and checkpoints")
+    parser.add_argument("--buffer-mib", type=int, default=16,
+                        help="of each thread; the minimum causes frequent flushes and checkpoints")
     parser.add_argument("--hot-rate", type=int, default=0,
                         help="unrecorded inserts/s into one route's tail; 8000 starts relays")
     parser.add_argument("--bulk-records", type=int, default=0,
@@ -71,7 +71,13 @@ def run_audit(options: argparse.Namespace, directory: Path,
         wheel.extractall(directory / "python")
     settings = ["--bucket-capacity", options.bucket_capacity, "--placement", options.placement,
                 "--addressing", options.addressing, "--replace-after", REPLACE_AFTER]
-    server_options = ["--threads", options.threads, "--memory-limit", options.memory_limit]
+    buffer_mib = options.buffer_mib * options.threads
+    config = f'buffer-memory = "{buffer_mib}MiB"'
+    (directory / "upgraded_server.toml").write_text(config)
+    if options.old_binary:  # It has no buffer-memory.
+        config = f'memory-limit = "{2 * buffer_mib}MiB"'
+    (directory / "server.toml").write_text(config)
+    server_options = ["--threads", options.threads, "--config", directory / "server.toml"]
     with Cluster(directory, options.nodes, init_options=settings, http=True, network=network,
                  server_options=server_options, server_wrapper=TRACE_WRAPPER,
                  binary_path=options.old_binary and options.old_binary.resolve()) as cluster:

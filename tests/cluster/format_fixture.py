@@ -88,7 +88,7 @@ def write_fixture(name: str) -> None:
     with tempfile.TemporaryDirectory() as directory_name:
         directory = Path(directory_name)
         with Cluster(directory, init_options=["--bucket-capacity", "8MiB"],
-                     server_options=["--memory-limit", "64MiB"]) as cluster:
+                     server_options=["--buffer-memory", "32MiB"]) as cluster:
             _write_records(cluster)
             cluster.run_command("backup", directory / "backup")
             for node in cluster.nodes:

@@ -167,7 +167,7 @@ def test_dashboard_works_with_a_reader_certificate(start_cluster, tmp_path):
 
 
 def test_lost_range_comes_first_among_200_nodes(start_cluster, browser):
-    cluster = start_cluster(200, http=True, server_options=["--memory-limit", "64MiB"])
+    cluster = start_cluster(200, http=True, server_options=["--buffer-memory", "32MiB"])
     cluster.run_command("put", "key", "value")
     replicas = cluster.find_replicas("key")
     serving_node = next(node for node in cluster.nodes if node not in replicas)

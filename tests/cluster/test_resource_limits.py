@@ -1,4 +1,4 @@
-"""A node keeps serving within its limits of descriptors and memory, whatever HTTP clients do."""
+"""A node keeps serving within its limits of descriptors and memory, whatever its clients do."""
 
 import json
 import re
@@ -34,19 +34,20 @@ def measure_peak_resident_bytes(node):
     return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024
 
 
+def fetch_status(node, method, path, body=None, stored_pattern=b"0"):
+    with closing(HTTPConnection(node.http_address, timeout=120)) as connection:
+        connection.request(method, path, body)
+        response = connection.getresponse()
+        content = response.read()
+    ending_pattern = b'("count":50000|"stored":%s)}\n$' % stored_pattern
+    assert response.status != 200 or re.search(ending_pattern, content[-32:])
+    return response.status
+
+
 def test_concurrent_scans_and_bodies_stay_within_the_memory_limit(start_cluster):
     cluster = start_cluster(http=True, server_options=["--memory-limit", "256MiB"])
     node = cluster.nodes[0]
     import_records(cluster, make_records("scan/", 50_000, value_bytes=200))
-
-    def fetch_status(method, path, body=None):
-        with closing(HTTPConnection(node.http_address, timeout=120)) as connection:
-            connection.request(method, path, body)
-            response = connection.getresponse()
-            content = response.read()
-        assert response.status != 200 or content.endswith((b'"count":50000}\n', b'"stored":0}\n'))
-        return response.status
-
     invalid_keys = json.dumps([{"key": "", "value": ""}] * 300_000).encode()
     for request_count, expected_status, request in [
             (60, 200, ("GET", "/v1/records?prefix=scan/")),
@@ -54,22 +55,44 @@ def test_concurrent_scans_and_bodies_stay_within_the_memory_limit(start_cluster)
             (16, 400, ("POST", "/v1/records", b"[{" + b'"":1,' * 1_600_000 + b'"":1}]')),
             (8, 200, ("POST", "/v1/records", [invalid_keys]))]:
         with ThreadPoolExecutor(request_count) as executor:
-            statuses = set(executor.map(lambda _: fetch_status(*request), range(request_count)))
+            statuses = set(executor.map(lambda _: fetch_status(node, *request),
+                                        range(request_count)))
         assert statuses - {429} == {expected_status}
         assert measure_peak_resident_bytes(node) < 256 * 2**20
 
 
+def test_insert_overload_beside_http_traffic_stays_within_the_memory_limit(start_cluster):
+    cluster = start_cluster(http=True, server_options=["--memory-limit", "256MiB"])
+    import_records(cluster, make_records("scan/", 50_000, value_bytes=200))
+    batch = json.dumps(make_records("post/", 25_000, value_bytes=200)).encode()
+    requests = [("GET", "/v1/records?prefix=scan/&timeout=100s")] * 12
+    requests += [("POST", "/v1/records", batch, rb"\d+")] * 2
+    overload = cluster.start_bench("--preload", 0, "--warmup", "0s", "--duration", "8s",
+                                   "--insert-rate", 1_000_000, "--batch", 100, "--scan-rate", 0,
+                                   "--insert-threads", 2, "--timeout", "2s")
+    statuses = set()
+    with ThreadPoolExecutor(len(requests)) as executor:
+        def send_requests():
+            statuses.update(executor.map(lambda request: fetch_status(cluster.nodes[0], *request),
+                                         requests))
+            return 200 in statuses and not overload.process.is_running()
+
+        wait_until(send_requests, "an HTTP request has succeeded and the overload has ended", 300)
+    overload.wait_for_report()
+    assert max(map(measure_peak_resident_bytes, cluster.nodes)) < 256 * 2**20
+
+
 def test_unread_responses_delay_only_large_scans(start_cluster):
-    cluster = start_cluster(http=True, server_options=["--memory-limit", "128MiB"])
+    cluster = start_cluster(http=True, server_options=["--memory-limit", "256MiB"])
     node = cluster.nodes[0]
-    import_records(cluster, make_records("scan/", 2000, value_bytes=10_000))
+    import_records(cluster, make_records("scan/", 3000, value_bytes=10_000))
     with ExitStack() as stack:
         connection = open_socket(stack, node.http_address)
         connection.sendall(b"GET /v1/records HTTP/1.0\r\n\r\n")
         assert connection.recv(12) == b"HTTP/1.0 200"
         assert send_request(node, "GET", "/v1/records", {"timeout": "3s"})[0] == 429
         assert send_request(node, "GET", "/v1/records", {"limit": 10})[1]["count"] == 10
-    assert send_request(node, "GET", "/v1/records")[1]["count"] == 2000
+    assert send_request(node, "GET", "/v1/records")[1]["count"] == 3000
 
 
 def test_scans_of_an_unavailable_range_do_not_block_a_healthy_one(start_cluster):
@@ -104,7 +127,7 @@ def test_scans_of_an_unavailable_range_do_not_block_a_healthy_one(start_cluster)
 
 def test_segment_files_leave_descriptors_for_clients(start_cluster):
     cluster = start_cluster(server_wrapper=["prlimit", "--nofile=128"],
-                            server_options=["--memory-limit", "32MiB"],
+                            server_options=["--buffer-memory", "16MiB"],
                             init_options=["--bucket-capacity", "1MiB"])
     keys = []
 

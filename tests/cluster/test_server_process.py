@@ -35,7 +35,10 @@ def open_socket(node: Node) -> socket.socket:
     (["--listen", "127.0.0.1:99999"], "port from 1 to 65535"),
     (["--join", "depot"], '--join: address "depot"'),
     (["--threads", "0"], "the limit is 1 to 64"),
-    (["--memory-limit", "1MiB"], "the minimum is 32MiB"),
+    (["--memory-limit", "255MiB"], "the minimum is 256MiB"),
+    (["--memory-limit", "512MiB", "--threads", "4"], "the minimum is 640MiB"),
+    (["--memory-limit", "256MiB", "--buffer-memory", "129MiB"], "allow 16MiB to 128MiB"),
+    (["--buffer-memory", "1MiB"], "allow 16MiB to"),
 ])
 def test_bad_option_is_refused_before_any_write(tmp_path: Path, options: list[str],
                                                 expected_message: str) -> None:
@@ -58,7 +61,7 @@ def test_configuration_error_names_its_line(tmp_path: Path, line: str,
 
 def test_flags_override_the_configuration_file(cluster: Cluster, tmp_path: Path) -> None:
     config_path = tmp_path / "rpstore.toml"
-    config_path.write_text('zone = "north"\nthreads = 2\nmemory-limit = "256MiB"\n')
+    config_path.write_text('zone = "north"\nthreads = 2\nmemory-limit = "384MiB"\n')
     node = cluster.add_node("--config", config_path, "--zone", "south")
 
     def list_reported_settings() -> list[tuple[str, int]]:

@@ -86,7 +86,7 @@ class ColdClientTest : public testing::TestWithParam<int> {
                        .configure_node = [](NodeOptions& options) {
                          options.storage = {};
                          options.group_limits = {};
-                         options.SetMemoryLimit(std::uint64_t{2} << 30);
+                         options.SetBufferMemory(std::uint64_t{1920} << 20);
                        }}};
   SimulatedWorld& world_ = cluster_.world();
   int key_count_ = 0;

@@ -40,11 +40,8 @@ NodeOptions MakeNodeOptions(const ServerFlags& flags, std::size_t index, HostId 
                       .http_address = flags.http_address,
                       .host = host};
   if (index > 0) options.join_addresses.push_back(flags.advertise_address);
-  options.SetMemoryLimit(flags.memory_limit.bytes / flags.thread_count);
-  // No write rate would keep a busy node within a lower limit.
-  constexpr std::uint64_t kMinEnforcedLimitBytes = std::uint64_t{256} << 20;
-  options.is_memory_short = [limit_bytes =
-                                 std::max(flags.memory_limit.bytes, kMinEnforcedLimitBytes)] {
+  options.SetBufferMemory(flags.buffer_memory.bytes / flags.thread_count);
+  options.is_memory_short = [limit_bytes = flags.memory_limit.bytes] {
     return ReadResidentBytes() > limit_bytes / 5 * 4;
   };
   options.storage.max_open_files =

@@ -15,7 +15,11 @@ namespace rpstore {
 namespace {
 
 constexpr std::uint64_t kMaxThreads = 64;
-constexpr std::uint64_t kMinMemoryPerThreadBytes = std::uint64_t{32} << 20;
+constexpr std::uint64_t kDefaultMemoryLimitBytes = std::uint64_t{2} << 30;
+// What a saturated event loop may use besides its buffers: deduplication tables, compactions,
+// messages and the allocator's free lists (journal/memory-limit.md).
+constexpr std::uint64_t kOverheadPerThreadBytes = std::uint64_t{128} << 20;
+constexpr std::uint64_t kMinBuffersPerThreadBytes = std::uint64_t{16} << 20;
 
 struct OptionDefinition {
   std::string name;
@@ -32,7 +36,12 @@ std::vector<OptionDefinition> ListOptions(ServerFlags& flags) {
       {"--zone", &flags.zone, "Failure domain; replicas are placed in different zones"},
       {"--http", &flags.http_address, "HOST:PORT for the HTTP API, metrics and dashboard"},
       {"--runtime-dir", &flags.runtime_directory, "Directory on tmpfs for the restart witness"},
-      {"--memory-limit", &flags.memory_limit, "Memory budget of the process"},
+      {"--memory-limit", &flags.memory_limit,
+       "Resident memory of the process: at least 256MiB, plus 128MiB for each further thread; 0 "
+       "means 2GiB, or that minimum if it is higher"},
+      {"--buffer-memory", &flags.buffer_memory,
+       "Part of --memory-limit for memtables, caches, logs and requests; 0 means as much as the "
+       "limit allows"},
       {"--threads", &flags.thread_count, "Event loops; use one for each core"},
       {"--tls-dir", &flags.tls_directory, "Directory from `rpstore cert issue --role node`"},
       {"--pid-file", &flags.pid_path, "File that receives the process id once the node listens"},
@@ -145,6 +154,29 @@ Status ValidateTls(const ServerFlags& flags) {
                     flags.tls_directory, GetRoleName((*tls)->role()));
 }
 
+Status ResolveMemorySizes(ServerFlags& flags) {
+  const std::uint64_t overhead_bytes = flags.thread_count * kOverheadPerThreadBytes;
+  const std::uint64_t min_limit_bytes = overhead_bytes + kOverheadPerThreadBytes;
+  std::uint64_t& limit_bytes = flags.memory_limit.bytes;
+  if (limit_bytes == 0) limit_bytes = std::max(kDefaultMemoryLimitBytes, min_limit_bytes);
+  if (limit_bytes < min_limit_bytes) {
+    return MakeStatus(
+        StatusCode::kInvalidArgument,
+        "--memory-limit is {}; the minimum is {} with --threads {}, because a saturated "
+        "node needs that much. To reduce its usual memory, lower --buffer-memory",
+        FormatSize(limit_bytes), FormatSize(min_limit_bytes), flags.thread_count);
+  }
+  const std::uint64_t min_buffer_bytes = flags.thread_count * kMinBuffersPerThreadBytes;
+  const std::uint64_t max_buffer_bytes = std::max(limit_bytes / 2, limit_bytes - overhead_bytes);
+  std::uint64_t& buffer_bytes = flags.buffer_memory.bytes;
+  if (buffer_bytes == 0) buffer_bytes = max_buffer_bytes;
+  if (min_buffer_bytes <= buffer_bytes && buffer_bytes <= max_buffer_bytes) return Status::Ok();
+  return MakeStatus(StatusCode::kInvalidArgument,
+                    "--buffer-memory is {}; --memory-limit {} and --threads {} allow {} to {}",
+                    FormatSize(buffer_bytes), FormatSize(limit_bytes), flags.thread_count,
+                    FormatSize(min_buffer_bytes), FormatSize(max_buffer_bytes));
+}
+
 }  // namespace
 
 ServerFlags::ServerFlags()
@@ -165,11 +197,7 @@ Status ServerFlags::Resolve(const Command& command) {
     return MakeStatus(StatusCode::kInvalidArgument, "--threads is {}; the limit is 1 to {}",
                       thread_count, kMaxThreads);
   }
-  if (memory_limit.bytes / thread_count < kMinMemoryPerThreadBytes) {
-    return MakeStatus(StatusCode::kInvalidArgument,
-                      "--memory-limit is {}; the minimum is {} for each thread",
-                      FormatSize(memory_limit.bytes), FormatSize(kMinMemoryPerThreadBytes));
-  }
+  RP_RETURN_IF_ERROR(ResolveMemorySizes(*this));
   RP_RETURN_IF_ERROR(ValidateTls(*this));
   return ValidateAddresses(*this);
 }

@@ -25,7 +25,8 @@ struct ServerFlags {
   std::vector<std::string> join_addresses;
   std::string zone;
   std::string http_address;
-  ByteSize memory_limit{std::uint64_t{2} << 30};
+  ByteSize memory_limit{};   // Resolve replaces 0 by the default.
+  ByteSize buffer_memory{};  // Likewise.
   std::uint64_t thread_count = 1;
   std::string tls_directory;
   bool insecure = false;

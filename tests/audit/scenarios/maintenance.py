@@ -44,6 +44,8 @@ def upgrade_nodes(injector: Injector) -> None:
     stop_fault = injector.generator.choice([faults.stop_nodes, faults.kill_nodes])
     with injector.inject_fault(stop_fault, *cluster.nodes):
         assert all(any(cluster.directory.rglob(name)) for name in ("*.wal", "*.seg", "checkpoint"))
+        (cluster.directory / "server.toml").write_text(
+            (cluster.directory / "upgraded_server.toml").read_text())
         for node in cluster.nodes:
             node.command[0] = get_binary_path()
     old_binary_path, cluster.binary_path = cluster.binary_path, get_binary_path()
