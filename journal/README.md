@@ -73,6 +73,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [write-admission](write-admission.md): The first write admission, and the cost of applying an insert.
 - [load-control](load-control.md): Pacing and credits on the server.
 - [client-flow-control](client-flow-control.md): Queues per group, credits and the retry budget in the client.
+- [write-rule-ablation](write-rule-ablation.md): What each write rule of the client gains, late replies, and a saturated I/O thread.
 
 ## Scans
 

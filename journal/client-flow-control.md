@@ -2,7 +2,7 @@
 
 In 0.4.0 each write retried by itself, and a client guessed the servers' capacity from latency. On 600 servers, 256 bulk loaders
 stopped a group for two minutes, and polls for a new leader multiplied a cold start's traffic by eight. This replaces the congestion windows,
-the stall estimate and the three budgets of [client-writes.md](client-writes.md).
+the stall estimate and the three budgets of [client-writes.md](client-writes.md). [write-rule-ablation.md](write-rule-ablation.md) later removed some of these rules.
 
 *Model* is the [fleet model](fleet-model.md), seed 1. *Real* is three processes on a 32-core machine at a load average of 30 to 80, so
 its rates are noisy. Figures are single runs unless several are listed. The servers changed during this work too, so only figures in one table row or
