@@ -19,3 +19,19 @@ run of twelve that fell before the faults, and in these two between the look-up 
 | Preload too little to trigger balancing | Changes the workload |
 | Accept the scan if the route has moved | The test would sometimes assert nothing |
 | Start three nodes, and add the spare after the faults | Chosen. Every group then has the failed nodes, wherever the route is |
+
+## A setting that had not spread yet
+
+`test_scans_of_an_unavailable_range_do_not_block_a_healthy_one` timed out once in CI, in its set-up: no bucket left its first
+group. It ran `config set placement scatter` and then imported 3 MB. On an idle machine both take 100 ms together, and gossip
+pushes a change at most every 200 ms, so the leader can finish its splits under the old policy.
+
+The first guess was that the scatterer drops a handoff whose target has no leader yet. 120 set-ups on a busy machine showed
+nothing, because the import was too slow there. At a raised scheduling priority the race appeared:
+
+| Policy set by | Set-ups | Fewest handoffs (normally 60 to 78) |
+|---|---|---|
+| `config set` | 50 | 15, 18, 33, 34, 35, 52; each within 120 ms of the command |
+| `init --placement` | 50 | 60 |
+
+No set-up had none, so the failure itself was not reproduced. The test now sets the policy at `init`; its workload and assertions are unchanged.
