@@ -92,6 +92,8 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 
 - [import-export](import-export.md): Import, export, backup and restore.
 - [misread-input](misread-input.md): CSV, times and bounds that gave a wrong result without an error.
+- [memory-limit](memory-limit.md): resident memory under combined load, and why a limit below 256 MiB is refused.
+- [overload-cases](overload-cases.md): the eleven loads that broke 0.4.0 on one machine, repeated, with the test of each.
 - [http-limits](http-limits.md): HTTP within a node's limits of memory and file descriptors.
 - [python-client](python-client.md): Interpreter exit and asyncio.
 - [operator-commands](operator-commands.md): `status` and `node remove` without a master.
