@@ -53,6 +53,5 @@ component detected 19; no simulator seeds were run. These five now have tests:
 | An outdated retention setting erases nothing in a gather | The target loses records of its own slots |
 | A checkpoint that was moved away is not replaced | Putting it back rolls the replica back |
 
-A remaining limit: if the inventory is damaged, or not yet written after an upgrade, a missing
-checkpoint looks like an interrupted first snapshot, and the node discards that replica.
-`DamagedInventoryTest` shows that such a node forms no quorum with a stale peer.
+The review also found that a damaged or unwritten inventory hid a missing checkpoint. [That is fixed](missing-files.md#without-a-usable-inventory);
+until then a test showed only that such a node formed no quorum with a stale peer.

@@ -25,8 +25,7 @@ The first option is still needed, for a checkpoint with a wrong checksum. That i
 useless without it, so they are recycled.
 
 The list can go missing too. `identity` therefore has a second format version, which means "there is an inventory". That also keeps
-0.4.0 out, which would delete surplus WAL files without unlisting them. The migrating start has no list yet, and checks only that
-`groups/` and the WAL files are present together.
+0.4.0 out, which would delete surplus WAL files without unlisting them.
 
 Costs: one `open` and `close` after each WAL sync, one per listed file each second, and one rewrite of the list per new
 WAL file or group. A node that has really lost a WAL file or a checkpoint no longer heals itself. It is replaced after
@@ -46,6 +45,23 @@ WAL file or group. A node that has really lost a WAL file or a checkpoint no lon
 
 A whole data directory (or one `thread-N` directory) that is absent at the start is an empty disk: the node gets a new id, and cannot
 vote as its old self.
+
+## Without a usable inventory
+
+A damaged inventory was replaced by a list of the files present, and the upgrade wrote one that listed only `identity` before recovery
+began. In both cases a missing checkpoint looked like an interrupted first snapshot: its segments were deleted and its WAL records recycled.
+
+| Option | Verdict |
+|---|---|
+| Keep the segments and run without the group | Two such nodes fetch a snapshot from a stale third, and the WAL tail is still recycled |
+| Two copies of the inventory | Makes the case rarer, and does nothing for the upgrade |
+| Cross-check state directories, WAL group tails, record chains and the witness | Needed for the upgrade, which has nothing else. Misses the newest WAL file after a reboot |
+| **The cross-check, and a damaged inventory stops the node until the operator confirms** | Chosen. The confirmation is a separate file, because an empty inventory is also what truncation leaves |
+
+The rebuilt list stays in memory until recovery has succeeded; otherwise the second start would trust what the refused first one wrote.
+The cost: a 0.4.0 node that was killed during a first snapshot needs one `touch` to upgrade. The planted bug `trust_rebuilt_inventory`
+restores the old behaviour, and the simulator damages the inventory in 40% of its `absent_files` faults.
+Seed 158 showed that the first version refused an interrupted snapshot even after the confirmation.
 
 ## Tests
 

@@ -2,6 +2,8 @@
 
 #include <absl/strings/numbers.h>
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "group/group.pb.h"
 #include "group/wire_position.h"
@@ -92,6 +94,13 @@ Result<StoredReplica> GroupDirectory::ReadCheckpoint() const {
   if (!raft_state) return MakeError(raft_state.error().AddContext(path));
   stored.raft_state = std::move(*raft_state);
   return stored;
+}
+
+Result<bool> GroupDirectory::HasStateDirectory() const {
+  return runtime_.file_system().ListDirectory(path_).map([](const std::vector<std::string>& names) {
+    return std::ranges::any_of(
+        names, [](const std::string& name) { return name.starts_with(kStatePrefix); });
+  });
 }
 
 Status GroupDirectory::WriteCheckpointNow(const StoredReplica& stored) const {

@@ -37,11 +37,12 @@ class GroupDirectory {
   GroupDirectory(Runtime& runtime, std::shared_ptr<FileInventory> inventory,
                  const std::string& data_directory, GroupId group);
 
-  // Returns the groups that have a directory. Blocks, like the next three methods.
+  // Returns the groups that have a directory. Blocks, like the next four methods.
   static Result<std::vector<GroupId>> ListGroups(FileSystem& file_system,
                                                  const std::string& data_directory);
   // kCorruption only if the file was read and is damaged.
   Result<StoredReplica> ReadCheckpoint() const;
+  Result<bool> HasStateDirectory() const;
   Status WriteCheckpointNow(const StoredReplica& stored) const;
   Status RemoveUnusedStatesNow(const std::string& used_state_directory) const;
 

@@ -7,7 +7,8 @@
 // | No checkpoint, and none is listed    | An interrupted first snapshot; the files are removed |
 // | A file that cannot be read           | The start fails, and nothing is discarded            |
 //
-// FileInventory::Open has already failed the start if a listed file is missing.
+// FileInventory::Open has already failed the start if a listed file is missing. While the inventory
+// is being rebuilt, anything that a missing file could explain fails the start too.
 #include "group/recovery.h"
 
 #include <spdlog/spdlog.h>
@@ -17,12 +18,66 @@
 #include "base/error.h"
 #include "base/planted_bug.h"
 #include "raft/codec.h"
+#include "storage/wal/wal_reader.h"
 
 namespace rpstore::replication {
 namespace {
 
 GroupDirectory MakeGroupDirectory(HostContext& context, GroupId group) {
   return {context.runtime, context.options.inventory, context.options.data_directory, group};
+}
+
+bool MayLackUnlistedFiles(const HostContext& context) {
+  return context.options.inventory->IsRebuilding() && !IsBugPlanted("trust_rebuilt_inventory");
+}
+
+Status MakeMissingCheckpointStatus(const GroupDirectory& directory) {
+  return MakeStatus(StatusCode::kNotFound,
+                    "{} is missing; put it back or, if it is lost or was never written, create it "
+                    "as an empty file, and start the node again",
+                    directory.GetCheckpointPath());
+}
+
+Status RemoveInterruptedSnapshot(HostContext& context, const GroupDirectory& directory) {
+  if (!MayLackUnlistedFiles(context)) return directory.RemoveUnusedStatesNow("");
+  // The files stay until the next start, because CheckWalReferences may still fail this one.
+  if (IsRebuildConfirmed(context.runtime.file_system(), context.options.data_directory)) {
+    return Status::Ok();
+  }
+  const Result<bool> has_state = directory.HasStateDirectory();
+  if (!has_state) return has_state.error();
+  return *has_state ? MakeMissingCheckpointStatus(directory) : Status::Ok();
+}
+
+// Returns kNotFound if the WAL or the witness refers to a checkpoint or a record that is absent.
+// Modifies nothing.
+Status CheckWalReferences(HostContext& context, const RecoveredGroups& groups,
+                          const std::string& wal_directory,
+                          const std::map<GroupId, WalSequence>& sequences) {
+  const auto contents = ReadWal(context.runtime.file_system(), wal_directory, sequences);
+  if (!contents) {
+    const bool is_new_node = groups.empty() && contents.error().code() == StatusCode::kNotFound;
+    return is_new_node ? Status::Ok() : contents.error();
+  }
+  std::vector<GroupId> referenced_groups = context.witness->ListVerifiedGroups();
+  bool lacks_records = !groups.empty();
+  if (contents->newest_batch) {
+    const WalBatch& batch = contents->newest_batch->batch;
+    lacks_records = batch.last_sequence < context.witness->GetSequence();
+    for (const WalLink& tail : batch.group_tails) referenced_groups.push_back(tail.group);
+  }
+  for (const GroupId group : referenced_groups) {
+    if (groups.contains(group)) continue;
+    return MakeMissingCheckpointStatus(MakeGroupDirectory(context, group));
+  }
+  for (const auto& [group, chain] : contents->chains) lacks_records |= chain.damaged;
+  const bool is_loss_confirmed = std::ranges::any_of(
+      contents->files, [](const WalFile& file) { return file.id == 0 && file.size_bytes == 0; });
+  if (!lacks_records || is_loss_confirmed) return Status::Ok();
+  return MakeStatus(StatusCode::kNotFound,
+                    "a file of {0} is missing or damaged; put it back or, if it is lost, create "
+                    "the empty file {0}/0000000000000000.wal, and start the node again",
+                    wal_directory);
 }
 
 Status ReadCheckpoints(HostContext& context, RecoveredGroups& groups) {
@@ -37,7 +92,7 @@ Status ReadCheckpoints(HostContext& context, RecoveredGroups& groups) {
       RP_RETURN_IF_ERROR(directory.RemoveUnusedStatesNow(stored->state_directory));
       groups[group] = std::move(*stored);
     } else if (stored.error().code() == StatusCode::kNotFound) {
-      RP_RETURN_IF_ERROR(directory.RemoveUnusedStatesNow(""));
+      RP_RETURN_IF_ERROR(RemoveInterruptedSnapshot(context, directory));
       continue;
     } else if (stored.error().code() == StatusCode::kCorruption ||
                IsBugPlanted("discard_unreadable_checkpoint")) {
@@ -71,6 +126,9 @@ Status OpenWal(HostContext& context, const RecoveredGroups& groups, WalRecovery&
                      .inventory = context.options.inventory};
   options.max_file_bytes = std::max(options.initial_file_bytes,
                                     std::min(options.max_file_bytes, limits.max_wal_bytes / 8));
+  if (MayLackUnlistedFiles(context)) {
+    RP_RETURN_IF_ERROR(CheckWalReferences(context, groups, options.directory, sequences));
+  }
   auto wal = Wal::Open(context.runtime, context.metrics.registry, *context.witness, options,
                        sequences, recovery);
   if (!wal) return wal.error();

@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
-#include <spdlog/spdlog.h>
 
 #include <tuple>
 
@@ -30,6 +29,11 @@ Status CheckFileExists(FileSystem& file_system, const std::string& path) {
   return file.error().code() == StatusCode::kNotFound ? MakeMissingFileStatus(path) : file.error();
 }
 
+bool IsRebuildConfirmed(FileSystem& file_system, const std::string& directory) {
+  const std::string path = fmt::format("{}/{}", directory, kRebuildConfirmationName);
+  return file_system.OpenFile(path, OpenMode::kExisting).has_value();
+}
+
 Result<std::shared_ptr<FileInventory>> FileInventory::Open(FileSystem& file_system,
                                                            const std::string& directory) {
   auto inventory = std::make_shared<FileInventory>(file_system, directory);
@@ -40,12 +44,8 @@ Result<std::shared_ptr<FileInventory>> FileInventory::Open(FileSystem& file_syst
 Status FileInventory::Load() {
   const Result<std::string> payload = ReadCheckedFile(file_system_, path_, kInventoryFormatVersion);
   if (!payload && payload.error().code() == StatusCode::kNotFound) return Status::Ok();
-  if (!payload && payload.error().code() != StatusCode::kCorruption) return payload.error();
+  if (!payload) return payload.error();
   is_stored_ = true;
-  if (!payload) {
-    spdlog::warn("{} is damaged; it will list the files that are present", path_);
-    return Status::Ok();
-  }
   relative_paths_ = absl::StrSplit(*payload, '\n', absl::SkipEmpty());
   // After a process crash the last rename may be visible but not yet durable.
   RP_RETURN_IF_ERROR(file_system_.SyncDirectory(GetParentDirectory(path_)));
@@ -53,6 +53,24 @@ Status FileInventory::Load() {
     RP_RETURN_IF_ERROR(CheckFileExists(file_system_, prefix_ + relative_path));
   }
   return Status::Ok();
+}
+
+std::shared_ptr<FileInventory> FileInventory::StartRebuild(FileSystem& file_system,
+                                                           const std::string& directory) {
+  auto inventory = std::make_shared<FileInventory>(file_system, directory);
+  inventory->is_rebuilding_ = true;
+  return inventory;
+}
+
+Status FileInventory::FinishRebuild() {
+  const std::lock_guard lock(mutex_);
+  is_rebuilding_ = false;
+  return SaveIfChanged();
+}
+
+bool FileInventory::IsRebuilding() {
+  const std::lock_guard lock(mutex_);
+  return is_rebuilding_;
 }
 
 Status FileInventory::CheckStored() {
@@ -105,7 +123,7 @@ Status FileInventory::CheckAllFiles() {
 }
 
 Status FileInventory::SaveIfChanged() {
-  if (!is_changed_) return Status::Ok();
+  if (!is_changed_ || is_rebuilding_) return Status::Ok();
   // A file that was moved away would replace the new version when it is put back.
   if (is_stored_) RP_RETURN_IF_ERROR(CheckFileExists(file_system_, path_));
   RP_RETURN_IF_ERROR(WriteCheckedFile(file_system_, path_, kInventoryFormatVersion,

@@ -13,6 +13,10 @@ namespace rpstore {
 // Returns kNotFound if `path` does not exist, and another error if that is unknown. Blocks.
 Status CheckFileExists(FileSystem& file_system, const std::string& path);
 
+// The operator creates this file in a data directory to confirm that no file is moved away.
+inline constexpr std::string_view kRebuildConfirmationName = "rebuild-inventory";
+bool IsRebuildConfirmed(FileSystem& file_system, const std::string& directory);
+
 // The durable list of the files that a data directory must contain. It distinguishes a missing file
 // from one that never existed. A file is listed after it is durable and before anything depends on
 // it, and is unlisted before its deletion. Every `path` starts with the directory. All methods
@@ -20,11 +24,19 @@ Status CheckFileExists(FileSystem& file_system, const std::string& path);
 class FileInventory {
  public:
   // Reads `directory`/inventory, or starts an empty list if there is none. Returns kNotFound if a
-  // listed file is missing. Modifies nothing.
+  // listed file is missing, and kCorruption if the list is damaged. Modifies nothing.
   static Result<std::shared_ptr<FileInventory>> Open(FileSystem& file_system,
                                                      const std::string& directory);
   FileInventory(FileSystem& file_system, const std::string& directory)
       : file_system_(file_system), prefix_(directory + "/"), path_(prefix_ + "inventory") {}
+
+  // Returns an empty list for a directory with data but no usable inventory. It stays in memory
+  // until FinishRebuild, so a failed start leaves no partial list that the next one would trust.
+  static std::shared_ptr<FileInventory> StartRebuild(FileSystem& file_system,
+                                                     const std::string& directory);
+  Status FinishRebuild();
+  // While this is true, an absent file may be a missing one although it is not listed.
+  bool IsRebuilding();
 
   // Returns kNotFound unless the inventory file was read or written.
   Status CheckStored();
@@ -51,6 +63,7 @@ class FileInventory {
   std::mutex mutex_;
   std::set<std::string> relative_paths_;
   bool is_stored_ = false;
+  bool is_rebuilding_ = false;
   // The file may differ from relative_paths_.
   bool is_changed_ = false;
 };

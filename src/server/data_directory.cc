@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/error.h"
+#include "base/planted_bug.h"
 
 namespace rpstore {
 namespace {
@@ -17,33 +18,20 @@ constexpr std::uint32_t kVersionWithInventory = 2;
 constexpr std::array<std::string_view, 2> kStateFileNames = {"membership", "init_ballot"};
 constexpr Duration kCheckPeriod = std::chrono::seconds(1);
 
-// An empty directory gets a new id, so a node that lost its disk is never taken for its old self.
-Status CheckHasNoNodeData(FileSystem& file_system, const std::string& directory) {
+// Returns kNotFound, naming the absent `missing_name`, if `directory` holds any data of a node.
+Status CheckHasNoNodeData(FileSystem& file_system, const std::string& directory,
+                          std::string_view missing_name) {
   const auto names = file_system.ListDirectory(directory);
   if (!names) return names.error();
   for (const std::string& name : *names) {
     if (name != "wal" && name != "groups" && !absl::c_linear_search(kStateFileNames, name))
       continue;
     return MakeStatus(StatusCode::kNotFound,
-                      "{0}/identity is missing although {0}/{1} exists; put it back, or move the "
+                      "{0}/{2} is missing although {0}/{1} exists; put it back, or move the "
                       "directory away to start as a new node",
-                      directory, name);
+                      directory, name, missing_name);
   }
   return Status::Ok();
-}
-
-// Detects what can be detected without an inventory: a node creates groups/, then a WAL file, and
-// then its first replica.
-Status CheckLayout(FileSystem& file_system, const std::string& directory) {
-  const auto groups = file_system.ListDirectory(directory + "/groups");
-  const auto wal_files = file_system.ListDirectory(directory + "/wal");
-  if (!groups) return wal_files ? groups.error() : Status::Ok();
-  if (groups->empty()) return Status::Ok();
-  if (!wal_files) return wal_files.error();
-  if (absl::c_any_of(*wal_files, [](const std::string& name) { return name.ends_with(".wal"); })) {
-    return Status::Ok();
-  }
-  return MakeStatus(StatusCode::kNotFound, "the files of {}/wal are missing", directory);
 }
 
 }  // namespace
@@ -54,13 +42,9 @@ Status DataDirectory::Open() {
   auto lock = file_system.LockFile(path_ + "/lock");
   if (!lock) return lock.error().AddContext("cannot lock the data directory");
   lock_ = std::move(*lock);
-  auto inventory = FileInventory::Open(file_system, path_);
-  if (!inventory) return inventory.error();
-  inventory_ = std::move(*inventory);
   return LoadOrCreateIdentity();
 }
 
-// A new directory passes through the first version, so one migration completes both.
 Status DataDirectory::LoadOrCreateIdentity() {
   FileSystem& file_system = runtime_.file_system();
   Result<std::string> stored = ReadCheckedFile(file_system, identity_path_, kVersionWithInventory);
@@ -69,24 +53,53 @@ Status DataDirectory::LoadOrCreateIdentity() {
     auto previous = ReadCheckedFile(file_system, identity_path_, kVersionWithoutInventory);
     if (previous || previous.error().code() != StatusCode::kInvalidArgument) stored = previous;
   }
-  if (stored) {
-    std::uint64_t id = 0;
-    if (!absl::SimpleHexAtoi(*stored, &id)) {
-      return MakeStatus(StatusCode::kCorruption, "{} holds no node id", identity_path_);
-    }
-    node_id_ = NodeId{id};
-    if (requires_inventory) return inventory_->CheckStored();
-    RP_RETURN_IF_ERROR(CheckLayout(file_system, path_));
-  } else {
-    if (stored.error().code() != StatusCode::kNotFound) return stored.error();
-    RP_RETURN_IF_ERROR(CheckHasNoNodeData(file_system, path_));
-    node_id_ = NodeId{runtime_.random()() | 1};
-    RP_RETURN_IF_ERROR(WriteIdentity(kVersionWithoutInventory));
+  if (!stored) {
+    return stored.error().code() == StatusCode::kNotFound ? CreateIdentity() : stored.error();
   }
-  // A process crash may have left the name of the identity file unsynced.
-  RP_RETURN_IF_ERROR(file_system.SyncDirectory(path_));
+  std::uint64_t id = 0;
+  if (!absl::SimpleHexAtoi(*stored, &id)) {
+    return MakeStatus(StatusCode::kCorruption, "{} holds no node id", identity_path_);
+  }
+  node_id_ = NodeId{id};
+  return requires_inventory ? LoadInventory() : StartInventoryRebuild();
+}
+
+// An empty directory gets a new id, so a node that lost its disk is never taken for its old self.
+// It passes through the first version, so the migration completes an interrupted creation.
+Status DataDirectory::CreateIdentity() {
+  RP_RETURN_IF_ERROR(CheckHasNoNodeData(runtime_.file_system(), path_, "identity"));
+  node_id_ = NodeId{runtime_.random()() | 1};
+  RP_RETURN_IF_ERROR(WriteIdentity(kVersionWithoutInventory));
+  inventory_ = std::make_shared<FileInventory>(runtime_.file_system(), path_);
   RP_RETURN_IF_ERROR(inventory_->Add(identity_path_));
   return WriteIdentity(kVersionWithInventory);
+}
+
+Status DataDirectory::LoadInventory() {
+  auto inventory = FileInventory::Open(runtime_.file_system(), path_);
+  if (inventory) {
+    inventory_ = std::move(*inventory);
+    return inventory_->CheckStored();
+  }
+  if (inventory.error().code() != StatusCode::kCorruption) return inventory.error();
+  // Some missing files, such as the newest of the WAL, leave no trace in the others.
+  if (IsRebuildConfirmed(runtime_.file_system(), path_) ||
+      IsBugPlanted("trust_rebuilt_inventory")) {
+    return StartInventoryRebuild();
+  }
+  return MakeStatus(StatusCode::kCorruption,
+                    "{}/inventory is damaged, so a missing file could go unnoticed; put back any "
+                    "file that was moved, create the empty file {}/{} and start the node again",
+                    path_, path_, kRebuildConfirmationName);
+}
+
+// A node creates groups/ before its other data. RecoverGroups checks the files below it.
+Status DataDirectory::StartInventoryRebuild() {
+  inventory_ = FileInventory::StartRebuild(runtime_.file_system(), path_);
+  const auto groups = runtime_.file_system().ListDirectory(path_ + "/groups");
+  if (groups) return Status::Ok();
+  if (groups.error().code() != StatusCode::kNotFound) return groups.error();
+  return CheckHasNoNodeData(runtime_.file_system(), path_, "groups");
 }
 
 Status DataDirectory::WriteIdentity(std::uint32_t format_version) {
@@ -99,11 +112,18 @@ Status DataDirectory::StartMonitoring() {
   if (!names) return names.error();
   std::vector<std::string> paths = {identity_path_};
   for (const std::string& name : *names) {
-    if (absl::c_linear_search(kStateFileNames, name)) paths.push_back(path_ + "/" + name);
+    const std::string path = path_ + "/" + name;
+    if (absl::c_linear_search(kStateFileNames, name)) paths.push_back(path);
+    // A confirmation must not apply to later damage.
+    if (name == kRebuildConfirmationName) RP_RETURN_IF_ERROR(runtime_.file_system().Remove(path));
   }
   check_timer_ = runtime_.ScheduleRepeating(kCheckPeriod, [this] { StartCheck(); });
   RP_RETURN_IF_ERROR(runtime_.file_system().SyncDirectory(path_));
-  return inventory_->AddRecovered(paths);
+  RP_RETURN_IF_ERROR(inventory_->AddRecovered(paths));
+  if (!inventory_->IsRebuilding()) return Status::Ok();
+  runtime_.HitProbe("server.inventory_rebuilt");
+  RP_RETURN_IF_ERROR(inventory_->FinishRebuild());
+  return WriteIdentity(kVersionWithInventory);
 }
 
 void DataDirectory::StartCheck() {

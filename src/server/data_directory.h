@@ -27,6 +27,9 @@ class DataDirectory {
 
  private:
   Status LoadOrCreateIdentity();
+  Status CreateIdentity();
+  Status LoadInventory();
+  Status StartInventoryRebuild();
   Status WriteIdentity(std::uint32_t format_version);
   void StartCheck();
 

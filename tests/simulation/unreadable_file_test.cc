@@ -86,26 +86,82 @@ INSTANTIATE_TEST_SUITE_P(
                                      "/inventory", "/membership"),
                      testing::Values(std::nullopt, FileOperation::kOpen, FileOperation::kRead)));
 
-// The parameter is a substring of the paths whose absence the inventory cannot reveal.
-class DamagedInventoryTest : public UnreadableFileTest,
-                             public testing::WithParamInterface<std::string> {};
+enum class InventoryState : std::uint8_t { kDamaged, kNotYetWritten };
 
-TEST_P(DamagedInventoryTest, NodeWithMissingFilesFormsNoQuorumWithAStalePeer) {
+// Parameters: a substring of the paths of the absent files; the state of the inventory.
+class UnusableInventoryTest
+    : public UnreadableFileTest,
+      public testing::WithParamInterface<std::tuple<std::string, InventoryState>> {
+ protected:
+  static void RevertToFirstFormat(SimulatedMachine& machine) {
+    FileSystem& file_system = machine.StartProcess().file_system();
+    const std::string identity = ReadCheckedFile(file_system, "/data/identity", 2).value();
+    ASSERT_TRUE(WriteCheckedFile(file_system, "/data/identity", 1, identity).ok());
+    ASSERT_TRUE(file_system.Remove("/data/inventory").ok());
+    machine.Crash();
+  }
+
+  // Starts the nodes twice, because the second start must not trust what the first one wrote.
+  void RunWithFault(const std::vector<std::size_t>& node_indexes) {
+    const auto& [path_substring, state] = GetParam();
+    for (const std::size_t index : node_indexes) {
+      SimulatedMachine& machine = cluster_.machine(index);
+      if (state == InventoryState::kDamaged) {
+        ASSERT_TRUE(machine.disk().FlipRandomBit("/inventory"));
+      } else {
+        RevertToFirstFormat(machine);
+      }
+      machine.disk().HideFiles(path_substring);
+    }
+    for (int attempt = 0; attempt < 2; ++attempt) {
+      for (const std::size_t index : node_indexes) EXPECT_FALSE(cluster_.StartNode(index).ok());
+      cluster_.world().RunFor(1s);
+      for (const std::size_t index : node_indexes) cluster_.machine(index).Crash();
+    }
+    for (const std::size_t index : node_indexes)
+      RestoreFilesAndConfirm(cluster_.machine(index).disk());
+  }
+};
+
+TEST_P(UnusableInventoryTest, OnOneNodeKeepsTheWriteThatItsPeerLacks) {
   cluster_.machine(2).Crash();
   ASSERT_TRUE(client_.Put("key", "new").ok());
   cluster_.machine(0).Crash();
   cluster_.machine(1).Crash();
-  ASSERT_TRUE(cluster_.machine(0).disk().FlipRandomBit("/inventory"));
-  for (const std::string& path : cluster_.machine(0).disk().ListFiles(GetParam())) {
-    cluster_.machine(0).disk().Remove(path);
-  }
+  RunWithFault({0});
   ASSERT_TRUE(cluster_.StartNode(0).ok() && cluster_.StartNode(2).ok());
   cluster_.world().RunFor(10s);
-  EXPECT_FALSE(client_.Get("key").has_value());
+  EXPECT_EQ(client_.Get("key"), "new");
   ExpectIntactAfterHealing("new");
 }
 
-INSTANTIATE_TEST_SUITE_P(FileKinds, DamagedInventoryTest, testing::Values("/checkpoint", ".wal"));
+TEST_P(UnusableInventoryTest, OnAllNodesAfterARebootKeepsTheWrite) {
+  ASSERT_TRUE(client_.Put("key", "new").ok());
+  for (const std::size_t index : {0, 1, 2}) cluster_.machine(index).CutPower();
+  RunWithFault({0, 1, 2});
+  ExpectIntactAfterHealing("new");
+  EXPECT_THAT(cluster_.machine(0).disk().ListFiles("rebuild-inventory"), testing::IsEmpty());
+  RestartAllNodes([](SimulatedDisk& /*disk*/) {});
+  EXPECT_EQ(cluster_.world().GetProbeCount("server.inventory_rebuilt"), 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    FileKinds, UnusableInventoryTest,
+    testing::Combine(testing::Values("/checkpoint", "/groups/", "/groups", ".wal", "/wal"),
+                     testing::Values(InventoryState::kDamaged, InventoryState::kNotYetWritten)));
+
+TEST_F(UnreadableFileTest, RebuildAcceptsALostWalOnlyAfterItIsDeclaredLost) {
+  ASSERT_TRUE(client_.Put("key", "new").ok());
+  cluster_.machine(0).Crash();
+  SimulatedDisk& disk = cluster_.machine(0).disk();
+  ASSERT_TRUE(disk.FlipRandomBit("/inventory"));
+  for (const std::string& path : disk.ListFiles(".wal")) disk.Remove(path);
+  RestoreFilesAndConfirm(disk);
+  const std::string empty_file_path = "/data/wal/0000000000000000.wal";
+  EXPECT_THAT(cluster_.StartNode(0).ToString(), testing::HasSubstr(empty_file_path));
+  ASSERT_TRUE(disk.OpenFile(empty_file_path, OpenMode::kCreateOrTruncate));
+  ExpectIntactAfterHealing("new");
+}
 
 TEST_F(UnreadableFileTest, FailureToOpenSegmentsMarksNoReplicaAsDamaged) {
   RestartAllNodes([](SimulatedDisk& disk) { disk.InjectErrors({".seg", FileOperation::kOpen}); });

@@ -94,6 +94,8 @@ bool Witness::IsDiskCurrent(Incarnation incarnation, WalSequence sequence) const
   return layout.incarnation == incarnation && layout.sequence <= sequence;
 }
 
+WalSequence Witness::GetSequence() const { return GetLayout(*file_).sequence; }
+
 void Witness::ClearVerifiedBits() {
   for (std::atomic<GroupId>& slot : GetLayout(*file_).verified_groups) slot = GroupId{};
 }

@@ -36,6 +36,8 @@ class Witness {
   void SetCheckpointSequence(GroupId group, WalSequence sequence);
   // Returns zero unless `group` is verified.
   WalSequence GetCheckpointSequence(GroupId group) const;
+  // Returns the last sequence that was durable since the machine booted, or zero.
+  WalSequence GetSequence() const;
 
   // The remaining methods are for Wal.
   // Returns whether a disk with this last incarnation and sequence has every acknowledged record.

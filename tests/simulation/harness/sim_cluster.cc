@@ -96,6 +96,13 @@ SimClient& SimCluster::AddClient(ClientOptions options) {
                                std::move(options), history_);
 }
 
+void RestoreFilesAndConfirm(SimulatedDisk& disk) {
+  disk.RestoreHiddenFiles();
+  // Both calls fail on a wiped disk, which needs no confirmation.
+  std::ignore = disk.OpenFile("/data/rebuild-inventory", OpenMode::kCreateOrTruncate);
+  std::ignore = disk.SyncDirectory("/data");
+}
+
 Status SimCluster::HealAll() {
   world_.network().HealAllLinks();
   world_.network().SetConditions({});

@@ -120,4 +120,7 @@ class SimCluster {
   SimLogger logger_;
 };
 
+// Acts as an operator who puts the hidden files back, and allows a damaged inventory's rebuild.
+void RestoreFilesAndConfirm(SimulatedDisk& disk);
+
 }  // namespace rpstore

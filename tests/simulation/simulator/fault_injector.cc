@@ -44,6 +44,9 @@ Status FaultInjector::Stop() {
   spdlog::warn("FAULTS END");
   guard_.CancelAll();
   cluster_.world().network().SetFrameFilter(nullptr);
+  for (const std::size_t index : nodes_with_file_faults_) {
+    RestoreFilesAndConfirm(cluster_.machine(index).disk());
+  }
   Status status = cluster_.HealAll();
   // A node exits when it sees the result of a failed file operation, which may be after this.
   cluster_.world().ScheduleAction(1s, [this] {

@@ -71,7 +71,7 @@ class FaultInjector {
   void HideFiles(std::size_t node_index);
   // Applies a temporary fault to the disk of `node_index` or to all disks, often across a restart.
   void InjectFileFault(std::size_t node_index, absl::FunctionRef<void(SimulatedDisk&)> inject,
-                       void (SimulatedDisk::*undo)());
+                       void (*undo)(SimulatedDisk&));
   void OverloadCluster(std::size_t node_index);
   void ChangeSetting(std::size_t node_index);
   void SplitIndexPage(std::size_t node_index);

@@ -220,22 +220,25 @@ void FaultInjector::FailFileOperations(std::size_t node_index) {
   spdlog::warn("FAULT fails operations on '{}'", rule.path_substring);
   InjectFileFault(
       node_index, [&](SimulatedDisk& disk) { disk.InjectErrors(rule); },
-      &SimulatedDisk::ClearErrors);
+      [](SimulatedDisk& disk) { disk.ClearErrors(); });
 }
 
 void FaultInjector::HideFiles(std::size_t node_index) {
   const std::string substring = DrawPathSubstring(cluster_.machine(node_index).disk(), random_);
-  spdlog::warn("FAULT hides '{}'", substring);
+  const bool damages_inventory = random_.DrawBoolean(0.4);
+  spdlog::warn("FAULT hides '{}', damages_inventory={}", substring, damages_inventory);
   const auto hide_files = [&](SimulatedDisk& disk) {
     disk.RestoreHiddenFiles();  // Several kinds together could add up to an empty disk.
+    disk.Remove("/data/rebuild-inventory");
+    if (damages_inventory) disk.FlipRandomBit("/inventory");
     disk.HideFiles(substring);
   };
-  InjectFileFault(node_index, hide_files, &SimulatedDisk::RestoreHiddenFiles);
+  InjectFileFault(node_index, hide_files, RestoreFilesAndConfirm);
 }
 
 void FaultInjector::InjectFileFault(std::size_t node_index,
                                     absl::FunctionRef<void(SimulatedDisk&)> inject,
-                                    void (SimulatedDisk::*undo)()) {
+                                    void (*undo)(SimulatedDisk&)) {
   const bool affects_all_nodes = random_.DrawBoolean(0.4);
   const bool restarts = random_.DrawBoolean(0.6);
   const bool reboots = random_.DrawBoolean();
@@ -245,7 +248,7 @@ void FaultInjector::InjectFileFault(std::size_t node_index,
     if (restarts) reboots ? CutPower(index) : CrashProcess(index);
     inject(disk);
     nodes_with_file_faults_.insert(index);
-    ScheduleUndo([&disk, undo] { (disk.*undo)(); });
+    ScheduleUndo([&disk, undo] { undo(disk); });
     if (!restarts) continue;
     cluster_.world().ScheduleAction(
         1ms, guard_.Wrap([this, index] { std::ignore = cluster_.StartNode(index); }));
