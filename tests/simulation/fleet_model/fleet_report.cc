@@ -64,9 +64,11 @@ void FleetReport::StartCountingMessages() {
   cluster_.world().network().SetFrameFilter(
       [this](const SimulatedMachine& from, const SimulatedMachine& to, const Slice& frame) {
         const bool is_internal = std::max(from.index(), to.index()) < cluster_.node_count();
-        MessageCounters& counters = messages_[{DecodeFrame(frame)->header.type, is_internal}];
-        ++counters.frame_count;
-        counters.size_bytes += frame.size();
+        const MessageKind kind(DecodeFrame(frame)->header.type, is_internal);
+        messages_[kind].AddFrame(frame.size());
+        for (const std::size_t index : {from.index(), to.index()}) {
+          if (index < cluster_.node_count()) server_messages_[index][kind].AddFrame(frame.size());
+        }
         return FrameFault{};
       });
 }
@@ -99,7 +101,22 @@ void FleetReport::PrintSecond(int second_index, const RequestStatistics& second)
       increase.clients.messages, increase.clients.retries, increase.clients.forwards,
       increase.election_count, increase.handoff_count, get_busy_percent(cluster_.node_count() / 2),
       get_busy_percent(0), get_backlog(most_delayed), most_delayed.index);
+  if (!server_messages_.empty()) {
+    PrintServerMessages(most_delayed.index);
+    if (increase.servers[0].index != most_delayed.index)
+      PrintServerMessages(increase.servers[0].index);
+    server_messages_.clear();
+  }
   std::ignore = std::fflush(stdout);
+}
+
+void FleetReport::PrintServerMessages(std::size_t index) {
+  fmt::print("      node{}:", index);
+  for (const auto& [kind, counters] : server_messages_[index]) {
+    fmt::print(" {}{}={}/{}", kind.second ? 's' : 'c', ToInteger(kind.first), counters.frame_count,
+               counters.size_bytes / kKilobyte);
+  }
+  fmt::print("\n");
 }
 
 void FleetReport::PrintRequests() const {

@@ -44,11 +44,20 @@ class FleetReport {
   struct MessageCounters {
     std::uint64_t frame_count = 0;
     std::uint64_t size_bytes = 0;
+
+    void AddFrame(std::size_t frame_bytes) {
+      ++frame_count;
+      size_bytes += frame_bytes;
+    }
   };
+  // The type, and whether both ends are servers.
+  using MessageKind = std::pair<MessageType, bool>;
+  using MessageTable = std::map<MessageKind, MessageCounters>;
 
   Counters ReadCounters() const;
   // Returns the increase of the counters since `earlier`, with the busiest server first.
   Counters ComputeIncrease(const Counters& earlier) const;
+  void PrintServerMessages(std::size_t index);
 
   SimCluster& cluster_;
   const std::vector<SimClient*> clients_;
@@ -56,8 +65,8 @@ class FleetReport {
   Counters summary_start_;
   SimulatedWorld::ProbeCounts summary_start_probes_;
   RequestStatistics summary_;
-  // By type, and by whether both ends are servers.
-  std::map<std::pair<MessageType, bool>, MessageCounters> messages_;
+  MessageTable messages_;
+  std::map<std::size_t, MessageTable> server_messages_;  // Of the current second, by server index.
 };
 
 }  // namespace rpstore::fleet_model
