@@ -139,16 +139,14 @@ const Peer& ClusterView::ChooseNode(GroupId group, const RetryState& retry, std:
 
 const Peer& ClusterView::ChooseContact(GroupId group, const RetryState& retry) const {
   const GroupRoute* route = FindRoute(group);
-  return ChooseBestPeer(contacts_, retry, runtime_.random()(), [route](const Peer& peer) {
+  return ChooseBestPeer(contacts_, retry, runtime_.random()(), [this, route](const Peer& peer) {
+    // IAMs mostly name the members of the busiest groups, and all clients may share a few seeds.
+    const bool is_seed = peer.id == NodeId{};
+    if (is_seed == has_route_table_) return true;
     return route != nullptr && absl::c_any_of(route->members, [&](const Peer& member) {
              return member.address == peer.address;
            });
   });
-}
-
-const Peer& ClusterView::ChooseLearnedContact(const RetryState& retry) const {
-  return ChooseBestPeer(contacts_, retry, runtime_.random()(),
-                        [](const Peer& peer) { return peer.id == NodeId{}; });
 }
 
 void ClusterView::MergeRoute(const GroupRoute& update) {
@@ -165,6 +163,12 @@ void ClusterView::MergeRoute(const GroupRoute& update) {
   if (!MergeGroupRoute(*route, update)) return;
   ++route_change_count_;
   for (const Peer& member : update.members) AddContact(member);
+}
+
+void ClusterView::SampleContacts(std::span<const Peer> nodes) {
+  has_route_table_ = true;
+  contacts_.resize(seed_count_);
+  std::ranges::sample(nodes, std::back_inserter(contacts_), kMaxLearnedContacts, runtime_.random());
 }
 
 void ClusterView::AddContact(const Peer& peer) {

@@ -54,8 +54,8 @@ class ClusterView {
                          NodeId avoided = {}) const;
   // Returns the healthiest node that `retry` has not tried, preferably no member of `group`.
   const Peer& ChooseContact(GroupId group, const RetryState& retry) const;
-  // Likewise, but preferably no seed, since all clients share the seeds.
-  const Peer& ChooseLearnedContact(const RetryState& retry) const;
+  // Replaces the learned contacts with a uniform sample of `nodes`, which are the whole cluster.
+  void SampleContacts(std::span<const Peer> nodes);
 
   // Whether `node` was declared dead. It may still run, and answer from an abandoned history.
   bool IsFenced(NodeId node) const { return fenced_nodes_.contains(node); }
@@ -86,6 +86,7 @@ class ClusterView {
   absl::flat_hash_map<GroupId, std::unique_ptr<GroupRoute>> routes_;
   std::vector<Peer> contacts_;  // The seeds, then a sample of the learned members.
   absl::btree_set<NodeId> fenced_nodes_;
+  bool has_route_table_ = false;
   bool is_transient_ = false;
 };
 

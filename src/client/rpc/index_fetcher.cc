@@ -1,6 +1,7 @@
 #include "client/rpc/index_fetcher.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/checksum.h"
 #include "client/context.h"
@@ -83,7 +84,7 @@ IndexFetcher::SectionMap::iterator IndexFetcher::FindSection(std::string_view ke
 void IndexFetcher::FetchTable() {
   auto send = [this, retry = RetryState()](int /*attempt*/, Callback<bool> done) mutable {
     context_.runtime.HitProbe("client.routes_fetched");
-    const Peer node = context_.view.ChooseLearnedContact(retry);
+    const Peer node = context_.view.ChooseContact(GroupId{}, retry);
     retry.AddFailedPeer(node);
     context_.transport->Call(
         node, MessageType::kFetchRoutes, wire::RequestHeader(), {}, kFetchTimeout,
@@ -126,6 +127,7 @@ void IndexFetcher::ApplyTable(const wire::RouteTable& table) {
     }
     context_.view.MergeRoute(route);
   }
+  context_.view.SampleContacts(list_nodes(std::views::iota(0, table.nodes_size())));
   route_change_count_ = context_.view.route_change_count();
 
   has_table_ = true;

@@ -66,7 +66,7 @@ void RelayTable::RelayFirstContact(GroupId group) {
     return;
   ++first_write_count_;
   if (FindEntry(group) != nullptr) return;
-  if (!first_contact_relay_) first_contact_relay_ = view_.ChooseLearnedContact({});
+  if (!first_contact_relay_) first_contact_relay_ = view_.ChooseContact(group, {});
   runtime_.HitProbe("client.first_contact_relayed");
   SetRelay(group, *first_contact_relay_);
 }
