@@ -32,6 +32,7 @@ class SharedLookups {
   // Requires CanAnswer. `header` is the client's. `done` may run inline.
   void FindOwner(Query query, const wire::RequestHeader& header, Completion done);
   std::vector<const Peer*> ListDelegates(GroupId group) const;
+  const AdjustmentBuilder& adjustments() const { return locator_.adjustments(); }
 
  private:
   using LookupId = std::pair<GroupId, std::string>;  // A group, or else the low bound of a page.

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "routing/wire_conversion.h"
+
 namespace rpstore {
 namespace {
 
@@ -39,9 +41,13 @@ bool WriteRelay::EnqueueRequest(const Incoming& incoming, const wire::WriteReque
   if (leader == context_.membership.nodes().end() || pending_count_ >= kMaxPendingRequests) {
     return false;
   }
+  PendingRequest pending{incoming, request.mutations(0).key(), Epoch{request.header().epoch()},
+                         request.mutations_size(), request.is_closed_loop(), context_.runtime.Now()};
+  // A range erasure follows one of its remaining slots, and not that of its key.
+  if (request.mutations(0).excluded_slots() != 0) pending.epoch = Epoch{UINT64_MAX};
+  if (TryRefuseMovedRequest(destination.first, pending)) return true;
   Queue& queue = queues_[destination];
-  queue.requests.push_back(
-      {incoming, request.mutations_size(), request.is_closed_loop(), context_.runtime.Now()});
+  queue.requests.push_back(std::move(pending));
   ++pending_count_;
   if (queue.requests.size() == 1) {
     queue.leader = leader->second.peer;
@@ -54,6 +60,33 @@ bool WriteRelay::EnqueueRequest(const Incoming& incoming, const wire::WriteReque
                                    : std::max(kSecondBatchDelay, queue.batch_interval));
   }
   return true;
+}
+
+bool WriteRelay::TryRefuseMovedRequest(GroupId group, const PendingRequest& request) {
+  const BucketDescriptor* owner = image_.Find(request.key);
+  if (owner == nullptr || owner->group == group || owner->epoch <= request.epoch ||
+      !context_.membership.groups().contains(owner->group)) {
+    return false;
+  }
+  context_.runtime.HitProbe("relay.moved_key_refused");
+  wire::WriteReply reply;
+  reply.mutable_codes()->Resize(request.mutation_count, ToInteger(StatusCode::kNotLeader));
+  reply.set_message("the key has a new owner");
+  reply.set_keeps_relay(true);
+  lookups_.adjustments().Append(image_.List(KeyRange::ForKey(request.key), kSlotCount),
+                      *reply.mutable_header()->mutable_adjustment());
+  context_.transport.Reply(request.incoming.reply_token, reply, {});
+  return true;
+}
+
+void WriteRelay::ApplyAdjustments(GroupId group, Queue& queue) {
+  for (const wire::WriteReply& reply : replies_.replies()) {
+    const wire::ImageAdjustment& adjustment = reply.header().adjustment();
+    for (const wire::Bucket& bucket : adjustment.buckets()) image_.Insert(FromWire(bucket));
+  }
+  pending_count_ -= std::erase_if(queue.requests, [this, group](const PendingRequest& request) {
+    return TryRefuseMovedRequest(group, request);
+  });
 }
 
 void WriteRelay::ScheduleBatch(const Destination& destination, Duration delay) {
@@ -179,7 +212,10 @@ void WriteRelay::FinishBatch(const Destination& destination, std::uint64_t batch
   const std::chrono::microseconds interval(
       is_answered && is_open_loop ? replies_.batch_interval_us() : 0);
   queue.batch_interval = std::min<Duration>(interval, kMaxBatchInterval);
-  if (is_answered) queue.max_batch_bytes = replies_.max_batch_bytes();
+  if (is_answered) {
+    queue.max_batch_bytes = replies_.max_batch_bytes();
+    ApplyAdjustments(destination.first, queue);
+  }
   const Duration delay = queue.last_send_time + queue.batch_interval - context_.runtime.Now();
   if (delay > Duration{}) {
     context_.runtime.HitProbe("relay.batch_delayed");

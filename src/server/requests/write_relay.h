@@ -30,6 +30,8 @@ class WriteRelay {
  private:
   struct PendingRequest {
     Incoming incoming;
+    std::string key;  // Of the first mutation.
+    Epoch epoch{};    // Of the client's entry for `key`.
     int mutation_count = 0;
     bool is_closed_loop = false;
     TimePoint enqueue_time;
@@ -48,6 +50,10 @@ class WriteRelay {
     std::unique_ptr<Timer> lookup_timer;
   };
 
+  // Refuses `request` with an IAM if `image_` has a newer owner of its key than `group`.
+  bool TryRefuseMovedRequest(GroupId group, const PendingRequest& request);
+  // Adds the IAMs of `replies_` to `image_`, and refuses the requests in `queue` that they outdate.
+  void ApplyAdjustments(GroupId group, Queue& queue);
   void ScheduleBatch(const Destination& destination, Duration delay);
   void SendBatch(const Destination& destination);
   static Batch TakeBatch(Queue& queue);
@@ -71,6 +77,8 @@ class WriteRelay {
   prometheus::Counter& relayed_requests_;
   prometheus::Counter& relayed_batches_;
   std::map<Destination, Queue> queues_;  // Erased once idle for their batch interval.
+  // From the leaders' replies. A handoff thus costs its source one miss per relay, not per client.
+  Image image_{/*max_entries=*/1024};
   std::size_t pending_count_ = 0;
   std::uint64_t last_batch_id_ = 0;
   wire::RelayedWrites message_;  // Reused, as is `replies_`, to avoid allocations.
