@@ -19,7 +19,8 @@ constexpr int kMaxRounds = 3;
 constexpr Duration kFirstRoundTimeout = milliseconds(60);  // Doubles with each round.
 constexpr milliseconds kRequestTimeout{500};
 // A reply about a group delays the news of an election by as long as it is reused.
-constexpr Duration kGroupReplyLifetime = milliseconds(10);
+constexpr Duration kElectionReplyLifetime = milliseconds(10);
+constexpr Duration kActiveLeaderReplyLifetime = milliseconds(100);
 constexpr Duration kPageReplyLifetime = milliseconds(250);
 
 // A request of this node itself, whose reply goes to a callback.
@@ -187,8 +188,10 @@ void SharedLookups::HandleReply(const LookupId& id, const wire::LocateReply& rep
   Lookup& lookup = entry->second;
   if (reply.header().adjustment().routes().empty()) return;
   lookup.reply = reply;
+  const Duration group_lifetime =
+      reply.is_leader_active() ? kActiveLeaderReplyLifetime : kElectionReplyLifetime;
   lookup.timer =
-      context_.runtime.Schedule((id.first == GroupId{} ? kPageReplyLifetime : kGroupReplyLifetime) +
+      context_.runtime.Schedule((id.first == GroupId{} ? kPageReplyLifetime : group_lifetime) +
                                     2 * context_.runtime.GetLoad().queue_delay,
                                 [this, entry] { lookups_.erase(entry); });
   CompleteWaiters(lookup);
