@@ -36,6 +36,9 @@ class ClusterView {
   void MergeRoute(const GroupRoute& update);
   void AddFencedNode(NodeId node);
   void InsertPage(wire::PackedPage page);
+  void InsertBucket(const BucketDescriptor& bucket) {
+    if (!is_transient_) image_.Insert(bucket);
+  }
   // Copies packed entries into image() if that lacks any of `slots` at the start (the end, if
   // `reverse`) of `range`.
   void UnpackEntries(const KeyRange& range, bool reverse, SlotMask slots = SlotMask::All());

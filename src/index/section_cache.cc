@@ -20,6 +20,9 @@ constexpr std::size_t kMaxPendingReplies = 1024;
 
 struct SectionCache::PendingReply {
   ReplyToken token;
+  KeyRange range;
+  bool omits_history = false;
+  std::optional<TimePoint> moves_since;  // If set, the reply has no pages.
   std::vector<std::uint64_t> known_digests;
   std::vector<std::weak_ptr<const CachedPage>> pages;
   std::size_t pending_page_count = 0;
@@ -29,11 +32,12 @@ SectionCache::SectionCache(IndexContext& context, const PageStore& store, Metric
     : context_(context),
       store_(store),
       sent_bytes_(metrics.GetCounter("index_section_sent_bytes_total",
-                                     "Bytes of packed index pages sent to clients.")) {
+                                     "Bytes of packed index pages and moves sent to clients.")) {
   for (const MessageType type : {MessageType::kFetchSection, MessageType::kFetchPackedPage}) {
     context.transport.SetHandler(type, [this, type](const Incoming& incoming) {
       wire::SectionRequest request;
-      if (!incoming.ParseBody(request) || request.range().high() > GetEndKey()) {
+      if (!incoming.ParseBody(request) || request.range().high() > GetEndKey() ||
+          request.range().ByteSizeLong() > 4 * GetEndKey().size()) {
         return context_.transport.ReplyError(
             incoming.reply_token, {StatusCode::kInvalidArgument, "malformed SectionRequest"});
       }
@@ -45,18 +49,20 @@ SectionCache::SectionCache(IndexContext& context, const PageStore& store, Metric
   }
 }
 
+void SectionCache::EraseHistory(std::vector<BucketDescriptor>& entries) const {
+  // A cutoff in whole hours rarely changes a page's digest.
+  const Timestamp cutoff =
+      std::chrono::floor<std::chrono::hours>(context_.runtime.GetWallTime() - kMinHistoryAge);
+  std::erase_if(entries, [cutoff](const auto& entry) { return EndsBefore(entry.range, cutoff); });
+}
+
 void SectionCache::HandlePageRequest(const wire::SectionRequest& request, ReplyToken token) const {
   const KeyRange range = FromWire(request.range());
   std::vector<BucketDescriptor> entries = store_.entries().List(range, kMaxDescriptorsPerMessage);
   if (entries.empty()) {
     return context_.transport.ReplyError(token, {StatusCode::kUnavailable, "the page is empty"});
   }
-  if (request.omits_history()) {
-    // A cutoff in whole hours rarely changes the page's digest.
-    const Timestamp cutoff =
-        std::chrono::floor<std::chrono::hours>(context_.runtime.GetWallTime() - kMinHistoryAge);
-    std::erase_if(entries, [cutoff](const auto& entry) { return EndsBefore(entry.range, cutoff); });
-  }
+  if (request.omits_history()) EraseHistory(entries);
   context_.transport.Reply(token, PackPage(range, entries), {});
 }
 
@@ -68,11 +74,16 @@ void SectionCache::HandleSectionRequest(const wire::SectionRequest& request, Rep
   ++pending_reply_count_;
   const auto pending = std::make_shared<PendingReply>();
   pending->token = token;
+  pending->range = FromWire(request.range());
+  pending->omits_history = request.omits_history();
+  if (request.max_move_age_ms() > 0) {
+    pending->moves_since =
+        context_.runtime.Now() - std::chrono::milliseconds(request.max_move_age_ms());
+  }
   std::copy_n(request.known_digests().begin(),
               std::min<std::size_t>(request.known_digests_size(), kMaxPagesPerSection),
               std::back_inserter(pending->known_digests));
-  for (const KeyRange& range :
-       context_.pages.ListPages(FromWire(request.range()), kMaxPagesPerSection)) {
+  for (const KeyRange& range : context_.pages.ListPages(pending->range, kMaxPagesPerSection)) {
     std::shared_ptr<CachedPage>& page = pages_[{range.low, range.high, request.omits_history()}];
     if (!page) page = std::make_shared<CachedPage>();
     pending->pages.push_back(page);
@@ -109,7 +120,11 @@ void SectionCache::FetchPage(const KeyRange& range, bool omits_history,
         [this, weak_page, done = std::move(done)](const Result<Incoming>& reply) mutable {
           const std::shared_ptr<CachedPage> cached = weak_page.lock();
           wire::PackedPage packed;
-          if (!cached || !reply || !reply->ParseBody(packed)) return done(false);
+          if (!cached || !reply || !reply->ParseBody(packed) || !IsValidPage(packed))
+            return done(false);
+          if (packed.digest() != cached->digest) {
+            moves_.RecordEntries(UnpackPage(packed, KeyRange::All()), context_.runtime.Now());
+          }
           cached_bytes_ += reply->body.size() - cached->bytes.size();
           cached->bytes = reply->body.view();
           cached->digest = packed.digest();
@@ -123,6 +138,18 @@ void SectionCache::SendReply(const PendingReply& pending) {
   --pending_reply_count_;
   wire::SectionReply reply;
   reply.set_has_split(pending.pages.size() == kMaxPagesPerSection);
+  if (pending.moves_since) {
+    std::vector<BucketDescriptor> buckets = moves_.ListMoves(pending.range, *pending.moves_since);
+    if (pending.omits_history) EraseHistory(buckets);
+    for (const BucketDescriptor& bucket : buckets) ToWire(bucket, *reply.add_moved_buckets());
+  } else {
+    AddChangedPages(pending, reply);
+  }
+  sent_bytes_.Increment(static_cast<double>(reply.ByteSizeLong()));
+  context_.transport.Reply(pending.token, reply, {});
+}
+
+void SectionCache::AddChangedPages(const PendingReply& pending, wire::SectionReply& reply) {
   std::size_t size_bytes = 0;
   for (const auto& weak_page : pending.pages) {
     const std::shared_ptr<const CachedPage> page = weak_page.lock();
@@ -132,8 +159,6 @@ void SectionCache::SendReply(const PendingReply& pending) {
     size_bytes += page->bytes.size();
     if (size_bytes >= kMaxReplyBytes) break;
   }
-  sent_bytes_.Increment(static_cast<double>(size_bytes));
-  context_.transport.Reply(pending.token, reply, {});
 }
 
 void SectionCache::EvictUnusedPages() {

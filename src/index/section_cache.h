@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "index/move_log.h"
 #include "index/page_store.h"
 #include "protocol/directory.pb.h"
 #include "routing/hedged_lookup.h"
@@ -11,6 +12,7 @@ namespace rpstore {
 
 // Serves many index pages in one reply, from a bounded cache of their packed forms. A page is
 // fetched from its holders on demand, at most once in two seconds however many clients ask.
+// A client that has the pages gets only the buckets that have moved since.
 class SectionCache {
  public:
   static constexpr std::size_t kMaxPagesPerSection = 128;
@@ -29,16 +31,19 @@ class SectionCache {
   using PageId = std::tuple<std::string, std::string, bool>;  // The bounds and `omits_history`.
   struct PendingReply;
 
+  void EraseHistory(std::vector<BucketDescriptor>& entries) const;
   void HandlePageRequest(const wire::SectionRequest& request, ReplyToken token) const;
   void HandleSectionRequest(const wire::SectionRequest& request, ReplyToken token);
   void FetchPage(const KeyRange& range, bool omits_history,
                  const std::shared_ptr<CachedPage>& page);
   void SendReply(const PendingReply& pending);
+  static void AddChangedPages(const PendingReply& pending, wire::SectionReply& reply);
 
   IndexContext& context_;
   const PageStore& store_;
   prometheus::Counter& sent_bytes_;
   std::map<PageId, std::shared_ptr<CachedPage>> pages_;
+  MoveLog moves_;
   std::size_t cached_bytes_ = 0;
   std::size_t pending_reply_count_ = 0;
 };

@@ -39,7 +39,7 @@ bool IndexFetcher::RequestSection(std::string_view key, bool needs_history) {
   if (section.lookup.is_pending()) return true;
   if (IsRecent(section.lookup) && (section.has_history || !needs_history)) return false;
   section.has_history |= needs_history;
-  FetchSection(entry);
+  FetchSection(entry, /*needs_pages=*/true);
   return true;
 }
 
@@ -60,7 +60,7 @@ void IndexFetcher::RecordForward(std::string_view key) {
   if (entry == sections_.end() || context_.view.is_transient()) return;
   Section& section = entry->second;
   if (++section.forward_count >= kForwardsPerSectionRefresh && !IsRecent(section.lookup)) {
-    FetchSection(entry);
+    FetchSection(entry, /*needs_pages=*/!section.fetch_time);
   }
   if (context_.view.route_change_count() >= route_change_count_ + kRouteChangesPerTableRefresh &&
       !IsRecent(table_lookup_)) {
@@ -145,7 +145,7 @@ void IndexFetcher::ApplyTable(const wire::RouteTable& table) {
   sections_.merge(previous);
 }
 
-void IndexFetcher::FetchSection(SectionMap::iterator entry) {
+void IndexFetcher::FetchSection(SectionMap::iterator entry, bool needs_pages) {
   Section& section = entry->second;
   section.forward_count = 0;
   const auto next = std::next(entry);
@@ -153,9 +153,15 @@ void IndexFetcher::FetchSection(SectionMap::iterator entry) {
   wire::SectionRequest request;
   ToWire(range, *request.mutable_range());
   request.set_omits_history(!section.has_history);
-  for (const std::uint64_t digest : context_.view.packed_index().ListDigests(range)) {
-    request.add_known_digests(digest);
+  if (needs_pages) {
+    for (const std::uint64_t digest : context_.view.packed_index().ListDigests(range)) {
+      request.add_known_digests(digest);
+    }
+  } else {
+    const Duration age = context_.runtime.Now() - section.fetch_time.value_or(TimePoint());
+    request.set_max_move_age_ms(std::clamp<std::int64_t>(age / 1ms, 1, UINT32_MAX));
   }
+  section.fetch_time = context_.runtime.Now();
   auto send = [this, &section, request = std::move(request)](int attempt, Callback<bool> done) {
     context_.runtime.HitProbe("client.section_fetched");
     const Peer node = section.servers[attempt % section.servers.size()];
@@ -170,6 +176,8 @@ void IndexFetcher::FetchSection(SectionMap::iterator entry) {
                                  if (page.ParseFromString(bytes))
                                    context_.view.InsertPage(std::move(page));
                                }
+                               for (const wire::Bucket& bucket : reply.moved_buckets())
+                                 context_.view.InsertBucket(FromWire(bucket));
                                if ((!is_valid || reply.has_split()) && !IsRecent(table_lookup_))
                                  FetchTable();
                                done(is_valid);

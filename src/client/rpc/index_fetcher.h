@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -34,7 +35,8 @@ class IndexFetcher {
   struct Section {
     std::vector<Peer> servers;  // One for each attempt, or fewer. Not empty.
     bool has_history = false;
-    int forward_count = 0;  // Since the last fetch.
+    int forward_count = 0;                // Since the last fetch.
+    std::optional<TimePoint> fetch_time;  // The start of the last fetch.
     HedgedLookup lookup;
   };
   using SectionMap = std::map<std::string, Section, std::less<>>;  // By low bound.
@@ -45,7 +47,8 @@ class IndexFetcher {
   SectionMap::iterator FindSection(std::string_view key);
   void FetchTable();
   void ApplyTable(const wire::RouteTable& table);
-  void FetchSection(SectionMap::iterator entry);
+  // Without `needs_pages`, fetches only the buckets that have moved since the last fetch.
+  void FetchSection(SectionMap::iterator entry, bool needs_pages);
 
   Context& context_;
   Duration latency_ = std::chrono::milliseconds(60);  // The decaying maximum over all fetches.
