@@ -155,6 +155,30 @@ TEST_P(ColdClientTest, FormerOwnerNamesTheNewOneInsteadOfForwarding) {
   EXPECT_EQ(writer.Get(key), "new");
 }
 
+TEST_P(ColdClientTest, RefreshAfterAFewForwardsTeachesTheOtherMoves) {
+  constexpr std::size_t kMoveCount = 60;
+  SimClient& writer = cluster_.AddClient();
+  InsertRecords(writer, 100, kHistorySpan);
+  std::map<std::string, std::string> keys_by_bucket;
+  while (keys_by_bucket.size() < kMoveCount) {
+    const std::string key = DrawKey(kHistorySpan);
+    keys_by_bucket[cluster_.FindLeader(key)->FindBucket(key)->range.low] = key;
+  }
+  const auto& routes = cluster_.node(0)->context().membership.groups();
+  for (const auto& [low, key] : keys_by_bucket) {
+    const auto next = routes.upper_bound(cluster_.FindLeader(key)->replica().group());
+    const GroupRoute target = (next == routes.end() ? routes.begin() : next)->second;
+    ASSERT_EQ(cluster_.MoveBucket(key, target).ToString(), "ok");
+    world_.RunFor(100ms);
+  }
+  const std::uint64_t forward_count = writer.core().GetStats().forwards;
+  for (const auto& [low, key] : keys_by_bucket) {
+    ASSERT_TRUE(writer.Put(key, "v").ok());
+    world_.RunFor(20ms);
+  }
+  EXPECT_LT(writer.core().GetStats().forwards - forward_count, kMoveCount / 2);
+}
+
 TEST_P(ColdClientTest, SimultaneousClientsShareTheFetchesOfEachPage) {
   constexpr int kClientCount = 200;
   const std::uint64_t fetch_count = world_.GetProbeCount("index.packed_page_fetched");

@@ -200,6 +200,7 @@ TEST_F(WriteRelayTest, RelayedInsertsFollowAMovedTail) {
   EXPECT_TRUE(cluster_->world().RunUntil(
       [this] { return CountProbes("relay.write_refused_by_member") > 0; }, seconds(15)));
   ExpectEveryInsertStored();
+  EXPECT_GT(CountProbes("relay.moved_key_refused"), 0);
 }
 
 }  // namespace

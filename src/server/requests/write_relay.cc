@@ -41,8 +41,12 @@ bool WriteRelay::EnqueueRequest(const Incoming& incoming, const wire::WriteReque
   if (leader == context_.membership.nodes().end() || pending_count_ >= kMaxPendingRequests) {
     return false;
   }
-  PendingRequest pending{incoming, request.mutations(0).key(), Epoch{request.header().epoch()},
-                         request.mutations_size(), request.is_closed_loop(), context_.runtime.Now()};
+  PendingRequest pending{incoming,
+                         request.mutations(0).key(),
+                         Epoch{request.header().epoch()},
+                         request.mutations_size(),
+                         request.is_closed_loop(),
+                         context_.runtime.Now()};
   // A range erasure follows one of its remaining slots, and not that of its key.
   if (request.mutations(0).excluded_slots() != 0) pending.epoch = Epoch{UINT64_MAX};
   if (TryRefuseMovedRequest(destination.first, pending)) return true;
@@ -74,7 +78,7 @@ bool WriteRelay::TryRefuseMovedRequest(GroupId group, const PendingRequest& requ
   reply.set_message("the key has a new owner");
   reply.set_keeps_relay(true);
   lookups_.adjustments().Append(image_.List(KeyRange::ForKey(request.key), kSlotCount),
-                      *reply.mutable_header()->mutable_adjustment());
+                                *reply.mutable_header()->mutable_adjustment());
   context_.transport.Reply(request.incoming.reply_token, reply, {});
   return true;
 }

@@ -1,1 +1,1 @@
-rpstore_add_test(routing rpstore_routing rpstore_simulated_runtime)
+rpstore_add_test(routing rpstore_index rpstore_routing rpstore_simulated_runtime)
