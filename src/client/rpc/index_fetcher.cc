@@ -1,7 +1,6 @@
 #include "client/rpc/index_fetcher.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/checksum.h"
 #include "client/context.h"
@@ -127,7 +126,9 @@ void IndexFetcher::ApplyTable(const wire::RouteTable& table) {
     }
     context_.view.MergeRoute(route);
   }
-  context_.view.SampleContacts(list_nodes(std::views::iota(0, table.nodes_size())));
+  std::vector<Peer> all_nodes;
+  for (const wire::Member& node : table.nodes()) all_nodes.push_back(FromWire(node));
+  context_.view.SampleContacts(all_nodes);
   route_change_count_ = context_.view.route_change_count();
 
   has_table_ = true;

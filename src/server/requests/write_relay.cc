@@ -221,7 +221,10 @@ void WriteRelay::FinishBatch(const Destination& destination, std::uint64_t batch
     ApplyAdjustments(destination.first, queue);
   }
   const Duration delay = queue.last_send_time + queue.batch_interval - context_.runtime.Now();
-  if (delay > Duration{}) {
+  // The interval lets a batch fill, so it does not apply after one that was full.
+  const bool has_backlog =
+      !queue.requests.empty() && queue.requests.front().enqueue_time < queue.last_send_time;
+  if (delay > Duration{} && !has_backlog) {
     context_.runtime.HitProbe("relay.batch_delayed");
     ScheduleBatch(destination, delay);
   } else {
