@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "workload/random_stream.h"
-
 namespace rpstore::fleet_model {
 namespace {
 
@@ -14,6 +12,8 @@ constexpr std::size_t kZoneCount = 3;
 constexpr std::size_t kSeedsPerClient = 10;
 constexpr double kClientMegabitsPerSecond = 1400;
 constexpr Duration kGroupFoundingTime = std::chrono::seconds(20);
+constexpr std::chrono::duration<double> kMinSuspension = milliseconds(5);
+constexpr Duration kMaxSuspension = milliseconds(100);
 
 // journal/fleet-model.md fits these costs to measurements.
 CpuCosts ScaleCpuCosts(double slowdown) {
@@ -56,7 +56,28 @@ void Fleet::ApplyHardwareModel() {
         options_.slowdown * std::pow(options_.speed_ratio, random.DrawFraction());
     cluster_.machine(index).cpu().SetCosts(ScaleCpuCosts(slowdown));
     cluster_.machine(index).network_interface().SetBandwidth(options_.server_megabits_per_second);
+    if (options_.suspensions_per_second > 0) {
+      ScheduleSuspension(index, workload::RandomStream((options_.seed << 32) + index));
+    }
   }
+}
+
+void Fleet::ScheduleSuspension(std::size_t index, workload::RandomStream random) {
+  const Duration delay(random.DrawIntervalNs(options_.suspensions_per_second));
+  const auto duration = std::chrono::round<Duration>(
+      kMinSuspension * std::pow(kMaxSuspension / kMinSuspension, random.DrawFraction()));
+  cluster_.world().ScheduleAction(delay, [this, index, random, duration] {
+    PauseServer(index, duration);
+    ScheduleSuspension(index, random);
+  });
+}
+
+void Fleet::PauseServer(std::size_t index, Duration duration) {
+  ++pause_counts_[index];
+  cluster_.machine(index).Pause();
+  cluster_.world().ScheduleAction(duration, [this, index] {
+    if (--pause_counts_[index] == 0) cluster_.machine(index).Resume();
+  });
 }
 
 std::vector<SimClient*> Fleet::AddClients(std::size_t count, const ClientOptions& options) {
@@ -83,18 +104,18 @@ void Fleet::InjectFault(std::string_view key) {
   const std::size_t target = replicas[options_.fault_target == FaultTarget::kFollower ? 1 : 0];
   const std::size_t stride =
       options_.fault_target == FaultTarget::kZone ? kZoneCount : cluster_.node_count();
+  const std::chrono::seconds duration(options_.fault_duration_seconds);
   fmt::print("fault at {}\n", cluster_.machine(target).name());
   for (std::size_t index = target % stride; index < cluster_.node_count(); index += stride) {
     SimulatedMachine& machine = cluster_.machine(index);
     if (options_.fault == FaultKind::kPowerLoss) machine.CutPower();
     if (options_.fault == FaultKind::kCrash) machine.Crash();
-    if (options_.fault == FaultKind::kPause) machine.Pause();
+    if (options_.fault == FaultKind::kPause) PauseServer(index, duration);
     if (options_.fault == FaultKind::kCutOff) {
       world.network().IsolateMachine(machine, LinkCutMode::kHold);
     }
-    world.ScheduleAction(std::chrono::seconds(options_.fault_duration_seconds), [this, index] {
+    world.ScheduleAction(duration, [this, index] {
       cluster_.world().network().HealAllLinks();
-      cluster_.machine(index).Resume();
       RP_CHECK(cluster_.StartNode(index).ok());
     });
   }

@@ -4,6 +4,7 @@
 
 #include "simulation/fleet_model/fleet_options.h"
 #include "simulation/harness/sim_cluster.h"
+#include "workload/random_stream.h"
 
 namespace rpstore::fleet_model {
 
@@ -22,8 +23,14 @@ class Fleet {
   void InjectFault(std::string_view key);
 
  private:
+  // Suspends the server `index` at random times, as a host does when its CPU quota is exhausted.
+  void ScheduleSuspension(std::size_t index, workload::RandomStream random);
+  // Pauses of one server may overlap. It resumes at the end of the last.
+  void PauseServer(std::size_t index, Duration duration);
+
   const FleetOptions& options_;
   SimCluster cluster_;
+  std::vector<int> pause_counts_ = std::vector<int>(options_.server_count);
 };
 
 }  // namespace rpstore::fleet_model

@@ -25,6 +25,7 @@ struct FleetOptions {
   std::size_t server_count = 6;
   double slowdown = 1;
   double speed_ratio = 2;
+  double suspensions_per_second = 0;
   double server_megabits_per_second = 700;
   std::map<std::string, std::string> settings;
 

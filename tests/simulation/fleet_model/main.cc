@@ -24,6 +24,10 @@ void AddClusterOptions(CLI::App& command, FleetOptions& options) {
       ->check(CLI::PositiveNumber);
   command.add_option("--speed-ratio", options.speed_ratio, "Of the fastest to the slowest server")
       ->check(CLI::Range(1.0, 100.0));
+  command
+      .add_option("--suspension-rate", options.suspensions_per_second,
+                  "Suspensions of 5 to 100 ms per server and second")
+      ->check(CLI::Range(0.0, 10.0));
   command.add_option("--link-mbit", options.server_megabits_per_second, "Bandwidth of a server")
       ->check(CLI::PositiveNumber);
   command.add_option_function<std::map<std::string, std::string>>(
