@@ -33,7 +33,7 @@ RaftReplica::RaftReplica(HostContext& context, GroupId group, GroupDirectory& di
                  context.witness->IsVerified(group) && !context.unconfirmed_groups.contains(group)},
             std::move(stored.raft_state)),
       applier_(raft_),
-      barriers_(context, group, raft_, applier_),
+      barriers_(context, group, raft_, applier_, [this] { StartLogExchange(); }),
       members_(context, group, raft_, checkpointer_.join_position()),
       replacer_(context, group, raft_),
       witness_verified_(context.witness->IsVerified(group)) {
@@ -113,6 +113,12 @@ void RaftReplica::StartReadBarrier(std::vector<KeyRange> ranges, const BarrierOp
 
 bool RaftReplica::ConfirmTerm(NodeId leader, Term term) const {
   return raft_.verified() && raft_.term() <= term && !raft_.IsFenced(leader) && !removal_position();
+}
+
+void RaftReplica::StartLogExchange() {
+  context_.runtime.HitProbe("group.log_exchange_started");
+  raft_.StartLogExchange();
+  MarkChanged();
 }
 
 Status RaftReplica::ReplaceMember(NodeId member, const Peer& replacement) {

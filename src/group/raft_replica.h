@@ -27,6 +27,8 @@ class RaftReplica final : public Replica {
   void StartReadBarrier(std::vector<KeyRange> ranges, const BarrierOptions& options,
                         Callback<Status> done) override;
   bool ConfirmTerm(NodeId leader, Term term) const override;
+  LogPosition GetExchangedPosition() const override { return raft_.exchanged_position(); }
+  LogIndex GetAppliedIndex() const override { return applier_.applied().index; }
   void ReportCorruption(const Status& cause) override;
   Status ReplaceMember(NodeId member, const Peer& replacement) override;
   void TransferLeadership(NodeId target) override;
@@ -70,6 +72,7 @@ class RaftReplica final : public Replica {
   void MarkChanged();
   void OpenStateMachine();
   void CloseStateMachine();
+  void StartLogExchange();
   void ApplyCommittedEntries();
   void ServeEntryBoundary();
   void ExecuteEffects();

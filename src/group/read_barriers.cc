@@ -15,6 +15,8 @@ constexpr std::size_t kMaxRangesPerBarrier = 16;
 // An answer inspects this much of the log's end, and assumes that the entry before it is affecting.
 constexpr std::size_t kMaxInspectedBytes = std::size_t{1} << 20;
 constexpr std::int64_t kResendTicks = 3;
+// The leader counts as silent if its answer is this much later than that of the other follower.
+constexpr Duration kLeaderAnswerTimeout = std::chrono::milliseconds(5);
 
 // `follower` is null unless this replica leads.
 bool IsSuspected(const raft::Progress* follower) {
@@ -41,11 +43,12 @@ const ReadBarriers::Answer* ReadBarriers::Barrier::FindAnswer(NodeId node) const
 }
 
 ReadBarriers::ReadBarriers(HostContext& context, GroupId group, raft::Raft& raft,
-                           const Applier& applier)
+                           const Applier& applier, Task on_leader_silent)
     : context_(context),
       group_(group),
       raft_(raft),
       applier_(applier),
+      on_leader_silent_(std::move(on_leader_silent)),
       incarnation_(context.runtime.random()()) {}
 
 void ReadBarriers::Start(std::vector<KeyRange> ranges, const BarrierOptions& options,
@@ -71,7 +74,9 @@ ReadBarriers::Answer ReadBarriers::ComputeAnswer(std::span<const KeyRange> range
       .required = applier_.applied(),
       .term = raft_.term(),
       .verified = raft_.verified(),
-      .established_leader = raft_.IsLeader() && raft_.GetCommitPosition().term == raft_.term()};
+      .established_leader = raft_.IsLeader() && raft_.GetCommitPosition().term == raft_.term(),
+      .commit = raft_.GetCommitPosition(),
+      .exchanged = raft_.exchanged_position()};
   if (IsBugPlanted("barrier_ignores_unapplied")) return answer;
 
   const raft::Log& log = raft_.log();
@@ -164,7 +169,8 @@ void ReadBarriers::HandleRequest(NodeId sender, const wire::BarrierRequest& requ
   reply.set_incarnation(request.incarnation());
   reply.set_id(request.id());
   EncodePosition(answer.required, *reply.mutable_required());
-  EncodePosition(raft_.GetCommitPosition(), *reply.mutable_commit());
+  EncodePosition(answer.commit, *reply.mutable_commit());
+  EncodePosition(answer.exchanged, *reply.mutable_exchanged());
   reply.set_term(ToInteger(answer.term));
   reply.set_verified(answer.verified);
   reply.set_established_leader(answer.established_leader);
@@ -178,12 +184,23 @@ void ReadBarriers::HandleReply(NodeId sender, const wire::BarrierReply& reply) {
   }
   const LogPosition required = DecodePosition(reply.required());
   const LogPosition commit = DecodePosition(reply.commit());
-  found->second.answers.push_back(
-      {sender, required, Term{reply.term()}, reply.verified(), reply.established_leader()});
+  found->second.answers.push_back({sender, required, Term{reply.term()}, reply.verified(),
+                                   reply.established_leader(), commit,
+                                   DecodePosition(reply.exchanged())});
+  UpdateLeaderTimer(found->second);
   checked_position_ = {};
   // The local log may contain the first position but not yet the second.
   raft_.AdvanceCommit(std::min(required, commit));
   raft_.AdvanceCommit(commit);
+}
+
+void ReadBarriers::UpdateLeaderTimer(Barrier& barrier) {
+  const bool has_leader_answer =
+      raft_.IsLeader() || std::ranges::any_of(barrier.answers, &Answer::established_leader);
+  barrier.leader_timer =
+      has_leader_answer
+          ? nullptr
+          : context_.runtime.Schedule(kLeaderAnswerTimeout, [this] { on_leader_silent_(); });
 }
 
 void ReadBarriers::RestartAll() {
@@ -196,18 +213,18 @@ void ReadBarriers::RestartAll() {
 bool ReadBarriers::IsSatisfied(const Barrier& barrier) const {
   if (IsBugPlanted("skip_read_barrier")) return true;
   const LogPosition applied = applier_.applied();
-  // An established leader's answer covers every commit of its own and earlier terms, and a member
-  // that has seen no later term has taken part in no other commit.
-  Term covered_term{};
-  for (const Answer& answer : barrier.answers) {
-    if (answer.established_leader && answer.required <= applied) {
-      covered_term = std::max(covered_term, answer.term);
-    }
-  }
+  // An established leader's answer covers its own commits and those of earlier terms. A member that
+  // has seen no later term, and has exchanged no later entry, has taken part in no other commit.
+  const auto is_covered = [&](const Answer& member) {
+    return absl::c_any_of(barrier.answers, [&](const Answer& leader) {
+      return leader.established_leader && leader.required <= applied &&
+             member.term <= leader.term && member.exchanged <= leader.commit;
+    });
+  };
   const auto get_support = [&](NodeId node) {
     const Answer* answer = barrier.FindAnswer(node);
     const bool is_satisfied =
-        answer != nullptr && (answer->required <= applied || answer->term <= covered_term);
+        answer != nullptr && (answer->required <= applied || is_covered(*answer));
     return is_satisfied ? raft::ToSupport(answer->verified) : raft::Support::kNone;
   };
   // A fence never shrinks this quorum: a sole survivor may have missed a change of ownership.

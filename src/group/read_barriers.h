@@ -16,7 +16,9 @@ class ReadBarriers {
  public:
   static constexpr std::size_t kMaxPendingBarriers = 8192;
 
-  ReadBarriers(HostContext& context, GroupId group, raft::Raft& raft, const Applier& applier);
+  // `on_leader_silent` runs when a barrier keeps waiting although another follower has answered.
+  ReadBarriers(HostContext& context, GroupId group, raft::Raft& raft, const Applier& applier,
+               Task on_leader_silent);
 
   // `done` runs from CompleteSatisfied, Tick or FailAll.
   void Start(std::vector<KeyRange> ranges, const BarrierOptions& options, Callback<Status> done);
@@ -37,6 +39,8 @@ class ReadBarriers {
     Term term{};
     bool verified = false;
     bool established_leader = false;
+    LogPosition commit;
+    LogPosition exchanged;
   };
   struct Barrier {
     std::vector<KeyRange> ranges;
@@ -47,6 +51,7 @@ class ReadBarriers {
     absl::InlinedVector<Answer, 3> answers;
     bool asks_one_peer = false;  // Until the first request is sent.
     Callback<Status> done;
+    std::unique_ptr<Timer> leader_timer;
 
     const Answer* FindAnswer(NodeId node) const;
   };
@@ -57,6 +62,7 @@ class ReadBarriers {
   // Adds the claim of `barrier` to its answers if no other answer is then needed.
   bool TryAcceptClaim(Barrier& barrier) const;
   void SendRequests(std::uint64_t id, Barrier& barrier);
+  void UpdateLeaderTimer(Barrier& barrier);
   bool IsSatisfied(const Barrier& barrier) const;
   void FinishIf(absl::FunctionRef<bool(const Barrier&)> predicate, const Status& status);
 
@@ -64,6 +70,7 @@ class ReadBarriers {
   const GroupId group_;
   raft::Raft& raft_;
   const Applier& applier_;
+  Task on_leader_silent_;
   const std::uint64_t incarnation_;
   std::uint64_t last_id_ = 0;
   std::map<std::uint64_t, Barrier> pending_;

@@ -72,6 +72,9 @@ class Replica {
                                 Callback<Status> done) = 0;
   // Returns whether a TermClaim with `term` holds for this replica, for a read served by `leader`.
   virtual bool ConfirmTerm(NodeId leader, Term term) const = 0;
+  // A confirmed claim of this position's term holds only if the leader had applied the position.
+  virtual LogPosition GetExchangedPosition() const = 0;
+  virtual LogIndex GetAppliedIndex() const = 0;
   // The state machine cannot read its files. The replica stops serving until it is repaired from
   // peers (for kCorruption) or reopened. An entry whose Apply calls this counts as not applied.
   virtual void ReportCorruption(const Status& cause) = 0;

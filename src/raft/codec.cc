@@ -173,7 +173,7 @@ Result<Message> DecodeMessage(const wire::RaftMessage& encoded, std::string_view
   Result<std::vector<Entry>> entries = DecodeEntries(encoded.entries(), attachment);
   if (!entries) return MakeError(entries.error());
   const LogPosition position{Term{encoded.position_term()}, LogIndex{encoded.position_index()}};
-  if (encoded.kind() > ToInteger(MessageKind::kTimeoutNow) || !StartsAfter(*entries, position)) {
+  if (encoded.kind() > ToInteger(MessageKind::kExchangeReply) || !StartsAfter(*entries, position)) {
     return MakeMalformedError("message");
   }
   return Message{

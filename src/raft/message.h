@@ -16,6 +16,9 @@ enum class MessageKind : std::uint8_t {
   kVote = 4,
   kVoteReply = 5,
   kTimeoutNow = 6,  // Completes a leadership transfer.
+  // Between followers: the sender has synced its log up to `position`, and `entries` after it.
+  kExchange = 7,
+  kExchangeReply = 8,
 };
 
 struct Message {
@@ -32,7 +35,7 @@ struct Message {
   // kAppendReply: the last durable entry that matches the leader's log or, if rejected, the last
   // entry that may match.
   LogPosition position;
-  // kAppend: the leader's last committed entry.
+  // kAppend: the leader's last committed entry. kExchange and kExchangeReply: the sender's.
   LogPosition commit;
   std::vector<Entry> entries;
   // kAppend: the next heartbeat may be Options::idle_extension_ticks late. kAppendReply: the sender

@@ -57,6 +57,9 @@ void Raft::Step(Message message) {
       return HandleAppend(std::move(message));
     case MessageKind::kAppendReply:
       return HandleAppendReply(message);
+    case MessageKind::kExchange:
+    case MessageKind::kExchangeReply:
+      return HandleExchange(std::move(message));
     case MessageKind::kPreVote:
       return HandlePreVote(message);
     case MessageKind::kVote:
@@ -93,6 +96,7 @@ void Raft::BecomeFollower(Term new_term, NodeId leader) {
   role_ = ReplicaRole::kFollower;
   leader_ = leader;
   followers_.clear();
+  exchanges_.clear();
   transfer_target_ = NodeId{};
   ResetElectionDeadline();
 }
@@ -124,6 +128,7 @@ Effects Raft::TakeEffects() {
   if (IsHardStateDurable()) {
     if (pending_vote_reply_) effects_.messages.push_back(*std::exchange(pending_vote_reply_, {}));
     FlushAppendReply();
+    FlushExchanges();
   }
   effects_.write = TakeWrite();
   return std::exchange(effects_, {});
@@ -152,6 +157,7 @@ void Raft::OnPersisted(std::uint64_t write_id) {
   UpdateVerified();
   if (role_ == ReplicaRole::kCandidate) CountVotes();
   UpdateLeaderCommit();
+  CommitExchangedEntries();
 }
 
 std::int64_t Raft::GetSyncDelayTicks() const {

@@ -109,6 +109,12 @@ class Raft {
   // Commits up to `committed`, a position that any replica reported as committed, if the local log
   // contains it. Otherwise followers learn of a commit only from the next append or heartbeat.
   void AdvanceCommit(LogPosition committed);
+  // Commits, together with another follower, all entries of this term that either of them has. Call
+  // it when the leader is silent. It ends when the leader's next append arrives.
+  void StartLogExchange();
+  // An exchange with this replica may have committed the entries up to here without the leader's
+  // knowledge, so a read must not rely on a lower commit position of the leader.
+  LogPosition exchanged_position() const { return exchanged_position_; }
 
   // Declares `node` permanently lost. Its messages are ignored, the fence spreads to the other
   // members, a new term starts, and every quorum needs all remaining voters until `node` is
@@ -157,6 +163,11 @@ class Raft {
     std::int64_t start_tick = 0;
   };
 
+  struct LogExchange {
+    LogPosition durable_position;         // That the peer reported in this term, while verified.
+    std::optional<MessageKind> due_kind;  // Sent once the local log is synced.
+  };
+
   // raft.cc: terms, persistence and verification.
   NodeId self() const { return options_.self.node; }
   Message MakeMessage(MessageKind kind, NodeId to) const;
@@ -188,6 +199,13 @@ class Raft {
   void HandleAppend(Message request);
   void RejectAppend(const Message& request);
   void FlushAppendReply();
+
+  // log_exchange.cc
+  bool CanExchangeLogs() const;
+  void HandleExchange(Message message);
+  bool CanRelayEntriesAfter(LogPosition position) const;
+  void CommitExchangedEntries();
+  void FlushExchanges();
 
   // leader.cc: proposals, commits, membership and transfer.
   void BecomeLeader();
@@ -248,6 +266,9 @@ class Raft {
   LogIndex acknowledged_index_{};
   bool append_reply_due_ = false;
   bool leader_idle_ = false;
+  std::map<NodeId, LogExchange> exchanges_;
+  // It is not persisted, so a restarted replica assumes that its whole log was exchanged.
+  LogPosition exchanged_position_ = log_.GetLastPosition();
 
   // Leader.
   std::vector<Progress> followers_;

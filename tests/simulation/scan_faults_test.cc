@@ -120,6 +120,17 @@ class ScanFaultTest : public testing::Test {
   SimClient& reader = cluster.AddClient({.timeout = seconds(30)});
 };
 
+TEST_F(ScanFaultTest, ScanOfTheLatestWriteDoesNotWaitForAPausedLeader) {
+  InsertRecords(0, 9);
+  for (int round = 0; round < 10; ++round) ASSERT_TRUE(reader.Scan());
+  InsertRecords(10, 19);
+  cluster.machine(cluster.FindReplicaNodes(MakeKey(19)).front()).Pause();
+  const TimePoint start_time = cluster.world().Now();
+  EXPECT_EQ(ListKeys(reader.Scan()), ListKeys(0, 19));
+  EXPECT_LT(cluster.world().Now() - start_time, milliseconds(50));
+  EXPECT_GT(cluster.world().GetProbeCount("group.log_exchange_started"), 0U);
+}
+
 TEST_F(ScanFaultTest, BucketSplitsAndItsPartsMoveBetweenPlanningAndDelivery) {
   for (int part_count = 2; part_count <= 10; ++part_count) {
     const int first = 100 * part_count;

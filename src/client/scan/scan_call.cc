@@ -38,7 +38,8 @@ void ScanCall::HandleAnswer(const Result<Incoming>& answer, Completion done) {
   std::exchange(term_check_, nullptr)
       ->AwaitResult([self = shared_from_this(), reply = std::move(reply),
                      attachment = answer->attachment,
-                     done = std::move(done)](const Status& result) mutable {
+                     done = std::move(done)](Status result) mutable {
+        if (result.ok()) result = self->awaited_check_.lock()->CheckAppliedIndexes(reply);
         if (result.ok()) self->MarkAnswered();
         done(*self, result, reply, attachment);
       });

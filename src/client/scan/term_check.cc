@@ -40,7 +40,7 @@ void TermCheck::SendRequests(Context& context, Duration timeout) {
     context.transport->Call(
         claim.follower, MessageType::kCheckTerm, claim.request, {}, timeout,
         [&context, &claim, check = shared_from_this()](const Result<Incoming>& answer) {
-          check->RecordResult(claim, check->ParseResult(context, claim.follower, answer));
+          check->RecordResult(claim, check->ParseResult(context, claim, answer));
         });
   }
 }
@@ -65,6 +65,21 @@ void TermCheck::AwaitResult(Callback<Status> done) {
   ReportResultIfKnown();
 }
 
+Status TermCheck::CheckAppliedIndexes(const wire::ScanReply& reply) const {
+  if (reply.header().forwards() > 0) return Status::Ok();  // A forward drops the claims.
+  for (const Claim& claim : claims_) {
+    for (const wire::ScanPiece& piece : reply.pieces()) {
+      if (piece.group() == claim.request.claim().group() &&
+          piece.applied_index() < claim.min_applied_index) {
+        return MakeStatus(StatusCode::kUnavailable,
+                          "the leader had applied entry {}, but {} requires {}",
+                          piece.applied_index(), claim.follower.address, claim.min_applied_index);
+      }
+    }
+  }
+  return Status::Ok();
+}
+
 const Peer* TermCheck::FindAwaitedFollower() const {
   return on_result_ ? FindFirstAwaited() : nullptr;
 }
@@ -81,12 +96,14 @@ void TermCheck::ReportResultIfKnown() {
   std::exchange(on_result_, nullptr)(first_error_);
 }
 
-Status TermCheck::ParseResult(Context& context, const Peer& follower,
+Status TermCheck::ParseResult(Context& context, Claim& claim,
                               const Result<Incoming>& answer) const {
+  const Peer& follower = claim.follower;
   wire::CheckTermReply reply;
   const Status status = context.ParseReply(follower, answer, reply);
   if (status.ok() && reply.has_route()) context.view.MergeRoute(FromWire(reply.route()));
   if (status.ok() && reply.confirmed()) {
+    claim.min_applied_index = reply.min_applied_index();
     context.reads.replicas.RecordLoad(follower.id, reply.header());
     // A read that waited for this result may have been hedged, but the follower's stall has ended.
     if (on_result_) context.health.ClearSuspicion(follower, Suspicion::kSlow);

@@ -32,6 +32,9 @@ class TermCheck : public std::enable_shared_from_this<TermCheck> {
   // Unless the result is ok, the leader's reply may be stale and must be discarded. Call it at most
   // once.
   void AwaitResult(Callback<Status> done);
+  // Returns an error if `reply` may lack entries that the followers have committed without the
+  // leader. Call it once the result is ok.
+  Status CheckAppliedIndexes(const wire::ScanReply& reply) const;
   // Returns a follower that AwaitResult is waiting for, or nullptr.
   const Peer* FindAwaitedFollower() const;
 
@@ -39,11 +42,12 @@ class TermCheck : public std::enable_shared_from_this<TermCheck> {
   struct Claim {
     Peer follower;
     wire::CheckTermRequest request;
+    std::uint64_t min_applied_index = 0;
     bool is_awaited = true;  // Until it is answered, or another claim of its group is confirmed.
   };
 
   const Peer* FindFirstAwaited() const;
-  Status ParseResult(Context& context, const Peer& follower, const Result<Incoming>& answer) const;
+  Status ParseResult(Context& context, Claim& claim, const Result<Incoming>& answer) const;
   void RecordResult(Claim& claim, const Status& result);
   void ReportResultIfKnown();
 

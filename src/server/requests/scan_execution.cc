@@ -78,6 +78,8 @@ void ScanExecution::Start(std::vector<BucketGroup*> groups, ReplyToken reply_tok
   for (BucketGroup* group : groups) {
     const BarrierOptions options{timeout, FindTermClaim(term_claims_, group->replica().group()),
                                  is_from_new_client_};
+    if (!term_claims_.empty())
+      applied_indexes_[group->replica().group()] = group->replica().GetAppliedIndex();
     group->PinIntervals(intervals, options,
                         [self = shared_from_this(), id = group->replica().group()](auto pinned) {
                           self->OnPinned(id, std::move(pinned));
@@ -187,6 +189,7 @@ void ScanExecution::OnRead(const Part& part, Result<ReadResult> result) {
   wire::ScanPiece& piece = *reply_.add_pieces();
   ToWire(KeyRegion{result->covered, part.interval.slots}, *piece.mutable_range());
   piece.set_group(ToInteger(part.group));
+  if (!term_claims_.empty()) piece.set_applied_index(ToInteger(applied_indexes_[part.group]));
   std::uint64_t size_bytes = 0;
   for (BlockRun& run : result->runs) {
     ToWire(run, *piece.add_runs());

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
 #include <vector>
 
@@ -56,6 +58,7 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   const Epoch client_epoch_;
   ReadOptions budget_;
   const google::protobuf::RepeatedPtrField<wire::TermClaim> term_claims_;
+  absl::flat_hash_map<GroupId, LogIndex> applied_indexes_;  // Before the barriers.
   // The limit or the byte budget has ended the reply in these slots.
   SlotMask finished_slots_ = SlotMask::None();
   // New clients come by the thousand, and then wait for CPU time rather than for a slow peer.

@@ -132,6 +132,8 @@ void ScanService::HandleTermCheck(const Incoming& incoming) {
   if (BucketGroup* group = context_.buckets.FindGroup(GroupId{request.claim().group()})) {
     const Term term{request.claim().term()};
     reply.set_confirmed(group->replica().ConfirmTerm(NodeId{request.leader()}, term));
+    const LogPosition exchanged = group->replica().GetExchangedPosition();
+    if (exchanged.term == term) reply.set_min_applied_index(ToInteger(exchanged.index));
     const GroupRoute route = group->replica().GetRoute();
     if (route.term > term || route.version > request.route_version()) {
       ToWire(route, *reply.mutable_route());

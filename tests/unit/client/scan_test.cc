@@ -263,6 +263,22 @@ TEST_F(ClientScanTest, ReplyForTwoGroupsIsDiscardedUnlessBothTermsAreConfirmed) 
   }
 }
 
+TEST_F(ClientScanTest, LeaderReplyIsDiscardedIfTheFollowersMayHaveCommittedMore) {
+  const ScanOptions options{.to = MakeKey(5)};
+  for (int round = 0; round < 8; ++round) ExpectExactScan(cluster, options);
+  int request_count = 0;
+  cluster.scan_hook = [&](Exchange& exchange) {
+    ++request_count;
+    for (wire::ScanPiece& piece : *exchange.reply.mutable_pieces()) piece.set_applied_index(7);
+  };
+  cluster.min_applied_index = 7;
+  ExpectExactScan(cluster, options);
+  EXPECT_EQ(std::exchange(request_count, 0), 1);
+  cluster.min_applied_index = 8;
+  ExpectExactScan(cluster, options);
+  EXPECT_EQ(request_count, 2);
+}
+
 TEST_F(ClientScanTest, HedgesToAnOverloadedGroupStayWithinTheBudget) {
   constexpr int kRoundCount = 300;
   constexpr int kFastScansPerRound = 5;

@@ -21,6 +21,35 @@ TEST_F(ReadBarrierTest, FollowersWaitForAWriteWhoseCommitOnlyTheDeadLeaderKnew) 
   EXPECT_EQ(Read(b, "key"), "new");
 }
 
+// The followers store a write, but the leader gets none of their acknowledgments.
+class BypassedLeaderTest : public GroupFixture {
+ protected:
+  void ReadWriteWhileLeaderIsPaused() {
+    SetBatchFilter([&](const ToyNode&, const ToyNode& to, const wire::GroupBatch& batch) {
+      return FrameFault{.drop = &to == &a && batch.raft_messages_size() > 0};
+    });
+    StartWrite(a, "key", "new");
+    world.RunFor(10ms);
+    a.machine->Pause();
+    ASSERT_EQ(Read(b, "key"), "new");
+    a.machine->Resume();
+    ASSERT_EQ(FindLeader(), &a);
+    ASSERT_EQ(a.GetLocalValue("key"), "old");
+  }
+};
+
+TEST_F(BypassedLeaderTest, LeaderReturnsNothingOlderThanAFollowerDid) {
+  ReadWriteWhileLeaderIsPaused();
+  EXPECT_EQ(Read(a, "key"), "new");
+}
+
+TEST_F(BypassedLeaderTest, BothFollowersRequireMoreThanTheLeaderHasApplied) {
+  ReadWriteWhileLeaderIsPaused();
+  for (ToyNode* node : {&b, &c})
+    EXPECT_GT(node->FindReplica()->GetExchangedPosition().index,
+              a.FindReplica()->GetAppliedIndex());
+}
+
 TEST_F(ReadBarrierTest, ReadsOfOtherKeysNeedNoLeader) {
   ASSERT_TRUE(Write("other", "new"));
   a.machine->CutPower();

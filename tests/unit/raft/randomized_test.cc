@@ -45,6 +45,7 @@ class RandomSchedule : public TestGroup {
         std::ignore = GetRaft(node).Propose(Slice("x"), urgency);
       });
     }
+    AddAction(20, [this](NodeId node) { GetRaft(node).StartLogExchange(); });
     AddAction(10, [this](NodeId node) { CompactLog(node); });
     AddAction(3, [this](NodeId node) { std::ignore = GetRaft(node).TransferLeadership({}); });
     AddAction(500, [this](NodeId) {
