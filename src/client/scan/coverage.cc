@@ -18,25 +18,29 @@ ScanSegment& GetMutable(const ScanSegment& segment) { return const_cast<ScanSegm
 
 }  // namespace
 
-bool ScanCoverage::PositionOrder::operator()(const Position& left, const Position& right) const {
-  const int comparison = left.first.compare(right.first);
-  return comparison == 0 ? left.second < right.second : (comparison < 0) != order.reverse;
-}
-
 ScanCoverage::ScanCoverage(const KeyRegion& region, ScanOrder order)
-    : order_(order), segments_(PositionOrder{order}) {
+    : order_(order), segments_(SegmentOrder{order}) {
   if (!region.empty()) AddSegment({region});
 }
 
-ScanCoverage::Position ScanCoverage::GetPosition(const KeyRegion& region) const {
-  return {order_.GetStart(region.range), std::countr_zero(region.slots.bits())};
-}
-
 ScanSegment& ScanCoverage::AddSegment(ScanSegment segment) {
-  Position position = GetPosition(segment.region);
+  SegmentPosition position(segments_.key_comp().GetPosition(&segment));
   const auto [entry, is_new] = segments_.emplace(std::move(position), std::move(segment));
   RP_CHECK(is_new);
+  window_.AddSegment(entry->second);
   return entry->second;
+}
+
+SegmentMap::iterator ScanCoverage::EraseEntry(SegmentMap::iterator entry) {
+  window_.RemoveSegment(entry->second);
+  return segments_.erase(entry);
+}
+
+void ScanCoverage::UpdateSegment(const ScanSegment& segment,
+                                 absl::FunctionRef<void(ScanSegment&)> update) {
+  window_.RemoveSegment(segment);
+  update(GetMutable(segment));
+  window_.AddSegment(segment);
 }
 
 const ScanSegment& ScanCoverage::SplitAt(const ScanSegment& segment, const std::string& bound) {
@@ -87,7 +91,7 @@ ScanCoverage::SegmentList ScanCoverage::JoinSegments(const SegmentList& parts,
   CoverageSet regions;
   for (const ScanSegment* part : parts) {
     regions.Add(part->region.range, part->region.slots);
-    segments_.erase(GetPosition(part->region));
+    EraseEntry(segments_.find(part));
   }
   SegmentList joined;
   for (KeyRegion& part : regions.ListCoveredRegions(region))
@@ -99,9 +103,9 @@ void ScanCoverage::FitToOwner(const ScanSegment& segment, const KeyRegion& owned
   RP_CHECK(owned.slots.Overlaps(segment.region.slots.GetLowest(1)));
   SplitAt(SplitSlots(segment, owned.slots), order_.GetEnd(owned.range));
   if (segment.region.slots == owned.slots) return;
-  const Position position = GetPosition(segment.region);
-  for (auto entry = segments_.upper_bound(position);
-       entry != segments_.end() && entry->first.first == position.first;) {
+  const std::string& start = order_.GetStart(segment.region.range);
+  for (auto entry = segments_.upper_bound(&segment);
+       entry != segments_.end() && entry->first.first == start;) {
     const ScanSegment& other = entry->second;
     // A part that SplitSlots adds has a later position, so the loop still reaches it.
     if (other.state != State::kQueued || !other.region.slots.Overlaps(owned.slots) ||
@@ -112,7 +116,7 @@ void ScanCoverage::FitToOwner(const ScanSegment& segment, const KeyRegion& owned
     SplitAt(other, order_.GetEnd(segment.region.range));
     SplitAt(segment, order_.GetEnd(other.region.range));
     GetMutable(segment).region.slots |= other.region.slots;
-    entry = segments_.erase(entry);
+    entry = EraseEntry(entry);
   }
 }
 
@@ -129,20 +133,22 @@ ScanCoverage::SegmentList ScanCoverage::ListUnanswered(std::uint64_t request_id,
 void ScanCoverage::MarkRequested(const ScanSegment& segment, std::uint64_t request_id,
                                  const OwnerHint& owner) {
   RP_CHECK(segment.state == State::kQueued);
-  ScanSegment& requested = GetMutable(segment);
-  requested.state = State::kRequested;
-  requested.request_id = request_id;
-  requested.owner = owner;
-  requested.history.redirect.reset();
+  UpdateSegment(segment, [&](ScanSegment& requested) {
+    requested.state = State::kRequested;
+    requested.request_id = request_id;
+    requested.owner = owner;
+    requested.history.redirect.reset();
+  });
 }
 
 void ScanCoverage::Requeue(const ScanSegment& segment, FetchHistory history) {
   RP_CHECK(segment.state == State::kRequested || segment.state == State::kDecoding);
-  ScanSegment& queued = GetMutable(segment);
-  queued.state = State::kQueued;
-  queued.history = std::move(history);
-  queued.piece = nullptr;
-  queued.raw_bytes = queued.record_count = 0;
+  UpdateSegment(segment, [&](ScanSegment& queued) {
+    queued.state = State::kQueued;
+    queued.history = std::move(history);
+    queued.piece = nullptr;
+    queued.raw_bytes = queued.record_count = 0;
+  });
 }
 
 bool ScanCoverage::AcceptPiece(const std::shared_ptr<const ScanPiece>& piece) {
@@ -156,11 +162,12 @@ bool ScanCoverage::AcceptPiece(const std::shared_ptr<const ScanPiece>& piece) {
     record_count += chunk.record_count;
     const KeyRegion region{std::move(chunk.range), slots};
     for (const ScanSegment* segment : JoinSegments(IsolateMissing(region), region)) {
-      ScanSegment& received = GetMutable(*segment);
-      received.state = State::kReceived;
-      received.piece = piece;
-      received.raw_bytes = chunk.raw_bytes;
-      received.record_count = chunk.record_count;
+      UpdateSegment(*segment, [&](ScanSegment& received) {
+        received.state = State::kReceived;
+        received.piece = piece;
+        received.raw_bytes = chunk.raw_bytes;
+        received.record_count = chunk.record_count;
+      });
       is_used = true;
     }
   }
@@ -173,19 +180,21 @@ bool ScanCoverage::AcceptPiece(const std::shared_ptr<const ScanPiece>& piece) {
 
 void ScanCoverage::MarkDecoding(const ScanSegment& segment) {
   RP_CHECK(segment.state == State::kReceived);
-  GetMutable(segment).state = State::kDecoding;
+  UpdateSegment(segment, [](ScanSegment& decoding) { decoding.state = State::kDecoding; });
 }
 
 void ScanCoverage::MarkDecoded(const ScanSegment& segment, DecodedEntries decoded) {
-  ScanSegment& finished = GetMutable(segment);
-  finished.state = State::kDecoded;
-  finished.piece = nullptr;
-  finished.record_count = decoded.entries.size();
-  finished.decoded = std::move(decoded);
+  UpdateSegment(segment, [&](ScanSegment& finished) {
+    finished.state = State::kDecoded;
+    finished.piece = nullptr;
+    finished.record_count = decoded.entries.size();
+    finished.decoded = std::move(decoded);
+  });
 }
 
 DecodedEntries ScanCoverage::PopFront() {
   RP_CHECK(front().state == State::kDecoded);
+  window_.RemoveSegment(front());
   return std::move(segments_.extract(segments_.begin()).mapped().decoded);
 }
 

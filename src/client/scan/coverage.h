@@ -2,47 +2,12 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <map>
 #include <memory>
 #include <string>
-#include <utility>
 
-#include "client/cluster_view.h"
-#include "client/scan/piece.h"
-#include "client/scan/scan_order.h"
+#include "client/scan/window.h"
 
 namespace rpstore::client {
-
-// What the earlier requests for a segment mean for its next one.
-struct FetchHistory {
-  bool is_stripe = false;           // A part of a large result, which any replica may send.
-  std::uint64_t min_limit = 0;      // Grows while limited requests return too few records.
-  std::optional<Peer> redirect;     // Gets the next request, unless the image names an owner.
-  std::uint32_t forward_count = 0;  // Includes redirects.
-  std::uint32_t hedge_count = 0;
-  RetryState retry;
-  TimePoint retry_time;  // The segment is not requested earlier.
-};
-
-// A region of a scan whose keys are all in the same state.
-struct ScanSegment {
-  enum class State : std::uint8_t { kQueued, kRequested, kReceived, kDecoding, kDecoded };
-
-  // Whether no reply has covered the segment.
-  bool IsMissing() const { return state <= State::kRequested; }
-
-  KeyRegion region;
-  State state = State::kQueued;
-  FetchHistory history;
-  std::uint64_t request_id = 0;  // Of the latest request.
-  OwnerHint owner;               // That the latest request relied on.
-
-  // Set once received. The sizes are estimates, but `record_count` is exact once decoded.
-  std::shared_ptr<const ScanPiece> piece;
-  std::size_t raw_bytes = 0;
-  std::size_t record_count = 0;
-  DecodedEntries decoded;
-};
 
 // The undelivered part of a scan's range x hash slots, and the only code that changes a segment.
 //
@@ -70,6 +35,13 @@ class ScanCoverage {
   ScanOrder order() const { return order_; }
   const PieceEstimate& estimate() const { return estimate_; }
 
+  // See ScanWindow.
+  const ScanWindow& window() const { return window_; }
+  TimePoint ReleaseRetries(TimePoint now) { return window_.ReleaseRetries(now); }
+  const ScanSegment* FindNextReady(const ScanSegment* previous, ScanWindow::Predicate fits) {
+    return window_.FindNextReady(segments_, previous, fits);
+  }
+
   // Shrinks the queued `segment` to its part in `owned`, which has its start and its lowest slot.
   // It absorbs the later queued segments of `owned` that start there too.
   void FitToOwner(const ScanSegment& segment, const KeyRegion& owned);
@@ -95,21 +67,17 @@ class ScanCoverage {
   std::string DescribeMissing() const;
 
  private:
-  using Position = std::pair<std::string, int>;  // The start bound and the lowest slot.
-  struct PositionOrder {
-    ScanOrder order;
-    bool operator()(const Position& left, const Position& right) const;
-  };
-
-  Position GetPosition(const KeyRegion& region) const;
   ScanSegment& AddSegment(ScanSegment segment);
+  SegmentMap::iterator EraseEntry(SegmentMap::iterator entry);
+  void UpdateSegment(const ScanSegment& segment, absl::FunctionRef<void(ScanSegment&)> update);
   // Splits a missing `segment` that has some but not only `slots`. Returns the part that has them.
   const ScanSegment& SplitSlots(const ScanSegment& segment, SlotMask slots);
   // Replaces `parts` of `region` by the fewest segments with disjoint ranges.
   SegmentList JoinSegments(const SegmentList& parts, const KeyRegion& region);
 
   ScanOrder order_;
-  std::map<Position, ScanSegment, PositionOrder> segments_;
+  SegmentMap segments_;
+  ScanWindow window_{order_};
   PieceEstimate estimate_;
 };
 

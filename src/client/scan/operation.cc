@@ -28,7 +28,7 @@ using State = ScanSegment::State;
 
 // A scan fetches and decodes only this far ahead of the first undelivered key.
 constexpr std::size_t kWindowBytes = std::size_t{32} << 20;
-constexpr std::size_t kWindowSegments = 2048;
+constexpr std::ptrdiff_t kWindowSegments = 2048;
 // Segments may turn out larger than estimated, which pushes received ones out of the window.
 constexpr std::size_t kMaxBufferedWindows = 4;
 constexpr std::size_t kMaxBatchBytes = std::size_t{4} << 20;
@@ -153,36 +153,38 @@ class ScanOperation final : public Operation {
     // The floor widens the window gradually while the pieces are empty.
     const double expected_records =
         std::max(estimate.record_count, remaining_limit / (1 + 16 * estimate.sample_count));
-    std::size_t buffered_bytes = 0;
-    for (const auto& [position, segment] : coverage_) buffered_bytes += segment.raw_bytes;
+    const std::size_t buffered_bytes = coverage_.window().buffered_bytes();
     ReadBudget& stream_windows = context_.reads.stream_windows;
     window_reservation_ = nullptr;
     const std::size_t window_bytes =
         consume_ ? std::min(kWindowBytes, stream_windows.GetAvailableBytes() / 2) : kWindowBytes;
 
-    ScanCoverage::SegmentList received;
-    std::size_t segment_count = 0;
-    double byte_count = 0;
-    auto record_count = static_cast<double>(merger_.CountHeldRecords());
-    for (const auto& [position, segment] : coverage_) {
-      const bool is_full = byte_count >= static_cast<double>(window_bytes) ||
+    const std::size_t held_record_count = merger_.CountHeldRecords();
+    const auto estimate_bytes = [&](const ScanWindow::Totals& totals) {
+      return static_cast<std::size_t>(totals.raw_bytes + totals.missing_count * estimate.raw_bytes);
+    };
+    const auto fits = [&](const ScanWindow::Totals& earlier, const ScanSegment& segment) {
+      const double record_count =
+          held_record_count + earlier.record_count + earlier.missing_count * expected_records;
+      const bool is_full = estimate_bytes(earlier) >= window_bytes ||
                            (has_limit_ && record_count >= remaining_limit);
-      const bool is_at_frontier = order_.GetStart(segment.region.range) == GetFrontier();
-      if (segment_count++ == kWindowSegments || (is_full && !is_at_frontier)) break;
-      if (segment.state == State::kReceived) {
-        received.push_back(&segment);
-      } else if (segment.state == State::kQueued && now < segment.history.retry_time) {
-        wake_time_ = std::min(wake_time_, segment.history.retry_time);
-      } else if (segment.state == State::kQueued &&
-                 (is_at_frontier || buffered_bytes < kMaxBufferedWindows * window_bytes)) {
-        fetcher_.PlanSegment(segment, deadline_);
+      return earlier.segment_count < kWindowSegments && (!is_full || IsAtFrontier(segment));
+    };
+
+    wake_time_ = std::min(wake_time_, coverage_.ReleaseRetries(now));
+    ScanCoverage::SegmentList received;
+    for (const ScanSegment* segment = coverage_.FindNextReady(nullptr, fits); segment != nullptr;
+         segment = coverage_.FindNextReady(segment, fits)) {
+      if (segment->state == State::kReceived) {
+        received.push_back(segment);
+      } else if (buffered_bytes < kMaxBufferedWindows * window_bytes || IsAtFrontier(*segment)) {
+        fetcher_.PlanSegment(*segment, deadline_);
       }
-      byte_count += segment.IsMissing() ? estimate.raw_bytes : segment.raw_bytes;
-      record_count += segment.IsMissing() ? expected_records : segment.record_count;
     }
-    if (consume_)
-      window_reservation_ =
-          stream_windows.Reserve(std::max(buffered_bytes, static_cast<std::size_t>(byte_count)));
+    if (consume_) {
+      window_reservation_ = stream_windows.Reserve(
+          std::max(buffered_bytes, estimate_bytes(coverage_.window().totals())));
+    }
     if (!fetcher_.SendRound(has_limit_ ? merger_.GetRemainingLimit() : 0, deadline_)) {
       AwaitBudget();
       if (!fetcher_.has_used_budget() && !consume_) return DiscardProgress();
@@ -262,6 +264,10 @@ class ScanOperation final : public Operation {
 
   // All slots are covered and merged up to this bound. Requires !coverage_.empty().
   const std::string& GetFrontier() const { return order_.GetStart(coverage_.front().region.range); }
+
+  bool IsAtFrontier(const ScanSegment& segment) const {
+    return order_.GetStart(segment.region.range) == GetFrontier();
+  }
 
   // Once the size of the result is known, its front is assembled while the rest is decoded.
   void AssembleResultEarly() {
