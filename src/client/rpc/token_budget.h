@@ -18,13 +18,11 @@ class TokenBudget {
     return true;
   }
   void Refund() { AddTokens(1); }
-  // The balance may become negative.
-  void RevokeRefund() { AddTokens(-1); }
 
  private:
   static constexpr double kTokensPerSuccess = 0.05;
 
-  void AddTokens(double count) { tokens_ = std::clamp(tokens_ + count, -kMaxTokens, kMaxTokens); }
+  void AddTokens(double count) { tokens_ = std::min(tokens_ + count, kMaxTokens); }
 
   double tokens_ = kMaxTokens;
 };

@@ -147,8 +147,10 @@ void ScanFetcher::SendRequest(PlannedRequest plan, wire::ScanRequest message,
   PendingRequest& request = requests_[plan.id];
   if (!plan.is_repeated) request.reservation = budget_->Reserve(message.max_bytes());
   // A miss takes two more hops, so it starts with a doubled delay. That grows eightfold per hedge,
-  // since each opens connections, and the budgets of many new clients limit nothing.
-  const std::uint32_t doubling_count = plan.is_miss ? 1 + 3 * plan.hedge_count : plan.hedge_count;
+  // since each opens connections, and the budgets of many new clients limit nothing. Other
+  // delays double only once all three replicas have been asked.
+  const std::uint32_t doubling_count =
+      plan.is_miss ? 1 + 3 * plan.hedge_count : std::max(plan.hedge_count, 1U) - 1;
   request.call = std::make_shared<ScanCall>(context_, std::move(plan), std::move(term_check));
   request.call->Send(message, options_.timeout, reply_guard_.Wrap([this](const auto&... outcome) {
     HandleOutcome(outcome...);
@@ -250,7 +252,9 @@ void ScanFetcher::CancelRequests() {
 
 void ScanFetcher::RecordSuccess() {
   if (!options_.is_point_read) context_.reads.warmer.PingDueNodes();
-  for (const HedgedCall& hedged : hedged_calls_) hedged.call->RefundHedge();
+  for (const HedgedCall& hedged : hedged_calls_) {
+    if (!hedged.call->is_answered()) context_.reads.hedge_policy.RefundHedge();
+  }
 }
 
 void ScanFetcher::RecordSilentNodes(ScanStats& stats) const {

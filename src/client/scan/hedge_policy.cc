@@ -29,6 +29,4 @@ bool HedgePolicy::TryHedge(bool is_unlikely_to_help) {
 
 void HedgePolicy::RefundHedge() { budget_.Refund(); }
 
-void HedgePolicy::RevokeRefund() { budget_.RevokeRefund(); }
-
 }  // namespace rpstore::client

@@ -12,7 +12,7 @@ namespace rpstore::client {
 enum class RequestClass : std::uint8_t { kFirst, kStripe };
 
 // Decides when a client repeats a slow scan request on another replica. Successful replies add
-// tokens for the hedges, so those of an overloaded cluster stay at 5%. See journal/client-scans.md.
+// tokens for the hedges, so the useless ones stay at 5%. See journal/slow-machines.md.
 class HedgePolicy {
  public:
   void RecordReply(RequestClass request_class, TimePoint send_time, TimePoint reply_time);
@@ -25,10 +25,9 @@ class HedgePolicy {
 
   // Takes a token. A hedge that `is_unlikely_to_help` may use only half of the budget.
   [[nodiscard]] bool TryHedge(bool is_unlikely_to_help);
-  // A hedge adds no load if the slow request is never answered, as when its node has failed. So its
-  // token is refunded when its scan succeeds, and taken again if that answer still arrives.
+  // For a hedge that has completed its scan before the slow request was answered. That is the rule
+  // if one node is slow, and the exception if all are.
   void RefundHedge();
-  void RevokeRefund();
 
  private:
   static constexpr Duration kMinDelay = std::chrono::milliseconds(10);

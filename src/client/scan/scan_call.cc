@@ -31,7 +31,7 @@ void ScanCall::HandleAnswer(const Result<Incoming>& answer, Completion done) {
   if (!status.ok()) return done(*this, status, reply, {});
   RecordReply(answer->sender, reply);
   if (!term_check_ || !HasCoveringPiece(reply)) {
-    MarkAnswered();
+    is_answered_ = true;
     return done(*this, status, reply, answer->attachment);
   }
   awaited_check_ = term_check_;
@@ -40,7 +40,7 @@ void ScanCall::HandleAnswer(const Result<Incoming>& answer, Completion done) {
                      attachment = answer->attachment,
                      done = std::move(done)](Status result) mutable {
         if (result.ok()) result = self->awaited_check_.lock()->CheckAppliedIndexes(reply);
-        if (result.ok()) self->MarkAnswered();
+        if (result.ok()) self->is_answered_ = true;
         done(*self, result, reply, attachment);
       });
 }
@@ -53,16 +53,6 @@ void ScanCall::RecordReply(NodeId sender, const wire::ScanReply& reply) {
   reads.hedge_policy.RecordReply(GetRequestClass(), times_.send_time, times_.reply_time);
   context_.health.ClearSuspicion(plan_.target, Suspicion::kSlow);
   context_.retry_budget.RecordSuccess();
-}
-
-void ScanCall::MarkAnswered() {
-  is_answered_ = true;
-  if (is_hedge_refunded_) context_.reads.hedge_policy.RevokeRefund();
-}
-
-void ScanCall::RefundHedge() {
-  if (!is_answered_ && !std::exchange(is_hedge_refunded_, true))
-    context_.reads.hedge_policy.RefundHedge();
 }
 
 const Peer& ScanCall::GetAwaitedPeer() const {

@@ -21,8 +21,6 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
       : context_(context), plan_(std::move(plan)), term_check_(std::move(term_check)) {}
 
   void Send(const wire::ScanRequest& message, Duration timeout, Completion done);
-  // Returns the token of this call's hedge, unless or until the call is answered.
-  void RefundHedge();
 
   // Returns the target or, once that has replied, a follower whose term check is pending.
   const Peer& GetAwaitedPeer() const;
@@ -39,7 +37,6 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
  private:
   void HandleAnswer(const Result<Incoming>& answer, Completion done);
   void RecordReply(NodeId sender, const wire::ScanReply& reply);
-  void MarkAnswered();
 
   Context& context_;
   const PlannedRequest plan_;
@@ -47,7 +44,6 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
   std::weak_ptr<TermCheck> awaited_check_;  // After the reply. The check then owns this call.
   ScanTimeline::RequestTimes times_;
   bool is_answered_ = false;
-  bool is_hedge_refunded_ = false;
 };
 
 }  // namespace rpstore::client

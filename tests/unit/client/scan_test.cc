@@ -296,6 +296,21 @@ TEST_F(ClientScanTest, HedgesToAnOverloadedGroupStayWithinTheBudget) {
               testing::AllOf(testing::Gt(0), testing::Lt(kRoundCount * kFastScansPerRound / 10)));
 }
 
+TEST_F(ClientScanTest, SuccessfulHedgesDoNotExhaustTheBudget) {
+  const ScanOptions options{.to = MakeKey(5)};
+  for (int round = 0; round < 8; ++round) ExpectExactScan(cluster, options);
+  bool delays_next_reply = false;
+  cluster.scan_hook = [&](Exchange& exchange) {
+    if (std::exchange(delays_next_reply, false)) exchange.delay = milliseconds(200);
+  };
+  constexpr int kRoundCount = 100;
+  for (int round = 0; round < kRoundCount; ++round) {
+    delays_next_reply = true;
+    for (int index = 0; index < 8; ++index) ExpectExactScan(cluster, options);
+  }
+  EXPECT_EQ(cluster.client->GetStats().hedges, kRoundCount);
+}
+
 TEST(ClientLargeScanTest, StripesAndLaterScansAvoidABusyLeader) {
   MockCluster cluster;
   cluster.AddRecords(5000, 1000);
