@@ -84,6 +84,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [scan-timeline](scan-timeline.md): The steps and wake-ups of one scan.
 - [scan-breakdown](scan-breakdown.md): Reporting a scan's latency by phase.
 - [large-scans](large-scans.md): The slowest scans of 50,000 records.
+- [slow-machines](slow-machines.md): Why hedges did not hide one slow machine.
 - [scan-variants](scan-variants.md): Codecs and transfer strategies on separate machines.
 - [wide-scans](wide-scans.md): Scans of hundreds of groups.
 - [hot-tail-scans](hot-tail-scans.md): Scans that meet a split or a move.
