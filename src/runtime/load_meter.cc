@@ -6,9 +6,7 @@
 namespace rpstore {
 namespace {
 
-constexpr Duration kDelayWindow = std::chrono::milliseconds(100);
-// Also half of the time constant of the busy fraction.
-constexpr Duration kBusySamplePeriod = std::chrono::milliseconds(250);
+constexpr Duration kSamplePeriod = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -20,19 +18,19 @@ void LoadMeter::RecordQueueDelay(TimePoint now, Duration delay) {
 
 LoadSignal LoadMeter::GetLoad(TimePoint now) {
   UpdateQueueDelay(now);
-  if (const Duration elapsed = now - busy_time_; elapsed >= kBusySamplePeriod) {
+  if (const Duration elapsed = now - busy_time_; elapsed >= kSamplePeriod) {
     busy_time_ = now;
     load_.busy_fraction =
         std::lerp(std::clamp(sample_busy_fraction_(elapsed), 0.0, 1.0), load_.busy_fraction,
-                  std::exp(-elapsed / (2.0 * kBusySamplePeriod)));
+                  std::exp(-1.0 * elapsed / kBusyTimeConstant));
   }
   return load_;
 }
 
 void LoadMeter::UpdateQueueDelay(TimePoint now) {
   const Duration elapsed = now - delay_time_;
-  if (elapsed < kDelayWindow) return;
-  const bool was_idle = delay_count_ == 0 || elapsed >= 2 * kDelayWindow;
+  if (elapsed < kSamplePeriod) return;
+  const bool was_idle = delay_count_ == 0 || elapsed >= 2 * kSamplePeriod;
   load_.queue_delay = was_idle ? Duration{} : delay_sum_ / delay_count_;
   delay_time_ = now;
   delay_sum_ = {};

@@ -9,6 +9,8 @@ namespace rpstore {
 // Smooths the measurements behind an event loop's LoadSignal.
 class LoadMeter {
  public:
+  static constexpr Duration kBusyTimeConstant = std::chrono::milliseconds(500);
+
   // Returns the busy fraction since its previous call, which was the given time ago.
   using BusySampler = absl::AnyInvocable<double(Duration)>;
 

@@ -9,13 +9,12 @@ using Seconds = std::chrono::duration<double>;
 
 // The minimum share of small writes, in requests per second.
 constexpr double kMinPacedRate = 250;
+// Their share against the busy fraction, which includes other programs and steal time.
+constexpr double kMinBusyPacedRate = 1000;
 // Pacing starts only at this many queued requests. Fewer wait for a stall, which it cannot shorten.
 constexpr double kMinQueuedRequests = 64;
 // After this long without a queue, `retry_after` falls as fast as time passes.
 constexpr Seconds kDrainRampTime{1.5};
-
-// An overload that has lasted this long is no stall, and is also paced by the busy fraction.
-constexpr Duration kMinOverloadTime = std::chrono::seconds(1);
 // The relative change of `retry_after` per second and unit of excess busy fraction.
 constexpr double kBusyGain = 2;
 
@@ -34,24 +33,23 @@ void ClientPacer::RecordReply(TimePoint now, const WriteLatency& latency, bool i
     delay_meter_.RaiseBaseLatency(*window);
   if (retry_after_ == Duration{}) {
     if (rate * Seconds(window->standing_delay).count() < kMinQueuedRequests) return;
-    start_time_ = now;
+    is_starting_ = true;
+    previous_delay_ = {};
   }
-  // The CPUs may be busy with other programs, so this signal leaves the writes a larger share.
   // Relayed requests already share their packets, so pacing them would free no CPU time.
-  const bool uses_busy_fraction = IsOverloadLasting(now) && direct_rate > 4 * kMinPacedRate;
-  const double slope =
-      ComputeSlope(*window, rate, uses_busy_fraction ? get_contended_busy_fraction_() : 0);
+  const double slope = ComputeSlope(
+      *window, rate, direct_rate > kMinBusyPacedRate ? get_contended_busy_fraction_() : 0);
   retry_after_ = std::clamp(retry_after_ + std::chrono::round<Duration>(slope * window->length),
                             Duration{}, kMaxRetryAfter);
-}
-
-bool ClientPacer::IsOverloadLasting(TimePoint now) const {
-  return retry_after_ > Duration{} && now - start_time_ >= kMinOverloadTime;
 }
 
 double ClientPacer::ComputeSlope(const StandingDelayMeter::Window& window, double rate,
                                  double busy_fraction) {
   const Seconds delay = window.standing_delay;
+  const bool is_busy = busy_fraction > kTargetBusyFraction;
+  // The start ends once the load meets its targets or the queue shrinks.
+  is_starting_ &= (is_busy || delay > kTargetDelay) &&
+                  delay + kTargetDelay / 2 >= std::exchange(previous_delay_, window.standing_delay);
   const double busy_slope = kBusyGain * (busy_fraction - kTargetBusyFraction) *
                             Seconds(retry_after_ + kTargetDelay).count();
   // Near its target the busy fraction reacts too slowly for a drain that accelerates.
@@ -61,6 +59,8 @@ double ClientPacer::ComputeSlope(const StandingDelayMeter::Window& window, doubl
     return -drain_slope_;
   }
   drain_slope_ = 0;
+  // A relative increase from zero would take seconds to leave the reads any idle time.
+  if (is_starting_ && is_busy) return 1;
   if (delay < kTargetDelay) return busy_slope;
   if (rate <= kMinPacedRate) return 0;
   // Takes up the excess delay within one cycle of a client. A faster rise would overshoot.

@@ -13,14 +13,12 @@ class ClientPacer {
   // Above this, a virtual machine queues packets where no delay that it measures includes them.
   static constexpr double kTargetBusyFraction = 0.75;
 
-  // The function returns the node's busy fraction, or 0 if no read competes with the writes.
+  // The function returns the node's busy fraction, or 0 if its reads are not delayed.
   explicit ClientPacer(absl::AnyInvocable<double()> get_contended_busy_fraction)
       : get_contended_busy_fraction_(std::move(get_contended_busy_fraction)) {}
 
   void RecordReply(TimePoint now, const WriteLatency& latency, bool is_relayed);
   Duration retry_after() const { return retry_after_; }
-  // Returns whether clients have been paced for longer than a stall would explain.
-  bool IsOverloadLasting(TimePoint now) const;
 
  private:
   // Returns the change of `retry_after_` per unit of time.
@@ -29,9 +27,10 @@ class ClientPacer {
   absl::AnyInvocable<double()> get_contended_busy_fraction_;
   StandingDelayMeter delay_meter_;
   Duration retry_after_{};
-  TimePoint start_time_;          // Since when `retry_after_` has been positive.
   int direct_request_count_ = 0;  // In the current window.
   double drain_slope_ = 0;
+  bool is_starting_ = false;   // Whether `retry_after_` has had no effect since it left zero.
+  Duration previous_delay_{};  // The standing delay of the previous window.
 };
 
 }  // namespace rpstore

@@ -11,9 +11,6 @@ namespace {
 
 // Bulk writes yield before small ones are paced.
 constexpr Duration kTargetWriteDelay = ClientPacer::kTargetDelay / 2;
-// On a fast network even the lowest limit can saturate a core. So for kYieldTime after foreground
-// work was delayed, the limit is granted only once per kYieldPeriod: 4 MiB/s or more.
-constexpr Duration kYieldPeriod = std::chrono::milliseconds(32);
 // The limit is divided into at least this many credits, so that receiving overlaps replication.
 constexpr std::uint64_t kMinCreditCount = 4;
 constexpr std::uint64_t kMinShareBytes = CreditPool::kMinLimitBytes / kMinCreditCount;
@@ -61,6 +58,8 @@ void CreditPool::BeginWrite(std::uint64_t client_id, std::uint64_t size_bytes) {
   }
 }
 
+// On a fast network even the lowest limit can saturate a core. So while the pool yields, the limit
+// is granted only once per window.
 void CreditPool::EndWrite(std::uint64_t size_bytes) {
   if (runtime_.Now() >= yield_end_time_) {
     executing_bytes_ -= size_bytes;
@@ -68,7 +67,7 @@ void CreditPool::EndWrite(std::uint64_t size_bytes) {
   }
   finished_bytes_ += size_bytes;
   if (release_timer_) return;
-  release_timer_ = runtime_.Schedule(kYieldPeriod, [this] {
+  release_timer_ = runtime_.Schedule(StandingDelayMeter::kWindow, [this] {
     release_timer_ = nullptr;
     executing_bytes_ -= std::exchange(finished_bytes_, 0);
     ServeRequests();
@@ -79,13 +78,16 @@ void CreditPool::RecordWriteLatency(const WriteLatency& latency) {
   const auto window = delay_meter_.RecordLatency(runtime_.Now(), latency);
   if (!window) return;
   if (limit_bytes_ == kMinLimitBytes) delay_meter_.RaiseBaseLatency(*window);
+  const std::uint64_t step_bytes = limit_bytes_ / kMinCreditCount;
+  if (was_foreground_delayed_) yield_end_time_ = runtime_.Now() + kYieldTime;
   if (std::exchange(was_foreground_delayed_, false)) {
-    yield_end_time_ = runtime_.Now() + kYieldTime;
-    limit_bytes_ /= 2;
+    limit_bytes_ = kMinLimitBytes;
   } else if (window->standing_delay > kTargetWriteDelay) {
-    limit_bytes_ -= limit_bytes_ / 4;
+    limit_bytes_ -= step_bytes;
+  } else if (runtime_.Now() >= yield_end_time_) {
+    limit_bytes_ += step_bytes;
   } else {
-    limit_bytes_ += (runtime_.Now() < yield_end_time_ ? kMinShareBytes : limit_bytes_) / 4;
+    limit_bytes_ += kMinShareBytes / kMinCreditCount;
   }
   limit_bytes_ = std::clamp(limit_bytes_, kMinLimitBytes, kMaxLimitBytes);
 }
@@ -103,8 +105,7 @@ void CreditPool::AddCredit(std::uint64_t client_id, std::uint64_t size_bytes,
 
 void CreditPool::ServeRequests() {
   while (!requests_.empty() && !is_blocked_()) {
-    const std::uint64_t share_bytes = std::max(
-        kMinShareBytes, limit_bytes_ / std::max<std::uint64_t>(kMinCreditCount, requests_.size()));
+    const std::uint64_t share_bytes = limit_bytes_ / kMinCreditCount;
     const std::uint64_t size_bytes =
         std::max(requests_.front().min_bytes, std::min(requests_.front().max_bytes, share_bytes));
     // One record may exceed the whole limit.

@@ -10,16 +10,14 @@ namespace {
 
 // Far below the time in which a connection can send kMaxUnsentBytes and its socket's buffer.
 constexpr Duration kRetryPeriod = std::chrono::milliseconds(1);
-constexpr Duration kTargetQueueDelay = std::chrono::milliseconds(2);
 
 }  // namespace
 
-void ReadAdmission::RecordQueueDelay(Duration delay) {
+void ReadAdmission::RecordReadDelay(Duration delay) {
+  prompt_read_count_ = delay > ClientPacer::kTargetDelay ? 0 : prompt_read_count_ + 1;
+  if (prompt_read_count_ >= kPromptReadsPerDelayedRead) return;
   contention_end_time_ = runtime_.Now() + CreditPool::kYieldTime;
-  if (delay > kTargetQueueDelay ||
-      runtime_.GetLoad().busy_fraction > ClientPacer::kTargetBusyFraction) {
-    credits_.YieldToForeground();
-  }
+  if (GetContendedBusyFraction() > ClientPacer::kTargetBusyFraction) credits_.YieldToForeground();
 }
 
 double ReadAdmission::GetContendedBusyFraction() {

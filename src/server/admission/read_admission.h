@@ -16,6 +16,8 @@ class ReadAdmission {
  public:
   static constexpr std::uint64_t kShortReplyBytes = std::uint64_t{64} << 10;
   static constexpr std::size_t kMaxWaitingReadsPerConnection = 256;
+  // Writes yield until this many consecutive reads have met the target delay, which is thus a p99.
+  static constexpr std::uint64_t kPromptReadsPerDelayedRead = 100;
 
   struct Reservation {
     std::uint64_t max_bytes = 0;                    // Of the reply.
@@ -36,9 +38,10 @@ class ReadAdmission {
         credits_(credits),
         max_reply_bytes_(max_reply_bytes) {}
 
-  // Call for each read, with its wait for the handler. Bulk writes yield to reads on a loaded node.
-  void RecordQueueDelay(Duration delay);
-  // Returns the node's busy fraction, or 0 if it has had no read for a second.
+  // Call for each read, with its wait for the handler and the barrier. The barrier crosses the
+  // network twice, so it also meets the queues before the kernel's timestamp.
+  void RecordReadDelay(Duration delay);
+  // Returns the node's busy fraction, or 0 if no recent read has exceeded the target delay.
   double GetContendedBusyFraction();
   // May run `read.start` inline.
   void AdmitRead(Read read);
@@ -53,6 +56,7 @@ class ReadAdmission {
   const std::uint64_t max_reply_bytes_;
   const std::shared_ptr<storage::MemoryCounter> reserved_bytes_ =
       std::make_shared<storage::MemoryCounter>();
+  std::uint64_t prompt_read_count_ = kPromptReadsPerDelayedRead;  // Since the last delayed read.
   TimePoint contention_end_time_;
   std::map<std::uint64_t, std::deque<Read>> waiting_reads_;  // By connection.
   std::unique_ptr<Timer> retry_timer_;  // Set while `waiting_reads_` is not empty.

@@ -67,8 +67,6 @@ void WriteAdmission::FinishWrite(const AdmittedWrite& write, wire::WriteReply& r
     if (was_replicated) credits_.RecordWriteLatency(latency);
     credits_.EndWrite(write.size_bytes);
     credit_limit_.Set(static_cast<double>(credits_.limit_bytes()));
-  } else if (pacer_.IsOverloadLasting(now)) {
-    credits_.YieldToForeground();
   }
   pacer_.RecordReply(now, latency, write.is_relayed);
   if (HasCode(reply, StatusCode::kOverloaded)) {

@@ -179,9 +179,9 @@ void ScanService::HandleScan(const Incoming& incoming) {
   const TimePoint start_time = context_.runtime.Now();
   const Duration queue_time = start_time - incoming.arrival_time;
   queue_delay_.Observe(std::chrono::duration<double>(queue_time).count());
-  admission_.RecordQueueDelay(queue_time);
   auto send_reply = [this, token, start_time, queue_time, execution_token = execution_token_](
                         wire::ScanReply& reply, const std::vector<Slice>& attachment) {
+    admission_.RecordReadDelay(queue_time + std::chrono::microseconds(reply.barrier_time_us()));
     reply.set_queue_time_us(queue_time / std::chrono::microseconds(1));
     SetLoadSignal(context_.runtime.GetLoad(), *reply.mutable_header());
     context_.transport.Reply(token, reply, attachment);

@@ -79,6 +79,15 @@ TEST_P(SaturatedClientPacerTest, LeavesIdleTimeForReads) {
   EXPECT_EQ(pacer_.retry_after(), 0s);
 }
 
+TEST_F(ClientPacerTest, DelayedReadsHaveIdleTimeAfterOneSecond) {
+  AddClients(1000);
+  RunClients(2s, 160ms);
+  ASSERT_EQ(pacer_.retry_after(), 0s);
+  has_reads_ = true;
+  RunClients(1s, 0s);
+  EXPECT_LT(RunClients(1s, 0s).requests_per_second, 7500);
+}
+
 TEST_F(ClientPacerTest, RelayedRequestsArePacedOnlyByTheirQueue) {
   has_reads_ = is_relayed_ = true;
   AddClients(2000);

@@ -129,7 +129,7 @@ TEST_F(CreditPoolTest, DelayedReadsLimitTheRateOfCredits) {
   RequestCredit(1);
   world_.RunFor(10ms);
   EXPECT_TRUE(grants_.empty());
-  world_.RunFor(30ms);
+  world_.RunFor(StandingDelayMeter::kWindow);
   EXPECT_EQ(grants_.size(), 1);
 }
 

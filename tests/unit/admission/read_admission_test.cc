@@ -45,6 +45,22 @@ class ReadAdmissionTest : public testing::Test {
   int refusal_count_ = 0;
 };
 
+TEST_F(ReadAdmissionTest, BusyNodeIsContendedOnlyAfterADelayedRead) {
+  world_.machine(0).cpu().ChargeTime(2s);
+  world_.RunFor(2s);
+  admission_.RecordReadDelay(1ms);
+  EXPECT_EQ(admission_.GetContendedBusyFraction(), 0);
+  admission_.RecordReadDelay(30ms);
+  EXPECT_GT(admission_.GetContendedBusyFraction(), 0.75);
+  for (std::uint64_t count = 1; count <= ReadAdmission::kPromptReadsPerDelayedRead; ++count) {
+    ASSERT_GT(admission_.GetContendedBusyFraction(), 0.75);
+    world_.machine(0).cpu().ChargeTime(2s);
+    world_.RunFor(2s);
+    admission_.RecordReadDelay(1ms);
+  }
+  EXPECT_EQ(admission_.GetContendedBusyFraction(), 0);
+}
+
 TEST_F(ReadAdmissionTest, RepliesAreShortWhileTheBudgetIsSpent) {
   for (int count = 0; count < 3; ++count) AdmitRead({});
   EXPECT_EQ(reservations_.at(1).max_bytes, kMebibyte);
