@@ -98,4 +98,5 @@ With the second design of the relays, this overload ends after about 9 s, but th
 - **The model at 600 servers fails.** With 300,000 inserts/s starting on a file of only 2 million records, 396,000 inserts failed in the first 9 s. Forwards were 14,000 to 36,000 a second and the median
   server at most 75% busy, but the longest queue was 1 to 2.5 s throughout, with up to 800 handoffs a second. That suggests unbalanced tails, not empty images. The cause is not isolated.
 - **Refreshes are large while many ranges move,** because one changed bucket resends its page. On 450 real servers with about 800 moves, 3,750 writers fetched 4.7 GB after their first 10 s.
-  Sending only the changed steps is the next thing to try.
+
+[cold-start-hot-groups.md](cold-start-hot-groups.md) continues with both.
