@@ -51,6 +51,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [index-pages](index-pages.md): Index pages as soft state.
 - [addressing-at-600-processes](addressing-at-600-processes.md): Measurements of new and stale clients, hot tails, wide scans and the variants.
 - [cold-clients](cold-clients.md): Bulk look-ups for thousands of new clients.
+- [cold-start-hot-groups](cold-start-hot-groups.md): What saturated the hot groups in a cold start, and the gain of each relay rule.
 - [gossip](gossip.md): Fixed neighbors, pushed changes and sampled load.
 - [init](init.md): Creating exactly one cluster without a coordinator.
 - [cluster-identity](cluster-identity.md): Binding clients and nodes to their cluster when addresses change.
