@@ -20,6 +20,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [read-barrier](read-barrier.md): Linearizable reads while a leader fails.
 - [replication-rounds](replication-rounds.md): How a leader batches log entries and syncs.
 - [failover](failover.md): What a write waits for when a leader fails.
+- [zone-loss](zone-loss.md): What the fleet model shows when a zone fails, and the untested causes.
 - [one-failure](one-failure.md): Requests that failed although only one node had.
 - [missing-files](missing-files.md): Data loss after a start with a missing or unreadable file, and the file inventory.
 - [full-disks](full-disks.md): A full disk on a follower.
