@@ -170,3 +170,67 @@ lists, the records that scans lacked could not be resolved. Wrong, repeated, uno
   histories of `bench mixed` passed.
 
 A fixed timetable makes one late client cost the check of a whole run. That is the price of having no coordinator, and we underestimated it.
+
+The merge now counts a lost shard's records as unknown, also in later phases. A scan that lacks a record of an earlier phase lists it as unresolved, and the
+merge decides it from the earlier merged reports, so the machines still do not coordinate. Reinserting a phase's records was rejected: it would hide lost ones.
+Tests cover this; no later fleet run lost a client.
+
+## TLS, real power loss, small buckets and gathering
+
+f747fc0 on 60 servers with quiet hosts, 12 writer and 3 dispatcher machines of four cores, one run each. [The performance page](../docs/performance.md#other-scenarios) has
+the figures; its bulk load is from the next section. At 500 inserts/s per server, scan p99 was 11 / 16 / 26 / 35. Neither the cut-off of one machine nor the silent
+power loss of a zone for 30 s failed a request.
+
+TLS turned the cold start of the busiest routes into 20 s of saturation. The writers opened 253,000 connections, 50 each, although nearly all of their writes
+went through relays, because a client has one relay per range. The servers then stayed 92% busy, against 72%, with 22% in the process against 13%. The writers' machines reached 94%
+in the cold start, so they may have added to it. One relay per client would need far fewer handshakes; it was not tried.
+
+## The last changes to relays, hedges and pacing
+
+On those same machines, the changes to a new client's fetches and to relays' refusals cut the failed inserts of the busiest routes from 6,923 to 0 in the cold start, and from 3,468
+to 53 later. With TLS, 331,000 still failed. These counts are of 11 of the 12 writer machines. Scan p99 did not change.
+
+The next runs were on contended hosts. "Candidate" has those changes, early versions of the scan and write changes, and a pacer with one multiplicative rule and larger credits.
+
+| Busiest routes on 60 servers, in this order | Candidate | f747fc0 | Reference | Candidate |
+|---|---|---|---|---|
+| Failed inserts: cold start; next 35 s | 0; 26 | 2,181; 16,506 | 49,606; 26 | 923; 257 |
+| Scan p50 | 24 / 27 / 57 / 81 | 27 / 29 / 55 / 81 | 9 / 12 / 38 / 52 | |
+| Scan p99 | 206 / 206 / 289 / 382 | 224 / 278 / 339 / 360 | 191 / 219 / 578 / 810 | |
+| Median server busy | 83% | 86% | 66% | 82% |
+| Relayed batches; writes per batch | 908,000; 3.1 | 901,000; 3.2 | 226,000; 12 | 909,000; 3.1 |
+| Handoffs | 92 | 84 | 9 | 81 |
+
+**Spreading makes a cluster without spare machines busier.** It divides each relay's batches by four, and a scan asks 2.6 groups. The largest scans gain at p99,
+but the median small scan is nearly three times slower than in the reference. Most handoffs relieve one busy node at the cost of another.
+
+| Another 60 servers | Candidate | f747fc0 |
+|---|---|---|
+| Goodput at 600,000 inserts/s | 442,000 | 542,000 |
+| Median server busy in the surge | 79 to 85% | 91 to 96% |
+| Scan p99 in the surge | 180 / 198 / 326 / 578 | 267 / 257 / 447 / 389 |
+| From 2 to 12 s after it | 33 / 39 / 62 / 69 | 71 / 80 / 136 / 169 |
+| 256 loaders: seconds; resent records | 33; 537,546 | 26; 120,667 |
+
+That pacer was rejected. Its replacement (1e925bf) has no fleet figure for an overload or a bulk load.
+
+## 1e925bf on 100 and 120 servers
+
+One run each on contended hosts. The regression of 99403c1 on 100 servers is gone:
+
+| 100 servers | 1e925bf | Reference |
+|---|---|---|
+| Scan p99, `any-route` | 22 / 30 / 57 / 68 | 37 / 51 / 114 / 121 |
+| Scan p99, `depots` | 20 / 27 / 47 / 55 | 28 / 33 / 71 / 67 |
+| Insert p99: `any-route`; `depots` | 103; 90 | 80; 97 |
+| Plain TCP's p99 for 2.6 MB: the same | 181; 122 | 79; 123 |
+| Median server busy; failed requests | 46%; 0 | 53%; 0 |
+
+[The performance page](../docs/performance.md#the-busiest-routes) has the runs on 120 servers. Two problems remain open:
+
+- **The cold start.** All 12,136 failed inserts were on the busiest route in the first 8 s, with the error "the group accepts relayed writes too slowly". Simulator seeds had run
+  on these machines until shortly before, and a few may still have been running at the lowest priority.
+- **Four scans stalled when a zone lost its power.** The one that the report lists sent two requests, one of them a hedge, and no retry in 5 s. The cause was not investigated.
+
+**Most of this series was lost.** The machines' time ran out before the later results were copied: two more pairs on 100 servers, TLS on 100 and 120, the reference on the busiest routes,
+and this build's runs of one route, overload, bulk load and small buckets. Copy each run's results as it ends, in the same unattended script that releases the machines.
