@@ -54,6 +54,60 @@ With the pacer per node and the clients' total rate limit, ten times the load on
 to 195/176/295/233 ms (reference: 691/1,027/826/1,227). **Small scans still miss the factor of two.** The median machine was 92% busy, not 75%. We did not find out whether
 the 10 s were too short for the controller or the minimum share was too large.
 
+### Reaching the busy target sooner
+
+Both were causes. The fleet model's `overload-small` reproduces the miss: the median server was still 86% busy after 10 s. The busy term raises `retry_after` by at most
+half per second, starting from 20 ms, and the clients' slots limit nothing until it is several hundred. With a minimum share of 250 instead of 1,000 direct requests/s,
+the target was reached, but only after 6 s. Scan p99 in ms of the two smallest classes, over the surge and the next 4 s, with about 350 scans each. Without a surge the pooled p99
+is about 25. The sections of the table are different builds of the other components.
+
+| Rule | Seed 1 | Seed 2 |
+|---|---|---|
+| As above | 176 / 183 | |
+| A share of 250 | 163 / 160 | |
+| One multiplicative rule for delay and busy fraction, with a time constant of 500 ms and no entry at 64 requests | 142 / 128 | |
+| 200 ms upwards and 500 downwards, with that entry | 123 / 121 | |
+| 100 ms upwards, without it | 70 / 53 | |
+| *Second build:* 100 ms upwards, with it (design A) | 112 / 90 | |
+| *Third build:* the old rule without its wait of a second | 157 / 176 | 169 / 145 |
+| A start at 1 s per second, then a proportional decrease; a share of 1,000 | 92 / 92 | 126 / 142 |
+| The same with 250 | 94 / 74 | 90 / 110 |
+| *Fourth build:* that start, ended by a shrinking queue, then the old rule; 250 | 131 / 142 | 131 / 207 |
+| **The same with 1,000 (design B, chosen)** | 116 / 97 | 126 / 176 |
+| *Fifth build:* design B | 128 / 136 | 139 / 180 |
+
+Design A ran on 60 contended VMs, once, together with changes to the client and the relays:
+
+| | Old rule | Design A |
+|---|---|---|
+| Scan p99 before the surge | 29 / 35 / 48 / 56 | 35 / 41 / 78 / 173 |
+| In it | 267 / 257 / 447 / 389 | 180 / 198 / 326 / 578 |
+| From 2 s after it | 71 / 80 / 136 / 169 | 33 / 39 / 62 / 69 |
+| Inserts/s in it | 542,000 | 442,000 |
+
+It has the fewest constants, and was rejected for two reasons:
+
+- A client reacts to `retry_after` only one pause later. With 5,000 closed-loop clients the queueing model oscillated between 1,800 and 9,500 requests/s.
+- A few slow VMs were 85% busy at the normal load. Insert p99 stayed at 0.3 to 1.9 s for 18 s beside four loaders, and until 9 s after the surge. We attribute that to
+  the share of 250, which is below a server's normal load, and kept 1,000.
+
+**Neither design meets the factor of two.** The slowest scans are those of the first second, before any feedback has acted, and a tenth of the scans decide a p99.
+A limit would have to be in place before the surge.
+
+### Which rules can be deleted
+
+The aim was 18 constants on a node. A strict count gave 44 rather than the 38 that were documented, and 41 remain.
+
+| Deleted rule | Result | Decision |
+|---|---|---|
+| A second of overload before the busy target applies | No loss (the table above) | Deleted |
+| Bulk writes yield to paced small ones; the limit halves when it yields; a separate period of 32 ms; separate sample periods for delay and busy fraction | Not measured singly. The saturation tests pass | Deleted |
+| The accelerating decrease of `retry_after` | Mean queue of 73 to 109 ms with 5,000 clients, against under 40 | Kept |
+| The base latency's gain of 1/8 | The credit limit does not stay at its minimum under a standing queue | Kept |
+| The entry at 64 queued requests | Faster in a surge (above); stalls and slow disks were not measured | Kept |
+| Credits in replies | Four loaders: 48,700 against 48,400 records/s. One sequential loader: 25,700 against 27,800 | Kept |
+| The delay target of bulk writes | 256 loaders on limited links: 35,600 against 44,400 records/s | Kept |
+
 ## Credits
 
 | Question | Chosen | Rejected, on paper |
@@ -73,6 +127,33 @@ the 10 s were too short for the controller or the minimum share was too large.
 
 **Wrong guess: that a small window is enough.** With a round trip of a millisecond, 128 KiB still saturates a core. Only a rate leaves idle time. The period later
 became 32 ms, because a VM is saturated at 30 MB/s of traffic, and a leader sends each byte twice. An import without scans is not limited in rate.
+
+### Yielding only to delayed reads
+
+A busy node used to limit its writes whenever it had any scan. It now does so only after a scan has waited over 20 ms for the loop and its barrier. Local runs of
+`bench/import_interference.py --records 1000000 --seconds 8`, of which the second row ran beside a test suite:
+
+| Rule | Scan p99 alone | Beside the import | Imported records/s |
+|---|---|---|---|
+| Any scan | 3/5/7/10 | 7/7/13/12 | 208,000 |
+| **A delayed scan** | 8/9/29/14 | 19/20/39/50 | 306,000 |
+| The same, again | 2/3/5/7 | 18/20/28/57 | 503,000 |
+
+This trades scan latency for throughput, and takes the largest class to or past its target of 50 ms. Its effect on the insert p99 of the whole load was not measured.
+
+### 256 loaders
+
+They keep 1.15 million records pending, which collect at the slowest leaders: in a model of 60 servers, 88% of the refused parts waited at three groups. No order of
+credits helps a leader whose queue exceeds its rate times the timeout, so we tried to raise the rate. Records/s in the model:
+
+| Credits | 48 loaders, 12 servers | 256 loaders, limited links |
+|---|---|---|
+| The limit is divided among all waiting clients; a target of 10 ms | 171,700 | 44,400 |
+| 20 ms | 183,300 | 45,700 |
+| And always a quarter of the limit | 197,800 | 46,800 |
+
+On 60 VMs, design A's build had such quarters at 10 ms. It stored 50 million records in 33 s and resent 538,000, against 26 s and 121,000. The cause was not isolated, and the
+quarters are still in place: dividing the limit again is the first thing to try. What remains is to move ranges away from leaders with many waiting bytes, which the busy fraction does not distinguish from other busy ones.
 
 ### Unused credits
 
