@@ -510,3 +510,36 @@ The power loss run was not repeated: that fix changes only the client's read bud
 
 No run missed a probe. None of 12,951 requests succeeded without a quorum, and none of 122,961 failed with one node down.
 The longest excess over a timeout was 128 ms with the recorder's stalls, and under 100 ms without them.
+
+## Seventh audit: log exchange, inventory and load control
+
+This repeats the sixth audit with new seeds, on the source of 3dd69c0. Four runs at a time shared the machine, and each seed ran once.
+
+| Run | Seeds | Operations | Violations |
+|---|---|---|---|
+| 45 default scenarios with 4 KiB buckets, `scatter` and `balanced` | 501, 502 | 1,856,648 | 0 |
+| `--spread`, six nodes, 16 scenarios | 504 | 679,460 | 0 |
+| `gather`, nine nodes | 515 | 510,638 | 0 |
+| Wide and bulk records, two threads, 8 scenarios | 509 | 426,429 | 0 |
+| Upgrade from 0.4.0, with its backup | 505 | 76,862 | 0 |
+| `--hot-rate 8000`, 7 scenarios | 506 | 85,666 | 0 |
+| `replace-disks`, `lose-group`, `force-stale`, seven nodes | 507 | 103,090 | 0 |
+| `retention` | 510 | 146,970 | 0 |
+| All | | 3,885,763 | 0 |
+
+No run missed a probe. None of 11,350 requests succeeded without a quorum, and none of 103,393 failed with one node down.
+The longest excess over a timeout was 244 ms with the recorder's stalls, and under 100 ms without them.
+
+Followers now commit a silent leader's entries for reads, which is a new way to violate guarantees 2 and 3. They started 10,710 log
+exchanges in these runs. No model in `spec/` has that step. No audit scenario damages the inventory; only the simulator does.
+
+### Review of the tests changed since f747fc0
+
+| Change | Assessment |
+|---|---|
+| 195e7f5 sets `scatter` at `init` | As strict: only the set-up changes |
+| `--buffer-memory` replaces small values of `--memory-limit` | As strict: the buffers have the same sizes |
+| `test_unread_responses_delay_only_large_scans` has twice the memory and 3,000 records | As strict: it still requires status 429 |
+| `DelayedReadsLimitTheRateOfCredits` allows 60 ms instead of 40 ms | Follows the period, which rose from 32 ms to 50 ms |
+| `CallQueueTest` is rewritten | Follows the new mechanism, and counts started and refused calls |
+| 191e765 replaces `DamagedInventoryTest` | Stricter for files that return. It drops one case: a node that has lost files permanently forms no quorum with a stale peer |
