@@ -533,6 +533,8 @@ The longest excess over a timeout was 244 ms with the recorder's stalls, and und
 Followers now commit a silent leader's entries for reads, which is a new way to violate guarantees 2 and 3. They started 10,710 log
 exchanges in these runs. No model in `spec/` has that step. No audit scenario damages the inventory; only the simulator does.
 
+The power loss run on ten virtual machines was not repeated. Its last source is 7659af1, which has no log exchange.
+
 ### Review of the tests changed since f747fc0
 
 | Change | Assessment |
