@@ -25,10 +25,12 @@ std::shared_ptr<IoThread> StartIoThread() {
 }
 
 std::unique_ptr<Client> OpenClient(std::shared_ptr<IoThread> io_thread = StartIoThread(),
- std::chrono::milliseconds timeout = ClientOptions().timeout) {
+                                   std::chrono::milliseconds timeout = ClientOptions().timeout) {
   const char* seeds = std::getenv("RPSTORE_SEEDS");
   RP_CHECK(seeds != nullptr);
-  return Client::Open({.seeds = absl::StrSplit(seeds, ','), .timeout = timeout}, std::move(io_thread)).value();
+  return Client::Open({.seeds = absl::StrSplit(seeds, ','), .timeout = timeout},
+                      std::move(io_thread))
+      .value();
 }
 
 rusage GetResourceUsage() {
