@@ -49,3 +49,15 @@ two recoveries and two handoffs (624,653 states) or three (9.3 million).
   each source's last attempt number with the claims.
 - Ranking a prepared copy by its new epoch. It then beats a source that aborted and accepted more
   writes, which loses data although no disk was stale.
+
+## `repair` reported success with ranges left ownerless
+
+Four of 87,530 seeds ended with a scan that could not cover its range. No further write was lost: each had lost a quorum, and `repair` had returned `ok` without
+recreating the lost ranges. A change is made only if four listings in a row plan it, and it is identified by a description that names the adopting group. When groups
+were founded or retired meanwhile, the passes chose different groups, the plan became empty, and an empty plan meant success. Our first guess, a client stuck on a dead route, was wrong.
+
+| Option | Verdict |
+|---|---|
+| Identify an adoption by its region alone | Misses the other path that one seed showed: a gap that is skipped because an open handoff overlaps it |
+| Repeat until one listing has no gap | A listing is no snapshot, so a large cluster may never produce one |
+| **Repeat until every key has had an owner in some listing** | Chosen. It also replaces the special case for an abandoned handoff |

@@ -140,6 +140,21 @@ TEST_F(LostGroupTest, StatusNamesTheRangeOfAForgottenGroupUntilRepair) {
   EXPECT_EQ(world_.GetProbeCount("admin.gap_search_started"), search_count);
 }
 
+TEST_F(LostGroupTest, RepairRecreatesARangeAlthoughItsPlannedOwnerRetires) {
+  CrashAllNodes();
+  DetachDisks(source_);
+  // The first two passes plan the range for the group with the lowest id.
+  const GroupRoute planned_owner = cluster_.node(0)->context().membership.groups().begin()->second;
+  const NodeContext& leader =
+      cluster_.node(*cluster_.FindNodeIndex(planned_owner.leader))->context();
+  const auto retirement_timer = leader.runtime.Schedule(700ms, [&] {
+    leader.buckets.FindGroup(planned_owner.group)->Retire([](const Status& /*status*/) {});
+  });
+  EXPECT_EQ(Repair()["error"], "");
+  EXPECT_EQ(CountOwners(), 1);
+  EXPECT_GT(world_.GetProbeCount("admin.repair_round_repeated"), 0);
+}
+
 TEST_F(LostGroupTest, StatusDoesNotReportAMovingRangeAsOwnerless) {
   CrashAllNodes();
   DetachDisks(target_);

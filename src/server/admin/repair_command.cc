@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "bucket/bucket.pb.h"
+#include "routing/coverage_set.h"
 #include "server/admin/bucket_listing.h"
 #include "server/admin/commands.h"
 #include "server/admin/node_removal.h"
@@ -20,7 +21,8 @@ constexpr int kConfirmingPasses = 4;
 constexpr Duration kPassInterval = std::chrono::milliseconds(500);
 constexpr Duration kCallTimeout = std::chrono::seconds(5);
 
-// Runs rounds of confirming passes and changes, until a round changes nothing.
+// Runs rounds of confirming passes and changes, until a round changes nothing and every key has
+// been listed with an owner.
 class Repair : public std::enable_shared_from_this<Repair> {
  public:
   explicit Repair(InvocationPointer invocation) : invocation_(std::move(invocation)) {}
@@ -102,15 +104,17 @@ class Repair : public std::enable_shared_from_this<Repair> {
                return earlier.description == change.description;
              });
     });
-    const bool was_abandoning = absl::c_any_of(
-        changes_, [](const auto& change) { return change.request.abandoned_attempt() != 0; });
     changes_ = std::move(planned);
-    if (changes_.empty() && was_abandoning) {
-      // The attempt ended during this round, whose first pass left the gaps in its range alone.
+    for (const BucketStats& bucket : listing_.buckets) {
+      ownerless_.Remove(bucket.descriptor.range, bucket.descriptor.slots);
+    }
+    if (changes_.empty() && ownerless_.empty()) return Finish();
+    if (changes_.empty()) {
+      // A gap is in a handoff, or the passes planned it for different groups.
+      invocation_->context.runtime.HitProbe("admin.repair_round_repeated");
       pass_count_ = 0;
       return SchedulePass();
     }
-    if (changes_.empty()) return Finish();
     // After a restart of the other nodes, gossip has no route of a group whose hosts are silent.
     const auto silent_hosts = ListSilentHosts(invocation_->context.membership, survey_);
     if (silent_hosts.size() > 1) {
@@ -153,6 +157,7 @@ class Repair : public std::enable_shared_from_this<Repair> {
   void ExecuteNextChange() {
     if (changes_.empty()) {
       pass_count_ = 0;
+      ownerless_.Add(KeyRange::All());
       return StartPass();
     }
     const wire::HandoffRequest& request = changes_.front().request;
@@ -188,7 +193,8 @@ class Repair : public std::enable_shared_from_this<Repair> {
   BucketPage listing_;
   std::deque<OwnershipChange> changes_;  // Planned by every pass of this round.
   int pass_count_ = 0;
-  std::set<GroupId> unavailable_groups_;  // In an earlier pass.
+  CoverageSet ownerless_{KeyRange::All()};  // In every listing since the last change.
+  std::set<GroupId> unavailable_groups_;    // In an earlier pass.
   std::vector<std::string> executed_;
   std::vector<std::string> departed_nodes_;  // Declared dead by this command.
 };
