@@ -63,6 +63,14 @@ The cost: a 0.4.0 node that was killed during a first snapshot needs one `touch`
 restores the old behaviour, and the simulator damages the inventory in 40% of its `absent_files` faults.
 Seed 158 showed that the first version refused an interrupted snapshot even after the confirmation.
 
+## Seeds that combine a damaged inventory with real loss
+
+Of 87,530 new seeds, 149 ended with a node that refused to start, for a missing checkpoint or a WAL that lacks records. In the three that we traced,
+that node had a damaged inventory and also an old or corrupt disk. It cannot tell either from a file that was moved away, so the refusal is right,
+and the simulated operator had stopped one step short of the manual. It now creates the file that the message names, but only on the node whose disk the seed
+really damaged. A refusal by any other node still fails the seed. Accepting the loss after `rebuild-inventory` alone was rejected: that file only says that the
+inventory is damaged, and an operator who forgot a moved WAL file would lose its records.
+
 ## Tests
 
 `unreadable_file_test.cc` crosses eight kinds of path with absence, failed opens and failed reads, on one node and on all.

@@ -33,8 +33,8 @@ bool MayLackUnlistedFiles(const HostContext& context) {
 
 Status MakeMissingCheckpointStatus(const GroupDirectory& directory) {
   return MakeStatus(StatusCode::kNotFound,
-                    "{} is missing; put it back or, if it is lost or was never written, create it "
-                    "as an empty file, and start the node again",
+                    "{0} is missing; put it back or, if it is lost or was never written, create "
+                    "the empty file {0}, and start the node again",
                     directory.GetCheckpointPath());
 }
 

@@ -3,6 +3,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <regex>
+
 namespace rpstore {
 
 using namespace std::chrono_literals;
@@ -48,13 +50,33 @@ Status FaultInjector::Stop() {
     RestoreFilesAndConfirm(cluster_.machine(index).disk());
   }
   Status status = cluster_.HealAll();
+  while (!status.ok() && DeclareLostFile()) status = cluster_.HealAll();
   // A node exits when it sees the result of a failed file operation, which may be after this.
   cluster_.world().ScheduleAction(1s, [this] {
     for (const std::size_t index : nodes_with_file_faults_) std::ignore = cluster_.StartNode(index);
+    while (DeclareLostFile()) std::ignore = cluster_.StartNode(*damaged_node_);
   });
   // An old disk may be from before the node's first start.
   lost_nodes_.insert(cluster_.former_node_ids().begin(), cluster_.former_node_ids().end());
   return status;
+}
+
+// A node that rebuilds its inventory cannot tell an old or corrupt disk from a file that was moved
+// away. Any other node has all its files, so its refusal to start fails the seed.
+bool FaultInjector::DeclareLostFile() {
+  if (!damaged_node_ || !nodes_with_file_faults_.contains(*damaged_node_)) return false;
+  const Status status = cluster_.StartNode(*damaged_node_);
+  const std::regex instruction(R"(create the empty file (/data/\S+), and start)");
+  const std::string message = status.ToString();
+  std::smatch match;
+  if (!std::regex_search(message, match, instruction)) return false;
+  SimulatedDisk& disk = cluster_.machine(*damaged_node_).disk();
+  const std::string path = match[1];
+  if (disk.OpenFile(path, OpenMode::kExisting)) return false;
+  spdlog::warn("OPERATOR declares {} of node{} lost", path, *damaged_node_);
+  const std::string directory = GetParentDirectory(path);
+  disk.CreateDirectories(directory);
+  return disk.OpenFile(path, OpenMode::kCreateOrTruncate) && disk.SyncDirectory(directory).ok();
 }
 
 void FaultInjector::ScheduleNextFault() {

@@ -36,6 +36,8 @@ class FaultInjector {
     bool changes_members = false;
   };
 
+  // Creates the empty file that the damaged node requires to start. Returns false if there is none.
+  bool DeclareLostFile();
   void ScheduleNextFault();
   // Does nothing after its first call.
   void FailOneNode(std::size_t node_index);
