@@ -112,13 +112,19 @@ const Peer* RequestPlanner::ChooseStripeReplica(const ScanSegment& segment, Grou
   const RetryState& retry = segment.history.retry;
   const Peer* best = nullptr;
   int best_count = retry.failure_count > 0 ? INT_MAX : kMaxPendingStripesPerReplica;
-  for (const Peer* replica : replicas_.ListReplicas(group, retry, rotation_ ^ ToInteger(group))) {
-    if (const int count = pending_stripe_counts_[replica->id]; count < best_count) {
+  bool has_pending_stripe = false;
+  const auto replicas = replicas_.ListReplicas(group, retry, rotation_ ^ ToInteger(group));
+  for (const Peer* replica : replicas) {
+    int count = pending_stripe_counts_[replica->id];
+    has_pending_stripe |= count > 0;
+    count += kMaxPendingStripesPerReplica * suspension_counts_[replica->id];
+    if (count < best_count) {
       best = replica;
       best_count = count;
     }
   }
-  return best;
+  // A stripe may wait only for another stripe, since nothing hedges the end of a suspension.
+  return best != nullptr || has_pending_stripe ? best : replicas.front();
 }
 
 PlannedRequest& RequestPlanner::AddToRequest(const ScanSegment& segment, const OwnerHint& owner,
@@ -153,13 +159,9 @@ std::vector<PlannedRequest> RequestPlanner::TakeRequests() {
   return std::exchange(requests_, {});
 }
 
-void RequestPlanner::SuspendStripes(NodeId node) {
-  pending_stripe_counts_[node] += kMaxPendingStripesPerReplica;
-}
+void RequestPlanner::SuspendStripes(NodeId node) { ++suspension_counts_[node]; }
 
-void RequestPlanner::ResumeStripes(NodeId node) {
-  pending_stripe_counts_[node] -= kMaxPendingStripesPerReplica;
-}
+void RequestPlanner::ResumeStripes(NodeId node) { --suspension_counts_[node]; }
 
 void RequestPlanner::FinishRequest(const PlannedRequest& request, bool is_redirected) {
   if (request.is_stripe) --pending_stripe_counts_[request.target.id];

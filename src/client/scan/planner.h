@@ -46,7 +46,7 @@ class RequestPlanner {
   std::vector<PlannedRequest> TakeRequests();
   // Call it when `request` is answered, has failed or is abandoned.
   void FinishRequest(const PlannedRequest& request, bool is_redirected = false);
-  // Between these two calls, which nest, `node` gets no new stripe.
+  // Between these two calls, which nest, `node` gets a stripe only if the scan would stall.
   void SuspendStripes(NodeId node);
   void ResumeStripes(NodeId node);
   std::size_t planned_count() const { return requests_.size(); }
@@ -71,6 +71,7 @@ class RequestPlanner {
   std::uint64_t next_request_id_ = 1;
   std::uint64_t redirect_count_ = 0;
   absl::flat_hash_map<NodeId, int> pending_stripe_counts_;
+  absl::flat_hash_map<NodeId, int> suspension_counts_;
 
   // Of the current round.
   std::vector<PlannedRequest> requests_;

@@ -105,6 +105,7 @@ void MockCluster::StartNode(std::size_t node_index) {
     const GroupRoute& route = routes_.at(GroupId{request.claim().group()});
     wire::CheckTermReply reply;
     reply.set_confirmed(route.term <= Term{request.claim().term()});
+    reply.mutable_header()->set_busy_percent(term_check_busy_percent);
     reply.set_min_applied_index(min_applied_index);
     ToWire(route, *reply.mutable_route());
     transport.Reply(incoming.reply_token, reply, {});

@@ -76,6 +76,7 @@ class MockCluster {
   std::size_t execution_count = 0;  // Of mutations, without deduplicated retries.
   std::function<void(ScanExchange&)> scan_hook = [](ScanExchange&) {};
   std::uint64_t min_applied_index = 0;  // Of every term confirmation.
+  std::uint32_t term_check_busy_percent = 0;
   std::function<WriteScript(std::size_t node_index, const wire::WriteRequest&)> write_hook =
       [](std::size_t, const wire::WriteRequest&) { return WriteScript{}; };
   std::function<std::size_t(const wire::CreditRequest&)> credit_hook =

@@ -367,6 +367,20 @@ TEST(ClientLargeScanTest, PausedFollowerDelaysNoScanOfAnEstablishedClient) {
   }
 }
 
+TEST(ClientLargeScanTest, StripesDoNotWaitForASilentFollowerThatSeemsLeastBusy) {
+  MockCluster cluster;
+  cluster.AddRecords(5000, 1000);
+  for (int round = 0; round < 10; ++round) ExpectExactScan(cluster, {.limit = 1});
+  cluster.world.machine(2).Pause();
+  cluster.term_check_busy_percent = 90;
+  cluster.scan_hook = [](Exchange& exchange) {
+    exchange.reply.mutable_header()->set_busy_percent(90);
+  };
+  const TimePoint start_time = cluster.world.Now();
+  ExpectExactScan(cluster);
+  EXPECT_LT(cluster.world.Now() - start_time, milliseconds(500));
+}
+
 // The first 60 bytes include the header's keys, by which the client skips blocks.
 TEST(ClientLargeScanTest, CorruptBlockIsReportedAndReadFromAnotherReplica) {
   MockCluster cluster;
