@@ -16,14 +16,23 @@ One run each of f747fc0 with `--fault-target zone --fault-time 12` and a 5 s tim
 The fault came too early: the cold start still failed 325 to 415 inserts in the second before it, so the first seconds mix two causes.
 These runs therefore do not reproduce the fleet's failure, which followed a kill.
 
-They do show a second problem. Without TCP resets, `any-route` inserts keep failing for at least 8 s. In that run 16 leaders changed in the first second,
-as after a crash, and no server's queue exceeded 8 ms, so neither slow elections nor CPU queues explain it.
+We took the last row for a second problem: without TCP resets, inserts kept failing for 8 s, although no server's queue exceeded 8 ms. We suspected the
+client's 3 s suspicions, its single free look-up and its shared stall threshold.
 
-## Candidates, by reading only
+## A fault after the cold start
 
-- A client suspects a silent node for 3 s. Afterwards it can choose that node again as a relay or a contact, at the cost of another timeout.
-- A client has one free resend per attempt timeout and one free look-up at a time, for all groups together. With a third of its leaders gone,
-  the others draw on a retry budget that earns 0.1 per success.
-- The stall threshold is shared by all groups and grows with `retry_after`, up to 2 s. An attempt waits for three thresholds, which can exceed the call's timeout.
+That guess did not hold. At f73c0ca, with `cold-start-small --fault-target zone` and servers that are 40 to 45% busy before the fault:
 
-Next: inject the fault after the cold start has ended, and record each failed write's attempts.
+| Further arguments | Fault | Seeds | Failed requests | Insert p99 of 14 s, ms | Slowest insert, ms |
+|---|---|---|---|---|---|
+| `--servers 48 --writers 300 --insert-rate 18000 --scan-rate 120 --dispatchers 4 --slowdown 1 --warmup 8 --duration 22 --fault-time 10` | `crash` | 1 | 0 | 83 | 470 |
+| The same | `power-loss` | 1, 2, 3 | 0 | 289 | 2,566; 2,297; 2,567 |
+| `--writers 2000 --insert-rate 6000 --warmup 16 --duration 30 --fault-time 18` | `power-loss` | 1 | 0 | 360 | 4,085 |
+
+The first rows give each writer the design's 60 inserts/s. The earlier runs gave it 2.4, so its image was still filling when the zone failed.
+
+A trace of all attempts in seed 1 shows where the p99 comes from: a client discovers each lost leader separately, after one stall threshold of 250 ms.
+Only three client-group pairs resent a write that was over 1.1 s old. In the slowest, a live leader answered other clients and look-ups meanwhile, which suggests a range
+frozen by an interrupted handoff; we did not confirm that.
+
+The model thus does not reproduce the 2,720 failures of the real run, and no change was made.
