@@ -155,10 +155,12 @@ std::vector<BucketDescriptor> BucketStateMachine::ListBuckets(const KeyRange& ra
   return descriptors;
 }
 
-std::vector<BucketStats> BucketStateMachine::ListBucketStats(const KeyRange& range) const {
+std::vector<BucketStats> BucketStateMachine::ListBucketStats(const KeyRange& range,
+                                                             BucketFilter filter) const {
   const TimePoint now = host_.runtime.Now();
   std::vector<BucketStats> stats;
   for (const OwnedBucket& bucket : state_.buckets.GetOverlapping(range)) {
+    if (filter != nullptr && !filter(bucket.descriptor)) continue;
     stats.push_back({bucket.descriptor, state_.store->EstimateBytes(bucket.descriptor.range),
                      bucket.write_rate.GetRatePerSecond(now),
                      bucket.arrival_time ? now - *bucket.arrival_time : Duration::max(),

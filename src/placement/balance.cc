@@ -132,8 +132,9 @@ std::vector<ShedGoal> DecideShedGoals(const LoadModel& model, const GroupLoad& g
                                       std::uint64_t bucket_capacity_bytes) {
   std::vector<ShedGoal> goals;
   if (model.means().group_count < 2) return goals;
-  if (group.rates.GetDivisibleLoad() > model.means().GetHotThreshold() &&
-      model.FindMaximum(&LoadModel::GetUtilization, group.route.members) > kMaxUtilization) {
+  if (model.means().IsHot(group.rates) &&
+      std::ranges::any_of(group.route.members,
+                          [&model](const Peer& member) { return model.IsBusy(member.id); })) {
     goals.push_back({.reason = MoveReason::kSpread, .urgent = true});
   }
   AddReliefGoal(model, group, goals);

@@ -26,6 +26,7 @@ enum class MoveReason : std::uint8_t {
   kScatter,    // A split under the `scatter` policy.
   kDivide,     // Most of the cluster's writes went to one group. See PlanDivision.
   kSpread,     // A hot spot saturates a member. See PlanSpreads.
+  kGather,     // A spread tail has cooled. See FindCoolTails.
 };
 
 struct GroupLoad {
@@ -54,6 +55,7 @@ struct ShedGoal {
   bool urgent = false;
   // The next round need not wait for rates to settle or leave the disks idle.
   bool continuous = false;
+  std::string tail_end;  // For kGather: the high bound of the tail.
 };
 
 // A node with more data should grow slower than the mean.

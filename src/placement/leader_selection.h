@@ -3,39 +3,27 @@
 #include <optional>
 #include <vector>
 
-#include "placement/load_model.h"
+#include "placement/balance.h"
 
-// When a node transfers a leadership, and to which follower.
+// Which follower should take over a leadership.
 namespace rpstore::placement {
-
-struct LedGroup {
-  GroupId group{};
-  std::vector<NodeId> followers;  // The voters that have caught up.
-  double load = 0;
-};
 
 struct LeaderTransfer {
   GroupId group{};
   NodeId target{};
-  bool operator==(const LeaderTransfer&) const = default;
+  LoadChanges changes;
+  double resulting_load = 0;  // Of the old or the new leader, whichever has more.
 };
 
-// Returns the one of `followers` that should take over from `leader` in a group with
-// `group_load`, or zero for none. Leaderships are spread by count, but kept off nodes
-// that would have to shed them.
-NodeId SelectNewLeader(const LoadModel& model, const Topology& topology, NodeId leader,
-                       const std::vector<NodeId>& followers, double group_load);
+// Only a follower can be replaced, so a node with disk pressure should not lead.
+inline bool MayLead(const NodeMap& nodes, NodeId node) {
+  return IsEligible(nodes, node) && !HasDiskPressure(nodes.at(node));
+}
 
-// Returns whether the load of `node` would saturate it in a cluster whose mean node is 80% busy.
-// The capacity of a node is unknown, so any rate qualifies that is measured precisely enough.
-bool HasExcessLoad(const LoadModel& model, NodeId node);
-
-// Returns the transfer of one of `groups` that leaves the lowest load on the busier of `leader` and
-// the target, if any is a clear gain. Unless `may_unbalance_counts`, the target must lead fewer
-// groups than `leader`.
-std::optional<LeaderTransfer> SelectLeadershipToShed(const LoadModel& model,
-                                                     const Topology& topology, NodeId leader,
-                                                     const std::vector<LedGroup>& groups,
-                                                     bool may_unbalance_counts);
+// Returns the transfer of `group` to the least loaded of `successors`, if that is a clear gain or
+// the leader may not lead.
+std::optional<LeaderTransfer> PlanTransfer(const LoadModel& model, const Topology& topology,
+                                           const GroupLoad& group,
+                                           const std::vector<NodeId>& successors);
 
 }  // namespace rpstore::placement

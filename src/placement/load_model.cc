@@ -37,6 +37,10 @@ double ComputeNodeLoad(const NodeLoad& sample) {
          kLoadPerRead * sample.reads_per_second + kLoadPerSentByte * sample.sent_bytes_per_second;
 }
 
+Duration GetSampleLifetime(std::size_t node_count) {
+  return std::chrono::seconds(2) + node_count * std::chrono::milliseconds(15);
+}
+
 void ClusterMeans::RaiseTotalWritesPerSecond(double writes_per_second) {
   if (node_count == 0) return;
   const double added = std::max(0.0, writes_per_second - GetTotalWritesPerSecond()) / node_count;
@@ -49,7 +53,9 @@ double ClusterMeans::GetOverloadThreshold() const {
          std::min(kLightLoadMargin * node_load, kNegligibleNodeLoad) + 2 * kMinPartLoad;
 }
 
-double ClusterMeans::GetHotThreshold() const { return std::max(node_load / 2, kMinHotLoad); }
+bool ClusterMeans::IsHot(const RequestRates& rates) const {
+  return rates.GetDivisibleLoad() > std::max(node_load / 2, kMinHotLoad);
+}
 
 ClusterMeans ComputeClusterMeans(const NodeMap& nodes, const Topology& topology) {
   ClusterMeans means{.node_count = topology.eligible_node_count,

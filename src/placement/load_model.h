@@ -53,6 +53,8 @@ struct RequestRates {
 };
 
 double ComputeNodeLoad(const NodeLoad& sample);
+// Returns the time in which gossip replaces most samples.
+Duration GetSampleLifetime(std::size_t node_count);
 
 struct ClusterMeans {
   double node_load = 0;
@@ -70,8 +72,8 @@ struct ClusterMeans {
   void RaiseTotalWritesPerSecond(double writes_per_second);
   // A node with more load gives some away. The margin is relatively smaller on a busy cluster.
   double GetOverloadThreshold() const;
-  // A tail or group with more divisible load is hot.
-  double GetHotThreshold() const;
+  // Returns whether a tail or group with `rates` is too much for one leader.
+  bool IsHot(const RequestRates& rates) const;
 };
 
 ClusterMeans ComputeClusterMeans(const NodeMap& nodes, const Topology& topology);
@@ -99,7 +101,11 @@ class LoadModel {
   double GetLoad(NodeId node) const;
   // Returns the measured busy fraction of the node, scaled by the corrections.
   double GetUtilization(NodeId node) const;
+  bool IsBusy(NodeId node) const { return GetUtilization(node) > kMaxUtilization; }
   void AddLoad(NodeId node, double load) { corrections_[node] += load; }
+  void AddLoad(const LoadChanges& changes) {
+    for (const LoadChange& change : changes) AddLoad(change.node, change.load);
+  }
 
   // Returns 1, unless the free fraction of the node's disk is under 3/4 of the mean. Its bytes then
   // count more, so that a small disk stops growing while the large ones have room.

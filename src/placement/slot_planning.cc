@@ -58,7 +58,7 @@ std::string FindKeyBelow(const std::string& high, int slot) {
 std::vector<RangeMove> PlanSpreads(const GroupProfile& profile, const ClusterMeans& means) {
   std::vector<RangeMove> moves;
   for (const HotSpot& spot : profile.spots) {
-    if (!spot.is_spreadable || spot.rates.GetDivisibleLoad() < means.GetHotThreshold()) continue;
+    if (!spot.is_spreadable || !means.IsHot(spot.rates)) continue;
     RangeMove move{FindSpreadRange(profile.buckets, spot)};
     if (move.range.empty()) continue;
     const SlotMask held = FindBucketStats(profile.buckets, spot.cut_key)->descriptor.slots;
@@ -82,19 +82,21 @@ bool IsSpreadTail(const BucketDescriptor& bucket) {
 
 // Siblings form aligned blocks of 2^n slots, and each hands its slots to the owner of its block's
 // first slot. That owner never gives them away, so concurrent gathers cannot form a cycle.
-std::vector<CoolTail> FindCoolTails(const GroupProfile& profile, const ClusterMeans& means) {
+std::vector<CoolTail> FindCoolTails(const std::vector<BucketStats>& buckets,
+                                    const ClusterMeans& means) {
   std::vector<CoolTail> tails;
-  for (const BucketStats& bucket : profile.buckets) {
+  for (const BucketStats& bucket : buckets) {
     const KeyRange& range = bucket.descriptor.range;
     const SlotMask held = bucket.descriptor.slots;
     if (!IsSpreadTail(bucket.descriptor)) continue;
-    const double load =
-        RequestRates{bucket.writes_per_second, 0, bucket.sent_bytes_per_second}.GetDivisibleLoad();
+    const auto is_block_cool = [&](int block_size) {
+      RequestRates rates;
+      rates.Add({bucket.writes_per_second, 0, bucket.sent_bytes_per_second},
+                block_size / kGatherLoadFraction / held.size());
+      return !means.IsHot(rates);
+    };
     int block_size = kSlotCount;
-    while (block_size > 1 &&
-           load * block_size > kGatherLoadFraction * means.GetHotThreshold() * held.size()) {
-      block_size /= 2;
-    }
+    while (block_size > 1 && !is_block_cool(block_size)) block_size /= 2;
     const int lowest_slot = std::countr_zero(held.bits());
     if (lowest_slot % block_size == 0) continue;
     tails.push_back({range, FindKeyBelow(range.high, lowest_slot - lowest_slot % block_size)});

@@ -22,7 +22,8 @@ struct CoolTail {
   std::string target_key;
 };
 
-std::vector<CoolTail> FindCoolTails(const GroupProfile& profile, const ClusterMeans& means);
+std::vector<CoolTail> FindCoolTails(const std::vector<BucketStats>& buckets,
+                                    const ClusterMeans& means);
 // Returns the nearly empty end of `tail`. The records below it stay spread.
 KeyRange SelectGatheredRange(const GroupProfile& profile, const KeyRange& tail);
 

@@ -166,9 +166,7 @@ std::vector<PlannedMove> AssignTargets(LoadModel model, GroupLoad source, const 
       if (planned.offers.size() == kOffersPerMove) break;
     }
     if (best == nullptr) continue;
-    for (const LoadChange& change : ComputeLoadChanges(source.route, *best, move.rates)) {
-      model.AddLoad(change.node, change.load);
-    }
+    model.AddLoad(ComputeLoadChanges(source.route, *best, move.rates));
     if (!IsForLoad(goal.reason)) ++use_counts[best->group];
     remaining_load -= load;
     source.size_bytes -= std::min(source.size_bytes, move.size_bytes);
@@ -199,6 +197,7 @@ bool ShouldAcceptOffer(const LoadModel& model, const RangeOffer& offer, const Gr
       return target.rates.writes_per_second < offer.rates.writes_per_second;
     case MoveReason::kEvacuate:
     case MoveReason::kScatter:
+    case MoveReason::kGather:
       return true;
   }
   return false;

@@ -126,5 +126,31 @@ TEST_F(SpreadPolicyTest, PopularityThatChangesEvery20SecondsCausesNoOscillation)
   ExpectEveryRecordStored();
 }
 
+TEST_F(SpreadPolicyTest, HotRouteThatChangesEvery20SecondsIsSpreadOnlyOnItsFirstTurn) {
+  constexpr int kRouteCount = 2;
+  LimitCpus();
+  StartHotRoute();
+  const auto run_cycle = [this] {
+    for (int route = 0; route < kRouteCount; ++route) {
+      for (RouteLoad& load : loads_) load.SetFirstRouteIndex(route);
+      RunLoad(20s, true);
+    }
+  };
+  const auto get_count = [this](const char* probe) {
+    return cluster_.world().GetProbeCount(probe);
+  };
+  run_cycle();
+  const std::uint64_t spread_count = get_count("placement.spread");
+  const std::uint64_t relief_count = get_count("placement.relieve");
+  const std::uint64_t transfer_count = get_count("lifecycle.leader_transfer");
+  EXPECT_GE(spread_count, kRouteCount);
+  for (int cycle = 0; cycle < 3; ++cycle) run_cycle();
+  EXPECT_EQ(get_count("placement.gather"), 0);
+  EXPECT_EQ(get_count("placement.spread"), spread_count);
+  EXPECT_EQ(get_count("placement.relieve"), relief_count);
+  EXPECT_EQ(get_count("lifecycle.leader_transfer"), transfer_count);
+  for (const RouteLoad& load : loads_) EXPECT_EQ(load.failed_count(), 0);
+}
+
 }  // namespace
 }  // namespace rpstore

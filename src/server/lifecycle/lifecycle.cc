@@ -5,17 +5,16 @@
 #include <utility>
 #include <vector>
 
+#include "server/lifecycle/balancer.h"
 #include "server/lifecycle/bucket_merger.h"
 #include "server/lifecycle/bucket_scatterer.h"
 #include "server/lifecycle/cluster_initializer.h"
-#include "server/lifecycle/leader_balancer.h"
+#include "server/lifecycle/leadership_releaser.h"
 #include "server/lifecycle/load_reporter.h"
 #include "server/lifecycle/member_manager.h"
 #include "server/lifecycle/ownership_confirmer.h"
-#include "server/lifecycle/range_balancer.h"
 #include "server/lifecycle/restart_confirmer.h"
 #include "server/lifecycle/route_collector.h"
-#include "server/lifecycle/tail_gatherer.h"
 
 namespace rpstore {
 namespace {
@@ -55,7 +54,7 @@ class NodeLifecycle final : public Lifecycle {
 
   void PrepareShutdown(Task done) override {
     round_timer_.reset();
-    leader_balancer_.ReleaseLeaderships(std::move(done));
+    releaser_.ReleaseLeaderships(std::move(done));
   }
 
  private:
@@ -69,9 +68,7 @@ class NodeLifecycle final : public Lifecycle {
     founder_.FoundMissingGroups();
     member_manager_.RunRound();
     confirmer_.RunRound();
-    leader_balancer_.RunRound();
-    range_balancer_.RunRound();
-    gatherer_.RunRound();
+    balancer_.RunRound();
     merger_.RunRound();
   }
 
@@ -113,12 +110,11 @@ class NodeLifecycle final : public Lifecycle {
   OwnershipConfirmer confirmer_{context_};
   RestartConfirmer restart_confirmer_{context_};
   RouteCollector route_collector_{context_};
-  LeaderBalancer leader_balancer_{context_};
+  LeadershipReleaser releaser_{context_};
   FollowerReads follower_reads_{context_};
   RangeMover mover_{context_, follower_reads_};
-  RangeBalancer range_balancer_{context_, mover_};
+  Balancer balancer_{context_, mover_};
   BucketScatterer scatterer_{context_, mover_};
-  TailGatherer gatherer_{context_, mover_};
   BucketMerger merger_{context_, mover_};
   std::unique_ptr<Timer> round_timer_;
 };

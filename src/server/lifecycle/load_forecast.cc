@@ -30,8 +30,6 @@ double EstimateTotalWriteRate(const BucketHost& buckets, std::size_t group_count
 
 }  // namespace
 
-Duration GetSampleLifetime(std::size_t node_count) { return 2s + node_count * 15ms; }
-
 LoadForecast::MoveHandle LoadForecast::AddMove(placement::LoadChanges changes) {
   return moves_.insert(moves_.end(), {std::move(changes)});
 }
@@ -46,7 +44,7 @@ placement::LoadModel LoadForecast::BuildModel() {
   const double local_estimate = EstimateTotalWriteRate(context_.buckets, means.group_count);
   // If gossip keeps contradicting the local estimate, this node's groups are all unusually busy.
   if (local_estimate <= means.GetTotalWritesPerSecond() + means.group_count) agreement_time_ = now;
-  if (now - agreement_time_ < GetSampleLifetime(means.node_count)) {
+  if (now - agreement_time_ < placement::GetSampleLifetime(means.node_count)) {
     means.RaiseTotalWritesPerSecond(local_estimate);
   }
   placement::LoadModel model(context_.membership.nodes(), means);

@@ -6,9 +6,6 @@
 
 namespace rpstore {
 
-// Returns the time in which gossip replaces most samples.
-Duration GetSampleLifetime(std::size_t node_count);
-
 // The moves that this node has offered or accepted, for as long as the smoothed rates and the
 // gossiped samples do not reflect them. Without it, every round would move the same excess again.
 class LoadForecast {

@@ -63,12 +63,17 @@ placement::GroupLoad RangeMover::MeasureGroup(BucketGroup& group) const {
   return {group.replica().GetRoute(), rates, group.EstimateBytes(KeyRange::All())};
 }
 
+std::vector<BucketStats> RangeMover::MeasureBuckets(BucketGroup& group, BucketFilter filter) const {
+  std::vector<BucketStats> buckets = group.ListBucketStats(KeyRange::All(), filter);
+  follower_reads_.AddRates(group.replica().group(), buckets);
+  return buckets;
+}
+
 placement::GroupProfile RangeMover::BuildProfile(BucketGroup& group) const {
   placement::GroupProfile profile{
-      .buckets = group.ListBucketStats(KeyRange::All()),
+      .buckets = MeasureBuckets(group, nullptr),
       .load_split = context_.membership.settings().load_split,
       .estimate_bytes = [&group](const KeyRange& range) { return group.EstimateBytes(range); }};
-  follower_reads_.AddRates(group.replica().group(), profile.buckets);
   profile.spots = placement::FindHotSpots(profile.buckets, group.SampleRecentKeys());
   return profile;
 }
@@ -147,10 +152,12 @@ void RangeMover::MoveToOwner(GroupId source, const KeyRange& range, const std::s
                           LifecycleContext::kCallTimeout, context_.Guard(std::move(move_range)));
 }
 
-bool RangeMover::IsMoving(GroupId source, const KeyRange& range) const {
-  const auto [begin, end] = moving_ranges_.equal_range(source);
-  return std::any_of(begin, end,
-                     [&range](const auto& entry) { return entry.second.Overlaps(range); });
+std::vector<KeyRange> RangeMover::ListMovingRanges(GroupId source) const {
+  std::vector<KeyRange> ranges;
+  for (const auto& [group, range] : moving_ranges_) {
+    if (group == source) ranges.push_back(range);
+  }
+  return ranges;
 }
 
 bool RangeMover::IsMoveBound(const std::string& key) const {

@@ -15,12 +15,14 @@ class RangeMover {
  public:
   RangeMover(LifecycleContext& context, const FollowerReads& follower_reads);
 
-  // Both return the current figures of `group`. Only a leader has hot spots and its followers'
+  // These return the current figures of `group`. Only a leader has hot spots and its followers'
   // reads.
   placement::GroupLoad MeasureGroup(BucketGroup& group) const;
+  std::vector<BucketStats> MeasureBuckets(BucketGroup& group, BucketFilter filter) const;
   placement::GroupProfile BuildProfile(BucketGroup& group) const;
   // Includes the moves in progress. Valid until control returns to the loop.
   placement::LoadModel BuildLoadModel() { return forecast_.BuildModel(); }
+  bool HasRecentMoves() const { return forecast_.GetMoveCount() > 0; }
 
   // Makes each of `offers` in turn, and moves `region` to the first target that accepts.
   void OfferRange(const KeyRegion& region, std::deque<placement::RangeOffer> offers,
@@ -30,7 +32,7 @@ class RangeMover {
   // Moves `range` to the owner of `key`, unless that is `source`.
   void MoveToOwner(GroupId source, const KeyRange& range, const std::string& key);
   // Both concern the offers and moves that are in progress.
-  bool IsMoving(GroupId source, const KeyRange& range = KeyRange::All()) const;
+  std::vector<KeyRange> ListMovingRanges(GroupId source) const;
   bool IsMoveBound(const std::string& key) const;
 
   // `listener` runs for each offer that this node accepts.

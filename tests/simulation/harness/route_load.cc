@@ -27,7 +27,7 @@ void RouteLoad::StartInsert() {
   if (is_suspended_) return;
   Runtime& runtime = client_.machine().runtime();
   const Result<std::string> key =
-      EncodeKey(fmt::format("R{}", route_distribution_(runtime.random())),
+      EncodeKey(fmt::format("R{}", first_route_index_ + route_distribution_(runtime.random())),
                 std::chrono::floor<Timestamp::duration>(runtime.GetWallTime()),
                 std::to_string(++started_count_));
   client_.StartWrite({{Mutation::Kind::kInsert, key.value(), std::string(kValueBytes, 'v')}},

@@ -20,6 +20,8 @@ class RouteLoad {
 
   // A suspended load skips its inserts.
   void SetSuspended(bool is_suspended) { is_suspended_ = is_suspended; }
+  // The routes are R<index>, and the most popular one has index 0 until this is called.
+  void SetFirstRouteIndex(int index) { first_route_index_ = index; }
 
   SimClient& client() const { return client_; }
   std::uint64_t acknowledged_count() const { return acknowledged_count_; }
@@ -35,6 +37,7 @@ class RouteLoad {
 
   SimClient& client_;
   std::discrete_distribution<int> route_distribution_;
+  int first_route_index_ = 0;
   std::uint64_t started_count_ = 0;
   std::uint64_t acknowledged_count_ = 0;
   std::uint64_t failed_count_ = 0;

@@ -207,51 +207,5 @@ TEST_F(BalanceTest, EvenlySaturatedClusterSpreadsNothing) {
   EXPECT_THAT(DecideGoals(), IsEmpty());
 }
 
-TEST_F(BalanceTest, ExcessLoadIsRelativeButAboveTheNoise) {
-  const auto has_excess = [this](std::uint64_t mean_rate, NodeLoad load) {
-    for (auto& [id, node] : cluster_.nodes) {
-      node.load = {.writes_per_second = mean_rate, .leader_writes_per_second = mean_rate};
-    }
-    load.writes_per_second = load.leader_writes_per_second;
-    cluster_.GetNode(1).load = load;
-    return HasExcessLoad(BuildModel(), NodeId{1});
-  };
-  EXPECT_TRUE(has_excess(70, {.leader_writes_per_second = 130}));
-  EXPECT_TRUE(has_excess(70'000, {.leader_writes_per_second = 100'000}));
-  EXPECT_FALSE(has_excess(70'000, {.leader_writes_per_second = 85'000}));
-  EXPECT_FALSE(has_excess(7, {.leader_writes_per_second = 13}));
-  EXPECT_FALSE(has_excess(70, {.leader_writes_per_second = 70, .reads_per_second = 3}));
-}
-
-TEST_F(BalanceTest, SheddingLeavesTheLowestMaximum) {
-  AddLeaderWrites(1, 2500);
-  AddLeaderWrites(2, 300);
-  const std::vector<NodeId> followers = {NodeId{2}, NodeId{3}};
-  const std::vector<LedGroup> groups = {
-      {GroupId{1}, followers, 3000}, {GroupId{2}, followers, 500}, {GroupId{3}, followers, 1000}};
-  Topology topology = cluster_.GetTopology();
-  EXPECT_EQ(SelectLeadershipToShed(BuildModel(), topology, NodeId{1}, groups, false),
-            (LeaderTransfer{GroupId{3}, NodeId{3}}));
-  EXPECT_FALSE(SelectLeadershipToShed(BuildModel(), topology, NodeId{1}, {groups[0]}, false));
-}
-
-TEST_F(BalanceTest, EqualLeaderCountsAllowSheddingOnlyOnRequest) {
-  AddLeaderWrites(4, 2500);
-  const std::vector<LedGroup> groups = {{GroupId{1}, {NodeId{5}}, 1000}};
-  const Topology topology = cluster_.GetTopology();
-  EXPECT_FALSE(SelectLeadershipToShed(BuildModel(), topology, NodeId{4}, groups, false));
-  EXPECT_TRUE(SelectLeadershipToShed(BuildModel(), topology, NodeId{4}, groups, true));
-  cluster_.GetNode(5).load.disk_pressure = DiskPressure::kHigh;
-  EXPECT_FALSE(SelectLeadershipToShed(BuildModel(), topology, NodeId{4}, groups, true));
-}
-
-TEST_F(BalanceTest, CountBalancingOverloadsNoFollower) {
-  AddLeaderWrites(4, 300);
-  Topology topology = cluster_.GetTopology();
-  topology.leader_counts[NodeId{4}] = 1;
-  EXPECT_EQ(SelectNewLeader(BuildModel(), topology, NodeId{1}, {NodeId{4}}, 100), NodeId{4});
-  EXPECT_EQ(SelectNewLeader(BuildModel(), topology, NodeId{1}, {NodeId{4}}, 1000), NodeId{});
-}
-
 }  // namespace
 }  // namespace rpstore::placement

@@ -59,38 +59,6 @@ TEST(MemberSelectionTest, BalancingConvergesToEqualCounts) {
   EXPECT_EQ(move_count, 18);
 }
 
-TEST(MemberSelectionTest, HotGroupKeepsItsLeaderUnlessThatDrains) {
-  TestCluster cluster(3);
-  const auto select_leader = [&](double group_load) {
-    return SelectNewLeader({cluster.nodes, {}}, cluster.GetTopology(), NodeId{1},
-                           {NodeId{2}, NodeId{3}}, group_load);
-  };
-  for (int node = 1; node <= 3; ++node) {
-    cluster.AddGroup(cluster.ListPeers({1, 2, 3}));
-    cluster.GetNode(node).load.writes_per_second = 24'000;
-  }
-  EXPECT_NE(select_leader(100), NodeId{});
-  EXPECT_EQ(select_leader(24'000), NodeId{});
-  cluster.GetNode(1).mode = NodeMode::kDraining;
-  EXPECT_NE(select_leader(24'000), NodeId{});
-}
-
-TEST(MemberSelectionTest, LeadershipMovesOnlyForADifferenceOfTwoOrADrain) {
-  TestCluster cluster(3);
-  const auto select_leader = [&] {
-    return SelectNewLeader({cluster.nodes, {}}, cluster.GetTopology(), NodeId{1},
-                           {NodeId{2}, NodeId{3}}, 0);
-  };
-  cluster.AddGroup(cluster.ListPeers({1, 2, 3}));
-  cluster.AddGroup(cluster.ListPeers({2, 1, 3}));
-  EXPECT_EQ(select_leader(), NodeId{});
-  cluster.GetNode(1).mode = NodeMode::kDraining;
-  EXPECT_EQ(select_leader(), NodeId{3});
-  cluster.GetNode(1).mode = NodeMode::kActive;
-  cluster.AddGroup(cluster.ListPeers({1, 2, 3}));
-  EXPECT_EQ(select_leader(), NodeId{3});
-}
-
 TEST(TopologyTest, OutageMakesNoGroupSurplusButDrainingDoes) {
   TestCluster cluster(12);
   cluster.FoundGroupsAtOnce();

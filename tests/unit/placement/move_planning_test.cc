@@ -245,7 +245,7 @@ TEST_F(LoadPlanningTest, CoolTailGathersIntoTheLargestBlockThatStaysCool) {
   buckets_[0].descriptor.slots = ~SlotMask::All().GetLowest(56);
   const auto find_target_slot = [this](int route_load) {
     buckets_[0].writes_per_second = route_load / 8.0;
-    const std::vector<CoolTail> tails = FindCoolTails(BuildProfile(), {});
+    const std::vector<CoolTail> tails = FindCoolTails(buckets_, {});
     if (tails.empty()) return -1;
     EXPECT_TRUE(tails[0].range.Contains(tails[0].target_key));
     return GetKeySlot(tails[0].target_key);
@@ -263,7 +263,7 @@ TEST_F(LoadPlanningTest, GatherLeavesTheHistorySpread) {
   EXPECT_EQ(range.high, "R0");
   EXPECT_LT(estimate_bytes_(range), 200 * kRecordBytes);
   buckets_[0].descriptor.range.high = range.low;
-  EXPECT_THAT(FindCoolTails(BuildProfile(), {}), IsEmpty());
+  EXPECT_THAT(FindCoolTails(buckets_, {}), IsEmpty());
 }
 
 }  // namespace

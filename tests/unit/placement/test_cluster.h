@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "placement/leader_selection.h"
 #include "placement/member_selection.h"
 
 namespace rpstore::placement {

@@ -1,0 +1,325 @@
+#include "placement/decision.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "placement/move_planning.h"
+
+namespace rpstore::placement {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A goal that is not urgent must last this long, so that noise and bursts move nothing.
+constexpr Duration kSettlingTime = 3s;
+// Just after an election, rates show the outage and its backlog.
+constexpr Duration kElectionSettlingTime = 2s;
+// A route that is popular again within this time finds its tail still spread.
+constexpr Duration kCoolingTime = 2min;
+// Elections ignore load, so leaderships may move for this long after a node has won one or the
+// nodes have changed. At other times only ranges move, and a steady cluster holds no election.
+constexpr Duration kTransferPeriod = 60s;
+// Just under the interval at which members exchange their loads.
+constexpr Duration kTransferInterval = 900ms;
+// Several nodes see the same underused peer, so one that is not busy takes one chance in this many.
+constexpr std::uint64_t kTransferOdds = 3;
+constexpr Duration kMinBackoff = 250ms;
+constexpr std::size_t kMaxBackoffExponent = 4;
+constexpr double kLoadRiseFactor = 1.1;
+constexpr std::size_t kSampledTargetCount = 48;
+// A group fills its subtree within this time or not at all, and starts no other division meanwhile.
+constexpr Duration kDivisionLifetime = 20s;
+constexpr double kMinDivisionWritesPerSecond = 3 * kMinPartLoad;
+constexpr std::size_t kOffersPerSlice = 3;
+
+// Gives each of `slices` its groups from the end of `subtree`. If the first group of a slice
+// refuses, the next one takes its place.
+std::vector<PlannedMove> OfferSlices(const std::vector<DivisionSlice>& slices,
+                                     const GroupRoute& source, std::vector<GroupId>& subtree) {
+  std::vector<PlannedMove> plan;
+  for (const DivisionSlice& slice : slices) {
+    const auto first = subtree.end() - static_cast<std::ptrdiff_t>(slice.group_count);
+    for (const RangeMove& move : slice.moves) {
+      plan.push_back({move});
+      std::deque<RangeOffer>& offers = plan.back().offers;
+      for (auto target = first; target != subtree.end() && offers.size() < kOffersPerSlice;
+           ++target) {
+        offers.push_back({MoveReason::kDivide, *target, source, move.rates, move.size_bytes});
+        offers.back().subtree.assign(target + 1, subtree.end());
+      }
+    }
+    subtree.erase(first, subtree.end());
+  }
+  return plan;
+}
+
+bool HasMostWrites(const ClusterMeans& means, double writes_per_second) {
+  return writes_per_second >
+         std::max(kMinDivisionWritesPerSecond, means.GetTotalWritesPerSecond() / 2);
+}
+
+// Decides for one group.
+class GroupPlanner {
+ public:
+  GroupPlanner(NodeSnapshot& node, const GroupSnapshot& group, GroupHistory& history,
+               std::mt19937_64& random, Actions& actions)
+      : node_(node), group_(group), history_(history), random_(random), actions_(actions) {}
+
+  // A follower only records its goals, so that a change of leader does not postpone a gather.
+  void PlanActions() {
+    ExpireHistory();
+    load_.rotation_age = GetAge({.reason = MoveReason::kRotate});
+    const std::vector<ShedGoal> goals = ListGoals();
+    const bool has_new_goal = RecordGoals(goals);
+    const double node_load = node_.model.GetLoad(node_.self);
+    if (has_new_goal || node_load > kLoadRiseFactor * history_.attempted_load + kMinPartLoad) {
+      history_.failed_attempt_count = 0;
+      history_.next_attempt_time = now_;
+    }
+    if (!group_.is_leader || now_ < history_.next_attempt_time) return;
+    if (!ShouldDivide(load_.rates.writes_per_second) &&
+        std::ranges::none_of(goals, [this](const ShedGoal& goal) { return IsDue(goal); })) {
+      return;
+    }
+    history_.attempted_load = node_load;
+    history_.next_attempt_time =
+        now_ + kMinBackoff * (1 << std::min(history_.failed_attempt_count, kMaxBackoffExponent));
+    const GroupProfile profile = group_.build_profile();
+    if (!ShouldDivide(GetDivisibleWriteRate(profile.spots)) || !Divide(profile)) {
+      PursueFirstFeasibleGoal(profile);
+    }
+  }
+
+ private:
+  void ExpireHistory() {
+    if (!group_.is_leader) history_ = {std::move(history_.goal_start_times)};
+    std::erase_if(history_.cut_times,
+                  [this](const auto& entry) { return now_ - entry.second > kMoveHoldTime; });
+    if (history_.division_time < now_ - kDivisionLifetime) history_.division_time.reset();
+    // When an idle file gets load, a group may seem to have most of it until gossip catches up.
+    if (2.0 * kReplicasPerGroup * load_.size_bytes >= means_.node_data_bytes * means_.node_count) {
+      history_.min_division_time = now_;
+    } else if (!HasMostWrites(means_, load_.rates.writes_per_second)) {
+      history_.min_division_time = now_ + GetSampleLifetime(means_.node_count);
+    }
+  }
+
+  std::vector<ShedGoal> ListGoals() const {
+    std::vector<ShedGoal> goals;
+    if (group_.is_leader && node_.topology.surplus_groups.contains(load_.route.group)) {
+      return {
+          {.reason = MoveReason::kEvacuate, .size_bytes = load_.size_bytes, .continuous = true}};
+    }
+    if (group_.is_leader && is_policy_balanced_ && load_.size_bytes > 0) {
+      goals = DecideShedGoals(node_.model, load_, node_.settings.bucket_capacity_bytes);
+    }
+    for (const CoolTail& tail : cool_tails_) {
+      goals.push_back({.reason = MoveReason::kGather, .tail_end = tail.range.high});
+    }
+    return goals;
+  }
+
+  // Returns whether one of `goals` is new.
+  bool RecordGoals(const std::vector<ShedGoal>& goals) {
+    auto previous = std::exchange(history_.goal_start_times, {});
+    const std::size_t previous_count = previous.size();
+    for (const ShedGoal& goal : goals) {
+      history_.goal_start_times.insert(
+          *previous.try_emplace({goal.reason, goal.tail_end}, now_).first);
+    }
+    return previous.size() > previous_count;
+  }
+
+  Duration GetAge(const ShedGoal& goal) const {
+    const auto found = history_.goal_start_times.find({goal.reason, goal.tail_end});
+    return found == history_.goal_start_times.end() ? Duration::zero() : now_ - found->second;
+  }
+
+  // A group has one round of moves in progress at a time, but a spread waits for none. During a
+  // division, the samples say nothing about where the load is going.
+  bool IsDue(const ShedGoal& goal) const {
+    if ((IsMoving() && goal.reason != MoveReason::kSpread) ||
+        history_.leadership_start_time > now_ - kElectionSettlingTime ||
+        history_.division_time > now_ - kSettlingTime) {
+      return false;
+    }
+    if (goal.reason == MoveReason::kGather) return GetAge(goal) >= kCoolingTime;
+    return goal.urgent || (GetAge(goal) >= kSettlingTime &&
+                           (goal.continuous || now_ - history_.last_move_time >= kSettlingTime));
+  }
+
+  bool IsMoving() const { return !group_.moving_ranges.empty(); }
+
+  // Returns whether a group with this rate of divisible writes starts or continues a division.
+  bool ShouldDivide(double writes_per_second) const {
+    if (!is_policy_balanced_ || IsMoving()) return false;
+    if (history_.division_time)
+      return !history_.subtree.empty() && writes_per_second >= kMinPartLoad;
+    return HasMostWrites(means_, writes_per_second) && now_ >= history_.min_division_time;
+  }
+
+  // Returns false if no slice can move.
+  bool Divide(const GroupProfile& profile) {
+    std::vector<GroupId> subtree;
+    if (history_.division_time) {
+      subtree = history_.subtree;
+    } else {
+      for (const GroupRoute* target : SampleGroups(means_.group_count)) {
+        subtree.push_back(target->group);
+      }
+    }
+    if (!HasEnoughSamplesToDivide(profile.spots, subtree.size() + 1)) return true;
+    if (!AddMoves(OfferSlices(PlanDivision(profile, subtree.size() + 1), load_.route, subtree))) {
+      return false;
+    }
+    history_.subtree = std::move(subtree);
+    history_.division_time = now_;
+    return true;
+  }
+
+  void PursueFirstFeasibleGoal(const GroupProfile& profile) {
+    // The group's smoothed rate still includes the ranges that it has just handed off.
+    load_.rates = SumRates(profile.spots);
+    const std::vector<ShedGoal> goals = ListGoals();
+    // A goal whose offers are always refused must not starve the others.
+    const std::size_t first_index = IsMoving() ? 0 : history_.failed_attempt_count++;
+    for (std::size_t index = 0; index < goals.size(); ++index) {
+      const ShedGoal& goal = goals[(first_index + index) % goals.size()];
+      if (IsDue(goal) && PursueGoal(profile, goal)) return;
+    }
+  }
+
+  // Returns whether it has added an action.
+  bool PursueGoal(const GroupProfile& profile, const ShedGoal& goal) {
+    const GroupId id = load_.route.group;
+    if (goal.reason == MoveReason::kEvacuate && profile.buckets.empty()) {
+      actions_.retirements.push_back(id);
+      return true;
+    }
+    if (goal.reason == MoveReason::kGather) {
+      for (const CoolTail& tail : cool_tails_) {
+        if (tail.range.high != goal.tail_end) continue;
+        actions_.gathers.push_back({id, SelectGatheredRange(profile, tail.range), tail.target_key});
+      }
+      return true;
+    }
+    std::vector<RangeMove> candidates =
+        goal.reason == MoveReason::kSpread ? PlanSpreads(profile, means_)
+        : goal.load == 0                   ? PlanDataMoves(profile.buckets, goal)
+                                           : ListLoadParts(profile, means_, goal, GetAge(goal));
+    std::erase_if(candidates, [&](const RangeMove& move) { return IsHeld(move.range, goal); });
+    return AddMoves(AssignTargets(node_.model, load_, goal, candidates,
+                                  SampleGroups(kSampledTargetCount),
+                                  node_.settings.bucket_capacity_bytes));
+  }
+
+  // Moving a cool tail would restart the wait for its gather.
+  bool IsHeld(const KeyRange& range, const ShedGoal& goal) const {
+    const auto overlaps = [&range](const KeyRange& other) { return range.Overlaps(other); };
+    return history_.cut_times.contains(range.high) ||
+           std::ranges::any_of(group_.moving_ranges, overlaps) ||
+           (goal.reason != MoveReason::kEvacuate &&
+            std::ranges::any_of(cool_tails_, overlaps, &CoolTail::range));
+  }
+
+  // Returns whether `plan` has any move.
+  bool AddMoves(const std::vector<PlannedMove>& plan) {
+    for (const PlannedMove& planned : plan) {
+      const RangeOffer& offer = planned.offers.front();
+      if (const auto target = node_.routes.find(offer.target); target != node_.routes.end()) {
+        node_.model.AddLoad(ComputeLoadChanges(offer.source, target->second, offer.rates));
+      }
+      actions_.moves.push_back(planned);
+    }
+    return !plan.empty();
+  }
+
+  std::vector<const GroupRoute*> SampleGroups(std::size_t count) {
+    return SampleTargets(node_.model.nodes(), node_.routes, node_.topology, load_.route.group,
+                         count, random_);
+  }
+
+  NodeSnapshot& node_;
+  const GroupSnapshot& group_;
+  GroupHistory& history_;
+  std::mt19937_64& random_;
+  Actions& actions_;
+  const TimePoint now_ = node_.now;
+  const ClusterMeans& means_ = node_.model.means();
+  const bool is_policy_balanced_ = node_.settings.placement == PlacementPolicy::kBalanced;
+  const std::vector<CoolTail> cool_tails_ = FindCoolTails(group_.spread_tails, means_);
+  GroupLoad load_ = group_.load;
+};
+
+// Forgets the groups that the node has left, and notes changes of leaders and nodes.
+void RecordChanges(const NodeSnapshot& node, NodeHistory& history) {
+  const std::size_t node_count = node.topology.eligible_node_count;
+  if (std::exchange(history.eligible_node_count, node_count) != node_count) {
+    history.last_change_time = node.now;
+  }
+  std::map<GroupId, GroupHistory> previous = std::exchange(history.groups, {});
+  for (const GroupSnapshot& group : node.groups) {
+    const GroupId id = group.load.route.group;
+    GroupHistory& entry = history.groups[id] = std::move(previous[id]);
+    if (group.is_leader && !entry.leadership_start_time) {
+      entry.leadership_start_time = history.last_change_time = node.now;
+    }
+  }
+}
+
+std::vector<LeaderTransfer> DecideTransfers(const NodeSnapshot& node, NodeHistory& history,
+                                            std::mt19937_64& random) {
+  if (node.now < history.next_transfer_time) return {};
+  history.next_transfer_time = node.now + kTransferInterval;
+  const bool may_lead = MayLead(node.model.nodes(), node.self);
+  const bool follows_change = node.now - history.last_change_time < kTransferPeriod;
+  std::vector<LeaderTransfer> transfers;
+  for (const GroupSnapshot& group : node.groups) {
+    // A transfer would abort the group's moves.
+    if (!group.is_leader || (may_lead && !(follows_change && group.moving_ranges.empty())))
+      continue;
+    const std::optional<LeaderTransfer> transfer =
+        PlanTransfer(node.model, node.topology, group.load, group.successors);
+    if (transfer) transfers.push_back(*transfer);
+  }
+  const bool was_imbalanced = std::exchange(history.is_imbalanced, !transfers.empty());
+  if (!may_lead || transfers.empty()) return transfers;
+  const bool is_due =
+      was_imbalanced && (node.model.IsBusy(node.self) || random() % kTransferOdds == 0);
+  const std::size_t leader_count = std::ranges::count_if(node.groups, &GroupSnapshot::is_leader);
+  // Gossip that is wrong about this node is probably wrong about its peers too.
+  if (!is_due || leader_count != node.topology.GetLeaderCount(node.self)) return {};
+  return {std::ranges::min(transfers, {}, &LeaderTransfer::resulting_load)};
+}
+
+}  // namespace
+
+void GroupHistory::RecordMove(const RangeMove& move, TimePoint now) {
+  if (move.starts_with_tail_cut) cut_times[move.range.low] = now;
+  failed_attempt_count = 0;
+  next_attempt_time = last_move_time = now;
+}
+
+void GroupHistory::RecordOffer(const RangeOffer& offer, TimePoint now) {
+  if (offer.reason != MoveReason::kDivide) return;
+  division_time = now;
+  subtree = offer.subtree;
+}
+
+Actions DecideActions(NodeSnapshot snapshot, NodeHistory& history, std::mt19937_64& random) {
+  RecordChanges(snapshot, history);
+  Actions actions{.transfers = DecideTransfers(snapshot, history, random)};
+  for (const LeaderTransfer& transfer : actions.transfers) {
+    snapshot.model.AddLoad(transfer.changes);
+    std::erase_if(snapshot.groups, [&transfer](const GroupSnapshot& group) {
+      return group.load.route.group == transfer.group;
+    });
+  }
+  for (const GroupSnapshot& group : snapshot.groups) {
+    GroupPlanner(snapshot, group, history.groups.at(group.load.route.group), random, actions)
+        .PlanActions();
+  }
+  return actions;
+}
+
+}  // namespace rpstore::placement
