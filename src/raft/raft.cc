@@ -212,6 +212,8 @@ void Raft::UpdateVerified() {
 
 void Raft::MarkVerified() {
   verified_ = true;
+  // A lost disk may have held exchanged entries. They precede the verification entry.
+  exchanged_position_ = std::max(exchanged_position_, log_.GetLastPosition());
   append_reply_due_ = true;
   UpdateLeaderCommit();
 }

@@ -267,7 +267,8 @@ class Raft {
   bool append_reply_due_ = false;
   bool leader_idle_ = false;
   std::map<NodeId, LogExchange> exchanges_;
-  // It is not persisted, so a restarted replica assumes that its whole log was exchanged.
+  // It is not persisted, so a replica assumes that its whole log was exchanged when it starts, and
+  // again when it becomes verified.
   LogPosition exchanged_position_ = log_.GetLastPosition();
 
   // Leader.

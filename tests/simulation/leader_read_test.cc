@@ -52,6 +52,24 @@ TEST_F(LeaderReadTest, ReplyOfADeposedLeaderIsDiscarded) {
   EXPECT_GT(world.GetProbeCount("client.term_check_failed"), 0);
 }
 
+TEST_F(LeaderReadTest, ReplyOfALeaderThatMissedItsFollowersCommitIsDiscarded) {
+  SimClient& short_timeout_writer = cluster.AddClient({.timeout = milliseconds(20)});
+  ASSERT_TRUE(short_timeout_writer.Put("key", "old").ok());
+  SimulatedMachine& leader = cluster.machine(replicas[0]);
+  for (const std::size_t follower : {replicas[1], replicas[2]}) {
+    world.network().CutOneWayLink(cluster.machine(follower), leader, LinkCutMode::kHold);
+  }
+  ASSERT_EQ(short_timeout_writer.Put("key", "new").code(), StatusCode::kOutcomeUnknown);
+  SimClient& follower_reader = cluster.AddClient();
+  world.network().CutLink(follower_reader.machine(), leader);
+  ASSERT_EQ(follower_reader.Get("key"), "new");
+  ASSERT_GT(world.GetProbeCount("group.log_exchange_started"), 0);
+  const std::uint64_t claim_count = world.GetProbeCount("group.term_claim_accepted");
+  EXPECT_EQ(reader.Get("key"), "new");
+  EXPECT_GT(world.GetProbeCount("group.term_claim_accepted"), claim_count);
+  EXPECT_EQ(world.GetProbeCount("client.term_check_failed"), 0);
+}
+
 TEST_F(LeaderReadTest, ClaimOfTwoFollowersCountsOnlyIfEachFormsAQuorum) {
   const NodeId first = cluster.node_id(replicas[1]);
   const NodeId second = cluster.node_id(replicas[2]);

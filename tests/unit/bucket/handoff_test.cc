@@ -114,6 +114,27 @@ TEST_F(HandoffTest, LaggingFollowerDoesNotServeARangeThatHasMoved) {
   EXPECT_THAT(pinned.value(), testing::IsEmpty());
 }
 
+TEST_F(HandoffTest, CommitThatOnlyTheFollowersKnewIsDelivered) {
+  const std::size_t leader_index = GetLeaderIndex(kSource);
+  SimulatedMachine& leader = world_.machine(leader_index);
+  StartHandoff(kSource, kTarget, right_);
+  WaitForProbe("handoff.commit_proposed");
+  for (const std::size_t offset : {1, 2})
+    world_.network().CutOneWayLink(world_.machine((leader_index + offset) % 3), leader);
+  world_.RunFor(10ms);
+  BucketGroup& follower = *FindReplica((leader_index + 1) % 3, kSource);
+  const auto pinned = Await(StartCall<Result<std::vector<PinnedInterval>>>(
+      [&](auto done) { follower.PinIntervals({right_}, {5s}, done); }));
+  EXPECT_THAT(pinned.value(), testing::IsEmpty());
+  ASSERT_TRUE(WasProbeHit("group.log_exchange_started"));
+  ASSERT_NE(FindReplica(leader_index, kSource)->FindBucket("x"), nullptr);
+  leader.CutPower();
+  HealAll();
+  WaitUntilHandoffsSettle();
+  EXPECT_NE(GetLeader(kTarget).FindBucket("x"), nullptr);
+  EXPECT_EQ(VerifyFile(), expected_);
+}
+
 TEST_F(HandoffTest, ManyHandoffsRunConcurrentlyOverAFaultyNetwork) {
   for (const auto& [key, value] : expected_) ASSERT_TRUE(SplitAt(kSource, key).ok());
   world_.network().SetConditions({.duplicate_probability = 0.1, .delay_probability = 0.1});

@@ -24,10 +24,11 @@ TEST_F(ReadBarrierTest, FollowersWaitForAWriteWhoseCommitOnlyTheDeadLeaderKnew) 
 // The followers store a write, but the leader gets none of their acknowledgments.
 class BypassedLeaderTest : public GroupFixture {
  protected:
-  void ReadWriteWhileLeaderIsPaused() {
+  void ReadWriteWhileLeaderIsPaused(int suspending_write_count = 0) {
     SetBatchFilter([&](const ToyNode&, const ToyNode& to, const wire::GroupBatch& batch) {
       return FrameFault{.drop = &to == &a && batch.raft_messages_size() > 0};
     });
+    for (int count = 0; count < suspending_write_count; ++count) StartWrite(a, "suspend", "value");
     StartWrite(a, "key", "new");
     world.RunFor(10ms);
     a.machine->Pause();
@@ -48,6 +49,35 @@ TEST_F(BypassedLeaderTest, BothFollowersRequireMoreThanTheLeaderHasApplied) {
   for (ToyNode* node : {&b, &c})
     EXPECT_GT(node->FindReplica()->GetExchangedPosition().index,
               a.FindReplica()->GetAppliedIndex());
+}
+
+// `b` returns a write that it committed with `c`. The leader then answers a read, and `b` answers
+// the same read only after it has lost its disk and is verified again.
+TEST_F(BypassedLeaderTest, LeaderBarrierIsNotStaleAfterAFollowerLostItsDisk) {
+  a.state->set_suspension_time(500ms);
+  ReadWriteWhileLeaderIsPaused(/*suspending_write_count=*/3);
+  b.machine->CutPower();
+  b.machine->disk().Wipe();
+  SetBatchFilter([&](const ToyNode& from, const ToyNode&, const wire::GroupBatch& batch) {
+    return FrameFault{.drop = &from == &c && batch.control_messages_size() > 0};
+  });
+  const Future<std::string> read = StartRead(a, "key");
+  StartNode(b);
+  EXPECT_EQ(Await(read), "new");
+}
+
+TEST_F(BypassedLeaderTest, FollowerThatLostItsDiskConfirmsNoEarlierReplyOfTheLeader) {
+  const DiskImage old_disk = b.machine->disk().CopyImage();
+  ReadWriteWhileLeaderIsPaused();
+  const LogIndex reply_index = a.FindReplica()->GetAppliedIndex();
+  const Term term = a.FindReplica()->GetRoute().term;
+  b.machine->CutPower();
+  b.machine->disk().RestoreImage(old_disk);
+  world.network().SetFrameFilter(nullptr);
+  StartNode(b);
+  ASSERT_TRUE(world.RunUntil([&] { return b.IsVerified(); }));
+  ASSERT_TRUE(b.FindReplica()->ConfirmTerm(a.peer.id, term));
+  EXPECT_GT(b.FindReplica()->GetExchangedPosition(), (LogPosition{term, reply_index}));
 }
 
 TEST_F(ReadBarrierTest, ReadsOfOtherKeysNeedNoLeader) {

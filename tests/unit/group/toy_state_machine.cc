@@ -56,8 +56,7 @@ void ToyStateMachine::CreateCheckpoint(Callback<Result<Checkpoint>> done) {
 StateMachine::ApplyResult ToyStateMachine::Apply(LogPosition position, const Slice& command) {
   suspended_ = command.view().starts_with(kSuspendingPrefix) && !suspended_;
   if (suspended_) {
-    resume_timer_ =
-        runtime_.Schedule(std::chrono::milliseconds(2), [this] { replica_.ResumeApply(); });
+    resume_timer_ = runtime_.Schedule(suspension_time_, [this] { replica_.ResumeApply(); });
     return ApplyResult::kSuspended;
   }
   EXPECT_EQ(applied_commands_.emplace(position.index, command.view()).first->second, command.view())

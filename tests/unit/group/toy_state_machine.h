@@ -41,6 +41,7 @@ class ToyStateMachine final : public StateMachine {
   const std::map<std::string, std::string>& records() const { return records_; }
   void set_checkpoints_fail(bool fail) { checkpoints_fail_ = fail; }
   void set_urgency(Urgency urgency) { urgency_ = urgency; }
+  void set_suspension_time(Duration time) { suspension_time_ = time; }
 
  private:
   Urgency urgency_ = Urgency::kHigh;
@@ -55,6 +56,7 @@ class ToyStateMachine final : public StateMachine {
   std::map<LogPosition, Callback<Status>> proposals_;
   bool checkpoints_fail_ = false;
   bool suspended_ = false;
+  Duration suspension_time_ = std::chrono::milliseconds(2);
   std::unique_ptr<Timer> resume_timer_;
 };
 
