@@ -221,11 +221,12 @@ bool ReadBarriers::IsSatisfied(const Barrier& barrier) const {
              member.term <= leader.term && member.exchanged <= leader.commit;
     });
   };
+  // Unverified answers never count. Two of them can stem from successive losses of the same write.
   const auto get_support = [&](NodeId node) {
     const Answer* answer = barrier.FindAnswer(node);
-    const bool is_satisfied =
-        answer != nullptr && (answer->required <= applied || is_covered(*answer));
-    return is_satisfied ? raft::ToSupport(answer->verified) : raft::Support::kNone;
+    const bool is_satisfied = answer != nullptr && answer->verified &&
+                              (answer->required <= applied || is_covered(*answer));
+    return is_satisfied ? raft::Support::kVerified : raft::Support::kNone;
   };
   // A fence never shrinks this quorum: a sole survivor may have missed a change of ownership.
   return raft::IsQuorum(GetAppliedConfiguration(), {}, get_support) &&

@@ -80,6 +80,49 @@ TEST_F(BypassedLeaderTest, FollowerThatLostItsDiskConfirmsNoEarlierReplyOfTheLea
   EXPECT_GT(b.FindReplica()->GetExchangedPosition(), (LogPosition{term, reply_index}));
 }
 
+// Only one replica at a time lacks the write that `a` and `b` acknowledged, but each of the three
+// answers is computed while its sender does.
+TEST_F(ReadBarrierTest, AnswersOfTwoSuccessivelyRolledBackReplicasAreNoQuorum) {
+  const DiskImage old_disk_of_a = a.machine->disk().CopyImage();
+  const DiskImage old_disk_of_b = b.machine->disk().CopyImage();
+  const auto roll_back = [&](ToyNode& node, const DiskImage& disk) {
+    node.machine->CutPower();
+    node.machine->disk().RestoreImage(disk);
+    world.network().CutLink(*a.machine, *b.machine);
+    StartNode(node);
+    world.RunFor(200ms);
+  };
+  world.network().CutOneWayLink(*a.machine, *c.machine, LinkCutMode::kHold);
+  for (int count = 0; count < 50; ++count) StartWrite(a, "suspend", "value");
+  ASSERT_TRUE(Write("key", "new"));
+
+  c.state->set_suspension_time(50ms);
+  SetBatchFilter([&](const ToyNode& from, const ToyNode&, const wire::GroupBatch& batch) {
+    return FrameFault{.drop = &from == &a && batch.control_messages_size() > 0};
+  });
+  const Future<std::string> read = StartRead(c, "key");
+  world.network().HealAllLinks();
+  roll_back(b, old_disk_of_b);
+  world.network().CutOneWayLink(*b.machine, *c.machine, LinkCutMode::kHold);
+  world.RunFor(200ms);
+  world.network().HealLink(*a.machine, *b.machine);
+  ASSERT_TRUE(world.RunUntil([&] { return b.IsVerified(); }));
+
+  bool has_answered = false;
+  SetBatchFilter([&](const ToyNode& from, const ToyNode& to, const wire::GroupBatch& batch) {
+    for (const wire::GroupControlMessage& message : batch.control_messages())
+      has_answered |= &from == &a && message.has_barrier_reply();
+    return FrameFault{.drop = &to == &a && batch.raft_messages_size() > 0};
+  });
+  roll_back(a, old_disk_of_a);
+  // The reader discards unverified answers whenever it repeats its request.
+  has_answered = false;
+  ASSERT_TRUE(world.RunUntil([&] { return has_answered; }));
+  ASSERT_FALSE(read->has_value());
+  world.network().HealLink(*b.machine, *c.machine);
+  EXPECT_EQ(Await(read), "new");
+}
+
 TEST_F(ReadBarrierTest, ReadsOfOtherKeysNeedNoLeader) {
   ASSERT_TRUE(Write("other", "new"));
   a.machine->CutPower();
