@@ -45,18 +45,60 @@ The hedge waited in its barrier for the same paused leader, or for an election.
 | The busiest leader is paused; 10 s around it, a third of the samples | Before | 17; 0.24% | 13; 0 | 42; 0.66% |
 | | Exchange | 16; 0 | 12; 0 | 40; 0.33% |
 
-These are figures of the second version below. The third changes only which answers a barrier accepts.
+These are figures of the second version below. The later ones change only which answers a barrier accepts.
 
-**Two versions were wrong**, and neither reached the main branch. The log was safe in both, but reads were not.
+**Three versions were wrong**, and the third reached the main branch. The log was safe in all, but reads were not.
 
 1. We forgot that the barrier assumes an established leader to know every commit of its term. A follower returned a write, and the resumed leader then
    returned the older value. The simulator found it in seed 29 and in one of 400 others.
 2. The followers then refused to support the leader's reads until an append reported that commit. But the leader can answer first, learn of the commit and report it,
    before the follower answers the same barrier. `GroupRandomizedTest` found it in its 28th seed.
 3. Each answer now carries the follower's exchanged position, which is compared with the leader's position in its own answer. The client does so for a leader read.
+   But a follower that lost its disk forgot that position: see the [review](#review-of-the-exchange).
 
 The first version started an exchange whenever the client named the leader as unresponsive, which it does for up to 3 s. A timer of 5 ms on the follower replaced that, since it needs no hedge first.
-No model checker has examined the exchange.
+
+### Review of the exchange
+
+A review with a new model, `spec/log_exchange.pml`, found no lost write and two stale reads. A deterministic test of the C++ returned the old value for each before its fix.
+Both need a disk to be lost and repaired during one read. The simulator and the audits had found neither.
+
+| History | Fix | Test |
+|---|---|---|
+| B and C commit a write by an exchange, and B returns it. The leader answers a later read without it. B loses its disk, is verified again, and answers that read with an exchanged position from before the write | A replica counts its log as exchanged when it becomes verified. The verification entry follows all that it can have lost | `LeaderBarrierIsNotStaleAfterAFollowerLostItsDisk` |
+| Older than the exchange: A and B acknowledge a write that C lacks. C starts a barrier. B is rolled back, answers unverified and is repaired. Then A is rolled back and answers. The three answers were the quorum of all replicas, and C had not yet applied the write | A barrier counts only verified answers | `AnswersOfTwoSuccessivelyRolledBackReplicasAreNoQuorum` |
+
+The second fix has a cost, which was not measured. After two members have rebooted, the third serves reads only once one of them is verified and has been asked again, within 150 ms of that.
+The alternative was to recompute the reader's own answer after each unverified one. It costs no availability, but fails if the reader is in only one half of a joint configuration.
+
+A scenario of the model bounds the events. A restart keeps the witness, a reboot keeps only the disk, and a rollback loses any suffix of the log.
+`spec/run.sh` checks seven scenarios with 3.4 million states, and 12 mutants, in 43 s on six cores of a busy machine. Larger ones ran once each, with hash compaction:
+
+| Elections | Writes | Restarts | Reboots | Rollbacks | Reads | States, millions | Result |
+|---|---|---|---|---|---|---|---|
+| 1 | 1 | 1 | 0 | 1 | 1 | 25 | No violation |
+| 1 | 1 | 0 | 1 | 1 | 1 | 19 | No violation |
+| 1 | 1 | 0 | 0 | 2 | 1 | 8.6 | No violation |
+| 0 | 3 | 0 | 0 | 2 | 1 | 9.9 | No violation. It had found the second history |
+| 2 | 1 | 0 | 0 | 0 | 1 | 16 | No violation |
+| 2 | 1 | 0 | 0 | 1 | 0 | 4.9 | No violation |
+| 1 | 2 | 0 | 0 | 1 | 1 | | Unfinished after 400 s |
+| 2 | 1 | 0 | 0 | 1 | 1 | | Unfinished after 780 s |
+
+One counterexample was the model's fault. It asserted for an entry that term 3 had already committed that the leader of term 2 had it.
+
+The model leaves out membership changes, fences, forced recovery, compaction, snapshots, handoffs, two candidates in one term, and liveness. Followers have unsynced entries in only one scenario.
+These cases were checked by reading the code and by the tests in `log_exchange_test.cc` and `handoff_test.cc`, and none was wrong:
+
+| Case | Why it is safe |
+|---|---|
+| Learners and joint configurations | The two followers must be a quorum of the latest configuration in the committer's log, which is a prefix of the leader's |
+| A fence, also of a forced recovery | It discards the reports, and no exchange runs while a voter is fenced |
+| Compaction | Nothing is relayed to a follower behind the compaction point |
+| A snapshot | It restarts the replica, whose log then ends at or after every commit that it took part in |
+| A handoff's Commit | Only the source's leader delivers a decision, after applying it, and every later leader has it |
+
+Seven rules of the C++ and the first fix were removed one at a time, and a new test failed for each.
 
 ## Cause 2: the hedge budget was empty when it was needed
 
