@@ -3,6 +3,9 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
+#include <chrono>
+#include <deque>
+#include <list>
 #include <map>
 #include <mutex>
 
@@ -13,6 +16,32 @@ namespace rpstore {
 namespace {
 
 namespace py = pybind11;
+using Clock = std::chrono::steady_clock;
+using Seconds = std::chrono::duration<double>;
+using Deadline = std::chrono::time_point<Clock, Seconds>;
+
+// The conversion of a larger outcome blocks the event loop for milliseconds.
+constexpr std::size_t kMaxSmallOutcomeBytes = kMaxValueBytes;
+
+// These return the approximate memory of an outcome, or 0 if it does not belong to a read.
+template <typename Outcome>
+std::size_t EstimateReadBytes(const Outcome& /*outcome*/) {
+  return 0;
+}
+
+std::size_t EstimateReadBytes(const std::string& value) { return value.size(); }
+
+std::size_t EstimateReadBytes(const ScanResult& result) {
+  // Even one record keeps its whole decoded block.
+  constexpr std::size_t kTypicalBlockBytes = std::size_t{64} << 10;
+  return std::max(CountRecordBytes(result) + result.records.size() * sizeof(Record),
+                  result.buffers.size() * kTypicalBlockBytes);
+}
+
+template <typename T>
+std::size_t EstimateReadBytes(const Result<T>& result) {
+  return result ? EstimateReadBytes(*result) : 0;
+}
 
 class CallQueue : public std::enable_shared_from_this<CallQueue> {
  public:
@@ -23,67 +52,132 @@ class CallQueue : public std::enable_shared_from_this<CallQueue> {
   }
   ~CallQueue() { close(descriptor_); }
 
-  // Readable while TakeCompletedIds may return something.
+  // Readable while TakeReadyIds may return something.
   int descriptor() const { return descriptor_; }
 
-  // Returns the callback that completes the call `call_id`.
-  auto MakeCallback(std::uint64_t call_id) {
-    return [self = shared_from_this(), call_id](auto outcome) {
-      self->AddOutcome(call_id, [outcome = std::move(outcome)]() mutable {
-        return ConvertOutcome(std::move(outcome));
-      });
+  // Returns a callback for `client` that queues an outcome of the call `call_id`. A read's outcome
+  // counts against the client's read budget until it is converted or discarded. A large one that
+  // still waits behind others at `deadline` is replaced by an error.
+  auto MakeCallback(std::uint64_t call_id, Client& client, Deadline deadline = Deadline::max()) {
+    const std::lock_guard lock(mutex_);
+    outcomes_.try_emplace(call_id);
+    return [self = shared_from_this(), call_id, &client, deadline](auto outcome) {
+      const std::size_t size_bytes = EstimateReadBytes(outcome);
+      return self->AddOutcome(
+          {call_id, deadline}, /*is_large=*/size_bytes > kMaxSmallOutcomeBytes,
+          {MakeConverter(std::move(outcome)),
+           size_bytes > 0 ? client.ReserveReadBudget(size_bytes) : nullptr});
     };
   }
 
-  std::vector<std::uint64_t> TakeCompletedIds() {
+  // Returns the id of a call once for each outcome to take in this iteration of the event loop. At
+  // most one of them is large, so that the loop can resume the other callers in time.
+  std::vector<std::uint64_t> TakeReadyIds() {
     const std::lock_guard lock(mutex_);
+    if (!large_backlog_.empty()) {
+      ready_ids_.push_back(large_backlog_.front().id);
+      large_backlog_.pop_front();
+      ExpireBacklog();
+    }
     eventfd_t ignored = 0;
-    eventfd_read(descriptor_, &ignored);
-    return std::exchange(completed_ids_, {});
+    if (large_backlog_.empty()) eventfd_read(descriptor_, &ignored);
+    return std::exchange(ready_ids_, {});
   }
 
-  // Returns the result of a completed call, or throws its exception.
+  // Returns the oldest outcome of a call that is not discarded, or throws its exception.
   py::object TakeOutcome(std::uint64_t call_id) {
     std::unique_lock lock(mutex_);
-    const Converter convert = std::move(outcomes_.at(call_id));
-    outcomes_.erase(call_id);
+    std::list<QueuedOutcome>& outcomes = outcomes_.at(call_id);
+    const QueuedOutcome outcome = std::move(outcomes.front());
+    outcomes.pop_front();
     lock.unlock();
-    return convert();
+    return outcome.convert();
+  }
+
+  // Drops the queued and future outcomes of a call. Every call needs this.
+  void DiscardCall(std::uint64_t call_id) {
+    const std::lock_guard lock(mutex_);
+    outcomes_.erase(call_id);
   }
 
  private:
   using Converter = std::function<py::object()>;
+  struct QueuedOutcome {
+    Converter convert;
+    std::shared_ptr<const void> reservation;
+  };
+  struct Call {
+    std::uint64_t id = 0;
+    Deadline deadline;
+  };
 
-  void AddOutcome(std::uint64_t call_id, Converter convert) {
+  static Converter MakeConverter(auto outcome) {
+    return [outcome = std::move(outcome)]() mutable { return ConvertOutcome(std::move(outcome)); };
+  }
+
+  // Returns false if the call is discarded.
+  bool AddOutcome(Call call, bool is_large, QueuedOutcome outcome) {
     const std::lock_guard lock(mutex_);
-    outcomes_.emplace(call_id, std::move(convert));
-    if (completed_ids_.empty()) eventfd_write(descriptor_, 1);
-    completed_ids_.push_back(call_id);
+    const auto entry = outcomes_.find(call.id);
+    if (entry == outcomes_.end()) return false;
+    entry->second.push_back(std::move(outcome));
+    if (ready_ids_.empty() && large_backlog_.empty()) eventfd_write(descriptor_, 1);
+    if (is_large) {
+      large_backlog_.push_back(call);
+    } else {
+      ready_ids_.push_back(call.id);
+    }
+    return true;
+  }
+
+  // Requires `mutex_`.
+  void ExpireBacklog() {
+    const Deadline now = Clock::now();
+    const auto is_expired = [now](const Call& call) { return call.deadline <= now; };
+    for (const Call& call : large_backlog_) {
+      if (!is_expired(call) || !outcomes_.contains(call.id)) continue;
+      outcomes_.at(call.id).front() = {MakeConverter(
+          Status(StatusCode::kOverloaded,
+                 "the event loop did not take the result of the scan before the timeout"))};
+      ready_ids_.push_back(call.id);
+    }
+    std::erase_if(large_backlog_, is_expired);
   }
 
   const int descriptor_ = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
   std::mutex mutex_;
-  std::map<std::uint64_t, Converter> outcomes_;
-  std::vector<std::uint64_t> completed_ids_;
+  std::map<std::uint64_t, std::list<QueuedOutcome>> outcomes_;
+  // Each outcome has an element in one of these, until TakeReadyIds returns it.
+  std::vector<std::uint64_t> ready_ids_;
+  std::deque<Call> large_backlog_;
 };
 
 template <auto Method, typename... Arguments>
 void StartCall(CallQueue& queue, std::uint64_t call_id, Client& client, Arguments... arguments) {
-  (client.*Method)(std::move(arguments)..., queue.MakeCallback(call_id));
+  (client.*Method)(std::move(arguments)..., queue.MakeCallback(call_id, client));
 }
 
 void StartWrite(CallQueue& queue, std::uint64_t call_id, Client& client, MutationTuples tuples) {
-  client.WriteAsync(ConvertMutations(std::move(tuples)), queue.MakeCallback(call_id));
+  client.WriteAsync(ConvertMutations(std::move(tuples)), queue.MakeCallback(call_id, client));
 }
 
+void StartScan(CallQueue& queue, std::uint64_t call_id, Client& client, ScanOptions options,
+               double timeout_seconds) {
+  client.ScanAsync(std::move(options),
+                   queue.MakeCallback(call_id, client, Clock::now() + Seconds(timeout_seconds)));
+}
+
+// Each batch is an outcome of its own, since partial pages that held the read budget could wait for
+// each other. The last outcome is the ScanEnd.
 void StartScanPage(CallQueue& queue, std::uint64_t call_id, Client& client, ScanOptions options) {
-  const auto page = std::make_shared<ScanPage>();
+  const auto add_outcome = queue.MakeCallback(call_id, client);
   client.ScanStreamAsync(
-      std::move(options), [page](ScanResult batch) { return page->AddBatch(std::move(batch)); },
-      [page, done = queue.MakeCallback(call_id)](ScanEnd end) {
-        page->end = std::move(end);
-        done(std::move(*page));
-      });
+      std::move(options),
+      [add_outcome, page_bytes = std::size_t{0}](ScanResult batch) mutable {
+        page_bytes += CountRecordBytes(batch);
+        return add_outcome(Result<ScanResult>(std::move(batch))) && page_bytes <= kPageBytes;
+      },
+      add_outcome);
 }
 
 }  // namespace
@@ -93,7 +187,8 @@ void BindCallQueue(py::module_& module) {
   py::class_<CallQueue, std::shared_ptr<CallQueue>>(module, "CallQueue")
       .def(py::init())
       .def("fileno", &CallQueue::descriptor)
-      .def("take_completed_ids", &CallQueue::TakeCompletedIds)
+      .def("take_ready_ids", &CallQueue::TakeReadyIds)
+      .def("discard_call", &CallQueue::DiscardCall)
       .def("take_outcome", &CallQueue::TakeOutcome)
       .def("insert", &StartCall<&Client::InsertAsync, string, string>)
       .def("put", &StartCall<&Client::PutAsync, string, string>)
@@ -101,7 +196,7 @@ void BindCallQueue(py::module_& module) {
       .def("erase_range", &StartCall<&Client::EraseRangeAsync, string, std::optional<string>>)
       .def("write", &StartWrite)
       .def("get", &StartCall<&Client::GetAsync, string>)
-      .def("scan", &StartCall<&Client::ScanAsync, ScanOptions>)
+      .def("scan", &StartScan)
       .def("scan_page", &StartScanPage);
 }
 

@@ -7,8 +7,6 @@ namespace {
 
 namespace py = pybind11;
 
-constexpr std::size_t kPageBytes = std::size_t{16} << 20;
-
 py::object MakeException(const Status& status) {
   const std::string code_name(GetStatusCodeName(status.code()));
   const py::bytes message(status.message());
@@ -50,8 +48,14 @@ std::vector<Mutation> ConvertMutations(MutationTuples&& tuples) {
   return mutations;
 }
 
+std::size_t CountRecordBytes(const ScanResult& result) {
+  std::size_t size_bytes = 0;
+  for (const Record& record : result.records) size_bytes += record.key.size() + record.value.size();
+  return size_bytes;
+}
+
 bool ScanPage::AddBatch(ScanResult batch) {
-  for (const Record& record : batch.records) size_bytes += record.key.size() + record.value.size();
+  size_bytes += CountRecordBytes(batch);
   batches.push_back(std::move(batch));
   return size_bytes <= kPageBytes;
 }
@@ -78,11 +82,16 @@ py::object ConvertOutcome(Result<ScanResult> result) {
   return records;
 }
 
+py::object ConvertOutcome(const ScanEnd& end) {
+  RaiseOnError(end.status);
+  return py::cast(end.resume);
+}
+
 py::object ConvertOutcome(const ScanPage& page) {
-  RaiseOnError(page.end.status);
+  const py::object resume = ConvertOutcome(page.end);
   py::list records;
   for (const ScanResult& batch : page.batches) AppendRecords(batch, records);
-  return py::make_tuple(records, page.end.resume);
+  return py::make_tuple(records, resume);
 }
 
 }  // namespace rpstore

@@ -10,7 +10,7 @@
 
 namespace rpstore {
 
-// All functions here require the GIL.
+// The functions that create Python objects or exceptions require the GIL.
 
 // Throws the exception of rpstore.errors for `status`, unless it is ok.
 void RaiseOnError(const Status& status);
@@ -23,6 +23,12 @@ T GetValueOrRaise(Result<T> result) {
 
 using MutationTuples = std::vector<std::tuple<Mutation::Kind, std::string, std::string>>;
 std::vector<Mutation> ConvertMutations(MutationTuples&& tuples);
+
+// A streamed scan stops once its keys and values exceed this, and resumes when they are consumed.
+inline constexpr std::size_t kPageBytes = std::size_t{16} << 20;
+
+// Returns the size of the keys and values.
+std::size_t CountRecordBytes(const ScanResult& result);
 
 // The first records of a streamed scan.
 struct ScanPage {
@@ -39,6 +45,8 @@ pybind11::object ConvertOutcome(const Status& status);
 pybind11::object ConvertOutcome(const std::vector<Status>& statuses);
 pybind11::object ConvertOutcome(Result<std::string> value);
 pybind11::object ConvertOutcome(Result<ScanResult> result);
+// Returns the options that scan the rest, or None.
+pybind11::object ConvertOutcome(const ScanEnd& end);
 // Returns the records, and the options that scan the rest or None.
 pybind11::object ConvertOutcome(const ScanPage& page);
 

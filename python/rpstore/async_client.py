@@ -4,7 +4,7 @@ import asyncio
 import itertools
 from collections.abc import AsyncIterator, Callable, Iterable
 from datetime import datetime
-from typing import Any, cast
+from typing import Any, NamedTuple, cast
 
 from rpstore import _native
 from rpstore._native import CallQueue
@@ -13,25 +13,35 @@ from rpstore.errors import Error
 from rpstore.key_codec import encode_route_bounds
 
 
+class _Call(NamedTuple):
+    future: asyncio.Future[Any]
+    # For a page of a stream: receives each list of records that precedes the call's result.
+    add_batch: Callable[[list[Record]], None] | None
+
+
 class _PendingCalls:
     """The calls that are awaited on one event loop."""
 
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
-        self.futures: dict[int, asyncio.Future[Any]] = {}
+        self.by_id: dict[int, _Call] = {}
         self.queue = CallQueue()
         self.call_ids = itertools.count()
-        loop.add_reader(self.queue, self._complete_futures)
+        loop.add_reader(self.queue, self._deliver_outcomes)
 
-    def _complete_futures(self) -> None:
-        for call_id in self.queue.take_completed_ids():
-            future = self.futures.get(call_id)
+    def _deliver_outcomes(self) -> None:
+        for call_id in self.queue.take_ready_ids():
+            call = self.by_id.get(call_id)
+            if call is None or call.future.done():
+                continue
             try:
-                result = self.queue.take_outcome(call_id)
-                if future and not future.cancelled():
-                    future.set_result(result)
+                outcome = self.queue.take_outcome(call_id)
             except Exception as error:
-                if future and not future.cancelled():
-                    future.set_exception(error)
+                call.future.set_exception(error)
+                continue
+            if call.add_batch and isinstance(outcome, list):
+                call.add_batch(outcome)
+            else:
+                call.future.set_result(outcome)
 
 
 # An entry exists only while it has calls, so it does not keep a finished event loop alive.
@@ -78,7 +88,7 @@ class AsyncClient(BaseClient):
         prefix: Data | None = None, limit: int | None = None, reverse: bool = False,
     ) -> list[Record]:
         options = build_scan_options(start, end, prefix, limit, reverse)
-        return cast(list[Record], await self._run_call(CallQueue.scan, options))
+        return cast(list[Record], await self._run_call(CallQueue.scan, options, self._timeout))
 
     async def scan_stream(
         self, start: Data = b"", end: Data | None = None, *,
@@ -86,9 +96,17 @@ class AsyncClient(BaseClient):
     ) -> AsyncIterator[Record]:
         options: _native.ScanOptions | None = build_scan_options(start, end, prefix, limit, reverse)
         while options is not None:
-            records, options = await self._run_call(CallQueue.scan_page, options)
-            for record in records:
-                yield record
+            batches: asyncio.Queue[list[Record] | None] = asyncio.Queue()
+            page = asyncio.create_task(
+                self._run_call(CallQueue.scan_page, options, add_batch=batches.put_nowait))
+            page.add_done_callback(lambda _: batches.put_nowait(None))
+            try:
+                while (records := await batches.get()) is not None:
+                    for record in records:
+                        yield record
+                options = page.result()
+            finally:
+                page.cancel()
 
     async def scan_route(
         self, route: str, since: datetime | None = None, until: datetime | None = None, *,
@@ -101,15 +119,19 @@ class AsyncClient(BaseClient):
         """Unlike the other calls, this one waits on a thread of the default executor."""
         return Location(*await asyncio.to_thread(self._get_handle().locate, key))
 
-    async def _run_call(self, start_call: Callable[..., None], *arguments: object) -> Any:
+    async def _run_call(
+        self, start_call: Callable[..., None], *arguments: object,
+        add_batch: Callable[[list[Record]], None] | None = None,
+    ) -> Any:
         loop = asyncio.get_running_loop()
         calls = _pending_calls.get(loop) or _pending_calls.setdefault(loop, _PendingCalls(loop))
         call_id = next(calls.call_ids)
-        future = calls.futures[call_id] = loop.create_future()
+        call = calls.by_id[call_id] = _Call(loop.create_future(), add_batch)
         try:
             start_call(calls.queue, call_id, self._get_handle(), *arguments)
-            return await future
+            return await call.future
         finally:
-            del calls.futures[call_id]
-            if not calls.futures:
+            calls.queue.discard_call(call_id)
+            del calls.by_id[call_id]
+            if not calls.by_id:
                 loop.remove_reader(_pending_calls.pop(loop).queue)

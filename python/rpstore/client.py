@@ -64,6 +64,7 @@ class BaseClient:
             tls_dir = os.environ.get("RPSTORE_TLS_DIR", "")
         if cluster_id is None:
             cluster_id = os.environ.get("RPSTORE_CLUSTER_ID", "")
+        self._timeout = timeout
         self._process_id = os.getpid()
         self._handle: _native.Client | None = _native.Client(
             [seed.strip() for seed in seeds], timedelta(seconds=timeout), os.fspath(tls_dir),

@@ -9,6 +9,7 @@
 #include "client/call_queue.h"
 #include "client/client_core.h"
 #include "client/context.h"
+#include "client/held_results.h"
 #include "client/rpc/cluster_binding.h"
 #include "runtime/address.h"
 #include "runtime/event_loop.h"
@@ -121,6 +122,12 @@ class Client::Implementation final : private client::CallQueue::Receiver {
                                        max_call_delay_);
   }
 
+  std::shared_ptr<const void> ReserveReadBudget(std::size_t size_bytes) {
+    const bool is_inside_callback = io_thread_->IsCurrentThread();
+    RP_CHECK(is_inside_callback);
+    return held_results_->AddBytes(size_bytes);
+  }
+
   // Calls `start(done)` and blocks until `done` has received a value.
   template <typename T, typename Start>
   T Await(Start start) const {
@@ -164,6 +171,7 @@ class Client::Implementation final : private client::CallQueue::Receiver {
   void ReleaseReference() {
     if (--reference_count_ > 0) return;
     loop().Post([this, closed = std::move(closed_)]() mutable {
+      held_results_->Close();
       core_ = nullptr;
       closed.set_value();
     });
@@ -172,6 +180,8 @@ class Client::Implementation final : private client::CallQueue::Receiver {
   const std::shared_ptr<EventLoopThread> io_thread_;
   const Duration max_call_delay_;
   std::unique_ptr<ClientCore> core_;
+  const std::shared_ptr<client::HeldResults> held_results_ = std::make_shared<client::HeldResults>(
+      loop(), [this](std::size_t total_bytes) { GetCore().SetHeldResultBytes(total_bytes); });
   // One for the Client and one for each pending operation.
   std::atomic<std::size_t> reference_count_ = 1;
   const ClientOptions options_;
@@ -265,6 +275,10 @@ void Client::ScanStreamAsync(ScanOptions options, std::function<bool(ScanResult)
       [consume = std::move(consume)](ScanResult batch, Callback<bool> resume) {
         resume(consume(std::move(batch)));
       });
+}
+
+std::shared_ptr<const void> Client::ReserveReadBudget(std::size_t size_bytes) {
+  return implementation_->ReserveReadBudget(size_bytes);
 }
 
 Status Client::Insert(std::string key, std::string value) {

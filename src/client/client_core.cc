@@ -2,6 +2,8 @@
 
 #include <absl/strings/escaping.h>
 
+#include <array>
+
 #include "base/error.h"
 #include "client/rpc/hedged_call.h"
 #include "client/scan/operation.h"
@@ -81,6 +83,12 @@ class RoutingClientCore final : public ClientCore {
                             std::move(done));
   }
 
+  // Small and large scans have one consumer, so both wait for it.
+  void SetHeldResultBytes(std::size_t size_bytes) override {
+    held_result_reservations_ = {context_.reads.small_scan_budget.Reserve(size_bytes),
+                                 context_.reads.large_scan_budget.Reserve(size_bytes)};
+  }
+
   ClientStats GetStats() const override {
     const TransportStats transport = context_.transport->GetStats();
     ClientStats stats = context_.stats;
@@ -111,6 +119,7 @@ class RoutingClientCore final : public ClientCore {
 
   client::Context context_;
   client::Writer writer_;
+  std::array<client::ReadBudget::Reservation, 2> held_result_reservations_;
 };
 
 }  // namespace

@@ -39,6 +39,8 @@ class ClientCore {
   // "status", "buckets" and "config-get" are sent as kInspect, other commands as kAdminister.
   virtual void Administer(std::string command, std::string arguments_json,
                           Callback<Result<std::string>> done, CallTime call_time = {}) = 0;
+  // Sets how much of the read budget is taken by results that their consumer has not received yet.
+  virtual void SetHeldResultBytes(std::size_t size_bytes) = 0;
   virtual ClientStats GetStats() const = 0;
 };
 
