@@ -188,8 +188,8 @@ BENCHMARK(MeasureThousandInserts)
     ->MeasureProcessCPUTime()
     ->Unit(benchmark::kMillisecond);
 
-// For 8 s, 104 clients that share an I/O thread start inserts at the given total rate, with a
-// timeout of 2 s.
+// For 8 s, 104 clients that share an I/O thread insert records at the given total rate, singly or
+// in batches, with a timeout of 2 s.
 void MeasureSaturatedIoThread(benchmark::State& state) {
   constexpr std::int64_t kDurationMilliseconds = 8000;
   const std::shared_ptr<IoThread> io_thread = StartIoThread();
@@ -198,20 +198,34 @@ void MeasureSaturatedIoThread(benchmark::State& state) {
   Timestamp time = std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now());
   std::map<StatusCode, double> counts;
   std::chrono::duration<double, std::milli> max_latency{};
+  const std::int64_t batch_size = state.range(1);
+  const auto make_insert = [&] {
+    return Mutation{.key = EncodeKey("~benchmark", ++time, "P1").value(),
+                    .value = std::string(160, 'v')};
+  };
+  const auto start_call = [&](Client& client) {
+    const auto record = [&, call_time = std::chrono::steady_clock::now()](const Status& status) {
+      ++counts[status.code()];
+      max_latency = std::max<decltype(max_latency)>(max_latency,
+                                                    std::chrono::steady_clock::now() - call_time);
+    };
+    if (batch_size == 1) {
+      Mutation insert = make_insert();
+      return client.InsertAsync(std::move(insert.key), std::move(insert.value), record);
+    }
+    std::vector<Mutation> batch(batch_size);
+    std::ranges::generate(batch, make_insert);
+    client.WriteAsync(std::move(batch), [record](const std::vector<Status>& statuses) {
+      std::ranges::for_each(statuses, record);
+    });
+  };
   while (state.KeepRunning()) {
     const auto start_time = std::chrono::steady_clock::now();
     std::int64_t call_count = 0;
     for (std::int64_t step = 1; step <= kDurationMilliseconds; ++step) {
       std::this_thread::sleep_until(start_time + std::chrono::milliseconds(step));
-      for (; call_count < step * state.range(0) / 1000; ++call_count) {
-        clients[call_count % clients.size()]->InsertAsync(
-            EncodeKey("~benchmark", ++time, "P1").value(), std::string(160, 'v'),
-            [&, call_time = std::chrono::steady_clock::now()](const Status& status) {
-              ++counts[status.code()];
-              max_latency = std::max<decltype(max_latency)>(
-                  max_latency, std::chrono::steady_clock::now() - call_time);
-            });
-      }
+      for (; call_count * batch_size < step * state.range(0) / 1000; ++call_count)
+        start_call(*clients[call_count % clients.size()]);
     }
     clients.clear();  // Waits for the pending inserts.
   }
@@ -222,10 +236,9 @@ void MeasureSaturatedIoThread(benchmark::State& state) {
   state.counters["peak_mib"] = static_cast<double>(GetResourceUsage().ru_maxrss) / 1024;
 }
 BENCHMARK(MeasureSaturatedIoThread)
-    ->ArgName("rate")
-    ->Arg(80'000)
-    ->Arg(320'000)
-    ->Arg(640'000)
+    ->ArgNames({"rate", "batch"})
+    ->ArgsProduct({{80'000, 320'000, 640'000}, {1}})
+    ->ArgsProduct({{1'000'000, 2'000'000}, {4, 100}})
     ->Iterations(1)
     ->MeasureProcessCPUTime()
     ->Unit(benchmark::kSecond);

@@ -63,10 +63,9 @@ class CallQueue : public std::enable_shared_from_this<CallQueue> {
     outcomes_.try_emplace(call_id);
     return [self = shared_from_this(), call_id, &client, deadline](auto outcome) {
       const std::size_t size_bytes = EstimateReadBytes(outcome);
-      return self->AddOutcome(
-          {call_id, deadline}, /*is_large=*/size_bytes > kMaxSmallOutcomeBytes,
-          {MakeConverter(std::move(outcome)),
-           size_bytes > 0 ? client.ReserveReadBudget(size_bytes) : nullptr});
+      return self->AddOutcome({call_id, deadline}, /*is_large=*/size_bytes > kMaxSmallOutcomeBytes,
+                              {MakeConverter(std::move(outcome)),
+                               size_bytes > 0 ? client.ReserveReadBudget(size_bytes) : nullptr});
     };
   }
 

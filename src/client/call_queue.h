@@ -1,8 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <mutex>
+#include <variant>
 #include <vector>
 
 #include "rpstore/types.h"
@@ -10,41 +12,52 @@
 
 namespace rpstore::client {
 
-// Passes calls with one mutation from any thread to an event loop, a bounded number per iteration.
+// Passes write calls from any thread to an event loop, a bounded number of mutations per iteration.
 // Runtime::Post would run everything that is queued at once, so a saturated loop would neither read
 // its replies nor fire its deadlines in time. See journal/client-flow-control.md. Thread-safe.
 class CallQueue {
  public:
-  // The writes of one iteration share requests, so far fewer would lower the loop's capacity.
-  static constexpr std::size_t kMaxCallsPerIteration = 4096;
+  // The writes of one iteration share requests, so far fewer would lower the loop's capacity. The
+  // last batch of an iteration may exceed this.
+  static constexpr std::size_t kMaxMutationsPerIteration = 4096;
+  // Bounds the calls that are queued or in progress, of all clients together. The loop starts
+  // writes faster than it can expire them, so it would otherwise fall behind their deadlines.
+  static constexpr std::size_t kMaxPendingMutations = 64 * kMaxMutationsPerIteration;
+
+  // A single mutation has its own form, so that no vector is allocated on one thread and freed on
+  // another.
+  using Mutations = std::variant<Mutation, std::vector<Mutation>>;
+  using Done = std::variant<std::function<void(Status)>, std::function<void(std::vector<Status>)>>;
 
   // Its methods run on the loop.
   class Receiver {
    public:
     virtual ~Receiver() = default;
-    virtual void StartCall(Mutation mutation, TimePoint call_time,
-                           std::function<void(Status)> done) = 0;
-    virtual void RefuseCall(std::function<void(Status)> done) = 0;
+    virtual void StartCall(std::vector<Mutation> mutations, TimePoint call_time, Done done) = 0;
+    virtual void RefuseCall(std::size_t mutation_count, Done done) = 0;
   };
 
   // The loop must have stopped before the queue is destroyed.
   explicit CallQueue(Runtime& runtime) : runtime_(runtime) {}
 
   // Calls start in submission order. One is refused in the next iteration instead if, at the loop's
-  // current rate, the calls before it take over `max_delay`.
-  void PushCall(Receiver& receiver, Mutation mutation, std::function<void(Status)> done,
-                Duration max_delay);
+  // current rate, the calls before it take over `max_delay`, or if kMaxPendingMutations are
+  // pending.
+  void PushCall(Receiver& receiver, Mutations mutations, Done done, Duration max_delay);
+  // Ends a call that Receiver::StartCall has received.
+  void FinishCall(std::size_t mutation_count);
 
  private:
-  // A refusal allocates nothing, and its mutation is freed by the calling thread. Otherwise the
+  // A refusal allocates nothing, and its mutations are freed by the calling thread. Otherwise the
   // refusals alone would saturate the loop.
   struct Completion {
     Receiver* receiver = nullptr;
-    std::function<void(Status)> done;
+    std::size_t mutation_count = 0;
+    Done done;
   };
   struct Call {
     Completion completion;
-    Mutation mutation;
+    Mutations mutations;
     TimePoint call_time;
   };
 
@@ -52,9 +65,11 @@ class CallQueue {
 
   Runtime& runtime_;
   std::vector<Call> running_calls_;  // Confined to the loop.
+  std::atomic<std::size_t> pending_mutation_count_ = 0;
   std::mutex mutex_;
   // The calls of each future iteration. All but the last are full, and there is always one.
   std::deque<std::vector<Call>> iterations_{1};
+  std::size_t last_iteration_mutation_count_ = 0;
   std::vector<Completion> refusals_;
   bool is_posted_ = false;
   TimePoint post_time_;

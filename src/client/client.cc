@@ -116,9 +116,9 @@ class Client::Implementation final : private client::CallQueue::Receiver {
            });
   }
 
-  void SubmitMutation(Mutation mutation, std::function<void(Status)> done) {
+  void SubmitWrite(client::CallQueue::Mutations mutations, client::CallQueue::Done done) {
     ++reference_count_;
-    io_thread_->write_calls().PushCall(*this, std::move(mutation), std::move(done),
+    io_thread_->write_calls().PushCall(*this, std::move(mutations), std::move(done),
                                        max_call_delay_);
   }
 
@@ -151,21 +151,26 @@ class Client::Implementation final : private client::CallQueue::Receiver {
     ReleaseReference();
   }
 
-  void StartCall(Mutation mutation, TimePoint call_time,
-                 std::function<void(Status)> done) override {
-    std::vector<Mutation> mutations;
-    mutations.push_back(std::move(mutation));
+  void CompleteWrite(client::CallQueue::Done& done, std::vector<Status> statuses) {
+    if (auto* single = std::get_if<std::function<void(Status)>>(&done))
+      return CompleteOperation(*single, std::move(statuses.front()));
+    CompleteOperation(std::get<std::function<void(std::vector<Status>)>>(done),
+                      std::move(statuses));
+  }
+
+  void StartCall(std::vector<Mutation> mutations, TimePoint call_time,
+                 client::CallQueue::Done done) override {
     GetCore().Write(
         std::move(mutations),
         [this, done = std::move(done)](std::vector<Status> statuses) mutable {
-          CompleteOperation(done, std::move(statuses.front()));
+          io_thread_->write_calls().FinishCall(statuses.size());
+          CompleteWrite(done, std::move(statuses));
         },
         call_time);
   }
 
-  void RefuseCall(std::function<void(Status)> done) override {
-    CompleteOperation(done,
-                      Status(StatusCode::kOverloaded, "the client's I/O thread is saturated"));
+  void RefuseCall(std::size_t mutation_count, client::CallQueue::Done done) override {
+    CompleteWrite(done, std::vector(mutation_count, saturation_error_));
   }
 
   void ReleaseReference() {
@@ -179,6 +184,7 @@ class Client::Implementation final : private client::CallQueue::Receiver {
 
   const std::shared_ptr<EventLoopThread> io_thread_;
   const Duration max_call_delay_;
+  const Status saturation_error_{StatusCode::kOverloaded, "the client's I/O thread is saturated"};
   std::unique_ptr<ClientCore> core_;
   const std::shared_ptr<client::HeldResults> held_results_ = std::make_shared<client::HeldResults>(
       loop(), [this](std::size_t total_bytes) { GetCore().SetHeldResultBytes(total_bytes); });
@@ -227,17 +233,17 @@ Client::Client(std::unique_ptr<Implementation> implementation)
 Client::~Client() { implementation_->Close(); }
 
 void Client::InsertAsync(std::string key, std::string value, std::function<void(Status)> done) {
-  implementation_->SubmitMutation({Mutation::Kind::kInsert, std::move(key), std::move(value)},
-                                  std::move(done));
+  implementation_->SubmitWrite(Mutation{Mutation::Kind::kInsert, std::move(key), std::move(value)},
+                               std::move(done));
 }
 
 void Client::PutAsync(std::string key, std::string value, std::function<void(Status)> done) {
-  implementation_->SubmitMutation({Mutation::Kind::kPut, std::move(key), std::move(value)},
-                                  std::move(done));
+  implementation_->SubmitWrite(Mutation{Mutation::Kind::kPut, std::move(key), std::move(value)},
+                               std::move(done));
 }
 
 void Client::EraseAsync(std::string key, std::function<void(Status)> done) {
-  implementation_->SubmitMutation({Mutation::Kind::kErase, std::move(key)}, std::move(done));
+  implementation_->SubmitWrite(Mutation{Mutation::Kind::kErase, std::move(key)}, std::move(done));
 }
 
 void Client::EraseRangeAsync(std::string from, std::optional<std::string> to,
@@ -257,7 +263,7 @@ void Client::EraseRangeAsync(std::string from, std::optional<std::string> to,
 
 void Client::WriteAsync(std::vector<Mutation> mutations,
                         std::function<void(std::vector<Status>)> done) {
-  implementation_->SubmitCall(std::move(done), &ClientCore::Write, std::move(mutations));
+  implementation_->SubmitWrite(std::move(mutations), std::move(done));
 }
 
 void Client::GetAsync(std::string key, std::function<void(Result<std::string>)> done) {

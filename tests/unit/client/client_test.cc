@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <future>
+#include <map>
 #include <thread>
 
 #include "base/error.h"
@@ -127,6 +128,64 @@ TEST_F(ThreadedClientTest, TimeoutIncludesTheWaitForTheIoThread) {
     std::this_thread::sleep_for(std::chrono::milliseconds(200));
   });
   EXPECT_EQ(completion.get_future().get().code(), StatusCode::kOverloaded);
+}
+
+TEST_F(ThreadedClientTest, BatchesBehindALongBacklogAreRefusedBeforeTheirTimeout) {
+  constexpr std::size_t kBatchSize = 5000;
+  std::vector<std::vector<Status>> results;
+  std::unique_ptr<Client> owner = OpenClient(nullptr, std::chrono::seconds(1));
+  owner->GetAsync("a", [&, client = owner.get()](const Result<std::string>&) {
+    for (int index = 0; index < 10; ++index) {
+      // The I/O thread now seems to take over a fifth of the timeout for each iteration.
+      if (index == 2) std::this_thread::sleep_for(std::chrono::milliseconds(250));
+      client->WriteAsync(std::vector<Mutation>(kBatchSize), [&](std::vector<Status> statuses) {
+        results.push_back(std::move(statuses));
+      });
+    }
+  });
+  owner = nullptr;
+  ASSERT_EQ(results.size(), 10);
+  std::map<StatusCode, std::size_t> counts;
+  for (const std::vector<Status>& statuses : results) {
+    for (const Status& status : statuses) ++counts[status.code()];
+  }
+  // The keys are empty, so a batch that is started is invalid.
+  EXPECT_EQ(counts[StatusCode::kInvalidArgument], 2 * kBatchSize);
+  EXPECT_EQ(counts[StatusCode::kOverloaded], 8 * kBatchSize);
+}
+
+TEST_F(ThreadedClientTest, FinishedBatchesDoNotCountAsPending) {
+  const std::unique_ptr<Client> client = OpenClient();
+  for (int round = 0; round < 100; ++round) {
+    ASSERT_EQ(client->Write(std::vector<Mutation>(5000)).back().code(),
+              StatusCode::kInvalidArgument);
+  }
+}
+
+TEST_F(ThreadedClientTest, ReadsWaitForAReservationThatMayOutliveTheClient) {
+  std::unique_ptr<Client> client = OpenClient();
+  const auto reserve_budget = [&] {
+    std::shared_ptr<const void> reservation;
+    std::atomic<bool> is_reserved = false;
+    client->GetAsync("a", [&](const Result<std::string>&) {
+      reservation = client->ReserveReadBudget(ClientOptions().read_budget_bytes);
+      is_reserved = true;
+    });
+    while (!is_reserved) std::this_thread::yield();
+    return reservation;
+  };
+  std::shared_ptr<const void> reservation = reserve_budget();
+  const auto refused = client->Scan({.timeout = std::chrono::milliseconds(100)});
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().code(), StatusCode::kOverloaded);
+  EXPECT_TRUE(client->Put("a", "1").ok());
+
+  auto value = std::async(std::launch::async, [&] { return client->Get("a"); });
+  EXPECT_EQ(value.wait_for(std::chrono::milliseconds(50)), std::future_status::timeout);
+  reservation = nullptr;
+  EXPECT_EQ(value.get().value(), "value");
+  reservation = reserve_budget();
+  client = nullptr;
 }
 
 TEST_F(ThreadedClientTest, DestructorWaitsForOperationsThatCallbacksStart) {
