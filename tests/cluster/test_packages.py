@@ -1,6 +1,7 @@
 """The packages that `make deb wheel` leaves in dist/: the Python client and the examples."""
 
 import asyncio
+import json
 import os
 import subprocess
 import sys
@@ -11,6 +12,7 @@ from datetime import datetime, timedelta, timezone
 import pytest
 
 from harness import run_rpstore
+from record_files import import_records, make_records
 
 
 @pytest.fixture
@@ -120,6 +122,66 @@ def test_asyncio_call_can_be_cancelled_and_its_client_reused(rpstore, cluster):
     for node in cluster.nodes:
         node.resume()
     assert asyncio.run(client.scan()) == []
+
+
+ASYNCIO_BURST_PROGRAM = """
+    import asyncio, json, sys, time, rpstore
+    seeds, method, call_count, timeout = sys.argv[1], sys.argv[2], *map(int, sys.argv[3:])
+    async def count_records(client):
+        if method == "scan":
+            return len(await client.scan(prefix="burst/"))
+        return sum([1 async for _ in client.scan_stream(prefix="burst/")])
+    async def measure_call(client):
+        start_time = time.monotonic()
+        try:
+            outcome = await count_records(client)
+        except rpstore.Error as error:
+            outcome = error.code
+        return outcome, time.monotonic() - start_time
+    async def run_burst():
+        async with rpstore.AsyncClient(seeds, timeout=timeout) as client:
+            calls = asyncio.gather(*(measure_call(client) for _ in range(call_count)))
+            await asyncio.sleep(0)
+            time.sleep(1.5)  # Results arrive while the event loop takes none.
+            return await calls
+    calls = asyncio.run(run_burst())
+    peak_mib = int(open("/proc/self/status").read().split("VmHWM:")[1].split()[0]) >> 10
+    print(json.dumps([calls, peak_mib]))"""
+
+
+def test_asyncio_burst_of_large_scans_is_bounded_in_memory_and_time(install_root, cluster):
+    import_records(cluster, make_records("burst/", 50_000, value_bytes=200))
+
+    def run_burst(method, call_count, timeout):
+        result = run_python(install_root, ASYNCIO_BURST_PROGRAM, cluster.seeds, method,
+                            str(call_count), str(timeout))
+        assert result.stderr == ""
+        calls, peak_mib = json.loads(result.stdout)
+        assert peak_mib < 500
+        return {outcome for outcome, _ in calls}, max(latency for _, latency in calls)
+
+    outcomes, max_latency = run_burst("scan", 1000, timeout=3)
+    assert outcomes == {50_000, "overloaded"}
+    assert max_latency < 3.5
+    assert run_burst("scan_stream", 100, timeout=30)[0] == {50_000}
+
+
+def test_asyncio_cancelled_scans_and_suspended_streams_hold_no_read_budget(rpstore, cluster):
+    import_records(cluster, make_records("held/", 50_000, value_bytes=200))
+
+    async def run_calls():
+        async with rpstore.AsyncClient(cluster.seeds, timeout=30) as client:
+            streams = [client.scan_stream() for _ in range(10)]
+            for stream in streams:
+                await anext(stream)
+            scans = [asyncio.create_task(client.scan()) for _ in range(30)]
+            await asyncio.wait(scans, return_when=asyncio.FIRST_COMPLETED)
+            for scan in scans:
+                scan.cancel()
+            assert len(await client.scan()) == 50_000
+            assert len([record async for record in streams[0]]) == 49_999
+
+    asyncio.run(run_calls())
 
 
 def test_client_library_logs_to_standard_error(install_root, tmp_path):
