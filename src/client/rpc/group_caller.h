@@ -62,6 +62,7 @@ class GroupCaller {
 
   // Returns the time within which nearly all replies arrive.
   Duration GetStallThreshold() const;
+  Duration GetAttemptTimeout() const;
   TimePoint GetStallTime(const Attempt& attempt) const {
     return attempt.send_time + GetStallThreshold();
   }
@@ -75,7 +76,6 @@ class GroupCaller {
   bool CheckSuperseded(const Attempt& attempt, GroupId owner);
 
  private:
-  Duration GetAttemptTimeout() const;
   // For a request whose recipient may only be slow. Beyond one per attempt timeout, the retry
   // budget must pay.
   bool TryAdmitResend(TimePoint now);

@@ -7,13 +7,11 @@ void RequestSlots::SlotReleaser::operator()(RequestSlots* slots) const {
   slots->ScheduleGrants();
 }
 
-void RequestSlots::RecordPause(TimePoint end_time) {
-  // Outlasts a pause and a slow reply, during which all slots may be taken by requests.
-  constexpr Duration kLimitLifetime = std::chrono::seconds(1);
+void RequestSlots::RecordPause(TimePoint end_time, Duration attempt_timeout) {
   ForgetEndedPauses();
   pause_end_times_.push(end_time);
   if (pause_end_times_.size() >= kMinLimitingPauseCount) {
-    limited_until_ = std::max(limited_until_, end_time + kLimitLifetime);
+    limited_until_ = std::max(limited_until_, end_time + attempt_timeout);
   }
 }
 

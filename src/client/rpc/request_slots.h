@@ -26,7 +26,9 @@ class RequestSlots {
 
   explicit RequestSlots(Runtime& runtime) : runtime_(runtime) {}
 
-  void RecordPause(TimePoint end_time);
+  // The limit outlasts the pause by `attempt_timeout`, during which slow requests may take all
+  // slots.
+  void RecordPause(TimePoint end_time, Duration attempt_timeout);
   // Returns null if no slot is free or others wait for one.
   Slot TryAcquireSlot();
   // Runs `done` from the event loop, in order of the calls.

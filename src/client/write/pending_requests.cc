@@ -8,8 +8,6 @@
 namespace rpstore::client {
 namespace {
 
-constexpr int kMaxTimeoutExtension = 8;
-
 Status MakeNoReplyStatus(const Peer& target) {
   return MakeStatus(StatusCode::kOutcomeUnknown, "no reply from {} before the timeout",
                     target.address);
@@ -52,8 +50,9 @@ void PendingRequests::SendRequest(Parts parts, const OwnerHint& owner, RequestSl
     message.set_requested_credit_bytes(message.ByteSizeLong() + kRequestOverheadBytes);
     shared_.throttle.SpendCredit(attempt.leader, message.ByteSizeLong());
   }
+  // The reply is of use after the attempt has timed out, for as long as one of its calls lasts.
   context_.transport->Call(attempt.target, MessageType::kWrite, message, {},
-                           kMaxTimeoutExtension * attempt.timeout,
+                           context_.timeout + attempt.timeout,
                            [this, request](const Result<Incoming>& answer) {
                              HandleAnswer(request, answer);
                              on_answer_();
@@ -147,7 +146,7 @@ void PendingRequests::HandleAnswer(RequestList::iterator position, const Result<
   if (!is_abandoned || !caller_.HasNewLeader(request.attempt)) {
     is_paced_ = reply.retry_after_ms() > 0;
     paced_until_ = now + std::chrono::milliseconds(reply.retry_after_ms());
-    if (is_paced_) shared_.slots.RecordPause(paced_until_);
+    if (is_paced_) shared_.slots.RecordPause(paced_until_, caller_.GetAttemptTimeout());
   }
   if (is_abandoned) return ApplyLateReply(request, reply);
 

@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 class RequestSlotsTest : public testing::Test {
  protected:
   void RecordPauses(std::size_t count, Duration length) {
-    for (; count > 0; --count) slots.RecordPause(runtime.Now() + length);
+    for (; count > 0; --count) slots.RecordPause(runtime.Now() + length, /*attempt_timeout=*/1s);
   }
 
   void AwaitSlots(std::size_t count) {
