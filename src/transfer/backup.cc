@@ -147,7 +147,6 @@ Status CopyRecords(Client& client, std::string from, PartWriter& writer,
   return end.status;
 }
 
-// Tags each record with the time in its key, or with Timestamp::max() if there is none.
 Status WritePartRecords(const std::string& directory, std::uint64_t index, BulkWriter& writer) {
   Result<wire::BackupPart> part = ReadPart(directory, index);
   if (!part) return part.error();
@@ -155,10 +154,7 @@ Status WritePartRecords(const std::string& directory, std::uint64_t index, BulkW
     const Result<DecodedEntries> decoded = DecodeBlock(Slice(std::move(block)));
     if (!decoded) return decoded.error().AddContext(GetPartPath(directory, index));
     for (const Entry& entry : decoded->entries) {
-      const std::optional<DecodedKey> key = DecodeKey(entry.key);
-      const Timestamp time = key ? key->time : Timestamp::max();
-      RP_RETURN_IF_ERROR(writer.Add(std::string(entry.key), std::string(entry.value),
-                                    time.time_since_epoch().count()));
+      RP_RETURN_IF_ERROR(writer.Add(std::string(entry.key), std::string(entry.value)));
     }
   }
   return writer.Flush();
@@ -167,18 +163,18 @@ Status WritePartRecords(const std::string& directory, std::uint64_t index, BulkW
 Result<RestoreSummary> RestorePart(Client& client, const std::string& directory,
                                    std::uint64_t index, Mutation::Kind kind) {
   RestoreSummary summary;
-  BulkWriter writer(client, kind, [&](std::uint64_t time_us, const Status& error) {
-    const Timestamp time{Timestamp::duration(time_us)};
+  const auto count_failure = [&](std::string_view key, std::uint64_t /*tag*/, const Status& error) {
     if (error.code() == StatusCode::kAlreadyExists) {
       ++summary.conflict_count;
-    } else if (error.code() == StatusCode::kInvalidArgument && time != Timestamp::max()) {
-      ++summary.expired_count;
-      summary.latest_expired_time = std::max(summary.latest_expired_time, time);
-    } else {
-      return error;
+      return Status::Ok();
     }
+    const std::optional<DecodedKey> decoded = DecodeKey(key);
+    if (error.code() != StatusCode::kInvalidArgument || !decoded) return error;
+    ++summary.expired_count;
+    summary.latest_expired_time = std::max(summary.latest_expired_time, decoded->time);
     return Status::Ok();
-  });
+  };
+  BulkWriter writer(client, kind, count_failure);
   if (const Status status = WritePartRecords(directory, index, writer); !status.ok()) {
     return MakeError(status.AddContext(
         fmt::format("the restore is incomplete; resume it with --from-part {}", index)));

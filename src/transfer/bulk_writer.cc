@@ -72,7 +72,7 @@ Status BulkWriter::AwaitOldestBatch() {
     if (statuses[index].ok()) {
       ++stored_count_;
     } else if (first_error.ok()) {
-      first_error = on_failure_(batch.tags[index], statuses[index]);
+      first_error = on_failure_(batch.mutations[index].key, batch.tags[index], statuses[index]);
     }
   }
   return first_error;

@@ -15,15 +15,16 @@ namespace rpstore {
 // Blocks the calling thread. Not thread-safe.
 class BulkWriter {
  public:
-  // Receives a record that failed, by the `tag` passed to Add. An error that it returns is returned
-  // by Add or Flush.
-  using FailureHandler = std::function<Status(std::uint64_t tag, const Status& error)>;
+  // Receives a record that failed, with the `tag` passed to Add. An error that it returns is
+  // returned by Add or Flush.
+  using FailureHandler =
+      std::function<Status(std::string_view key, std::uint64_t tag, const Status& error)>;
 
   // `kind` is kInsert or kPut. Puts of one key apply in the order of Add.
   BulkWriter(Client& client, Mutation::Kind kind, FailureHandler on_failure)
       : client_(client), kind_(kind), on_failure_(std::move(on_failure)) {}
 
-  Status Add(std::string key, std::string value, std::uint64_t tag);
+  Status Add(std::string key, std::string value, std::uint64_t tag = 0);
   // Waits for the outcome of every record added so far.
   Status Flush();
 

@@ -46,7 +46,7 @@ Status ReadValidRecords(std::FILE* file, const ImportOptions& options, ImportSum
 ImportSummary ImportFile(Client& client, std::FILE* file, const ImportOptions& options) {
   ImportSummary summary;
   BulkWriter writer(client, options.overwrite ? Mutation::Kind::kPut : Mutation::Kind::kInsert,
-                    [&](std::uint64_t line_number, const Status& error) {
+                    [&](std::string_view /*key*/, std::uint64_t line_number, const Status& error) {
                       return HandleLineError(line_number, error, options, summary);
                     });
   Status write_status;

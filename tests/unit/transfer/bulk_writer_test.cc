@@ -96,7 +96,7 @@ TEST(BulkWriterTest, DelayedRetryDoesNotOverwriteALaterPut) {
   const auto client =
       Client::Open({.seeds = {node.address()}, .timeout = std::chrono::minutes(1)}).value();
   BulkWriter writer(*client, Mutation::Kind::kPut,
-                    [](std::uint64_t /*tag*/, const Status& error) { return error; });
+                    [](auto /*key*/, auto /*tag*/, const Status& error) { return error; });
   const std::string batch_sized_value(std::size_t{512} << 10, 'v');
   const std::vector<std::pair<std::string, std::string>> puts = {
       {"stored", "value"},         {"retried", "value"},
@@ -114,7 +114,7 @@ TEST(BulkWriterTest, BatchIsRetriedAfterRoundsThatStoreNothing) {
   DelayingNode node({{"first", 3}, {"second", 3}}, "");
   const auto client = Client::Open({.seeds = {node.address()}}).value();
   BulkWriter writer(*client, Mutation::Kind::kInsert,
-                    [](std::uint64_t /*tag*/, const Status& error) { return error; });
+                    [](auto /*key*/, auto /*tag*/, const Status& error) { return error; });
   for (const char* key : {"first", "second"}) EXPECT_TRUE(writer.Add(key, "value", 0).ok());
   EXPECT_TRUE(writer.Flush().ok());
   EXPECT_EQ(node.Stop().size(), 2);
