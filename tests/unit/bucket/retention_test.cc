@@ -32,6 +32,22 @@ class RetentionTest : public BucketFixture {
       ASSERT_TRUE(nodes_[index]->membership->PublishSetting("retention", period).ok());
     }
   }
+
+  void ApplyRetention(const std::string& period) {
+    SetSetting("retention", period);
+    WaitForProbe("bucket.retention_cutoff_applied");
+  }
+
+  // Returns the records of kTarget, which has half of the slots and no retention period.
+  Records SpreadRecordsAndExpireAtSource() {
+    InsertRecords(kSource, MakeKey("R1", 2h), 100);
+    EXPECT_TRUE(HandOff(kSource, kTarget, KeyRange::All(), SlotMask(0xFFFFFFFF)).ok());
+    Records records = ReadOwned(kTarget);
+    EXPECT_FALSE(records.empty());
+    PublishRetention(kSource, "1h");
+    WaitForProbe("bucket.retention_cutoff_applied");
+    return records;
+  }
 };
 
 TEST_F(RetentionTest, ExpiresOnlyOldCodecKeys) {
@@ -43,16 +59,14 @@ TEST_F(RetentionTest, ExpiresOnlyOldCodecKeys) {
   InsertRecords(kSource, MakeKey("R1", 3h), 2000);
   expected.merge(InsertRecords(kSource, MakeKey("R1", 50min), 100));
   InsertRecords(kSource, MakeKey("R2", 61min), 10);
-  SetSetting("retention", "1h");
-  WaitForProbe("bucket.retention_cutoff_applied");
+  ApplyRetention("1h");
   EXPECT_EQ(VerifyFile(), expected);
   world_.RunFor(60s);
   EXPECT_EQ(VerifyFile(), expected);
 }
 
 TEST_F(RetentionTest, WriteOlderThanTheCutoffIsRefused) {
-  SetSetting("retention", "1h");
-  WaitForProbe("bucket.retention_cutoff_applied");
+  ApplyRetention("1h");
   const std::string old_key = MakeKey("R1", 2h);
   const wire::WriteReply reply = Await(StartWrite(
       kSource, MakeRequest({MakeInsert(old_key, "1"), MakePut(old_key, "1"), MakeErase(old_key),
@@ -64,8 +78,7 @@ TEST_F(RetentionTest, WriteOlderThanTheCutoffIsRefused) {
 TEST_F(RetentionTest, ExpiredRecordStaysErasedAfterUnsettingButCanBeWrittenAgain) {
   const std::string old_key = MakeKey("R1", 2h);
   ASSERT_EQ(Write(kSource, MakePut(old_key, "1")), kOk);
-  SetSetting("retention", "1h");
-  WaitForProbe("bucket.retention_cutoff_applied");
+  ApplyRetention("1h");
   SetSetting("retention", "none");
   world_.RunFor(3s);
   EXPECT_EQ(VerifyFile(), Records());
@@ -79,8 +92,7 @@ TEST_F(RetentionTest, ExpiredRecordStaysErasedAfterUnsettingButCanBeWrittenAgain
 }
 
 TEST_F(RetentionTest, CutoffOfAnEarlierSettingAtTheTargetDeletesNothing) {
-  SetSetting("retention", "1h");
-  WaitForProbe("bucket.retention_cutoff_applied");
+  ApplyRetention("1h");
   ASSERT_TRUE(HandOff(kSource, kTarget, KeyRange::All()).ok());
   SetSetting("retention", "none");  // kSource has no bucket, and keeps its cutoff.
   world_.RunFor(3s);
@@ -102,12 +114,7 @@ TEST_F(RetentionTest, CutoffOfTheSourceAppliesToItsOwnRecordsOnly) {
 }
 
 TEST_F(RetentionTest, GatherFromASourceWithAnOutdatedSettingKeepsTheSlotsOfTheTarget) {
-  InsertRecords(kSource, MakeKey("R1", 2h), 100);
-  ASSERT_TRUE(HandOff(kSource, kTarget, KeyRange::All(), SlotMask(0xFFFFFFFF)).ok());
-  const Records expected = ReadOwned(kTarget);
-  ASSERT_FALSE(expected.empty());
-  PublishRetention(kSource, "1h");
-  WaitForProbe("bucket.retention_cutoff_applied");
+  const Records expected = SpreadRecordsAndExpireAtSource();
   for (const char* period : {"20d", "30d"}) PublishRetention(kTarget, period);
   world_.RunFor(3s);
   ASSERT_GT(GetLeader(kTarget).GetRetention().setting_version,
@@ -145,12 +152,7 @@ TEST_F(RetentionTest, RecordsThatExpireDuringAGatherStayErasedUnderALongerPeriod
 }
 
 TEST_F(RetentionTest, CutoffOfTheSourceOfAGatherAppliesToItsOwnSlotsOnly) {
-  InsertRecords(kSource, MakeKey("R1", 2h), 100);
-  ASSERT_TRUE(HandOff(kSource, kTarget, KeyRange::All(), SlotMask(0xFFFFFFFF)).ok());
-  const Records expected = ReadOwned(kTarget);
-  ASSERT_FALSE(expected.empty());
-  PublishRetention(kSource, "1h");
-  WaitForProbe("bucket.retention_cutoff_applied");
+  const Records expected = SpreadRecordsAndExpireAtSource();
   ASSERT_TRUE(HandOff(kSource, kTarget, KeyRange::All()).ok());
   EXPECT_EQ(VerifyFile(), expected);
 }
@@ -188,8 +190,7 @@ TEST_F(RetentionTest, TargetThatLearnsOfAShorterPeriodFromAHandoffAppliesItAtOnc
     return FrameFault{.drop = from.index() >= ListMembers(kTarget).front() &&
                               DecodeFrame(bytes).value().header.type == MessageType::kReadClock};
   });
-  SetSetting("retention", "1h");
-  WaitForProbe("bucket.retention_cutoff_applied");
+  ApplyRetention("1h");
   ASSERT_TRUE(HandOff(kSource, kTarget, {"", "R2"}).ok());
   world_.network().SetFrameFilter(nullptr);
   world_.RunFor(2s);
