@@ -99,6 +99,8 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [memory-limit](memory-limit.md): resident memory under combined load, and why a limit below 256 MiB is refused.
 - [overload-cases](overload-cases.md): the eleven loads that broke 0.4.0 on one machine, repeated, with the test of each.
 - [http-limits](http-limits.md): HTTP within a node's limits of memory and file descriptors.
+- [batch-admission](batch-admission.md): Why write batches overran their timeouts, and the bound on an I/O thread's pending mutations.
+- [queued-results](queued-results.md): Back-pressure from Python's event loop to the read budget.
 - [python-client](python-client.md): Interpreter exit and asyncio.
 - [operator-commands](operator-commands.md): `status` and `node remove` without a master.
 - [spread-operator-commands](spread-operator-commands.md): `verify`, `repair` and `status` on spread ranges.

@@ -18,10 +18,16 @@ The 0.4.0 column is from the earlier measurements, with other scripts.
 | Inserts at four times the capacity (now two to three times) | 558 MB | [210 MiB, and 232 beside HTTP](memory-limit.md) | `test_insert_overload_beside_http_traffic_stays_within_the_memory_limit` |
 | `limit=1` after 30,000 of 140,000 keys are erased, ms | 0.13 to 34-60 | Median 0.26 to 2.3, and 0.30 after 3 s; the first takes 12 | `LimitedReadOfErasedRecordsGetsThemCompacted` |
 
+## Two further cases
+
+| Load | Before | Now | Test |
+|---|---|---|---|
+| The burst of scans through Python's `AsyncClient`, with a 5 s timeout | 17 GiB; a call of 27 s | [About 400 MiB; 5.05 s](queued-results.md) | `test_asyncio_burst_of_large_scans_is_bounded_in_memory_and_time` |
+| 1,000,000 records/s in batches of 100, with a 2 s timeout | Calls of 4.6 to 7.5 s | [At most 1.98 s](batch-admission.md) | `BatchesBehindALongBacklogAreRefusedBeforeTheirTimeout`, `CallsAreRefusedWhileTooManyMutationsArePending` |
+
 ## What remains
 
-- **The same burst through Python's `AsyncClient` took 16 GiB, and its last call returned after 18 s** with a timeout of 5 s. The read budget ends when the
-  C++ client hands a result over. The binding then queues it without a bound, and the event loop creates Python objects more slowly than results arrive.
-  A fix must keep a result charged until it is converted. A limit on concurrent calls would let scans of an unavailable range block the others.
-- With 1,000,000 records/s offered in batches of 100 and a 2 s timeout, the load generator's largest latency was 1.7 to 2.7 s. That includes the generator's own
-  delay on a busy machine, which we did not separate from the client's.
+- All these tests pass. Four are weaker than their row. The burst and the 104 clients are tested against a mock cluster, and at full size only by `client_benchmark`. The
+  import's test checks the credit pool, not a scan's latency. The restore's test stalls a cluster instead of growing one.
+- An import still doubles the p99 of scans.
+- At a load average of 60 or more, one I/O thread that is offered 250,000 or more write *calls* a second [returns them up to 1.7 s late](batch-admission.md#what-remains).

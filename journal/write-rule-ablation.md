@@ -1,7 +1,7 @@
 # Which of a client's write rules gain anything
 
 The rules of [client-flow-control.md](client-flow-control.md) had 39 tuned constants (first reported as 35), most of them added after one failed run and never
-measured alone. The aim was about 14. **23 remain**, plus the two of the budget class that hedges use too.
+measured alone. The aim was about 14. **22 remain** after [a second round](#a-second-round), plus the two of the budget class that hedges use too.
 
 ## Method
 
@@ -51,6 +51,24 @@ single-seed rows above are weak evidence, except where the runs are identical. A
 threshold. `SaturationTest` then had 11 elections.
 
 All changes together, with the late replies below: overload stored 322, 302, 296, 306 and 308 thousand (2.5% fewer than before), with 598, 378, 274, 438 and 332 unknown outcomes (23% fewer).
+
+## A second round
+
+The same method and loads, on later builds. Two constants went, and [the admission of batches](batch-admission.md) added one. The aim of 14 is still missed.
+Reads and writes already share the types of their budget and their latency estimator, so merging those would remove no constant.
+
+| Change | With the constant | Without it | Verdict |
+|---|---|---|---|
+| A late reply is awaited for the client's timeout, instead of eight attempt timeouts | Overload, seeds 1-3 | Identical; cold and hot within 0.3% | **Deleted** |
+| The slot limit outlasts a pause by the attempt timeout, instead of 1 s | Overload, seeds 1-6: 328, 308, 309, 285, 321, 345 thousand stored; 3,583 unknown outcomes | 334, 304, 317, 306, 341, 345; 1,219 | **Deleted** |
+| A node holds a credit request for the attempt timeout, instead of 1 s | Bulk, seeds 1-3: 433, 456, 511 thousand; overload 328, 308, 309 | 421, 453, 504, with 8% more messages; 300, 320, 291 | Kept |
+| A look-up's timeout is the length of its rounds, 400 ms | Hot, seeds 1-3: p99 2,764, 1,788, 534 ms | 3,175, 2,013, 794 | Kept |
+| The stall threshold adds `retry_after` once instead of twice; or the estimator takes it as latency | `SaturationTest`: 6 elections | 13; 17 | Kept |
+| Backoff is always the whole time since the first failure | | A crashed leader's failover takes 77 ms, and its test allows 70 | Kept |
+| A slow group has one request in flight instead of two | Hot, seeds 1-5: 38, 23, 0, 0, 1,440 failed | 73, 0, 0, 346, 2,148 | Kept |
+| One pause starts the slot limit, instead of eight | Overload, seeds 1-3: 328, 308, 309 thousand | 323, 327, 294 | No gain shown. Kept, since `FewPausesLimitNothing` requires it, and no load combined a pacing group with dead ones |
+| No immediate retries | Overload 323, 323, 327 thousand; hot 38, 23, 0 failed | 291, 352, 331; 555, 0, 0 | No gain shown. Kept, since scans use the rule too, and each misdirection would wait 2 ms |
+| The stall threshold is at most a third of the timeout, instead of 2 s; backoff at most 250 ms | | Nearly identical; within the variation between seeds | Kept. The loads rarely reach these bounds, and none had a short timeout |
 
 ## Late replies
 
