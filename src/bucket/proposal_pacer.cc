@@ -4,6 +4,8 @@
 #include <bit>
 #include <utility>
 
+#include "protocol/message_type.h"
+
 namespace rpstore::bucket {
 namespace {
 
@@ -34,7 +36,7 @@ void ProposalPacer::ScheduleRound() {
 
 Duration ProposalPacer::ComputeInterval() {
   const LoadSignal load = runtime_.GetLoad();
-  if (closed_loop_fraction_ > 0.5 || size_bytes_ >= kFullRoundBytes) {
+  if (closed_loop_fraction_ > 0.5 || has_large_request_) {
     // These writers wait only as long as that leaves no replica idle: while two rounds are in
     // flight, or further requests are queued.
     const Duration slack = std::min(round_latency_ / 2 + load.queue_delay, kMaxInterval / 2);
@@ -48,8 +50,8 @@ Duration ProposalPacer::ComputeInterval() {
 void ProposalPacer::CountRequest(std::size_t size_bytes, bool is_closed_loop) {
   ++request_count_;
   closed_loop_fraction_ += ((is_closed_loop ? 1 : 0) - closed_loop_fraction_) / kAveragedSamples;
-  const bool was_full = std::exchange(size_bytes_, size_bytes_ + size_bytes) >= kFullRoundBytes;
-  if (timer_ && !was_full && size_bytes_ >= kFullRoundBytes) ScheduleRound();
+  if (size_bytes <= kMaxUncreditedWriteBytes || std::exchange(has_large_request_, true)) return;
+  if (timer_) ScheduleRound();
 }
 
 void ProposalPacer::RecordRoundLatency(Duration latency) {
@@ -66,7 +68,8 @@ void ProposalPacer::RunRound() {
   last_round_time_ = runtime_.Now();
   last_round_wall_time_ = runtime_.GetWallTime().time_since_epoch();
   if (request_count_ > 1) pacing_end_time_ = last_round_time_ + kMaxInterval;
-  request_count_ = size_bytes_ = 0;
+  request_count_ = 0;
+  has_large_request_ = false;
   round_deferred_ = false;
   for (Task& propose : std::exchange(proposals_, {})) propose();
 }

@@ -17,16 +17,14 @@ class ProposalPacer {
  public:
   static constexpr Duration kMinInterval = std::chrono::milliseconds(1);
   static constexpr Duration kMaxInterval = 32 * kMinInterval;
-  // A round of this size waits for at most half of a round latency.
-  static constexpr std::size_t kFullRoundBytes = std::size_t{28} << 10;
 
   explicit ProposalPacer(Runtime& runtime) : runtime_(runtime) {}
 
   // Runs `propose` in the next round. `is_concurrent` says that an earlier write of the group is
   // still unanswered. A lone sequential writer never waits.
   void ScheduleProposal(bool is_concurrent, Task propose);
-  // While most requests are closed-loop, whose throughput any delay reduces, every round counts as
-  // full.
+  // Any delay reduces the throughput of closed-loop writers, and of large requests, which credits
+  // limit. A round is short while most requests are closed-loop, or if it has a large one.
   void CountRequest(std::size_t size_bytes, bool is_closed_loop);
   // Records the time from a proposal until it was applied.
   void RecordRoundLatency(Duration latency);
@@ -41,7 +39,7 @@ class ProposalPacer {
   // The round that is being collected.
   std::vector<Task> proposals_;
   std::size_t request_count_ = 0;
-  std::size_t size_bytes_ = 0;
+  bool has_large_request_ = false;
   bool round_deferred_ = false;
 
   TimePoint last_round_time_;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/message_type.h"
 #include "simulated_runtime/world.h"
 
 namespace rpstore::bucket {
@@ -67,8 +68,8 @@ TEST_F(ProposalPacerTest, SequentialWritesDoNotWaitEvenAfterABulkLoad) {
   EXPECT_LT(MeasureLongestWait({.request_period = 5ms, .round_latency = 4ms}), 200us);
 }
 
-TEST_F(ProposalPacerTest, FullRoundsWaitForHalfOfARoundLatency) {
-  ExpectInterval({.request_bytes = ProposalPacer::kFullRoundBytes}, 2ms);
+TEST_F(ProposalPacerTest, LargeRequestsWaitForHalfOfARoundLatency) {
+  ExpectInterval({.request_bytes = kMaxUncreditedWriteBytes + 1}, 2ms);
 }
 
 }  // namespace
