@@ -86,8 +86,6 @@ void CreditPool::RecordWriteLatency(const WriteLatency& latency) {
     limit_bytes_ -= step_bytes;
   } else if (runtime_.Now() >= yield_end_time_) {
     limit_bytes_ += step_bytes;
-  } else {
-    limit_bytes_ += kMinShareBytes / kMinCreditCount;
   }
   limit_bytes_ = std::clamp(limit_bytes_, kMinLimitBytes, kMaxLimitBytes);
 }
@@ -105,7 +103,8 @@ void CreditPool::AddCredit(std::uint64_t client_id, std::uint64_t size_bytes,
 
 void CreditPool::ServeRequests() {
   while (!requests_.empty() && !is_blocked_()) {
-    const std::uint64_t share_bytes = limit_bytes_ / kMinCreditCount;
+    const std::uint64_t share_bytes = std::max(
+        kMinShareBytes, limit_bytes_ / std::max<std::uint64_t>(kMinCreditCount, requests_.size()));
     const std::uint64_t size_bytes =
         std::max(requests_.front().min_bytes, std::min(requests_.front().max_bytes, share_bytes));
     // One record may exceed the whole limit.

@@ -59,6 +59,16 @@ TEST_F(CreditPoolTest, ServesAnyNumberOfClientsInOrderWithinTheLimit) {
   }
 }
 
+TEST_F(CreditPoolTest, DividesTheLimitAmongTheWaitingClients) {
+  RecordWrites(2s, 1ms);
+  is_blocked_ = true;
+  for (std::uint64_t client_id = 0; client_id < 32; ++client_id) RequestCredit(client_id);
+  is_blocked_ = false;
+  world_.RunFor(StandingDelayMeter::kWindow);
+  ASSERT_FALSE(grants_.empty());
+  EXPECT_EQ(grants_[0].size_bytes, CreditPool::kMaxLimitBytes / 32);
+}
+
 TEST_F(CreditPoolTest, OldestWaitingWriteIsServedFirst) {
   RequestCredit(1, kMebibyte);
   RequestCredit(2, kMebibyte);
