@@ -31,11 +31,11 @@ void ClientPacer::RecordReply(TimePoint now, const WriteLatency& latency, bool i
       std::exchange(direct_request_count_, 0) / Seconds(window->length).count();
   if (rate <= kMinPacedRate || retry_after_ > kMaxRetryAfter / 2)
     delay_meter_.RaiseBaseLatency(*window);
-  if (retry_after_ == Duration{}) {
-    if (rate * Seconds(window->standing_delay).count() < kMinQueuedRequests) return;
-    is_starting_ = true;
-    previous_delay_ = {};
-  }
+  // A busy node without a standing queue sustains its load, so the busy fraction never starts
+  // pacing.
+  const bool is_overloaded = window->standing_delay > kTargetDelay &&
+                             rate * Seconds(window->standing_delay).count() >= kMinQueuedRequests;
+  if (retry_after_ == Duration{} && !is_overloaded) return;
   // Relayed requests already share their packets, so pacing them would free no CPU time.
   const double slope = ComputeSlope(
       *window, rate, direct_rate > kMinBusyPacedRate ? get_contended_busy_fraction_() : 0);
@@ -46,10 +46,6 @@ void ClientPacer::RecordReply(TimePoint now, const WriteLatency& latency, bool i
 double ClientPacer::ComputeSlope(const StandingDelayMeter::Window& window, double rate,
                                  double busy_fraction) {
   const Seconds delay = window.standing_delay;
-  const bool is_busy = busy_fraction > kTargetBusyFraction;
-  // The start ends once the load meets its targets or the queue shrinks.
-  is_starting_ &= (is_busy || delay > kTargetDelay) &&
-                  delay + kTargetDelay / 2 >= std::exchange(previous_delay_, window.standing_delay);
   const double busy_slope = kBusyGain * (busy_fraction - kTargetBusyFraction) *
                             Seconds(retry_after_ + kTargetDelay).count();
   // Near its target the busy fraction reacts too slowly for a drain that accelerates.
@@ -59,8 +55,6 @@ double ClientPacer::ComputeSlope(const StandingDelayMeter::Window& window, doubl
     return -drain_slope_;
   }
   drain_slope_ = 0;
-  // A relative increase from zero would take seconds to leave the reads any idle time.
-  if (is_starting_ && is_busy) return 1;
   if (delay < kTargetDelay) return busy_slope;
   if (rate <= kMinPacedRate) return 0;
   // Takes up the excess delay within one cycle of a client. A faster rise would overshoot.

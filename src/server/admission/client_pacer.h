@@ -29,8 +29,6 @@ class ClientPacer {
   Duration retry_after_{};
   int direct_request_count_ = 0;  // In the current window.
   double drain_slope_ = 0;
-  bool is_starting_ = false;   // Whether `retry_after_` has had no effect since it left zero.
-  Duration previous_delay_{};  // The standing delay of the previous window.
 };
 
 }  // namespace rpstore

@@ -14,10 +14,12 @@ constexpr Duration kRetryPeriod = std::chrono::milliseconds(1);
 }  // namespace
 
 void ReadAdmission::RecordReadDelay(Duration delay) {
-  prompt_read_count_ = delay > ClientPacer::kTargetDelay ? 0 : prompt_read_count_ + 1;
-  if (prompt_read_count_ >= kPromptReadsPerDelayedRead) return;
-  contention_end_time_ = runtime_.Now() + CreditPool::kYieldTime;
-  if (GetContendedBusyFraction() > ClientPacer::kTargetBusyFraction) credits_.YieldToForeground();
+  // Bulk writes have no latency target, so they yield before any read is delayed.
+  if (runtime_.GetLoad().busy_fraction > ClientPacer::kTargetBusyFraction)
+    credits_.YieldToForeground();
+  prompt_read_count_ = delay > kTargetReadDelay ? 0 : prompt_read_count_ + 1;
+  if (prompt_read_count_ < kPromptReadsPerDelayedRead)
+    contention_end_time_ = runtime_.Now() + CreditPool::kYieldTime;
 }
 
 double ReadAdmission::GetContendedBusyFraction() {

@@ -16,7 +16,9 @@ class ReadAdmission {
  public:
   static constexpr std::uint64_t kShortReplyBytes = std::uint64_t{64} << 10;
   static constexpr std::size_t kMaxWaitingReadsPerConnection = 256;
-  // Writes yield until this many consecutive reads have met the target delay, which is thus a p99.
+  // Small writes yield until kPromptReadsPerDelayedRead consecutive reads have met this delay,
+  // which is thus a p99.
+  static constexpr Duration kTargetReadDelay = std::chrono::milliseconds(50);
   static constexpr std::uint64_t kPromptReadsPerDelayedRead = 100;
 
   struct Reservation {
@@ -41,7 +43,7 @@ class ReadAdmission {
   // Call for each read, with its wait for the handler and the barrier. The barrier crosses the
   // network twice, so it also meets the queues before the kernel's timestamp.
   void RecordReadDelay(Duration delay);
-  // Returns the node's busy fraction, or 0 if no recent read has exceeded the target delay.
+  // Returns the node's busy fraction, or 0 if no recent read has exceeded kTargetReadDelay.
   double GetContendedBusyFraction();
   // May run `read.start` inline.
   void AdmitRead(Read read);

@@ -79,13 +79,15 @@ TEST_P(SaturatedClientPacerTest, LeavesIdleTimeForReads) {
   EXPECT_EQ(pacer_.retry_after(), 0s);
 }
 
-TEST_F(ClientPacerTest, DelayedReadsHaveIdleTimeAfterOneSecond) {
-  AddClients(1000);
-  RunClients(2s, 160ms);
-  ASSERT_EQ(pacer_.retry_after(), 0s);
+TEST_F(ClientPacerTest, SustainableLoadAboveTheBusyTargetIsNotPaced) {
   has_reads_ = true;
-  RunClients(1s, 0s);
-  EXPECT_LT(RunClients(1s, 0s).requests_per_second, 7500);
+  AddClients(100);
+  RunClients(1s, 0s, /*commit_latency=*/1ms);
+  for (int second = 0; second < 5; ++second) {
+    // 90 requests queue for 9 ms, which is below kTargetDelay.
+    EXPECT_GT(RunClients(1s, 0s, /*commit_latency=*/1ms).requests_per_second, 9900);
+    EXPECT_EQ(pacer_.retry_after(), 0s);
+  }
 }
 
 TEST_F(ClientPacerTest, RelayedRequestsArePacedOnlyByTheirQueue) {

@@ -50,7 +50,7 @@ TEST_F(ReadAdmissionTest, BusyNodeIsContendedOnlyAfterADelayedRead) {
   world_.RunFor(2s);
   admission_.RecordReadDelay(1ms);
   EXPECT_EQ(admission_.GetContendedBusyFraction(), 0);
-  admission_.RecordReadDelay(30ms);
+  admission_.RecordReadDelay(ReadAdmission::kTargetReadDelay + 1ms);
   EXPECT_GT(admission_.GetContendedBusyFraction(), 0.75);
   for (std::uint64_t count = 1; count <= ReadAdmission::kPromptReadsPerDelayedRead; ++count) {
     ASSERT_GT(admission_.GetContendedBusyFraction(), 0.75);
@@ -59,6 +59,21 @@ TEST_F(ReadAdmissionTest, BusyNodeIsContendedOnlyAfterADelayedRead) {
     admission_.RecordReadDelay(1ms);
   }
   EXPECT_EQ(admission_.GetContendedBusyFraction(), 0);
+}
+
+TEST_F(ReadAdmissionTest, PromptReadLowersTheCreditLimitOnlyOnABusyNode) {
+  const auto record_writes_with_reads = [&](Duration cpu_time_per_window) {
+    for (int window = 0; window < 40; ++window) {
+      world_.machine(0).cpu().ChargeTime(cpu_time_per_window);
+      world_.RunFor(StandingDelayMeter::kWindow);
+      admission_.RecordReadDelay(1ms);
+      credits_.RecordWriteLatency({.commit_latency = 1ms});
+    }
+  };
+  record_writes_with_reads(StandingDelayMeter::kWindow / 2);
+  EXPECT_EQ(credits_.limit_bytes(), CreditPool::kMaxLimitBytes);
+  record_writes_with_reads(StandingDelayMeter::kWindow);
+  EXPECT_EQ(credits_.limit_bytes(), CreditPool::kMinLimitBytes);
 }
 
 TEST_F(ReadAdmissionTest, RepliesAreShortWhileTheBudgetIsSpent) {
