@@ -183,6 +183,7 @@ void SimulatedNetwork::ScheduleConnectAttempt(const SocketPointer& socket,
 void SimulatedNetwork::Establish(const SocketPointer& socket,
                                  const std::shared_ptr<Listener>& listener) {
   const SocketPointer accepted = CreateSocket(*listener->process);
+  listener->process->machine().network_interface().CountAcceptedConnection();
   for (const auto& [local, remote] : {std::pair(socket, accepted), std::pair(accepted, socket)}) {
     local->weak_peer = local->peer = remote;
     local->peer_machine = &remote->process->machine();

@@ -15,6 +15,7 @@ class SimulatedNetworkInterface {
     std::uint64_t packet_count = 0;
     std::uint64_t sent_bytes = 0;
     std::uint64_t received_bytes = 0;
+    std::uint64_t accepted_connection_count = 0;
   };
 
   // Applies to each direction.
@@ -36,6 +37,8 @@ class SimulatedNetworkInterface {
     ++counters_.packet_count;
     ++destination.counters_.packet_count;
   }
+
+  void CountAcceptedConnection() { ++counters_.accepted_connection_count; }
 
   const Counters& counters() const { return counters_; }
 

@@ -1,11 +1,19 @@
 #include "simulation/fleet_model/bulk_loader.h"
 
 namespace rpstore::fleet_model {
+namespace {
 
-BulkLoader::BulkLoader(ClientCore& client, const workload::Dataset& dataset,
+// A client with too many pending bytes refuses a batch in zero simulated time, so an immediate
+// resend would stop the clock.
+constexpr Duration kResendDelay = std::chrono::milliseconds(1);
+
+}  // namespace
+
+BulkLoader::BulkLoader(SimulatedWorld& world, ClientCore& client, const workload::Dataset& dataset,
                        const workload::HistoryIndex& history, workload::Shard shard,
                        RequestStatistics& statistics)
-    : client_(client),
+    : world_(world),
+      client_(client),
       history_(history),
       statistics_(statistics),
       formatter_(dataset),
@@ -21,6 +29,7 @@ void BulkLoader::SendNextBatch() {
   if (next_offset_ == end_offset_) return;
   const std::uint64_t first_offset = next_offset_;
   next_offset_ = std::min(end_offset_, first_offset + batch_records_);
+  ++pending_batch_count_;
   SendBatch(history_.ListRecords(first_offset, next_offset_));
 }
 
@@ -28,17 +37,21 @@ void BulkLoader::SendBatch(std::vector<workload::ParcelRecord> records) {
   std::vector<Mutation> mutations;
   mutations.reserve(records.size());
   for (const auto& record : records) mutations.push_back(formatter_.MakeInsert(record));
-  ++pending_batch_count_;
   client_.Write(std::move(mutations),
                 [this, records = std::move(records)](const std::vector<Status>& statuses) {
-                  --pending_batch_count_;
                   std::vector<workload::ParcelRecord> failed_records;
                   for (std::size_t index = 0; index < statuses.size(); ++index) {
                     statistics_.RecordBulkMutation(statuses[index]);
                     if (!statuses[index].ok()) failed_records.push_back(records[index]);
                   }
-                  if (failed_records.empty()) return SendNextBatch();
-                  SendBatch(std::move(failed_records));
+                  if (failed_records.empty()) {
+                    --pending_batch_count_;
+                    return SendNextBatch();
+                  }
+                  world_.ScheduleAction(
+                      kResendDelay, [this, failed_records = std::move(failed_records)]() mutable {
+                        SendBatch(std::move(failed_records));
+                      });
                 });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/client_core.h"
+#include "simulated_runtime/world.h"
 #include "simulation/fleet_model/request_statistics.h"
 #include "workload/parcel/history_index.h"
 #include "workload/parcel/record_formatter.h"
@@ -9,10 +10,10 @@
 namespace rpstore::fleet_model {
 
 // Inserts one shard of a dataset's history in key order, in batches of a fixed size, and resends
-// every failed record at once.
+// every failed record after 1 ms.
 class BulkLoader {
  public:
-  BulkLoader(ClientCore& client, const workload::Dataset& dataset,
+  BulkLoader(SimulatedWorld& world, ClientCore& client, const workload::Dataset& dataset,
              const workload::HistoryIndex& history, workload::Shard shard,
              RequestStatistics& statistics);
 
@@ -24,6 +25,7 @@ class BulkLoader {
   void SendNextBatch();
   void SendBatch(std::vector<workload::ParcelRecord> records);
 
+  SimulatedWorld& world_;
   ClientCore& client_;
   const workload::HistoryIndex& history_;
   RequestStatistics& statistics_;

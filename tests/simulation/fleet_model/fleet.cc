@@ -14,16 +14,17 @@ constexpr double kClientMegabitsPerSecond = 1400;
 constexpr Duration kGroupFoundingTime = std::chrono::seconds(20);
 constexpr std::chrono::duration<double> kMinSuspension = milliseconds(5);
 constexpr Duration kMaxSuspension = milliseconds(100);
+constexpr Duration kTlsHandshakeCost = microseconds(1500);  // Measured in journal/transport.md.
 
 // journal/fleet-model.md fits these costs to measurements.
-CpuCosts ScaleCpuCosts(double slowdown) {
+CpuCosts ScaleCpuCosts(double slowdown, bool uses_tls) {
   const auto scale = [slowdown](Duration cost) {
     return std::chrono::round<Duration>(cost * slowdown);
   };
   return {.per_packet = scale(microseconds(42)),
           .per_frame = scale(microseconds(15)),
           .per_byte = scale(Duration(10)),
-          .per_connection = scale(microseconds(200)),
+          .per_connection = scale(microseconds(200) + (uses_tls ? kTlsHandshakeCost : Duration{})),
           .per_log_sync = microseconds(400),
           .per_received_byte = scale(Duration(25)),
           .per_wake_up = microseconds(420)};
@@ -54,7 +55,7 @@ void Fleet::ApplyHardwareModel() {
   for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
     const double slowdown =
         options_.slowdown * std::pow(options_.speed_ratio, random.DrawFraction());
-    cluster_.machine(index).cpu().SetCosts(ScaleCpuCosts(slowdown));
+    cluster_.machine(index).cpu().SetCosts(ScaleCpuCosts(slowdown, options_.uses_tls));
     cluster_.machine(index).network_interface().SetBandwidth(options_.server_megabits_per_second);
     if (options_.suspensions_per_second > 0) {
       ScheduleSuspension(index, workload::RandomStream((options_.seed << 32) + index));

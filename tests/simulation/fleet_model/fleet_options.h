@@ -27,6 +27,7 @@ struct FleetOptions {
   double speed_ratio = 2;
   double suspensions_per_second = 0;
   double server_megabits_per_second = 700;
+  bool uses_tls = false;
   std::map<std::string, std::string> settings;
 
   std::uint64_t route_count = 100;

@@ -22,7 +22,9 @@ FleetReport::Counters FleetReport::ReadCounters() const {
   const SimulatedWorld& world = cluster_.world();
   Counters counters{.time = world.Now(),
                     .election_count = world.GetProbeCount("group.leader_elected"),
-                    .handoff_count = world.GetProbeCount("handoff.commit_proposed")};
+                    .handoff_count = world.GetProbeCount("handoff.commit_proposed"),
+                    .relayed_request_count = world.GetProbeCount("client.write_relayed"),
+                    .relayed_batch_count = world.GetProbeCount("relay.batch_sent")};
   for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
     SimulatedMachine& machine = cluster_.machine(index);
     counters.servers.push_back(
@@ -40,12 +42,15 @@ FleetReport::Counters FleetReport::ComputeIncrease(const Counters& earlier) cons
   for (const auto field : kClientCounters) increase.clients.*field -= earlier.clients.*field;
   increase.election_count -= earlier.election_count;
   increase.handoff_count -= earlier.handoff_count;
+  increase.relayed_request_count -= earlier.relayed_request_count;
+  increase.relayed_batch_count -= earlier.relayed_batch_count;
   for (ServerCounters& server : increase.servers) {
     const ServerCounters& before = earlier.servers[server.index];
     server.busy_time -= before.busy_time;
     server.traffic.packet_count -= before.traffic.packet_count;
     server.traffic.sent_bytes -= before.traffic.sent_bytes;
     server.traffic.received_bytes -= before.traffic.received_bytes;
+    server.traffic.accepted_connection_count -= before.traffic.accepted_connection_count;
   }
   absl::c_stable_sort(increase.servers, [](const auto& left, const auto& right) {
     return left.busy_time > right.busy_time;
@@ -143,6 +148,12 @@ void FleetReport::PrintRequests() const {
       "{} client messages, {} retries, {} hedges, {} forwards, {} leader changes, {} handoffs\n",
       increase.clients.messages, increase.clients.retries, increase.clients.hedges,
       increase.clients.forwards, increase.election_count, increase.handoff_count);
+  std::uint64_t connection_count = 0;
+  for (const ServerCounters& server : increase.servers) {
+    connection_count += server.traffic.accepted_connection_count;
+  }
+  fmt::print("{} accepted connections, {} relayed requests in {} batches\n", connection_count,
+             increase.relayed_request_count, increase.relayed_batch_count);
   for (const auto& [kind, sample] : summary_.errors) {
     fmt::print("{} x {} {}, such as: {}\n", sample.count, kind.first,
                GetStatusCodeName(kind.second), sample.message);

@@ -40,6 +40,8 @@ class FleetReport {
     ClientStats clients;  // Only the messages, retries, hedges and forwards.
     std::uint64_t election_count = 0;
     std::uint64_t handoff_count = 0;
+    std::uint64_t relayed_request_count = 0;
+    std::uint64_t relayed_batch_count = 0;
   };
   struct MessageCounters {
     std::uint64_t frame_count = 0;

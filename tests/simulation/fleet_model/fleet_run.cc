@@ -68,7 +68,7 @@ class FleetRun {
     std::deque<BulkLoader> loaders;
     for (SimClient* client : fleet_.AddClients(kPreloaderCount)) {
       const workload::Shard shard{loaders.size(), kPreloaderCount};
-      loaders.emplace_back(client->core(), dataset_, history, shard, statistics_)
+      loaders.emplace_back(world_, client->core(), dataset_, history, shard, statistics_)
           .StartBatches(kPreloadBatchRecords, /*concurrency=*/1);
     }
     world_.RunFor(start_time_ - world_.Now());
@@ -91,7 +91,8 @@ class FleetRun {
                                            std::chrono::milliseconds(options_.loader_timeout_ms)};
     for (SimClient* client : AddMeasuredClients(options_.loader_count, client_options)) {
       const workload::Shard shard{bulk_loaders_.size(), options_.loader_count};
-      bulk_loaders_.emplace_back(client->core(), bulk_dataset_, bulk_history_, shard, statistics_)
+      bulk_loaders_
+          .emplace_back(world_, client->core(), bulk_dataset_, bulk_history_, shard, statistics_)
           .StartBatches(options_.loader_batch_records, options_.loader_concurrency);
     }
   }
