@@ -81,9 +81,9 @@ void FleetReport::StartCountingMessages() {
 void FleetReport::PrintHeader() {
   fmt::print(
       "    |          inserts          |   bulk records  |          scans          |"
-      "     client messages     |  changes of   |   busy %   | max queue\n"
+      "         client messages         |  changes of   |   busy %   | max queue\n"
       "  s |     ok failed   p50   p99 |      ok  failed |   ok failed   p50   p99 |"
-      "   sent retries forwards | leader  owner | median max |        ms\n");
+      "   sent retries forwards relayed | leader  owner | median max |        ms\n");
 }
 
 void FleetReport::PrintSecond(int second_index, const RequestStatistics& second) {
@@ -98,13 +98,13 @@ void FleetReport::PrintSecond(int second_index, const RequestStatistics& second)
   const ServerCounters& most_delayed = *std::ranges::max_element(increase.servers, {}, get_backlog);
   const workload::LatencyHistogram scans = second.PoolScans();
   fmt::print(
-      "{:3} | {:6} {:6} {:5.0f} {:5.0f} | {:7} {:7} | {:4} {:6} {:5.0f} {:5.0f} | {:6} {:7} {:8} |"
-      " {:6} {:6} | {:6} {:3} | {:5} node{}\n",
+      "{:3} | {:6} {:6} {:5.0f} {:5.0f} | {:7} {:7} | {:4} {:6} {:5.0f} {:5.0f} | {:6} {:7} {:8}"
+      " {:7} | {:6} {:6} | {:6} {:3} | {:5} node{}\n",
       second_index, second.inserts.count, second.inserts.errors, second.inserts.GetQuantileMs(0.5),
       second.inserts.GetQuantileMs(0.99), second.stored_bulk_records, second.failed_bulk_records,
       scans.count, scans.errors, scans.GetQuantileMs(0.5), scans.GetQuantileMs(0.99),
       increase.clients.messages, increase.clients.retries, increase.clients.forwards,
-      increase.election_count, increase.handoff_count, get_busy_percent(cluster_.node_count() / 2),
+      increase.relayed_request_count, increase.election_count, increase.handoff_count, get_busy_percent(cluster_.node_count() / 2),
       get_busy_percent(0), get_backlog(most_delayed), most_delayed.index);
   if (!server_messages_.empty()) {
     PrintServerMessages(most_delayed.index);
