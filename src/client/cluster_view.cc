@@ -31,12 +31,14 @@ ClusterView::ClusterView(Runtime& runtime, const NodeHealth& health,
       confirmed_seeds_(confirmed_seeds),
       max_routes_(std::max<std::size_t>(options.max_image_entries, 1)),
       seed_count_(options.seeds.size()),
+      rank_multiplier_(runtime.random()() | 1),
       image_(options.max_image_entries),
       packed_index_(kPackedEntriesPerImageEntry *
                     std::min<std::size_t>(options.max_image_entries, UINT32_MAX)) {
   RP_CHECK(!options.seeds.empty());
   contacts_.reserve(seed_count_);
   for (const std::string& address : options.seeds) contacts_.push_back({NodeId{}, address});
+  absl::c_shuffle(contacts_, runtime.random());  // All clients may have the same list.
 }
 
 void ClusterView::ApplyAdjustment(const wire::ImageAdjustment& adjustment) {
@@ -127,26 +129,45 @@ const Peer* ClusterView::FindLeader(GroupId group) const {
 
 const Peer& ClusterView::ChooseNode(GroupId group, const RetryState& retry, std::uint64_t rotation,
                                     NodeId avoided) const {
-  const auto is_avoided = [avoided](const Peer& peer) {
-    return avoided != NodeId{} && peer.id == avoided;
-  };
-  const auto route = routes_.find(group);
-  if (route != routes_.end() && (retry.failure_count + 1) % kContactRetryPeriod != 0) {
-    return ChooseBestPeer(route->second->members, retry, rotation, is_avoided);
+  const GroupRoute* route = FindRoute(group);
+  const bool asks_member = route != nullptr && (retry.failure_count + 1) % kContactRetryPeriod != 0;
+  // Not the home node, which would serialize the parallel look-ups of a scan.
+  if (!asks_member) rotation = runtime_.random()();
+  absl::InlinedVector<const Peer*, 8> best_peers;
+  std::size_t best_penalty = std::numeric_limits<std::size_t>::max();
+  for (const Peer& peer : asks_member ? route->members : contacts_) {
+    const std::size_t penalty =
+        ComputePenalty(peer, retry, avoided != NodeId{} && peer.id == avoided);
+    if (penalty < best_penalty) best_peers.clear();
+    best_penalty = std::min(best_penalty, penalty);
+    if (penalty == best_penalty) best_peers.push_back(&peer);
   }
-  return ChooseBestPeer(contacts_, retry, runtime_.random()(), is_avoided);
+  return *best_peers[rotation % best_peers.size()];
 }
 
 const Peer& ClusterView::ChooseContact(GroupId group, const RetryState& retry) const {
   const GroupRoute* route = FindRoute(group);
-  return ChooseBestPeer(contacts_, retry, runtime_.random()(), [this, route](const Peer& peer) {
+  const auto is_avoided = [&](const Peer& peer) {
     // IAMs mostly name the members of the busiest groups, and all clients may share a few seeds.
     const bool is_seed = peer.id == NodeId{};
     if (is_seed == has_route_table_) return true;
     return route != nullptr && absl::c_any_of(route->members, [&](const Peer& member) {
              return member.address == peer.address;
            });
-  });
+  };
+  std::size_t best_index = 0;
+  std::size_t best_penalty = std::numeric_limits<std::size_t>::max();
+  for (std::size_t offset = 0; offset < contacts_.size(); ++offset) {
+    const std::size_t index = (home_index_ + offset) % contacts_.size();
+    const std::size_t penalty =
+        ComputePenalty(contacts_[index], retry, is_avoided(contacts_[index]));
+    if (penalty >= best_penalty) continue;
+    best_index = index;
+    best_penalty = penalty;
+  }
+  const bool is_hedge = retry.failure_count == 0 && !retry.failed_peers.empty();
+  if (!is_hedge) home_index_ = best_index;
+  return contacts_[best_index];
 }
 
 void ClusterView::MergeRoute(const GroupRoute& update) {
@@ -167,8 +188,11 @@ void ClusterView::MergeRoute(const GroupRoute& update) {
 
 void ClusterView::SampleContacts(std::span<const Peer> nodes) {
   has_route_table_ = true;
-  contacts_.resize(seed_count_);
-  std::ranges::sample(nodes, std::back_inserter(contacts_), kMaxLearnedContacts, runtime_.random());
+  contacts_.resize(seed_count_ + std::min(nodes.size(), kMaxLearnedContacts));
+  // The order is random but fixed, so that the next table yields the same contacts.
+  const auto get_rank = [this](const Peer& node) { return ToInteger(node.id) * rank_multiplier_; };
+  std::ranges::partial_sort_copy(nodes, std::span(contacts_).subspan(seed_count_), {}, get_rank,
+                                 get_rank);
 }
 
 void ClusterView::AddContact(const Peer& peer) {
@@ -179,7 +203,7 @@ void ClusterView::AddContact(const Peer& peer) {
   } else if (contacts_.size() < seed_count_ + kMaxLearnedContacts) {
     contacts_.push_back(peer);
   } else {
-    contacts_[seed_count_ + runtime_.random()() % kMaxLearnedContacts] = peer;
+    contacts_.back() = peer;
   }
 }
 
@@ -189,26 +213,15 @@ bool ClusterView::IsUnconfirmedSeed(const Peer& peer) const {
          });
 }
 
-const Peer& ClusterView::ChooseBestPeer(std::span<const Peer> peers, const RetryState& retry,
-                                        std::uint64_t rotation,
-                                        absl::FunctionRef<bool(const Peer&)> is_avoided) const {
+std::size_t ClusterView::ComputePenalty(const Peer& peer, const RetryState& retry,
+                                        bool is_avoided) const {
   constexpr std::size_t kFailurePenalty = ToInteger(Suspicion::kUnreachable) + 1;
-  absl::InlinedVector<const Peer*, 8> best_peers;
-  std::size_t best_penalty = std::numeric_limits<std::size_t>::max();
-  for (const Peer& peer : peers) {
-    std::size_t penalty = ToInteger(health_.GetSuspicion(peer));
-    for (std::size_t index = 0; index < retry.failed_peers.size(); ++index) {
-      if (retry.failed_peers[index].address == peer.address) {
-        penalty += (index + 1) * kFailurePenalty;
-      }
-    }
-    penalty = 2 * penalty + (is_avoided(peer) ? 1 : 0);
-    penalty = 2 * penalty + (IsUnconfirmedSeed(peer) ? 1 : 0);
-    if (penalty < best_penalty) best_peers.clear();
-    best_penalty = std::min(best_penalty, penalty);
-    if (penalty == best_penalty) best_peers.push_back(&peer);
+  std::size_t penalty = ToInteger(health_.GetSuspicion(peer));
+  for (std::size_t index = 0; index < retry.failed_peers.size(); ++index) {
+    if (retry.failed_peers[index].address == peer.address) penalty += (index + 1) * kFailurePenalty;
   }
-  return *best_peers[rotation % best_peers.size()];
+  penalty = 2 * penalty + (is_avoided ? 1 : 0);
+  return 2 * penalty + (IsUnconfirmedSeed(peer) ? 1 : 0);
 }
 
 }  // namespace rpstore::client

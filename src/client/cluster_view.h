@@ -2,7 +2,6 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/functional/function_ref.h>
 
 #include <memory>
 #include <span>
@@ -50,12 +49,15 @@ class ClusterView {
   const GroupRoute* FindRoute(GroupId group) const;
   const Peer* FindLeader(GroupId group) const;
 
-  // Returns the healthiest member of `group` that `retry` has not tried, or any node if the group
-  // is unknown. Consecutive values of `rotation` break ties in favour of different members.
+  // Returns the healthiest member of `group` that `retry` has not tried, or a random contact if the
+  // group is unknown. Consecutive values of `rotation` break ties in favour of different members.
   // `avoided` loses every tie.
   const Peer& ChooseNode(GroupId group, const RetryState& retry, std::uint64_t rotation,
                          NodeId avoided = {}) const;
   // Returns the healthiest node that `retry` has not tried, preferably no member of `group`.
+  // Ties go to the "home node", and then to its successors in a fixed order, so that a client of a
+  // slow cluster opens few connections. Unless the request is a hedge, the result becomes the home
+  // node.
   const Peer& ChooseContact(GroupId group, const RetryState& retry) const;
   // Replaces the learned contacts with a uniform sample of `nodes`, which are the whole cluster.
   void SampleContacts(std::span<const Peer> nodes);
@@ -74,20 +76,21 @@ class ClusterView {
  private:
   void AddContact(const Peer& peer);
   bool IsUnconfirmedSeed(const Peer& peer) const;
-  const Peer& ChooseBestPeer(std::span<const Peer> peers, const RetryState& retry,
-                             std::uint64_t rotation,
-                             absl::FunctionRef<bool(const Peer&)> is_avoided) const;
+  // The node with the lowest penalty is chosen.
+  std::size_t ComputePenalty(const Peer& peer, const RetryState& retry, bool is_avoided) const;
 
   Runtime& runtime_;
   const NodeHealth& health_;
   const std::vector<Peer>& confirmed_seeds_;
   const std::size_t max_routes_;
   const std::size_t seed_count_;
+  const std::uint64_t rank_multiplier_;  // Odd. It hashes node ids.
   Image image_;
   PackedIndex packed_index_;
   std::uint64_t route_change_count_ = 0;
   absl::flat_hash_map<GroupId, std::unique_ptr<GroupRoute>> routes_;
-  std::vector<Peer> contacts_;  // The seeds, then a sample of the learned members.
+  std::vector<Peer> contacts_;          // The seeds, then a sample of the learned members.
+  mutable std::size_t home_index_ = 0;  // Into `contacts_`, modulo its size.
   absl::btree_set<NodeId> fenced_nodes_;
   bool has_route_table_ = false;
   bool is_transient_ = false;

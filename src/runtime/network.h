@@ -72,6 +72,7 @@ class Network {
   virtual std::optional<std::chrono::sys_seconds> GetCertificateExpiry() const {
     return std::nullopt;
   }
+  virtual bool UsesTls() const { return GetCertificateExpiry().has_value(); }
 };
 
 }  // namespace rpstore

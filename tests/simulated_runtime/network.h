@@ -28,6 +28,7 @@ struct NetworkConditions {
   // overtake it.
   double delay_probability = 0;
   Duration max_extra_delay = std::chrono::milliseconds(50);
+  bool uses_tls = false;  // Only sets the result of Network::UsesTls. Nothing is encrypted.
 };
 
 // A frame filter's decision. The default delivers the frame normally.
@@ -55,6 +56,7 @@ class SimulatedNetwork {
   explicit SimulatedNetwork(SimulatedEventQueue& events) : events_(events) {}
 
   void SetConditions(const NetworkConditions& conditions) { conditions_ = conditions; }
+  const NetworkConditions& conditions() const { return conditions_; }
   // `filter` sees every frame as it is sent, and may inject any fault.
   void SetFrameFilter(FrameFilter filter);
   // Sets the role that the peers of `machine` see. The default is kNode.

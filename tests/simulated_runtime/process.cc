@@ -182,6 +182,8 @@ Status SimulatedProcess::Listen(const std::string& address,
   return machine_.world().network().Listen(*this, address, std::move(on_accept));
 }
 
+bool SimulatedProcess::UsesTls() const { return machine_.world().network().conditions().uses_tls; }
+
 void SimulatedProcess::StopListening() { machine_.world().network().StopListening(*this); }
 
 std::unique_ptr<Connection> SimulatedProcess::Connect(const std::string& address) {

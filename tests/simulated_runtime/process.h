@@ -59,6 +59,7 @@ class SimulatedProcess final : public Runtime, private Network {
   void StopListening() override;
   std::unique_ptr<Connection> Connect(const std::string& address) override;
   TimePoint GetArrivalTime() const override { return arrival_time_; }
+  bool UsesTls() const override;
 
   void ScheduleIteration();
   void RunIteration();

@@ -24,5 +24,10 @@ file(GLOB fleet_model_sources CONFIGURE_DEPENDS fleet_model/*.cc)
 add_executable(rpstore_fleet_model ${fleet_model_sources})
 target_link_libraries(rpstore_fleet_model PRIVATE rpstore_sim_cluster rpstore_allocator)
 add_test(NAME fleet_model_light_load COMMAND rpstore_fleet_model light-load)
+# The first batch exceeds the client's limit of pending bytes, so the client refuses the next ones.
+add_test(NAME fleet_model_refused_batches
+         COMMAND rpstore_fleet_model light-load --routes 20 --loaders 4 --duration 1)
+set_tests_properties(fleet_model_refused_batches
+                     PROPERTIES PASS_REGULAR_EXPRESSION "bytes of pending writes" TIMEOUT 300)
 
 rpstore_add_test(simulation rpstore_sim_cluster rpstore_http)

@@ -32,6 +32,17 @@ class WriteRelayTest : public testing::Test {
     ASSERT_NE(last_relay_, nullptr);
   }
 
+  // Scatters 500 routes over more than 64 groups.
+  void FillLargeCluster() {
+    cluster_ = std::make_unique<SimCluster>(
+        SimClusterOptions{.node_count = kLargeNodeCount,
+                          .settings = {{"bucket-capacity", "4KiB"}, {"placement", "scatter"}}});
+    ASSERT_TRUE(cluster_->Initialize().ok());
+    cluster_->world().RunFor(seconds(10));
+    loads_.emplace_back(*cluster_, 300, /*route_count=*/500);
+    cluster_->world().RunFor(seconds(20));
+  }
+
   void ExpectEveryInsertStored() {
     cluster_->world().RunFor(seconds(1));
     std::uint64_t acknowledged_count = 0;
@@ -56,6 +67,7 @@ class WriteRelayTest : public testing::Test {
     return cluster_->world().GetProbeCount(name);
   }
 
+  static constexpr std::size_t kLargeNodeCount = 36;
   static constexpr int kClientCount = 40;
   static constexpr int kHotRate = 250;
   std::unique_ptr<SimCluster> cluster_;
@@ -85,19 +97,25 @@ TEST_F(WriteRelayTest, SuddenLoadOnAllGroupsIsNotRelayed) {
 }
 
 TEST_F(WriteRelayTest, OnlyAClientsFirstWritesToALargeClusterAreRelayed) {
-  constexpr std::size_t kNodeCount = 36;
-  cluster_ = std::make_unique<SimCluster>(
-      SimClusterOptions{.node_count = kNodeCount,
-                        .settings = {{"bucket-capacity", "4KiB"}, {"placement", "scatter"}}});
-  ASSERT_TRUE(cluster_->Initialize().ok());
-  cluster_->world().RunFor(seconds(10));
-  loads_.emplace_back(*cluster_, 300, /*route_count=*/500);
-  cluster_->world().RunFor(seconds(20));
+  ASSERT_NO_FATAL_FAILURE(FillLargeCluster());
   loads_.emplace_back(*cluster_, 300, /*route_count=*/500);  // A new client fetches all routes.
   cluster_->world().RunFor(seconds(3));
   ExpectEveryInsertStored();
   EXPECT_GT(CountProbes("client.first_contact_relayed"), 0);
-  EXPECT_LE(CountProbes("client.write_relayed"), 2 * kNodeCount * loads_.size());
+  EXPECT_LE(CountProbes("client.write_relayed"), 2 * kLargeNodeCount * loads_.size());
+  EXPECT_EQ(CountProbes("client.connection_postponed"), 0);
+}
+
+TEST_F(WriteRelayTest, TlsClientRelaysWritesUntilItHasConnectedToEachLeader) {
+  ASSERT_NO_FATAL_FAILURE(FillLargeCluster());
+  cluster_->world().network().SetConditions(
+      {.extra_connect_delay = std::chrono::milliseconds(50), .uses_tls = true});
+  loads_.emplace_back(*cluster_, 300, /*route_count=*/500);
+  cluster_->world().RunFor(seconds(8));
+  EXPECT_GT(CountProbes("client.connection_postponed"), 0);
+  const std::uint64_t relayed_count = CountProbes("client.write_relayed");
+  ExpectEveryInsertStored();
+  EXPECT_EQ(CountProbes("client.write_relayed"), relayed_count);
 }
 
 TEST_F(WriteRelayTest, RelayingEndsWithTheLoad) {

@@ -53,6 +53,9 @@ const Peer* GroupCaller::ChooseRelay() {
 }
 
 const Peer& GroupCaller::ChooseMember() const {
+  // Once IAMs have arrived, a random contact would mostly be a member of a hot group.
+  if (group_ == GroupId{} && retry_.failure_count == 0)
+    return context_.view.ChooseContact(group_, {});
   const auto is_suspected = [this](const Peer& peer) {
     return context_.health.GetSuspicion(peer) != Suspicion::kNone;
   };
@@ -65,19 +68,18 @@ const Peer& GroupCaller::ChooseMember() const {
 }
 
 GroupCaller::Attempt GroupCaller::PlanAttempt(bool is_large, TimePoint now) {
-  Attempt attempt{.send_time = now, .generation = generation_};
+  Attempt attempt{.send_time = now, .timeout = GetAttemptTimeout(), .generation = generation_};
   const Peer* target = nullptr;
   if (const Peer* leader = context_.view.FindLeader(group_)) {
     attempt.leader = leader->id;
     if (!is_large) {
-      shared_.relays.RelayFirstContact(group_);
+      shared_.relays.RelayFirstContact(group_, *leader, attempt.timeout);
       target = ChooseRelay();
     }
     attempt.is_relayed = target != nullptr;
     if (!attempt.is_relayed) target = FindReachableLeader();
   }
   attempt.target = target != nullptr ? *target : ChooseMember();
-  attempt.timeout = GetAttemptTimeout();
   return attempt;
 }
 
@@ -169,7 +171,7 @@ bool GroupCaller::TryStartLookup(const Attempt& attempt, const std::string& key,
   context_.runtime.HitProbe("client.leader_polled");
   context_.health.SuspectNode(attempt.target, Suspicion::kSlow);
   shared_.leaders.ResolveGroup(
-      group_, key, shared_.relays.ListRelays(group_),
+      group_, key, shared_.relays.FindRelay(group_),
       [this, key, stall, is_relayed = attempt.is_relayed,
        due_time = std::exchange(next_lookup_time_, TimePoint::max()),
        done = std::move(done)](const Result<LeaderResolver::GroupAnswer>& answer) mutable {
@@ -191,10 +193,14 @@ void GroupCaller::UpdateRelay(const std::string& key, const LeaderResolver::Grou
                        : owner != group_ || relay->address == answer.node.address) {
     return;
   }
-  if (relay != nullptr) context_.health.SuspectNode(*relay, Suspicion::kSilent);
   context_.runtime.HitProbe("client.relay_learned_from_poll");
-  shared_.relays.SetRelay(owner,
-                          answer.reply.has_relay() ? FromWire(answer.reply.relay()) : answer.node);
+  if (relay == nullptr) {
+    return shared_.relays.AssignRelay(
+        owner, answer.reply.has_relay() ? FromWire(answer.reply.relay()) : answer.node);
+  }
+  context_.health.SuspectNode(*relay, Suspicion::kSilent);
+  // The relay may only be slow to accept connections, so its successor must not need a new one.
+  shared_.relays.ReplaceRelay(Peer(*relay), answer.node);
 }
 
 bool GroupCaller::HasNewLeader(const Attempt& attempt) const {

@@ -12,8 +12,7 @@ struct SharedCallerState {
   // Followers wait about 300 ms for a silent leader, so an earlier look-up would learn nothing.
   static constexpr Duration kMinStallThreshold = std::chrono::milliseconds(250);
 
-  explicit SharedCallerState(Context& context)
-      : leaders(context), relays(context.runtime, context.view) {}
+  explicit SharedCallerState(Context& context) : leaders(context), relays(context) {}
 
   LeaderResolver leaders;
   RelayTable relays;

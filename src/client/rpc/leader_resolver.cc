@@ -17,27 +17,23 @@ bool LeaderResolver::TryAdmitLookup(TimePoint now) {
          (lookups_.empty() || context_.retry_budget.TryWithdraw());
 }
 
-void LeaderResolver::ResolveGroup(GroupId group, const std::string& key,
-                                  std::span<const Peer> preferred,
+void LeaderResolver::ResolveGroup(GroupId group, const std::string& key, const Peer* relay,
                                   Callback<const Result<GroupAnswer>&> done) {
   GroupLookup& lookup = lookups_[++lookup_count_];
-  lookup = {group, key, {preferred.begin(), preferred.end()}, std::move(done)};
+  lookup = {group, key, std::nullopt, std::move(done)};
+  if (relay != nullptr) lookup.relay = *relay;
   if (const Peer* leader = context_.view.FindLeader(group)) lookup.avoided.AddFailedPeer(*leader);
   AskNextNode(lookup_count_);
 }
 
-Peer LeaderResolver::ChooseNode(const GroupLookup& lookup) {
-  const auto is_usable = [&](const Peer& peer) {
-    return context_.health.GetSuspicion(peer) < Suspicion::kSilent &&
-           absl::c_none_of(lookup.avoided.failed_peers,
-                           [&](const Peer& other) { return other.address == peer.address; });
-  };
-  const auto preferred = absl::c_find_if(lookup.preferred, is_usable);
-  if (preferred != lookup.preferred.end()) return *preferred;
-  if (!contact_ || !is_usable(*contact_)) {
-    contact_ = context_.view.ChooseContact(lookup.group, lookup.avoided);
+Peer LeaderResolver::ChooseNode(const GroupLookup& lookup) const {
+  const std::optional<Peer>& relay = lookup.relay;
+  if (relay && context_.health.GetSuspicion(*relay) < Suspicion::kSilent &&
+      absl::c_none_of(lookup.avoided.failed_peers,
+                      [&](const Peer& other) { return other.address == relay->address; })) {
+    return *relay;
   }
-  return *contact_;
+  return context_.view.ChooseContact(lookup.group, lookup.avoided);
 }
 
 void LeaderResolver::AskNextNode(std::uint64_t id) {

@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <span>
 
 #include "client/context.h"
 
@@ -25,10 +24,10 @@ class LeaderResolver {
   // Returns whether ResolveGroup may be called now, and then charges the retry budget for it. One
   // look-up at a time is free, so that a client without a budget still follows an election.
   [[nodiscard]] bool TryAdmitLookup(TimePoint now);
-  // Asks for the leader of `group` and the owner of `key`. The look-up goes to the first healthy
-  // node of `preferred` or to an arbitrary node, which asks the group once for all of its clients.
+  // Asks for the leader of `group` and the owner of `key`. The look-up goes to `relay`, or to a
+  // contact if that is null or silent. That node asks the group once for all of its clients.
   // Thousands of clients that asked the followers themselves would prevent the election.
-  void ResolveGroup(GroupId group, const std::string& key, std::span<const Peer> preferred,
+  void ResolveGroup(GroupId group, const std::string& key, const Peer* relay,
                     Callback<const Result<GroupAnswer>&> done);
   // Call after a forwarded write has succeeded. Tests an unreachable leader with a request of its
   // own, since a write that did so after the suspicion expired would wait for its timeout.
@@ -38,7 +37,7 @@ class LeaderResolver {
   struct GroupLookup {
     GroupId group{};
     std::string key;
-    std::vector<Peer> preferred;
+    std::optional<Peer> relay;
     Callback<const Result<GroupAnswer>&> done;
     RetryState avoided;
     std::vector<Peer> silent_nodes;
@@ -47,15 +46,14 @@ class LeaderResolver {
   };
 
   void AskNextNode(std::uint64_t id);
-  Peer ChooseNode(const GroupLookup& lookup);
+  Peer ChooseNode(const GroupLookup& lookup) const;
 
   Context& context_;
   std::map<std::uint64_t, GroupLookup> lookups_;
   std::uint64_t lookup_count_ = 0;
   // A look-up that several nodes ignore shows that the whole cluster is overloaded or unreachable.
   TimePoint suspended_until_;
-  Duration suspension_{};        // After the next such look-up.
-  std::optional<Peer> contact_;  // Asked for groups without a relay, to reuse its connection.
+  Duration suspension_{};  // After the next such look-up.
 };
 
 }  // namespace rpstore::client

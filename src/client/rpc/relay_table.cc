@@ -8,7 +8,9 @@ namespace rpstore::client {
 namespace {
 
 constexpr std::size_t kMaxGroups = 256;
-// These probably include the busiest groups. More would double the packets of all the others.
+// If thousands of clients start on a hot group at once, its leader could not even accept their
+// connections. These writes probably include the busiest groups. More would double the packets of
+// all the others.
 constexpr int kRelayedFirstWrites = 32;
 constexpr std::size_t kMinGroupsOfLargeCluster = 64;
 constexpr Duration kMaxIdleTime = std::chrono::seconds(10);
@@ -16,84 +18,115 @@ constexpr Duration kMaxIdleTime = std::chrono::seconds(10);
 }  // namespace
 
 const Peer* RelayTable::FindRelay(GroupId group) const {
-  const std::span<const Peer> relays = ListRelays(group);
-  return relays.empty() ? nullptr : relays.data();
+  const Entry* entry = FindEntry(group);
+  if (entry == nullptr) return nullptr;
+  const std::optional<Peer>& relay = entry->assigned_relay ? entry->assigned_relay : common_relay_;
+  return relay ? &*relay : nullptr;
 }
 
-std::span<const Peer> RelayTable::ListRelays(GroupId group) const {
-  const std::shared_ptr<Entry> entry = FindEntry(group);
-  return entry == nullptr ? std::span<const Peer>() : entry->relays;
-}
-
-std::shared_ptr<RelayTable::Entry> RelayTable::FindEntry(GroupId group) const {
+const RelayTable::Entry* RelayTable::FindEntry(GroupId group) const {
   const auto entry = entries_.find(group);
-  const bool is_valid = entry != entries_.end() && runtime_.Now() < entry->second->expiry_time;
-  return is_valid ? entry->second : nullptr;
+  const bool is_valid =
+      entry != entries_.end() && context_.runtime.Now() < entry->second.expiry_time;
+  return is_valid ? &entry->second : nullptr;
 }
 
-void RelayTable::ApplyReply(GroupId group, GroupId owner, const wire::WriteReply& reply) {
-  const std::shared_ptr<Entry> used = FindEntry(group);
+RelayTable::Entry& RelayTable::RenewEntry(GroupId group) {
+  if (entries_.size() >= kMaxGroups && !entries_.contains(group)) {
+    entries_.erase(absl::c_min_element(entries_, [](const auto& left, const auto& right) {
+      return left.second.expiry_time < right.second.expiry_time;
+    }));
+  }
+  const TimePoint now = context_.runtime.Now();
+  Entry& entry = entries_[group];
+  if (now >= entry.expiry_time) entry.assigned_relay.reset();
+  entry.expiry_time = now + kMaxIdleTime;
+  return entry;
+}
+
+void RelayTable::AssignRelay(GroupId group, const Peer& relay) {
+  if (!common_relay_) common_relay_ = relay;
+  RenewEntry(group).assigned_relay = relay;
+}
+
+void RelayTable::ApplyReply(GroupId group, GroupId owner, const Peer* used_relay,
+                            const wire::WriteReply& reply) {
   if (!reply.relays().empty()) {
-    std::vector<Peer> relays;
-    for (const wire::Member& relay : reply.relays()) relays.push_back(FromWire(relay));
-    if (!reply.keeps_relay()) entries_.erase(owner);
-    ReplaceRelays(owner, std::move(relays));
-    if (used != nullptr && !reply.keeps_relay()) entries_.at(owner)->is_settled = true;
-  } else if (!reply.keeps_relay() && reply.codes(0) == ToInteger(StatusCode::kOk)) {
+    const Peer relay = FromWire(reply.relays(0));
+    if (!reply.keeps_relay()) return AssignRelay(owner, relay);
+    if (used_relay == nullptr) {
+      if (!common_relay_) common_relay_ = relay;
+      RenewEntry(owner);
+      return;
+    }
+    ReplaceRelay(*used_relay, relay);
+  }
+  if (!reply.keeps_relay() && reply.codes(0) == ToInteger(StatusCode::kOk)) {
     entries_.erase(owner);
-  } else if (used != nullptr) {
-    used->expiry_time = runtime_.Now() + kMaxIdleTime;
-    if (FindEntry(owner) == nullptr) SetEntry(owner, used);
+  } else if (FindEntry(group) != nullptr) {
+    const Entry& entry = RenewEntry(group);
+    if (FindEntry(owner) != nullptr) return;
+    Entry copy = entry;
+    RenewEntry(owner) = std::move(copy);
   }
 }
 
 // Otherwise every client would connect to each sibling's leader, only to be given a relay.
 void RelayTable::InheritSiblingRelay(GroupId owner, const std::string& key) {
-  const std::shared_ptr<Entry> own = FindEntry(owner);
-  if (entries_.empty() || (own != nullptr && own->is_settled)) return;
+  if (entries_.empty() || FindEntry(owner) != nullptr) return;
   const KeyRange range = KeyRange::ForKey(key);
-  view_.UnpackEntries(range, /*reverse=*/false);
-  for (const BucketDescriptor& sibling : view_.image().List(range, kSlotCount)) {
-    std::shared_ptr<Entry> entry = FindEntry(sibling.group);
-    if (entry == nullptr || sibling.group == owner) continue;
-    entry->is_settled = true;
-    return SetEntry(owner, std::move(entry));
-  }
-}
-
-void RelayTable::RelayFirstContact(GroupId group) {
-  if (first_write_count_ == kRelayedFirstWrites || view_.routes().size() < kMinGroupsOfLargeCluster)
+  context_.view.UnpackEntries(range, /*reverse=*/false);
+  for (const BucketDescriptor& sibling : context_.view.image().List(range, kSlotCount)) {
+    const Entry* entry = FindEntry(sibling.group);
+    if (entry == nullptr) continue;
+    Entry copy = *entry;
+    RenewEntry(owner) = std::move(copy);
     return;
-  ++first_write_count_;
-  if (FindEntry(group) != nullptr) return;
-  if (!first_contact_relay_) first_contact_relay_ = view_.ChooseContact(group, {});
-  runtime_.HitProbe("client.first_contact_relayed");
-  SetRelay(group, *first_contact_relay_);
-}
-
-void RelayTable::SetEntry(GroupId group, std::shared_ptr<Entry> entry) {
-  if (entries_.size() >= kMaxGroups) {
-    entries_.erase(absl::c_min_element(entries_, [](const auto& left, const auto& right) {
-      return left.second->expiry_time < right.second->expiry_time;
-    }));
   }
-  entries_[group] = std::move(entry);
 }
 
-void RelayTable::ReplaceRelays(GroupId group, std::vector<Peer> relays) {
-  std::shared_ptr<Entry> entry = FindEntry(group);
-  if (entry == nullptr) SetEntry(group, entry = std::make_shared<Entry>());
-  entry->relays = std::move(relays);
-  entry->expiry_time = runtime_.Now() + kMaxIdleTime;
+void RelayTable::RelayFirstContact(GroupId group, const Peer& leader, Duration timeout) {
+  if (context_.view.routes().size() < kMinGroupsOfLargeCluster) return;
+  const bool is_first_write = first_write_count_ < kRelayedFirstWrites;
+  if (is_first_write) ++first_write_count_;
+  if (FindEntry(group) != nullptr) return;
+  // Without TLS, a connection costs the servers less than one relayed write.
+  if (!is_first_write &&
+      (!context_.runtime.network().UsesTls() || TryAdmitConnection(leader, timeout)))
+    return;
+  if (!common_relay_) common_relay_ = context_.view.ChooseContact(GroupId{}, {});
+  context_.runtime.HitProbe(is_first_write ? "client.first_contact_relayed"
+                                           : "client.connection_postponed");
+  RenewEntry(group);
+}
+
+// A busy node answers a handshake late, so the rate of new connections follows the spare CPU time.
+bool RelayTable::TryAdmitConnection(const Peer& leader, Duration timeout) {
+  if (leader == connecting_leader_ || context_.transport->GetHandshakeTime(leader)) return true;
+  const TimePoint now = context_.runtime.Now();
+  if (now < connection_deadline_ && !context_.transport->GetHandshakeTime(connecting_leader_)) {
+    return false;
+  }
+  connecting_leader_ = leader;
+  connection_deadline_ = now + timeout;
+  return true;
+}
+
+void RelayTable::ReplaceRelay(const Peer& relay, const Peer& successor) {
+  if (common_relay_ == relay) common_relay_ = successor;
+  for (auto& [group, entry] : entries_) {
+    if (entry.assigned_relay == relay) entry.assigned_relay = successor;
+  }
 }
 
 void RelayTable::ReplaceFailedRelay(GroupId group, const Peer& peer) {
-  const std::shared_ptr<Entry> entry = FindEntry(group);
-  if (entry == nullptr) return;
-  if (first_contact_relay_ == peer) first_contact_relay_.reset();
-  entry->expiry_time = runtime_.Now() + kMaxIdleTime;
-  std::erase(entry->relays, peer);
-  if (entry->relays.empty()) entry->relays = {view_.ChooseContact(group, {.failed_peers = {peer}})};
+  const Peer* relay = FindRelay(group);
+  if (relay == nullptr) return;
+  const bool is_current = *relay == peer;
+  RenewEntry(group);
+  if (!is_current) return;
+  ReplaceRelay(peer,
+               context_.view.ChooseContact(group, {.failure_count = 1, .failed_peers = {peer}}));
 }
 
 }  // namespace rpstore::client

@@ -2,55 +2,56 @@
 
 #include <absl/container/btree_map.h>
 
-#include <memory>
-#include <span>
-#include <vector>
+#include <optional>
 
-#include "client/cluster_view.h"
+#include "client/context.h"
 
 namespace rpstore::client {
 
-// The relays that the leaders of hot groups have assigned to this client. Only a successful write,
-// or a long time without any, ends the relaying: a group that fails is the one that its clients
-// must not overload.
+// The groups whose small writes this client sends through a relay. They all use one "common relay",
+// unless a leader has assigned another. Only a successful write, or a long time without any, ends
+// the relaying: a group that fails is the one that its clients must not overload.
 class RelayTable {
  public:
-  RelayTable(Runtime& runtime, ClusterView& view) : runtime_(runtime), view_(view) {}
+  explicit RelayTable(Context& context) : context_(context) {}
 
-  // Returns nullptr if writes go straight to the leader of `group`.
+  // Returns nullptr if writes go straight to the leader of `group`. Valid until the next change.
   const Peer* FindRelay(GroupId group) const;
-  // In order of preference. Valid until the next change.
-  std::span<const Peer> ListRelays(GroupId group) const;
-  // Makes `peer` the only relay of `group`.
-  void SetRelay(GroupId group, const Peer& peer) { ReplaceRelays(group, {peer}); }
+  // Makes `group` use `relay` instead of the common one.
+  void AssignRelay(GroupId group, const Peer& relay);
   // `reply` answers a request that was addressed to `group`, and whose key `owner` now has.
-  void ApplyReply(GroupId group, GroupId owner, const wire::WriteReply& reply);
-  // If `owner`, the group of `key`, has no settled entry, gives it that of a sibling.
+  // `used_relay` is null unless that request was relayed.
+  void ApplyReply(GroupId group, GroupId owner, const Peer* used_relay,
+                  const wire::WriteReply& reply);
+  // If `owner`, the group of `key`, has no relay, gives it that of a sibling.
   void InheritSiblingRelay(GroupId owner, const std::string& key);
-  // Gives `group` a relay for one of the client's first writes. If thousands of clients start on a
-  // hot group at once, its leader could not even accept their connections. The reply names a
-  // lasting relay, or none.
-  void RelayFirstContact(GroupId group);
-  // Does nothing if `peer` is not a relay of `group`.
+  // Gives `group` the common relay if the next write should not open a connection to `leader`. The
+  // reply says whether the group keeps it. `timeout` is that of the write's attempt.
+  void RelayFirstContact(GroupId group, const Peer& leader, Duration timeout);
+  // Both apply to all groups that use `relay`, so that a failed one stalls only one write. Their
+  // arguments must not refer to the result of FindRelay.
+  void ReplaceRelay(const Peer& relay, const Peer& successor);
+  // Does nothing if `peer` is not the relay of `group`.
   void ReplaceFailedRelay(GroupId group, const Peer& peer);
 
  private:
   struct Entry {
-    std::vector<Peer> relays;  // Not empty.
+    std::optional<Peer> assigned_relay;
     TimePoint expiry_time;
-    bool is_settled = false;  // Whether it is shared already, or exclusive to one group.
   };
 
-  std::shared_ptr<Entry> FindEntry(GroupId group) const;
-  void SetEntry(GroupId group, std::shared_ptr<Entry> entry);
-  void ReplaceRelays(GroupId group, std::vector<Peer> relays);
+  const Entry* FindEntry(GroupId group) const;
+  // Adds the entry if it is missing, and postpones its expiry.
+  Entry& RenewEntry(GroupId group);
+  // Returns false if a connection to `leader` would be the second one with a pending handshake.
+  bool TryAdmitConnection(const Peer& leader, Duration timeout);
 
-  Runtime& runtime_;
-  ClusterView& view_;
-  // The siblings of a spread range share an entry, so that a failed relay stalls only one write.
-  absl::btree_map<GroupId, std::shared_ptr<Entry>> entries_;
+  Context& context_;
+  absl::btree_map<GroupId, Entry> entries_;
+  std::optional<Peer> common_relay_;  // Set unless `entries_` is empty.
   int first_write_count_ = 0;
-  std::optional<Peer> first_contact_relay_;
+  Peer connecting_leader_;
+  TimePoint connection_deadline_;
 };
 
 }  // namespace rpstore::client

@@ -181,7 +181,8 @@ void PendingRequests::ParseAnswer(const Request& request, const Result<Incoming>
   if (status.ok()) {
     caller_.RecordLatency(request.attempt, std::chrono::milliseconds(reply.retry_after_ms()));
     const GroupId owner = reply.header().has_adjustment() ? FindCurrentOwner(request) : group;
-    shared_.callers.relays.ApplyReply(group, owner, reply);
+    shared_.callers.relays.ApplyReply(group, owner, request.attempt.is_relayed ? &target : nullptr,
+                                      reply);
     return;
   }
   shared_.callers.relays.ReplaceFailedRelay(group, target);

@@ -28,12 +28,10 @@ constexpr std::size_t kBatchBytesOfAllRelays = std::size_t{384} << 10;
 constexpr std::uint32_t kBusyRelayPercent = 65;
 constexpr std::uint32_t kBusyMarginPercent = 15;
 constexpr std::uint64_t kRequestsPerMove = 16;
-constexpr std::uint32_t kSaturatedRelayPercent = 95;
-// A group needs relays above all three thresholds, and keeps them down to kHysteresis times these.
+// A group needs relays above all three thresholds.
 constexpr double kMinRequestsPerSecond = 600;
 constexpr double kMinRatioToMeanNode = 2;
 constexpr double kMinPendingRequests = 9;
-constexpr double kHysteresis = 0.7;
 
 }  // namespace
 
@@ -62,9 +60,7 @@ void RelaySelector::RecordRequest(GroupId group, std::uint64_t client_id, Reques
   // unless the members are the relays.
   const bool members_relay =
       placement::FindMember(traffic.relays, context_.membership.self().peer.id) != nullptr;
-  if (!members_relay && origin.relay != NodeId{} &&
-      origin.relay_busy_percent < kSaturatedRelayPercent &&
-      reply.codes(0) == ToInteger(StatusCode::kOk))
+  if (!members_relay && origin.relay != NodeId{} && reply.codes(0) == ToInteger(StatusCode::kOk))
     reply.clear_retry_after_ms();
   if (!traffic.relays.empty()) return AssignRelays(traffic, client_id, origin, reply);
   // A new leader or owner keeps its predecessor's relays until it has measured the traffic.
@@ -75,11 +71,13 @@ void RelaySelector::RecordRequest(GroupId group, std::uint64_t client_id, Reques
 void RelaySelector::AssignRelays(const GroupTraffic& traffic, std::uint64_t client_id,
                                  RequestOrigin origin, wire::WriteReply& reply) const {
   const std::vector<Peer>& relays = traffic.relays;
-  // A client keeps one relay for all siblings of a range, unless so many relays result that their
-  // batches are small.
-  const bool may_share = last_batch_times_.size() <= 2 * relays.size();
-  reply.set_keeps_relay(may_share && origin.relay != NodeId{});
-  if (reply.keeps_relay() || placement::FindMember(relays, origin.relay) != nullptr) {
+  // A client uses one relay for all groups, unless so many relays result that their batches are
+  // small. The common relay of a client that writes directly may be any node.
+  const bool is_relayed = origin.relay != NodeId{};
+  const std::size_t sender_count =
+      is_relayed ? last_batch_times_.size() : context_.membership.nodes().size();
+  const bool may_share = sender_count <= 2 * relays.size();
+  if (is_relayed && (may_share || placement::FindMember(relays, origin.relay) != nullptr)) {
     reply.set_keeps_relay(true);
     if (const Peer* target = SelectLessBusyRelay(relays, origin))
       ToWire(*target, *reply.add_relays());
@@ -92,19 +90,18 @@ void RelaySelector::AssignRelays(const GroupTraffic& traffic, std::uint64_t clie
     count = std::min(count, 1 + static_cast<std::size_t>(std::sqrt(traffic.pending_count)));
   }
   // The lowest bit of a client id is constant.
-  const Peer* first = &relays[(client_id >> 1) % count];
-  const Peer* second = &relays[(client_id >> 32) % count];
+  const Peer* relay = &relays[(client_id >> 1) % count];
   const NodeId self = context_.membership.self().peer.id;
-  if (first->id == self) return;
+  if (relay->id == self) return;
   // A client leaves a working relay only for another, but an overloaded leader cannot wait for a
   // ping.
-  if (!contacts_.contains(first->id)) {
-    if (origin.relay != NodeId{}) return reply.set_keeps_relay(true);
-    first = &relays[context_.runtime.random()() % count];
-    if (first->id == self) return;
+  if (!contacts_.contains(relay->id)) {
+    if (is_relayed) return reply.set_keeps_relay(true);
+    relay = &relays[context_.runtime.random()() % count];
+    if (relay->id == self) return;
   }
-  ToWire(*first, *reply.add_relays());
-  if (second != first && second->id != self) ToWire(*second, *reply.add_relays());
+  ToWire(*relay, *reply.add_relays());
+  reply.set_keeps_relay(may_share);
 }
 
 const Peer* RelaySelector::SelectLessBusyRelay(const std::vector<Peer>& relays,
@@ -140,11 +137,9 @@ std::size_t RelaySelector::GetMaxBatchBytes() const {
 bool RelaySelector::NeedsRelays(GroupId group, const GroupTraffic& traffic, Duration window) const {
   const bool is_relayed =
       !traffic.relays.empty() || 2 * traffic.relayed_count > traffic.request_count;
-  const double scale = is_relayed ? kHysteresis : 1;
-  // Relaying lowers the latency that the leader sees, which therefore needs a wider margin. The
+  // Relaying lowers the latency that the leader sees, which therefore needs a margin. The
   // gossiped mean lags by seconds, so after a general rise every group exceeds it.
-  return static_cast<double>(traffic.request_count) >=
-             scale * min_rate_ * Seconds(window).count() &&
+  return static_cast<double>(traffic.request_count) >= min_rate_ * Seconds(window).count() &&
          traffic.total_latency / Seconds(window) >= kMinPendingRequests / (is_relayed ? 3 : 1) &&
          (is_relayed || !HasTypicalWriteRate(context_.buckets, group));
 }

@@ -125,24 +125,11 @@ void WriteRedirector::RedirectWrite(SharedLookups::Query query, wire::WriteReque
     *reply.mutable_header() = std::move(*owner->mutable_header());
     reply.mutable_header()->set_forwards(1);
     SetRefusal(request, {StatusCode::kNotLeader, "redirected to the owner's leader"}, reply);
-    if (request.relay_group() != 0) {
-      OfferSpareRelay(GroupId{request.relay_group()}, reply);
-    } else if (owner->has_relay()) {
-      *reply.add_relays() = owner->relay();
-    }
+    if (request.relay_group() == 0 && owner->has_relay()) *reply.add_relays() = owner->relay();
+    reply.set_keeps_relay(true);
     context_.transport.Reply(token, reply, {});
   };
   lookups_.FindOwner(std::move(query), header, std::move(send_reply));
-}
-
-// The clients of a failing group change their relays. Left to choose, they would all pick the few
-// nodes that they know, which are the members of its siblings.
-void WriteRedirector::OfferSpareRelay(GroupId group, wire::WriteReply& reply) {
-  reply.set_keeps_relay(true);
-  const std::vector<const Peer*> delegates = lookups_.ListDelegates(group);
-  if (delegates.empty()) return;
-  ToWire(context_.membership.self().peer, *reply.add_relays());
-  ToWire(*delegates[context_.runtime.random()() % delegates.size()], *reply.add_relays());
 }
 
 // Unlike a forwarded write, a look-up can be repeated at another page holder if one is silent.

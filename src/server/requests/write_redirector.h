@@ -30,7 +30,6 @@ class WriteRedirector {
   // Refuses `request` with an IAM if this node knows a newer owner than the client does.
   bool TryRefuseMovedWrite(const wire::WriteRequest& request, ReplyToken token);
   void RedirectWrite(SharedLookups::Query query, wire::WriteRequest request, ReplyToken token);
-  void OfferSpareRelay(GroupId group, wire::WriteReply& reply);
   // For a relayed `request` whose group has an active leader that does not own its key.
   void RedirectMovedWrite(wire::WriteRequest request, ReplyToken token);
   // `on_reply` may be empty.

@@ -18,7 +18,6 @@ constexpr std::size_t kMaxBatchesInFlight = 2;
 constexpr Duration kSecondBatchDelay = std::chrono::milliseconds(25);
 // Below the timeout of a client's attempt, which would send the request again.
 constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(500);
-constexpr Duration kMaxBatchInterval = std::chrono::milliseconds(100);
 constexpr Duration kMaxLeaderSilence = std::chrono::milliseconds(200);
 constexpr Duration kBatchTimeout = std::chrono::seconds(5);
 constexpr Duration kLookupInterval = std::chrono::milliseconds(50);
@@ -43,12 +42,12 @@ bool WriteRelay::EnqueueRequest(const Incoming& incoming, const wire::WriteReque
   }
   PendingRequest pending{incoming,
                          request.mutations(0).key(),
-                         Epoch{request.header().epoch()},
+                         std::nullopt,
                          request.mutations_size(),
                          request.is_closed_loop(),
                          context_.runtime.Now()};
   // A range erasure follows one of its remaining slots, and not that of its key.
-  if (request.mutations(0).excluded_slots() != 0) pending.epoch = Epoch{UINT64_MAX};
+  if (request.mutations(0).excluded_slots() == 0) pending.epoch = Epoch{request.header().epoch()};
   if (TryRefuseMovedRequest(destination.first, pending)) return true;
   Queue& queue = queues_[destination];
   queue.requests.push_back(std::move(pending));
@@ -67,8 +66,9 @@ bool WriteRelay::EnqueueRequest(const Incoming& incoming, const wire::WriteReque
 }
 
 bool WriteRelay::TryRefuseMovedRequest(GroupId group, const PendingRequest& request) {
+  if (!request.epoch) return false;
   const BucketDescriptor* owner = image_.Find(request.key);
-  if (owner == nullptr || owner->group == group || owner->epoch <= request.epoch ||
+  if (owner == nullptr || owner->group == group || owner->epoch <= *request.epoch ||
       !context_.membership.groups().contains(owner->group)) {
     return false;
   }
@@ -213,9 +213,8 @@ void WriteRelay::FinishBatch(const Destination& destination, std::uint64_t batch
       result && result->ParseBody(replies_) && replies_.replies_size() == std::ssize(batch);
   const bool is_open_loop =
       2 * absl::c_count_if(batch, std::mem_fn(&PendingRequest::is_closed_loop)) < std::ssize(batch);
-  const std::chrono::microseconds interval(
-      is_answered && is_open_loop ? replies_.batch_interval_us() : 0);
-  queue.batch_interval = std::min<Duration>(interval, kMaxBatchInterval);
+  queue.batch_interval =
+      std::chrono::microseconds(is_answered && is_open_loop ? replies_.batch_interval_us() : 0);
   if (is_answered) {
     queue.max_batch_bytes = replies_.max_batch_bytes();
     ApplyAdjustments(destination.first, queue);

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "server/node_context.h"
@@ -31,7 +32,8 @@ class WriteRelay {
   struct PendingRequest {
     Incoming incoming;
     std::string key;  // Of the first mutation.
-    Epoch epoch{};    // Of the client's entry for `key`.
+    // Of the client's entry for `key`. Unset if the owner of `key` is not that of the request.
+    std::optional<Epoch> epoch;
     int mutation_count = 0;
     bool is_closed_loop = false;
     TimePoint enqueue_time;

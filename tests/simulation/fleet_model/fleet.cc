@@ -49,7 +49,8 @@ void Fleet::ApplyHardwareModel() {
   cluster_.world().network().SetConditions({.min_latency = microseconds(500),
                                             .max_latency = microseconds(1500),
                                             .extra_connect_delay = milliseconds(34),
-                                            .extra_delay_after_idle = milliseconds(34)});
+                                            .extra_delay_after_idle = milliseconds(34),
+                                            .uses_tls = options_.uses_tls});
   // Not the world's generator: two builds must get the same machines from one seed.
   workload::RandomStream random(options_.seed);
   for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
@@ -82,12 +83,13 @@ void Fleet::PauseServer(std::size_t index, Duration duration) {
 }
 
 std::vector<SimClient*> Fleet::AddClients(std::size_t count, const ClientOptions& options) {
+  const std::size_t seed_node_count = std::min(options_.seed_node_count, cluster_.node_count());
   std::vector<SimClient*> clients;
   while (clients.size() < count) {
     ClientOptions seeded = options;
     while (seeded.seeds.size() < kSeedsPerClient) {
       seeded.seeds.push_back(
-          cluster_.machine(cluster_.world().random()() % cluster_.node_count()).address());
+          cluster_.machine(cluster_.world().random()() % seed_node_count).address());
     }
     clients.push_back(&cluster_.AddClient(std::move(seeded)));
     clients.back()->machine().network_interface().SetBandwidth(kClientMegabitsPerSecond);

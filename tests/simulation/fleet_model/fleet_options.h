@@ -23,6 +23,7 @@ struct Surge {
 struct FleetOptions {
   std::uint64_t seed = 1;
   std::size_t server_count = 6;
+  std::size_t seed_node_count = 1000;
   double slowdown = 1;
   double speed_ratio = 2;
   double suspensions_per_second = 0;

@@ -104,8 +104,9 @@ void FleetReport::PrintSecond(int second_index, const RequestStatistics& second)
       second.inserts.GetQuantileMs(0.99), second.stored_bulk_records, second.failed_bulk_records,
       scans.count, scans.errors, scans.GetQuantileMs(0.5), scans.GetQuantileMs(0.99),
       increase.clients.messages, increase.clients.retries, increase.clients.forwards,
-      increase.relayed_request_count, increase.election_count, increase.handoff_count, get_busy_percent(cluster_.node_count() / 2),
-      get_busy_percent(0), get_backlog(most_delayed), most_delayed.index);
+      increase.relayed_request_count, increase.election_count, increase.handoff_count,
+      get_busy_percent(cluster_.node_count() / 2), get_busy_percent(0), get_backlog(most_delayed),
+      most_delayed.index);
   if (!server_messages_.empty()) {
     PrintServerMessages(most_delayed.index);
     if (increase.servers[0].index != most_delayed.index)

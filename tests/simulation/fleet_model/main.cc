@@ -20,6 +20,10 @@ void AddClusterOptions(CLI::App& command, FleetOptions& options) {
   command.add_option("--servers", options.server_count, "Number of servers")
       ->check(CLI::Range(3, 1000));
   command
+      .add_option("--seed-nodes", options.seed_node_count,
+                  "Most servers that clients have as seeds")
+      ->check(CLI::PositiveNumber);
+  command
       .add_option("--slowdown", options.slowdown, "Multiplies the CPU cost of packets and bytes")
       ->check(CLI::PositiveNumber);
   command.add_option("--speed-ratio", options.speed_ratio, "Of the fastest to the slowest server")

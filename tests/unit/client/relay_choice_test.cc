@@ -1,0 +1,134 @@
+// The nodes to which a client sends work that any node can do: its home node and its relays.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "client/rpc/relay_table.h"
+#include "routing/wire_conversion.h"
+#include "simulated_runtime/world.h"
+
+namespace rpstore::client {
+namespace {
+
+constexpr GroupId kFirstGroup{1};
+constexpr GroupId kSecondGroup{2};
+
+class RelayChoiceTest : public testing::Test {
+ protected:
+  RelayChoiceTest() {
+    for (int index = 0; index < 100; ++index) {
+      nodes_.push_back({NodeId{runtime_.random()()}, "node" + std::to_string(index) + ":7000"});
+    }
+  }
+
+  static wire::WriteReply MakeReply(const Peer& relay, bool keeps_relay) {
+    wire::WriteReply reply;
+    reply.add_codes(ToInteger(StatusCode::kOk));
+    ToWire(relay, *reply.add_relays());
+    reply.set_keeps_relay(keeps_relay);
+    return reply;
+  }
+
+  // Answers a direct write to `group`.
+  void OfferRelay(GroupId group, const Peer& relay, bool allows_common_relay) {
+    relays_.ApplyReply(group, group, /*used_relay=*/nullptr, MakeReply(relay, allows_common_relay));
+  }
+
+  Peer GetRelay(GroupId group) const {
+    const Peer* relay = relays_.FindRelay(group);
+    return relay == nullptr ? Peer{} : *relay;
+  }
+
+  Peer GetHomeNode() const { return context_.view.ChooseContact(GroupId{}, {}); }
+
+  SimulatedWorld world_{1};
+  Runtime& runtime_ = world_.AddMachine().StartProcess();
+  const ClientOptions options_{.seeds = {"seed0:7000", "seed1:7000", "seed2:7000"}};
+  Context context_{runtime_, options_};
+  RelayTable relays_{context_};
+  std::vector<Peer> nodes_;
+};
+
+TEST_F(RelayChoiceTest, HomeNodeOutlastsHedgesAndNewRouteTables) {
+  context_.view.SampleContacts(nodes_);
+  const Peer home = GetHomeNode();
+  const Peer second = context_.view.ChooseContact(GroupId{}, {.failed_peers = {home}});
+  EXPECT_NE(second, home);
+  std::shuffle(nodes_.begin(), nodes_.end(), runtime_.random());
+  context_.view.SampleContacts(nodes_);
+  EXPECT_EQ(GetHomeNode(), home);
+  EXPECT_EQ(context_.view.ChooseContact(GroupId{}, {.failed_peers = {home}}), second);
+}
+
+TEST_F(RelayChoiceTest, ClientDoesNotReturnToASilentHomeNode) {
+  context_.view.SampleContacts(nodes_);
+  const Peer silent_home = GetHomeNode();
+  context_.health.SuspectNode(silent_home, Suspicion::kSilent);
+  const Peer successor = GetHomeNode();
+  EXPECT_NE(successor, silent_home);
+  world_.RunFor(std::chrono::seconds(10));
+  EXPECT_EQ(GetHomeNode(), successor);
+}
+
+TEST_F(RelayChoiceTest, ClientsWithEqualSeedsAndTablesHaveDifferentHomeNodes) {
+  std::set<std::string> seeds;
+  std::set<std::string> homes;
+  for (int index = 0; index < 200; ++index) {
+    Context context(runtime_, options_);
+    seeds.insert(context.view.ChooseContact(GroupId{}, {}).address);
+    context.view.SampleContacts(nodes_);
+    homes.insert(context.view.ChooseContact(GroupId{}, {}).address);
+  }
+  EXPECT_EQ(seeds.size(), options_.seeds.size());
+  EXPECT_GT(homes.size(), 70);  // A uniform choice gives 87 on average.
+}
+
+TEST_F(RelayChoiceTest, ParallelLookupsGoToManyContacts) {
+  context_.view.SampleContacts(nodes_);
+  std::set<std::string> contacts;
+  for (int index = 0; index < 100; ++index) {
+    contacts.insert(context_.view.ChooseNode(GroupId{}, {}, /*rotation=*/0).address);
+  }
+  EXPECT_GT(contacts.size(), 10);
+}
+
+TEST_F(RelayChoiceTest, GroupsShareTheFirstOfferedRelay) {
+  OfferRelay(kFirstGroup, nodes_[0], /*allows_common_relay=*/true);
+  EXPECT_EQ(relays_.FindRelay(kSecondGroup), nullptr);
+  OfferRelay(kSecondGroup, nodes_[1], /*allows_common_relay=*/true);
+  EXPECT_EQ(GetRelay(kFirstGroup), nodes_[0]);
+  EXPECT_EQ(GetRelay(kSecondGroup), nodes_[0]);
+}
+
+TEST_F(RelayChoiceTest, AssignedRelayAppliesToOneGroup) {
+  OfferRelay(kFirstGroup, nodes_[0], /*allows_common_relay=*/true);
+  OfferRelay(kSecondGroup, nodes_[1], /*allows_common_relay=*/false);
+  EXPECT_EQ(GetRelay(kFirstGroup), nodes_[0]);
+  EXPECT_EQ(GetRelay(kSecondGroup), nodes_[1]);
+}
+
+TEST_F(RelayChoiceTest, LessBusyRelayReplacesTheUsedOneForAllGroups) {
+  OfferRelay(kFirstGroup, nodes_[0], /*allows_common_relay=*/true);
+  OfferRelay(kSecondGroup, nodes_[0], /*allows_common_relay=*/false);
+  const Peer used_relay = nodes_[0];
+  relays_.ApplyReply(kFirstGroup, kFirstGroup, &used_relay,
+                     MakeReply(nodes_[1], /*keeps_relay=*/true));
+  EXPECT_EQ(GetRelay(kFirstGroup), nodes_[1]);
+  EXPECT_EQ(GetRelay(kSecondGroup), nodes_[1]);
+}
+
+TEST_F(RelayChoiceTest, FailingRelaysAreReplacedByEveryContactInTurn) {
+  context_.view.SampleContacts(std::span(nodes_).first(5));
+  OfferRelay(kFirstGroup, nodes_[50], /*allows_common_relay=*/true);
+  OfferRelay(kSecondGroup, nodes_[51], /*allows_common_relay=*/true);
+  std::set<std::string> successors;
+  for (int index = 0; index < 5; ++index) {
+    relays_.ReplaceFailedRelay(kFirstGroup, GetRelay(kFirstGroup));
+    EXPECT_EQ(GetRelay(kSecondGroup), GetRelay(kFirstGroup));
+    successors.insert(GetRelay(kFirstGroup).address);
+  }
+  EXPECT_EQ(successors.size(), 5);
+}
+
+}  // namespace
+}  // namespace rpstore::client
