@@ -15,6 +15,7 @@ constexpr std::size_t kOffersPerMove = 3;
 // A target must stay below these fractions of the source, so that noise cannot move a range back.
 constexpr double kMaxTargetLoadFraction = 0.93;
 constexpr double kMaxTargetDataFraction = 0.9;
+constexpr double kMaxTargetUtilizationFraction = 0.85;
 // A move must remove this fraction of some node's load above the mean. Otherwise the node of an
 // indivisible hot tail would give away everything else for no noticeable gain.
 constexpr double kMinReliefFraction = 0.02;
@@ -92,6 +93,8 @@ std::optional<RangeOffer> MakeOffer(const LoadModel& model, const GroupLoad& sou
       model.FindMaximum(&LoadModel::GetGrowthRate, members, target.members);
   offer.source_node_data_bytes =
       model.FindMaximum(&LoadModel::GetDataBytes, members, target.members);
+  offer.source_node_utilization =
+      model.FindMaximum(&LoadModel::GetUtilization, members, target.members);
   if (!ShouldAcceptOffer(model, offer, {target})) return std::nullopt;
   return offer;
 }
@@ -179,17 +182,24 @@ bool ShouldAcceptOffer(const LoadModel& model, const RangeOffer& offer, const Gr
   const auto find_maximum = [&](auto getter) {
     return model.FindMaximum(getter, target.route.members, offer.source.members);
   };
-  const bool has_spare_load =
-      FindResultingLoad(model, ComputeLoadChanges(offer.source, target.route, offer.rates)) <
-      offer.max_node_load;
+  const LoadChanges changes = ComputeLoadChanges(offer.source, target.route, offer.rates);
+  const bool has_spare_load = FindResultingLoad(model, changes) < offer.max_node_load;
+  // A saturated node completes few requests, so by load alone the slowest looks like the best
+  // target.
+  const bool is_less_busy = std::ranges::none_of(changes, [&](const LoadChange& change) {
+    return change.load > 0 && model.IsBusy(change.node) &&
+           model.GetUtilization(change.node) >
+               kMaxTargetUtilizationFraction * offer.source_node_utilization;
+  });
   const bool has_less_data = find_maximum(&LoadModel::GetDataBytes) + offer.size_bytes <
                              kMaxTargetDataFraction * offer.source_node_data_bytes;
   switch (offer.reason) {
     case MoveReason::kRelieve:
+      return has_spare_load && is_less_busy;
     case MoveReason::kSpread:
       return has_spare_load;
     case MoveReason::kRotate:
-      return has_spare_load && has_less_data &&
+      return has_spare_load && is_less_busy && has_less_data &&
              find_maximum(&LoadModel::GetGrowthRate) < offer.source_node_growth_rate;
     case MoveReason::kRebalance:
       return has_less_data && target.size_bytes + offer.size_bytes < offer.source_size_bytes;

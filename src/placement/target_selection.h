@@ -24,6 +24,7 @@ struct RangeOffer {
   // The maxima over the source's members that are not members of the target.
   double source_node_growth_rate = 0;
   double source_node_data_bytes = 0;
+  double source_node_utilization = 0;
   // For kDivide: the groups among which the target divides the range further.
   std::vector<GroupId> subtree;
 };

@@ -26,6 +26,7 @@ wire::RangeOfferRequest EncodeOffer(const placement::RangeOffer& offer) {
   request.set_source_size_bytes(static_cast<std::uint64_t>(offer.source_size_bytes));
   request.set_source_node_growth_rate(offer.source_node_growth_rate);
   request.set_source_node_data_bytes(static_cast<std::uint64_t>(offer.source_node_data_bytes));
+  request.set_source_node_utilization(offer.source_node_utilization);
   for (const GroupId group : offer.subtree) request.add_subtree(ToInteger(group));
   return request;
 }
@@ -41,7 +42,8 @@ placement::RangeOffer DecodeOffer(const wire::RangeOfferRequest& request) {
       .max_node_load = request.max_node_load(),
       .source_size_bytes = static_cast<double>(request.source_size_bytes()),
       .source_node_growth_rate = request.source_node_growth_rate(),
-      .source_node_data_bytes = static_cast<double>(request.source_node_data_bytes())};
+      .source_node_data_bytes = static_cast<double>(request.source_node_data_bytes()),
+      .source_node_utilization = request.source_node_utilization()};
   for (const auto node : request.source_members()) offer.source.members.push_back({NodeId{node}});
   for (const auto group : request.subtree()) offer.subtree.push_back(GroupId{group});
   return offer;

@@ -113,6 +113,18 @@ TEST_F(BalanceTest, TargetRefusesIfItIsBusierThanItsSample) {
   EXPECT_FALSE(ShouldAcceptOffer(BuildModel(), offer, target));
 }
 
+TEST_F(BalanceTest, BusyTargetTakesAReliefOnlyIfItIsClearlyLessBusyButAlwaysASpread) {
+  AddLeaderWrites(1, 10000);
+  for (auto& [id, node] : cluster_.nodes) node.load.busy_percent = 100;
+  const GroupLoad target{*AddTarget({4, 5, 6})};
+  EXPECT_THAT(PlanMoves(MoveReason::kRelieve, {2000}), IsEmpty());
+  EXPECT_EQ(PlanMoves(MoveReason::kSpread, {2000}).size(), 1);
+  for (const std::uint64_t node : {4, 5, 6}) cluster_.GetNode(node).load.busy_percent = 80;
+  const RangeOffer offer = PlanMoves(MoveReason::kRelieve, {2000}).at(0).offers[0];
+  cluster_.GetNode(5).load.busy_percent = 90;
+  EXPECT_FALSE(ShouldAcceptOffer(BuildModel(), offer, target));
+}
+
 TEST_F(BalanceTest, FullMemberCausesRotationBeforeOldDataMoves) {
   source_.size_bytes = 2 * kGiB;
   cluster_.GetNode(1).load.data_bytes = 7 * kGiB;

@@ -13,11 +13,12 @@ using testing::ElementsAre;
 using testing::Field;
 using testing::IsEmpty;
 
-// Node 1 decides. All nodes are busy, so its transfers do not depend on chance.
+// Node 1 decides. It is busy, so its transfers do not depend on chance, and nodes 4 to 6 can take
+// its ranges.
 class DecisionTest : public testing::Test {
  protected:
   DecisionTest() {
-    for (auto& [id, node] : cluster_.nodes) node.load.busy_percent = 90;
+    for (auto& [id, node] : cluster_.nodes) node.load.busy_percent = id <= NodeId{3} ? 90 : 75;
     for (std::uint64_t node = 4; node <= 6; ++node) {
       cluster_.AddGroup(cluster_.ListPeers({node, 4 + node % 3, 4 + (node + 1) % 3}));
     }
