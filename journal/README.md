@@ -65,7 +65,8 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [hot-route-recovery](hot-route-recovery.md): Why a hot route stayed overloaded after a cold start.
 - [spread-policy](spread-policy.md): When to spread and gather a tail, and the relays that this needed.
 - [relays-or-more-groups](relays-or-more-groups.md): Whether hash slots make relays unnecessary.
-- [placement-under-saturation](placement-under-saturation.md): Three open problems of the balancer, and how to reproduce them.
+- [placement-one-balancer](placement-one-balancer.md): One decision for transfers, moves, spreads and gathers.
+- [placement-under-saturation](placement-under-saturation.md): Busy targets, slow spreads, and the remedies tried.
 
 ## Writes and overload
 
