@@ -163,6 +163,41 @@ TEST_F(UnreadableFileTest, RebuildAcceptsALostWalOnlyAfterItIsDeclaredLost) {
   ExpectIntactAfterHealing("new");
 }
 
+// Parameters: a substring of the paths of the lost files; whether the inventory is damaged too.
+class DeclaredLossTest : public UnreadableFileTest,
+                         public testing::WithParamInterface<std::tuple<std::string, bool>> {};
+
+TEST_P(DeclaredLossTest, NodeFormsNoQuorumWithAStalePeer) {
+  const auto& [path_substring, is_inventory_damaged] = GetParam();
+  cluster_.machine(2).Crash();
+  ASSERT_TRUE(client_.Put("key", "new").ok());
+  cluster_.machine(0).Crash();
+  cluster_.machine(1).Crash();
+  SimulatedDisk& disk = cluster_.machine(0).disk();
+  std::vector<std::string> paths = disk.ListFiles(path_substring);
+  ASSERT_FALSE(paths.empty());
+  for (const std::string& path : paths) disk.Remove(path);
+  if (is_inventory_damaged) {
+    ASSERT_TRUE(disk.FlipRandomBit("/inventory"));
+    RestoreFilesAndConfirm(disk);
+    if (path_substring == ".wal") paths = {"/data/wal/0000000000000000.wal"};
+  }
+  for (const std::string& path : paths)
+    ASSERT_TRUE(disk.OpenFile(path, OpenMode::kCreateOrTruncate));
+  ASSERT_EQ(cluster_.StartNode(0).ToString(), "ok");
+  ASSERT_TRUE(cluster_.StartNode(2).ok());
+  cluster_.world().RunFor(10s);
+  const Result<std::string> value = client_.Get("key");
+  ASSERT_FALSE(value.has_value()) << *value;
+  EXPECT_EQ(value.error().code(), StatusCode::kUnavailable);
+  EXPECT_FALSE(client_.Put("other", "value").ok());
+  EXPECT_THAT(cluster_.ListRunningNodes(), testing::SizeIs(2));
+  ExpectIntactAfterHealing("new");
+}
+
+INSTANTIATE_TEST_SUITE_P(FileKinds, DeclaredLossTest,
+                         testing::Combine(testing::Values("/checkpoint", ".wal"), testing::Bool()));
+
 TEST_F(UnreadableFileTest, FailureToOpenSegmentsMarksNoReplicaAsDamaged) {
   RestartAllNodes([](SimulatedDisk& disk) { disk.InjectErrors({".seg", FileOperation::kOpen}); });
   cluster_.world().RunFor(5s);
