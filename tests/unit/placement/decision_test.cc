@@ -125,6 +125,31 @@ TEST_F(DecisionTest, TransferOverloadsNoFollowerAndAbortsNoMove) {
   EXPECT_EQ(WaitForActions().transfers.at(0).group, groups_[1].load.route.group);
 }
 
+TEST_F(DecisionTest, TransferNeedsATargetWithFewerLeaderships) {
+  DisableRangeMoves();
+  AddLedGroup(1000);
+  AddLeaderWrites(1, 1500);
+  cluster_.AddGroup(cluster_.ListPeers({2, 4, 5}));
+  cluster_.AddGroup(cluster_.ListPeers({3, 4, 5}));
+  EXPECT_THAT(WaitForActions().transfers, IsEmpty());
+  AddLedGroup(0);
+  EXPECT_THAT(WaitForActions().transfers, testing::SizeIs(1));
+}
+
+TEST_F(DecisionTest, ExcessLoadWithinTheNoiseMovesNoLeadership) {
+  DisableRangeMoves();
+  AddLedGroup(1);
+  AddLedGroup(12);
+  for (const std::uint64_t node : {2, 3}) {
+    cluster_.AddGroup(cluster_.ListPeers({node, 4, 5}));
+    AddLeaderWrites(node, 7);
+  }
+  EXPECT_THAT(WaitForActions().transfers, IsEmpty());
+  AddLeaderWrites(1, 117);
+  for (const std::uint64_t node : {2, 3}) AddLeaderWrites(node, 63);
+  EXPECT_THAT(WaitForActions().transfers, testing::SizeIs(1));
+}
+
 TEST_F(DecisionTest, OverloadMovesALeadershipAfterAChangeAndOtherwiseRanges) {
   for (std::uint64_t node = 2; node <= 6; ++node) AddLeaderWrites(node, 1100);
   for (int index = 0; index < 3; ++index) AddLedGroup(1000);
