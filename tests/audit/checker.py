@@ -41,7 +41,7 @@ def select_failover_operations(operations: Sequence[Operation],
                                single_failures: Sequence[Interval]) -> list[Operation]:
     """Returns those that must fail over. An HTTP request cannot: it is tied to one node."""
     return [operation for operation in operations
-            if operation.client.startswith(("python-5s", "cli-5s"))
+            if operation.client.startswith(("python-5s", "asyncio-5s", "cli-5s"))
             and any(start < operation.start < end for start, end in single_failures)]
 
 

@@ -26,7 +26,8 @@ def detect_stalls(stop_event: Event) -> Iterator[Interval]:
 def list_overruns(operations: Iterable[Operation]) -> list[tuple[float, Operation]]:
     """Returns each call that outlasted its timeout, with the excess in seconds."""
     calls = {(operation.client, operation.start): operation for operation in operations
-             if operation.kind in _KINDS_WITH_DEADLINE and operation.client.startswith("python-")}
+             if operation.kind in _KINDS_WITH_DEADLINE
+             and operation.client.startswith(("python-", "asyncio-"))}
     overruns = [(call.end - call.start - parse_client_name(call.client).timeout_seconds, call)
                 for call in calls.values()]
     return [(seconds, call) for seconds, call in overruns if seconds > 0]

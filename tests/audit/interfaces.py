@@ -1,10 +1,11 @@
 """The Python, HTTP and command-line interfaces, behind one protocol."""
 
+import asyncio
 import http.client
 import json
 import random
 import subprocess
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from typing import Any, NamedTuple, Protocol
 from urllib.parse import urlencode
@@ -52,11 +53,39 @@ class Interface(Protocol):
         """Only Python has a separate method for `stream`."""
 
 
+class BlockingAsyncClient:
+    """Has the methods of `rpstore.Client`, and runs those of an `rpstore.AsyncClient`."""
+
+    def __init__(self, seeds: str, timeout: float) -> None:
+        self._client = rpstore.AsyncClient(seeds, timeout=timeout)
+        self._loop = asyncio.new_event_loop()
+
+    def __del__(self) -> None:
+        self._loop.close()
+
+    def __getattr__(self, name: str) -> Callable[..., Any]:
+        return lambda *arguments, **options: self._loop.run_until_complete(
+            getattr(self._client, name)(*arguments, **options))
+
+    def scan_stream(self, *arguments: Any, **options: Any) -> Iterator[rpstore.Record]:
+        records: list[rpstore.Record] = []
+
+        async def collect_records() -> None:
+            async for record in self._client.scan_stream(*arguments, **options):
+                records.append(record)
+
+        try:
+            self._loop.run_until_complete(collect_records())
+        finally:
+            yield from records  # A failed stream raises its error after these.
+
+
 class PythonInterface:
     max_batch_size = 20
 
-    def __init__(self, seeds: str, timeout_seconds: float, generator: random.Random) -> None:
-        self._open_client = lambda: rpstore.Client(seeds, timeout=timeout_seconds)
+    def __init__(self, seeds: str, timeout_seconds: float, generator: random.Random,
+                 client_class: Callable[..., Any]) -> None:
+        self._open_client = lambda: client_class(seeds, timeout=timeout_seconds)
         self._client = self._open_client()
         self._generator = generator
 

@@ -10,14 +10,19 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from threading import Event
 
+import rpstore
+
 from audit.deadlines import detect_stalls
 from audit.history import FIRST_KEY, SPREAD_ROUTES, ClientName, Write
-from audit.interfaces import CommandLineInterface, HttpInterface, Interface, PythonInterface
+from audit.interfaces import (
+    BlockingAsyncClient, CommandLineInterface, HttpInterface, Interface, PythonInterface,
+)
 from audit.record_check import load_operations
 from audit.route_client import RouteClient
 
 _MEAN_THINK_SECONDS = 0.01
 _HOT_BATCH_SIZE = 100
+_PYTHON_CLIENT_CLASSES = {"python": rpstore.Client, "asyncio": BlockingAsyncClient}
 
 
 def _list_clients(workload: str, *python_timeouts_seconds: float,
@@ -29,12 +34,13 @@ def _list_clients(workload: str, *python_timeouts_seconds: float,
 # A short timeout makes a client give up while its request is in flight.
 _CLIENT_SETS = {
     "mixed": [*_list_clients("mixed", 5, 5, 5, 1, 0.3, 0.05, others=("cli", "http")),
-              *_list_clients("reads", 5, others=("http",)), *_list_clients("writes", 0.05)],
+              *_list_clients("reads", 5, others=("http",)), *_list_clients("writes", 0.05),
+              ("asyncio", 5, "mixed"), ("asyncio", 0.3, "mixed")],
     "without-python": _list_clients("mixed", others=("cli", "http") * 4),
     "without-http": _list_clients("mixed", 5, 5, others=("cli",) * 3),
     "bulk": _list_clients("bulk", 5),
     "wide": [*_list_clients("wide", 5, 0.3, others=("cli", "http", "http")),
-             *_list_clients("bursts", 5, 0.3)],
+             *_list_clients("bursts", 5, 0.3), ("asyncio", 5, "wide")],
     "tail": _list_clients("tail", 5, 5, 1, 0.3, 0.05, others=("http", "http")),
     "spread": _list_clients("spread", 5, 5, 0.3, 0.05, others=("cli", "http")),
     "hot": _list_clients("hot", *[5] * 10),
@@ -54,8 +60,8 @@ def _run_client(options: argparse.Namespace, name: ClientName, workload: str,
                 stop_event: Event) -> None:
     generator = random.Random(f"{options.seed} {name}")
     interface: Interface
-    if name.interface == "python":
-        interface = PythonInterface(options.seeds, name.timeout_seconds, generator)
+    if client_class := _PYTHON_CLIENT_CLASSES.get(name.interface):
+        interface = PythonInterface(options.seeds, name.timeout_seconds, generator, client_class)
     elif name.interface == "http":
         interface = HttpInterface(options.http.split(","), generator)
     else:
