@@ -73,7 +73,7 @@ is about 25. The sections of the table are different builds of the other compone
 | A start at 1 s per second, then a proportional decrease; a share of 1,000 | 92 / 92 | 126 / 142 |
 | The same with 250 | 94 / 74 | 90 / 110 |
 | *Fourth build:* that start, ended by a shrinking queue, then the old rule; 250 | 131 / 142 | 131 / 207 |
-| **The same with 1,000 (design B, chosen)** | 116 / 97 | 126 / 176 |
+| The same with 1,000 (design B, chosen at first) | 116 / 97 | 126 / 176 |
 | *Fifth build:* design B | 128 / 136 | 139 / 180 |
 
 Design A ran on 60 contended VMs, once, together with changes to the client and the relays:
@@ -94,14 +94,53 @@ It has the fewest constants, and was rejected for two reasons:
 **Neither design meets the factor of two.** The slowest scans are those of the first second, before any feedback has acted, and a tenth of the scans decide a p99.
 A limit would have to be in place before the surge.
 
+### Pacing a sustainable load
+
+Design B paced `bench/full_load.py`, whose 16 nodes are 85% busy without any overload. At 19,000 requests/s per node, 64 queued requests are a delay of 3 ms, and one
+read in a hundred waits over 20 ms. Both entry conditions thus held at the normal load, and the start then raised `retry_after` by a second per second.
+Three changes followed: pacing starts only above the delay target, a read counts as delayed from 50 ms, which is the scans' target, and the start is deleted.
+
+| Idle 32-core machines, three runs | Paced replies in 12 s | Insert p99, ms | Scan p99 of the largest class, ms |
+|---|---|---|---|
+| Design B | 368,000; 853,000; 1,169,000 | 1,090; 987; 1,619 | 68; 53; 83 |
+| 0.4.0, alternating with it | | 145; 80; 319 | 42; 23; 35 |
+| **The three changes**, and [longer rounds](replication-rounds.md#full-rounds) | 42,000; 32,000; 70,000 | 374; 332; 367 | 48; 39; 45 |
+| That, with a delay target of 50 ms, and 25 for credits | 0 | 438; 367; 1,027 | 59; 41; 64 |
+| 0.4.0, alternating with these two | | 75; 126; 136 | 29; 36; 32 |
+
+**Wrong guess: that pacing was the whole regression.** Without any paced reply, insert p99 is still about three times that of 0.4.0. The servers and the load generator use
+7 to 9% more CPU time, and both are close to saturation. A profile of unbatched inserts has no single cause. Its largest increases are `recvmsg`, which
+the kernel's timestamp needs, and the look-ups in the deduplication table, each about 1% of the server's time.
+
+The changes one at a time, in the model's `overload-small`. Scan p99 of the two smallest classes, and its range over the single seconds from the fifth of the surge to the tenth:
+
+| Rule | Seed 1 | Seed 2 | Seconds 5 to 10 |
+|---|---|---|---|
+| Design B | 128 / 136 | 139 / 180 | 22 to 75 |
+| Entry only above the delay target | 128 / 136 | 139 / 180 | |
+| No start | 131 / 136 | 139 / 153 | |
+| Both, and reads are delayed from 50 ms | 131 / 136 | 139 / 153 | 21 to 80 |
+| That, with a delay target of 50 ms | 134 / 207 | 145 / 195 | 24 to 82 |
+| Design B without any busy target | 134 / 191 | 128 / 183 | 58 to 124 |
+
+The start did help the third class, whose p99 is about its slowest of 100 scans: 228 and 232 ms with it, 332 and 312 without. With 0.4.0's one-machine figures
+at stake, that was not enough to keep it. In eight seeds of `busiest-route-small`, the old rules failed 53,000 inserts and the new ones 45,000. The median of the second class's p99 was
+279 and 226 ms, with a range of 60 to 1,070 between seeds. Two seeds alone had suggested a regression.
+
 ### Which rules can be deleted
 
-The aim was 18 constants on a node. A strict count gave 44 rather than the 38 that were documented, and 41 remain.
+The aim was 18 constants on a node. A strict count gave 44 rather than the 38 that were documented, and 39 remain. The aim is missed: most of the others are bounds on memory, or have a gain below.
 
 | Deleted rule | Result | Decision |
 |---|---|---|
 | A second of overload before the busy target applies | No loss (the table above) | Deleted |
 | Bulk writes yield to paced small ones; the limit halves when it yields; a separate period of 32 ms; separate sample periods for delay and busy fraction | Not measured singly. The saturation tests pass | Deleted |
+| The start of pacing at a second per second (two constants) | Above | Deleted |
+| The size of a full round | [Fewer syncs](replication-rounds.md#full-rounds) | Deleted |
+| The slow growth of the credit limit while it yields | Scan p99 of the smallest classes beside four loaders in the model: 54/51 and 25/43 ms without it, 38/78 and 37/70 with it | Deleted |
+| One delay target for writes and reads | It paced a sustainable load (above) | A constant was added |
+| The busy target | Scan p99 late in a surge doubles (above) | Kept |
+| No accelerating decrease above 56% busy | No difference in the fleet model, but the queueing model oscillates: 9,700 requests/s and a queue of 80 to 120 ms, for a target of 7,500 | Kept |
 | The accelerating decrease of `retry_after` | Mean queue of 73 to 109 ms with 5,000 clients, against under 40 | Kept |
 | The base latency's gain of 1/8 | The credit limit does not stay at its minimum under a standing queue | Kept |
 | The entry at 64 queued requests | Faster in a surge (above); stalls and slow disks were not measured | Kept |
@@ -130,16 +169,17 @@ became 32 ms, because a VM is saturated at 30 MB/s of traffic, and a leader send
 
 ### Yielding only to delayed reads
 
-A busy node used to limit its writes whenever it had any scan. It now does so only after a scan has waited over 20 ms for the loop and its barrier. Local runs of
+For a while, a busy node limited its bulk writes not whenever it had any scan, but only after a scan had waited over 20 ms for the loop and its barrier. Local runs of
 `bench/import_interference.py --records 1000000 --seconds 8`, of which the second row ran beside a test suite:
 
 | Rule | Scan p99 alone | Beside the import | Imported records/s |
 |---|---|---|---|
 | Any scan | 3/5/7/10 | 7/7/13/12 | 208,000 |
-| **A delayed scan** | 8/9/29/14 | 19/20/39/50 | 306,000 |
+| A delayed scan | 8/9/29/14 | 19/20/39/50 | 306,000 |
 | The same, again | 2/3/5/7 | 18/20/28/57 | 503,000 |
 
-This trades scan latency for throughput, and takes the largest class to or past its target of 50 ms. Its effect on the insert p99 of the whole load was not measured.
+That took the largest class to or past its target of 50 ms, so **bulk writes yield to any scan again**. Only small writes, which have a latency target of their own, wait for a delayed one.
+The import's cost to the scans had been blamed on the larger credits of the same commit. [The one-machine results](one-machine-results.md#against-050) have the final figures.
 
 ### 256 loaders
 
@@ -152,8 +192,19 @@ credits helps a leader whose queue exceeds its rate times the timeout, so we tri
 | 20 ms | 183,300 | 45,700 |
 | And always a quarter of the limit | 197,800 | 46,800 |
 
-On 60 VMs, design A's build had such quarters at 10 ms. It stored 50 million records in 33 s and resent 538,000, against 26 s and 121,000. The cause was not isolated, and the
-quarters are still in place: dividing the limit again is the first thing to try. What remains is to move ranges away from leaders with many waiting bytes, which the busy fraction does not distinguish from other busy ones.
+On 60 VMs, design A's build had such quarters at 10 ms. It stored 50 million records in 33 s and resent 538,000, against 26 s and 121,000. The cause was not isolated. A later build, with 256 loaders on limited links, seed 1:
+
+| Credits | 3 servers; share of what four loaders store | 12 servers; the same | Unknown outcomes on 12 |
+|---|---|---|---|
+| Quarters, 10 ms | 45,800; 92% | 201,100; 140% | 898 |
+| **Divided, 10 ms** | 46,200; 93% | 205,600; 144% | 0 |
+| Quarters, 20 ms | 47,500; 91% | 210,300; 146% | 150 |
+| Divided, 20 ms | 47,200; 90% | 213,600; 149% | 0 |
+
+The differences are small, and the VMs favoured dividing, so the limit is divided again. A target of 20 ms would leave small writes no margin below their own. Up to 18,000 records on 12 servers also end as `unavailable`. In every row
+records expire unsent as `overloaded`, even with four loaders: 256 loaders keep 1.15 million pending, which three such servers need 25 s to store, and the timeout is 2 s.
+
+What remains is to move ranges away from leaders with many waiting bytes, which the busy fraction does not distinguish from other busy ones.
 
 ### Unused credits
 

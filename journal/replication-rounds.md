@@ -138,3 +138,19 @@ Packet sharing began at 64 pending calls on a connection. A client now combines 
 
 With 2,000 closed-loop writers on three saturated nodes, syncs rose from 5 to 16 per 1,000 inserts. Their rounds now wait for half of a round's latency plus the loop's
 queue delay, instead of 1 ms. That left this case unchanged (27 and 29 µs per insert, against 26.5 and 28.4 for 0.4.0), and took batches of 100 from 8.4 to 9.6 syncs per 1,000 records to 5.2 to 5.7.
+
+## Full rounds
+
+A round of 28 KiB used to count as closed-loop, so that a write of the smallest credit did not wait. But 19,000 small inserts a second reach that size in 6 ms, so a node
+under the whole load made about 330 syncs a second. Now only a request of over 4 KiB shortens a round, and it makes about 125. `bench/full_load.py` on an idle
+32-core machine, alternately:
+
+| | Server cores | Insert p99, ms | Scan p99 of the largest class, ms |
+|---|---|---|---|
+| 28 KiB | 13.7, 14.4, 13.8, 13.8 | 614, 1,467, 257, 346 | 53, 78, 45, 50 |
+| **A large request** | 13.6, 14.1, 12.7, 13.2 | 1,382, 930, 524, 438 | 68, 62, 51, 47 |
+
+It saves 4% of the CPU time and a constant. Inserts wait longer for their round, and their p99 was higher in three of the four pairs. The load generator was saturated in the first two pairs, and its clients
+refused 13,000 to 25,000 inserts in three of those four runs. In eight seeds of the fleet model's `busiest-route-small`, 45,000 inserts failed with it and 49,000 without.
+
+Two or three times the interval for closed-loop rounds showed no gain: 29 to 40 µs per unbatched insert, and a lower rate of batches.
