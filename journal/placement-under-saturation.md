@@ -44,9 +44,9 @@ number of groups, the source handed off blocks of the final size one after anoth
 | A cut 2 s ahead instead of 1 s | 401; 0; 4,639 | |
 | All three | 19; 32,962; 13,926 | |
 
-A trace of the 27,092 showed another cause. The busiest tail's spread was offered about 2 s after the start, but the target's leader
+A trace of the 27,092 showed another cause. The busiest tail's spread was accepted 1.5 s after the start, but the target's leader
 was 100% busy with a queue of 700 ms. Each step of the handoff waited there, and the range froze only after 6 s. The
-target had accepted because its counted load was far below the source's. Work as a relay is not counted.
+target had accepted because its counted load was far below the source's. We suspect its work as a relay, which is not counted.
 
 So we let busy targets refuse spreads too. That helps where idle targets exist, but in an overloaded cluster a spread to a busy target seems better than none.
 
