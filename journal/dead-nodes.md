@@ -64,6 +64,11 @@ the live group. Refusing the confirmation while another leader exists was not en
 members as learners, and they discarded their logs. The command now starts no recovery while two other hosts
 are silent. The confirmation would have waited for them anyway.
 
+One silent host is enough if the survivor has missed a replacement. In seed 61000463 of 1e7b655, a group went from ABC to ABD while B was down, and received
+a range. A was wiped and D paused. The command, naming only A, chose B, which let C rejoin with an empty log and won its vote. D later deleted the only copy of that range.
+The operator had accepted a loss, but this one was avoidable: without the replacement, B would have waited for its other survivor. Checking the newest route in gossip
+for silent voters would fail after a restart, which erases it. The command now tolerates no silent host if a survivor lists a running node that has no current replica.
+
 ## The route of a recovered group
 
 A route's version is the log index of its configuration. A survivor that had missed a membership change

@@ -222,7 +222,22 @@ TEST_P(DeadNodeTest, RouteOfARecoveredGroupSupersedesOneThatItsSurvivorMissed) {
   EXPECT_EQ(client_.Administer("status").value()["groups_under_replicated"], 0);
 }
 
-using FormerMemberTest = DeadNodeTest;
+class FormerMemberTest : public DeadNodeTest {
+ protected:
+  // Replaces the second node of the pair while the third member is cut off.
+  void ReplaceMemberUnnoticed() {
+    world_.network().IsolateMachine(cluster_.machine(third_));
+    std::size_t successor = 0;
+    while (successor == third_ || absl::c_linear_search(pair_, successor)) ++successor;
+    const Peer replacement = cluster_.node(successor)->context().membership.self().peer;
+    Replica& leader = cluster_.FindLeader(kKey)->replica();
+    ASSERT_TRUE(leader.ReplaceMember(cluster_.node_id(pair_[1]), replacement).ok());
+    ASSERT_TRUE(world_.RunUntil([this, group = leader.group()] {
+      return cluster_.node(pair_[1])->context().groups.FindReplica(group) == nullptr;
+    }));
+    pair_[1] = successor;
+  }
+};
 
 TEST_P(FormerMemberTest, DoesNotRecoverTheGroupASecondTime) {
   // The third member is replaced while it is down, so it still takes the pair for its only peers.
@@ -261,21 +276,28 @@ TEST_P(FormerMemberTest, DoesNotRecoverTheGroupASecondTime) {
 }
 
 TEST_P(FormerMemberTest, RejoinsASurvivorThatMissedItsReplacement) {
-  world_.network().IsolateMachine(cluster_.machine(third_));
-  std::size_t successor = 0;
-  while (successor == third_ || absl::c_linear_search(pair_, successor)) ++successor;
-  const Peer replacement = cluster_.node(successor)->context().membership.self().peer;
-  Replica& leader = cluster_.FindLeader(kKey)->replica();
-  ASSERT_TRUE(leader.ReplaceMember(cluster_.node_id(pair_[1]), replacement).ok());
-  ASSERT_TRUE(world_.RunUntil([this, group = leader.group()] {
-    return cluster_.node(pair_[1])->context().groups.FindReplica(group) == nullptr;
-  }));
-  pair_[1] = successor;
+  ASSERT_NO_FATAL_FAILURE(ReplaceMemberUnnoticed());
   for (const std::size_t node : pair_) cluster_.DestroyNode(node);
   world_.network().HealAllLinks();
   RecoverWithoutPair();
   EXPECT_GT(world_.GetProbeCount("group.former_member_rejoins"), 0);
   EXPECT_EQ(cluster_.WaitUntilFullyReplicated().ToString(), "ok");
+}
+
+TEST_P(FormerMemberTest, DoesNotRejoinWhileItsSuccessorIsOnlySilent) {
+  ASSERT_NO_FATAL_FAILURE(ReplaceMemberUnnoticed());
+  ASSERT_TRUE(client_.Put(kKey, "new").ok());
+  cluster_.DestroyNode(pair_[0]);
+  cluster_.machine(pair_[1]).Pause();
+  world_.network().HealAllLinks();
+  world_.RunFor(10s);
+  EXPECT_TRUE(
+      RemoveDead({pair_[0]}, /*accept_data_loss=*/true).value().contains("recovery_waits_for"));
+  world_.RunFor(20s);
+  cluster_.machine(pair_[1]).Resume();
+  world_.RunFor(20s);
+  EXPECT_EQ(world_.GetProbeCount("group.former_member_rejoins"), 0);
+  EXPECT_EQ(client_.Get(kKey).value_or("failed"), "new");
 }
 
 TEST_P(FormerMemberTest, ServesNothingBesideACurrentQuorumThatTheCommandCouldNotSee) {

@@ -114,6 +114,21 @@ bool HasGroupAtRisk(const ClusterSurvey& survey, const NodeSet& dead_nodes) {
                      [](const GroupSurvey* group) { return IsAtRisk(*group); });
 }
 
+// Returns whether a forced recovery would need the vote of a running node that has left the group.
+// Its successor may then be any silent host, and hold the only copy of the writes since.
+bool NeedsFormerMember(const ClusterSurvey& survey, const NodeSet& dead_nodes) {
+  return absl::c_any_of(FindGroupsOn(survey, dead_nodes), [&](const GroupSurvey* group) {
+    const wire::ReplicaReport* survivor = group->FindReplica(group->recovery_node);
+    const auto has_left = [&](const wire::Member& member) {
+      const NodeId node{member.node()};
+      return survey.reports.contains(node) && group->FindReplica(node) == nullptr;
+    };
+    return survivor != nullptr && IsAtRisk(*group) &&
+           (absl::c_any_of(survivor->route().members(), has_left) ||
+            absl::c_any_of(survivor->latest_voters(), has_left));
+  });
+}
+
 // A node that gossip has forgotten may belong to a group that no running node knows. While a range
 // is withheld, so may any host that the confirmation waits for, and its copy may be the newer one.
 bool MayEndUnknownGroup(const Membership& membership, const ClusterSurvey& survey,
@@ -196,7 +211,8 @@ void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& 
       HasGroupAtRisk(survey, nodes) || MayEndUnknownGroup(membership, survey, nodes);
   // Two silent hosts may be a group's current quorum, and the reachable replica a former member.
   const auto silent_hosts = ListSilentHosts(membership, survey, nodes);
-  const bool is_postponed = silent_hosts.size() > 1 && risks_data_loss;
+  const std::size_t max_silent_host_count = NeedsFormerMember(survey, nodes) ? 0 : 1;
+  const bool is_postponed = silent_hosts.size() > max_silent_host_count && risks_data_loss;
   wire::SaveRemovalRequest request =
       DescribeRemoval(survey, nodes, accept_data_loss && !is_postponed);
   std::vector<NodeInfo> departed_nodes;
