@@ -20,12 +20,12 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [read-barrier](read-barrier.md): Linearizable reads while a leader fails.
 - [replication-rounds](replication-rounds.md): How a leader batches log entries and syncs.
 - [failover](failover.md): What a write waits for when a leader fails.
-- [zone-loss](zone-loss.md): What the fleet model shows when a zone fails, and the untested causes.
+- [zone-loss](zone-loss.md): The failed inserts after a zone was lost, which the fleet model does not reproduce.
 - [one-failure](one-failure.md): Requests that failed although only one node had.
 - [missing-files](missing-files.md): Data loss after a start with a missing or unreadable file, and the file inventory.
 - [full-disks](full-disks.md): A full disk on a follower.
 - [dead-nodes](dead-nodes.md): Removed nodes that restart, and rollbacks during their removal.
-- [forced-recovery-ownership](forced-recovery-ownership.md): One owner per key after a forced recovery.
+- [forced-recovery-ownership](forced-recovery-ownership.md): One owner per key after a forced recovery and `repair`.
 - [orphaned-routes](orphaned-routes.md): Gossiped groups that have no replica left.
 
 ## Buckets
@@ -78,6 +78,8 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [load-control](load-control.md): Pacing and credits on the server.
 - [client-flow-control](client-flow-control.md): Queues per group, credits and the retry budget in the client.
 - [write-rule-ablation](write-rule-ablation.md): What each write rule of the client gains, late replies, and a saturated I/O thread.
+- [batch-admission](batch-admission.md): Why write batches overran their timeouts, and the bound on an I/O thread's pending mutations.
+- [overload-cases](overload-cases.md): The loads that broke 0.4.0 on one machine, repeated, with the test of each.
 
 ## Scans
 
@@ -88,7 +90,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [scan-timeline](scan-timeline.md): The steps and wake-ups of one scan.
 - [scan-breakdown](scan-breakdown.md): Reporting a scan's latency by phase.
 - [large-scans](large-scans.md): The slowest scans of 50,000 records.
-- [slow-machines](slow-machines.md): Why hedges did not hide one slow machine.
+- [slow-machines](slow-machines.md): Why hedges did not hide one slow machine; the log exchange, its model and two stale reads.
 - [scan-variants](scan-variants.md): Codecs and transfer strategies on separate machines.
 - [wide-scans](wide-scans.md): Scans of hundreds of groups.
 - [hot-tail-scans](hot-tail-scans.md): Scans that meet a split or a move.
@@ -97,10 +99,8 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 
 - [import-export](import-export.md): Import, export, backup and restore.
 - [misread-input](misread-input.md): CSV, times and bounds that gave a wrong result without an error.
-- [memory-limit](memory-limit.md): resident memory under combined load, and why a limit below 256 MiB is refused.
-- [overload-cases](overload-cases.md): the eleven loads that broke 0.4.0 on one machine, repeated, with the test of each.
+- [memory-limit](memory-limit.md): Resident memory under combined load, and why a limit below 256 MiB is refused.
 - [http-limits](http-limits.md): HTTP within a node's limits of memory and file descriptors.
-- [batch-admission](batch-admission.md): Why write batches overran their timeouts, and the bound on an I/O thread's pending mutations.
 - [queued-results](queued-results.md): Back-pressure from Python's event loop to the read budget.
 - [python-client](python-client.md): Interpreter exit and asyncio.
 - [operator-commands](operator-commands.md): `status` and `node remove` without a master.
