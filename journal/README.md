@@ -61,6 +61,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 
 - [placement](placement.md): The first design of placement.
 - [node-load](node-load.md): Balancing nodes instead of groups, and dividing a new file.
+- [home-node](home-node.md): Fewer connections in a cold start with TLS, and why relays' batches are small.
 - [write-relays](write-relays.md): Relays that batch a hot group's small writes.
 - [hot-route-recovery](hot-route-recovery.md): Why a hot route stayed overloaded after a cold start.
 - [spread-policy](spread-policy.md): When to spread and gather a tail, and the relays that this needed.

@@ -68,3 +68,5 @@ When the busiest route changed it failed 53, against 3,468. The report of one of
 - **With TLS,** those 60 machines still failed 331,000 inserts, against 535,000. Each had 4,900 sockets, and a handshake for each.
 - Few seeds were not measured. Each client of the model has ten random ones.
 - **Batches are small.** On 60 contended machines the relays sent 3.1 writes per batch, against 12 in the reference commit, and servers were 83% busy against 66%.
+
+[home-node.md](home-node.md) continues with TLS, few seeds and the size of batches.

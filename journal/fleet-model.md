@@ -62,3 +62,8 @@ In the cold start, forwards bring the servers to saturation, and polls for a new
 
 `cold-start-small` has 208 writers per server, where the fleet and the last row have eight. That was the right scale while a cold start cost forwards
 per insert. It overstates what now dominates, which is paid once per client: connections, look-ups and the initial retry budget.
+
+## A run that never ended
+
+`light-load --routes 20 --loaders 4` hung. With so few routes, a loader's first batch includes 394,000 late records, which exceed the client's limit of pending bytes. The client
+refused the next batches in zero simulated time, and the loader resent them at once. It now waits 1 ms.

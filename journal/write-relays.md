@@ -52,3 +52,5 @@ election. The mechanism vanished exactly when the group was weakest. Now a clien
 keeps both across a change of leader or owner, and the new leader leaves clients where they are for
 three measuring windows. Placement also stopped moving hot tails for disk balance, so the gain of this
 change alone was not measured.
+
+The second relay was later replaced by [the client's home node](home-node.md).
