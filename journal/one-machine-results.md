@@ -21,6 +21,27 @@ load ran while the host was contended.
 
 By the medians, an insert costs 7% to 14% more CPU time than in 0.4.0, and the highest insert rates are 8% to 19% lower.
 
+The same for f03e895, after [the changes to pacing](load-control.md#pacing-a-sustainable-load). The machine's CPUs waited for the host's for 31, 45 and 16 s
+in the runs of 0.4.0, and for 120, 18 and 10 s in the others, which were a third longer.
+
+| Measure | 0.4.0 | f03e895 |
+|---|---|---|
+| Whole load: scan p99 by class, ms | 35/52/128/123, 15/19/41/53, 20/23/63/78 | 33/40/72/86, 16/20/38/45, 17/21/39/46 |
+| Insert p50; p99, ms | 34, 25, 27; 1,068, 319, 719 | 247, 92, 121; 930, 313, 524 |
+| Failed inserts | 5,603, 0, 0 | 1,263, 0, 0 |
+| Server cores; client cores | 12.8, 12.7, 12.9; 14.1, 13.8, 14.4 | 11.4, 12.4, 12.4; 14.3, 15.0, 15.3 |
+| Unbatched inserts: thousands/s; µs each; p99, ms | 172, 156, 194; 26.9, 29.4, 28.9; 69, 75, 60 | 116, 147, 141; 37.0, 28.8, 34.7; 110, 86, 80 |
+| On one tail | 202, 202, 165; 22.6, 22.8, 26.0; 60, 57, 69 | 132, 154, 170; 31.5, 27.5, 26.3; 116, 81, 75 |
+| Batched | 919, 763, 728; 6.5, 6.7, 8.2; 80, 524, 107 | 512, 688, 747; 9.6, 8.0, 7.7; 180, 176, 147 |
+| 50,000-record scans: p99, ms; server ns per record | 13.2, 15.1, 12.2; 141, 119, 199 | 15.1, 15.4, 14.8; 169, 117, 137 |
+| Scan p99 beside an import, ms; thousands of imported records/s | | 16/18/35/34, 11/12/30/15, 15/15/35/52; 468, 412, 409 |
+
+The whole load holds here, except for the median insert, but [it did not on a quieter host](load-control.md#pacing-a-sustainable-load), where 0.4.0 was much faster. There, an unbatched insert
+cost 16% more CPU time than in 0.4.0 and a batched one 9%. Here all three kinds cost 19 to 21% more, so **the limit of 10% is missed**. The p99 of batches is 1.6 times that of 0.4.0.
+
+We found no single cause. Pacing is not it: with a delay target of 50 ms nothing was paced, and an unbatched insert cost 29 to 34 µs against 29 to 32. With four times the credit limit and a target of
+50 ms or none, batches reached 749,000 to 909,000 records/s in four runs, against 722,000 and 806,000. That would quadruple the queue in front of the scans, and was not adopted.
+
 ## Latency against load
 
 The target is a scan p99 under 50 ms in every size class, on 16 one-core nodes, under the full load: 5,000 writers,
