@@ -110,11 +110,12 @@ On a later base than the tables above, with another balancer and pacer. Failed i
 
 The real runs read back every acknowledged record. Their machine was busy with other work. An audit of 90 s with 17 faults of relays found no violation.
 
+After the loss of a zone, a third of the displaced clients had stayed on their home nodes, because the delegate that their id selects was down. The leaders then got more batches.
+Such a client now gets a random confirmed delegate, which lowers the last model row to 65; 61; 68.
+
 ## Still open
 
 - **5,000 TLS writers on 56 servers still collapse** in the model, with 19 connections each. Its servers handle handshakes in arrival order, while a real one limits them per iteration.
   A client pings three more seeds every 250 ms until it is bound, which is one remaining source of connections.
 - **"20 routes" either recovers at once or fails tens of thousands of inserts,** in both builds, behind one saturated server. Four seeds do not show whether
   the changes made that more likely. Restoring the pacing rule helped neither bad seed; restoring the hysteresis helped one.
-- **After the loss of a zone, a third of the displaced clients stay on their home nodes,** because the delegate that their id selects is down. The leaders then get more batches.
-  Assigning them a random confirmed delegate lowers the last model row to 65; 61; 68.

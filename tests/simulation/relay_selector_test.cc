@@ -114,6 +114,22 @@ TEST_F(RelaySelectorTest, ClientsLeaveAWorkingRelayOnlyForRunningNodes) {
   EXPECT_GE(CountClientsByRelay().size(), kMinRelayCount / 2);
 }
 
+TEST_F(RelaySelectorTest, ClientsLeaveSurplusRelaysAlsoIfTheirDelegateIsDown) {
+  for (std::size_t index = 2; index < cluster_.node_count(); index += 3) {
+    cluster_.machine(index).CutPower();
+  }
+  RunTraffic(seconds(1));
+  constexpr NodeId kSurplusRelay{1};
+  for (ClientState& client : clients_) client.relay = kSurplusRelay;
+  for (int step = 0; step < 20; ++step) {
+    for (std::uint64_t relay = 1; relay <= 100; ++relay) {
+      selector_.RecordBatch(NodeId{relay}, /*busy_percent=*/100);
+    }
+    RunTraffic(milliseconds(100));
+  }
+  EXPECT_FALSE(CountClientsByRelay().contains(kSurplusRelay));
+}
+
 TEST_F(RelaySelectorTest, BatchIntervalGrowsWithTheActiveRelays) {
   selector_.RecordBatch(cluster_.node_id(1), /*busy_percent=*/0);
   const Duration interval = selector_.GetBatchInterval();

@@ -96,8 +96,8 @@ void RelaySelector::AssignRelays(const GroupTraffic& traffic, std::uint64_t clie
   // A client leaves a working relay only for another, but an overloaded leader cannot wait for a
   // ping.
   if (!contacts_.contains(relay->id)) {
-    if (is_relayed) return reply.set_keeps_relay(true);
     relay = &relays[context_.runtime.random()() % count];
+    if (is_relayed && !contacts_.contains(relay->id)) return reply.set_keeps_relay(true);
     if (relay->id == self) return;
   }
   ToWire(*relay, *reply.add_relays());
