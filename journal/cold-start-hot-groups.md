@@ -20,7 +20,7 @@ Over 99% of the failed writes ended in their client's queue, typically after rel
 We did not trace single writes. Instead `--messages` now prints each second's traffic of the most delayed server. That was a member of a hot group, doing work
 that any node could do. In "two routes" a leader spent one second on 400 new connections, 410 route tables, 330 clients' requests and only 75 batches. Goodput was 1,000 of 36,000 inserts/s.
 
-A client chose such helpers among the nodes that its IAMs had named, to spare the seeds. Its first two IAMs mostly name the busiest groups.
+A client chose such contacts among the nodes that its IAMs had named, to spare the seeds. Its first two IAMs mostly name the busiest groups.
 The route table did not repair this: each of its nodes replaced a random contact, so all clients ended with the last ones.
 
 ## Changes
