@@ -545,3 +545,67 @@ The power loss run on ten virtual machines was not repeated. Its last source is 
 | `DelayedReadsLimitTheRateOfCredits` allows 60 ms instead of 40 ms | Follows the period, which rose from 32 ms to 50 ms |
 | `CallQueueTest` is rewritten | Follows the new mechanism, and counts started and refused calls |
 | 191e765 replaces `DamagedInventoryTest` | Stricter for files that return. It drops one case: a node that has lost files permanently forms no quorum with a stale peer |
+
+## Eighth audit: read barriers, one balancer, relays and asyncio
+
+A model that wrote none of the product repeated the eight groups of runs with new seeds, on the source of 930611a. It added runs of reboots,
+rollbacks, wipes, relays and spreads, whose code had changed. No recorded client used `AsyncClient`, so each mixed set now has two, and
+the wide set one. They have the same rules for deadlines and failover as `Client`. Each has one pending call, so cancellations and bursts remain with `test_packages.py`.
+
+**No real machines were available. The power loss run is still that of 7659af1**, which predates the log exchange and every change audited here.
+
+Up to six runs shared 32 cores with a simulator sweep and the test suite, at a load of 65 to 125. Each seed ran once.
+
+| Run | Seeds | Operations | Violations |
+|---|---|---|---|
+| 45 default scenarios with 4 KiB buckets, `scatter` and `balanced` | 601, 602 | 1,293,317 | 0 |
+| Reboots, rollbacks, wipes, and paused and isolated leaders, `scatter` and `balanced` | 611, 613 | 738,057 | 1: a final scan timed out |
+| `--spread`, six nodes; 16 scenarios with 4 MiB buckets, and five with 4 KiB | 604, 614 | 724,568 | 0 |
+| `gather`, nine nodes; the second also `spread` and `restore-spread` | 615, 616 | 615,422 | 0 |
+| Wide and bulk records, two threads, 8 scenarios | 609 | 118,278 | 0 |
+| Upgrade from 0.4.0 (2de3c04), with its backup | 605 | 62,987 | 0 |
+| `--hot-rate 8000`; the three relay scenarios, and six others | 606, 612 | 208,739 | 0 |
+| `replace-disks`, `lose-group`, `force-stale`, seven and six nodes | 607, 608 | 146,169 | 0 |
+| `retention` | 610 | 142,109 | 0 |
+| All of 930611a | | 4,049,646 | 1 |
+| b25cd5a with `--hot-rate 8000`: 33 relay faults and 35 others, five to nine nodes, one run with `--spread` | 621-624 | 646,948 | 0 |
+
+b25cd5a landed during the audit, and changes one condition in a leader's choice of a relay. Only the last row ran on it.
+
+No answer was wrong, and no run missed a probe. None of 17,491 requests succeeded without a quorum, and none of 161,706 failed with one node down.
+The longest excess over a timeout was 575 ms with the recorder's stalls, and under 100 ms without them. `AsyncClient` sent 429,774 of
+the operations, and followers started 41,721 log exchanges.
+
+Three short rehearsals on feb80bf (seeds 600, 690 and 691; 251,935 operations) had no violation. Seed 600 missed the probe `client.scan_redirected`.
+It lasted 20 s and had 11 handoffs; every `scatter` run above hit that probe.
+
+### Seed 611: a new client's scan of 5,900 buckets timed out
+
+The run failed with `read_back_failed`. With no fault present, the Python client's final scan ended as `unavailable` after its 5 s, with 23,019 of 70,463 records
+received. It named the missing ranges and returned no record, so it broke no guarantee. The command line and HTTP, which have a timeout for each step, read
+the range at the same time in 9.3 s and 6.1 s, and their records passed the check.
+
+The machine had no idle CPU: the recorder was stalled for 1.9 s of those 5.2 s, and 100 HTTP gets took 6.1 s. To rule out a regression, copies of the run's data
+directories were started with the audited build and with that of the seventh audit. Both ran at once, at a load of 120, and each scan used a new client.
+
+| Build | Client | Time of five scans | CPU time of the servers |
+|---|---|---|---|
+| 930611a | Command line | 1.3 to 3.4 s | 0.7 to 1.8 s |
+| 3dd69c0 | Command line | 2.1 to 4.0 s | 1.0 to 1.8 s |
+| 930611a | Python | 2.3 to 3.4 s | |
+
+The builds do not differ measurably. One such scan needed half of the timeout on that machine, and the read-back starts three clients at once. The scan was not timed on an idle machine.
+The seed was not repeated, and the rule is unchanged.
+
+### Review of the tests changed since 792be82
+
+| Change | Assessment |
+|---|---|
+| 2016518: the simulated operator declares lost files | Follows the manual. It acts only on the node whose disk the seed damaged, and only on a message of an inventory rebuild. The history and the replicas are checked as before. A needless refusal by that one node would now pass a seed; `UnusableInventoryTest` still requires a start once the files are back |
+| 99b72c9 removes six tests of leader selection | `DecisionTest` had successors for four. None checked that equal leader counts, or an excess within the noise, move no leadership. 3d92391 restores both, each with a case that must transfer |
+| 191e765 had dropped the case of permanently lost files | 99a7fa4 restores it as `DeclaredLossTest`, for checkpoints and the WAL, with an intact and a damaged inventory. It now also requires `unavailable` and a failed write. It passes |
+| 0ba5394 replaces `DelayedReadsHaveIdleTimeAfterOneSecond` | The behaviour was removed on purpose, and the new test requires its absence. `LeavesIdleTimeForReads` is unchanged, but no test of the pacer bounds its reaction by one second any more |
+| 0ba5394 delays a read by `kTargetReadDelay` plus 1 ms instead of 30 ms | Tests the threshold itself |
+| 2a63984 replaces `FullRoundsWaitForHalfOfARoundLatency` | Follows the new trigger, with the same interval |
+| 53c5030 makes three nodes of `DecisionTest` 75% busy instead of 90% | Follows the new rule, which has its own test. No assertion changes |
+| Shared set-up in `retention_test.cc`, `write_relay_test.cc` and `dead_node_test.cc`; new signatures in three client tests | As strict |
