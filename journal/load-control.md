@@ -219,6 +219,9 @@ What remains is to move ranges away from leaders with many waiting bytes, which 
 We first blamed the load generator, after misreading `top`. This load still costs 7.8 and 8.3 µs per record against 6.8: a credit is a round trip, and shorter queues make
 smaller rounds (3.4 syncs per 1,000 records against 1.6).
 
+A profile of b25cd5a agrees. In three alternating runs it took 7.8, 8.1 and 7.6 µs per record, and 0.4.0 7.0, 6.9 and 7.2. In the first pair, the event loops' kernel time rose from
+9.4% to 17.7% of the samples, which is 0.7 µs of the difference of 0.8. Their time in our own code rose by 0.2 µs, and compaction's fell slightly. The remedy to try is fewer credit requests, not cheaper records.
+
 ## Memory
 
 Three local nodes with `--memory-limit 256MiB`, offered 600,000 inserts/s in batches of 100. Largest resident set:
