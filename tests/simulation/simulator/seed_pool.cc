@@ -18,8 +18,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SeedResult, failure, fingerprint, counts)
 
 namespace {
 
+#ifdef __SANITIZE_ADDRESS__
+constexpr rlim_t kSanitizerSlowdown = 10;
+#else
+constexpr rlim_t kSanitizerSlowdown = 1;
+#endif
 // Ends a seed whose simulated time has stopped advancing.
-constexpr rlim_t kMaxCpuSeconds = 120;
+constexpr rlim_t kMaxCpuSeconds = 120 * kSanitizerSlowdown;
 
 struct Job {
   std::uint64_t seed = 0;
