@@ -68,6 +68,7 @@ One silent host is enough if the survivor has missed a replacement. In seed 6100
 a range. A was wiped and D paused. The command, naming only A, chose B, which let C rejoin with an empty log and won its vote. D later deleted the only copy of that range.
 The operator had accepted a loss, but this one was avoidable: without the replacement, B would have waited for its other survivor. Checking the newest route in gossip
 for silent voters would fail after a restart, which erases it. The command now tolerates no silent host if a survivor lists a running node that has no current replica.
+A review found the same loss with C stopped, so a member that the newest route lacks counts too. One case remains: C is stopped, and every reachable node has restarted since the change.
 
 ## The route of a recovered group
 

@@ -300,6 +300,26 @@ TEST_P(FormerMemberTest, DoesNotRejoinWhileItsSuccessorIsOnlySilent) {
   EXPECT_EQ(client_.Get(kKey).value_or("failed"), "new");
 }
 
+TEST_P(FormerMemberTest, IsNotDeclaredDeadByForceWhileItsSuccessorIsOnlySilent) {
+  const std::size_t former_member = pair_[1];
+  ASSERT_NO_FATAL_FAILURE(ReplaceMemberUnnoticed());
+  ASSERT_TRUE(client_.Put(kKey, "new").ok());
+  cluster_.DestroyNode(pair_[0]);
+  cluster_.DestroyNode(former_member);
+  cluster_.machine(pair_[1]).Pause();
+  world_.network().HealAllLinks();
+  world_.RunFor(10s);
+  EXPECT_TRUE(RemoveDead({pair_[0], former_member}, /*accept_data_loss=*/true)
+                  .value()
+                  .contains("recovery_waits_for"));
+  world_.RunFor(20s);
+  cluster_.machine(pair_[1]).Resume();
+  world_.RunFor(20s);
+  ASSERT_TRUE(RemoveDead({pair_[0], former_member}, /*accept_data_loss=*/true));
+  world_.RunFor(20s);
+  EXPECT_EQ(client_.Get(kKey).value_or("failed"), "new");
+}
+
 TEST_P(FormerMemberTest, ServesNothingBesideACurrentQuorumThatTheCommandCouldNotSee) {
   cluster_.machine(third_).Crash();
   ASSERT_TRUE(client_.Put(kKey, "new").ok());

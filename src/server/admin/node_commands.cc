@@ -9,6 +9,7 @@
 #include <set>
 #include <utility>
 
+#include "placement/topology.h"
 #include "runtime/address.h"
 #include "server/admin/commands.h"
 #include "server/admin/node_removal.h"
@@ -114,14 +115,16 @@ bool HasGroupAtRisk(const ClusterSurvey& survey, const NodeSet& dead_nodes) {
                      [](const GroupSurvey* group) { return IsAtRisk(*group); });
 }
 
-// Returns whether a forced recovery would need the vote of a running node that has left the group.
-// Its successor may then be any silent host, and hold the only copy of the writes since.
-bool NeedsFormerMember(const ClusterSurvey& survey, const NodeSet& dead_nodes) {
+// Returns whether a forced recovery would start from a replica that lists a former member. The
+// successor of that may be any silent host, and hold the only copy of the writes since.
+bool HasOutdatedSurvivor(const ClusterSurvey& survey, const NodeSet& dead_nodes) {
   return absl::c_any_of(FindGroupsOn(survey, dead_nodes), [&](const GroupSurvey* group) {
     const wire::ReplicaReport* survivor = group->FindReplica(group->recovery_node);
     const auto has_left = [&](const wire::Member& member) {
       const NodeId node{member.node()};
-      return survey.reports.contains(node) && group->FindReplica(node) == nullptr;
+      return group->FindReplica(node) == nullptr &&
+             (survey.reports.contains(node) ||
+              placement::FindMember(group->route.members, node) == nullptr);
     };
     return survivor != nullptr && IsAtRisk(*group) &&
            (absl::c_any_of(survivor->route().members(), has_left) ||
@@ -211,7 +214,7 @@ void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& 
       HasGroupAtRisk(survey, nodes) || MayEndUnknownGroup(membership, survey, nodes);
   // Two silent hosts may be a group's current quorum, and the reachable replica a former member.
   const auto silent_hosts = ListSilentHosts(membership, survey, nodes);
-  const std::size_t max_silent_host_count = NeedsFormerMember(survey, nodes) ? 0 : 1;
+  const std::size_t max_silent_host_count = HasOutdatedSurvivor(survey, nodes) ? 0 : 1;
   const bool is_postponed = silent_hosts.size() > max_silent_host_count && risks_data_loss;
   wire::SaveRemovalRequest request =
       DescribeRemoval(survey, nodes, accept_data_loss && !is_postponed);
