@@ -609,3 +609,8 @@ The seed was not repeated, and the rule is unchanged.
 | 2a63984 replaces `FullRoundsWaitForHalfOfARoundLatency` | Follows the new trigger, with the same interval |
 | 53c5030 makes three nodes of `DecisionTest` 75% busy instead of 90% | Follows the new rule, which has its own test. No assertion changes |
 | Shared set-up in `retention_test.cc`, `write_relay_test.cc` and `dead_node_test.cc`; new signatures in three client tests | As strict |
+
+### After the eighth audit
+
+e004555 widens the postponement of a forced recovery. Only the affected scenarios were repeated: seed 707 on seven nodes, with `replace-disks`, `lose-group`, `force-stale`,
+`force-current` and `remove-dead`. Its 125,657 operations had no violation, and it missed no probe.

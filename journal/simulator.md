@@ -286,3 +286,18 @@ Of seeds 30000000 to 30019999 at 7cf6865, only 30005257 failed, by the limit of 
 five clients drove 36,000 requests to the limit of forwards in 1.5 s. A scan now spaces its retries by 5 ms once the retry budget is empty. The whole seed then has
 833 such requests and passes in 72 s. About a quarter of that is `ScanOperation::Advance`, which visits every segment at each step.
 With that fix (f9e963b), seeds 31000000 to 31019999 all passed, with 39 million operations.
+
+## Runs with one balancer
+
+| Commit | First seed | Seeds | Failed |
+|---|---|---|---|
+| 1e925bf | 50,000,000 | 87,530 | 154: [149 refused starts](missing-files.md), [four incomplete repairs](forced-recovery-ownership.md), and one by the CPU limit |
+| 1e7b655 | 61,000,000 | 1,000 | 1: [an avoidable loss in a forced recovery](dead-nodes.md) |
+| feb80bf | 64,000,000 | 10,000 | 0 |
+| 930611a | 70,000,000 | Over 57,000; stopped short of 100,000 | 1, by the CPU limit |
+
+Both seeds that reached the limit pass without it: 50000889 in 217 CPU-seconds and 70013863 in 124. Both have 1 KiB keys and broadcast many look-ups, on 36 and 18 nodes.
+With all 32 virtual cores busy, a seed took 1.3 CPU-seconds on average, so 100,000 need 70 minutes. We had planned with half of that.
+
+Under ASan, seed 2 of `one-failure` exceeded the limit on a busy machine. It makes 16,600 handoffs, and takes 15 to 17 s in a release build, before and after these changes.
+The limit is now ten times as long under ASan only. The release build runs the same seeds, so only a finite slowdown that is particular to ASan goes unnoticed.
