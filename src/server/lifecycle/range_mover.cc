@@ -156,8 +156,8 @@ void RangeMover::MoveToOwner(GroupId source, const KeyRange& range, const std::s
 
 std::vector<KeyRange> RangeMover::ListMovingRanges(GroupId source) const {
   std::vector<KeyRange> ranges;
-  for (const auto& [group, range] : moving_ranges_) {
-    if (group == source) ranges.push_back(range);
+  for (auto [entry, end] = moving_ranges_.equal_range(source); entry != end; ++entry) {
+    ranges.push_back(entry->second);
   }
   return ranges;
 }
