@@ -67,8 +67,16 @@ are silent. The confirmation would have waited for them anyway.
 One silent host is enough if the survivor has missed a replacement. In seed 61000463 of 1e7b655, a group went from ABC to ABD while B was down, and received
 a range. A was wiped and D paused. The command, naming only A, chose B, which let C rejoin with an empty log and won its vote. D later deleted the only copy of that range.
 The operator had accepted a loss, but this one was avoidable: without the replacement, B would have waited for its other survivor. Checking the newest route in gossip
-for silent voters would fail after a restart, which erases it. The command now tolerates no silent host if a survivor lists a running node that has no current replica.
-A review found the same loss with C stopped, so a member that the newest route lacks counts too. One case remains: C is stopped, and every reachable node has restarted since the change.
+for silent voters would fail after a restart, which erases it. We tried three rules:
+
+| The command waits for a single silent host | Result |
+|---|---|
+| If the survivor lists a running node that has no current replica | A review found the same loss with C stopped |
+| Also if it lists a member that the newest route lacks | The loss remained if every reachable node had also restarted. `FormerMemberTest` reproduced it |
+| **Always** | Chosen. No reachable node can tell that case from an unrelated failure, so no narrower rule exists. It also deletes the detection |
+
+The price is that an operator of a large cluster must start or name an unrelated node that is down. `DoesNotRecoverTheGroupASecondTime` had relied on one tolerated
+host: its former member was down during the command. It now runs, cut off from the survivor. The test still fails if every replica may start the recovery.
 
 ## The route of a recovered group
 

@@ -237,6 +237,35 @@ class FormerMemberTest : public DeadNodeTest {
     }));
     pair_[1] = successor;
   }
+
+  // Leaves the only copy of a write on the paused successor. A restart of all reachable nodes
+  // erases the route that names the successor from their gossip.
+  void ExpectRecoveryToWaitForSuccessor(bool restart_reachable_nodes) {
+    const std::vector<std::size_t> lost_nodes = pair_;
+    ASSERT_NO_FATAL_FAILURE(ReplaceMemberUnnoticed());
+    const std::size_t successor = pair_[1];
+    ASSERT_TRUE(client_.Put(kKey, "new").ok());
+    for (const std::size_t node : lost_nodes) cluster_.DestroyNode(node);
+    cluster_.machine(successor).Pause();
+    std::vector<std::size_t> restarted_nodes;
+    for (std::size_t node = 0; restart_reachable_nodes && node < cluster_.node_count(); ++node) {
+      if (node == successor || absl::c_linear_search(lost_nodes, node)) continue;
+      cluster_.machine(node).Crash();
+      restarted_nodes.push_back(node);
+    }
+    world_.RunFor(1s);
+    for (const std::size_t node : restarted_nodes) ASSERT_TRUE(cluster_.StartNode(node).ok());
+    world_.network().HealAllLinks();
+    world_.RunFor(10s);
+    EXPECT_TRUE(
+        RemoveDead(lost_nodes, /*accept_data_loss=*/true).value().contains("recovery_waits_for"));
+    world_.RunFor(20s);
+    cluster_.machine(successor).Resume();
+    world_.RunFor(20s);
+    ASSERT_TRUE(RemoveDead(lost_nodes, /*accept_data_loss=*/true));
+    world_.RunFor(20s);
+    EXPECT_EQ(client_.Get(kKey).value_or("failed"), "new");
+  }
 };
 
 TEST_P(FormerMemberTest, DoesNotRecoverTheGroupASecondTime) {
@@ -249,15 +278,26 @@ TEST_P(FormerMemberTest, DoesNotRecoverTheGroupASecondTime) {
   }));
   world_.RunFor(1s);
   ASSERT_THAT(cluster_.FindReplicaNodes(kKey), testing::IsSupersetOf(pair_));
-  for (const std::size_t node : pair_) cluster_.DestroyNode(node);
-  RecoverWithoutPair();
   ASSERT_TRUE(client_.Administer("config-set", {{"replace-after", "1h"}}));
-
+  ASSERT_TRUE(client_.Put(kKey, "new").ok());
+  world_.RunFor(1s);
   const GroupId group = cluster_.FindLeader(kKey)->replica().group();
-  for (const std::size_t member : cluster_.FindReplicaNodes(kKey)) {
+  const std::vector<std::size_t> members = cluster_.FindReplicaNodes(kKey);
+  for (const std::size_t node : pair_) cluster_.DestroyNode(node);
+
+  // The command waits for a silent node, so the former member runs, but cannot reach the survivor.
+  for (const std::size_t member : members) {
     world_.network().CutLink(cluster_.machine(third_), cluster_.machine(member));
   }
   ASSERT_TRUE(cluster_.StartNode(third_).ok());
+  world_.RunFor(10s);
+  std::size_t coordinator = 0;
+  while (coordinator == third_ || absl::c_linear_search(members, coordinator)) ++coordinator;
+  SimClient& operator_client =
+      cluster_.AddClient({.seeds = {cluster_.machine(coordinator).address()}, .timeout = 30s});
+  ASSERT_FALSE(RemoveDead(pair_, /*accept_data_loss=*/true, operator_client)
+                   .value()
+                   .contains("recovery_waits_for"));
   const NodeContext& former_member = cluster_.node(third_)->context();
   ASSERT_NE(former_member.groups.FindReplica(group), nullptr);
   EXPECT_FALSE(world_.RunUntil(
@@ -273,6 +313,7 @@ TEST_P(FormerMemberTest, DoesNotRecoverTheGroupASecondTime) {
                 .Get(kKey)
                 .value_or("failed"),
             "new");
+  EXPECT_EQ(client_.Put(kKey, "newer").ToString(), "ok");
 }
 
 TEST_P(FormerMemberTest, RejoinsASurvivorThatMissedItsReplacement) {
@@ -301,23 +342,11 @@ TEST_P(FormerMemberTest, DoesNotRejoinWhileItsSuccessorIsOnlySilent) {
 }
 
 TEST_P(FormerMemberTest, IsNotDeclaredDeadByForceWhileItsSuccessorIsOnlySilent) {
-  const std::size_t former_member = pair_[1];
-  ASSERT_NO_FATAL_FAILURE(ReplaceMemberUnnoticed());
-  ASSERT_TRUE(client_.Put(kKey, "new").ok());
-  cluster_.DestroyNode(pair_[0]);
-  cluster_.DestroyNode(former_member);
-  cluster_.machine(pair_[1]).Pause();
-  world_.network().HealAllLinks();
-  world_.RunFor(10s);
-  EXPECT_TRUE(RemoveDead({pair_[0], former_member}, /*accept_data_loss=*/true)
-                  .value()
-                  .contains("recovery_waits_for"));
-  world_.RunFor(20s);
-  cluster_.machine(pair_[1]).Resume();
-  world_.RunFor(20s);
-  ASSERT_TRUE(RemoveDead({pair_[0], former_member}, /*accept_data_loss=*/true));
-  world_.RunFor(20s);
-  EXPECT_EQ(client_.Get(kKey).value_or("failed"), "new");
+  ExpectRecoveryToWaitForSuccessor(/*restart_reachable_nodes=*/false);
+}
+
+TEST_P(FormerMemberTest, IsNotDeclaredDeadByForceIfNoReachableNodeKnowsItsSilentSuccessor) {
+  ExpectRecoveryToWaitForSuccessor(/*restart_reachable_nodes=*/true);
 }
 
 TEST_P(FormerMemberTest, ServesNothingBesideACurrentQuorumThatTheCommandCouldNotSee) {

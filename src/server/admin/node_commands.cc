@@ -9,7 +9,6 @@
 #include <set>
 #include <utility>
 
-#include "placement/topology.h"
 #include "runtime/address.h"
 #include "server/admin/commands.h"
 #include "server/admin/node_removal.h"
@@ -115,23 +114,6 @@ bool HasGroupAtRisk(const ClusterSurvey& survey, const NodeSet& dead_nodes) {
                      [](const GroupSurvey* group) { return IsAtRisk(*group); });
 }
 
-// Returns whether a forced recovery would start from a replica that lists a former member. The
-// successor of that may be any silent host, and hold the only copy of the writes since.
-bool HasOutdatedSurvivor(const ClusterSurvey& survey, const NodeSet& dead_nodes) {
-  return absl::c_any_of(FindGroupsOn(survey, dead_nodes), [&](const GroupSurvey* group) {
-    const wire::ReplicaReport* survivor = group->FindReplica(group->recovery_node);
-    const auto has_left = [&](const wire::Member& member) {
-      const NodeId node{member.node()};
-      return group->FindReplica(node) == nullptr &&
-             (survey.reports.contains(node) ||
-              placement::FindMember(group->route.members, node) == nullptr);
-    };
-    return survivor != nullptr && IsAtRisk(*group) &&
-           (absl::c_any_of(survivor->route().members(), has_left) ||
-            absl::c_any_of(survivor->latest_voters(), has_left));
-  });
-}
-
 // A node that gossip has forgotten may belong to a group that no running node knows. While a range
 // is withheld, so may any host that the confirmation waits for, and its copy may be the newer one.
 bool MayEndUnknownGroup(const Membership& membership, const ClusterSurvey& survey,
@@ -212,10 +194,10 @@ void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& 
   const Membership& membership = invocation->context.membership;
   const bool risks_data_loss =
       HasGroupAtRisk(survey, nodes) || MayEndUnknownGroup(membership, survey, nodes);
-  // Two silent hosts may be a group's current quorum, and the reachable replica a former member.
+  // Any silent host may have joined a group in a membership change that the reachable replica
+  // missed, and hold the only copy of the writes since.
   const auto silent_hosts = ListSilentHosts(membership, survey, nodes);
-  const std::size_t max_silent_host_count = HasOutdatedSurvivor(survey, nodes) ? 0 : 1;
-  const bool is_postponed = silent_hosts.size() > max_silent_host_count && risks_data_loss;
+  const bool is_postponed = risks_data_loss && !silent_hosts.empty();
   wire::SaveRemovalRequest request =
       DescribeRemoval(survey, nodes, accept_data_loss && !is_postponed);
   std::vector<NodeInfo> departed_nodes;

@@ -274,6 +274,7 @@ void FaultInjector::ChangeSetting(std::size_t node_index) {
                                                               {"placement", "balanced"},
                                                               {"addressing", "index"},
                                                               {"addressing", "image"}});
+  spdlog::warn("OPERATOR sets {} to {}", setting.first, setting.second);
   node->context().runtime.Post([node, setting] {
     RP_CHECK(node->context().membership.PublishSetting(setting.first, setting.second).ok());
   });
