@@ -140,6 +140,36 @@ TEST_F(LostGroupTest, StatusNamesTheRangeOfAForgottenGroupUntilRepair) {
   EXPECT_EQ(world_.GetProbeCount("admin.gap_search_started"), search_count);
 }
 
+TEST_F(LostGroupTest, RepairWaitsForOneSilentNodeWithTheOnlyCopy) {
+  CrashAllNodes();
+  const std::size_t survivor = *cluster_.FindNodeIndex(source_.members[0].id);
+  json lost_addresses = json::array();
+  for (const Peer& member : {source_.members[1], source_.members[2]}) {
+    lost_addresses.push_back(member.address);
+    cluster_.DestroyNode(*cluster_.FindNodeIndex(member.id));
+  }
+  for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
+    if (index == survivor) continue;
+    ASSERT_TRUE(cluster_.StartNode(index).ok());
+  }
+  world_.RunFor(10s);
+  RetireUnavailableGroups();
+  world_.RunFor(10s);
+  ASSERT_FALSE(IsRouteKnown(source_));
+  const json removal = {{"nodes", lost_addresses}, {"dead", true}, {"accept_data_loss", true}};
+  ASSERT_TRUE(client_.Administer("node-remove", removal));
+  world_.RunFor(30s);
+  const json refusal = Repair();
+  EXPECT_EQ(refusal["changes"], json::array());
+  EXPECT_NE(refusal["error"].dump().find(source_.members[0].address), std::string::npos) << refusal;
+
+  ASSERT_TRUE(cluster_.StartNode(survivor).ok());
+  world_.RunFor(10s);
+  ASSERT_TRUE(client_.Administer("node-remove", removal));
+  world_.RunFor(30s);
+  EXPECT_EQ(client_.Get("key").value_or("failed"), "value");
+}
+
 TEST_F(LostGroupTest, RepairRecreatesARangeAlthoughItsPlannedOwnerRetires) {
   CrashAllNodes();
   DetachDisks(source_);
@@ -211,7 +241,10 @@ TEST_F(LostGroupTest, LearnerOfALostGroupDoesNotRepublishItAfterRepair) {
   }));
   DetachDisks(source_);
   lost_nodes_ = source_.members;
+  GetMachine(learner).Pause();  // Otherwise the removal recovers the group from the learner.
   RemoveLostNodes();
+  GetMachine(learner).Resume();
+  world_.RunFor(10s);
   EXPECT_EQ(Repair()["error"], "");
   world_.RunFor(30s);
   ASSERT_NE(groups.FindReplica(source_.group), nullptr);

@@ -176,7 +176,10 @@ TEST_P(OrphanedRouteTest, RepairRecreatesNoRangeOfAStoppedGroupThatGossipForgot)
   }
   world_.RunFor(10s);
   const json repair = client_.Administer("repair", {{"accept_data_loss", true}}).value();
-  EXPECT_NE(repair["error"].dump().find("3 nodes do not answer"), std::string::npos) << repair;
+  EXPECT_NE(repair["error"].dump().find("do not answer"), std::string::npos) << repair;
+  for (const std::size_t member : members) {
+    EXPECT_NE(repair["error"].dump().find(cluster_.machine(member).address()), std::string::npos);
+  }
   ASSERT_TRUE(cluster_.HealAll().ok());
   EXPECT_EQ(cluster_.AddClient().Get("key"), "value");
 }

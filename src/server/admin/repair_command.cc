@@ -2,6 +2,7 @@
 // group forget a handoff. docs/forced-recovery.md lists the cases.
 
 #include <absl/algorithm/container.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <deque>
@@ -46,12 +47,12 @@ class Repair : public std::enable_shared_from_this<Repair> {
 
  private:
   // A voter that was only superseded or removed could return with its disk, and serve the ranges
-  // that this command recreates. Two silent hosts could be the quorum of a newer route.
+  // that this command recreates. A silent host could be a member of a newer route.
   void ExcludeOrphanedRoutes() {
     const Membership& membership = invocation_->context.membership;
     const auto may_return = [&](NodeId voter) { return MayNodeReturn(membership, survey_, voter); };
     orphaned_routes_.clear();
-    if (ListSilentHosts(membership, survey_).size() > 1) return;
+    if (!ListSilentHosts(membership, survey_).empty()) return;
     for (const auto& [id, group] : survey_.groups) {
       if (IsRouteOrphaned(membership, survey_, group) &&
           absl::c_none_of(group.possible_voters, may_return)) {
@@ -117,9 +118,9 @@ class Repair : public std::enable_shared_from_this<Repair> {
     }
     // After a restart of the other nodes, gossip has no route of a group whose hosts are silent.
     const auto silent_hosts = ListSilentHosts(invocation_->context.membership, survey_);
-    if (silent_hosts.size() > 1) {
-      return Reply(fmt::format("{} nodes do not answer, among them {}: start or remove them",
-                               silent_hosts.size(), *silent_hosts.begin()));
+    if (!silent_hosts.empty()) {
+      return Reply(fmt::format("start or remove the nodes that do not answer: {}",
+                               fmt::join(silent_hosts, ", ")));
     }
     if (++pass_count_ == kConfirmingPasses) return DeclareDepartedNodesDead();
     SchedulePass();
