@@ -75,8 +75,27 @@ for silent voters would fail after a restart, which erases it. We tried three ru
 | Also if it lists a member that the newest route lacks | The loss remained if every reachable node had also restarted. `FormerMemberTest` reproduced it |
 | **Always** | Chosen. No reachable node can tell that case from an unrelated failure, so no narrower rule exists. It also deletes the detection |
 
+`repair` had the same fault: after a restart, it recreated an empty range whose only copy was on the one silent host. It now waits too.
+
 The price is that an operator of a large cluster must start or name an unrelated node that is down. `DoesNotRecoverTheGroupASecondTime` had relied on one tolerated
 host: its former member was down during the command. It now runs, cut off from the survivor. The test still fails if every replica may start the recovery.
+
+## A survivor that was joining
+
+In seed 80002918 of 81ea8a4, a group went from ABC to ABD while D was briefly cut off. A and B alone commit that change, so C deleted its replica while D was still a learner in
+its own log. Then A and B were destroyed. D had nearly every record, but the command named only voters, and a learner cannot campaign. The group never recovered.
+A test of the neighboring cases found a second one: with the joint entry, D could not be elected if C was dead too, since the outgoing half had no voter left.
+Six of the eight cases in `NewMemberRecoveryTest` failed.
+
+| Option | Verdict |
+|---|---|
+| Let `repair` recreate the ranges | Discards a copy that exists |
+| Stay in the joint configuration until D has stored it | A dead D then blocks every further change. A timeout brings the case back |
+| D writes a configuration entry by itself | It needs a new term, and would then win against a voter with a longer log |
+| **The named replica campaigns with an amended configuration, and appends that as leader** | Chosen. It replaces one dead voter if most are dead, and drops an outgoing half that is all dead. Its real log position is compared, and every living voter must still agree |
+
+A replica is amended only while the operator's command names it. Fences spread in messages, so deriving the permission from them would let two learners elect themselves.
+The simulator now starts a replacement before some of its quorum losses. No model in `spec/` has this step.
 
 ## The route of a recovered group
 

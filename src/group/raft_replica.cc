@@ -163,6 +163,7 @@ void RaftReplica::ConfirmRestart() {
 
 Status RaftReplica::FenceMembers(const std::vector<NodeId>& dead_members, bool accept_data_loss) {
   const auto kind = accept_data_loss ? raft::FenceKind::kFinal : raft::FenceKind::kProvisional;
+  raft_.SetRecoveryNode(accept_data_loss ? std::optional(context_.options.self) : std::nullopt);
   std::vector<NodeId> unfenced = dead_members;
   std::erase_if(unfenced, [&](NodeId node) {
     return node == context_.self() || raft_.IsFenced(node, kind) ||

@@ -2,6 +2,8 @@
 #include <algorithm>
 #include <utility>
 
+#include <absl/algorithm/container.h>
+
 #include "raft/generation.h"
 #include "raft/raft.h"
 
@@ -25,10 +27,27 @@ void Raft::ResetElectionDeadline() {
                             static_cast<int>(random_() % kElectionJitterTicks);
 }
 
+// Both changes remove only fenced voters, and leave one among `voters` if they change them. A
+// quorum therefore still needs every other voter of the log's configuration.
+Configuration Raft::GetCampaignConfiguration() const {
+  Configuration configuration = log_.configuration();
+  if (!recovery_node_) return configuration;
+  const auto is_lost = [this](const Peer& peer) { return IsFenced(peer.id, FenceKind::kFinal); };
+  const auto is_self = [this](const Peer& peer) { return peer.id == self(); };
+  std::vector<Peer>& voters = configuration.voters;
+  if (absl::c_none_of(voters, is_self) &&
+      2 * absl::c_count_if(voters, is_lost) > std::ssize(voters)) {
+    *absl::c_find_if(voters, is_lost) = *recovery_node_;
+    std::erase_if(configuration.learners, is_self);
+  }
+  if (absl::c_all_of(configuration.outgoing_voters, is_lost)) configuration.outgoing_voters.clear();
+  return configuration;
+}
+
 bool Raft::CanCampaign() const {
   if (is_campaign_suspended_ && !verified_) return false;
   // A replica whose removal is uncommitted may hold the only log that can win an election.
-  const bool is_voter = log_.configuration().IsVoter(self()) ||
+  const bool is_voter = GetCampaignConfiguration().IsVoter(self()) ||
                         (log_.configuration_index() > commit_index_ &&
                          log_.GetConfigurationAt(log_.configuration_index() - 1).IsVoter(self()));
   return is_voter && !IsLeader() && IsHardStateDurable() && !IsDiskStalled();
@@ -133,8 +152,8 @@ bool Raft::IsElectionForced() {
 
 void Raft::CountVotes() {
   votes_[self()] = ToSupport(verified_);
-  if (!IsQuorum(log_.configuration(), hard_state_, [&](NodeId node) { return votes_[node]; }))
-    return;
+  const auto get_vote = [&](NodeId node) { return votes_[node]; };
+  if (!IsQuorum(GetCampaignConfiguration(), hard_state_, get_vote)) return;
   if (role_ == ReplicaRole::kPreCandidate) {
     BecomeCandidate(IsElectionForced() ? GetNextGenerationTerm(log_.GetLastPosition().term)
                                        : Term{});

@@ -46,6 +46,9 @@ void Raft::BecomeLeader() {
   term_start_index_ =
       AppendAsLeader(EntryType::kNoOp, IsElectionForced() ? Slice(std::string("forced")) : Slice())
           .index;
+  if (const Configuration elected = GetCampaignConfiguration(); elected != log_.configuration()) {
+    AppendAsLeader(EntryType::kConfiguration, EncodeConfiguration(elected));
+  }
   if (!verified_) AppendAsLeader(EntryType::kVerification, EncodeReplicaId(options_.self));
 }
 

@@ -122,6 +122,9 @@ class Raft {
   // it is forced recovery: the survivor elects itself, but accepts no command until it has promoted
   // a second voter.
   void FenceNode(NodeId node, FenceKind kind);
+  // `self` is this node if an operator has chosen it to start a forced recovery, and otherwise
+  // empty. The chosen replica can be elected at any step of a membership change, even as a learner.
+  void SetRecoveryNode(std::optional<Peer> self) { recovery_node_ = std::move(self); }
   // Makes the replica verified, like Options::verified.
   void MarkVerified();
 
@@ -182,6 +185,8 @@ class Raft {
 
   // election.cc
   void ResetElectionDeadline();
+  // Returns the configuration whose quorum elects this replica, and which it then leads.
+  Configuration GetCampaignConfiguration() const;
   bool CanCampaign() const;
   bool HasLiveLeader() const;
   void RequestVotes(MessageKind kind, Term proposed_term);
@@ -241,6 +246,7 @@ class Raft {
   LogIndex applied_index_{};
   bool verified_ = false;
   bool is_campaign_suspended_ = false;
+  std::optional<Peer> recovery_node_;
   // The first entry in the log that carries options_.self, or zero.
   LogIndex verification_index_{};
 

@@ -36,11 +36,10 @@ bool MayBeVoter(const GroupRoute& route, const wire::ReplicaReport& replica) {
 }
 
 NodeId SelectRecoveryNode(const GroupSurvey& group) {
-  std::tuple<bool, std::uint64_t, std::uint64_t, NodeId> best;
+  std::tuple<bool, bool, std::uint64_t, std::uint64_t, NodeId> best;
   for (const wire::ReplicaReport& replica : group.replicas) {
-    if (!MayBeVoter(group.route, replica)) continue;
-    best = std::max(best, {HasQuorum(replica), replica.last_term(), replica.last_index(),
-                           NodeId{replica.node()}});
+    best = std::max(best, {MayBeVoter(group.route, replica), HasQuorum(replica),
+                           replica.last_term(), replica.last_index(), NodeId{replica.node()}});
   }
   return std::get<NodeId>(best);
 }

@@ -28,7 +28,7 @@ struct GroupSurvey {
   std::vector<wire::ReplicaReport> replicas;
   // The members of `route`, and the voters in the logs of replicas that have no leader.
   std::set<NodeId> possible_voters;
-  // The voter from which a forced recovery loses the least, or zero.
+  // The replica from which a forced recovery loses the least, or zero. Voters are preferred.
   NodeId recovery_node{};
 
   // Returns the first of `replicas`, or an empty report.

@@ -86,6 +86,8 @@ class FaultInjector {
   void DestroyMachine(std::size_t node_index);
   // Cuts one replica of a group off, and a moment later destroys the machines of the other two.
   void StartQuorumLoss();
+  // Isolates the last of `members`, and then destroys the others.
+  void IsolateSurvivor(std::vector<std::size_t> members);
   void DestroyQuorum(const std::vector<std::size_t>& node_indexes);
 
   SimCluster& cluster_;

@@ -1,5 +1,6 @@
 // What each kind of fault does.
 #include <spdlog/spdlog.h>
+#include <nlohmann/json.hpp>
 
 #include <array>
 
@@ -32,12 +33,13 @@ std::string DrawPathSubstring(const SimulatedDisk& disk, RandomSource& random) {
 }
 
 // Runs `node remove --dead` on `node`. If it fails, the liveness phase repeats it.
-void StartRemoval(const Node& node, NodeId lost, bool accept_data_loss) {
+void StartRemoval(const Node& node, const std::set<NodeId>& lost_nodes, bool accept_data_loss) {
+  nlohmann::json arguments = {{"dead", true}, {"accept_data_loss", accept_data_loss}};
+  for (const NodeId lost : lost_nodes)
+    arguments["nodes"] += fmt::format("{:016x}", ToInteger(lost));
   wire::AdminRequest request;
   request.set_command("node-remove");
-  request.set_arguments_json(
-      fmt::format(R"({{"nodes": ["{:016x}"], "dead": true, "accept_data_loss": {}}})",
-                  ToInteger(lost), accept_data_loss));
+  request.set_arguments_json(arguments.dump());
   request.set_timeout_ms(kRemovalTimeout / 1ms);
   const NodeContext& context = node.context();
   context.runtime.Post([&context, request] {
@@ -306,7 +308,7 @@ void FaultInjector::RemoveDeadNodes(std::size_t node_index) {
   const Node* node = cluster_.node(node_index);
   if (node == nullptr) return;
   for (const NodeId lost : lost_nodes_) {
-    StartRemoval(*node, lost, /*accept_data_loss=*/random_.DrawBoolean());
+    StartRemoval(*node, {lost}, /*accept_data_loss=*/random_.DrawBoolean());
   }
 }
 
@@ -355,12 +357,29 @@ void FaultInjector::DestroyMachine(std::size_t node_index) {
 }
 
 void FaultInjector::StartQuorumLoss() {
-  std::vector<std::size_t> members = cluster_.FindReplicaNodes(workload_.keys().DrawUsedKey());
+  const std::string key = workload_.keys().DrawUsedKey();
+  std::vector<std::size_t> members = cluster_.FindReplicaNodes(key);
   // A group that is being founded or changed may have only two copies, and would lose both.
   if (members.size() != 3 || !cluster_.CheckFullyReplicated().ok()) {
     return cluster_.world().ScheduleAction(200ms, guard_.Wrap([this] { StartQuorumLoss(); }));
   }
   std::shuffle(members.begin(), members.end(), random_.engine());
+  const std::size_t new_member = random_.DrawIndex(cluster_.node_count());
+  const Node* node = cluster_.node(new_member);
+  Replica& leader = cluster_.FindLeader(key)->replica();
+  if (node == nullptr ||
+      !leader
+           .ReplaceMember(cluster_.node_id(members.back()), node->context().membership.self().peer)
+           .ok()) {
+    return IsolateSurvivor(members);
+  }
+  // The survivor is cut off at some step of joining the group.
+  members.back() = new_member;
+  cluster_.world().ScheduleAction(random_.DrawDuration(30ms, 300ms),
+                                  guard_.Wrap([this, members] { IsolateSurvivor(members); }));
+}
+
+void FaultInjector::IsolateSurvivor(std::vector<std::size_t> members) {
   spdlog::warn("FAULT quorum_loss, which node{} survives", members.back());
   IsolateNode(members.back());
   members.pop_back();
@@ -380,10 +399,7 @@ void FaultInjector::DestroyQuorum(const std::vector<std::size_t>& node_indexes) 
   }
   cluster_.world().ScheduleAction(random_.DrawDuration(20ms, 2s), guard_.Wrap([this] {
     const std::vector<Node*> nodes = cluster_.ListRunningNodes();
-    if (nodes.empty()) return;
-    for (const NodeId lost : lost_nodes_) {
-      StartRemoval(*nodes.front(), lost, /*accept_data_loss=*/true);
-    }
+    if (!nodes.empty()) StartRemoval(*nodes.front(), lost_nodes_, /*accept_data_loss=*/true);
   }));
 }
 
