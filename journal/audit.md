@@ -614,3 +614,22 @@ The seed was not repeated, and the rule is unchanged.
 
 e004555 widens the postponement of a forced recovery. Only the affected scenarios were repeated: seed 707 on seven nodes, with `replace-disks`, `lose-group`, `force-stale`,
 `force-current` and `remove-dead`. Its 125,657 operations had no violation, and it missed no probe.
+
+## Review of the recovery from a joining replica
+
+A model that wrote none of it reviewed 81ea8a4..4591798. On 4591798, `replace-disks`, `lose-group`, `force-stale`, `force-current` and `remove-dead` ran once each with seed 801
+(seven nodes, `scatter`, 109,040 operations) and 802 (six, `balanced`, 120,147). Neither run had a violation or missed a probe. 300 `data-loss` seeds from 91000001 passed too.
+Simulated tests written from the source found three faults in 4591798 that those runs did not:
+
+| Fault | Set-up | On 81ea8a4 |
+|---|---|---|
+| A former member supersedes current members, and their writes are lost | ABC became ABD or AED while C was down. A and B are lost, and the new members start empty. The command names C before their disks are restored | Nothing is lost |
+| A key has two owners until the next round of `repair` | A hung disk delays the named learner, so `repair` takes its group for lost. The learner is elected and confirms the range while `repair` waits 3 s for one node to save the removal | One owner |
+| Neither the removal nor `repair` makes progress | D is a learner in its own log, and missed the change from ABD to AED. A and E are lost, but only one voter of D's log is dead | The same |
+
+| Changed test | Assessment |
+|---|---|
+| `DoesNotRecoverTheGroupASecondTime` | Still fails if every replica may start the recovery. The value that it reads is now written before the recovery, and its former member no longer learns of the removal by gossip |
+| `LearnerOfALostGroupDoesNotRepublishItAfterRepair` | The assertions are unchanged. It fails if `repair` withdraws no route |
+| `RepairRecreatesNoRangeOfAStoppedGroupThatGossipForgot` | Requires the three addresses instead of their count. It fails if `repair` ignores silent nodes |
+| The simulator's quorum loss | The checks are unchanged. One command now names all lost nodes, since separate ones would postpone each other |

@@ -93,6 +93,35 @@ class LostGroupTest : public ForcedRecoveryTest {
 
   json Repair() { return client_.Administer("repair", {{"accept_data_loss", true}}).value(); }
 
+  Replica* FindSourceReplica(const Peer& peer) {
+    const Node& node = *cluster_.node(*cluster_.FindNodeIndex(peer.id));
+    return node.context().groups.FindReplica(source_.group);
+  }
+
+  // Leaves `learner` with the only replica of `source_`.
+  void LoseAllVoters(const Peer& learner) {
+    const Peer& follower = source_.members.at(source_.members[0].id == source_.leader ? 1 : 0);
+    ASSERT_TRUE(cluster_.FindLeader("key")->replica().ReplaceMember(follower.id, learner).ok());
+    ASSERT_TRUE(world_.RunUntil([&] {
+      const Replica* replica = FindSourceReplica(learner);
+      return replica != nullptr && !replica->GetRoute().members.empty();
+    }));
+    DetachDisks(source_);
+    lost_nodes_ = source_.members;
+  }
+
+  // Recreates the range of `source_`, although `learner` keeps its replica.
+  void RepairWithoutLearner(const Peer& learner) {
+    ASSERT_NO_FATAL_FAILURE(LoseAllVoters(learner));
+    GetMachine(learner).Pause();  // Otherwise the removal recovers the group from the learner.
+    RemoveLostNodes();
+    GetMachine(learner).Resume();
+    world_.RunFor(10s);
+    EXPECT_EQ(Repair()["error"], "");
+    world_.RunFor(30s);
+    ASSERT_NE(FindSourceReplica(learner), nullptr);
+  }
+
   std::vector<std::pair<SimulatedMachine*, DiskImage>> detached_disks_;
 };
 
@@ -232,22 +261,7 @@ TEST_F(LostGroupTest, StatusDoesNotBlameStoppedFormerNodesForAMovingRange) {
 
 TEST_F(LostGroupTest, LearnerOfALostGroupDoesNotRepublishItAfterRepair) {
   const Peer learner = target_.members[0];
-  GroupHost& groups = cluster_.node(*cluster_.FindNodeIndex(learner.id))->context().groups;
-  const Peer& follower = source_.members.at(source_.members[0].id == source_.leader ? 1 : 0);
-  ASSERT_TRUE(cluster_.FindLeader("key")->replica().ReplaceMember(follower.id, learner).ok());
-  ASSERT_TRUE(world_.RunUntil([&] {
-    const Replica* replica = groups.FindReplica(source_.group);
-    return replica != nullptr && !replica->GetRoute().members.empty();
-  }));
-  DetachDisks(source_);
-  lost_nodes_ = source_.members;
-  GetMachine(learner).Pause();  // Otherwise the removal recovers the group from the learner.
-  RemoveLostNodes();
-  GetMachine(learner).Resume();
-  world_.RunFor(10s);
-  EXPECT_EQ(Repair()["error"], "");
-  world_.RunFor(30s);
-  ASSERT_NE(groups.FindReplica(source_.group), nullptr);
+  ASSERT_NO_FATAL_FAILURE(RepairWithoutLearner(learner));
   NodeMonitor& monitor = GetMachine(learner).Own(std::make_unique<NodeMonitor>(
       std::vector{&cluster_.node(*cluster_.FindNodeIndex(learner.id))->context()}));
   world_.RunFor(1s);
@@ -258,6 +272,21 @@ TEST_F(LostGroupTest, LearnerOfALostGroupDoesNotRepublishItAfterRepair) {
   }
   EXPECT_EQ(client_.Administer("status").value()["groups_unavailable"], 0);
   EXPECT_EQ(client_.Administer("verify").value()["problems"], json::array());
+}
+
+TEST_F(LostGroupTest, RepeatedRemovalDoesNotElectALearnerAfterRepair) {
+  const Peer learner = target_.members[0];
+  ASSERT_NO_FATAL_FAILURE(RepairWithoutLearner(learner));
+  ASSERT_TRUE(client_.Put("key", "new").ok());
+  json removal = {{"dead", true}, {"accept_data_loss", true}};
+  for (const Peer& member : source_.members) removal["nodes"] += FormatHexId(member.id);
+  ASSERT_TRUE(client_.Administer("node-remove", removal));
+  const auto is_elected = [&] {
+    const Replica* replica = FindSourceReplica(learner);
+    return replica != nullptr && replica->IsLeader();
+  };
+  EXPECT_FALSE(world_.RunUntil(is_elected, 30s));
+  EXPECT_EQ(cluster_.AddClient().Get("key"), "new");
 }
 
 TEST_F(LostGroupTest, LearnersOfLostGroupsDoNotBlockFurtherReplicas) {
