@@ -118,6 +118,16 @@ wire::ScanRequest ScanFetcher::BuildMessage(const PlannedRequest& plan, std::uin
   return message;
 }
 
+// A forwarded reply is sent by up to three nodes, and a hedge of it reaches the same owner. The
+// n-th one therefore gets an n-th of the bytes, and the owner sends the rest directly.
+void ScanFetcher::LimitForwardedReply(const PlannedRequest& plan, wire::ScanRequest& message) {
+  if (!plan.is_miss || plan.accepts_redirect || options_.has_limit || context_.view.is_transient())
+    return;
+  if (++forwarded_miss_count_ == 1) return;
+  message.set_max_bytes(std::max<std::size_t>(kMinReplyBytes / forwarded_miss_count_, 1));
+  message.set_stripe_bytes(kStripeBytes);  // Otherwise max_bytes is also the size of the stripes.
+}
+
 std::shared_ptr<TermCheck> ScanFetcher::PrepareTermCheck(const PlannedRequest& plan,
                                                          wire::ScanRequest& message,
                                                          absl::flat_hash_set<NodeId>& recipients) {
@@ -142,6 +152,7 @@ std::shared_ptr<TermCheck> ScanFetcher::PrepareTermCheck(const PlannedRequest& p
 void ScanFetcher::SendRequest(PlannedRequest plan, wire::ScanRequest message,
                               absl::flat_hash_set<NodeId>& recipients) {
   std::shared_ptr<TermCheck> term_check = PrepareTermCheck(plan, message, recipients);
+  LimitForwardedReply(plan, message);
   ++stats_.counters().requests;
   has_used_budget_ = true;
   PendingRequest& request = requests_[plan.id];

@@ -58,6 +58,7 @@ class ScanFetcher {
   void SwitchToLargeBudget();
   wire::ScanRequest BuildMessage(const PlannedRequest& plan, std::uint64_t record_limit,
                                  std::size_t max_bytes, bool asks_for_stripes) const;
+  void LimitForwardedReply(const PlannedRequest& plan, wire::ScanRequest& message);
   // Adds the claims to `message`. Returns null unless `plan` has a leader read.
   std::shared_ptr<TermCheck> PrepareTermCheck(const PlannedRequest& plan,
                                               wire::ScanRequest& message,
@@ -84,6 +85,7 @@ class ScanFetcher {
   ReadBudget* budget_;
   bool has_used_budget_ = false;
   bool is_round_over_budget_ = false;
+  std::size_t forwarded_miss_count_ = 0;
   // Invariant: between rounds, every requested segment has its request here.
   std::map<std::uint64_t, PendingRequest> requests_;
   std::vector<HedgedCall> hedged_calls_;

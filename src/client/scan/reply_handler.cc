@@ -108,6 +108,10 @@ void ScanReplyHandler::RequeueRefused(const PlannedRequest& request, const wire:
     if (is_misdirected && made_progress) {
       // The request reached the owner of other keys, so these start a new chain.
       RequeueFailed(refused, {.is_stripe = history.is_stripe}, nullptr, error);
+      // A cut key in a range that the node lacks in all slots is the bound of an index page.
+      for (const ScanSegment* segment : refused) {
+        if (segment->region.slots.IsAll()) SplitAtCutKeys(segment, reply);
+      }
     } else {
       RequeueFailed(refused, std::move(history), &request.target, error);
     }
@@ -127,10 +131,16 @@ ScanCoverage::SegmentList ScanReplyHandler::ListOmitted(const PlannedRequest& re
   return omitted;
 }
 
-void ScanReplyHandler::RequeueOmitted(const PlannedRequest& request, const wire::ScanReply& reply) {
-  std::vector<std::string> cut_keys(reply.cut_keys().begin(), reply.cut_keys().end());
+void ScanReplyHandler::SplitAtCutKeys(const ScanSegment* segment, const wire::ScanReply& reply) {
+  std::vector<std::string> cut_keys;
+  absl::c_copy_if(reply.cut_keys(), std::back_inserter(cut_keys),
+                  [&](const std::string& key) { return segment->region.range.Contains(key); });
   absl::c_sort(cut_keys);
   if (coverage_.order().reverse) absl::c_reverse(cut_keys);
+  for (const std::string& key : cut_keys) segment = &coverage_.SplitAt(*segment, key);
+}
+
+void ScanReplyHandler::RequeueOmitted(const PlannedRequest& request, const wire::ScanReply& reply) {
   for (const ScanSegment* segment : ListOmitted(request, reply)) {
     context_.runtime.HitProbe("client.gap_requested");
     if (IsBugPlanted("ignore_coverage_gap")) {
@@ -139,15 +149,15 @@ void ScanReplyHandler::RequeueOmitted(const PlannedRequest& request, const wire:
     }
     FetchHistory history;
     history.is_stripe = request.is_stripe || (!has_limit_ && request.regions.size() == 1) ||
-                        absl::c_any_of(cut_keys, [&](const std::string& key) {
+                        absl::c_any_of(reply.cut_keys(), [&](const std::string& key) {
                           return segment->region.range.Contains(key);
                         });
-    if (has_limit_ && cut_keys.empty()) {
+    if (has_limit_ && reply.cut_keys().empty()) {
       history.min_limit =
           std::clamp(kLimitGrowthFactor * request.min_limit, kMinGrownLimit, kMaxGrownLimit);
     }
     coverage_.Requeue(*segment, std::move(history));
-    for (const std::string& key : cut_keys) segment = &coverage_.SplitAt(*segment, key);
+    SplitAtCutKeys(segment, reply);
   }
 }
 

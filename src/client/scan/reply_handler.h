@@ -41,6 +41,7 @@ class ScanReplyHandler {
   // awaits, since the hedge would only bring cut keys too.
   ScanCoverage::SegmentList ListOmitted(const PlannedRequest& request,
                                         const wire::ScanReply& reply);
+  void SplitAtCutKeys(const ScanSegment* segment, const wire::ScanReply& reply);
   void RequeueOmitted(const PlannedRequest& request, const wire::ScanReply& reply);
   // All of `failed` continue with `history`, plus this failure. `failed_peer` may be nullptr.
   void RequeueFailed(const ScanCoverage::SegmentList& failed, FetchHistory history,

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "routing/wire_conversion.h"
 #include "unit/client/scan_checks.h"
 
 namespace rpstore {
@@ -104,6 +105,60 @@ TEST(HedgeBudgetTest, RepliesThatQueueOnTheClientsLinkAreNotRetried) {
   }
   ASSERT_TRUE(cluster.world.RunUntil([&] { return finished_count == kScanCount; }));
   EXPECT_EQ(cluster.client->GetStats().retries, 0);
+}
+
+// The first reply to a new client names the owner of only the first bucket. It refuses the rest
+// as one range, and has the bounds of the index pages as cut keys.
+class NewClientScanTest : public testing::TestWithParam<bool> {
+ protected:
+  static constexpr int kPageCount = 4;
+  static constexpr int kRecordsPerPage = 100;
+  static constexpr milliseconds kReplyDelay{5};
+
+  NewClientScanTest() {
+    cluster.AddRecords(kPageCount * kRecordsPerPage);
+    cluster.SpreadRecords(1);
+    cluster.scan_hook = [this](Exchange& exchange) {
+      exchange.delay = kReplyDelay;
+      if (exchange.request.header().epoch() != 0) return;
+      miss_times.push_back(cluster.world.Now());
+      miss_max_bytes.push_back(exchange.request.max_bytes());
+      if (miss_times.size() == 1) RefuseAfterFirstPiece(exchange);
+    };
+    ExpectExactScan(cluster, {.reverse = GetParam()});
+  }
+
+  static void RefuseAfterFirstPiece(Exchange& exchange) {
+    auto& pieces = *exchange.reply.mutable_pieces();
+    pieces.DeleteSubrange(2, pieces.size() - 2);
+    exchange.blocks.resize(2);
+    auto& buckets = *exchange.reply.mutable_header()->mutable_adjustment()->mutable_buckets();
+    buckets.DeleteSubrange(1, buckets.size() - 1);
+    const KeyRange first = FromWire(pieces[0].range());
+    ToWire(GetParam() ? KeyRange{"", first.low} : KeyRange{first.high, GetEndKey()},
+           *pieces[1].mutable_range());
+    exchange.FailPiece(1, ToInteger(StatusCode::kMisdirected));
+    for (int page = 1; page < kPageCount; ++page)
+      exchange.reply.add_cut_keys(MakeKey(page * kRecordsPerPage));
+  }
+
+  MockCluster cluster;
+  std::vector<TimePoint> miss_times;
+  std::vector<std::uint64_t> miss_max_bytes;
+};
+
+INSTANTIATE_TEST_SUITE_P(, NewClientScanTest, testing::Bool());
+
+TEST_P(NewClientScanTest, IndexPagesOfARefusedRangeAreLookedUpInParallel) {
+  EXPECT_LT(miss_times.at(kPageCount) - miss_times.at(1), kReplyDelay);
+}
+
+TEST_P(NewClientScanTest, LaterMissesRequestFewerBytes) {
+  ASSERT_GT(miss_max_bytes.size(), kPageCount);
+  EXPECT_EQ(miss_max_bytes.front(), 768 << 10);
+  std::ranges::sort(miss_max_bytes, std::greater());
+  for (std::size_t index = 1; index < miss_max_bytes.size(); ++index)
+    EXPECT_EQ(miss_max_bytes[index], (64 << 10) / (index + 1));
 }
 
 TEST(ConnectionWarmerTest, RepeatedScansPingEachKnownNodeOncePerIntervalAndGetsPingNone) {
