@@ -5,7 +5,6 @@
 namespace rpstore::client {
 namespace {
 
-constexpr Duration kSuspicionLifetime = std::chrono::seconds(3);
 constexpr Duration kProbeInterval = std::chrono::seconds(1);
 constexpr std::size_t kMaxSuspects = 256;
 constexpr int kMaxListedNodes = 8;
@@ -18,7 +17,7 @@ void NodeHealth::SuspectNode(const Peer& peer, Suspicion suspicion) {
   Suspect& suspect = suspects_[peer.address];
   if (peer.id != NodeId{}) suspect.id = peer.id;
   suspect.suspicion = std::max(suspect.suspicion, suspicion);
-  suspect.expiry_time = runtime_.Now() + kSuspicionLifetime;
+  suspect.expiry_time = runtime_.Now() + kAvoidanceTime;
   suspect.next_probe_time = runtime_.Now() + kProbeInterval;
 }
 

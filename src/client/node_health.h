@@ -19,6 +19,9 @@ enum class Suspicion : std::uint8_t {
 // Remembers for a few seconds which nodes failed, so that only the first request pays for a fault.
 class NodeHealth {
  public:
+  // A node that failed, was slow or was busy is tried again after this long.
+  static constexpr Duration kAvoidanceTime = std::chrono::seconds(3);
+
   explicit NodeHealth(const Runtime& runtime) : runtime_(runtime) {}
 
   void SuspectNode(const Peer& peer, Suspicion suspicion);

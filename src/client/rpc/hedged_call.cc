@@ -9,12 +9,8 @@
 namespace rpstore::client {
 namespace {
 
-constexpr Duration kFirstHedgeDelay = std::chrono::milliseconds(50);
-constexpr Duration kMaxHedgeDelay = std::chrono::seconds(1);
-constexpr Duration kAttemptTimeout = std::chrono::seconds(3);
-
 // Repeats an idempotent call on different nodes, whenever an attempt fails or is slow, until one
-// succeeds or the deadline passes.
+// succeeds or the deadline passes. The delays are those of a scan's hedges.
 template <typename T>
 class HedgedCall final : public Operation {
  public:
@@ -42,10 +38,12 @@ class HedgedCall final : public Operation {
     const Peer peer = context_.view.ChooseNode(group_, retry_, context_.runtime.random()());
     retry_.AddFailedPeer(peer);
     send_(peer, guard_.Wrap([this](Result<T> result) { HandleResult(std::move(result)); }));
-    attempt_timer_ = context_.runtime.Schedule(hedge_delay_, [this, peer] {
+    const Duration delay = context_.reads.hedge_policy.GetDelay(RequestClass::kFirst,
+                                                                doubling_count_, context_.timeout);
+    attempt_timer_ = context_.runtime.Schedule(delay, [this, peer] {
       context_.health.SuspectNode(peer, Suspicion::kSlow);
       retry_.CountFailure(context_.runtime.Now());
-      hedge_delay_ = std::min(2 * hedge_delay_, kMaxHedgeDelay);
+      ++doubling_count_;
       SendAttempt();
     });
   }
@@ -64,7 +62,7 @@ class HedgedCall final : public Operation {
   Sender send_;
   Callback<Result<T>> done_;
   RetryState retry_;
-  Duration hedge_delay_ = kFirstHedgeDelay;
+  std::uint32_t doubling_count_ = 1;  // As for a scan that may be forwarded.
   std::string last_error_ = "no reply";
   std::unique_ptr<Timer> attempt_timer_;
   std::unique_ptr<Timer> deadline_timer_;
@@ -133,11 +131,11 @@ void StartLocateBucket(Context& context, std::string key, SlotMask slot, TimePoi
   auto send = [&context, key = std::move(key), slot](const Peer& peer,
                                                      Callback<Result<LocatedBucket>> on_result) {
     wire::LocateRequest request;
-    context.FillRequestHeader(Epoch{}, kAttemptTimeout, Suspicion::kSlow,
+    context.FillRequestHeader(Epoch{}, context.timeout / 2, Suspicion::kSlow,
                               *request.mutable_header());
     request.set_key(key);
     request.set_excluded_slots((~slot).bits());
-    context.transport->Call(peer, MessageType::kLocate, request, {}, kAttemptTimeout,
+    context.transport->Call(peer, MessageType::kLocate, request, {}, context.timeout,
                             [&context, key, slot, peer,
                              on_result = std::move(on_result)](Result<Incoming> answer) mutable {
                               wire::LocateReply reply;
@@ -167,7 +165,7 @@ void StartAdminister(Context& context, const std::string& command,
     wire::AdminRequest request;
     request.set_command("ping");
     request.set_arguments_json("{}");
-    CallCommand(context, peer, std::move(request), kAttemptTimeout,
+    CallCommand(context, peer, std::move(request), context.timeout,
                 [peer, on_result = std::move(on_result)](Result<std::string> result) mutable {
                   on_result(result.map([&](const std::string&) { return peer; }));
                 });

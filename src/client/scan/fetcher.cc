@@ -18,7 +18,6 @@ constexpr std::size_t kMaxReplyBytes = std::size_t{768} << 10;
 constexpr std::size_t kStripeBytes = std::size_t{480} << 10;
 // A request for stripes gets whole blocks, which would multiply the size of many small regions.
 constexpr std::size_t kMaxRegionsForStriping = 2;
-constexpr std::uint32_t kMaxHedgeDoublings = 5;
 
 // Returns how many of the next `record_limit` records the slots of `regions` are unlikely to
 // exceed.
@@ -157,11 +156,10 @@ void ScanFetcher::SendRequest(PlannedRequest plan, wire::ScanRequest message,
   has_used_budget_ = true;
   PendingRequest& request = requests_[plan.id];
   if (!plan.is_repeated) request.reservation = budget_->Reserve(message.max_bytes());
-  // A miss takes two more hops, so it starts with a doubled delay. That grows eightfold per hedge,
-  // since each opens connections, and the budgets of many new clients limit nothing. Other
-  // delays double only once all three replicas have been asked.
+  // A miss takes two more hops, so it starts with a doubled delay. Other delays double only once
+  // all three replicas have been asked.
   const std::uint32_t doubling_count =
-      plan.is_miss ? 1 + 3 * plan.hedge_count : std::max(plan.hedge_count, 1U) - 1;
+      plan.is_miss ? 1 + plan.hedge_count : std::max(plan.hedge_count, 1U) - 1;
   request.call = std::make_shared<ScanCall>(context_, std::move(plan), std::move(term_check));
   request.call->Send(message, options_.timeout, reply_guard_.Wrap([this](const auto&... outcome) {
     HandleOutcome(outcome...);
@@ -194,12 +192,8 @@ void ScanFetcher::HandleOutcome(const ScanCall& call, const Status& status,
 
 Duration ScanFetcher::GetHedgeDelay(const PendingRequest& request,
                                     std::uint32_t doubling_count) const {
-  const Duration delay = context_.reads.hedge_policy.GetDelay(request.call->GetRequestClass());
-  // Until some node has answered, most seeds may be gone, and each attempt tries only one of them.
-  const bool has_contact =
-      !request.call->plan().is_miss || context_.transport->GetStats().messages_received > 0;
-  return std::min(delay * (1 << std::min(doubling_count, kMaxHedgeDoublings)),
-                  options_.timeout / (has_contact ? 8 : 32));
+  return context_.reads.hedge_policy.GetDelay(request.call->GetRequestClass(), doubling_count,
+                                              options_.timeout);
 }
 
 TimePoint ScanFetcher::GetHedgeTime(const PendingRequest& request) const {
@@ -208,7 +202,7 @@ TimePoint ScanFetcher::GetHedgeTime(const PendingRequest& request) const {
 }
 
 TimePoint ScanFetcher::GetFailureTime(const PendingRequest& request) const {
-  return request.call->GetWaitStartTime() + GetHedgeDelay(request, kMaxHedgeDoublings);
+  return request.call->GetWaitStartTime() + GetHedgeDelay(request, HedgePolicy::kMaxDoublings);
 }
 
 TimePoint ScanFetcher::GetNextHedgeTime() const {

@@ -19,8 +19,11 @@ TimePoint HedgePolicy::GetWaitStartTime(TimePoint send_time) const {
   return is_queued ? std::max(send_time, last_reply_time_) : send_time;
 }
 
-Duration HedgePolicy::GetDelay(RequestClass request_class) const {
-  return estimators_[ToInteger(request_class)].GetThreshold();
+Duration HedgePolicy::GetDelay(RequestClass request_class, std::uint32_t doubling_count,
+                               Duration timeout) const {
+  const Duration threshold = estimators_[ToInteger(request_class)].GetThreshold();
+  return std::min(threshold * (1 << std::min(doubling_count, kMaxDoublings)),
+                  timeout / kMinAttemptsPerTimeout);
 }
 
 bool HedgePolicy::TryHedge(bool is_unlikely_to_help) {

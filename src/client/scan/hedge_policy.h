@@ -15,13 +15,16 @@ enum class RequestClass : std::uint8_t { kFirst, kStripe };
 // tokens for the hedges, so the useless ones stay at 5%. See journal/slow-machines.md.
 class HedgePolicy {
  public:
+  static constexpr std::uint32_t kMaxDoublings = 5;
+
   void RecordReply(RequestClass request_class, TimePoint send_time, TimePoint reply_time);
   // Returns the time from which a request counts as waiting. While replies keep arriving that took
   // at least half as long, its own is probably queued behind them on the client's link, and
   // repeating it would only add to that queue.
   TimePoint GetWaitStartTime(TimePoint send_time) const;
-  // Returns how long a request may take before it counts as slow.
-  Duration GetDelay(RequestClass request_class) const;
+  // Returns how long a request may take before it counts as slow. `timeout` is that of its call.
+  Duration GetDelay(RequestClass request_class, std::uint32_t doubling_count,
+                    Duration timeout) const;
 
   // Takes a token. A hedge that `is_unlikely_to_help` may use only half of the budget.
   [[nodiscard]] bool TryHedge(bool is_unlikely_to_help);
@@ -33,9 +36,10 @@ class HedgePolicy {
   static constexpr Duration kMinDelay = std::chrono::milliseconds(10);
   // When thousands of clients start together, their separate budgets limit nothing.
   static constexpr Duration kInitialDelay = std::chrono::milliseconds(75);
+  static constexpr int kMinAttemptsPerTimeout = 8;
 
   std::array<LatencyEstimator, 2> estimators_ = {  // By RequestClass.
-      LatencyEstimator(kInitialDelay, kMinDelay), LatencyEstimator(kInitialDelay, 2 * kMinDelay)};
+      LatencyEstimator(kInitialDelay, kMinDelay), LatencyEstimator(kInitialDelay, kMinDelay)};
   // Of the latest reply.
   TimePoint last_send_time_;
   TimePoint last_reply_time_;

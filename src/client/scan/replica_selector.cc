@@ -7,31 +7,27 @@ namespace {
 
 constexpr std::uint64_t kReplicaCount = 3;
 constexpr std::size_t kMaxSamples = 4096;
-// An avoided node is tried again after this long.
-constexpr Duration kSampleLifetime = std::chrono::seconds(2);
-// Differences above this are noise.
-constexpr std::uint32_t kMaxBusyPercent = 90;
 
 }  // namespace
 
 void ReplicaSelector::RecordLoad(NodeId node, const wire::ReplyHeader& header) {
-  constexpr int kSmoothedSampleCount = 16;
-  const double idle_percent = 100 - std::min(header.busy_percent(), kMaxBusyPercent);
   if (samples_.size() == kMaxSamples) samples_.clear();
-  samples_[node] = {idle_percent, runtime_.Now() + kSampleLifetime};
-  mean_idle_percent_ += (idle_percent - mean_idle_percent_) / kSmoothedSampleCount;
+  samples_[node] = {100 - std::min(header.busy_percent(), 100U),
+                    runtime_.Now() + NodeHealth::kAvoidanceTime};
 }
 
-double ReplicaSelector::GetIdlePercent(NodeId node) const {
+std::optional<std::uint32_t> ReplicaSelector::FindIdlePercent(NodeId node) const {
   const auto sample = samples_.find(node);
-  const bool is_known = sample != samples_.end() && runtime_.Now() < sample->second.expiry_time;
-  return is_known ? sample->second.idle_percent : mean_idle_percent_;
+  if (sample == samples_.end() || sample->second.expiry_time <= runtime_.Now()) return std::nullopt;
+  return sample->second.idle_percent;
 }
 
 // A queue's response time is inversely proportional to its idle time. The measured queue delay is
 // too short-lived to predict it; see journal/large-scans.md.
 bool ReplicaSelector::IsMuchSlower(NodeId node, NodeId other) const {
-  return 2 * GetIdlePercent(node) < GetIdlePercent(other);
+  const auto idle_percent = FindIdlePercent(node);
+  const auto other_idle_percent = FindIdlePercent(other);
+  return idle_percent && other_idle_percent && 2 * *idle_percent < *other_idle_percent;
 }
 
 ReplicaSelector::PeerList ReplicaSelector::ListReplicas(GroupId group, const RetryState& retry,
@@ -63,7 +59,9 @@ const Peer& ReplicaSelector::ChooseFollower(GroupId group, std::uint64_t rank) c
   const NodeId leader = view_.FindRoute(group)->leader;
   const Peer& follower = view_.ChooseNode(group, {}, follower_rotation_ + rank, leader);
   const Peer& other = view_.ChooseNode(group, {}, follower_rotation_ + rank + 1, leader);
-  return IsMuchSlower(follower.id, other.id) ? other : follower;
+  // A client that only gets keys has no sample of `other` until it tries it.
+  const NodeId reference = FindIdlePercent(other.id) ? other.id : leader;
+  return IsMuchSlower(follower.id, reference) ? other : follower;
 }
 
 }  // namespace rpstore::client

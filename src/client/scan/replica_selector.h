@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <optional>
+
 #include "client/cluster_view.h"
 
 namespace rpstore::client {
@@ -29,12 +31,12 @@ class ReplicaSelector {
 
  private:
   struct LoadSample {
-    double idle_percent = 0;
+    std::uint32_t idle_percent = 0;
     TimePoint expiry_time;
   };
 
-  // Returns the mean over all nodes if `node` has no recent sample.
-  double GetIdlePercent(NodeId node) const;
+  // Returns nullopt if `node` has no recent sample.
+  std::optional<std::uint32_t> FindIdlePercent(NodeId node) const;
   // Whether `node` is expected to take over twice as long as `other`.
   bool IsMuchSlower(NodeId node, NodeId other) const;
 
@@ -43,7 +45,6 @@ class ReplicaSelector {
   const NodeHealth& health_;
   const std::uint64_t follower_rotation_;
   absl::flat_hash_map<NodeId, LoadSample> samples_;
-  double mean_idle_percent_ = 50;
 };
 
 }  // namespace rpstore::client

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "routing/wire_conversion.h"
 #include "unit/client/scan_checks.h"
 
@@ -105,6 +107,34 @@ TEST(HedgeBudgetTest, RepliesThatQueueOnTheClientsLinkAreNotRetried) {
   }
   ASSERT_TRUE(cluster.world.RunUntil([&] { return finished_count == kScanCount; }));
   EXPECT_EQ(cluster.client->GetStats().retries, 0);
+}
+
+TEST(HedgeBudgetTest, RetryWithoutATokenDoesNotWaitLongerWithALongTimeout) {
+  MockCluster cluster(1, {.timeout = std::chrono::hours(1)});
+  cluster.AddRecords(10);
+  for (int round = 0; round < 10; ++round) ExpectExactScan(cluster);
+  const TimePoint recovery_time = cluster.world.Now() + seconds(10);
+  cluster.scan_hook = [&](Exchange& exchange) {
+    exchange.drop_reply = cluster.world.Now() < recovery_time;
+  };
+  const ScanStats stats = cluster.Scan().value().stats;
+  EXPECT_GT(stats.retries, 0);
+  EXPECT_LT(stats.elapsed, seconds(11));
+}
+
+TEST(ReplicaChoiceTest, GetsTryTheOtherFollowerOnlyIfTheUsualOneIsBusy) {
+  for (const std::uint32_t busy_percent : {0, 90}) {
+    MockCluster cluster;
+    cluster.AddRecords(10);
+    cluster.term_check_busy_percent = busy_percent;
+    std::set<std::uint64_t> followers;
+    cluster.scan_hook = [&](Exchange& exchange) {
+      for (const auto& claim : exchange.request.term_claims()) followers.insert(claim.follower());
+    };
+    for (int round = 0; round < 10; ++round)
+      ExpectExactScan(cluster, {MakeKey(1), MakeKey(1) + '\0'});
+    EXPECT_EQ(followers.size(), busy_percent == 0 ? 1 : 2);
+  }
 }
 
 // The first reply to a new client names the owner of only the first bucket. It refuses the rest
