@@ -87,6 +87,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [client-scans](client-scans.md): Completeness, decoding and hedging in the client.
 - [scan-coverage](scan-coverage.md): Scans of ranges that are spread over hash slots.
 - [read-budget](read-budget.md): A bound on the bytes that a client's reads have requested.
+- [read-rule-ablation](read-rule-ablation.md): What each read rule of the client gains, and the wide scans of new clients.
 - [scan-latency](scan-latency.md): One round trip for a small scan, and server CPU time per record.
 - [scan-timeline](scan-timeline.md): The steps and wake-ups of one scan.
 - [scan-breakdown](scan-breakdown.md): Reporting a scan's latency by phase.

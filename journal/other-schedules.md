@@ -126,7 +126,7 @@ That sweep was not repeated afterwards.
 | Offset | Test | Cause | State |
 |---|---|---|---|
 | 401 | `MassFailureTest/1` | A node was still saturated by the client's backlog when it had shed all leaderships but one. 15 inserts were refused in the seventh second, where the limit is six | Open |
-| 403 | The same | The final scan of the whole file runs on the slowed CPUs. It took 1.3 to 3.2 s on five other schedules, and here failed explicitly at 5 s | Open |
+| 403 | The same | The final scan of the whole file runs on the slowed CPUs. It took 1.3 to 3.2 s on five other schedules, and here failed explicitly at 5 s | [Fixed in the client](read-rule-ablation.md#a-new-clients-wide-scan) |
 | 410 | `LeadershipsSettleAfterANodeIsLost` | A transfer by count was held back because it would overload the follower. Five minutes later noise allowed it, and two more followed | Open. A cluster that has lost a node can thus still hold an occasional election |
 | 406 | `RefusalNamesTheOwnerOfAHalf...` | No scan was refused, since image adjustments are now pushed | The test drops them. 0 of 40 |
 | 415 | `OverloadedRelayLosesItsExcessClients` | Each window moved an interval of client ids, so the remaining clients then all moved or all stayed. 4 of 40 schedules | 0 of 200 if the id is multiplied by the window's salt instead of added to it |
