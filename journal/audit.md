@@ -619,7 +619,7 @@ e004555 widens the postponement of a forced recovery. Only the affected scenario
 
 A model that wrote none of it reviewed 81ea8a4..4591798. On 4591798, `replace-disks`, `lose-group`, `force-stale`, `force-current` and `remove-dead` ran once each with seed 801
 (seven nodes, `scatter`, 109,040 operations) and 802 (six, `balanced`, 120,147). Neither run had a violation or missed a probe. 300 `data-loss` seeds from 91000001 passed too.
-Simulated tests written from the source found three faults in 4591798 that those runs did not:
+Simulated tests written from the source found three faults in 4591798 that those runs did not. [All are fixed](dead-nodes.md#a-survivor-that-was-joining).
 
 | Fault | Set-up | On 81ea8a4 |
 |---|---|---|

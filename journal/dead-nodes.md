@@ -92,10 +92,16 @@ Six of the eight cases in `NewMemberRecoveryTest` failed.
 | Let `repair` recreate the ranges | Discards a copy that exists |
 | Stay in the joint configuration until D has stored it | A dead D then blocks every further change. A timeout brings the case back |
 | D writes a configuration entry by itself | It needs a new term, and would then win against a voter with a longer log |
-| **The named replica campaigns with an amended configuration, and appends that as leader** | Chosen. It replaces one dead voter if most are dead, and drops an outgoing half that is all dead. Its real log position is compared, and every living voter must still agree |
+| **The named replica campaigns with an amended configuration, and appends that as leader** | Chosen. It replaces one dead voter, and drops an outgoing half that is all dead. Voters compare its real log position |
 
 A replica is amended only while the operator's command names it. Fences spread in messages, so deriving the permission from them would let two learners elect themselves.
 The simulator now starts a replacement before some of its quorum losses. No model in `spec/` has this step.
+
+The first version passed 3,500 such seeds, but [a review](audit.md#review-of-the-recovery-from-a-joining-replica) reproduced three faults, two of them new:
+
+- It also named former members, which overruled voters whose nodes had merely started empty. No replica is named now while a voter's disk may return.
+- `repair` took the group of a named learner for lost, and created a second owner. A named replica now counts as a voter in the survey.
+- It required most voters in the learner's log to be dead, which fails after two replacements. One is enough.
 
 ## The route of a recovered group
 

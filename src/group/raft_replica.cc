@@ -73,6 +73,7 @@ ReplicaStatus RaftReplica::GetStatus() const {
           .awaits_confirmation = AwaitsConfirmation(),
           .changing_members = replacer_.IsChangingMembers(),
           .has_had_leader = raft_.log().GetLastPosition().term > Term{1},
+          .is_recovery_node = raft_.IsRecoveryNode(),
           .applied = applier_.applied(),
           .last_entry = raft_.log().GetLastPosition(),
           .members = members_.ListMembers(),

@@ -24,7 +24,8 @@ struct ReplicaStatus {
   // The witness bit is set, but the node may have been declared dead while it was down.
   bool awaits_confirmation = false;
   bool changing_members = false;
-  bool has_had_leader = false;  // False while the founding of the group may still fail.
+  bool has_had_leader = false;    // False while the founding of the group may still fail.
+  bool is_recovery_node = false;  // An operator has chosen it to start a forced recovery.
   LogPosition applied;
   LogPosition last_entry;
   std::vector<MemberStatus> members;
@@ -86,7 +87,7 @@ class Replica {
   virtual void TransferLeadership(NodeId target) = 0;
   // Declares `dead_members` permanently lost. Called repeatedly on every survivor; idempotent.
   // Without `accept_data_loss`, refused unless two survivors remain and all are known to be
-  // verified.
+  // verified. With it, this replica is the recovery node until the next call.
   virtual Status FenceMembers(const std::vector<NodeId>& dead_members, bool accept_data_loss) = 0;
 };
 

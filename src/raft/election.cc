@@ -27,16 +27,15 @@ void Raft::ResetElectionDeadline() {
                             static_cast<int>(random_() % kElectionJitterTicks);
 }
 
-// Both changes remove only fenced voters, and leave one among `voters` if they change them. A
-// quorum therefore still needs every other voter of the log's configuration.
+// Both changes remove only fenced voters. Each quorum of the result therefore overlaps that of the
+// log's configuration, which is all of its other voters.
 Configuration Raft::GetCampaignConfiguration() const {
   Configuration configuration = log_.configuration();
   if (!recovery_node_) return configuration;
   const auto is_lost = [this](const Peer& peer) { return IsFenced(peer.id, FenceKind::kFinal); };
   const auto is_self = [this](const Peer& peer) { return peer.id == self(); };
   std::vector<Peer>& voters = configuration.voters;
-  if (absl::c_none_of(voters, is_self) &&
-      2 * absl::c_count_if(voters, is_lost) > std::ssize(voters)) {
+  if (absl::c_none_of(voters, is_self) && absl::c_any_of(voters, is_lost)) {
     *absl::c_find_if(voters, is_lost) = *recovery_node_;
     std::erase_if(configuration.learners, is_self);
   }

@@ -125,6 +125,7 @@ class Raft {
   // `self` is this node if an operator has chosen it to start a forced recovery, and otherwise
   // empty. The chosen replica can be elected at any step of a membership change, even as a learner.
   void SetRecoveryNode(std::optional<Peer> self) { recovery_node_ = std::move(self); }
+  bool IsRecoveryNode() const { return recovery_node_.has_value(); }
   // Makes the replica verified, like Options::verified.
   void MarkVerified();
 

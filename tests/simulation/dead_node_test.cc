@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>
 
-#include "simulation/harness/sim_cluster.h"
+#include "simulation/permanent_group_setup.h"
 
 namespace rpstore {
 namespace {
@@ -17,14 +17,7 @@ constexpr char kKey[] = "key";
 class DeadNodeTest : public testing::TestWithParam<std::size_t> {
  protected:
   void SetUp() override {
-    ASSERT_TRUE(cluster_.Initialize().ok());
-    world_.RunFor(20s);
-    // A group with a higher id may become surplus and retire when nodes are removed.
-    const GroupRoute owner = cluster_.node(0)->context().membership.groups().begin()->second;
-    ASSERT_EQ(cluster_.MoveBucket(kKey, owner).ToString(), "ok");
-    world_.RunFor(1s);  // The source deletes its copy.
-    ASSERT_TRUE(client_.Put(kKey, "old").ok());
-    ASSERT_TRUE(cluster_.WaitUntilFullyReplicated().ok());
+    ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster_, client_, kKey));
     pair_ = cluster_.FindReplicaNodes(kKey);
     third_ = pair_.at(2);
     pair_.resize(2);

@@ -289,6 +289,34 @@ TEST_F(LostGroupTest, RepeatedRemovalDoesNotElectALearnerAfterRepair) {
   EXPECT_EQ(cluster_.AddClient().Get("key"), "new");
 }
 
+TEST_F(LostGroupTest, LearnerElectedDuringRepairIsNoSecondOwner) {
+  const Peer learner = target_.members[0];
+  ASSERT_NO_FATAL_FAILURE(LoseAllVoters(learner));
+  GetMachine(learner).disk().SetHung(true);  // Delays its election.
+  RemoveLostNodes();
+  world_.RunFor(5s);
+  // After its last survey, `repair` waits 3 s for one node that does not save the removal.
+  world_.network().SetFrameFilter([&](auto& /*from*/, auto& to, const Slice& bytes) {
+    const Result<Frame> frame = DecodeFrame(bytes);
+    if (!frame || frame->header.type != MessageType::kSaveRemoval ||
+        &to != &GetMachine(target_.members[1])) {
+      return FrameFault{};
+    }
+    world_.ScheduleAction(1ms, [&] { GetMachine(learner).disk().SetHung(false); });
+    return FrameFault{.drop = true};
+  });
+  std::size_t max_owner_count = 0;
+  world_.SetProbeHook([&](SimulatedMachine& /*machine*/, std::string_view /*name*/) {
+    max_owner_count = std::max(max_owner_count, CountOwners());
+  });
+  const json result = Repair();
+  world_.network().SetFrameFilter(nullptr);
+  GetMachine(learner).disk().SetHung(false);
+  world_.RunFor(30s);
+  world_.SetProbeHook(nullptr);
+  EXPECT_EQ(max_owner_count, 1) << result;
+}
+
 TEST_F(LostGroupTest, LearnersOfLostGroupsDoNotBlockFurtherReplicas) {
   const Peer learner = target_.members[0];
   const NodeContext& context = cluster_.node(*cluster_.FindNodeIndex(learner.id))->context();

@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "simulation/harness/sim_cluster.h"
+#include "simulation/permanent_group_setup.h"
 
 namespace rpstore {
 namespace {
@@ -20,15 +20,8 @@ enum class JoinStep { kLearnerEntry, kJointEntry };
 class NewMemberRecoveryTest : public testing::TestWithParam<std::tuple<JoinStep, bool, bool>> {
  protected:
   void SetUp() override {
-    ASSERT_TRUE(cluster_.Initialize().ok());
-    world_.RunFor(20s);
-    // A group with a higher id may become surplus and retire when nodes are removed.
-    const GroupRoute owner = cluster_.node(0)->context().membership.groups().begin()->second;
-    ASSERT_EQ(cluster_.MoveBucket(kKey, owner).ToString(), "ok");
-    world_.RunFor(1s);
-    ASSERT_TRUE(client_.Put(kKey, "old").ok());
-    ASSERT_TRUE(cluster_.WaitUntilFullyReplicated().ok());
-    group_ = owner.group;
+    ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster_, client_, kKey));
+    group_ = cluster_.FindLeader(kKey)->replica().group();
     members_ = cluster_.FindReplicaNodes(kKey);
     while (absl::c_linear_search(members_, new_member_)) ++new_member_;
   }

@@ -143,17 +143,27 @@ Status MakeDataLossRefusal(const std::vector<UnavailableRange>& ranges,
   return {StatusCode::kInvalidArgument, message + PreviewDepartedNodes(departed_nodes)};
 }
 
-// Returns the departed nodes that a forced recovery declares dead, besides the `named` ones. A host
-// that an unavailable group waits for is left to the operator, since it may hold the only copy.
+// Returns the voters, besides the `named` ones, whose disks may return with the newest copy of an
+// unavailable `group`.
+std::vector<NodeId> ListAwaitedVoters(const Membership& membership, const ClusterSurvey& survey,
+                                      const GroupSurvey& group, const NodeSet& named) {
+  std::vector<NodeId> voters;
+  if (group.IsAvailable()) return voters;
+  for (const NodeId voter : group.possible_voters) {
+    if (named.contains(voter) || !MayNodeReturn(membership, survey, voter)) continue;
+    // A removed node has left every group, but a restarted replica has its checkpoint's route.
+    if (membership.GetNodeMode(voter) != NodeMode::kRemoved) voters.push_back(voter);
+  }
+  return voters;
+}
+
+// Returns the departed nodes that a forced recovery declares dead, besides the `named` ones. The
+// host of an awaited voter is left to the operator.
 std::vector<NodeInfo> SelectDepartedNodes(const Membership& membership, const ClusterSurvey& survey,
                                           const NodeSet& named) {
   std::set<std::string_view> awaited_hosts;
   for (const auto& [id, group] : survey.groups) {
-    if (group.IsAvailable()) continue;
-    for (const NodeId voter : group.possible_voters) {
-      if (named.contains(voter) || !MayNodeReturn(membership, survey, voter)) continue;
-      // A removed node has left every group, but a restarted replica has its checkpoint's route.
-      if (membership.GetNodeMode(voter) == NodeMode::kRemoved) continue;
+    for (const NodeId voter : ListAwaitedVoters(membership, survey, group, named)) {
       awaited_hosts.insert(GetHostAddress(survey.nodes.at(voter).peer.address));
     }
   }
@@ -166,8 +176,8 @@ std::vector<NodeInfo> SelectDepartedNodes(const Membership& membership, const Cl
 }
 
 // A loss is accepted only in the groups that the operator is told of.
-wire::SaveRemovalRequest DescribeRemoval(const ClusterSurvey& survey, const NodeSet& nodes,
-                                         bool accept_data_loss) {
+wire::SaveRemovalRequest DescribeRemoval(const Membership& membership, const ClusterSurvey& survey,
+                                         const NodeSet& nodes, bool accept_data_loss) {
   wire::SaveRemovalRequest request;
   request.set_accept_data_loss(accept_data_loss);
   for (const NodeId node : nodes) {
@@ -175,6 +185,7 @@ wire::SaveRemovalRequest DescribeRemoval(const ClusterSurvey& survey, const Node
     dead.set_node(ToInteger(node));
     for (const GroupSurvey* group : FindGroupsOn(survey, {node})) {
       if (!accept_data_loss || !IsAtRisk(*group)) continue;
+      if (!ListAwaitedVoters(membership, survey, *group, nodes).empty()) continue;
       auto& entry = *dead.add_recovery_nodes();
       entry.set_group(ToInteger(group->route.group));
       entry.set_node(ToInteger(group->recovery_node));
@@ -199,7 +210,7 @@ void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& 
   const auto silent_hosts = ListSilentHosts(membership, survey, nodes);
   const bool is_postponed = risks_data_loss && !silent_hosts.empty();
   wire::SaveRemovalRequest request =
-      DescribeRemoval(survey, nodes, accept_data_loss && !is_postponed);
+      DescribeRemoval(membership, survey, nodes, accept_data_loss && !is_postponed);
   std::vector<NodeInfo> departed_nodes;
   if (risks_data_loss && !is_postponed) {
     departed_nodes = SelectDepartedNodes(membership, survey, nodes);

@@ -101,7 +101,6 @@ void MemberManager::FenceDeadMembers(Replica& replica, const ReplicaStatus& stat
     dead_members.push_back(member.peer.id);
     accept_data_loss |= context_.membership.IsDataLossAccepted(member.peer.id, replica.group());
   }
-  if (dead_members.empty()) return;
   const Status result = replica.FenceMembers(dead_members, accept_data_loss);
   if (result.ok() || context_.runtime.Now() < next_warning_time_) return;
   next_warning_time_ = context_.runtime.Now() + kWarningInterval;

@@ -47,7 +47,7 @@ NodeId SelectRecoveryNode(const GroupSurvey& group) {
 // Keeps the reports of the current voters, the most current first.
 void RankReplicas(GroupSurvey& group) {
   std::erase_if(group.replicas, [&](const wire::ReplicaReport& replica) {
-    return !IsInRoute(group.route, replica) &&
+    return !IsInRoute(group.route, replica) && !replica.starts_recovery() &&
            (replica.latest_voters().empty() || !MayBeVoter(group.route, replica));
   });
   const auto get_rank = [](const wire::ReplicaReport& replica) {
@@ -82,6 +82,7 @@ ClusterSurvey AssembleSurvey(const Membership& membership,
     for (Peer& member : group.route.members) member = RecordVoter(member, survey, group);
     for (const wire::ReplicaReport& replica : group.replicas) {
       for (const auto& voter : replica.latest_voters()) RecordVoter(FromWire(voter), survey, group);
+      if (replica.starts_recovery()) group.possible_voters.insert(NodeId{replica.node()});
     }
   }
   std::erase_if(survey.groups, [&](const auto& entry) {

@@ -30,6 +30,7 @@ void DescribeReplica(const Replica& replica, NodeId self, wire::ReplicaReport& r
   report.set_last_term(ToInteger(status.last_entry.term));
   report.set_last_index(ToInteger(status.last_entry.index));
   report.set_waiting_for(status.waiting_for);
+  report.set_starts_recovery(status.is_recovery_node);
   for (const MemberStatus& member : status.members) {
     if (!status.waiting_for.empty() && !member.learner) {
       ToWire(member.peer, *report.add_latest_voters());
