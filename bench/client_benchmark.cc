@@ -8,6 +8,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <fstream>
 #include <latch>
 #include <map>
 #include <random>
@@ -188,6 +189,17 @@ BENCHMARK(MeasureThousandInserts)
     ->MeasureProcessCPUTime()
     ->Unit(benchmark::kMillisecond);
 
+// Reports how long `io_thread` has run, and how long it was runnable but had no CPU.
+void ReportSchedulerTimes(benchmark::State& state, const std::shared_ptr<IoThread>& io_thread) {
+  OpenClient(io_thread)->GetAsync("", [&](const Result<std::string>&) {
+    double run_ns = 0;
+    double wait_ns = 0;
+    std::ifstream("/proc/thread-self/schedstat") >> run_ns >> wait_ns;
+    state.counters["io_run_s"] = run_ns / 1e9;
+    state.counters["io_starved_s"] = wait_ns / 1e9;
+  });
+}
+
 // For 8 s, 104 clients that share an I/O thread insert records at the given total rate, singly or
 // in batches, with a timeout of 2 s.
 void MeasureSaturatedIoThread(benchmark::State& state) {
@@ -232,6 +244,7 @@ void MeasureSaturatedIoThread(benchmark::State& state) {
   for (const auto& [code, count] : counts) {
     state.counters[std::string(GetStatusCodeName(code))] = count;
   }
+  ReportSchedulerTimes(state, io_thread);
   state.counters["max_ms"] = max_latency.count();
   state.counters["peak_mib"] = static_cast<double>(GetResourceUsage().ru_maxrss) / 1024;
 }

@@ -5,6 +5,9 @@
 namespace rpstore::client {
 namespace {
 
+// The measured time includes any time for which the thread was descheduled.
+constexpr Duration kMaxPacingDelay = std::chrono::milliseconds(100);
+
 // A batch counts as at most one iteration, so that a single huge one leaves room for other clients.
 std::size_t ClampMutationCount(std::size_t mutation_count) {
   return std::clamp<std::size_t>(mutation_count, 1, CallQueue::kMaxMutationsPerIteration);
@@ -45,6 +48,7 @@ void CallQueue::PushCall(Receiver& receiver, Mutations mutations, Done done, Dur
 }
 
 void CallQueue::FinishCall(std::size_t mutation_count) {
+  --started_call_count_;
   pending_mutation_count_ -= ClampMutationCount(mutation_count);
 }
 
@@ -52,22 +56,29 @@ void CallQueue::RunIteration() {
   std::unique_lock lock(mutex_);
   running_calls_.swap(iterations_.front());
   std::vector<Completion> refusals = std::exchange(refusals_, {});
-  is_posted_ = iterations_.size() > 1;
-  iteration_duration_ = {};
-  if (is_posted_) {
+  const bool has_backlog = iterations_.size() > 1;
+  const bool is_paced = started_call_count_ >= kMaxUnpacedCalls && !running_calls_.empty();
+  const TimePoint now = runtime_.Now();
+  is_posted_ = has_backlog || is_paced;
+  iteration_duration_ = has_backlog ? now - post_time_ : Duration{};
+  post_time_ = now;
+  if (has_backlog) {
     iterations_.pop_front();
-    const TimePoint now = runtime_.Now();
-    iteration_duration_ = now - std::exchange(post_time_, now);
-    runtime_.Post([this] { RunIteration(); });
   } else {
     last_iteration_mutation_count_ = 0;
   }
   lock.unlock();
+  if (has_backlog && !is_paced) runtime_.Post([this] { RunIteration(); });
+  started_call_count_ += running_calls_.size();
   for (auto& [completion, mutations, call_time] : running_calls_) {
     completion.receiver->StartCall(ConvertToBatch(std::move(mutations)), call_time,
                                    std::move(completion.done));
   }
   running_calls_.clear();
+  if (is_paced) {
+    const Duration delay = std::min(kPacingFactor * (runtime_.Now() - now), kMaxPacingDelay);
+    pacing_timer_ = runtime_.Schedule(delay, [this] { RunIteration(); });
+  }
   for (auto& [receiver, mutation_count, done] : refusals)
     receiver->RefuseCall(mutation_count, std::move(done));
 }

@@ -23,6 +23,11 @@ class CallQueue {
   // Bounds the calls that are queued or in progress, of all clients together. The loop starts
   // writes faster than it can expire them, so it would otherwise fall behind their deadlines.
   static constexpr std::size_t kMaxPendingMutations = 64 * kMaxMutationsPerIteration;
+  // Completing or expiring a call costs several times as much as starting it. So while this many
+  // calls are in progress, each iteration delays the next by kPacingFactor times the time that it
+  // took to start its calls. See journal/batch-admission.md.
+  static constexpr std::size_t kMaxUnpacedCalls = 4 * kMaxMutationsPerIteration;
+  static constexpr int kPacingFactor = 7;
 
   // A single mutation has its own form, so that no vector is allocated on one thread and freed on
   // another.
@@ -44,7 +49,7 @@ class CallQueue {
   // current rate, the calls before it take over `max_delay`, or if kMaxPendingMutations are
   // pending.
   void PushCall(Receiver& receiver, Mutations mutations, Done done, Duration max_delay);
-  // Ends a call that Receiver::StartCall has received.
+  // Ends a call that Receiver::StartCall has received. Must run on the loop.
   void FinishCall(std::size_t mutation_count);
 
  private:
@@ -64,7 +69,11 @@ class CallQueue {
   void RunIteration();
 
   Runtime& runtime_;
-  std::vector<Call> running_calls_;  // Confined to the loop.
+  // These three are confined to the loop.
+  std::vector<Call> running_calls_;
+  std::size_t started_call_count_ = 0;
+  std::unique_ptr<Timer> pacing_timer_;
+
   std::atomic<std::size_t> pending_mutation_count_ = 0;
   std::mutex mutex_;
   // The calls of each future iteration. All but the last are full, and there is always one.

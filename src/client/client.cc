@@ -184,7 +184,8 @@ class Client::Implementation final : private client::CallQueue::Receiver {
 
   const std::shared_ptr<EventLoopThread> io_thread_;
   const Duration max_call_delay_;
-  const Status saturation_error_{StatusCode::kOverloaded, "the client's I/O thread is saturated"};
+  // Each refused mutation gets a copy. std::string stores up to 15 characters without allocating.
+  const Status saturation_error_{StatusCode::kOverloaded, "I/O thread busy"};
   std::unique_ptr<ClientCore> core_;
   const std::shared_ptr<client::HeldResults> held_results_ = std::make_shared<client::HeldResults>(
       loop(), [this](std::size_t total_bytes) { GetCore().SetHeldResultBytes(total_bytes); });

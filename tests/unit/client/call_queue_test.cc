@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
+#include "runtime/event_loop.h"
 #include "simulated_runtime/world.h"
 
 namespace rpstore::client {
@@ -96,6 +99,67 @@ TEST_F(CallQueueTest, CallsAreRefusedOnlyWhileTheBacklogExceedsTheirMaxDelay) {
   PushCalls(10 * kIterationCalls);
   world.RunFor(1s);
   EXPECT_EQ(refused_count, 7 * kIterationCalls);
+}
+
+// Uses a real loop, because the simulated clock does not advance during a task.
+class CallQueuePacingTest : public testing::Test, private CallQueue::Receiver {
+ protected:
+  static constexpr Duration kSlowStartTime = 5ms;
+
+  // Runs the loop until `count` further calls have started.
+  void StartCalls(std::size_t count) {
+    for (; count > 1; --count) PushCall("");
+    PushCall("last");
+    loop->Run();
+  }
+
+  // Starts a slow call, which submits another one and then posts a task. Returns whether that task
+  // ran before the second call started.
+  bool IsCallAfterSlowStartDelayed() {
+    PushCall("slow");
+    loop->Run();
+    return was_delayed_;
+  }
+
+  const std::unique_ptr<EventLoop> loop = EventLoop::Create({}).value();
+  CallQueue queue{*loop};
+
+ private:
+  void PushCall(std::string key) {
+    queue.PushCall(*this, Mutation{.key = std::move(key)}, {}, /*max_delay=*/1h);
+  }
+
+  void StartCall(std::vector<Mutation> mutations, TimePoint /*call_time*/,
+                 CallQueue::Done /*done*/) override {
+    if (mutations.front().key == "slow") {
+      std::this_thread::sleep_for(kSlowStartTime);
+      has_task_run_ = false;
+      PushCall("last");
+      loop->Post([this] { has_task_run_ = true; });
+    } else if (mutations.front().key == "last") {
+      was_delayed_ = has_task_run_;
+      loop->Stop();
+    }
+  }
+  void RefuseCall(std::size_t /*mutation_count*/, CallQueue::Done /*done*/) override {
+    ADD_FAILURE() << "a call was refused";
+    loop->Stop();
+  }
+
+  bool has_task_run_ = false;
+  bool was_delayed_ = false;
+};
+
+TEST_F(CallQueuePacingTest, StartsArePacedOnlyWhileManyCallsAreInProgress) {
+  StartCalls(CallQueue::kMaxUnpacedCalls - 2);
+  EXPECT_FALSE(IsCallAfterSlowStartDelayed());
+
+  const TimePoint start_time = loop->Now();
+  EXPECT_TRUE(IsCallAfterSlowStartDelayed());
+  EXPECT_GE(loop->Now() - start_time, (1 + CallQueue::kPacingFactor) * kSlowStartTime);
+
+  for (int count = 0; count < 3; ++count) queue.FinishCall(1);
+  EXPECT_FALSE(IsCallAfterSlowStartDelayed());
 }
 
 }  // namespace
