@@ -90,6 +90,18 @@ class NamespaceNetwork:
         links, self._cut_links = self._cut_links, set()
         self._update_neighbors(links)
 
+    def limit_link(self, host: int, megabits_per_second: int, queue_ms: int,
+                   limit_egress: bool = False) -> None:
+        """Limits the rate at which a node receives, and with `limit_egress` also sends."""
+        queue_bytes = megabits_per_second * 125 * queue_ms
+        devices = [(CLIENTS, f"node{host}"), *([(host, "eth0")] if limit_egress else [])]
+        for owner, device in devices:
+            self._run_batch("tc", owner, [
+                f"qdisc add dev {device} root handle 1: htb default 1",
+                f"class add dev {device} parent 1: classid 1:1 htb"
+                f" rate {megabits_per_second}mbit quantum 1514",
+                f"qdisc add dev {device} parent 1:1 bfifo limit {queue_bytes}"])
+
     def close(self) -> None:
         for holder in self._holders.values():
             holder.kill()
@@ -116,7 +128,10 @@ class NamespaceNetwork:
                 for link in outgoing_links])
 
     def _run_ip(self, host: int, commands: list[str]) -> None:
-        subprocess.run([*self.get_wrapper(host), "ip", "-batch", "-"],
+        self._run_batch("ip", host, commands)
+
+    def _run_batch(self, program: str, host: int, commands: list[str]) -> None:
+        subprocess.run([*self.get_wrapper(host), program, "-batch", "-"],
                        input="\n".join(commands) + "\n", text=True, check=True)
 
 
