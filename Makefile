@@ -32,7 +32,7 @@ build/promtool:
 	scripts/fetch_promtool.sh $@
 
 test-cluster: deb wheel build/promtool
-	cmake --build build/release --target faulty_scan_node tcp_floor
+	cmake --build build/release --target client_benchmark faulty_scan_node tcp_floor
 	$(PYTHON) -m pytest -q -n $$(( ($(JOBS) + 7) / 8 )) tests
 
 # TSan covers the suites whose code uses threads; the others run on the simulated runtime.

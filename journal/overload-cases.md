@@ -25,9 +25,26 @@ The 0.4.0 column is from the earlier measurements, with other scripts.
 | The burst of scans through Python's `AsyncClient`, with a 5 s timeout | 17 GiB; a call of 27 s | [About 400 MiB; 5.05 s](queued-results.md) | `test_asyncio_burst_of_large_scans_is_bounded_in_memory_and_time` |
 | 1,000,000 records/s in batches of 100, with a 2 s timeout | Calls of 4.6 to 7.5 s | [At most 1.98 s](batch-admission.md) | `BatchesBehindALongBacklogAreRefusedBeforeTheirTimeout`, `CallsAreRefusedWhileTooManyMutationsArePending` |
 
+## At full size
+
+The rows that had been reduced were then run at their full size, at load averages of 50 to 130. Each of these tests passed ten times on 32 cores and ten times on two.
+
+| Load | Result | Test on real nodes |
+|---|---|---|
+| The burst beside 300 large scans a second | 357 to 595 MiB. No small scan fails, and no call exceeds its timeout by over 100 ms. On 32 cores, **21% to 86% of the large scans fail** | `test_burst_of_large_scans_is_bounded_in_memory_and_fails_no_small_scan` |
+| 104 clients offered 320,000 inserts/s | Calls were seconds late, which [is fixed](batch-admission.md#many-small-calls). Under 90 MiB | `test_saturated_io_thread_is_bounded_in_memory_and_reports_every_outcome` |
+| 200 concurrent HTTP scans | All succeed; 152 MiB | `test_concurrent_scans_and_bodies_stay_within_the_memory_limit` |
+| Inserts at four times the closed-loop rate of 134,000/s | 163 MiB; 105,000 stored per second | |
+| 2 million inserts/s offered to nodes that share one CPU | 140 to 193 MiB. 0.4.0 fails the test with 287 | `test_inserts_at_four_times_the_capacity_stay_within_the_memory_limit` |
+| `restore` of 1.5 million records after three nodes have joined three | Four of four succeed, two of them with 1 MiB buckets | `test_restore_into_a_cluster_that_has_just_grown`, with 300,000 |
+| 40 HTTP scans of an unavailable range | A healthy route takes 3 ms | |
+
+Growth alone did not make 0.4.0's `restore` fail here, in three runs at full size. With a timeout of 500 ms it did, so the test uses that; 0.4.0 fails it in two of three runs.
+
 ## What remains
 
-- All these tests pass. Four are weaker than their row. The burst and the 104 clients are tested against a mock cluster, and at full size only by `client_benchmark`. The
-  import's test checks the credit pool, not a scan's latency. The restore's test stalls a cluster instead of growing one.
+- The burst needs 300 large scans a second for 20 s. The loaded machine completed 42 to 236, with the I/O thread running or waiting for a CPU throughout and no dominant function in its profile.
+  At a load average of 20 to 30, an earlier build [failed none](read-budget.md#measurements). The test therefore bounds memory and the small scans' failures only.
+- No test on real nodes asserts goodput or latency. The import's test checks the credit pool, and only `bench/import_interference.py` measures the scans.
 - An import still doubles the p99 of scans.
-- At a load average of 60 or more, one I/O thread that is offered 250,000 or more write *calls* a second [returns them up to 1.7 s late](batch-admission.md#what-remains).
+- Hundreds of thousands of write calls a second on one I/O thread [can still return late](batch-admission.md#what-remains).

@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from harness import Cluster
+from harness import Cluster, wait_until
 from record_files import Records, import_records, make_records, scan_records
 
 
@@ -94,3 +94,21 @@ def test_restore_waits_for_a_cluster_that_stalls(cluster: Cluster, tmp_path: Pat
         node.resume()
     restore.wait_for_success()
     assert scan_records(cluster) == records
+
+
+def test_restore_into_a_cluster_that_has_just_grown(start_cluster: Callable[..., Cluster],
+                                                    tmp_path: Path) -> None:
+    source = start_cluster()
+    records = make_records("grown/", 300_000)
+    import_records(source, records)
+    source.run_command("backup", tmp_path / "backup", "--part-size", "4MiB")
+
+    target = start_cluster(init_options=["--bucket-capacity", "1MiB", "--placement", "scatter"])
+    new_nodes = {target.add_node() for _ in range(3)}
+    target.wait_until_groups_are_founded()
+    # The short timeout makes batches expire behind the splits and handoffs.
+    result = target.run_command("restore", tmp_path / "backup", "--timeout", "500ms")
+    assert result.stdout == "Restored 300000 records\n"
+    assert scan_records(target) == records
+    wait_until(lambda: any(new_nodes.intersection(target.find_replicas(record["key"]))
+                           for record in records[::10_000]), "a new node stores restored records")

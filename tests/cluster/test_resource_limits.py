@@ -1,6 +1,7 @@
 """A node keeps serving within its limits of descriptors and memory, whatever its clients do."""
 
 import json
+import os
 import re
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -48,9 +49,12 @@ def test_concurrent_scans_and_bodies_stay_within_the_memory_limit(start_cluster)
     cluster = start_cluster(http=True, server_options=["--memory-limit", "256MiB"])
     node = cluster.nodes[0]
     import_records(cluster, make_records("scan/", 50_000, value_bytes=200))
+    with ThreadPoolExecutor(200) as executor:
+        path = "/v1/records?prefix=scan/&timeout=100s"
+        assert set(executor.map(lambda _: fetch_status(node, "GET", path), range(200))) == {200}
+    assert measure_peak_resident_bytes(node) < 256 * 2**20
     invalid_keys = json.dumps([{"key": "", "value": ""}] * 300_000).encode()
     for request_count, expected_status, request in [
-            (60, 200, ("GET", "/v1/records?prefix=scan/")),
             (16, 400, ("POST", "/v1/records", b"[" * 8_000_000)),
             (16, 400, ("POST", "/v1/records", b"[{" + b'"":1,' * 1_600_000 + b'"":1}]')),
             (8, 200, ("POST", "/v1/records", [invalid_keys]))]:
@@ -79,6 +83,20 @@ def test_insert_overload_beside_http_traffic_stays_within_the_memory_limit(start
 
         wait_until(send_requests, "an HTTP request has succeeded and the overload has ended", 300)
     overload.wait_for_report()
+    assert max(map(measure_peak_resident_bytes, cluster.nodes)) < 256 * 2**20
+
+
+def test_inserts_at_four_times_the_capacity_stay_within_the_memory_limit(start_cluster):
+    cluster = start_cluster(server_options=["--memory-limit", "256MiB"],
+                            node_cpus=[[max(os.sched_getaffinity(0))]])
+    insert_rate = 2_000_000
+    # A new dataset would start by preloading one second of `insert_rate`.
+    setup = cluster.start_bench("--preload", 0, "--insert-rate", 50_000, "--duration", "0s")
+    setup.wait_for_report()
+    report = cluster.start_bench("--resume", setup.report_path, "--warmup=0s", "--duration=4s",
+                                 "--insert-rate", insert_rate, "--batch", 100, "--scan-rate", 0,
+                                 "--insert-threads", 4, "--timeout", "2s").wait_for_report()
+    assert 0 < report["inserts_per_second"] < insert_rate / 4
     assert max(map(measure_peak_resident_bytes, cluster.nodes)) < 256 * 2**20
 
 
