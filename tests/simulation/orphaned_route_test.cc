@@ -59,8 +59,13 @@ class OrphanedRouteTest : public testing::TestWithParam<std::uint64_t> {
     for (const NodeId wiped : cluster_.former_node_ids()) {
       names.push_back(fmt::format("{:016x}", ToInteger(wiped)));
     }
-    const Result<json> removal = client_.Administer(
-        "node-remove", {{"nodes", names}, {"dead", true}, {"accept_data_loss", true}});
+    const json arguments = {{"nodes", names}, {"dead", true}, {"accept_data_loss", true}};
+    Result<json> removal = client_.Administer("node-remove", arguments);
+    // As in the runbook: a node that has just started may not have answered yet.
+    if (removal && removal->contains("recovery_waits_for")) {
+      world_.RunFor(5s);
+      removal = client_.Administer("node-remove", arguments);
+    }
     ASSERT_TRUE(removal) << removal.error().ToString();
   }
 
