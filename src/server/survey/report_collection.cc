@@ -75,9 +75,7 @@ class ReportCollection : public std::enable_shared_from_this<ReportCollection> {
     if (reply) connected_nodes_.insert(reply->sender);
     const auto pending = pending_.find(subject);
     if (pending == pending_.end()) return;
-    // A relay of an earlier release ignores relay_to and describes itself.
-    if (wire::NodeReport report;
-        reply && reply->ParseBody(report) && (reply->sender == subject || report.relayed())) {
+    if (wire::NodeReport report; reply && reply->ParseBody(report)) {
       reports_[subject] = std::move(report);
     } else if (--pending->second.call_count > 0) {
       return;
@@ -161,7 +159,6 @@ void RelayReportRequest(const NodeContext& context, wire::NodeReportRequest requ
     if (!reply || !reply->ParseBody(report)) {
       return transport.ReplyError(token, {StatusCode::kUnavailable, "the node sent no report"});
     }
-    report.set_relayed(true);
     transport.Reply(token, report, {});
   };
   transport.Call(node->second.peer, MessageType::kNodeReport, request, {SelectLane(request)},
