@@ -103,6 +103,9 @@ The first version passed 3,500 such seeds, but [a review](audit.md#review-of-the
 - `repair` took the group of a named learner for lost, and created a second owner. A named replica now counts as a voter in the survey.
 - It required most voters in the learner's log to be dead, which fails after two replacements. One is enough.
 
+The first of these fixes did not tell the operator that a group had been skipped. About one seed in 600 of 7e37cee named its lost nodes one at a time, and never recovered.
+The command now lists those voters and asks to be repeated, as it does for a silent host.
+
 ## The route of a recovered group
 
 A route's version is the log index of its configuration. A survivor that had missed a membership change

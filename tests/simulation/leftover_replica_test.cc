@@ -70,7 +70,8 @@ class LeftoverReplicaTest : public testing::TestWithParam<std::uint64_t> {
     }
     ASSERT_TRUE(cluster_.HealAll().ok());
     world_.RunFor(10s);
-    ASSERT_TRUE(RemoveDead({members_[0], members_[1]}));
+    ASSERT_EQ(RemoveDead({members_[0], members_[1]}).value()["recovery_waits_for"].size(),
+              current_members.size());
     world_.RunFor(30s);
     json addresses;
     for (const std::size_t node : current_members) addresses += cluster_.machine(node).address();

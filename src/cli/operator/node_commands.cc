@@ -67,7 +67,7 @@ Status RemoveNodes(Client& client, const NodeFlags& flags) {
     if (result.contains("recovery_waits_for")) {
       return MakeStatus(
           StatusCode::kUnavailable,
-          "no group was recovered by force, because {} may hold a newer copy. Start or "
+          "the forced recovery is incomplete, because {} may hold a newer copy. Start or "
           "remove them, then repeat this command",
           fmt::join(result.value("recovery_waits_for", std::vector<std::string>()), ", "));
     }

@@ -194,6 +194,18 @@ wire::SaveRemovalRequest DescribeRemoval(const Membership& membership, const Clu
   return request;
 }
 
+// Returns the nodes because of which the command must be repeated.
+std::set<std::string> DescribeAwaitedVoters(const Membership& membership,
+                                            const ClusterSurvey& survey, const NodeSet& nodes) {
+  std::set<std::string> descriptions;
+  for (const GroupSurvey* group : FindGroupsOn(survey, nodes)) {
+    if (!IsAtRisk(*group)) continue;
+    for (const NodeId voter : ListAwaitedVoters(membership, survey, *group, nodes))
+      descriptions.insert(DescribeNode(survey.nodes.at(voter).peer));
+  }
+  return descriptions;
+}
+
 void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& survey,
                       const NodeSet& nodes, bool accept_data_loss) {
   for (const NodeId node : nodes) {
@@ -211,6 +223,8 @@ void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& 
   const bool is_postponed = risks_data_loss && !silent_hosts.empty();
   wire::SaveRemovalRequest request =
       DescribeRemoval(membership, survey, nodes, accept_data_loss && !is_postponed);
+  const auto awaited_nodes = is_postponed ? std::set(silent_hosts.begin(), silent_hosts.end())
+                                          : DescribeAwaitedVoters(membership, survey, nodes);
   std::vector<NodeInfo> departed_nodes;
   if (risks_data_loss && !is_postponed) {
     departed_nodes = SelectDepartedNodes(membership, survey, nodes);
@@ -231,7 +245,7 @@ void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& 
                              {"affected_ranges_complete", affected.complete},
                              {"departed_nodes", DescribeNodes(departed_nodes)}};
     if (risks_data_loss) result["precondition"] = kForcedRecoveryPrecondition;
-    if (is_postponed) result["recovery_waits_for"] = silent_hosts;
+    if (!awaited_nodes.empty()) result["recovery_waits_for"] = awaited_nodes;
     SaveRemoval(invocation->context, request, [invocation, result](const auto& failed) mutable {
       result["unreached_nodes"] = failed;
       invocation->reply(FormatJson(result));
