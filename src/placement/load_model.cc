@@ -23,12 +23,6 @@ double GetFreeDiskFraction(const NodeLoad& sample) {
          (static_cast<double>(sample.disk_available_bytes) + sample.disk_bytes);
 }
 
-// A machine that is half busy has about a seventh of the work that would saturate it, because
-// wake-ups and replication rounds are shared by more requests as it gets busier.
-double EstimateRelativeWork(double utilization) {
-  return utilization / (1.2 - std::min(utilization, 1.0));
-}
-
 }  // namespace
 
 double ComputeNodeLoad(const NodeLoad& sample) {
@@ -101,9 +95,11 @@ double LoadModel::GetSampledLoad(const NodeLoad& sample) const {
       utilization <= std::max(kMaxUtilization, (1 + kOverloadMargin) * means_.utilization))
     return ComputeNodeLoad(sample);
   // Beside idle machines, any busy one would seem to have most of the cluster's work.
-  const double mean_work = EstimateRelativeWork(std::max(means_.utilization, 0.5));
+  const double overload_utilization = (1 + kOverloadMargin) * std::max(means_.utilization, 0.5);
+  // A relief moves the whole excess, so a steeper function would overload its targets in turn. See
+  // journal/insert-cpu.md.
   return std::max(ComputeNodeLoad(sample),
-                  means_.node_load * EstimateRelativeWork(utilization) / mean_work);
+                  means_.GetOverloadThreshold() * utilization / overload_utilization);
 }
 
 double LoadModel::GetLoad(NodeId node) const {

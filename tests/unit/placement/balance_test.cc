@@ -214,6 +214,18 @@ TEST_F(BalanceTest, SlowMachineWithAnAverageRateGivesRangesAway) {
   EXPECT_THAT(DecideGoals(), ElementsAre(Field(&ShedGoal::reason, MoveReason::kRelieve)));
 }
 
+TEST_F(BalanceTest, ReliefOfASaturatedNodeIsProportionalToItsExcessUtilization) {
+  for (auto& [id, node] : cluster_.nodes) {
+    node.load.busy_percent = 80;
+    AddLeaderWrites(ToInteger(id), 20000);
+  }
+  cluster_.GetNode(1).load.busy_percent = 100;
+  const std::vector<ShedGoal> goals = DecideGoals();
+  const auto relief = std::ranges::find(goals, MoveReason::kRelieve, &ShedGoal::reason);
+  ASSERT_NE(relief, goals.end());
+  EXPECT_NEAR(relief->load / BuildModel().means().node_load, 0.25, 0.1);
+}
+
 TEST_F(BalanceTest, EvenlySaturatedClusterSpreadsNothing) {
   for (auto& [id, node] : cluster_.nodes) node.load.busy_percent = 100;
   EXPECT_THAT(DecideGoals(), IsEmpty());
