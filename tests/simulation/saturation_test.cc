@@ -23,8 +23,8 @@ double SumCounter(SimCluster& cluster, const std::string& name) {
 // Keeps `batch_count` batches of inserts at the tail of one route pending.
 class Loader {
  public:
-  Loader(SimCluster& cluster, int batch_count, int batch_size, std::string route = "R")
-      : client_(cluster.AddClient()), batch_size_(batch_size), route_(std::move(route)) {
+  Loader(SimCluster& cluster, int batch_count, int batch_size)
+      : client_(cluster.AddClient()), batch_size_(batch_size) {
     while (batch_count-- > 0) StartBatch();
   }
 
@@ -34,9 +34,9 @@ class Loader {
   void StartBatch() {
     std::vector<Mutation> mutations(batch_size_);
     for (Mutation& mutation : mutations) {
-      mutation.key = fmt::format("{}/{:020}/{}/{}", route_,
-                                 client_.machine().world().Now().time_since_epoch().count(),
-                                 client_.machine().index(), ++started_count_);
+      mutation.key =
+          fmt::format("R/{:020}/{}/{}", client_.machine().world().Now().time_since_epoch().count(),
+                      client_.machine().index(), ++started_count_);
       mutation.value.assign(batch_size_ == 1 ? 100 : 1000, 'v');
     }
     client_.core().Write(std::move(mutations),
@@ -49,7 +49,6 @@ class Loader {
 
   SimClient& client_;
   const int batch_size_;
-  const std::string route_;
   std::uint64_t started_count_ = 0;
   std::uint64_t stored_count_ = 0;
   CallbackGuard guard_;
@@ -93,26 +92,6 @@ TEST_P(SaturationTest, GroupKeepsItsLeaderForAMinuteAndStillSplitsAndHandsOff) {
                                                                      : "admission.credit_awaited"),
             1000);
   for (const Loader& loader : loaders) ASSERT_GT(loader.stored_count(), 0);
-}
-
-TEST(SmallClusterSaturationTest, MembersStopRelayingOnceTheirGroupsHaveSimilarRates) {
-  SimCluster cluster({.node_count = 3, .settings = {}, .configure_node = UseDefaultLimits});
-  ASSERT_TRUE(cluster.Initialize().ok());
-  cluster.world().RunFor(10s);
-  for (std::size_t index = 0; index < cluster.node_count(); ++index) {
-    cluster.machine(index).cpu().SetCosts({.per_packet = 150us});
-  }
-  std::deque<Loader> loaders;
-  for (int index = 0; index < 1000; ++index) {
-    loaders.emplace_back(cluster, /*batch_count=*/1, /*batch_size=*/1, fmt::format("R{}", index));
-  }
-  cluster.world().RunFor(15s);
-  const double relayed_count = SumCounter(cluster, "relayed_writes_total");
-  const double paced_count = SumCounter(cluster, "write_replies_paced_total");
-  EXPECT_GT(relayed_count, 0);  // At first one group has all writes.
-  cluster.world().RunFor(3s);
-  EXPECT_GT(SumCounter(cluster, "write_replies_paced_total"), paced_count);
-  EXPECT_EQ(SumCounter(cluster, "relayed_writes_total"), relayed_count);
 }
 
 }  // namespace

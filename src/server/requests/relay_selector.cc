@@ -166,8 +166,6 @@ void RelaySelector::FinishWindow(TimePoint now) {
     traffic.relays.clear();
     if (needs_relays || (had_relays && now < traffic.release_time))
       traffic.relays = ListRelays(group);
-    // Ends the use of inherited relays too.
-    if (needs_relays && traffic.relays.empty()) traffic.window_count = kReleaseDelay / kWindow;
     for (const Peer& relay : traffic.relays) PingIfUnconfirmed(relay);
     if (had_relays == traffic.relays.empty()) {
       spdlog::info("group {:016x} has {:.0f} write requests/s and uses {} relays", ToInteger(group),
@@ -181,13 +179,11 @@ void RelaySelector::FinishWindow(TimePoint now) {
 }
 
 // In a small cluster the members relay too, and the leader takes an equal share of the clients.
-// That only adds work if the members lead groups with similar rates.
 std::vector<Peer> RelaySelector::ListRelays(GroupId group) const {
   std::vector<Peer> relays;
   for (const Peer* delegate : list_delegates_(group)) relays.push_back(*delegate);
   if (relays.size() >= placement::kReplicasPerGroup) return relays;
   relays.clear();
-  if (HasTypicalWriteRate(context_.buckets, group)) return relays;
   for (const auto& [id, node] : context_.membership.nodes()) {
     if (placement::IsEligible(node)) relays.push_back(node.peer);
   }
