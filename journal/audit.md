@@ -633,3 +633,43 @@ Simulated tests written from the source found three faults in 4591798 that those
 | `LearnerOfALostGroupDoesNotRepublishItAfterRepair` | The assertions are unchanged. It fails if `repair` withdraws no route |
 | `RepairRecreatesNoRangeOfAStoppedGroupThatGossipForgot` | Requires the three addresses instead of their count. It fails if `repair` ignores silent nodes |
 | The simulator's quorum loss | The checks are unchanged. One command now names all lost nodes, since separate ones would postpone each other |
+
+## Ninth audit: skipped groups and parallel index look-ups
+
+A model that wrote none of the product repeated the eight groups of runs on 6db5996, four at a time, at a load of 80 to 115. Each seed ran once, with `--max-fault-seconds 5`.
+Earlier audits did not record which scenarios their subsets had, so those were chosen again. **No machines were available, so the power loss run is still that of 7659af1.**
+
+| Run | Seeds | Operations | Violations |
+|---|---|---|---|
+| 45 default scenarios with 4 KiB buckets, `scatter` and `balanced` | 901, 902 | 1,785,590 | 0 |
+| `--spread`, six nodes, 16 scenarios | 904 | 505,153 | 0 |
+| `gather`, nine nodes | 915 | 700,870 | 0 |
+| Wide and bulk records, two threads, 8 scenarios | 909 | 172,616 | 0 |
+| Upgrade from 0.4.0 (2de3c04), with its backup | 905 | 96,669 | 0 |
+| `--hot-rate 8000`, 7 scenarios | 906 | 71,184 | 0 |
+| `replace-disks`, `lose-group`, `force-stale`, seven nodes | 907 | 94,156 | 0 |
+| `retention` | 910 | 261,542 | 0 |
+| All | | 3,687,780 | 0 |
+
+None of 13,680 requests succeeded without a quorum, and none of 99,514 failed with one node down. The longest excess over a timeout was 179 ms with the recorder's stalls.
+Seed 901 failed, because `old-checkpoint` missed its probe. The node reported the group's log as damaged instead, and installed a snapshot.
+
+### Findings: a repeated removal skips a group that has a copy
+
+Both were reproduced in simulated tests, and violate guarantee 18. The command lists the range and succeeds, and `repair` then recreates the range empty.
+
+| Set-up | Cause | Seeds that lose the record | On 4591798 |
+|---|---|---|---|
+| ABC became ABD while C was down. A and B are lost, and D starts empty. The first command names A and B, and waits for D. The second names only D | The choice of C is stored with D's removal, and C reads only those of the members in its own log | 10 of 10; none if the second command names all three | 0 of 10 |
+| ABC became ABD while D was a learner in its own log. A is lost, B starts empty, and all nodes restart. The first command names A, and the second A and B | Once A is dead, C withdraws the route ABC every 5 s as orphaned. Until it is published again, the survey omits the group | 10 of 10 with 10 s between the commands; with one seed, 9 of 50 delays from 10 to 15 s | 10 of 10 |
+
+Of 561 random simulated combinations of replacements, lost nodes, empty disks and restarts, 12 lost a learner's copy after a restart of all nodes. None had two owners or a runbook that did not end.
+A first version of that test lost 32 more, by its own mistake: it stopped C before the record had reached C's disk.
+For d29d20a, 120 scans by new clients, in both directions over 63 index pages and values of up to 1 MB, returned exactly the stored records.
+
+| Changed test | Assessment |
+|---|---|
+| 82083c0 repeats a postponed removal once | Follows the runbook, and changes no assertion. One needless postponement would now pass |
+| The HTTP memory test has 200 scans with `timeout=100s` instead of 60 | Stricter for memory. It no longer requires success within the default timeout |
+| Shared set-up in `dead_node_test.cc`, `lost_group_test.cc` and `new_member_recovery_test.cc` | As strict |
+| `balance_test.cc` | Only gains a test |
