@@ -656,7 +656,7 @@ Seed 901 failed, because `old-checkpoint` missed its probe. The node reported th
 
 ### Findings: a repeated removal skips a group that has a copy
 
-Both were reproduced in simulated tests, and violate guarantee 18. The command lists the range and succeeds, and `repair` then recreates the range empty.
+Both were reproduced in simulated tests, and violate guarantee 18. The command lists the range and succeeds, and `repair` then recreates the range empty. [Both are fixed](dead-nodes.md#a-survivor-that-was-joining).
 
 | Set-up | Cause | Seeds that lose the record | On 4591798 |
 |---|---|---|---|

@@ -106,6 +106,10 @@ The first version passed 3,500 such seeds, but [a review](audit.md#review-of-the
 The first of these fixes did not tell the operator that a group had been skipped. About one seed in 600 of 7e37cee named its lost nodes one at a time, and never recovered.
 The command now lists those voters and asks to be repeated, as it does for a silent host.
 
+[The ninth audit](audit.md#findings-a-repeated-removal-skips-a-group-that-has-a-copy) found two ways in which that repetition missed the group. The nomination is now stored under
+every dead voter of the group, and a route is not withdrawn automatically while any replica remains. Its 561 random runbooks then lost no copy, against 12 before.
+The simulator's seeds had found none of these four losses: after a quorum loss its checker accepts any loss of earlier writes, even an avoidable one.
+
 ## The route of a recovered group
 
 A route's version is the log index of its configuration. A survivor that had missed a membership change

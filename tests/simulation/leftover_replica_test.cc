@@ -47,8 +47,18 @@ class LeftoverReplicaTest : public testing::TestWithParam<std::uint64_t> {
     world_.RunFor(1s);
   }
 
-  Result<json> RemoveDead(const std::vector<std::size_t>& nodes) {
+  // Returns the id that the node had.
+  NodeId WipeNode(std::size_t node) {
+    const NodeId id = cluster_.node_id(node);
+    cluster_.machine(node).CutPower();
+    cluster_.machine(node).disk().Wipe();
+    return id;
+  }
+
+  Result<json> RemoveDead(const std::vector<std::size_t>& nodes,
+                          const std::vector<NodeId>& wiped_ids = {}) {
     json arguments = {{"dead", true}, {"accept_data_loss", true}};
+    for (const NodeId id : wiped_ids) arguments["nodes"] += FormatHexId(id);
     for (const std::size_t node : nodes) arguments["nodes"] += FormatHexId(cluster_.node_id(node));
     return client_.Administer("node-remove", arguments);
   }
@@ -129,6 +139,40 @@ TEST_P(LeftoverReplicaTest, RunbookEndsIfTheLearnerMissedASecondReplacement) {
   }
   EXPECT_EQ(Repair()["error"], "");
   EXPECT_EQ(client_.Get(kKey).value_or("failed"), "old");
+}
+
+TEST_P(LeftoverReplicaTest, RepeatedRemovalNeedsToNameOnlyTheAwaitedVoter) {
+  world_.RunFor(1s);  // The record reaches the disk of the slower follower.
+  cluster_.machine(members_[2]).Crash();
+  StartReplacement(members_[2], others_[0]);
+  world_.RunFor(6s);
+  cluster_.DestroyNode(members_[0]);
+  cluster_.DestroyNode(members_[1]);
+  const NodeId wiped_id = WipeNode(others_[0]);
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  world_.RunFor(10s);
+  ASSERT_EQ(RemoveDead({members_[0], members_[1]}).value()["recovery_waits_for"].size(), 1);
+  world_.RunFor(10s);
+  EXPECT_FALSE(RemoveDead({}, {wiped_id}).value().contains("recovery_waits_for"));
+  world_.RunFor(90s);
+  Repair();
+  EXPECT_EQ(cluster_.AddClient().Get(kKey).value_or("failed"), "old");
+}
+
+TEST_P(LeftoverReplicaTest, RepeatedRemovalFindsTheLearnerAfterAllNodesRestarted) {
+  ReplaceWithStoppedLearner(members_[2], others_[0]);
+  world_.RunFor(3s);
+  cluster_.DestroyNode(members_[0]);
+  const NodeId wiped_id = WipeNode(members_[1]);
+  for (std::size_t node = 0; node < cluster_.node_count(); ++node) cluster_.machine(node).Crash();
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  world_.RunFor(20s);
+  ASSERT_TRUE(RemoveDead({members_[0]}));
+  world_.RunFor(10s);
+  EXPECT_FALSE(RemoveDead({members_[0]}, {wiped_id}).value().contains("recovery_waits_for"));
+  world_.RunFor(60s);
+  Repair();
+  EXPECT_EQ(cluster_.AddClient().Get(kKey).value_or("failed"), "old");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LeftoverReplicaTest, testing::Values(1, 2, 3));

@@ -175,12 +175,24 @@ std::vector<NodeInfo> SelectDepartedNodes(const Membership& membership, const Cl
   return departed;
 }
 
+// A replica finds its nomination under a dead node that its own log names, which may be one that an
+// earlier command declared dead.
+NodeSet AddDeadVoters(const Membership& membership, const ClusterSurvey& survey, NodeSet nodes) {
+  for (const GroupSurvey* group : FindGroupsOn(survey, nodes)) {
+    if (!IsAtRisk(*group)) continue;
+    for (const NodeId voter : group->possible_voters) {
+      if (membership.GetNodeMode(voter) >= NodeMode::kDead) nodes.insert(voter);
+    }
+  }
+  return nodes;
+}
+
 // A loss is accepted only in the groups that the operator is told of.
 wire::SaveRemovalRequest DescribeRemoval(const Membership& membership, const ClusterSurvey& survey,
                                          const NodeSet& nodes, bool accept_data_loss) {
   wire::SaveRemovalRequest request;
   request.set_accept_data_loss(accept_data_loss);
-  for (const NodeId node : nodes) {
+  for (const NodeId node : accept_data_loss ? AddDeadVoters(membership, survey, nodes) : nodes) {
     auto& dead = *request.add_nodes();
     dead.set_node(ToInteger(node));
     for (const GroupSurvey* group : FindGroupsOn(survey, {node})) {

@@ -30,6 +30,8 @@ void RouteCollector::CollectRoutes() {
     for (const auto& [id, group] : survey.groups) {
       if (!candidates.contains(id) || !IsRouteOrphaned(context_.membership, survey, group))
         continue;
+      // A forced recovery finds a remaining learner only through the route.
+      if (group.recovery_node != NodeId{}) continue;
       context_.membership.WithdrawGroup(group.route);
       context_.runtime.HitProbe("lifecycle.route_withdrawn");
     }
