@@ -108,3 +108,91 @@ One request per packet is the bottleneck: the same server spends 7.3 µs per ins
 The batched cost also follows the host: within two minutes, 07ab5e1 and 0.4.0 alternately measured 8.5, 8.7 and 7.0 µs and
 8.4, 8.3 and 7.1 µs. The targets were 8 and 5 times better than etcd's 21,000/s and 134 µs in prototype experiments, and 5 and 2.5
 times better than PostgreSQL's 165,000/s and 17.7 µs.
+
+## 0.5.0 against 0.4.0
+
+An insert cost [about 20% more](one-machine-results.md#against-050) than in 0.4.0, and profiles showed no cause. The machines have no instruction counters, so
+we divided the nodes' metrics and the kernel's TCP counter by the inserts. Three alternating runs of the closed loops, on an otherwise idle machine:
+
+| Per record | Unbatched: 0.4.0 | 81ea8a4 | Batched: 0.4.0 | 81ea8a4 |
+|---|---|---|---|---|
+| Server CPU, µs | 28.7, 25.9, 28.0 | 35.5, 35.8, 29.9 | 8.2, 7.8, 6.8 | 8.5, 8.1, 6.9 |
+| Generator CPU, µs | 36, 34, 34 | 45, 46, 41 | 2.9, 2.9, 2.7 | 4.6, 4.6, 4.0 |
+| Bytes handed off | 3, 3, 7 | **33, 28, 32** | 19, 3, 14 | 5, 4, 5 |
+| Bytes compacted | 7, 11, 16 | **172, 136, 88** | 147, 156, 148 | 102, 146, 163 |
+| Forwards per 1,000 | 19, 14, 44 | 54, 56, 63 | 1 | 0 |
+| Syncs per 1,000 | 2.9, 2.8, 3.1 | 4.7, 4.6, 4.6 | 1.4, 1.3, 1.1 | **2.4, 2.3, 2.2** |
+| TCP segments per 1,000 | 3,023, 2,772, 2,942 | 3,166, 3,192, 3,141 | 112, 110, 102 | **170, 165, 160** |
+
+### Reliefs that overshoot
+
+We suspected spreading, but no later run counted a spread. The moves were reliefs. Placement raised a busy node's load by u / (1.2 - u) of its busy fraction u, which was fitted to the fleet's machines.
+A saturated node among nodes at 80% thus had 2.5 times the mean load, and a relief moves the whole excess. The load is now the overload threshold, scaled linearly with u. That deletes a constant.
+
+| Variant | Unbatched, µs | Bytes handed off | Verdict |
+|---|---|---|---|
+| *First series:* unchanged | 32.1, 29.9, 27.6 | 26 to 36 | |
+| The load is never raised | 28.2, 28.0, 25.7 | 2 to 6 | Rejected: [a slow machine needs it](spread-policy.md#on-120-virtual-machines) |
+| No relays among members with similar rates | 29.4, 29.4, 27.5 | 20 to 33 | |
+| *Two more series:* unchanged | 34.0, 28.0, 34.8; 26.9, 30.4, 29.6, 29.3 | 20 to 31 | |
+| **Linear** | 32.4, 32.0, 31.4; 32.0, 25.4, 33.4, 28.3 | 12 to 20 | No gain in CPU time here. Kept for the whole load, below |
+| No relays among members with similar rates | 32.2, 28.0, 33.7, 33.6 (last series) | 25 to 36 | No gain by itself. 9ba0d35 has it, and 762f141 reverts it |
+| Both | 31.9, 25.6, 28.0; 27.0, 30.3, 27.7, 28.7 | 5 to 19 | |
+
+On three nodes, the groups of a division inherit the first group's relays, and pacing keeps them. The reverted commit has a test that shows it.
+
+| Whole load on 16 nodes, the same two series | Unchanged | Linear |
+|---|---|---|
+| Server cores | 12.6, 12.0, 12.2; 12.1, 12.1, 12.2, 12.4 | 11.5, 11.6, 11.7; 12.1, 11.8, 11.4, 12.2 |
+| Bytes compacted per insert | 199, 229, 248; 250, 220, 269, 319 | 245, 166, 154; 169, 178, 192, 239 |
+| Scan p99 of the largest class, ms | 58, 39, 57; 50, 67, 52, 44 | 32, 33, 55; 35, 51, 34, 47 |
+| Insert p99, ms | 626, 313, 524; 494, 719, 567, 405 | 150, 183, 545; 126, 474, 211, 494 |
+
+In the first three pairs, the host took more CPU time from the unchanged runs. The last four pairs ran in the opposite order.
+
+| Fleet model, seeds 1 to 6 | Unchanged | Linear |
+|---|---|---|
+| `overload-small`: failed inserts, in all | 124,285 | 81,934 |
+| [Overload on 24 servers](write-rule-ablation.md#method) | 107,511 | 96,636 |
+| `cold-start-small` | 12,318 | 12,378 |
+| `busiest-route-small` | 21,358 | 21,281 |
+| `bulk-load-small --servers 12 --duration 10`: mean records/s | 211,100 | 211,300 |
+| 18,000 inserts/s on 24 servers with `--speed-ratio 3`: median p99 of inserts; of the two smallest scan classes, ms | 66; 15 / 24 | 66; 14 / 29 |
+
+### Batches without credits
+
+A part of over 4 KiB needs a credit. We instead cut parts of up to 32 KiB into uncredited requests, while the group does not pace.
+
+| | Server CPU, µs | Segments per 1,000 | p99, ms |
+|---|---|---|---|
+| **Credits** | 8.1, 7.7, 8.0 | 169, 158, 164 | 211, 183, 211 |
+| Small requests | 7.9, 7.6, 7.2 | 145, 139, 138 | 219, 278, 313 |
+
+That saves about 5%, but the queue then starts pacing, the p99 rises, and a node no longer bounds these bytes. It was not kept.
+
+### Results
+
+0.4.0 and 6db5996, alternately. The CPUs waited for the host's for 6, 3, 7 and 31 s in the runs of 0.4.0, and for 25, 2, 55 and 2 s in the others.
+
+| | 0.4.0 | 6db5996 |
+|---|---|---|
+| Unbatched, µs | 24.7, 28.3, 25.0, 24.9 | 26.0, 27.2, 28.6, 29.8 |
+| On one tail | 21.8, 22.9, 21.9, 21.6 | 23.9, 24.7, 26.4, 23.7 |
+| Batched | 6.6, 6.9, 7.3, 6.4 | 7.9, 8.0, 8.4, 7.6 |
+| Whole load: scan p99 of the largest class, ms | 77, 26, 38, 53 | 49.6, 30, 39, 32 |
+| Insert p50; p99, ms | 22, 20, 20, 29; 397, 157, 126, 556 | 92, 41, 85, 46; 319, 128, 219, 128 |
+
+An earlier series, which included the reverted relay change, was worse. Its waits were 64, 5 and 7 s for 0.4.0, and 51, 2 and 30 s for the other.
+
+| | 0.4.0 | Both changes |
+|---|---|---|
+| Unbatched; on one tail; batched, µs | 25.5, 27.4, 25.0; 23.7, 23.0, 21.4; 7.3, 6.9, 6.6 | 33.8, 26.1, 30.4; 24.9, 23.4, 28.6; 7.8, 7.9, 8.0 |
+| Whole load: scan p99 of the largest class, ms | 83, 35, 30 | 58, 35, 64 |
+| Insert p99, ms; failed inserts of the first run | Failed, 207, 142; 51,904 | 1,027, 163, 733; 9,570 |
+
+**The limit of 10% is still missed.** What remains:
+
+- Batches pay for the credits' packets and for smaller rounds.
+- Three saturated nodes still hand off about three times the bytes of 0.4.0. `recvmsg` and the deduplication table add about 1% each.
+- The generator needs a quarter more CPU time per insert, in a flat profile of first accesses to each client's state, which the [deleted prefetching](client-flow-control.md) overlapped.
+  Under the whole load a request spends a mean of 23 to 27 ms in its server, so most of the median's rise above that is probably a wait in the generator.

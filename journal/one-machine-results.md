@@ -41,6 +41,7 @@ cost 16% more CPU time than in 0.4.0 and a batched one 9%. Here all three kinds 
 
 We found no single cause. Pacing is not it: with a delay target of 50 ms nothing was paced, and an unbatched insert cost 29 to 34 µs against 29 to 32. With four times the credit limit and a target of
 50 ms or none, batches reached 749,000 to 909,000 records/s in four runs, against 722,000 and 806,000. That would quadruple the queue in front of the scans, and was not adopted.
+[Later runs](insert-cpu.md#050-against-040) found one cause in placement.
 
 ## Latency against load
 
