@@ -81,7 +81,10 @@ class Verification : public std::enable_shared_from_this<Verification> {
 
   // Returns whether this round is finished with `group`.
   bool CheckGroup(const GroupSurvey& group, GroupProgress& progress) {
-    if (!group.IsAvailable() || group.replicas.size() < group.route.members.size()) {
+    const auto has_reported = [&](const Peer& peer) {
+      return group.FindReplica(peer.id) != nullptr;
+    };
+    if (!group.IsAvailable() || !absl::c_all_of(group.route.members, has_reported)) {
       if (++progress.failed_attempts < kMaxAttempts) return false;
       problems_.push_back(fmt::format("group {} cannot be checked: it waits for {}",
                                       FormatHexId(group.route.group), group.DescribeWait()));
