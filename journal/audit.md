@@ -673,3 +673,8 @@ For d29d20a, 120 scans by new clients, in both directions over 63 index pages an
 | The HTTP memory test has 200 scans with `timeout=100s` instead of 60 | Stricter for memory. It no longer requires success within the default timeout |
 | Shared set-up in `dead_node_test.cc`, `lost_group_test.cc` and `new_member_recovery_test.cc` | As strict |
 | `balance_test.cc` | Only gains a test |
+
+### After the ninth audit
+
+The same nine runs were repeated on the source of c94d3cf, with each seed 100 higher. Their 3,017,007 operations had no violation, and no run missed a probe.
+None of 12,162 requests succeeded without a quorum, and none of 84,330 failed with one node down. The only later change is [a check in `verify`](simulator.md#runs-with-one-balancer).

@@ -295,8 +295,18 @@ With that fix (f9e963b), seeds 31000000 to 31019999 all passed, with 39 million 
 | 1e7b655 | 61,000,000 | 1,000 | 1: [an avoidable loss in a forced recovery](dead-nodes.md) |
 | feb80bf | 64,000,000 | 10,000 | 0 |
 | 930611a | 70,000,000 | Over 57,000; stopped short of 100,000 | 1, by the CPU limit |
+| 81ea8a4 | 80,000,000 | 25,000 | 1: [a survivor that was joining](dead-nodes.md#a-survivor-that-was-joining) |
+| 4591798 | 83,000,000 | 20,000 | 0 |
+| 7e37cee | 83,020,000 | About 15,000 | 23: a removal that skipped a group without saying so |
+| a99945b | 84,000,000 | 17,500 | 0 |
+| 6db5996 | 84,017,500 | 27,500 | 0 |
+| c94d3cf | 84,045,000 | Over 30,000 | 1: `verify` crashed its node |
+
+In that last seed, 84078635, `verify` compared the number of a group's reports with the number of its members. The report of a replica outside the route hid a missing one,
+which it then dereferenced. It now looks up each member.
 
 Both seeds that reached the limit pass without it: 50000889 in 217 CPU-seconds and 70013863 in 124. Both have 1 KiB keys and broadcast many look-ups, on 36 and 18 nodes.
+The second switches to `addressing=image`, in which broadcasts are not shared.
 With all 32 virtual cores busy, a seed took 1.3 CPU-seconds on average, so 100,000 need 70 minutes. We had planned with half of that.
 
 Under ASan, seed 2 of `one-failure` exceeded the limit on a busy machine. It makes 16,600 handoffs, and takes 15 to 17 s in a release build, before and after these changes.
