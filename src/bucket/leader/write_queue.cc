@@ -28,6 +28,7 @@ void WriteQueue::PendingWrite::Decide(std::size_t index, const MutationStatus& s
   codes[index] = status.code;
   if (status.code == StatusCode::kOk) return;
   reports_time |= status.reports_time;
+  has_expired_keys |= status.is_key_expired;
   if (message == nullptr || index < message_index) {
     message = status.message;
     message_index = index;
@@ -43,6 +44,7 @@ void WriteQueue::PendingWrite::DecideRemaining(const MutationStatus& status) {
 void WriteQueue::PendingWrite::FillReply(wire::WriteReply& reply) const {
   for (const std::optional<StatusCode>& code : codes) reply.add_codes(ToInteger(*code));
   if (message != nullptr) reply.set_message(message);
+  reply.set_has_expired_keys(has_expired_keys);
 }
 
 WriteQueue::MutationStatus WriteQueue::GetMutationStatus(MutationOutcome outcome) {
@@ -60,7 +62,9 @@ WriteQueue::MutationStatus WriteQueue::GetMutationStatus(MutationOutcome outcome
     case MutationOutcome::kBelowFloor:
       return {StatusCode::kUnavailable, "first_send_time_us is too old to be deduplicated", true};
     case MutationOutcome::kExpired:
-      return {StatusCode::kInvalidArgument, "the key's time is older than the retention cutoff"};
+      return {.code = StatusCode::kInvalidArgument,
+              .message = "the key's time is older than the retention cutoff",
+              .is_key_expired = true};
   }
   return {};
 }

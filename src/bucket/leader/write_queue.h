@@ -36,6 +36,7 @@ class WriteQueue {
     StatusCode code = StatusCode::kOk;
     const char* message = nullptr;
     bool reports_time = false;
+    bool is_key_expired = false;
   };
 
   struct PendingWrite {
@@ -45,6 +46,7 @@ class WriteQueue {
     const char* message = nullptr;
     std::size_t message_index = 0;
     bool reports_time = false;
+    bool has_expired_keys = false;
     std::optional<TimePoint> held_since;
 
     // Returns the first undecided mutation at or after `index`.

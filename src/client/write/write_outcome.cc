@@ -20,6 +20,9 @@ Status ReplyStatuses::TakeNextStatus() {
   if (described_code_ == StatusCode::kOk) described_code_ = code;
   if (code == StatusCode::kOk) return Status::Ok();
   if (code == StatusCode::kAlreadyExists) return {code, "the key already has a different value"};
+  if (code == StatusCode::kInvalidArgument && reply_.has_expired_keys()) {
+    return {code, "the key's time is older than the retention cutoff", Status::kExpiredKeyCause};
+  }
   return {code, code == described_code_ ? reply_.message() : "refused by the server"};
 }
 
@@ -35,8 +38,9 @@ Status DetermineOutcome(Status status, const WriteHistory& history, Runtime& run
   }
   runtime.HitProbe("client.refusal_after_unanswered_attempt");
   if (IsBugPlanted("refusal_after_unanswered_attempt")) return status;
-  return MakeStatus(StatusCode::kOutcomeUnknown,
-                    "an attempt got no reply, and the last one failed with {}", status.ToString());
+  return {StatusCode::kOutcomeUnknown,
+          "an attempt got no reply, and the last one failed with " + status.ToString(),
+          status.cause()};
 }
 
 Status DetermineTimeoutOutcome(const WriteHistory& history, Runtime& runtime) {

@@ -84,14 +84,18 @@ class CommandDispatcher final : public AdminService {
     }
     Result<nlohmann::json> arguments = ParseArguments(request.arguments_json());
     if (!arguments) return arguments.error();
+    // A tenth of the timeout is left for the reply to arrive.
+    const Duration timeout = std::chrono::milliseconds(request.timeout_ms());
+    const TimePoint deadline = incoming.arrival_time + timeout * 9 / 10;
     if (!command->read_only) {
+      if (context_.runtime.Now() >= deadline) {
+        return {StatusCode::kUnavailable, "the command timed out before it started"};
+      }
       LogAuditedRequest(
           context_.transport.GetCurrentCaller(),
           fmt::format("{} {}", command->name, FormatArguments(request.arguments_json())));
     }
-    // A tenth of the timeout is left for the reply to arrive.
-    const Duration timeout = std::chrono::milliseconds(request.timeout_ms());
-    RunCommand(*command, std::move(*arguments), timeout * 9 / 10, incoming.reply_token);
+    RunCommand(*command, std::move(*arguments), deadline, incoming.reply_token);
     return Status::Ok();
   }
 
@@ -106,7 +110,7 @@ class CommandDispatcher final : public AdminService {
                      "the arguments are not a JSON object of at most {} bytes", kMaxArgumentBytes);
   }
 
-  void RunCommand(const CommandDefinition& command, nlohmann::json arguments, Duration timeout,
+  void RunCommand(const CommandDefinition& command, nlohmann::json arguments, TimePoint deadline,
                   ReplyToken token) {
     const auto step_timer = step_timers_.emplace(step_timers_.end());
     const auto send_reply = [this, step_timer, token](Result<std::string> result) {
@@ -115,8 +119,8 @@ class CommandDispatcher final : public AdminService {
     };
     try {
       command.run(std::make_shared<admin::Invocation>(
-          admin::Invocation{context_, lifecycle_, *step_timer, std::move(arguments),
-                            context_.runtime.Now() + timeout, guard_.Wrap(send_reply)}));
+          admin::Invocation{context_, lifecycle_, *step_timer, std::move(arguments), deadline,
+                            guard_.Wrap(send_reply)}));
     } catch (const nlohmann::json::exception& error) {
       send_reply(MakeError(StatusCode::kInvalidArgument, "invalid arguments for {}: {}",
                            command.name, error.what()));

@@ -17,12 +17,26 @@ struct Invocation {
     step_timer = context.runtime.Schedule(delay, std::move(task));
   }
 
+  // Call directly before each change to the cluster, and reply with the status unless it is ok.
+  // After `deadline` the caller may have given up and issued a later command. The error is then
+  // kUnavailable, or kOutcomeUnknown if an earlier call permitted a change.
+  Status BeginMutation() {
+    if (context.runtime.Now() < deadline) {
+      has_mutated = true;
+      return Status::Ok();
+    }
+    if (!has_mutated)
+      return {StatusCode::kUnavailable, "the command timed out; nothing was changed"};
+    return {StatusCode::kOutcomeUnknown, "the command timed out after a part of its changes"};
+  }
+
   const NodeContext& context;
   Lifecycle& lifecycle;
   std::unique_ptr<Timer>& step_timer;   // Owned by the service.
   nlohmann::json arguments;             // An object.
-  TimePoint deadline;                   // For the reply.
+  TimePoint deadline;                   // For the reply. Counts from the kernel's receipt.
   Callback<Result<std::string>> reply;  // Called exactly once, with JSON text.
+  bool has_mutated = false;
 };
 using InvocationPointer = std::shared_ptr<Invocation>;
 
