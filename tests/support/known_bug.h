@@ -1,0 +1,8 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+// Marks an expected failure. `condition` states the correct behaviour, which the bug `name` of the
+// README's known issues violates. The test fails once it holds, so that a fix removes the mark.
+#define EXPECT_KNOWN_BUG(name, condition) \
+  EXPECT_FALSE(condition) << "the known bug " << (name) << " did not occur; expect the condition"
