@@ -16,7 +16,7 @@ namespace rpstore {
 
 // Peers must have the same version. The header, the hello and the goodbye are the same in all
 // versions, so that a refused peer can read the reason.
-inline constexpr std::uint8_t kWireVersion = 3;
+inline constexpr std::uint8_t kWireVersion = 4;
 
 enum class FrameKind : std::uint8_t {
   // From the side that opened the connection.
