@@ -90,6 +90,14 @@ class RaftGroupHost final : public GroupHost {
     return found == slots_.end() || found->second.IsDormant();
   }
 
+  std::vector<GroupId> ListHeldGroups() const override {
+    std::vector<GroupId> held;
+    for (const auto& [group, slot] : slots_) {
+      if (slot.MayStoreRecords()) held.push_back(group);
+    }
+    return held;
+  }
+
   void AllowRejoining(GroupId group, NodeId survivor) override {
     const auto found = slots_.find(group);
     if (found != slots_.end()) found->second.AllowRejoining(survivor);

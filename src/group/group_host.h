@@ -64,6 +64,9 @@ class GroupHost {
   virtual bool HasTombstone(GroupId group) const = 0;
   // Returns whether this node has no replica of `group`, and is not creating or fetching one.
   virtual bool IsReplicaAbsent(GroupId group) const = 0;
+  // Returns every group of which this node may store records: it has a replica in any role or
+  // state, is creating or fetching one, or has one with a damaged checkpoint.
+  virtual std::vector<GroupId> ListHeldGroups() const = 0;
 
   // Lets `survivor` make this node a member of `group` again during the next minute, although it
   // was removed. The survivor of a forced recovery may have missed that, and then needs its vote.

@@ -71,6 +71,7 @@ GroupRoute RaftReplica::GetRoute() const {
 ReplicaStatus RaftReplica::GetStatus() const {
   return {.verified = raft_.verified() && applier_.is_open(),
           .awaits_confirmation = AwaitsConfirmation(),
+          .damaged = needs_repair_,
           .changing_members = replacer_.IsChangingMembers(),
           .has_had_leader = raft_.log().GetLastPosition().term > Term{1},
           .is_recovery_node = raft_.IsRecoveryNode(),

@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kDiskFullRetryDelay = std::chrono::milliseconds(500);
 constexpr std::int64_t kMaxFetchBackoffTicks = ToTicks(std::chrono::seconds(1));
 constexpr std::int64_t kRejoinTicks = ToTicks(std::chrono::minutes(1));
+constexpr WalSequence kDamagedCheckpointSequence = UINT64_MAX;
 
 }  // namespace
 
@@ -25,7 +26,7 @@ ReplicaSlot::ReplicaSlot(HostContext& context, GroupId group)
 
 void ReplicaSlot::Recover(std::optional<StoredReplica> stored) {
   if (!stored) {
-    tombstone_sequence_ = UINT64_MAX;
+    tombstone_sequence_ = kDamagedCheckpointSequence;
   } else if (stored->IsTombstone()) {
     removal_position_ = stored->removal_position;
     tombstone_sequence_ = stored->wal_sequence;
@@ -99,6 +100,11 @@ void ReplicaSlot::Tick() {
 
 bool ReplicaSlot::IsDormant() const {
   return !replica_ && !pending_ && !fetcher_ && !retirement_pending_ && directory_.IsIdle();
+}
+
+bool ReplicaSlot::MayStoreRecords() const {
+  const bool has_damaged_checkpoint = tombstone_sequence_ == kDamagedCheckpointSequence && !purged_;
+  return replica_ || pending_ || fetcher_ || has_damaged_checkpoint;
 }
 
 void ReplicaSlot::Purge() {

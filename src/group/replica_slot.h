@@ -34,6 +34,8 @@ class ReplicaSlot {
   RaftReplica* replica() const { return replica_.get(); }
   // Returns whether the slot has no replica and no work in progress, and so needs no ticks.
   bool IsDormant() const;
+  // See GroupHost::ListHeldGroups.
+  bool MayStoreRecords() const;
   bool HasTombstone() const { return removal_position_ != LogPosition{}; }
   bool IsRetired() const { return removal_position_ == kRetiredPosition; }
   // Orders dormant slots by age. A slot with a damaged checkpoint is the newest.

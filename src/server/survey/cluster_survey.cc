@@ -12,36 +12,13 @@
 #include "raft/generation.h"
 #include "routing/wire_conversion.h"
 #include "runtime/address.h"
+#include "server/survey/recovery_node.h"
 
 namespace rpstore {
 namespace {
 
-bool HasQuorum(const wire::ReplicaReport& replica) {
-  return replica.leader() && replica.waiting_for().empty();
-}
-
 bool IsInRoute(const GroupRoute& route, const wire::ReplicaReport& replica) {
   return placement::FindMember(route.members, NodeId{replica.node()}) != nullptr;
-}
-
-// After a restart the route is that of a checkpoint, so it may not name a recent voter yet.
-bool MayBeVoter(const GroupRoute& route, const wire::ReplicaReport& replica) {
-  const auto& voters = replica.latest_voters();
-  if (voters.empty()) return replica.leader() || IsInRoute(route, replica);
-  const auto is_self = [&](const wire::Member& voter) { return voter.node() == replica.node(); };
-  return std::any_of(voters.begin(), voters.end(), is_self) &&
-         (IsInRoute(route, replica) ||
-          raft::ComputeRouteVersion(Term{replica.last_term()}, LogIndex{replica.last_index()}) >
-              route.version);
-}
-
-NodeId SelectRecoveryNode(const GroupSurvey& group) {
-  std::tuple<bool, bool, std::uint64_t, std::uint64_t, NodeId> best;
-  for (const wire::ReplicaReport& replica : group.replicas) {
-    best = std::max(best, {MayBeVoter(group.route, replica), HasQuorum(replica),
-                           replica.last_term(), replica.last_index(), NodeId{replica.node()}});
-  }
-  return std::get<NodeId>(best);
 }
 
 // Keeps the reports of the current voters, the most current first.
@@ -104,6 +81,32 @@ std::multiset<std::string> ListHostAddresses(const std::vector<NodeInfo>& nodes)
 }
 
 }  // namespace
+
+bool HasQuorum(const wire::ReplicaReport& replica) {
+  return replica.leader() && replica.waiting_for().empty();
+}
+
+// After a restart the route is that of a checkpoint, so it may not name a recent voter yet.
+bool MayBeVoter(const GroupRoute& route, const wire::ReplicaReport& replica) {
+  const auto& voters = replica.latest_voters();
+  if (voters.empty()) return replica.leader() || IsInRoute(route, replica);
+  const auto is_self = [&](const wire::Member& voter) { return voter.node() == replica.node(); };
+  return std::any_of(voters.begin(), voters.end(), is_self) &&
+         (IsInRoute(route, replica) ||
+          raft::ComputeRouteVersion(Term{replica.last_term()}, LogIndex{replica.last_index()}) >
+              route.version);
+}
+
+std::vector<const GroupSurvey*> FindGroupsOn(const ClusterSurvey& survey, const NodeSet& nodes) {
+  std::vector<const GroupSurvey*> groups;
+  for (const auto& [id, group] : survey.groups) {
+    if (std::any_of(group.possible_voters.begin(), group.possible_voters.end(),
+                    [&](NodeId voter) { return nodes.contains(voter); })) {
+      groups.push_back(&group);
+    }
+  }
+  return groups;
+}
 
 const wire::ReplicaReport& GroupSurvey::GetBestReplica() const {
   return replicas.empty() ? wire::ReplicaReport::default_instance() : replicas.front();

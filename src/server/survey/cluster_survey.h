@@ -11,6 +11,8 @@
 
 namespace rpstore {
 
+using NodeSet = std::set<NodeId>;
+
 // Returns `id` as operators see it: 16 hexadecimal digits.
 template <typename Id>
 std::string FormatHexId(Id id) {
@@ -55,6 +57,12 @@ struct ClusterSurvey {
 // Sends `request` to every node.
 void SurveyCluster(const NodeContext& context, Callback<ClusterSurvey> done,
                    const wire::NodeReportRequest& request = {});
+
+// Returns whether `replica` leads and hears from a quorum.
+bool HasQuorum(const wire::ReplicaReport& replica);
+bool MayBeVoter(const GroupRoute& route, const wire::ReplicaReport& replica);
+// Returns the groups that have a possible voter among `nodes`.
+std::vector<const GroupSurvey*> FindGroupsOn(const ClusterSurvey& survey, const NodeSet& nodes);
 
 // Returns whether `node` did not answer, and was removed or has lost its address to another node.
 bool IsNodeLost(const Membership& membership, const ClusterSurvey& survey, NodeId node);

@@ -25,6 +25,7 @@ void DescribeReplica(const Replica& replica, NodeId self, wire::ReplicaReport& r
   report.set_leader(replica.IsLeader());
   report.set_verified(status.verified);
   report.set_awaits_confirmation(status.awaits_confirmation);
+  report.set_damaged(status.damaged);
   report.set_changing_members(status.changing_members);
   report.set_applied_index(ToInteger(status.applied.index));
   report.set_last_term(ToInteger(status.last_entry.term));
@@ -124,7 +125,10 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
       continue;
     }
     const BucketGroup* group = context.buckets.FindGroup(replica->group());
-    if (group == nullptr) continue;  // Still opening.
+    if (group == nullptr) {
+      DescribeReplica(*replica, self.peer.id, *report.add_closed_replicas());
+      continue;
+    }
     wire::ReplicaReport& entry = *report.add_replicas();
     DescribeReplica(*replica, self.peer.id, entry);
     DescribeData(*group, entry);
@@ -138,6 +142,9 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
   }
   if (!selection.empty()) return report;
   for (const GroupId group : ListAbsentGroups(context)) report.add_absent_groups(ToInteger(group));
+  for (const GroupId group : context.groups.ListHeldGroups()) {
+    report.add_held_groups(ToInteger(group));
+  }
   return report;
 }
 
