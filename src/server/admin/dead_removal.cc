@@ -137,7 +137,7 @@ std::set<std::string> DescribeAwaitedVoters(const Membership& membership,
 }  // namespace
 
 void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& survey,
-                      const NodeSet& nodes, bool accept_data_loss) {
+                      const Status& completeness, const NodeSet& nodes, bool accept_data_loss) {
   for (const NodeId node : nodes) {
     if (!survey.reports.contains(node)) continue;
     return invocation->reply(MakeError(StatusCode::kInvalidArgument,
@@ -145,8 +145,8 @@ void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& 
                                        survey.nodes.at(node).peer.address));
   }
   const Membership& membership = invocation->context.membership;
-  const bool risks_data_loss =
-      HasGroupAtRisk(survey, nodes) || MayEndUnknownGroup(membership, survey, nodes);
+  const bool risks_data_loss = !completeness.ok() || HasGroupAtRisk(survey, nodes) ||
+                               MayEndUnknownGroup(membership, survey, nodes);
   // Any silent host may have joined a group in a membership change that the reachable replica
   // missed, and hold the only copy of the writes since.
   const auto silent_hosts = ListSilentHosts(membership, survey, nodes);

@@ -5,8 +5,9 @@
 
 namespace rpstore::admin {
 
-// Runs `node remove --dead` for `nodes`, and replies to `invocation`.
+// Runs `node remove --dead` for `nodes`, and replies to `invocation`. See
+// SurveyAndCheckCompleteness for `completeness`.
 void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& survey,
-                      const NodeSet& nodes, bool accept_data_loss);
+                      const Status& completeness, const NodeSet& nodes, bool accept_data_loss);
 
 }  // namespace rpstore::admin

@@ -9,47 +9,64 @@
 #include "runtime/address.h"
 #include "server/admin/commands.h"
 #include "server/admin/dead_removal.h"
+#include "server/admin/survey_completeness.h"
 
 namespace rpstore::admin {
 namespace {
 
-// A node that lost its disk shares its address with its successor. An address names the one that is
-// up if `prefer_up`, and otherwise those that are down. Only its id names a forgotten node.
+// Returns the event loops of the hosts that `name` denotes. A node that lost its disk shares its
+// address with its successor. An address names the host that is up if `prefer_up`, and otherwise
+// those that are down. A host is up if any of its loops answered.
+NodeSet ResolveName(const ClusterSurvey& survey, const std::string& name, bool prefer_up) {
+  std::set<HostId> matching_hosts;
+  std::set<HostId> up_hosts;
+  for (const auto& [id, node] : survey.nodes) {
+    if (GetHostAddress(node.peer.address) == GetHostAddress(name) ||
+        FormatHexId(node.host) == name || FormatHexId(id) == name) {
+      matching_hosts.insert(node.host);
+    }
+    if (survey.reports.contains(id)) up_hosts.insert(node.host);
+  }
+  NodeSet preferred;
+  NodeSet others;
+  for (const auto& [id, node] : survey.nodes) {
+    if (!matching_hosts.contains(node.host)) continue;
+    (up_hosts.contains(node.host) == prefer_up ? preferred : others).insert(id);
+  }
+  return preferred.empty() ? others : preferred;
+}
+
+// Only its id names a forgotten node.
 Result<NodeSet> ResolveNodes(const Membership& membership, const ClusterSurvey& survey,
                              const std::vector<std::string>& names, bool prefer_up) {
   const auto forgotten = prefer_up ? std::vector<NodeInfo>() : membership.ListForgottenNodes();
   NodeSet resolved;
   for (const std::string& name : names) {
-    NodeSet preferred;
-    NodeSet others;
-    for (const auto& [id, node] : survey.nodes) {
-      if (GetHostAddress(node.peer.address) == GetHostAddress(name) ||
-          FormatHexId(node.host) == name || FormatHexId(id) == name) {
-        (survey.reports.contains(id) == prefer_up ? preferred : others).insert(id);
-      }
-    }
+    NodeSet nodes = ResolveName(survey, name, prefer_up);
     for (const NodeInfo& node : forgotten) {
-      if (FormatHexId(node.peer.id) == name) others.insert(node.peer.id);
+      if (FormatHexId(node.peer.id) == name) nodes.insert(node.peer.id);
     }
-    if (preferred.empty() && others.empty()) {
+    if (nodes.empty()) {
       return MakeError(StatusCode::kNotFound,
                        "no node has the address or id \"{}\"; `rpstore status` lists them", name);
     }
-    resolved.merge(preferred.empty() ? others : preferred);
+    resolved.merge(nodes);
   }
   return resolved;
 }
 
+// Passes the survey, the named nodes and the survey's completeness to `then`.
 void SurveyNodes(const InvocationPointer& invocation, bool prefer_up,
-                 Callback<const ClusterSurvey&, const NodeSet&> then) {
+                 Callback<const ClusterSurvey&, const NodeSet&, const Status&> then) {
   auto names = invocation->arguments.at("nodes").get<std::vector<std::string>>();
-  SurveyCluster(invocation->context, [invocation, prefer_up, names = std::move(names),
-                                      then = std::move(then)](const ClusterSurvey& survey) mutable {
-    const Result<NodeSet> nodes =
-        ResolveNodes(invocation->context.membership, survey, names, prefer_up);
-    if (!nodes) return invocation->reply(MakeError(nodes.error()));
-    then(survey, *nodes);
-  });
+  SurveyAndCheckCompleteness(
+      invocation, [invocation, prefer_up, names = std::move(names), then = std::move(then)](
+                      const ClusterSurvey& survey, const Status& completeness) mutable {
+        const Result<NodeSet> nodes =
+            ResolveNodes(invocation->context.membership, survey, names, prefer_up);
+        if (!nodes) return invocation->reply(MakeError(nodes.error()));
+        then(survey, *nodes, completeness);
+      });
 }
 
 void SetMode(const Invocation& invocation, const NodeSet& nodes, NodeMode mode) {
@@ -99,39 +116,45 @@ std::string DescribeQuorumRisk(const GroupSurvey& group, const NodeSet& nodes) {
 
 void RunNodeDrain(const InvocationPointer& invocation) {
   const bool cancel = invocation->arguments.value("cancel", false);
-  SurveyNodes(invocation, /*prefer_up=*/true, [=](const auto& survey, const NodeSet& nodes) {
-    if (!cancel) return DrainNodes(*invocation, survey, nodes, NodeMode::kDraining);
-    for (const NodeId node : nodes) {
-      if (survey.nodes.at(node).mode < NodeMode::kRemoved) continue;
-      return invocation->reply(
-          MakeError(StatusCode::kInvalidArgument,
-                    "{} was removed: it can rejoin with an empty data directory",
-                    survey.nodes.at(node).peer.address));
-    }
-    SetMode(*invocation, nodes, NodeMode::kActive);
-    invocation->reply(FormatJson({{"done", true}}));
-  });
+  SurveyNodes(invocation, /*prefer_up=*/true,
+              [=](const auto& survey, const NodeSet& nodes, const Status& /*completeness*/) {
+                if (!cancel) return DrainNodes(*invocation, survey, nodes, NodeMode::kDraining);
+                for (const NodeId node : nodes) {
+                  if (survey.nodes.at(node).mode < NodeMode::kRemoved) continue;
+                  return invocation->reply(
+                      MakeError(StatusCode::kInvalidArgument,
+                                "{} was removed: it can rejoin with an empty data directory",
+                                survey.nodes.at(node).peer.address));
+                }
+                SetMode(*invocation, nodes, NodeMode::kActive);
+                invocation->reply(FormatJson({{"done", true}}));
+              });
 }
 
 void RunNodeRemove(const InvocationPointer& invocation) {
   const bool dead = invocation->arguments.value("dead", false);
   const bool accept_data_loss = invocation->arguments.value("accept_data_loss", false);
-  SurveyNodes(invocation, /*prefer_up=*/!dead, [=](const auto& survey, const NodeSet& nodes) {
-    if (dead) return DeclareNodesDead(invocation, survey, nodes, accept_data_loss);
-    DrainNodes(*invocation, survey, nodes, NodeMode::kRemoved);
-  });
+  SurveyNodes(invocation, /*prefer_up=*/!dead,
+              [=](const auto& survey, const NodeSet& nodes, const Status& completeness) {
+                if (dead)
+                  return DeclareNodesDead(invocation, survey, completeness, nodes,
+                                          accept_data_loss);
+                DrainNodes(*invocation, survey, nodes, NodeMode::kRemoved);
+              });
 }
 
 void RunNodeSafeToStop(const InvocationPointer& invocation) {
-  SurveyNodes(invocation, /*prefer_up=*/true, [=](const auto& survey, const NodeSet& nodes) {
-    std::vector<std::string> reasons;
-    for (const GroupSurvey* group : FindGroupsOn(survey, nodes)) {
-      const std::string risk = DescribeQuorumRisk(*group, nodes);
-      if (risk.empty()) continue;
-      reasons.push_back(fmt::format("group {} {}", FormatHexId(group->route.group), risk));
-    }
-    invocation->reply(FormatJson({{"safe", reasons.empty()}, {"reasons", reasons}}));
-  });
+  SurveyNodes(
+      invocation, /*prefer_up=*/true,
+      [=](const auto& survey, const NodeSet& nodes, const Status& /*completeness*/) {
+        std::vector<std::string> reasons;
+        for (const GroupSurvey* group : FindGroupsOn(survey, nodes)) {
+          const std::string risk = DescribeQuorumRisk(*group, nodes);
+          if (risk.empty()) continue;
+          reasons.push_back(fmt::format("group {} {}", FormatHexId(group->route.group), risk));
+        }
+        invocation->reply(FormatJson({{"safe", reasons.empty()}, {"reasons", reasons}}));
+      });
 }
 
 }  // namespace rpstore::admin

@@ -4,13 +4,13 @@
 #include <utility>
 
 #include "protocol/json_bytes.h"
+#include "routing/wire_conversion.h"
 #include "server/admin/bucket_listing.h"
 
 namespace rpstore::admin {
 namespace {
 
 constexpr std::size_t kMaxRanges = 5000;
-constexpr Duration kMaxSearchTime = std::chrono::seconds(1);
 // A handoff that began after the survey leaves a gap for less than this.
 constexpr Duration kRecheckDelay = std::chrono::milliseconds(200);
 
@@ -46,7 +46,8 @@ class SearchRun : public std::enable_shared_from_this<SearchRun> {
     }
     AppendRanges(page, gaps);
     if (page.range.high == GetEndKey()) return done_(std::move(found));
-    found.complete &= invocation_->context.runtime.Now() < deadline_;
+    found.complete &= invocation_->context.runtime.Now() < deadline_ &&
+                      (found.ranges.empty() || !search_.stops_at_first_range);
     if (!found.complete) return done_(std::move(found));
     ListPage({page.range.high, GetEndKey()}, /*is_recheck=*/false);
   }
@@ -71,7 +72,7 @@ class SearchRun : public std::enable_shared_from_this<SearchRun> {
   RangeSearch search_;
   Callback<UnavailableRanges> done_;
   CoverageSet covered_ = search_.expected_gaps;  // And the buckets of every listing so far.
-  const TimePoint deadline_ = invocation_->context.runtime.Now() + kMaxSearchTime;
+  const TimePoint deadline_ = invocation_->context.runtime.Now() + search_.time_limit;
 };
 
 }  // namespace
@@ -94,6 +95,19 @@ void UnavailableRanges::Append(UnavailableRange entry) {
     last_indexes[entry.group] = ranges.size();
     ranges.push_back(std::move(entry));
   }
+}
+
+CoverageSet CollectMovingRanges(const ClusterSurvey& survey) {
+  CoverageSet ranges;
+  for (const auto& [id, group] : survey.groups) {
+    for (const wire::HandoffReport& handoff : group.GetBestReplica().open_handoffs()) {
+      if (handoff.prepared() && survey.groups.contains(GroupId{handoff.source()})) {
+        const KeyRegion region = ParseRegion(handoff.range());
+        ranges.Add(region.range, region.slots);
+      }
+    }
+  }
+  return ranges;
 }
 
 void RunRangeSearch(const InvocationPointer& invocation, RangeSearch search,

@@ -36,7 +36,13 @@ struct RangeSearch {
   CoverageSet expected_gaps;  // Not reported.
   // Reports a gap only if every group answers, and a second listing has the gap too.
   bool confirms_gaps = false;
+  bool stops_at_first_range = false;
+  Duration time_limit = std::chrono::seconds(1);
 };
+
+// Returns the prepared ranges of the handoffs between groups of `survey`. Such a range has no owner
+// between its source's Commit and its target's Activate.
+CoverageSet CollectMovingRanges(const ClusterSurvey& survey);
 
 // Lists all buckets in key order, and appends to `search.found`. `done` may run inline.
 void RunRangeSearch(const InvocationPointer& invocation, RangeSearch search,

@@ -1,12 +1,12 @@
 #include "server/admin/unavailable_ranges.h"
 
+#include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
 #include <set>
 #include <utility>
 
 #include "routing/wire_conversion.h"
-#include "server/survey/node_report.h"
 
 namespace rpstore::admin {
 namespace {
@@ -75,15 +75,10 @@ RangeSearch PlanUnavailableSearch(const Membership& membership, ClusterSurvey su
 }
 
 // Spares most calls the listing of all buckets.
-bool MayHaveOwnerlessRanges(const Membership& membership, const ClusterSurvey& survey) {
-  std::uint64_t digest = ComputeBoundsDigest({{KeyRange::All()}});
-  for (const auto& [id, group] : survey.groups) {
-    if (!group.IsAvailable()) return false;  // Its replicas may not list all of its buckets.
-    digest -= group.GetBestReplica().bounds_digest();
-  }
-  return digest != 0 && ListDepartedNodes(membership, survey).size() +
-                                ListSilentHosts(membership, survey).size() >=
-                            3;
+bool MayHaveOwnerlessRanges(const ClusterSurvey& survey) {
+  // The replicas of an unavailable group may not list all of its buckets.
+  const auto is_available = [](const auto& entry) { return entry.second.IsAvailable(); };
+  return absl::c_all_of(survey.groups, is_available) && !DoBoundsDigestsCoverKeySpace(survey);
 }
 
 std::string DescribeOwnerlessWait(const Membership& membership, const ClusterSurvey& survey) {
@@ -93,20 +88,6 @@ std::string DescribeOwnerlessWait(const Membership& membership, const ClusterSur
   const std::string nodes = DescribeRevivableNodes(membership, survey);
   if (nodes.empty()) return "`rpstore repair`";
   return fmt::format("the disks of former nodes, such as {}, or else `rpstore repair`", nodes);
-}
-
-// A moving range has no owner between its source's Commit and its target's Activate.
-CoverageSet CollectMovingRanges(const ClusterSurvey& survey) {
-  CoverageSet ranges;
-  for (const auto& [id, group] : survey.groups) {
-    for (const wire::HandoffReport& handoff : group.GetBestReplica().open_handoffs()) {
-      if (handoff.prepared() && survey.groups.contains(GroupId{handoff.source()})) {
-        const KeyRegion region = ParseRegion(handoff.range());
-        ranges.Add(region.range, region.slots);
-      }
-    }
-  }
-  return ranges;
 }
 
 RangeSearch PlanOwnerlessSearch(const Membership& membership, ClusterSurvey survey) {
@@ -135,7 +116,7 @@ void FindUnavailableRanges(const InvocationPointer& invocation, ClusterSurvey su
 void FindUnavailableOrOwnerlessRanges(const InvocationPointer& invocation, ClusterSurvey survey,
                                       Callback<UnavailableRanges> done) {
   const Membership& membership = invocation->context.membership;
-  if (!MayHaveOwnerlessRanges(membership, survey)) {
+  if (membership.cluster_id() == ClusterId{} || !MayHaveOwnerlessRanges(survey)) {
     return FindUnavailableRanges(invocation, std::move(survey), std::move(done));
   }
   invocation->context.runtime.HitProbe("admin.gap_search_started");

@@ -12,6 +12,7 @@
 #include "raft/generation.h"
 #include "routing/wire_conversion.h"
 #include "runtime/address.h"
+#include "server/survey/node_report.h"
 #include "server/survey/recovery_node.h"
 
 namespace rpstore {
@@ -45,12 +46,24 @@ Peer RecordVoter(const Peer& voter, ClusterSurvey& survey, GroupSurvey& group) {
 ClusterSurvey AssembleSurvey(const Membership& membership,
                              std::map<NodeId, wire::NodeReport> reports) {
   ClusterSurvey survey{membership.nodes(), std::move(reports)};
+  // Gossip may have forgotten a node since it answered.
+  std::erase_if(survey.reports,
+                [&](const auto& entry) { return !survey.nodes.contains(entry.first); });
   for (const auto& [group, route] : membership.groups()) survey.groups[group].route = route;
   for (const auto& [node, report] : survey.reports) {
     for (const wire::ReplicaReport& replica : report.replicas()) {
       GroupSurvey& group = survey.groups[GroupId{replica.route().group()}];
       MergeGroupRoute(group.route, FromWire(replica.route()));
       group.replicas.push_back(replica);
+      group.has_had_leader |= replica.has_had_leader();
+    }
+    for (const wire::ReplicaReport& replica : report.closed_replicas()) {
+      GroupSurvey& group = survey.groups[GroupId{replica.route().group()}];
+      MergeGroupRoute(group.route, FromWire(replica.route()));
+      group.has_had_leader |= replica.has_had_leader();
+    }
+    for (const std::uint64_t group : report.held_groups()) {
+      survey.groups[GroupId{group}].route.group = GroupId{group};
     }
   }
   for (auto& [id, group] : survey.groups) {
@@ -62,12 +75,13 @@ ClusterSurvey AssembleSurvey(const Membership& membership,
       if (replica.starts_recovery()) group.possible_voters.insert(NodeId{replica.node()});
     }
   }
-  std::erase_if(survey.groups, [&](const auto& entry) {
-    const wire::ReplicaReport& best = entry.second.GetBestReplica();
+  for (auto& [id, group] : std::exchange(survey.groups, {})) {
+    const wire::ReplicaReport& best = group.GetBestReplica();
+    if (best.retired() || membership.IsGroupRetired(id)) continue;
     const bool has_started =
-        membership.groups().contains(entry.first) || best.leader() || best.bucket_count() > 0;
-    return !has_started || best.retired() || membership.IsGroupRetired(entry.first);
-  });
+        membership.groups().contains(id) || best.leader() || best.bucket_count() > 0;
+    (has_started ? survey.groups : survey.unlisted_groups).emplace(id, std::move(group));
+  }
   return survey;
 }
 
@@ -133,7 +147,7 @@ bool GroupSurvey::IsAvailable() const { return HasQuorum(GetBestReplica()); }
 bool GroupSurvey::IsHealthy(NodeId node) const {
   const wire::ReplicaReport* replica = FindReplica(node);
   const auto& lagging = GetBestReplica().lagging_members();
-  return replica != nullptr && replica->verified() &&
+  return replica != nullptr && replica->verified() && !replica->damaged() &&
          std::count(lagging.begin(), lagging.end(), ToInteger(node)) == 0;
 }
 
@@ -159,6 +173,37 @@ void SurveyCluster(const NodeContext& context, Callback<ClusterSurvey> done,
   CollectReports(context, requests, [&context, done = std::move(done)](auto reports) mutable {
     done(AssembleSurvey(context.membership, std::move(reports)));
   });
+}
+
+void AddUnlistedGroups(ClusterSurvey& survey) {
+  for (auto& [id, group] : std::exchange(survey.unlisted_groups, {})) {
+    (group.has_had_leader ? survey.groups : survey.unlisted_groups).emplace(id, std::move(group));
+  }
+}
+
+Status CheckEveryGroupIsListed(const Membership& membership, const ClusterSurvey& survey) {
+  if (const auto hosts = ListHostsThatMayReturn(membership, survey); hosts.size() > 1) {
+    return MakeStatus(StatusCode::kUnavailable,
+                      "{} current or former nodes do not answer, among them {}", hosts.size(),
+                      *hosts.begin());
+  }
+  const std::uint64_t node_list_digest = ComputeNodeListDigest(membership);
+  for (const auto& [id, report] : survey.reports) {
+    if (report.node_list_digest() == node_list_digest) continue;
+    return MakeStatus(StatusCode::kUnavailable, "{} knows other nodes than this node does",
+                      DescribeNode(survey.nodes.at(id).peer));
+  }
+  if (survey.unlisted_groups.empty()) return Status::Ok();
+  return MakeStatus(StatusCode::kUnavailable, "no voter of group {} has reported its buckets",
+                    FormatHexId(survey.unlisted_groups.begin()->first));
+}
+
+bool DoBoundsDigestsCoverKeySpace(const ClusterSurvey& survey) {
+  std::uint64_t digest = 0;
+  for (const auto& [id, group] : survey.groups) {
+    if (group.IsAvailable()) digest += group.GetBestReplica().bounds_digest();
+  }
+  return digest == ComputeBoundsDigest({{KeyRange::All()}});
 }
 
 bool IsNodeLost(const Membership& membership, const ClusterSurvey& survey, NodeId node) {

@@ -32,6 +32,7 @@ struct GroupSurvey {
   std::set<NodeId> possible_voters;
   // The replica from which a forced recovery loses the least, or zero. Voters are preferred.
   NodeId recovery_node{};
+  bool has_had_leader = false;  // According to a replica in any role.
 
   // Returns the first of `replicas`, or an empty report.
   const wire::ReplicaReport& GetBestReplica() const;
@@ -39,7 +40,7 @@ struct GroupSurvey {
   // Returns the voters' addresses, leader first.
   std::vector<std::string> ListAddresses() const;
   bool IsAvailable() const;
-  // Whether `node` answered, is verified and is not lagging.
+  // Whether `node` answered, is verified and intact, and is not lagging.
   bool IsHealthy(NodeId node) const;
   bool IsUnderReplicated() const;
   // Says what an unavailable group waits for.
@@ -52,6 +53,10 @@ struct ClusterSurvey {
   std::map<NodeId, NodeInfo> nodes;
   std::map<NodeId, wire::NodeReport> reports;
   std::map<GroupId, GroupSurvey> groups;  // Excludes retired groups.
+  // The other groups that a node holds: gossip has no route, and no voter reports a leader or a
+  // bucket. Such a group is being founded, is a leftover, or has lost its voters. Its route is
+  // empty unless a replica has reported one.
+  std::map<GroupId, GroupSurvey> unlisted_groups;
 };
 
 // Sends `request` to every node.
@@ -63,6 +68,15 @@ bool HasQuorum(const wire::ReplicaReport& replica);
 bool MayBeVoter(const GroupRoute& route, const wire::ReplicaReport& replica);
 // Returns the groups that have a possible voter among `nodes`.
 std::vector<const GroupSurvey*> FindGroupsOn(const ClusterSurvey& survey, const NodeSet& nodes);
+
+// Moves the unlisted groups that have had a leader and have a reporting replica to `groups`.
+void AddUnlistedGroups(ClusterSurvey& survey);
+// Returns ok if the nodes that answered prove that the cluster has no group but `survey.groups`.
+// A quorum needs two hosts, so one may be silent.
+Status CheckEveryGroupIsListed(const Membership& membership, const ClusterSurvey& survey);
+// Returns whether the buckets of the available groups tile the key space. False during some steps
+// of a handoff. Needs a survey with `computes_bounds_digest`.
+bool DoBoundsDigestsCoverKeySpace(const ClusterSurvey& survey);
 
 // Returns whether `node` did not answer, and was removed or has lost its address to another node.
 bool IsNodeLost(const Membership& membership, const ClusterSurvey& survey, NodeId node);

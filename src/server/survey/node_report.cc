@@ -27,6 +27,7 @@ void DescribeReplica(const Replica& replica, NodeId self, wire::ReplicaReport& r
   report.set_awaits_confirmation(status.awaits_confirmation);
   report.set_damaged(status.damaged);
   report.set_changing_members(status.changing_members);
+  report.set_has_had_leader(status.has_had_leader);
   report.set_applied_index(ToInteger(status.applied.index));
   report.set_last_term(ToInteger(status.last_entry.term));
   report.set_last_index(ToInteger(status.last_entry.index));
@@ -141,6 +142,7 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
     if (request.hash_id() != 0) DescribeHash(*group, request.hash_id(), entry);
   }
   if (!selection.empty()) return report;
+  report.set_node_list_digest(ComputeNodeListDigest(context.membership));
   for (const GroupId group : ListAbsentGroups(context)) report.add_absent_groups(ToInteger(group));
   for (const GroupId group : context.groups.ListHeldGroups()) {
     report.add_held_groups(ToInteger(group));
@@ -195,6 +197,13 @@ std::uint64_t ComputeBoundsDigest(const std::vector<BucketDescriptor>& buckets) 
     const std::uint64_t weight = (bits & UINT32_MAX) + (bits >> 32) * kUpperSlotsFactor;
     digest += (ComputeChecksum(range.high) - ComputeChecksum(range.low)) * weight;
   }
+  return digest;
+}
+
+// Node ids are random.
+std::uint64_t ComputeNodeListDigest(const Membership& membership) {
+  std::uint64_t digest = 0;
+  for (const auto& [id, node] : membership.nodes()) digest += ToInteger(id);
   return digest;
 }
 

@@ -14,6 +14,9 @@ void RegisterNodeReportHandler(const NodeContext& context);
 // which covers it.
 std::uint64_t ComputeBoundsDigest(const std::vector<BucketDescriptor>& buckets);
 
+// Equal on two nodes if their gossip lists the same nodes.
+std::uint64_t ComputeNodeListDigest(const Membership& membership);
+
 // Returns the groups whose gossiped route names this node, which has no replica of them.
 std::vector<GroupId> ListAbsentGroups(const NodeContext& context);
 
