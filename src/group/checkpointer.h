@@ -23,8 +23,12 @@ class Checkpointer {
   void StartIfDue(const raft::Raft& raft, const Applier& applier);
   void OnStateOpened(Checkpoint checkpoint) { checkpoint_ = std::move(checkpoint); }
   void OnStateClosed();
+  // Sets StoredReplica::damaged, and makes a checkpoint due until the file has that value.
+  void SetDamaged(bool damaged) { damaged_ = damaged; }
 
   bool IsIdle() const { return phase_ == Phase::kIdle; }
+  bool damaged() const { return damaged_; }
+  const std::string& state_directory() const { return state_directory_; }
   const raft::LogBase& base() const { return base_; }
   WalSequence wal_sequence() const { return wal_sequence_; }
   // Its files are listed and pinned only while the state machine is open.
@@ -49,6 +53,8 @@ class Checkpointer {
   WalSequence wal_sequence_;
   Checkpoint checkpoint_;
   Checkpoint unwritten_checkpoint_;
+  bool damaged_;
+  bool stored_damaged_;  // The value in the durable checkpoint.
   Phase phase_ = Phase::kIdle;
   bool requested_ = false;
   bool last_attempt_failed_ = false;

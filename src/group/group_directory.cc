@@ -14,13 +14,30 @@ namespace {
 
 constexpr std::uint32_t kCheckpointFormatVersion = 1;
 constexpr std::string_view kStatePrefix = "state-";
+constexpr std::string_view kRetainedPrefix = "retained-";
 
 std::string GetGroupsPath(const std::string& data_directory) { return data_directory + "/groups"; }
+
+Status RetainCheckpointFile(FileSystem& file_system, const std::string& path,
+                            const std::string& state_directory) {
+  const auto payload = ReadCheckedFile(file_system, path, kCheckpointFormatVersion);
+  // Without its checkpoint, the state directory is unusable.
+  if (!payload) {
+    return payload.error().code() == StatusCode::kCorruption ? Status::Ok() : payload.error();
+  }
+  return WriteCheckedFile(
+      file_system,
+      fmt::format("{}/{}{}", GetParentDirectory(path), kRetainedPrefix, state_directory),
+      kCheckpointFormatVersion, *payload);
+}
 
 Status WriteCheckpointFile(FileSystem& file_system, FileInventory& inventory,
                            const std::string& path, const StoredReplica& stored) {
   // A checkpoint that was moved away needs the WAL records and files that this one would release.
   RP_RETURN_IF_ERROR(inventory.CheckFile(path));
+  if (!stored.retained_state_directory.empty()) {
+    RP_RETURN_IF_ERROR(RetainCheckpointFile(file_system, path, stored.retained_state_directory));
+  }
   wire::GroupCheckpointFile file;
   file.set_wal_sequence(stored.wal_sequence);
   EncodePosition(stored.removal_position, *file.mutable_removal_position());
@@ -30,6 +47,7 @@ Status WriteCheckpointFile(FileSystem& file_system, FileInventory& inventory,
     file.set_state_directory(stored.state_directory);
     file.set_manifest(stored.manifest);
     EncodePosition(stored.join_position, *file.mutable_join_position());
+    file.set_damaged(stored.damaged);
     directory += "/" + stored.state_directory;
   }
   RP_RETURN_IF_ERROR(file_system.CreateDirectories(directory));
@@ -43,7 +61,10 @@ Status RemoveOtherStates(FileSystem& file_system, const std::string& group_path,
   const auto names = file_system.ListDirectory(group_path);
   if (!names) return names.error();
   for (const std::string& name : *names) {
-    if (!name.starts_with(kStatePrefix) || name == used_state_directory) continue;
+    if (!name.starts_with(kStatePrefix) || name == used_state_directory ||
+        std::ranges::binary_search(*names, fmt::format("{}{}", kRetainedPrefix, name))) {
+      continue;
+    }
     RP_RETURN_IF_ERROR(file_system.Remove(fmt::format("{}/{}", group_path, name)));
   }
   return Status::Ok();
@@ -88,7 +109,8 @@ Result<StoredReplica> GroupDirectory::ReadCheckpoint() const {
                        .removal_position = DecodePosition(file.removal_position()),
                        .state_directory = file.state_directory(),
                        .manifest = file.manifest(),
-                       .join_position = DecodePosition(file.join_position())};
+                       .join_position = DecodePosition(file.join_position()),
+                       .damaged = file.damaged()};
   if (stored.IsTombstone()) return stored;
   auto raft_state = raft::DecodeDurableState(file.raft_state());
   if (!raft_state) return MakeError(raft_state.error().AddContext(path));

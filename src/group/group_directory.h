@@ -25,6 +25,11 @@ struct StoredReplica {
   std::string manifest;
   // The configurations before this position say nothing about this replica's removal.
   LogPosition join_position;
+  // The state files count as damaged until all of them pass verification.
+  bool damaged = false;
+  // Not a field of the file. If set, writing this checkpoint keeps the previous one as
+  // `retained-<name>`, which exempts the state directory of that name from removal.
+  std::string retained_state_directory;
 
   bool IsTombstone() const { return removal_position != LogPosition{}; }
 };

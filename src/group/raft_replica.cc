@@ -71,7 +71,7 @@ GroupRoute RaftReplica::GetRoute() const {
 ReplicaStatus RaftReplica::GetStatus() const {
   return {.verified = raft_.verified() && applier_.is_open(),
           .awaits_confirmation = AwaitsConfirmation(),
-          .damaged = needs_repair_,
+          .damaged = needs_repair_ || checkpointer_.damaged(),
           .changing_members = replacer_.IsChangingMembers(),
           .has_had_leader = raft_.log().GetLastPosition().term > Term{1},
           .is_recovery_node = raft_.IsRecoveryNode(),
@@ -250,6 +250,7 @@ void RaftReplica::Tick() {
   }
   if (on_founded_) TickFounding();
   TickClosedState();
+  VerifyDamagedState();
   if (applier_.is_open() &&
       applier_.state_machine()->NeedsCheckpoint(checkpointer_.GetAgeTicks() * raft::kTickPeriod)) {
     checkpointer_.Request();

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
 
 #include "group/member_replacer.h"
 #include "group/read_barriers.h"
+#include "group/state_verifier.h"
 
 namespace rpstore::replication {
 
@@ -54,11 +57,15 @@ class RaftReplica final : public Replica {
 
   // Repair. The log and the vote are intact, so the replica keeps voting meanwhile.
   bool needs_repair() const { return needs_repair_; }
+  bool has_wrong_contents() const { return has_wrong_contents_; }
   // Whether a forced recovery discarded entries that this replica had committed.
   bool diverged() const { return diverged_; }
   // Returns each of the other members in turn.
   std::optional<Peer> SelectRepairSource();
   void OnRepairFailed();
+  // Records whether `peer` refused the latest fetch because its files have wrong contents.
+  void RecordPeerDamage(NodeId peer, bool is_damaged);
+  const std::string& GetStateDirectory() const { return checkpointer_.state_directory(); }
 
   const raft::Raft& raft() const { return raft_; }
   std::size_t GetUnappliedBytes() const { return applier_.GetUnappliedBytes(); }
@@ -80,6 +87,8 @@ class RaftReplica final : public Replica {
   void TickFounding();
   void TickClosedState();
   bool CanReopenState(std::int64_t delay_ticks) const;
+  void VerifyDamagedState();
+  Status CheckCanServeDamagedSnapshot(NodeId requester, bool has_replica);
   Status CheckCanServeSnapshot(NodeId requester, const wire::OpenSnapshotRequest& request);
 
   HostContext& context_;
@@ -87,6 +96,7 @@ class RaftReplica final : public Replica {
   const std::int64_t start_tick_;
   Checkpointer checkpointer_;
   SnapshotSource snapshots_;
+  StateVerifier verifier_{context_, checkpointer_};
   raft::Raft raft_;
   Applier applier_;
   ReadBarriers barriers_;
@@ -106,6 +116,9 @@ class RaftReplica final : public Replica {
   bool has_wrong_contents_ = false;
   bool diverged_ = false;
   bool closing_ = false;
+  std::set<NodeId> damaged_peers_;
+  // When each member last asked this damaged replica for a snapshot in order to catch up.
+  std::map<NodeId, std::int64_t> catch_up_request_ticks_;
   std::size_t repair_attempt_count_ = 0;
   std::optional<std::int64_t> read_failure_tick_;
   CallbackGuard guard_;

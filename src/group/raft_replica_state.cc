@@ -20,6 +20,8 @@ constexpr std::int64_t kCompactionDelayTicks = ToTicks(std::chrono::seconds(2));
 constexpr std::int64_t kReopenDelayTicks = ToTicks(std::chrono::seconds(3));
 // After an error of the environment, such as EMFILE, the state is reopened after this long.
 constexpr std::int64_t kRetryDelayTicks = ToTicks(std::chrono::milliseconds(500));
+// A member that needs a snapshot repeats its request within this time.
+constexpr std::int64_t kCatchUpRequestTicks = ToTicks(std::chrono::seconds(3));
 
 }  // namespace
 
@@ -45,6 +47,7 @@ void RaftReplica::CloseStateMachine() {
   applier_.UpdateLeadership();
   applier_.DestroyStateMachine();
   snapshots_.Reset();
+  verifier_.Reset();
   closing_ = false;
 }
 
@@ -77,6 +80,31 @@ void RaftReplica::CompactLog(bool force) {
   applier_.CompactLog(index);
 }
 
+// The recipient of a damaged copy would form a quorum with this replica, and the two would outdate
+// or evict an intact copy. So every other voter must be unable to repair this one: it is fenced,
+// damaged, or itself asks for a snapshot. A voter without a replica is exempt. It loses no files,
+// and starts unverified, so it is in no quorum without the others.
+Status RaftReplica::CheckCanServeDamagedSnapshot(NodeId requester, bool has_replica) {
+  const raft::Configuration& configuration = raft_.log().configuration();
+  if (!has_replica && configuration.IsVoter(requester)) return Status::Ok();
+  catch_up_request_ticks_[requester] = context_.tick_count;
+  std::erase_if(catch_up_request_ticks_, [this](const auto& entry) {
+    return context_.tick_count - entry.second >= kCatchUpRequestTicks;
+  });
+  for (const Peer& member : configuration.GetMembers()) {
+    if (member.id == context_.self() || !configuration.IsVoter(member.id) ||
+        raft_.IsFenced(member.id) || damaged_peers_.contains(member.id) ||
+        catch_up_request_ticks_.contains(member.id)) {
+      continue;
+    }
+    context_.runtime.HitProbe("group.damaged_snapshot_refused");
+    return MakeStatus(StatusCode::kUnavailable,
+                      "the source replica is damaged and awaits a repair from node {:016x} ({})",
+                      ToInteger(member.id), member.address);
+  }
+  return Status::Ok();
+}
+
 // kOverloaded makes the requester retry.
 Status RaftReplica::CheckCanServeSnapshot(NodeId requester,
                                           const wire::OpenSnapshotRequest& request) {
@@ -84,8 +112,11 @@ Status RaftReplica::CheckCanServeSnapshot(NodeId requester,
     return {StatusCode::kNotFound, "the requester is not a member of the group"};
   }
   if (needs_repair_ && (request.for_repair() || !applier_.is_open())) {
-    return {StatusCode::kUnavailable, "the source replica is damaged"};
+    return {has_wrong_contents_ ? StatusCode::kCorruption : StatusCode::kUnavailable,
+            "the source replica is damaged"};
   }
+  if (needs_repair_)
+    RP_RETURN_IF_ERROR(CheckCanServeDamagedSnapshot(requester, request.has_replica()));
   if (!applier_.is_open()) return {StatusCode::kOverloaded, "the source replica is opening"};
   const LogPosition min_position = DecodePosition(request.min_position());
   if (GetCheckpointPosition() >= min_position) return Status::Ok();
@@ -124,6 +155,7 @@ void RaftReplica::ReportCorruption(const Status& cause) {
     context_.runtime.HitProbe("group.corruption_reported");
     context_.metrics.corruptions.Increment();
     needs_repair_ = true;
+    checkpointer_.SetDamaged(true);
     has_wrong_contents_ |= HasWrongContents(cause);
   } else {
     spdlog::error("group {:016x} cannot read its files and will retry: {}", ToInteger(group_),
@@ -143,6 +175,35 @@ void RaftReplica::TickClosedState() {
   if (applier_.is_open() || !read_failure_tick_) return;
   if (raft_.IsLeader()) TransferLeadership(NodeId{});
   if (!needs_repair_ && CanReopenState(kRetryDelayTicks)) OpenStateMachine();
+}
+
+// Opening a state reads few of its bytes, so it does not disprove earlier damage: a failed read,
+// damage that was found before a restart, or that of a received snapshot.
+void RaftReplica::VerifyDamagedState() {
+  if (!checkpointer_.damaged() || has_wrong_contents_ || !applier_.is_open() ||
+      !verifier_.CanStart()) {
+    return;
+  }
+  verifier_.Start([this](const Status& status) {
+    if (closing_) return;
+    context_.runtime.HitProbe(status.ok() ? "group.damage_disproved" : "group.damage_confirmed");
+    if (!status.ok() && !needs_repair_) {
+      spdlog::error("group {:016x} is still damaged and will be repaired from a peer: {}",
+                    ToInteger(group_), status.ToString());
+      context_.metrics.corruptions.Increment();
+    }
+    needs_repair_ = !status.ok();
+    has_wrong_contents_ = HasWrongContents(status);
+    checkpointer_.SetDamaged(needs_repair_);
+  });
+}
+
+void RaftReplica::RecordPeerDamage(NodeId peer, bool is_damaged) {
+  if (is_damaged) {
+    damaged_peers_.insert(peer);
+  } else {
+    damaged_peers_.erase(peer);
+  }
 }
 
 bool RaftReplica::CanReopenState(std::int64_t delay_ticks) const {

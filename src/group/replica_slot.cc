@@ -118,12 +118,18 @@ void ReplicaSlot::FetchSnapshot(const Peer& source, LogPosition min_position) {
   request.set_group(ToInteger(group_));
   EncodePosition(min_position, *request.mutable_min_position());
   request.set_for_repair(replica_ && min_position <= replica_->raft().GetCommitPosition());
+  request.set_has_replica(replica_ != nullptr);
   fetcher_ = std::make_unique<SnapshotFetcher>(
       context_, directory_, source, std::move(request),
       [this](Result<StoredReplica> fetched) { HandleFetchResult(std::move(fetched)); });
 }
 
 void ReplicaSlot::HandleFetchResult(Result<StoredReplica> fetched) {
+  if (replica_) {
+    const bool is_refused = !fetched && !fetcher_->HasOpenedSnapshot();
+    replica_->RecordPeerDamage(fetcher_->source(),
+                               is_refused && fetched.error().code() == StatusCode::kCorruption);
+  }
   fetcher_.reset();
   if (fetched) {
     failed_fetch_count_ = 0;
@@ -140,7 +146,8 @@ void ReplicaSlot::HandleFetchResult(Result<StoredReplica> fetched) {
 }
 
 // A snapshot is committed state, so it is valid whichever member supplied it. A replica keeps its
-// vote, its verified flag and the entries that follow the snapshot.
+// vote, its verified flag and the entries that follow the snapshot. If the snapshot is damaged, the
+// replica's own files may be the last readable copy of some records, so they stay on the disk.
 void ReplicaSlot::InstallSnapshot(StoredReplica snapshot) {
   const raft::LogBase base = snapshot.raft_state.base;
   if (replica_ && !replica_->diverged()) {
@@ -148,6 +155,13 @@ void ReplicaSlot::InstallSnapshot(StoredReplica snapshot) {
       return directory_.RemoveState(snapshot.state_directory);
     }
     snapshot.raft_state = replica_->raft().GetDurableState(base);
+    if (snapshot.damaged && !replica_->has_wrong_contents()) {
+      snapshot.retained_state_directory = replica_->GetStateDirectory();
+      spdlog::error(
+          "group {:016x} must catch up from a damaged snapshot, and retains its older files in {}",
+          ToInteger(group_), directory_.GetStatePath(snapshot.retained_state_directory));
+      context_.runtime.HitProbe("group.intact_state_retained");
+    }
   } else {
     if (replica_)
       snapshot.raft_state.hard_state = replica_->raft().GetDurableState(base).hard_state;

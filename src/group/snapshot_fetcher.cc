@@ -72,6 +72,7 @@ Status SnapshotFetcher::HandleOpenReply(const Incoming& reply) {
     // The members' messages say which of the fences are final.
     result_.raft_state.hard_state.provisionally_fenced.push_back(NodeId{node});
   }
+  result_.damaged |= snapshot_.damaged();
   result_.manifest = snapshot_.manifest();
   result_.join_position = DecodePosition(snapshot_.join_position());
 

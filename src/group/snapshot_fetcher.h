@@ -20,6 +20,10 @@ class SnapshotFetcher {
                   wire::OpenSnapshotRequest request, Callback<Result<StoredReplica>> done);
   ~SnapshotFetcher();
 
+  NodeId source() const { return source_.id; }
+  // Returns whether the source has accepted a request for its snapshot.
+  bool HasOpenedSnapshot() const { return round_count_ > 0; }
+
  private:
   using Step = void (SnapshotFetcher::*)();
   using ReplyHandler = Status (SnapshotFetcher::*)(const Incoming&);

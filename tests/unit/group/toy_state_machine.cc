@@ -18,7 +18,9 @@ std::pair<std::string, std::string> ParseCommand(std::string_view command) {
 
 Status ToyStateMachine::VerifyFile(FileSystem& file_system, const std::string& path) {
   const auto contents = ReadCheckedFile(file_system, path, 1);
-  return contents ? Status::Ok() : contents.error();
+  if (!contents) return contents.error();
+  if (ParseCommand(*contents).second != kDamagedValue) return Status::Ok();
+  return MakeStatus(StatusCode::kCorruption, "{} is damaged", path);
 }
 
 void ToyStateMachine::Open(const std::string& directory, const std::string& manifest,

@@ -15,6 +15,8 @@ class ToyStateMachine final : public StateMachine {
  public:
   // Applying a key with this prefix suspends once.
   static constexpr std::string_view kSuspendingPrefix = "suspend";
+  // A file with this value opens but fails verification, like a segment with a damaged block.
+  static constexpr std::string_view kDamagedValue = "damaged";
 
   // `*registration` points to this object while it is open. The test fails if an applied command
   // contradicts `applied_commands`.
