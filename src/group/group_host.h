@@ -37,6 +37,8 @@ struct GroupHostOptions {
   // Optional. Returns whether a node, possibly this one, was declared dead. No message from or to a
   // dead node is handled. If it is set, recovered replicas await confirmation.
   absl::AnyInvocable<bool(NodeId)> is_node_dead;
+  // Optional. Returns whether a node is draining or removed. A leader abandons such a learner.
+  absl::AnyInvocable<bool(NodeId)> is_node_departing;
   // Optional. Checks a file of a received snapshot, on a worker thread, so that damage in the
   // source's copy does not spread. Returns kCorruption if the file is damaged.
   Status (*verify_state_file)(FileSystem& file_system, const std::string& path) = nullptr;

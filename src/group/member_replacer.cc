@@ -52,6 +52,10 @@ void MemberReplacer::Tick(const MemberTracker& members, const SnapshotSource& sn
 
 void MemberReplacer::AdvanceLearner(const MemberTracker& members, const SnapshotSource& snapshots) {
   const Peer& learner = attempt_->replacement;
+  if (context_.options.is_node_departing && context_.options.is_node_departing(learner.id)) {
+    context_.runtime.HitProbe("group.departing_learner_abandoned");
+    return attempt_.reset();
+  }
   const LogIndex match_index = raft::FindProgress(raft_.followers(), learner.id)->match_index;
   // Until a former member stores the entry that adds it again, it may still delete its replica.
   if (members.IsCaughtUp(learner.id) && match_index >= raft_.log().configuration_index()) {

@@ -120,6 +120,9 @@ class AssembledNode : public Node {
     options.is_node_dead = [this](NodeId node) {
       return membership_->GetNodeMode(node) >= NodeMode::kDead;
     };
+    options.is_node_departing = [this](NodeId node) {
+      return membership_->GetNodeMode(node) != NodeMode::kActive;
+    };
     options.on_route_changed = [this](GroupId group) {
       services_->lifecycle->OnRouteChanged(group);
     };
