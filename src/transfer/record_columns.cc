@@ -84,9 +84,14 @@ Status RecordColumns::FinishDiscovery(bool has_more_records) {
     if (has_other_value_ || has_more_records) AddColumn("value");
     return Status::Ok();
   }
-  if (has_more_records || !(has_codec_key_ || has_other_key_)) return Status::Ok();
+  return has_more_records ? Status::Ok() : CheckSelectedColumns();
+}
+
+Status RecordColumns::CheckSelectedColumns() const {
+  if (!has_codec_key_ && !has_other_key_) return Status::Ok();
   for (const std::string& name : names_) {
-    if (IsBuiltInColumn(name) || member_name_set_.contains(name)) continue;
+    if (IsBuiltInColumn(name) || is_filled_[indexes_.at(name)] || member_name_set_.contains(name))
+      continue;
     std::string known_names = "route, time, id, key, value";
     for (const std::string& member_name : member_names_)
       AppendPrintable(", " + member_name, known_names);
@@ -122,12 +127,15 @@ std::span<const std::string_view> RecordColumns::GetCells(const Record& record) 
 void RecordColumns::AddColumn(const std::string& name) {
   indexes_.emplace(name, names_.size());
   names_.push_back(name);
+  is_filled_.push_back(false);
 }
 
 bool RecordColumns::SetCell(const std::string& name, std::string_view text) {
   const auto entry = indexes_.find(name);
-  if (entry != indexes_.end()) cells_[entry->second] = text;
-  return entry != indexes_.end();
+  if (entry == indexes_.end()) return false;
+  cells_[entry->second] = text;
+  is_filled_[entry->second] = true;
+  return true;
 }
 
 }  // namespace rpstore

@@ -26,9 +26,10 @@ class RecordColumns {
   // First pass: learns which columns `record` has.
   void DiscoverColumns(const Record& record);
   // Ends the first pass. If `has_more_records`, the columns key and value are added for records
-  // that do not fit the others. Returns kInvalidArgument if records exist and none has a selected
-  // column.
+  // that do not fit the others. Otherwise returns the result of CheckSelectedColumns.
   Status FinishDiscovery(bool has_more_records);
+  // Returns kInvalidArgument if records exist and none, of either pass, has a selected column.
+  Status CheckSelectedColumns() const;
 
   // The results of these two are valid until the next call, and while `record` is.
   std::span<const std::string_view> GetNames();
@@ -48,6 +49,7 @@ class RecordColumns {
   bool selects_all_ = false;
   std::vector<std::string> names_;
   absl::flat_hash_map<std::string, std::size_t> indexes_;  // Into `names_`.
+  std::vector<bool> is_filled_;                            // Whether GetCells has set the column.
   // The result of the first pass.
   std::vector<std::string> member_names_;  // In order of first occurrence.
   absl::flat_hash_set<std::string> member_name_set_;

@@ -22,7 +22,8 @@ std::string FormatCsv(const std::string& selection, const std::vector<Record>& r
   std::string text;
   AppendCsvCells(columns->GetNames(), text);
   for (const Record& record : records) AppendCsvCells(columns->GetCells(record), text);
-  return text;
+  const Status final_status = columns->CheckSelectedColumns();
+  return final_status.ok() ? text : final_status.message();
 }
 
 TEST(RecordColumnsTest, MembersBecomeColumnsAndKeepTheirText) {
@@ -49,6 +50,12 @@ TEST(RecordColumnsTest, SelectionOrdersColumnsAndRefusesUnknownNames) {
   EXPECT_EQ(FormatCsv("depot, id", records), "depot,id\nOslo,P1\n");
   EXPECT_THAT(FormatCsv("Depot", records), testing::EndsWith("key, value, depot"));
   EXPECT_FALSE(RecordColumns::Create("id,,time", "UTC"));
+}
+
+TEST(RecordColumnsTest, StreamedResultRefusesUnknownNamesAtItsEnd) {
+  const std::vector<Record> records = {{"a", R"({"x":1})"}, {"b", R"({"y":2})"}};
+  EXPECT_EQ(FormatCsv("key,y", records, 1), "key,y\na,\nb,2\n");
+  EXPECT_THAT(FormatCsv("key,z", records, 1), testing::HasSubstr("no record has the column \"z\""));
 }
 
 }  // namespace
