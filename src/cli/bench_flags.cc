@@ -19,6 +19,7 @@ void AddDatasetOptions(Command& command, workload::BenchOptions& options) {
   command.AddOption("--route-prefix", &options.route_prefix,
                     "Unused prefix of the route names; the default is unique to the run");
   command.AddFlag("--incompressible", &options.incompressible, "Use random bytes as values");
+  command.AllowEmptyValue("--route-prefix");
   command.AddOption("--preload-threads", &options.preload_thread_count,
                     "Preloading clients, each with two threads");
   command.AddOption("--preload-timeout", &options.preload_timeout,

@@ -1,14 +1,23 @@
 #include "cli/command.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
+
 #include <CLI/CLI.hpp>
+#include <algorithm>
+#include <cmath>
+#include <span>
+#include <system_error>
 
 #include "base/error.h"
 #include "base/units.h"
+#include "cli/console.h"
 
 namespace rpstore {
 namespace {
 
 constexpr int kUsageExitStatus = 2;
+constexpr char kEmptyValueValidator[] = "empty value";
 
 std::vector<void (*)(Command&)>& GetRegistrations() {
   static std::vector<void (*)(Command&)> registrations;
@@ -31,16 +40,40 @@ int GetExitStatus(StatusCode code) {
   }
 }
 
+// CLI11 reads "010" as octal, and saturates a number that overflows.
+Result<std::uint64_t> ParseUnsigned(const std::string& text) {
+  if (std::uint64_t value = 0; absl::SimpleAtoi(text, &value)) return value;
+  return MakeError(StatusCode::kInvalidArgument, "{} is {}", text,
+                   text.starts_with('-') ? "negative" : "not a decimal integer below 2^64");
+}
+
+Result<double> ParseFiniteNumber(const std::string& text) {
+  if (double value = 0; absl::SimpleAtod(text, &value) && std::isfinite(value)) return value;
+  return MakeError(StatusCode::kInvalidArgument, "{} is not a finite number", text);
+}
+
 struct OptionAdder {
-  template <typename T>
-  void operator()(T* target) const {
+  void operator()(std::string* target) const {
     app.add_option(name, *target, help)->capture_default_str();
   }
 
-  template <typename T>
-  void operator()(std::optional<T>* target) const {
-    app.add_option_function<T>(
-        name, [target](const T& value) { *target = value; }, help);
+  void operator()(std::optional<std::string>* target) const {
+    app.add_option_function<std::string>(
+        name, [target](const std::string& value) { *target = value; }, help);
+  }
+
+  void operator()(std::uint64_t* target) const {
+    AddParsedOption(target, ParseUnsigned)->type_name("UINT")->default_str(std::to_string(*target));
+  }
+
+  void operator()(std::optional<std::uint64_t>* target) const {
+    AddParsedOption(target, ParseUnsigned)->type_name("UINT");
+  }
+
+  void operator()(double* target) const {
+    AddParsedOption(target, ParseFiniteNumber)
+        ->type_name("FLOAT")
+        ->default_str(fmt::format("{}", *target));
   }
 
   void operator()(std::vector<std::string>* target) const {
@@ -60,8 +93,8 @@ struct OptionAdder {
         ->default_str(FormatSize(target->bytes));
   }
 
-  template <typename T>
-  CLI::Option* AddParsedOption(T* target, Result<T> (*parse)(const std::string&)) const {
+  template <typename Target, typename T>
+  CLI::Option* AddParsedOption(Target* target, Result<T> (*parse)(const std::string&)) const {
     auto assign = [target, parse, option_name = name](const std::string& text) {
       const Result<T> value = parse(text);
       if (!value) throw CLI::ValidationError(option_name, value.error().message());
@@ -75,6 +108,68 @@ struct OptionAdder {
   const std::string& help;
 };
 
+// CLI11 gives an option that has no value the next argument, even if that is another option.
+void CheckOptionValue(const CLI::Option& option, const std::string& value, bool is_attached) {
+  if (!is_attached && (value.starts_with("--") || value == "-h")) {
+    throw CLI::ValidationError(
+        fmt::format("{0} has no value before {1}; if that is its value, write {0}={1}",
+                    option.get_name(), value));
+  }
+  const char delimiter = option.get_delimiter();
+  if (delimiter != '\0' && value.find_first_not_of(delimiter) == std::string::npos) {
+    throw CLI::ValidationError(option.get_name(), "the list is empty");
+  }
+}
+
+// Returns `arguments` with each "--name=value" of an option as two arguments, because CLI11 reads
+// "--name=" as "--name". Throws CLI::ValidationError for an argument that CLI11 would misread.
+std::vector<std::string> SeparateOptionValues(const CLI::App& root, std::span<char*> arguments) {
+  const CLI::App* command = &root;
+  std::vector<std::string> result;
+  auto next = arguments.begin();
+  while (next != arguments.end() && std::string_view(*next) != "--") {
+    const std::string argument = result.emplace_back(*next++);
+    for (const CLI::App* subcommand : command->get_subcommands({})) {
+      if (subcommand->get_name() == argument) command = subcommand;
+    }
+    if (argument.starts_with("-h") && argument != "-h") {
+      throw CLI::ValidationError(argument,
+                                 "no such option; if it is an argument, put -- before it");
+    }
+    const std::string name = argument.substr(0, argument.find('='));
+    const CLI::Option* option =
+        name.starts_with("--") ? command->get_option_no_throw(name) : nullptr;
+    if (option == nullptr) continue;
+    const bool is_attached = name != argument;
+    if (option->get_items_expected_max() == 0) {
+      if (argument == name + "=") throw CLI::ValidationError(name, "the value is empty");
+    } else if (is_attached || next != arguments.end()) {
+      result.back() = name;
+      result.push_back(is_attached ? argument.substr(name.size() + 1) : *next++);
+      CheckOptionValue(*option, result.back(), is_attached);
+    }
+  }
+  result.insert(result.end(), next, arguments.end());
+  return result;
+}
+
+bool HasPositionalArgument(const CLI::App& command) {
+  return std::ranges::any_of(command.parse_order(), &CLI::Option::get_positional) ||
+         std::ranges::any_of(command.get_subcommands(), [](const CLI::App* subcommand) {
+           return HasPositionalArgument(*subcommand);
+         });
+}
+
+// Output that is lost fails a command that has otherwise succeeded.
+Status RunAndFlush(const std::function<Status()>& action) {
+  try {
+    RP_RETURN_IF_ERROR(action());
+  } catch (const std::system_error& error) {  // fmt::print throws it.
+    return {StatusCode::kIoError, error.what()};
+  }
+  return WriteStandardOutput("").AddContext("the command has finished");
+}
+
 }  // namespace
 
 Command Command::AddSubcommand(const std::string& name, const std::string& help) {
@@ -83,12 +178,13 @@ Command Command::AddSubcommand(const std::string& name, const std::string& help)
 
 void Command::AddOption(const std::string& name, Target target, const std::string& help) {
   std::visit(OptionAdder{*app_, name, help}, target);
-  if (std::holds_alternative<std::uint64_t*>(target) ||
-      std::holds_alternative<std::optional<std::uint64_t>*>(target)) {
-    app_->get_option(name)->check([](const std::string& text) {
-      return text.starts_with('-') ? text + " is negative" : std::string();
-    });
-  }
+  app_->get_option(name)->check(
+      [](const std::string& text) { return std::string(text.empty() ? "the value is empty" : ""); },
+      "", kEmptyValueValidator);
+}
+
+void Command::AllowEmptyValue(const std::string& name) {
+  app_->get_option(name)->get_validator(kEmptyValueValidator)->active(false);
 }
 
 void Command::AddRequiredOption(const std::string& name, Target target, const std::string& help) {
@@ -131,16 +227,21 @@ int RunCommandLine(int argument_count, char** arguments) {
   Command root(app, action);
   for (auto* add_commands : GetRegistrations()) add_commands(root);
   try {
-    app.parse(argument_count, arguments);
+    std::vector<std::string> separated =
+        SeparateOptionValues(app, std::span(arguments, argument_count).subspan(1));
+    std::ranges::reverse(separated);  // CLI11 parses from the back.
+    app.parse(separated);
   } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : kUsageExitStatus;
+    // In `put KEY "$VALUE"` the value may be "--help", and then nothing is stored.
+    if (app.exit(error) != 0 || HasPositionalArgument(app)) return kUsageExitStatus;
+    action = Status::Ok;
   }
   if (!action) {
-    fmt::print(stderr, "{}", app.help());
+    PrintDiagnostic(std::string(absl::StripSuffix(app.help(), "\n")));
     return kUsageExitStatus;
   }
-  const Status status = action();
-  if (!status.ok()) fmt::print(stderr, "rpstore: {}\n", status.ToString());
+  const Status status = RunAndFlush(action);
+  if (!status.ok()) PrintDiagnostic("rpstore: " + status.ToString());
   return GetExitStatus(status.code());
 }
 

@@ -35,12 +35,14 @@ class Command {
       : app_(&app), selected_action_(&selected_action) {}
 
   Command AddSubcommand(const std::string& name, const std::string& help);
-  // A `name` without leading dashes is positional.
+  // A `name` without leading dashes is positional. An empty value is a usage error.
   void AddOption(const std::string& name, Target target, const std::string& help);
   void AddRequiredOption(const std::string& name, Target target, const std::string& help);
   void AddChoice(const std::string& name, std::string* target,
                  const std::vector<std::string>& choices, const std::string& help);
   void AddFlag(const std::string& name, bool* target, const std::string& help);
+  // Lets the string option `name` be empty.
+  void AllowEmptyValue(const std::string& name);
   // Reads the option `name`, when it is not given, from the environment variable `variable`.
   void SetEnvironmentVariable(const std::string& name, const std::string& variable);
   // `action` runs if this command is selected. An error is printed and sets the exit status.

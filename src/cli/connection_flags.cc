@@ -13,6 +13,7 @@ void ConnectionFlags::AddTo(Command& command) {
   command.SetEnvironmentVariable("--cluster-id", "RPSTORE_CLUSTER_ID");
   command.AddOption("--timeout", &timeout, "Timeout of each request");
   command.AddOption("--tls-dir", &tls_directory, "Directory with the CA, certificate and key");
+  command.AllowEmptyValue("--tls-dir");  // Overrides the environment.
   command.SetEnvironmentVariable("--tls-dir", "RPSTORE_TLS_DIR");
 }
 

@@ -10,11 +10,23 @@ namespace rpstore {
 
 Status WriteStandardOutput(std::string_view bytes) {
   if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) == bytes.size() &&
-      std::fflush(stdout) == 0) {
+      std::fflush(stdout) == 0 && std::ferror(stdout) == 0) {
     return Status::Ok();
   }
   return MakeStatus(StatusCode::kIoError, "cannot write to standard output: {}",
                     std::strerror(errno));
+}
+
+Status WriteChangeSummary(std::string_view text) {
+  const Status status = WriteStandardOutput(text);
+  if (status.ok()) return Status::Ok();
+  return MakeStatus(StatusCode::kOutcomeUnknown, "{}; the lost output is: {}", status.message(),
+                    text.substr(0, text.rfind('\n')));
+}
+
+void PrintDiagnostic(const std::string& line) {
+  const std::string text = line + '\n';
+  std::fwrite(text.data(), 1, text.size(), stderr);
 }
 
 void ProgressPrinter::operator()(std::uint64_t record_count) {
@@ -23,8 +35,8 @@ void ProgressPrinter::operator()(std::uint64_t record_count) {
   if (now - print_time_ < kPrintInterval) return;
   print_time_ = now;
   const std::chrono::duration<double> elapsed = now - start_time_;
-  fmt::print(stderr, "{} {} records so far ({:.0f} per second)\n", verb_, record_count,
-             record_count / elapsed.count());
+  PrintDiagnostic(fmt::format("{} {} records so far ({:.0f} per second)", verb_, record_count,
+                              record_count / elapsed.count()));
 }
 
 }  // namespace rpstore

@@ -12,6 +12,12 @@ namespace rpstore {
 // Writes and flushes `bytes`, so that a full disk or a closed pipe is never taken for success.
 Status WriteStandardOutput(std::string_view bytes);
 
+// Like WriteStandardOutput, for a command that has changed records. Its error is therefore
+// kOutcomeUnknown, since a refusal would claim that nothing is stored.
+Status WriteChangeSummary(std::string_view text);
+// Writes `line` and a line end to standard error. A full log does not stop a command.
+void PrintDiagnostic(const std::string& line);
+
 // Prints a record count to standard error every few seconds.
 class ProgressPrinter {
  public:

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <iostream>
 #include <set>
 
@@ -28,12 +29,6 @@ struct EraseRangeArguments {
 };
 
 Status ValidateBounds(const ScanQuery& query) {
-  for (const auto& [name, bound] :
-       {std::pair("--from", &query.from), std::pair("--to", &query.to),
-        std::pair("--prefix", &query.prefix), std::pair("--route", &query.route),
-        std::pair("--since", &query.since), std::pair("--until", &query.until)}) {
-    if (*bound == "") return MakeStatus(StatusCode::kInvalidArgument, "{} is empty", name);
-  }
   if (query.route || query.prefix || (query.from && query.to)) return Status::Ok();
   return {StatusCode::kInvalidArgument, "--route, --prefix, or both --from and --to are required"};
 }
@@ -73,7 +68,12 @@ Result<std::string> DescribeRecords(Client& client, const ScanOptions& options) 
 }
 
 Status ConfirmErasure(const std::string& description) {
-  fmt::print(stderr, "Erase {}? This cannot be undone. [y/N] ", description);
+  // The question must reach the terminal even if standard error is logged.
+  const int terminal = isatty(STDERR_FILENO) == 1 ? STDERR_FILENO : STDIN_FILENO;
+  if (dprintf(terminal, "Erase %s? This cannot be undone. [y/N] ", description.c_str()) < 0) {
+    return {StatusCode::kInvalidArgument,
+            "nothing was erased: cannot ask for confirmation on the terminal; pass --yes"};
+  }
   std::string answer;
   std::getline(std::cin, answer);
   answer = absl::AsciiStrToLower(absl::StripAsciiWhitespace(answer));
@@ -87,18 +87,18 @@ Status RunEraseRange(Client& client, const EraseRangeArguments& arguments) {
       arguments.query, std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now()));
   if (!resolved) return resolved.error();
   if (!resolved->time_range_description.empty()) {
-    fmt::print(stderr, "Selecting {}\n", resolved->time_range_description);
+    PrintDiagnostic(fmt::format("Selecting {}", resolved->time_range_description));
   }
   ScanOptions& options = resolved->options;
   if (!arguments.dry_run) options.limit = kMaxCountedRecords;
   const Result<std::string> description = DescribeRecords(client, options);
   if (!description) return description.error();
   if (arguments.dry_run) return WriteStandardOutput(fmt::format("Would erase {}\n", *description));
-  if (!arguments.yes && isatty(STDIN_FILENO) == 1 && isatty(STDERR_FILENO) == 1) {
+  if (!arguments.yes && isatty(STDIN_FILENO) == 1) {
     RP_RETURN_IF_ERROR(ConfirmErasure(*description));
   }
   RP_RETURN_IF_ERROR(client.EraseRange(options.from, options.to.value_or(GetEndKey())));
-  return WriteStandardOutput(fmt::format("Erased {}\n", *description));
+  return WriteChangeSummary(fmt::format("Erased {}\n", *description));
 }
 
 const CommandRegistration kRegistration([](Command& root) {

@@ -6,7 +6,7 @@ void AddRangeOptions(Command& command, ScanQuery& query) {
   command.AddOption("--from", &query.from, "First key of the range");
   command.AddOption("--to", &query.to, "First key after the range");
   command.AddOption("--prefix", &query.prefix, "Only keys that start with this prefix");
-  command.AddOption("--route", &query.route, "Only the codec keys of this route");
+  command.AddOption("--route", &query.route, "Only keys that start with this route and /");
   command.AddOption("--since", &query.since,
                     "First time of --route, such as 06:00, \"yesterday 22:00\" or \"2h ago\"");
   command.AddOption("--until", &query.until, "First time after the range");

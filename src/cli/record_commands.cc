@@ -22,12 +22,14 @@ struct RecordArguments {
 std::shared_ptr<RecordArguments> AddKeyArgument(Command& command) {
   auto arguments = std::make_shared<RecordArguments>();
   command.AddRequiredOption("KEY", &arguments->key, "1 byte to 1 KiB");
+  command.AllowEmptyValue("KEY");  // The client's error states the limits.
   return arguments;
 }
 
 void AddWriteCommand(Command command, Status (Client::*write)(std::string, std::string)) {
   const auto arguments = AddKeyArgument(command);
   command.AddRequiredOption("VALUE", &arguments->value, "Up to 1 MiB");
+  command.AllowEmptyValue("VALUE");
   SetClientAction(command, [arguments, write](Client& client) {
     return (client.*write)(arguments->key, arguments->value);
   });

@@ -55,6 +55,15 @@ class ScanPrinter {
     return total_bytes_ > kMaxWithheldBytes ? PrintWithheldBatches() : Status::Ok();
   }
 
+  // Ends the output of a complete result.
+  Status Finish() {
+    RP_RETURN_IF_ERROR(PrintWithheldBatches());
+    return columns_ ? columns_->CheckSelectedColumns() : Status::Ok();
+  }
+
+  bool has_printed() const { return has_printed_; }
+
+ private:
   Status PrintWithheldBatches() {
     if (!std::exchange(has_printed_, true)) {
       // With the default capacity of a pipe, this process and its reader would take turns.
@@ -70,9 +79,6 @@ class ScanPrinter {
     return FlushBuffer();
   }
 
-  bool has_printed() const { return has_printed_; }
-
- private:
   Status AppendHeader() {
     if (columns_) {
       RP_RETURN_IF_ERROR(columns_->FinishDiscovery(total_bytes_ > kMaxWithheldBytes));
@@ -117,13 +123,14 @@ class ScanPrinter {
 };
 
 // An argument cannot contain a null byte, and only printable ASCII survives every terminal and
-// shell.
+// shell. A value that starts with '-' may be taken for an option.
 std::string FormatKeyOption(std::string_view name, const std::string& key) {
   const bool is_literal = std::all_of(key.begin(), key.end(), [](char byte) {
     return absl::ascii_isprint(byte) && byte != '\'' && byte != '\\';
   });
-  return is_literal ? fmt::format("{} '{}'", name, key)
-                    : fmt::format("{}-base64 {}", name, absl::Base64Escape(key));
+  return is_literal && !key.starts_with('-')
+             ? fmt::format("{} '{}'", name, key)
+             : fmt::format("{}-base64 {}", name, absl::Base64Escape(key));
 }
 
 // States both bounds, because times such as "2h ago" resolve differently in the next run.
@@ -171,7 +178,7 @@ void PrintStats(ScanStats stats, Clock::duration output_duration) {
       {"hedges", stats.hedges},
       {"slowest_node", stats.slowest_node},
       {"slowest_node_ms", ToMilliseconds(stats.slowest_node_time)}};
-  fmt::print(stderr, "{}\n", json.dump());
+  PrintDiagnostic(json.dump());
 }
 
 // Returns null without --columns.
@@ -191,7 +198,7 @@ Status RunScan(Client& client, const ScanArguments& arguments) {
       query, std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now()));
   if (!resolved) return resolved.error();
   if (!resolved->time_range_description.empty()) {
-    fmt::print(stderr, "Scanning {}\n", resolved->time_range_description);
+    PrintDiagnostic(fmt::format("Scanning {}", resolved->time_range_description));
   }
   Result<std::unique_ptr<RecordColumns>> columns = CreateColumns(arguments);
   if (!columns) return columns.error();
@@ -213,7 +220,7 @@ Status RunScan(Client& client, const ScanArguments& arguments) {
   }
   RP_RETURN_IF_ERROR(end.status);
   RP_RETURN_IF_ERROR(arguments.count ? WriteStandardOutput(fmt::format("{}\n", end.stats.records))
-                                     : printer.PrintWithheldBatches());
+                                     : printer.Finish());
   if (arguments.stats) PrintStats(end.stats, output_duration);
   return Status::Ok();
 }
@@ -223,6 +230,7 @@ void AddScanCommand(Command& root) {
   const auto arguments = std::make_shared<ScanArguments>();
   ScanQuery& query = arguments->query;
   AddRangeOptions(command, query);
+  for (const char* name : {"--from", "--to", "--prefix"}) command.AllowEmptyValue(name);
   command.AddOption("--limit", &query.limit, "Maximum number of records");
   command.AddFlag("--reverse", &query.reverse, "Start at the highest key");
   command.AddChoice("--format", &arguments->format, {"table", "jsonl", "csv"}, "Output format");
@@ -230,6 +238,7 @@ void AddScanCommand(Command& root) {
                     "CSV columns from the key and the JSON value: all, or such as time,id,depot");
   command.AddOption("--from-base64", &arguments->from_base64, "--from, for any bytes");
   command.AddOption("--to-base64", &arguments->to_base64, "--to, for any bytes");
+  for (const char* name : {"--from-base64", "--to-base64"}) command.AllowEmptyValue(name);
   command.AddFlag("--count", &arguments->count, "Print only the number of records");
   command.AddFlag("--stats", &arguments->stats, "End standard error with statistics as JSON");
   SetClientAction(command, [arguments](Client& client) { return RunScan(client, *arguments); });

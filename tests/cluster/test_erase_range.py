@@ -32,6 +32,17 @@ def test_missing_empty_or_reversed_bound_erases_nothing(cluster, options):
     assert list_keys(cluster) == KEYS
 
 
+@pytest.mark.parametrize("options", [
+    ["--to=S", "--from=", "--dry-run"], ["--to=S", "--from=", "--yes"],
+    ["--route=R1", "--from=", "--dry-run"], ["--to", "S", "--from", "--dry-run"],
+    ["--to", "S", "--from", "--dryrun"], ["--to", "S", "--from", "-h"],
+    ["--prefix", "R", "--yes="], ["--prefix", "R", "--cluster-id="],
+    ["--route", "R1", "--until", "2026"]], ids=str)
+def test_option_without_a_valid_value_erases_nothing(cluster, options):
+    assert cluster.run_command("erase-range", *options, check=False).returncode == 2
+    assert list_keys(cluster) == KEYS
+
+
 def test_dry_run_names_every_route_and_erases_nothing(cluster):
     output = cluster.run_command("erase-range", "--from", "R1", "--to", "R2", "--dry-run").stdout
     assert output == (f'Would erase 4 records, from "{KEYS[0]}" to "{KEYS[3]}", '
@@ -50,11 +61,18 @@ def test_route_and_times_select_the_records(cluster):
 
 @pytest.mark.parametrize("answer, options, is_confirmed", [
     (b"\n", [], False), (b"\x04", [], False), (b"Yes\n", [], True), (b"", ["--yes"], True)])
-def test_terminal_requires_confirmation(cluster, answer, options, is_confirmed):
+@pytest.mark.parametrize("is_logged", [False, True])
+def test_terminal_requires_confirmation(cluster, answer, options, is_confirmed, is_logged):
     primary, secondary = pty.openpty()
     os.write(primary, answer)
+    output = subprocess.PIPE if is_logged else secondary
     result = subprocess.run(cluster.make_client_command(["erase-range", "--prefix", "R", *options]),
-                            stdin=secondary, stdout=secondary, stderr=secondary, timeout=60)
+                            stdin=secondary, stdout=output, stderr=output, timeout=60)
+    os.write(secondary, b"END")
+    screen = b""
+    while not screen.endswith(b"END"):
+        screen += os.read(primary, 4096)
     os.close(primary)
     os.close(secondary)
+    assert (b"Erase 4 records" in screen) == ("--yes" not in options)
     assert (result.returncode, list_keys(cluster)) == ((0, []) if is_confirmed else (2, KEYS))

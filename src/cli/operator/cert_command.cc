@@ -1,8 +1,11 @@
 // cert create-ca and cert issue.
 
+#include <filesystem>
+
 #include "base/error.h"
 #include "cli/command.h"
 #include "runtime/tls/certificate_authority.h"
+#include "runtime/tls/tls_context.h"
 
 namespace rpstore {
 namespace {
@@ -18,7 +21,15 @@ struct CertificateFlags {
   std::vector<std::string> hosts;
 };
 
+// The ca.crt of a TLS directory names the authorities that its holder trusts.
+Status CheckHasNoAuthorityCertificate(const std::string& directory) {
+  const std::string path = directory + "/" + kAuthorityCertificateFile;
+  if (std::error_code error; !std::filesystem::exists(path, error)) return Status::Ok();
+  return MakeStatus(StatusCode::kAlreadyExists, "{} exists; choose a new directory", path);
+}
+
 Status CreateAuthority(const CertificateFlags& flags) {
+  RP_RETURN_IF_ERROR(CheckHasNoAuthorityCertificate(flags.authority_directory));
   RP_RETURN_IF_ERROR(
       CreateCertificateAuthority(flags.authority_directory, std::chrono::days(flags.days)));
   fmt::print("Created a certificate authority in {}. Keep its ca.key off the nodes.\n",
@@ -32,6 +43,7 @@ Status IssueTlsDirectory(const CertificateFlags& flags) {
   if (request.role == Role::kNode && request.hosts.empty()) {
     request.hosts = {"localhost", "127.0.0.1", "::1"};
   }
+  RP_RETURN_IF_ERROR(CheckHasNoAuthorityCertificate(flags.output_directory));
   RP_RETURN_IF_ERROR(IssueCertificate(flags.authority_directory, request, flags.output_directory));
   fmt::print("Issued a certificate with the role {} for {} days. Use it with --tls-dir {}\n",
              flags.role, flags.days, flags.output_directory);

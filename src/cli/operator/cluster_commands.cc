@@ -78,6 +78,7 @@ void AddBucketsCommand(Command& root) {
   Command command = root.AddSubcommand("buckets", "List the buckets in key order");
   auto flags = std::make_shared<BucketsFlags>();
   command.AddOption("--from", &flags->from, "Start at the bucket that holds this key");
+  command.AllowEmptyValue("--from");
   command.AddOption("--to", &flags->to, "List only buckets with keys below this one");
   command.AddFlag("--json", &flags->as_json, "Print a JSON array");
   SetClientAction(

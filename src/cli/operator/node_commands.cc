@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "cli/connection_flags.h"
+#include "cli/console.h"
 #include "cli/operator/admin_client.h"
 #include "cli/operator/report_format.h"
 
@@ -39,7 +40,7 @@ Status WaitUntilDone(Client& client, const std::string& command, const NodeFlags
     RP_RETURN_IF_ERROR(CallAdmin(client, command, flags.GetArguments(), result));
     if (result["done"] == true) return Status::Ok();
     const std::string progress = fmt::format("replicas left to move: {}", result["groups"].dump());
-    if (std::exchange(last_progress, progress) != progress) fmt::print(stderr, "{}\n", progress);
+    if (std::exchange(last_progress, progress) != progress) PrintDiagnostic(progress);
     return Status(StatusCode::kUnavailable, progress + "; the cluster continues to move them");
   });
 }

@@ -185,6 +185,10 @@ ServerFlags::ServerFlags()
 
 void ServerFlags::AddTo(Command& command) {
   for (const auto& [name, target, help] : ListOptions(*this)) command.AddOption(name, target, help);
+  // An empty value resets a setting of the configuration file.
+  for (const char* name : {"--advertise", "--zone", "--http", "--tls-dir", "--pid-file"}) {
+    command.AllowEmptyValue(name);
+  }
   command.AddFlag("--insecure", &insecure, "Allow plain TCP on an address other than loopback");
   command.AddOption("--config", &config_path, "TOML file of these options; flags take precedence");
 }
