@@ -1,5 +1,8 @@
 #include "transfer/scan_query.h"
 
+#include <algorithm>
+#include <array>
+
 #include "base/error.h"
 #include "transfer/record_input.h"
 #include "transfer/time_parsing.h"
@@ -12,6 +15,18 @@ struct TimeBound {
   std::string description;
 };
 
+// Returns whether `time_of_day` on `date`, which a clock change skips or repeats, lies beyond
+// `anchor` in `direction` under the UTC offset from before or after the change.
+bool MayBeBeyondAnchor(absl::CivilDay date, const std::string& time_of_day, Timestamp anchor,
+                       int direction, absl::TimeZone zone) {
+  return std::ranges::any_of(std::array{date - 1, date + 2}, [&](absl::CivilDay offset_date) {
+    const int offset_seconds = zone.At(absl::FromCivil(offset_date, zone)).offset;
+    const Result<Timestamp> time =
+        ParseTimeOnDate(date, time_of_day, {.zone = absl::FixedTimeZone(offset_seconds)});
+    return !time || (*time - anchor).count() * direction > 0;
+  });
+}
+
 // Returns the occurrence of `time_of_day` that is nearest to `anchor`, after it if `direction` is 1
 // and before it if `direction` is -1.
 Result<Timestamp> FindOccurrence(const std::string& time_of_day, Timestamp anchor, int direction,
@@ -20,7 +35,10 @@ Result<Timestamp> FindOccurrence(const std::string& time_of_day, Timestamp ancho
   const absl::CivilDay first_date = absl::ToCivilDay(ToAbslTime(anchor), *options.zone) - direction;
   for (absl::CivilDay date = first_date;; date += direction) {
     Result<Timestamp> time = ParseTimeOnDate(date, time_of_day, options);
-    if (time ? (*time - anchor).count() * direction > 0 : date != first_date) return time;
+    if (time ? (*time - anchor).count() * direction > 0
+             : MayBeBeyondAnchor(date, time_of_day, anchor, direction, *options.zone)) {
+      return time;
+    }
   }
 }
 
@@ -29,13 +47,14 @@ Result<Timestamp> FindOccurrence(const std::string& time_of_day, Timestamp ancho
 Result<Timestamp> ParseTimeBound(const std::string& text,
                                  const std::optional<std::string>& other_text, int direction,
                                  const TimeParsingOptions& options) {
+  const TimeKind other_kind = ClassifyTime(other_text.value_or("now"));
+  // "06:00" until "tomorrow 09:00" starts today.
+  const bool has_anchor =
+      other_kind == TimeKind::kDated || (other_kind == TimeKind::kTomorrow && direction > 0);
   if (options.format < TimeFormat::kUnixSeconds && ClassifyTime(text) == TimeKind::kTimeOfDay &&
-      other_text && ClassifyTime(*other_text) == TimeKind::kDated) {
+      other_text && has_anchor) {
     const Result<Timestamp> anchor = ParseTimestamp(*other_text, options);
-    // "06:00" until "tomorrow 09:00" starts today.
-    if (anchor && (direction > 0 || *anchor < ParseTimestamp("tomorrow", options).value())) {
-      return FindOccurrence(text, *anchor, direction, options);
-    }
+    if (anchor) return FindOccurrence(text, *anchor, direction, options);
   }
   return ParseTimestamp(text, options);
 }
@@ -52,18 +71,18 @@ Result<ResolvedScanQuery> ResolveRouteQuery(const ScanQuery& query,
                                             const TimeParsingOptions& options) {
   const std::string route(TrimCell(*query.route));  // As on import.
   if (const auto key = EncodeKey(route, Timestamp{}, ""); !key) return MakeError(key.error());
-  const ScanOptions whole_route = ScanOptions::ForPrefix(route + '/');
-  if (!query.since && !query.until) return ResolvedScanQuery{whole_route};
+  if (!query.since && !query.until) return ResolvedScanQuery{ScanOptions::ForPrefix(route + '/')};
 
+  // A time starts with a digit, so an open bound excludes keys such as "R17/description".
   const Result<TimeBound> since =
       query.since ? EncodeTimeBound(route, ParseTimeBound(*query.since, query.until, -1, options),
                                     *options.zone)
-                  : TimeBound{whole_route.from, "its first record"};
+                  : TimeBound{route + "/0", "its first record"};
   if (!since) return MakeError(since.error().AddContext("since"));
   const Result<TimeBound> until =
       query.until ? EncodeTimeBound(route, ParseTimeBound(*query.until, query.since, 1, options),
                                     *options.zone)
-                  : TimeBound{*whole_route.to, "its end"};
+                  : TimeBound{route + "/:", "its end"};
   if (!until) return MakeError(until.error().AddContext("until"));
   if (since->key > until->key) {
     return MakeError(StatusCode::kInvalidArgument,

@@ -225,13 +225,13 @@ Result<absl::Time> ResolveLocalTime(absl::CivilDay date, std::optional<absl::Dur
       "the offset as --time-zone", options);
 }
 
+// Without a colon, "am" or "pm", text such as "2026", "10.12" or "270108" may be a date.
 bool IsTimeOfDay(std::string_view text) {
-  // "08.01.27" and "270108" are more likely dates than times.
-  if (text.size() > 5 && text.find_first_not_of("0123456789.-") == std::string_view::npos) {
-    return false;
-  }
   Scanner scanner{text};
-  return ConsumeTimeOfDay(scanner) && (scanner.text.empty() || ParseUtcOffset(scanner.text));
+  if (!ConsumeTimeOfDay(scanner)) return false;
+  const std::string_view clock_text = text.substr(0, text.size() - scanner.text.size());
+  return clock_text.find_first_of(":m") != std::string_view::npos &&
+         (scanner.text.empty() || ParseUtcOffset(scanner.text));
 }
 
 // Consumes "today", "yesterday" or "tomorrow", or nothing if only a time of day follows.
@@ -322,6 +322,15 @@ bool IsPlausible(const Result<absl::Time>& time) {
   return year >= kFirstPlausibleYear && year <= kLastPlausibleYear;
 }
 
+// Returns advice if `digits` may be YYYYMMDDHH, which has as many digits as a Unix time.
+std::string DescribeCompactHour(const std::string& digits) {
+  if (digits.size() != 10) return "";
+  const Result<absl::Time> time = ParseCalendarTime(digits + "00", {.zone = absl::UTCTimeZone()});
+  if (!IsPlausible(time)) return "";
+  return fmt::format(". If it means {}, write it with the minutes, as {}00",
+                     absl::FormatTime("%Y-%m-%d %H:%M", *time, absl::UTCTimeZone()), digits);
+}
+
 // Digits can be a compact date or a count in one of four units, and a wrong choice is still a time.
 Result<absl::Time> ParseNumber(const std::string& text, const TimeParsingOptions& options) {
   Result<absl::Time> time = ParseAbsoluteTime(text, options);
@@ -337,9 +346,10 @@ Result<absl::Time> ParseNumber(const std::string& text, const TimeParsingOptions
     if (format == (is_calendar_format ? TimeFormat::kAuto : options.format)) return time;
     if (!options.suggests_flags) break;
     return MakeTimeError(fmt::format(
-        "does not fit the time format {}; with --time-format {} it is {}",
+        "does not fit the time format {}; with --time-format {} it is {}{}",
         kFormatNames[static_cast<int>(options.format)], kFormatNames[static_cast<int>(format)],
-        absl::FormatTime("%Y-%m-%d %H:%M:%S", *alternative, absl::UTCTimeZone())));
+        absl::FormatTime("%Y-%m-%d %H:%M:%S", *alternative, absl::UTCTimeZone()),
+        DescribeCompactHour(text)));
   }
   return is_calendar_format && text.size() != 8 ? MakeSyntaxError() : time;
 }
@@ -352,9 +362,7 @@ Result<absl::Time> ParseNormalizedTime(const std::string& text, const TimeParsin
     if (!age) return MakeTimeError("is not a relative time such as \"90m ago\"");
     return ToAbslTime(*options.now) - absl::FromChrono(*age);
   }
-  const bool is_number =
-      IsDecimalNumber(text) && (options.format >= TimeFormat::kUnixSeconds || !IsTimeOfDay(text));
-  return is_number ? ParseNumber(text, options) : ParseAbsoluteTime(text, options);
+  return IsDecimalNumber(text) ? ParseNumber(text, options) : ParseAbsoluteTime(text, options);
 }
 
 // Spreadsheets and data frames write a date as its midnight, so that time of day is allowed.
@@ -447,6 +455,7 @@ Result<Timestamp> ParseDateAndTime(std::string_view date_text, std::string_view 
 TimeKind ClassifyTime(std::string_view text) {
   const std::string normalized = NormalizeText(text);
   if (normalized == "now" || normalized.ends_with(kRelativeSuffix)) return TimeKind::kRelative;
+  if (normalized.starts_with("tomorrow")) return TimeKind::kTomorrow;
   return IsTimeOfDay(normalized) ? TimeKind::kTimeOfDay : TimeKind::kDated;
 }
 

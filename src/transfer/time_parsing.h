@@ -47,6 +47,7 @@ Result<Timestamp> ParseDateAndTime(std::string_view date_text, std::string_view 
 enum class TimeKind : std::uint8_t {
   kTimeOfDay,  // Such as "09:00".
   kRelative,   // Such as "now" or "2h ago".
+  kTomorrow,   // Such as "tomorrow 09:00".
   kDated,      // Any other text.
 };
 TimeKind ClassifyTime(std::string_view text);

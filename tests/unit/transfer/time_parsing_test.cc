@@ -79,6 +79,13 @@ TEST(TimeParsingTest, DigitsAreACompactTimeOnlyInAPlausibleYear) {
   EXPECT_THAT(ParseTimestamp("20270108063000", {}).error().message(), HasSubstr("--time-zone"));
 }
 
+TEST(TimeParsingTest, ErrorForACompactHourNamesBothReadings) {
+  EXPECT_THAT(ParseInBerlin("2027010806"),
+              testing::AllOf(HasSubstr("2034-03-26"), HasSubstr("2027-01-08 06:00"),
+                             HasSubstr("202701080600")));
+  EXPECT_THAT(ParseInBerlin("1799388000"), testing::Not(HasSubstr("minutes")));
+}
+
 TEST(TimeParsingTest, DateAloneIsTheFirstInstantOfThatDay) {
   const auto parse_date = [](const char* text, const char* zone_name) {
     const absl::TimeZone zone = ParseTimeZone(zone_name).value();
@@ -144,7 +151,42 @@ TEST(ScanQueryTest, TimeOfDayTakesTheDateOfTheOtherBound) {
   expect_range("2026-12-01 23:10Z", "23:30Z", "2026-12-02T00:10", "2026-12-02T00:30");
   expect_range("06:00", "2026-12-01 09:00", "2026-12-01T06:00", "2026-12-01T09:00");
   expect_range("06:00", "tomorrow 09:00", "2027-01-08T06:00", "2027-01-09T09:00");
+  expect_range("06:00", "2027-01-09 09:00", "2027-01-09T06:00", "2027-01-09T09:00");
+  expect_range("06:00", "2028-01-09 09:00", "2028-01-09T06:00", "2028-01-09T09:00");
+  expect_range("tomorrow 22:00", "02:00", "2027-01-09T22:00", "2027-01-10T02:00");
   expect_range("2d ago", "09:00", "2027-01-06T00:30", "2027-01-08T09:00");
+}
+
+TEST(ScanQueryTest, ClockChangeMattersOnlyOnTheChosenDate) {
+  const auto describe_range = [](const char* since, const char* until) {
+    const auto query = ResolveInBerlin({.route = "R1", .since = since, .until = until});
+    return query ? query->time_range_description : query.error().message();
+  };
+  EXPECT_THAT(describe_range("2026-03-29 22:00", "02:00"), HasSubstr("until 2026-03-30T02:00"));
+  EXPECT_THAT(describe_range("2026-10-25 22:00", "02:00"), HasSubstr("until 2026-10-26T02:00"));
+  EXPECT_THAT(describe_range("02:30", "2026-10-25 01:00"), HasSubstr("from 2026-10-24T02:30"));
+  EXPECT_THAT(describe_range("2026-03-28 22:00", "02:00"), HasSubstr("skipped"));
+  EXPECT_THAT(describe_range("2026-10-25 02:30+02:00", "02:10"), HasSubstr("repeated"));
+}
+
+TEST(ScanQueryTest, DigitsThatMayBeADateAreNoTimeOfDay) {
+  for (const char* text : {"2026", "10.12", "1.10", "0600", "2026 +01:00", "2026z"}) {
+    EXPECT_FALSE(ResolveInBerlin({.route = "R1", .until = text})) << text;
+    EXPECT_FALSE(ResolveInBerlin({.route = "R1", .since = "2020-01-01", .until = text})) << text;
+  }
+  for (const char* text : {"6:00", "6am", "6.00 a.m.", "today 0600", "today 6.00"}) {
+    EXPECT_EQ(ResolveInBerlin({.route = "R1", .until = text}).value().options.to,
+              "R1/2027-01-08T05:00:00.000000Z/");
+  }
+}
+
+TEST(ScanQueryTest, OpenTimeBoundExcludesKeysWithoutATime) {
+  const std::string to = ResolveInBerlin({.route = "R1", .since = "06:00"})->options.to.value();
+  EXPECT_GT(to, "R1/9999-12-31T23:59:59.999999Z/id");
+  EXPECT_LT(to, "R1/Description");
+  const std::string from = ResolveInBerlin({.route = "R1", .until = "06:00"})->options.from;
+  EXPECT_LT(from, "R1/0000-01-01T00:00:00.000000Z/");
+  EXPECT_GT(from, "R1/.settings");
 }
 
 TEST(ScanQueryTest, RouteIsTrimmedAsOnImport) {
