@@ -34,9 +34,11 @@ bool IsValidUtf8(std::string_view bytes) {
 }
 
 Result<std::string> DecodeBase64Field(std::string_view name, const std::string& text) {
-  if (std::string bytes; absl::Base64Unescape(text, &bytes)) return bytes;
-  return MakeError(StatusCode::kInvalidArgument, "\"{}{}\" is not valid base64", name,
-                   kBase64Suffix);
+  // Abseil skips a space, which is what a URL makes of the digit '+'.
+  const bool has_space = text.find(' ') != std::string::npos;
+  if (std::string bytes; !has_space && absl::Base64Unescape(text, &bytes)) return bytes;
+  return MakeError(StatusCode::kInvalidArgument, "\"{}{}\" is not valid base64{}", name,
+                   kBase64Suffix, has_space ? ": it has a space; in a URL, write + as %2B" : "");
 }
 
 void SetBytesField(nlohmann::json& object, const std::string& name, std::string_view bytes) {

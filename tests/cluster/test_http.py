@@ -43,6 +43,12 @@ def test_record_operations(node):
     assert send_request(node, "GET", "/v1/record", key)[1]["code"] == "not_found"
 
 
+def test_unescaped_plus_in_base64_names_no_other_key(node):
+    # urlencode writes a space as "+".
+    status, body = send_request(node, "DELETE", "/v1/record", {"key_base64": "/wAAAAA "})
+    assert status == 400 and "%2B" in body["message"]
+
+
 def test_bytes_that_are_not_utf8_use_base64(node):
     key = {"key_base64": base64.b64encode(b"binary/\xff\x00").decode()}
     send_request(node, "PUT", "/v1/record", key, b"\xfe")
