@@ -52,15 +52,17 @@ struct PaddedRows {
 std::uint8_t CountSeparators(std::string_view value) {
   using Bytes = signed char __attribute__((vector_size(16)));
   constexpr Bytes kOffsets = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
-  Bytes counts = {};
+  using Counts = unsigned char __attribute__((vector_size(16)));  // They wrap around.
+  Counts counts = {};
   const auto match_separators = [&value] {
     const auto text = LoadInteger<Bytes>(value.data());
     return (text == ',') + (text == ';') + (text == '|') + (text == '\t');
   };
   for (; value.size() >= sizeof(Bytes); value.remove_prefix(sizeof(Bytes))) {
-    counts -= match_separators();
+    counts -= std::bit_cast<Counts>(match_separators());
   }
-  counts -= match_separators() & (kOffsets < static_cast<signed char>(value.size()));
+  counts -= std::bit_cast<Counts>(match_separators() &
+                                  (kOffsets < static_cast<signed char>(value.size())));
   const auto words = std::bit_cast<std::array<std::uint64_t, 2>>(counts);
   return (words[0] + words[1]) * 0x0101010101010101 >> 56;
 }
