@@ -58,11 +58,20 @@ def test_start_restarts_only_stopped_nodes_and_keeps_data(directory: Path, first
 
 
 def test_failed_start_reports_why_and_leaves_no_node(directory: Path, first_port: int) -> None:
+    with socket.create_server(("127.0.0.1", first_port + 3)):
+        result = run_rpstore("local", "start", "--dir", directory, "--port", first_port,
+                             "--nodes", NODE_COUNT)
+    assert result.returncode == 3
+    assert "Address already in use" in result.stderr
+    assert "Stopped 0 nodes" in run_rpstore("local", "stop", "--dir", directory).stdout
+
+
+def test_used_seed_port_starts_no_node(directory: Path, first_port: int) -> None:
     with socket.create_server(("127.0.0.1", first_port + 2)):
         result = run_rpstore("local", "start", "--dir", directory, "--port", first_port)
     assert result.returncode == 3
     assert "Address already in use" in result.stderr
-    assert "Stopped 0 nodes" in run_rpstore("local", "stop", "--dir", directory).stdout
+    assert not list(directory.iterdir())
 
 
 def test_stop_ignores_reused_process_id(directory: Path) -> None:

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
 #include <csignal>
 #include <filesystem>
 
@@ -88,6 +90,23 @@ std::vector<std::string> MakeServerArguments(const LocalFlags& flags, std::size_
   return arguments;
 }
 
+// A node would join whatever cluster listens on the port of a seed, and keep that cluster's id.
+Status CheckSeedPorts(const LocalFlags& flags) {
+  boost::asio::io_context context;
+  for (std::size_t index = 0; index < kSeedCount; ++index) {
+    if (LocalNode(GetNodePath(flags.directory, index)).SendSignal(0)) continue;
+    const auto port = static_cast<std::uint16_t>(flags.first_port + index);
+    try {
+      const boost::asio::ip::tcp::acceptor acceptor(
+          context, {boost::asio::ip::address_v4::loopback(), port});
+    } catch (const boost::system::system_error& error) {
+      return MakeStatus(StatusCode::kIoError, "cannot listen on {}: {}; choose another --port",
+                        MakeLoopbackAddress(port), error.code().message());
+    }
+  }
+  return Status::Ok();
+}
+
 Status StartNodes(const LocalFlags& flags, std::vector<LocalNode>& nodes) {
   for (std::size_t index = 0; index < flags.node_count; ++index) {
     LocalNode& node = nodes.emplace_back(GetNodePath(flags.directory, index));
@@ -140,6 +159,7 @@ Status StopNodes(const std::vector<LocalNode>& nodes) {
 
 Status StartCluster(const LocalFlags& flags) {
   RP_RETURN_IF_ERROR(ValidateFlags(flags));
+  RP_RETURN_IF_ERROR(CheckSeedPorts(flags));
   RP_RETURN_IF_ERROR(GetPosixFileSystem().CreateDirectories(flags.directory));
   std::vector<LocalNode> nodes;
   Status status = StartNodes(flags, nodes);
