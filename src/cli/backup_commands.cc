@@ -13,8 +13,9 @@ namespace rpstore {
 namespace {
 
 std::string DescribeBackup(const BackupSummary& summary) {
-  return fmt::format("{} records in {} parts, begun at {}", summary.record_count,
-                     summary.part_count, FormatTimestamp(summary.start_time, absl::UTCTimeZone()));
+  return fmt::format("{} records in {} parts, begun at {}{}{}", summary.record_count,
+                     summary.part_count, FormatTimestamp(summary.start_time, absl::UTCTimeZone()),
+                     summary.cluster_id.empty() ? "" : ", of cluster ", summary.cluster_id);
 }
 
 struct BackupArguments {
@@ -24,7 +25,7 @@ struct BackupArguments {
 
 Status RunBackup(Client& client, const BackupArguments& arguments) {
   const auto report_resume = [](const BackupSummary& summary) {
-    fmt::print(stderr, "Resuming a backup of {}\n", DescribeBackup(summary));
+    PrintDiagnostic(fmt::format("Resuming a backup of {}", DescribeBackup(summary)));
   };
   const Result<BackupSummary> summary =
       CreateBackup(client, arguments.directory,
@@ -41,9 +42,10 @@ struct RestoreArguments {
 };
 
 Status ReportExpiredRecords(Client& client, const RestoreSummary& summary) {
-  fmt::print("Skipped {} records older than the retention cutoff, with times up to {}\n",
-             summary.expired_count,
-             FormatTimestamp(summary.latest_expired_time, absl::UTCTimeZone()));
+  if (summary.expired_count == 0) return Status::Ok();
+  RP_RETURN_IF_ERROR(WriteChangeSummary(fmt::format(
+      "Skipped {} records older than the retention cutoff, with times up to {}\n",
+      summary.expired_count, FormatTimestamp(summary.latest_expired_time, absl::UTCTimeZone()))));
   nlohmann::json values;
   if (const Status status = CallAdmin(client, "config-get", {}, values); !status.ok()) {
     return status.AddContext("cannot compare the skipped records with `retention`");
@@ -54,9 +56,23 @@ Status ReportExpiredRecords(Client& client, const RestoreSummary& summary) {
   RP_RETURN_IF_ERROR(CheckExpiredRecords(
       summary, settings.retention,
       std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now())));
-  fmt::print("`retention` is {}. To restore them too, lengthen it and repeat the command\n",
-             period);
-  return Status::Ok();
+  return WriteChangeSummary(fmt::format(
+      "`retention` is {}. To restore them too, lengthen it and repeat the command\n", period));
+}
+
+Status ReportRestore(Client& client, const RestoreSummary& summary) {
+  if (!summary.failed_part) {
+    RP_RETURN_IF_ERROR(
+        WriteChangeSummary(fmt::format("Restored {} records\n", summary.stored_count)));
+    RP_RETURN_IF_ERROR(ReportExpiredRecords(client, summary));
+    return MakeConflictStatus(summary.conflict_count);
+  }
+  const bool is_expiry_explained = ReportExpiredRecords(client, summary).ok();
+  if (summary.conflict_count > 0)
+    PrintDiagnostic(MakeConflictStatus(summary.conflict_count).message());
+  return summary.error.AddContext(
+      fmt::format("the restore is incomplete; resume it with --from-part {}",
+                  FindResumePart(summary, is_expiry_explained)));
 }
 
 Status RunRestore(Client& client, RestoreArguments arguments) {
@@ -70,16 +86,16 @@ Status RunRestore(Client& client, RestoreArguments arguments) {
   const Result<RestoreSummary> summary =
       RestoreBackup(client, arguments.directory, arguments.options);
   if (!summary) return summary.error();
-  fmt::print("Restored {} records\n", summary->stored_count);
-  if (summary->expired_count > 0) RP_RETURN_IF_ERROR(ReportExpiredRecords(client, *summary));
-  return MakeConflictStatus(summary->conflict_count);
+  const Status status = ReportRestore(client, *summary);
+  return summary->may_have_stored ? MakePartialWriteStatus(status) : status;
 }
 
 void AddBackupCommand(Command command) {
   const auto arguments = std::make_shared<BackupArguments>();
   command.AddRequiredOption("DIR", &arguments->directory,
                             "A new directory, or one with an incomplete backup to resume");
-  command.AddOption("--part-size", &arguments->part_size, "Uncompressed size of each file");
+  command.AddOption("--part-size", &arguments->part_size,
+                    "Uncompressed size of each file, up to 1GiB");
   SetClientAction(command, [arguments](Client& client) { return RunBackup(client, *arguments); });
 }
 

@@ -1,6 +1,7 @@
 // The import command.
 
 #include <absl/strings/ascii.h>
+#include <sys/stat.h>
 
 #include <cerrno>
 #include <cstring>
@@ -19,6 +20,7 @@ struct ImportArguments {
   std::string format = "auto";
   std::optional<std::string> time_zone;
   std::string time_format = "auto";
+  std::string formula_escapes = "refuse";
   bool dry_run = false;
   ImportOptions options;
 };
@@ -41,8 +43,10 @@ Result<ImportOptions> ResolveOptions(const ImportArguments& arguments) {
     if (!zone) return MakeError(zone.error());
     options.mapping.time.zone = *zone;
   }
+  if (arguments.formula_escapes == "keep") options.csv.formula_escapes = FormulaEscapes::kKeep;
+  if (arguments.formula_escapes == "remove") options.csv.formula_escapes = FormulaEscapes::kRemove;
   options.report_line = [](const Status& error) {
-    fmt::print(stderr, "skipped {}\n", error.message());
+    PrintDiagnostic(fmt::format("skipped {}", error.message()));
   };
   options.report_progress = ProgressPrinter("imported");
   return options;
@@ -55,7 +59,7 @@ Status PrintRecord(const InputRecord& record) {
 }
 
 Status RunImport(Client& client, const ImportArguments& arguments) {
-  const Result<ImportOptions> options = ResolveOptions(arguments);
+  Result<ImportOptions> options = ResolveOptions(arguments);
   if (!options) return options.error();
   const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(
       arguments.path == "-" ? stdin : std::fopen(arguments.path.c_str(), "rb"), std::fclose);
@@ -63,17 +67,20 @@ Status RunImport(Client& client, const ImportArguments& arguments) {
     return MakeStatus(StatusCode::kInvalidArgument, "cannot open {}: {}", arguments.path,
                       std::strerror(errno));
   }
+  struct stat information {};
+  options->is_pipe = fstat(fileno(file.get()), &information) != 0 || !S_ISREG(information.st_mode);
   if (arguments.dry_run) return PreviewImport(file.get(), *options, PrintRecord).status;
 
   const ImportSummary summary = ImportFile(client, file.get(), *options);
   if (!summary.status.ok() && summary.status.code() != StatusCode::kAlreadyExists) {
-    fmt::print(stderr, "Stopped after {} records. Importing them again is harmless.\n",
-               summary.stored_count);
+    PrintDiagnostic(fmt::format("Stopped after {} records. Importing them again is harmless.",
+                                summary.stored_count));
     return summary.status;
   }
   const std::uint64_t skipped_count = summary.skipped_count + summary.conflict_count;
-  fmt::print("Imported {} records{}\n", summary.stored_count,
-             skipped_count > 0 ? fmt::format(", skipped {}", skipped_count) : "");
+  RP_RETURN_IF_ERROR(WriteChangeSummary(
+      fmt::format("Imported {} records{}\n", summary.stored_count,
+                  skipped_count > 0 ? fmt::format(", skipped {}", skipped_count) : "")));
   return summary.status;
 }
 
@@ -99,6 +106,10 @@ void AddImportCommand(Command& root) {
   command.AddOption("--time-format", &arguments->time_format,
                     "auto, dmy, mdy, unix, unix-ms, unix-us or excel");
   command.AddOption("--encoding", &options.encoding, "Such as windows-1252 or utf-16");
+  command.AddChoice("--formula-escapes", &arguments->formula_escapes, {"refuse", "keep", "remove"},
+                    "What to do with the ' that a CSV export puts before a formula");
+  command.AddFlag("--multiline-cells", &options.csv.accepts_multiline_cells,
+                  "Accept a quoted CSV cell whose lines resemble rows");
   command.AddFlag("--overwrite", &options.overwrite, "Replace the values of existing keys");
   command.AddFlag("--skip-invalid", &options.skip_invalid, "Report invalid lines and continue");
   command.AddFlag("--dry-run", &arguments->dry_run, "Print the records instead of storing them");

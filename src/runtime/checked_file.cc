@@ -42,8 +42,8 @@ Status WriteCheckedFile(FileSystem& file_system, const std::string& path,
 }
 
 Result<std::string> ReadCheckedFile(FileSystem& file_system, const std::string& path,
-                                    std::uint32_t format_version) {
-  auto file = file_system.OpenFile(path, OpenMode::kExisting);
+                                    std::uint32_t format_version, OpenMode mode) {
+  auto file = file_system.OpenFile(path, mode);
   if (!file) return MakeError(file.error());
   const auto size_bytes = (*file)->GetSize();
   if (!size_bytes) return MakeError(size_bytes.error());

@@ -46,7 +46,7 @@ struct DiskSpace {
   std::uint64_t available_bytes = 0;
 };
 
-enum class OpenMode : std::uint8_t { kExisting, kCreateOrTruncate };
+enum class OpenMode : std::uint8_t { kExisting, kCreateOrTruncate, kReadOnly };
 
 // Creations, renames and removals are durable only after SyncDirectory on the parent.
 class FileSystem {
@@ -80,6 +80,7 @@ Status WriteCheckedFile(FileSystem& file_system, const std::string& path,
                         std::uint32_t format_version, std::string_view payload);
 // Returns the payload. kCorruption if damaged; kInvalidArgument for another format version.
 Result<std::string> ReadCheckedFile(FileSystem& file_system, const std::string& path,
-                                    std::uint32_t format_version);
+                                    std::uint32_t format_version,
+                                    OpenMode mode = OpenMode::kExisting);
 
 }  // namespace rpstore

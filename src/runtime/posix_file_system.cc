@@ -132,6 +132,7 @@ class PosixMapping final : public MappedFile {
 class PosixFileSystem final : public FileSystem {
  public:
   Result<std::shared_ptr<File>> OpenFile(const std::string& path, OpenMode mode) override {
+    if (mode == OpenMode::kReadOnly) return PosixFile::Open(path, O_RDONLY);
     return PosixFile::Open(path, mode == OpenMode::kExisting ? O_RDWR : O_RDWR | O_CREAT | O_TRUNC);
   }
 

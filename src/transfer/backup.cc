@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <future>
+#include <nlohmann/json.hpp>
 
 #include "base/error.h"
 #include "base/units.h"
@@ -31,9 +32,11 @@ tl::unexpected<Status> MakeUnreadableError(const Status& cause) {
 
 Result<wire::BackupPart> ReadPart(const std::string& directory, std::uint64_t index) {
   const std::string path = GetPartPath(directory, index);
-  const auto payload = ReadCheckedFile(GetPosixFileSystem(), path, kBackupFormatVersion);
+  const auto payload =
+      ReadCheckedFile(GetPosixFileSystem(), path, kBackupFormatVersion, OpenMode::kReadOnly);
   if (!payload) return MakeUnreadableError(payload.error());
-  if (wire::BackupPart part; part.ParseFromString(*payload)) return part;
+  wire::BackupPart part;
+  if (part.ParseFromString(*payload) && part.low() < part.high()) return part;
   return MakeError(StatusCode::kInvalidArgument, "{} is not a part of a backup", path);
 }
 
@@ -59,7 +62,8 @@ Result<BackupPrefix> VerifyParts(const std::string& directory) {
       return MakeError(StatusCode::kInvalidArgument, "{} does not continue the previous part",
                        GetPartPath(directory, index));
     }
-    prefix = {{start_time, part->total_record_count(), index + 1}, part->high()};
+    prefix = {{start_time, part->total_record_count(), index + 1, part->cluster_id()},
+              part->high()};
   }
   return prefix;
 }
@@ -98,16 +102,18 @@ class PartWriter {
   const BackupSummary& summary() const { return prefix_.summary; }
 
  private:
-  static std::string EncodePart(wire::BackupPart part, const DecodedEntries& records) {
+  static Result<std::string> EncodePart(wire::BackupPart part, const DecodedEntries& records) {
     for (const Slice& block : EncodeBlocks(records.entries, {.codec = BlockCodec::kZstd})) {
       part.add_blocks(block.data(), block.size());
     }
-    return part.SerializeAsString();
+    if (std::string payload; part.SerializeToString(&payload)) return payload;
+    return MakeError(StatusCode::kInvalidArgument, "a part exceeds 2GiB; lower --part-size");
   }
 
   Status ClosePart(std::string high) {
     wire::BackupPart part;
     part.set_start_time_us(prefix_.summary.start_time.time_since_epoch().count());
+    part.set_cluster_id(prefix_.summary.cluster_id);
     part.set_low(prefix_.high);
     part.set_high(high);
     part.set_total_record_count(prefix_.summary.record_count);
@@ -119,11 +125,12 @@ class PartWriter {
   }
 
   Status WriteOldestPart() {
-    const std::string payload = payloads_.front().get();
+    const Result<std::string> payload = payloads_.front().get();
     payloads_.pop_front();
+    if (!payload) return payload.error();
     return WriteCheckedFile(GetPosixFileSystem(),
                             GetPartPath(directory_, prefix_.summary.part_count++),
-                            kBackupFormatVersion, payload);
+                            kBackupFormatVersion, *payload);
   }
 
   const std::string directory_;
@@ -131,8 +138,19 @@ class PartWriter {
   BackupPrefix prefix_;
   DecodedEntries open_part_;
   std::uint64_t open_bytes_ = 0;
-  std::deque<std::future<std::string>> payloads_;
+  std::deque<std::future<Result<std::string>>> payloads_;
 };
+
+// `client` refuses every other cluster from then on.
+Result<std::string> FetchClusterId(Client& client) {
+  const Result<std::string> reply = client.Administer("ping", "{}");
+  if (!reply) return MakeError(reply.error());
+  nlohmann::json result = nlohmann::json::parse(*reply, nullptr, /*allow_exceptions=*/false);
+  if (result.is_object() && result["cluster_id"].is_string()) {
+    return result["cluster_id"].get<std::string>();
+  }
+  return MakeError(StatusCode::kCorruption, "the reply to ping has no cluster_id");
+}
 
 Status CopyRecords(Client& client, std::string from, PartWriter& writer,
                    const BackupOptions& options) {
@@ -160,33 +178,53 @@ Status WritePartRecords(const std::string& directory, std::uint64_t index, BulkW
   return writer.Flush();
 }
 
-Result<RestoreSummary> RestorePart(Client& client, const std::string& directory,
-                                   std::uint64_t index, Mutation::Kind kind) {
+RestoreSummary RestorePart(Client& client, const std::string& directory, std::uint64_t index,
+                           Mutation::Kind kind) {
   RestoreSummary summary;
   const auto count_failure = [&](std::string_view key, std::uint64_t /*tag*/, const Status& error) {
     if (error.code() == StatusCode::kAlreadyExists) {
       ++summary.conflict_count;
+      summary.first_conflict_part = index;
       return Status::Ok();
     }
     const std::optional<DecodedKey> decoded = DecodeKey(key);
-    if (error.code() != StatusCode::kInvalidArgument || !decoded) return error;
+    if (!error.IsKeyExpired() || !decoded) return error;
     ++summary.expired_count;
+    summary.first_expired_part = index;
     summary.latest_expired_time = std::max(summary.latest_expired_time, decoded->time);
     return Status::Ok();
   };
   BulkWriter writer(client, kind, count_failure);
-  if (const Status status = WritePartRecords(directory, index, writer); !status.ok()) {
-    return MakeError(status.AddContext(
-        fmt::format("the restore is incomplete; resume it with --from-part {}", index)));
-  }
+  summary.error = WritePartRecords(directory, index, writer);
+  if (!summary.error.ok()) summary.failed_part = index;
   summary.stored_count = writer.stored_count();
+  summary.may_have_stored = writer.may_have_stored();
   return summary;
+}
+
+// Parts are added in ascending order.
+void AddPartSummary(const RestoreSummary& part, RestoreSummary& total) {
+  total.may_have_stored = total.may_have_stored || part.may_have_stored;
+  if (total.failed_part) return;
+  total.failed_part = part.failed_part;
+  total.error = part.error;
+  if (total.failed_part) return;
+  total.stored_count += part.stored_count;
+  total.conflict_count += part.conflict_count;
+  total.expired_count += part.expired_count;
+  total.latest_expired_time = std::max(total.latest_expired_time, part.latest_expired_time);
+  if (!total.first_conflict_part) total.first_conflict_part = part.first_conflict_part;
+  if (!total.first_expired_part) total.first_expired_part = part.first_expired_part;
 }
 
 }  // namespace
 
 Result<BackupSummary> CreateBackup(Client& client, const std::string& directory,
                                    const BackupOptions& options) {
+  if (options.part_bytes == 0 || options.part_bytes > kMaxBackupPartBytes) {
+    return MakeError(StatusCode::kInvalidArgument, "--part-size is {}; the limit is 1B to {}",
+                     FormatSize(options.part_bytes), FormatSize(kMaxBackupPartBytes));
+  }
   FileSystem& file_system = GetPosixFileSystem();
   if (Status status = file_system.CreateDirectories(directory); !status.ok()) {
     return MakeError(StatusCode::kInvalidArgument, "{}", status.message());
@@ -199,11 +237,21 @@ Result<BackupSummary> CreateBackup(Client& client, const std::string& directory,
     return MakeError(StatusCode::kAlreadyExists,
                      "{} already holds a complete backup; choose another directory", directory);
   }
-  if (prefix->summary.part_count > 0) {
-    options.report_resume(prefix->summary);
+  const Result<std::string> cluster_id = FetchClusterId(client);
+  if (!cluster_id) return MakeError(cluster_id.error());
+  BackupSummary& summary = prefix->summary;
+  if (summary.part_count == 0) {
+    summary.start_time = std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now());
+    summary.cluster_id = *cluster_id;
+  } else if (summary.cluster_id == *cluster_id) {
+    options.report_resume(summary);
   } else {
-    prefix->summary.start_time =
-        std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now());
+    return MakeError(
+        StatusCode::kInvalidArgument,
+        "{} holds an incomplete backup of {}, but this is cluster {}; choose another directory",
+        directory,
+        summary.cluster_id.empty() ? "an unrecorded cluster" : "cluster " + summary.cluster_id,
+        *cluster_id);
   }
   PartWriter writer(directory, *prefix, options.part_bytes);
   const Status status = CopyRecords(client, prefix->high, writer, options);
@@ -227,22 +275,19 @@ Result<RestoreSummary> RestoreBackup(Client& client, const std::string& director
     return MakeError(StatusCode::kInvalidArgument, "--from-part is {}, but the last part is {}",
                      options.first_part, backup->part_count - 1);
   }
-  RestoreSummary summary;
+  RestoreSummary summary{.is_resumed = options.first_part > 0};
   const auto kind = options.overwrite ? Mutation::Kind::kPut : Mutation::Kind::kInsert;
-  // Parts hold disjoint keys, so even puts may run concurrently. An error names the lowest part.
-  std::deque<std::future<Result<RestoreSummary>>> pending;
-  for (std::uint64_t index = options.first_part; index < backup->part_count || !pending.empty();) {
-    while (index < backup->part_count && pending.size() < kMaxRestoringParts) {
+  // Parts hold disjoint keys, so even puts may run concurrently.
+  std::deque<std::future<RestoreSummary>> pending;
+  for (std::uint64_t index = options.first_part;;) {
+    while (!summary.failed_part && index < backup->part_count &&
+           pending.size() < kMaxRestoringParts) {
       pending.push_back(
           std::async(std::launch::async, RestorePart, std::ref(client), directory, index++, kind));
     }
-    Result<RestoreSummary> part = pending.front().get();
+    if (pending.empty()) break;
+    AddPartSummary(pending.front().get(), summary);
     pending.pop_front();
-    if (!part) return part;
-    summary.stored_count += part->stored_count;
-    summary.conflict_count += part->conflict_count;
-    summary.expired_count += part->expired_count;
-    summary.latest_expired_time = std::max(summary.latest_expired_time, part->latest_expired_time);
     options.report_progress(summary.stored_count);
   }
   return summary;
@@ -259,10 +304,17 @@ Status CheckExpiredRecords(const RestoreSummary& summary,
         "A group has not applied that setting yet, or a clock is wrong; repeat the command",
         retention ? FormatDuration(*retention) : "none");
   }
-  if (summary.stored_count + summary.conflict_count > 0) return Status::Ok();
+  if (summary.is_resumed || summary.stored_count + summary.conflict_count > 0) return Status::Ok();
   return {StatusCode::kInvalidArgument,
           "every record of the backup is older than the retention cutoff; lengthen `retention` "
           "with `rpstore config set`, and repeat the command"};
+}
+
+std::uint64_t FindResumePart(const RestoreSummary& summary, bool is_expiry_explained) {
+  const std::uint64_t failed_part = summary.failed_part.value_or(0);
+  return std::min(
+      summary.first_conflict_part.value_or(failed_part),
+      is_expiry_explained ? failed_part : summary.first_expired_part.value_or(failed_part));
 }
 
 }  // namespace rpstore

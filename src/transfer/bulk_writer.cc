@@ -24,6 +24,23 @@ std::chrono::seconds GetStallTimeout(StatusCode code) {
   return std::chrono::seconds(0);
 }
 
+bool MayBeStored(const Status& status) {
+  return status.ok() || status.code() == StatusCode::kOutcomeUnknown;
+}
+
+// Whether an earlier attempt stored an expired record does not matter, since no read returns it.
+void ResolveExpiredOutcomes(std::vector<Status>& statuses) {
+  for (Status& status : statuses) {
+    if (!status.IsKeyExpired()) continue;
+    status = {StatusCode::kInvalidArgument, status.message(), status.cause()};
+  }
+}
+
+// With `addressing broadcast` the image stays empty.
+bool HasOwnerAnswered(const ClientStats& stats) {
+  return stats.image_entries + stats.iams + stats.broadcasts > 0;
+}
+
 }  // namespace
 
 Status BulkWriter::Add(std::string key, std::string value, std::uint64_t tag) {
@@ -67,15 +84,23 @@ Status BulkWriter::AwaitOldestBatch() {
   for (const std::size_t hash : batch.key_hashes) sent_key_hashes_.erase(hash);
   std::vector<Status> statuses = batch.statuses.get();
   RetryRefusedMutations(batch, statuses);
-  Status first_error;
-  for (std::size_t index = 0; index < statuses.size(); ++index) {
-    if (statuses[index].ok()) {
-      ++stored_count_;
-    } else if (first_error.ok()) {
-      first_error = on_failure_(batch.mutations[index].key, batch.tags[index], statuses[index]);
-    }
+  CountOutcomes(statuses);
+  Status error;
+  for (std::size_t index = 0; index < statuses.size() && error.ok(); ++index) {
+    if (statuses[index].ok()) continue;
+    error = on_failure_(batch.mutations[index].key, batch.tags[index], statuses[index]);
   }
-  return first_error;
+  if (error.ok()) return Status::Ok();
+  for (Batch& sent : std::exchange(sent_batches_, {})) CountOutcomes(sent.statuses.get());
+  sent_key_hashes_.clear();
+  return error;
+}
+
+void BulkWriter::CountOutcomes(const std::vector<Status>& statuses) {
+  for (const Status& status : statuses) {
+    if (status.ok()) ++stored_count_;
+    if (MayBeStored(status)) may_have_stored_ = true;
+  }
 }
 
 // No new batch is sent meanwhile, so an overload reduces this writer's traffic.
@@ -83,6 +108,7 @@ void BulkWriter::RetryRefusedMutations(const Batch& batch, std::vector<Status>& 
   std::size_t sent_count = statuses.size();
   auto progress_time = std::chrono::steady_clock::now();
   for (auto delay = kFirstRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    ResolveExpiredOutcomes(statuses);
     std::vector<std::size_t> indexes;
     std::vector<Mutation> mutations;
     std::chrono::seconds stall_timeout{};
@@ -102,7 +128,7 @@ void BulkWriter::RetryRefusedMutations(const Batch& batch, std::vector<Status>& 
     if (now - progress_time >= stall_timeout) return;
     // If no owner has ever answered this client, the seeds are wrong or the cluster is down.
     if (stall_timeout == GetStallTimeout(StatusCode::kUnavailable) &&
-        client_.GetStats().image_entries == 0) {
+        !HasOwnerAnswered(client_.GetStats())) {
       return;
     }
     sent_count = indexes.size();
@@ -115,13 +141,18 @@ void BulkWriter::RetryRefusedMutations(const Batch& batch, std::vector<Status>& 
     std::vector<Status> retried = client_.Write(std::move(mutations));
     for (std::size_t position = 0; position < indexes.size(); ++position) {
       Status& status = statuses[indexes[position]];
-      const bool may_be_stored = status.ok() || status.code() == StatusCode::kOutcomeUnknown;
-      const bool is_refusal = retried[position].code() > StatusCode::kAlreadyExists;
-      status = may_be_stored && is_refusal
-                   ? Status(StatusCode::kOutcomeUnknown, retried[position].message())
-                   : std::move(retried[position]);
+      Status& outcome = retried[position];
+      const bool is_refusal = outcome.code() > StatusCode::kAlreadyExists;
+      status = MayBeStored(status) && is_refusal
+                   ? Status(StatusCode::kOutcomeUnknown, outcome.message(), outcome.cause())
+                   : std::move(outcome);
     }
   }
+}
+
+Status MakePartialWriteStatus(const Status& status) {
+  if (status.code() <= StatusCode::kInvalidArgument || MayBeStored(status)) return status;
+  return {StatusCode::kOutcomeUnknown, "some records may be stored; " + status.ToString()};
 }
 
 Status MakeConflictStatus(std::uint64_t conflict_count) {

@@ -28,7 +28,9 @@ class BulkWriter {
   // Waits for the outcome of every record added so far.
   Status Flush();
 
+  // After an error of Add or Flush, these two cover every batch that was sent.
   std::uint64_t stored_count() const { return stored_count_; }
+  bool may_have_stored() const { return may_have_stored_; }
 
  private:
   struct Batch {
@@ -42,6 +44,7 @@ class BulkWriter {
   bool MustOpenBatchWait() const;
   Status SendOpenBatch();
   Status AwaitOldestBatch();
+  void CountOutcomes(const std::vector<Status>& statuses);
   void RetryRefusedMutations(const Batch& batch, std::vector<Status>& statuses);
 
   Client& client_;
@@ -51,8 +54,12 @@ class BulkWriter {
   std::deque<Batch> sent_batches_;
   absl::flat_hash_set<std::size_t> sent_key_hashes_;  // The union over `sent_batches_`.
   std::uint64_t stored_count_ = 0;
+  bool may_have_stored_ = false;
 };
 
+// Returns the status of a command that `status` ended after it may have stored records. A refusal
+// becomes kOutcomeUnknown, because it would claim that nothing is stored.
+Status MakePartialWriteStatus(const Status& status);
 // Returns ok for no conflicts, and otherwise kAlreadyExists with their number.
 Status MakeConflictStatus(std::uint64_t conflict_count);
 

@@ -1,3 +1,4 @@
+#include <absl/algorithm/container.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
@@ -7,6 +8,7 @@
 
 #include "base/error.h"
 #include "transfer/csv_parser.h"
+#include "transfer/formula_escape.h"
 #include "transfer/line_buffer.h"
 #include "transfer/parallel_parsing.h"
 #include "transfer/record_input.h"
@@ -17,6 +19,10 @@ namespace {
 
 constexpr std::uint64_t kMaxLinesBeforeHeader = 50;
 constexpr std::string_view kDelimiters = ",;\t|";
+
+Status MakeAmbiguityStatus(std::string message) {
+  return {StatusCode::kInvalidArgument, std::move(message), kAmbiguousInputCause};
+}
 
 // Makes "Scanned At", "scanned_at" and "SCANNED-AT" equal.
 std::string NormalizeName(std::string_view name) {
@@ -83,6 +89,9 @@ Result<std::optional<CsvHeader>> FindHeader(LineReader& lines, const ColumnMappi
     const Result<std::string_view> line = lines.ReadLine();
     if (!line) return MakeError(line.error());
     if (line->empty()) break;
+    if (const Status status = lines.ValidateLine(*line); !status.ok()) {
+      return MakeError(status.AddContext(fmt::format("line {}", lines.line_number())));
+    }
     if (first_line.empty()) first_line = TrimCell(*line);
     std::optional<CsvHeader> header = MatchHeader(*line, required);
     if (!header) continue;
@@ -105,19 +114,24 @@ Result<std::optional<CsvHeader>> FindHeader(LineReader& lines, const ColumnMappi
 // Converts the rows below one header to records.
 class CsvRowMapper {
  public:
-  CsvRowMapper(CsvRow names, const ColumnMapping& mapping)
+  CsvRowMapper(CsvRow names, const ColumnMapping& mapping, FormulaEscapes formula_escapes)
       : names_(std::move(names)),
+        formula_escapes_(formula_escapes),
         time_options_(mapping.time),
         key_or_route_(*FindColumn(mapping.route_column.value_or(mapping.key_column))),
         date_(FindColumn(mapping.date_column)),
         time_(FindColumn(mapping.time_column)),
         id_(FindColumn(mapping.id_column)),
         value_(FindColumn(mapping.value_column)) {
-    if (!value_ && !time_ && names_.size() == 2) value_ = FindColumn("value");
+    if (!value_ && !time_ && names_.size() == 2 && FindColumn("value") != key_or_route_) {
+      value_ = FindColumn("value");
+    }
     std::set<std::string> used_names;
     for (const std::string& column_name : names_) {
       const std::string suffix = fmt::format("_{}", member_prefixes_.size() + 1);
       std::string name = column_name.empty() ? "column" + suffix : column_name;
+      if (formula_escapes_ == FormulaEscapes::kRemove) name = UnescapeFormulas(name).value_or(name);
+      normalized_names_.push_back(NormalizeName(column_name));
       while (!used_names.insert(name).second) name += suffix;
       std::string prefix = member_prefixes_.empty() ? "{" : ",";
       AppendJsonString(name, prefix);
@@ -134,10 +148,13 @@ class CsvRowMapper {
   }
 
   Result<InputRecord> MapRow(CsvRow row) {
-    if (row.size() < names_.size() || CountCellsWithoutBlankTail(row) > names_.size()) {
+    if (!HasAllCells(row) || CountCellsWithoutBlankTail(row) > names_.size()) {
       return MakeError(StatusCode::kInvalidArgument, "the row has {} cells but the header has {}",
                        row.size(), names_.size());
     }
+    if (Status status = CheckIsNoHeader(row); !status.ok()) return MakeError(std::move(status));
+    if (Status status = ResolveFormulaEscapes(row); !status.ok())
+      return MakeError(std::move(status));
     std::string value = value_ ? row[*value_] : FormatAsJson(row);
     if (!time_) return InputRecord{std::move(row[key_or_route_]), std::move(value)};
     CodecKeyCells cells{row[key_or_route_], row[*time_]};
@@ -148,13 +165,69 @@ class CsvRowMapper {
 
   // Returns whether `row` has every column, and a valid time in the time column.
   bool HasValidTime(const CsvRow& row) const {
-    if (!time_ || row.size() < names_.size()) return false;
+    if (!time_ || !HasAllCells(row)) return false;
     CodecKeyCells cells{.time = row[*time_]};
     if (date_) cells.date = row[*date_];
     return ParseTimeCells(cells, time_options_).has_value();
   }
 
+  // Returns whether a cell of `row` would span several rows if its two quotes were stray.
+  bool MayEncloseRows(const CsvRow& row, char delimiter) const {
+    for (std::size_t index = 0; !time_ && index < row.size(); ++index) {
+      std::vector<CsvRow> rows;
+      for (const absl::string_view line : absl::StrSplit(row[index], absl::ByAnyChar("\r\n"))) {
+        rows.push_back(absl::StrSplit(line, delimiter));
+      }
+      rows.front().insert(rows.front().begin(), row.begin(), row.begin() + index);
+      rows.back().insert(rows.back().end(), row.begin() + index + 1, row.end());
+      const auto is_valid = [this](const CsvRow& cells) {
+        return HasAllCells(cells) && CountCellsWithoutBlankTail(cells) <= names_.size();
+      };
+      if (HasAllCells(rows.front()) && HasAllCells(rows.back()) &&
+          std::ranges::count_if(rows, is_valid) >= 2) {
+        return true;
+      }
+    }
+    return false;
+  }
+
  private:
+  bool HasAllCells(const CsvRow& row) const { return row.size() >= names_.size(); }
+
+  // Concatenated files may spell or order their columns differently.
+  Status CheckIsNoHeader(const CsvRow& row) const {
+    CsvRow names;
+    for (std::size_t index = 0; index < names_.size(); ++index) {
+      std::string name = NormalizeName(row[index]);
+      if (!absl::c_linear_search(normalized_names_, name)) return Status::Ok();
+      names.push_back(std::move(name));
+    }
+    if (names == normalized_names_) {
+      return {StatusCode::kInvalidArgument,
+              "the row repeats the header in another spelling; remove it, or rename a column"};
+    }
+    if (!std::ranges::is_permutation(names, normalized_names_)) return Status::Ok();
+    return MakeAmbiguityStatus(
+        "the row is a header with another order of the columns; import the "
+        "rows from here on separately");
+  }
+
+  Status ResolveFormulaEscapes(CsvRow& row) const {
+    if (formula_escapes_ == FormulaEscapes::kKeep) return Status::Ok();
+    for (std::size_t index = 0; index < row.size(); ++index) {
+      std::optional<std::string> unescaped = UnescapeFormulas(row[index]);
+      if (!unescaped) continue;
+      if (formula_escapes_ == FormulaEscapes::kRefuse) {
+        return MakeAmbiguityStatus(fmt::format(
+            "column {} has a ' before a formula, as a CSV export adds it; pass --formula-escapes "
+            "remove for an export, or --formula-escapes keep if the ' is data",
+            index + 1));
+      }
+      row[index] = std::move(*unescaped);
+    }
+    return Status::Ok();
+  }
+
   std::optional<std::size_t> FindColumn(const std::optional<std::string>& name) const {
     if (!name) return std::nullopt;
     const std::vector<std::size_t> indexes = FindColumns(names_, *name);
@@ -171,6 +244,7 @@ class CsvRowMapper {
   }
 
   const CsvRow names_;
+  const FormulaEscapes formula_escapes_;
   const TimeParsingOptions time_options_;
   // Column indexes.
   const std::size_t key_or_route_;
@@ -178,6 +252,7 @@ class CsvRowMapper {
   const std::optional<std::size_t> time_;
   const std::optional<std::size_t> id_;
   std::optional<std::size_t> value_;
+  CsvRow normalized_names_;
   std::vector<std::string> member_prefixes_;  // The JSON text before each cell.
   std::string json_buffer_;
 };
@@ -186,16 +261,26 @@ class CsvRowMapper {
 // lines of an open row, and parses all but the first again if the quote turns out to be stray.
 class CsvRecordParser final : public RecordParser {
  public:
-  CsvRecordParser(const CsvHeader& header, const ColumnMapping& mapping)
-      : delimiter_(header.dialect.delimiter),
+  CsvRecordParser(const LineReader& lines, const CsvHeader& header, const ColumnMapping& mapping,
+                  const CsvOptions& options)
+      : lines_(lines),
+        accepts_multiline_cells_(options.accepts_multiline_cells),
+        delimiter_(header.dialect.delimiter),
         parser_(header.dialect),
-        mapper_(header.names, mapping) {}
+        mapper_(header.names, mapping, options.formula_escapes) {}
 
   Status ParseLine(std::uint64_t line_number, std::string_view line,
                    const RecordSink& sink) override {
+    // Each of several concatenated files may start with a byte order mark.
+    if (!HasOpenRecord() && line.starts_with(kByteOrderMark) &&
+        line.size() <= kMaxImportLineBytes) {
+      line.remove_prefix(kByteOrderMark.size());
+    }
     Result<std::optional<CsvRow>> row = parser_.ParseLine(line);
     const bool is_row_open = row && !*row;
     if (!HasOpenRecord() && !is_row_open) {
+      if (Status status = lines_.ValidateLine(line); !status.ok())
+        row = MakeError(std::move(status));
       if (!row) return sink(line_number, MakeError(row.error()));
       if (!mapper_.IsDataRow(**row)) return Status::Ok();
       return sink(line_number, mapper_.MapRow(std::move(**row)));
@@ -222,9 +307,20 @@ class CsvRecordParser final : public RecordParser {
       return RejectFirstOpenLine(
           fmt::format("a quoted cell encloses other rows, up to line {}", last_line_number), sink);
     }
-    const std::uint64_t line_number = std::exchange(open_lines_, {}).GetLineNumber(0);
+    const LineBuffer lines = std::exchange(open_lines_, {});
+    const std::uint64_t line_number = lines.GetLineNumber(0);
     if (!mapper_.IsDataRow(row)) return Status::Ok();
-    Result<InputRecord> record = mapper_.MapRow(std::move(row));
+    if (!accepts_multiline_cells_ && mapper_.MayEncloseRows(row, delimiter_)) {
+      return sink(
+          line_number,
+          MakeError(MakeAmbiguityStatus(fmt::format("a quoted cell encloses what may be other "
+                                                    "rows, up to line {}; remove the stray quotes, "
+                                                    "or pass --multiline-cells if it is one cell",
+                                                    last_line_number))));
+    }
+    const Status text_status = lines_.ValidateLine(lines.text());
+    Result<InputRecord> record =
+        text_status.ok() ? mapper_.MapRow(std::move(row)) : MakeError(text_status);
     if (const Status status = ValidateRecord(record); !status.ok()) {
       record = MakeError(
           status.AddContext(fmt::format("in the row that ends on line {}", last_line_number)));
@@ -233,7 +329,7 @@ class CsvRecordParser final : public RecordParser {
   }
 
   // Two stray quotes, as in `"fragile` and a later `12"`, are valid CSV. Only a time column tells
-  // the rows between them from the lines of one cell.
+  // the rows between them from the lines of one cell with certainty.
   bool HasSeveralOpenRows() const {
     std::size_t row_count = 0;
     for (std::size_t index = 0; index < open_lines_.line_count() && row_count < 2; ++index) {
@@ -258,6 +354,8 @@ class CsvRecordParser final : public RecordParser {
     return Status::Ok();
   }
 
+  const LineReader& lines_;
+  const bool accepts_multiline_cells_;
   const char delimiter_;
   CsvParser parser_;
   CsvRowMapper mapper_;
@@ -266,14 +364,16 @@ class CsvRecordParser final : public RecordParser {
 
 }  // namespace
 
-Status ReadCsvRecords(LineReader& lines, const ColumnMapping& mapping, const RecordSink& sink,
+Status ReadCsvRecords(LineReader& lines, const ColumnMapping& mapping, const CsvOptions& options,
+                      const RecordSink& sink,
                       const std::function<void(std::uint64_t line_number)>& on_header) {
   const Result<std::optional<CsvHeader>> header = FindHeader(lines, mapping);
   if (!header) return header.error();
   if (!*header) return Status::Ok();
   on_header(lines.line_number());
   return ParseLinesInParallel(
-      lines, [&] { return std::make_unique<CsvRecordParser>(**header, mapping); }, sink);
+      lines, [&] { return std::make_unique<CsvRecordParser>(lines, **header, mapping, options); },
+      sink);
 }
 
 }  // namespace rpstore

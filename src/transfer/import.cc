@@ -12,7 +12,8 @@ Status HandleLineError(std::uint64_t line_number, const Status& error, const Imp
   Status located_error = error.AddContext(fmt::format("line {}", line_number));
   if (error.code() == StatusCode::kAlreadyExists) {
     ++summary.conflict_count;
-  } else if (error.code() != StatusCode::kInvalidArgument) {
+  } else if (error.code() != StatusCode::kInvalidArgument ||
+             error.cause() == kAmbiguousInputCause) {
     return located_error;
   } else if (options.skip_invalid) {
     ++summary.skipped_count;
@@ -21,6 +22,16 @@ Status HandleLineError(std::uint64_t line_number, const Status& error, const Imp
   }
   options.report_line(located_error);
   return Status::Ok();
+}
+
+// Records are validated before they are sent, so only a conflict and an expired key are faults of a
+// line. Any other kInvalidArgument, such as a wrong cluster id, concerns the whole import.
+Status HandleWriteError(std::uint64_t line_number, const Status& error,
+                        const ImportOptions& options, ImportSummary& summary) {
+  if (error.code() == StatusCode::kAlreadyExists || error.IsKeyExpired()) {
+    return HandleLineError(line_number, error, options, summary);
+  }
+  return error.AddContext(fmt::format("line {}", line_number));
 }
 
 Status ReadValidRecords(std::FILE* file, const ImportOptions& options, ImportSummary& summary,
@@ -34,11 +45,23 @@ Status ReadValidRecords(std::FILE* file, const ImportOptions& options, ImportSum
                        : HandleLineError(line_number, status, options, summary);
   };
   if (options.format != ImportFormat::kCsv) return ReadJsonRecords(*lines, options.mapping, sink);
-  return ReadCsvRecords(*lines, options.mapping, sink, [&](std::uint64_t header_line_number) {
-    if (header_line_number == 1) return;
-    options.report_line(MakeStatus(StatusCode::kInvalidArgument,
-                                   "the text above the header on line {}", header_line_number));
-  });
+  // A JSON line that is cut off is invalid, but a CSV row only has a shorter last cell.
+  if (options.is_pipe) lines->RequireFinalLineEnd();
+  return ReadCsvRecords(
+      *lines, options.mapping, options.csv, sink, [&](std::uint64_t header_line_number) {
+        if (header_line_number == 1) return;
+        options.report_line(MakeStatus(StatusCode::kInvalidArgument,
+                                       "the text above the header on line {}", header_line_number));
+      });
+}
+
+// Returns the status of an import that has reached the end of its input.
+Status DetermineFinalStatus(const ImportSummary& summary) {
+  if (summary.skipped_count > 0 && summary.stored_count + summary.conflict_count == 0) {
+    return {StatusCode::kInvalidArgument,
+            "every record was skipped; the messages above name the cause"};
+  }
+  return MakeConflictStatus(summary.conflict_count);
 }
 
 }  // namespace
@@ -47,7 +70,7 @@ ImportSummary ImportFile(Client& client, std::FILE* file, const ImportOptions& o
   ImportSummary summary;
   BulkWriter writer(client, options.overwrite ? Mutation::Kind::kPut : Mutation::Kind::kInsert,
                     [&](std::string_view /*key*/, std::uint64_t line_number, const Status& error) {
-                      return HandleLineError(line_number, error, options, summary);
+                      return HandleWriteError(line_number, error, options, summary);
                     });
   Status write_status;
   const Status read_status =
@@ -60,7 +83,8 @@ ImportSummary ImportFile(Client& client, std::FILE* file, const ImportOptions& o
   if (write_status.ok()) write_status = writer.Flush();
   summary.stored_count = writer.stored_count();
   summary.status = write_status.ok() ? read_status : write_status;
-  if (summary.status.ok()) summary.status = MakeConflictStatus(summary.conflict_count);
+  if (writer.may_have_stored()) summary.status = MakePartialWriteStatus(summary.status);
+  if (summary.status.ok()) summary.status = DetermineFinalStatus(summary);
   return summary;
 }
 
@@ -72,6 +96,7 @@ ImportSummary PreviewImport(std::FILE* file, const ImportOptions& options,
         ++summary.stored_count;
         return consume(record);
       });
+  if (summary.status.ok()) summary.status = DetermineFinalStatus(summary);
   return summary;
 }
 

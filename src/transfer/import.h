@@ -15,6 +15,8 @@ struct ImportOptions {
   ImportFormat format = ImportFormat::kJsonLines;
   std::string encoding = "UTF-8";
   ColumnMapping mapping;
+  CsvOptions csv;
+  bool is_pipe = false;       // The input may end early, if the program that writes it fails.
   bool overwrite = false;     // Put instead of insert.
   bool skip_invalid = false;  // Otherwise the first invalid line stops the import.
   // Receives the error, with its line number, of each skipped or conflicting line.

@@ -28,7 +28,8 @@ Result<std::string> GetMember(const JsonObjectParser& object, const std::string&
 
 Result<std::string> GetValue(const JsonObjectParser& object, std::string_view line,
                              const ColumnMapping& mapping) {
-  const bool has_value = object.FindMember("value") || object.FindMember("value_base64");
+  const bool has_value = mapping.key_column != "value" && mapping.key_column != "value_base64" &&
+                         (object.FindMember("value") || object.FindMember("value_base64"));
   const bool has_other_members = object.GetMemberCount() > (has_value ? 2 : 1);
   if (!mapping.value_column && (mapping.route_column || has_other_members))
     return std::string(line);
@@ -65,15 +66,20 @@ Result<InputRecord> ParseRecord(JsonObjectParser& object, std::string_view line,
 
 class JsonRecordParser final : public RecordParser {
  public:
-  explicit JsonRecordParser(const ColumnMapping& mapping) : mapping_(mapping) {}
+  JsonRecordParser(const LineReader& lines, const ColumnMapping& mapping)
+      : lines_(lines), mapping_(mapping) {}
 
   Status ParseLine(std::uint64_t line_number, std::string_view line,
                    const RecordSink& sink) override {
+    if (Status status = lines_.ValidateLine(line); !status.ok()) {
+      return sink(line_number, MakeError(std::move(status)));
+    }
     const std::string_view text = TrimCell(line);
     return text.empty() ? Status::Ok() : sink(line_number, ParseRecord(object_, text, mapping_));
   }
 
  private:
+  const LineReader& lines_;
   const ColumnMapping& mapping_;
   JsonObjectParser object_;
 };
@@ -82,7 +88,7 @@ class JsonRecordParser final : public RecordParser {
 
 Status ReadJsonRecords(LineReader& lines, const ColumnMapping& mapping, const RecordSink& sink) {
   return ParseLinesInParallel(
-      lines, [&] { return std::make_unique<JsonRecordParser>(mapping); }, sink);
+      lines, [&] { return std::make_unique<JsonRecordParser>(lines, mapping); }, sink);
 }
 
 }  // namespace rpstore

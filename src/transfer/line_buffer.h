@@ -21,6 +21,7 @@ class LineBuffer {
     return std::string_view(text_).substr(offset, line_ends_[index] - offset);
   }
   std::uint64_t GetLineNumber(std::size_t index) const { return first_line_number_ + index; }
+  std::string_view text() const { return text_; }
   std::size_t line_count() const { return line_ends_.size(); }
   std::size_t size_bytes() const { return text_.size(); }
 

@@ -1,6 +1,9 @@
 #include "transfer/line_reader.h"
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
+#include <climits>
 #include <cstring>
 #include <utility>
 
@@ -10,8 +13,8 @@ namespace rpstore {
 namespace {
 
 constexpr std::size_t kChunkBytes = std::size_t{256} << 10;
-constexpr std::size_t kMaxUtf8Expansion = 4;
-constexpr std::string_view kByteOrderMark = "\ufeff";
+// Stands for a code unit that could not be decoded. It never occurs in UTF-8.
+constexpr char kInvalidUnitMarker = '\xff';
 
 // Returns the size of the first line of `text`, or 0 if its end is not certain yet. A null byte
 // must follow `text`.
@@ -23,6 +26,24 @@ std::size_t FindLineEnd(std::string_view text) {
   return end + (rest.starts_with("\r\n") ? 2 : 1);
 }
 
+// Returns the size of a line feed in `encoding`, by which decoding advances past an error.
+std::size_t MeasureCodeUnit(const std::string& encoding) {
+  iconv_t encoder = iconv_open(encoding.c_str(), "UTF-8");
+  if (reinterpret_cast<std::intptr_t>(encoder) == -1) return 1;
+  std::array<char, 32> buffer{};
+  std::size_t free_size = 0;
+  // The first line feed may get a byte order mark.
+  for (char line_feed : {'\n', '\n'}) {
+    char* input = &line_feed;
+    std::size_t input_size = 1;
+    char* output = buffer.data();
+    free_size = buffer.size();
+    iconv(encoder, &input, &input_size, &output, &free_size);
+  }
+  iconv_close(encoder);
+  return std::max<std::size_t>(buffer.size() - free_size, 1);
+}
+
 }  // namespace
 
 Result<LineReader> LineReader::Create(std::FILE* file, const std::string& encoding) {
@@ -31,34 +52,65 @@ Result<LineReader> LineReader::Create(std::FILE* file, const std::string& encodi
     return MakeError(StatusCode::kInvalidArgument,
                      "unknown --encoding \"{}\"; `iconv --list` shows the valid names", encoding);
   }
-  return LineReader(file, encoding, Converter(converter, iconv_close));
+  return LineReader(file, encoding, Converter(converter, iconv_close), MeasureCodeUnit(encoding));
 }
 
 Result<std::string_view> LineReader::ReadLine() {
+  if (Status status = SkipRestOfLine(); !status.ok()) return MakeError(std::move(status));
   while (true) {
     std::string_view line = std::string_view(decoded_).substr(offset_);
     const std::size_t line_size = FindLineEnd(line);
-    if (line_size > 0 || (is_exhausted_ && undecoded_.empty())) {
+    if (line_size > 0 || is_exhausted_) {
       if (line_size > 0) line = line.substr(0, line_size);
-      if (!line.empty()) ++line_number_;
+      if (line.empty()) return line;
+      ++line_number_;
       offset_ += line.size();
+      if (line_size == 0 && !line.ends_with('\r') && requires_final_line_end_ &&
+          read_bytes_ > PIPE_BUF) {
+        return MakeError(StatusCode::kInvalidArgument,
+                         "line {}: the pipe ended without a line end, so this row may be cut off. "
+                         "If it is complete, import the file by its name, or add `| awk 1`",
+                         line_number_);
+      }
       if (line_number_ == 1 && line.starts_with(kByteOrderMark)) {
         line.remove_prefix(kByteOrderMark.size());
       }
       return line;
     }
-    if (is_exhausted_) {
-      return MakeError(StatusCode::kInvalidArgument,
-                       "line {}: the text is not {}; pass the file's --encoding, such as "
-                       "windows-1252 or utf-16, or save a workbook as CSV first",
-                       line_number_ + 1, encoding_);
-    }
     if (line.size() > kMaxImportLineBytes) {
-      return MakeError(StatusCode::kInvalidArgument, "line {}: longer than the limit of {} bytes",
-                       line_number_ + 1, kMaxImportLineBytes);
+      ++line_number_;
+      is_inside_line_ = true;
+      return line;
     }
     if (Status status = DecodeNextChunk(); !status.ok()) return MakeError(std::move(status));
   }
+}
+
+Status LineReader::ValidateLine(std::string_view line) const {
+  if (line.find(kInvalidUnitMarker) != std::string_view::npos) {
+    return MakeStatus(StatusCode::kInvalidArgument,
+                      "the text is not {}; pass the file's --encoding, such as windows-1252 or "
+                      "utf-16, or save a workbook as CSV first",
+                      encoding_);
+  }
+  if (line.size() <= kMaxImportLineBytes) return Status::Ok();
+  return MakeStatus(StatusCode::kInvalidArgument, "longer than the limit of {} bytes",
+                    kMaxImportLineBytes);
+}
+
+Status LineReader::SkipRestOfLine() {
+  while (is_inside_line_) {
+    const std::string_view rest = std::string_view(decoded_).substr(offset_);
+    const std::size_t line_size = FindLineEnd(rest);
+    if (line_size > 0 || is_exhausted_) {
+      offset_ += line_size > 0 ? line_size : rest.size();
+      is_inside_line_ = false;
+    } else {
+      offset_ += rest.size() - (rest.ends_with('\r') ? 1 : 0);
+      RP_RETURN_IF_ERROR(DecodeNextChunk());
+    }
+  }
+  return Status::Ok();
 }
 
 Status LineReader::DecodeNextChunk() {
@@ -74,16 +126,32 @@ Status LineReader::DecodeNextChunk() {
 
   char* input = undecoded_.data();
   std::size_t input_size = undecoded_.size();
-  std::size_t output_size = kMaxUtf8Expansion * input_size;
-  decoded_.resize(decoded_.size() + output_size);
-  char* output = decoded_.data() + decoded_.size() - output_size;
-  const bool has_failed = iconv(converter_.get(), &input, &input_size, &output, &output_size) ==
-                          static_cast<std::size_t>(-1);
-  // EINVAL means that the chunk ends inside a character.
-  is_exhausted_ = read_size == 0 || (has_failed && errno != EINVAL);
-  decoded_.resize(decoded_.size() - output_size);
+  read_bytes_ += read_size;
+  is_exhausted_ = read_size == 0;
+  while (input_size > 0) {
+    const int error = Convert(&input, &input_size);
+    if (error == EINVAL && !is_exhausted_) break;  // The chunk ends inside a character.
+    if (error == 0 || error == E2BIG) continue;
+    decoded_ += kInvalidUnitMarker;
+    const std::size_t skipped_size = std::min(code_unit_bytes_, input_size);
+    input += skipped_size;
+    input_size -= skipped_size;
+  }
+  // A converter may hold back a letter until it knows that no combining mark follows.
+  if (is_exhausted_) Convert(nullptr, nullptr);
   undecoded_.erase(0, undecoded_.size() - input_size);
   return Status::Ok();
+}
+
+int LineReader::Convert(char** input, std::size_t* input_size) {
+  std::array<char, kChunkBytes / 4> buffer;
+  char* output = buffer.data();
+  std::size_t free_size = buffer.size();
+  const bool has_failed = iconv(converter_.get(), input, input_size, &output, &free_size) ==
+                          static_cast<std::size_t>(-1);
+  const int error = has_failed ? errno : 0;
+  decoded_.append(buffer.data(), buffer.size() - free_size);
+  return error;
 }
 
 }  // namespace rpstore

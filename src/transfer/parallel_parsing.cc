@@ -97,13 +97,15 @@ Status ParseLinesInParallel(LineReader& lines,
   std::unique_ptr<RecordParser> parser = create_parser();
   Result<bool> has_more = true;
   do {
-    while (has_more.value_or(false) && chunks.size() < kMaxPendingChunks) {
+    // A line that is too long may never end, so it is reported before the rest is read.
+    while (has_more.value_or(false) &&
+           chunks.size() < (lines.is_inside_line() ? 1 : kMaxPendingChunks)) {
       has_more = chunks.emplace_back(create_parser()).ReadLines(lines);
       chunks.back().StartParsing(pool);
     }
     RP_RETURN_IF_ERROR(chunks.front().DeliverRecords(parser, sink));
     chunks.pop_front();
-  } while (!chunks.empty());
+  } while (!chunks.empty() || has_more.value_or(false));
   if (!has_more) return has_more.error();
   return parser->HasOpenRecord() ? parser->ReportOpenRecord(sink) : Status::Ok();
 }

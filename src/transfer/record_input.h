@@ -26,6 +26,19 @@ struct ColumnMapping {
   Status Validate() const;
 };
 
+// What to do with a CSV cell that EscapeFormulas may have produced.
+enum class FormulaEscapes : std::uint8_t { kRefuse, kKeep, kRemove };
+
+// Resolves what a CSV file leaves ambiguous.
+struct CsvOptions {
+  // Accepts a quoted cell whose lines would also be rows if its two quotes were stray.
+  bool accepts_multiline_cells = false;
+  FormulaEscapes formula_escapes = FormulaEscapes::kRefuse;
+};
+
+// Marks the error of a line that has two valid readings, so that skipping it would be a guess.
+inline constexpr std::errc kAmbiguousInputCause = std::errc::bad_message;
+
 struct InputRecord {
   std::string key;
   std::string value;
@@ -40,7 +53,8 @@ using RecordSink = std::function<Status(std::uint64_t line_number, Result<InputR
 
 // These return the error of `sink`, or kInvalidArgument if the rest of the input is unreadable.
 // The lines above a CSV header do not reach `sink`.
-Status ReadCsvRecords(LineReader& lines, const ColumnMapping& mapping, const RecordSink& sink,
+Status ReadCsvRecords(LineReader& lines, const ColumnMapping& mapping, const CsvOptions& options,
+                      const RecordSink& sink,
                       const std::function<void(std::uint64_t line_number)>& on_header);
 Status ReadJsonRecords(LineReader& lines, const ColumnMapping& mapping, const RecordSink& sink);
 

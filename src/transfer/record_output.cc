@@ -11,6 +11,8 @@
 #include <iterator>
 
 #include "protocol/json_bytes.h"
+#include "transfer/formula_escape.h"
+#include "transfer/line_reader.h"
 
 namespace rpstore {
 namespace {
@@ -64,22 +66,15 @@ std::string_view EscapeAsciiWords(std::string_view text, char*& cursor) {
   return text;
 }
 
-bool IsSpreadsheetFormula(std::string_view cell) {
-  if (cell.starts_with('\t') || cell.starts_with('\r')) return true;
-  cell.remove_prefix(std::min(cell.find_first_not_of(" \n"), cell.size()));
-  if (cell.starts_with('+') || cell.starts_with('-')) {
-    return cell.find_first_not_of("0123456789.", 1) != std::string_view::npos;
-  }
-  return cell.starts_with('=') || cell.starts_with('@');
-}
-
 void AppendCsvCell(std::string_view cell, std::string& output) {
+  const std::optional<std::string> escaped = EscapeFormulas(cell);
+  if (escaped) cell = *escaped;
   // Semicolons and tabs are delimiters in some locales.
-  const bool needs_quotes = std::any_of(cell.begin(), cell.end(), [](char byte) {
-    return byte == '"' || byte == ',' || byte == ';' || static_cast<unsigned char>(byte) < ' ';
-  });
+  const bool needs_quotes =
+      cell.starts_with(kByteOrderMark) || std::any_of(cell.begin(), cell.end(), [](char byte) {
+        return byte == '"' || byte == ',' || byte == ';' || static_cast<unsigned char>(byte) < ' ';
+      });
   if (needs_quotes) output += '"';
-  if (IsSpreadsheetFormula(cell)) output += '\'';
   const std::size_t old_size = output.size();
   output.resize(old_size + 2 * cell.size(), '"');
   char* cursor = output.data() + old_size;

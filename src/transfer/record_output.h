@@ -15,8 +15,7 @@ void AppendJsonMember(std::string_view name, std::string_view bytes, std::string
 // Appends an object with the members for the key and the value, and no line break. Lossless.
 void AppendJsonRecord(const Record& record, std::string& output);
 
-// Appends the key and the value as one RFC 4180 row. A cell that a spreadsheet would evaluate as a
-// formula gets a leading apostrophe.
+// Appends the key and the value as one RFC 4180 row. Each cell passes through EscapeFormulas.
 void AppendCsvRow(const Record& record, std::string& output);
 void AppendCsvCells(std::span<const std::string_view> cells, std::string& output);
 // Appends a JSON array of strings. A cell that is not UTF-8 appears as by AppendPrintable.

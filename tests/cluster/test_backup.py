@@ -1,10 +1,13 @@
 """The backup and restore commands, against real nodes."""
 
+import os
+import re
+import subprocess
 import time
 from collections.abc import Callable
 from pathlib import Path
 
-from harness import Cluster, wait_until
+from harness import Cluster, get_binary_path, wait_until
 from record_files import Records, import_records, make_records, scan_records
 
 
@@ -15,6 +18,10 @@ def create_backup(cluster: Cluster, directory: Path) -> tuple[Records, list[Path
     parts = sorted(directory.glob("*.rpbackup"))
     assert len(parts) > 5
     return records, parts
+
+
+def has_socket(process_id: int) -> bool:
+    return any(path.is_socket() for path in Path(f"/proc/{process_id}/fd").iterdir())
 
 
 def test_backup_under_load_restores_into_a_larger_cluster(start_cluster: Callable[..., Cluster],
@@ -48,6 +55,61 @@ def test_interrupted_backup_and_restore_resume(cluster: Cluster, tmp_path: Path)
     assert 0 < len(restored) < len(records) and restored == records[-len(restored):]
     cluster.run_command("restore", directory)
     assert scan_records(cluster) == records
+
+
+def test_backup_of_another_cluster_is_not_resumed(cluster: Cluster, shared_cluster: Cluster,
+                                                  tmp_path: Path) -> None:
+    directory = tmp_path / "backup"
+    _, parts = create_backup(cluster, directory)
+    parts.pop().unlink()
+    result = shared_cluster.run_command("backup", directory, check=False)
+    assert result.returncode == 2 and cluster.get_status()["cluster_id"] in result.stderr
+    assert sorted(directory.glob("*.rpbackup")) == parts
+
+
+def test_part_size_beyond_the_limit_is_refused(shared_cluster: Cluster, tmp_path: Path) -> None:
+    result = shared_cluster.run_command("backup", tmp_path / "backup", "--part-size", "4GiB",
+                                        check=False)
+    assert result.returncode == 2 and "1GiB" in result.stderr
+
+
+def test_backup_is_read_without_write_access(shared_cluster: Cluster, tmp_path: Path) -> None:
+    _, parts = create_backup(shared_cluster, tmp_path / "backup")
+    for part in parts:
+        part.chmod(0o400)
+    wrapper = ["setpriv", "--bounding-set=-dac_override"] if os.geteuid() == 0 else []
+    subprocess.run([*wrapper, get_binary_path(), "restore", tmp_path / "backup", "--verify-only"],
+                   check=True, timeout=60)
+
+
+def test_restore_names_a_wrong_cluster_id(shared_cluster: Cluster, tmp_path: Path) -> None:
+    import_records(shared_cluster, make_records("A/2027-01-08T06:00:00.000000Z/", 10))
+    shared_cluster.run_command("backup", tmp_path / "backup")
+    result = shared_cluster.run_command("restore", tmp_path / "backup", "--cluster-id", "1" * 16,
+                                        check=False)
+    assert (result.returncode, result.stdout) == (2, "") and "1" * 16 in result.stderr
+
+
+def test_resumed_restore_reports_an_earlier_conflict(cluster: Cluster, tmp_path: Path) -> None:
+    records, parts = create_backup(cluster, tmp_path / "backup")
+    cluster.run_command("put", records[1000]["key"], "newer")
+    # The last part passes the verification, and is absent when its turn comes.
+    content = parts[-1].read_bytes()
+    for node in cluster.nodes:
+        node.pause()
+    with subprocess.Popen(cluster.make_client_command(["restore", tmp_path / "backup"]),
+                          stderr=subprocess.PIPE, text=True) as restore:
+        wait_until(lambda: has_socket(restore.pid), "the restore has verified the backup")
+        parts[-1].unlink()
+        for node in cluster.nodes:
+            node.resume()
+        errors = restore.communicate(timeout=120)[1]
+    advice = re.search(r"--from-part (\d+)", errors)
+    assert restore.returncode != 0 and advice and "1 of the keys" in errors
+    parts[-1].write_bytes(content)
+    result = cluster.run_command("restore", tmp_path / "backup", "--from-part", advice[1],
+                                 check=False)
+    assert (advice[1], result.returncode) == ("1", 1)
 
 
 def test_damaged_backup_restores_nothing(cluster: Cluster, tmp_path: Path) -> None:

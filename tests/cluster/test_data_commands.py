@@ -116,6 +116,14 @@ def test_invalid_line_stops_the_import_after_the_earlier_lines(shared_cluster: C
     assert scan_records(shared_cluster, "--prefix", "invalid/") == records
 
 
+def test_skip_invalid_does_not_skip_a_wrong_cluster(shared_cluster: Cluster) -> None:
+    result = shared_cluster.run_command(
+        "import", "-", "--skip-invalid", "--cluster-id", "1" * 16,
+        input_text=format_json_lines(make_records("foreign/", 3)), check=False)
+    assert (result.returncode, result.stdout) == (2, "")
+    assert "1" * 16 in result.stderr and "skipped" not in result.stderr
+
+
 def test_import_overwrites_only_on_request(shared_cluster: Cluster) -> None:
     records = make_records("conflict/", 3)
     shared_cluster.run_command("put", records[1]["key"], "old")

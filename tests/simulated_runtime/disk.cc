@@ -181,7 +181,7 @@ Result<std::shared_ptr<SimulatedInode>> SimulatedDisk::OpenFile(const std::strin
     return entry->second;
   }
   const std::string directory = GetParentDirectory(path);
-  if (mode == OpenMode::kExisting || !IsDirectory(directory)) {
+  if (mode != OpenMode::kCreateOrTruncate || !IsDirectory(directory)) {
     return MakeError(MakeNotFoundStatus(path));
   }
   auto inode = std::make_shared<SimulatedInode>();

@@ -116,7 +116,7 @@ class SimulatedFileSystem final : public FileSystem {
       RP_RETURN_IF_ERROR(disk_.DrawError(FileOperation::kOpen, path));
       return open_file();
     };
-    Status status = mode == OpenMode::kExisting
+    Status status = mode != OpenMode::kCreateOrTruncate
                         ? open_existing_file()
                         : ModifyDisk(process_, FileOperation::kOpen, path, open_file);
     if (!status.ok()) return MakeError(std::move(status));

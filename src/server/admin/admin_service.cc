@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "runtime/audit_log.h"
 #include "server/admin/commands.h"
+#include "server/survey/cluster_survey.h"
 #include "server/survey/node_report.h"
 
 namespace rpstore {
@@ -63,7 +64,8 @@ class CommandDispatcher final : public AdminService {
     if (!incoming.ParseBody(request))
       return {StatusCode::kInvalidArgument, "malformed AdminRequest"};
     if (request.command() == "ping") {  // A client selects a responsive node with it.
-      SendResult(incoming.reply_token, "{}");
+      SendResult(incoming.reply_token, fmt::format(R"({{"cluster_id":"{}"}})",
+                                                   FormatHexId(context_.membership.cluster_id())));
       return Status::Ok();
     }
     const auto* command = std::find_if(kCommands.begin(), kCommands.end(), [&](const auto& entry) {

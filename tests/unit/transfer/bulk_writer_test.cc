@@ -12,6 +12,7 @@
 #include "protocol/transport.h"
 #include "runtime/event_loop.h"
 #include "support/local_resources.h"
+#include "transfer/import.h"
 
 namespace rpstore {
 namespace {
@@ -119,6 +120,68 @@ TEST(BulkWriterTest, BatchIsRetriedAfterRoundsThatStoreNothing) {
   EXPECT_TRUE(writer.Flush().ok());
   EXPECT_EQ(node.Stop().size(), 2);
   EXPECT_EQ(writer.stored_count(), 2);
+}
+
+// Answers each write with the next of `codes`, and then with the last.
+class ScriptedNode {
+ public:
+  explicit ScriptedNode(std::vector<StatusCode> codes) : codes_(std::move(codes)) {
+    RP_CHECK(transport_->Listen(address_).ok());
+    transport_->SetHandler(MessageType::kWrite,
+                           [this](const Incoming& incoming) { HandleWrite(incoming); });
+    thread_ = std::thread([this] { loop_->Run(); });
+  }
+  ~ScriptedNode() {
+    loop_->Stop();
+    thread_.join();
+  }
+
+  ImportSummary ImportText(std::string text) const {
+    const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(
+        fmemopen(text.data(), text.size(), "r"), std::fclose);
+    const auto client =
+        Client::Open({.seeds = {address_}, .timeout = std::chrono::minutes(1)}).value();
+    return ImportFile(*client, file.get(), {.format = ImportFormat::kCsv, .skip_invalid = true});
+  }
+
+ private:
+  void HandleWrite(const Incoming& incoming) {
+    wire::WriteRequest request;
+    RP_CHECK(incoming.ParseBody(request));
+    wire::WriteReply reply;
+    for (int index = 0; index < request.mutations_size(); ++index) {
+      const StatusCode code = codes_[std::min(write_count_++, codes_.size() - 1)];
+      reply.add_codes(ToInteger(code));
+      if (code == StatusCode::kInvalidArgument) reply.set_has_expired_keys(true);
+    }
+    transport_->Reply(incoming.reply_token, reply, {});
+  }
+
+  const std::vector<StatusCode> codes_;
+  std::size_t write_count_ = 0;
+  const std::string address_ = PickFreeAddress();
+  const std::unique_ptr<EventLoop> loop_ = EventLoop::Create({}).value();
+  const std::unique_ptr<Transport> transport_ = Transport::Create(*loop_, {.self = NodeId{1}});
+  std::thread thread_;
+};
+
+TEST(BulkWriterTest, ExpiredKeyIsSkippedAfterAnUnansweredAttempt) {
+  const ScriptedNode node(
+      {StatusCode::kOk, StatusCode::kOutcomeUnknown, StatusCode::kInvalidArgument});
+  const ImportSummary summary = node.ImportText("key,value\na,1\nb,2\n");
+  EXPECT_TRUE(summary.status.ok()) << summary.status.ToString();
+  EXPECT_EQ(summary.skipped_count, 1);
+}
+
+TEST(BulkWriterTest, ImportIsARefusalOnlyIfNothingIsStored) {
+  const std::string text = "key,value\na,1\nb,2\n";
+  EXPECT_EQ(ScriptedNode({StatusCode::kDiskFull}).ImportText(text).status.code(),
+            StatusCode::kDiskFull);
+  const ImportSummary summary =
+      ScriptedNode({StatusCode::kDiskFull, StatusCode::kOk}).ImportText(text);
+  EXPECT_EQ(summary.status.code(), StatusCode::kOutcomeUnknown);
+  EXPECT_NE(summary.status.message().find("disk_full: line 2"), std::string::npos);
+  EXPECT_EQ(summary.stored_count, 1);
 }
 
 }  // namespace

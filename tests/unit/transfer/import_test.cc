@@ -7,6 +7,7 @@
 #include <random>
 #include <set>
 
+#include "support/known_bug.h"
 #include "transfer/record_output.h"
 
 namespace rpstore {
@@ -166,6 +167,137 @@ TEST(CsvImportTest, EncodingIsConverted) {
       ElementsAre(Pair("a", "€")));
 }
 
+TEST(CsvImportTest, LastLetterIsNotHeldBackByTheConverter) {
+  EXPECT_THAT(
+      PreviewText("key,value\na,Ha Noi", {.format = ImportFormat::kCsv, .encoding = "windows-1258"})
+          .records,
+      ElementsAre(Pair("a", "Ha Noi")));
+}
+
+TEST(CsvImportTest, ConcatenatedFilesMayEachHaveAByteOrderMark) {
+  const Preview preview = PreviewText(
+      "\ufeff\"key\",\"value\"\na,1\n\ufeff\"key\",\"value\"\n\ufeff"
+      "b,\"\n\ufeff\"\n",
+      kCsv);
+  EXPECT_EQ(preview.error, "");
+  EXPECT_THAT(preview.records, ElementsAre(Pair("a", "1"), Pair("b", "\n\ufeff")));
+}
+
+TEST(CsvImportTest, DifferentHeaderIsNoRecord) {
+  EXPECT_THAT(PreviewText("key,value\na,1\nKey,Value\n", kCsv).error, HasSubstr("line 3: "));
+  const Preview preview = PreviewText("key,value\na,1\nvalue,key\n2,b\n",
+                                      {.format = ImportFormat::kCsv, .skip_invalid = true});
+  EXPECT_THAT(preview.error, HasSubstr("line 3: the row is a header"));
+  EXPECT_THAT(preview.records, ElementsAre(Pair("a", "1")));
+}
+
+TEST(CsvImportTest, SkipInvalidSkipsUndecodableAndOverlongRows) {
+  std::vector<std::string> reports;
+  ImportOptions options{.format = ImportFormat::kCsv, .skip_invalid = true};
+  options.report_line = [&](const Status& error) { reports.push_back(error.message()); };
+  const Preview preview = PreviewText("key,value\na,1\nb,M\xfcller\nc,\"\n\xe2\nx\"\nd," +
+                                          std::string(20 << 20, 'v') + "\r\ne,5\nf,\xe2\x82",
+                                      options);
+  EXPECT_EQ(preview.error, "");
+  EXPECT_THAT(preview.records, ElementsAre(Pair("a", "1"), Pair("e", "5")));
+  EXPECT_THAT(reports,
+              ElementsAre(HasSubstr("line 3: the text is not UTF-8"), HasSubstr("line 4: "),
+                          HasSubstr("line 7: longer"), HasSubstr("line 9: ")));
+}
+
+TEST(CsvImportTest, DecodingResumesAtTheNextCodeUnit) {
+  const std::u16string text = u"key,value\na,\xd800\nb,2\n";
+  EXPECT_THAT(
+      PreviewText({reinterpret_cast<const char*>(text.data()), 2 * text.size()},
+                  {.format = ImportFormat::kCsv, .encoding = "utf-16", .skip_invalid = true})
+          .records,
+      ElementsAre(Pair("b", "2")));
+}
+
+TEST(CsvImportTest, EndlessLineIsRefused) {
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen("/dev/zero", "r"),
+                                                             std::fclose);
+  EXPECT_THAT(PreviewImport(file.get(), kJsonLines, {}).status.message(),
+              HasSubstr("line 1: longer"));
+}
+
+TEST(CsvImportTest, SkippingEveryRecordIsAnError) {
+  EXPECT_THAT(PreviewText("key,value\na,1\n", {.skip_invalid = true}).error,
+              HasSubstr("every record"));
+}
+
+TEST(CsvImportTest, CellThatMayEncloseRowsStopsTheImport) {
+  ImportOptions options{.format = ImportFormat::kCsv, .skip_invalid = true};
+  for (const char* rows : {"b,Oslo,\"fragile\nc,Oslo,12\"\n",
+                           "b,\"Oslo, N\",\"fragile, big\r\nc,Oslo,ok\r\n\r\nd,Oslo,12\"\r\n",
+                           "b,\"Oslo,ok\nc,Oslo,ok\nd,Oslo,12\"\n"}) {
+    const std::string text = "key,depot,note\na,Oslo,\"two,\nlines\"\n"s + rows;
+    const Preview preview = PreviewText(text, options);
+    EXPECT_THAT(preview.error, testing::StartsWith("line 4: a quoted cell encloses")) << rows;
+    EXPECT_THAT(preview.records, ElementsAre(testing::Key("a")));
+  }
+  options.csv.accepts_multiline_cells = true;
+  EXPECT_THAT(PreviewText("key,value\na,\"Street 1\nOslo, Norway\"\n", options).records,
+              ElementsAre(Pair("a", "Street 1\nOslo, Norway")));
+}
+
+TEST(CsvImportTest, KeyColumnNamedValueDropsNoOtherColumn) {
+  ImportOptions options{.format = ImportFormat::kCsv, .mapping = {.key_column = "value"}};
+  const std::string object = R"({"value":"a","note":"x"})";
+  EXPECT_THAT(PreviewText("value,note\na,x\n", options).records, ElementsAre(Pair("a", object)));
+  options.format = ImportFormat::kJsonLines;
+  EXPECT_THAT(PreviewText(object, options).records, ElementsAre(Pair("a", object)));
+}
+
+// Returns a table of more than PIPE_BUF bytes that ends in `last_row`.
+std::string MakeLongTable(const std::string& last_row) {
+  return "key,value\na," + std::string(5000, 'v') + "\n" + last_row;
+}
+
+TEST(CsvImportTest, PipeThatEndsInsideARowStoresNoPartOfIt) {
+  const ImportOptions options{.format = ImportFormat::kCsv, .is_pipe = true, .skip_invalid = true};
+  const Preview preview = PreviewText(MakeLongTable("b,125"), options);
+  EXPECT_THAT(preview.error, testing::StartsWith("line 3: the pipe ended"));
+  EXPECT_THAT(preview.records, ElementsAre(testing::Key("a")));
+  EXPECT_EQ(PreviewText(MakeLongTable("b,12500\r"), options).records.size(), 2);
+  EXPECT_EQ(PreviewText("key,value\na,1", options).records.size(), 1);
+}
+
+TEST(CsvImportTest, FileThatIsCutInsideARowStoresNoPartOfIt) {
+  std::string text = MakeLongTable("b,12500\n");
+  text.resize(text.size() - 3);
+  const Preview preview = PreviewText(text, kCsv);
+  ASSERT_FALSE(preview.records.empty());
+  EXPECT_KNOWN_BUG("truncated-pipe", preview.records.back().second != "125");
+}
+
+TEST(CsvImportTest, EscapedFormulaIsAmbiguousWithoutAnOption) {
+  const std::string text = "key,value\na,'quoted'\nb,'=1+1\n";
+  ImportOptions options{.format = ImportFormat::kCsv, .skip_invalid = true};
+  EXPECT_THAT(PreviewText(text, options).error, testing::StartsWith("line 3: column 2 has a '"));
+  options.csv.formula_escapes = FormulaEscapes::kKeep;
+  EXPECT_THAT(PreviewText(text, options).records,
+              ElementsAre(Pair("a", "'quoted'"), Pair("b", "'=1+1")));
+}
+
+TEST(CsvImportTest, ExportImportsExactlyWithoutItsFormulaEscapes) {
+  const std::vector<std::string> tokens = {"'", "=", "+",  "-",  "@",  "1",  "a",     " ",
+                                           ";", ",", "\"", "\t", "\r", "\n", "\ufeff"};
+  std::mt19937_64 random(1);
+  std::vector<std::pair<std::string, std::string>> expected(20'000);
+  std::string text = "key,value\n";
+  for (auto& [key, value] : expected) {
+    for (std::size_t count = random() % 8; count > 0; --count)
+      value += tokens[random() % tokens.size()];
+    key = value + "k";
+    AppendCsvRow({key, value}, text);
+  }
+  const Preview preview =
+      PreviewText(text, {.format = ImportFormat::kCsv, .csv = {true, FormulaEscapes::kRemove}});
+  EXPECT_EQ(preview.error, "");
+  EXPECT_TRUE(preview.records == expected);
+}
+
 TEST(CsvImportTest, CharactersAndLineEndsMayStraddleReadChunks) {
   std::string text = "key,value\r\n";
   for (int row = 0; row < 300'000; ++row) text += "a,€\r\n";
@@ -268,7 +400,13 @@ TEST(RecordOutputTest, CsvCellsCannotBecomeFormulas) {
   AppendCsvRow({"=1+1", "-5.5"}, text);
   AppendCsvRow({"-1+A1", "@SUM(\"a\",1)"}, text);
   AppendCsvRow({"a;=1", ""}, text);
-  EXPECT_EQ(text, "'=1+1,-5.5\n'-1+A1,\"'@SUM(\"\"a\"\",1)\"\n\"a;=1\",\n");
+  EXPECT_EQ(text, "'=1+1,-5.5\n'-1+A1,\"'@SUM(\"\"a\"\",1)\"\n\"a;'=1\",\n");
+}
+
+TEST(RecordOutputTest, CsvCellsHaveNoFormulaForAReaderWithAnotherDelimiter) {
+  std::string text;
+  AppendCsvRow({"a;b;-5", "a;=1;\"=2\n@b\t +c"}, text);
+  EXPECT_EQ(text, "\"a;b;-5\",\"a;'=1;'\"\"=2\n'@b\t' +c\"\n");
 }
 
 TEST(RecordOutputTest, TerminalOutputHasNoControlCharacters) {

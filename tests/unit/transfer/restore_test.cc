@@ -21,5 +21,20 @@ TEST(RestoreTest, FailsIfRetentionKeepsASkippedRecord) {
             StatusCode::kUnavailable);
 }
 
+TEST(RestoreTest, ResumedRestoreMayFindOnlyExpiredRecords) {
+  RestoreSummary summary{.expired_count = 1, .latest_expired_time = kNow - hours(2)};
+  EXPECT_EQ(CheckExpiredRecords(summary, hours(1), kNow).code(), StatusCode::kInvalidArgument);
+  summary.is_resumed = true;
+  EXPECT_TRUE(CheckExpiredRecords(summary, hours(1), kNow).ok());
+}
+
+TEST(RestoreTest, ResumesAtTheFirstRecordThatIsNotAccountedFor) {
+  RestoreSummary summary{.first_expired_part = 2, .failed_part = 9};
+  EXPECT_EQ(FindResumePart(summary, /*is_expiry_explained=*/true), 9);
+  EXPECT_EQ(FindResumePart(summary, /*is_expiry_explained=*/false), 2);
+  summary.first_conflict_part = 5;
+  EXPECT_EQ(FindResumePart(summary, /*is_expiry_explained=*/true), 5);
+}
+
 }  // namespace
 }  // namespace rpstore
