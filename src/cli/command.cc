@@ -5,7 +5,6 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
-#include <cmath>
 #include <span>
 #include <system_error>
 
@@ -47,13 +46,9 @@ Result<std::uint64_t> ParseUnsigned(const std::string& text) {
                    text.starts_with('-') ? "negative" : "not a decimal integer below 2^64");
 }
 
-Result<double> ParseFiniteNumber(const std::string& text) {
-  if (double value = 0; absl::SimpleAtod(text, &value) && std::isfinite(value)) return value;
-  return MakeError(StatusCode::kInvalidArgument, "{} is not a finite number", text);
-}
-
 struct OptionAdder {
-  void operator()(std::string* target) const {
+  template <typename T>
+  void operator()(T* target) const {
     app.add_option(name, *target, help)->capture_default_str();
   }
 
@@ -68,12 +63,6 @@ struct OptionAdder {
 
   void operator()(std::optional<std::uint64_t>* target) const {
     AddParsedOption(target, ParseUnsigned)->type_name("UINT");
-  }
-
-  void operator()(double* target) const {
-    AddParsedOption(target, ParseFiniteNumber)
-        ->type_name("FLOAT")
-        ->default_str(fmt::format("{}", *target));
   }
 
   void operator()(std::vector<std::string>* target) const {

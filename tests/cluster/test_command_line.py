@@ -17,7 +17,6 @@ from record_files import format_json_lines, import_records, make_records, scan_r
     (["scan", "--limit", "18446744073709551616"], "--limit"),
     (["scan", "--limit", " -1"], "--limit"),
     (["scan", "--prefix", "--count"], "--prefix has no value"),
-    (["bench", "--insert-rate", "nan"], "finite"),
     (["restore", "", "--verify-only"], "DIR: the value is empty"),
     (["config", "set", "retention", "1h", "--accept-data-loss="], "--accept-data-loss"),
     (["get", "-hello"], "-hello"),
