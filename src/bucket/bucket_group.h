@@ -47,6 +47,8 @@ struct GroupCounters {
 struct RetentionState {
   std::uint64_t setting_version = 0;
   std::uint64_t cutoff_us = 0;  // Codec keys with an earlier time are expired, unless this is 0.
+  std::uint64_t max_jump_cutoff_us = 0;  // Up to this value, the cutoff has no rate limit.
+  std::string setting_text;  // See SettingEntry. Empty if the version was logged before 0.6.0.
 
   Timestamp GetCutoff() const {
     return cutoff_us == 0 ? Timestamp::min() : Timestamp(std::chrono::microseconds(cutoff_us));

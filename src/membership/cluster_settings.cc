@@ -1,11 +1,14 @@
 #include "membership/cluster_settings.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
 #include <span>
 #include <string_view>
+#include <utility>
 
 #include "base/error.h"
 #include "base/ids.h"
@@ -17,6 +20,7 @@ namespace {
 constexpr std::uint64_t kMinBucketCapacityBytes = std::uint64_t{4} << 10;
 constexpr std::uint64_t kMaxBucketCapacityBytes = std::uint64_t{1} << 30;
 constexpr Duration kMinPeriod = std::chrono::seconds(1);
+constexpr std::string_view kReservationSuffix = "/reserved";
 
 // Indexed by enumerator.
 constexpr std::array<std::string_view, 2> kPlacementNames = {"balanced", "scatter"};
@@ -47,6 +51,16 @@ Result<Duration> ParsePeriod(const std::string& text) {
 
 }  // namespace
 
+SettingEntry SettingEntry::Create(std::uint64_t version, const std::string& value,
+                                  WallTime change_time) {
+  return {version, fmt::format("{}\n{}", value,
+                               change_time.time_since_epoch() / std::chrono::milliseconds(1))};
+}
+
+std::string GetReservationName(const std::string& name) {
+  return name + std::string(kReservationSuffix);
+}
+
 Status ClusterSettings::SetValue(const std::string& name, const std::string& value) {
   const auto assign = [&name](auto& field, const auto& parsed) {
     if (!parsed) return parsed.error().AddContext(name);
@@ -73,6 +87,24 @@ Status ClusterSettings::SetValue(const std::string& name, const std::string& val
                     "unknown setting \"{}\"; the settings are addressing, bucket-capacity, "
                     "load-split, placement, replace-after and retention",
                     name);
+}
+
+Status ClusterSettings::ApplyEntry(const std::string& name, SettingEntry entry) {
+  const SettingEntry& stored = entries[name] = std::move(entry);
+  if (name.ends_with(kReservationSuffix)) return Status::Ok();
+  const std::pair<std::string, std::string> fields = absl::StrSplit(stored.text, '\n');
+  RP_RETURN_IF_ERROR(SetValue(name, fields.first));
+  if (name == "retention") {
+    std::uint64_t time_ms = 0;
+    if (!absl::SimpleAtoi(fields.second, &time_ms)) time_ms = stored.version;  // Saved by 0.4.0.
+    retention_change_time = WallTime(std::chrono::milliseconds(time_ms));
+  }
+  return Status::Ok();
+}
+
+SettingEntry ClusterSettings::GetEntry(const std::string& name) const {
+  const auto entry = entries.find(name);
+  return entry == entries.end() ? SettingEntry() : entry->second;
 }
 
 std::uint64_t ClusterSettings::GetConfirmedCutoffUs() const {

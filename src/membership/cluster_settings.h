@@ -27,6 +27,18 @@ enum class LoadSplit : std::uint8_t {
   kMedian,
 };
 
+// One setting as gossip carries and saves it. The highest version wins.
+struct SettingEntry {
+  static SettingEntry Create(std::uint64_t version, const std::string& value, WallTime change_time);
+
+  std::uint64_t version = 0;
+  std::string text;  // The value, a newline, and the wall time of the change in ms.
+};
+using SettingEntries = std::map<std::string, SettingEntry>;  // By name.
+
+// Returns the name of the entry that holds the highest version reserved for the setting `name`.
+std::string GetReservationName(const std::string& name);
+
 struct ClusterSettings {
   std::uint64_t bucket_capacity_bytes = std::uint64_t{32} << 20;
   PlacementPolicy placement = PlacementPolicy::kBalanced;
@@ -34,13 +46,16 @@ struct ClusterSettings {
   LoadSplit load_split = LoadSplit::kTail;
   Duration replace_after = std::chrono::seconds(60);
   std::optional<Duration> retention;
-  // The gossip version of `retention`, and the wall time of the node on which it was set.
-  std::uint64_t retention_version = 0;
   WallTime retention_change_time;
+  SettingEntries entries;  // Of the settings that were ever set, and of their reservations.
 
   // Sets "bucket-capacity", "placement", "addressing", "load-split", "replace-after" or "retention"
   // from its text form, such as "32MiB", "scatter", "index", "tail", "60s" or "none".
   Status SetValue(const std::string& name, const std::string& value);
+  // Records `entry`, and sets the value of `name` from it.
+  Status ApplyEntry(const std::string& name, SettingEntry entry);
+  // Returns version 0 if `name` has no entry.
+  SettingEntry GetEntry(const std::string& name) const;
   std::map<std::string, std::string> ListValues() const;
   // Returns the cutoff that `retention` implied when it was set, or 0 if there is none.
   std::uint64_t GetConfirmedCutoffUs() const;

@@ -1,7 +1,5 @@
 #include "membership/cluster_view.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -24,7 +22,7 @@ enum class EntryKind : char {
   kNodeMode = 'm',      // One byte, then the RecoveryNodes. See SetNodeMode.
   kGroupMembers = 'g',  // Route. The version is the route's, or higher after a withdrawal.
   kGroupLeader = 'l',   // Route. The version is the term.
-  kSetting = 's',       // The text form, a newline, and the wall time of the change in ms.
+  kSetting = 's',       // SettingEntry::text.
   kPageBound = 'p',     // No value.
 };
 
@@ -154,11 +152,13 @@ void ClusterView::AdoptClusterId(ClusterId cluster_id) {
 
 Status ClusterView::SetSetting(const std::string& name, const std::string& value) {
   RP_RETURN_IF_ERROR(ClusterSettings().SetValue(name, value));
-  const std::string key = MakeKey(EntryKind::kSetting, name);
-  // The wall time orders two changes made on different nodes before gossip connects them.
-  const std::uint64_t time_ms = runtime_.GetWallTime().time_since_epoch() / milliseconds(1);
-  MergeEntry(key, {std::max(GetVersion(key) + 1, time_ms), fmt::format("{}\n{}", value, time_ms)});
+  MergeSetting(name, SettingEntry::Create(settings_.GetEntry(name).version + 1, value,
+                                          runtime_.GetWallTime()));
   return Status::Ok();
+}
+
+void ClusterView::MergeSetting(const std::string& name, const SettingEntry& entry) {
+  MergeEntry(MakeKey(EntryKind::kSetting, name), {entry.version, entry.text});
 }
 
 void ClusterView::SetNodeMode(NodeId node, NodeMode mode, const RecoveryNodes& recovery_nodes) {
@@ -312,15 +312,9 @@ void ClusterView::MergeEntry(const std::string& key, const GossipValue& value, N
 }
 
 void ClusterView::ApplySetting(const std::string& name, const GossipValue& value) {
-  const std::pair<std::string, std::string> fields = absl::StrSplit(value.bytes, '\n');
-  if (const Status status = settings_.SetValue(name, fields.first); !status.ok()) {
+  if (const Status status = settings_.ApplyEntry(name, {value.version, value.bytes});
+      !status.ok()) {
     return spdlog::warn("ignored a gossiped setting: {}", status.message());
-  }
-  if (name == "retention") {
-    std::uint64_t time_ms = 0;
-    if (!absl::SimpleAtoi(fields.second, &time_ms)) time_ms = value.version;  // Saved by 0.4.0.
-    settings_.retention_version = value.version;
-    settings_.retention_change_time = WallTime(milliseconds(time_ms));
   }
   on_change_(MembershipChange::kSettings);
 }

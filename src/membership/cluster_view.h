@@ -52,6 +52,7 @@ class ClusterView {
 
   void AdoptClusterId(ClusterId cluster_id);
   Status SetSetting(const std::string& name, const std::string& value);
+  void MergeSetting(const std::string& name, const SettingEntry& entry);
   void SetNodeMode(NodeId node, NodeMode mode, const RecoveryNodes& recovery_nodes = {});
   void SetGroup(const GroupRoute& route);
   void RetireGroup(GroupId group);

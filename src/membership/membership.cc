@@ -85,6 +85,12 @@ class GossipMembership final : public Membership {
     return Status::Ok();
   }
 
+  void MergeSettings(const SettingEntries& entries, Callback<Status> done) override {
+    for (const auto& [name, entry] : entries) view_.MergeSetting(name, entry);
+    gossiper_.SchedulePush();
+    if (done) SaveView(std::move(done));
+  }
+
   void PublishNodeMode(NodeId node, NodeMode mode) override {
     SaveNodeModes({{node, RecoveryNodes()}}, mode, nullptr);
   }

@@ -57,6 +57,7 @@ enum class MessageType : std::uint8_t {
 
   // 96-111: server, administration.
   kNodeReport = 96,
+  kExchangeSettings = 105,
 
   // 112-127: server, requests.
   kRelayWrites = 112,

@@ -23,6 +23,51 @@ class RetentionChangeTest : public testing::Test {
     return client_.Administer("config-set", arguments);
   }
 
+  // Returns a new client whose first command goes to `node`.
+  SimClient& AddClientOf(std::size_t node) {
+    return cluster_.AddClient({.seeds = {cluster_.machine(node).address()}, .timeout = 20s});
+  }
+
+  StatusCode SetSettingAt(std::size_t node, const std::string& name, const std::string& value) {
+    const auto result = AddClientOf(node).Administer("config-set", {{name, value}});
+    return result ? StatusCode::kOk : result.error().code();
+  }
+
+  std::size_t AddDrainedNode() {
+    const std::size_t node = cluster_.AddNode();
+    cluster_.world().RunFor(2s);
+    RP_CHECK(client_.Administer("node-drain", {{"nodes", {cluster_.machine(node).address()}}})
+                 .has_value());
+    cluster_.world().RunFor(5s);
+    return node;
+  }
+
+  // Only the frames between nodes are lost.
+  void CutOffNode(std::size_t node) {
+    for (std::size_t other = 0; other < cluster_.node_count(); ++other) {
+      if (other != node)
+        cluster_.world().network().CutLink(cluster_.machine(node), cluster_.machine(other));
+    }
+  }
+
+  void CutPowerOfAllNodes() {
+    for (std::size_t node = 0; node < cluster_.node_count(); ++node)
+      cluster_.machine(node).CutPower();
+  }
+
+  void FillAllDisks() {
+    for (std::size_t node = 0; node < cluster_.node_count(); ++node)
+      cluster_.machine(node).disk().SetFull(true);
+  }
+
+  void HealAndExpectRetention(std::optional<Duration> expected) {
+    ASSERT_TRUE(cluster_.HealAll().ok());
+    cluster_.world().RunFor(30s);
+    for (const Node* node : cluster_.ListRunningNodes()) {
+      EXPECT_EQ(node->context().membership.settings().retention, expected);
+    }
+  }
+
   // Inserts `count` records, on ten routes.
   void InsertRecords(Duration age, int count) {
     const auto time =
@@ -81,7 +126,111 @@ TEST_F(RetentionChangeTest, ShorterPeriodNeedsConfirmationWhileAGroupIsUnavailab
   const Result<nlohmann::json> refused = SetRetention("1d");
   ASSERT_FALSE(refused);
   EXPECT_THAT(refused.error().message(), HasSubstr("did not answer"));
+  // The stopped members could return behind a partition, and go on with the earlier period.
+  const Result<nlohmann::json> unconfirmed = SetRetention("1y");
+  ASSERT_FALSE(unconfirmed);
+  EXPECT_THAT(unconfirmed.error().ToString(),
+              AllOf(HasSubstr("outcome_unknown"), HasSubstr("groups did not answer")));
+  HealAndExpectRetention(8760h);
   EXPECT_TRUE(SetRetention("1y"));
+}
+
+TEST_F(RetentionChangeTest, NodeThatIsCutOffChangesNoSetting) {
+  CutOffNode(0);
+  cluster_.world().RunFor(5s);
+  EXPECT_EQ(SetSettingAt(0, "retention", "none"), StatusCode::kUnavailable);
+  EXPECT_EQ(SetSettingAt(0, "replace-after", "1h"), StatusCode::kUnavailable);
+  HealAndExpectRetention(720h);
+}
+
+TEST_F(RetentionChangeTest, ShortTimeoutDoesNotSkipTheWaitForTheGroups) {
+  cluster_.world().RunFor(5s);
+  SimClient& client = cluster_.AddClient({.timeout = 3s});
+  ASSERT_TRUE(client.Administer("config-set", {{"retention", "none"}}));
+  InsertRecords(8760h, 10);
+}
+
+TEST_F(RetentionChangeTest, RestartedNodeWithoutReplicasApprovesNoShorterPeriod) {
+  InsertRecords(48h, 20);
+  const std::size_t node = AddDrainedNode();
+  CutPowerOfAllNodes();
+  ASSERT_TRUE(cluster_.StartNode(node).ok());
+  EXPECT_NE(SetSettingAt(node, "retention", "18m"), StatusCode::kOk);
+  HealAndExpectRetention(720h);
+  EXPECT_EQ(CountRecords(), 20);
+}
+
+TEST_F(RetentionChangeTest, NodeThatIsPausedInItsSurveyDropsTheChange) {
+  cluster_.machine(AddDrainedNode()).Pause();  // The survey waits for it.
+  cluster_.world().ScheduleAction(200ms, [this] { cluster_.machine(0).Pause(); });
+  EXPECT_EQ(SetSettingAt(0, "retention", "1d"), StatusCode::kOutcomeUnknown);
+  ASSERT_EQ(SetSettingAt(1, "retention", "2y"), StatusCode::kOk);
+  InsertRecords(48h, 20);
+  HealAndExpectRetention(17520h);
+  EXPECT_EQ(CountRecords(), 20);
+}
+
+// The first change is published on one node only, whose clock is ahead.
+class DelayedRetentionChangeTest : public RetentionChangeTest {
+ protected:
+  void PublishOnlyAtFirstNode(const std::string& value) {
+    cluster_.machine(0).JumpWallClock(1h);
+    const ClusterSettings& settings = cluster_.node(0)->context().membership.settings();
+    cluster_.world().network().SetFrameFilter(
+        [&](SimulatedMachine& from, auto& /*to*/, auto& /*bytes*/) {
+          return FrameFault{.drop = &from == &cluster_.machine(0) && settings.retention != 720h};
+        });
+    ASSERT_EQ(SetSettingAt(0, "retention", value), StatusCode::kOutcomeUnknown);
+    ASSERT_NE(settings.retention, 720h);
+    CutOffNode(0);
+    cluster_.world().network().SetFrameFilter(nullptr);
+  }
+};
+
+TEST_F(DelayedRetentionChangeTest, ShorterPeriodDoesNotOverrideALaterOne) {
+  PublishOnlyAtFirstNode("5h");
+  ASSERT_EQ(SetSettingAt(1, "retention", "400d"), StatusCode::kOk);
+  InsertRecords(48h, 20);
+  HealAndExpectRetention(9600h);
+  EXPECT_EQ(CountRecords(), 20);
+}
+
+TEST_F(DelayedRetentionChangeTest, LongerPeriodDoesNotOverrideALaterOneAfterARestart) {
+  PublishOnlyAtFirstNode("none");
+  for (std::size_t node = 1; node < cluster_.node_count(); ++node) {
+    cluster_.machine(node).Crash();
+    ASSERT_TRUE(cluster_.StartNode(node).ok());
+  }
+  cluster_.world().RunFor(15s);
+  ASSERT_EQ(SetSettingAt(1, "retention", "2h"), StatusCode::kOk);
+  HealAndExpectRetention(2h);
+}
+
+TEST_F(RetentionChangeTest, PeriodThatIsSetOnFullDisksSurvivesARestart) {
+  InsertRecords(48h, 10);
+  FillAllDisks();
+  EXPECT_EQ(SetSettingAt(0, "replace-after", "1h"), StatusCode::kOutcomeUnknown);
+  ASSERT_TRUE(SetRetention("1d", /*accepts_data_loss=*/true));
+  EXPECT_EQ(CountRecords(), 0);
+  ASSERT_TRUE(SetRetention("400d"));
+  CutPowerOfAllNodes();
+  HealAndExpectRetention(9600h);
+}
+
+TEST_F(RetentionChangeTest, SlowClockOfTheContactedNodeHidesNoExpiringRecord) {
+  InsertRecords(48h, 20);
+  cluster_.machine(0).JumpWallClock(-240h);
+  EXPECT_EQ(SetSettingAt(0, "retention", "1d"), StatusCode::kInvalidArgument);
+}
+
+TEST_F(RetentionChangeTest, FastClockOfTheContactedNodeDoesNotLiftTheRateLimit) {
+  cluster_.machine(0).JumpWallClock(24h);
+  ASSERT_EQ(SetSettingAt(0, "retention", "1h"), StatusCode::kOk);
+  InsertRecords(50min, 20);
+  for (std::size_t node = 1; node < cluster_.node_count(); ++node)
+    cluster_.machine(node).JumpWallClock(24h);
+  cluster_.world().RunFor(25s);
+  EXPECT_EQ(CountRecords(), 20);
 }
 
 TEST_F(RetentionChangeTest, TwoClocksThatAreAYearAheadDeleteNothing) {

@@ -14,7 +14,10 @@ wire::ClockReading GroupClock::ReadLocal(const HostContext& host) {
   wire::ClockReading reading;
   reading.set_time_us(host.GetWallTimeUs());
   reading.set_retention_us(ToMicroseconds(settings.retention.value_or(Duration::zero())));
-  reading.set_retention_version(settings.retention_version);
+  SettingEntry entry = settings.GetEntry("retention");
+  reading.set_retention_version(entry.version);
+  reading.set_retention_text(std::move(entry.text));
+  reading.set_confirmed_cutoff_us(settings.GetConfirmedCutoffUs());
   return reading;
 }
 

@@ -15,6 +15,7 @@ class GroupClock {
     wire::ClockReading peer;
 
     std::uint64_t GetEarlierTimeUs() const { return std::min(local.time_us(), peer.time_us()); }
+    std::uint64_t GetLaterTimeUs() const { return std::max(local.time_us(), peer.time_us()); }
   };
 
   explicit GroupClock(LeaderContext& context) : context_(context) {}

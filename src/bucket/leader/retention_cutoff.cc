@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "bucket/state/state_codec.h"
+
 namespace rpstore::bucket {
 namespace {
 
@@ -9,18 +11,37 @@ namespace {
 constexpr Duration kMaxProposalInterval = std::chrono::seconds(10);
 // Relative to the leader's monotonic clock. The excess lets a cutoff catch up after downtime.
 constexpr std::uint64_t kMaxCutoffRate = 2;
+// A longer time between two proposals may be a jump of the monotonic clock.
+constexpr Duration kMaxCreditedInterval = 3 * kMaxProposalInterval;
+constexpr Duration kMaxAgreeingClockOffset = std::chrono::seconds(10);
 
 std::uint64_t SubtractOrZero(std::uint64_t time_us, std::uint64_t period_us) {
   return std::max(time_us, period_us) - period_us;
 }
 
+// The time of a change may come from a clock that was ahead. Two clocks that agree correct it, and
+// the logged result keeps a later clock error from making the cutoff jump.
+std::uint64_t LimitJumpCutoff(std::uint64_t cutoff_us, const GroupClock::Reading& reading) {
+  const std::uint64_t offset_us = reading.GetLaterTimeUs() - reading.GetEarlierTimeUs();
+  if (offset_us > ToMicroseconds(kMaxAgreeingClockOffset)) return cutoff_us;
+  return std::min(cutoff_us,
+                  SubtractOrZero(reading.GetLaterTimeUs(), reading.local.retention_us()));
+}
+
 }  // namespace
 
 void RetentionCutoff::Tick() {
-  const ClusterSettings& settings = context_.host.membership.settings();
-  const bool is_due = settings.retention_version > context_.state.retention.setting_version ||
-                      context_.state.retention.cutoff_us < settings.GetConfirmedCutoffUs() ||
-                      (settings.retention && context_.host.runtime.Now() >= next_proposal_time_);
+  Membership& membership = context_.host.membership;
+  const RetentionState& current = context_.state.retention;
+  const std::uint64_t version = membership.settings().GetEntry("retention").version;
+  if (version < current.setting_version && !current.setting_text.empty()) {
+    context_.host.runtime.HitProbe("bucket.retention_setting_restored");
+    membership.MergeSettings({{"retention", {current.setting_version, current.setting_text}}},
+                             nullptr);
+  }
+  const bool is_due =
+      version > current.setting_version || current.cutoff_us < current.max_jump_cutoff_us ||
+      (membership.settings().retention && context_.host.runtime.Now() >= next_proposal_time_);
   if (context_.state.buckets.size() == 0) {
     base_time_ = context_.host.runtime.Now();
   } else if (is_due) {
@@ -31,24 +52,32 @@ void RetentionCutoff::Tick() {
 void RetentionCutoff::ProposeCutoff(const GroupClock::Reading& reading) {
   const std::uint64_t period_us = reading.local.retention_us();
   if (period_us != reading.peer.retention_us()) return;
-  const ClusterSettings& settings = context_.host.membership.settings();
+  const wire::ClockReading& setting =
+      reading.peer.retention_version() < reading.local.retention_version() ? reading.peer
+                                                                           : reading.local;
   const RetentionState& current = context_.state.retention;
+  if (setting.retention_version() < current.setting_version) return;
   const TimePoint now = context_.host.runtime.Now();
-  const Duration elapsed = now - std::exchange(base_time_, now);
-  RetentionState next{
-      std::min(reading.local.retention_version(), reading.peer.retention_version())};
-  if (settings.retention) {
-    next_proposal_time_ = now + std::min(*settings.retention / 100, kMaxProposalInterval);
-    next.cutoff_us = std::min(SubtractOrZero(reading.GetEarlierTimeUs(), period_us),
-                              std::max(std::min(base_cutoff_us_, current.cutoff_us) +
-                                           kMaxCutoffRate * ToMicroseconds(elapsed),
-                                       settings.GetConfirmedCutoffUs()));
+  const Duration elapsed = std::min(now - std::exchange(base_time_, now), kMaxCreditedInterval);
+  RetentionState next{.setting_version = setting.retention_version(),
+                      .setting_text = setting.retention_text()};
+  if (period_us > 0) {
+    const bool is_new = next.setting_version > current.setting_version;
+    next.max_jump_cutoff_us = LimitJumpCutoff(
+        is_new ? setting.confirmed_cutoff_us() : current.max_jump_cutoff_us, reading);
+    const std::uint64_t target_us = SubtractOrZero(reading.GetEarlierTimeUs(), period_us);
+    next.cutoff_us = std::min(target_us, std::max(std::min(base_cutoff_us_, current.cutoff_us) +
+                                                      kMaxCutoffRate * ToMicroseconds(elapsed),
+                                                  next.max_jump_cutoff_us));
+    // A cutoff that lags is logged at every tick, so that a change of leader loses no credit.
+    const Duration interval = std::chrono::microseconds(period_us) / 100;
+    next_proposal_time_ =
+        next.cutoff_us < target_us ? now : now + std::min(interval, kMaxProposalInterval);
   }
   base_cutoff_us_ = std::max(next.cutoff_us, current.cutoff_us);
   if (!next.Supersedes(current)) return;
   wire::BucketCommand command;
-  command.mutable_retention()->set_setting_version(next.setting_version);
-  command.mutable_retention()->set_cutoff_us(next.cutoff_us);
+  *command.mutable_retention() = EncodeRetention(next);
   // The next cutoff supersedes a failed proposal.
   context_.proposer.Propose(command, [](const Status& /*status*/) {});
 }

@@ -8,6 +8,9 @@ namespace rpstore::bucket {
 // members: one clock that is ahead, or one outdated setting, deletes nothing. Only a change of the
 // setting makes the cutoff jump, so several clocks that are ahead for some time expire records
 // early by at most that time.
+//
+// The setting is logged with the cutoff. The leader publishes it again if gossip has lost it, as
+// after a restart of nodes that could not save it.
 class RetentionCutoff {
  public:
   explicit RetentionCutoff(LeaderContext& context) : context_(context) {}

@@ -25,11 +25,11 @@ void ApplyRetention(ApplyContext& context, const RetentionState& retention) {
 
 void AdoptSourceRetention(ApplyContext& context, const RetentionState& source) {
   // A cutoff advances at a limited rate, so a new group starts at its first source's.
-  const std::uint64_t cutoff_us =
-      IsAnyKeyStored(context.state, KeyRange::All(), SlotMask::All())
-          ? std::min(context.state.retention.cutoff_us, source.cutoff_us)
-          : source.cutoff_us;
-  ApplyRetention(context, {source.setting_version, cutoff_us});
+  RetentionState adopted = source;
+  if (IsAnyKeyStored(context.state, KeyRange::All(), SlotMask::All())) {
+    adopted.cutoff_us = std::min(context.state.retention.cutoff_us, source.cutoff_us);
+  }
+  ApplyRetention(context, adopted);
 }
 
 void EraseExpiredAtSource(GroupState& state, const KeyRegion& region,

@@ -81,11 +81,14 @@ wire::Retention EncodeRetention(const RetentionState& retention) {
   wire::Retention message;
   message.set_setting_version(retention.setting_version);
   message.set_cutoff_us(retention.cutoff_us);
+  message.set_max_jump_cutoff_us(retention.max_jump_cutoff_us);
+  message.set_setting_text(retention.setting_text);
   return message;
 }
 
 RetentionState DecodeRetention(const wire::Retention& message) {
-  return {message.setting_version(), message.cutoff_us()};
+  return {message.setting_version(), message.cutoff_us(), message.max_jump_cutoff_us(),
+          message.setting_text()};
 }
 
 wire::BucketCheckpoint EncodeState(const GroupState& state) {
@@ -101,6 +104,8 @@ wire::BucketCheckpoint EncodeState(const GroupState& state) {
   checkpoint.set_deduplication(state.deduplication.Export({KeyRange::All()}));
   checkpoint.set_retention_cutoff_us(state.retention.cutoff_us);
   checkpoint.set_retention_setting_version(state.retention.setting_version);
+  checkpoint.set_retention_max_jump_cutoff_us(state.retention.max_jump_cutoff_us);
+  checkpoint.set_retention_setting_text(state.retention.setting_text);
   checkpoint.set_has_owned_keys(state.has_owned_keys);
   checkpoint.set_retired(state.retired);
   checkpoint.set_splits(state.counters.splits);
@@ -134,7 +139,9 @@ Result<std::string> DecodeState(const std::string& manifest, GroupState& state) 
   state.recovering = checkpoint.recovering();
   state.recovery_count = checkpoint.recovery_count();
   DecodeHandoffs(checkpoint, state);
-  state.retention = {checkpoint.retention_setting_version(), checkpoint.retention_cutoff_us()};
+  state.retention = {checkpoint.retention_setting_version(), checkpoint.retention_cutoff_us(),
+                     checkpoint.retention_max_jump_cutoff_us(),
+                     checkpoint.retention_setting_text()};
   state.has_owned_keys = checkpoint.has_owned_keys();
   state.retired = checkpoint.retired();
   state.counters = {checkpoint.splits(), checkpoint.merges(), checkpoint.handoffs(),

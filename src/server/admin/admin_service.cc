@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "runtime/audit_log.h"
 #include "server/admin/commands.h"
+#include "server/admin/setting_exchange.h"
 #include "server/survey/cluster_survey.h"
 #include "server/survey/node_report.h"
 
@@ -50,6 +51,7 @@ class CommandDispatcher final : public AdminService {
   CommandDispatcher(NodeContext context, Lifecycle& lifecycle)
       : context_(std::move(context)), lifecycle_(lifecycle) {
     RegisterNodeReportHandler(context_);
+    admin::RegisterSettingExchangeHandler(context_);
     for (const MessageType type : {MessageType::kInspect, MessageType::kAdminister}) {
       context_.transport.SetHandler(type, [this, type](Incoming incoming) {
         const Status status = DispatchRequest(incoming, type == MessageType::kInspect);

@@ -1,11 +1,23 @@
 #include "server/admin/retention_survey.h"
 
 #include <absl/time/time.h>
+#include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
+
+#include "server/admin/survey_completeness.h"
 
 namespace rpstore::admin {
 namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(250);
+// A group whose leader's clock is behind cannot reach the cutoff.
+constexpr Duration kMaxCutoffWait = std::chrono::seconds(5);
+constexpr std::size_t kMaxNamedGroups = 8;
+
+using ReplicaPredicate = std::function<bool(const wire::ReplicaReport&)>;
+using OwnerSurveyCallback = Callback<const ClusterSurvey&, const Status&>;
 
 std::string FormatTime(std::int64_t time_us) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMicros(time_us), absl::UTCTimeZone());
@@ -19,25 +31,86 @@ std::string DescribePeriod(Duration period) {
   return fmt::format("{:g} days", minute_count / (24 * 60));
 }
 
-Status CheckEstimates(const ClusterSurvey& survey, Duration period, std::int64_t cutoff_us,
-                      bool is_shortened) {
+// Passes ok to `done` if every key has an available owner whose report satisfies `predicate`.
+void SurveyOwners(const InvocationPointer& invocation, const wire::NodeReportRequest& request,
+                  const ReplicaPredicate& predicate, OwnerSurveyCallback done,
+                  bool is_repetition = false) {
+  auto check_survey = [=, done = std::move(done)](const ClusterSurvey& survey,
+                                                  const Status& completeness) mutable {
+    ClusterSurvey satisfying = survey;
+    std::vector<std::string> group_ids;
+    for (const auto& [id, group] : survey.groups) {
+      const wire::ReplicaReport& replica = group.GetBestReplica();
+      if (group.IsAvailable() && (replica.bucket_count() == 0 || predicate(replica))) continue;
+      satisfying.groups.erase(id);
+      group_ids.push_back(FormatHexId(id));
+    }
+    if (DoBoundsDigestsCoverKeySpace(satisfying)) return done(survey, Status::Ok());
+    if (const std::size_t count = group_ids.size(); count > 0) {
+      group_ids.resize(std::min(count, kMaxNamedGroups));
+      return done(
+          survey,
+          MakeStatus(StatusCode::kUnavailable, "{} groups did not answer or confirm ({}{})", count,
+                     fmt::join(group_ids, ", "), count > kMaxNamedGroups ? ", ..." : ""));
+    }
+    // A bucket that moved between two nodes' reports is in neither.
+    if (!completeness.ok() || is_repetition) return done(survey, completeness);
+    invocation->ScheduleStep(kPollInterval, [=, done = std::move(done)]() mutable {
+      SurveyOwners(invocation, request, predicate, std::move(done), /*is_repetition=*/true);
+    });
+  };
+  SurveyAndCheckCompleteness(invocation, std::move(check_survey), request);
+}
+
+// `coverage` is the status of SurveyOwners.
+Status CheckEstimates(const ClusterSurvey& survey, const Status& coverage, Duration period,
+                      std::int64_t cutoff_us) {
   std::uint64_t record_count = 0;
-  std::size_t unknown_group_count = 0;
   for (const auto& [id, group] : survey.groups) {
-    const wire::ReplicaReport& replica = group.GetBestReplica();
-    record_count += replica.expiring_record_count();
-    if (is_shortened && !replica.has_expiring_record_count()) ++unknown_group_count;
+    record_count += group.GetBestReplica().expiring_record_count();
   }
-  if (record_count == 0 && unknown_group_count == 0) return Status::Ok();
+  if (record_count == 0 && coverage.ok()) return Status::Ok();
   return MakeStatus(
       StatusCode::kInvalidArgument,
       "a retention of {} would permanently delete about {} records with times before {}{}; nothing "
       "was changed. To delete them, repeat the command with --accept-data-loss",
       DescribePeriod(period), record_count, FormatTime(cutoff_us),
-      unknown_group_count == 0
-          ? ""
-          : fmt::format(", and an unknown number in {} groups that did not answer",
-                        unknown_group_count));
+      coverage.ok() ? "" : ", and an unknown number of others, because " + coverage.message());
+}
+
+// The target of a handoff may have adopted the version without the cutoff.
+bool HaveGroupsReachedCutoff(const ClusterSurvey& survey, const RetentionState& expected) {
+  return std::all_of(survey.groups.begin(), survey.groups.end(), [&](const auto& entry) {
+    const wire::ReplicaReport& replica = entry.second.GetBestReplica();
+    return !entry.second.IsAvailable() || replica.bucket_count() == 0 ||
+           !expected.Supersedes(
+               {replica.retention_setting_version(), replica.retention_cutoff_us()});
+  });
+}
+
+// `logged_time` is when a survey first found the version in all groups.
+void PollRetention(const InvocationPointer& invocation, const RetentionState& expected,
+                   std::optional<TimePoint> logged_time, Callback<Status> done) {
+  const auto has_version = [version = expected.setting_version](const auto& replica) {
+    return replica.retention_setting_version() >= version;
+  };
+  const TimePoint start_time = invocation->context.runtime.Now();
+  SurveyOwners(
+      invocation, {}, has_version,
+      [=, done = std::move(done)](const ClusterSurvey& survey, const Status& coverage) mutable {
+        const TimePoint now = invocation->context.runtime.Now();
+        if (coverage.ok() && !logged_time) logged_time = now;
+        // The time of another survey, and of the one for the reply.
+        const bool is_last = now + kPollInterval + 2 * (now - start_time) >= invocation->deadline;
+        if (logged_time && (is_last || now - *logged_time >= kMaxCutoffWait ||
+                            HaveGroupsReachedCutoff(survey, expected))) {
+          return done(Status::Ok());
+        }
+        if (is_last) return done(coverage.AddContext("some ranges may keep their earlier period"));
+        invocation->ScheduleStep(kPollInterval, [=, done = std::move(done)]() mutable {
+          PollRetention(invocation, expected, logged_time, std::move(done));
+        });
+      });
 }
 
 }  // namespace
@@ -51,31 +124,21 @@ std::string FormatRetentionCutoff(const ClusterSurvey& survey) {
   return cutoff_us == 0 ? "none" : FormatTime(static_cast<std::int64_t>(cutoff_us));
 }
 
-bool IsRetentionApplied(const ClusterSurvey& survey, const ClusterSettings& settings) {
-  // The target of a handoff may have adopted the version without the cutoff.
-  const RetentionState confirmed{settings.retention_version, settings.GetConfirmedCutoffUs()};
-  return std::all_of(survey.groups.begin(), survey.groups.end(), [&](const auto& entry) {
-    const wire::ReplicaReport& replica = entry.second.GetBestReplica();
-    return !entry.second.IsAvailable() || replica.bucket_count() == 0 ||
-           !confirmed.Supersedes(
-               {replica.retention_setting_version(), replica.retention_cutoff_us()});
-  });
-}
-
-void CheckRetentionIsLossless(const NodeContext& context, Duration period, Callback<Status> done) {
-  const std::int64_t cutoff_us =
-      (context.runtime.GetWallTime() - period).time_since_epoch() / std::chrono::microseconds(1);
-  const bool is_shortened =
-      period < context.membership.settings().retention.value_or(Duration::max());
+void CheckRetentionIsLossless(const InvocationPointer& invocation, Duration period, WallTime time,
+                              bool may_shorten, Callback<Status> done) {
+  const std::int64_t cutoff_us = (time - period).time_since_epoch() / std::chrono::microseconds(1);
   wire::NodeReportRequest request;
   request.set_proposed_cutoff_us(cutoff_us);
-  SurveyCluster(
-      context,
-      [period, cutoff_us, is_shortened,
-       done = std::move(done)](const ClusterSurvey& survey) mutable {
-        done(CheckEstimates(survey, period, cutoff_us, is_shortened));
-      },
-      request);
+  SurveyOwners(
+      invocation, request, &wire::ReplicaReport::has_expiring_record_count,
+      [=, done = std::move(done)](const ClusterSurvey& survey, const Status& coverage) mutable {
+        done(CheckEstimates(survey, may_shorten ? coverage : Status::Ok(), period, cutoff_us));
+      });
+}
+
+void WaitUntilRetentionIsLogged(const InvocationPointer& invocation, const RetentionState& expected,
+                                Callback<Status> done) {
+  PollRetention(invocation, expected, std::nullopt, std::move(done));
 }
 
 }  // namespace rpstore::admin

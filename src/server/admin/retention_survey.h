@@ -2,18 +2,22 @@
 
 #include <string>
 
+#include "server/admin/commands.h"
 #include "server/survey/cluster_survey.h"
 
 namespace rpstore::admin {
 
 // Returns the latest cutoff of the groups that own buckets, in RFC 3339 form, or "none".
 std::string FormatRetentionCutoff(const ClusterSurvey& survey);
-// Returns whether each available group with buckets follows the retention of `settings`, or a later
-// one.
-bool IsRetentionApplied(const ClusterSurvey& survey, const ClusterSettings& settings);
 
-// Passes ok to `done` if a retention of `period` would expire no stored record now. Otherwise the
-// error says about how many it would.
-void CheckRetentionIsLossless(const NodeContext& context, Duration period, Callback<Status> done);
+// Passes ok to `done` if a retention of `period` would expire no stored record at `time`. Otherwise
+// the error says about how many it would. With `may_shorten`, every range must answer.
+void CheckRetentionIsLossless(const InvocationPointer& invocation, Duration period, WallTime time,
+                              bool may_shorten, Callback<Status> done);
+
+// Passes ok to `done` once the owners of all keys have logged the version of `expected`, or a later
+// one. They get a few more seconds to reach its cutoff. Fails shortly before the deadline.
+void WaitUntilRetentionIsLogged(const InvocationPointer& invocation, const RetentionState& expected,
+                                Callback<Status> done);
 
 }  // namespace rpstore::admin

@@ -169,6 +169,42 @@ TEST_F(RetentionTest, CutoffAdvancesAtMostTwiceAsFastAsTimeIfAllClocksAreAhead) 
   EXPECT_EQ(VerifyFile(), expected);
 }
 
+TEST_F(RetentionTest, SettingWithAFutureTimeDoesNotLiftTheRateLimit) {
+  const auto jump_clocks = [this](Duration offset) {
+    for (const std::size_t index : ListMembers(kSource))
+      world_.machine(index).JumpWallClock(offset);
+  };
+  jump_clocks(24h);
+  SetSetting("retention", "1h");
+  jump_clocks(-24h);
+  world_.RunFor(15s);
+  const Records expected = InsertRecords(kSource, MakeKey("R1", 50min), 10);
+  jump_clocks(24h);
+  world_.RunFor(25s);
+  EXPECT_EQ(VerifyFile(), expected);
+}
+
+TEST_F(RetentionTest, JumpOfAllMonotonicClocksDoesNotLiftTheRateLimit) {
+  SetSetting("retention", "1h");
+  world_.RunFor(15s);
+  const Records expected = InsertRecords(kSource, MakeKey("R1", 50min), 10);
+  for (const std::size_t index : ListMembers(kSource)) world_.machine(index).JumpClocksForward(24h);
+  world_.RunFor(25s);
+  EXPECT_EQ(VerifyFile(), expected);
+}
+
+TEST_F(RetentionTest, FrequentLeaderChangesDoNotDelayExpiry) {
+  PublishRetention(kSource, "1h");
+  world_.RunFor(3s);
+  InsertRecords(kSource, MakeKey("R1", 59min), 10);
+  for (int count = 0; count < 10; ++count) {
+    world_.RunFor(5s);
+    GetLeaderMachine(kSource).Crash();
+    HealAll();
+  }
+  EXPECT_EQ(VerifyFile(), Records());
+}
+
 TEST_F(RetentionTest, TimeWithoutBucketsDoesNotLetTheCutoffJumpLater) {
   SetSetting("retention", "1h");
   world_.RunFor(300s);

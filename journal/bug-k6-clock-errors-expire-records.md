@@ -1,0 +1,24 @@
+# k6-clock-errors-expire-records: One wrong clock at `config set retention` lifted the rate limit of the cutoff
+
+**Found by** an independent model-run test of the known bugs and leads.
+
+**Symptom.** The node that answered `config set retention 1h` was a day ahead. Later, two clocks were a day ahead for 25 s, and about
+800 of 1,000 current records were erased. A jump of the monotonic clocks did the same.
+
+**Cause.** The cutoff could jump to the time of the change minus the period, at any later moment, and that time came from one clock.
+The rate limit trusted any monotonic interval.
+
+**Fix.**
+
+- The time of a change is the lower median of the answering nodes' clocks. The check for expiring records uses the upper median, since
+  one slow clock used to hide them.
+- A group logs the bound of the jump, and lowers it as soon as two members' clocks agree within 10 s. That also covers `init` and
+  settings of 0.5.0. Allowing the jump only in the first proposal was rejected: one slow member would then leave the cutoff far behind.
+- One proposal is credited with at most 30 s. A lagging cutoff is logged every second, which also fixes `retention-lags-after-leader-change`.
+
+**Not covered.** If most clocks are ahead during the command itself, the cutoff jumps too far, and stays there until the period is set
+again. No node can tell that from a correct time. Lowering the cutoff whenever two clocks disagree with it was rejected: two clocks
+that are a year behind for a moment would suspend expiry for a year, because the cutoff returns at a limited rate.
+
+**Tests.** `RetentionChangeTest.FastClockOfTheContactedNodeDoesNotLiftTheRateLimit` and `SlowClockOfTheContactedNodeHidesNoExpiringRecord`;
+`RetentionTest.SettingWithAFutureTimeDoesNotLiftTheRateLimit` and `JumpOfAllMonotonicClocksDoesNotLiftTheRateLimit`.

@@ -1,0 +1,142 @@
+#include "server/admin/setting_change.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "server/admin/retention_survey.h"
+#include "server/admin/setting_exchange.h"
+
+namespace rpstore::admin {
+namespace {
+
+// Of two retention changes that read the same version, the longer period gets the higher one. That
+// also holds if a restart on full disks has lost a reservation.
+std::uint64_t GetRetentionVersionOffset(std::optional<Duration> period) {
+  return period.value_or(Duration::max()) / std::chrono::seconds(1);
+}
+
+// Owned by its pending step.
+class SettingChange : public std::enable_shared_from_this<SettingChange> {
+ public:
+  SettingChange(InvocationPointer invocation, SettingValues values, bool accepts_data_loss,
+                Callback<Status> done)
+      : invocation_(std::move(invocation)),
+        values_(std::move(values)),
+        accepts_data_loss_(accepts_data_loss),
+        done_(std::move(done)) {
+    for (const auto& [name, value] : values_) RP_CHECK(proposed_.SetValue(name, value).ok());
+  }
+
+  void ReadVersions() {
+    ExchangeSettings(invocation_, {}, SaveRequirement::kUnlessDiskFull,
+                     [self = shared_from_this()](const Result<ExchangeResult>& result) {
+                       if (!result) return self->Refuse(result.error());
+                       self->ChooseVersions(*result);
+                       self->CheckRetention(result->later_time);
+                     });
+  }
+
+ private:
+  const ClusterSettings& GetCurrentSettings() const {
+    return invocation_->context.membership.settings();
+  }
+
+  void Refuse(const Status& status) {
+    done_({status.code(), status.message() + "; nothing was changed"});
+  }
+
+  void ChooseVersions(const ExchangeResult& result) {
+    for (const auto& [name, value] : values_) {
+      std::uint64_t version =
+          std::max(GetCurrentSettings().GetEntry(name).version,
+                   GetCurrentSettings().GetEntry(GetReservationName(name)).version);
+      if (name == "retention") {
+        version = std::max(version, result.logged_retention_version) +
+                  GetRetentionVersionOffset(proposed_.retention);
+      }
+      entries_[name] = SettingEntry::Create(version + 1, value, result.earlier_time);
+    }
+  }
+
+  void CheckRetention(WallTime time) {
+    if (accepts_data_loss_ || !proposed_.retention) return ReserveVersions();
+    const ClusterSettings& current = GetCurrentSettings();
+    // An unfinished change may have reached groups that this node cannot.
+    const bool may_shorten = *proposed_.retention < current.retention.value_or(Duration::max()) ||
+                             current.GetEntry(GetReservationName("retention")).version >
+                                 current.GetEntry("retention").version;
+    CheckRetentionIsLossless(invocation_, *proposed_.retention, time, may_shorten,
+                             [self = shared_from_this()](const Status& status) {
+                               status.ok() ? self->ReserveVersions() : self->done_(status);
+                             });
+  }
+
+  void ReserveVersions() {
+    SettingEntries reservations;
+    for (const auto& [name, entry] : entries_)
+      reservations[GetReservationName(name)] = {entry.version};
+    // A shorter retention is a remedy for full disks.
+    ExchangeSettings(invocation_, reservations, SaveRequirement::kUnlessDiskFull,
+                     [self = shared_from_this()](const Result<ExchangeResult>& result) {
+                       result ? self->PublishEntries() : self->Refuse(result.error());
+                     });
+  }
+
+  void PublishEntries() {
+    if (const Status status = invocation_->BeginMutation(); !status.ok()) return done_(status);
+    invocation_->context.membership.MergeSettings(entries_, nullptr);
+    for (const auto& [name, value] : values_) spdlog::info("an operator set {} to {}", name, value);
+    // The groups' logs make a retention durable.
+    const bool has_retention = values_.contains("retention");
+    ExchangeSettings(
+        invocation_, entries_,
+        has_retention && values_.size() == 1 ? SaveRequirement::kUnlessDiskFull
+                                             : SaveRequirement::kAlways,
+        [self = shared_from_this(), has_retention](const Result<ExchangeResult>& result) {
+          if (!result) return self->Finish(result.error());
+          if (!has_retention) return self->Finish(Status::Ok());
+          self->WaitForGroups();
+        });
+  }
+
+  void WaitForGroups() {
+    const SettingEntry& entry = entries_.at("retention");
+    RP_CHECK(proposed_.ApplyEntry("retention", entry).ok());
+    WaitUntilRetentionIsLogged(
+        invocation_, {entry.version, proposed_.GetConfirmedCutoffUs()},
+        [self = shared_from_this()](const Status& status) { self->Finish(status); });
+  }
+
+  void Finish(const Status& status) {
+    const SettingValues actual = GetCurrentSettings().ListValues();
+    const SettingValues expected = proposed_.ListValues();
+    for (const auto& [name, value] : values_) {
+      if (actual.at(name) == expected.at(name)) continue;
+      return done_(MakeStatus(StatusCode::kOutcomeUnknown, "a concurrent command has set {} to {}",
+                              name, actual.at(name)));
+    }
+    if (status.ok()) return done_(status);
+    done_(MakeStatus(StatusCode::kOutcomeUnknown,
+                     "the change is published but not confirmed, so repeat the command: {}",
+                     status.message()));
+  }
+
+  const InvocationPointer invocation_;
+  const SettingValues values_;
+  const bool accepts_data_loss_;
+  Callback<Status> done_;
+  ClusterSettings proposed_;  // The defaults, with `values_`.
+  SettingEntries entries_;
+};
+
+}  // namespace
+
+void ChangeSettings(const InvocationPointer& invocation, SettingValues values,
+                    bool accepts_data_loss, Callback<Status> done) {
+  std::make_shared<SettingChange>(invocation, std::move(values), accepts_data_loss, std::move(done))
+      ->ReadVersions();
+}
+
+}  // namespace rpstore::admin

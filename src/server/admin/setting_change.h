@@ -1,0 +1,27 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "server/admin/commands.h"
+
+namespace rpstore::admin {
+
+using SettingValues = std::map<std::string, std::string>;
+
+// Changes the valid settings `values`, in these steps:
+//
+// 1. Read the highest versions, and the time, from a majority of the hosts.
+// 2. Unless `accepts_data_loss`, check that a new retention period expires no record.
+// 3. Reserve higher versions on a majority.
+// 4. If the deadline has not passed, publish the values with those versions.
+// 5. Wait until a majority has saved them, and until every range has logged a new retention.
+//
+// A command that starts after this one's deadline reads its reservation, so it takes a higher
+// version, however late step 4 takes effect. No version depends on a clock.
+//
+// `done` gets kOutcomeUnknown for a failure in step 5. After any other error, nothing has changed.
+void ChangeSettings(const InvocationPointer& invocation, SettingValues values,
+                    bool accepts_data_loss, Callback<Status> done);
+
+}  // namespace rpstore::admin
