@@ -9,13 +9,12 @@
 #include "base/error.h"
 #include "group/recovery.h"
 #include "group/replica_slot.h"
+#include "group/tombstone_archive.h"
 
 namespace rpstore {
 namespace replication {
 namespace {
 
-// The oldest tombstone is removed beyond this count.
-constexpr std::size_t kMaxDormantSlots = 1024;
 // Applied entries may occupy up to this much memory beyond twice the size of the WAL.
 constexpr std::uint64_t kLogMemoryReserveBytes = std::uint64_t{32} << 20;
 constexpr Duration kLateTickInterval = raft::kTickPeriod * 3 / 2;
@@ -34,13 +33,16 @@ class RaftGroupHost final : public GroupHost {
   }
 
   Status Start() {
+    RP_RETURN_IF_ERROR(archive_.Load());
     Result<RecoveredGroups> groups = RecoverGroups(context_);
     if (!groups) return groups.error();
     for (auto& [group, stored] : *groups) {
       if (context_.options.is_node_dead && (!stored || !stored->IsTombstone())) {
         context_.unconfirmed_groups.insert(group);
       }
-      ActivateSlot(group).Recover(std::move(stored));
+      ReplicaSlot& slot = slots_.try_emplace(group, context_, group).first->second;
+      slot.Recover(std::move(stored));
+      active_slots_[group] = &slot;
     }
 
     context_.transport.SetHandler(
@@ -82,7 +84,8 @@ class RaftGroupHost final : public GroupHost {
 
   bool HasTombstone(GroupId group) const override {
     const auto found = slots_.find(group);
-    return found != slots_.end() && found->second.HasTombstone();
+    return found != slots_.end() ? found->second.HasTombstone()
+                                 : archive_.FindRemovalPosition(group).has_value();
   }
 
   bool IsReplicaAbsent(GroupId group) const override {
@@ -136,7 +139,12 @@ class RaftGroupHost final : public GroupHost {
 
   ReplicaSlot& ActivateSlot(GroupId group) {
     ReplicaSlot*& slot = active_slots_[group];
-    if (slot == nullptr) slot = &slots_.try_emplace(group, context_, group).first->second;
+    if (slot != nullptr) return *slot;
+    const auto [entry, is_new] = slots_.try_emplace(group, context_, group);
+    slot = &entry->second;
+    if (const auto position = archive_.FindRemovalPosition(group); is_new && position) {
+      slot->Recover(StoredReplica{.removal_position = *position});
+    }
     return *slot;
   }
 
@@ -170,7 +178,9 @@ class RaftGroupHost final : public GroupHost {
           .HandleRaftMessage(sender_, std::move(*message), encoded.apply_lagging());
     }
     for (const wire::GroupControlMessage& message : received_batch_.control_messages()) {
-      const auto found = slots_.find(GroupId{message.group()});
+      const GroupId group{message.group()};
+      if (archive_.FindRemovalPosition(group)) ActivateSlot(group);
+      const auto found = slots_.find(group);
       if (found != slots_.end()) found->second.HandleControlMessage(sender_, message);
     }
   }
@@ -237,15 +247,21 @@ class RaftGroupHost final : public GroupHost {
       if (entry.second->purged()) slots_.erase(entry.first);
       return true;
     });
-    if (slots_.size() - active_slots_.size() <= kMaxDormantSlots) return;
+    if (slots_.size() - active_slots_.size() <= context_.options.limits.max_dormant_slots) return;
     const auto oldest = absl::c_min_element(slots_, [](const auto& left, const auto& right) {
       return std::pair(!left.second.IsDormant(), left.second.tombstone_sequence()) <
              std::pair(!right.second.IsDormant(), right.second.tombstone_sequence());
     });
-    ActivateSlot(oldest->first).Purge();
+    const auto& [group, slot] = *oldest;
+    if (slot.HasTombstone() && archive_.FindRemovalPosition(group) != slot.removal_position()) {
+      return archive_.SaveRemovalPosition(group, slot.removal_position());
+    }
+    context_.runtime.HitProbe("group.slot_purged");
+    ActivateSlot(group).Purge();
   }
 
   HostContext context_;
+  TombstoneArchive archive_{context_};
   std::map<GroupId, ReplicaSlot> slots_;
   // Includes every slot that is not dormant. Entries are removed only at the end of a tick.
   std::map<GroupId, ReplicaSlot*> active_slots_;

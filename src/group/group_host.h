@@ -18,6 +18,9 @@ struct GroupLimits {
   // in memory take up to 1.5 times as much.
   std::uint64_t max_wal_bytes = std::uint64_t{256} << 20;
   std::uint64_t snapshot_bytes_per_second = std::uint64_t{64} << 20;
+  // Beyond this many groups without a replica, the oldest one's directory is removed, and its
+  // tombstone moves to the TombstoneArchive.
+  std::size_t max_dormant_slots = 1024;
 };
 
 struct GroupHostOptions {

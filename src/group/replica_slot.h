@@ -36,6 +36,7 @@ class ReplicaSlot {
   bool IsDormant() const;
   // See GroupHost::ListHeldGroups.
   bool MayStoreRecords() const;
+  LogPosition removal_position() const { return removal_position_; }
   bool HasTombstone() const { return removal_position_ != LogPosition{}; }
   bool IsRetired() const { return removal_position_ == kRetiredPosition; }
   // Orders dormant slots by age. A slot with a damaged checkpoint is the newest.

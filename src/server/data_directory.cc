@@ -24,8 +24,10 @@ Status CheckHasNoNodeData(FileSystem& file_system, const std::string& directory,
   const auto names = file_system.ListDirectory(directory);
   if (!names) return names.error();
   for (const std::string& name : *names) {
-    if (name != "wal" && name != "groups" && !absl::c_linear_search(kStateFileNames, name))
+    if (name != "wal" && name != "groups" && !name.starts_with("thread-") &&
+        !absl::c_linear_search(kStateFileNames, name)) {
       continue;
+    }
     return MakeStatus(StatusCode::kNotFound,
                       "{0}/{2} is missing although {0}/{1} exists; put it back, or move the "
                       "directory away to start as a new node",

@@ -36,7 +36,7 @@ void ToyCluster::StartNode(ToyNode& node) {
   Metrics& metrics = node.machine->Own(std::make_unique<Metrics>());
   Transport& transport = node.machine->Own(Transport::Create(runtime, {.self = node.peer.id}));
   ASSERT_TRUE(transport.Listen(node.peer.address).ok());
-  GroupHostOptions options{node.peer, "/data", "/run", kLimits};
+  GroupHostOptions options{node.peer, "/data", "/run", limits};
   options.inventory = FileInventory::Open(runtime.file_system(), "/data").value();
   options.create_state_machine = [this, &runtime, &node](Replica& replica) {
     return std::make_unique<ToyStateMachine>(runtime, replica, applied_commands, &node.state);

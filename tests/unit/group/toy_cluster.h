@@ -70,6 +70,7 @@ class ToyCluster {
     return future->value();
   }
 
+  GroupLimits limits = kLimits;  // Of the nodes that start later.
   AppliedCommands applied_commands;
   GroupRoute gossiped_route;
   std::array<ToyNode, 6> nodes;
