@@ -59,6 +59,8 @@ class FileSystem {
   // Holds an exclusive lock until the result is destroyed. kUnavailable if it is already held;
   // the call may first block for up to 2 s, for a holder that is exiting.
   virtual Result<std::shared_ptr<File>> LockFile(const std::string& path) = 0;
+  // Like LockFile, for the existing directory `path`. No deletion of a file in it ends the lock.
+  virtual Result<std::shared_ptr<File>> LockDirectory(const std::string& path) = 0;
   // Creates `path` and its missing parents, and syncs the parent of each.
   virtual Status CreateDirectories(const std::string& path) = 0;
   // Returns the entries' names, sorted.

@@ -129,6 +129,19 @@ class PosixMapping final : public MappedFile {
   const std::span<char> bytes_;
 };
 
+Result<std::shared_ptr<File>> OpenAndLock(const std::string& path, int flags) {
+  const auto file = PosixFile::Open(path, flags);
+  // A killed process keeps its locks until the kernel has freed its memory.
+  constexpr int kAttemptCount = 100;
+  constexpr std::chrono::milliseconds kRetryDelay{20};
+  for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
+    if (!file || flock((*file)->descriptor(), LOCK_EX | LOCK_NB) == 0) return file;
+    if (errno != EWOULDBLOCK) return MakeError(MakeErrnoStatus("lock", path));
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+  return MakeError(StatusCode::kUnavailable, "{} is locked by another process", path);
+}
+
 class PosixFileSystem final : public FileSystem {
  public:
   Result<std::shared_ptr<File>> OpenFile(const std::string& path, OpenMode mode) override {
@@ -153,16 +166,11 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<std::shared_ptr<File>> LockFile(const std::string& path) override {
-    const auto file = PosixFile::Open(path, O_RDWR | O_CREAT);
-    // A killed process keeps its locks until the kernel has freed its memory.
-    constexpr int kAttemptCount = 100;
-    constexpr std::chrono::milliseconds kRetryDelay{20};
-    for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
-      if (!file || flock((*file)->descriptor(), LOCK_EX | LOCK_NB) == 0) return file;
-      if (errno != EWOULDBLOCK) return MakeError(MakeErrnoStatus("lock", path));
-      std::this_thread::sleep_for(kRetryDelay);
-    }
-    return MakeError(StatusCode::kUnavailable, "{} is locked by another process", path);
+    return OpenAndLock(path, O_RDWR | O_CREAT);
+  }
+
+  Result<std::shared_ptr<File>> LockDirectory(const std::string& path) override {
+    return OpenAndLock(path, O_RDONLY | O_DIRECTORY);
   }
 
   Status CreateDirectories(const std::string& path) override {

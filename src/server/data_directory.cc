@@ -41,9 +41,12 @@ Status CheckHasNoNodeData(FileSystem& file_system, const std::string& directory,
 Status DataDirectory::Open() {
   FileSystem& file_system = runtime_.file_system();
   RP_RETURN_IF_ERROR(file_system.CreateDirectories(path_));
-  auto lock = file_system.LockFile(path_ + "/lock");
+  auto lock = file_system.LockDirectory(path_).and_then([&](std::shared_ptr<File> directory_lock) {
+    directory_lock_ = std::move(directory_lock);
+    return file_system.LockFile(path_ + "/lock");
+  });
   if (!lock) return lock.error().AddContext("cannot lock the data directory");
-  lock_ = std::move(*lock);
+  file_lock_ = std::move(*lock);
   return LoadOrCreateIdentity();
 }
 
@@ -126,6 +129,10 @@ Status DataDirectory::StartMonitoring() {
   runtime_.HitProbe("server.inventory_rebuilt");
   RP_RETURN_IF_ERROR(inventory_->FinishRebuild());
   return WriteIdentity(kVersionWithInventory);
+}
+
+Status DataDirectory::AddLoopDirectory(const std::string& path) {
+  return inventory_->AddRecovered({path + "/identity"});
 }
 
 void DataDirectory::StartCheck() {

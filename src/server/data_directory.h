@@ -21,6 +21,8 @@ class DataDirectory {
   // Lists the top-level files that the node's layers created, and starts the periodic check.
   // Blocks.
   Status StartMonitoring();
+  // Lists the identity of the initialized data directory `path`, which is inside this one. Blocks.
+  Status AddLoopDirectory(const std::string& path);
 
   NodeId node_id() const { return node_id_; }
   const std::shared_ptr<FileInventory>& inventory() const { return inventory_; }
@@ -36,7 +38,8 @@ class DataDirectory {
   Runtime& runtime_;
   const std::string path_;
   const std::string identity_path_ = path_ + "/identity";
-  std::shared_ptr<File> lock_;
+  std::shared_ptr<File> directory_lock_;
+  std::shared_ptr<File> file_lock_;  // Releases up to 0.5.0 take only this one.
   std::shared_ptr<FileInventory> inventory_;
   NodeId node_id_{};
   std::unique_ptr<Timer> check_timer_;

@@ -87,6 +87,10 @@ class AssembledNode : public Node {
     return Status::Ok();
   }
 
+  Status AddLoopDirectory(const std::string& path) override {
+    return data_directory_.AddLoopDirectory(path);
+  }
+
   const NodeContext& context() const override { return services_->context; }
   Lifecycle& lifecycle() override { return *services_->lifecycle; }
 

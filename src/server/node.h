@@ -37,6 +37,10 @@ class Node {
   static Result<std::unique_ptr<Node>> Start(Runtime& runtime, NodeOptions options);
   virtual ~Node() = default;
 
+  // Makes later starts fail without `path`, the data directory of a further event loop inside this
+  // node's. Call it after that loop's node has started, and before its loop runs. Blocks.
+  virtual Status AddLoopDirectory(const std::string& path) = 0;
+
   virtual const NodeContext& context() const = 0;
   virtual Lifecycle& lifecycle() = 0;
 };

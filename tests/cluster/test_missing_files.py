@@ -1,6 +1,8 @@
 """A node with a missing or unreadable file stops, and loses nothing once the file is back."""
 
 import shutil
+import subprocess
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -40,3 +42,29 @@ def test_node_stops_when_its_data_directory_is_deleted(cluster: Cluster, tmp_pat
     # The rename keeps the node from creating files during the removal.
     shutil.rmtree(node.data_directory.rename(tmp_path / "deleted"))
     assert str(node.data_directory) in node.wait_for_failure().splitlines()[-1]
+
+
+def test_node_does_not_start_without_the_directory_of_a_thread(
+        start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = start_cluster(server_options=["--threads", 2])
+    node = cluster.nodes[0]
+    node.kill()
+    thread_directory = node.data_directory / "thread-1"
+    moved_directory = thread_directory.rename(tmp_path / "moved")
+    node.start()
+    assert f"{thread_directory}/identity is missing" in node.wait_for_failure().splitlines()[-1]
+    assert not thread_directory.exists()
+
+    moved_directory.rename(thread_directory)
+    node.start()
+    cluster.wait_until_healthy()
+
+
+def test_second_process_is_refused_after_the_lock_file_is_deleted(cluster: Cluster) -> None:
+    node = cluster.nodes[0]
+    (node.data_directory / "lock").unlink()
+    command = [*node.command, "--listen", node.address, "--data-dir", node.data_directory,
+               "--runtime-dir", node.runtime_directory]
+    result = subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=60)
+    assert result.returncode != 0
+    assert f"{node.data_directory} is locked by another process" in result.stderr

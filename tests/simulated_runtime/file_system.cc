@@ -145,6 +145,11 @@ class SimulatedFileSystem final : public FileSystem {
     return file;
   }
 
+  // A machine runs one process at a time, so no other process can hold the lock.
+  Result<std::shared_ptr<File>> LockDirectory(const std::string& /*path*/) override {
+    return std::shared_ptr<File>();
+  }
+
   Status CreateDirectories(const std::string& path) override {
     return ModifyDisk(process_, FileOperation::kCreateDirectories, path, [&] {
       disk_.CreateDirectories(NormalizePath(path));

@@ -116,6 +116,7 @@ class ServerProcess {
       if (!node) return node.error();
       const NodeContext& context = nodes_.emplace_back(std::move(*node))->context();
       host = context.membership.self().host;
+      if (index > 0) RP_RETURN_IF_ERROR(nodes_.front()->AddLoopDirectory(context.data_directory));
       StartActivityReports(context);
       ExitIfRemovedAsDead(context);
       context.membership.AddListener(
