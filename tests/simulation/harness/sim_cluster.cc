@@ -51,6 +51,14 @@ NodeOptions SimCluster::MakeNodeOptions(std::size_t node_index) const {
   for (std::size_t seed_index = 0; seed_index < kSeedNodeCount; ++seed_index) {
     options.join_addresses.push_back(FormatNodeName(seed_index) + ":7000");
   }
+  // An operator who has lost every seed names the remaining nodes.
+  if (nodes_.size() > kSeedNodeCount &&
+      std::all_of(nodes_.begin(), nodes_.begin() + kSeedNodeCount,
+                  [](const NodeSlot& slot) { return slot.destroyed; })) {
+    for (const NodeSlot& slot : nodes_) {
+      if (!slot.destroyed) options.join_addresses.push_back(slot.machine->address());
+    }
+  }
   if (options_.zone_count > 0)
     options.zone = fmt::format("zone{}", node_index % options_.zone_count);
   options.storage.memtable_bytes = 64 << 10;

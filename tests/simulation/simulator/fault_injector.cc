@@ -21,8 +21,10 @@ FaultInjector::FaultInjector(SimCluster& cluster, RandomWorkload& workload, std:
       loses_quorum_(random_.DrawBoolean(profile == SimulatorProfile::kDataLoss ? 0.3 : 0.1)) {
   if (profile == SimulatorProfile::kOneFailure || profile == SimulatorProfile::kHotGroup)
     loses_quorum_ = false;
+  loses_quorum_ |= profile == SimulatorProfile::kQuorumLoss;
   // A few kinds at a high rate reach deeper states than all kinds at a low rate (swarm testing).
-  const double enabled_fraction = random_.DrawOneOf({0.1, 0.25, 0.5, 1.0});
+  const double enabled_fraction = random_.DrawOneOf({0.1, 0.25, 0.5, 1.0}) *
+                                  (profile == SimulatorProfile::kQuorumLoss ? 0.2 : 1);
   for (const FaultKind& kind : ListFaultKinds()) {
     if (kind.loses_data && loses_quorum_) continue;
     const bool is_preferred =
@@ -124,6 +126,10 @@ void FaultInjector::ScheduleFault(FaultKind kind, std::size_t node_index, Durati
 
 void FaultInjector::OnProbe(SimulatedMachine& machine, std::string_view name) {
   spdlog::trace("probe {}", name);
+  if (name == awaited_probe_) {
+    awaited_probe_ = {};
+    on_awaited_probe_();
+  }
   // The probability falls with each hit, so rare steps get as many faults as frequent ones.
   const auto hit_count = static_cast<double>(cluster_.world().GetProbeCount(name));
   if (!random_.DrawBoolean(probe_fault_probability_ / (hit_count + 1))) return;
@@ -147,6 +153,13 @@ void FaultInjector::OnProbe(SimulatedMachine& machine, std::string_view name) {
     spdlog::warn("FAULT {} node{} at probe {}", kind.name, index, name);
     (this->*kind.inject)(index);
   }
+}
+
+void FaultInjector::ScheduleAfterProbe(std::string_view name, Duration delay, Task task) {
+  awaited_probe_ = name;
+  on_awaited_probe_ = [this, delay, task = std::move(task)]() mutable {
+    cluster_.world().ScheduleAction(delay, guard_.Wrap(std::move(task)));
+  };
 }
 
 void FaultInjector::ScheduleUndo(Task undo) {

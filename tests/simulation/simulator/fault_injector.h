@@ -1,12 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <set>
 #include <string_view>
 #include <vector>
 
 #include "simulation/harness/sim_cluster.h"
+#include "simulation/simulator/held_write_checker.h"
 #include "simulation/simulator/random_workload.h"
 
 namespace rpstore {
@@ -14,7 +16,7 @@ namespace rpstore {
 // Injects a random subset of the fault kinds, within the fault model: any number of transient
 // faults, but loss of durable data (an empty, old or corrupt disk, or a lost machine) on only one
 // node, the damaged node, until the cluster has repaired it. Some seeds instead go beyond the model
-// once, and lose two machines of one group.
+// once or twice, and lose two machines of one group.
 class FaultInjector {
  public:
   FaultInjector(SimCluster& cluster, RandomWorkload& workload, std::uint64_t seed,
@@ -25,8 +27,13 @@ class FaultInjector {
   Status Stop();
   // The ids that will never return, which an operator would declare dead.
   const std::set<NodeId>& lost_nodes() const { return lost_nodes_; }
-  // When two machines were lost at once, if ever.
-  std::optional<TimePoint> quorum_loss_time() const { return quorum_loss_time_; }
+  // When a group lost its quorum for good, at most twice.
+  const std::vector<TimePoint>& quorum_loss_times() const { return quorum_loss_times_; }
+  // Whether three machines were lost before the groups had rebuilt their replicas.
+  bool may_have_lost_group() const { return may_have_lost_group_; }
+  // See HeldWriteChecker::CheckRecords.
+  Status CheckHeldWrites(const ScanResult& records, const ExpiryTracker& expiry,
+                         bool has_recreated_ranges) const;
 
  private:
   struct FaultKind {
@@ -44,6 +51,8 @@ class FaultInjector {
   void ScheduleOneFailure();
   void ScheduleFault(FaultKind kind, std::size_t node_index, Duration delay);
   void OnProbe(SimulatedMachine& machine, std::string_view name);
+  // Runs `task` once, `delay` after the next hit of the probe `name`.
+  void ScheduleAfterProbe(std::string_view name, Duration delay, Task task);
   // Runs `undo` after a random delay, unless Stop comes first.
   void ScheduleUndo(Task undo);
   void RestartOnExit(std::size_t node_index);
@@ -59,6 +68,8 @@ class FaultInjector {
   void CutPowerAtFileOperation(std::size_t node_index);
   void CutAllPower(std::size_t node_index);
   void PauseProcess(std::size_t node_index);
+  // Cuts the links to the other nodes, and schedules no undo.
+  void CutNodeLinks(std::size_t node_index);
   void IsolateNode(std::size_t node_index);
   void DisconnectMachine(std::size_t node_index);
   void PartitionMachines(std::size_t node_index);
@@ -82,13 +93,21 @@ class FaultInjector {
   void RemoveDeadNodes(std::size_t node_index);
   void RollBackDisk(std::size_t node_index);
   void CorruptDisk(std::size_t node_index);
+  void CorruptSegmentDuringOutages(std::size_t node_index);
   void WipeDisk(std::size_t node_index);
   void DestroyMachine(std::size_t node_index);
+
+  // quorum_loss.cc
   // Cuts one replica of a group off, and a moment later destroys the machines of the other two.
   void StartQuorumLoss();
+  // Starts to replace the last of `members`, the voters of the group of `key`, if possible.
+  void ReplaceSurvivor(const std::string& key, std::vector<std::size_t> members);
   // Isolates the last of `members`, and then destroys the others.
   void IsolateSurvivor(std::vector<std::size_t> members);
   void DestroyQuorum(const std::vector<std::size_t>& node_indexes);
+  // Runs the runbook's commands, with faults between them.
+  void ScheduleRecoveryStep(std::size_t survivor_index, int remaining_step_count);
+  void RunRecoveryStep(std::size_t survivor_index);
 
   SimCluster& cluster_;
   RandomWorkload& workload_;
@@ -99,8 +118,14 @@ class FaultInjector {
   Duration max_fault_duration_;
   double probe_fault_probability_;
   bool loses_quorum_;
-  std::optional<TimePoint> quorum_loss_time_;
+  std::vector<TimePoint> quorum_loss_times_;
+  std::deque<HeldWriteChecker> held_write_checkers_;
+  bool may_have_lost_group_ = false;
+  bool has_started_repair_ = false;
+  std::string_view awaited_probe_;
+  Task on_awaited_probe_;
   int overload_count_ = 0;
+  bool has_overlapping_outages_ = false;
   bool has_failed_one_node_ = false;
 
   std::optional<std::size_t> damaged_node_;

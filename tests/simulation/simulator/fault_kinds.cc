@@ -1,11 +1,11 @@
 // What each kind of fault does.
+#include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
-#include <nlohmann/json.hpp>
 
 #include <array>
 
-#include "protocol/client.pb.h"
 #include "simulation/simulator/fault_injector.h"
+#include "simulation/simulator/operator_commands.h"
 
 namespace rpstore {
 namespace {
@@ -13,7 +13,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMinActiveNodeCount = 3;
-constexpr Duration kRemovalTimeout = 30s;
 constexpr std::size_t kMaxGrownNodeCount = 10;
 constexpr int kMaxOverloadCount = 3;
 
@@ -30,22 +29,6 @@ std::string DrawPathSubstring(const SimulatedDisk& disk, RandomSource& random) {
                         "/inventory", "/membership", "/init_ballot"});
   const std::vector<std::string> paths = disk.ListFiles(kind);
   return paths.empty() || random.DrawBoolean(0.7) ? kind : paths[random.DrawIndex(paths.size())];
-}
-
-// Runs `node remove --dead` on `node`. If it fails, the liveness phase repeats it.
-void StartRemoval(const Node& node, const std::set<NodeId>& lost_nodes, bool accept_data_loss) {
-  nlohmann::json arguments = {{"dead", true}, {"accept_data_loss", accept_data_loss}};
-  for (const NodeId lost : lost_nodes)
-    arguments["nodes"] += fmt::format("{:016x}", ToInteger(lost));
-  wire::AdminRequest request;
-  request.set_command("node-remove");
-  request.set_arguments_json(arguments.dump());
-  request.set_timeout_ms(kRemovalTimeout / 1ms);
-  const NodeContext& context = node.context();
-  context.runtime.Post([&context, request] {
-    context.transport.Call(context.membership.self().peer, MessageType::kAdminister, request, {},
-                           kRemovalTimeout, [](const Result<Incoming>& /*reply*/) {});
-  });
 }
 
 }  // namespace
@@ -77,6 +60,7 @@ std::vector<FaultInjector::FaultKind> FaultInjector::ListFaultKinds() {
       {.name = "remove_dead", .inject = &FaultInjector::RemoveDeadNodes, .changes_members = true},
       {"old_disk", &FaultInjector::RollBackDisk, true},
       {"corrupt_disk", &FaultInjector::CorruptDisk, true},
+      {"corrupt_segment_during_outages", &FaultInjector::CorruptSegmentDuringOutages, true},
       {"empty_disk", &FaultInjector::WipeDisk, true},
       {"lost_machine", &FaultInjector::DestroyMachine, true}};
 }
@@ -116,7 +100,7 @@ void FaultInjector::PauseProcess(std::size_t node_index) {
   });
 }
 
-void FaultInjector::IsolateNode(std::size_t node_index) {
+void FaultInjector::CutNodeLinks(std::size_t node_index) {
   SimulatedNetwork& network = cluster_.world().network();
   const LinkCutMode mode = DrawCutMode();
   // Clients still reach the node, so it has the chance to give them stale answers.
@@ -124,7 +108,11 @@ void FaultInjector::IsolateNode(std::size_t node_index) {
     if (other != node_index)
       network.CutLink(cluster_.machine(node_index), cluster_.machine(other), mode);
   }
-  ScheduleUndo([&network] { network.HealAllLinks(); });
+}
+
+void FaultInjector::IsolateNode(std::size_t node_index) {
+  CutNodeLinks(node_index);
+  ScheduleUndo([this] { cluster_.world().network().HealAllLinks(); });
 }
 
 void FaultInjector::DisconnectMachine(std::size_t node_index) {
@@ -340,6 +328,36 @@ void FaultInjector::CorruptDisk(std::size_t node_index) {
   if (random_.DrawBoolean()) CrashProcess(damaged_index);
 }
 
+// One peer falls behind until it needs a snapshot. When it returns, the other peer is down, so only
+// the damaged replica can supply one.
+void FaultInjector::CorruptSegmentDuringOutages(std::size_t /*node_index*/) {
+  const std::string key = workload_.keys().DrawUsedKey();
+  std::vector<std::size_t> peers = cluster_.FindReplicaNodes(key);
+  if (peers.size() != 3 || std::exchange(has_overlapping_outages_, true)) return;
+  std::shuffle(peers.begin(), peers.end(), random_.engine());
+  if (damaged_node_ && !absl::c_linear_search(peers, *damaged_node_)) return;
+  const std::size_t damaged_index = SelectDamagedNode(peers.front());
+  std::erase(peers, damaged_index);
+  const std::string directory =
+      fmt::format("{:016x}/state-", ToInteger(cluster_.FindLeader(key)->replica().group()));
+  SimulatedWorld& world = cluster_.world();
+  cluster_.machine(peers[0]).Pause();
+  for (int count = 0; count < 4; ++count) {
+    world.ScheduleAction(1s + count * 200ms, guard_.Wrap([this] { workload_.IssueOverload(); }));
+  }
+  world.ScheduleAction(random_.DrawDuration(2s, 4s), guard_.Wrap([=, this, &world] {
+    if (damaged_node_ == damaged_index) {
+      has_corrupted_disk_ |=
+          cluster_.machine(damaged_index).disk().FlipRandomBit(directory).has_value();
+    }
+    CrashProcess(peers[0]);
+    SimulatedMachine& intact_peer = cluster_.machine(peers[1]);
+    intact_peer.Pause();
+    world.ScheduleAction(random_.DrawDuration(5s, 30s),
+                         guard_.Wrap([&intact_peer] { intact_peer.Resume(); }));
+  }));
+}
+
 void FaultInjector::WipeDisk(std::size_t node_index) {
   const std::size_t damaged_index = SelectDamagedNode(node_index);
   CrashProcess(damaged_index);
@@ -354,53 +372,6 @@ void FaultInjector::DestroyMachine(std::size_t node_index) {
   departed_nodes_.insert(damaged_index);
   lost_nodes_.insert(cluster_.node_id(damaged_index));
   cluster_.DestroyNode(damaged_index);
-}
-
-void FaultInjector::StartQuorumLoss() {
-  const std::string key = workload_.keys().DrawUsedKey();
-  std::vector<std::size_t> members = cluster_.FindReplicaNodes(key);
-  // A group that is being founded or changed may have only two copies, and would lose both.
-  if (members.size() != 3 || !cluster_.CheckFullyReplicated().ok()) {
-    return cluster_.world().ScheduleAction(200ms, guard_.Wrap([this] { StartQuorumLoss(); }));
-  }
-  std::shuffle(members.begin(), members.end(), random_.engine());
-  const std::size_t new_member = random_.DrawIndex(cluster_.node_count());
-  const Node* node = cluster_.node(new_member);
-  Replica& leader = cluster_.FindLeader(key)->replica();
-  if (node == nullptr ||
-      !leader
-           .ReplaceMember(cluster_.node_id(members.back()), node->context().membership.self().peer)
-           .ok()) {
-    return IsolateSurvivor(members);
-  }
-  // The survivor is cut off at some step of joining the group.
-  members.back() = new_member;
-  cluster_.world().ScheduleAction(random_.DrawDuration(30ms, 300ms),
-                                  guard_.Wrap([this, members] { IsolateSurvivor(members); }));
-}
-
-void FaultInjector::IsolateSurvivor(std::vector<std::size_t> members) {
-  spdlog::warn("FAULT quorum_loss, which node{} survives", members.back());
-  IsolateNode(members.back());
-  members.pop_back();
-  cluster_.world().ScheduleAction(random_.DrawDuration(5ms, 900ms),
-                                  guard_.Wrap([this, members] { DestroyQuorum(members); }));
-}
-
-void FaultInjector::DestroyQuorum(const std::vector<std::size_t>& node_indexes) {
-  quorum_loss_time_ = cluster_.world().Now();
-  workload_.keys().ReplaceKeys();
-  for (const std::size_t index : node_indexes) {
-    spdlog::warn("FAULT destroys node{}", index);
-    departed_nodes_.insert(index);
-    lost_nodes_.insert(cluster_.node_id(index));
-    cluster_.DestroyNode(index);
-    RestartOnExit(cluster_.AddNode());
-  }
-  cluster_.world().ScheduleAction(random_.DrawDuration(20ms, 2s), guard_.Wrap([this] {
-    const std::vector<Node*> nodes = cluster_.ListRunningNodes();
-    if (!nodes.empty()) StartRemoval(*nodes.front(), lost_nodes_, /*accept_data_loss=*/true);
-  }));
 }
 
 }  // namespace rpstore

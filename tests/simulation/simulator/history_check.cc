@@ -16,16 +16,17 @@ void DiscardOutcome(Operation& operation) {
   operation.status = StatusCode::kOutcomeUnknown;
 }
 
-void AddIfBeforeLoss(Operation operation, std::int64_t loss_time_ns, history::Checker& checker) {
-  if (operation.end_ns >= loss_time_ns) {
-    if (operation.start_ns > loss_time_ns || operation.kind >= OperationKind::kGet) return;
-    DiscardOutcome(operation);
-  }
-  checker.AddOperation(operation);
+// Returns false if nothing is known about the effect of `operation` before the loss.
+bool RestrictToBeforeLoss(Operation& operation, std::int64_t loss_time_ns) {
+  if (operation.end_ns < loss_time_ns) return true;
+  if (operation.start_ns > loss_time_ns || operation.kind >= OperationKind::kGet) return false;
+  DiscardOutcome(operation);
+  return true;
 }
 
-// Turns `scan` into an unlimited scan of the range that it delivered, without the earlier keys.
-void RestrictToReplacementKeys(Operation& scan) {
+// Turns `scan` into an unlimited scan of the range that it delivered, with only the keys of
+// `generation`.
+void RestrictToGeneration(Operation& scan, int generation) {
   if (!scan.records.empty() &&
       (scan.status != StatusCode::kOk || scan.records.size() == scan.limit)) {
     const std::string& last_key = scan.records.back().key;
@@ -33,40 +34,48 @@ void RestrictToReplacementKeys(Operation& scan) {
     scan.status = StatusCode::kOk;
   }
   scan.limit.reset();
-  std::erase_if(scan.records,
-                [](const auto& record) { return !KeyGenerator::IsReplacementKey(record.key); });
+  std::erase_if(scan.records, [generation](const auto& record) {
+    return KeyGenerator::GetGeneration(record.key) != generation;
+  });
 }
 
-void AddIfAfterLoss(Operation operation, std::int64_t loss_time_ns, history::Checker& checker) {
+// Returns false if `operation` does not concern the keys of `generation`, which the loss started.
+bool RestrictToAfterLoss(Operation& operation, std::int64_t loss_time_ns, int generation) {
   if (operation.kind == OperationKind::kScan) {
-    RestrictToReplacementKeys(operation);
+    RestrictToGeneration(operation, generation);
   } else if (operation.kind != OperationKind::kEraseRange) {
-    if (!KeyGenerator::IsReplacementKey(operation.key)) return;
+    return KeyGenerator::GetGeneration(operation.key) == generation;
   } else if (operation.start_ns < loss_time_ns) {
     // If its deduplication entry was lost, a late duplicate executes it again.
-    if (operation.end_ns < loss_time_ns - kMaxFrameLifetime.count()) return;
+    if (operation.end_ns < loss_time_ns - kMaxFrameLifetime.count()) return false;
     DiscardOutcome(operation);
   }
-  checker.AddOperation(operation);
+  return true;
 }
 
 }  // namespace
 
 history::CheckReport CheckSeedHistory(const SimCluster& cluster, const ExpiryTracker& expiry,
-                                      std::optional<TimePoint> quorum_loss_time) {
-  history::Checker checker;
-  history::Checker checker_after_loss;
-  const auto add_operation = [&](const Operation& operation) {
-    if (!quorum_loss_time) return checker.AddOperation(operation);
-    const std::int64_t loss_time_ns = Duration(quorum_loss_time->time_since_epoch()).count();
-    AddIfBeforeLoss(operation, loss_time_ns, checker);
-    AddIfAfterLoss(operation, loss_time_ns, checker_after_loss);
+                                      const std::vector<TimePoint>& quorum_loss_times) {
+  const auto get_loss_time_ns = [&](std::size_t index) {
+    return Duration(quorum_loss_times[index].time_since_epoch()).count();
   };
-  for (const Operation& operation : cluster.history()) add_operation(operation);
-  for (const Operation& erasure : expiry.ListPermittedErasures()) add_operation(erasure);
-  history::CheckReport report_after_loss = checker_after_loss.Finish();
-  if (!report_after_loss.ok()) return report_after_loss;
-  history::CheckReport report = checker.Finish();
+  history::CheckReport report;
+  for (std::size_t generation = 0; generation <= quorum_loss_times.size() && report.ok();
+       ++generation) {
+    history::Checker checker;
+    const auto add_operation = [&](Operation operation) {
+      if ((generation == 0 || RestrictToAfterLoss(operation, get_loss_time_ns(generation - 1),
+                                                  static_cast<int>(generation))) &&
+          (generation == quorum_loss_times.size() ||
+           RestrictToBeforeLoss(operation, get_loss_time_ns(generation)))) {
+        checker.AddOperation(operation);
+      }
+    };
+    for (const Operation& operation : cluster.history()) add_operation(operation);
+    for (const Operation& erasure : expiry.ListPermittedErasures()) add_operation(erasure);
+    report.Merge(checker.Finish());
+  }
   report.operation_count = cluster.history().size();
   return report;
 }

@@ -1,15 +1,15 @@
 #pragma once
 
-#include <optional>
+#include <vector>
 
 #include "simulation/simulator/expiry_tracker.h"
 
 namespace rpstore {
 
-// Checks the clients' history. If two machines were lost at `quorum_loss_time`, earlier writes may
-// be lost with them, so two parts are checked: everything until then, and from then on the keys
-// that KeyGenerator::IsReplacementKey accepts.
+// Checks the clients' history. Earlier writes may be lost at each of `quorum_loss_times`, so each
+// period between two of them is checked separately, with the keys of its generation.
+// HeldWriteChecker checks which writes were lost.
 history::CheckReport CheckSeedHistory(const SimCluster& cluster, const ExpiryTracker& expiry,
-                                      std::optional<TimePoint> quorum_loss_time);
+                                      const std::vector<TimePoint>& quorum_loss_times);
 
 }  // namespace rpstore

@@ -16,8 +16,13 @@ KeyGenerator::KeyGenerator(RandomSource& random, std::optional<Timestamp> retent
       retention_cutoff_(retention_cutoff.value_or(Timestamp())) {}
 
 void KeyGenerator::ReplaceKeys() {
-  are_keys_replaced_ = true;
+  ++generation_;
   used_keys_.clear();
+}
+
+int KeyGenerator::GetGeneration(std::string_view key) {
+  const std::size_t index = kGenerationSuffixes.find(key.back());
+  return index == std::string_view::npos ? 0 : static_cast<int>(index) + 1;
 }
 
 std::string KeyGenerator::MakeExpiringKey() {
@@ -55,7 +60,7 @@ std::string KeyGenerator::MakeKey() {
 
 std::string KeyGenerator::DrawNewKey() {
   std::string key = MakeKey();
-  if (are_keys_replaced_) key.push_back(kReplacementSuffix);
+  if (generation_ > 0) key.push_back(kGenerationSuffixes.at(generation_ - 1));
   if (key.size() > kMaxKeyBytes) key.erase(0, 1);
   return used_keys_.emplace_back(std::move(key));
 }

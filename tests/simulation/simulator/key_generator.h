@@ -15,9 +15,10 @@ class KeyGenerator {
   // With a `retention_cutoff`, the keys are timestamped, and half expire within 40 seconds.
   KeyGenerator(RandomSource& random, std::optional<Timestamp> retention_cutoff);
 
-  // Forgets the used keys. IsReplacementKey accepts all later keys, and no earlier one.
+  // Forgets the used keys, and starts their next generation. At most two calls are allowed.
   void ReplaceKeys();
-  static bool IsReplacementKey(std::string_view key) { return key.ends_with(kReplacementSuffix); }
+  // Returns the number of calls of ReplaceKeys before `key` was drawn.
+  static int GetGeneration(std::string_view key);
 
   std::string DrawNewKey();
   // Returns a key that DrawNewKey has returned, with a bias to the latest ones.
@@ -35,7 +36,8 @@ class KeyGenerator {
     kBinary,
     kExpiring,  // Never drawn.
   };
-  static constexpr char kReplacementSuffix = '#';
+  // The last byte of the keys of generations 1 and 2.
+  static constexpr std::string_view kGenerationSuffixes = "#$";
 
   std::string MakeKey();
   std::string MakeExpiringKey();
@@ -43,7 +45,7 @@ class KeyGenerator {
   RandomSource& random_;
   const Shape shape_;
   const Timestamp retention_cutoff_;
-  bool are_keys_replaced_ = false;
+  std::size_t generation_ = 0;
   std::vector<std::string> used_keys_;
 };
 

@@ -83,6 +83,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   const std::map<std::string, SimulatorProfile> profiles = {
       {"mixed", SimulatorProfile::kMixed},
       {"data-loss", SimulatorProfile::kDataLoss},
+      {"quorum-loss", SimulatorProfile::kQuorumLoss},
       {"hot-group", SimulatorProfile::kHotGroup},
       {"one-failure", SimulatorProfile::kOneFailure}};
   app.add_option_function<std::string>(

@@ -7,9 +7,10 @@ namespace rpstore {
 // The distribution from which a seed draws its faults and its workload. See docs/testing.md.
 enum class SimulatorProfile : std::uint8_t {
   kMixed,
-  kDataLoss,   // Mostly lost disks, lost quorums and changes of members.
-  kHotGroup,   // Adds enough writers to one route for its group to use relays.
-  kOneFailure  // One node of a healthy cluster fails once, and no request may fail.
+  kDataLoss,    // Mostly lost disks, lost quorums and changes of members.
+  kQuorumLoss,  // Every seed loses a quorum, with few other faults.
+  kHotGroup,    // Adds enough writers to one route for its group to use relays.
+  kOneFailure   // One node of a healthy cluster fails once, and no request may fail.
 };
 
 }  // namespace rpstore

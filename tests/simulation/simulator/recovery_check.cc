@@ -35,17 +35,21 @@ void DeclareNodesDead(SimClient& client, const std::set<NodeId>& nodes) {
 }
 
 // The groups must have resolved everything else by themselves, above all a second owner.
-Status RecreateLostRanges(SimCluster& cluster, SimClient& client) {
+// Returns whether it recreated any range.
+Result<bool> RecreateLostRanges(SimCluster& cluster, SimClient& client, bool may_have_lost_group) {
+  bool has_recreated_ranges = false;
   for (int attempt = 1;; ++attempt) {
     const Result<nlohmann::json> reply = client.Administer("repair", {{"accept_data_loss", true}});
-    if (!reply) return reply.error().AddContext("repair");
+    if (!reply) return MakeError(reply.error().AddContext("repair"));
+    has_recreated_ranges |= !reply->at("changes").empty();
     const bool has_only_created =
-        absl::c_all_of(reply->at("changes"), [](const std::string& change) {
-          return absl::StrContains(change, "created an empty bucket");
+        absl::c_all_of(reply->at("changes"), [&](const std::string& change) {
+          return absl::StrContains(change, "created an empty bucket") ||
+                 (may_have_lost_group && absl::StrContains(change, "a lost group"));
         });
-    if (has_only_created && reply->at("ok").get<bool>()) return Status::Ok();
+    if (has_only_created && reply->at("ok").get<bool>()) return has_recreated_ranges;
     if (!has_only_created || attempt == kMaxVerifyAttempts) {
-      return {StatusCode::kCorruption, "repair: " + reply->dump()};
+      return MakeError(StatusCode::kCorruption, "repair: {}", reply->dump());
     }
     cluster.world().RunFor(5s);
   }
@@ -99,9 +103,20 @@ Status CheckRecovery(SimCluster& cluster, const FaultInjector& faults,
   SimClient& client = cluster.AddClient({.timeout = 30s});
   if (!cluster.WaitUntilFullyReplicated(kOperatorDelay).ok()) {
     DeclareNodesDead(client, faults.lost_nodes());
-    RP_RETURN_IF_ERROR(cluster.WaitUntilFullyReplicated(kRecoveryTimeout).AddContext("recovery"));
+    const Status status = cluster.WaitUntilFullyReplicated(kRecoveryTimeout);
+    // Only `repair` ends a group that has no replica left.
+    if (!faults.may_have_lost_group()) RP_RETURN_IF_ERROR(status.AddContext("recovery"));
   }
-  if (faults.quorum_loss_time()) RP_RETURN_IF_ERROR(RecreateLostRanges(cluster, client));
+  if (!faults.quorum_loss_times().empty()) {
+    const Result<bool> has_recreated_ranges =
+        RecreateLostRanges(cluster, client, faults.may_have_lost_group());
+    if (!has_recreated_ranges) return has_recreated_ranges.error();
+    RP_RETURN_IF_ERROR(
+        cluster.WaitUntilFullyReplicated(kRecoveryTimeout).AddContext("after repair"));
+    const Result<ScanResult> records = client.Scan();
+    if (!records) return records.error().AddContext("scan after the recovery");
+    RP_RETURN_IF_ERROR(faults.CheckHeldWrites(*records, expiry, *has_recreated_ranges));
+  }
   RP_RETURN_IF_ERROR(CheckReadsAndWrites(client, expiry));
   RP_RETURN_IF_ERROR(cluster.CheckReplicasAgree());
   return CheckVerifyCommand(cluster, client);

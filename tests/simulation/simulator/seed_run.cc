@@ -127,7 +127,7 @@ SeedResult RunSeed(std::uint64_t seed, SimulatorProfile profile) {
     recovery = CheckNoRequestFailed(cluster);
 
   LogHistory(cluster);
-  const history::CheckReport report = CheckSeedHistory(cluster, expiry, faults.quorum_loss_time());
+  const history::CheckReport report = CheckSeedHistory(cluster, expiry, faults.quorum_loss_times());
   SeedResult result{.fingerprint = ComputeFingerprint(cluster)};
   if (!report.ok()) {
     result.failure = "history: " + report.ToString();

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <set>
+
+#include "server/node.h"
+
+// Operator commands that run during the faults. Their results are ignored: the liveness phase
+// repeats what is necessary.
+namespace rpstore {
+
+// Runs `node remove --dead` on `node`.
+void StartRemoval(const Node& node, const std::set<NodeId>& lost_nodes, bool accept_data_loss);
+// Runs `repair --accept-data-loss` on `node`.
+void StartRepair(const Node& node);
+
+}  // namespace rpstore
