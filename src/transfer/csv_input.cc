@@ -158,7 +158,7 @@ class CsvRowMapper {
     std::string value = value_ ? row[*value_] : FormatAsJson(row);
     if (!time_) return InputRecord{std::move(row[key_or_route_]), std::move(value)};
     CodecKeyCells cells{row[key_or_route_], row[*time_]};
-    if (id_) cells.id = row[*id_];
+    if (id_) cells.id = TrimCell(row[*id_]);
     if (date_) cells.date = row[*date_];
     return MakeCodecRecord(cells, std::move(value), time_options_);
   }

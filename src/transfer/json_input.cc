@@ -53,7 +53,8 @@ Result<InputRecord> ParseRecord(JsonObjectParser& object, std::string_view line,
   if (mapping.id_column) {
     id = GetMember(object, *mapping.id_column, MemberRole::kKey);
     if (!id) return MakeError(id.error());
-    cells.id = *id;
+    const bool is_base64 = object.FindMember(*mapping.id_column) == nullptr;
+    cells.id = is_base64 ? *id : TrimCell(*id);
   }
   Result<std::string> date;
   if (mapping.date_column) {

@@ -51,7 +51,7 @@ Result<InputRecord> MakeCodecRecord(const CodecKeyCells& cells, std::string valu
                                     const TimeParsingOptions& options) {
   const Result<Timestamp> time = ParseTimeCells(cells, options);
   if (!time) return MakeError(time.error());
-  const std::string id = cells.id ? std::string(TrimCell(*cells.id)) : ComputeDefaultId(value);
+  const std::string id = cells.id ? std::string(*cells.id) : ComputeDefaultId(value);
   if (id.empty()) return MakeError(StatusCode::kInvalidArgument, "the id is empty");
   Result<std::string> key = EncodeKey(TrimCell(cells.route), *time, id);
   if (!key) return MakeError(key.error());

@@ -64,11 +64,11 @@ std::string_view TrimCell(std::string_view cell);
 struct CodecKeyCells {
   std::string_view route;
   std::string_view time;
-  std::optional<std::string_view> id;
+  std::optional<std::string_view> id;    // Not trimmed, since it may be any bytes.
   std::optional<std::string_view> date;  // If set, `time` is a time of day.
 };
 Result<Timestamp> ParseTimeCells(const CodecKeyCells& cells, const TimeParsingOptions& options);
-// Returns the record with `value` whose codec key consists of the trimmed `cells`.
+// Returns the record with `value` whose codec key consists of `cells`, which it trims.
 Result<InputRecord> MakeCodecRecord(const CodecKeyCells& cells, std::string value,
                                     const TimeParsingOptions& options);
 

@@ -43,6 +43,13 @@ def test_record_operations(node):
     assert send_request(node, "GET", "/v1/record", key)[1]["code"] == "not_found"
 
 
+def test_id_is_not_trimmed(node):
+    parts = {"route": "padded", "time": "2027-01-08T06:00:00Z"}
+    for record_id in "P1", "P1 ", "\tP1\n":
+        assert send_request(node, "POST", "/v1/record", {**parts, "id": record_id}, record_id) == (
+            200, {"key": f"padded/2027-01-08T06:00:00.000000Z/{record_id}"})
+
+
 def test_unescaped_plus_in_base64_names_no_other_key(node):
     # urlencode writes a space as "+".
     status, body = send_request(node, "DELETE", "/v1/record", {"key_base64": "/wAAAAA "})

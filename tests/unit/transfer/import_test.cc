@@ -362,6 +362,15 @@ TEST(JsonImportTest, ObjectIsStoredVerbatimUnderACodecKey) {
               ElementsAre(Pair("R1/2027-01-08T06:00:00.000000Z/7", line)));
 }
 
+TEST(JsonImportTest, OnlyATextIdIsTrimmed) {
+  const std::string start = R"({"route":"R1","scanned_at":"2027-01-08T06:00Z",)";
+  EXPECT_THAT(
+      PreviewText(start + R"("parcel":"P1 "})" + "\n" + start + R"("parcel_base64":"UDEg"})",
+                  {.mapping = kParcelMapping})
+          .records,
+      ElementsAre(testing::Key(testing::EndsWith("/P1")), testing::Key(testing::EndsWith("/P1 "))));
+}
+
 TEST(JsonImportTest, NumbersKeepTheirDigits) {
   const std::string value = R"({"a":[1.50,-0,1e999,{},[],"\",",null],"b":{"c":true}})";
   EXPECT_THAT(
