@@ -1,4 +1,8 @@
-"""Keys of the form R17/2027-01-08T06:00:00.000000Z/ID, ordered by route, time and id."""
+"""Keys of the form R17/2027-01-08T06:00:00.000000Z/ID.
+
+Those of one route are contiguous and sort by time and id. Routes sort as their name followed by
+"/", so "R17-B" precedes "R17".
+"""
 
 from datetime import datetime, timedelta, timezone
 from typing import NamedTuple
@@ -30,8 +34,11 @@ def encode_route_bounds(
 ) -> tuple[bytes, bytes]:
     """Returns the scan bounds of the times [since, until) on `route`. None is unbounded."""
     route_bytes = encode_key(route, _UNIX_EPOCH, "").partition(b"/")[0]
-    start = route_bytes + b"/" if since is None else encode_key(route, since, "")
-    end = route_bytes + b"0" if until is None else encode_key(route, until, "")  # "0" follows "/".
+    if since is None and until is None:
+        return route_bytes + b"/", route_bytes + b"0"  # "0" follows "/".
+    # A time starts with a digit, so an open bound excludes keys such as "R17/description".
+    start = route_bytes + b"/0" if since is None else encode_key(route, since, "")
+    end = route_bytes + b"/:" if until is None else encode_key(route, until, "")
     if start > end:
         raise InvalidArgumentError(f"since ({since}) is after until ({until})")
     return start, end
@@ -44,8 +51,10 @@ def compute_default_id(value: bytes | str) -> str:
 
 def decode_key(key: bytes | str) -> DecodedKey:
     """Returns the parts of a key from `encode_key`, with the time in UTC."""
-    parts = _native.decode_key(key)
-    if parts is None:
-        raise InvalidArgumentError(f"key {key!r} does not have the form ROUTE/TIME/ID")
-    route, time_us, record_id = parts
-    return DecodedKey(route, _UNIX_EPOCH + time_us * _MICROSECOND, record_id)
+    try:
+        if parts := _native.decode_key(key):
+            route, time_us, record_id = parts
+            return DecodedKey(route, _UNIX_EPOCH + time_us * _MICROSECOND, record_id)
+    except (OverflowError, UnicodeDecodeError) as error:
+        raise InvalidArgumentError(f"key {key!r} has no DecodedKey: {error}") from error
+    raise InvalidArgumentError(f"key {key!r} does not have the form ROUTE/TIME/ID")

@@ -5,6 +5,8 @@
 
 #include <random>
 
+#include "support/known_bug.h"
+
 namespace rpstore {
 namespace {
 
@@ -51,6 +53,15 @@ TEST(KeyCodecTest, OtherKeysDoNotDecode) {
                           "R1/2027-01-08T24:00:00.000000Z/1", "R1/2027-01-08T06:00:0x.000000Z/1"}) {
     EXPECT_FALSE(DecodeKey(key)) << key;
   }
+}
+
+TEST(KeyCodecTest, KeysSortByRoute) {
+  const auto encode = [](const char* route) { return EncodeKey(route, Timestamp{}, "").value(); };
+  EXPECT_LT(encode("R17"), encode("R17B"));
+  EXPECT_KNOWN_BUG("route-order", encode("R17") < encode("R17-B"));
+  // Bare names are bounds that include such a route.
+  EXPECT_LT("R17", encode("R17-B"));
+  EXPECT_LT(encode("R17-B"), "R18");
 }
 
 }  // namespace
