@@ -7,11 +7,12 @@ import json
 import re
 import shlex
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
-from harness import Cluster
+from harness import Cluster, wait_until
 from record_files import format_json_lines, import_records, make_records, scan_records
 
 
@@ -141,6 +142,27 @@ def test_last_value_of_a_key_wins_across_import_batches(shared_cluster: Cluster)
                for index in range(70_000)]
     shared_cluster.run_command("import", "-", "--overwrite", input_text=format_json_lines(records))
     assert scan_records(shared_cluster, "--prefix", "repeated/") == records[-7000:]
+
+
+def test_import_with_broadcast_addressing_outlasts_an_outage(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(init_options=["--addressing", "broadcast"])
+    records = make_records("outage/", 100_000, value_bytes=10)
+    with subprocess.Popen(cluster.make_client_command(["import", "-", "--timeout", "1s"]),
+                          stdin=subprocess.PIPE, text=True) as importer:
+        assert importer.stdin
+        importer.stdin.write(format_json_lines(records))
+        importer.stdin.flush()
+        wait_until(lambda: scan_records(cluster, "--limit", 1), "the import has stored a record")
+        for node in cluster.nodes:
+            node.kill()
+        importer.stdin.close()
+        with pytest.raises(subprocess.TimeoutExpired):
+            importer.wait(timeout=5)
+        for node in cluster.nodes:
+            node.start()
+    assert importer.returncode == 0
+    assert scan_records(cluster, "--timeout", "60s") == records
 
 
 def test_lost_quorum_is_an_error_without_output(cluster: Cluster) -> None:

@@ -231,5 +231,14 @@ TEST(MergeTest, RejectsBlocksThatAreOutOfOrder) {
             StatusCode::kCorruption);
 }
 
+// Each 16th byte is counted in one byte, which must wrap around without undefined behaviour.
+TEST_P(BlockCodecTest, ValuesMayHaveThousandsOfSeparators) {
+  Versions versions;
+  for (int index = 0; index < 16; ++index) {
+    versions[fmt::format("key{:02}", index)] = std::string(3000 + index, ',');
+  }
+  EXPECT_TRUE(SurvivesRoundTrip(versions));
+}
+
 }  // namespace
 }  // namespace rpstore
