@@ -11,6 +11,7 @@ void Applier::Open(std::unique_ptr<StateMachine> state_machine, const std::strin
     applied_log_bytes_ -= raft::GetEntryBytes(raft_.log().GetEntry(index));
   }
   applied_ = position;
+  last_position_at_open_ = raft_.log().GetLastPosition();
   suspended_ = false;
   state_machine_ = std::move(state_machine);
   state_machine_->Open(
@@ -46,7 +47,8 @@ const raft::Entry* Applier::ApplyNextEntry() {
 }
 
 void Applier::UpdateLeadership() {
-  const bool leads = open_ && raft_.IsLeader() && applied_.term == raft_.term();
+  const bool leads = open_ && raft_.IsLeader() && applied_.term == raft_.term() &&
+                     applied_ >= last_position_at_open_;
   const Term term = leads ? raft_.term() : Term{};
   if (term == leader_term_) return;
   if (std::exchange(leader_term_, Term{}) != Term{}) state_machine_->OnLeadershipChanged(false);

@@ -45,6 +45,8 @@ class Applier {
  private:
   raft::Raft& raft_;
   LogPosition applied_;
+  // A state machine that is reopened within a term did not propose the entries up to this one.
+  LogPosition last_position_at_open_;
   std::size_t applied_log_bytes_ = 0;  // Of the entries still in the log.
   Term leader_term_{};
   bool open_ = false;

@@ -44,8 +44,9 @@ class StateMachine {
   // Returns whether `command` may change a record in `ranges`, or any ownership.
   virtual bool IsAffecting(const Slice& command, std::span<const KeyRange> ranges) const = 0;
 
-  // Called with true once this replica leads and has applied every entry of earlier terms, and
-  // with false when it stops leading. The outcome of its unapplied proposals is then unknown.
+  // Called with true once this replica leads and has applied every entry that this object did not
+  // propose, and with false when it stops leading. The outcome of its unapplied proposals is then
+  // unknown.
   virtual void OnLeadershipChanged(bool is_leader) = 0;
 };
 

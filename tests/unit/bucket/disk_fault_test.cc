@@ -41,6 +41,35 @@ TEST_F(BucketDiskFaultTest, InsertDoesNotTakeACorruptBlockForAnAbsentKey) {
   EXPECT_EQ(VerifyFile(), expected_);
 }
 
+TEST_F(BucketDiskFaultTest, ReopenedLeaderDoesNotOverwriteAnUnappliedInsert) {
+  const std::size_t leader = GetLeaderIndex(kSource);
+  const auto set_followers_hung = [&](bool is_hung) {
+    for (const std::size_t index : ListMembers(kSource)) {
+      if (index != leader) world_.machine(index).disk().SetHung(is_hung);
+    }
+  };
+  const wire::WriteRequest first = MakeRequest({MakeInsert("new", "first")});
+  const wire::WriteRequest second = MakeRequest({MakeInsert("new", "second")});
+  const Term term = GetLeader(kSource).replica().GetRoute().term;
+  set_followers_hung(true);
+  StartWrite(kSource, first);
+  world_.RunFor(50ms);
+  GetLeader(kSource).replica().ReportCorruption({kUnavailable, "too many open files"});
+  world_.RunFor(1200ms);
+  BucketStateMachine* reopened = FindReplica(leader, kSource);
+  ASSERT_NE(reopened, nullptr);
+  ASSERT_EQ(reopened->replica().GetRoute().term, term);
+  reopened->Write(second, [](wire::WriteReply& /*reply*/) {});
+  world_.RunFor(50ms);
+  set_followers_hung(false);
+  world_.RunFor(5s);
+
+  EXPECT_EQ(Write(kSource, first), kOk);
+  EXPECT_EQ(Write(kSource, second), kAlreadyExists);
+  expected_["new"] = "first";
+  EXPECT_EQ(VerifyFile(), expected_);
+}
+
 TEST_F(BucketDiskFaultTest, FullGroupRefusesRecordsButErasesHandsOffAndRestarts) {
   world_.RunFor(20s);
   for (const std::size_t index : ListMembers(kSource)) {
