@@ -101,11 +101,6 @@ class RaftGroupHost final : public GroupHost {
     return held;
   }
 
-  void AllowRejoining(GroupId group, NodeId survivor) override {
-    const auto found = slots_.find(group);
-    if (found != slots_.end()) found->second.AllowRejoining(survivor);
-  }
-
   bool HasUnconfirmedReplica() const override { return !context_.unconfirmed_groups.empty(); }
 
   void ConfirmRestart() override {

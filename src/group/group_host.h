@@ -73,10 +73,6 @@ class GroupHost {
   // state, is creating or fetching one, or has one with a damaged checkpoint.
   virtual std::vector<GroupId> ListHeldGroups() const = 0;
 
-  // Lets `survivor` make this node a member of `group` again during the next minute, although it
-  // was removed. The survivor of a forced recovery may have missed that, and then needs its vote.
-  virtual void AllowRejoining(GroupId group, NodeId survivor) = 0;
-
   // Whether a replica recovered at the start lacks evidence that this node was not declared dead.
   // It is then unverified, whatever its witness says, and starts no election. Once false, it stays
   // false.

@@ -33,7 +33,8 @@ MemberTracker::MemberTracker(HostContext& context, GroupId group, const raft::Ra
 
 void MemberTracker::RecordContact(NodeId node, bool verified, bool apply_lagging, bool idle) {
   const int extension_ticks = idle ? raft::Options{}.idle_extension_ticks : 0;
-  contacts_[node] = {context_.tick_count + extension_ticks, verified, apply_lagging};
+  Contact& contact = contacts_[node];
+  contact = {context_.tick_count + extension_ticks, verified, apply_lagging, contact.intact_tick};
 }
 
 const MemberTracker::Contact* MemberTracker::FindRecentContact(NodeId node) const {
@@ -41,6 +42,12 @@ const MemberTracker::Contact* MemberTracker::FindRecentContact(NodeId node) cons
   const bool is_recent =
       found != contacts_.end() && context_.tick_count - found->second.tick <= kRecentContactTicks;
   return is_recent ? &found->second : nullptr;
+}
+
+bool MemberTracker::IsVerifiedAndIntact(NodeId node) const {
+  const Contact* contact = FindRecentContact(node);
+  return contact != nullptr && contact->verified && contact->intact_tick &&
+         context_.tick_count - *contact->intact_tick <= kRecentContactTicks;
 }
 
 bool MemberTracker::IsCommittedMember(NodeId node) const {
@@ -56,16 +63,19 @@ void MemberTracker::SendProbes(const std::vector<Peer>& peers) {
   }
 }
 
-void MemberTracker::HandleProbe(NodeId sender, const wire::MemberProbe& probe) {
+void MemberTracker::HandleProbe(NodeId sender, const wire::MemberProbe& probe, bool is_damaged) {
   wire::MemberProbeReply& reply = *context_.AddControlMessage(group_, sender).mutable_probe_reply();
   EncodePosition(raft_.GetCommitPosition(), *reply.mutable_commit());
   reply.set_is_member(IsCommittedMember(sender));
   reply.set_verified(raft_.verified());
+  reply.set_damaged(is_damaged);
   if (!raft_.IsFenced(sender)) reply.set_unfenced_incarnation(probe.incarnation());
 }
 
 void MemberTracker::HandleProbeReply(NodeId sender, const wire::MemberProbeReply& reply) {
   RecordContact(sender, reply.verified());
+  contacts_.at(sender).intact_tick =
+      reply.damaged() ? std::nullopt : std::optional(context_.tick_count);
   if (!reply.is_member()) ObserveExclusion(DecodePosition(reply.commit()));
 }
 
@@ -153,7 +163,7 @@ std::string MemberTracker::DescribeMissingQuorum() const {
   return silent_voters.empty() ? "an election" : fmt::format("{}", fmt::join(silent_voters, ", "));
 }
 
-Status MemberTracker::CheckLosslessFence(const std::vector<NodeId>& dead_members) {
+Status MemberTracker::CheckLosslessFence(const std::vector<NodeId>& dead_members, bool is_damaged) {
   const raft::Configuration& configuration = raft_.log().configuration();
   for (std::vector<Peer> survivors : {configuration.voters, configuration.outgoing_voters}) {
     const std::size_t voter_count = survivors.size();
@@ -167,11 +177,11 @@ Status MemberTracker::CheckLosslessFence(const std::vector<NodeId>& dead_members
     }
     // A fence spreads to the other survivors, so it must be safe for each of them.
     SendProbes(survivors);
-    RecordContact(context_.self(), raft_.verified());
     for (const Peer& survivor : survivors) {
-      const Contact* contact = FindRecentContact(survivor.id);
-      if (contact != nullptr && contact->verified) continue;
-      return MakeStatus(StatusCode::kUnavailable, "the disk of {} is not known to be current",
+      const bool is_self = survivor.id == context_.self();
+      if (is_self ? raft_.verified() && !is_damaged : IsVerifiedAndIntact(survivor.id)) continue;
+      return MakeStatus(StatusCode::kUnavailable,
+                        "the replica on {} is not known to be current and intact",
                         DescribePeer(survivor));
     }
   }

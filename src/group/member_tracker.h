@@ -19,7 +19,7 @@ class MemberTracker {
   // Followers do not hear from each other, so a new leader measures silence from its election.
   void ResetSilence() { silence_origin_tick_ = context_.tick_count; }
   void SendProbes(const std::vector<Peer>& peers);
-  void HandleProbe(NodeId sender, const wire::MemberProbe& probe);
+  void HandleProbe(NodeId sender, const wire::MemberProbe& probe, bool is_damaged);
   void HandleProbeReply(NodeId sender, const wire::MemberProbeReply& reply);
   // While there is no leader, asks the members whether this replica is still one of them.
   void Tick();
@@ -34,18 +34,22 @@ class MemberTracker {
   std::vector<MemberStatus> ListMembers() const;
   // Returns the value of ReplicaStatus::waiting_for.
   std::string DescribeMissingQuorum() const;
-  // Returns an error unless the voters outside `dead_members` provably hold every committed entry.
-  // It asks them for their state, so a later call may succeed.
-  Status CheckLosslessFence(const std::vector<NodeId>& dead_members);
+  // Returns an error unless the voters outside `dead_members` provably hold every committed entry,
+  // and know of no damage. It asks them for their state, so a later call may succeed. `is_damaged`
+  // describes this replica.
+  Status CheckLosslessFence(const std::vector<NodeId>& dead_members, bool is_damaged);
 
  private:
   struct Contact {
     std::int64_t tick = 0;
     bool verified = false;
     bool apply_lagging = false;
+    // Of the latest probe reply, unless that reported damage.
+    std::optional<std::int64_t> intact_tick;
   };
 
   const Contact* FindRecentContact(NodeId node) const;
+  bool IsVerifiedAndIntact(NodeId node) const;
   bool IsCommittedMember(NodeId node) const;
   void ObserveExclusion(LogPosition commit);
 

@@ -71,10 +71,11 @@ GroupRoute RaftReplica::GetRoute() const {
 ReplicaStatus RaftReplica::GetStatus() const {
   return {.verified = raft_.verified() && applier_.is_open(),
           .awaits_confirmation = AwaitsConfirmation(),
-          .damaged = needs_repair_ || checkpointer_.damaged(),
+          .damaged = IsDamaged(),
           .changing_members = replacer_.IsChangingMembers(),
           .has_had_leader = raft_.log().GetLastPosition().term > Term{1},
-          .is_recovery_node = raft_.IsRecoveryNode(),
+          .is_recovery_node = raft_.IsNominated(),
+          .incarnation = raft_.incarnation(),
           .applied = applier_.applied(),
           .last_entry = raft_.log().GetLastPosition(),
           .members = members_.ListMembers(),
@@ -163,24 +164,38 @@ void RaftReplica::ConfirmRestart() {
   MarkChanged();
 }
 
-Status RaftReplica::FenceMembers(const std::vector<NodeId>& dead_members, bool accept_data_loss) {
-  const auto kind = accept_data_loss ? raft::FenceKind::kFinal : raft::FenceKind::kProvisional;
-  raft_.SetRecoveryNode(accept_data_loss ? std::optional(context_.options.self) : std::nullopt);
+Status RaftReplica::FenceMembers(const std::vector<NodeId>& dead_members) {
   std::vector<NodeId> unfenced = dead_members;
   std::erase_if(unfenced, [&](NodeId node) {
-    return node == context_.self() || raft_.IsFenced(node, kind) ||
+    return node == context_.self() || raft_.IsFenced(node) ||
            raft_.log().configuration().FindMember(node) == nullptr;
   });
   if (unfenced.empty()) return Status::Ok();
-  if (!accept_data_loss) {
-    RP_RETURN_IF_ERROR(members_.CheckLosslessFence(unfenced).AddContext(
-        fmt::format("group {:016x} needs --accept-data-loss", ToInteger(group_))));
-  }
+  RP_RETURN_IF_ERROR(
+      members_.CheckLosslessFence(unfenced, IsDamaged())
+          .AddContext(fmt::format("group {:016x} needs --accept-data-loss", ToInteger(group_))));
   for (const NodeId node : unfenced) {
     spdlog::warn("group {:016x} fences node {:016x}", ToInteger(group_), ToInteger(node));
-    raft_.FenceNode(node, kind);
+    raft_.FenceNode(node, raft::FenceKind::kProvisional);
   }
   context_.runtime.HitProbe("group.member_fenced");
+  MarkChanged();
+  return Status::Ok();
+}
+
+Status RaftReplica::Nominate(Incarnation incarnation, raft::Nomination nomination) {
+  if (incarnation != raft_.incarnation() || removal_position() ||
+      raft::GetGeneration(raft_.term()) > raft::GetGeneration(nomination.highest_term)) {
+    return MakeStatus(StatusCode::kUnavailable,
+                      "the replica of group {:016x} has changed since the survey",
+                      ToInteger(group_));
+  }
+  // A snapshot may predate the generation of its source.
+  nomination.highest_term = std::max(nomination.highest_term, checkpointer_.join_position().term);
+  spdlog::warn("group {:016x} starts a forced recovery from this replica", ToInteger(group_));
+  raft_.Nominate(context_.options.self, nomination);
+  context_.runtime.HitProbe("group.replica_nominated");
+  if (!raft_.fenced().empty()) context_.runtime.HitProbe("group.member_fenced");
   MarkChanged();
   return Status::Ok();
 }
@@ -199,7 +214,7 @@ void RaftReplica::HandleRaftMessage(raft::Message message, bool apply_lagging) {
 }
 
 void RaftReplica::HandleControlMessage(NodeId sender, const wire::GroupControlMessage& message) {
-  if (message.has_probe()) return members_.HandleProbe(sender, message.probe());
+  if (message.has_probe()) return members_.HandleProbe(sender, message.probe(), IsDamaged());
   if (raft_.IsFenced(sender)) return;
   if (message.has_probe_reply()) HandleProbeReply(sender, message.probe_reply());
   if (message.has_barrier_request()) {

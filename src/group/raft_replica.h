@@ -35,7 +35,9 @@ class RaftReplica final : public Replica {
   void ReportCorruption(const Status& cause) override;
   Status ReplaceMember(NodeId member, const Peer& replacement) override;
   void TransferLeadership(NodeId target) override;
-  Status FenceMembers(const std::vector<NodeId>& dead_members, bool accept_data_loss) override;
+  Status FenceMembers(const std::vector<NodeId>& dead_members) override;
+  Status Nominate(Incarnation incarnation, raft::Nomination nomination) override;
+  void CancelNomination() override { raft_.CancelNomination(); }
 
   // Inputs from the host.
   void HandleRaftMessage(raft::Message message, bool apply_lagging);
@@ -74,6 +76,7 @@ class RaftReplica final : public Replica {
 
  private:
   bool AwaitsConfirmation() const { return witness_verified_ && !raft_.verified(); }
+  bool IsDamaged() const { return needs_repair_ || checkpointer_.damaged(); }
   void RequestConfirmation();
   void HandleProbeReply(NodeId sender, const wire::MemberProbeReply& reply);
   void MarkChanged();

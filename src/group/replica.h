@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "group/state_machine.h"
+#include "raft/nomination.h"
 #include "raft/urgency.h"
 #include "routing/descriptor.h"
 #include "runtime/runtime.h"
@@ -26,7 +27,8 @@ struct ReplicaStatus {
   bool damaged = false;  // Its state files await a repair from a peer. The log is intact.
   bool changing_members = false;
   bool has_had_leader = false;    // False while the founding of the group may still fail.
-  bool is_recovery_node = false;  // An operator has chosen it to start a forced recovery.
+  bool is_recovery_node = false;  // An operator has nominated it for a forced recovery.
+  Incarnation incarnation{};
   LogPosition applied;
   LogPosition last_entry;
   std::vector<MemberStatus> members;
@@ -87,9 +89,12 @@ class Replica {
   // Leader only. A zero `target` selects the most up-to-date voter.
   virtual void TransferLeadership(NodeId target) = 0;
   // Declares `dead_members` permanently lost. Called repeatedly on every survivor; idempotent.
-  // Without `accept_data_loss`, refused unless two survivors remain and all are known to be
-  // verified. With it, this replica is the recovery node until the next call.
-  virtual Status FenceMembers(const std::vector<NodeId>& dead_members, bool accept_data_loss) = 0;
+  // Refused unless two survivors remain and all are known to be verified and intact.
+  virtual Status FenceMembers(const std::vector<NodeId>& dead_members) = 0;
+  // See Raft::Nominate. Refused unless this is the run `incarnation` of the replica, and it knows
+  // of no generation after that of `nomination.highest_term`.
+  virtual Status Nominate(Incarnation incarnation, raft::Nomination nomination) = 0;
+  virtual void CancelNomination() = 0;
 };
 
 }  // namespace rpstore

@@ -13,7 +13,6 @@ namespace {
 
 constexpr Duration kDiskFullRetryDelay = std::chrono::milliseconds(500);
 constexpr std::int64_t kMaxFetchBackoffTicks = ToTicks(std::chrono::seconds(1));
-constexpr std::int64_t kRejoinTicks = ToTicks(std::chrono::minutes(1));
 constexpr WalSequence kDamagedCheckpointSequence = UINT64_MAX;
 
 }  // namespace
@@ -48,18 +47,7 @@ void ReplicaSlot::HandleRaftMessage(const Peer& sender, raft::Message message, b
       message.kind == raft::MessageKind::kAppend || message.kind == raft::MessageKind::kPreVote;
   if (is_invitation && std::max(message.position, message.commit) > removal_position_) {
     FetchSnapshot(sender, removal_position_);
-  } else if (is_invitation && sender.id == recovery_survivor_ && !message.fenced.empty() &&
-             context_.tick_count < rejoin_expiry_tick_) {
-    // Without a fence, the election would not count as a forced recovery.
-    context_.runtime.HitProbe("group.former_member_rejoins");
-    FetchSnapshot(sender, {});
   }
-}
-
-void ReplicaSlot::AllowRejoining(NodeId survivor) {
-  if (replica_ || IsRetired()) return;
-  recovery_survivor_ = survivor;
-  rejoin_expiry_tick_ = context_.tick_count + kRejoinTicks;
 }
 
 void ReplicaSlot::HandleControlMessage(const Peer& sender,

@@ -28,8 +28,6 @@ class ReplicaSlot {
   void HandleRaftMessage(const Peer& sender, raft::Message message, bool apply_lagging);
   void HandleControlMessage(const Peer& sender, const wire::GroupControlMessage& message);
   void Tick();
-  // See GroupHost::AllowRejoining.
-  void AllowRejoining(NodeId survivor);
 
   RaftReplica* replica() const { return replica_.get(); }
   // Returns whether the slot has no replica and no work in progress, and so needs no ticks.
@@ -72,8 +70,6 @@ class ReplicaSlot {
   std::int64_t next_fetch_tick_ = 0;
   std::int64_t offer_expiry_tick_ = 0;
   std::unique_ptr<RaftReplica> replica_;
-  NodeId recovery_survivor_{};
-  std::int64_t rejoin_expiry_tick_ = 0;
   CallbackGuard guard_;
 };
 

@@ -52,6 +52,7 @@ enum class MessageType : std::uint8_t {
   kOfferRange = 84,
   kSaveClusterId = 85,
   kReportReads = 90,
+  kNominateReplica = 93,
   kSaveRemoval = 94,
   kCheckRemoval = 95,
 

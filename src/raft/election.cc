@@ -27,24 +27,41 @@ void Raft::ResetElectionDeadline() {
                             static_cast<int>(random_() % kElectionJitterTicks);
 }
 
-// Both changes remove only fenced voters. Each quorum of the result therefore overlaps that of the
-// log's configuration, which is all of its other voters.
-Configuration Raft::GetCampaignConfiguration() const {
-  Configuration configuration = log_.configuration();
-  if (!recovery_node_) return configuration;
-  const auto is_lost = [this](const Peer& peer) { return IsFenced(peer.id, FenceKind::kFinal); };
-  const auto is_self = [this](const Peer& peer) { return peer.id == self(); };
-  std::vector<Peer>& voters = configuration.voters;
-  if (absl::c_none_of(voters, is_self) && absl::c_any_of(voters, is_lost)) {
-    *absl::c_find_if(voters, is_lost) = *recovery_node_;
-    std::erase_if(configuration.learners, is_self);
+void Raft::Nominate(const Peer& nominee, const Nomination& nomination) {
+  const bool was_leader = IsLeader();
+  Configuration configuration =
+      BuildRecoveryConfiguration(log_.configuration(), nominee, nomination);
+  for (const Peer& dead : nomination.dead_nodes) {
+    if (configuration.IsVoter(dead.id) || log_.configuration().IsVoter(dead.id)) {
+      FenceNode(dead.id, FenceKind::kFinal);
+    }
   }
-  if (absl::c_all_of(configuration.outgoing_voters, is_lost)) configuration.outgoing_voters.clear();
-  return configuration;
+  // The term is durable, so the generation also holds if another survivor wins the election.
+  if (!was_leader && (!is_nominated_ || term() < nomination.highest_term)) {
+    BecomeFollower(GetNextGenerationTerm(std::max(term(), nomination.highest_term)), NodeId{});
+  }
+  is_nominated_ = true;
+  if (IsLeader()) return;
+  BecomeFollower(term(), NodeId{});  // Votes for another configuration must not count.
+  recovery_configuration_ = std::move(configuration);
+}
+
+void Raft::CancelNomination() {
+  is_nominated_ = false;
+  recovery_configuration_.reset();
+  if (role_ == ReplicaRole::kPreCandidate || role_ == ReplicaRole::kCandidate) {
+    BecomeFollower(term(), NodeId{});
+  }
+}
+
+const Configuration& Raft::GetCampaignConfiguration() const {
+  return recovery_configuration_ ? *recovery_configuration_ : log_.configuration();
 }
 
 bool Raft::CanCampaign() const {
   if (is_campaign_suspended_ && !verified_) return false;
+  // Such a quorum overlaps no earlier one, so nothing would detect an old disk or a second lineage.
+  if (!is_nominated_ && !HasUnfencedMajority(log_.configuration(), hard_state_)) return false;
   // A replica whose removal is uncommitted may hold the only log that can win an election.
   const bool is_voter = GetCampaignConfiguration().IsVoter(self()) ||
                         (log_.configuration_index() > commit_index_ &&
@@ -80,8 +97,9 @@ void Raft::BecomeCandidate(Term min_term) {
 }
 
 void Raft::RequestVotes(MessageKind kind, Term proposed_term) {
-  for (const Peer& peer : log_.configuration().GetMembers()) {
-    if (peer.id == self() || !log_.configuration().IsVoter(peer.id) || IsFenced(peer.id)) continue;
+  const Configuration& configuration = GetCampaignConfiguration();
+  for (const Peer& peer : configuration.GetMembers()) {
+    if (peer.id == self() || !configuration.IsVoter(peer.id) || IsFenced(peer.id)) continue;
     Message request = MakeMessage(kind, peer.id);
     request.term = proposed_term;
     request.position = log_.GetLastPosition();

@@ -24,6 +24,7 @@ void Raft::HandleAppend(Message request) {
     effects_.diverged |= !request.fenced.empty();
     return;
   }
+  CancelNomination();
   BecomeFollower(request.term, request.from.node);
   leader_idle_ = request.idle;
   const int extension_ticks = request.idle ? options_.idle_extension_ticks : 0;

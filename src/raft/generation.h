@@ -10,6 +10,7 @@
 namespace rpstore::raft {
 
 inline constexpr int kTermBitsPerGeneration = 32;
+inline constexpr int kRouteVersionIndexBits = 48;
 
 constexpr std::uint64_t GetGeneration(Term term) {
   return ToInteger(term) >> kTermBitsPerGeneration;
@@ -21,8 +22,12 @@ constexpr Term GetNextGenerationTerm(Term term) {
 
 // Orders log indexes by the generation of `term` first.
 constexpr std::uint64_t ComputeRouteVersion(Term term, LogIndex index) {
-  constexpr int kIndexBits = 48;
-  return GetGeneration(term) << kIndexBits | ToInteger(index);
+  return GetGeneration(term) << kRouteVersionIndexBits | ToInteger(index);
+}
+
+// Returns the first term of the generation in which the route's `version` was computed.
+constexpr Term GetGenerationStartTerm(std::uint64_t version) {
+  return Term{version >> kRouteVersionIndexBits << kTermBitsPerGeneration};
 }
 
 }  // namespace rpstore::raft

@@ -46,8 +46,9 @@ void Raft::BecomeLeader() {
   term_start_index_ =
       AppendAsLeader(EntryType::kNoOp, IsElectionForced() ? Slice(std::string("forced")) : Slice())
           .index;
-  if (const Configuration elected = GetCampaignConfiguration(); elected != log_.configuration()) {
-    AppendAsLeader(EntryType::kConfiguration, EncodeConfiguration(elected));
+  const std::optional<Configuration> elected = std::exchange(recovery_configuration_, std::nullopt);
+  if (elected && *elected != log_.configuration()) {
+    AppendAsLeader(EntryType::kConfiguration, EncodeConfiguration(*elected));
   }
   if (!verified_) AppendAsLeader(EntryType::kVerification, EncodeReplicaId(options_.self));
 }

@@ -34,4 +34,10 @@ bool IsQuorum(const Configuration& configuration, const HardState& state,
           IsQuorumOf(configuration.outgoing_voters, state, get_support));
 }
 
+bool HasUnfencedMajority(const Configuration& configuration, const HardState& state) {
+  return IsQuorum(configuration, {}, [&](NodeId node) {
+    return absl::c_linear_search(state.fenced, node) ? Support::kNone : Support::kVerified;
+  });
+}
+
 }  // namespace rpstore::raft

@@ -22,4 +22,7 @@ constexpr Support ToSupport(bool verified) {
 bool IsQuorum(const Configuration& configuration, const HardState& state,
               absl::FunctionRef<Support(NodeId)> get_support);
 
+// Returns whether most voters of each half of `configuration` are not fenced in `state`.
+bool HasUnfencedMajority(const Configuration& configuration, const HardState& state);
+
 }  // namespace rpstore::raft

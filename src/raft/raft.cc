@@ -234,7 +234,9 @@ void Raft::FenceNode(NodeId node, FenceKind kind) {
   }
   hard_state_.fenced.push_back(node);
   if (kind == FenceKind::kProvisional) hard_state_.provisionally_fenced.push_back(node);
-  if (log_.configuration().IsVoter(node)) BecomeFollower(term(), NodeId{});
+  if (!log_.configuration().IsVoter(node)) return;
+  CancelNomination();
+  BecomeFollower(term(), NodeId{});
 }
 
 DurableState Raft::GetDurableState(const LogBase& base) const {

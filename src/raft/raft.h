@@ -10,6 +10,7 @@
 
 #include "raft/log.h"
 #include "raft/message.h"
+#include "raft/nomination.h"
 #include "raft/progress.h"
 #include "raft/quorum.h"
 #include "raft/urgency.h"
@@ -118,14 +119,16 @@ class Raft {
 
   // Declares `node` permanently lost. Its messages are ignored, the fence spreads to the other
   // members, a new term starts, and every quorum needs all remaining voters until `node` is
-  // removed. Passing kFinal may lose data if a survivor is unverified, and for two of three voters
-  // it is forced recovery: the survivor elects itself, but accepts no command until it has promoted
-  // a second voter.
+  // removed. Passing kFinal may lose data if a survivor is unverified. With two of three voters
+  // fenced, only a nominated replica campaigns.
   void FenceNode(NodeId node, FenceKind kind);
-  // `self` is this node if an operator has chosen it to start a forced recovery, and otherwise
-  // empty. The chosen replica can be elected at any step of a membership change, even as a learner.
-  void SetRecoveryNode(std::optional<Peer> self) { recovery_node_ = std::move(self); }
-  bool IsRecoveryNode() const { return recovery_node_.has_value(); }
+  // Starts a forced recovery: fences the dead voters and, unless this replica leads, begins a new
+  // generation. It can then be elected at any step of a membership change, even as a learner. If it
+  // is elected alone, it accepts no command until it has promoted a second voter. The nomination
+  // ends with this object, with an append from another leader, and with the fence of another voter.
+  void Nominate(const Peer& nominee, const Nomination& nomination);
+  void CancelNomination();
+  bool IsNominated() const { return is_nominated_; }
   // Makes the replica verified, like Options::verified.
   void MarkVerified();
 
@@ -187,7 +190,7 @@ class Raft {
   // election.cc
   void ResetElectionDeadline();
   // Returns the configuration whose quorum elects this replica, and which it then leads.
-  Configuration GetCampaignConfiguration() const;
+  const Configuration& GetCampaignConfiguration() const;
   bool CanCampaign() const;
   bool HasLiveLeader() const;
   void RequestVotes(MessageKind kind, Term proposed_term);
@@ -247,7 +250,9 @@ class Raft {
   LogIndex applied_index_{};
   bool verified_ = false;
   bool is_campaign_suspended_ = false;
-  std::optional<Peer> recovery_node_;
+  bool is_nominated_ = false;
+  // Set from the nomination until the election.
+  std::optional<Configuration> recovery_configuration_;
   // The first entry in the log that carries options_.self, or zero.
   LogIndex verification_index_{};
 

@@ -309,16 +309,16 @@ TEST_P(FormerMemberTest, DoesNotRecoverTheGroupASecondTime) {
   EXPECT_EQ(client_.Put(kKey, "newer").ToString(), "ok");
 }
 
-TEST_P(FormerMemberTest, RejoinsASurvivorThatMissedItsReplacement) {
+TEST_P(FormerMemberTest, IsNotNeededByASurvivorThatMissedItsReplacement) {
   ASSERT_NO_FATAL_FAILURE(ReplaceMemberUnnoticed());
   for (const std::size_t node : pair_) cluster_.DestroyNode(node);
   world_.network().HealAllLinks();
   RecoverWithoutPair();
-  EXPECT_GT(world_.GetProbeCount("group.former_member_rejoins"), 0);
+  EXPECT_GT(world_.GetProbeCount("group.replica_nominated"), 0);
   EXPECT_EQ(cluster_.WaitUntilFullyReplicated().ToString(), "ok");
 }
 
-TEST_P(FormerMemberTest, DoesNotRejoinWhileItsSuccessorIsOnlySilent) {
+TEST_P(FormerMemberTest, IsNotReplacedByForceWhileItsSuccessorIsOnlySilent) {
   ASSERT_NO_FATAL_FAILURE(ReplaceMemberUnnoticed());
   ASSERT_TRUE(client_.Put(kKey, "new").ok());
   cluster_.DestroyNode(pair_[0]);
@@ -330,7 +330,7 @@ TEST_P(FormerMemberTest, DoesNotRejoinWhileItsSuccessorIsOnlySilent) {
   world_.RunFor(20s);
   cluster_.machine(pair_[1]).Resume();
   world_.RunFor(20s);
-  EXPECT_EQ(world_.GetProbeCount("group.former_member_rejoins"), 0);
+  EXPECT_EQ(world_.GetProbeCount("group.replica_nominated"), 0);
   EXPECT_EQ(client_.Get(kKey).value_or("failed"), "new");
 }
 

@@ -67,6 +67,9 @@ void AddGroups(const ClusterSurvey& survey, json& status) {
                        {"majority_zone", FindMajorityZone(survey, group.route)},
                        {"changing_members", best.changing_members()},
                        {"waiting_for", group.IsAvailable() ? "" : group.DescribeWait()},
+                       {"dead_voter", group.blocking_dead_voter == NodeId{}
+                                          ? json()
+                                          : json(FormatHexId(group.blocking_dead_voter))},
                        {"buckets", best.bucket_count()},
                        {"disk_bytes", best.disk_bytes()},
                        {"writes_per_second", std::llround(best.writes_per_second())}});

@@ -51,6 +51,15 @@ void AddOutages(const json& status, json& problems) {
     problems += MakeProblem("critical", "groups_unavailable",
                             FormatCount(count, "group has", "groups have") + " no quorum.");
   }
+  for (const json& group : status.at("group_details")) {
+    if (group.at("dead_voter").is_null()) continue;
+    problems += MakeProblem(
+        "critical", "recovery_pending",
+        fmt::format("A forced recovery was postponed or interrupted. Once the other nodes run, "
+                    "repeat `rpstore node remove --dead --accept-data-loss {}`.",
+                    group.value("dead_voter", "")));
+    break;  // One command recovers every group.
+  }
 }
 
 void AddNodeWarnings(const json& status, json& problems) {

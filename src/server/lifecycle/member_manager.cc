@@ -48,6 +48,10 @@ MemberManager::MemberManager(LifecycleContext& context)
         ReplaceMember(GroupId{request.group()}, request.route_version(), incoming.sender,
                       FromWire(request.replacement()));
       });
+  context_.SetHandler<wire::NominationRequest>(
+      MessageType::kNominateReplica, [this](const auto& request, const Incoming& incoming) {
+        context_.ReplyWithStatus(incoming.reply_token, NominateReplica(request));
+      });
 }
 
 void MemberManager::RunRound() {
@@ -94,18 +98,33 @@ void MemberManager::RunRound() {
 
 void MemberManager::FenceDeadMembers(Replica& replica, const ReplicaStatus& status) {
   std::vector<NodeId> dead_members;
-  bool accept_data_loss = false;
   for (const MemberStatus& member : status.members) {
     if (context_.membership.GetNodeMode(member.peer.id) < NodeMode::kDead) continue;
     if (member.peer.id == context_.GetSelfId()) return;
     dead_members.push_back(member.peer.id);
-    accept_data_loss |= context_.membership.IsDataLossAccepted(member.peer.id, replica.group());
   }
-  const Status result = replica.FenceMembers(dead_members, accept_data_loss);
+  const Status result = replica.FenceMembers(dead_members);
   if (result.ok() || context_.runtime.Now() < next_warning_time_) return;
   next_warning_time_ = context_.runtime.Now() + kWarningInterval;
   spdlog::warn("group {:016x} cannot fence its dead members: {}", ToInteger(replica.group()),
                result.message());
+}
+
+Status MemberManager::NominateReplica(const wire::NominationRequest& request) {
+  Replica* replica = context_.groups.FindReplica(GroupId{request.group()});
+  if (replica == nullptr) return {StatusCode::kNotFound, "the node has no such replica"};
+  if (request.cancel()) {
+    replica->CancelNomination();
+    return Status::Ok();
+  }
+  raft::Nomination nomination{.highest_term = Term{request.highest_term()}};
+  for (const wire::Member& node : request.dead_nodes()) {
+    nomination.dead_nodes.push_back(FromWire(node));
+  }
+  for (const std::uint64_t node : request.absent_voters()) {
+    nomination.absent_voters.push_back(NodeId{node});
+  }
+  return replica->Nominate(Incarnation{request.incarnation()}, std::move(nomination));
 }
 
 void MemberManager::RecordDownMembers(const ReplicaStatus& status) {

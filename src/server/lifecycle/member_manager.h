@@ -20,6 +20,7 @@ class MemberManager {
 
  private:
   void FenceDeadMembers(Replica& replica, const ReplicaStatus& status);
+  Status NominateReplica(const wire::NominationRequest& request);
   void RecordDownMembers(const ReplicaStatus& status);
   // A new leader restarts its count of a member's silence, so gossip may know a longer time.
   Duration GetDowntime(const MemberStatus& member) const;

@@ -42,20 +42,14 @@ RestartConfirmer::RestartConfirmer(LifecycleContext& context)
 }
 
 void RestartConfirmer::SaveRemoval(const wire::SaveRemovalRequest& request, ReplyToken token) {
-  const NodeMode mode =
-      request.accept_data_loss() ? NodeMode::kDeadAcceptingDataLoss : NodeMode::kDead;
   std::map<NodeId, RecoveryNodes> dead_nodes;
   for (const auto& dead : request.nodes()) {
-    RecoveryNodes& recovery_nodes = dead_nodes[NodeId{dead.node()}];
-    for (const auto& entry : dead.recovery_nodes()) {
-      recovery_nodes[GroupId{entry.group()}] = NodeId{entry.node()};
-      context_.groups.AllowRejoining(GroupId{entry.group()}, NodeId{entry.node()});
-    }
+    dead_nodes[NodeId{dead.node()}];
     if (const Status status = context_.groups.RemoveWitness(NodeId{dead.node()}); !status.ok()) {
       spdlog::warn("cannot remove the witness of node {:016x}: {}", dead.node(), status.message());
     }
   }
-  context_.membership.SaveNodeModes(dead_nodes, mode,
+  context_.membership.SaveNodeModes(dead_nodes, NodeMode::kDead,
                                     context_.Guard([this, token](const Status& status) {
                                       context_.ReplyWithStatus(token, status);
                                     }));

@@ -24,10 +24,11 @@ bool IsInRoute(const GroupRoute& route, const wire::ReplicaReport& replica) {
 
 // Keeps the reports of the current voters, the most current first.
 void RankReplicas(GroupSurvey& group) {
-  std::erase_if(group.replicas, [&](const wire::ReplicaReport& replica) {
-    return !IsInRoute(group.route, replica) && !replica.starts_recovery() &&
-           (replica.latest_voters().empty() || !MayBeVoter(group.route, replica));
-  });
+  for (wire::ReplicaReport& replica : std::exchange(group.replicas, {})) {
+    const bool is_voter = IsInRoute(group.route, replica) || replica.starts_recovery() ||
+                          (!replica.latest_voters().empty() && MayBeVoter(group.route, replica));
+    (is_voter ? group.replicas : group.other_replicas).push_back(std::move(replica));
+  }
   const auto get_rank = [](const wire::ReplicaReport& replica) {
     return std::tuple(HasQuorum(replica), replica.applied_index(), replica.node());
   };
@@ -51,6 +52,7 @@ ClusterSurvey AssembleSurvey(const Membership& membership,
                 [&](const auto& entry) { return !survey.nodes.contains(entry.first); });
   for (const auto& [group, route] : membership.groups()) survey.groups[group].route = route;
   for (const auto& [node, report] : survey.reports) {
+    if (membership.GetNodeMode(node) >= NodeMode::kDead) continue;  // It is about to exit.
     for (const wire::ReplicaReport& replica : report.replicas()) {
       GroupSurvey& group = survey.groups[GroupId{replica.route().group()}];
       MergeGroupRoute(group.route, FromWire(replica.route()));
@@ -60,6 +62,7 @@ ClusterSurvey AssembleSurvey(const Membership& membership,
     for (const wire::ReplicaReport& replica : report.closed_replicas()) {
       GroupSurvey& group = survey.groups[GroupId{replica.route().group()}];
       MergeGroupRoute(group.route, FromWire(replica.route()));
+      group.other_replicas.push_back(replica);
       group.has_had_leader |= replica.has_had_leader();
     }
     for (const std::uint64_t group : report.held_groups()) {
@@ -74,6 +77,10 @@ ClusterSurvey AssembleSurvey(const Membership& membership,
       for (const auto& voter : replica.latest_voters()) RecordVoter(FromWire(voter), survey, group);
       if (replica.starts_recovery()) group.possible_voters.insert(NodeId{replica.node()});
     }
+    if (const auto* newest = FindAnyReplica(group, group.recovery_node)) {
+      for (const auto& voter : newest->latest_voters()) RecordVoter(FromWire(voter), survey, group);
+    }
+    group.blocking_dead_voter = FindBlockingDeadVoter(membership, group);
   }
   for (auto& [id, group] : std::exchange(survey.groups, {})) {
     const wire::ReplicaReport& best = group.GetBestReplica();
@@ -161,6 +168,10 @@ std::string GroupSurvey::DescribeWait() const {
   for (const Peer& member : route.members) {
     if (FindReplica(member.id) != nullptr) continue;
     missing.push_back(DescribeNode(member));
+  }
+  if (blocking_dead_voter != NodeId{}) {
+    missing.push_back(fmt::format("`rpstore node remove --dead --accept-data-loss {}`",
+                                  FormatHexId(blocking_dead_voter)));
   }
   if (!missing.empty()) return fmt::to_string(fmt::join(missing, ", "));
   return GetBestReplica().waiting_for().empty() ? "an election" : GetBestReplica().waiting_for();

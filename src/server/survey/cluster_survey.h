@@ -28,11 +28,14 @@ struct GroupSurvey {
   GroupRoute route;
   // The most current first: a leader with a quorum, then by applied index.
   std::vector<wire::ReplicaReport> replicas;
+  // The learners, the former members, and the replicas whose state is closed.
+  std::vector<wire::ReplicaReport> other_replicas;
   // The members of `route`, and the voters in the logs of replicas that have no leader.
   std::set<NodeId> possible_voters;
-  // The replica from which a forced recovery loses the least, or zero. Voters are preferred.
+  // The replica from which a forced recovery loses the least, or zero.
   NodeId recovery_node{};
-  bool has_had_leader = false;  // According to a replica in any role.
+  NodeId blocking_dead_voter{};  // See FindBlockingDeadVoter.
+  bool has_had_leader = false;   // According to a replica in any role.
 
   // Returns the first of `replicas`, or an empty report.
   const wire::ReplicaReport& GetBestReplica() const;

@@ -33,6 +33,7 @@ void DescribeReplica(const Replica& replica, NodeId self, wire::ReplicaReport& r
   report.set_last_index(ToInteger(status.last_entry.index));
   report.set_waiting_for(status.waiting_for);
   report.set_starts_recovery(status.is_recovery_node);
+  report.set_incarnation(ToInteger(status.incarnation));
   for (const MemberStatus& member : status.members) {
     if (!status.waiting_for.empty() && !member.learner) {
       ToWire(member.peer, *report.add_latest_voters());
@@ -127,7 +128,9 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
     }
     const BucketGroup* group = context.buckets.FindGroup(replica->group());
     if (group == nullptr) {
-      DescribeReplica(*replica, self.peer.id, *report.add_closed_replicas());
+      wire::ReplicaReport& entry = *report.add_closed_replicas();
+      DescribeReplica(*replica, self.peer.id, entry);
+      entry.set_closed(true);
       continue;
     }
     wire::ReplicaReport& entry = *report.add_replicas();
@@ -146,6 +149,9 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
   for (const GroupId group : ListAbsentGroups(context)) report.add_absent_groups(ToInteger(group));
   for (const GroupId group : context.groups.ListHeldGroups()) {
     report.add_held_groups(ToInteger(group));
+    if (context.groups.FindReplica(group) == nullptr && !context.groups.IsReplicaAbsent(group)) {
+      report.add_incoming_groups(ToInteger(group));
+    }
   }
   return report;
 }

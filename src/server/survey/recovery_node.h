@@ -1,10 +1,22 @@
+// Which replica of a group a forced recovery starts from.
 #pragma once
 
 #include "server/survey/cluster_survey.h"
 
 namespace rpstore {
 
+// Returns the reports of all replicas of `group`, in any role or state.
+std::vector<const wire::ReplicaReport*> ListAllReplicas(const GroupSurvey& group);
+const wire::ReplicaReport* FindAnyReplica(const GroupSurvey& group, NodeId node);
+// Returns the voters at the end of the log of `replica`, or those of its route while it has a
+// leader.
+std::vector<Peer> ListLatestVoters(const wire::ReplicaReport& replica);
+
 // Returns the replica of `group` from which a forced recovery loses the least, or zero.
 NodeId SelectRecoveryNode(const GroupSurvey& group);
+// Returns whether the voters that answered may lack an acknowledged write.
+bool IsAtRisk(const GroupSurvey& group);
+// Returns a dead voter of `group` if it stays unavailable until a replica is nominated, or zero.
+NodeId FindBlockingDeadVoter(const Membership& membership, const GroupSurvey& group);
 
 }  // namespace rpstore

@@ -90,7 +90,8 @@ TEST_F(DamagedSnapshotTest, DamageIsReportedAfterARebootUntilTheFilesPassVerific
 
 TEST_F(DamagedSnapshotTest, LastCopyIsSentOnceTheIntactNodeIsFencedAndOlderFilesAreRetained) {
   RestartLaggingNodeWithoutIntactNode();
-  ASSERT_TRUE(a.FindReplica()->FenceMembers({b.peer.id}, /*accept_data_loss=*/true).ok());
+  const Incarnation incarnation = a.FindReplica()->GetStatus().incarnation;
+  ASSERT_TRUE(a.FindReplica()->Nominate(incarnation, {.dead_nodes = {b.peer}}).ok());
   EXPECT_TRUE(Write("other", "new"));
   world.RunFor(5s);
   EXPECT_TRUE(IsDamaged(c));

@@ -8,10 +8,18 @@ namespace {
 class GroupMembershipTest : public GroupFixture {
  protected:
   // Calls FenceMembers twice, since the first call may only ask the other survivor for its state.
-  Status FenceNodes(ToyNode& survivor, const std::vector<NodeId>& dead, bool accept_data_loss) {
-    std::ignore = survivor.FindReplica()->FenceMembers(dead, accept_data_loss);
+  Status FenceNodes(ToyNode& survivor, const std::vector<NodeId>& dead) {
+    std::ignore = survivor.FindReplica()->FenceMembers(dead);
     world.RunFor(100ms);
-    return survivor.FindReplica()->FenceMembers(dead, accept_data_loss);
+    return survivor.FindReplica()->FenceMembers(dead);
+  }
+
+  Status Nominate(ToyNode& survivor, std::vector<Peer> dead) {
+    Replica& replica = *survivor.FindReplica();
+    const Status status =
+        replica.Nominate(replica.GetStatus().incarnation, {.dead_nodes = std::move(dead)});
+    world.RunFor(100ms);
+    return status;
   }
 };
 
@@ -128,7 +136,7 @@ TEST_F(GroupMembershipTest, ReplicaThatMissedTheRetirementDeletesItself) {
 
 TEST_F(GroupMembershipTest, VerifiedSurvivorsFenceADeadNodeWithoutAcceptingDataLoss) {
   a.machine->Pause();
-  ASSERT_TRUE(FenceNodes(b, {a.peer.id}, /*accept_data_loss=*/false).ok());
+  ASSERT_TRUE(FenceNodes(b, {a.peer.id}).ok());
   WaitForLeader(&a);
   ASSERT_TRUE(Write("key", "new"));
   a.machine->Resume();  // The operator was wrong.
@@ -144,10 +152,10 @@ TEST_F(GroupMembershipTest, UnverifiedSurvivorMakesBothSurvivorsRequireAcceptDat
   RebootNode(b);
   ASSERT_FALSE(Write("key", "refused"));
   for (ToyNode* survivor : {&b, &c}) {
-    EXPECT_THAT(FenceNodes(*survivor, {a.peer.id}, /*accept_data_loss=*/false).message(),
+    EXPECT_THAT(FenceNodes(*survivor, {a.peer.id}).message(),
                 testing::HasSubstr("--accept-data-loss"));
   }
-  ASSERT_TRUE(FenceNodes(c, {a.peer.id}, /*accept_data_loss=*/true).ok());
+  ASSERT_TRUE(Nominate(c, {a.peer}).ok());
   ASSERT_TRUE(ReplaceMember(a, d));
   ASSERT_TRUE(WaitUntilConverged());
   EXPECT_EQ(Read(d, "key"), "old");
@@ -156,8 +164,8 @@ TEST_F(GroupMembershipTest, UnverifiedSurvivorMakesBothSurvivorsRequireAcceptDat
 TEST_F(GroupMembershipTest, OnlySurvivorRebuildsTheGroup) {
   a.machine->CutPower();
   b.machine->CutPower();
-  EXPECT_FALSE(FenceNodes(c, {a.peer.id, b.peer.id}, /*accept_data_loss=*/false).ok());
-  ASSERT_TRUE(FenceNodes(c, {a.peer.id, b.peer.id}, /*accept_data_loss=*/true).ok());
+  EXPECT_FALSE(FenceNodes(c, {a.peer.id, b.peer.id}).ok());
+  ASSERT_TRUE(Nominate(c, {a.peer, b.peer}).ok());
   EXPECT_FALSE(Write("key", "stored once"));
   EXPECT_EQ(Read(c, "key"), "error: unavailable");  // It may have missed a change of ownership.
   ASSERT_TRUE(ReplaceMember(a, d) && ReplaceMember(b, e));

@@ -142,10 +142,8 @@ TEST_F(ReplicationTest, SoleSurvivorAcceptsCommandsOnlyAfterItsRebuild) {
   RunTicks(2);
   const LogPosition lost = GetRaft(kD).GetCommitPosition();
   ForgetCommitsFrom(lost.index);
-  for (const NodeId dead : {kA, kB}) {
-    Isolate(dead);
-    GetRaft(kC).FenceNode(dead, FenceKind::kFinal);
-  }
+  for (const NodeId dead : {kA, kB}) Isolate(dead);
+  GetRaft(kC).Nominate(MakePeers({kC}).front(), {.dead_nodes = MakePeers({kA, kB})});
   RunTicks(20);
   ASSERT_EQ(FindLeader(), kC);
   EXPECT_FALSE(GetRaft(kC).CheckCanPropose().ok());

@@ -1,0 +1,43 @@
+// The nominations of `node remove --dead --accept-data-loss`.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "server/lifecycle.pb.h"
+#include "server/survey/cluster_survey.h"
+
+namespace rpstore::admin {
+
+struct PlannedNomination {
+  Peer node;
+  wire::NominationRequest request;
+};
+
+struct RecoveryPlan {
+  std::vector<PlannedNomination> nominations;
+  // Describes the nodes because of which the command must be repeated.
+  std::set<std::string> awaited_nodes;
+};
+
+// Returns the groups at risk with a voter that is one of the `named` nodes, was removed or declared
+// dead earlier, or runs without a replica.
+std::vector<const GroupSurvey*> ListGroupsToRecover(const Membership& membership,
+                                                    const ClusterSurvey& survey,
+                                                    const NodeSet& named);
+
+// Returns the departed nodes that a forced recovery declares dead, besides the `named` ones. A node
+// whose disk may return with the newest copy of a group is left to the operator.
+std::vector<NodeInfo> SelectDepartedNodes(const Membership& membership, const ClusterSurvey& survey,
+                                          const NodeSet& named);
+
+// Requires that every host has answered, except for the `named` and the `departed` nodes.
+RecoveryPlan PlanRecovery(const Membership& membership, const ClusterSurvey& survey,
+                          const NodeSet& named, const std::vector<NodeInfo>& departed);
+
+// Passes to `done` the awaited nodes of `plan`, and the nominees that did not accept.
+void ExecuteRecoveryPlan(const NodeContext& context, const RecoveryPlan& plan,
+                         Callback<const std::set<std::string>&> done);
+
+}  // namespace rpstore::admin
