@@ -18,7 +18,9 @@ Status InspectCluster(ApiCall& call) {
   const HttpRequest& request = call.request;
   nlohmann::json arguments = nlohmann::json::object();
   for (const auto& [name, value] : request.parameters) SetBytesField(arguments, name, value);
-  if (arguments.contains("continued")) arguments["continued"] = arguments["continued"] == "true";
+  bool is_continued = false;
+  RP_RETURN_IF_ERROR(ParseBoolean(request.parameters, "continued", is_continued));
+  if (arguments.contains("continued")) arguments["continued"] = is_continued;
   const Result<std::string> json =
       call.client.Administer(request.path.substr(request.path.rfind('/') + 1), arguments.dump());
   if (!json) return json.error();

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "runtime/address.h"
+#include "runtime/tcp/socket_activity.h"
 
 namespace rpstore {
 namespace {
@@ -25,6 +26,26 @@ constexpr std::uint32_t kMaxHeaderBytes = 16 << 10;
 constexpr std::size_t kMemoryPerBodyByte = 6;
 // For each transfer, and for the wait for memory.
 constexpr std::chrono::seconds kTimeout{30};
+// How long a write may have waited in the kernel: half of the timeout of the node's client.
+constexpr std::chrono::milliseconds kMaxWriteWait{2500};
+// The same if its connection is closed. A caller that only half-closes still awaits the response.
+constexpr std::chrono::milliseconds kMaxClosedWriteWait{250};
+
+bool IsReadMethod(const http::request_header<>& header) {
+  return header.method() == http::verb::get || header.method() == http::verb::head;
+}
+
+// A write that ignored its condition could overwrite or erase a record that the caller protects.
+Status RefuseConditions(const http::request_header<>& header) {
+  for (const http::field name :
+       {http::field::if_match, http::field::if_none_match, http::field::if_unmodified_since}) {
+    if (header.count(name) == 0) continue;
+    return MakeStatus(StatusCode::kInvalidArgument,
+                      "the header {} is not supported; POST stores a record only if its key is new",
+                      std::string_view(http::to_string(name)));
+  }
+  return Status::Ok();
+}
 
 // Refuses a header under which the bytes that Beast delivers would not be the intended body.
 Status ValidateFraming(const http::request_parser<http::string_body>& parser) {
@@ -134,6 +155,7 @@ class HttpConnection final : public IdleConnection,
   void OnHeader(beast::error_code error) {
     unlink();
     arrival_time_ = Clock::now();
+    if (!error && !IsReadMethod(parser_->get())) header_wait_ = GetActivity().receive_age;
     beast::get_lowest_layer(stream_).expires_after(kTimeout);
     if (error || !beast::iequals(parser_->get()[http::field::expect], "100-continue"))
       return ReadBody(error);
@@ -194,15 +216,34 @@ class HttpConnection final : public IdleConnection,
     DispatchRequest();
   }
 
+  SocketActivity GetActivity() {
+    return GetSocketActivity(beast::get_lowest_layer(stream_).socket().native_handle());
+  }
+
+  // A caller that has given up may since have sent a later write of the same key to another node.
+  Status RefuseLateWrite() {
+    const SocketActivity activity = GetActivity();
+    const Duration wait = std::max(header_wait_, activity.receive_age);
+    if (header_wait_ <= kMaxWriteWait &&
+        (!activity.has_peer_closed || wait <= kMaxClosedWriteWait)) {
+      return Status::Ok();
+    }
+    return MakeStatus(StatusCode::kUnavailable,
+                      "the write has waited for {} ms, and was not executed",
+                      wait / std::chrono::milliseconds(1));
+  }
+
   void DispatchRequest() {
     auto& message = parser_->get();
-    const bool is_get = message.method() == http::verb::get || message.method() == http::verb::head;
+    const bool is_get = IsReadMethod(message);
     HttpRequest request{.method = is_get ? "GET" : message.method_string(),
                         .body = std::move(message.body()),
                         .caller = caller_,
                         .memory = memory_};
     Status status = ParseTarget(message.target(), request);
     if (status.ok()) status = CheckOrigin(message, request.path, context_.server_name);
+    if (status.ok() && !is_get) status = RefuseConditions(message);
+    if (status.ok() && !is_get) status = RefuseLateWrite();
     if (!status.ok()) return SendResponse(MakeErrorResponse(status));
     // The responder's copies share one reference, and its call returns that to this thread. The
     // connection is thus never destroyed on another.
@@ -264,6 +305,7 @@ class HttpConnection final : public IdleConnection,
   beast::flat_buffer buffer_{std::size_t{2} * kMaxHeaderBytes};
   // These belong to the current request.
   Clock::time_point arrival_time_;
+  Duration header_wait_{};  // Of a write: how long before `arrival_time_` the kernel had it.
   std::shared_ptr<MemoryReservation> memory_;
   std::unique_ptr<http::request_parser<http::string_body>> parser_;
   http::response<http::string_body> response_;

@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/strip.h>
 #include <boost/url.hpp>
@@ -40,6 +41,12 @@ unsigned GetHttpStatus(StatusCode code) {
 std::optional<std::string> FindField(const Fields& fields, const std::string& name) {
   const auto field = fields.find(name);
   return field == fields.end() ? std::nullopt : std::optional(field->second);
+}
+
+Status ParseBoolean(const Fields& fields, const std::string& name, bool& value) {
+  if (!fields.contains(name) || absl::SimpleAtob(fields.at(name), &value)) return Status::Ok();
+  return MakeStatus(StatusCode::kInvalidArgument, "{} \"{}\" is not true or false", name,
+                    fields.at(name));
 }
 
 Status NormalizeFields(Fields& fields, const std::vector<std::string>& known_names) {

@@ -45,6 +45,8 @@ struct HttpResponse {
 using Responder = std::function<void(HttpResponse)>;
 
 std::optional<std::string> FindField(const Fields& fields, const std::string& name);
+// Leaves `value` unchanged if the field `name` is absent.
+Status ParseBoolean(const Fields& fields, const std::string& name, bool& value);
 // Decodes each field NAME_base64 into NAME, and refuses names that are not in `known_names`.
 Status NormalizeFields(Fields& fields, const std::vector<std::string>& known_names);
 

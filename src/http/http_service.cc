@@ -26,8 +26,9 @@ HttpResponse RenderPage(const NodeMonitor& monitor, const HttpRequest& request) 
     if (request.path == "/readyz") return MakeCheckResponse(monitor.CheckReadiness());
     if (std::optional<HttpResponse> asset = FindStaticAsset(request.path)) return std::move(*asset);
   }
-  return MakeErrorResponse(
-      MakeStatus(StatusCode::kNotFound, "there is no page {} {}", request.method, request.path));
+  // Not not_found, which a caller with a wrong base path would read as "the key has no record".
+  return MakeErrorResponse(MakeStatus(StatusCode::kInvalidArgument, "there is no page {} {}",
+                                      request.method, request.path));
 }
 
 }  // namespace

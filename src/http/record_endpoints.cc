@@ -1,5 +1,7 @@
 // The endpoints that get, write and erase records.
 
+#include <absl/algorithm/container.h>
+
 #include <deque>
 
 #include "base/error.h"
@@ -90,14 +92,34 @@ class BatchWrite : public std::enable_shared_from_this<BatchWrite> {
     }
     std::vector<Mutation> slice = std::move(slices_.front());
     slices_.pop_front();
-    client_.WriteAsync(std::move(slice),
-                       [self = shared_from_this()](const std::vector<Status>& statuses) {
-                         self->AppendFailures(statuses);
-                         self->WriteNextSlice();
-                       });
+    client_.WriteAsync(std::move(slice), [self = shared_from_this(),
+                                          deadline = Clock::now() + ClientOptions().timeout](
+                                             const std::vector<Status>& statuses) {
+      self->AppendFailures(statuses);
+      // A later slice could overtake a mutation of its key whose outcome is
+      // unknown, or run long after the caller has given up.
+      if (Clock::now() >= deadline || absl::c_any_of(statuses, IsTimeout)) {
+        self->RefuseRemainingSlices();
+      }
+      self->WriteNextSlice();
+    });
   }
 
  private:
+  using Clock = std::chrono::steady_clock;
+
+  static bool IsTimeout(const Status& status) {
+    return status.code() == StatusCode::kOutcomeUnknown ||
+           status.code() == StatusCode::kUnavailable;
+  }
+
+  void RefuseRemainingSlices() {
+    const Status refusal(StatusCode::kUnavailable,
+                         "not sent: an earlier part of the batch timed out");
+    for (const auto& slice : std::exchange(slices_, {}))
+      AppendFailures(std::vector(slice.size(), refusal));
+  }
+
   void AppendFailures(const std::vector<Status>& statuses) {
     std::string& output = response_.further_body_parts.emplace_back();
     for (const Status& status : statuses) {

@@ -28,12 +28,6 @@ struct ScanParameters {
   std::unique_ptr<RecordColumns> columns;
 };
 
-Status ParseBoolean(const Fields& fields, const std::string& name, bool& value) {
-  if (!fields.contains(name) || absl::SimpleAtob(fields.at(name), &value)) return Status::Ok();
-  return MakeStatus(StatusCode::kInvalidArgument, "{} \"{}\" is not true or false", name,
-                    fields.at(name));
-}
-
 Status ParseQuery(const Fields& fields, ScanParameters& parameters) {
   ScanQuery query{.from = FindField(fields, "from"),
                   .to = FindField(fields, "to"),

@@ -394,7 +394,8 @@ class PooledTransport final : public Transport {
     }
     current_channel_id_ = channel.id;
     handler->second({channel.peer_id, token, std::move(frame.body), std::move(frame.attachment),
-                     header.cluster_id, role, runtime_.network().GetArrivalTime()});
+                     header.cluster_id, role, runtime_.network().GetArrivalTime(),
+                     runtime_.network().GetArrivalUncertainty()});
   }
 
   Runtime& runtime_;

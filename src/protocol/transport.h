@@ -35,7 +35,10 @@ struct Incoming {
   ClusterId cluster_id{};            // The sender's, or zero if it has none yet.
   Role sender_role = Role::kReader;  // Not set in a reply.
   TimePoint arrival_time;            // When the kernel received it. Not set in a reply.
+  Duration arrival_uncertainty{};    // See Network::GetArrivalUncertainty.
 
+  // A timeout must count from this time.
+  TimePoint GetEarliestArrivalTime() const { return arrival_time - arrival_uncertainty; }
   [[nodiscard]] bool ParseBody(MessageBody& message) const {
     return message.ParseFromArray(body.data(), static_cast<int>(body.size()));
   }

@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/callback.h"
 #include "base/slice.h"
@@ -63,9 +64,16 @@ class Network {
   virtual void StopListening() = 0;
   // Returns at once. Frames are queued until the connection is established.
   virtual std::unique_ptr<Connection> Connect(const std::string& address) = 0;
+  // Passes to `done`, possibly inline, the numeric forms of `address`: none if its name is unknown.
+  virtual void ResolveAddress(const std::string& address, Callback<std::vector<std::string>> done) {
+    done({address});
+  }
 
   // Inside a frame's callback, returns when the kernel received the frame.
   virtual std::chrono::steady_clock::time_point GetArrivalTime() const = 0;
+  // Returns how much earlier than that a frame of an accepted connection may have been ready. After
+  // a pause of the process, the time of a single frame is unknown.
+  virtual std::chrono::nanoseconds GetArrivalUncertainty() const { return {}; }
   // Returns the bytes that the process holds for all accepted connections until they can be sent.
   virtual std::size_t GetUnsentBytes() const { return 0; }
   // Returns when this side's certificate or its authority expires, or nullopt without TLS.

@@ -125,6 +125,8 @@ def test_body_with_unsupported_framing_is_not_stored(node, headers):
     ("GET", "/v1/records", {"timeout": "5"}, None, "500ms"),
     ("GET", "/v1/records", {"format": "xml"}, None, "json or csv"),
     ("GET", "/v1/missing", {}, None, "no endpoint"),
+    ("GET", "/api/v1/record", {"key": "a"}, None, "no page"),
+    ("GET", "/v1/buckets", {"continued": "perhaps"}, None, "true or false"),
     ("DELETE", "/v1/records", {"from": "a"}, None, "required"),
     ("DELETE", "/v1/records", {"from": "R9", "to": "R10"}, None, 'from "R9" is after to "R10"'),
     ("PUT", "/v1/record", {"key": "k" * 1025}, "", "1024"),
@@ -151,6 +153,17 @@ def test_page_of_another_origin_cannot_use_the_api(node, headers):
     key = {"key": "origin/a"}
     assert send_request(node, "POST", "/v1/record", key, "value", headers)[0] == 403
     assert send_request(node, "GET", "/v1/record", key)[0] == 404
+
+
+@pytest.mark.parametrize("method, header", [
+    ("PUT", {"If-None-Match": "*"}), ("DELETE", {"If-Match": '"other"'}),
+    ("PUT", {"If-Unmodified-Since": "Sat, 01 Jan 2000 00:00:00 GMT"})])
+def test_conditional_write_is_refused(node, method, header):
+    key = {"key": "conditional"}
+    send_request(node, "PUT", "/v1/record", key, "old")
+    body = "new" if method == "PUT" else None
+    assert send_request(node, method, "/v1/record", key, body, header)[0] == 400
+    assert send_request(node, "GET", "/v1/record", key)[1]["value"] == "old"
 
 
 def test_head_old_clients_and_upper_case_hosts_are_served(node):

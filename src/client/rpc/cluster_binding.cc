@@ -8,7 +8,7 @@
 
 #include "base/error.h"
 #include "base/units.h"
-#include "protocol/client.pb.h"
+#include "runtime/address.h"
 
 namespace rpstore::client {
 namespace {
@@ -18,6 +18,8 @@ constexpr int kParallelPingCount = 3;
 constexpr Duration kMaxConfirmationDelay = std::chrono::milliseconds(250);
 constexpr Duration kMaxPingTimeout = std::chrono::seconds(3);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+
+Duration GetPingTimeout(Duration timeout) { return std::min(timeout * 3 / 4, kMaxPingTimeout); }
 
 Status MakeNoReplyStatus() { return {StatusCode::kUnavailable, "no reply from any seed"}; }
 
@@ -67,11 +69,12 @@ void ClusterBinding::ScheduleExpiry() {
   if (waiters_.empty()) return;
   const Duration delay = std::max(waiters_.begin()->first - runtime_.Now(), Duration::zero());
   expiry_timer_ = runtime_.Schedule(delay, [this] {
+    const Status& error = unconfirmed_error_.ok() ? last_error_ : unconfirmed_error_;
     while (!waiters_.empty() && waiters_.begin()->first <= runtime_.Now()) {
       waiters_.extract(waiters_.begin())
           .mapped()
           .done(MakeError(StatusCode::kUnavailable, "no answer within {} (last error: {})",
-                          FormatDuration(timeout_), last_error_.message()));
+                          FormatDuration(timeout_), error.message()));
     }
     ScheduleExpiry();
   });
@@ -93,12 +96,15 @@ void ClusterBinding::PingNextSeed() {
   const std::string& address = seeds_[pinged_count_++];
   ++pending_count_;
   transport_.Call({NodeId{}, address}, MessageType::kPing, wire::RequestHeader(), {},
-                  std::min(timeout_ * 3 / 4, kMaxPingTimeout),
+                  GetPingTimeout(timeout_),
                   round_guard_.Wrap([this, address](const Result<Incoming>& reply) {
-                    --pending_count_;
                     CountReply(address, reply);
-                    if (!is_bound_ && pending_count_ == 0) ConcludeRound();
+                    FinishPendingStep();
                   }));
+}
+
+void ClusterBinding::FinishPendingStep() {
+  if (!is_bound_ && --pending_count_ == 0) ConcludeRound();
 }
 
 void ClusterBinding::CountReply(const std::string& address, const Result<Incoming>& reply) {
@@ -107,6 +113,7 @@ void ClusterBinding::CountReply(const std::string& address, const Result<Incomin
     return PingNextSeed();
   }
   if (absl::c_any_of(votes_, [&](const Vote& vote) { return vote.seed.id == reply->sender; })) {
+    repeated_seeds_.insert(address);
     return PingNextSeed();
   }
   const ClusterId cluster_id = reply->cluster_id;
@@ -132,10 +139,11 @@ void ClusterBinding::ConcludeRound() {
   const std::vector<Vote> initialized = ListInitializedVotes();
   const bool is_pinned = pinned_id_ != ClusterId{};
   // Two uninitialized seeds are a new cluster, and outvote one node of an existing cluster.
-  if (!is_pinned && initialized.size() == 1 && votes_.size() <= 2) {
-    runtime_.HitProbe("client.bound_by_one_seed");
-    return Bind(initialized.front().cluster_id);
+  const bool is_single_vote = !is_pinned && initialized.size() == 1 && votes_.size() <= 2;
+  if (is_single_vote && !std::exchange(is_confirmation_started_, true)) {
+    return ConfirmSingleVote(initialized.front());
   }
+  if (is_single_vote && pending_count_ > 0) return;
   std::vector<std::string> descriptions;
   descriptions.reserve(initialized.size());
   for (const Vote& vote : initialized) {
@@ -156,7 +164,8 @@ void ClusterBinding::ConcludeRound() {
         StatusCode::kInvalidArgument,
         "the seeds belong to different clusters: {}; correct the seeds, or give the cluster id",
         fmt::join(descriptions, ", "));
-  } else if (!votes_.empty()) {
+  } else if (!votes_.empty() && !is_single_vote) {
+    unconfirmed_error_ = Status::Ok();
     last_error_ = {StatusCode::kUnavailable, "the cluster is not initialized; run `rpstore init`"};
     uninitialized_seed = absl::c_find_if(votes_, [](const Vote& vote) {
                            return vote.cluster_id == ClusterId{};
@@ -176,11 +185,64 @@ void ClusterBinding::ConcludeRound() {
   }
 }
 
+std::vector<std::string> ClusterBinding::ListOtherSeeds(const Vote& vote) const {
+  std::vector<std::string> seeds = seeds_;
+  std::erase_if(seeds, [&](const std::string& seed) {
+    return seed == vote.seed.address || repeated_seeds_.contains(seed);
+  });
+  return seeds;
+}
+
+void ClusterBinding::ConfirmSingleVote(const Vote& vote) {
+  if (votes_.size() == 1 && ListOtherSeeds(vote).empty()) return Bind(vote.cluster_id);
+  unconfirmed_error_ = MakeStatus(
+      StatusCode::kUnavailable,
+      "only {} answers, and its cluster {:016x} has none of the other seeds; if that is the right "
+      "cluster, correct the seeds or give its id",
+      vote.seed.address, ToInteger(vote.cluster_id));
+  wire::AdminRequest request;
+  request.set_command("list-addresses");
+  ++pending_count_;
+  transport_.Call(vote.seed, MessageType::kInspect, request, {}, GetPingTimeout(timeout_),
+                  round_guard_.Wrap([this, vote](const Result<Incoming>& incoming) {
+                    const auto reply = std::make_shared<wire::AdminReply>();
+                    if (incoming && incoming->ParseBody(*reply)) MatchSeeds(vote, reply);
+                    if (!is_bound_) PingMoreSeeds();
+                    FinishPendingStep();
+                  }));
+}
+
+void ClusterBinding::MatchSeeds(const Vote& vote,
+                                const std::shared_ptr<const wire::AdminReply>& reply) {
+  const auto bind_if_listed = [this, vote, reply](const std::vector<std::string>& addresses) {
+    const auto is_listed = [&](const std::string& address) {
+      return absl::c_linear_search(reply->addresses(), GetHostAddress(address));
+    };
+    if (is_bound_ || ListInitializedVotes().size() > 1 || !absl::c_any_of(addresses, is_listed))
+      return;
+    runtime_.HitProbe("client.bound_by_one_seed");
+    Bind(vote.cluster_id);
+  };
+  const std::vector<std::string> other_seeds = ListOtherSeeds(vote);
+  bind_if_listed(other_seeds);
+  for (const std::string& seed : other_seeds) {
+    if (is_bound_) return;
+    ++pending_count_;
+    runtime_.network().ResolveAddress(
+        seed, round_guard_.Wrap([this, bind_if_listed](const std::vector<std::string>& addresses) {
+          bind_if_listed(addresses);
+          FinishPendingStep();
+        }));
+  }
+}
+
 void ClusterBinding::StopRound() {
   round_guard_.CancelAll();
   round_timer_ = nullptr;
   pinged_count_ = pending_count_ = 0;
   votes_.clear();
+  repeated_seeds_.clear();
+  is_confirmation_started_ = false;
 }
 
 void ClusterBinding::Bind(ClusterId cluster_id) {

@@ -2,9 +2,11 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "protocol/client.pb.h"
 #include "protocol/transport.h"
 #include "rpstore/types.h"
 
@@ -18,7 +20,7 @@ Result<ClusterId> ParseClusterId(const std::string& text);
 //
 // Three random seeds are pinged, and a further one for each that fails or disagrees.
 // The client is bound once two nodes agree, or one has ClientOptions::cluster_id, or one answer
-// has stayed the only one for 250 ms.
+// has stayed the only one for 250 ms and that node knows another seed as a node of its cluster.
 class ClusterBinding {
  public:
   // A single seed needs no vote: the transport can adopt the cluster id of its first reply.
@@ -65,6 +67,12 @@ class ClusterBinding {
   std::vector<Vote> ListInitializedVotes() const;
   // Ends a round in which no two seeds agreed.
   void ConcludeRound();
+  std::vector<std::string> ListOtherSeeds(const Vote& vote) const;
+  // Binds to the cluster of the only initialized `vote` if another seed is one of its addresses.
+  void ConfirmSingleVote(const Vote& vote);
+  void MatchSeeds(const Vote& vote, const std::shared_ptr<const wire::AdminReply>& reply);
+  // Ends one of the pings and look-ups of `pending_count_`.
+  void FinishPendingStep();
   void StopRound();
   void Bind(ClusterId cluster_id);
 
@@ -81,8 +89,12 @@ class ClusterBinding {
   // The current round, which exists while `round_timer_` does.
   std::size_t pinged_count_ = 0;  // A prefix of `seeds_`.
   std::size_t pending_count_ = 0;
-  std::vector<Vote> votes_;  // At most one per node.
+  std::vector<Vote> votes_;               // At most one per node.
+  std::set<std::string> repeated_seeds_;  // Those that reached a node that had voted.
+  bool is_confirmation_started_ = false;
   Status last_error_;
+  Status
+      unconfirmed_error_;  // Outlasts the round, and explains a timeout better than `last_error_`.
   std::unique_ptr<Timer> round_timer_;
   CallbackGuard round_guard_;
 };

@@ -7,7 +7,11 @@
 namespace rpstore::client {
 namespace {
 
-Status ValidateMutation(const Mutation& mutation) {
+Status ValidateMutation(const Mutation& mutation, Mutation::Kind max_kind) {
+  if (mutation.kind > max_kind) {
+    return MakeStatus(StatusCode::kInvalidArgument, "{} is not a Mutation::Kind",
+                      static_cast<int>(mutation.kind));
+  }
   RP_RETURN_IF_ERROR(ValidateKey(mutation.key));
   return ValidateValue(mutation.value);
 }
@@ -15,11 +19,12 @@ Status ValidateMutation(const Mutation& mutation) {
 }  // namespace
 
 MutationIndexes WriteBatch::Prepare() {
+  const Mutation::Kind max_kind = erasure == nullptr ? Mutation::Kind::kErase : kEraseRangeKind;
   MutationIndexes indexes;
   sequences.resize(mutations.size());
   statuses.reserve(mutations.size());
   for (std::uint32_t index = 0; index < mutations.size(); ++index) {
-    statuses.push_back(ValidateMutation(mutations[index]));
+    statuses.push_back(ValidateMutation(mutations[index], max_kind));
     if (statuses.back().ok()) indexes.push_back(index);
   }
   unfinished_count = indexes.size();

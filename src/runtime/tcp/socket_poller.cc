@@ -103,6 +103,7 @@ void SocketPoller::ScheduleDispatch() {
 
 void SocketPoller::DispatchEvents() {
   const TimePoint now = std::chrono::steady_clock::now();
+  stalls_.RecordProgress(now);
   CollectEvents();
   dispatch_time_ = now;
   dispatch_bytes_ = 0;

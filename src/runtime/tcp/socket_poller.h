@@ -7,6 +7,7 @@
 #include <cstddef>
 
 #include "runtime/reactor.h"
+#include "runtime/tcp/stall_detector.h"
 
 namespace rpstore {
 
@@ -58,12 +59,16 @@ class SocketPoller {
   void RequestRead(Socket& socket);
   // Calls HandleWritable once. Requires that a write has just failed with EAGAIN.
   static void WaitUntilWritable(Socket& socket) { socket.awaits_writable_ = true; }
+  // Polls soon, even without an event.
+  void ScheduleDispatch();
+
+  // Meaningful only if ScheduleDispatch is called at every StallDetector::kProgressInterval.
+  StallDetector& stalls() { return stalls_; }
 
  private:
   using SocketQueue = boost::intrusive::list<Socket, boost::intrusive::constant_time_size<false>>;
 
   void WaitForEvents();
-  void ScheduleDispatch();
   void DispatchEvents();
   void CollectEvents();
   void EnqueueSocket(Socket& socket, TimePoint drained_time);
@@ -77,6 +82,7 @@ class SocketPoller {
   std::size_t socket_count_ = 0;
   bool dispatch_scheduled_ = false;
 
+  StallDetector stalls_;
   TimePoint dispatch_time_;
   std::size_t dispatch_bytes_ = 0;
   TimePoint rate_window_start_;

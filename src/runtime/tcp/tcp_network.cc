@@ -90,6 +90,8 @@ Status TcpNetwork::Listen(const std::string& address,
     AcceptNext();
   }
   on_accept_ = std::move(on_accept);
+  progress_timer_ = context_.reactor.StartTimer(Duration::zero(), StallDetector::kProgressInterval,
+                                                [this] { context_.poller.ScheduleDispatch(); });
   if (context_.tls) {
     constexpr std::chrono::seconds kPeriod{1};
     expiry_timer_ =
@@ -125,6 +127,22 @@ std::unique_ptr<Connection> TcpNetwork::Connect(const std::string& address) {
   auto stream = std::make_shared<TcpStream>(context_, /*accepted=*/false);
   stream->Connect(address);
   return std::make_unique<TcpConnection>(std::move(stream));
+}
+
+void TcpNetwork::ResolveAddress(const std::string& address,
+                                Callback<std::vector<std::string>> done) {
+  Result<NetworkAddress> parsed = ParseAddress(address);
+  if (!parsed) return done({});
+  context_.resolver.Resolve(
+      parsed->host, [numeric = *parsed,
+                     done = std::move(done)](const Result<NameResolver::Addresses>& hosts) mutable {
+        std::vector<std::string> addresses;
+        for (const auto& host : hosts.value_or(NameResolver::Addresses())) {
+          numeric.host = host.to_string();
+          addresses.push_back(numeric.ToString());
+        }
+        done(std::move(addresses));
+      });
 }
 
 void TcpNetwork::AcceptNext() {

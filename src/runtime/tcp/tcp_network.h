@@ -27,7 +27,9 @@ class TcpNetwork final : public Network {
                 Callback<std::unique_ptr<Connection>> on_accept) override;
   void StopListening() override;
   std::unique_ptr<Connection> Connect(const std::string& address) override;
+  void ResolveAddress(const std::string& address, Callback<std::vector<std::string>> done) override;
   TimePoint GetArrivalTime() const override { return context_.arrival_time; }
+  Duration GetArrivalUncertainty() const override { return context_.arrival_uncertainty; }
   std::size_t GetUnsentBytes() const override { return context_.unsent_bytes; }
   std::optional<std::chrono::sys_seconds> GetCertificateExpiry() const override;
 
@@ -49,6 +51,7 @@ class TcpNetwork final : public Network {
   Callback<std::unique_ptr<Connection>> on_accept_;
   std::unique_ptr<Timer> accept_retry_timer_;
   std::unique_ptr<Timer> expiry_timer_;
+  std::unique_ptr<Timer> progress_timer_;
   std::size_t sockets_awaiting_preamble_ = 0;
 };
 

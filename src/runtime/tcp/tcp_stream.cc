@@ -15,6 +15,7 @@
 #include "base/logger.h"
 #include "base/prefetch.h"
 #include "runtime/address.h"
+#include "runtime/tcp/socket_activity.h"
 
 namespace rpstore {
 namespace {
@@ -111,6 +112,9 @@ void TcpStream::Adopt(TcpSocket socket) {
   const tcp::endpoint peer = socket_.remote_endpoint(ignored);
   peer_address_ = NetworkAddress{peer.address().to_string(), peer.port()}.ToString();
   ConfigureSocket(socket_.native_handle());
+  // The kernel also completes connections for a paused process.
+  const Duration age = GetSocketActivity(socket_.native_handle()).send_age;
+  if (age >= StallDetector::kMinStall) wait_start_time_ = std::chrono::steady_clock::now() - age;
   socket_queue_.AppendCopy(Preamble{.kind = Preamble::Kind::kAccepted}.GetBytes());
   StartTransfer();
 }
@@ -190,6 +194,10 @@ SocketPoller::ReadResult TcpStream::ReceiveBytes() {
   }
   Status status = ConsumeBytes(std::string_view(buffer.data(), count));
   if (status.ok() && accepted_) status = TrackIncompleteFrame();
+  const bool may_have_more = std::cmp_equal(count, buffer.size());
+  if (!context_.received_frames.empty() && !may_have_more && reader_.GetBufferBytes() == 0) {
+    wait_start_time_.reset();
+  }
   for (Slice& frame : context_.received_frames) {
     if (state_ == State::kOpen) on_frame_(std::move(frame));
   }
@@ -199,7 +207,7 @@ SocketPoller::ReadResult TcpStream::ReceiveBytes() {
       GetLogger().error("closed the connection with {}: {}", peer_address_, status.message());
     Fail(status.code(), status.message());
   }
-  return {static_cast<std::size_t>(count), std::cmp_equal(count, buffer.size())};
+  return {static_cast<std::size_t>(count), may_have_more};
 }
 
 ssize_t TcpStream::ReadSocket(std::span<char> buffer) {
@@ -215,6 +223,11 @@ ssize_t TcpStream::ReadSocket(std::span<char> buffer) {
   // The bounds limit the error if the wall clock has been set meanwhile.
   const Duration delay = std::clamp(GetTimestampAge(message), Duration{}, now - drained_time());
   context_.arrival_time = now - delay;
+  StallDetector& stalls = context_.poller.stalls();
+  stalls.RecordProgress(now);
+  if (accepted_ && !wait_start_time_) wait_start_time_ = stalls.FindWaitStart(drained_time());
+  context_.arrival_uncertainty =
+      std::max(context_.arrival_time - wait_start_time_.value_or(now), Duration{});
   context_.load_meter.RecordQueueDelay(now, delay);
   return count;
 }

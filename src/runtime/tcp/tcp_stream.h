@@ -42,6 +42,7 @@ struct TcpContext {
   std::size_t incomplete_frame_bytes = 0;
   std::size_t unsent_bytes = 0;  // Of all accepted connections.
   TimePoint arrival_time;        // Of the bytes that were read last.
+  Duration arrival_uncertainty{};
   bool has_node_certificate_expired = false;
   NameResolver resolver{reactor};
   SocketPoller poller{reactor};
@@ -119,6 +120,8 @@ class TcpStream final : public SocketPoller::Socket,
   bool flush_pending_ = false;  // A flush is deferred, or waits for the socket.
   bool send_offloaded_ = false;
   bool is_reading_paused_ = false;
+  // Set from a stall until its backlog, or the frames that it kept the peer from sending, are read.
+  std::optional<TimePoint> wait_start_time_;
   ReceiverState receiver_state_;
   Callback<Slice> on_frame_;
   std::unique_ptr<Timer> deadline_timer_;  // For connecting, then for an incomplete frame.

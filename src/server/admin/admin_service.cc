@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <array>
 #include <list>
+#include <set>
 #include <string_view>
 #include <utility>
 
 #include "base/error.h"
+#include "runtime/address.h"
 #include "runtime/audit_log.h"
 #include "server/admin/commands.h"
 #include "server/admin/setting_exchange.h"
@@ -46,6 +48,20 @@ std::string FormatArguments(std::string arguments_json) {
   return arguments_json;
 }
 
+// Includes former nodes and the join addresses, since a client's seeds may be outdated or be names.
+wire::AdminReply ListOtherAddresses(const Membership& membership) {
+  std::set<std::string, std::less<>> addresses;
+  for (const auto& [id, node] : membership.nodes())
+    addresses.emplace(GetHostAddress(node.peer.address));
+  for (const NodeInfo& node : membership.ListForgottenNodes())
+    addresses.emplace(GetHostAddress(node.peer.address));
+  for (const std::string& address : membership.GetJoinAddresses()) addresses.insert(address);
+  addresses.erase(std::string(GetHostAddress(membership.self().peer.address)));
+  wire::AdminReply reply;
+  reply.mutable_addresses()->Add(addresses.begin(), addresses.end());
+  return reply;
+}
+
 class CommandDispatcher final : public AdminService {
  public:
   CommandDispatcher(NodeContext context, Lifecycle& lifecycle)
@@ -70,6 +86,10 @@ class CommandDispatcher final : public AdminService {
                                                    FormatHexId(context_.membership.cluster_id())));
       return Status::Ok();
     }
+    if (request.command() == "list-addresses") {
+      context_.transport.Reply(incoming.reply_token, ListOtherAddresses(context_.membership), {});
+      return Status::Ok();
+    }
     const auto* command = std::find_if(kCommands.begin(), kCommands.end(), [&](const auto& entry) {
       return entry.name == request.command();
     });
@@ -90,7 +110,7 @@ class CommandDispatcher final : public AdminService {
     if (!arguments) return arguments.error();
     // A tenth of the timeout is left for the reply to arrive.
     const Duration timeout = std::chrono::milliseconds(request.timeout_ms());
-    const TimePoint deadline = incoming.arrival_time + timeout * 9 / 10;
+    const TimePoint deadline = incoming.GetEarliestArrivalTime() + timeout * 9 / 10;
     if (!command->read_only) {
       if (context_.runtime.Now() >= deadline) {
         return {StatusCode::kUnavailable, "the command timed out before it started"};

@@ -40,8 +40,9 @@ bool WriteAdmission::AdmitWrite(const AdmittedWrite& write, Duration timeout,
                                 wire::WriteReply& reply) {
   const TimePoint now = write.admission_time;
   const Duration queue_delay = now - write.arrival_time;
-  // A write that is admitted at the end of its timeout would be answered after it.
-  const bool is_expired = queue_delay > timeout / 2;
+  // A write that is admitted at the end of its timeout would be answered after it, and could
+  // overwrite what its caller has written since.
+  const bool is_expired = write.earlier_wait + queue_delay > timeout / 2;
   if (!is_expired && pending_bytes_ < max_pending_bytes_) {
     pending_bytes_ += write.size_bytes + kRequestOverheadBytes;
     if (IsBulk(write)) credits_.BeginWrite(write.client_id, write.size_bytes);
@@ -49,7 +50,7 @@ bool WriteAdmission::AdmitWrite(const AdmittedWrite& write, Duration timeout,
   }
   runtime_.HitProbe(is_expired ? "admission.write_expired" : "admission.write_memory_full");
   refused_requests_.Increment();
-  reply.set_message(is_expired ? "the write waited at its leader for over half of its timeout"
+  reply.set_message(is_expired ? "the write waited for over half of its timeout"
                                : "the leader has too many writes in progress");
   pacer_.RecordReply(now, {queue_delay}, write.is_relayed);
   SetRetryAfter(std::max({pacer_.retry_after(), queue_delay, StandingDelayMeter::kWindow}), reply);

@@ -20,6 +20,7 @@ class WriteAdmission {
     TimePoint arrival_time;
     TimePoint admission_time;
     bool is_relayed = false;
+    Duration earlier_wait{};  // Before `arrival_time`: at other nodes, or during a stall.
   };
 
   // `max_pending_bytes` bounds the writes in progress.

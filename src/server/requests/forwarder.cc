@@ -42,6 +42,14 @@ Duration GetRequestTimeout(const wire::RequestHeader& header) {
                                                : std::min(header.timeout_ms(), kMaxTimeoutMs));
 }
 
+TimePoint GetStartTime(const Incoming& incoming, std::uint32_t waited_ms) {
+  return incoming.GetEarliestArrivalTime() - milliseconds(waited_ms);
+}
+
+std::uint32_t ComputeWaitedMs(TimePoint start_time, TimePoint now) {
+  return std::clamp<std::int64_t>((now - start_time) / milliseconds(1), 0, UINT32_MAX);
+}
+
 bool IsLeaderActive(const Replica& replica) { return FindActiveLeader(replica).has_value(); }
 
 Forwarder::Forwarder(const NodeContext& context, Locator& locator)
@@ -153,6 +161,9 @@ void Forwarder::SendToPeer(std::unique_ptr<ForwardedRequest> request, const Peer
   ForwardedRequest& message = *request;
   wire::RequestHeader& header = message.request_header();
   header.set_forwards(header.forwards() + 1);
+  if (message.start_time) {
+    header.set_waited_ms(ComputeWaitedMs(*message.start_time, context_.runtime.Now()));
+  }
   const bool is_repeated = !header.unresponsive_nodes().empty() || header.has_unresponsive_seed();
   message.skip_silent_holder = !hop.page_holders.empty() && message.type() != MessageType::kWrite &&
                                is_repeated &&

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
@@ -33,6 +34,7 @@ class ForwardedRequest {
 
   RoutingTarget target;
   ReplyToken reply_token;
+  std::optional<TimePoint> start_time;    // Of a write; see GetStartTime.
   std::vector<NodeId> unreachable_nodes;  // Peers that this node has tried without success.
   bool skip_silent_holder = false;        // The pending forward has the short page holder timeout.
 };
@@ -57,6 +59,12 @@ class TypedForwardedRequest : public ForwardedRequest {
 
 // Returns how long a node may work on a request with `header`.
 Duration GetRequestTimeout(const wire::RequestHeader& header);
+// Returns the time from which the timeout of the write `incoming` counts, on this node's clock.
+// Each node passes the age of a write on, and the leader refuses one that its caller may have given
+// up.
+TimePoint GetStartTime(const Incoming& incoming, std::uint32_t waited_ms);
+// The inverse: returns the `waited_ms` for the next node.
+std::uint32_t ComputeWaitedMs(TimePoint start_time, TimePoint now);
 
 // Returns whether `replica` has heard from a leader within about one heartbeat interval.
 bool IsLeaderActive(const Replica& replica);

@@ -57,30 +57,30 @@ void SetRefusal(const wire::WriteRequest& request, const Status& status, wire::W
   reply.set_message(status.message());
 }
 
-void WriteRedirector::RouteWrite(wire::WriteRequest request, bool is_small, ReplyToken token) {
-  if (TryRefuseMovedWrite(request, token)) return;
+void WriteRedirector::RouteWrite(wire::WriteRequest request, bool is_small, WriteCaller caller) {
+  if (TryRefuseMovedWrite(request, caller.token)) return;
   SharedLookups::Query query{GroupId{request.relay_group()}, request.mutations(0).key()};
   if (!is_small || request.mutations(0).excluded_slots() != 0 || request.header().forwards() > 0 ||
       !lookups_.CanAnswer(query.group)) {
-    return ForwardWrite(std::move(request), token);
+    return ForwardWrite(std::move(request), caller);
   }
   if (query.group != GroupId{}) {
-    return RedirectWrite(std::move(query), std::move(request), token);
+    return RedirectWrite(std::move(query), std::move(request), caller);
   }
   if (request.header().epoch() != 0 || request.mutations_size() > 1) {
-    return ForwardWrite(std::move(request), token);
+    return ForwardWrite(std::move(request), caller);
   }
   if (!lookups_.HasLookup(query)) {
     const KeyRange page = locator_.pages().FindPage(KeyRange::ForKey(query.key));
     const auto count = pending_miss_counts_.try_emplace(page.low).first;
     if (count->second < GetMaxPendingMisses(context_.membership)) {
       ++count->second;
-      return ForwardWrite(std::move(request), token, [this, count] {
+      return ForwardWrite(std::move(request), caller, [this, count] {
         if (--count->second == 0) pending_miss_counts_.erase(count);
       });
     }
   }
-  RedirectWrite(std::move(query), std::move(request), token);
+  RedirectWrite(std::move(query), std::move(request), caller);
 }
 
 // The client's second request costs the servers two packets, where a forward would cost four, or
@@ -107,18 +107,18 @@ bool WriteRedirector::TryRefuseMovedWrite(const wire::WriteRequest& request, Rep
 }
 
 void WriteRedirector::RedirectWrite(SharedLookups::Query query, wire::WriteRequest request,
-                                    ReplyToken token) {
+                                    WriteCaller caller) {
   const wire::RequestHeader header = request.header();
-  auto send_reply = [this, request = std::move(request), token,
+  auto send_reply = [this, request = std::move(request), caller,
                      is_from_index =
                          query.group == GroupId{}](Result<wire::LocateReply> owner) mutable {
-    if (!owner) return context_.transport.ReplyError(token, owner.error());
+    if (!owner) return context_.transport.ReplyError(caller.token, owner.error());
     const bool has_bucket = !owner->header().adjustment().buckets().empty();
     const bool is_unchanged = NamesAddressedLeader(*owner, request);
     if (is_from_index && (!has_bucket || is_unchanged))
-      return ForwardWrite(std::move(request), token);
+      return ForwardWrite(std::move(request), caller);
     if (!has_bucket && is_unchanged && owner->is_leader_active()) {
-      return RedirectMovedWrite(std::move(request), token);
+      return RedirectMovedWrite(std::move(request), caller);
     }
     context_.runtime.HitProbe("relay.write_redirected");
     wire::WriteReply reply;
@@ -127,24 +127,26 @@ void WriteRedirector::RedirectWrite(SharedLookups::Query query, wire::WriteReque
     SetRefusal(request, {StatusCode::kNotLeader, "redirected to the owner's leader"}, reply);
     if (request.relay_group() == 0 && owner->has_relay()) *reply.add_relays() = owner->relay();
     reply.set_keeps_relay(true);
-    context_.transport.Reply(token, reply, {});
+    context_.transport.Reply(caller.token, reply, {});
   };
   lookups_.FindOwner(std::move(query), header, std::move(send_reply));
 }
 
 // Unlike a forwarded write, a look-up can be repeated at another page holder if one is silent.
-void WriteRedirector::RedirectMovedWrite(wire::WriteRequest request, ReplyToken token) {
-  if (!lookups_.CanAnswer(GroupId{})) return ForwardWrite(std::move(request), token);
+void WriteRedirector::RedirectMovedWrite(wire::WriteRequest request, WriteCaller caller) {
+  if (!lookups_.CanAnswer(GroupId{})) return ForwardWrite(std::move(request), caller);
   context_.runtime.HitProbe("relay.moved_key_looked_up");
   SharedLookups::Query query{.key = request.mutations(0).key()};
-  RedirectWrite(std::move(query), std::move(request), token);
+  RedirectWrite(std::move(query), std::move(request), caller);
 }
 
-void WriteRedirector::ForwardWrite(wire::WriteRequest request, ReplyToken token, Task on_reply) {
+void WriteRedirector::ForwardWrite(wire::WriteRequest request, WriteCaller caller, Task on_reply) {
   request.clear_relay_leader();
   RoutingTarget target = GetRoutingTarget(request);
   BucketGroup* group = FindWriteOwner(context_.buckets, request);
-  auto forwarded = std::make_unique<ForwardedWrite>(std::move(request), std::move(target), token);
+  auto forwarded =
+      std::make_unique<ForwardedWrite>(std::move(request), std::move(target), caller.token);
+  forwarded->start_time = caller.start_time;
   forwarded->on_reply = std::move(on_reply);
   if (group != nullptr) return forwarder_.ForwardToLeader(std::move(forwarded), *group);
   forwarder_.ForwardToOwner(std::move(forwarded));

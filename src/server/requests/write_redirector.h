@@ -12,6 +12,11 @@ BucketGroup* FindWriteOwner(BucketHost& buckets, const wire::WriteRequest& reque
 // Makes `reply` refuse every mutation of `request` with `status`.
 void SetRefusal(const wire::WriteRequest& request, const Status& status, wire::WriteReply& reply);
 
+struct WriteCaller {
+  ReplyToken token;
+  TimePoint start_time;  // See GetStartTime.
+};
+
 // Handles the writes that this node can neither execute nor relay.
 //
 // They are normally forwarded, which costs a page holder and the leader a packet each. That is too
@@ -24,16 +29,16 @@ class WriteRedirector {
       : context_(context), locator_(locator), forwarder_(forwarder), lookups_(lookups) {}
 
   // `is_small` says that `request` could be relayed.
-  void RouteWrite(wire::WriteRequest request, bool is_small, ReplyToken token);
+  void RouteWrite(wire::WriteRequest request, bool is_small, WriteCaller caller);
 
  private:
   // Refuses `request` with an IAM if this node knows a newer owner than the client does.
   bool TryRefuseMovedWrite(const wire::WriteRequest& request, ReplyToken token);
-  void RedirectWrite(SharedLookups::Query query, wire::WriteRequest request, ReplyToken token);
+  void RedirectWrite(SharedLookups::Query query, wire::WriteRequest request, WriteCaller caller);
   // For a relayed `request` whose group has an active leader that does not own its key.
-  void RedirectMovedWrite(wire::WriteRequest request, ReplyToken token);
+  void RedirectMovedWrite(wire::WriteRequest request, WriteCaller caller);
   // `on_reply` may be empty.
-  void ForwardWrite(wire::WriteRequest request, ReplyToken token, Task on_reply = nullptr);
+  void ForwardWrite(wire::WriteRequest request, WriteCaller caller, Task on_reply = nullptr);
 
   const NodeContext& context_;
   Locator& locator_;

@@ -45,7 +45,8 @@ bool WriteRelay::EnqueueRequest(const Incoming& incoming, const wire::WriteReque
                          std::nullopt,
                          request.mutations_size(),
                          request.is_closed_loop(),
-                         context_.runtime.Now()};
+                         context_.runtime.Now(),
+                         GetStartTime(incoming, request.header().waited_ms())};
   // A range erasure follows one of its remaining slots, and not that of its key.
   if (request.mutations(0).excluded_slots() == 0) pending.epoch = Epoch{request.header().epoch()};
   if (TryRefuseMovedRequest(destination.first, pending)) return true;
@@ -115,6 +116,7 @@ void WriteRelay::SendBatch(const Destination& destination) {
   message_.set_busy_percent(context_.runtime.GetLoad().GetBusyPercent());
   for (const PendingRequest& request : batch) {
     message_.add_requests(request.incoming.body.data(), request.incoming.body.size());
+    message_.add_waited_ms(ComputeWaitedMs(request.start_time, queue.last_send_time));
   }
   relayed_requests_.Increment(static_cast<double>(batch.size()));
   relayed_batches_.Increment();

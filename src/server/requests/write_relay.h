@@ -37,6 +37,7 @@ class WriteRelay {
     int mutation_count = 0;
     bool is_closed_loop = false;
     TimePoint enqueue_time;
+    TimePoint start_time;  // See GetStartTime.
   };
   using Batch = std::vector<PendingRequest>;
   using Destination = std::pair<GroupId, NodeId>;

@@ -82,11 +82,16 @@ Status WriteService::ParseRequest(std::string_view body) {
 
 template <typename ReplySender>
 void WriteService::ExecuteWrite(BucketGroup& group, std::size_t size_bytes, TimePoint arrival_time,
-                                RequestOrigin origin, ReplySender send_reply) {
-  const WriteAdmission::AdmittedWrite write{
-      group.replica().group(),           request_.client_id(), size_bytes,
-      request_.requested_credit_bytes(), arrival_time,         context_.runtime.Now(),
-      origin.relay != NodeId{}};
+                                TimePoint start_time, RequestOrigin origin,
+                                ReplySender send_reply) {
+  const WriteAdmission::AdmittedWrite write{group.replica().group(),
+                                            request_.client_id(),
+                                            size_bytes,
+                                            request_.requested_credit_bytes(),
+                                            arrival_time,
+                                            context_.runtime.Now(),
+                                            origin.relay != NodeId{},
+                                            arrival_time - start_time};
   auto finish_request = [this, write, origin,
                          send_reply = std::move(send_reply)](wire::WriteReply& reply) {
     const TimePoint now = context_.runtime.Now();
@@ -122,7 +127,13 @@ void WriteService::ExecuteWrite(BucketGroup& group, std::size_t size_bytes, Time
 
 void WriteService::HandleWrite(const Incoming& incoming) {
   Status status = ParseRequest(incoming.body.view());
-  if (status.ok()) status = AuthorizeWrite(context_.transport, incoming, request_);
+  if (status.ok()) {
+    status = AuthorizeWrite(context_.transport, incoming, request_);
+    // An unspent credit would count against other clients until it expires.
+    if (!status.ok() && incoming.body.size() > kMaxUncreditedWriteBytes) {
+      admission_.DeclineWrite(request_.client_id(), incoming.body.size());
+    }
+  }
   if (!status.ok()) return context_.transport.ReplyError(incoming.reply_token, status);
   // A relay retains the whole frame, so an attachment counts toward the limit.
   const std::size_t size_bytes = incoming.body.size() + incoming.attachment.size();
@@ -130,6 +141,7 @@ void WriteService::HandleWrite(const Incoming& incoming) {
 }
 
 void WriteService::DispatchWrite(const Incoming& incoming, bool may_relay) {
+  const TimePoint start_time = GetStartTime(incoming, request_.header().waited_ms());
   BucketGroup* group = FindWriteOwner(context_.buckets, request_);
   if (group != nullptr && group->replica().IsLeader()) {
     // A client that takes the leader for a relay or a follower needs an IAM.
@@ -141,7 +153,7 @@ void WriteService::DispatchWrite(const Incoming& incoming, bool may_relay) {
       origin.relay = context_.membership.self().peer.id;
       origin.relay_busy_percent = context_.runtime.GetLoad().GetBusyPercent();
     }
-    return ExecuteWrite(*group, incoming.body.size(), incoming.arrival_time, origin,
+    return ExecuteWrite(*group, incoming.body.size(), incoming.arrival_time, start_time, origin,
                         [this, token = incoming.reply_token](const wire::WriteReply& reply) {
                           context_.transport.DeferReply(token, reply);
                         });
@@ -162,7 +174,7 @@ void WriteService::DispatchWrite(const Incoming& incoming, bool may_relay) {
   if (may_relay && request_.relay_leader() != 0 && relay_.EnqueueRequest(incoming, request_))
     return;
   redirector_.RouteWrite(request_, incoming.body.size() <= kMaxRelayedWriteBytes,
-                         incoming.reply_token);
+                         {incoming.reply_token, start_time});
 }
 
 void WriteService::DeclineLargeWrite(const Incoming& incoming, const BucketGroup* owner) {
@@ -178,7 +190,8 @@ void WriteService::DeclineLargeWrite(const Incoming& incoming, const BucketGroup
 }
 
 void WriteService::HandleRelayedWrites(const Incoming& incoming) {
-  if (!incoming.ParseBody(relayed_writes_) || relayed_writes_.requests().empty()) {
+  if (!incoming.ParseBody(relayed_writes_) || relayed_writes_.requests().empty() ||
+      relayed_writes_.waited_ms_size() != relayed_writes_.requests_size()) {
     return context_.transport.ReplyError(
         incoming.reply_token, {StatusCode::kInvalidArgument, "malformed batch of relayed writes"});
   }
@@ -189,7 +202,8 @@ void WriteService::HandleRelayedWrites(const Incoming& incoming) {
                                        std::chrono::microseconds(1));
   batch->message.set_max_batch_bytes(relay_selector_.GetMaxBatchBytes());
   batch->unanswered_count = relayed_writes_.requests_size();
-  for (const std::string& body : relayed_writes_.requests()) {
+  for (int index = 0; index < relayed_writes_.requests_size(); ++index) {
+    const std::string& body = relayed_writes_.requests(index);
     auto send_reply = [this, batch,
                        slot = batch->message.add_replies()](const wire::WriteReply& reply) {
       *slot = reply;
@@ -200,6 +214,7 @@ void WriteService::HandleRelayedWrites(const Incoming& incoming) {
         ParseRequest(body).ok() ? FindWriteOwner(context_.buckets, request_) : nullptr;
     if (group != nullptr && group->replica().IsLeader()) {
       ExecuteWrite(*group, body.size(), incoming.arrival_time,
+                   GetStartTime(incoming, relayed_writes_.waited_ms(index)),
                    {incoming.sender, request_.is_closed_loop(), relayed_writes_.busy_percent()},
                    std::move(send_reply));
     } else {

@@ -26,7 +26,7 @@ class WriteService {
   // Executes `request_`, which had `size_bytes`, if it is admitted.
   template <typename ReplySender>
   void ExecuteWrite(BucketGroup& group, std::size_t size_bytes, TimePoint arrival_time,
-                    RequestOrigin origin, ReplySender send_reply);
+                    TimePoint start_time, RequestOrigin origin, ReplySender send_reply);
   // Answers `request_` if this node does not lead `owner` (which may be null), or has been elected
   // but has not applied its log yet.
   wire::WriteReply DeclineRelayedWrite(BucketGroup* owner);

@@ -24,6 +24,14 @@ class ClusterBindingTest : public testing::Test {
       Transport& transport = machine.Own(
           Transport::Create(machine.StartProcess(), {.self = NodeId{machine.index() + 1}}));
       transport.SetClusterId(ClusterId{cluster_id});
+      transport.SetHandler(MessageType::kInspect, [=, this, &transport](const Incoming& incoming) {
+        wire::AdminReply reply;
+        for (std::size_t index = 0; index < cluster_ids.size(); ++index) {
+          if (cluster_ids[index] == cluster_id)
+            reply.add_addresses(world_.machine(index).address());
+        }
+        transport.Reply(incoming.reply_token, reply, {});
+      });
       RP_CHECK(transport.Listen(machine.address()).ok());
       options_.seeds.push_back(machine.address());
     }
@@ -81,6 +89,32 @@ TEST_F(ClusterBindingTest, SingleAnswerIsAcceptedAfter250Milliseconds) {
   ASSERT_TRUE(BindNewClient().ok());
   EXPECT_GE(elapsed_, 250ms);
   EXPECT_LT(elapsed_, 300ms);
+}
+
+TEST_F(ClusterBindingTest, SeedOfAnotherClusterDoesNotWinByAnsweringFirst) {
+  StartSeeds({0xa, 0xa, 0xb});
+  for (const std::size_t index : {0, 1}) {
+    world_.machine(index).Pause();
+    world_.ScheduleAction(500ms, [this, index] { world_.machine(index).Resume(); });
+  }
+  ASSERT_TRUE(BindNewClient().ok());
+  EXPECT_TRUE(CanCallSeed(0));
+  EXPECT_FALSE(CanCallSeed(2));
+}
+
+TEST_F(ClusterBindingTest, SingleAnswerThatKnowsNoOtherSeedIsRefused) {
+  StartSeeds({0xa, 0xa, 0xb});
+  world_.machine(0).Crash();
+  world_.machine(1).Crash();
+  const Status status = BindNewClient();
+  EXPECT_EQ(status.code(), StatusCode::kUnavailable);
+  EXPECT_THAT(status.message(), AllOf(HasSubstr(kClusterB), HasSubstr("none of the other seeds")));
+}
+
+TEST_F(ClusterBindingTest, SeedsThatAreAllOneNodeNeedNoConfirmation) {
+  StartSeeds({0xa});
+  options_.seeds.push_back(options_.seeds[0]);
+  EXPECT_TRUE(BindNewClient().ok());
 }
 
 TEST_F(ClusterBindingTest, TieNamesBothClustersAndARepeatedSeedVotesOnce) {

@@ -46,6 +46,12 @@ TEST(ClientWriteTest, BatchHasOneStatusPerMutation) {
   EXPECT_THAT(cluster.Write({}), testing::IsEmpty());
 }
 
+TEST(ClientWriteTest, UnknownMutationKindErasesNoRange) {
+  MockCluster cluster;
+  EXPECT_THAT(ListCodes(cluster.Write({{Kind{wire::Mutation::ERASE_RANGE}, "a", "z"}})),
+              testing::ElementsAre(StatusCode::kInvalidArgument));
+}
+
 TEST(ClientWriteTest, LargeBatchIsSplitByOwnerAndSize) {
   MockCluster cluster;
   cluster.AddRecords(3000, 4000);

@@ -76,6 +76,41 @@ TEST_F(TcpConnectionTest, ArrivalTimeIsTheKernelsReceipt) {
   EXPECT_LT(server_loop_->network().GetArrivalTime(), resume_time);
 }
 
+constexpr std::chrono::milliseconds kStall{600};
+
+TimePoint GetEarliestArrivalTime(EventLoop& loop) {
+  return loop.network().GetArrivalTime() - loop.network().GetArrivalUncertainty();
+}
+
+TEST_F(TcpConnectionTest, LaterFrameDoesNotHideHowLongAStallHasDelayedAnEarlierOne) {
+  client_.Send("second");
+  RunBriefly(*client_loop_);
+  const TimePoint send_time = client_loop_->Now();
+  std::this_thread::sleep_for(kStall);
+  client_.Send("third");
+  RunBriefly(*client_loop_);
+  ASSERT_TRUE(RunLoopUntil(*server_loop_, [&] { return server_.frames.size() == 3; }));
+  EXPECT_LE(GetEarliestArrivalTime(*server_loop_), send_time);
+
+  const TimePoint drain_time = client_loop_->Now();
+  RunBriefly(*server_loop_);
+  client_.Send("fourth");
+  ASSERT_TRUE(RunBothLoopsUntil([&] { return server_.frames.size() == 4; }));
+  EXPECT_GE(GetEarliestArrivalTime(*server_loop_), drain_time - kStall / 2);
+}
+
+TEST_F(TcpConnectionTest, FrameOfAConnectionThatIsAcceptedAfterAStallIsNotNew) {
+  RecordingEndpoint second_client;
+  second_client.Connect(*client_loop_, client_.connection->GetPeerAddress());
+  second_client.Send("second");
+  ASSERT_TRUE(
+      RunLoopUntil(*client_loop_, [&] { return second_client.connection->GetQueuedBytes() == 0; }));
+  const TimePoint send_time = client_loop_->Now();
+  std::this_thread::sleep_for(kStall);
+  ASSERT_TRUE(RunLoopUntil(*server_loop_, [&] { return server_.frames.size() == 2; }));
+  EXPECT_LE(GetEarliestArrivalTime(*server_loop_), send_time + kStall / 2);
+}
+
 TEST_F(TcpConnectionTest, ClientWithUnsentOutputIsNotReadUntilItCatchesUp) {
   server_.Send(std::string(kMaxFrameBytes, 'r'));
   client_.Send("second");

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "runtime/runtime.h"
+
+namespace rpstore {
+
+// What the kernel has recorded for a TCP socket, also while the process was paused. The ages do not
+// depend on the wall clock, and have a resolution of up to 10 ms.
+struct SocketActivity {
+  Duration receive_age{};  // Of the last received byte.
+  Duration send_age{};     // Of the last sent byte, or of the connection if there is none.
+  bool has_peer_closed = false;
+};
+
+SocketActivity GetSocketActivity(int descriptor);
+
+}  // namespace rpstore

@@ -1,0 +1,66 @@
+"""Requests that a paused node holds until their callers have given up."""
+
+import json
+import socket
+import threading
+import time
+from http.client import HTTPConnection
+
+import pytest
+
+from harness import wait_until
+
+
+def send_write(node, method, target, body, timeout_seconds=60):
+    connection = HTTPConnection(node.http_address, timeout=timeout_seconds)
+    try:
+        connection.request(method, target, body)
+        return json.load(connection.getresponse())
+    finally:
+        connection.close()
+
+
+def test_resumed_node_executes_no_write_that_has_timed_out(start_cluster):
+    cluster = start_cluster(http=True)
+    leader, follower, _ = cluster.find_replicas("command")
+    send_write(follower, "PUT", "/v1/record?key=warm-up", "value")
+    follower.pause()
+    result = cluster.run_command("put", "command", "old", "--timeout", "1s",
+                                 "--seeds", follower.address, check=False)
+    assert result.returncode == 4
+    with pytest.raises(TimeoutError):
+        send_write(follower, "PUT", "/v1/record?key=http", "old", timeout_seconds=1)
+    for key in "command", "http":
+        cluster.run_command("put", key, "new", "--seeds", leader.address)
+    follower.resume()
+    cluster.wait_until_healthy()
+    time.sleep(1)
+    for key in "command", "http":
+        assert cluster.run_command("get", key).stdout.strip() == "new"
+
+
+def test_write_of_a_half_closed_connection_is_executed(shared_cluster):
+    def send_half_closed_write():
+        host, _, port = shared_cluster.nodes[0].http_address.partition(":")
+        with socket.create_connection((host, int(port)), timeout=20) as connection:
+            connection.sendall(b"PUT /v1/record?key=half HTTP/1.0\r\nContent-Length: 1\r\n\r\nv")
+            connection.shutdown(socket.SHUT_WR)
+            return connection.makefile().read().startswith("HTTP/1.0 200")
+
+    wait_until(send_half_closed_write, "the write succeeds")
+
+
+def test_batch_sends_no_slice_after_one_has_timed_out(start_cluster):
+    cluster = start_cluster(http=True)
+    leader, *followers = cluster.find_replicas("key")
+    batch = [{"operation": "put", "key": f"key{index % 32_768}", "value": index}
+             for index in range(32_769)]
+    for node in followers:
+        node.pause()
+    # The first slice times out after 5 s, and a second one would still be waiting.
+    resumption = threading.Timer(8, lambda: [node.resume() for node in followers])
+    resumption.start()
+    failures = send_write(leader, "POST", "/v1/records", json.dumps(batch))["failures"]
+    resumption.join()
+    codes = {failure["index"]: failure["code"] for failure in failures}
+    assert 0 not in codes or codes.get(32_768) == "unavailable"
