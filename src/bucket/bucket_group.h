@@ -159,6 +159,11 @@ class BucketGroup {
   virtual void Retire(Callback<Status> done) = 0;
   virtual void ResolveOwnership(const wire::OwnershipResolution& resolution,
                                 Callback<Status> done) = 0;
+  // Makes this leader refuse the changes of every other round of `rpstore repair`. When `done`
+  // receives ok, those that it had accepted are applied.
+  virtual void RegisterRepair(std::uint64_t repair_id, Callback<Status> done) = 0;
+  // Returns the id whose changes this replica accepts, or zero. A new leader accepts none.
+  virtual std::uint64_t GetRepairId() const = 0;
 
   // Logs an entry at which every replica hashes its buckets and records.
   virtual void StartHash(std::uint64_t hash_id, Callback<Status> done) = 0;

@@ -115,10 +115,17 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
     auto reply = [this, group, token = incoming.reply_token](const Status& status) {
       SendHandoffReply(token, group, status);
     };
+    if (context_.membership.GetNodeMode(incoming.sender) >= NodeMode::kDead) {
+      return reply({StatusCode::kUnavailable, "the sender was declared dead"});
+    }
     BucketStateMachine* state_machine = FindGroup(group);
     if (state_machine == nullptr || state_machine->leader() == nullptr) {
       if (state_machine != nullptr) ForwardDecision(state_machine->replica().GetRoute(), request);
       return reply(MakeNotLeaderStatus(group));
+    }
+    if (request.repair_id() != 0 && request.repair_id() != state_machine->GetRepairId()) {
+      context_.runtime.HitProbe("recovery.stale_repair_refused");
+      return reply({StatusCode::kUnavailable, "the repair has been superseded"});
     }
     if (request.abandoned_attempt() != 0) {
       return reply(state_machine->leader()->AbandonHandoff(request.abandoned_attempt()));
@@ -157,6 +164,8 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
       return context_.transport.ReplyError(
           incoming.reply_token, {StatusCode::kUnavailable, "the node has no such replica"});
     }
+    // The requester acts on the claims, which a change that a repair has planned would falsify.
+    if (group->leader() != nullptr) group->leader()->set_repair_id(0);
     // A barrier succeeds only while the state machine exists.
     auto send_claims = [this, group, request, token = incoming.reply_token](const Status& status) {
       if (!status.ok()) return context_.transport.ReplyError(token, status);

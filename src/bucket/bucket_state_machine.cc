@@ -259,6 +259,13 @@ void BucketStateMachine::ResolveOwnership(const wire::OwnershipResolution& resol
   Propose(command, std::move(done));
 }
 
+void BucketStateMachine::RegisterRepair(std::uint64_t repair_id, Callback<Status> done) {
+  if (leader_) leader_->set_repair_id(repair_id);
+  wire::BucketCommand command;
+  command.set_repair_id(repair_id);
+  Propose(command, std::move(done));
+}
+
 void BucketStateMachine::StartHash(std::uint64_t hash_id, Callback<Status> done) {
   wire::BucketCommand command;
   command.set_hash_id(hash_id);

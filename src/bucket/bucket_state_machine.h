@@ -87,6 +87,8 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   void Retire(Callback<Status> done) override;
   void ResolveOwnership(const wire::OwnershipResolution& resolution,
                         Callback<Status> done) override;
+  void RegisterRepair(std::uint64_t repair_id, Callback<Status> done) override;
+  std::uint64_t GetRepairId() const override { return leader_ ? leader_->repair_id() : 0; }
   void StartHash(std::uint64_t hash_id, Callback<Status> done) override;
   std::optional<Result<std::uint64_t>> GetHash(std::uint64_t hash_id) const override;
   bool IsHashStarted(std::uint64_t hash_id) const override;

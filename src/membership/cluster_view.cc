@@ -19,7 +19,7 @@ using std::chrono::milliseconds;
 // The first byte of a key. The rest is a big-endian id, a setting's name or a page's low bound.
 enum class EntryKind : char {
   kNode = 'n',          // NodeDescription. The version is a counter and a Liveness.
-  kNodeMode = 'm',      // One byte, then the RecoveryNodes. See SetNodeMode.
+  kNodeMode = 'm',      // One byte; any that follow are ignored. See SetNodeMode.
   kGroupMembers = 'g',  // Route. The version is the route's, or higher after a withdrawal.
   kGroupLeader = 'l',   // Route. The version is the term.
   kSetting = 's',       // SettingEntry::text.
@@ -50,10 +50,6 @@ std::string MakeKey(EntryKind kind, Id id) {
   return key;
 }
 
-std::string EncodeRecoveryNode(GroupId group, NodeId node) {
-  return MakeKey(EntryKind::kGroupMembers, group) + MakeKey(EntryKind::kNode, node);
-}
-
 // Returns zero for a malformed `key`.
 template <typename Id>
 Id ParseId(const std::string& key) {
@@ -64,6 +60,8 @@ Id ParseId(const std::string& key) {
 std::uint64_t ReplaceLiveness(std::uint64_t version, Liveness liveness) {
   return version - version % kLivenessCount + liveness;
 }
+
+NodeId GetFirstLoop(const NodeInfo& node) { return NodeId{ToInteger(node.host)}; }
 
 // Allows for a suspicion to reach the suspect, and for its refutation to return.
 Duration GetSuspicionTimeout(std::size_t node_count) {
@@ -120,9 +118,19 @@ void ClusterView::MergeMessage(const wire::GossipMessage& message, NodeId sender
   load_samples_.MergeSamples(message);
 }
 
-void ClusterView::AddNodeEntry(NodeId node, wire::GossipMessage& message) const {
-  const std::string key = MakeKey(EntryKind::kNode, node);
+void ClusterView::AddEntry(const std::string& key, wire::GossipMessage& message) const {
   if (const GossipValue* value = table_.Find(key)) ToWire({key, {*value}}, *message.add_entries());
+}
+
+void ClusterView::AddModeEntry(NodeId node, wire::GossipMessage& message) const {
+  AddEntry(MakeKey(EntryKind::kNodeMode, node), message);
+}
+
+// A new event loop thus learns its mode together with the cluster id.
+void ClusterView::AddNodeEntry(NodeId node, wire::GossipMessage& message) const {
+  AddEntry(MakeKey(EntryKind::kNode, node), message);
+  const auto info = nodes_.find(node);
+  if (info != nodes_.end()) AddModeEntry(GetFirstLoop(info->second), message);
 }
 
 wire::SavedView ClusterView::Save() const {
@@ -161,16 +169,17 @@ void ClusterView::MergeSetting(const std::string& name, const SettingEntry& entr
   MergeEntry(MakeKey(EntryKind::kSetting, name), {entry.version, entry.text});
 }
 
-void ClusterView::SetNodeMode(NodeId node, NodeMode mode, const RecoveryNodes& recovery_nodes) {
+void ClusterView::SetNodeMode(NodeId node, NodeMode mode) {
   const std::string key = MakeKey(EntryKind::kNodeMode, node);
-  std::string bytes(1, static_cast<char>(mode));
-  for (const auto& [group, survivor] : recovery_nodes) bytes += EncodeRecoveryNode(group, survivor);
-  if (const GossipValue* current = table_.Find(key); current && current->bytes == bytes) return;
-  if (mode < GetNodeMode(node) && GetVersion(key) >= kFinalModeVersion) return;
-  // A final mode wins over any lower one that another node sets concurrently.
+  if (GetVersion(key) >= kFinalModeVersion && mode <= GetNodeMode(node)) return;
+  // A final mode wins over any lower one that another node sets concurrently. The wall time orders
+  // the others, also after a change that this node has missed.
   const std::uint64_t min_version =
-      mode >= NodeMode::kRemoved ? kFinalModeVersion + ToInteger(mode) : 0;
-  MergeEntry(key, {std::max(GetVersion(key) + 1, min_version), bytes});
+      mode >= NodeMode::kRemoved
+          ? kFinalModeVersion + ToInteger(mode)
+          : std::max<std::int64_t>(0, runtime_.GetWallTime().time_since_epoch() / milliseconds(1));
+  MergeEntry(key,
+             {std::max(GetVersion(key) + 1, min_version), std::string(1, static_cast<char>(mode))});
 }
 
 void ClusterView::SetGroup(const GroupRoute& route) {
@@ -299,8 +308,7 @@ void ClusterView::MergeEntry(const std::string& key, const GossipValue& value, N
     case EntryKind::kNode:
       return ApplyNode(ParseId<NodeId>(key), value);
     case EntryKind::kNodeMode:
-      mode_filter_.set(ToInteger(ParseId<NodeId>(key)) % mode_filter_.size());
-      return ApplyNodeMode(ParseId<NodeId>(key));
+      return ApplyModeEntry(ParseId<NodeId>(key));
     case EntryKind::kGroupMembers:
     case EntryKind::kGroupLeader:
       return ApplyGroup(ParseId<GroupId>(key));
@@ -350,31 +358,42 @@ void ClusterView::ApplyNode(NodeId node, const GossipValue& value) {
   } else {
     suspects_[node] = runtime_.Now();
   }
-  ApplyNodeMode(node);
+  UpdateNodeMode(info);
   if (changed) on_change_(MembershipChange::kNodes);
 }
 
 NodeMode ClusterView::GetNodeMode(NodeId node) const {
   if (!mode_filter_[ToInteger(node) % mode_filter_.size()]) return NodeMode::kActive;
+  const auto info = nodes_.find(node);
+  if (info != nodes_.end()) return info->second.mode;
+  return FindPublishedMode(node).value_or(NodeMode::kActive);
+}
+
+std::optional<NodeMode> ClusterView::FindPublishedMode(NodeId node) const {
   const GossipValue* value = table_.Find(MakeKey(EntryKind::kNodeMode, node));
-  if (value == nullptr || value->bytes.empty()) return NodeMode::kActive;
+  if (value == nullptr || value->bytes.empty()) return std::nullopt;
   const auto mode = static_cast<NodeMode>(value->bytes[0]);
   return mode <= NodeMode::kDeadAcceptingDataLoss ? mode : NodeMode::kActive;
 }
 
-bool ClusterView::IsDataLossAccepted(NodeId node, GroupId group) const {
-  if (GetNodeMode(node) != NodeMode::kDeadAcceptingDataLoss) return false;
-  const std::string& bytes = table_.Find(MakeKey(EntryKind::kNodeMode, node))->bytes;
-  return bytes.find(EncodeRecoveryNode(group, self_.peer.id)) != std::string::npos;
+void ClusterView::ApplyModeEntry(NodeId node) {
+  mode_filter_.set(ToInteger(node) % mode_filter_.size());
+  for (auto& [id, info] : nodes_) {
+    if (id == node || GetFirstLoop(info) == node) UpdateNodeMode(info);
+  }
+  // The change makes the view be saved.
+  if (!nodes_.contains(node) && GetNodeMode(node) >= NodeMode::kDead) {
+    on_change_(MembershipChange::kNodes);
+  }
 }
 
-void ClusterView::ApplyNodeMode(NodeId node) {
-  const auto info = nodes_.find(node);
-  const NodeMode mode = GetNodeMode(node);
-  // The change makes the view be saved.
-  if (info == nodes_.end() && mode >= NodeMode::kDead) return on_change_(MembershipChange::kNodes);
-  if (info == nodes_.end() || mode == info->second.mode) return;
-  info->second.mode = mode;
+// A restart with more threads adds event loops that no command has named.
+void ClusterView::UpdateNodeMode(NodeInfo& node) {
+  NodeMode mode = FindPublishedMode(node.peer.id).value_or(NodeMode::kActive);
+  const std::optional<NodeMode> host_mode = FindPublishedMode(GetFirstLoop(node));
+  if (mode < NodeMode::kRemoved && host_mode) mode = std::min(*host_mode, NodeMode::kRemoved);
+  if (std::exchange(node.mode, mode) == mode) return;
+  mode_filter_.set(ToInteger(node.peer.id) % mode_filter_.size());
   on_change_(MembershipChange::kNodes);
 }
 

@@ -2,6 +2,7 @@
 
 #include <bitset>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -40,11 +41,13 @@ class ClusterView {
   bool IsGroupRetired(GroupId group) const;
   std::vector<NodeInfo> ListForgottenNodes() const;
   NodeMode GetNodeMode(NodeId node) const;
-  bool IsDataLossAccepted(NodeId node, GroupId group) const;
 
   // Merges the cluster id, entries and load samples of `message`.
   void MergeMessage(const wire::GossipMessage& message, NodeId sender);
-  // Adds the entry that describes `node`, if there is one.
+  // These add an entry only if there is one.
+  void AddEntry(const std::string& key, wire::GossipMessage& message) const;
+  void AddModeEntry(NodeId node, wire::GossipMessage& message) const;
+  // Adds the entry that describes `node`, and the mode of its host.
   void AddNodeEntry(NodeId node, wire::GossipMessage& message) const;
   // The saved view omits routes and page bounds, which their owners publish again.
   wire::SavedView Save() const;
@@ -53,7 +56,7 @@ class ClusterView {
   void AdoptClusterId(ClusterId cluster_id);
   Status SetSetting(const std::string& name, const std::string& value);
   void MergeSetting(const std::string& name, const SettingEntry& entry);
-  void SetNodeMode(NodeId node, NodeMode mode, const RecoveryNodes& recovery_nodes = {});
+  void SetNodeMode(NodeId node, NodeMode mode);
   void SetGroup(const GroupRoute& route);
   void RetireGroup(GroupId group);
   void WithdrawGroup(const GroupRoute& route);
@@ -75,7 +78,9 @@ class ClusterView {
   void ApplyNode(NodeId node, const GossipValue& value);
   bool ShouldDeferLeaderChange();
   void RestoreForgottenNode(NodeId node);
-  void ApplyNodeMode(NodeId node);
+  std::optional<NodeMode> FindPublishedMode(NodeId node) const;
+  void ApplyModeEntry(NodeId node);
+  void UpdateNodeMode(NodeInfo& node);
   void ApplyGroup(GroupId group);
   // A route's entry has the addresses of its publication, and the node entries have current ones.
   void UpdateMemberAddresses(GroupRoute& route) const;
@@ -99,7 +104,8 @@ class ClusterView {
   std::map<NodeId, TimePoint> suspects_;  // Its keys are in `nodes_`.
   LoadSamples load_samples_{runtime_, nodes_, self_};
   DuplicateDetector duplicates_{runtime_, self_.peer};
-  // A one-hash Bloom filter of the nodes with a mode entry, since every Raft message needs a mode.
+  // A one-hash Bloom filter of the nodes that may not be active, since every Raft message needs a
+  // mode.
   std::bitset<1024> mode_filter_;
   // Decaying counts, over the whole cluster.
   double recent_refutations_ = 0;

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "membership/cluster_view.h"
 #include "membership/gossiper.h"
+#include "membership/mode_replicator.h"
 #include "membership/state_file.h"
 
 namespace rpstore {
@@ -57,9 +58,6 @@ class GossipMembership final : public Membership {
   }
   NodeMode GetNodeMode(NodeId node) const override { return view_.GetNodeMode(node); }
   std::vector<NodeInfo> ListForgottenNodes() const override { return view_.ListForgottenNodes(); }
-  bool IsDataLossAccepted(NodeId node, GroupId group) const override {
-    return view_.IsDataLossAccepted(node, group);
-  }
   bool IsGroupRetired(GroupId group) const override { return view_.IsGroupRetired(group); }
   std::vector<std::string> GetJoinAddresses() const override { return join_policy_.addresses(); }
   bool BelongsToCluster(ClusterId id) const override {
@@ -92,14 +90,18 @@ class GossipMembership final : public Membership {
   }
 
   void PublishNodeMode(NodeId node, NodeMode mode) override {
-    SaveNodeModes({{node, RecoveryNodes()}}, mode, nullptr);
+    SaveNodeModes({node}, mode, nullptr);
   }
 
-  void SaveNodeModes(const std::map<NodeId, RecoveryNodes>& nodes, NodeMode mode,
-                     Callback<Status> done) override {
-    for (const auto& [node, recovery_nodes] : nodes) view_.SetNodeMode(node, mode, recovery_nodes);
+  void SaveNodeModes(const std::set<NodeId>& nodes, NodeMode mode, Callback<Status> done) override {
+    for (const NodeId node : nodes) view_.SetNodeMode(node, mode);
     gossiper_.SchedulePush();
     SaveView(std::move(done));
+  }
+
+  void ReplicateNodeModes(const std::set<NodeId>& nodes, const std::set<NodeId>& recipients,
+                          Callback<const std::set<HostId>&> done) override {
+    mode_replicator_.ReplicateModes(nodes, recipients, std::move(done));
   }
 
   void PublishLoad(const NodeLoad& load) override { view_.load_samples().SetOwnLoad(load); }
@@ -207,6 +209,10 @@ class GossipMembership final : public Membership {
   StateFile file_;
   ClusterView view_;
   Gossiper gossiper_;
+  ModeReplicator mode_replicator_{transport_, view_, [this](Callback<Status> done) {
+                                    gossiper_.SchedulePush();
+                                    SaveView(std::move(done));
+                                  }};
   TimePoint next_save_time_;
   std::unique_ptr<Timer> save_timer_;
   std::unique_ptr<Timer> forget_timer_;

@@ -19,8 +19,8 @@ enum class NodeMode : std::uint8_t {
   kActive,
   kDraining,
   kRemoved,
-  kDead,  // `node remove --dead`: its groups fence it.
-  kDeadAcceptingDataLoss,
+  kDead,                   // `node remove --dead`: its groups fence it.
+  kDeadAcceptingDataLoss,  // Only in views that 0.5.0 or earlier saved. Equivalent to kDead.
 };
 
 enum class DiskPressure : std::uint8_t {
@@ -28,10 +28,6 @@ enum class DiskPressure : std::uint8_t {
   kHigh,  // The node's replicas move to nodes without pressure, if there are any.
   kFull,  // In addition, every group of the node refuses new records.
 };
-
-// For each group that may lose data, the one replica that may start its forced recovery. Two
-// replicas with different configurations could each take itself for the only survivor.
-using RecoveryNodes = std::map<GroupId, NodeId>;
 
 struct NodeLoad {
   std::uint64_t disk_bytes = 0;
@@ -93,13 +89,12 @@ class Membership {
   virtual const ClusterSettings& settings() const = 0;
   virtual const std::map<NodeId, NodeInfo>& nodes() const = 0;      // Includes this node.
   virtual const std::map<GroupId, GroupRoute>& groups() const = 0;  // Excludes retired groups.
-  // Also answers for a node that is missing from nodes().
+  // Also answers for a node that is missing from nodes(). An event loop that is neither removed nor
+  // dead has the mode of its host's first loop, and is removed if that one is dead.
   virtual NodeMode GetNodeMode(NodeId node) const = 0;
   // The removed and superseded nodes that were dropped from nodes(). Only the most recent few
   // thousand are remembered.
   virtual std::vector<NodeInfo> ListForgottenNodes() const = 0;
-  // Whether this node may start a forced recovery of `group` without the dead `node`.
-  virtual bool IsDataLossAccepted(NodeId node, GroupId group) const = 0;
   // The low bounds of the index pages. Always contains "".
   virtual const std::set<std::string, std::less<>>& page_bounds() const = 0;
 
@@ -127,10 +122,13 @@ class Membership {
   // runs once the view is saved.
   virtual void MergeSettings(const SettingEntries& entries, Callback<Status> done) = 0;
   virtual void PublishNodeMode(NodeId node, NodeMode mode) = 0;
-  // Like PublishNodeMode for each of `nodes`, with its recovery nodes for kDeadAcceptingDataLoss,
-  // which replace those of an earlier call. `done` runs once the view is saved.
-  virtual void SaveNodeModes(const std::map<NodeId, RecoveryNodes>& nodes, NodeMode mode,
+  // Like PublishNodeMode for each of `nodes`. `done` runs once the view is saved.
+  virtual void SaveNodeModes(const std::set<NodeId>& nodes, NodeMode mode,
                              Callback<Status> done) = 0;
+  // Has `recipients` save the modes of `nodes`, and passes the hosts that did so to `done`. By then
+  // this node knows of any later change of these modes that they knew. `done` may run inline.
+  virtual void ReplicateNodeModes(const std::set<NodeId>& nodes, const std::set<NodeId>& recipients,
+                                  Callback<const std::set<HostId>&> done) = 0;
   // Suspects `node` if a group's heartbeats to it have been unanswered for longer than gossip
   // allows. Its gossip neighbors may have failed together with it.
   virtual void ReportSilence(NodeId node, Duration silence) = 0;

@@ -26,6 +26,7 @@ enum class MessageType : std::uint8_t {
 
   // 16-31: membership.
   kGossip = 16,
+  kSaveNodeModes = 17,
 
   // 32-47: group.
   kGroupBatch = 32,

@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "placement/topology.h"
 #include "simulation/harness/sim_cluster.h"
 
 namespace rpstore {
@@ -114,6 +115,26 @@ class ForcedRecoveryTest : public testing::Test {
     EXPECT_TRUE(cluster_.CheckHistory().ok()) << cluster_.CheckHistory().ToString();
     ASSERT_EQ(cluster_.WaitUntilFullyReplicated().ToString(), "ok");
     EXPECT_EQ(client_.Administer("verify").value()["problems"], nlohmann::json::array());
+  }
+
+  wire::HandoffReply SendHandoffRequest(const GroupRoute& route,
+                                        const wire::HandoffRequest& request) {
+    const NodeContext& context = cluster_.ListRunningNodes().front()->context();
+    const Peer leader = *placement::FindMember(route.members, route.leader);
+    const auto incoming = AwaitResult<Result<Incoming>>(world_, [&](auto done) {
+      context.transport.Call(leader, MessageType::kHandoff, request, {}, 1s, done);
+    });
+    wire::HandoffReply reply;
+    EXPECT_TRUE(incoming.value().ParseBody(reply));
+    return reply;
+  }
+
+  void ApplyCommand(const GroupRoute& route, const wire::BucketCommand& command) {
+    wire::HandoffRequest request;
+    request.set_target(ToInteger(route.group));
+    *request.mutable_command() = command;
+    const wire::HandoffReply reply = SendHandoffRequest(route, request);
+    ASSERT_EQ(reply.code(), 0) << reply.message();
   }
 
   std::size_t CountOwners() const {

@@ -4,6 +4,7 @@
 #include "http/node_monitor.h"
 #include "placement/topology.h"
 #include "protocol/frame.h"
+#include "routing/wire_conversion.h"
 #include "server/lifecycle.pb.h"
 #include "server/survey/cluster_survey.h"
 #include "simulation/forced_recovery_fixture.h"
@@ -99,27 +100,50 @@ class LostGroupTest : public ForcedRecoveryTest {
   }
 
   // Leaves `learner` with the only replica of `source_`.
-  void LoseAllVoters(const Peer& learner) {
+  void LoseAllVoters(const Peer& learner, LogIndex min_applied_index = {}) {
     const Peer& follower = source_.members.at(source_.members[0].id == source_.leader ? 1 : 0);
     ASSERT_TRUE(cluster_.FindLeader("key")->replica().ReplaceMember(follower.id, learner).ok());
     ASSERT_TRUE(world_.RunUntil([&] {
       const Replica* replica = FindSourceReplica(learner);
-      return replica != nullptr && !replica->GetRoute().members.empty();
+      return replica != nullptr && !replica->GetRoute().members.empty() &&
+ replica->GetAppliedIndex() >= min_applied_index;
     }));
     DetachDisks(source_);
     lost_nodes_ = source_.members;
   }
 
-  // Recreates the range of `source_`, although `learner` keeps its replica.
-  void RepairWithoutLearner(const Peer& learner) {
-    ASSERT_NO_FATAL_FAILURE(LoseAllVoters(learner));
-    GetMachine(learner).Pause();  // Otherwise the removal recovers the group from the learner.
+  // Declares the voters dead in a way that recovers no group.
+  void RemoveVotersWhileLearnerIsSilent(const Peer& learner, LogIndex min_applied_index = {}) {
+    ASSERT_NO_FATAL_FAILURE(LoseAllVoters(learner, min_applied_index));
+    GetMachine(learner).Pause();
     RemoveLostNodes();
     GetMachine(learner).Resume();
     world_.RunFor(10s);
+  }
+
+  // Recreates the range of `source_` although `learner` keeps its replica, as version 0.5.0 did.
+  void RepairWithoutLearner(const Peer& learner) {
+    ASSERT_NO_FATAL_FAILURE(RemoveVotersWhileLearnerIsSilent(learner));
+    const GroupRoute owner = FindDisjointGroup({source_});
+    wire::BucketCommand command;
+    ToWire(BucketDescriptor{KeyRange::All(), Epoch{kRecoveryEpochStep}, owner.group},
+           *command.mutable_adopt());
+    ASSERT_NO_FATAL_FAILURE(ApplyCommand(owner, command));
     EXPECT_EQ(Repair()["error"], "");
     world_.RunFor(30s);
     ASSERT_NE(FindSourceReplica(learner), nullptr);
+  }
+
+  void ExpectRepairToWaitForRecovery(const Peer& learner) {
+    EXPECT_NE(client_.Administer("status").value()["unavailable_ranges"], json::array());
+    const json refusal = Repair();
+    EXPECT_EQ(refusal["changes"], json::array());
+    EXPECT_NE(refusal["error"].dump().find(DescribeNode(learner)), std::string::npos) << refusal;
+    json removal = {{"dead", true}, {"accept_data_loss", true}};
+    for (const Peer& member : source_.members) removal["nodes"] += FormatHexId(member.id);
+    ASSERT_TRUE(client_.Administer("node-remove", removal));
+    world_.RunFor(30s);
+    EXPECT_EQ(client_.Get("key").value_or("failed"), "value");
   }
 
   std::vector<std::pair<SimulatedMachine*, DiskImage>> detached_disks_;
@@ -257,6 +281,42 @@ TEST_F(LostGroupTest, StatusDoesNotBlameStoppedFormerNodesForAMovingRange) {
   world_.RunFor(60s);  // The surplus groups retire.
   for (const Peer& member : target_.members) GetMachine(member).Crash();
   ExpectNoUnavailableRangeDuringHandoff();
+}
+
+TEST_F(LostGroupTest, RepairDoesNotRecreateARangeThatALearnerStores) {
+  ASSERT_NO_FATAL_FAILURE(RemoveVotersWhileLearnerIsSilent(target_.members[0], cluster_.FindLeader("key")->replica().GetAppliedIndex()));
+  ExpectRepairToWaitForRecovery(target_.members[0]);
+}
+
+TEST_F(LostGroupTest, RestartOfAllNodesDoesNotHideTheCopyOfALearner) {
+  ASSERT_NO_FATAL_FAILURE(RemoveVotersWhileLearnerIsSilent(target_.members[0], cluster_.FindLeader("key")->replica().GetAppliedIndex()));
+  CrashAllNodes();
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  world_.RunFor(30s);
+  ASSERT_FALSE(IsRouteKnown(source_));
+  ExpectRepairToWaitForRecovery(target_.members[0]);
+}
+
+TEST_F(LostGroupTest, DelayedChangeOfAnEarlierRepairIsRefused) {
+  CrashAllNodes();
+  DetachDisks(source_);
+  std::optional<wire::HandoffRequest> delayed_change;
+  world_.network().SetFrameFilter([&](auto& /*from*/, auto& /*to*/, const Slice& bytes) {
+    const Result<Frame> frame = DecodeFrame(bytes);
+    if (!frame || frame->header.type != MessageType::kHandoff || delayed_change)
+      return FrameFault{};
+    EXPECT_TRUE(delayed_change.emplace().ParseFromString(std::string(frame->body.view())));
+    return FrameFault{.drop = true};
+  });
+  ASSERT_EQ(Repair()["error"], "");
+  world_.network().SetFrameFilter(nullptr);
+  ASSERT_TRUE(delayed_change && delayed_change->command().has_adopt());
+  const GroupRoute first_owner = cluster_.FindLeader("key")->replica().GetRoute();
+  ASSERT_EQ(first_owner.group, GroupId{delayed_change->target()});
+  ASSERT_TRUE(cluster_.MoveBucket("key", FindDisjointGroup({first_owner})).ok());
+  world_.RunFor(1s);
+  EXPECT_NE(SendHandoffRequest(first_owner, *delayed_change).code(), 0);
+  EXPECT_EQ(CountOwners(), 1);
 }
 
 TEST_F(LostGroupTest, LearnerOfALostGroupDoesNotRepublishItAfterRepair) {
@@ -461,7 +521,8 @@ TEST_F(LostGroupTest, RepairDeclaresNodesDeadThatOtherGroupsAreStillReplacing) {
   CrashAllNodes();
   DetachDisks(source_, 10s);
   ASSERT_GT(client_.Administer("status").value()["groups_under_replicated"], 0);
-  EXPECT_EQ(Repair()["departed_nodes"].size(), 3);
+  const json result = Repair();
+  EXPECT_EQ(result["departed_nodes"].size(), 3) << result;
   world_.network().SetFrameFilter(nullptr);
   ASSERT_TRUE(client_.Put("key", "new").ok());
   ExpectOneOwnerAfterDisksReturn();

@@ -183,23 +183,6 @@ INSTANTIATE_TEST_SUITE_P(
 // leave behind.
 class InconsistentOwnershipTest : public ForcedRecoveryTest {
  protected:
-  void ApplyCommand(const GroupRoute& route, const wire::BucketCommand& command) {
-    wire::HandoffRequest request;
-    request.set_target(ToInteger(route.group));
-    *request.mutable_command() = command;
-    const NodeContext& context = cluster_.node(0)->context();
-    std::optional<Result<Incoming>> incoming;
-    context.runtime.Post([&] {
-      context.transport.Call(*placement::FindMember(route.members, route.leader),
-                             MessageType::kHandoff, request, {}, 1s,
-                             [&](Result<Incoming> result) { incoming = std::move(result); });
-    });
-    ASSERT_TRUE(world_.RunUntil([&] { return incoming.has_value(); }));
-    wire::HandoffReply reply;
-    ASSERT_TRUE(incoming->value().ParseBody(reply));
-    ASSERT_EQ(reply.code(), 0) << reply.message();
-  }
-
   // Prepares `target_` for a handoff of `range_`, which is empty, that `source_` does not know.
   void StageUnknownHandoff() {
     wire::BucketCommand command;

@@ -21,6 +21,9 @@ class Leader {
   Proposer& proposer() { return context_.proposer; }
   WriteQueue& writes() { return writes_; }
   const KeySampler& key_sampler() const { return key_sampler_; }
+  // See BucketGroup::RegisterRepair.
+  std::uint64_t repair_id() const { return repair_id_; }
+  void set_repair_id(std::uint64_t repair_id) { repair_id_ = repair_id; }
 
   void HandOff(const KeyRegion& region, const GroupRoute& target, Callback<Status> done);
   // Logs a chunk or a decision from the source of a handoff, or a repair.
@@ -46,6 +49,7 @@ class Leader {
   KeySampler key_sampler_{context_.host.runtime};
   std::map<AttemptNumber, HandoffDriver> drivers_;
   AttemptNumber last_proposed_attempt_;
+  std::uint64_t repair_id_ = 0;
   // Expires with this object. Unlike a CallbackGuard, it lets a late callback report an error.
   std::shared_ptr<char> lifetime_ = std::make_shared<char>();
 };

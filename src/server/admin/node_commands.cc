@@ -1,5 +1,4 @@
 // The commands take {"nodes": [ADDRESS or ID, ...]}, and act on every event loop of those hosts.
-// Drain and remove are idempotent and return at once: the caller repeats them until "done".
 
 #include <fmt/format.h>
 
@@ -9,6 +8,7 @@
 #include "runtime/address.h"
 #include "server/admin/commands.h"
 #include "server/admin/dead_removal.h"
+#include "server/admin/node_drain.h"
 #include "server/admin/survey_completeness.h"
 
 namespace rpstore::admin {
@@ -36,7 +36,7 @@ NodeSet ResolveName(const ClusterSurvey& survey, const std::string& name, bool p
   return preferred.empty() ? others : preferred;
 }
 
-// Only its id names a forgotten node.
+// Only its id, or its host's, names a forgotten node.
 Result<NodeSet> ResolveNodes(const Membership& membership, const ClusterSurvey& survey,
                              const std::vector<std::string>& names, bool prefer_up) {
   const auto forgotten = prefer_up ? std::vector<NodeInfo>() : membership.ListForgottenNodes();
@@ -44,7 +44,7 @@ Result<NodeSet> ResolveNodes(const Membership& membership, const ClusterSurvey& 
   for (const std::string& name : names) {
     NodeSet nodes = ResolveName(survey, name, prefer_up);
     for (const NodeInfo& node : forgotten) {
-      if (FormatHexId(node.peer.id) == name) nodes.insert(node.peer.id);
+      if (FormatHexId(node.peer.id) == name || FormatHexId(node.host) == name) nodes.insert(node.peer.id);
     }
     if (nodes.empty()) {
       return MakeError(StatusCode::kNotFound,
@@ -69,35 +69,6 @@ void SurveyNodes(const InvocationPointer& invocation, bool prefer_up,
       });
 }
 
-void SetMode(const Invocation& invocation, const NodeSet& nodes, NodeMode mode) {
-  for (const NodeId node : nodes) invocation.context.membership.PublishNodeMode(node, mode);
-}
-
-// Drains `nodes`, and gives them `final_mode` once they belong to no group.
-void DrainNodes(Invocation& invocation, const ClusterSurvey& survey, const NodeSet& nodes,
-                NodeMode final_mode) {
-  const std::size_t group_count = FindGroupsOn(survey, nodes).size();
-  std::set<HostId> remaining_hosts;
-  for (const auto& [id, node] : survey.nodes) {
-    if (!nodes.contains(id) && node.mode == NodeMode::kActive && survey.reports.contains(id)) {
-      remaining_hosts.insert(node.host);
-    }
-  }
-  if (group_count > 0 && remaining_hosts.size() < 3) {
-    return invocation.reply(MakeError(
-        StatusCode::kInvalidArgument,
-        "only {} other nodes are up and active, but three replicas need 3: add a node first",
-        remaining_hosts.size()));
-  }
-  SetMode(invocation, nodes, group_count == 0 ? final_mode : NodeMode::kDraining);
-  // The operator stops a removed node at once. If that is this node, "done" waits for the next
-  // call, so that gossip can first carry the mode elsewhere.
-  const NodeId self = invocation.context.membership.self().peer.id;
-  const bool is_mode_unpublished = nodes.contains(self) && survey.nodes.at(self).mode < final_mode;
-  invocation.reply(
-      FormatJson({{"done", group_count == 0 && !is_mode_unpublished}, {"groups", group_count}}));
-}
-
 // Returns an empty string if `group` keeps a quorum without `nodes`.
 std::string DescribeQuorumRisk(const GroupSurvey& group, const NodeSet& nodes) {
   if (!group.IsAvailable()) return "waits for " + group.DescribeWait();
@@ -106,10 +77,23 @@ std::string DescribeQuorumRisk(const GroupSurvey& group, const NodeSet& nodes) {
   for (const Peer& member : group.route.members) {
     if (nodes.contains(member.id)) continue;
     if (!group.IsHealthy(member.id))
-      return "has a replica that is down or behind on " + member.address;
+      return "has a replica that is down, behind or damaged on " + member.address;
     ++remaining_count;
   }
   return remaining_count < 2 ? "would have fewer than two replicas" : "";
+}
+
+std::vector<std::string> ListStopRisks(const ClusterSurvey& survey, const Status& completeness,
+                                       const NodeSet& nodes) {
+  const NodeGroups needed = FindGroupsThatNeedNodes(survey, completeness, nodes);
+  std::vector<std::string> reasons;
+  if (!needed.completeness.ok()) reasons.push_back(needed.completeness.message());
+  for (const GroupSurvey* group : needed.groups) {
+    const std::string risk = DescribeQuorumRisk(*group, nodes);
+    if (risk.empty()) continue;
+    reasons.push_back(fmt::format("group {} {}", FormatHexId(group->route.group), risk));
+  }
+  return reasons;
 }
 
 }  // namespace
@@ -117,17 +101,9 @@ std::string DescribeQuorumRisk(const GroupSurvey& group, const NodeSet& nodes) {
 void RunNodeDrain(const InvocationPointer& invocation) {
   const bool cancel = invocation->arguments.value("cancel", false);
   SurveyNodes(invocation, /*prefer_up=*/true,
-              [=](const auto& survey, const NodeSet& nodes, const Status& /*completeness*/) {
-                if (!cancel) return DrainNodes(*invocation, survey, nodes, NodeMode::kDraining);
-                for (const NodeId node : nodes) {
-                  if (survey.nodes.at(node).mode < NodeMode::kRemoved) continue;
-                  return invocation->reply(
-                      MakeError(StatusCode::kInvalidArgument,
-                                "{} was removed: it can rejoin with an empty data directory",
-                                survey.nodes.at(node).peer.address));
-                }
-                SetMode(*invocation, nodes, NodeMode::kActive);
-                invocation->reply(FormatJson({{"done", true}}));
+              [=](const auto& survey, const NodeSet& nodes, const Status& completeness) {
+                if (cancel) return CancelDrain(invocation, survey, nodes);
+                DrainNodes(invocation, survey, completeness, nodes, NodeMode::kDraining);
               });
 }
 
@@ -136,25 +112,20 @@ void RunNodeRemove(const InvocationPointer& invocation) {
   const bool accept_data_loss = invocation->arguments.value("accept_data_loss", false);
   SurveyNodes(invocation, /*prefer_up=*/!dead,
               [=](const auto& survey, const NodeSet& nodes, const Status& completeness) {
-                if (dead)
+                if (dead) {
                   return DeclareNodesDead(invocation, survey, completeness, nodes,
                                           accept_data_loss);
-                DrainNodes(*invocation, survey, nodes, NodeMode::kRemoved);
+                }
+                DrainNodes(invocation, survey, completeness, nodes, NodeMode::kRemoved);
               });
 }
 
 void RunNodeSafeToStop(const InvocationPointer& invocation) {
-  SurveyNodes(
-      invocation, /*prefer_up=*/true,
-      [=](const auto& survey, const NodeSet& nodes, const Status& /*completeness*/) {
-        std::vector<std::string> reasons;
-        for (const GroupSurvey* group : FindGroupsOn(survey, nodes)) {
-          const std::string risk = DescribeQuorumRisk(*group, nodes);
-          if (risk.empty()) continue;
-          reasons.push_back(fmt::format("group {} {}", FormatHexId(group->route.group), risk));
-        }
-        invocation->reply(FormatJson({{"safe", reasons.empty()}, {"reasons", reasons}}));
-      });
+  SurveyNodes(invocation, /*prefer_up=*/true,
+              [=](const auto& survey, const NodeSet& nodes, const Status& completeness) {
+                const auto reasons = ListStopRisks(survey, completeness, nodes);
+                invocation->reply(FormatJson({{"safe", reasons.empty()}, {"reasons", reasons}}));
+              });
 }
 
 }  // namespace rpstore::admin

@@ -9,21 +9,29 @@
 
 #include "bucket/bucket.pb.h"
 #include "routing/coverage_set.h"
+#include "routing/wire_conversion.h"
 #include "server/admin/bucket_listing.h"
 #include "server/admin/commands.h"
 #include "server/admin/node_removal.h"
-#include "server/admin/repair_plan.h"
+#include "server/admin/repair_obstacles.h"
 
 namespace rpstore::admin {
 namespace {
 
 // A listing is no snapshot, so a change is made only if this many listings in a row call for it.
 constexpr int kConfirmingPasses = 4;
+// A replica that lags behind a handoff, or is being opened or deleted, gets this many passes.
+constexpr int kMaxObstructedPasses = 10;
 constexpr Duration kPassInterval = std::chrono::milliseconds(500);
 constexpr Duration kCallTimeout = std::chrono::seconds(5);
 
 // Runs rounds of confirming passes and changes, until a round changes nothing and every key has
 // been listed with an owner.
+//
+// This node may be paused between a listing and a change, while another repair runs. So the last
+// pass but one obtains an id from every leader, and a leader logs only the changes that carry
+// the id that it has issued last. Of two rounds, one thus lists the changes of the other, or
+// finds its id in the last pass.
 class Repair : public std::enable_shared_from_this<Repair> {
  public:
   explicit Repair(InvocationPointer invocation) : invocation_(std::move(invocation)) {}
@@ -34,6 +42,10 @@ class Repair : public std::enable_shared_from_this<Repair> {
     }
     wire::NodeReportRequest request;
     request.set_lists_handoffs(true);
+    for (const OwnershipChange& change : changes_) {
+      ToWire(change.region, *request.add_probed_regions());
+    }
+    request.set_registers_repair(IsRegistrationPass());
     SurveyCluster(
         invocation_->context,
         [self = shared_from_this()](ClusterSurvey survey) {
@@ -98,6 +110,8 @@ class Repair : public std::enable_shared_from_this<Repair> {
   }
 
   void FinishPass() {
+    const std::optional<std::string> copy =
+        FindStoredCopy(invocation_->context.membership, survey_, changes_);
     std::deque<OwnershipChange> planned = PlanRepair(survey_, listing_);
     std::erase_if(planned, [this](const OwnershipChange& change) {
       return pass_count_ > 0 &&
@@ -122,7 +136,30 @@ class Repair : public std::enable_shared_from_this<Repair> {
       return Reply(fmt::format("start or remove the nodes that do not answer: {}",
                                fmt::join(silent_hosts, ", ")));
     }
-    if (++pass_count_ == kConfirmingPasses) return DeclareDepartedNodesDead();
+    if (copy && pass_count_ > 0) {
+      invocation_->context.runtime.HitProbe("admin.repair_obstructed");
+      return ++obstructed_pass_count_ < kMaxObstructedPasses ? SchedulePass() : Reply(*copy);
+    }
+    CountPass();
+  }
+
+  bool IsRegistrationPass() const { return pass_count_ == kConfirmingPasses - 2; }
+
+  void CountPass() {
+    bool is_superseded = false;
+    for (const auto& [id, group] : survey_.groups) {
+      const std::uint64_t repair_id = group.GetBestReplica().repair_id();
+      if (IsRegistrationPass()) {
+        if (repair_id == 0) return SchedulePass();
+        repair_ids_[id] = repair_id;
+      }
+      // A new leader reports zero, and accepts no change.
+      is_superseded |= repair_id != 0 && repair_id != repair_ids_[id];
+    }
+    if (++pass_count_ < kConfirmingPasses) return SchedulePass();
+    if (!is_superseded) return DeclareDepartedNodesDead();
+    invocation_->context.runtime.HitProbe("admin.repair_superseded");
+    pass_count_ = 0;
     SchedulePass();
   }
 
@@ -139,6 +176,7 @@ class Repair : public std::enable_shared_from_this<Repair> {
   }
 
   void DeclareDepartedNodesDead() {
+    if (!invocation_->BeginMutation().ok()) return Reply("the timeout expired");
     wire::SaveRemovalRequest request;
     const Membership& membership = invocation_->context.membership;
     // The dead ones too, since an earlier run may have failed to save their removal.
@@ -157,12 +195,14 @@ class Repair : public std::enable_shared_from_this<Repair> {
 
   void ExecuteNextChange() {
     if (changes_.empty()) {
-      pass_count_ = 0;
+      pass_count_ = obstructed_pass_count_ = 0;
       ownerless_.Add(KeyRange::All());
       return StartPass();
     }
-    const wire::HandoffRequest& request = changes_.front().request;
+    if (!invocation_->BeginMutation().ok()) return Reply("the timeout expired");
+    wire::HandoffRequest& request = changes_.front().request;
     const GroupSurvey& group = survey_.groups.at(GroupId{request.target()});
+    request.set_repair_id(repair_ids_.at(group.route.group));
     invocation_->context.transport.Call(
         {NodeId{group.GetBestReplica().node()}, group.ListAddresses().front()},
         MessageType::kHandoff, request, {}, kCallTimeout,
@@ -194,8 +234,10 @@ class Repair : public std::enable_shared_from_this<Repair> {
   BucketPage listing_;
   std::deque<OwnershipChange> changes_;  // Planned by every pass of this round.
   int pass_count_ = 0;
-  CoverageSet ownerless_{KeyRange::All()};  // In every listing since the last change.
-  std::set<GroupId> unavailable_groups_;    // In an earlier pass.
+  int obstructed_pass_count_ = 0;
+  std::map<GroupId, std::uint64_t> repair_ids_;  // Of this round. Not zero for a planned target.
+  CoverageSet ownerless_{KeyRange::All()};       // In every listing since the last change.
+  std::set<GroupId> unavailable_groups_;         // In an earlier pass.
   std::vector<std::string> executed_;
   std::vector<std::string> departed_nodes_;  // Declared dead by this command.
 };

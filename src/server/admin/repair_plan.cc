@@ -30,7 +30,7 @@ class RepairPlanner {
  private:
   wire::BucketCommand& AddChange(GroupId group, const char* action, const KeyRegion& region) {
     changes_.push_back(
-        {fmt::format("group {} {} {}", FormatHexId(group), action, region.ToString())});
+        {fmt::format("group {} {} {}", FormatHexId(group), action, region.ToString()), region});
     changes_.back().request.set_target(ToInteger(group));
     return *changes_.back().request.mutable_command();
   }

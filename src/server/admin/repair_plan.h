@@ -10,6 +10,7 @@ namespace rpstore::admin {
 
 struct OwnershipChange {
   std::string description;  // Also identifies the change between passes.
+  KeyRegion region;
   wire::HandoffRequest request;
 };
 

@@ -42,9 +42,9 @@ RestartConfirmer::RestartConfirmer(LifecycleContext& context)
 }
 
 void RestartConfirmer::SaveRemoval(const wire::SaveRemovalRequest& request, ReplyToken token) {
-  std::map<NodeId, RecoveryNodes> dead_nodes;
+  std::set<NodeId> dead_nodes;
   for (const auto& dead : request.nodes()) {
-    dead_nodes[NodeId{dead.node()}];
+    dead_nodes.insert(NodeId{dead.node()});
     if (const Status status = context_.groups.RemoveWitness(NodeId{dead.node()}); !status.ok()) {
       spdlog::warn("cannot remove the witness of node {:016x}: {}", dead.node(), status.message());
     }

@@ -193,7 +193,15 @@ void AddUnlistedGroups(ClusterSurvey& survey) {
 }
 
 Status CheckEveryGroupIsListed(const Membership& membership, const ClusterSurvey& survey) {
-  if (const auto hosts = ListHostsThatMayReturn(membership, survey); hosts.size() > 1) {
+  const std::multiset<std::string> hosts = ListHostsThatMayReturn(membership, survey);
+  const std::size_t dead_count =
+      ListDepartedNodes(membership, survey).size() - ListRevivableNodes(membership, survey).size();
+  if (hosts.size() == 1 && dead_count >= 2) {
+    return MakeStatus(StatusCode::kUnavailable,
+                      "{} does not answer, and may hold the last replica of a group of dead nodes",
+                      *hosts.begin());
+  }
+  if (hosts.size() > 1) {
     return MakeStatus(StatusCode::kUnavailable,
                       "{} current or former nodes do not answer, among them {}", hosts.size(),
                       *hosts.begin());
@@ -204,6 +212,7 @@ Status CheckEveryGroupIsListed(const Membership& membership, const ClusterSurvey
     return MakeStatus(StatusCode::kUnavailable, "{} knows other nodes than this node does",
                       DescribeNode(survey.nodes.at(id).peer));
   }
+  if (survey.groups.empty()) return {StatusCode::kUnavailable, "no group is known"};
   if (survey.unlisted_groups.empty()) return Status::Ok();
   return MakeStatus(StatusCode::kUnavailable, "no voter of group {} has reported its buckets",
                     FormatHexId(survey.unlisted_groups.begin()->first));

@@ -75,7 +75,7 @@ std::vector<const GroupSurvey*> FindGroupsOn(const ClusterSurvey& survey, const 
 // Moves the unlisted groups that have had a leader and have a reporting replica to `groups`.
 void AddUnlistedGroups(ClusterSurvey& survey);
 // Returns ok if the nodes that answered prove that the cluster has no group but `survey.groups`.
-// A quorum needs two hosts, so one may be silent.
+// A quorum needs two hosts, so one may be silent, unless two nodes were declared dead.
 Status CheckEveryGroupIsListed(const Membership& membership, const ClusterSurvey& survey);
 // Returns whether the buckets of the available groups tile the key space. False during some steps
 // of a handoff. Needs a survey with `computes_bounds_digest`.

@@ -38,6 +38,7 @@ void DescribeReplica(const Replica& replica, NodeId self, wire::ReplicaReport& r
     if (!status.waiting_for.empty() && !member.learner) {
       ToWire(member.peer, *report.add_latest_voters());
     }
+    if (replica.IsLeader()) report.add_members(ToInteger(member.peer.id));
     if (replica.IsLeader() && member.peer.id != self && !member.caught_up) {
       report.add_lagging_members(ToInteger(member.peer.id));
     }
@@ -55,6 +56,7 @@ void DescribeData(const BucketGroup& group, wire::ReplicaReport& report) {
   report.set_handoffs(counters.handoffs);
   report.set_moved_bytes(counters.moved_bytes);
   report.set_ingested_bytes(counters.ingested_bytes);
+  report.set_repair_id(group.GetRepairId());
   report.set_handoff_cursor(group.GetHandoffCursor());
   report.set_retention_setting_version(group.GetRetention().setting_version);
   report.set_retention_cutoff_us(group.GetRetention().cutoff_us);
@@ -97,6 +99,21 @@ void DescribeHandoffs(const BucketGroup& group, wire::ReplicaReport& report) {
   }
 }
 
+void DescribeStoredRegions(const BucketGroup& group, const wire::NodeReportRequest& request,
+                           wire::ReplicaReport& report) {
+  CoverageSet stored;
+  for (const auto& buckets : {group.ListBuckets(KeyRange::All(), SIZE_MAX, /*reverse=*/false),
+                              group.ListWithheldBuckets()}) {
+    for (const BucketDescriptor& bucket : buckets) stored.Add(bucket.range, bucket.slots);
+  }
+  for (const OpenHandoff& handoff : group.ListOpenHandoffs())
+    stored.Add(handoff.range, handoff.slots);
+  for (int index = 0; index < request.probed_regions_size(); ++index) {
+    if (stored.ListCoveredRegions(ParseRegion(request.probed_regions(index))).empty()) continue;
+    report.add_stored_region_indexes(index);
+  }
+}
+
 void DescribeHash(const BucketGroup& group, std::uint64_t hash_id, wire::ReplicaReport& report) {
   const std::optional<Result<std::uint64_t>> hash = group.GetHash(hash_id);
   if (!group.IsHashStarted(hash_id)) report.set_hash_not_started(true);
@@ -108,6 +125,7 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
   const NodeInfo& self = context.membership.self();
   wire::NodeReport report;
   report.set_version(RPSTORE_VERSION);
+  report.set_active(self.mode == NodeMode::kActive);
   report.set_connections(context.transport.GetStats().open_connections);
   report.set_messages_received(context.transport.GetStats().messages_received);
   report.set_disk_available_bytes(self.load.disk_available_bytes);
@@ -142,6 +160,7 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
           ComputeBoundsDigest(group->ListBuckets(KeyRange::All(), SIZE_MAX, /*reverse=*/false)));
     }
     if (request.lists_handoffs()) DescribeHandoffs(*group, entry);
+    if (!request.probed_regions().empty()) DescribeStoredRegions(*group, request, entry);
     if (request.hash_id() != 0) DescribeHash(*group, request.hash_id(), entry);
   }
   if (!selection.empty()) return report;
@@ -168,12 +187,14 @@ void StartHash(const NodeContext& context, const wire::NodeReportRequest& reques
   group->StartHash(request.hash_id(), reply);
 }
 
-// Sends `report` with an estimate for each group that this node leads.
-void ReplyWithExpiryEstimates(const NodeContext& context, Timestamp cutoff, wire::NodeReport report,
-                              ReplyToken token) {
+// Starts `update(group, replica_report, done)` for each group that this node leads, and sends
+// `report` once all are done.
+template <typename Update>
+void ReplyAfterLeaderUpdates(const NodeContext& context, wire::NodeReport report, ReplyToken token,
+                             Update update) {
   struct PendingReport {
     wire::NodeReport report;
-    std::size_t open_count = 1;  // The running estimates, and this function.
+    std::size_t open_count = 1;  // The running updates, and this function.
   };
   const auto pending = std::make_shared<PendingReport>(PendingReport{std::move(report)});
   const auto count_down = [&transport = context.transport, pending, token] {
@@ -182,13 +203,32 @@ void ReplyWithExpiryEstimates(const NodeContext& context, Timestamp cutoff, wire
   for (wire::ReplicaReport& replica : *pending->report.mutable_replicas()) {
     if (!replica.leader()) continue;
     ++pending->open_count;
-    context.buckets.FindGroup(GroupId{replica.route().group()})
-        ->EstimateOlderRecords(cutoff, [&replica, count_down](const Result<std::uint64_t>& count) {
-          if (count) replica.set_expiring_record_count(*count);
-          count_down();
-        });
+    update(*context.buckets.FindGroup(GroupId{replica.route().group()}), replica, count_down);
   }
   count_down();
+}
+
+void ReplyWithExpiryEstimates(const NodeContext& context, Timestamp cutoff, wire::NodeReport report,
+                              ReplyToken token) {
+  const auto estimate = [cutoff](BucketGroup& group, wire::ReplicaReport& replica, auto done) {
+    group.EstimateOlderRecords(cutoff, [&replica, done](const Result<std::uint64_t>& count) {
+      if (count) replica.set_expiring_record_count(*count);
+      done();
+    });
+  };
+  ReplyAfterLeaderUpdates(context, std::move(report), token, estimate);
+}
+
+void ReplyWithRepairIds(const NodeContext& context, wire::NodeReport report, ReplyToken token) {
+  const std::uint64_t repair_id = context.runtime.random()() | 1;
+  const auto register_id = [repair_id](BucketGroup& group, wire::ReplicaReport& replica,
+                                       auto done) {
+    group.RegisterRepair(repair_id, [&replica, repair_id, done](const Status& status) {
+      replica.set_repair_id(status.ok() ? repair_id : 0);
+      done();
+    });
+  };
+  ReplyAfterLeaderUpdates(context, std::move(report), token, register_id);
 }
 
 }  // namespace
@@ -236,6 +276,9 @@ void RegisterNodeReportHandler(const NodeContext& context) {
       return RelayReportRequest(context, std::move(request), incoming.reply_token);
     }
     if (request.start_hash()) return StartHash(context, request, incoming.reply_token);
+    if (request.registers_repair()) {
+      return ReplyWithRepairIds(context, BuildReport(context, request), incoming.reply_token);
+    }
     if (request.has_proposed_cutoff_us()) {
       return ReplyWithExpiryEstimates(context,
                                       Timestamp(Timestamp::duration(request.proposed_cutoff_us())),

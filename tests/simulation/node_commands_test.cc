@@ -1,0 +1,270 @@
+// Drain, remove and safe-to-stop, through nodes whose view of the cluster is incomplete or stale.
+
+#include <absl/algorithm/container.h>
+#include <gmock/gmock.h>
+#include <nlohmann/json.hpp>
+
+#include "placement/topology.h"
+#include "protocol/frame.h"
+#include "simulation/harness/sim_cluster.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+using nlohmann::json;
+using testing::HasSubstr;
+using Indexes = std::vector<std::size_t>;
+
+class NodeCommandsTest : public testing::Test {
+ protected:
+  void StartCluster(std::size_t node_count) {
+    cluster_.emplace(
+        SimClusterOptions{.node_count = node_count, .configure_node = [this](NodeOptions& options) {
+                            options.host = hosts_[options.listen_address];
+                          }});
+    ASSERT_EQ(cluster_->Initialize().ToString(), "ok");
+    world().RunFor(40s);
+    ASSERT_TRUE(cluster_->AddClient().Put("key", "value").ok());
+    ASSERT_EQ(cluster_->WaitUntilFullyReplicated().ToString(), "ok");
+  }
+
+  SimulatedWorld& world() { return cluster_->world(); }
+  const NodeContext& GetContext(std::size_t index) { return cluster_->node(index)->context(); }
+  NodeMode GetOwnMode(std::size_t index) { return GetContext(index).membership.self().mode; }
+
+  // Starts a node that acts as a further event loop of the node at `host_index`.
+  std::size_t AddEventLoop(std::size_t host_index) {
+    hosts_[fmt::format("node{}:7000", cluster_->node_count())] =
+        GetContext(host_index).membership.self().host;
+    return cluster_->AddNode();
+  }
+
+  SimClient& GetClient(std::size_t seed_index) {
+    SimClient*& client = clients_[seed_index];
+    if (client != nullptr) return *client;
+    client =
+        &cluster_->AddClient({.seeds = {cluster_->machine(seed_index).address()}, .timeout = 15s});
+    return *client;
+  }
+
+  json NameNodes(const Indexes& indexes, json arguments = json::object()) {
+    for (const auto index : indexes) arguments["nodes"] += cluster_->machine(index).address();
+    return arguments;
+  }
+
+  // Returns the result as JSON text, or the error.
+  std::string RunCommand(std::size_t seed_index, const char* command, const json& arguments) {
+    const Result<json> result = GetClient(seed_index).Administer(command, arguments);
+    return result ? result->dump() : result.error().ToString();
+  }
+
+  bool RepeatUntilDone(std::size_t seed_index, const char* command, const json& arguments,
+                       int max_calls = 120) {
+    for (int call = 0; call < max_calls; ++call) {
+      const Result<json> result = GetClient(seed_index).Administer(command, arguments);
+      if (result && result->at("done") == true) return true;
+      world().RunFor(500ms);
+    }
+    return false;
+  }
+
+  Indexes ListNodesWithoutKey() {
+    const Indexes members = cluster_->FindReplicaNodes("key");
+    Indexes others;
+    for (std::size_t index = 0; index < cluster_->node_count(); ++index) {
+      if (!absl::c_linear_search(members, index)) others.push_back(index);
+    }
+    return others;
+  }
+
+  void CutOffFromNodes(std::size_t index) {
+    for (std::size_t other = 0; other < cluster_->node_count(); ++other) {
+      if (other == index) continue;
+      world().network().CutLink(cluster_->machine(index), cluster_->machine(other));
+    }
+  }
+
+  // Returns a node that has restarted without a replica or a peer, and so knows no group.
+  std::size_t StartSeedThatKnowsNoGroup() {
+    const std::size_t seed = ListNodesWithoutKey().back();
+    EXPECT_TRUE(RepeatUntilDone(seed, "node-drain", NameNodes({seed})));
+    world().RunFor(30s);
+    cluster_->machine(seed).Crash();
+    CutOffFromNodes(seed);
+    EXPECT_TRUE(cluster_->StartNode(seed).ok());
+    world().RunFor(5s);
+    EXPECT_TRUE(GetContext(seed).membership.groups().empty());
+    return seed;
+  }
+
+  void DropFrames(MessageType type) {
+    world().network().SetFrameFilter([type](auto& /*from*/, auto& /*to*/, const Slice& bytes) {
+      const Result<Frame> frame = DecodeFrame(bytes);
+      return FrameFault{.drop = frame && frame->header.type == type};
+    });
+  }
+
+  std::map<std::string, HostId> hosts_;  // By address. Zero for the first loop of a host.
+  std::optional<SimCluster> cluster_;
+  std::map<std::size_t, SimClient*> clients_;
+};
+
+TEST_F(NodeCommandsTest, NodeThatKnowsNoGroupApprovesNothing) {
+  StartCluster(8);
+  const std::size_t seed = StartSeedThatKnowsNoGroup();
+  const Indexes members = cluster_->FindReplicaNodes("key");
+  EXPECT_THAT(RunCommand(seed, "node-safe-to-stop", NameNodes(members)),
+              HasSubstr("\"safe\":false"));
+  EXPECT_THAT(RunCommand(seed, "node-remove", NameNodes(members, {{"dead", true}})),
+              HasSubstr("--accept-data-loss"));
+  for (const char* command : {"node-drain", "node-remove", "node-remove"}) {
+    EXPECT_THAT(RunCommand(seed, command, NameNodes(members)), testing::StartsWith("unavailable"));
+  }
+  ASSERT_TRUE(cluster_->HealAll().ok());
+  world().RunFor(10s);
+  for (const std::size_t index : members) EXPECT_EQ(GetOwnMode(index), NodeMode::kActive);
+}
+
+TEST_F(NodeCommandsTest, NodeThatKnowsOnlyEmptyNodesApprovesNothing) {
+  StartCluster(4);
+  const Indexes first_nodes = {0, 1, 2, 3};
+  ASSERT_TRUE(RepeatUntilDone(3, "node-drain", NameNodes({3})));
+  world().RunFor(10s);
+  cluster_->machine(3).Crash();
+  for (int count = 0; count < 3; ++count) cluster_->AddNode();
+  world().RunFor(10s);
+  ASSERT_TRUE(RepeatUntilDone(4, "node-drain", NameNodes({0, 1, 2}), /*max_calls=*/600));
+  world().RunFor(30s);
+  // Every node that node 3 knows answers, but it has not heard of the others yet.
+  DropFrames(MessageType::kGossip);
+  ASSERT_TRUE(cluster_->StartNode(3).ok());
+  cluster_->machine(0).Crash();
+  ASSERT_EQ(GetContext(3).membership.nodes().size(), first_nodes.size());
+  EXPECT_THAT(RunCommand(3, "node-safe-to-stop", NameNodes({0})), HasSubstr("knows other nodes"));
+}
+
+TEST_F(NodeCommandsTest, CommandsWorkWhileUnrelatedNodesAreDown) {
+  StartCluster(12);
+  // Two nodes with no common group, so that every group keeps its quorum.
+  const Indexes others = ListNodesWithoutKey();
+  const Indexes stopped = {others[0], others[1]};
+  ASSERT_TRUE(RepeatUntilDone(others[3], "node-drain", NameNodes({stopped[0]})));
+  for (const std::size_t index : stopped) cluster_->DestroyNode(index);
+  world().RunFor(10s);
+  EXPECT_THAT(RunCommand(others[3], "node-safe-to-stop", NameNodes({stopped[0]})),
+              HasSubstr("\"safe\":true"));
+  EXPECT_THAT(RunCommand(others[3], "node-remove", NameNodes({stopped[1]}, {{"dead", true}})),
+              HasSubstr("\"done\":true"));
+  cluster_->DestroyNode(others[4]);
+  EXPECT_TRUE(RepeatUntilDone(others[3], "node-remove", NameNodes({stopped[0]})));
+}
+
+TEST_F(NodeCommandsTest, PausedEventLoopBelongsToItsRunningHost) {
+  StartCluster(5);
+  const std::size_t loop = AddEventLoop(4);
+  world().RunFor(40s);
+  ASSERT_FALSE(GetContext(loop).groups.ListReplicas().empty());
+  json arguments = {
+      {"nodes", json::array({fmt::format("{:016x}", ToInteger(cluster_->node_id(4)))})},
+      {"dead", true}};
+  cluster_->machine(loop).Pause();
+  EXPECT_THAT(RunCommand(0, "node-remove", arguments), HasSubstr("is up"));
+  arguments.erase("dead");
+  ASSERT_TRUE(RepeatUntilDone(0, "node-remove", arguments));
+  for (const auto& [group, route] : GetContext(0).membership.groups()) {
+    EXPECT_EQ(placement::FindMember(route.members, cluster_->node_id(loop)), nullptr);
+  }
+}
+
+TEST_F(NodeCommandsTest, NewEventLoopInheritsTheModeOfItsHost) {
+  StartCluster(5);
+  ASSERT_TRUE(RepeatUntilDone(0, "node-remove", NameNodes({4})));
+  ASSERT_TRUE(RepeatUntilDone(0, "node-drain", NameNodes({3})));
+  const std::size_t removed_loop = AddEventLoop(4);
+  const std::size_t drained_loop = AddEventLoop(3);
+  const auto has_replica = [&] {
+    return !GetContext(removed_loop).groups.ListReplicas().empty() ||
+           !GetContext(drained_loop).groups.ListReplicas().empty();
+  };
+  EXPECT_FALSE(world().RunUntil(has_replica, 60s));
+  EXPECT_EQ(GetOwnMode(removed_loop), NodeMode::kRemoved);
+  EXPECT_EQ(GetOwnMode(drained_loop), NodeMode::kDraining);
+  ASSERT_TRUE(RepeatUntilDone(0, "node-drain", NameNodes({3}, {{"cancel", true}})));
+  EXPECT_TRUE(world().RunUntil(has_replica, 120s));
+}
+
+TEST_F(NodeCommandsTest, RemovedLearnerDoesNotBecomeAVoter) {
+  StartCluster(5);
+  const std::size_t learner = ListNodesWithoutKey().back();
+  ASSERT_TRUE(RepeatUntilDone(0, "node-drain", NameNodes({learner})));
+  world().RunFor(30s);
+  // Without gossip and lifecycle rounds in between, the node receives only this replica.
+  const Peer peer = GetContext(learner).membership.self().peer;
+  for (const Node* node : cluster_->ListRunningNodes()) {
+    node->context().membership.PublishNodeMode(peer.id, NodeMode::kActive);
+  }
+  cluster_->machine(learner).disk().SetLatency(100ms, 100ms);
+  const NodeId leaving = cluster_->node_id(cluster_->FindReplicaNodes("key").back());
+  ASSERT_TRUE(cluster_->FindLeader("key")->replica().ReplaceMember(leaving, peer).ok());
+  const auto is_voter = [&] {
+    return absl::c_linear_search(cluster_->FindReplicaNodes("key"), learner);
+  };
+  ASSERT_TRUE(RepeatUntilDone(0, "node-remove", NameNodes({learner})));
+  EXPECT_FALSE(cluster_->FindLeader("key")->replica().GetStatus().changing_members);
+  EXPECT_FALSE(world().RunUntil(is_voter, 30s));
+}
+
+TEST_F(NodeCommandsTest, CancellationSupersedesADrainThatItsSeedHasMissed) {
+  StartCluster(5);
+  // Neither the seed's own view nor its clock orders the two commands.
+  cluster_->machine(0).JumpWallClock(1h);
+  cluster_->machine(1).Crash();
+  ASSERT_THAT(RunCommand(0, "node-drain", NameNodes({4})), HasSubstr("\"done\":false"));
+  world().RunFor(1s);
+  DropFrames(MessageType::kGossip);
+  ASSERT_TRUE(cluster_->StartNode(1).ok());
+  EXPECT_THAT(RunCommand(1, "node-drain", NameNodes({4}, {{"cancel", true}})),
+              HasSubstr("\"done\":true"));
+  world().network().SetFrameFilter(nullptr);
+  world().RunFor(20s);
+  EXPECT_EQ(GetOwnMode(4), NodeMode::kActive);
+}
+
+TEST_F(NodeCommandsTest, CutOffSeedDoesNotAcknowledgeACancellation) {
+  StartCluster(5);
+  CutOffFromNodes(1);
+  EXPECT_THAT(RunCommand(1, "node-drain", NameNodes({4}, {{"cancel", true}})),
+              testing::StartsWith("unavailable"));
+}
+
+TEST_F(NodeCommandsTest, AcknowledgedRemovalSurvivesAPowerLossOfAllNodes) {
+  StartCluster(5);
+  ASSERT_TRUE(RepeatUntilDone(0, "node-remove", NameNodes({4})));
+  for (std::size_t index = 0; index < 5; ++index) cluster_->machine(index).CutPower();
+  cluster_->DestroyNode(0);
+  ASSERT_TRUE(cluster_->HealAll().ok());
+  world().RunFor(10s);
+  EXPECT_EQ(GetOwnMode(4), NodeMode::kRemoved);
+}
+
+TEST_F(NodeCommandsTest, ConcurrentDrainsLeaveThreeActiveNodes) {
+  StartCluster(4);
+  // The second command starts once the first has passed its survey.
+  DropFrames(MessageType::kGossip);
+  bool has_second_started = false;
+  world().ScheduleAction(0s, [&] {
+    GetClient(1).machine().runtime().Post([&] {
+      has_second_started = true;
+      GetClient(1).core().Administer("node-drain", NameNodes({3}).dump(), [](const auto&) {}, {});
+    });
+  });
+  RunCommand(0, "node-drain", NameNodes({2}));
+  ASSERT_TRUE(has_second_started);
+  world().network().SetFrameFilter(nullptr);
+  world().RunFor(10s);
+  EXPECT_TRUE(GetOwnMode(2) == NodeMode::kActive || GetOwnMode(3) == NodeMode::kActive);
+}
+
+}  // namespace
+}  // namespace rpstore
