@@ -11,6 +11,7 @@
 RP_EMBED_ASSET(kDashboardHtml, "index.html");
 RP_EMBED_ASSET(kDashboardStyle, "dashboard.css");
 RP_EMBED_ASSET(kClusterViewScript, "cluster_view.js");
+RP_EMBED_ASSET(kCsvScript, "csv.js");
 RP_EMBED_ASSET(kDashboardScript, "dashboard.js");
 RP_EMBED_ASSET(kHealthScript, "health.js");
 RP_EMBED_ASSET(kHeatMapScript, "heat_map.js");
@@ -28,6 +29,7 @@ std::optional<HttpResponse> FindStaticAsset(std::string_view path) {
   if (path == "/openapi.yaml") return HttpResponse{200, "application/yaml", kOpenApiDescription};
   static constexpr std::pair<std::string_view, const char*> kScripts[] = {
       {"/cluster_view.js", kClusterViewScript},
+      {"/csv.js", kCsvScript},
       {"/dashboard.js", kDashboardScript},
       {"/health.js", kHealthScript},
       {"/heat_map.js", kHeatMapScript},

@@ -4,9 +4,11 @@ import csv
 import json
 import os
 import shutil
+import random
 import subprocess
 from contextlib import contextmanager
 from datetime import datetime, timedelta
+from urllib.parse import parse_qs, urlsplit
 
 import pytest
 from selenium import webdriver
@@ -139,6 +141,107 @@ def test_dispatcher_scrolls_shares_and_downloads_a_large_result(start_cluster, b
     assert len(rows) == 50_001
     assert rows[:2] == [["route", "time", "id", "depot", "note"],
                         ["R17", "2027-01-08T09:01:00+09:00", "P60", "Köln", "'=1+1"]]
+
+
+def list_cells(browser, column_index, property_name="innerText"):
+    return browser.execute_script(
+        "return [...document.querySelectorAll(`#records td:nth-child(${arguments[0] + 1})`)]"
+        ".map((cell) => cell[arguments[1]])", column_index, property_name)
+
+
+def open_query(browser, cluster, query_string, expected_status):
+    browser.get(f"http://{cluster.nodes[0].http_address}/?{query_string}")
+    wait_for_text(browser, "query-status", expected_status)
+
+
+def test_download_has_the_rows_shown_in_the_export_format(shared_cluster, browser, tmp_path):
+    generator = random.Random(1)
+    import_records(shared_cluster, [
+        {"key": f"saved/{index:04}",
+         "value": "".join(generator.choices("'=+-@1.a ;,\"\t\r\n\ufeff", k=index % 7))}
+        for index in range(5000)])
+    expected = subprocess.check_output(shared_cluster.make_client_command(
+        ["scan", "--prefix", "saved/", "--format", "csv", "--columns", "all"]))
+    open_query(browser, shared_cluster, "prefix=saved/", "5,000 records")
+    shared_cluster.run_command("put", "saved/later", "value")
+    browser.find_element(By.ID, "download").click()
+    path = tmp_path / "Downloads/records.csv"
+    wait_until(lambda: path.exists() and path.stat().st_size, "the download is complete")
+    assert path.read_bytes() == "\ufeff".encode() + expected
+
+
+def test_download_does_not_depend_on_the_cluster(start_cluster, browser, tmp_path):
+    cluster = start_cluster(http=True)
+    cluster.run_command("put", "key", "value")
+    open_query(browser, cluster, "prefix=key", "1 record")
+    cluster.nodes[0].kill()
+    browser.find_element(By.ID, "download").click()
+    wait_until((tmp_path / "Downloads/records.csv").exists, "the download has begun")
+    assert get_text(browser, "query-status") == "1 record."
+
+
+def test_cells_show_their_whole_text_or_mark_the_cut(shared_cluster, browser):
+    values = ["配達完了配達完了", "a  b\nc", "x" * 2001]
+    import_records(shared_cluster, [
+        {"key": f"wide/{index}", "value": json.dumps({"a": text, "b": values[2]})}
+        for index, text in enumerate(values[:2])])
+    open_query(browser, shared_cluster, "prefix=wide/", "2 records")
+    assert list_cells(browser, 1) == [values[0], "a  b\u240ac"]
+    assert list_cells(browser, 1, "title") == values[:2]
+    assert list_cells(browser, 1, "scrollWidth") == list_cells(browser, 1, "clientWidth")
+    assert "cut" in list_cells(browser, 2, "title")[0]
+
+
+def test_repeated_hour_keeps_its_offsets(shared_cluster, browser):
+    for hour in "00", "01":
+        shared_cluster.run_command("put", f"night/2026-10-25T{hour}:30:00.000000Z/P1", "value")
+    open_query(browser, shared_cluster, "route=night&time_zone=Europe/Oslo", "2 records")
+    assert list_cells(browser, 1) == ["2026-10-25 02:30:00+02:00", "2026-10-25 02:30:00+01:00"]
+
+
+def test_link_keeps_its_day(shared_cluster, browser):
+    open_query(browser, shared_cluster, "time_zone=UTC", "Enter a route")
+    submit_query(browser, route="link", since="06:00", until="09:00")
+    wait_for_text(browser, "query-status", "0 records")
+    date = get_text(browser, "query-status").partition(" from ")[2][:10]
+    parameters = parse_qs(urlsplit(browser.current_url).query)
+    assert parameters["since"] + parameters["until"] == [
+        f"{date}T06:00:00+00:00", f"{date}T09:00:00+00:00"]
+
+
+def test_newest_first_orders_several_routes_by_time(shared_cluster, browser):
+    for route, second in ("new1", "01.000002"), ("new2", "00.900000"), ("new3", "01.000001"):
+        shared_cluster.run_command("put", f"{route}/2027-01-08T06:00:{second}Z/P1", "value")
+    open_query(browser, shared_cluster, "prefix=new&reverse=true", "3 records")
+    assert list_cells(browser, 0) == ["new1", "new3", "new2"]
+    open_query(browser, shared_cluster, "prefix=new&reverse=true&limit=1", "needs a route")
+
+
+def test_latency_table_survives_a_restart(start_cluster, browser):
+    cluster = start_cluster(http=True)
+    for index in range(50):
+        cluster.run_command("put", "key", index)
+    browser.get(f"http://{cluster.nodes[0].http_address}/")
+    wait_for_text(browser, "latency", "WAL sync")
+    cluster.nodes[0].kill()
+    wait_for_text(browser, "latency", "unknown")
+    cluster.nodes[0].start()
+    wait_until(lambda: "unknown" not in get_text(browser, "latency"), "the table has counts")
+    assert "-" not in get_text(browser, "latency")
+
+
+def test_new_search_cancels_the_previous_one(shared_cluster, browser):
+    open_query(browser, shared_cluster, "time_zone=UTC", "Enter a route")
+    browser.execute_script("""
+        window.searchSignals = [];
+        window.fetch = (url, { signal }) => {
+          if (url.startsWith("v1/records")) searchSignals.push(signal);
+          return new Promise(() => {});
+        };""")
+    for route in "R1", "R2":
+        submit_query(browser, route=route)
+    assert browser.execute_script(
+        "return searchSignals.map((signal) => signal.aborted)") == [True, False]
 
 
 def test_dashboard_works_with_a_reader_certificate(start_cluster, tmp_path):

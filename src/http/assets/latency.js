@@ -22,11 +22,13 @@ function parseHistogram(metrics, name) {
 let previousMetrics = "";
 
 export async function refreshLatency() {
-  const metrics = await fetchBody("text", "metrics", {}, 5000).catch(() => "");
+  const metrics = await fetchBody("text", "metrics", {}, { timeoutMs: 5000 }).catch(() => "");
   const rows = Object.entries(LATENCY_METRICS).map(([title, name]) => {
     const previous = parseHistogram(previousMetrics, name);
-    const counts = [...parseHistogram(metrics, name)]
-      .map(([bound, count]) => [bound, count - (previous.get(bound) ?? 0)]);
+    const current = [...parseHistogram(metrics, name)];
+    // A restart of the node resets its counters.
+    if (current.some(([bound, count]) => count < previous.get(bound))) previous.clear();
+    const counts = current.map(([bound, count]) => [bound, count - (previous.get(bound) ?? 0)]);
     return { title, counts, total: counts.at(-1)?.[1] ?? 0 };
   });
   previousMetrics = metrics || previousMetrics;

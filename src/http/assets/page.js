@@ -42,13 +42,14 @@ export function renderTable(id, items, columns, isFailed = () => false) {
 export const formatQueryString = (parameters) =>
   new URLSearchParams(Object.entries(parameters).filter(([, value]) => value)).toString();
 
-// Returns the body as `bodyType`: "json", "text" or "blob". An error has the API's `code`, or the
-// code "no_response".
-export async function fetchBody(bodyType, path, parameters = {}, timeoutMs = 45000) {
+// Returns the body as `bodyType`: "json" or "text". An error has the API's `code`, or the
+// code "no_response". `signal` cancels the request.
+export async function fetchBody(bodyType, path, parameters = {}, { timeoutMs = 45000, signal } = {}) {
   let failure;
   try {
+    const signals = [AbortSignal.timeout(timeoutMs), signal].filter(Boolean);
     const response = await fetch(`${path}?${formatQueryString(parameters)}`,
-      { signal: AbortSignal.timeout(timeoutMs), cache: "no-store" });
+      { signal: AbortSignal.any(signals), cache: "no-store" });
     if (response.ok) return await response[bodyType]();
     failure = await response.json();
   } catch {
@@ -61,7 +62,7 @@ export async function fetchBody(bodyType, path, parameters = {}, timeoutMs = 450
 export async function refreshRepeatedly(refresh, getDelayMs) {
   for (;;) {
     const startTime = performance.now();
-    await refresh();
+    await refresh().catch(reportError);
     await new Promise((resolve) => setTimeout(resolve, getDelayMs(performance.now() - startTime)));
     while (document.hidden) {
       await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));

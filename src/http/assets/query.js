@@ -1,5 +1,6 @@
 // The query form. Its fields are the page's URL parameters, so a query can be bookmarked or shared.
 
+import { formatCsvRow } from "./csv.js";
 import { createElement, fetchBody, formatCount, formatQueryString, getElement, setMessage } from "./page.js";
 import { VirtualTable } from "./virtual_table.js";
 
@@ -12,70 +13,101 @@ const ERROR_SENTENCES = {
 const form = getElement("query");
 const downloadButton = getElement("download");
 const table = new VirtualTable(getElement("records"));
-// Identifies the latest query. The answer to any earlier one is discarded.
-let queryNumber = 0;
+// Cancels the latest query. A browser has only six connections to a node.
+let queryController = new AbortController();
+let submittedSearch = null;
 
 function formatError({ code, message }) {
   const sentence = ERROR_SENTENCES[code] ?? message[0].toUpperCase() + message.slice(1);
   return sentence.endsWith(".") ? sentence : `${sentence}.`;
 }
 
-// Turns "2027-01-08T06:00:00+01:00" into "2027-01-08 06:00:00".
-const shortenTimes = (text) => text.replace(/(\d{4}-\d\d-\d\d)T([\d:.]+)[+-]\d\d:\d\d/g, "$1 $2");
+const TIME_WITH_OFFSET = /(\d{4}-\d\d-\d\d)T([\d:.]+)([+-]\d\d:\d\d)/g;
 
+// Returns a function that turns "2027-01-08T06:00:00+01:00" into "2027-01-08 06:00:00". It keeps the
+// offset if `texts` span a clock change, which may repeat an hour.
+function createTimeFormatter(texts) {
+  const offsets = new Set(texts.flatMap((text) => [...text.matchAll(TIME_WITH_OFFSET)].map((match) => match[3])));
+  return (text) => text.replace(TIME_WITH_OFFSET, offsets.size > 1 ? "$1 $2$3" : "$1 $2");
+}
+
+// Returns the signal that cancels the next query.
 function clearResult() {
   table.setContent([], []);
   downloadButton.hidden = true;
   setMessage("query-status", "", false);
-  return ++queryNumber;
+  queryController.abort();
+  queryController = new AbortController();
+  return queryController.signal;
 }
 
-function showRows({ columns, rows }, timeZone) {
+// Key order is time order only within one route. Rows without a time come last.
+function sortNewestFirst(rows, timeIndex) {
+  const entries = rows.map((row) => ({
+    row,
+    seconds: row[timeIndex] ? Date.parse(row[timeIndex].replace(/\.\d+/, "")) / 1000 : -Number.MAX_VALUE,
+    fraction: Number(row[timeIndex].match(/\.\d+/)?.[0] ?? 0),
+  }));
+  return entries.sort((a, b) => b.seconds - a.seconds || b.fraction - a.fraction).map(({ row }) => row);
+}
+
+// Returns the description of the range, with its times formatted like those of the rows.
+function showRows({ columns, rows, description = "" }, timeZone) {
   const timeIndex = columns.indexOf("time");
-  if (timeIndex >= 0) {
-    columns[timeIndex] = `time (${timeZone})`;
-    for (const row of rows) row[timeIndex] = shortenTimes(row[timeIndex]);
-  }
-  table.setContent(columns, rows);
+  const formatTimes = createTimeFormatter([description, ...rows.map((row) => row[timeIndex] ?? "")]);
+  table.setContent(
+    columns.map((name, index) => (index === timeIndex ? `time (${timeZone})` : name)),
+    rows.map((row) => row.map((text, index) => (index === timeIndex ? formatTimes(text) : text))));
+  return formatTimes(description);
 }
 
 // Replaces the times by the keys that they resolved to, since "2h ago" would now mean other keys.
-function pinRange({ time_zone, limit, reverse }, { from, from_base64, to, to_base64 }) {
-  return { time_zone, limit, reverse, from, from_base64, to, to_base64 };
+const pinRange = ({ from, from_base64, to, to_base64 }) => ({ from, from_base64, to, to_base64 });
+
+// Puts the resolved times into the URL, since "06:00" means another day tomorrow.
+function pinUrl(query, { description }) {
+  if (!description) return;
+  const [, since, until] = description.match(/ from (its first record|\S+) until (its end|\S+)$/);
+  const pinned = { ...query, since: query.since && since, until: query.until && until };
+  history.replaceState(null, "", `?${formatQueryString(pinned)}`);
 }
 
-async function downloadCsv(parameters, fileName) {
-  try {
-    const csv = await fetchBody("blob", "v1/records", { ...parameters, columns: "all", format: "csv" });
-    // Without a byte order mark, Excel does not read the file as UTF-8.
-    const href = URL.createObjectURL(new Blob(["\ufeff", csv], { type: csv.type }));
-    createElement("a", { href, download: fileName }).click();
-    setTimeout(URL.revokeObjectURL, 60000, href);
-  } catch (error) {
-    setMessage("query-status", `The download failed. ${formatError(error)}`, true);
-  }
+// Saves the rows that are shown. Another request could return other records.
+function downloadCsv({ columns, rows }, fileName) {
+  // Without a byte order mark, Excel does not read the file as UTF-8.
+  const text = `\ufeff${[columns, ...rows].map(formatCsvRow).join("")}`;
+  const href = URL.createObjectURL(new Blob([text], { type: "text/csv; charset=utf-8" }));
+  createElement("a", { href, download: fileName }).click();
+  setTimeout(URL.revokeObjectURL, 60000, href);
 }
 
-async function runQuery(query) {
-  const number = clearResult();
-  const showStatus = (text, failed = false) => number === queryNumber && setMessage("query-status", text, failed);
+async function runQuery(query, pinsUrl = false) {
+  const signal = clearResult();
+  const showStatus = (text, failed = false) => !signal.aborted && setMessage("query-status", text, failed);
   if (!query.route && !query.prefix && !query.limit) return showStatus("Enter a route or a key prefix.", true);
+  const needsSorting = query.reverse && !query.route && !query.prefix.includes("/");
+  if (needsSorting && query.limit) {
+    return showStatus("“Newest first” with a limit needs a route, because records are stored by route.", true);
+  }
   showStatus("Searching…");
   try {
-    const result = await fetchBody("json", "v1/records", { ...query, columns: "all" });
-    if (number !== queryNumber) return;
-    showRows(result, query.time_zone);
-    const pinned = pinRange(query, result);
-    downloadButton.onclick = () => downloadCsv(pinned, `${query.route.trim() || "records"}.csv`);
+    const result = await fetchBody("json", "v1/records", { ...query, columns: "all" }, { signal });
+    if (signal.aborted) return;
+    const timeIndex = result.columns.indexOf("time");
+    if (needsSorting && timeIndex >= 0) result.rows = sortNewestFirst(result.rows, timeIndex);
+    const description = showRows(result, query.time_zone);
+    if (pinsUrl) pinUrl(query, result);
+    downloadButton.onclick = () => downloadCsv(result, `${query.route.trim() || "records"}.csv`);
     downloadButton.hidden = !result.count;
 
-    const range = result.description ? ` of ${shortenTimes(result.description)} (${query.time_zone})` : "";
+    const range = description ? ` of ${description} (${query.time_zone})` : "";
     const describeCount = (count) => `${formatCount(count)} ${count === 1 ? "record" : "records"}${range}.`;
     if (!query.limit || result.count < Number(query.limit)) return showStatus(describeCount(result.count));
     const part = query.reverse ? "The last" : "The first";
     showStatus(`${part} ${describeCount(result.count)}`);
     if (!query.route && !query.prefix) return; // Counting would read the whole cluster.
-    const total = await fetchBody("json", "v1/records", { ...pinned, limit: "", count: true }).catch(() => null);
+    const total = await fetchBody("json", "v1/records", { ...pinRange(result), count: true }, { signal })
+      .catch(() => null);
     showStatus(total ? `${part} ${formatCount(result.count)} of ${describeCount(total.count)}` :
       `${part} ${describeCount(result.count)} The total is unknown.`);
   } catch (error) {
@@ -86,6 +118,7 @@ async function runQuery(query) {
 const readForm = () => Object.fromEntries(new FormData(form));
 
 function loadQueryFromUrl() {
+  submittedSearch = null;
   const parameters = new URLSearchParams(location.search);
   const localZone = Intl.DateTimeFormat().resolvedOptions().timeZone;
   const zone = parameters.get("time_zone") || localZone;
@@ -103,8 +136,9 @@ export function startQueryForm() {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     const search = `?${formatQueryString(readForm())}`;
-    if (search !== location.search) history.pushState(null, "", search);
-    runQuery(readForm());
+    if (search !== location.search && search !== submittedSearch) history.pushState(null, "", search);
+    submittedSearch = search;
+    runQuery(readForm(), true);
   });
   addEventListener("popstate", loadQueryFromUrl);
   loadQueryFromUrl();
