@@ -4,6 +4,8 @@
 #include <nlohmann/json.hpp>
 
 #include "protocol/json_bytes.h"
+#include "routing/wire_conversion.h"
+#include "server/survey/cluster_survey.h"
 #include "simulation/harness/sim_cluster.h"
 
 namespace rpstore {
@@ -180,6 +182,28 @@ TEST_F(AdminTest, VerifyRepeatsAHashThatAReplicaHasLost) {
   });
   EXPECT_EQ(RunCommand("verify")["problems"], json::array());
   EXPECT_EQ(cluster_->world().GetProbeCount("admin.hash_repeated"), 1);
+}
+
+TEST_F(AdminTest, VerifyWaitsForAMemberAlthoughThreeReplicasReport) {
+  StartCluster(4);
+  const std::vector<std::size_t> members = cluster_->FindReplicaNodes(kKey);
+  const std::size_t outsider = 0 + 1 + 2 + 3 - members.at(0) - members.at(1) - members.at(2);
+  const GroupRoute& route = cluster_->node(outsider)->context().membership.groups().at(
+      GroupId{client_->Locate(kKey).value().group});
+  wire::NodeReport report;
+  wire::ReplicaReport& replica = *report.add_replicas();
+  ToWire(route, *replica.mutable_route());
+  replica.set_node(ToInteger(cluster_->node_id(outsider)));
+  replica.set_starts_recovery(true);
+  Transport& transport = cluster_->node(outsider)->context().transport;
+  transport.SetHandler(MessageType::kNodeReport, [&transport, report](const Incoming& incoming) {
+    transport.Reply(incoming.reply_token, report, {});
+  });
+  cluster_->DestroyNode(members.back());
+  client_ = &cluster_->AddClient({.seeds = {cluster_->machine(members.front()).address()},
+                                  .timeout = std::chrono::minutes(5)});
+  EXPECT_THAT(RunCommand("verify")["problems"].dump(),
+              HasSubstr(fmt::format("group {:016x} cannot be checked", replica.route().group())));
 }
 
 TEST_F(AdminTest, VerifyReportsKeysWithoutOwnerOrWithTwo) {
