@@ -48,10 +48,14 @@ const NodeInfo* SelectBest(const NodeList& candidates, const NodeList& members,
                            const Topology& topology, CountFunction adjust_count) {
   const NodeInfo* best = nullptr;
   CandidateRank best_rank;
+  const auto is_unconfirmed = [&topology](const NodeInfo* node) {
+    return topology.unconfirmed_nodes.contains(node->peer.id);
+  };
+  const bool has_unconfirmed_member = std::any_of(members.begin(), members.end(), is_unconfirmed);
   for (const NodeInfo* node : candidates) {
     const std::size_t count = topology.GetMembershipCount(node->peer.id);
     const auto shares_host = [node](const NodeInfo* member) { return member->host == node->host; };
-    if (count >= kMaxMembershipsPerNode ||
+    if (count >= kMaxMembershipsPerNode || (has_unconfirmed_member && is_unconfirmed(node)) ||
         std::any_of(members.begin(), members.end(), shares_host)) {
       continue;
     }

@@ -9,7 +9,8 @@
 namespace rpstore::placement {
 
 // The members of a group are always on distinct hosts, and in distinct zones whenever a node of an
-// unused zone is eligible and has fewer than kMaxMembershipsPerNode memberships.
+// unused zone is eligible and has fewer than kMaxMembershipsPerNode memberships. At most one is
+// an UnconfirmedNode, so discarding all their directories costs a group one replica.
 inline constexpr std::size_t kMaxMembershipsPerNode = 4 * kMembershipsPerNode;
 
 // Returns `founder` and two more members for its group number `ordinal`, or an empty vector if

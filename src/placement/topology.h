@@ -41,6 +41,8 @@ struct Topology {
   // The groups beyond what the nodes should run. They hand off their buckets and retire.
   std::set<GroupId> surplus_groups;
   std::vector<GroupId> retained_groups;  // All the others, ascending.
+  // See UnconfirmedNode. ComputeTopology leaves it empty.
+  std::set<NodeId> unconfirmed_nodes;
 
   std::size_t GetMembershipCount(NodeId node) const;
   std::size_t GetLeaderCount(NodeId node) const;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "index/page_directory.h"
+#include "placement/unconfirmed_nodes.h"
 #include "protocol/json_bytes.h"
 #include "runtime/address.h"
 #include "server/admin/commands.h"
@@ -164,6 +165,24 @@ json ListDuplicateNodes(const ClusterSurvey& survey) {
   return entries;
 }
 
+// One entry per process. The id of a host names all its event loops.
+json ListUnconfirmedNodes(const Membership& membership, const ClusterSurvey& survey) {
+  std::map<std::string, std::string> addresses_by_previous_id;
+  for (const auto& [node, predecessor] : placement::ListUnconfirmedNodes(membership)) {
+    if (!survey.reports.contains(node.peer.id) || survey.reports.contains(predecessor.peer.id)) {
+      continue;
+    }
+    const std::string previous_id = predecessor.host == node.host ? FormatHexId(predecessor.peer.id)
+                                                                  : FormatHexId(predecessor.host);
+    addresses_by_previous_id[previous_id] = GetHostAddress(node.peer.address);
+  }
+  json entries = json::array();
+  for (const auto& [previous_id, address] : addresses_by_previous_id) {
+    entries.push_back({{"address", address}, {"previous_id", previous_id}});
+  }
+  return entries;
+}
+
 json DescribeCluster(const Membership& membership, const ClusterSurvey& survey) {
   json status = {{"initialized", membership.cluster_id() != ClusterId{}},
                  {"cluster_id", FormatHexId(membership.cluster_id())},
@@ -173,6 +192,7 @@ json DescribeCluster(const Membership& membership, const ClusterSurvey& survey) 
                  {"retention_cutoff", FormatRetentionCutoff(survey)}};
   AddNodes(survey, status);
   status["duplicate_nodes"] = ListDuplicateNodes(survey);
+  status["unconfirmed_nodes"] = ListUnconfirmedNodes(membership, survey);
   SummarizeNodes(status);
   AddGroups(survey, status);
   status["busiest_routes"] = ListBusiestRoutes(survey);

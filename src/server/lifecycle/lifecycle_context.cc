@@ -1,5 +1,7 @@
 #include "server/lifecycle/lifecycle_context.h"
 
+#include "placement/unconfirmed_nodes.h"
+
 namespace rpstore {
 namespace {
 
@@ -17,7 +19,13 @@ LifecycleContext::LifecycleContext(const NodeContext& context)
 }
 
 const placement::Topology& LifecycleContext::GetTopology() {
-  if (!topology_) topology_ = placement::ComputeTopology(membership.nodes(), membership.groups());
+  if (topology_) return *topology_;
+  topology_ = placement::ComputeTopology(membership.nodes(), membership.groups());
+  // Before the first group exists, no predecessor has records, and no operator can remove one.
+  if (membership.groups().empty()) return *topology_;
+  for (const placement::UnconfirmedNode& entry : placement::ListUnconfirmedNodes(membership)) {
+    topology_->unconfirmed_nodes.insert(entry.node.peer.id);
+  }
   return *topology_;
 }
 

@@ -1,0 +1,34 @@
+#include "placement/unconfirmed_nodes.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string_view>
+
+#include "runtime/address.h"
+
+namespace rpstore::placement {
+
+std::vector<UnconfirmedNode> ListUnconfirmedNodes(const Membership& membership) {
+  const std::vector<NodeInfo> forgotten_nodes = membership.ListForgottenNodes();
+  absl::flat_hash_map<std::string_view, std::vector<const NodeInfo*>> nodes_by_address;
+  const auto add_node = [&](const NodeInfo& node) {
+    if (membership.GetNodeMode(node.peer.id) >= NodeMode::kRemoved) return;
+    nodes_by_address[GetHostAddress(node.peer.address)].push_back(&node);
+  };
+  for (const NodeInfo& node : forgotten_nodes) add_node(node);
+  for (const auto& [id, node] : membership.nodes()) add_node(node);
+
+  std::vector<UnconfirmedNode> unconfirmed_nodes;
+  for (const auto& [id, node] : membership.nodes()) {
+    for (const NodeInfo* other : nodes_by_address[GetHostAddress(node.peer.address)]) {
+      // The event loops of one host share its address, apart from their suffixes.
+      if (other->peer.id != id &&
+          (other->host != node.host || other->peer.address == node.peer.address)) {
+        unconfirmed_nodes.push_back({node, *other});
+      }
+    }
+  }
+  return unconfirmed_nodes;
+}
+
+}  // namespace rpstore::placement

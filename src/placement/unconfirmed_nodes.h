@@ -1,0 +1,20 @@
+#pragma once
+
+#include <vector>
+
+#include "membership/membership.h"
+
+namespace rpstore::placement {
+
+// A node at the address of another one that is neither removed nor dead. It may have started
+// without its volume, and its data directory would then be discarded when the volume returns.
+struct UnconfirmedNode {
+  NodeInfo node;
+  NodeInfo predecessor;
+};
+
+// Returns an entry for each predecessor of each listed node. Gossip does not order two nodes at one
+// address, so while both are listed each is the other's predecessor.
+std::vector<UnconfirmedNode> ListUnconfirmedNodes(const Membership& membership);
+
+}  // namespace rpstore::placement
