@@ -20,6 +20,7 @@ constexpr std::uint64_t kLogMemoryReserveBytes = std::uint64_t{32} << 20;
 constexpr Duration kLateTickInterval = raft::kTickPeriod * 3 / 2;
 // After this many late ticks in a row one counts, so that a saturated node still detects failures.
 constexpr int kMaxConsecutiveLateTicks = 3;
+constexpr std::int64_t kSuspensionLogTicks = ToTicks(std::chrono::seconds(30));
 
 class RaftGroupHost final : public GroupHost {
  public:
@@ -156,7 +157,9 @@ class RaftGroupHost final : public GroupHost {
   }
 
   void HandleBatch(const Incoming& incoming) {
-    if (incoming.sender == NodeId{} || !incoming.ParseBody(received_batch_)) return;
+    if (context_.is_suspended || incoming.sender == NodeId{} ||
+        !incoming.ParseBody(received_batch_))
+      return;
     auto& is_dead = context_.options.is_node_dead;
     if (is_dead && (is_dead(incoming.sender) || is_dead(context_.self()))) return;
     sender_.id = incoming.sender;
@@ -191,6 +194,11 @@ class RaftGroupHost final : public GroupHost {
 
   void Tick() {
     ++context_.tick_count;
+    if (!context_.is_suspended && context_.options.has_duplicate &&
+        context_.options.has_duplicate()) {
+      Suspend();
+    }
+    if (context_.is_suspended) return LogSuspension();
     DetectLateTick();
     context_.batcher.Tick();
     for (const GroupId group : context_.wal->GetGroupsUnderPressure()) {
@@ -199,6 +207,24 @@ class RaftGroupHost final : public GroupHost {
     for (const auto& entry : active_slots_) entry.second->Tick();
     LimitLogMemory();
     DeactivateDormantSlots();
+  }
+
+  // Each of the two processes may lack entries that the other has acknowledged under their id, so
+  // both stop, which equals one node down. The one that is restarted is unverified.
+  void Suspend() {
+    context_.is_suspended = true;
+    context_.runtime.HitProbe("group.replicas_suspended");
+    for (const auto& entry : active_slots_) entry.second->Suspend();
+    context_.witness->ClearVerifiedBits();
+  }
+
+  void LogSuspension() {
+    if (context_.tick_count < next_suspension_log_tick_) return;
+    next_suspension_log_tick_ = context_.tick_count + kSuspensionLogTicks;
+    spdlog::error(
+        "node {:016x} has stopped its replicas, because another process ran with its id; stop the "
+        "copy, and then restart the original",
+        ToInteger(context_.self()));
   }
 
   void DetectLateTick() {
@@ -267,6 +293,7 @@ class RaftGroupHost final : public GroupHost {
   std::unique_ptr<Timer> tick_timer_;
   TimePoint last_tick_time_ = context_.runtime.Now();
   int late_tick_count_ = 0;
+  std::int64_t next_suspension_log_tick_ = 0;
   CallbackGuard guard_;
 };
 

@@ -42,6 +42,8 @@ struct GroupHostOptions {
   absl::AnyInvocable<bool(NodeId)> is_node_dead;
   // Optional. Returns whether a node is draining or removed. A leader abandons such a learner.
   absl::AnyInvocable<bool(NodeId)> is_node_departing;
+  // Optional. Returns whether another running process has this node's id. Polled at every tick.
+  absl::AnyInvocable<bool()> has_duplicate;
   // Optional. Checks a file of a received snapshot, on a worker thread, so that damage in the
   // source's copy does not spread. Returns kCorruption if the file is damaged.
   Status (*verify_state_file)(FileSystem& file_system, const std::string& path) = nullptr;

@@ -54,6 +54,8 @@ struct HostContext {
   bool is_tick_late = false;
   // Checkpoints lag so far behind that the node accepts no entries, as a leader or as a follower.
   bool log_memory_exhausted = false;
+  // Another process has run with this node's id. No replica runs until the next start.
+  bool is_suspended = false;
   // The rate limit's earliest time for the next snapshot chunk of any group.
   TimePoint next_snapshot_chunk_time;
 

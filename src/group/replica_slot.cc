@@ -86,13 +86,20 @@ void ReplicaSlot::Tick() {
                 replica_->diverged() ? LogPosition{} : replica_->GetCheckpointPosition());
 }
 
+void ReplicaSlot::Suspend() {
+  has_suspended_replica_ = replica_ != nullptr;
+  fetcher_.reset();
+  StopReplica();
+}
+
 bool ReplicaSlot::IsDormant() const {
-  return !replica_ && !pending_ && !fetcher_ && !retirement_pending_ && directory_.IsIdle();
+  return !replica_ && !has_suspended_replica_ && !pending_ && !fetcher_ && !retirement_pending_ &&
+         directory_.IsIdle();
 }
 
 bool ReplicaSlot::MayStoreRecords() const {
   const bool has_damaged_checkpoint = tombstone_sequence_ == kDamagedCheckpointSequence && !purged_;
-  return replica_ || pending_ || fetcher_ || has_damaged_checkpoint;
+  return replica_ || has_suspended_replica_ || pending_ || fetcher_ || has_damaged_checkpoint;
 }
 
 void ReplicaSlot::Purge() {
@@ -214,6 +221,7 @@ void ReplicaSlot::WritePendingCheckpoint() {
 }
 
 void ReplicaSlot::StartPendingReplica() {
+  if (context_.is_suspended) return;
   replica_ = std::make_unique<RaftReplica>(context_, group_, directory_,
                                            *std::exchange(pending_, std::nullopt));
   if (on_founded_) replica_->StartFounding(std::exchange(on_founded_, nullptr));

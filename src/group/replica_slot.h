@@ -28,6 +28,8 @@ class ReplicaSlot {
   void HandleRaftMessage(const Peer& sender, raft::Message message, bool apply_lagging);
   void HandleControlMessage(const Peer& sender, const wire::GroupControlMessage& message);
   void Tick();
+  // Stops the replica for the rest of the process, and keeps its files.
+  void Suspend();
 
   RaftReplica* replica() const { return replica_.get(); }
   // Returns whether the slot has no replica and no work in progress, and so needs no ticks.
@@ -61,6 +63,7 @@ class ReplicaSlot {
   WalSequence tombstone_sequence_ = 0;
   bool retirement_pending_ = false;
   bool purged_ = false;
+  bool has_suspended_replica_ = false;
   // The checkpoint being committed. There is no replica meanwhile.
   std::optional<StoredReplica> pending_;
   Callback<Status> on_founded_;

@@ -27,7 +27,7 @@ void DuplicateDetector::ConfirmDuplicate(const std::string& address) {
   duplicate.log_time = now;
   spdlog::error(
       "duplicate node id {:016x}: it runs at {} and at {}; stop the node whose data directory is a "
-      "copy, and start it with an empty directory",
+      "copy, start it with an empty directory, and restart the other",
       ToInteger(self_.id), self_.address, address);
 }
 

@@ -127,6 +127,7 @@ class AssembledNode : public Node {
     options.is_node_departing = [this](NodeId node) {
       return membership_->GetNodeMode(node) != NodeMode::kActive;
     };
+    options.has_duplicate = [this] { return !membership_->ListDuplicateAddresses().empty(); };
     options.on_route_changed = [this](GroupId group) {
       services_->lifecycle->OnRouteChanged(group);
     };
