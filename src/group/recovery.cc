@@ -49,6 +49,53 @@ Status RemoveInterruptedSnapshot(HostContext& context, const GroupDirectory& dir
   return *has_state ? MakeMissingCheckpointStatus(directory) : Status::Ok();
 }
 
+// Returns whether the log shows a sign that it continued in a file that is absent. Without a
+// witness there is no proof either way.
+bool MayLackNewestWalFile(const WalContents& contents) {
+  const WalBatch& batch = contents.newest_batch->batch;
+  const WalFile& file = contents.files.back();
+  const auto is_after_log = [&batch](const auto& entry) {
+    return entry.second.checkpoint_sequence > batch.last_sequence;
+  };
+  // The log moves to its spare file when a batch does not fit. It creates one when a quarter of the
+  // current file is used, unless it can recycle the oldest, whose records are then obsolete.
+  const WalFile& oldest_file = contents.files.front();
+  const auto needs_oldest_file = [&oldest_file](const auto& entry) {
+    const std::vector<WalSequence>& sequences = entry.second.sequences;
+    return !sequences.empty() && sequences.front() <= oldest_file.last_sequence;
+  };
+  const bool lacks_spare_file =
+      contents.files.size() == 1 || std::ranges::any_of(contents.chains, needs_oldest_file);
+  return std::ranges::any_of(contents.chains, is_after_log) ||
+         file.write_offset + batch.GetStoredBytes() > file.size_bytes ||
+         (lacks_spare_file && contents.newest_batch->offset > file.size_bytes / 2);
+}
+
+// Returns kNotFound for a sign of a missing file that an intact directory can show too, unless the
+// operator has confirmed that no file is moved away.
+Status CheckUnprovenLosses(HostContext& context, const RecoveredGroups& groups,
+                           const std::string& wal_directory, const WalContents& contents) {
+  const std::string& data_directory = context.options.data_directory;
+  if (!contents.newest_batch || IsRebuildConfirmed(context.runtime.file_system(), data_directory)) {
+    return Status::Ok();
+  }
+  const auto make_refusal = [&data_directory](const std::string& name) {
+    return MakeStatus(StatusCode::kNotFound,
+                      "{} may be missing; put it back or, if no file was moved or left out of a "
+                      "copy, create the empty file {}/{}, and start the node again",
+                      name, data_directory, kRebuildConfirmationName);
+  };
+  // A deleted replica leaves a tombstone, unless earlier releases purged that too.
+  for (const GroupId group : contents.logged_groups) {
+    if (groups.contains(group)) continue;
+    return make_refusal(MakeGroupDirectory(context, group).GetCheckpointPath());
+  }
+  if (context.witness->GetSequence() == 0 && MayLackNewestWalFile(contents)) {
+    return make_refusal("the newest file of " + wal_directory);
+  }
+  return Status::Ok();
+}
+
 // Returns kNotFound if the WAL or the witness refers to a checkpoint or a record that is absent.
 // Modifies nothing.
 Status CheckWalReferences(HostContext& context, const RecoveredGroups& groups,
@@ -73,7 +120,8 @@ Status CheckWalReferences(HostContext& context, const RecoveredGroups& groups,
   for (const auto& [group, chain] : contents->chains) lacks_records |= chain.damaged;
   const bool is_loss_confirmed = std::ranges::any_of(
       contents->files, [](const WalFile& file) { return file.id == 0 && file.size_bytes == 0; });
-  if (!lacks_records || is_loss_confirmed) return Status::Ok();
+  if (is_loss_confirmed) return Status::Ok();
+  if (!lacks_records) return CheckUnprovenLosses(context, groups, wal_directory, *contents);
   return MakeStatus(StatusCode::kNotFound,
                     "a file of {0} is missing or damaged; put it back or, if it is lost, create "
                     "the empty file {0}/0000000000000000.wal, and start the node again",

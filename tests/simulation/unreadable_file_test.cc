@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "simulation/harness/sim_cluster.h"
+#include "storage/wal/wal_reader.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -23,6 +25,14 @@ class UnreadableFileTest : public testing::Test {
     EXPECT_EQ(client_.Get("key"), expected_value);
     EXPECT_TRUE(cluster_.CheckReplicasAgree().ok());
     EXPECT_THAT(cluster_.former_node_ids(), testing::IsEmpty());
+  }
+
+  static void RevertToFirstFormat(SimulatedMachine& machine) {
+    FileSystem& file_system = machine.StartProcess().file_system();
+    const std::string identity = ReadCheckedFile(file_system, "/data/identity", 2).value();
+    ASSERT_TRUE(WriteCheckedFile(file_system, "/data/identity", 1, identity).ok());
+    ASSERT_TRUE(file_system.Remove("/data/inventory").ok());
+    machine.Crash();
   }
 
   // Restarts all nodes, so that no file is open or cached.
@@ -93,14 +103,6 @@ class UnusableInventoryTest
     : public UnreadableFileTest,
       public testing::WithParamInterface<std::tuple<std::string, InventoryState>> {
  protected:
-  static void RevertToFirstFormat(SimulatedMachine& machine) {
-    FileSystem& file_system = machine.StartProcess().file_system();
-    const std::string identity = ReadCheckedFile(file_system, "/data/identity", 2).value();
-    ASSERT_TRUE(WriteCheckedFile(file_system, "/data/identity", 1, identity).ok());
-    ASSERT_TRUE(file_system.Remove("/data/inventory").ok());
-    machine.Crash();
-  }
-
   // Starts the nodes twice, because the second start must not trust what the first one wrote.
   void RunWithFault(const std::vector<std::size_t>& node_indexes) {
     const auto& [path_substring, state] = GetParam();
@@ -149,6 +151,83 @@ INSTANTIATE_TEST_SUITE_P(
     FileKinds, UnusableInventoryTest,
     testing::Combine(testing::Values("/checkpoint", "/groups/", "/groups", ".wal", "/wal"),
                      testing::Values(InventoryState::kDamaged, InventoryState::kNotYetWritten)));
+
+// The first start after an upgrade and a reboot has neither an inventory nor a witness.
+class UpgradeAfterRebootTest : public UnreadableFileTest {
+ protected:
+  WalFile FindNewestWalFile(std::size_t node_index) {
+    FileSystem& file_system = cluster_.machine(node_index).runtime().file_system();
+    return ReadWal(file_system, "/data/wal", {}).value().files.back();
+  }
+
+  // Overwrites "key" until the log of every node has moved to another file.
+  std::string WriteUntilWalFilesChange(std::size_t value_bytes) {
+    std::map<std::size_t, std::string> unchanged_paths;
+    for (const std::size_t index : {0, 1, 2})
+      unchanged_paths[index] = FindNewestWalFile(index).path;
+    std::string value;
+    for (int count = 0; !unchanged_paths.empty(); ++count) {
+      value = fmt::format("{:{}}", count, value_bytes);
+      RP_CHECK(client_.Put("key", value).ok());
+      cluster_.world().RunFor(200ms);
+      std::erase_if(unchanged_paths, [this](const auto& entry) {
+        return FindNewestWalFile(entry.first).path != entry.second;
+      });
+    }
+    return value;
+  }
+
+  // Returns the start's status. An empty `hidden_path` hides no file.
+  Status UpgradeNode(std::size_t node_index, const std::string& hidden_path) {
+    SimulatedMachine& machine = cluster_.machine(node_index);
+    RevertToFirstFormat(machine);
+    if (!hidden_path.empty()) machine.disk().HideFiles(hidden_path);
+    return cluster_.StartNode(node_index);
+  }
+
+  std::vector<Status> UpgradeWithoutNewestWalFiles() {
+    std::vector<std::string> paths;
+    for (const std::size_t index : {0, 1, 2}) {
+      paths.push_back(FindNewestWalFile(index).path);
+      cluster_.machine(index).CutPower();
+    }
+    return {UpgradeNode(0, paths[0]), UpgradeNode(1, paths[1]), UpgradeNode(2, paths[2])};
+  }
+};
+
+TEST_F(UpgradeAfterRebootTest, LogThatEndsInAFullFileIsRefused) {
+  const std::string value = WriteUntilWalFilesChange(3000);
+  for (const Status& status : UpgradeWithoutNewestWalFiles()) {
+    EXPECT_THAT(status.message(), testing::HasSubstr("newest file of /data/wal may be missing"));
+  }
+  for (const std::size_t index : {0, 1, 2}) RestoreFilesAndConfirm(cluster_.machine(index).disk());
+  ExpectIntactAfterHealing(value);
+}
+
+TEST_F(UpgradeAfterRebootTest, AbsentWalFileThatBeginsWithALargeBatchIsNoticed) {
+  WriteUntilWalFilesChange(100);
+  ASSERT_TRUE(client_.Put("key", std::string(10 << 10, 'v')).ok());
+  ASSERT_TRUE(client_.Put("key", "small").ok());
+  cluster_.world().RunFor(1s);
+  const std::string value = WriteUntilWalFilesChange(24 << 10);
+  UpgradeWithoutNewestWalFiles();
+  const Result<std::string> actual = client_.Get("key");
+  EXPECT_KNOWN_BUG("k5-missing-wal-at-upgrade", !actual || *actual == value);
+}
+
+TEST_F(UpgradeAfterRebootTest, AbsentGroupWithCheckpointedRecordsIsRefused) {
+  cluster_.world().RunFor(130s);
+  const std::string group_path =
+      fmt::format("/groups/{:016x}", ToInteger(cluster_.FindLeader("key")->replica().group()));
+  // A start writes a batch, which names no group whose records a checkpoint covers.
+  cluster_.machine(0).Crash();
+  ASSERT_TRUE(cluster_.StartNode(0).ok());
+  cluster_.machine(0).CutPower();
+  EXPECT_THAT(UpgradeNode(0, group_path).message(),
+              testing::HasSubstr(group_path + "/checkpoint may be missing"));
+  cluster_.machine(0).disk().RestoreHiddenFiles();
+  ExpectIntactAfterHealing("old");
+}
 
 TEST_F(UnreadableFileTest, RebuildAcceptsALostWalOnlyAfterItIsDeclaredLost) {
   ASSERT_TRUE(client_.Put("key", "new").ok());

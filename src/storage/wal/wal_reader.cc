@@ -56,6 +56,9 @@ Result<WalContents> ReadWal(FileSystem& file_system, const std::string& director
     if (!decoded) return MakeError(decoded.error().AddContext(file.path));
     for (StoredWalBatch& stored : *decoded) {
       file.RecordBatch(stored.batch, stored.offset);
+      for (const WalRecord& record : stored.batch.records) {
+        contents.logged_groups.insert(record.previous.group);
+      }
       batches.push_back(std::move(stored));
     }
     contents.files.push_back(std::move(file));

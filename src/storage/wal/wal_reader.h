@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,8 @@ struct WalContents {
   std::vector<WalFile> files;
   std::optional<StoredWalBatch> newest_batch;
   std::map<GroupId, WalChain> chains;
+  // The groups with a record in any batch, including the records that checkpoints cover.
+  std::set<GroupId> logged_groups;
 };
 
 // Reads the WAL in `directory` and returns a chain for each group in `checkpoints`. Blocks, and
