@@ -1,5 +1,7 @@
 #include "placement/topology.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 namespace rpstore::placement {
@@ -45,20 +47,25 @@ Topology ComputeTopology(const NodeMap& nodes, const GroupMap& groups) {
     for (const Peer& member : route.members) ++topology.membership_counts[member.id];
   }
   std::size_t down_member_count = 0;
+  absl::flat_hash_set<HostId> down_hosts;
+  absl::flat_hash_set<HostId> hosts;
   std::size_t membership_count = 0;
   for (const auto& [id, node] : nodes) {
     if (IsEligible(node)) {
       ++topology.eligible_node_count;
+      hosts.insert(node.host);
       membership_count += topology.GetMembershipCount(id);
     } else if (node.mode == NodeMode::kActive && topology.GetMembershipCount(id) > 0) {
       ++down_member_count;
+      down_hosts.insert(node.host);
+      hosts.insert(node.host);
     }
   }
   topology.mean_membership_count = static_cast<double>(membership_count) /
                                    std::max<std::size_t>(topology.eligible_node_count, 1);
   const std::size_t node_count = topology.eligible_node_count + down_member_count;
   topology.is_mass_failure =
-      down_member_count > 1 && down_member_count > kMassFailureFraction * node_count;
+      down_hosts.size() > 1 && down_hosts.size() > kMassFailureFraction * hosts.size();
   for (const auto& [group, route] : groups) {
     if (topology.retained_groups.size() < GetMaxGroupCount(node_count)) {
       topology.retained_groups.push_back(group);

@@ -305,6 +305,24 @@ TEST(ElasticityTest, WipedNodeIsReplacedWithoutWaiting) {
   ExpectEveryRecordStored(cluster, load);
 }
 
+TEST(ElasticityTest, NodeWithAFullDiskDoesNotReplaceALostOne) {
+  SimCluster cluster({.node_count = 4, .settings = {{"replace-after", "5s"}}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  SimulatedMachine& machine = cluster.machine(3);
+  machine.disk().SetCapacity(16 << 20);
+  ASSERT_TRUE(
+      WriteCheckedFile(machine.runtime().file_system(), "/filler", 1, std::string(14 << 20, 'x'))
+          .ok());
+  cluster.world().RunFor(60s);
+  const NodeContext& context = cluster.node(3)->context();
+  ASSERT_EQ(context.membership.self().load.disk_pressure, DiskPressure::kFull);
+  ASSERT_TRUE(context.groups.ListReplicas().empty());
+
+  cluster.DestroyNode(2);
+  cluster.world().RunFor(60s);
+  EXPECT_EQ(cluster.AddClient().Put("key", "value").ToString(), "ok");
+}
+
 TEST(ElasticityTest, RollingRestartHandsLeadershipsOverAndBack) {
   SimCluster cluster({.node_count = 5});
   ASSERT_TRUE(cluster.Initialize().ok());

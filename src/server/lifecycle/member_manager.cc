@@ -30,6 +30,15 @@ bool IsNodeDown(const Membership& membership, NodeId node) {
   return entry != membership.nodes().end() && !entry->second.up;
 }
 
+// A voter with a full disk makes its group refuse writes. Only the sole survivor of a forced
+// recovery gains from one, since it serves nothing without a second voter.
+DiskPressure GetMaxRepairPressure(const GroupRoute& route) {
+  const auto unfenced_count = std::ranges::count_if(route.members, [&route](const Peer& member) {
+    return std::ranges::find(route.fenced, member.id) == route.fenced.end();
+  });
+  return unfenced_count < 2 ? DiskPressure::kFull : DiskPressure::kHigh;
+}
+
 }  // namespace
 
 MemberManager::MemberManager(LifecycleContext& context)
@@ -83,7 +92,7 @@ void MemberManager::RunRound() {
   std::shuffle(evacuations.begin(), evacuations.end(), context_.runtime.random());
   for (const auto& [route, leaving] : repairs) {
     const std::size_t limit = context_.GetTopology().is_mass_failure ? 1 : kMaxOutgoingRebuilds;
-    if (rebuild_count++ < limit) StartRepair(route, leaving, DiskPressure::kFull);
+    if (rebuild_count++ < limit) StartRepair(route, leaving, GetMaxRepairPressure(route));
   }
   for (const auto& [route, leaving] : evacuations) {
     if (rebuild_count++ < kMaxOutgoingRebuilds) StartRepair(route, leaving, DiskPressure::kNone);

@@ -59,6 +59,28 @@ TEST(MemberSelectionTest, BalancingConvergesToEqualCounts) {
   EXPECT_EQ(move_count, 18);
 }
 
+TEST(TopologyTest, LossOfOneProcessWithSeveralEventLoopsIsNoMassFailure) {
+  TestCluster cluster(8);
+  for (auto& [id, node] : cluster.nodes) node.host = HostId{(ToInteger(id) + 1) / 2};
+  cluster.FoundGroupsAtOnce();
+  for (const std::uint64_t id : {1, 2}) cluster.GetNode(id).up = false;
+  EXPECT_FALSE(cluster.GetTopology().is_mass_failure);
+  for (const std::uint64_t id : {3, 4}) cluster.GetNode(id).up = false;
+  EXPECT_TRUE(cluster.GetTopology().is_mass_failure);
+}
+
+TEST(MemberSelectionTest, GroupTakesAtMostOneUnconfirmedNode) {
+  TestCluster cluster(4);
+  Topology topology = cluster.GetTopology();
+  topology.unconfirmed_nodes = {NodeId{1}, NodeId{4}};
+  const std::vector<Peer> members = cluster.ListPeers({1, 2, 3});
+  EXPECT_THAT(SelectFoundingMembers(cluster.nodes, topology, NodeId{1}, 0),
+              testing::UnorderedElementsAreArray(members));
+  EXPECT_FALSE(SelectReplacement(cluster.nodes, topology, members, NodeId{2}, cluster.random));
+  EXPECT_EQ(SelectReplacement(cluster.nodes, topology, members, NodeId{1}, cluster.random),
+            cluster.GetNode(4).peer);
+}
+
 TEST(TopologyTest, OutageMakesNoGroupSurplusButDrainingDoes) {
   TestCluster cluster(12);
   cluster.FoundGroupsAtOnce();
