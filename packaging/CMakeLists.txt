@@ -9,11 +9,13 @@ target_link_libraries(rpstore_shared PRIVATE rpstore_client)
 target_compile_features(rpstore_shared PUBLIC cxx_std_20)
 target_include_directories(rpstore_shared PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                                  $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
+# Before 1.0, a minor release may change the layout of the public structs.
 set_target_properties(rpstore_shared PROPERTIES OUTPUT_NAME rpstore EXPORT_NAME rpstore
-                      VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
+                      VERSION ${PROJECT_VERSION}
+                      SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
 
 set(config_directory ${CMAKE_INSTALL_LIBDIR}/cmake/rpstore)
-write_basic_package_version_file(rpstoreConfigVersion.cmake COMPATIBILITY SameMajorVersion)
+write_basic_package_version_file(rpstoreConfigVersion.cmake COMPATIBILITY SameMinorVersion)
 install(TARGETS rpstore)
 install(TARGETS rpstore_shared EXPORT rpstoreConfig)
 install(EXPORT rpstoreConfig NAMESPACE rpstore:: DESTINATION ${config_directory})

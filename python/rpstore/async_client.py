@@ -48,6 +48,14 @@ class _PendingCalls:
 _pending_calls: dict[asyncio.AbstractEventLoop, _PendingCalls] = {}
 
 
+def _discard_calls_of_closed_loops() -> None:
+    """A closed loop never resumes its tasks, so their results would hold the read budget."""
+    for loop in list(_pending_calls):
+        if loop.is_closed() and (calls := _pending_calls.pop(loop, None)):
+            for call_id in list(calls.by_id):
+                calls.queue.discard_call(call_id)
+
+
 class AsyncClient(BaseClient):
     """Has the arguments and methods of `Client`, as coroutines. A waiting call holds no thread.
 
@@ -123,6 +131,7 @@ class AsyncClient(BaseClient):
         self, start_call: Callable[..., None], *arguments: object,
         add_batch: Callable[[list[Record]], None] | None = None,
     ) -> Any:
+        _discard_calls_of_closed_loops()
         loop = asyncio.get_running_loop()
         calls = _pending_calls.get(loop) or _pending_calls.setdefault(loop, _PendingCalls(loop))
         call_id = next(calls.call_ids)
@@ -134,4 +143,5 @@ class AsyncClient(BaseClient):
             calls.queue.discard_call(call_id)
             del calls.by_id[call_id]
             if not calls.by_id:
-                loop.remove_reader(_pending_calls.pop(loop).queue)
+                _pending_calls.pop(loop, None)
+                loop.remove_reader(calls.queue)

@@ -5,6 +5,7 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
+#include <boost/url/parse.hpp>
 
 #include "base/error.h"
 #include "runtime/address.h"
@@ -78,9 +79,16 @@ Status CheckOrigin(const http::request_header<>& header, const std::string& path
                    const std::string& server_name) {
   // These reveal nothing, and a load balancer sends its own name as Host.
   if (path == "/healthz" || path == "/readyz") return Status::Ok();
+  std::string origin = header[http::field::origin];
+  std::string fetch_site;
   // A link from another site may open the dashboard, but not the API.
-  return CheckSameOrigin(header[http::field::host], header[http::field::origin],
-                         path.starts_with("/v1/") ? header["Sec-Fetch-Site"] : "", server_name);
+  if (path.starts_with("/v1/")) {
+    fetch_site = header["Sec-Fetch-Site"];
+    // A browser sends neither of those with a GET of a plain HTTP URL, except on loopback.
+    const auto referer = boost::urls::parse_uri(header[http::field::referer]);
+    if (origin.empty() && fetch_site.empty() && referer) origin = referer->encoded_origin();
+  }
+  return CheckSameOrigin(header[http::field::host], origin, fetch_site, server_name);
 }
 
 // Returns `response` if `memory` can cover it, and otherwise its replacement.
@@ -121,6 +129,7 @@ class HttpConnection final : public IdleConnection,
             if (error || !role) return;
             self->caller_.role = *role;
             self->caller_.certificate_name = GetCertificateName(certificate);
+            self->caller_expiry_time_ = GetPeerExpiryTime(self->stream_.native_handle());
             self->ReadHeader();
           });
     } else {
@@ -209,11 +218,23 @@ class HttpConnection final : public IdleConnection,
           "malformed request: {} (the limits are {} bytes of header and {} bytes of body)",
           error.message(), kMaxHeaderBytes, kMaxBodyBytes)));
     }
-    if (const Status status = ValidateFraming(*parser_); !status.ok()) {
+    Status status = ValidateFraming(*parser_);
+    if (status.ok()) status = CheckCertificates();
+    if (!status.ok()) {
       parser_->get().keep_alive(false);  // An unread body must not be taken for the next request.
       return SendResponse(MakeErrorResponse(status));
     }
     DispatchRequest();
+  }
+
+  // A connection can outlast the certificates of its handshake.
+  Status CheckCertificates() const {
+    if (!context_.tls) return Status::Ok();
+    if (HasExpired(caller_expiry_time_)) {
+      return {StatusCode::kPermissionDenied, "the certificate of this connection has expired"};
+    }
+    if (!HasExpired(context_.tls->GetExpiryTime())) return Status::Ok();
+    return {StatusCode::kUnavailable, "this node's certificate has expired"};
   }
 
   SocketActivity GetActivity() {
@@ -269,6 +290,8 @@ class HttpConnection final : public IdleConnection,
     response_.set(http::field::cache_control, "no-store");
     response_.set("X-Content-Type-Options", "nosniff");
     response_.set("Cross-Origin-Resource-Policy", "same-origin");
+    // Behind a proxy that rewrites Host, the dashboard's Referer would name another origin.
+    response_.set("Referrer-Policy", "no-referrer");
     response_.set("Content-Security-Policy",
                   "default-src 'self'; img-src data:; frame-ancestors 'none'");
     response_.body() = std::move(response.body);
@@ -302,6 +325,7 @@ class HttpConnection final : public IdleConnection,
   ConnectionContext& context_;
   Stream stream_;
   Caller caller_;
+  std::chrono::sys_seconds caller_expiry_time_;  // With TLS.
   beast::flat_buffer buffer_{std::size_t{2} * kMaxHeaderBytes};
   // These belong to the current request.
   Clock::time_point arrival_time_;

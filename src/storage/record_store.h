@@ -54,6 +54,8 @@ struct Lookup {
   enum class State : std::uint8_t { kFound, kAbsent, kNotCached };
   State state = State::kAbsent;
   std::string_view value;  // Valid until the next call on the store.
+  // With kNotCached: the cache has no room before the next loop iteration, so do not prefetch.
+  bool is_cache_full = false;
 };
 
 // One key of RecordStore::FindAbsentKeys.

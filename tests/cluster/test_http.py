@@ -12,6 +12,7 @@ from urllib.parse import urlencode
 import pytest
 
 from harness import wait_until
+from known_bugs import known_bug
 
 ROOT = Path(__file__).resolve().parents[2]
 
@@ -148,11 +149,19 @@ def test_bad_request_names_its_cause(node, method, path, parameters, body, expec
 
 @pytest.mark.parametrize("headers", [
     {"Origin": "http://other.example"}, {"Origin": "null"}, {"Sec-Fetch-Site": "same-site"},
+    {"Referer": "http://other.example/page"},
     {"Host": "other.example", "Origin": "http://other.example"}])
 def test_page_of_another_origin_cannot_use_the_api(node, headers):
     key = {"key": "origin/a"}
     assert send_request(node, "POST", "/v1/record", key, "value", headers)[0] == 403
     assert send_request(node, "GET", "/v1/record", key)[0] == 404
+
+
+def test_get_of_a_page_that_suppresses_its_referer_is_refused(node):
+    headers = {"User-Agent": "Mozilla/5.0", "Accept": "*/*", "Accept-Language": "en"}
+    status, _ = send_request(node, "GET", "/v1/records", {"count": "true"}, headers=headers)
+    with known_bug("cross-origin-get-executes"):
+        assert status == 403
 
 
 @pytest.mark.parametrize("method, header", [

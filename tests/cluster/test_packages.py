@@ -188,6 +188,31 @@ def test_asyncio_cancelled_scans_and_suspended_streams_hold_no_read_budget(rpsto
     asyncio.run(run_calls())
 
 
+def test_asyncio_stream_of_a_closed_loop_holds_no_read_budget(install_root, cluster):
+    import_records(cluster, make_records("closed/", 100_000, 200))
+    result = run_python(install_root, """
+        import asyncio, sys, time, rpstore
+        client = rpstore.AsyncClient(sys.argv[1], timeout=20)
+
+        async def read_first_record():
+            async for record in client.scan_stream(prefix="closed/"):
+                return record
+
+        for _ in range(8):
+            loop = asyncio.new_event_loop()
+            assert loop.run_until_complete(read_first_record())
+            loop.close()
+            time.sleep(0.3)
+        """, cluster.seeds)
+    assert result.returncode == 0, result.stderr
+
+
+def test_library_name_has_the_minor_version(install_root):
+    [library_path] = install_root.glob("usr/lib/**/librpstore.so")
+    version = run_rpstore("--version").stdout.split()[-1]
+    assert os.readlink(library_path) == f"librpstore.so.{version.rpartition('.')[0]}"
+
+
 def test_client_library_logs_to_standard_error(install_root, tmp_path):
     run_rpstore("cert", "create-ca", "--ca-dir", tmp_path / "ca")
     run_rpstore("cert", "issue", "--ca-dir", tmp_path / "ca", "--role", "reader",

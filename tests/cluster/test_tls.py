@@ -46,11 +46,15 @@ def test_role_limits_commands_at_every_node(tls_cluster: Cluster, certificates: 
             assert (result.returncode, "permission_denied" in result.stderr) == expected, result
 
 
-def send_https_request(node, tls_directory, method, target, body=None):
+def open_https_connection(node, tls_directory):
     context = ssl.create_default_context(cafile=tls_directory / "ca.crt")
     context.check_hostname = False
     context.load_cert_chain(tls_directory / "tls.crt", tls_directory / "tls.key")
-    connection = HTTPSConnection(node.http_address, context=context, timeout=60)
+    return HTTPSConnection(node.http_address, context=context, timeout=60)
+
+
+def send_https_request(node, tls_directory, method, target, body=None):
+    connection = open_https_connection(node, tls_directory)
     connection.request(method, target, body)
     with connection.getresponse() as response:
         result = response.status, response.read().decode()
@@ -142,17 +146,44 @@ def test_authority_is_replaced(start_cluster: Callable[..., Cluster], tmp_path: 
     assert "permission_denied" in result.stderr
 
 
-def issue_short_certificate(authority: Path, directory: Path, expiry_time: int) -> None:
-    """Replaces the certificate in `directory` by a node's that expires at `expiry_time`."""
+def issue_short_certificate(authority: Path, directory: Path, expiry_time: int,
+                            role: str = "node") -> None:
+    """Replaces the certificate in `directory` by one of `role` that expires at `expiry_time`."""
     (authority / "index").touch()
     (authority / "ca.conf").write_text(
         "[ca]\ndefault_ca = ca\ndatabase = index\nnew_certs_dir = .\nrand_serial = yes\n"
         "default_md = sha256\npolicy = policy\n[policy]\norganizationalUnitName = supplied\n")
     end_date = time.strftime("%y%m%d%H%M%SZ", time.gmtime(expiry_time))
-    for command in [f"req -new -key {directory}/tls.key -subj /OU=node -out request",
+    for command in [f"req -new -key {directory}/tls.key -subj /OU={role} -out request",
                     "ca -batch -notext -config ca.conf -cert ca.crt -keyfile ca.key -in request "
                     f"-enddate {end_date} -out {directory}/tls.crt"]:
         subprocess.run(["openssl", *command.split()], cwd=authority, check=True)
+
+
+def test_expired_client_loses_its_open_connections(rpstore, start_cluster, tmp_path):
+    certificates = issue_certificates(tmp_path, ["node", "admin", "writer"])
+    cluster = start_cluster(http=True, server_options=["--tls-dir", certificates["node"]],
+                            client_options=["--tls-dir", certificates["admin"]])
+    expiry_time = int(time.time()) + 10
+    issue_short_certificate(tmp_path / "ca", certificates["writer"], expiry_time, "writer")
+    connection = open_https_connection(cluster.nodes[0], certificates["writer"])
+
+    def put_over_https():
+        connection.request("PUT", "/v1/record?key=https", "value")
+        with connection.getresponse() as response:
+            response.read()
+            return response.status
+
+    with rpstore.Client(cluster.seeds, tls_dir=certificates["writer"]) as client:
+        client.put("library", "before")
+        assert put_over_https() == 200
+        time.sleep(max(0, expiry_time + 1 - time.time()))
+        with pytest.raises(rpstore.Error):
+            client.put("library", "after")
+        with pytest.raises(rpstore.PermissionDeniedError):
+            client.get("library")
+    assert put_over_https() == 403
+    assert cluster.run_command("get", "library").stdout == "before\n"
 
 
 def test_leader_with_expired_certificate_fails_over_until_renewed(start_cluster, tmp_path):

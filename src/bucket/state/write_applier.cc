@@ -183,8 +183,10 @@ void WriteApplier::PrefetchInserts(format::ByteReader reader) {
     MutationView mutation;
     if (!ReadMutation(reader, mutation)) {
       ReadStamp(reader);
-    } else if (mutation.kind == wire::Mutation::INSERT && !mutation.is_key_absent &&
-               state_.store->FindCached(mutation.key).state == Lookup::State::kNotCached) {
+    } else if (mutation.kind == wire::Mutation::INSERT && !mutation.is_key_absent) {
+      const Lookup lookup = state_.store->FindCached(mutation.key);
+      if (lookup.is_cache_full) break;
+      if (lookup.state != Lookup::State::kNotCached) continue;
       // The insert repeats a failed read, and reports the error.
       state_.store->LoadKey(mutation.key, [](const Status& /*status*/) {});
       ++count;

@@ -163,6 +163,10 @@ void PendingRequests::HandleAnswer(RequestList::iterator position, const Result<
       dispatcher_.RoutePart(std::move(part));
       continue;
     }
+    // A reply has the time if the request's oldest part was too old, or its newest in the future.
+    part.history.is_below_floor = part.history.unanswered &&
+                                  std::ssize(part.indexes) == request.mutation_count &&
+                                  reply.server_time_us() > part.history.first_send_time_us;
     dispatcher_.ApplyStatuses(std::move(part), statuses, request.owner);
     // The request follows its first key, so a refusal says nothing of the other keys' entries.
     request.owner = {};

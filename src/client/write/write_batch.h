@@ -21,6 +21,8 @@ struct WriteHistory {
   // An attempt may have taken effect, so no refusal proves that nothing was stored. From then on
   // the sequence numbers and the first-send time, by which servers deduplicate, must not change.
   bool unanswered = false;
+  // The group no longer deduplicates the first-send time, so it refuses every further retry.
+  bool is_below_floor = false;
   bool has_missed_image = false;
   bool has_failed_lookup = false;
   bool needs_own_request = false;

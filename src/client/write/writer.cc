@@ -89,7 +89,8 @@ void Writer::ApplyStatuses(WritePart part, ReplyStatuses& statuses,
   for (const std::uint32_t index : part.indexes) {
     const Mutation& mutation = batch.mutations[index];
     Status status = statuses.TakeNextStatus();
-    if (IsFinalWriteCode(status.code(), mutation.kind)) {
+    if (IsFinalWriteCode(status.code(), mutation.kind) ||
+        (history.is_below_floor && status.code() == StatusCode::kUnavailable)) {
       history.misdirections = {};  // After progress, the rest only needs another owner.
       batch.FinishMutation(index, DetermineOutcome(std::move(status), history, context_.runtime),
                            released);

@@ -105,9 +105,7 @@ std::optional<std::chrono::sys_seconds> TcpNetwork::GetCertificateExpiry() const
 }
 
 void TcpNetwork::CheckCertificateExpiry() {
-  const bool has_expired =
-      context_.tls->GetExpiryTime() <=
-      std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  const bool has_expired = HasExpired(context_.tls->GetExpiryTime());
   if (!std::exchange(context_.has_node_certificate_expired, has_expired) && has_expired) {
     GetLogger().error(
         "this node's certificate or its authority has expired; the node serves nothing until the "

@@ -166,6 +166,10 @@ SocketPoller::ReadResult TcpStream::HandleReadable() {
     Fail(StatusCode::kOutcomeUnknown, "this node's certificate has expired");
     return {};
   }
+  if (tls_ && tls_->HasClientExpired()) {
+    Fail(StatusCode::kOutcomeUnknown, "the client's certificate has expired");
+    return {};
+  }
   if (!tls_ || tls_->IsEstablished()) return ReceiveBytes();
   if (!std::exchange(handshake_step_queued_, true)) {
     context_.handshakes.AddStep([self] { self->RunHandshakeStep(); },

@@ -48,15 +48,7 @@ std::string GetSubjectAttribute(const X509* certificate, int nid) {
   return length < 0 ? "" : std::string(text.data(), length);
 }
 
-// Returns the earliest notAfter of the chain from the certificate of `context` to its root.
-std::chrono::sys_seconds FindExpiryTime(SSL_CTX* context) {
-  STACK_OF(X509)* intermediates = nullptr;
-  SSL_CTX_get0_chain_certs(context, &intermediates);
-  const std::shared_ptr<X509_STORE_CTX> verifier(X509_STORE_CTX_new(), X509_STORE_CTX_free);
-  RP_CHECK(X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context),
-                               SSL_CTX_get0_certificate(context), intermediates) == 1);
-  X509_verify_cert(verifier.get());
-  const auto* chain = X509_STORE_CTX_get0_chain(verifier.get());
+std::chrono::sys_seconds FindChainExpiryTime(const STACK_OF(X509) * chain) {
   auto expiry_time = std::chrono::sys_seconds::max();
   for (int index = 0; index < sk_X509_num(chain); ++index) {
     std::tm time{};
@@ -65,6 +57,17 @@ std::chrono::sys_seconds FindExpiryTime(SSL_CTX* context) {
         std::min(expiry_time, std::chrono::sys_seconds(std::chrono::seconds(timegm(&time))));
   }
   return expiry_time;
+}
+
+// Returns the earliest notAfter of the chain from the certificate of `context` to its root.
+std::chrono::sys_seconds FindExpiryTime(SSL_CTX* context) {
+  STACK_OF(X509)* intermediates = nullptr;
+  SSL_CTX_get0_chain_certs(context, &intermediates);
+  const std::shared_ptr<X509_STORE_CTX> verifier(X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  RP_CHECK(X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context),
+                               SSL_CTX_get0_certificate(context), intermediates) == 1);
+  X509_verify_cert(verifier.get());
+  return FindChainExpiryTime(X509_STORE_CTX_get0_chain(verifier.get()));
 }
 
 struct Credentials {
@@ -145,6 +148,14 @@ void TlsContext::ReloadChangedFiles() const {
         "still using the previous TLS files of {}: {}", directory_,
         credentials ? "the new certificate has another role" : credentials.error().message());
   }
+}
+
+std::chrono::sys_seconds GetPeerExpiryTime(const SSL* connection) {
+  return FindChainExpiryTime(SSL_get0_verified_chain(connection));
+}
+
+bool HasExpired(std::chrono::sys_seconds expiry_time) {
+  return expiry_time <= std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
 }
 
 std::optional<Role> GetCertificateRole(const X509* certificate) {

@@ -48,6 +48,10 @@ class TlsContext {
   mutable std::chrono::steady_clock::time_point next_check_time_;
 };
 
+// Returns when the peer's certificate or its authority expires. Requires a finished handshake.
+std::chrono::sys_seconds GetPeerExpiryTime(const SSL* connection);
+bool HasExpired(std::chrono::sys_seconds expiry_time);
+
 // Returns the role named by the subject's organizational unit. `certificate` may be null.
 std::optional<Role> GetCertificateRole(const X509* certificate);
 // Returns the subject's common name, or "" if it has none. `certificate` may be null.

@@ -84,6 +84,7 @@ Status TlsSession::AdvanceHandshake() {
     return {StatusCode::kPermissionDenied, "the server's certificate does not have the role node"};
   }
   peer_role_ = role;
+  if (role != Role::kNode) client_expiry_time_ = GetPeerExpiryTime(ssl_.get());
   return Status::Ok();
 }
 

@@ -37,6 +37,9 @@ class TlsSession {
   bool IsEstablished() const { return peer_role_.has_value(); }
   Role GetPeerRole() const { return peer_role_.value_or(Role::kReader); }
   std::string GetPeerName() const;
+  // Whether the peer is no node, and its certificate has expired since the handshake. A node closes
+  // its own connections, unless it has renewed its certificate.
+  bool HasClientExpired() const { return client_expiry_time_ && HasExpired(*client_expiry_time_); }
 
  private:
   static const BIO_METHOD* GetBioMethod();
@@ -46,6 +49,7 @@ class TlsSession {
   Callback<std::string_view> write_ciphertext_;
   std::string_view received_;
   std::optional<Role> peer_role_;
+  std::optional<std::chrono::sys_seconds> client_expiry_time_;
   bool received_plaintext_ = false;
 };
 

@@ -9,6 +9,8 @@ namespace {
 
 // Errors on the event loop also yield this. LoadKey repeats the read and returns the error.
 constexpr Lookup kNotCached{Lookup::State::kNotCached};
+// Eviction waits for the end of the loop iteration, so one iteration must not load without limit.
+constexpr Lookup kCacheFull{.state = Lookup::State::kNotCached, .is_cache_full = true};
 
 Lookup ToLookup(const Entry& entry) {
   return {entry.tombstone ? Lookup::State::kAbsent : Lookup::State::kFound, entry.value};
@@ -68,6 +70,7 @@ std::optional<Lookup> KeyLookup::SearchTable(const std::shared_ptr<Table>& table
                                              std::string_view key, std::uint64_t key_hash) {
   TableCache& cache = context_.engine().cache;
   if (table->contents == nullptr) {
+    if (cache.IsOverflowing()) return kCacheFull;
     auto loaded = TableContents::Load(table->location, IoMode::kCachedOnly);
     if (!loaded) return kNotCached;
     cache.InsertContents(table, std::move(*loaded));
@@ -82,6 +85,7 @@ std::optional<Lookup> KeyLookup::SearchTable(const std::shared_ptr<Table>& table
   if (!block_index) return std::nullopt;
   const DecodedEntries* block = cache.FindBlock(*table, *block_index);
   if (block == nullptr) {
+    if (cache.IsOverflowing()) return kCacheFull;
     auto decoded = ReadDecodedBlock(contents, *block_index, IoMode::kCachedOnly);
     if (!decoded) return kNotCached;
     context_.engine().lookup_blocks.Increment();

@@ -31,6 +31,11 @@ class TableCache {
                                     std::shared_ptr<const DecodedEntries> block);
 
   std::uint64_t GetUsedBytes() const { return *index_bytes_ + block_bytes_; }
+  // Whether the current task has inserted so much that it must load no more.
+  bool IsOverflowing() const {
+    return block_bytes_ > 2 * block_capacity_bytes_ ||
+           *index_bytes_ > index_capacity_bytes_ + block_capacity_bytes_;
+  }
   // Changes whenever a table's contents are evicted or replaced.
   std::uint64_t generation() const { return generation_; }
 

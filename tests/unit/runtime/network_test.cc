@@ -107,7 +107,9 @@ TEST_F(TcpConnectionTest, FrameOfAConnectionThatIsAcceptedAfterAStallIsNotNew) {
       RunLoopUntil(*client_loop_, [&] { return second_client.connection->GetQueuedBytes() == 0; }));
   const TimePoint send_time = client_loop_->Now();
   std::this_thread::sleep_for(kStall);
-  ASSERT_TRUE(RunLoopUntil(*server_loop_, [&] { return server_.frames.size() == 2; }));
+  second_client.Send("third");
+  RunBriefly(*client_loop_);
+  ASSERT_TRUE(RunLoopUntil(*server_loop_, [&] { return server_.frames.size() == 3; }));
   EXPECT_LE(GetEarliestArrivalTime(*server_loop_), send_time + kStall / 2);
 }
 

@@ -33,6 +33,19 @@ TEST(RecordStoreTest, SplitHalvesTheEstimateAndWritesNothing) {
   }
 }
 
+TEST(RecordStoreTest, LookupsOfOneTaskDecodeABoundedAmount) {
+  constexpr std::uint64_t kRecordCount = 64;
+  StoreHarness harness({.cache_bytes = 8 << 20});
+  const RecordMap records =
+      harness.PutRecords(0, kRecordCount, /*step=*/1, /*value_bytes=*/256 << 10);
+  harness.SettleCompaction();
+  ASSERT_EQ(harness.ScanRange().value(), records);  // Fills the page cache.
+  for (const auto& [key, value] : records) harness.store().FindCached(key);
+  EXPECT_GT(harness.GetCounter("storage_lookup_blocks_total"), 0);
+  EXPECT_LT(harness.GetCounter("storage_lookup_blocks_total"), kRecordCount / 4);
+  for (const auto& [key, value] : records) EXPECT_EQ(harness.GetValue(key).value(), value);
+}
+
 TEST(RecordStoreTest, OneOverwrittenRecordHasNoMedian) {
   StoreHarness harness;
   for (int round = 0; round < 3; ++round) {

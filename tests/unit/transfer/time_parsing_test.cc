@@ -116,7 +116,7 @@ TEST(TimeParsingTest, RefusesInvalidTimesAndZones) {
                            "2027-01-08 6", "99999999999999999999-01-01"}) {
     EXPECT_FALSE(ParseTimestamp(text, {.zone = absl::UTCTimeZone()})) << text;
   }
-  for (const char* name : {"", "Mars/Olympus", "/etc/localtime", "+25:00"}) {
+  for (const char* name : {"", "Mars/Olympus", "/etc/localtime", "Europe//Oslo", "+25:00"}) {
     EXPECT_FALSE(ParseTimeZone(name)) << name;
   }
 }
