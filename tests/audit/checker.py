@@ -34,7 +34,8 @@ def check_history(operations: Sequence[Operation],
     reads = [read for read in operations if isinstance(read, Read) and read.status == OK]
     for read in sorted(reads, key=lambda read: read.end):
         violations += key_histories.add_read(read)
-    return [*violations, *key_histories.check_linearizability(), *key_histories.check_batch_order()]
+    return [*violations, *key_histories.check_linearizability(), *key_histories.check_batch_order(),
+            *key_histories.check_held_writes()]
 
 
 def select_failover_operations(operations: Sequence[Operation],
@@ -137,6 +138,24 @@ class _KeyHistories:
                          if read.start > writes[0].end and read.value_hash not in values]
                 if reads or not values:
                     yield Violation("batch_out_of_order", f"{reads[:1]} after {writes}")
+
+    def check_held_writes(self) -> Iterator[Violation]:
+        """A data loss must not undo a write that a surviving replica had."""
+        for key, writes in self._writes.items():
+            losses = [write for write in writes if write.kind == DATA_LOSS]
+            if not losses:
+                continue
+            held_until = min(loss.held_until for loss in losses)
+            last_start = max((write.start for write in writes
+                              if write.status == OK and write.end < held_until), default=None)
+            if last_start is None:
+                continue
+            values = {write.value_hash for write in writes if write.kind != DATA_LOSS
+                      and (write.end >= last_start or write.status == OUTCOME_UNKNOWN)}
+            for read in self._reads[key]:
+                if read.start > held_until and read.value_hash not in values:
+                    yield Violation("avoidable_loss", f"key {key!r}: {read}")
+                    break
 
     def _select_keys(self, low: str, high: str) -> list[str]:
         return self._keys[bisect_left(self._keys, low):bisect_left(self._keys, high)]

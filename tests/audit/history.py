@@ -65,6 +65,7 @@ class Write(NamedTuple):
     low: str
     high: str
     value_hash: int | None  # None for an erasure.
+    held_until: float = 0  # Of DATA_LOSS: a survivor had the writes acknowledged before this time.
 
 
 class Read(NamedTuple):

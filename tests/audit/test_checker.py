@@ -45,6 +45,11 @@ def test_accepted_data_loss_passes(records):
     assert not check_history([*WRITES, LOSS_OF_B, make_scan(records), make_scan(records, 30)])
 
 
+@pytest.mark.parametrize("records", [[A, B], [A, ("b", 2)]])
+def test_loss_of_a_write_that_no_survivor_had_passes(records):
+    assert not check_history([*WRITES, LOSS_OF_B._replace(held_until=1.5), make_scan(records)])
+
+
 def test_batch_in_order_passes():
     assert not check_history([
         make_write("put", "a", 2, 0), make_write("insert", "a", 3, 0, ALREADY_EXISTS),
@@ -56,6 +61,10 @@ ALTERATIONS = {
     "loss outside the listed range": ([LOSS_OF_B, make_scan([B])], "not_linearizable"),
     "loss after the recovery": ([LOSS_OF_B, make_scan([A, B]), make_scan([A, ("b", 2)], 30)],
                                 "not_linearizable"),
+    "survivor had the record": ([LOSS_OF_B._replace(held_until=1.5), make_scan([A])],
+                                "avoidable_loss"),
+    "survivor had the value": ([LOSS_OF_B._replace(held_until=5), make_scan([A, ("b", 2)])],
+                               "avoidable_loss"),
     "lost record returns": ([LOSS_OF_B, make_scan([A]), make_scan([A, B], 30)], "not_linearizable"),
     "lost record conflicts": ([LOSS_OF_B, make_write("insert", "b", 8, 15, ALREADY_EXISTS),
                                make_scan([A])], "not_linearizable"),

@@ -89,6 +89,8 @@ def recover_from_current_replica(injector: Injector) -> None:
 
 def recover_from_stale_replica(injector: Injector) -> None:
     """The survivor misses writes and handoffs. Only ranges that a command prints may lose any."""
+    held_until = time.monotonic()
+    injector.retry_command("verify")  # Every replica has then applied the earlier writes.
     survivor, *lost_nodes = injector.generator.sample(injector.find_replicas(), 3)
     with _restart_after_removal(injector, *lost_nodes):
         with injector.inject_fault(faults.kill_nodes, survivor):
@@ -96,7 +98,7 @@ def recover_from_stale_replica(injector: Injector) -> None:
             start = time.monotonic()
             for node in lost_nodes:
                 node.kill()
-        _accept_data_loss(injector, [node.address for node in lost_nodes], start)
+        _accept_data_loss(injector, [node.address for node in lost_nodes], start, held_until)
 
 
 def recover_from_lost_group(injector: Injector) -> None:
@@ -134,16 +136,19 @@ def recover_from_replaced_disks(injector: Injector) -> None:
             node.data_directory.with_suffix(".copy").rename(node.data_directory)
 
 
-def _accept_data_loss(injector: Injector, node_names: list[str], start: float) -> None:
+def _accept_data_loss(injector: Injector, node_names: list[str], start: float,
+                      held_until: float = 0) -> None:
+    """A range with a survivor must keep the writes that were acknowledged before `held_until`."""
     # A lost write could otherwise take effect a second time, through a pending retry.
     time.sleep(_MAX_REQUEST_SECONDS)
-    outputs = [_declare_dead(injector, *node_names)]
+    removal_output = _declare_dead(injector, *node_names)
     repair_output = injector.retry_command("repair", "--accept-data-loss")
-    outputs += re.findall(r"^group \w+ created .*", repair_output, re.MULTILINE)
+    recreated_ranges = "\n".join(re.findall(r"^group \w+ created .*", repair_output, re.MULTILINE))
     injector.record_operations(
         Write("operator", DATA_LOSS, start, time.monotonic(), OK, ast.literal_eval(low),
-              END_KEY if high == "end" else ast.literal_eval(high), None)
-        for low, high in _RANGE_PATTERN.findall("\n".join(outputs)))
+              END_KEY if high == "end" else ast.literal_eval(high), None, range_held_until)
+        for output, range_held_until in [(removal_output, held_until), (recreated_ranges, 0)]
+        for low, high in _RANGE_PATTERN.findall(output))
 
 
 def _declare_dead(injector: Injector, *node_names: str) -> str:
