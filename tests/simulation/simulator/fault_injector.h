@@ -31,7 +31,7 @@ class FaultInjector {
   const std::vector<TimePoint>& quorum_loss_times() const { return quorum_loss_times_; }
   // Whether three machines were lost before the groups had rebuilt their replicas.
   bool may_have_lost_group() const { return may_have_lost_group_; }
-  // See HeldWriteChecker::CheckRecords.
+  // See HeldWriteChecker::CheckRecords. `has_recreated_ranges` refers to the final `repair`.
   Status CheckHeldWrites(const ScanResult& records, const ExpiryTracker& expiry,
                          bool has_recreated_ranges) const;
 

@@ -1,5 +1,4 @@
 // What each kind of fault does.
-#include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
 #include <array>
@@ -330,30 +329,38 @@ void FaultInjector::CorruptDisk(std::size_t node_index) {
 
 // One peer falls behind until it needs a snapshot. When it returns, the other peer is down, so only
 // the damaged replica can supply one.
-void FaultInjector::CorruptSegmentDuringOutages(std::size_t /*node_index*/) {
-  const std::string key = workload_.keys().DrawUsedKey();
-  std::vector<std::size_t> peers = cluster_.FindReplicaNodes(key);
-  if (peers.size() != 3 || std::exchange(has_overlapping_outages_, true)) return;
-  std::shuffle(peers.begin(), peers.end(), random_.engine());
-  if (damaged_node_ && !absl::c_linear_search(peers, *damaged_node_)) return;
-  const std::size_t damaged_index = SelectDamagedNode(peers.front());
-  std::erase(peers, damaged_index);
-  const std::string directory =
-      fmt::format("{:016x}/state-", ToInteger(cluster_.FindLeader(key)->replica().group()));
+void FaultInjector::CorruptSegmentDuringOutages(std::size_t node_index) {
+  if (std::exchange(has_overlapping_outages_, true)) return;
+  const std::size_t damaged_index = SelectDamagedNode(node_index);
+  const std::size_t lagging_index = (damaged_index + 1) % cluster_.node_count();
+  const std::size_t intact_index = (damaged_index + 2) % cluster_.node_count();
   SimulatedWorld& world = cluster_.world();
-  cluster_.machine(peers[0]).Pause();
-  for (int count = 0; count < 4; ++count) {
-    world.ScheduleAction(1s + count * 200ms, guard_.Wrap([this] { workload_.IssueOverload(); }));
-  }
-  world.ScheduleAction(random_.DrawDuration(2s, 4s), guard_.Wrap([=, this, &world] {
-    if (damaged_node_ == damaged_index) {
-      has_corrupted_disk_ |=
-          cluster_.machine(damaged_index).disk().FlipRandomBit(directory).has_value();
+  cluster_.machine(lagging_index).Pause();
+  const auto issue_writes = [this, &world] {
+    for (int count = 0; count < 4; ++count) {
+      world.ScheduleAction(1s + count * 200ms, guard_.Wrap([this] { workload_.IssueOverload(); }));
     }
-    CrashProcess(peers[0]);
-    SimulatedMachine& intact_peer = cluster_.machine(peers[1]);
+  };
+  issue_writes();
+  world.ScheduleAction(2500ms, guard_.Wrap([=, this, &world] {
+    if (damaged_node_ == damaged_index) {
+      SimulatedDisk& disk = cluster_.machine(damaged_index).disk();
+      // A compaction that reads a damaged block closes the replica. The largest file is read last.
+      std::map<std::string, std::pair<std::uint64_t, std::string>> largest_files;
+      for (const std::string& path : disk.ListFiles(".seg")) {
+        const auto file = disk.OpenFile(path, OpenMode::kExisting);
+        auto& largest = largest_files[GetParentDirectory(path)];
+        if (file) largest = std::max(largest, {(*file)->size(), path});
+      }
+      for (const auto& [directory, file] : largest_files) {
+        if (file.first > 0) has_corrupted_disk_ |= disk.FlipRandomBit(file.second).has_value();
+      }
+    }
+    CrashProcess(lagging_index);
+    SimulatedMachine& intact_peer = cluster_.machine(intact_index);
     intact_peer.Pause();
-    world.ScheduleAction(random_.DrawDuration(5s, 30s),
+    if (random_.DrawBoolean()) world.ScheduleAction(8s, guard_.Wrap(issue_writes));
+    world.ScheduleAction(random_.DrawDuration(12s, 30s),
                          guard_.Wrap([&intact_peer] { intact_peer.Resume(); }));
   }));
 }

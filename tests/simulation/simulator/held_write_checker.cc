@@ -91,8 +91,7 @@ void HeldWriteChecker::SampleLeaders() {
       if (!replica.IsLeader() || replica.GetStatus().applied.term != position.term) continue;
       Sample sample{.time = cluster_.world().Now(),
                     .position = position,
-                    .handoff_count = group->GetCounters().handoffs,
-                    .has_open_handoff = !group->ListOpenHandoffs().empty()};
+                    .handoff_count = group->GetCounters().handoffs};
       for (const BucketStats& stats : group->ListBucketStats(KeyRange::All())) {
         if (!stats.in_handoff) sample.buckets.push_back(stats.descriptor);
       }
@@ -116,29 +115,30 @@ void HeldWriteChecker::SampleSurvivors(GroupId group, GroupRecord& record) {
   if (!record.is_recovered) record.survivor_positions = std::move(positions);
 }
 
-const HeldWriteChecker::Sample* HeldWriteChecker::FindHeldSample(const GroupRecord& record,
-                                                                 bool has_recreated_ranges) const {
+const HeldWriteChecker::Sample* HeldWriteChecker::FindHeldSample(const GroupRecord& record) const {
   LogPosition held_position;
   for (const auto& [node, position] : record.survivor_positions) {
     held_position = std::max(held_position, position);
   }
-  const Sample& last = record.samples.back();
+  const Sample* next = nullptr;
   for (const Sample& sample : std::views::reverse(record.samples)) {
-    if (sample.position > held_position) continue;
-    const bool may_have_handed_off = last.time != loss_time_ || last.has_open_handoff ||
-                                     last.handoff_count != sample.handoff_count;
-    return has_recreated_ranges && may_have_handed_off ? nullptr : &sample;
+    if (sample.position <= held_position) {
+      const bool may_have_handed_off =
+          next != nullptr ? next->handoff_count != sample.handoff_count : sample.time != loss_time_;
+      return may_have_handed_off ? nullptr : &sample;
+    }
+    next = &sample;
   }
   return nullptr;
 }
 
-Status HeldWriteChecker::CheckRecords(const ScanResult& records, const ExpiryTracker& expiry,
-                                      bool has_recreated_ranges) const {
+Status HeldWriteChecker::CheckRecords(const ScanResult& records,
+                                      const ExpiryTracker& expiry) const {
   std::map<std::string_view, ValueHash> values;
   for (const auto& record : records.records) values[record.key] = history::HashValue(record.value);
   const std::map<std::string, WriteList> writes = GroupWritesByKey(cluster_, key_generation_);
   for (const auto& [group, record] : groups_) {
-    const Sample* sample = FindHeldSample(record, has_recreated_ranges);
+    const Sample* sample = FindHeldSample(record);
     if (sample == nullptr) continue;
     for (const BucketDescriptor& bucket : sample->buckets) {
       for (const auto& [key, list] :

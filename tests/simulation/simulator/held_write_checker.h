@@ -19,10 +19,8 @@ class HeldWriteChecker {
   // Call just before the machines are destroyed.
   void RecordQuorumLoss();
   void StopSampling() { guard_.CancelAll(); }
-  // `records` is a scan of all keys after the recovery. A range that was handed off just before the
-  // loss may have no copy left, so it is not checked if `has_recreated_ranges`.
-  Status CheckRecords(const ScanResult& records, const ExpiryTracker& expiry,
-                      bool has_recreated_ranges) const;
+  // `records` is a scan of all keys after the recovery.
+  Status CheckRecords(const ScanResult& records, const ExpiryTracker& expiry) const;
 
  private:
   // A log that reaches `position` has every write to `buckets` that was acknowledged before `time`.
@@ -31,7 +29,6 @@ class HeldWriteChecker {
     LogPosition position;
     std::vector<BucketDescriptor> buckets;
     std::uint64_t handoff_count = 0;
-    bool has_open_handoff = false;
   };
   struct GroupRecord {
     std::vector<Sample> samples;                       // Until the loss, oldest first.
@@ -42,8 +39,9 @@ class HeldWriteChecker {
   void Poll();
   void SampleLeaders();
   void SampleSurvivors(GroupId group, GroupRecord& record);
-  // Returns the latest sample that a survivor's log reached, or null.
-  const Sample* FindHeldSample(const GroupRecord& record, bool has_recreated_ranges) const;
+  // Returns the latest sample that a survivor's log reached. Returns null if there is none, or if
+  // that log may go on to finish a handoff, whose target may have lost the only copy.
+  const Sample* FindHeldSample(const GroupRecord& record) const;
 
   SimCluster& cluster_;
   const int key_generation_;

@@ -128,8 +128,7 @@ Status FaultInjector::CheckHeldWrites(const ScanResult& records, const ExpiryTra
   for (std::size_t index = 0; index < held_write_checkers_.size(); ++index) {
     // A later loss may have left any range without a copy.
     if (has_recreated_ranges && index + 1 < quorum_loss_times_.size()) continue;
-    RP_RETURN_IF_ERROR(
-        held_write_checkers_[index].CheckRecords(records, expiry, has_recreated_ranges));
+    RP_RETURN_IF_ERROR(held_write_checkers_[index].CheckRecords(records, expiry));
   }
   return Status::Ok();
 }
