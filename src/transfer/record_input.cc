@@ -21,6 +21,10 @@ Status ColumnMapping::Validate() const {
   return Status::Ok();
 }
 
+Status MakeAmbiguityStatus(std::string message) {
+  return {StatusCode::kInvalidArgument, std::move(message), kAmbiguousInputCause};
+}
+
 Status ValidateRecord(const Result<InputRecord>& record) {
   if (!record) return record.error();
   RP_RETURN_IF_ERROR(ValidateKey(record->key));

@@ -38,6 +38,7 @@ struct CsvOptions {
 
 // Marks the error of a line that has two valid readings, so that skipping it would be a guess.
 inline constexpr std::errc kAmbiguousInputCause = std::errc::bad_message;
+Status MakeAmbiguityStatus(std::string message);
 
 struct InputRecord {
   std::string key;

@@ -241,6 +241,15 @@ TEST(CsvImportTest, CellThatMayEncloseRowsStopsTheImport) {
               ElementsAre(Pair("a", "Street 1\nOslo, Norway")));
 }
 
+TEST(CsvImportTest, QuotedDelimiterBeforeTheTimeHidesNoEnclosedRow) {
+  EXPECT_THAT(PreviewText("depot,route,scanned_at,parcel,note\n"
+                          "\"Oslo, N\",R1,2027-01-08T06:00Z,P1,\"fragile\n"
+                          "Oslo,R1,2027-01-08T06:00Z,P2,12\"\n",
+                          {.format = ImportFormat::kCsv, .mapping = kParcelMapping})
+                  .error,
+              testing::StartsWith("line 2: a quoted cell encloses"));
+}
+
 TEST(CsvImportTest, KeyColumnNamedValueDropsNoOtherColumn) {
   ImportOptions options{.format = ImportFormat::kCsv, .mapping = {.key_column = "value"}};
   const std::string object = R"({"value":"a","note":"x"})";

@@ -8,7 +8,7 @@ namespace {
 using std::chrono::hours;
 
 constexpr Timestamp kNow{hours(500'000)};
-constexpr RestoreSummary kPartialRestore{
+const RestoreSummary kPartialRestore{
     .stored_count = 1, .expired_count = 1, .latest_expired_time = kNow - hours(2)};
 
 TEST(RestoreTest, SucceedsIfRetentionExpiresAllSkippedRecords) {

@@ -1,0 +1,172 @@
+#include "transfer/csv_row_mapper.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/error.h"
+#include "transfer/formula_escape.h"
+#include "transfer/record_output.h"
+
+namespace rpstore {
+namespace {
+
+// Makes "Scanned At", "scanned_at" and "SCANNED-AT" equal.
+std::string NormalizeName(std::string_view name) {
+  std::string normalized(TrimCell(name));
+  std::erase_if(normalized, [](char byte) { return byte == ' ' || byte == '_' || byte == '-'; });
+  absl::AsciiStrToLower(&normalized);
+  return normalized;
+}
+
+}  // namespace
+
+std::vector<std::size_t> FindColumns(const CsvRow& names, const std::string& name) {
+  std::vector<std::size_t> exact_matches;
+  std::vector<std::size_t> matches;
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    if (names[index] == name) exact_matches.push_back(index);
+    if (NormalizeName(names[index]) == NormalizeName(name)) matches.push_back(index);
+  }
+  return exact_matches.empty() ? matches : exact_matches;
+}
+
+std::size_t CountCellsWithoutBlankTail(const CsvRow& row) {
+  std::size_t count = row.size();
+  while (count > 0 && TrimCell(row[count - 1]).empty()) --count;
+  return count;
+}
+
+CsvRowMapper::CsvRowMapper(CsvRow names, const ColumnMapping& mapping,
+                           FormulaEscapes formula_escapes)
+    : names_(std::move(names)),
+      formula_escapes_(formula_escapes),
+      time_options_(mapping.time),
+      key_or_route_(*FindColumn(mapping.route_column.value_or(mapping.key_column))),
+      date_(FindColumn(mapping.date_column)),
+      time_(FindColumn(mapping.time_column)),
+      id_(FindColumn(mapping.id_column)),
+      value_(FindColumn(mapping.value_column)) {
+  if (!value_ && !time_ && names_.size() == 2 && FindColumn("value") != key_or_route_) {
+    value_ = FindColumn("value");
+  }
+  std::set<std::string> used_names;
+  for (const std::string& column_name : names_) {
+    const std::string suffix = fmt::format("_{}", member_prefixes_.size() + 1);
+    std::string name = column_name.empty() ? "column" + suffix : column_name;
+    if (formula_escapes_ == FormulaEscapes::kRemove) name = UnescapeFormulas(name).value_or(name);
+    normalized_names_.push_back(NormalizeName(column_name));
+    while (!used_names.insert(name).second) name += suffix;
+    std::string prefix = member_prefixes_.empty() ? "{" : ",";
+    AppendJsonString(name, prefix);
+    member_prefixes_.push_back(prefix + ':');
+  }
+}
+
+bool CsvRowMapper::IsDataRow(const CsvRow& row) const {
+  const std::size_t cell_count = CountCellsWithoutBlankTail(row);
+  return cell_count > 0 &&
+         !std::equal(names_.begin(), names_.end(), row.begin(), row.begin() + cell_count,
+                     [](const auto& name, const auto& cell) { return name == TrimCell(cell); });
+}
+
+Result<InputRecord> CsvRowMapper::MapRow(CsvRow row) {
+  if (!HasAllCells(row) || CountCellsWithoutBlankTail(row) > names_.size()) {
+    return MakeError(StatusCode::kInvalidArgument, "the row has {} cells but the header has {}",
+                     row.size(), names_.size());
+  }
+  if (Status status = CheckIsNoHeader(row); !status.ok()) return MakeError(std::move(status));
+  if (Status status = ResolveFormulaEscapes(row); !status.ok()) return MakeError(std::move(status));
+  std::string value = value_ ? row[*value_] : FormatAsJson(row);
+  if (!time_) return InputRecord{std::move(row[key_or_route_]), std::move(value)};
+  CodecKeyCells cells{row[key_or_route_], row[*time_]};
+  if (id_) cells.id = TrimCell(row[*id_]);
+  if (date_) cells.date = row[*date_];
+  return MakeCodecRecord(cells, std::move(value), time_options_);
+}
+
+bool CsvRowMapper::HasValidTime(const CsvRow& row) const {
+  if (!time_ || !HasAllCells(row)) return false;
+  CodecKeyCells cells{.time = row[*time_]};
+  if (date_) cells.date = row[*date_];
+  return ParseTimeCells(cells, time_options_).has_value();
+}
+
+bool CsvRowMapper::MayEncloseRows(const CsvRow& row, char delimiter) const {
+  const auto is_valid = [this](const CsvRow& cells) {
+    if (time_) return HasValidTime(cells);
+    return HasAllCells(cells) && CountCellsWithoutBlankTail(cells) <= names_.size();
+  };
+  const auto end = row.begin() + std::min(row.size(), names_.size());
+  for (auto cell = row.begin(); cell != end; ++cell) {
+    const std::size_t first_end = cell->find_first_of("\r\n");
+    if (first_end == std::string::npos) continue;
+    const std::size_t last_start = cell->find_last_of("\r\n") + 1;
+    CsvRow first = absl::StrSplit(cell->substr(0, first_end), delimiter);
+    first.insert(first.begin(), row.begin(), cell);
+    CsvRow last = absl::StrSplit(cell->substr(last_start), delimiter);
+    last.insert(last.end(), std::next(cell), row.end());
+    if (!HasAllCells(first) || !HasAllCells(last)) continue;
+    int valid_count = (is_valid(first) ? 1 : 0) + (is_valid(last) ? 1 : 0);
+    for (const absl::string_view line :
+         absl::StrSplit(cell->substr(first_end, last_start - first_end), absl::ByAnyChar("\r\n"),
+                        absl::SkipEmpty())) {
+      if (is_valid(absl::StrSplit(line, delimiter))) ++valid_count;
+    }
+    if (valid_count >= 2) return true;
+  }
+  return false;
+}
+
+Status CsvRowMapper::CheckIsNoHeader(const CsvRow& row) const {
+  CsvRow names;
+  for (std::size_t index = 0; index < names_.size(); ++index) {
+    std::string name = NormalizeName(row[index]);
+    if (!absl::c_linear_search(normalized_names_, name)) return Status::Ok();
+    names.push_back(std::move(name));
+  }
+  if (names == normalized_names_) {
+    return {StatusCode::kInvalidArgument,
+            "the row repeats the header in another spelling; remove it, or rename a column"};
+  }
+  if (!std::ranges::is_permutation(names, normalized_names_)) return Status::Ok();
+  return MakeAmbiguityStatus(
+      "the row is a header with another order of the columns; import the "
+      "rows from here on separately");
+}
+
+Status CsvRowMapper::ResolveFormulaEscapes(CsvRow& row) const {
+  if (formula_escapes_ == FormulaEscapes::kKeep) return Status::Ok();
+  for (std::size_t index = 0; index < row.size(); ++index) {
+    std::optional<std::string> unescaped = UnescapeFormulas(row[index]);
+    if (!unescaped) continue;
+    if (formula_escapes_ == FormulaEscapes::kRefuse) {
+      return MakeAmbiguityStatus(fmt::format(
+          "column {} has a ' before a formula, as a CSV export adds it; pass --formula-escapes "
+          "remove for an export, or --formula-escapes keep if the ' is data",
+          index + 1));
+    }
+    row[index] = std::move(*unescaped);
+  }
+  return Status::Ok();
+}
+
+std::optional<std::size_t> CsvRowMapper::FindColumn(const std::optional<std::string>& name) const {
+  if (!name) return std::nullopt;
+  const std::vector<std::size_t> indexes = FindColumns(names_, *name);
+  return indexes.empty() ? std::nullopt : std::optional(indexes.front());
+}
+
+const std::string& CsvRowMapper::FormatAsJson(const CsvRow& row) {
+  json_buffer_.clear();
+  for (std::size_t index = 0; index < names_.size(); ++index) {
+    json_buffer_ += member_prefixes_[index];
+    AppendJsonString(row[index], json_buffer_);
+  }
+  return json_buffer_ += '}';
+}
+
+}  // namespace rpstore

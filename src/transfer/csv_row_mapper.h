@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "transfer/csv_parser.h"
+#include "transfer/record_input.h"
+
+namespace rpstore {
+
+// Returns the indexes of the columns that are named exactly `name`, or else of those that differ
+// from it only in case, spaces, '_' and '-'.
+std::vector<std::size_t> FindColumns(const CsvRow& names, const std::string& name);
+std::size_t CountCellsWithoutBlankTail(const CsvRow& row);
+
+// Converts the rows below one header to records.
+class CsvRowMapper {
+ public:
+  CsvRowMapper(CsvRow names, const ColumnMapping& mapping, FormulaEscapes formula_escapes);
+
+  // Returns false for a blank row or a repeated header.
+  bool IsDataRow(const CsvRow& row) const;
+  Result<InputRecord> MapRow(CsvRow row);
+
+  // Returns whether `row` has every column, and a valid time in the time column.
+  bool HasValidTime(const CsvRow& row) const;
+
+  // Returns whether a cell of `row` would span several rows if its two quotes were stray.
+  bool MayEncloseRows(const CsvRow& row, char delimiter) const;
+
+ private:
+  bool HasAllCells(const CsvRow& row) const { return row.size() >= names_.size(); }
+  // Concatenated files may spell or order their columns differently.
+  Status CheckIsNoHeader(const CsvRow& row) const;
+  Status ResolveFormulaEscapes(CsvRow& row) const;
+  std::optional<std::size_t> FindColumn(const std::optional<std::string>& name) const;
+  const std::string& FormatAsJson(const CsvRow& row);
+
+  const CsvRow names_;
+  const FormulaEscapes formula_escapes_;
+  const TimeParsingOptions time_options_;
+  // Column indexes.
+  const std::size_t key_or_route_;
+  const std::optional<std::size_t> date_;
+  const std::optional<std::size_t> time_;
+  const std::optional<std::size_t> id_;
+  std::optional<std::size_t> value_;
+  CsvRow normalized_names_;
+  std::vector<std::string> member_prefixes_;  // The JSON text before each cell.
+  std::string json_buffer_;
+};
+
+}  // namespace rpstore
