@@ -28,14 +28,13 @@ Checkpointer::Checkpointer(HostContext& context, GroupId group, GroupDirectory& 
       base_(stored.raft_state.base),
       wal_sequence_(stored.wal_sequence),
       checkpoint_{.manifest = stored.manifest},
-      damaged_(stored.damaged),
-      stored_damaged_(stored.damaged),
+      flags_{stored.damaged, stored.recreated},
       // The random age keeps the periodic checkpoints of different replicas apart.
       finish_tick_(context.tick_count -
                    static_cast<std::int64_t>(context.runtime.random()() % (kPeriodTicks / 2))) {}
 
 void Checkpointer::StartIfDue(const raft::Raft& raft, const Applier& applier) {
-  if (damaged_ != stored_damaged_) Request();
+  if (flags_ != stored_flags_) Request();
   if (!IsIdle() || (!requested_ && GetAgeTicks() < kPeriodTicks)) return;
   if (last_attempt_failed_ && GetAgeTicks() < kRetryTicks) return;
   if (context_.tick_count - start_tick_ < kReplayWaitTicks &&
@@ -51,7 +50,8 @@ void Checkpointer::StartIfDue(const raft::Raft& raft, const Applier& applier) {
                        .raft_state = raft.GetDurableState(base),
                        .state_directory = state_directory_,
                        .join_position = join_position_,
-                       .damaged = damaged_};
+                       .damaged = flags_.damaged,
+                       .recreated = flags_.recreated};
   phase_ = Phase::kCapturing;
   auto on_captured = [this, &applier, is_requested,
                       stored = std::move(stored)](Result<Checkpoint> captured) mutable {
@@ -77,14 +77,14 @@ void Checkpointer::WriteFile(StoredReplica stored, Checkpoint checkpoint, const 
   stored.manifest = checkpoint.manifest;
   unwritten_checkpoint_ = std::move(checkpoint);
   auto on_written = [this, &applier, base = stored.raft_state.base, sequence = stored.wal_sequence,
-                     damaged = stored.damaged](const Status& status) {
+                     flags = Flags{stored.damaged, stored.recreated}](const Status& status) {
     if (status.ok()) {
       context_.runtime.HitProbe("group.checkpoint_written");
       context_.metrics.checkpoints.Increment();
       base_ = base;
       checkpoint_ = std::move(unwritten_checkpoint_);
       wal_sequence_ = sequence;
-      stored_damaged_ = damaged;
+      stored_flags_ = flags;
       context_.witness->SetCheckpointSequence(group_, sequence);
       context_.wal->Release(group_, sequence);
       if (applier.is_open()) applier.state_machine()->OnCheckpointReplaced();

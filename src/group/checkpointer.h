@@ -23,11 +23,13 @@ class Checkpointer {
   void StartIfDue(const raft::Raft& raft, const Applier& applier);
   void OnStateOpened(Checkpoint checkpoint) { checkpoint_ = std::move(checkpoint); }
   void OnStateClosed();
-  // Sets StoredReplica::damaged, and makes a checkpoint due until the file has that value.
-  void SetDamaged(bool damaged) { damaged_ = damaged; }
+  // Each sets a flag of StoredReplica, and makes a checkpoint due until the file has that value.
+  void SetDamaged(bool damaged) { flags_.damaged = damaged; }
+  void ClearRecreated() { flags_.recreated = false; }
 
   bool IsIdle() const { return phase_ == Phase::kIdle; }
-  bool damaged() const { return damaged_; }
+  bool damaged() const { return flags_.damaged; }
+  bool recreated() const { return flags_.recreated; }
   const std::string& state_directory() const { return state_directory_; }
   const raft::LogBase& base() const { return base_; }
   WalSequence wal_sequence() const { return wal_sequence_; }
@@ -39,6 +41,12 @@ class Checkpointer {
 
  private:
   enum class Phase : std::uint8_t { kIdle, kCapturing, kWriting };
+
+  struct Flags {
+    bool damaged = false;
+    bool recreated = false;
+    bool operator==(const Flags&) const = default;
+  };
 
   void WriteFile(StoredReplica stored, Checkpoint checkpoint, const Applier& applier);
   void Finish(const Status& status);
@@ -53,8 +61,8 @@ class Checkpointer {
   WalSequence wal_sequence_;
   Checkpoint checkpoint_;
   Checkpoint unwritten_checkpoint_;
-  bool damaged_;
-  bool stored_damaged_;  // The value in the durable checkpoint.
+  Flags flags_;
+  Flags stored_flags_ = flags_;  // Those of the durable checkpoint.
   Phase phase_ = Phase::kIdle;
   bool requested_ = false;
   bool last_attempt_failed_ = false;

@@ -48,6 +48,7 @@ Status WriteCheckpointFile(FileSystem& file_system, FileInventory& inventory,
     file.set_manifest(stored.manifest);
     EncodePosition(stored.join_position, *file.mutable_join_position());
     file.set_damaged(stored.damaged);
+    file.set_recreated(stored.recreated);
     directory += "/" + stored.state_directory;
   }
   RP_RETURN_IF_ERROR(file_system.CreateDirectories(directory));
@@ -110,7 +111,8 @@ Result<StoredReplica> GroupDirectory::ReadCheckpoint() const {
                        .state_directory = file.state_directory(),
                        .manifest = file.manifest(),
                        .join_position = DecodePosition(file.join_position()),
-                       .damaged = file.damaged()};
+                       .damaged = file.damaged(),
+                       .recreated = file.recreated()};
   if (stored.IsTombstone()) return stored;
   auto raft_state = raft::DecodeDurableState(file.raft_state());
   if (!raft_state) return MakeError(raft_state.error().AddContext(path));

@@ -27,6 +27,8 @@ struct StoredReplica {
   LogPosition join_position;
   // The state files count as damaged until all of them pass verification.
   bool damaged = false;
+  // The replica was fetched in place of a voter's lost one, and has not been verified since.
+  bool recreated = false;
   // Not a field of the file. If set, writing this checkpoint keeps the previous one as
   // `retained-<name>`, which exempts the state directory of that name from removal.
   std::string retained_state_directory;

@@ -173,7 +173,8 @@ class RaftGroupHost final : public GroupHost {
                              message.error().ToString());
       }
       ActivateSlot(GroupId{encoded.group()})
-          .HandleRaftMessage(sender_, std::move(*message), encoded.apply_lagging());
+          .HandleRaftMessage(sender_, std::move(*message),
+                             {encoded.apply_lagging(), encoded.recreated()});
     }
     for (const wire::GroupControlMessage& message : received_batch_.control_messages()) {
       const GroupId group{message.group()};

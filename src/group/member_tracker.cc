@@ -34,7 +34,8 @@ MemberTracker::MemberTracker(HostContext& context, GroupId group, const raft::Ra
 void MemberTracker::RecordContact(NodeId node, bool verified, bool apply_lagging, bool idle) {
   const int extension_ticks = idle ? raft::Options{}.idle_extension_ticks : 0;
   Contact& contact = contacts_[node];
-  contact = {context_.tick_count + extension_ticks, verified, apply_lagging, contact.intact_tick};
+  contact = {context_.tick_count + extension_ticks, verified, apply_lagging, contact.intact_tick,
+             contact.recreated};
 }
 
 const MemberTracker::Contact* MemberTracker::FindRecentContact(NodeId node) const {
@@ -135,6 +136,20 @@ NodeId MemberTracker::FindPreferredSuccessor() const {
   return best.second;
 }
 
+bool MemberTracker::IsSecondRecreatedVote(const raft::Message& message, bool is_recreated) const {
+  if (message.kind != raft::MessageKind::kPreVoteReply &&
+      message.kind != raft::MessageKind::kVoteReply) {
+    return false;
+  }
+  const raft::Configuration& configuration = raft_.log().configuration();
+  const auto is_voter = [&configuration](NodeId node) { return configuration.IsVoter(node); };
+  if (absl::c_any_of(raft_.fenced(), is_voter)) return false;
+  return is_recreated || absl::c_any_of(contacts_, [&](const auto& entry) {
+           return entry.second.recreated && entry.first != message.from.node &&
+                  is_voter(entry.first);
+         });
+}
+
 std::vector<MemberStatus> MemberTracker::ListMembers() const {
   const raft::Configuration& configuration = raft_.log().configuration();
   std::vector<MemberStatus> members;
@@ -158,7 +173,12 @@ std::string MemberTracker::DescribeMissingQuorum() const {
   for (const MemberStatus& member : ListMembers()) {
     const NodeId node = member.peer.id;
     if (member.learner || node == context_.self() || raft_.IsFenced(node)) continue;
-    if (FindRecentContact(node) == nullptr) silent_voters.push_back(DescribePeer(member.peer));
+    const Contact* contact = FindRecentContact(node);
+    if (contact == nullptr) {
+      silent_voters.push_back(DescribePeer(member.peer));
+    } else if (contact->recreated) {
+      silent_voters.push_back("the lost replica of " + DescribePeer(member.peer));
+    }
   }
   return silent_voters.empty() ? "an election" : fmt::format("{}", fmt::join(silent_voters, ", "));
 }

@@ -16,6 +16,8 @@ class MemberTracker {
 
   // If `idle`, the extension of the heartbeat period does not count as silence.
   void RecordContact(NodeId node, bool verified, bool apply_lagging = false, bool idle = false);
+  // Call it after RecordContact.
+  void RecordRecreated(NodeId node, bool recreated) { contacts_.at(node).recreated = recreated; }
   // Followers do not hear from each other, so a new leader measures silence from its election.
   void ResetSilence() { silence_origin_tick_ = context_.tick_count; }
   void SendProbes(const std::vector<Peer>& peers);
@@ -31,6 +33,10 @@ class MemberTracker {
   bool IsApplyLagging(NodeId node) const;
   // Leader only. Returns the caught-up voter with the longest log, or zero.
   NodeId FindPreferredSuccessor() const;
+  // All voters are a quorum even if unverified, which is safe while only one has lost its state.
+  // Returns whether `message`, of a recreated replica, is a vote that would join that of another,
+  // outside a forced recovery. `is_recreated` describes this replica.
+  bool IsSecondRecreatedVote(const raft::Message& message, bool is_recreated) const;
   std::vector<MemberStatus> ListMembers() const;
   // Returns the value of ReplicaStatus::waiting_for.
   std::string DescribeMissingQuorum() const;
@@ -46,6 +52,7 @@ class MemberTracker {
     bool apply_lagging = false;
     // Of the latest probe reply, unless that reported damage.
     std::optional<std::int64_t> intact_tick;
+    bool recreated = false;
   };
 
   const Contact* FindRecentContact(NodeId node) const;

@@ -35,11 +35,13 @@ void PeerBatcher::SuggestAddress(const Peer& peer) {
   if (queue.peer.address.empty()) queue.peer.address = peer.address;
 }
 
-void PeerBatcher::AddRaftMessage(GroupId group, const raft::Message& message, bool apply_lagging) {
+void PeerBatcher::AddRaftMessage(GroupId group, const raft::Message& message,
+                                 SenderState sender_state) {
   PeerQueue& queue = PrepareQueue(message.to);
   wire::GroupRaftMessage& encoded = *queue.batch.add_raft_messages();
   encoded.set_group(ToInteger(group));
-  encoded.set_apply_lagging(apply_lagging);
+  encoded.set_apply_lagging(sender_state.apply_lagging);
+  encoded.set_recreated(sender_state.recreated);
   encoded.set_payload_checksum(ComputePayloadChecksum(message));
   raft::EncodeMessage(message, *encoded.mutable_message(), queue.attachment);
   for (const raft::Entry& entry : message.entries) queue.attachment_bytes += entry.payload.size();

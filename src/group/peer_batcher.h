@@ -10,6 +10,12 @@
 
 namespace rpstore::replication {
 
+// What accompanies each Raft message. See wire::GroupRaftMessage.
+struct SenderState {
+  bool apply_lagging = false;
+  bool recreated = false;
+};
+
 // Coalesces the messages of all of a node's groups into one frame per peer and loop iteration.
 class PeerBatcher {
  public:
@@ -21,7 +27,7 @@ class PeerBatcher {
   // Supplies the address to use if no other is known.
   void SuggestAddress(const Peer& peer);
 
-  void AddRaftMessage(GroupId group, const raft::Message& message, bool apply_lagging);
+  void AddRaftMessage(GroupId group, const raft::Message& message, SenderState sender_state);
   // The result is valid until the next call.
   wire::GroupControlMessage& AddControlMessage(GroupId group, NodeId recipient);
   void Flush();

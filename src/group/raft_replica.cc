@@ -200,9 +200,14 @@ Status RaftReplica::Nominate(Incarnation incarnation, raft::Nomination nominatio
   return Status::Ok();
 }
 
-void RaftReplica::HandleRaftMessage(raft::Message message, bool apply_lagging) {
+void RaftReplica::HandleRaftMessage(raft::Message message, SenderState sender_state) {
   if (removal_position()) return;  // It must acknowledge nothing that its deletion would then lose.
-  members_.RecordContact(message.from.node, message.verified, apply_lagging, message.idle);
+  members_.RecordContact(message.from.node, message.verified, sender_state.apply_lagging,
+                         message.idle);
+  members_.RecordRecreated(message.from.node, sender_state.recreated);
+  if (sender_state.recreated && members_.IsSecondRecreatedVote(message, IsRecreated())) {
+    return context_.runtime.HitProbe("group.recreated_vote_dropped");
+  }
   const bool is_backlogged = applier_.GetUnappliedBytes() >= kMaxBacklogBytes &&
                              applier_.applied().index < raft_.commit_index();
   if (!message.entries.empty() && (is_backlogged || context_.log_memory_exhausted)) {
@@ -288,7 +293,10 @@ void RaftReplica::Process() {
   ApplyCommittedEntries();
   applier_.UpdateLeadership();
   ServeEntryBoundary();
-  if (raft_.verified()) context_.unconfirmed_groups.erase(group_);
+  if (raft_.verified()) {
+    context_.unconfirmed_groups.erase(group_);
+    checkpointer_.ClearRecreated();
+  }
   if (raft_.verified() && !std::exchange(witness_verified_, true)) {
     context_.witness->SetVerified(group_, true, checkpointer_.wal_sequence());
     context_.runtime.HitProbe("group.verified");
@@ -332,7 +340,7 @@ void RaftReplica::ExecuteEffects() {
   for (const raft::Message& message : effects.messages) {
     const Peer* recipient = raft_.log().configuration().FindMember(message.to);
     if (recipient != nullptr) context_.batcher.SuggestAddress(*recipient);
-    context_.batcher.AddRaftMessage(group_, message, applier_.IsLagging());
+    context_.batcher.AddRaftMessage(group_, message, {applier_.IsLagging(), IsRecreated()});
   }
   for (const Peer& follower : effects.snapshots_needed) {
     // The follower drives the transfer. Until it is done, each heartbeat repeats the offer.

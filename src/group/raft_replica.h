@@ -40,7 +40,7 @@ class RaftReplica final : public Replica {
   void CancelNomination() override { raft_.CancelNomination(); }
 
   // Inputs from the host.
-  void HandleRaftMessage(raft::Message message, bool apply_lagging);
+  void HandleRaftMessage(raft::Message message, SenderState sender_state);
   void HandleControlMessage(NodeId sender, const wire::GroupControlMessage& message);
   void HandleRequest(const Incoming& call, const wire::OpenSnapshotRequest& request);
   void HandleRequest(const Incoming& call, const wire::ReadSnapshotRequest& request);
@@ -60,6 +60,7 @@ class RaftReplica final : public Replica {
   // Repair. The log and the vote are intact, so the replica keeps voting meanwhile.
   bool needs_repair() const { return needs_repair_; }
   bool has_wrong_contents() const { return has_wrong_contents_; }
+  bool IsRecreated() const { return checkpointer_.recreated(); }
   // Whether a forced recovery discarded entries that this replica had committed.
   bool diverged() const { return diverged_; }
   // Returns each of the other members in turn.

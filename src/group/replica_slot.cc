@@ -40,8 +40,9 @@ void ReplicaSlot::Found(std::vector<Peer> members, Callback<Status> done) {
           .state_directory = directory_.GenerateStateName()});
 }
 
-void ReplicaSlot::HandleRaftMessage(const Peer& sender, raft::Message message, bool apply_lagging) {
-  if (replica_) return replica_->HandleRaftMessage(std::move(message), apply_lagging);
+void ReplicaSlot::HandleRaftMessage(const Peer& sender, raft::Message message,
+                                    SenderState sender_state) {
+  if (replica_) return replica_->HandleRaftMessage(std::move(message), sender_state);
   // The sender counts this node as a member. It need not lead: the election may need this node.
   const bool is_invitation =
       message.kind == raft::MessageKind::kAppend || message.kind == raft::MessageKind::kPreVote;
@@ -145,6 +146,7 @@ void ReplicaSlot::HandleFetchResult(Result<StoredReplica> fetched) {
 // replica's own files may be the last readable copy of some records, so they stay on the disk.
 void ReplicaSlot::InstallSnapshot(StoredReplica snapshot) {
   const raft::LogBase base = snapshot.raft_state.base;
+  if (replica_) snapshot.recreated = replica_->IsRecreated();
   if (replica_ && !replica_->diverged()) {
     if (base.position.index < replica_->raft().log().compaction_point().index) {
       return directory_.RemoveState(snapshot.state_directory);

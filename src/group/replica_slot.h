@@ -25,7 +25,7 @@ class ReplicaSlot {
   // Deletes the replica at the next tick and never accepts the group again.
   void Retire() { retirement_pending_ = !IsRetired(); }
 
-  void HandleRaftMessage(const Peer& sender, raft::Message message, bool apply_lagging);
+  void HandleRaftMessage(const Peer& sender, raft::Message message, SenderState sender_state);
   void HandleControlMessage(const Peer& sender, const wire::GroupControlMessage& message);
   void Tick();
   // Stops the replica for the rest of the process, and keeps its files.

@@ -73,6 +73,7 @@ Status SnapshotFetcher::HandleOpenReply(const Incoming& reply) {
     result_.raft_state.hard_state.provisionally_fenced.push_back(NodeId{node});
   }
   result_.damaged |= snapshot_.damaged();
+  result_.recreated = snapshot_.requester_had_replica();
   result_.manifest = snapshot_.manifest();
   result_.join_position = DecodePosition(snapshot_.join_position());
 

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "storage/wal/wal_reader.h"
+#include "support/known_bug.h"
 #include "unit/group/toy_cluster.h"
 
 namespace rpstore {
@@ -54,6 +56,74 @@ TEST_P(LostWriteTest, ReplicaThatLostAWriteDoesNotHelpToElectALeaderWithoutIt) {
 INSTANTIATE_TEST_SUITE_P(DiskLosses, LostWriteTest,
                          testing::Values(DiskLoss::kOldCopy, DiskLoss::kOldCopyWithWitness,
                                          DiskLoss::kEmpty, DiskLoss::kDamagedCheckpoint));
+
+TEST_F(GroupDiskTest, TwoRecreatedReplicasElectNoStaleOneAndAwaitTheirFiles) {
+  IsolateNode(c);
+  ASSERT_TRUE(Write("key", "new"));
+  c.machine->CutPower();
+  world.network().HealAllLinks();
+  a.machine->CutPower();
+  const DiskImage image = a.machine->disk().CopyImage();
+  for (ToyNode* node : {&a, &b}) {
+    node->machine->CutPower();
+    node->machine->disk().Wipe();
+  }
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    for (ToyNode* node : {&a, &b, &c}) RebootNode(*node);
+    world.RunFor(10s);
+    EXPECT_EQ(Read(c, "key"), "error: unavailable");
+  }
+  EXPECT_THAT(c.FindReplica()->GetStatus().waiting_for, testing::HasSubstr("the lost replica of"));
+
+  a.machine->CutPower();
+  a.machine->disk().RestoreImage(image);
+  StartNode(a);
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(Read(c, "key"), "new");
+}
+
+// Recovery takes this damage for a torn write, with or without a reboot.
+TEST(GroupLastBatchTest, DamageToTheLastWalBatchOfOneReplicaLosesNoWrite) {
+  for (const bool reboots : {false, true}) {
+    ToyCluster cluster;
+    ASSERT_TRUE(cluster.FoundGroup().ok());
+    cluster.IsolateNode(cluster.c);
+    ASSERT_TRUE(cluster.Write("key", "new"));
+    SimulatedMachine& machine = *cluster.b.machine;
+    const WalContents contents = ReadWal(machine.runtime().file_system(), "/data/wal", {}).value();
+    reboots ? machine.CutPower() : machine.Crash();
+    machine.disk().FlipBit(contents.files.back().path, contents.newest_batch.value().offset);
+    cluster.world.network().HealAllLinks();
+    cluster.IsolateNode(cluster.a);
+    cluster.StartNode(cluster.b);
+
+    cluster.world.RunFor(10s);
+    EXPECT_EQ(cluster.b.GetLocalValue("key"), "");
+    EXPECT_EQ(cluster.Read(cluster.c, "key"), "error: unavailable");
+    cluster.world.network().HealAllLinks();
+    ASSERT_TRUE(cluster.WaitUntilConverged());
+    EXPECT_EQ(cluster.Read(cluster.b, "key"), "new");
+  }
+}
+
+// A machine that resumes from a memory snapshot rolls both back.
+TEST_F(GroupDiskTest, ReplicaWhoseDiskAndWitnessAreRolledBackIsNotTrusted) {
+  SimulatedDisk& disk = b.machine->disk();
+  const DiskImage old_image = disk.CopyImage();
+  constexpr std::size_t kWitnessBytes = 24 + 16 * Witness::kMaxGroups;
+  const std::string witness_path = Witness::GetPath("/run", b.peer.id);
+  const std::string old_witness = *disk.MapFile(witness_path, kWitnessBytes).value();
+  IsolateNode(c);
+  ASSERT_TRUE(Write("key", "new"));
+  b.machine->Crash();
+  disk.RestoreImage(old_image);
+  *disk.MapFile(witness_path, kWitnessBytes).value() = old_witness;
+  world.network().HealAllLinks();
+  IsolateNode(a);
+  StartNode(b);
+  world.RunFor(10s);
+  EXPECT_KNOWN_BUG("k7-restored-witness", Read(c, "key") != "old");
+}
 
 TEST(GroupPowerLossTest, SimultaneousPowerLossAtEveryFileOperationLosesNothing) {
   std::uint64_t checkpoint_count = 0;
