@@ -83,7 +83,11 @@ GossipValue FromWire(const wire::GossipEntry& message) {
 
 ClusterView::ClusterView(Runtime& runtime, const NodeInfo& self,
                          Callback<MembershipChange> on_change)
-    : runtime_(runtime), on_change_(std::move(on_change)), self_(nodes_[self.peer.id] = self) {
+    : runtime_(runtime),
+      on_change_(std::move(on_change)),
+      // The disk of a departed node may return at any time, with a group that no other node knows.
+      table_(GossipTable::kDefaultMaxTombstones, {ToInteger(EntryKind::kNode)}),
+      self_(nodes_[self.peer.id] = self) {
   AnnounceSelf();
 }
 
@@ -272,9 +276,6 @@ void ClusterView::ForgetNode(NodeId node) {
   if (const GossipValue* value = table_.Find(key)) {
     MergeEntry(key, {ReplaceLiveness(value->version, kForgotten), value->bytes, GetDeletionTime()});
   }
-  if (GetNodeMode(node) >= NodeMode::kDead) return;  // Its replicas may return at any time.
-  // The mode keeps its value, in case the node returns, but becomes subject to eviction.
-  MarkDeleted(MakeKey(EntryKind::kNodeMode, node));
 }
 
 int ClusterView::GetTimeoutScale() const {

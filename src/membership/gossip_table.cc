@@ -27,7 +27,9 @@ bool GossipTable::Merge(const std::string& key, const GossipValue& value, NodeId
       *shards_[GetShardIndex(key)].emplace(key, Row{value, ++last_sequence_, source}).first;
   entries_by_sequence_.emplace(last_sequence_, &entry);
   ToggleDigest(entry);
-  if (value.IsTombstone()) tombstones_.emplace(value.deletion_time_s, key);
+  if (value.IsTombstone() && permanent_kinds_.find(key[0]) == std::string::npos) {
+    tombstones_.emplace(value.deletion_time_s, key);
+  }
   if (tombstones_.size() > max_tombstones_) Erase(std::string(tombstones_.begin()->second));
   return root_digest_ != old_digest;
 }

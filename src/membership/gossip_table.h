@@ -30,6 +30,7 @@ struct GossipValue {
 class GossipTable {
  public:
   static constexpr std::size_t kShardCount = 256;
+  static constexpr std::size_t kDefaultMaxTombstones = 4096;
 
   struct Row {
     GossipValue value;
@@ -40,8 +41,11 @@ class GossipTable {
   using Entry = Shard::value_type;
 
   // Beyond `max_tombstones`, those with the lowest deletion time are dropped. That needs no clock
-  // agreement: every table keeps the same ones.
-  explicit GossipTable(std::size_t max_tombstones = 4096) : max_tombstones_(max_tombstones) {}
+  // agreement: every table keeps the same ones. A tombstone whose key starts with one of the bytes
+  // of `permanent_kinds` is neither counted nor dropped.
+  explicit GossipTable(std::size_t max_tombstones = kDefaultMaxTombstones,
+                       std::string permanent_kinds = "")
+      : max_tombstones_(max_tombstones), permanent_kinds_(std::move(permanent_kinds)) {}
 
   // Returns whether the table changed.
   bool Merge(const std::string& key, const GossipValue& value, NodeId source);
@@ -61,6 +65,7 @@ class GossipTable {
   void Erase(const std::string& key);
 
   const std::size_t max_tombstones_;
+  const std::string permanent_kinds_;
   std::array<Shard, kShardCount> shards_;
   std::array<std::uint64_t, kShardCount> shard_digests_{};
   std::uint64_t root_digest_ = 0;

@@ -228,6 +228,22 @@ TEST_F(MembershipTest, WipedSeedRejoinsAndItsOldIdIsForgotten) {
   EXPECT_TRUE(WaitUntilAll([&](const auto& node) { return node.nodes().contains(old_id); }, 1s));
 }
 
+TEST_F(MembershipTest, DepartedNodeOutlivesTheEvictionOfOtherTombstones) {
+  StartCluster(3);
+  nodes_[1]->PublishGroup({GroupId{1}, 1, {nodes_[1]->self().peer}});
+  world_.machine(0).Crash();
+  world_.machine(0).disk().Wipe();
+  StartNode(0, {1});
+  const auto has_forgotten = [](const auto& node) { return node.ListForgottenNodes().size() == 1; };
+  ASSERT_TRUE(WaitUntilAll(has_forgotten, 20s));
+  world_.RunFor(2s);
+  for (std::uint64_t group = 2; group < 2200; ++group) {
+    nodes_[1]->PublishGroupRetired(GroupId{group});
+  }
+  world_.RunFor(10s);
+  EXPECT_TRUE(WaitUntilAll(has_forgotten, 1s));
+}
+
 TEST_F(MembershipTest, EmptyNodeAtADeadAddressJoinsOnlyThroughItsOwnList) {
   StartCluster(4);
   const auto restart_empty = [this](const std::vector<std::size_t>& seeds) {
