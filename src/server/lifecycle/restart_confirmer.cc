@@ -11,7 +11,9 @@ namespace {
 constexpr Duration kRoundInterval = std::chrono::milliseconds(200);
 // Includes this host. Bounds the connections that a restart of a large cluster opens.
 constexpr std::size_t kMaxSampleSize = 15;
-constexpr std::size_t kMinConfirmingHosts = 3;
+// While a host is unreachable. Three restarted hosts may be a whole group that was declared dead,
+// so they suffice only if one of them has been confirmed.
+constexpr std::size_t kMinConfirmingHosts = 4;
 // A server that is being started together with this one has this many rounds to begin listening.
 constexpr int kStartupRounds = 10;
 constexpr int kRoundsPerWarning = 150;
@@ -37,6 +39,8 @@ RestartConfirmer::RestartConfirmer(LifecycleContext& context)
         wire::CheckRemovalReply reply;
         reply.set_caller_is_dead(context_.membership.GetNodeMode(incoming.sender) >=
                                  NodeMode::kDead);
+        reply.set_is_confirmed(!context_.groups.HasUnconfirmedReplica() &&
+                               !context_.groups.ListReplicas().empty());
         context_.transport.Reply(incoming.reply_token, reply, {});
       });
 }
@@ -93,7 +97,8 @@ std::set<std::string> RestartConfirmer::SelectHosts() const {
 
 void RestartConfirmer::PollHost(const std::string& address) {
   Poll& poll = polls_[address];
-  if (poll.answer == Answer::kNotRemoved || std::exchange(poll.call_pending, true)) return;
+  if (poll.answer == Answer::kNotRemovedAndConfirmed || std::exchange(poll.call_pending, true))
+    return;
   context_.transport.Call({NodeId{}, address}, MessageType::kCheckRemoval, wire::EmptyBody(), {},
                           LifecycleContext::kCallTimeout,
                           context_.Guard([this, &poll](const Result<Incoming>& incoming) {
@@ -112,18 +117,20 @@ RestartConfirmer::Answer RestartConfirmer::ReadAnswer(const Result<Incoming>& in
     context_.membership.PublishNodeMode(context_.GetSelfId(), NodeMode::kDead);
     return Answer::kNone;
   }
-  return known_addresses_.contains(incoming->sender) ? Answer::kNotRemoved : Answer::kUnknownNode;
+  if (!known_addresses_.contains(incoming->sender)) return Answer::kUnknownNode;
+  return reply.is_confirmed() ? Answer::kNotRemovedAndConfirmed : Answer::kNotRemoved;
 }
 
 bool RestartConfirmer::IsConfirmed(const std::set<std::string>& hosts) {
   const auto count_answers = [&](Answer answer) -> std::size_t {
     return absl::c_count_if(hosts, [&](const auto& host) { return polls_[host].answer == answer; });
   };
-  const std::size_t confirming_count = 1 + count_answers(Answer::kNotRemoved);
+  const std::size_t confirmed_count = count_answers(Answer::kNotRemovedAndConfirmed);
+  const std::size_t confirming_count = 1 + confirmed_count + count_answers(Answer::kNotRemoved);
   const std::size_t silent_count = count_answers(Answer::kNone);
   const std::size_t stopped_count = count_answers(Answer::kStopped);
   if (confirming_count <= silent_count + stopped_count) return false;
-  return confirming_count >= kMinConfirmingHosts ||
+  return confirming_count + (confirmed_count > 0 ? 1 : 0) >= kMinConfirmingHosts ||
          (silent_count == 0 && (stopped_count == 0 || round_count_ > kStartupRounds));
 }
 
