@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "simulation/permanent_group_setup.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -133,6 +134,14 @@ TEST_P(DeadNodeTest, ClientThatKnowsOfTheRecoveryRefusesTheOldGroup) {
   EXPECT_EQ(client_.Get(kKey).value_or("failed"), "failed");
   EXPECT_FALSE(client_.Put(kKey, "lost").ok());
   EXPECT_GT(world_.GetProbeCount("client.fenced_reply_refused"), 0);
+}
+
+TEST_P(DeadNodeTest, RemovedPairThatNeverStopsServesNoClient) {
+  for (const std::size_t node : pair_) {
+    world_.network().CutLink(client_.machine(), cluster_.machine(node));
+  }
+  RecoverWithoutPair();
+  EXPECT_KNOWN_BUG("k2-dead-nodes-keep-acknowledging", !stale_client_.Put(kKey, "lost").ok());
 }
 
 TEST_P(DeadNodeTest, PairResumesWithinTheDefaultTimeoutAfterAllThreeCrash) {

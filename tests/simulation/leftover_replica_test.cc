@@ -1,70 +1,11 @@
 // Forced recovery of a group whose only running replica is not one of its current voters.
-#include <absl/algorithm/container.h>
-#include <gtest/gtest.h>
-
-#include <nlohmann/json.hpp>
-
-#include "server/survey/cluster_survey.h"
-#include "simulation/permanent_group_setup.h"
+#include "simulation/survivor_fixture.h"
 
 namespace rpstore {
 namespace {
 
-using namespace std::chrono_literals;
-using nlohmann::json;
-
-constexpr const char* kKey = "key";
-
-// The parameter is the seed.
-class LeftoverReplicaTest : public testing::TestWithParam<std::uint64_t> {
+class LeftoverReplicaTest : public SurvivorFixture {
  protected:
-  void SetUp() override {
-    ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster_, client_, kKey));
-    group_ = cluster_.FindLeader(kKey)->replica().group();
-    members_ = cluster_.FindReplicaNodes(kKey);
-    for (std::size_t node = 0; node < cluster_.node_count(); ++node) {
-      if (!absl::c_linear_search(members_, node)) others_.push_back(node);
-    }
-  }
-
-  Replica* FindReplica(std::size_t node) {
-    return cluster_.node(node)->context().groups.FindReplica(group_);
-  }
-
-  void StartReplacement(std::size_t member, std::size_t successor) {
-    const Peer peer = cluster_.node(successor)->context().membership.self().peer;
-    const std::uint64_t swap_count = world_.GetProbeCount("group.swap_proposed");
-    Replica& leader = cluster_.FindLeader(kKey)->replica();
-    ASSERT_EQ(leader.ReplaceMember(cluster_.node_id(member), peer).ToString(), "ok");
-    ASSERT_TRUE(
-        world_.RunUntil([&] { return world_.GetProbeCount("group.swap_proposed") > swap_count; }));
-  }
-
-  // Leaves `successor` stopped, and a learner in its own log.
-  void ReplaceWithStoppedLearner(std::size_t member, std::size_t successor) {
-    StartReplacement(member, successor);
-    cluster_.machine(successor).Crash();
-    world_.RunFor(1s);
-  }
-
-  // Returns the id that the node had.
-  NodeId WipeNode(std::size_t node) {
-    const NodeId id = cluster_.node_id(node);
-    cluster_.machine(node).CutPower();
-    cluster_.machine(node).disk().Wipe();
-    return id;
-  }
-
-  Result<json> RemoveDead(const std::vector<std::size_t>& nodes,
-                          const std::vector<NodeId>& wiped_ids = {}) {
-    json arguments = {{"dead", true}, {"accept_data_loss", true}};
-    for (const NodeId id : wiped_ids) arguments["nodes"] += FormatHexId(id);
-    for (const std::size_t node : nodes) arguments["nodes"] += FormatHexId(cluster_.node_id(node));
-    return client_.Administer("node-remove", arguments);
-  }
-
-  json Repair() { return client_.Administer("repair", {{"accept_data_loss", true}}).value(); }
-
   // Runs step 4 of the runbook for `members_[0]` and `members_[1]`, while `current_members` run
   // with empty directories. Then restores their disks, and repeats the step.
   void RecoverAroundEmptyStart(const std::vector<std::size_t>& current_members) {
@@ -98,13 +39,6 @@ class LeftoverReplicaTest : public testing::TestWithParam<std::uint64_t> {
     ASSERT_TRUE(RemoveDead({members_[0], members_[1]}));
     world_.RunFor(60s);
   }
-
-  SimCluster cluster_{{.seed = GetParam(), .node_count = 9, .settings = {{"replace-after", "1h"}}}};
-  SimulatedWorld& world_ = cluster_.world();
-  SimClient& client_ = cluster_.AddClient({.timeout = 30s});
-  GroupId group_{};
-  std::vector<std::size_t> members_;  // The leader is first.
-  std::vector<std::size_t> others_;
 };
 
 TEST_P(LeftoverReplicaTest, FormerMemberDoesNotSupersedeAVoterWhoseDiskMayReturn) {

@@ -69,6 +69,10 @@ void GroupCall::HandleReply(const Result<Incoming>& incoming) {
   wire::HandoffReply reply;
   if (!incoming) {
     last_error_ = incoming.error();
+  } else if (host_.membership.GetNodeMode(incoming->sender) >= NodeMode::kDead) {
+    // Its group may have been recovered without it, and then lacks whatever it acknowledges.
+    last_error_ = {StatusCode::kOutcomeUnknown, "the recipient was declared dead"};
+    host_.runtime.HitProbe("handoff.dead_reply_ignored");
   } else if (incoming->ParseBody(reply)) {
     last_error_ = {static_cast<StatusCode>(reply.code()), reply.message()};
     if (!IsRetryable(last_error_.code())) return Complete(last_error_);

@@ -8,6 +8,7 @@
 #include "cli/connection_flags.h"
 #include "cli/console.h"
 #include "cli/operator/admin_client.h"
+#include "cli/operator/dead_node_probe.h"
 #include "cli/operator/report_format.h"
 
 namespace rpstore {
@@ -53,6 +54,11 @@ Status DrainNodes(Client& client, const NodeFlags& flags) {
 }
 
 Status RemoveNodes(Client& client, const NodeFlags& flags) {
+  if (flags.dead) {
+    RP_RETURN_IF_ERROR(RetryWhileUnavailable(flags.connection.timeout, kPollInterval, [&] {
+      return CheckNodesAreSilent(client, flags.nodes, flags.connection.tls_directory);
+    }));
+  }
   json result;
   RP_RETURN_IF_ERROR(WaitUntilDone(client, "node-remove", flags, result));
   fmt::print("{}: {}\n", fmt::join(flags.nodes, ", "),
@@ -68,8 +74,8 @@ Status RemoveNodes(Client& client, const NodeFlags& flags) {
     if (result.contains("recovery_waits_for")) {
       return MakeStatus(
           StatusCode::kUnavailable,
-          "the forced recovery is incomplete, because {} may hold a newer copy. Start or "
-          "remove them, then repeat this command",
+          "the forced recovery is incomplete, because {} may hold a newer copy. Start, "
+          "restore or remove them, then repeat this command",
           fmt::join(result.value("recovery_waits_for", std::vector<std::string>()), ", "));
     }
   }

@@ -26,14 +26,11 @@ bool HasGroupAtRisk(const ClusterSurvey& survey, const NodeSet& dead_nodes) {
 // copy may be the newer one.
 bool MayEndUnknownGroup(const Membership& membership, const ClusterSurvey& survey,
                         const NodeSet& dead_nodes) {
-  const auto withholds = [](const auto& entry) {
-    return !entry.second.GetBestReplica().withheld().empty();
-  };
   const auto explains_gap = [](const auto& entry) {
     return !entry.second.IsAvailable() || !entry.second.GetBestReplica().open_handoffs().empty();
   };
-  const bool is_confirmation_waiting = absl::c_any_of(survey.groups, withholds) &&
-                                       ListHostsThatMayReturn(membership, survey).size() > 1;
+  const bool is_confirmation_waiting =
+      HasWithheldRange(survey) && ListHostsThatMayReturn(membership, survey).size() > 1;
   const bool has_ownerless_keys =
       !DoBoundsDigestsCoverKeySpace(survey) && absl::c_none_of(survey.groups, explains_gap);
   return (is_confirmation_waiting || has_ownerless_keys) &&
@@ -54,6 +51,15 @@ Status MakeDataLossRefusal(const Status& completeness, const std::vector<Unavail
     message += "\n  " + ranges[index].region.ToString();
   }
   return {StatusCode::kInvalidArgument, message + PreviewDepartedNodes(departed_nodes)};
+}
+
+nlohmann::json ListAddresses(const Membership& membership, const ClusterSurvey& survey,
+                             const NodeSet& nodes) {
+  nlohmann::json entries = nlohmann::json::array();
+  for (const auto& [id, node] : ListKnownNodes(membership, survey)) {
+    if (nodes.contains(id)) entries.push_back({{"id", FormatHexId(id)}, {"address", node.address}});
+  }
+  return entries;
 }
 
 // A group whose replicas are damaged has a leader, but its ranges are listed too.
@@ -100,6 +106,9 @@ void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& 
                                        survey.nodes.at(node).peer.address));
   }
   const Membership& membership = invocation->context.membership;
+  if (invocation->arguments.contains("list_only")) {
+    return invocation->reply(FormatJson({{"nodes", ListAddresses(membership, survey, nodes)}}));
+  }
   const bool risks_data_loss =
       !completeness.ok() || HasGroupAtRisk(survey, nodes) ||
       MayEndUnknownGroup(membership, survey, nodes) ||

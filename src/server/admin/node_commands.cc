@@ -36,7 +36,20 @@ NodeSet ResolveName(const ClusterSurvey& survey, const std::string& name, bool p
   return preferred.empty() ? others : preferred;
 }
 
-// Only its id, or its host's, names a forgotten node.
+// A forced recovery may have to be repeated after gossip has forgotten some of the named nodes.
+NodeSet FindDeadNodesAt(const Membership& membership, const std::vector<NodeInfo>& forgotten,
+                        const std::string& address) {
+  NodeSet nodes;
+  for (const NodeInfo& node : forgotten) {
+    if (GetHostAddress(node.peer.address) == GetHostAddress(address) &&
+        membership.GetNodeMode(node.peer.id) >= NodeMode::kDead) {
+      nodes.insert(node.peer.id);
+    }
+  }
+  return nodes;
+}
+
+// Only its id, or its host's, names a forgotten node that is not dead.
 Result<NodeSet> ResolveNodes(const Membership& membership, const ClusterSurvey& survey,
                              const std::vector<std::string>& names, bool prefer_up) {
   const auto forgotten = prefer_up ? std::vector<NodeInfo>() : membership.ListForgottenNodes();
@@ -44,8 +57,10 @@ Result<NodeSet> ResolveNodes(const Membership& membership, const ClusterSurvey& 
   for (const std::string& name : names) {
     NodeSet nodes = ResolveName(survey, name, prefer_up);
     for (const NodeInfo& node : forgotten) {
-      if (FormatHexId(node.peer.id) == name || FormatHexId(node.host) == name) nodes.insert(node.peer.id);
+      if (FormatHexId(node.peer.id) == name || FormatHexId(node.host) == name)
+        nodes.insert(node.peer.id);
     }
+    if (nodes.empty()) nodes = FindDeadNodesAt(membership, forgotten, name);
     if (nodes.empty()) {
       return MakeError(StatusCode::kNotFound,
                        "no node has the address or id \"{}\"; `rpstore status` lists them", name);

@@ -110,6 +110,13 @@ wire::NominationRequest BuildNomination(const ClusterSurvey& survey, const Group
 
 }  // namespace
 
+std::map<NodeId, Peer> ListKnownNodes(const Membership& membership, const ClusterSurvey& survey) {
+  std::map<NodeId, Peer> nodes;
+  for (const NodeInfo& node : membership.ListForgottenNodes()) nodes[node.peer.id] = node.peer;
+  for (const auto& [id, node] : survey.nodes) nodes[id] = node.peer;
+  return nodes;
+}
+
 std::vector<const GroupSurvey*> ListGroupsToRecover(const Membership& membership,
                                                     const ClusterSurvey& survey,
                                                     const NodeSet& named) {
@@ -117,8 +124,8 @@ std::vector<const GroupSurvey*> ListGroupsToRecover(const Membership& membership
   for (const auto& [id, group] : survey.groups) {
     const auto is_lost = [&, &group = group](NodeId voter) {
       // Unless a replica remains, an earlier command has left nothing to recover.
-      return named.contains(voter) || (group.recovery_node != NodeId{} &&
-                                       membership.GetNodeMode(voter) >= NodeMode::kRemoved);
+      return named.contains(voter) ||
+             (group.recovery_node != NodeId{} && IsNodeLost(membership, survey, voter));
     };
     if (IsAtRisk(group) && (absl::c_any_of(group.possible_voters, is_lost) ||
                             !ListAbsentVoters(survey, group).empty())) {
@@ -146,14 +153,10 @@ std::vector<NodeInfo> SelectDepartedNodes(const Membership& membership, const Cl
 
 RecoveryPlan PlanRecovery(const Membership& membership, const ClusterSurvey& survey,
                           const NodeSet& named, const std::vector<NodeInfo>& departed) {
-  DeadNodes dead_nodes;
-  std::vector<NodeInfo> known_nodes = membership.ListForgottenNodes();
-  for (const auto& [id, node] : survey.nodes) known_nodes.push_back(node);
-  for (const NodeInfo& node : known_nodes) {
-    if (named.contains(node.peer.id) || membership.GetNodeMode(node.peer.id) >= NodeMode::kDead) {
-      dead_nodes[node.peer.id] = node.peer;
-    }
-  }
+  DeadNodes dead_nodes = ListKnownNodes(membership, survey);
+  std::erase_if(dead_nodes, [&](const auto& entry) {
+    return !named.contains(entry.first) && membership.GetNodeMode(entry.first) < NodeMode::kDead;
+  });
   for (const NodeInfo& node : departed) dead_nodes[node.peer.id] = node.peer;
   RecoveryPlan plan;
   for (const GroupSurvey* group : ListGroupsToRecover(membership, survey, named)) {

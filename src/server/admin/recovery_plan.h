@@ -1,6 +1,7 @@
 // The nominations of `node remove --dead --accept-data-loss`.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -21,8 +22,11 @@ struct RecoveryPlan {
   std::set<std::string> awaited_nodes;
 };
 
-// Returns the groups at risk with a voter that is one of the `named` nodes, was removed or declared
-// dead earlier, or runs without a replica.
+// Returns the nodes of `survey`, and those that gossip has forgotten.
+std::map<NodeId, Peer> ListKnownNodes(const Membership& membership, const ClusterSurvey& survey);
+
+// Returns the groups at risk with a voter that is one of the `named` nodes, is lost, or runs
+// without a replica.
 std::vector<const GroupSurvey*> ListGroupsToRecover(const Membership& membership,
                                                     const ClusterSurvey& survey,
                                                     const NodeSet& named);

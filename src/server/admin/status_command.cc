@@ -14,6 +14,7 @@
 #include "server/admin/status_problems.h"
 #include "server/admin/unavailable_ranges.h"
 #include "server/survey/busiest_keys.h"
+#include "server/survey/recovery_node.h"
 
 namespace rpstore::admin {
 namespace {
@@ -201,6 +202,8 @@ json DescribeCluster(const Membership& membership, const ClusterSurvey& survey) 
 }
 
 void ReplyWithStatus(const InvocationPointer& invocation, ClusterSurvey survey) {
+  // The confirmation of a withheld range waits for these groups too.
+  if (HasWithheldRange(survey)) AddUnlistedGroups(survey);
   auto reply = [invocation, status = DescribeCluster(invocation->context.membership, survey)](
                    const UnavailableRanges& found) mutable {
     status["unavailable_ranges"] = found.ranges;

@@ -17,17 +17,15 @@ namespace {
 // Bounds a request, and each list of a resolution.
 constexpr int kMaxRangesPerAttempt = 256;
 
-// Removes the groups that have no replica left from `survey`. Fails unless the others are all
-// available, and no further group can exist: a quorum needs two hosts, so one may be silent.
+// Leaves in `survey` the groups that have a replica, in any role or state: it may hold a newer
+// copy, or serve one later. Fails unless they are all available, and no further group can exist.
 Status SelectLiveGroups(const Membership& membership, ClusterSurvey& survey) {
-  const std::multiset<std::string> hosts = ListHostsThatMayReturn(membership, survey);
-  if (hosts.size() > 1) {
-    return MakeStatus(StatusCode::kUnavailable,
-                      "{} current or former nodes do not answer, among them {}", hosts.size(),
-                      *hosts.begin());
-  }
+  AddUnlistedGroups(survey);
+  survey.unlisted_groups.clear();  // They have never had a leader, or have no readable replica.
+  RP_RETURN_IF_ERROR(CheckEveryGroupIsListed(membership, survey));
   std::erase_if(survey.groups, [&](const auto& entry) {
-    return IsRouteOrphaned(membership, survey, entry.second);
+    return entry.second.recovery_node == NodeId{} &&
+           IsRouteOrphaned(membership, survey, entry.second);
   });
   for (const auto& [id, group] : survey.groups) {
     if (group.IsAvailable()) continue;

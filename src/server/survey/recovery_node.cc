@@ -72,4 +72,10 @@ NodeId FindBlockingDeadVoter(const Membership& membership, const GroupSurvey& gr
   return {};
 }
 
+bool HasWithheldRange(const ClusterSurvey& survey) {
+  return absl::c_any_of(survey.groups, [](const auto& entry) {
+    return !entry.second.GetBestReplica().withheld().empty();
+  });
+}
+
 }  // namespace rpstore

@@ -18,5 +18,6 @@ NodeId SelectRecoveryNode(const GroupSurvey& group);
 bool IsAtRisk(const GroupSurvey& group);
 // Returns a dead voter of `group` if it stays unavailable until a replica is nominated, or zero.
 NodeId FindBlockingDeadVoter(const Membership& membership, const GroupSurvey& group);
+bool HasWithheldRange(const ClusterSurvey& survey);
 
 }  // namespace rpstore

@@ -1,0 +1,221 @@
+// Which replica a forced recovery starts from, and for how long its nomination holds.
+#include <gmock/gmock.h>
+
+#include "protocol/frame.h"
+#include "raft/generation.h"
+#include "simulation/survivor_fixture.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+class SurvivorSelectionTest : public SurvivorFixture {
+ protected:
+  // Destroys `nodes`, starts all others, and waits until gossip knows which are down.
+  void LoseNodes(const std::vector<std::size_t>& nodes) {
+    for (const std::size_t node : nodes) cluster_.DestroyNode(node);
+    ASSERT_TRUE(cluster_.HealAll().ok());
+    world_.RunFor(10s);
+  }
+
+  void RestartAllNodes() {
+    for (std::size_t node = 0; node < cluster_.node_count(); ++node) cluster_.machine(node).Crash();
+    ASSERT_TRUE(cluster_.HealAll().ok());
+    world_.RunFor(20s);
+  }
+
+  void ExpectRecoveryInOneCommand(const std::vector<std::size_t>& lost_nodes, const char* value) {
+    EXPECT_FALSE(RemoveDead(lost_nodes).value().contains("recovery_waits_for"));
+    world_.RunFor(60s);
+    EXPECT_EQ(cluster_.AddClient().Get(kKey).value_or("failed"), value);
+  }
+
+  // Moves the group from the first two members to the first two others, while the third is down.
+  void ReplaceTwoMembersUnnoticed() {
+    world_.RunFor(1s);
+    cluster_.machine(members_[2]).Crash();
+    for (const std::size_t index : {1, 0}) {
+      ASSERT_NO_FATAL_FAILURE(StartReplacement(members_[index], others_[index]));
+      world_.RunFor(2s);
+      ASSERT_EQ(FindReplica(members_[index]), nullptr);
+    }
+  }
+
+  // Elects the third member alone, before it has recruited a second replica.
+  void ElectSoleSurvivor() {
+    world_.RunFor(1s);
+    ASSERT_NO_FATAL_FAILURE(LoseNodes({members_[0], members_[1]}));
+    ASSERT_TRUE(RemoveDead({members_[0], members_[1]}));
+    ASSERT_TRUE(world_.RunUntil([&] { return FindReplica(members_[2])->IsLeader(); }));
+  }
+
+  bool IsLeader(std::size_t node) {
+    return FindReplica(node) != nullptr && FindReplica(node)->IsLeader();
+  }
+};
+
+TEST_P(SurvivorSelectionTest, OldDiskOfTheSurvivorDoesNotRepeatTheRecovery) {
+  ASSERT_NO_FATAL_FAILURE(ElectSoleSurvivor());
+  SimulatedMachine& survivor = cluster_.machine(members_[2]);
+  const DiskImage old_disk = survivor.disk().CopyImage();
+  ASSERT_EQ(cluster_.WaitUntilFullyReplicated().ToString(), "ok");
+  ASSERT_EQ(client_.Put(kKey, "new").ToString(), "ok");
+  world_.RunFor(1s);
+  for (const std::size_t member : cluster_.FindReplicaNodes(kKey)) {
+    if (member != members_[2]) world_.network().CutLink(survivor, cluster_.machine(member));
+  }
+  survivor.CutPower();
+  survivor.disk().RestoreImage(old_disk);
+  ASSERT_TRUE(cluster_.StartNode(members_[2]).ok());
+  EXPECT_FALSE(world_.RunUntil([&] { return IsLeader(members_[2]); }, 20s));
+  world_.network().HealAllLinks();
+  EXPECT_EQ(cluster_.WaitUntilFullyReplicated().ToString(), "ok");
+  EXPECT_EQ(cluster_.AddClient().Get(kKey).value_or("failed"), "new");
+}
+
+TEST_P(SurvivorSelectionTest, StatusNamesTheCommandThatARestartedSurvivorNeeds) {
+  ASSERT_NO_FATAL_FAILURE(ElectSoleSurvivor());
+  cluster_.machine(members_[2]).Crash();
+  ASSERT_TRUE(cluster_.StartNode(members_[2]).ok());
+  world_.RunFor(20s);
+  const auto list_problems = [&] {
+    return client_.Administer("status").value()["problems"].dump();
+  };
+  EXPECT_THAT(list_problems(), HasSubstr("repeat `rpstore node remove --dead --accept-data-loss"));
+  ExpectRecoveryInOneCommand({members_[1]}, "old");
+  EXPECT_THAT(list_problems(), testing::Not(HasSubstr("recovery_pending")));
+}
+
+TEST_P(SurvivorSelectionTest, CommandIsIncompleteIfTheNomineeRestartsAfterTheSurvey) {
+  world_.RunFor(1s);
+  ASSERT_NO_FATAL_FAILURE(LoseNodes({members_[0], members_[1]}));
+  SimulatedMachine& survivor = cluster_.machine(members_[2]);
+  SimClient& operator_client =
+      cluster_.AddClient({.seeds = {cluster_.machine(others_[0]).address()}, .timeout = 30s});
+  world_.network().SetFrameFilter([&](auto& /*from*/, auto& to, const Slice& bytes) {
+    const Result<Frame> frame = DecodeFrame(bytes);
+    if (!frame || frame->header.type != MessageType::kSaveRemoval ||
+        &to != &cluster_.machine(others_[1])) {
+      return FrameFault{};
+    }
+    world_.ScheduleAction(1ms, [&] {
+      survivor.Crash();
+      EXPECT_TRUE(cluster_.StartNode(members_[2]).ok());
+    });
+    return FrameFault{.drop = true};  // The nominations wait for this call's timeout.
+  });
+  const json result =
+      operator_client.Administer("node-remove", MakeRemoval({members_[0], members_[1]})).value();
+  world_.network().SetFrameFilter(nullptr);
+  EXPECT_THAT(result.value("recovery_waits_for", json()).dump(), HasSubstr("did not accept"));
+  ExpectRecoveryInOneCommand({members_[0]}, "old");
+}
+
+TEST_P(SurvivorSelectionTest, PausedCommandDeclaresNoNodeDeadAfterItsDeadline) {
+  cluster_.machine(members_[0]).Pause();
+  SimulatedMachine& coordinator = cluster_.machine(others_[0]);
+  world_.ScheduleAction(1s, [&] { coordinator.Pause(); });  // The survey waits for the member.
+  SimClient& operator_client = cluster_.AddClient({.seeds = {coordinator.address()}});
+  ASSERT_FALSE(operator_client.Administer("node-remove", MakeRemoval({members_[0]})));
+  coordinator.Resume();
+  world_.RunFor(10s);
+  const Membership& membership = cluster_.node(others_[0])->context().membership;
+  EXPECT_EQ(membership.GetNodeMode(cluster_.node_id(members_[0])), NodeMode::kActive);
+}
+
+TEST_P(SurvivorSelectionTest, SurvivorWhoseLogNamesOnlyStoppedFormerNodesRecoversTheGroup) {
+  ASSERT_NO_FATAL_FAILURE(ReplaceTwoMembersUnnoticed());
+  const json addresses = json::array(
+      {cluster_.machine(members_[0]).address(), cluster_.machine(members_[1]).address()});
+  ASSERT_TRUE(client_.Administer("node-drain", {{"nodes", addresses}}));
+  for (const std::size_t index : {0, 1}) {
+    cluster_.node(others_[2])
+        ->context()
+        .membership.PublishNodeMode(cluster_.node_id(members_[index]), NodeMode::kRemoved);
+  }
+  world_.RunFor(20s);
+  ASSERT_NO_FATAL_FAILURE(LoseNodes({members_[0], members_[1], others_[0], others_[1]}));
+  ExpectRecoveryInOneCommand({others_[0], others_[1]}, "old");
+}
+
+TEST_P(SurvivorSelectionTest, SurvivorWhoseLogNamesNoDeadNodeRecoversTheGroup) {
+  ASSERT_NO_FATAL_FAILURE(ReplaceTwoMembersUnnoticed());
+  ASSERT_NO_FATAL_FAILURE(LoseNodes({others_[0], others_[1]}));
+  ASSERT_NO_FATAL_FAILURE(RestartAllNodes());  // No route names the lost nodes any more.
+  ExpectRecoveryInOneCommand({others_[0], others_[1]}, "old");
+}
+
+TEST_P(SurvivorSelectionTest, SecondRecoveryFromASnapshotStartsALaterGeneration) {
+  world_.RunFor(70s);                     // A checkpoint includes the record.
+  cluster_.machine(members_[2]).Crash();  // Postpones the next one.
+  ASSERT_NO_FATAL_FAILURE(ElectSoleSurvivor());
+  // The learner gets a snapshot from before the recovery, and no log.
+  std::optional<std::size_t> learner;
+  ASSERT_TRUE(world_.RunUntil([&] {
+    for (const std::size_t node : others_) {
+      if (FindReplica(node) != nullptr) learner = node;
+    }
+    return learner.has_value();
+  }));
+  cluster_.machine(*learner).Crash();
+  ASSERT_NO_FATAL_FAILURE(LoseNodes({members_[2]}));
+  ASSERT_EQ(raft::GetGeneration(FindReplica(learner.value_or(0))->GetStatus().last_entry.term), 0);
+  ExpectRecoveryInOneCommand({members_[2]}, "old");
+  EXPECT_EQ(client_.Administer("status").value()["groups_unavailable"], 0);
+  EXPECT_GE(raft::GetGeneration(FindReplica(learner.value_or(0))->GetRoute().term), 2);
+}
+
+TEST_P(SurvivorSelectionTest, LearnerWithTheNewestLogIsPreferredToAStaleVoter) {
+  cluster_.machine(members_[2]).Crash();
+  ASSERT_TRUE(client_.Put(kKey, "new").ok());
+  ReplaceWithStoppedLearner(members_[2], others_[0]);
+  ASSERT_NO_FATAL_FAILURE(LoseNodes({members_[0], members_[1]}));
+  ExpectRecoveryInOneCommand({members_[0], members_[1]}, "new");
+}
+
+TEST_P(SurvivorSelectionTest, FormerMemberWithTheNewestLogIsPreferredToAStaleVoter) {
+  cluster_.machine(members_[2]).Crash();
+  ASSERT_TRUE(client_.Put(kKey, "new").ok());
+  // The leaving member stores the final configuration, and stops before it learns of its commit.
+  cluster_.machine(others_[0]).disk().SetLatency(30ms, 30ms);
+  ASSERT_NO_FATAL_FAILURE(StartReplacement(members_[1], others_[0]));
+  ASSERT_TRUE(world_.RunUntil([&] {
+    return absl::c_none_of(FindReplica(members_[1])->GetStatus().members, [&](const auto& member) {
+      return member.peer.id == cluster_.node_id(members_[1]);
+    });
+  }));
+  world_.RunFor(10ms);
+  cluster_.machine(members_[1]).Crash();
+  ASSERT_NO_FATAL_FAILURE(LoseNodes({members_[0], others_[0]}));
+  ASSERT_NE(FindReplica(members_[1]), nullptr);
+  ExpectRecoveryInOneCommand({members_[0], others_[0]}, "new");
+}
+
+TEST_P(SurvivorSelectionTest, RecoveryWaitsForTheNewestReplicaWhileItsStateIsClosed) {
+  world_.RunFor(70s);  // A checkpoint moves the record into a segment file.
+  cluster_.machine(members_[2]).Crash();
+  ASSERT_NO_FATAL_FAILURE(StartReplacement(members_[2], others_[0]));
+  ASSERT_TRUE(client_.Put(kKey, "new").ok());
+  world_.RunFor(1s);
+  for (const std::size_t index : {0, 1}) cluster_.DestroyNode(members_[index]);
+  SimulatedMachine& newest = cluster_.machine(others_[0]);
+  newest.Crash();
+  newest.disk().InjectErrors({.path_substring = ".seg"});
+  for (const std::size_t node : {others_[0], members_[2]}) {
+    ASSERT_TRUE(cluster_.StartNode(node).ok());
+  }
+  world_.RunFor(10s);
+  const json result = RemoveDead({members_[0], members_[1]}).value();
+  EXPECT_THAT(result.value("recovery_waits_for", json()).dump(), HasSubstr(newest.address()));
+  world_.RunFor(20s);
+  newest.disk().ClearErrors();
+  world_.RunFor(5s);
+  ExpectRecoveryInOneCommand({members_[0], members_[1]}, "new");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SurvivorSelectionTest, testing::Values(1, 2, 3));
+
+}  // namespace
+}  // namespace rpstore
