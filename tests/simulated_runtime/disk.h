@@ -74,6 +74,8 @@ class SimulatedDisk {
   void SetCapacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   // While the disk is full, no space is available, whatever is removed.
   void SetFull(bool full) { full_ = full; }
+  // With `copy_on_write`, overwriting needs available space too, as on Btrfs and ZFS.
+  void SetCopyOnWrite(bool copy_on_write) { copy_on_write_ = copy_on_write; }
   // The next File::Sync fails with kIoError and discards that file's unsynced writes.
   void FailNextSync() { fail_next_sync_ = true; }
   // Replaces the previous rule.
@@ -101,11 +103,14 @@ class SimulatedDisk {
   std::uint64_t GetUsedBytes() const;
   DiskSpace GetSpace() const;
   bool IsHung() const { return hung_; }
+  bool IsCopyOnWrite() const { return copy_on_write_; }
   std::uint64_t boot_id() const { return boot_id_; }
+  std::uint64_t read_bytes() const { return read_bytes_; }
 
   // Operations of the running process. Paths have no trailing or repeated separators.
 
   Duration DrawLatency() { return events_.DrawDuration(min_latency_, max_latency_); }
+  void CountRead(std::size_t size_bytes) { read_bytes_ += size_bytes; }
   Result<std::shared_ptr<SimulatedInode>> OpenFile(const std::string& path, OpenMode mode);
   Result<std::shared_ptr<std::string>> MapFile(const std::string& path, std::size_t size_bytes);
   // Makes later stores through the existing mappings invisible.
@@ -148,6 +153,8 @@ class SimulatedDisk {
   Duration min_latency_ = kDefaultMinLatency;
   Duration max_latency_ = kDefaultMaxLatency;
   std::uint64_t capacity_bytes_ = std::uint64_t{100} << 30;
+  std::uint64_t read_bytes_ = 0;
+  bool copy_on_write_ = false;
   bool hung_ = false;
   bool full_ = false;
   bool fail_next_sync_ = false;

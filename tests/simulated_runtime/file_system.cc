@@ -46,6 +46,7 @@ class SimulatedFile final : public File {
       return MakeError(StatusCode::kCorruption, "{}: read of {} bytes at offset {} passes the end",
                        path_, length, offset);
     }
+    process_.machine().disk().CountRead(length);
     return Slice(inode_->Read(offset, length));
   }
 
@@ -59,9 +60,10 @@ class SimulatedFile final : public File {
 
   Status Write(std::uint64_t offset, std::string_view bytes) override {
     return ModifyDisk(process_, FileOperation::kWrite, path_, [&] {
+      const SimulatedDisk& disk = process_.machine().disk();
       const std::uint64_t end = offset + bytes.size();
-      if (end > inode_->size() &&
-          end - inode_->size() > process_.machine().disk().GetSpace().available_bytes) {
+      const std::uint64_t allocation_offset = disk.IsCopyOnWrite() ? offset : inode_->size();
+      if (end > allocation_offset && end - allocation_offset > disk.GetSpace().available_bytes) {
         return MakeStatus(StatusCode::kDiskFull, "{}: No space left on device", path_);
       }
       inode_->Write(offset, bytes);

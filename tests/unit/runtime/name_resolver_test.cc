@@ -2,10 +2,14 @@
 #include <gtest/gtest.h>
 #include <netdb.h>
 
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
 #include <atomic>
 #include <deque>
 
 #include "simulated_runtime/recording_endpoint.h"
+#include "support/known_bug.h"
 #include "unit/runtime/runtime_fixture.h"
 
 namespace {
@@ -15,14 +19,19 @@ std::atomic<int> slow_lookup_count = 0;
 
 }  // namespace
 
-// Replaces the C library's function in this program. No name server is asked for "*.slow.invalid".
+// Replaces the C library's function in this program. No name server is asked for the test names.
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int getaddrinfo(const char* host, const char* service, const addrinfo* hints,
                            addrinfo** result) {
-  if (host == nullptr || !std::string_view(host).ends_with(".slow.invalid")) {
-    return reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"))(host, service,
-                                                                                     hints, result);
+  const auto resolve = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
+  const std::string_view name = host == nullptr ? "" : host;
+  if (name == "two-addresses.invalid") {
+    if (const int error = resolve("127.0.0.2", service, hints, result)) return error;
+    addrinfo* last = *result;
+    while (last->ai_next != nullptr) last = last->ai_next;
+    return resolve("127.0.0.1", service, hints, &last->ai_next);
   }
+  if (!name.ends_with(".slow.invalid")) return resolve(host, service, hints, result);
   ++slow_lookup_count;
   are_slow_names_blocked.wait(true);
   return EAI_AGAIN;
@@ -56,6 +65,31 @@ TEST(NameResolverTest, SlowNamesDelayNeitherOtherNamesNorTheEndOfTheLoop) {
   }
   are_slow_names_blocked = false;
   are_slow_names_blocked.notify_all();
+}
+
+TEST(NameResolverTest, ConnectionReachesTheSecondAddressIfTheFirstIsSilent) {
+  using boost::asio::ip::tcp;
+  const std::unique_ptr<EventLoop> loop = EventLoop::Create({}).value();
+  const std::string address = PickFreeAddress();
+  const std::string port = address.substr(address.rfind(':') + 1);
+  RecordingEndpoint server;
+  server.Listen(*loop, address);
+  // A listener whose accept queue is full drops further SYN packets.
+  boost::asio::io_context context;
+  const tcp::endpoint silent_endpoint(boost::asio::ip::make_address("127.0.0.2"), std::stoi(port));
+  tcp::acceptor silent_listener(context, silent_endpoint);
+  silent_listener.listen(/*backlog=*/0);
+  tcp::socket queued_socket(context);
+  queued_socket.connect(silent_endpoint);
+
+  // Two attempts start within a client's default timeout.
+  for (int attempt = 0; attempt < 2 && server.frames.empty(); ++attempt) {
+    RecordingEndpoint client;
+    client.Connect(*loop, "two-addresses.invalid:" + port);
+    client.Send("request");
+    ASSERT_TRUE(RunLoopUntil(*loop, [&] { return client.IsClosed() || !server.frames.empty(); }));
+  }
+  EXPECT_KNOWN_BUG("seed-name-first-address", !server.frames.empty());
 }
 
 TEST(NameResolverTest, FailedLookupIsUnavailable) {

@@ -1,0 +1,12 @@
+# async-cancel-descriptors: each cancelled asyncio call keeps a file descriptor until its timeout
+
+**Found by:** an independent model-run test of the C++ and Python clients.
+
+**Symptom:** A poller that cancelled one call at a time during an outage ran out of descriptors after 1,003 calls.
+
+**Cause:** A loop without awaited calls drops its `CallQueue`, and the next call creates another eventfd. The cancelled call's callback owns
+the old queue.
+
+**Open.** Intended fix: capture the queue weakly, or close its descriptor when Python drops it.
+
+**Test:** `test_cancelled_calls_keep_no_descriptors` is the expected failure.

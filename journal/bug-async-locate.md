@@ -1,0 +1,13 @@
+# async-locate: `AsyncClient.locate` overruns its timeout, and makes `close` skip pending writes
+
+**Found by:** an independent model-run test of the C++ and Python clients.
+
+**Symptom:** 200 concurrent calls with a timeout of 1 s took up to 6.9 s. `close` returned at once while a `locate` and a `put` were
+pending.
+
+**Cause:** `locate` runs the blocking method in the default executor, so its timeout starts only when a thread is free. The bound method
+keeps the native client alive, whose destructor is what `close` waits for.
+
+**Open.** Intended fix: add `LocateAsync` to the C++ client, and call it through `CallQueue`.
+
+**Test:** `test_concurrent_locate_calls_end_within_their_timeout` is the expected failure, for the timeout.

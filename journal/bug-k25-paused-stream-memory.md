@@ -1,0 +1,11 @@
+# k25-paused-stream-memory: a paused stream of small records holds ten times its page size
+
+**Found by:** an independent model-run test of the known bugs and leads.
+
+**Symptom:** Each paused `AsyncClient.scan_stream` over records of 20 bytes held 155 MiB instead of 16.
+
+**Cause:** A page ends after 16 MiB of keys and values, but each converted record takes about 150 bytes more.
+
+**Open.** Intended fix: count a fixed cost per record, or convert a batch only when the consumer reaches it.
+
+**Test:** `test_paused_stream_of_small_records_holds_about_one_page` is the expected failure.

@@ -1,0 +1,137 @@
+"""With TLS, one node with the wrong files and the life cycle of a client process harm nobody."""
+
+import shutil
+import subprocess
+import time
+
+import pytest
+
+from harness import issue_certificates, run_rpstore, wait_until
+from known_bugs import known_bug
+from record_files import import_records, make_records
+from test_packages import run_python
+
+GLOBAL_CLIENT_SOURCE = """
+#include <rpstore/client.h>
+
+std::unique_ptr<rpstore::Client> client;
+
+int main(int, char** arguments) {
+  const auto io_thread = rpstore::IoThread::Start({.tls_directory = arguments[2]}).value();
+  client = rpstore::Client::Open({.seeds = {arguments[1]}}, io_thread).value();
+  client->InsertAsync(arguments[3], "value", [](rpstore::Status) {});
+}
+"""
+
+
+@pytest.fixture
+def certificates(tmp_path):
+    return issue_certificates(tmp_path / "own", ["node", "admin"])
+
+
+@pytest.fixture
+def cluster(start_cluster, certificates):
+    return start_cluster(init_options=["--replace-after", "1h", "--bucket-capacity", "1MiB"],
+                         server_options=["--tls-dir", certificates["node"]],
+                         client_options=["--tls-dir", certificates["admin"]])
+
+
+def restart_with_foreign_certificate(node, own_directory, foreign_root):
+    node.kill()
+    foreign_directories = issue_certificates(foreign_root, ["node"])
+    node.command[node.command.index(own_directory)] = foreign_directories["node"]
+    node.start()
+    wait_until(lambda: "certificate verify failed" in run_rpstore(
+        "get", "key", "--seeds", node.address, "--tls-dir", own_directory).stderr,
+        "the node presents the foreign certificate")
+
+
+def test_open_writer_fails_over_from_a_foreign_node_at_its_leaders_address(
+        rpstore, cluster, certificates, tmp_path):
+    with rpstore.Client(cluster.seeds, timeout=20, tls_dir=certificates["admin"]) as client:
+        client.put("key", "value")
+        restart_with_foreign_certificate(cluster.find_replicas("key")[0], certificates["node"],
+                                         tmp_path / "foreign")
+        errors = client.write([rpstore.Mutation.put("key", "value")])
+    with known_bug("tls-foreign-node-no-failover", intermittent=True):
+        assert errors == [None]
+
+
+def test_large_scans_succeed_beside_a_node_of_another_authority(cluster, certificates, tmp_path):
+    import_records(cluster, make_records("scan/", 60_000))
+    *healthy_nodes, faulty_node = cluster.find_replicas("scan/")
+    restart_with_foreign_certificate(faulty_node, certificates["node"], tmp_path / "foreign")
+    results = [cluster.run_command("scan", "--seeds", node.address, "--timeout", "30s", check=False)
+               for node in healthy_nodes * 2]
+    with known_bug("one-node-tls-fails-scans", intermittent=True):
+        assert [result.stderr for result in results if result.returncode != 0] == []
+
+
+def test_renewed_key_with_a_passphrase_does_not_stop_the_node(cluster, certificates, tmp_path):
+    node = cluster.nodes[0]
+    tls_directory = shutil.copytree(certificates["node"], tmp_path / "renewed")
+    command = [argument.replace(str(certificates["node"]), str(tls_directory))
+               for argument in node.get_process().command]
+    node.stop()
+
+    def is_node_answering():
+        return cluster.run_command("status", "--seeds", node.address, "--timeout", "10s",
+                                   check=False).returncode == 0
+
+    # As under supervisord, the node has no terminal, and its standard input is an open pipe.
+    with node.log_path.open("ab") as log, subprocess.Popen(
+            ["setpriv", "--pdeathsig", "KILL", *command], stdin=subprocess.PIPE, stdout=log,
+            stderr=log, start_new_session=True) as process:
+        try:
+            wait_until(is_node_answering, "the node has restarted")
+            subprocess.run(["openssl", "pkey", "-in", certificates["node"] / "tls.key", "-aes256",
+                            "-passout", "pass:example", "-out", tmp_path / "tls.key"], check=True)
+            (tmp_path / "tls.key").rename(tls_directory / "tls.key")
+            time.sleep(2)  # A process looks for new files at most once a second.
+            with known_bug("passphrase-key-hangs-node", intermittent=True):
+                assert is_node_answering()
+        finally:
+            process.kill()
+
+
+def test_global_client_stores_its_pending_insert_at_exit(cluster, certificates, install_root,
+                                                         tmp_path):
+    program = tmp_path / "global_client"
+    [library] = install_root.glob("usr/**/librpstore.so")
+    subprocess.run(["g++", "-std=c++20", f"-I{install_root}/usr/include", "-x", "c++", "-", "-x",
+                    "none", library, f"-Wl,-rpath,{library.parent}", "-o", program],
+                   input=GLOBAL_CLIENT_SOURCE, text=True, check=True)
+    results = [subprocess.run([program, node.address, certificates["admin"], f"key{node.index}"],
+                              capture_output=True, text=True, timeout=60)
+               for node in cluster.nodes]
+    with known_bug("tls-abort-at-exit", intermittent=True):
+        assert [result.stderr for result in results if result.returncode != 0] == []
+        for node in cluster.nodes:
+            assert cluster.run_command("get", f"key{node.index}", check=False).returncode == 0
+
+
+def test_child_that_is_forked_during_handshakes_can_open_a_client(cluster, certificates,
+                                                                  install_root):
+    result = run_python(install_root, """
+        import contextlib, os, signal, sys, threading, time, rpstore
+        def read_key():
+            with contextlib.suppress(rpstore.Error):
+                rpstore.Client(sys.argv[1], timeout=2, tls_dir=sys.argv[2]).get("key")
+        def repeat_reads():
+            while True:
+                read_key()
+        for _ in range(4):
+            threading.Thread(target=repeat_reads, daemon=True).start()
+        deadline, exit_status = time.monotonic() + 15, 0
+        while time.monotonic() < deadline and exit_status == 0:
+            if os.fork() == 0:
+                signal.alarm(15)
+                read_key()
+                os._exit(0)
+            exit_status = os.waitstatus_to_exitcode(os.wait()[1])
+        print(exit_status, flush=True)
+        os._exit(0)
+        """, cluster.seeds, certificates["admin"])
+    assert result.returncode == 0, result.stderr
+    with known_bug("tls-fork-hang", intermittent=True):
+        assert int(result.stdout) == 0

@@ -1,0 +1,183 @@
+// An open client keeps working while the nodes that it knows move, leave or are hard to reach.
+#include <gtest/gtest.h>
+
+#include "simulation/harness/route_load.h"
+#include "simulation/harness/scenario_steps.h"
+#include "support/known_bug.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Restarts both followers of a busy writer's group at new addresses, crashes the leader, and
+// returns the status of the writer's next put. Returns nullopt if the balancer moved the leadership
+// meanwhile, which sends the writer the whole route.
+std::optional<Status> PutAfterFollowersMoved(std::uint64_t seed) {
+  std::set<std::string> moved_addresses;
+  SimCluster cluster({.seed = seed, .settings = {}, .configure_node = [&](NodeOptions& options) {
+                        if (moved_addresses.contains(options.listen_address))
+                          options.listen_address.insert(0, "moved-");
+                      }});
+  EXPECT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(1min);
+  RouteLoad load(cluster, /*inserts_per_second=*/20, /*route_count=*/1);
+  cluster.world().RunFor(3s);
+  const Term term = cluster.FindLeader("R0/")->replica().GetRoute().term;
+  const std::vector<std::size_t> nodes = cluster.FindReplicaNodes("R0/");
+  for (const std::size_t follower : {nodes.at(1), nodes.at(2)}) {
+    cluster.machine(follower).Crash();
+    moved_addresses.insert(cluster.machine(follower).address());
+    EXPECT_TRUE(cluster.StartNode(follower).ok());
+    cluster.world().RunFor(10s);
+  }
+  load.Stop();
+  EXPECT_EQ(load.failed_count(), 0);
+  BucketGroup* leader = cluster.FindLeader("R0/");
+  if (leader == nullptr || leader->replica().GetRoute().term != term) return std::nullopt;
+  cluster.machine(nodes[0]).Crash();
+  return load.client().Put("R0/key", "value");
+}
+
+TEST(ClientReachabilityTest, BusyWriterLearnsTheNewAddressesOfFollowers) {
+  std::optional<Status> status;
+  for (std::uint64_t seed = 1; seed <= 100 && !status; ++seed)
+    status = PutAfterFollowersMoved(seed);
+  ASSERT_TRUE(status);
+  EXPECT_KNOWN_BUG("writer-misses-new-addresses", status->ok()) << status->ToString();
+}
+
+TEST(ClientReachabilityTest, BroadcastClientOutlivesItsSeed) {
+  SimCluster cluster({.node_count = 5, .settings = {{"addressing", "broadcast"}}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(30s);
+  SimClient& client = cluster.AddClient({.seeds = {cluster.machine(0).address()}});
+  for (int count = 0; count < 100; ++count) ASSERT_TRUE(client.Put("key", "value").ok());
+  cluster.machine(0).Crash();
+  cluster.world().RunFor(5s);
+  const Status status = client.Put("key", "value");
+  EXPECT_KNOWN_BUG("broadcast-client-keeps-only-seeds", status.ok()) << status.ToString();
+}
+
+TEST(ClientReachabilityTest, ReadsSucceedAfterAllCachedReplicasWereReplaced) {
+  SimCluster cluster({.node_count = 9, .settings = {{"replace-after", "2s"}}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(30s);
+  ASSERT_TRUE(cluster.AddClient().Put("key", "value").ok());
+  std::vector<SimClient*> clients(100);
+  for (SimClient*& client : clients) {
+    client = &cluster.AddClient();
+    ASSERT_EQ(client->Get("key"), "value");
+  }
+  // The replicas that the clients know go first, and then their first successors.
+  for (int round = 0; round < 2; ++round) {
+    for (const std::size_t index : cluster.FindReplicaNodes("key")) {
+      cluster.DestroyNode(index);
+      ASSERT_EQ(cluster.WaitUntilFullyReplicated().ToString(), "ok");
+    }
+  }
+  int pending_count = 0;
+  int failure_count = 0;
+  for (SimClient* client : clients) {
+    ++pending_count;
+    client->StartGet("key", [&](const Result<std::string>& value) {
+      --pending_count;
+      failure_count += value ? 0 : 1;
+    });
+  }
+  ASSERT_TRUE(cluster.world().RunUntil([&] { return pending_count == 0; }));
+  EXPECT_KNOWN_BUG("reads-stall-on-removed-nodes", failure_count == 0) << failure_count;
+}
+
+TEST(ClientReachabilityTest, RangeErasureThroughARelayFollowsItsBucket) {
+  SimCluster cluster({.node_count = 9, .settings = {{"placement", "scatter"}}});
+  SimulatedWorld& world = cluster.world();
+  ASSERT_TRUE(cluster.Initialize().ok());
+  world.RunFor(10s);
+  std::deque<RouteLoad> loads;
+  for (int count = 0; count < 40; ++count) {
+    loads.emplace_back(cluster, /*inserts_per_second=*/250, /*route_count=*/1);
+    world.RunFor(97us);  // Keeps the keys distinct.
+  }
+  world.RunFor(500ms);
+  ASSERT_GT(world.GetProbeCount("client.write_relayed"), 0);
+
+  // The delay lets the handoff fall between each erasure's look-up and its write.
+  world.network().SetFrameFilter([](const auto&, const auto&, const Slice& frame) {
+    const bool is_erasure = frame.view().find("R0/999") != std::string_view::npos;
+    return FrameFault{.extra_delay = is_erasure ? 200ms : 0ms};
+  });
+  std::vector<Status> statuses;
+  for (const RouteLoad& load : loads) {
+    load.client().StartEraseRange({"R0/8", "R0/999"},
+                                  [&](const Status& status) { statuses.push_back(status); });
+  }
+  world.RunFor(10ms);
+  world.network().SetFrameFilter(nullptr);
+  const GroupId source = cluster.FindLeader("R0/8")->replica().group();
+  const auto& groups = cluster.node(0)->context().membership.groups();
+  const GroupRoute target = std::ranges::find_if(groups, [&](const auto& entry) {
+                              return entry.first != source;
+                            })->second;
+  ASSERT_TRUE(cluster.MoveBucket("R0/8", target).ok());
+  world.RunFor(300ms);
+  for (RouteLoad& load : loads) load.SetSuspended(true);
+  ASSERT_TRUE(world.RunUntil([&] { return statuses.size() == loads.size(); }));
+  const Status status = FindFirstError(statuses);
+  EXPECT_KNOWN_BUG("erase-range-loops-at-relay", status.ok()) << status.ToString();
+}
+
+TEST(ClientReachabilityTest, ScansThatNeedAQuarterOfTheirTimeoutOnASlowLinkSucceed) {
+  SimCluster cluster({.settings = {}, .configure_node = UseDefaultLimits});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  SimClient& client = cluster.AddClient();
+  ASSERT_TRUE(PutRecords(client, {.record_count = 1000, .value_bytes = 300}).ok());
+  for (int count = 0; count < 10; ++count) ASSERT_TRUE(client.Scan({.limit = 10}));
+  client.machine().network_interface().SetBandwidth(/*megabits_per_second=*/2);
+  int failure_count = 0;
+  for (int count = 0; count < 8; ++count) failure_count += client.Scan() ? 0 : 1;
+  EXPECT_KNOWN_BUG("slow-link-reads-fail", failure_count == 0) << failure_count;
+}
+
+TEST(ClientReachabilityTest, FirstWriteOfAClientWithASlowClockFailsOver) {
+  SimCluster cluster({.settings = {}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  RouteLoad load(cluster, /*inserts_per_second=*/1, /*route_count=*/1);
+  cluster.world().RunFor(4min);  // The deduplication floor starts to follow the clock.
+  load.Stop();
+  // Only a client whose first attempt goes to the paused leader is affected, so several start.
+  const std::vector<std::size_t> nodes = cluster.FindReplicaNodes("key");
+  cluster.machine(nodes.at(0)).Pause();
+  std::vector<Status> statuses;
+  for (int count = 0; count < 10; ++count) {
+    SimClient& client = cluster.AddClient({.seeds = {cluster.machine(nodes.at(1)).address()}});
+    client.machine().JumpWallClock(-5min);
+    client.StartWrite({{Mutation::Kind::kPut, "key", "value"}},
+                      [&](const std::vector<Status>& result) { statuses.push_back(result.at(0)); });
+  }
+  ASSERT_TRUE(cluster.world().RunUntil([&] { return statuses.size() == 10; }));
+  const Status status = FindFirstError(statuses);
+  EXPECT_KNOWN_BUG("slow-client-clock-no-failover", status.ok()) << status.ToString();
+}
+
+TEST(ClientReachabilityTest, UnreachableLeaderDelaysOnlyTheFirstOfSparseWrites) {
+  SimCluster cluster({.settings = {{"placement", "scatter"}}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(1min);
+  SimClient& client = cluster.AddClient();
+  ASSERT_TRUE(client.Put("key", "value").ok());
+  cluster.world().network().CutLink(client.machine(),
+                                    cluster.machine(cluster.FindReplicaNodes("key").at(0)));
+  ASSERT_TRUE(client.Put("key", "value").ok());
+  Duration total_latency{};
+  for (int count = 0; count < 5; ++count) {
+    cluster.world().RunFor(5s);
+    const TimePoint start_time = cluster.world().Now();
+    ASSERT_TRUE(client.Put("key", "value").ok());
+    total_latency += cluster.world().Now() - start_time;
+  }
+  EXPECT_KNOWN_BUG("cut-leader-delays-every-write", total_latency < 500ms) << total_latency / 1ms;
+}
+
+}  // namespace
+}  // namespace rpstore

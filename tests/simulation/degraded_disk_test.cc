@@ -1,0 +1,158 @@
+// Disks that are slow, hung, failing, full or damaged, while their nodes keep running.
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "simulation/harness/route_load.h"
+#include "simulation/harness/scenario_steps.h"
+#include "support/known_bug.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(DegradedDiskTest, GroupAcceptsWritesIfItsLeaderCannotWriteSegmentFiles) {
+  SimCluster cluster({.node_count = 4, .settings = {{"replace-after", "5s"}}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(2min);  // The balancer has finished and moves no leadership.
+  SimClient& client = cluster.AddClient();
+  cluster.machine(cluster.FindReplicaNodes("key").at(0))
+      .disk()
+      .InjectErrors({".seg", FileOperation::kWrite});
+  Status status;
+  for (const TimePoint end = cluster.world().Now() + 1min; cluster.world().Now() < end;) {
+    status = PutRecords(client, {.value_bytes = 20'000});
+    cluster.world().RunFor(500ms);
+  }
+  EXPECT_KNOWN_BUG("failing-leader-blocks-group", status.ok()) << status.ToString();
+}
+
+TEST(DegradedDiskTest, WritesSucceedIfAllDisksAreEquallySlow) {
+  SimCluster cluster({.settings = {}, .configure_node = UseDefaultLimits});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(30s);
+  for (const std::size_t index : {0, 1, 2}) cluster.machine(index).disk().SetLatency(850ms, 950ms);
+  RouteLoad load(cluster, /*inserts_per_second=*/8, /*route_count=*/1);
+  cluster.world().RunFor(3min);
+  load.Stop();
+  EXPECT_KNOWN_BUG("slow-syncs-depose-leader", load.failed_count() == 0)
+      << load.failed_count() << " inserts failed: " << load.last_error().ToString();
+}
+
+// Both followers of the only bucket have hung disks, so that its group commits nothing.
+class HungFollowersTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster_.Initialize().ok());
+    cluster_.world().RunFor(30s);
+    nodes_ = cluster_.FindReplicaNodes("key");
+    for (const std::size_t position : {1, 2})
+      cluster_.machine(nodes_.at(position)).disk().SetHung(true);
+    for (int count = 0; count < 6; ++count) ASSERT_FALSE(client_.Put("key", "value").ok());
+  }
+
+  SimCluster cluster_{{.settings = {}}};
+  SimClient& client_ = cluster_.AddClient();
+  std::vector<std::size_t> nodes_;
+};
+
+TEST_F(HungFollowersTest, StatusListsAProblem) {
+  const Result<nlohmann::json> status = client_.Administer("status");
+  ASSERT_TRUE(status) << status.error().ToString();
+  EXPECT_KNOWN_BUG("hung-syncs-look-healthy", !status->at("problems").empty());
+}
+
+TEST_F(HungFollowersTest, OnlyNodeWithAWorkingDiskIsNotSafeToStop) {
+  const Result<nlohmann::json> verdict =
+      client_.Administer("node-safe-to-stop", {{"nodes", {cluster_.machine(nodes_[0]).address()}}});
+  ASSERT_TRUE(verdict) << verdict.error().ToString();
+  EXPECT_KNOWN_BUG("hung-syncs-look-healthy", verdict->at("safe") == false);
+}
+
+TEST(DegradedDiskTest, ErasingAllRecordsEndsDiskFullIfTheWalFilledTheDisk) {
+  // As with the default limits on a disk of 256 MiB, the WAL may grow to the whole capacity.
+  constexpr std::uint64_t kCapacityBytes = 8 << 20;
+  SimCluster cluster({.settings = {}, .configure_node = [](NodeOptions& options) {
+                        options.storage = {};
+                        options.group_limits.initial_wal_file_bytes = kCapacityBytes / 64;
+                        options.group_limits.max_wal_bytes = kCapacityBytes;
+                      }});
+  for (const std::size_t index : {0, 1, 2})
+    cluster.machine(index).disk().SetCapacity(kCapacityBytes);
+  ASSERT_TRUE(cluster.Initialize().ok());
+  SimClient& client = cluster.AddClient();
+  Status status;
+  for (int count = 0; count < 1000 && status.ok(); ++count) {
+    status = PutRecords(client, {.record_count = 10, .value_bytes = 5000});
+    cluster.world().RunFor(10ms);
+  }
+  ASSERT_TRUE(status.ok() || status.code() == StatusCode::kDiskFull) << status.ToString();
+  ASSERT_EQ(client.EraseRange({"key", "kez"}).ToString(), "ok");
+  cluster.world().RunFor(3min);
+  status = client.Put("key", "value");
+  EXPECT_KNOWN_BUG("wal-keeps-disk-full", status.ok()) << status.ToString();
+}
+
+TEST(DegradedDiskTest, NodeRestartsOnAFullCopyOnWriteFileSystem) {
+  SimCluster cluster({});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  ASSERT_TRUE(cluster.AddClient().Put("key", "value").ok());
+  cluster.world().RunFor(5s);
+  cluster.machine(0).Crash();
+  cluster.machine(0).disk().SetCopyOnWrite(true);
+  cluster.machine(0).disk().SetFull(true);
+  const Status status = cluster.StartNode(0);
+  EXPECT_KNOWN_BUG("full-btrfs-no-restart", status.ok()) << status.ToString();
+}
+
+// Flips a bit of the first occurrence of `value` in the files whose path contains `path_substring`.
+bool DamageValue(SimulatedDisk& disk, std::string_view path_substring, std::string_view value) {
+  for (const std::string& path : disk.ListFiles(path_substring)) {
+    const auto inode = disk.OpenFile(path, OpenMode::kReadOnly).value();
+    const std::size_t offset = inode->Read(0, inode->size()).find(value);
+    if (offset == std::string::npos) continue;
+    disk.FlipBit(path, offset);
+    return true;
+  }
+  return false;
+}
+
+TEST(DegradedDiskTest, DamagedWalRecordCountsAsACorruption) {
+  SimCluster cluster({.settings = {}, .configure_node = UseDefaultLimits});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  SimClient& client = cluster.AddClient();
+  for (const char* value : {"damaged value", "later value", "last value"}) {
+    ASSERT_TRUE(client.Put("key", value).ok());
+    cluster.world().RunFor(1s);
+  }
+  cluster.machine(0).Crash();
+  ASSERT_TRUE(DamageValue(cluster.machine(0).disk(), ".wal", "damaged value"));
+  ASSERT_TRUE(cluster.StartNode(0).ok());
+  cluster.world().RunFor(10s);
+  ASSERT_GT(cluster.world().GetProbeCount("wal.damage_detected"), 0);
+  EXPECT_KNOWN_BUG("wal-damage-no-alert",
+                   ReadCounter(*cluster.node(0), "replica_corruptions_total") > 0);
+}
+
+TEST(DegradedDiskTest, ScrubberReadsAtItsFullRateIfOneGroupHasAllRecords) {
+  constexpr std::uint64_t kBytesPerSecond = 16 << 10;
+  SimCluster cluster({.settings = {}, .configure_node = [](NodeOptions& options) {
+                        UseDefaultLimits(options);
+                        options.storage.scrub_bytes_per_second = kBytesPerSecond;
+                        options.storage.scrub_interval = 1s;
+                      }});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  ASSERT_TRUE(PutRecords(cluster.AddClient(), {.record_count = 100, .value_bytes = 2000}).ok());
+  cluster.world().RunFor(2min);  // A checkpoint moves the records into segment files.
+  const SimulatedDisk& disk = cluster.machine(0).disk();
+  const std::uint64_t earlier_bytes = disk.read_bytes();
+  cluster.world().RunFor(200s);
+  const std::uint64_t scrubbed_bytes = disk.read_bytes() - earlier_bytes;
+  ASSERT_GT(scrubbed_bytes, 0);
+  EXPECT_KNOWN_BUG("scrubber-rate-divided", scrubbed_bytes >= 120 * kBytesPerSecond)
+      << scrubbed_bytes;
+}
+
+}  // namespace
+}  // namespace rpstore

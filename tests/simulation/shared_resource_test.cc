@@ -1,0 +1,140 @@
+// One client, group or task must not use up a resource that others share with it.
+#include <gtest/gtest.h>
+
+#include "simulation/harness/scenario_steps.h"
+#include "support/known_bug.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(SharedResourceTest, FinishedBatchesOfOtherClientsBlockNoWrite) {
+  SimCluster cluster({.settings = {{"placement", "scatter"}, {"bucket-capacity", "256MiB"}},
+                      .configure_node = UseDefaultLimits});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(30s);
+  // The keys of all batches together are twice as large as a group's deduplication table.
+  Status status;
+  for (int index = 0; index < 128 && status.ok(); ++index) {
+    status = PutRecords(cluster.AddClient(), {.record_count = 256, .key_bytes = 1024});
+    cluster.world().RunFor(10ms);
+  }
+  EXPECT_KNOWN_BUG("finished-batches-block-writes", status.ok()) << status.ToString();
+}
+
+// Writes `batch` again whenever it has ended, until the world is destroyed.
+void RepeatBatch(SimClient& client, const std::vector<Mutation>& batch) {
+  client.core().Write(batch, [&](const std::vector<Status>&) { RepeatBatch(client, batch); });
+}
+
+// Returns two groups whose only common member leads both.
+std::optional<std::pair<GroupRoute, GroupRoute>> FindGroupsOfOneLeader(const Node& node) {
+  for (const auto& [first_id, first] : node.context().membership.groups()) {
+    for (const auto& [second_id, second] : node.context().membership.groups()) {
+      if (first.leader == second.leader && CountCommonMembers(first, second) == 1)
+        return std::pair(first, second);
+    }
+  }
+  return std::nullopt;
+}
+
+TEST(SharedResourceTest, BatchesForASlowGroupFailNoBatchForAnotherGroupOfItsLeader) {
+  std::vector<Mutation> slow_batch;
+  SimCluster cluster({.node_count = 12,
+                      .settings = {{"placement", "scatter"}, {"bucket-capacity", "256MiB"}},
+                      .configure_node = UseDefaultLimits});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(1min);
+  const auto groups = FindGroupsOfOneLeader(*cluster.node(0));
+  ASSERT_TRUE(groups);
+  const auto& [healthy, slow] = *groups;
+  ASSERT_TRUE(DivideKeySpace(cluster, "slow", healthy, slow).ok());
+  for (const Peer& member : slow.members) {
+    if (member.id != slow.leader) GetMemberMachine(cluster, member).disk().SetLatency(100ms, 100ms);
+  }
+  SimClient& client = cluster.AddClient();
+  const RecordShape healthy_shape{"healthy", 20'000, 0, 200};
+  ASSERT_EQ(PutRecords(client, healthy_shape).ToString(), "ok");
+
+  slow_batch = MakePuts(cluster.world(), {"slow", 20'000, 0, 200});
+  for (int count = 0; count < 4; ++count)
+    RepeatBatch(cluster.AddClient({.timeout = 30s}), slow_batch);
+  cluster.world().RunFor(2s);
+  const TimePoint start_time = cluster.world().Now();
+  const Status status = PutRecords(client, healthy_shape);
+  EXPECT_KNOWN_BUG("slow-group-takes-credits",
+                   status.ok() && cluster.world().Now() - start_time < 1s)
+      << status.ToString();
+}
+
+TEST(SharedResourceTest, WriteToALostRangeDelaysNoWriteToAHealthyOne) {
+  SimCluster cluster({.node_count = 9,
+                      .settings = {{"placement", "scatter"},
+                                   {"addressing", "image"},
+                                   {"bucket-capacity", "4KiB"},
+                                   {"replace-after", "1h"}}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(30s);
+  const GroupRoute healthy = cluster.FindLeader("R17/1")->replica().GetRoute();
+  const auto& groups = cluster.node(0)->context().membership.groups();
+  const auto other = std::ranges::find_if(
+      groups, [&](const auto& entry) { return CountCommonMembers(healthy, entry.second) == 0; });
+  ASSERT_NE(other, groups.end());
+  const GroupRoute lost = other->second;
+  ASSERT_TRUE(DivideKeySpace(cluster, "R17/5", healthy, lost).ok());
+  // Buckets of this size neither split nor merge.
+  for (const char* prefix : {"R17/1", "R17/9"})
+    ASSERT_TRUE(PutRecords(cluster.AddClient(), {.key_prefix = prefix, .value_bytes = 3000}).ok());
+  cluster.world().RunFor(70s);  // After a checkpoint, no log names the range's new owner.
+  for (const Peer& member : lost.members) cluster.DestroyNode(*cluster.FindNodeIndex(member.id));
+  for (std::size_t index = 0; index < cluster.node_count(); ++index) cluster.machine(index).Crash();
+  ASSERT_TRUE(cluster.HealAll().ok());
+  cluster.world().RunFor(20s);
+  ASSERT_EQ(cluster.AddClient().Put("R17/1", "value").ToString(), "ok");
+
+  SimClient& client = cluster.AddClient();
+  client.StartWrite({{Mutation::Kind::kPut, "R17/9", "value"}}, [](const auto&) {});
+  cluster.world().RunFor(1s);
+  const TimePoint start_time = cluster.world().Now();
+  const Status status = client.Put("R17/1", "value");
+  EXPECT_KNOWN_BUG("lost-range-blocks-healthy-writes",
+                   status.ok() && cluster.world().Now() - start_time < 1s)
+      << status.ToString();
+}
+
+// Decoding takes no simulated time, so the bytes that one event reads stand for the stall.
+TEST(SharedResourceTest, NewLeaderChecksUnsplittableBucketsOverSeveralLoopIterations) {
+  constexpr std::size_t kRecordCount = 200;
+  constexpr std::size_t kValueBytes = 50'000;
+  SimCluster cluster({.configure_node = [](NodeOptions& options) {
+    UseDefaultLimits(options);
+    options.storage.cache_bytes = 256 << 10;
+    options.storage.scrub_interval = 1h;
+  }});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  SimClient& client = cluster.AddClient();
+  ASSERT_TRUE(PutRecords(client, {.record_count = kRecordCount, .value_bytes = kValueBytes}).ok());
+  cluster.world().RunFor(70s);  // A checkpoint moves the records into segment files.
+  ASSERT_EQ(cluster.FindLeader("key")->GetBucketCount(), kRecordCount);
+
+  const std::size_t successor = cluster.FindReplicaNodes("key").at(1);
+  const SimulatedDisk& disk = cluster.machine(successor).disk();
+  cluster.FindLeader("key")->replica().TransferLeadership(cluster.node_id(successor));
+  const std::uint64_t election_count = cluster.world().GetProbeCount("group.leader_elected");
+  std::uint64_t read_bytes = disk.read_bytes();
+  std::uint64_t max_event_bytes = 0;
+  const auto record_event = [&] {
+    max_event_bytes = std::max(max_event_bytes, disk.read_bytes() - read_bytes);
+    read_bytes = disk.read_bytes();
+    return false;
+  };
+  std::ignore = cluster.world().RunUntil(record_event, 5s);
+  ASSERT_GT(cluster.world().GetProbeCount("group.leader_elected"), election_count);
+  EXPECT_KNOWN_BUG("election-loop-unsplittable-buckets",
+                   max_event_bytes < kRecordCount * kValueBytes / 2)
+      << max_event_bytes;
+}
+
+}  // namespace
+}  // namespace rpstore
