@@ -25,9 +25,10 @@ bool IsLearnerOfWithdrawnGroup(const Membership& membership, const Replica& repl
 NodeMonitor::Sampler::Sampler(const NodeContext& node)
     : context(node),
       nodes_down(node.metrics.GetGauge("nodes_down", "Active nodes that gossip reports as down.")),
-      groups_without_quorum(node.metrics.GetGauge(
-          "groups_without_quorum",
-          "Groups of the cluster of which gossip reports most voters as down.")),
+      groups_without_quorum(
+          node.metrics.GetGauge("groups_without_quorum",
+                                "Groups of the cluster of which gossip reports most voters as "
+                                "down. At least 1 on one node if keys have no known group.")),
       replicas(node.metrics.GetGauge("replicas", "Groups of which this node is a member.")),
       replicas_unverified(node.metrics.GetGauge("replicas_unverified",
                                                 "Local replicas that have not yet caught up.")),
@@ -59,9 +60,13 @@ void NodeMonitor::Sampler::TakeSample() {
     const auto node = nodes.find(member.id);
     return node != nodes.end() && node->second.up;
   };
-  groups_without_quorum.Set(absl::c_count_if(context.membership.groups(), [&](const auto& entry) {
-    return 2 * absl::c_count_if(entry.second.members, is_up) <= std::ssize(entry.second.members);
-  }));
+  const std::ptrdiff_t down_group_count =
+      absl::c_count_if(context.membership.groups(), [&](const auto& entry) {
+        return 2 * absl::c_count_if(entry.second.members, is_up) <=
+               std::ssize(entry.second.members);
+      });
+  groups_without_quorum.Set(
+      std::max<std::ptrdiff_t>(down_group_count, ownership.has_ownerless_keys() ? 1 : 0));
   std::vector<ReplicaStatus> statuses;
   for (const Replica* replica : context.groups.ListReplicas()) {
     if (IsLearnerOfWithdrawnGroup(context.membership, *replica)) continue;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "http/http_message.h"
+#include "http/ownership_monitor.h"
 #include "server/node_context.h"
 
 namespace rpstore {
@@ -39,6 +40,7 @@ class NodeMonitor {
     prometheus::Gauge& certificate_expiry;
     prometheus::Gauge& queue_delay;
     prometheus::Gauge& busy_fraction;
+    OwnershipMonitor ownership{context};
     std::atomic<TimePoint> sample_time;
     std::atomic<bool> initialized = false;
     std::unique_ptr<Timer> timer;

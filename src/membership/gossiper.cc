@@ -38,6 +38,7 @@ constexpr std::size_t kLoadSamplesPerMessage = 32;
 constexpr std::size_t kIdleLoadSamplesPerMessage = 8;
 constexpr std::size_t kMaxEntryBytesPerMessage = std::size_t{1} << 20;
 constexpr Duration kWarningInterval = 30s;
+constexpr Duration kForeignReplyRetention = 10s;
 
 // Returns the approximate encoded size of `entry`.
 std::size_t AddEntry(const GossipTable::Entry& entry, wire::GossipMessage& message) {
@@ -142,7 +143,8 @@ Status Gossiper::MergeMessage(const wire::GossipMessage& message, NodeId sender,
                               const std::string& called_address) {
   const Peer& self = view_.self().peer;
   if (sender == self.id) view_.duplicates().ConfirmDuplicate(message.address());
-  if (view_.cluster_id() != ClusterId{} || join_policy_.AllowsMessage(message, called_address)) {
+  if (view_.cluster_id() != ClusterId{} ||
+      join_policy_.AllowsMessage(message, sender, called_address)) {
     view_.MergeMessage(message, sender);
     return Status::Ok();
   }
@@ -165,6 +167,9 @@ void Gossiper::RunRound() {
   const auto has_expired = [cutoff](const auto& entry) { return entry.second < cutoff; };
   std::erase_if(suspicion_times_, has_expired);
   std::erase_if(silence_report_times_, has_expired);
+  std::erase_if(foreign_reply_times_, [this](const auto& entry) {
+    return runtime_.Now() - entry.second > kForeignReplyRetention;
+  });
   RotateNeighbors();
   std::uint64_t turn = round_count_;
   for (auto& [node, neighbor] : neighbors_) {
@@ -311,6 +316,13 @@ void Gossiper::ReportSilence(NodeId node, Duration silence) {
   SchedulePush();
 }
 
+std::vector<std::string> Gossiper::ListForeignAddresses() const {
+  std::vector<std::string> addresses;
+  addresses.reserve(foreign_reply_times_.size());
+  for (const auto& [address, time] : foreign_reply_times_) addresses.push_back(address);
+  return addresses;
+}
+
 void Gossiper::SuspectNode(NodeId node) {
   if (!suspicion_times_.try_emplace(node, runtime_.Now()).second) return;
   runtime_.HitProbe("membership.suspected");
@@ -328,6 +340,11 @@ void Gossiper::ProbeUnreachableAddresses() {
   for (const auto& [node, suspicion_time] : view_.suspects()) {
     const NodeInfo& info = view_.nodes().at(node);
     if (info.mode < NodeMode::kRemoved) addresses.push_back(info.peer.address);
+  }
+  if (view_.cluster_id() == ClusterId{}) {
+    for (const auto& [node, address] : join_policy_.replica_peers()) {
+      if (!view_.nodes().contains(node)) addresses.push_back(address);
+    }
   }
   const bool is_isolated =
       std::none_of(neighbors_.begin(), neighbors_.end(), [](const auto& entry) {
@@ -386,6 +403,9 @@ void Gossiper::Exchange(const Peer& peer, wire::GossipMessage& request, Duration
       SendMissingEntries(peer, reply);
       done(incoming->sender, reply.root_digest());
     } else {
+      if (!incoming && incoming.error().cause() == kForeignClusterCause) {
+        foreign_reply_times_[peer.address] = runtime_.Now();
+      }
       if (!incoming && seeds_.contains(peer.address) && runtime_.Now() >= next_warning_time_) {
         next_warning_time_ = runtime_.Now() + kWarningInterval;
         spdlog::warn("cannot reach seed {}: {}", peer.address, incoming.error().message());

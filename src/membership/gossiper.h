@@ -28,6 +28,7 @@ class Gossiper {
   void SchedulePush();
   // See Membership::ReportSilence.
   void ReportSilence(NodeId node, Duration silence);
+  std::vector<std::string> ListForeignAddresses() const;
 
  private:
   struct Neighbor {
@@ -82,6 +83,8 @@ class Gossiper {
   // The nodes that this one has suspected recently and has not reached since.
   std::map<NodeId, TimePoint> suspicion_times_;
   std::map<NodeId, TimePoint> silence_report_times_;  // The latest report of a long silence.
+  // By address: when a node of another cluster last answered there.
+  std::map<std::string, TimePoint> foreign_reply_times_;
   std::uint64_t round_count_ = 0;
   TimePoint last_push_time_;
   TimePoint next_warning_time_;

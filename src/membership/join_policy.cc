@@ -25,10 +25,10 @@ bool JoinPolicy::IsProposed(ClusterId cluster_id) const {
   return absl::c_linear_search(proposed_ids_, cluster_id);
 }
 
-bool JoinPolicy::AllowsMessage(const wire::GossipMessage& message,
+bool JoinPolicy::AllowsMessage(const wire::GossipMessage& message, NodeId sender,
                                const std::string& called_address) const {
   return message.cluster_id() == 0 || IsProposed(ClusterId{message.cluster_id()}) ||
-         absl::c_linear_search(addresses_, called_address) ||
+         replica_peers_.contains(sender) || absl::c_linear_search(addresses_, called_address) ||
          absl::c_linear_search(addresses_, message.address()) ||
          (digest_ != 0 && message.join_digest() == digest_);
 }

@@ -2,11 +2,13 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <string>
 #include <vector>
 
 #include "base/ids.h"
 #include "membership/gossip.pb.h"
+#include "routing/descriptor.h"
 
 namespace rpstore {
 
@@ -22,15 +24,21 @@ class JoinPolicy {
 
   void AddProposedClusterId(ClusterId cluster_id);
   bool IsProposed(ClusterId cluster_id) const;
+  // See Membership::AddReplicaPeer.
+  void AddReplicaPeer(const Peer& peer) { replica_peers_[peer.id] = peer.address; }
+  const std::map<NodeId, std::string>& replica_peers() const { return replica_peers_; }
   // Returns whether the node may merge `message`: if its sender has no cluster id, is at a join
-  // address or has the same join addresses, or if the node took part in the init of that cluster.
+  // address, has the same join addresses or is a replica peer, or if the node took part in the init
+  // of that cluster.
   // `called_address` is where a reply came from, and empty for a request.
-  bool AllowsMessage(const wire::GossipMessage& message, const std::string& called_address) const;
+  bool AllowsMessage(const wire::GossipMessage& message, NodeId sender,
+                     const std::string& called_address) const;
 
  private:
   const std::vector<std::string> addresses_;
   std::uint64_t digest_ = 0;
-  std::deque<ClusterId> proposed_ids_;  // The most recent ones.
+  std::deque<ClusterId> proposed_ids_;           // The most recent ones.
+  std::map<NodeId, std::string> replica_peers_;  // With their last known addresses.
 };
 
 }  // namespace rpstore

@@ -66,6 +66,10 @@ class GossipMembership final : public Membership {
   std::vector<std::string> ListDuplicateAddresses() const override {
     return view_.duplicates().ListConfirmedAddresses();
   }
+  std::vector<std::string> ListForeignAddresses() const override {
+    return gossiper_.ListForeignAddresses();
+  }
+  void AddReplicaPeer(const Peer& peer) override { join_policy_.AddReplicaPeer(peer); }
   void AddProposedClusterId(ClusterId id) override { join_policy_.AddProposedClusterId(id); }
 
   void AddListener(Callback<MembershipChange> listener) override {

@@ -105,6 +105,8 @@ class Membership {
   virtual bool BelongsToCluster(ClusterId cluster_id) const = 0;
   // Returns the addresses at which another running node has this node's id.
   virtual std::vector<std::string> ListDuplicateAddresses() const = 0;
+  // Returns the addresses of seeds and members at which another cluster has answered recently.
+  virtual std::vector<std::string> ListForeignAddresses() const = 0;
 
   // `listener` is posted, once for any number of changes of one kind.
   virtual void AddListener(Callback<MembershipChange> listener) = 0;
@@ -112,6 +114,9 @@ class Membership {
   // Records that this node was asked to accept `cluster_id` in an init. It may then learn that id
   // from any node, and not only from those at its join addresses.
   virtual void AddProposedClusterId(ClusterId cluster_id) = 0;
+  // Records a member of a group of which this node has a replica. If the saved view was damaged,
+  // the node may learn its cluster id from that member.
+  virtual void AddReplicaPeer(const Peer& peer) = 0;
   // Sets the cluster id, which init has decided, unless one is known. `done` runs once the view is
   // saved.
   virtual void PublishClusterId(ClusterId cluster_id, Callback<Status> done) = 0;

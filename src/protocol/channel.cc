@@ -54,8 +54,7 @@ Status Channel::AcceptHeader(const TransportIdentity& self, const FrameHeader& h
                       "clients must be upgraded together",
                       kWireVersion, header.hello ? header.hello->sender_version : header.version);
   }
-  if (header.cluster_id != self.cluster && header.cluster_id != ClusterId{} &&
-      self.cluster != ClusterId{}) {
+  if (AreDifferentClusters(self.cluster, header.cluster_id)) {
     return MakeStatus(StatusCode::kUnavailable,
                       "the two sides belong to different clusters, {:016x} and {:016x}",
                       ToInteger(self.cluster), ToInteger(header.cluster_id));

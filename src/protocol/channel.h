@@ -17,6 +17,10 @@ struct TransportIdentity {
   ClusterId cluster{};  // Zero while unknown.
 };
 
+inline bool AreDifferentClusters(ClusterId left, ClusterId right) {
+  return left != right && left != ClusterId{} && right != ClusterId{};
+}
+
 // A body to encode: a message, or else raw bytes.
 struct OutgoingBody {
   const MessageBody* message = nullptr;

@@ -317,8 +317,11 @@ class PooledTransport final : public Transport {
   void ReceiveGoodbye(Channel& channel, const Frame& frame) {
     const Status reason = DecodeStatus(frame.body.view()).AddContext(channel.destination.address);
     FailCalls(channel, frame.header.call_id, {StatusCode::kOutcomeUnknown, reason.message()});
+    const bool is_foreign = AreDifferentClusters(self_.cluster, frame.header.cluster_id);
     FailChannel(
-        channel, {StatusCode::kUnavailable, reason.message()},
+        channel,
+        {StatusCode::kUnavailable, reason.message(),
+         is_foreign ? kForeignClusterCause : std::errc{}},
         reason.code() == StatusCode::kOverloaded ? CloseCause::kIdle : CloseCause::kFailure);
   }
 

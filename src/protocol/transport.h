@@ -25,6 +25,9 @@ struct ReplyToken {
   MessageType type{};
 };
 
+// The cause of a call's error if the node at its address belongs to another cluster.
+inline constexpr std::errc kForeignClusterCause = std::errc::cross_device_link;
+
 // A received request, one-way message or reply.
 struct Incoming {
   NodeId sender{};  // Zero for a client.

@@ -65,6 +65,19 @@ def test_node_without_a_join_list_takes_part_in_an_init_on_another_node(start_cl
                         "--cluster-id", cluster.get_status()["cluster_id"])
 
 
+def test_new_event_loops_join_the_cluster_of_their_process(start_cluster):
+    cluster, other = start_cluster(), start_cluster()
+    node = cluster.nodes[2]
+    node.stop()
+    remove_join_option(node)
+    node.command += ["--join", ",".join(seed.address for seed in other.nodes), "--threads", 8]
+    node.start()
+    wait_until(lambda: len(other.get_status()["nodes"]) > 3
+               or sum(entry["threads"] for entry in cluster.get_status()["nodes"]) == 10,
+               "the new event loops have joined a cluster")
+    assert len(other.get_status()["nodes"]) == 3
+
+
 def test_copied_data_directory_is_named_in_the_log_and_in_status(cluster):
     original, copy = cluster.nodes[2], cluster.add_node()
     copy.kill()

@@ -149,7 +149,11 @@ class ForcedRecoveryTest : public testing::Test {
     return owners.size();
   }
 
-  SimCluster cluster_{{.node_count = 18, .settings = {}}};
+  std::string http_address_;  // That each node advertises from its next start on.
+  SimCluster cluster_{
+      {.node_count = 18, .settings = {}, .configure_node = [this](NodeOptions& options) {
+         options.http_address = http_address_;
+       }}};
   SimulatedWorld& world_ = cluster_.world();
   SimClient& client_ = cluster_.AddClient({.timeout = 120s});
   SimClient& stale_client_ = cluster_.AddClient({.timeout = 200ms});

@@ -1,7 +1,9 @@
 // `rpstore init` creates exactly one first bucket, however it is repeated or interrupted.
 #include <gmock/gmock.h>
+#include <nlohmann/json.hpp>
 
 #include "simulation/harness/sim_cluster.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -123,6 +125,79 @@ TEST(InitTest, WipedSeedNodesRejoinTheLiveCluster) {
   EXPECT_NE(RunInit(cluster, 0), true);
   EXPECT_EQ(cluster.node(0)->context().membership.cluster_id(), cluster_id);
   EXPECT_EQ(cluster.world().GetProbeCount("init.decided"), 1);
+}
+
+TEST(InitTest, NodeThatIsPausedPastTheDeadlineCreatesNoCluster) {
+  for (const std::string_view step : {"init.group_founded", "init.promised"}) {
+    SCOPED_TRACE(step);
+    SimCluster cluster({.node_count = 3});
+    cluster.world().SetProbeHook([&](SimulatedMachine& machine, std::string_view probe) {
+      if (probe == step && machine.index() == 0) machine.Pause();
+    });
+    cluster.world().ScheduleAction(40s, [&] {
+      cluster.world().SetProbeHook(nullptr);
+      cluster.machine(0).Resume();
+    });
+    EXPECT_FALSE(RunInit(cluster, 0).has_value());
+    cluster.world().RunFor(10s);
+    EXPECT_EQ(cluster.world().GetProbeCount("init.published"), 0);
+    EXPECT_TRUE(RunInit(cluster, 1).has_value());
+    ExpectOneClusterWithOneBucket(cluster);
+  }
+}
+
+// Three seeds that were removed and wiped restart while the rest of their cluster cannot reach
+// them.
+class IsolatedEmptySeedsTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(RunInit(cluster_, 0), true);
+    cluster_id_ = cluster_.node(0)->context().membership.cluster_id();
+    cluster_.world().RunFor(20s);
+    const nlohmann::json removal = {{"nodes", seeds_}};
+    SimClient& client = cluster_.AddClient();
+    for (int call = 0; client.Administer("node-remove", removal).value()["done"] != true; ++call) {
+      ASSERT_LT(call, 300);
+      cluster_.world().RunFor(1s);
+    }
+    for (std::size_t seed = 0; seed < 3; ++seed) {
+      cluster_.machine(seed).CutPower();
+      cluster_.machine(seed).disk().Wipe();
+      for (std::size_t other = 3; other < 6; ++other) {
+        cluster_.world().network().CutLink(cluster_.machine(seed), cluster_.machine(other));
+      }
+      ASSERT_TRUE(cluster_.StartNode(seed).ok());
+    }
+  }
+
+  SimCluster cluster_{{.node_count = 6}};
+  const std::vector<std::string> seeds_ = {"node0:7000", "node1:7000", "node2:7000"};
+  ClusterId cluster_id_{};
+};
+
+TEST_F(IsolatedEmptySeedsTest, InitCreatesNoSecondCluster) {
+  EXPECT_KNOWN_BUG("k9-second-init-on-wiped-seeds", !RunInit(cluster_, 0).value_or(false));
+}
+
+TEST_F(IsolatedEmptySeedsTest, InitWithAPinnedClusterIdCreatesNoSecondCluster) {
+  SimClient& client = cluster_.AddClient(
+      {.seeds = seeds_, .cluster_id = fmt::format("{:016x}", ToInteger(cluster_id_))});
+  EXPECT_FALSE(client.Administer("init"));
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  ExpectOneClusterWithOneBucket(cluster_);
+}
+
+TEST(InitTest, NodeWithoutSeedsRecoversADamagedViewFromItsReplicaPeers) {
+  const auto remove_first_node_seeds = [](NodeOptions& options) {
+    if (options.listen_address == "node0:7000") options.join_addresses.clear();
+  };
+  SimCluster cluster({.node_count = 3, .configure_node = remove_first_node_seeds});
+  ASSERT_EQ(RunInit(cluster, 0), true);
+  cluster.world().RunFor(10s);
+  cluster.machine(0).Crash();
+  cluster.machine(0).disk().FlipBit("/data/membership", 20);
+  ASSERT_TRUE(cluster.StartNode(0).ok());
+  ExpectOneClusterWithOneBucket(cluster);
 }
 
 }  // namespace

@@ -106,7 +106,7 @@ class LostGroupTest : public ForcedRecoveryTest {
     ASSERT_TRUE(world_.RunUntil([&] {
       const Replica* replica = FindSourceReplica(learner);
       return replica != nullptr && !replica->GetRoute().members.empty() &&
- replica->GetAppliedIndex() >= min_applied_index;
+             replica->GetAppliedIndex() >= min_applied_index;
     }));
     DetachDisks(source_);
     lost_nodes_ = source_.members;
@@ -191,6 +191,42 @@ TEST_F(LostGroupTest, StatusNamesTheRangeOfAForgottenGroupUntilRepair) {
   const std::uint64_t search_count = world_.GetProbeCount("admin.gap_search_started");
   EXPECT_EQ(client_.Administer("status").value()["unavailable_ranges"], json::array());
   EXPECT_EQ(world_.GetProbeCount("admin.gap_search_started"), search_count);
+}
+
+TEST_F(LostGroupTest, MetricsCountAForgottenGroupUntilRepair) {
+  http_address_ = "localhost:8400";
+  CrashAllNodes();
+  DetachDisks(source_);
+  ASSERT_FALSE(IsRouteKnown(source_));
+  std::vector<const NodeMonitor*> monitors;
+  for (const Node* node : cluster_.ListRunningNodes()) {
+    monitors.push_back(&GetMachine(node->context().membership.self().peer)
+                            .Own(std::make_unique<NodeMonitor>(std::vector{&node->context()})));
+  }
+  const auto count_alerting_nodes = [&] {
+    world_.RunFor(15s);
+    return absl::c_count_if(monitors, [](const NodeMonitor* monitor) {
+      return monitor->RenderMetrics().body.find("groups_without_quorum{thread=\"0\"} 1") !=
+             std::string::npos;
+    });
+  };
+  EXPECT_EQ(count_alerting_nodes(), 1);
+  Repair();
+  EXPECT_EQ(count_alerting_nodes(), 0);
+}
+
+TEST_F(LostGroupTest, StatusReportsARangeThatARecoveredTargetHasLost) {
+  world_.network().IsolateMachine(GetMachine(SelectSurvivor(target_)));
+  StartHandoff(target_);
+  WaitForProbe("handoff.finish_applied");
+  DestroyLostNodes();
+  RemoveLostNodes();
+  world_.RunFor(60s);
+  ASSERT_EQ(CountOwners(), 0);
+  const json status = client_.Administer("status").value();
+  ASSERT_EQ(status["groups_unavailable"], 0);
+  ASSERT_EQ(status["unavailable_ranges"].size(), 1);
+  EXPECT_EQ(status["unavailable_ranges"][0]["waiting_for"], "`rpstore repair`");
 }
 
 TEST_F(LostGroupTest, RepairWaitsForOneSilentNodeWithTheOnlyCopy) {
@@ -284,12 +320,14 @@ TEST_F(LostGroupTest, StatusDoesNotBlameStoppedFormerNodesForAMovingRange) {
 }
 
 TEST_F(LostGroupTest, RepairDoesNotRecreateARangeThatALearnerStores) {
-  ASSERT_NO_FATAL_FAILURE(RemoveVotersWhileLearnerIsSilent(target_.members[0], cluster_.FindLeader("key")->replica().GetAppliedIndex()));
+  ASSERT_NO_FATAL_FAILURE(RemoveVotersWhileLearnerIsSilent(
+      target_.members[0], cluster_.FindLeader("key")->replica().GetAppliedIndex()));
   ExpectRepairToWaitForRecovery(target_.members[0]);
 }
 
 TEST_F(LostGroupTest, RestartOfAllNodesDoesNotHideTheCopyOfALearner) {
-  ASSERT_NO_FATAL_FAILURE(RemoveVotersWhileLearnerIsSilent(target_.members[0], cluster_.FindLeader("key")->replica().GetAppliedIndex()));
+  ASSERT_NO_FATAL_FAILURE(RemoveVotersWhileLearnerIsSilent(
+      target_.members[0], cluster_.FindLeader("key")->replica().GetAppliedIndex()));
   CrashAllNodes();
   ASSERT_TRUE(cluster_.HealAll().ok());
   world_.RunFor(30s);

@@ -29,6 +29,24 @@ std::string GetLoopDirectory(const ServerFlags& flags, std::size_t index) {
                     : fmt::format("{}/thread-{}", flags.data_directory, index);
 }
 
+// A new event loop has an empty directory, and the --join addresses may by now belong to another
+// cluster.
+Status JoinClusterOfFirstLoop(const NodeContext& first, const NodeContext& loop) {
+  const ClusterId expected = first.membership.cluster_id();
+  const ClusterId saved = loop.membership.cluster_id();
+  if (expected == ClusterId{} || saved == expected) return Status::Ok();
+  if (saved != ClusterId{}) {
+    return MakeStatus(StatusCode::kInvalidArgument,
+                      "{} belongs to cluster {:016x}, but {} to cluster {:016x}: remove the node "
+                      "from both with --dead, then start it with an empty directory",
+                      loop.data_directory, ToInteger(saved), first.data_directory,
+                      ToInteger(expected));
+  }
+  // Every start repeats this until the view is saved.
+  loop.membership.PublishClusterId(expected, [](const Status& /*status*/) {});
+  return Status::Ok();
+}
+
 NodeOptions MakeNodeOptions(const ServerFlags& flags, std::size_t index, HostId host) {
   const std::string suffix = index == 0 ? "" : fmt::format("/{}", index);
   NodeOptions options{.data_directory = GetLoopDirectory(flags, index),
@@ -117,6 +135,7 @@ class ServerProcess {
       const NodeContext& context = nodes_.emplace_back(std::move(*node))->context();
       host = context.membership.self().host;
       if (index > 0) RP_RETURN_IF_ERROR(nodes_.front()->AddLoopDirectory(context.data_directory));
+      RP_RETURN_IF_ERROR(JoinClusterOfFirstLoop(nodes_.front()->context(), context));
       StartActivityReports(context);
       ExitIfRemovedAsDead(context);
       context.membership.AddListener(

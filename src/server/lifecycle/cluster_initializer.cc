@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 constexpr Duration kRejoinGracePeriod = 2s;
 constexpr Duration kMinRetryDelay = 50ms;
 constexpr std::size_t kMaxRequests = 64;
+constexpr char kSlowNodeCause[] = "the node was paused or slow; repeat the command to finish it";
 
 }  // namespace
 
@@ -88,7 +89,16 @@ void ClusterInitializer::SaveClusterIdOnTwoMembers(std::vector<Peer> members,
   }));
 }
 
+void ClusterInitializer::ExpireRequests(TimePoint time, const std::string& cause) {
+  std::erase_if(requests_, [&](Request& request) {
+    if (time < request.deadline) return false;
+    request.done(MakeError(StatusCode::kUnavailable, "init timed out: {}", cause));
+    return true;
+  });
+}
+
 void ClusterInitializer::Advance() {
+  ExpireRequests(context_.runtime.Now(), kSlowNodeCause);
   step_running_ = !requests_.empty();
   if (!step_running_) return;
   if (context_.membership.cluster_id() != ClusterId{}) return AwaitFirstBucket();
@@ -122,6 +132,9 @@ void ClusterInitializer::ProposeCluster() {
 
 void ClusterInitializer::PublishDecision(const wire::ClusterProposal& decided) {
   if (context_.membership.cluster_id() != ClusterId{}) return FinishStep(Status::Ok());
+  // The caller may have given up during a pause. The next init finds the decision and finishes it.
+  ExpireRequests(context_.runtime.Now(), kSlowNodeCause);
+  if (requests_.empty()) return FinishStep(Status::Ok());
   for (const wire::ClusterProposal::Setting& setting : decided.settings()) {
     const Status status = context_.membership.PublishSetting(setting.name(), setting.value());
     if (!status.ok()) return FinishStep(status);
@@ -161,11 +174,7 @@ void ClusterInitializer::FinishStep(const Status& status) {
   // The random delay separates competing proposers.
   const Duration delay =
       status.ok() ? 0s : kMinRetryDelay * static_cast<int>(1 + context_.runtime.random()() % 4);
-  std::erase_if(requests_, [&](Request& request) {
-    if (status.ok() || context_.runtime.Now() + delay < request.deadline) return false;
-    request.done(MakeError(StatusCode::kUnavailable, "init timed out: {}", status.message()));
-    return true;
-  });
+  if (!status.ok()) ExpireRequests(context_.runtime.Now() + delay, status.message());
   retry_timer_ = context_.runtime.Schedule(delay, [this] { Advance(); });
 }
 

@@ -31,6 +31,8 @@ class ClusterInitializer {
     Callback<Result<bool>> done;
   };
 
+  // Fails the requests whose deadline is not after `time`.
+  void ExpireRequests(TimePoint time, const std::string& cause);
   void Advance();
   void FoundCandidateGroup();
   void ProposeCluster();

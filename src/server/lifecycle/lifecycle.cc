@@ -34,6 +34,11 @@ class NodeLifecycle final : public Lifecycle {
     for (const GroupId group : context_.groups.ListRetiredGroups()) {
       context_.membership.PublishGroupRetired(group);
     }
+    for (const Replica* replica : context_.groups.ListReplicas()) {
+      for (const MemberStatus& member : replica->GetStatus().members) {
+        context_.membership.AddReplicaPeer(member.peer);
+      }
+    }
     PublishRoutes();
   }
 

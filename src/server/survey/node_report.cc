@@ -138,6 +138,10 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
     report.add_duplicate_addresses(address);
   }
   if (!report.duplicate_addresses().empty()) report.add_duplicate_addresses(self.peer.address);
+  for (const std::string& address : context.membership.ListForeignAddresses()) {
+    report.add_foreign_addresses(address);
+  }
+  report.set_is_disk_full(context.buckets.GetDiskPressure() == DiskPressure::kFull);
   const auto& selection = request.groups();
   for (const Replica* replica : context.groups.ListReplicas()) {
     if (!selection.empty() &&

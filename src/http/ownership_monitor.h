@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+
+#include "server/node_context.h"
+
+namespace rpstore {
+
+// Finds keys whose group no running node knows. Gossip has no route of such a group after a restart
+// of all nodes, so only `status` can tell. Of the nodes that serve metrics, the one with the lowest
+// id runs it periodically, while at least two nodes are down or have left.
+class OwnershipMonitor {
+ public:
+  explicit OwnershipMonitor(const NodeContext& context);
+
+  // The result of the latest check. False on the other nodes.
+  bool has_ownerless_keys() const { return has_ownerless_keys_; }
+
+ private:
+  bool IsCheckDue() const;
+  void RunCheck();
+
+  const NodeContext& context_;
+  bool has_ownerless_keys_ = false;
+  std::unique_ptr<Timer> timer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace rpstore
