@@ -1,5 +1,7 @@
 #include "cli/connection_flags.h"
 
+#include <absl/strings/ascii.h>
+
 #include "base/error.h"
 
 namespace rpstore {
@@ -22,6 +24,7 @@ ClientOptions ConnectionFlags::GetClientOptions() const {
   ClientOptions options{.seeds = seeds,
                         .timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout),
                         .cluster_id = cluster_id};
+  for (std::string& seed : options.seeds) absl::StripAsciiWhitespace(&seed);
   for (int index = 0; seeds.empty() && index < kDefaultSeedCount; ++index) {
     options.seeds.push_back(fmt::format("127.0.0.1:{}", kDefaultPort + index));
   }

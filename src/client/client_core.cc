@@ -20,11 +20,7 @@ class RoutingClientCore final : public ClientCore {
   void Write(std::vector<Mutation> mutations, Callback<std::vector<Status>> done,
              CallTime call_time) override {
     ++context_.stats.operations;
-    AwaitBinding(call_time, [this, mutations = std::move(mutations), done = std::move(done)](
-                                const Status& status, TimePoint deadline) mutable {
-      if (status.ok()) return writer_.Write(std::move(mutations), deadline, std::move(done));
-      context_.DeferCompletion(std::move(done), std::vector(mutations.size(), status));
-    });
+    writer_.Write(std::move(mutations), ComputeDeadline(call_time), std::move(done));
   }
 
   void EraseRange(KeyRange range, Callback<Status> done, CallTime call_time) override {

@@ -27,6 +27,18 @@ def test_seed_of_another_cluster_gets_no_request(start_cluster):
         assert cluster_id in result.stderr and other_id in result.stderr
 
 
+def test_one_seed_suffices_under_another_spelling(cluster):
+    for node in cluster.nodes:
+        node.kill()
+        node.command[node.command.index("--join") + 1] = cluster.seeds.replace("127.0.0.1",
+                                                                               "localhost")
+        node.command += ["--advertise", node.address.replace("127.0.0.1", "localhost")]
+    for node in cluster.nodes[:2]:
+        node.start()
+    seeds = f"{cluster.nodes[0].address}, {cluster.nodes[2].address}"
+    cluster.run_command("put", "key", "value", "--seeds", seeds, "--timeout", "30s")
+
+
 def test_python_client_can_pin_its_cluster(cluster, rpstore):
     cluster_id = cluster.get_status()["cluster_id"]
     rpstore.Client(cluster.seeds, cluster_id=cluster_id).put("key", "value")

@@ -245,5 +245,17 @@ TEST_F(RetentionChangeTest, TwoClocksThatAreAYearAheadDeleteNothing) {
   EXPECT_EQ(CountRecords(), 600);
 }
 
+TEST(SettingChangeTest, OnePausedNodeOfThreeDelaysNoChange) {
+  for (const char* name : {"replace-after", "retention"}) {
+    SimCluster cluster({});
+    ASSERT_TRUE(cluster.Initialize().ok());
+    cluster.world().RunFor(10s);
+    cluster.machine(2).Pause();
+    cluster.world().RunFor(5s);  // Until then, each survey would wait 2 s for it.
+    const auto result = cluster.AddClient().Administer("config-set", {{name, "1h"}});
+    EXPECT_TRUE(result) << name << ": " << result.error().ToString();
+  }
+}
+
 }  // namespace
 }  // namespace rpstore

@@ -35,6 +35,20 @@ TEST_F(WriteBlockingTest, WriteThatIsTooOldToRetryEndsAsOutcomeUnknown) {
   EXPECT_TRUE(client.Insert("new", "value").ok());
 }
 
+TEST_F(WriteBlockingTest, ClientThatHasNotReachedItsClusterBoundsItsPendingWrites) {
+  SimClient& client = cluster_.AddClient();
+  world_.network().IsolateMachine(client.machine());
+  int refused_count = 0;
+  for (int index = 0; index < 70; ++index) {
+    client.core().Write({{Mutation::Kind::kPut, "key", std::string(1 << 20, 'v')}},
+                        [&](const std::vector<Status>& statuses) {
+                          if (statuses.front().code() == StatusCode::kOverloaded) ++refused_count;
+                        });
+  }
+  world_.RunFor(100ms);
+  EXPECT_EQ(refused_count, 6);
+}
+
 TEST_F(WriteBlockingTest, ForbiddenBatchReleasesItsCredits) {
   SimClient& client = cluster_.AddClient();
   world_.network().SetRole(client.machine(), Role::kInserter);

@@ -6,6 +6,8 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include <array>
+
 #include "base/error.h"
 #include "base/units.h"
 #include "runtime/address.h"
@@ -15,6 +17,7 @@ namespace {
 
 constexpr std::size_t kClusterIdDigits = 16;
 constexpr int kParallelPingCount = 3;
+constexpr std::size_t kMaxResolvedAddresses = 32;  // Each name takes a thread.
 constexpr Duration kMaxConfirmationDelay = std::chrono::milliseconds(250);
 constexpr Duration kMaxPingTimeout = std::chrono::seconds(3);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
@@ -69,7 +72,9 @@ void ClusterBinding::ScheduleExpiry() {
   if (waiters_.empty()) return;
   const Duration delay = std::max(waiters_.begin()->first - runtime_.Now(), Duration::zero());
   expiry_timer_ = runtime_.Schedule(delay, [this] {
-    const Status& error = unconfirmed_error_.ok() ? last_error_ : unconfirmed_error_;
+    const Status error = unconfirmed_error_.ok()
+                             ? last_error_
+                             : last_error_.AddContext(unconfirmed_error_.message());
     while (!waiters_.empty() && waiters_.begin()->first <= runtime_.Now()) {
       waiters_.extract(waiters_.begin())
           .mapped()
@@ -198,41 +203,49 @@ void ClusterBinding::ConfirmSingleVote(const Vote& vote) {
   unconfirmed_error_ = MakeStatus(
       StatusCode::kUnavailable,
       "only {} answers, and its cluster {:016x} has none of the other seeds; if that is the right "
-      "cluster, correct the seeds or give its id",
+      "cluster, correct the seeds or give its id. The others failed with",
       vote.seed.address, ToInteger(vote.cluster_id));
   wire::AdminRequest request;
   request.set_command("list-addresses");
   ++pending_count_;
   transport_.Call(vote.seed, MessageType::kInspect, request, {}, GetPingTimeout(timeout_),
                   round_guard_.Wrap([this, vote](const Result<Incoming>& incoming) {
-                    const auto reply = std::make_shared<wire::AdminReply>();
-                    if (incoming && incoming->ParseBody(*reply)) MatchSeeds(vote, reply);
+                    wire::AdminReply reply;
+                    if (incoming && incoming->ParseBody(reply)) MatchSeeds(vote, reply);
                     if (!is_bound_) PingMoreSeeds();
                     FinishPendingStep();
                   }));
 }
 
-void ClusterBinding::MatchSeeds(const Vote& vote,
-                                const std::shared_ptr<const wire::AdminReply>& reply) {
-  const auto bind_if_listed = [this, vote, reply](const std::vector<std::string>& addresses) {
-    const auto is_listed = [&](const std::string& address) {
-      return absl::c_linear_search(reply->addresses(), GetHostAddress(address));
-    };
-    if (is_bound_ || ListInitializedVotes().size() > 1 || !absl::c_any_of(addresses, is_listed))
+// Either side may name a node that the other gives by its IP address or by another name.
+void ClusterBinding::MatchSeeds(const Vote& vote, const wire::AdminReply& reply) {
+  enum Side : std::uint8_t { kSeed, kListed };
+  const auto spellings = std::make_shared<std::array<std::set<std::string>, 2>>();  // By Side.
+  const auto add_spelling = [this, vote, spellings](Side side, const std::string& address) {
+    const std::string& spelling = *(*spellings)[side].emplace(GetHostAddress(address)).first;
+    if (is_bound_ || !(*spellings)[1 - side].contains(spelling) ||
+        ListInitializedVotes().size() > 1)
       return;
     runtime_.HitProbe("client.bound_by_one_seed");
     Bind(vote.cluster_id);
   };
-  const std::vector<std::string> other_seeds = ListOtherSeeds(vote);
-  bind_if_listed(other_seeds);
-  for (const std::string& seed : other_seeds) {
-    if (is_bound_) return;
-    ++pending_count_;
-    runtime_.network().ResolveAddress(
-        seed, round_guard_.Wrap([this, bind_if_listed](const std::vector<std::string>& addresses) {
-          bind_if_listed(addresses);
-          FinishPendingStep();
-        }));
+  const std::array<std::vector<std::string>, 2> addresses = {
+      ListOtherSeeds(vote), {reply.addresses().begin(), reply.addresses().end()}};
+  for (const Side side : {kSeed, kListed}) {
+    for (const std::string& address : addresses[side]) add_spelling(side, address);
+  }
+  for (const Side side : {kSeed, kListed}) {
+    for (std::size_t index = 0; index < std::min(addresses[side].size(), kMaxResolvedAddresses);
+         ++index) {
+      if (is_bound_) return;
+      ++pending_count_;
+      runtime_.network().ResolveAddress(
+          addresses[side][index],
+          round_guard_.Wrap([this, add_spelling, side](const std::vector<std::string>& numeric) {
+            for (const std::string& address : numeric) add_spelling(side, address);
+            FinishPendingStep();
+          }));
+    }
   }
 }
 

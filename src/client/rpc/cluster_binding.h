@@ -70,7 +70,7 @@ class ClusterBinding {
   std::vector<std::string> ListOtherSeeds(const Vote& vote) const;
   // Binds to the cluster of the only initialized `vote` if another seed is one of its addresses.
   void ConfirmSingleVote(const Vote& vote);
-  void MatchSeeds(const Vote& vote, const std::shared_ptr<const wire::AdminReply>& reply);
+  void MatchSeeds(const Vote& vote, const wire::AdminReply& reply);
   // Ends one of the pings and look-ups of `pending_count_`.
   void FinishPendingStep();
   void StopRound();
@@ -93,8 +93,7 @@ class ClusterBinding {
   std::set<std::string> repeated_seeds_;  // Those that reached a node that had voted.
   bool is_confirmation_started_ = false;
   Status last_error_;
-  Status
-      unconfirmed_error_;  // Outlasts the round, and explains a timeout better than `last_error_`.
+  Status unconfirmed_error_;  // Outlasts the round.
   std::unique_ptr<Timer> round_timer_;
   CallbackGuard round_guard_;
 };

@@ -31,9 +31,12 @@ void Writer::Write(std::vector<Mutation> mutations, TimePoint deadline,
                    kMaxPendingBytes);
     return context_.DeferCompletion(std::move(done), std::vector(mutations.size(), refusal));
   }
-  StartBatch(
-      std::make_shared<WriteBatch>(WriteBatch{std::move(mutations), std::move(done), deadline}),
-      {});
+  const auto batch = AddBatch({std::move(mutations), std::move(done), deadline});
+  context_.binding.AwaitBinding(deadline, [this, batch](const Status& status) {
+    if (status.ok()) return ContinueBatch(batch, batch->Prepare());
+    batch->statuses.assign(batch->mutations.size(), status);
+    ContinueBatch(batch, {});
+  });
 }
 
 void Writer::EraseRegion(const KeyRange& range, RangeErasure& erasure, TimePoint deadline,
@@ -41,19 +44,19 @@ void Writer::EraseRegion(const KeyRange& range, RangeErasure& erasure, TimePoint
   auto complete = [done = std::move(done)](const std::vector<Status>& statuses) mutable {
     done(statuses.front());
   };
-  StartBatch(
-      std::make_shared<WriteBatch>(WriteBatch{
-          {{kEraseRangeKind, range.low, range.high}}, std::move(complete), deadline, &erasure}),
-      erasure.history);
+  const auto batch = AddBatch(
+      {{{kEraseRangeKind, range.low, range.high}}, std::move(complete), deadline, &erasure});
+  ContinueBatch(batch, batch->Prepare(), erasure.history);
 }
 
-void Writer::StartBatch(const std::shared_ptr<WriteBatch>& batch, const WriteHistory& history) {
+std::shared_ptr<WriteBatch> Writer::AddBatch(WriteBatch contents) {
+  auto batch = std::make_shared<WriteBatch>(std::move(contents));
   batch->memory_bytes = kBatchOverheadBytes;
   for (const Mutation& mutation : batch->mutations) {
     batch->memory_bytes += mutation.key.size() + mutation.value.size() + kMutationOverheadBytes;
   }
   pending_bytes_ += batch->memory_bytes;
-  ContinueBatch(batch, batch->Prepare(), history);
+  return batch;
 }
 
 void Writer::ContinueBatch(const std::shared_ptr<WriteBatch>& batch, MutationIndexes released,

@@ -14,6 +14,7 @@ class Writer final : private WriteDispatcher {
  public:
   explicit Writer(Context& context) : context_(context) {}
 
+  // First waits until the client is bound to its cluster.
   void Write(std::vector<Mutation> mutations, TimePoint deadline,
              Callback<std::vector<Status>> done);
   // Erases `erasure.slots` of `range` at `erasure.owner`, or reports kMisdirected if no one group
@@ -32,7 +33,8 @@ class Writer final : private WriteDispatcher {
   };
   using HeldPartId = std::pair<TimePoint, std::uint64_t>;  // The time is when the hold ends.
 
-  void StartBatch(const std::shared_ptr<WriteBatch>& batch, const WriteHistory& history);
+  // Counts the batch in `pending_bytes_`.
+  std::shared_ptr<WriteBatch> AddBatch(WriteBatch contents);
   // Routes the `released` mutations, and completes `batch` if it is finished.
   void ContinueBatch(const std::shared_ptr<WriteBatch>& batch, MutationIndexes released,
                      const WriteHistory& history = {});

@@ -131,6 +131,9 @@ void TcpNetwork::ResolveAddress(const std::string& address,
                                 Callback<std::vector<std::string>> done) {
   Result<NetworkAddress> parsed = ParseAddress(address);
   if (!parsed) return done({});
+  error_code not_numeric;
+  const auto ip_address = boost::asio::ip::make_address(parsed->host, not_numeric);
+  if (!not_numeric) return done({NetworkAddress{ip_address.to_string(), parsed->port}.ToString()});
   context_.resolver.Resolve(
       parsed->host, [numeric = *parsed,
                      done = std::move(done)](const Result<NameResolver::Addresses>& hosts) mutable {

@@ -49,16 +49,20 @@ std::string FormatArguments(std::string arguments_json) {
 }
 
 // Includes former nodes and the join addresses, since a client's seeds may be outdated or be names.
+// The nodes that are down, and so are the likeliest silent seeds, come first.
 wire::AdminReply ListOtherAddresses(const Membership& membership) {
-  std::set<std::string, std::less<>> addresses;
-  for (const auto& [id, node] : membership.nodes())
-    addresses.emplace(GetHostAddress(node.peer.address));
-  for (const NodeInfo& node : membership.ListForgottenNodes())
-    addresses.emplace(GetHostAddress(node.peer.address));
-  for (const std::string& address : membership.GetJoinAddresses()) addresses.insert(address);
-  addresses.erase(std::string(GetHostAddress(membership.self().peer.address)));
   wire::AdminReply reply;
-  reply.mutable_addresses()->Add(addresses.begin(), addresses.end());
+  std::set<std::string> listed = {std::string(GetHostAddress(membership.self().peer.address))};
+  const auto add_address = [&](const std::string& address) {
+    const auto [position, is_new] = listed.emplace(GetHostAddress(address));
+    if (is_new) reply.add_addresses(*position);
+  };
+  for (const auto& [id, node] : membership.nodes()) {
+    if (!node.up) add_address(node.peer.address);
+  }
+  for (const std::string& address : membership.GetJoinAddresses()) add_address(address);
+  for (const auto& [id, node] : membership.nodes()) add_address(node.peer.address);
+  for (const NodeInfo& node : membership.ListForgottenNodes()) add_address(node.peer.address);
   return reply;
 }
 

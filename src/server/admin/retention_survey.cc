@@ -90,7 +90,7 @@ bool HaveGroupsReachedCutoff(const ClusterSurvey& survey, const RetentionState& 
 
 // `logged_time` is when a survey first found the version in all groups.
 void PollRetention(const InvocationPointer& invocation, const RetentionState& expected,
-                   std::optional<TimePoint> logged_time, Callback<Status> done) {
+                   std::optional<TimePoint> logged_time, Callback<Result<std::string>> done) {
   const auto has_version = [version = expected.setting_version](const auto& replica) {
     return replica.retention_setting_version() >= version;
   };
@@ -100,13 +100,14 @@ void PollRetention(const InvocationPointer& invocation, const RetentionState& ex
       [=, done = std::move(done)](const ClusterSurvey& survey, const Status& coverage) mutable {
         const TimePoint now = invocation->context.runtime.Now();
         if (coverage.ok() && !logged_time) logged_time = now;
-        // The time of another survey, and of the one for the reply.
-        const bool is_last = now + kPollInterval + 2 * (now - start_time) >= invocation->deadline;
+        const bool is_last = now + kPollInterval + (now - start_time) >= invocation->deadline;
         if (logged_time && (is_last || now - *logged_time >= kMaxCutoffWait ||
                             HaveGroupsReachedCutoff(survey, expected))) {
-          return done(Status::Ok());
+          return done(FormatRetentionCutoff(survey));
         }
-        if (is_last) return done(coverage.AddContext("some ranges may keep their earlier period"));
+        if (is_last) {
+          return done(MakeError(coverage.AddContext("some ranges may keep their earlier period")));
+        }
         invocation->ScheduleStep(kPollInterval, [=, done = std::move(done)]() mutable {
           PollRetention(invocation, expected, logged_time, std::move(done));
         });
@@ -137,7 +138,7 @@ void CheckRetentionIsLossless(const InvocationPointer& invocation, Duration peri
 }
 
 void WaitUntilRetentionIsLogged(const InvocationPointer& invocation, const RetentionState& expected,
-                                Callback<Status> done) {
+                                Callback<Result<std::string>> done) {
   PollRetention(invocation, expected, std::nullopt, std::move(done));
 }
 

@@ -15,9 +15,10 @@ std::string FormatRetentionCutoff(const ClusterSurvey& survey);
 void CheckRetentionIsLossless(const InvocationPointer& invocation, Duration period, WallTime time,
                               bool may_shorten, Callback<Status> done);
 
-// Passes ok to `done` once the owners of all keys have logged the version of `expected`, or a later
-// one. They get a few more seconds to reach its cutoff. Fails shortly before the deadline.
+// Passes FormatRetentionCutoff to `done` once the owners of all keys have logged the version of
+// `expected`, or a later one. They get a few more seconds to reach its cutoff. Fails shortly before
+// the deadline.
 void WaitUntilRetentionIsLogged(const InvocationPointer& invocation, const RetentionState& expected,
-                                Callback<Status> done);
+                                Callback<Result<std::string>> done);
 
 }  // namespace rpstore::admin

@@ -21,7 +21,7 @@ std::uint64_t GetRetentionVersionOffset(std::optional<Duration> period) {
 class SettingChange : public std::enable_shared_from_this<SettingChange> {
  public:
   SettingChange(InvocationPointer invocation, SettingValues values, bool accepts_data_loss,
-                Callback<Status> done)
+                Callback<Result<std::string>> done)
       : invocation_(std::move(invocation)),
         values_(std::move(values)),
         accepts_data_loss_(accepts_data_loss),
@@ -44,7 +44,7 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
   }
 
   void Refuse(const Status& status) {
-    done_({status.code(), status.message() + "; nothing was changed"});
+    done_(MakeError(status.code(), "{}; nothing was changed", status.message()));
   }
 
   void ChooseVersions(const ExchangeResult& result) {
@@ -69,7 +69,8 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
                                  current.GetEntry("retention").version;
     CheckRetentionIsLossless(invocation_, *proposed_.retention, time, may_shorten,
                              [self = shared_from_this()](const Status& status) {
-                               status.ok() ? self->ReserveVersions() : self->done_(status);
+                               status.ok() ? self->ReserveVersions()
+                                           : self->done_(MakeError(status));
                              });
   }
 
@@ -85,7 +86,8 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
   }
 
   void PublishEntries() {
-    if (const Status status = invocation_->BeginMutation(); !status.ok()) return done_(status);
+    if (const Status status = invocation_->BeginMutation(); !status.ok())
+      return done_(MakeError(status));
     invocation_->context.membership.MergeSettings(entries_, nullptr);
     for (const auto& [name, value] : values_) spdlog::info("an operator set {} to {}", name, value);
     // The groups' logs make a retention durable.
@@ -95,8 +97,8 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
         has_retention && values_.size() == 1 ? SaveRequirement::kUnlessDiskFull
                                              : SaveRequirement::kAlways,
         [self = shared_from_this(), has_retention](const Result<ExchangeResult>& result) {
-          if (!result) return self->Finish(result.error());
-          if (!has_retention) return self->Finish(Status::Ok());
+          if (!result) return self->Finish(MakeError(result.error()));
+          if (!has_retention) return self->Finish(std::string());
           self->WaitForGroups();
         });
   }
@@ -106,27 +108,27 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
     RP_CHECK(proposed_.ApplyEntry("retention", entry).ok());
     WaitUntilRetentionIsLogged(
         invocation_, {entry.version, proposed_.GetConfirmedCutoffUs()},
-        [self = shared_from_this()](const Status& status) { self->Finish(status); });
+        [self = shared_from_this()](const Result<std::string>& cutoff) { self->Finish(cutoff); });
   }
 
-  void Finish(const Status& status) {
+  void Finish(const Result<std::string>& cutoff) {
     const SettingValues actual = GetCurrentSettings().ListValues();
     const SettingValues expected = proposed_.ListValues();
     for (const auto& [name, value] : values_) {
       if (actual.at(name) == expected.at(name)) continue;
-      return done_(MakeStatus(StatusCode::kOutcomeUnknown, "a concurrent command has set {} to {}",
-                              name, actual.at(name)));
+      return done_(MakeError(StatusCode::kOutcomeUnknown, "a concurrent command has set {} to {}",
+                             name, actual.at(name)));
     }
-    if (status.ok()) return done_(status);
-    done_(MakeStatus(StatusCode::kOutcomeUnknown,
-                     "the change is published but not confirmed, so repeat the command: {}",
-                     status.message()));
+    if (cutoff) return done_(cutoff);
+    done_(MakeError(StatusCode::kOutcomeUnknown,
+                    "the change is published but not confirmed, so repeat the command: {}",
+                    cutoff.error().message()));
   }
 
   const InvocationPointer invocation_;
   const SettingValues values_;
   const bool accepts_data_loss_;
-  Callback<Status> done_;
+  Callback<Result<std::string>> done_;
   ClusterSettings proposed_;  // The defaults, with `values_`.
   SettingEntries entries_;
 };
@@ -134,7 +136,7 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
 }  // namespace
 
 void ChangeSettings(const InvocationPointer& invocation, SettingValues values,
-                    bool accepts_data_loss, Callback<Status> done) {
+                    bool accepts_data_loss, Callback<Result<std::string>> done) {
   std::make_shared<SettingChange>(invocation, std::move(values), accepts_data_loss, std::move(done))
       ->ReadVersions();
 }

@@ -20,8 +20,9 @@ using SettingValues = std::map<std::string, std::string>;
 // A command that starts after this one's deadline reads its reservation, so it takes a higher
 // version, however late step 4 takes effect. No version depends on a clock.
 //
-// `done` gets kOutcomeUnknown for a failure in step 5. After any other error, nothing has changed.
+// `done` gets the cutoff of a new retention (see FormatRetentionCutoff), or else an empty string.
+// It gets kOutcomeUnknown for a failure in step 5. After any other error, nothing has changed.
 void ChangeSettings(const InvocationPointer& invocation, SettingValues values,
-                    bool accepts_data_loss, Callback<Status> done);
+                    bool accepts_data_loss, Callback<Result<std::string>> done);
 
 }  // namespace rpstore::admin

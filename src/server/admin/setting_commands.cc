@@ -16,14 +16,17 @@ Result<SettingValues> ReadSettings(const Invocation& invocation) {
   return values;
 }
 
-void ReplyWithSettings(const InvocationPointer& invocation) {
-  SettingValues values = invocation->context.membership.settings().ListValues();
-  if (values.at("retention") == "none") return invocation->reply(FormatJson(values));
-  SurveyCluster(invocation->context,
-                [invocation, values = std::move(values)](const ClusterSurvey& survey) mutable {
-                  values["retention-cutoff"] = FormatRetentionCutoff(survey);
-                  invocation->reply(FormatJson(values));
-                });
+// An empty `cutoff` is taken from a survey.
+void ReplyWithSettings(const InvocationPointer& invocation, const std::string& cutoff = "") {
+  const ClusterSettings& settings = invocation->context.membership.settings();
+  if (settings.retention && cutoff.empty()) {
+    return SurveyCluster(invocation->context, [invocation](const ClusterSurvey& survey) {
+      ReplyWithSettings(invocation, FormatRetentionCutoff(survey));
+    });
+  }
+  SettingValues values = settings.ListValues();
+  if (settings.retention) values["retention-cutoff"] = cutoff;
+  invocation->reply(FormatJson(values));
 }
 
 }  // namespace
@@ -46,9 +49,10 @@ void RunConfigSet(const InvocationPointer& invocation) {
   invocation->arguments.erase("accept_data_loss");
   const Result<SettingValues> values = ReadSettings(*invocation);
   if (!values) return invocation->reply(MakeError(values.error()));
-  ChangeSettings(invocation, *values, accepts_data_loss, [invocation](const Status& status) {
-    status.ok() ? ReplyWithSettings(invocation) : invocation->reply(MakeError(status));
-  });
+  ChangeSettings(invocation, *values, accepts_data_loss,
+                 [invocation](const Result<std::string>& cutoff) {
+                   cutoff ? ReplyWithSettings(invocation, *cutoff) : invocation->reply(cutoff);
+                 });
 }
 
 }  // namespace rpstore::admin

@@ -18,7 +18,9 @@ constexpr Duration kCallTimeout = 3s;
 // A node may have just restarted, or may not have heard of init yet.
 constexpr int kMaxRoundCount = 3;
 constexpr Duration kRetryDelay = 500ms;
+// A read waits this long, after a majority has answered, for a clock that can outvote a wrong one.
 constexpr std::size_t kPreferredClockCount = 3;
+constexpr Duration kMaxClockWait = 200ms;
 
 wire::SettingExchange EncodeEntries(const SettingEntries& entries) {
   wire::SettingExchange message;
@@ -46,6 +48,7 @@ class ExchangeRound : public std::enable_shared_from_this<ExchangeRound> {
       : context_(context), requirement_(requirement), done_(std::move(done)) {}
 
   void SendRequests(const wire::SettingExchange& request) {
+    awaits_clocks_ = request.entries().empty();
     const auto& nodes = context_.membership.nodes();
     for (const auto& [id, node] : nodes) {
       const bool has_left = node.mode >= NodeMode::kRemoved || IsNodeSuperseded(nodes, node);
@@ -87,7 +90,15 @@ class ExchangeRound : public std::enable_shared_from_this<ExchangeRound> {
   void FinishIfDecided() {
     const std::size_t count = confirmed_times_.size();
     const bool has_majority = 2 * count > hosts_.size();
-    if (pending_call_count_ > 0 && (!has_majority || count < kPreferredClockCount)) return;
+    if (pending_call_count_ > 0 && !has_majority) return;
+    if (pending_call_count_ > 0 && awaits_clocks_ && count < kPreferredClockCount) {
+      if (clock_timer_) return;
+      clock_timer_ = context_.runtime.Schedule(kMaxClockWait, [this] {
+        awaits_clocks_ = false;
+        if (done_) FinishIfDecided();
+      });
+      return;
+    }
     if (!has_majority) return std::exchange(done_, nullptr)(MakeError(DescribeMissingHosts()));
     std::sort(confirmed_times_.begin(), confirmed_times_.end());
     std::exchange(done_, nullptr)(ExchangeResult{
@@ -113,6 +124,8 @@ class ExchangeRound : public std::enable_shared_from_this<ExchangeRound> {
   std::size_t pending_call_count_ = 0;
   std::vector<WallTime> confirmed_times_;  // One for each confirmed host.
   std::uint64_t logged_retention_version_ = 0;
+  bool awaits_clocks_ = false;
+  std::unique_ptr<Timer> clock_timer_;
 };
 
 void RunRounds(const InvocationPointer& invocation, const wire::SettingExchange& request,
