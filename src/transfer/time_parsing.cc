@@ -455,6 +455,12 @@ Result<absl::TimeZone> ParseTimeZone(const std::string& name) {
 }
 
 Result<Timestamp> ParseTimestamp(std::string_view text, const TimeParsingOptions& options) {
+  // Letter case does not matter, except that "6M" usually means six months.
+  if (options.now && text.find('M') != std::string_view::npos &&
+      ClassifyTime(text) == TimeKind::kRelative) {
+    return ToTimestamp(
+        MakeTimeError("has the ambiguous unit M; write m for minutes, or days such as 180d"), text);
+  }
   return ToTimestamp(ParseNormalizedTime(NormalizeText(text), options), text);
 }
 

@@ -200,6 +200,16 @@ TEST(ScanQueryTest, AcceptsRelativeTimes) {
   EXPECT_EQ(options.to, "R1/2027-01-07T22:30:00.000000Z/");
 }
 
+TEST(ScanQueryTest, UpperCaseMIsNeitherMinutesNorMonths) {
+  for (const char* text : {"6M ago", "1Y6M AGO"}) {
+    const auto query = ResolveInBerlin({.route = "R1", .until = text});
+    ASSERT_FALSE(query) << text;
+    EXPECT_THAT(query.error().message(), HasSubstr("ambiguous unit M"));
+  }
+  EXPECT_EQ(ResolveInBerlin({.route = "R1", .until = "1H30m AGO"}).value().options.to,
+            "R1/2027-01-07T22:00:00.000000Z/");
+}
+
 TEST(ScanQueryTest, KeyBoundsOnlyNarrowARoute) {
   const ScanOptions options = ResolveInBerlin({.from = "R1/5", .to = "Z", .route = "R1"})->options;
   EXPECT_EQ(options.from, "R1/5");
