@@ -1,14 +1,14 @@
-# hung-syncs-look-healthy: a group with two hung disks commits nothing and looks healthy
+# hung-syncs-look-healthy: with two hung disks, `status`, the alerts and `safe-to-stop` reported health
 
 **Found by:** an independent model-run test of the operator's tools.
 
-**Symptom:** With both followers' disks frozen, every put ended as `outcome_unknown`. `status` listed no problem, `/readyz` was 200, no
-alert fired, and `safe-to-stop` approved the only node with a working disk.
+**Symptom:** Every put ended as `outcome_unknown`, and `safe-to-stop` approved the only node with a working disk.
 
-**Cause:** A follower counts as caught up if it has an earlier commit index, which holds trivially when nothing commits. Followers answer
-heartbeats without their disks, and a sync is measured only when it returns.
+**Cause:** Members on hung disks answer heartbeats, so the group kept its leader. They also counted as caught up, since nothing was committed.
 
-**Open.** Intended fix: compare followers with an earlier last index of the leader, report a group whose oldest uncommitted entry is seconds
-old, and alert on the age of the running sync.
+**Fix:** A leader that commits none of its pending entries for 5 s reports that it has no quorum, which reaches `status`, `/readyz` and the alert.
+An idle group has no such entry, so `safe-to-stop` also has each remaining member sync a file.
 
-**Test:** `HungFollowersTest.StatusListsAProblem` and `OnlyNodeWithAWorkingDiskIsNotSafeToStop` are the expected failures.
+Cost: `safe-to-stop` refuses while such a member cannot write within 3 s, also if its disk is completely full.
+
+**Test:** `StatusSummaryTest.TwoHungDisksAreAnOutageAndMakeStoppingUnsafe`.

@@ -12,6 +12,8 @@ namespace {
 constexpr std::int64_t kProbeTicks = ToTicks(std::chrono::milliseconds(500));
 constexpr std::int64_t kRecentContactTicks = ToTicks(std::chrono::seconds(2));
 constexpr std::int64_t kCommitSampleTicks = 4;
+// A leader that commits none of its pending entries for this long reports that it has no quorum.
+constexpr std::int64_t kCommitStallTicks = ToTicks(std::chrono::seconds(5));
 constexpr std::int64_t kNeverStartedTicks = ToTicks(std::chrono::seconds(30));
 constexpr LogPosition kFoundingPosition{Term{1}, LogIndex{1}};
 
@@ -95,6 +97,9 @@ void MemberTracker::Tick() {
       return raft_.log().configuration().FindMember(entry.first) == nullptr;
     });
   }
+  const bool is_commit_pending = raft_.IsLeader() && raft_.commit_index() == older_commit_sample_ &&
+                                 raft_.commit_index() < raft_.log().GetLastPosition().index;
+  commit_stall_ticks_ = is_commit_pending ? commit_stall_ticks_ + 1 : 0;
   if (!IsCommittedMember(context_.self())) ObserveExclusion(raft_.GetCommitPosition());
 
   leaderless_ticks_ = raft_.leader() == NodeId{} ? leaderless_ticks_ + 1 : 0;
@@ -167,7 +172,21 @@ std::vector<MemberStatus> MemberTracker::ListMembers() const {
   return members;
 }
 
+// Members on hung disks still answer heartbeats, so their leader stays in office.
+std::string MemberTracker::DescribeCommitStall() const {
+  std::vector<std::string> stalled_members;
+  for (const Peer& member : raft_.log().configuration().GetMembers()) {
+    const raft::Progress* follower = raft::FindProgress(raft_.followers(), member.id);
+    if (follower == nullptr ? raft_.IsDiskStalled()
+                            : follower->verified_match_index <= raft_.commit_index()) {
+      stalled_members.push_back(DescribePeer(member));
+    }
+  }
+  return fmt::format("log writes on {}", fmt::join(stalled_members, ", "));
+}
+
 std::string MemberTracker::DescribeMissingQuorum() const {
+  if (raft_.IsLeader() && commit_stall_ticks_ >= kCommitStallTicks) return DescribeCommitStall();
   if (raft_.leader() != NodeId{}) return "";
   std::vector<std::string> silent_voters;
   for (const MemberStatus& member : ListMembers()) {

@@ -58,6 +58,7 @@ class MemberTracker {
   const Contact* FindRecentContact(NodeId node) const;
   bool IsVerifiedAndIntact(NodeId node) const;
   bool IsCommittedMember(NodeId node) const;
+  std::string DescribeCommitStall() const;
   void ObserveExclusion(LogPosition commit);
 
   HostContext& context_;
@@ -67,6 +68,7 @@ class MemberTracker {
   std::map<NodeId, Contact> contacts_;
   std::int64_t silence_origin_tick_;
   std::int64_t leaderless_ticks_ = 0;
+  std::int64_t commit_stall_ticks_ = 0;
   // The commit index at the last two sampling ticks.
   LogIndex newer_commit_sample_{};
   LogIndex older_commit_sample_{};

@@ -187,6 +187,16 @@ TEST_F(IsolatedEmptySeedsTest, InitWithAPinnedClusterIdCreatesNoSecondCluster) {
   ExpectOneClusterWithOneBucket(cluster_);
 }
 
+TEST_F(IsolatedEmptySeedsTest, StatusNamesTheSeedsOfASecondCluster) {
+  ASSERT_EQ(RunInit(cluster_, 0), true);
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  cluster_.world().RunFor(20s);
+  const nlohmann::json status =
+      cluster_.AddClient({.seeds = {"node3:7000"}}).Administer("status").value();
+  EXPECT_EQ(status.value("foreign_addresses", nlohmann::json()), seeds_);
+  EXPECT_THAT(status["problems"].dump(), testing::HasSubstr("foreign_cluster"));
+}
+
 TEST(InitTest, NodeWithoutSeedsRecoversADamagedViewFromItsReplicaPeers) {
   const auto remove_first_node_seeds = [](NodeOptions& options) {
     if (options.listen_address == "node0:7000") options.join_addresses.clear();

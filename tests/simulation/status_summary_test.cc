@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>
 
+#include "protocol/frame.h"
 #include "rpstore/key_codec.h"
 #include "simulation/harness/sim_cluster.h"
 
@@ -60,6 +61,58 @@ TEST_F(StatusSummaryTest, DrainingTheLastNodeOfAZoneIsReported) {
   EXPECT_THAT(ListProblemKinds(), ElementsAre("zone_majority"));
   EXPECT_EQ(status_["groups_with_zone_majority"], status_["groups"]);
   EXPECT_EQ(status_["group_details"][0]["majority_zone"], "a");
+}
+
+TEST_F(StatusSummaryTest, FullDisksAreCritical) {
+  StartCluster({"a", "b", "c"});
+  for (std::size_t index = 0; index < 3; ++index) {
+    SimulatedMachine& machine = cluster_->machine(index);
+    const auto ballast =
+        machine.runtime().file_system().OpenFile("/data/ballast", OpenMode::kCreateOrTruncate);
+    ASSERT_TRUE(ballast.value()->Write(0, std::string(16 << 20, 'x')).ok());
+    machine.disk().SetCapacity(machine.disk().GetUsedBytes() + (512 << 10));
+  }
+  cluster_->world().RunFor(5s);
+  ASSERT_EQ(client_->Put("key", "value").code(), StatusCode::kDiskFull);
+  EXPECT_THAT(ListProblemKinds(), ElementsAre("disk_full"));
+}
+
+TEST_F(StatusSummaryTest, DamagedReplicaIsReportedAndMakesStoppingUnsafe) {
+  StartCluster({"a", "b", "c"});
+  cluster_->world().network().SetFrameFilter([](auto& /*from*/, auto& /*to*/, const Slice& bytes) {
+    const Result<Frame> frame = DecodeFrame(bytes);
+    return FrameFault{.drop = frame && frame->header.type == MessageType::kOpenSnapshot};
+  });
+  const std::vector<std::size_t> members = cluster_->FindReplicaNodes("key");
+  const NodeContext& damaged = cluster_->node(members[1])->context();
+  Replica* replica = damaged.groups.FindReplica(cluster_->FindLeader("key")->replica().group());
+  damaged.runtime.Post([replica] { replica->ReportCorruption({StatusCode::kCorruption, "test"}); });
+  cluster_->world().RunFor(5s);
+  EXPECT_THAT(ListProblemKinds(), ElementsAre("groups_under_replicated", "replicas_damaged"));
+  const json nodes = json::array({cluster_->machine(members[2]).address()});
+  EXPECT_EQ(client_->Administer("node-safe-to-stop", {{"nodes", nodes}}).value()["safe"], false);
+}
+
+TEST_F(StatusSummaryTest, TwoHungDisksAreAnOutageAndMakeStoppingUnsafe) {
+  StartCluster({"a", "b", "c"});
+  const std::vector<std::size_t> members = cluster_->FindReplicaNodes("key");
+  for (const std::size_t index : {members[1], members[2]})
+    cluster_->machine(index).disk().SetHung(true);
+  const json nodes = json::array({cluster_->machine(members[0]).address()});
+  EXPECT_EQ(client_->Administer("node-safe-to-stop", {{"nodes", nodes}}).value()["safe"], false);
+  ASSERT_FALSE(cluster_->AddClient({.timeout = 10s}).Put("key", "value").ok());
+  EXPECT_THAT(ListProblemKinds(), testing::Contains("ranges_unavailable"));
+  ASSERT_TRUE(cluster_->HealAll().ok());
+  cluster_->world().RunFor(10s);
+  EXPECT_THAT(ListProblemKinds(), ElementsAre());
+}
+
+TEST_F(StatusSummaryTest, DrainThatLeavesTwoActiveNodesIsReported) {
+  StartCluster({"a", "b", "c"});
+  cluster_->node(0)->context().membership.PublishNodeMode(cluster_->node_id(0),
+                                                          NodeMode::kDraining);
+  cluster_->world().RunFor(5s);
+  EXPECT_THAT(ListProblemKinds(), ElementsAre("few_active_nodes"));
 }
 
 TEST_F(StatusSummaryTest, ZoneNamesThatDifferByCaseAreReported) {

@@ -9,6 +9,7 @@
 #include "server/admin/commands.h"
 #include "server/admin/dead_removal.h"
 #include "server/admin/node_drain.h"
+#include "server/admin/stop_check.h"
 #include "server/admin/survey_completeness.h"
 
 namespace rpstore::admin {
@@ -84,33 +85,6 @@ void SurveyNodes(const InvocationPointer& invocation, bool prefer_up,
       });
 }
 
-// Returns an empty string if `group` keeps a quorum without `nodes`.
-std::string DescribeQuorumRisk(const GroupSurvey& group, const NodeSet& nodes) {
-  if (!group.IsAvailable()) return "waits for " + group.DescribeWait();
-  if (group.GetBestReplica().changing_members()) return "is changing its members";
-  std::size_t remaining_count = 0;
-  for (const Peer& member : group.route.members) {
-    if (nodes.contains(member.id)) continue;
-    if (!group.IsHealthy(member.id))
-      return "has a replica that is down, behind or damaged on " + member.address;
-    ++remaining_count;
-  }
-  return remaining_count < 2 ? "would have fewer than two replicas" : "";
-}
-
-std::vector<std::string> ListStopRisks(const ClusterSurvey& survey, const Status& completeness,
-                                       const NodeSet& nodes) {
-  const NodeGroups needed = FindGroupsThatNeedNodes(survey, completeness, nodes);
-  std::vector<std::string> reasons;
-  if (!needed.completeness.ok()) reasons.push_back(needed.completeness.message());
-  for (const GroupSurvey* group : needed.groups) {
-    const std::string risk = DescribeQuorumRisk(*group, nodes);
-    if (risk.empty()) continue;
-    reasons.push_back(fmt::format("group {} {}", FormatHexId(group->route.group), risk));
-  }
-  return reasons;
-}
-
 }  // namespace
 
 void RunNodeDrain(const InvocationPointer& invocation) {
@@ -138,8 +112,7 @@ void RunNodeRemove(const InvocationPointer& invocation) {
 void RunNodeSafeToStop(const InvocationPointer& invocation) {
   SurveyNodes(invocation, /*prefer_up=*/true,
               [=](const auto& survey, const NodeSet& nodes, const Status& completeness) {
-                const auto reasons = ListStopRisks(survey, completeness, nodes);
-                invocation->reply(FormatJson({{"safe", reasons.empty()}, {"reasons", reasons}}));
+                CheckNodesCanStop(invocation, survey, completeness, nodes);
               });
 }
 

@@ -1,3 +1,4 @@
+#include <absl/algorithm/container.h>
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
@@ -100,6 +101,11 @@ void AddEventLoop(const wire::NodeReport& report, std::size_t membership_count, 
   AddToField(host, "connections", report.connections());
   AddToField(host, "messages_received", report.messages_received());
   AddToField(host, "index_lookups", report.index_lookups());
+  const auto is_damaged = [](const wire::ReplicaReport& replica) { return replica.damaged(); };
+  AddToField(host, "damaged_replicas",
+             absl::c_count_if(report.replicas(), is_damaged) +
+                 absl::c_count_if(report.closed_replicas(), is_damaged));
+  host["disk_full"] = host.value("disk_full", false) || report.is_disk_full();
   host["version"] = report.version();
   host["disk_available_bytes"] = report.disk_available_bytes();
 }
@@ -184,6 +190,16 @@ json ListUnconfirmedNodes(const Membership& membership, const ClusterSurvey& sur
   return entries;
 }
 
+std::set<std::string> ListForeignAddresses(const ClusterSurvey& survey) {
+  std::set<std::string> addresses;
+  for (const auto& [id, report] : survey.reports) {
+    for (const std::string& address : report.foreign_addresses()) {
+      addresses.emplace(GetHostAddress(address));
+    }
+  }
+  return addresses;
+}
+
 json DescribeCluster(const Membership& membership, const ClusterSurvey& survey) {
   json status = {{"initialized", membership.cluster_id() != ClusterId{}},
                  {"cluster_id", FormatHexId(membership.cluster_id())},
@@ -194,6 +210,7 @@ json DescribeCluster(const Membership& membership, const ClusterSurvey& survey) 
   AddNodes(survey, status);
   status["duplicate_nodes"] = ListDuplicateNodes(survey);
   status["unconfirmed_nodes"] = ListUnconfirmedNodes(membership, survey);
+  status["foreign_addresses"] = ListForeignAddresses(survey);
   SummarizeNodes(status);
   AddGroups(survey, status);
   status["busiest_routes"] = ListBusiestRoutes(survey);

@@ -1,5 +1,6 @@
 #include "server/admin/status_problems.h"
 
+#include <absl/algorithm/container.h>
 #include <absl/functional/function_ref.h>
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
@@ -59,6 +60,46 @@ void AddOutages(const json& status, json& problems) {
                     "repeat `rpstore node remove --dead --accept-data-loss {}`.",
                     group.value("dead_voter", "")));
     break;  // One command recovers every group.
+  }
+}
+
+void AddNodeOutages(const json& status, json& problems) {
+  const auto is_full = [](const json& node) { return node.at("disk_full") == true; };
+  if (const std::size_t count = absl::c_count_if(status.at("nodes"), is_full)) {
+    problems += MakeProblem("critical", "disk_full",
+                            fmt::format("{} nearly full, and their groups refuse new records: {}.",
+                                        FormatCount(count, "disk is", "disks are"),
+                                        ListNames(status.at("nodes"), "address", is_full)));
+  }
+  for (const std::string address : status.at("foreign_addresses")) {
+    problems += MakeProblem(
+        "critical", "foreign_cluster",
+        fmt::format("A node of another cluster answers at {}, the address of a seed or a member. "
+                    "Clients that use it can read and write that cluster instead.",
+                    address));
+  }
+}
+
+void AddCapacityWarnings(const json& status, json& problems) {
+  const json& nodes = status.at("nodes");
+  const auto has_damage = [](const json& node) { return node.at("damaged_replicas") > 0; };
+  if (absl::c_any_of(nodes, has_damage)) {
+    problems += MakeProblem("warning", "replicas_damaged",
+                            fmt::format("Damaged replicas await a repair from their peers on: {}.",
+                                        ListNames(nodes, "address", has_damage)));
+  }
+  const auto is_active = [](const json& node) { return node.at("mode") == "active"; };
+  const auto is_draining = [](const json& node) { return node.at("mode") == "draining"; };
+  if (absl::c_count_if(nodes, is_active) < 3 && absl::c_any_of(nodes, is_draining)) {
+    problems += MakeProblem("warning", "few_active_nodes",
+                            fmt::format("Fewer than three nodes are active. Add nodes, or cancel "
+                                        "the drain of: {}.",
+                                        ListNames(nodes, "address", is_draining)));
+  }
+  if (status.at("unavailable_ranges").empty() && status.at("unavailable_ranges_complete") != true) {
+    problems += MakeProblem("warning", "ownership_unchecked",
+                            "The search for keys with no owner did not finish. `rpstore verify` "
+                            "checks all keys.");
   }
 }
 
@@ -129,7 +170,9 @@ void AddZoneWarnings(const json& status, json& problems) {
 json ListProblems(const json& status) {
   json problems = json::array();
   AddOutages(status, problems);
+  AddNodeOutages(status, problems);
   AddNodeWarnings(status, problems);
+  AddCapacityWarnings(status, problems);
   AddZoneWarnings(status, problems);
   return problems;
 }
