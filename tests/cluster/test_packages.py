@@ -76,9 +76,9 @@ def test_python_route_query_is_never_silently_empty(rpstore, client):
         client.scan_route("R17 ", now, now)
 
 
-def run_python(install_root, program, *arguments):
-    return subprocess.run([sys.executable, "-c", textwrap.dedent(program), *arguments], text=True,
-                          env={**os.environ, "PYTHONPATH": install_root / "python"},
+def run_python(install_root, program, *arguments, wrapper=()):
+    return subprocess.run([*wrapper, sys.executable, "-c", textwrap.dedent(program), *arguments],
+                          env={**os.environ, "PYTHONPATH": install_root / "python"}, text=True,
                           capture_output=True, timeout=60)
 
 

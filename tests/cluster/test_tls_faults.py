@@ -1,15 +1,18 @@
 """With TLS, one node with the wrong files and the life cycle of a client process harm nobody."""
 
+import re
 import shutil
 import subprocess
 import time
 
 import pytest
 
-from harness import issue_certificates, run_rpstore, wait_until
+from harness import issue_certificates, reserve_port, run_rpstore, wait_until
 from known_bugs import known_bug
 from record_files import import_records, make_records
+from test_http import ROOT
 from test_packages import run_python
+from test_tls import issue_short_certificate
 
 GLOBAL_CLIENT_SOURCE = """
 #include <rpstore/client.h>
@@ -92,6 +95,20 @@ def test_renewed_key_with_a_passphrase_does_not_stop_the_node(cluster, certifica
                 assert is_node_answering()
         finally:
             process.kill()
+
+
+def test_service_is_restarted_if_its_certificate_is_outside_its_validity(certificates, tmp_path):
+    """Such a fault ends when the clock is set or the certificate is renewed."""
+    issue_short_certificate(tmp_path / "own/ca", certificates["node"], int(time.time()) - 60)
+    with reserve_port() as reservation:
+        result = run_rpstore("server", "--data-dir", tmp_path / "data", "--runtime-dir", tmp_path,
+                             "--listen", f"127.0.0.1:{reservation.getsockname()[1]}",
+                             "--tls-dir", certificates["node"])
+    assert "expired" in result.stderr
+    unit = (ROOT / "packaging/rpstore.service").read_text()
+    final_statuses = re.search(r"^RestartPreventExitStatus=(.*)", unit, re.MULTILINE)[1].split()
+    with known_bug("boot-clock-stops-service"):
+        assert str(result.returncode) not in final_statuses
 
 
 def test_global_client_stores_its_pending_insert_at_exit(cluster, certificates, install_root,

@@ -1,6 +1,8 @@
 // One client, group or task must not use up a resource that others share with it.
 #include <gtest/gtest.h>
 
+#include <nlohmann/json.hpp>
+
 #include "simulation/harness/scenario_steps.h"
 #include "support/known_bug.h"
 
@@ -101,6 +103,57 @@ TEST(SharedResourceTest, WriteToALostRangeDelaysNoWriteToAHealthyOne) {
   EXPECT_KNOWN_BUG("lost-range-blocks-healthy-writes",
                    status.ok() && cluster.world().Now() - start_time < 1s)
       << status.ToString();
+}
+
+// A node holds what it has read until the reply is sent, which takes 8 s on these links.
+TEST(SharedResourceTest, ScansOfLargeValuesStayNearTheReplyBudget) {
+  constexpr std::size_t kClientCount = 48;
+  constexpr std::size_t kValueBytes = 1 << 20;
+  SimCluster cluster(
+      {.settings = {{"bucket-capacity", "256MiB"}}, .configure_node = [](NodeOptions& options) {
+         UseDefaultLimits(options);
+         options.storage.cache_bytes = 256 << 10;
+         options.storage.scrub_interval = 1h;
+         options.max_scan_reply_bytes = 2 * kValueBytes;
+       }});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  const RecordShape shape{.record_count = kClientCount, .value_bytes = kValueBytes};
+  ASSERT_TRUE(PutRecords(cluster.AddClient({.timeout = 60s}), shape).ok());
+  cluster.world().RunFor(2min);  // A checkpoint moves the records into segment files.
+  const SimulatedDisk& disk = cluster.machine(cluster.FindReplicaNodes("key").at(0)).disk();
+  const std::uint64_t earlier_bytes = disk.read_bytes();
+  for (std::size_t index = 0; index < kClientCount; ++index) {
+    SimClient& client = cluster.AddClient({.timeout = 60s});
+    client.machine().network_interface().SetBandwidth(/*megabits_per_second=*/1);
+    client.StartScan(ScanOptions::ForPrefix(fmt::format("key{:06}", index)), [](const auto&) {});
+  }
+  cluster.world().RunFor(200ms);
+  const std::uint64_t read_bytes = disk.read_bytes() - earlier_bytes;
+  EXPECT_KNOWN_BUG("large-value-scans-memory", read_bytes <= 8 * kValueBytes) << read_bytes;
+}
+
+TEST(SharedResourceTest, VerifySucceedsAfterEarlierRunsWereInterrupted) {
+  SimCluster cluster({.settings = {{"bucket-capacity", "256MiB"}}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  ASSERT_TRUE(
+      PutRecords(cluster.AddClient({.timeout = 60s}), {.record_count = 1200, .value_bytes = 10'000})
+          .ok());
+  cluster.world().RunFor(2min);
+  for (const std::size_t index : {0, 1, 2}) cluster.machine(index).disk().SetLatency(300ms, 300ms);
+  SimClient& client = cluster.AddClient({.timeout = 1min});
+  const auto run_verify = [&] {
+    const Result<nlohmann::json> report = client.Administer("verify");
+    return report ? report->at("problems").dump() : report.error().ToString();
+  };
+  ASSERT_EQ(run_verify(), "[]");
+  for (int count = 0; count < 24; ++count) {
+    SimClient& interrupted = cluster.AddClient({.timeout = 1h});
+    interrupted.core().Administer("verify", "{}", [](const auto&) {});
+    cluster.world().RunFor(100ms);
+    interrupted.machine().Crash();
+  }
+  const std::string problems = run_verify();
+  EXPECT_KNOWN_BUG("interrupted-verifies-livelock", problems == "[]") << problems;
 }
 
 // Decoding takes no simulated time, so the bytes that one event reads stand for the stall.

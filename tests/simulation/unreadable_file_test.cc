@@ -229,6 +229,15 @@ TEST_F(UpgradeAfterRebootTest, AbsentGroupWithCheckpointedRecordsIsRefused) {
   ExpectIntactAfterHealing("old");
 }
 
+TEST_F(UnreadableFileTest, FirstStartAfterAnUpgradeSucceedsOnAFullDisk) {
+  SimulatedMachine& machine = cluster_.machine(0);
+  machine.Crash();
+  RevertToFirstFormat(machine);
+  machine.disk().SetFull(true);
+  const Status status = cluster_.StartNode(0);
+  EXPECT_KNOWN_BUG("upgrade-full-disk", status.ok()) << status.ToString();
+}
+
 TEST_F(UnreadableFileTest, RebuildAcceptsALostWalOnlyAfterItIsDeclaredLost) {
   ASSERT_TRUE(client_.Put("key", "new").ok());
   cluster_.machine(0).Crash();

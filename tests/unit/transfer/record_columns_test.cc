@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "support/known_bug.h"
 #include "transfer/record_output.h"
 
 namespace rpstore {
@@ -32,6 +33,11 @@ TEST(RecordColumnsTest, MembersBecomeColumnsAndKeepTheirText) {
             "route,time,id,value.time,n,'=A1,value.id\n"
             "R1,2027-01-08T07:00:00.5+01:00,P1,7:00,9400111899223197428490,,\n"
             "R1,2027-01-08T07:00:00.5+01:00,P1,,,\"[1,\"\"a\"\"]\",other\n");
+}
+
+TEST(RecordColumnsTest, ObjectAfterWhitespaceHasColumnsToo) {
+  const std::string text = FormatCsv("key,x", {{"a", R"({"x":1})"}, {"b", " \n{\"x\":2}"}});
+  EXPECT_KNOWN_BUG("columns-blank-after-whitespace", text == "key,x\na,1\nb,2\n") << text;
 }
 
 TEST(RecordColumnsTest, OtherKeysAndValuesStayWhole) {
