@@ -45,6 +45,7 @@ void ClusterView::ApplyAdjustment(const wire::ImageAdjustment& adjustment) {
   for (const wire::Route& route : adjustment.routes()) {
     for (const std::uint64_t node : route.fenced()) AddFencedNode(NodeId{node});
   }
+  for (const std::uint64_t node : adjustment.dead_nodes()) AddFencedNode(NodeId{node});
   is_transient_ = adjustment.transient();
   if (is_transient_) {
     packed_index_.Clear();

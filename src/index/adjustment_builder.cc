@@ -32,6 +32,9 @@ void AdjustmentBuilder::Append(std::span<const BucketDescriptor> descriptors,
     const Duration cutoff = runtime_.GetWallTime().time_since_epoch() - *retention;
     adjustment.set_retention_cutoff_s(std::max(cutoff, Duration::zero()) / std::chrono::seconds(1));
   }
+  adjustment.clear_dead_nodes();
+  for (const NodeId node : membership_.recent_dead_nodes())
+    adjustment.add_dead_nodes(ToInteger(node));
   adjustment.set_transient(membership_.settings().addressing == Addressing::kBroadcast);
 }
 

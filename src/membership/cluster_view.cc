@@ -32,6 +32,8 @@ enum Liveness : std::uint64_t { kAlive, kSuspected, kForgotten, kLivenessCount }
 constexpr std::uint64_t kFinalModeVersion = std::uint64_t{1} << 62;
 constexpr std::uint64_t kRetiredVersion = std::numeric_limits<std::uint64_t>::max();
 constexpr std::size_t kIdKeyBytes = 9;
+// Every image adjustment lists them.
+constexpr std::size_t kMaxRecentDeadNodes = 16;
 // A few refutations are ordinary restarts.
 constexpr double kRefutationsPerScaleStep = 4;
 constexpr double kMaxRecentRefutations = 32;
@@ -382,10 +384,11 @@ void ClusterView::ApplyModeEntry(NodeId node) {
   for (auto& [id, info] : nodes_) {
     if (id == node || GetFirstLoop(info) == node) UpdateNodeMode(info);
   }
+  if (GetNodeMode(node) < NodeMode::kDead) return;
+  recent_dead_nodes_.push_back(node);
+  if (recent_dead_nodes_.size() > kMaxRecentDeadNodes) recent_dead_nodes_.pop_front();
   // The change makes the view be saved.
-  if (!nodes_.contains(node) && GetNodeMode(node) >= NodeMode::kDead) {
-    on_change_(MembershipChange::kNodes);
-  }
+  if (!nodes_.contains(node)) on_change_(MembershipChange::kNodes);
 }
 
 // A restart with more threads adds event loops that no command has named.

@@ -40,6 +40,7 @@ class ClusterView {
   const DuplicateDetector& duplicates() const { return duplicates_; }
   bool IsGroupRetired(GroupId group) const;
   std::vector<NodeInfo> ListForgottenNodes() const;
+  const std::deque<NodeId>& recent_dead_nodes() const { return recent_dead_nodes_; }
   NodeMode GetNodeMode(NodeId node) const;
 
   // Merges the cluster id, entries and load samples of `message`.
@@ -107,6 +108,7 @@ class ClusterView {
   // A one-hash Bloom filter of the nodes that may not be active, since every Raft message needs a
   // mode.
   std::bitset<1024> mode_filter_;
+  std::deque<NodeId> recent_dead_nodes_;
   // Decaying counts, over the whole cluster.
   double recent_refutations_ = 0;
   double recent_leader_changes_ = 0;

@@ -58,6 +58,7 @@ class GossipMembership final : public Membership {
   }
   NodeMode GetNodeMode(NodeId node) const override { return view_.GetNodeMode(node); }
   std::vector<NodeInfo> ListForgottenNodes() const override { return view_.ListForgottenNodes(); }
+  const std::deque<NodeId>& recent_dead_nodes() const override { return view_.recent_dead_nodes(); }
   bool IsGroupRetired(GroupId group) const override { return view_.IsGroupRetired(group); }
   std::vector<std::string> GetJoinAddresses() const override { return join_policy_.addresses(); }
   bool BelongsToCluster(ClusterId id) const override {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <memory>
 #include <set>
@@ -92,9 +93,10 @@ class Membership {
   // Also answers for a node that is missing from nodes(). An event loop that is neither removed nor
   // dead has the mode of its host's first loop, and is removed if that one is dead.
   virtual NodeMode GetNodeMode(NodeId node) const = 0;
-  // The removed and superseded nodes that were dropped from nodes(). Only the most recent few
-  // thousand are remembered.
+  // The removed and superseded nodes that were dropped from nodes().
   virtual std::vector<NodeInfo> ListForgottenNodes() const = 0;
+  // The last few nodes of whose declaration as dead this node has learned.
+  virtual const std::deque<NodeId>& recent_dead_nodes() const = 0;
   // The low bounds of the index pages. Always contains "".
   virtual const std::set<std::string, std::less<>>& page_bounds() const = 0;
 

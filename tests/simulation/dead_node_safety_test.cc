@@ -100,6 +100,46 @@ TEST_F(DeadTargetTest, SourceDoesNotGiveItsRangeToDeadNodes) {
   EXPECT_GT(world_.GetProbeCount("handoff.dead_reply_ignored"), 0);
 }
 
+using RetiredGroupTest = ForcedRecoveryTest;
+
+// Two members of `source_` never stop. The client first returns after that group's range has moved.
+TEST_F(RetiredGroupTest, ClientThatNeverSawTheRecoveredGroupRefusesItsDeadMembers) {
+  SelectSurvivor(source_);
+  const auto is_lost = [&](std::size_t index) {
+    return absl::c_any_of(lost_nodes_,
+                          [&](const Peer& node) { return node.id == cluster_.node_id(index); });
+  };
+  SimClient& client = cluster_.AddClient({.timeout = 20s});
+  ASSERT_EQ(client.Get("key"), "value");
+  SimulatedNetwork& network = world_.network();
+  for (const Peer& node : lost_nodes_) {
+    for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
+      if (!is_lost(index)) network.CutLink(GetMachine(node), cluster_.machine(index));
+    }
+    for (SimClient* other : {&client, &client_})
+      network.CutLink(GetMachine(node), other->machine());
+  }
+  world_.RunFor(10s);
+  RemoveLostNodes();
+  WaitForProbe("recovery.range_confirmed");
+  ASSERT_EQ(cluster_.MoveBucket("key", target_).ToString(), "ok");
+  world_.RunFor(5s);
+  Membership& membership =
+      cluster_.node(*cluster_.FindNodeIndex(target_.leader))->context().membership;
+  for (const auto& [group, route] : std::map(membership.groups())) {
+    if (!route.fenced.empty()) membership.PublishGroupRetired(group);
+  }
+  world_.RunFor(5s);
+  ASSERT_TRUE(client.Put("key", "new").ok());
+
+  for (const Peer& node : lost_nodes_) network.HealLink(GetMachine(node), client.machine());
+  for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
+    if (!is_lost(index)) cluster_.machine(index).Crash();
+  }
+  EXPECT_EQ(client.Get("key").value_or("failed"), "failed");
+  EXPECT_GT(world_.GetProbeCount("client.fenced_reply_refused"), 0);
+}
+
 using HiddenGroupTest = ForcedRecoveryTest;
 
 TEST_F(HiddenGroupTest, RecoveredSourceWaitsForTheNewerCopyOfALearner) {

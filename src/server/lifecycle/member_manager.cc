@@ -113,7 +113,15 @@ void MemberManager::FenceDeadMembers(Replica& replica, const ReplicaStatus& stat
     dead_members.push_back(member.peer.id);
   }
   const Status result = replica.FenceMembers(dead_members);
-  if (result.ok() || context_.runtime.Now() < next_warning_time_) return;
+  if (result.ok()) {
+    unfenced_groups_.erase(replica.group());
+    return;
+  }
+  // The first attempt only asks the other survivor for its state.
+  if (unfenced_groups_.insert(replica.group()).second ||
+      context_.runtime.Now() < next_warning_time_) {
+    return;
+  }
   next_warning_time_ = context_.runtime.Now() + kWarningInterval;
   spdlog::warn("group {:016x} cannot fence its dead members: {}", ToInteger(replica.group()),
                result.message());

@@ -41,6 +41,7 @@ class MemberManager {
 
   LifecycleContext& context_;
   std::set<GroupId> offering_groups_;
+  std::set<GroupId> unfenced_groups_;  // Their last attempt to fence a dead member failed.
   // The accepted offers whose replicas have not appeared yet, with their expiry times.
   std::map<GroupId, TimePoint> reservations_;
   // When gossip first reported each member down that it still reports so.
