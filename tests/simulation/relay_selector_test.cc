@@ -114,6 +114,19 @@ TEST_F(RelaySelectorTest, ClientsLeaveAWorkingRelayOnlyForRunningNodes) {
   EXPECT_GE(CountClientsByRelay().size(), kMinRelayCount / 2);
 }
 
+TEST_F(RelaySelectorTest, DirectClientsGetOnlyRelaysThatHaveAnswered) {
+  std::set<NodeId> stopped_nodes;
+  for (std::size_t index = 2; index < cluster_.node_count(); index += 2) {
+    stopped_nodes.insert(cluster_.node_id(index));
+    cluster_.machine(index).CutPower();
+  }
+  RunTraffic(milliseconds(100));
+  for (ClientState& client : clients_) client.relay = {};
+  RunTraffic(milliseconds(100));
+  for (const ClientState& client : clients_) ASSERT_FALSE(stopped_nodes.contains(client.relay));
+  EXPECT_GE(CountClientsByRelay().size(), kMinRelayCount);
+}
+
 TEST_F(RelaySelectorTest, ClientsLeaveSurplusRelaysAlsoIfTheirDelegateIsDown) {
   for (std::size_t index = 2; index < cluster_.node_count(); index += 3) {
     cluster_.machine(index).CutPower();

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <cmath>
+#include <span>
 
 #include "placement/topology.h"
 #include "routing/wire_conversion.h"
@@ -93,11 +94,15 @@ void RelaySelector::AssignRelays(const GroupTraffic& traffic, std::uint64_t clie
   const Peer* relay = &relays[(client_id >> 1) % count];
   const NodeId self = context_.membership.self().peer.id;
   if (relay->id == self) return;
-  // A client leaves a working relay only for another, but an overloaded leader cannot wait for a
-  // ping.
   if (!contacts_.contains(relay->id)) {
-    relay = &relays[context_.runtime.random()() % count];
-    if (is_relayed && !contacts_.contains(relay->id)) return reply.set_keeps_relay(true);
+    std::vector<const Peer*> confirmed;
+    for (const Peer& candidate : std::span(relays).first(count)) {
+      if (contacts_.contains(candidate.id)) confirmed.push_back(&candidate);
+    }
+    // A client leaves a working relay only for another, but an overloaded leader cannot wait for
+    // the first answer to its pings.
+    if (confirmed.empty() && is_relayed) return reply.set_keeps_relay(true);
+    if (!confirmed.empty()) relay = confirmed[context_.runtime.random()() % confirmed.size()];
     if (relay->id == self) return;
   }
   ToWire(*relay, *reply.add_relays());
