@@ -127,6 +127,44 @@ TEST(ClientReachabilityTest, RangeErasureThroughARelayFollowsItsBucket) {
   EXPECT_KNOWN_BUG("erase-range-loops-at-relay", status.ok()) << status.ToString();
 }
 
+// Pauses one of three zones while 600 clients insert into a tail that moves many times a second.
+// Returns the longest latency, which is the timeout if an insert spends it.
+Duration MeasureInsertLatencyInAZoneOutage(std::uint64_t seed) {
+  SimCluster cluster({.seed = seed,
+                      .node_count = 60,
+                      .zone_count = 3,
+                      .settings = {{"placement", "scatter"}, {"bucket-capacity", "4KiB"}},
+                      .configure_node = UseDefaultLimits});
+  EXPECT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(20s);
+  cluster.world().network().SetConditions({.max_latency = 20ms});
+  std::deque<RouteLoad> loads;
+  for (int count = 0; count < 600; ++count) {
+    loads.emplace_back(cluster, /*inserts_per_second=*/2, /*route_count=*/1);
+    cluster.world().RunFor(831us);  // Keeps the keys distinct.
+  }
+  cluster.world().RunFor(3s);
+  for (std::size_t index = 0; index < cluster.node_count(); index += 3)
+    cluster.machine(index).Pause();
+  for (RouteLoad& load : loads) load.ResetMaxLatency();
+  cluster.world().RunFor(4s);
+  for (RouteLoad& load : loads) load.SetSuspended(true);
+  Duration max_latency{};
+  for (RouteLoad& load : loads) {
+    load.Stop();
+    max_latency = std::max(max_latency, load.max_latency());
+  }
+  return max_latency;
+}
+
+TEST(ClientReachabilityTest, SilentZoneDelaysInsertsOnlyBriefly) {
+  constexpr Duration kMaxLatency = 1500ms;  // Three times the documented delay of a failover.
+  Duration latency{};
+  for (std::uint64_t seed = 100; seed <= 1600 && latency < kMaxLatency; seed += 100)
+    latency = MeasureInsertLatencyInAZoneOutage(seed);
+  EXPECT_KNOWN_BUG("k17-silent-zone-fails-inserts", latency < kMaxLatency) << latency / 1ms;
+}
+
 TEST(ClientReachabilityTest, ScansThatNeedAQuarterOfTheirTimeoutOnASlowLinkSucceed) {
   SimCluster cluster({.settings = {}, .configure_node = UseDefaultLimits});
   ASSERT_TRUE(cluster.Initialize().ok());
