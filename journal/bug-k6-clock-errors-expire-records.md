@@ -1,4 +1,4 @@
-# k6-clock-errors-expire-records: One wrong clock at `config set retention` lifted the rate limit of the cutoff
+# k6-clock-errors-expire-records: One wrong clock at `config set retention` lifted the rate limit of the cutoff (partly fixed)
 
 **Found by** an independent model-run test of the known bugs and leads.
 
@@ -22,3 +22,4 @@ that are a year behind for a moment would suspend expiry for a year, because the
 
 **Tests.** `RetentionChangeTest.FastClockOfTheContactedNodeDoesNotLiftTheRateLimit` and `SlowClockOfTheContactedNodeHidesNoExpiringRecord`;
 `RetentionTest.SettingWithAFutureTimeDoesNotLiftTheRateLimit` and `JumpOfAllMonotonicClocksDoesNotLiftTheRateLimit`.
+`RetentionChangeTest.CutoffStaysAheadIfAllClocksWereAheadDuringTheChange` is the expected failure.

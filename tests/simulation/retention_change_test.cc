@@ -5,6 +5,7 @@
 
 #include "rpstore/key_codec.h"
 #include "simulation/harness/sim_cluster.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -243,6 +244,22 @@ TEST_F(RetentionChangeTest, TwoClocksThatAreAYearAheadDeleteNothing) {
   }
   InsertRecords(0s, 100);
   EXPECT_EQ(CountRecords(), 600);
+}
+
+TEST_F(RetentionChangeTest, CutoffStaysAheadIfAllClocksWereAheadDuringTheChange) {
+  const auto jump_clocks = [this](Duration offset) {
+    for (std::size_t node = 0; node < cluster_.node_count(); ++node)
+      cluster_.machine(node).JumpWallClock(offset);
+  };
+  jump_clocks(2h);
+  ASSERT_TRUE(SetRetention("1h"));
+  jump_clocks(-2h);
+  cluster_.world().RunFor(30s);
+  const auto time = std::chrono::floor<Timestamp::duration>(client_.machine().GetWallTime());
+  const std::string key = EncodeKey("R1", time, "id").value();
+  EXPECT_KNOWN_BUG("k6-clock-errors-expire-records", !client_.Insert(key, "value").IsKeyExpired());
+  ASSERT_TRUE(SetRetention("1h"));
+  EXPECT_EQ(client_.Insert(key, "value").ToString(), "ok");
 }
 
 TEST(SettingChangeTest, OnePausedNodeOfThreeDelaysNoChange) {
