@@ -23,6 +23,3 @@ Rejected:
 **Cost.** Every `config set` needs a majority of the nodes, three round trips and two syncs.
 
 **Tests.** `RetentionChangeTest.NodeThatIsPausedInItsSurveyDropsTheChange`, `DelayedRetentionChangeTest`.
-
-**A regression on the way.** Each of the three exchanges first waited 3 s for a third clock, so with one of three nodes paused the command took
-9 to 12 s. Only the first one waits now, for 200 ms (`SettingChangeTest.OnePausedNodeOfThreeDelaysNoChange`).

@@ -17,7 +17,8 @@ the HTTP server each restarted the clock.
 - A connection that the kernel completed during a pause looked new. Its first frames now count from its creation, which also covers
   those that a TLS handshake held back. Operator commands use the same time.
 - The HTTP server refuses a write that has waited in the kernel for 2.5 s, or for 250 ms if the caller has closed the connection.
-  The end of the stream alone is no evidence, because a caller may half-close.
+  The end of the stream alone is no evidence, because a caller may half-close. A stall during the upload counts too, since the age of the
+  last byte missed a pause between the header and a large body.
 
 **Cost.** After a stall, a new write that shares a socket with old ones is refused once and retried. Each listening event loop polls
 ten times a second. An HTTP write makes two more system calls.

@@ -9,7 +9,6 @@
 
 **Fix.** The client asks a single voter for the addresses of its cluster, and binds only if another seed is among them: two seeds then
 name that cluster, as in a normal vote. The list has former nodes and the `--join` addresses, and the client resolves up to 32 names on each side.
-A first version resolved only the seeds, so IP addresses never matched advertised names (`test_one_seed_suffices_under_another_spelling`).
 Otherwise the client goes on pinging until its timeout, and the error names the cluster. Waiting for a second vote in every case was
 rejected, because a client with two seeds could not start with one node down.
 

@@ -244,8 +244,11 @@ class HttpConnection final : public IdleConnection,
   // A caller that has given up may since have sent a later write of the same key to another node.
   Status RefuseLateWrite() {
     const SocketActivity activity = GetActivity();
-    const Duration wait = std::max(header_wait_, activity.receive_age);
-    if (header_wait_ <= kMaxWriteWait &&
+    context_.stalls.RecordProgress(Clock::now());
+    // After a stall, the caller's kernel still sends the rest of a body, which then looks new.
+    const Duration unread_wait = header_wait_ + context_.stalls.MeasureStallSince(arrival_time_);
+    const Duration wait = std::max(unread_wait, activity.receive_age);
+    if (unread_wait <= kMaxWriteWait &&
         (!activity.has_peer_closed || wait <= kMaxClosedWriteWait)) {
       return Status::Ok();
     }

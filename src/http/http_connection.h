@@ -4,6 +4,7 @@
 #include <boost/intrusive/list.hpp>
 
 #include "http/http_server.h"
+#include "runtime/tcp/stall_detector.h"
 #include "runtime/tls/tls_context.h"
 
 namespace rpstore {
@@ -26,6 +27,7 @@ struct ConnectionContext {
   // The longest idle comes first.
   boost::intrusive::list<IdleConnection, boost::intrusive::constant_time_size<false>>
       idle_connections;
+  StallDetector stalls;
 };
 
 // Serves the requests of `socket` in turn, until it is closed.

@@ -49,6 +49,7 @@ class TcpHttpServer : public HttpServer {
                         error.code().message());
     }
     AcceptConnection();
+    RecordProgress();
     thread_ = std::thread([this] { io_context_.run(); });
     return Status::Ok();
   }
@@ -66,6 +67,12 @@ class TcpHttpServer : public HttpServer {
     });
   }
 
+  void RecordProgress() {
+    context_.stalls.RecordProgress(std::chrono::steady_clock::now());
+    progress_timer_.expires_after(StallDetector::kProgressInterval);
+    progress_timer_.async_wait([this](error_code) { RecordProgress(); });
+  }
+
   // At the limit a new connection replaces an idle one, so idle clients cannot fail a health check.
   void AdmitConnection(Tcp::socket socket) {
     if (context_.connection_count >= max_connections_) {
@@ -81,6 +88,7 @@ class TcpHttpServer : public HttpServer {
   asio::io_context io_context_;  // Owns the connections.
   Tcp::acceptor acceptor_{io_context_};
   asio::steady_timer retry_timer_{io_context_};
+  asio::steady_timer progress_timer_{io_context_};
   std::thread thread_;
 };
 

@@ -39,6 +39,22 @@ def test_resumed_node_executes_no_write_that_has_timed_out(start_cluster):
         assert cluster.run_command("get", key).stdout.strip() == "new"
 
 
+def test_upload_that_a_pause_interrupts_is_refused(start_cluster):
+    cluster = start_cluster(http=True)
+    node = cluster.nodes[0]
+    host, _, port = node.http_address.partition(":")
+    with socket.create_connection((host, int(port)), timeout=60) as connection:
+        connection.sendall(b"PUT /v1/record?key=upload HTTP/1.1\r\nContent-Length: 3\r\n"
+                           b"Expect: 100-continue\r\n\r\n")
+        response = connection.makefile()
+        assert response.readline().startswith("HTTP/1.1 100") and response.readline() == "\n"
+        node.pause()
+        time.sleep(3)
+        connection.sendall(b"old")
+        node.resume()
+        assert response.readline().startswith("HTTP/1.1 503")
+
+
 def test_write_of_a_half_closed_connection_is_executed(shared_cluster):
     def send_half_closed_write():
         host, _, port = shared_cluster.nodes[0].http_address.partition(":")

@@ -218,6 +218,19 @@ TEST_F(RetentionChangeTest, PeriodThatIsSetOnFullDisksSurvivesARestart) {
   HealAndExpectRetention(9600h);
 }
 
+TEST_F(RetentionChangeTest, ChangeThatLosesToOneThatOnlyTheLogsHaveIsNotAcknowledged) {
+  FillAllDisks();
+  for (const char* period : {"21d", "14d", "7d"}) ASSERT_TRUE(SetRetention(period));
+  CutPowerOfAllNodes();
+  for (std::size_t node = 0; node < cluster_.node_count(); ++node) {
+    cluster_.machine(node).disk().SetFull(false);
+    ASSERT_TRUE(cluster_.StartNode(node).ok());
+  }
+  ASSERT_EQ(SetSettingAt(0, "retention", "30d"), StatusCode::kOutcomeUnknown);
+  ASSERT_EQ(SetSettingAt(0, "retention", "30d"), StatusCode::kOk);
+  HealAndExpectRetention(720h);
+}
+
 TEST_F(RetentionChangeTest, SlowClockOfTheContactedNodeHidesNoExpiringRecord) {
   InsertRecords(48h, 20);
   cluster_.machine(0).JumpWallClock(-240h);

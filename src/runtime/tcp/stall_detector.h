@@ -32,6 +32,11 @@ class StallDetector {
     return std::max(drained_time, start_time_);
   }
 
+  // Returns how much of the time since `start_time` the last stall took.
+  Duration MeasureStallSince(TimePoint start_time) const {
+    return end_time_ - FindWaitStart(start_time).value_or(end_time_);
+  }
+
  private:
   TimePoint progress_time_ = std::chrono::steady_clock::now();
   TimePoint start_time_;

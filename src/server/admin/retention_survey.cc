@@ -88,6 +88,20 @@ bool HaveGroupsReachedCutoff(const ClusterSurvey& survey, const RetentionState& 
   });
 }
 
+// After a restart on full disks, only the logs may have an earlier change with a higher version.
+// Once a leader has published it again, the caller can tell that its own change has lost.
+Status CheckLoggedVersionsAreKnown(const NodeContext& context, const ClusterSurvey& survey) {
+  const std::uint64_t known_version = context.membership.settings().GetEntry("retention").version;
+  for (const auto& [node, report] : survey.reports) {
+    for (const wire::ReplicaReport& replica : report.replicas()) {
+      if (replica.retention_setting_version() <= known_version) continue;
+      return MakeStatus(StatusCode::kUnavailable, "group {} has logged another change",
+                        FormatHexId(GroupId{replica.route().group()}));
+    }
+  }
+  return Status::Ok();
+}
+
 // `logged_time` is when a survey first found the version in all groups.
 void PollRetention(const InvocationPointer& invocation, const RetentionState& expected,
                    std::optional<TimePoint> logged_time, Callback<Result<std::string>> done) {
@@ -99,14 +113,17 @@ void PollRetention(const InvocationPointer& invocation, const RetentionState& ex
       invocation, {}, has_version,
       [=, done = std::move(done)](const ClusterSurvey& survey, const Status& coverage) mutable {
         const TimePoint now = invocation->context.runtime.Now();
-        if (coverage.ok() && !logged_time) logged_time = now;
+        const Status status =
+            coverage.ok() ? CheckLoggedVersionsAreKnown(invocation->context, survey) : coverage;
+        if (!status.ok()) logged_time.reset();
+        if (status.ok() && !logged_time) logged_time = now;
         const bool is_last = now + kPollInterval + (now - start_time) >= invocation->deadline;
         if (logged_time && (is_last || now - *logged_time >= kMaxCutoffWait ||
                             HaveGroupsReachedCutoff(survey, expected))) {
           return done(FormatRetentionCutoff(survey));
         }
         if (is_last) {
-          return done(MakeError(coverage.AddContext("some ranges may keep their earlier period")));
+          return done(MakeError(status.AddContext("some ranges may keep their earlier period")));
         }
         invocation->ScheduleStep(kPollInterval, [=, done = std::move(done)]() mutable {
           PollRetention(invocation, expected, logged_time, std::move(done));

@@ -16,8 +16,8 @@ void CheckRetentionIsLossless(const InvocationPointer& invocation, Duration peri
                               bool may_shorten, Callback<Status> done);
 
 // Passes FormatRetentionCutoff to `done` once the owners of all keys have logged the version of
-// `expected`, or a later one. They get a few more seconds to reach its cutoff. Fails shortly before
-// the deadline.
+// `expected`, or a later one that this node knows. They get a few more seconds to reach its cutoff.
+// Fails shortly before the deadline.
 void WaitUntilRetentionIsLogged(const InvocationPointer& invocation, const RetentionState& expected,
                                 Callback<Result<std::string>> done);
 

@@ -116,8 +116,10 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
     const SettingValues expected = proposed_.ListValues();
     for (const auto& [name, value] : values_) {
       if (actual.at(name) == expected.at(name)) continue;
-      return done_(MakeError(StatusCode::kOutcomeUnknown, "a concurrent command has set {} to {}",
-                             name, actual.at(name)));
+      return done_(MakeError(
+          StatusCode::kOutcomeUnknown,
+          "another change, which set {} to {}, has overridden this one; repeat the command", name,
+          actual.at(name)));
     }
     if (cutoff) return done_(cutoff);
     done_(MakeError(StatusCode::kOutcomeUnknown,
