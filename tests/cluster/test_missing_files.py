@@ -68,3 +68,19 @@ def test_second_process_is_refused_after_the_lock_file_is_deleted(cluster: Clust
     result = subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=60)
     assert result.returncode != 0
     assert f"{node.data_directory} is locked by another process" in result.stderr
+
+
+def test_failed_start_with_more_threads_allows_the_previous_count(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(http=True, server_options=["--threads", 1])
+    node, other_node, _ = cluster.nodes
+    node.kill()
+    http_address, node.http_address = node.http_address, other_node.http_address
+    node.command[-1] = 2
+    node.start()
+    assert "in use" in node.wait_for_failure().splitlines()[-1]
+
+    node.http_address = http_address
+    node.command[-1] = 1
+    node.start()
+    cluster.wait_until_healthy()

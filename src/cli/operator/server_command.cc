@@ -10,6 +10,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <thread>
+#include <tuple>
 #include <utility>
 
 #include "base/error.h"
@@ -120,29 +121,17 @@ class ServerProcess {
       : retention_policy_(memory_limit_bytes) {}
 
   Status Start(const ServerFlags& flags) {
-    auto loops = EventLoop::CreateGroup(
-        {.tls_directory = flags.tls_directory,
-         .offload_replies = CountUsableCores() >= 2 * flags.thread_count,
-         .max_incomplete_frame_bytes = std::max<std::size_t>(
-             kMaxFrameBytes, flags.memory_limit.bytes / flags.thread_count / 8)},
-        flags.thread_count);
-    if (!loops) return loops.error();
-    loops_ = std::move(*loops);
-    HostId host{};
-    for (std::size_t index = 0; index < loops_.size(); ++index) {
-      auto node = Node::Start(*loops_[index], MakeNodeOptions(flags, index, host));
-      if (!node) return node.error();
-      const NodeContext& context = nodes_.emplace_back(std::move(*node))->context();
-      host = context.membership.self().host;
-      if (index > 0) RP_RETURN_IF_ERROR(nodes_.front()->AddLoopDirectory(context.data_directory));
-      RP_RETURN_IF_ERROR(JoinClusterOfFirstLoop(nodes_.front()->context(), context));
-      StartActivityReports(context);
-      ExitIfRemovedAsDead(context);
-      context.membership.AddListener(
-          [&context](MembershipChange /*change*/) { ExitIfRemovedAsDead(context); });
+    if (Status status = StartServices(flags); !status.ok()) {
+      // No loop has run, so they hold no replica. They would forbid the previous --threads.
+      for (const std::string& path : new_loop_directories_) {
+        std::ignore = GetPosixFileSystem().Remove(path);
+      }
+      return status;
     }
-    loops_.front()->SetTerminationHandler([this] { BeginShutdown(); });
-    return flags.http_address.empty() ? Status::Ok() : StartHttp(flags);
+    for (std::size_t index = 1; index < nodes_.size(); ++index) {
+      RP_RETURN_IF_ERROR(nodes_.front()->AddLoopDirectory(GetLoopDirectory(flags, index)));
+    }
+    return Status::Ok();
   }
 
   // Returns after SIGTERM or SIGINT, once every leadership has been handed over.
@@ -158,6 +147,39 @@ class ServerProcess {
   }
 
  private:
+  Status StartServices(const ServerFlags& flags) {
+    auto loops = EventLoop::CreateGroup(
+        {.tls_directory = flags.tls_directory,
+         .offload_replies = CountUsableCores() >= 2 * flags.thread_count,
+         .max_incomplete_frame_bytes = std::max<std::size_t>(
+             kMaxFrameBytes, flags.memory_limit.bytes / flags.thread_count / 8)},
+        flags.thread_count);
+    if (!loops) return loops.error();
+    loops_ = std::move(*loops);
+    HostId host{};
+    for (std::size_t index = 0; index < loops_.size(); ++index) {
+      if (index > 0) RecordIfAbsent(GetLoopDirectory(flags, index));
+      auto node = Node::Start(*loops_[index], MakeNodeOptions(flags, index, host));
+      if (!node) return node.error();
+      const NodeContext& context = nodes_.emplace_back(std::move(*node))->context();
+      host = context.membership.self().host;
+      RP_RETURN_IF_ERROR(JoinClusterOfFirstLoop(nodes_.front()->context(), context));
+      StartActivityReports(context);
+      ExitIfRemovedAsDead(context);
+      context.membership.AddListener(
+          [&context](MembershipChange /*change*/) { ExitIfRemovedAsDead(context); });
+    }
+    loops_.front()->SetTerminationHandler([this] { BeginShutdown(); });
+    return flags.http_address.empty() ? Status::Ok() : StartHttp(flags);
+  }
+
+  // Requires the lock of the first loop's directory, so that no other process can create `path`.
+  void RecordIfAbsent(const std::string& path) {
+    const auto names = GetPosixFileSystem().ListDirectory(path);
+    if (!names && names.error().code() == StatusCode::kNotFound)
+      new_loop_directories_.push_back(path);
+  }
+
   Status StartHttp(const ServerFlags& flags) {
     std::vector<const NodeContext*> contexts;
     contexts.reserve(nodes_.size());
@@ -199,6 +221,7 @@ class ServerProcess {
   std::vector<std::unique_ptr<EventLoop>> loops_;
   std::vector<std::unique_ptr<Node>> nodes_;  // By loop index.
   bool shutting_down_ = false;                // Confined to the first loop.
+  std::vector<std::string> new_loop_directories_;
   std::atomic<std::size_t> prepared_count_ = 0;
   std::unique_ptr<HttpServer> http_server_;
   MemoryRetentionPolicy retention_policy_;
