@@ -82,7 +82,7 @@ Status SnapshotFetcher::HandleOpenReply(const Incoming& reply) {
     if (!fetched_files_.contains(name)) missing_files_.push_back(name);
   }
   if (missing_files_.empty()) {
-    SyncFiles();
+    FetchManifest();
   } else {
     if (round_count_ > 1) context_.runtime.HitProbe("group.snapshot_extra_round");
     RequestChunk();
@@ -90,18 +90,19 @@ Status SnapshotFetcher::HandleOpenReply(const Incoming& reply) {
   return Status::Ok();
 }
 
-wire::ReadSnapshotRequest SnapshotFetcher::MakeReadRequest() const {
+wire::ReadSnapshotRequest SnapshotFetcher::MakeReadRequest(const std::string& file_name,
+                                                           std::uint64_t offset) const {
   wire::ReadSnapshotRequest request;
   request.set_group(request_.group());
   request.set_store_id(snapshot_.store_id());
-  request.set_file_name(missing_files_.back());
-  request.set_offset(file_offset_);
+  request.set_file_name(file_name);
+  request.set_offset(offset);
   return request;
 }
 
 void SnapshotFetcher::RequestChunk() {
-  CallSource(MessageType::kReadSnapshot, MakeReadRequest(), &SnapshotFetcher::RequestChunk,
-             &SnapshotFetcher::HandleChunk);
+  CallSource(MessageType::kReadSnapshot, MakeReadRequest(missing_files_.back(), file_offset_),
+             &SnapshotFetcher::RequestChunk, &SnapshotFetcher::HandleChunk);
 }
 
 Status SnapshotFetcher::HandleChunk(const Incoming& reply) {
@@ -131,7 +132,7 @@ void SnapshotFetcher::HandleChunkWritten(const Status& status, std::uint64_t siz
                                          bool is_last) {
   if (status.code() == StatusCode::kCorruption) {
     context_.runtime.HitProbe("group.snapshot_file_damaged");
-    wire::ReadSnapshotRequest report = MakeReadRequest();
+    wire::ReadSnapshotRequest report = MakeReadRequest(missing_files_.back(), file_offset_);
     report.set_report_damage(true);
     context_.transport.Send(source_, MessageType::kReadSnapshot, report, {.lane = Lane::kBulk});
   }
@@ -145,7 +146,28 @@ void SnapshotFetcher::HandleChunkWritten(const Status& status, std::uint64_t siz
   }
   if (!missing_files_.empty()) return RequestChunk();
   if (round_count_ < kMaxRounds) return OpenSnapshot();
+  FetchManifest();
+}
+
+// The manifest comes last, so that only that of the final round is transferred.
+void SnapshotFetcher::FetchManifest() {
+  if (result_.manifest.size() < snapshot_.manifest_bytes()) {
+    return CallSource(MessageType::kReadSnapshot, MakeReadRequest("", result_.manifest.size()),
+                      &SnapshotFetcher::FetchManifest, &SnapshotFetcher::HandleManifestChunk);
+  }
+  // A delayed duplicate of an earlier request may have moved the session to a newer checkpoint.
+  if (ComputeChecksum(result_.manifest) != snapshot_.manifest_checksum()) {
+    return Finish({StatusCode::kUnavailable, "the manifest changed during its transfer"});
+  }
   SyncFiles();
+}
+
+Status SnapshotFetcher::HandleManifestChunk(const Incoming& reply) {
+  if (reply.attachment.empty()) return MakeMalformedReplyError();
+  progress_tick_ = context_.tick_count;
+  result_.manifest.append(reply.attachment.view());
+  FetchManifest();
+  return Status::Ok();
 }
 
 void SnapshotFetcher::SyncFiles() {

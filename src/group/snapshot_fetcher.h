@@ -33,8 +33,11 @@ class SnapshotFetcher {
   void RequestChunk();
   Status HandleChunk(const Incoming& reply);
   void HandleChunkWritten(const Status& status, std::uint64_t size_bytes, bool is_last);
+  void FetchManifest();
+  Status HandleManifestChunk(const Incoming& reply);
   void SyncFiles();
-  wire::ReadSnapshotRequest MakeReadRequest() const;
+  wire::ReadSnapshotRequest MakeReadRequest(const std::string& file_name,
+                                            std::uint64_t offset) const;
   // Calls the source, and repeats `retry` after a lost reply or while the source is busy.
   void CallSource(MessageType type, const MessageBody& body, Step retry, ReplyHandler handler);
   void Finish(const Status& status);

@@ -15,6 +15,7 @@ namespace {
 constexpr std::int64_t kSessionTimeoutTicks = ToTicks(std::chrono::seconds(10));
 constexpr std::uint64_t kMaxChunkBytes = std::uint64_t{1} << 20;
 constexpr std::uint64_t kMinChunksPerSecond = 32;
+constexpr std::size_t kManifestChunkBytes = std::size_t{64} << 10;
 
 struct Chunk {
   Slice bytes;
@@ -47,7 +48,9 @@ wire::OpenSnapshotReply SnapshotSource::OpenSession(NodeId requester) {
   wire::OpenSnapshotReply reply;
   reply.set_store_id(store_id_);
   *reply.mutable_base() = raft::EncodeLogBase(checkpointer_.base());
-  reply.set_manifest(checkpoint.manifest);
+  reply.set_manifest(checkpoint.manifest.substr(0, kManifestChunkBytes));
+  reply.set_manifest_bytes(checkpoint.manifest.size());
+  reply.set_manifest_checksum(ComputeChecksum(checkpoint.manifest));
   for (const std::string& name : checkpoint.file_names) reply.add_file_names(name);
   context_.runtime.HitProbe("group.snapshot_opened");
   return reply;
@@ -57,8 +60,13 @@ void SnapshotSource::ReadChunk(NodeId requester, const wire::ReadSnapshotRequest
                                ReplyToken token, Callback<Status> on_damage) {
   const auto found = sessions_.find(requester);
   if (found == sessions_.end() || request.store_id() != store_id_ ||
-      !absl::c_linear_search(found->second.checkpoint.file_names, request.file_name())) {
+      (!request.file_name().empty() &&
+       !absl::c_linear_search(found->second.checkpoint.file_names, request.file_name()))) {
     return context_.transport.ReplyError(token, {StatusCode::kNotFound, "the snapshot expired"});
+  }
+  found->second.last_request_tick = context_.tick_count;
+  if (request.file_name().empty()) {
+    return SendManifestChunk(found->second.checkpoint.manifest, request.offset(), token);
   }
   std::string path = checkpointer_.GetStatePath() + "/" + request.file_name();
   if (request.report_damage()) {
@@ -68,12 +76,18 @@ void SnapshotSource::ReadChunk(NodeId requester, const wire::ReadSnapshotRequest
   const TimePoint now = context_.runtime.Now();
   const TimePoint start_time = std::max(now, context_.next_snapshot_chunk_time);
   context_.next_snapshot_chunk_time = start_time + GetTransferTime(GetChunkBytes());
-  found->second.last_request_tick = context_.tick_count;
   found->second.rate_limit_timer = context_.runtime.Schedule(
       start_time - now, [this, path = std::move(path), offset = request.offset(), token,
                          on_damage = std::move(on_damage)]() mutable {
         SendChunk(std::move(path), offset, token, std::move(on_damage));
       });
+}
+
+void SnapshotSource::SendManifestChunk(const std::string& manifest, std::uint64_t offset,
+                                       ReplyToken token) {
+  offset = std::min<std::uint64_t>(offset, manifest.size());
+  const Slice bytes(manifest.substr(offset, kManifestChunkBytes));
+  context_.transport.Reply(token, wire::ReadSnapshotReply(), {&bytes, 1});
 }
 
 void SnapshotSource::SendChunk(std::string path, std::uint64_t offset, ReplyToken token,

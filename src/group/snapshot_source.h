@@ -15,7 +15,8 @@ class SnapshotSource {
 
   // Pins the current checkpoint for `requester` and describes it.
   wire::OpenSnapshotReply OpenSession(NodeId requester);
-  // Replies with one chunk, within the node's rate limit. `on_damage` runs if the file is unusable.
+  // Replies with one chunk of the manifest, or of a file within the node's rate limit. `on_damage`
+  // runs if the file is unusable.
   void ReadChunk(NodeId requester, const wire::ReadSnapshotRequest& request, ReplyToken token,
                  Callback<Status> on_damage);
   // Ends every session, because the state machine was closed.
@@ -35,6 +36,7 @@ class SnapshotSource {
     std::unique_ptr<Timer> rate_limit_timer;
   };
 
+  void SendManifestChunk(const std::string& manifest, std::uint64_t offset, ReplyToken token);
   void SendChunk(std::string path, std::uint64_t offset, ReplyToken token,
                  Callback<Status> on_damage);
   std::uint64_t GetChunkBytes() const;
