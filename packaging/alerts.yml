@@ -26,7 +26,7 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} or its authority expires within 30 days. The node then serves nothing."
       - alert: RpstoreCorruption
-        expr: increase(rpstore_replica_corruptions_total[1h]) > 0
+        expr: time() - rpstore_last_corruption_timestamp_seconds < 3600
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damaged data and repairs it from peers. Check its disk."

@@ -202,6 +202,7 @@ class RaftGroupHost final : public GroupHost {
     if (context_.is_suspended) return LogSuspension();
     DetectLateTick();
     context_.batcher.Tick();
+    if (context_.options.is_disk_full) context_.wal->SetShrinking(context_.options.is_disk_full());
     for (const GroupId group : context_.wal->GetGroupsUnderPressure()) {
       if (RaftReplica* replica = FindReplica(group)) replica->OnWalPressure();
     }

@@ -44,6 +44,8 @@ struct GroupHostOptions {
   absl::AnyInvocable<bool(NodeId)> is_node_departing;
   // Optional. Returns whether another running process has this node's id. Polled at every tick.
   absl::AnyInvocable<bool()> has_duplicate;
+  // Optional. Returns whether records are refused for lack of disk space. Polled at every tick.
+  absl::AnyInvocable<bool()> is_disk_full;
   // Optional. Checks a file of a received snapshot, on a worker thread, so that damage in the
   // source's copy does not spread. Returns kCorruption if the file is damaged.
   Status (*verify_state_file)(FileSystem& file_system, const std::string& path) = nullptr;

@@ -27,6 +27,8 @@ struct ReplicationMetrics {
       registry.GetCounter("snapshot_sent_bytes_total", "Snapshot bytes sent to other nodes.");
   prometheus::Counter& corruptions =
       registry.GetCounter("replica_corruptions_total", "Times that a replica was found damaged.");
+  prometheus::Gauge& corruption_time = registry.GetGauge(
+      "last_corruption_timestamp_seconds", "When a replica was last found damaged, or 0.");
   prometheus::Counter& replacements = registry.GetCounter(
       "member_replacements_total", "Group members replaced under this node's leadership.");
   prometheus::Gauge& log_bytes =
@@ -60,6 +62,12 @@ struct HostContext {
   TimePoint next_snapshot_chunk_time;
 
   NodeId self() const { return options.self.id; }
+
+  void CountCorruption() {
+    metrics.corruptions.Increment();
+    metrics.corruption_time.Set(
+        std::chrono::duration<double>(runtime.GetWallTime().time_since_epoch()).count());
+  }
 
   // Returns an empty message to fill. It is sent in this loop iteration.
   wire::GroupControlMessage& AddControlMessage(GroupId group, NodeId recipient) {

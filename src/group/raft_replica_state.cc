@@ -155,7 +155,7 @@ void RaftReplica::ReportCorruption(const Status& cause) {
     spdlog::error("group {:016x} is damaged and will be repaired from a peer: {}",
                   ToInteger(group_), cause.ToString());
     context_.runtime.HitProbe("group.corruption_reported");
-    context_.metrics.corruptions.Increment();
+    context_.CountCorruption();
     needs_repair_ = true;
     checkpointer_.SetDamaged(true);
     has_wrong_contents_ |= HasWrongContents(cause);
@@ -192,7 +192,7 @@ void RaftReplica::VerifyDamagedState() {
     if (!status.ok() && !needs_repair_) {
       spdlog::error("group {:016x} is still damaged and will be repaired from a peer: {}",
                     ToInteger(group_), status.ToString());
-      context_.metrics.corruptions.Increment();
+      context_.CountCorruption();
     }
     needs_repair_ = !status.ok();
     has_wrong_contents_ = HasWrongContents(status);

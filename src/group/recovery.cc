@@ -38,15 +38,24 @@ Status MakeMissingCheckpointStatus(const GroupDirectory& directory) {
                     directory.GetCheckpointPath());
 }
 
+Status MakeUnprovenLossStatus(const HostContext& context, const std::string& file_description) {
+  return MakeStatus(StatusCode::kNotFound,
+                    "{} may be missing; put it back or, if no file was moved or left out of a "
+                    "copy, create the empty file {}/{}, and start the node again",
+                    file_description, context.options.data_directory, kRebuildConfirmationName);
+}
+
 Status RemoveInterruptedSnapshot(HostContext& context, const GroupDirectory& directory) {
   if (!MayLackUnlistedFiles(context)) return directory.RemoveUnusedStatesNow("");
-  // The files stay until the next start, because CheckWalReferences may still fail this one.
-  if (IsRebuildConfirmed(context.runtime.file_system(), context.options.data_directory)) {
+  // The files stay until the next start, because CheckWalReferences may still fail this one. It
+  // does if a witness of this boot lists the group.
+  if (!context.witness->ListVerifiedGroups().empty() ||
+      IsRebuildConfirmed(context.runtime.file_system(), context.options.data_directory)) {
     return Status::Ok();
   }
   const Result<bool> has_state = directory.HasStateDirectory();
   if (!has_state) return has_state.error();
-  return *has_state ? MakeMissingCheckpointStatus(directory) : Status::Ok();
+  return *has_state ? MakeUnprovenLossStatus(context, directory.GetCheckpointPath()) : Status::Ok();
 }
 
 // Returns whether the log shows a sign that it continued in a file that is absent. Without a
@@ -75,23 +84,17 @@ bool MayLackNewestWalFile(const WalContents& contents) {
 // operator has confirmed that no file is moved away.
 Status CheckUnprovenLosses(HostContext& context, const RecoveredGroups& groups,
                            const std::string& wal_directory, const WalContents& contents) {
-  const std::string& data_directory = context.options.data_directory;
-  if (!contents.newest_batch || IsRebuildConfirmed(context.runtime.file_system(), data_directory)) {
+  if (!contents.newest_batch ||
+      IsRebuildConfirmed(context.runtime.file_system(), context.options.data_directory)) {
     return Status::Ok();
   }
-  const auto make_refusal = [&data_directory](const std::string& name) {
-    return MakeStatus(StatusCode::kNotFound,
-                      "{} may be missing; put it back or, if no file was moved or left out of a "
-                      "copy, create the empty file {}/{}, and start the node again",
-                      name, data_directory, kRebuildConfirmationName);
-  };
   // A deleted replica leaves a tombstone, unless earlier releases purged that too.
   for (const GroupId group : contents.logged_groups) {
     if (groups.contains(group)) continue;
-    return make_refusal(MakeGroupDirectory(context, group).GetCheckpointPath());
+    return MakeUnprovenLossStatus(context, MakeGroupDirectory(context, group).GetCheckpointPath());
   }
   if (context.witness->GetSequence() == 0 && MayLackNewestWalFile(contents)) {
-    return make_refusal("the newest file of " + wal_directory);
+    return MakeUnprovenLossStatus(context, "the newest file of " + wal_directory);
   }
   return Status::Ok();
 }
@@ -147,7 +150,7 @@ Status ReadCheckpoints(HostContext& context, RecoveredGroups& groups) {
       spdlog::error("group {:016x} will be rebuilt from a peer: {}", ToInteger(group),
                     stored.error().ToString());
       context.runtime.HitProbe("group.checkpoint_damaged");
-      context.metrics.corruptions.Increment();
+      context.CountCorruption();
       groups[group] = std::nullopt;
     } else {
       return stored.error();
@@ -158,11 +161,6 @@ Status ReadCheckpoints(HostContext& context, RecoveredGroups& groups) {
 }
 
 Status OpenWal(HostContext& context, const RecoveredGroups& groups, WalRecovery& recovery) {
-  auto witness = Witness::Open(context.runtime.file_system(), context.options.runtime_directory,
-                               context.self());
-  if (!witness) return witness.error();
-  context.witness = std::move(*witness);
-
   std::map<GroupId, WalSequence> sequences;
   for (const auto& [group, stored] : groups) {
     if (stored && !stored->IsTombstone()) sequences[group] = stored->wal_sequence;
@@ -194,9 +192,14 @@ Status ReplayRecords(const std::vector<Slice>& records, raft::DurableState& stat
 }
 
 Status RecoverInto(HostContext& context, RecoveredGroups& groups) {
+  auto witness = Witness::Open(context.runtime.file_system(), context.options.runtime_directory,
+                               context.self());
+  if (!witness) return witness.error();
+  context.witness = std::move(*witness);
   RP_RETURN_IF_ERROR(ReadCheckpoints(context, groups));
   WalRecovery recovery;
   RP_RETURN_IF_ERROR(OpenWal(context, groups, recovery));
+  if (recovery.damaged) context.CountCorruption();
   for (auto& [group, stored] : groups) {
     if (!stored || stored->IsTombstone()) continue;
     if (stored->wal_sequence < context.witness->GetCheckpointSequence(group)) {
@@ -210,6 +213,7 @@ Status RecoverInto(HostContext& context, RecoveredGroups& groups) {
     if (status.ok()) continue;
     spdlog::error("group {:016x} lost the end of its log: {}", ToInteger(group), status.ToString());
     context.runtime.HitProbe("group.log_damaged");
+    context.CountCorruption();
     context.witness->SetVerified(group, false);
     // The unusable records must not hide later ones from the next recovery.
     stored->wal_sequence = context.wal->GetLastSequence();

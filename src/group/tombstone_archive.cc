@@ -43,7 +43,7 @@ Status TombstoneArchive::Load() {
   } else {
     spdlog::error("{} is damaged, so the node forgets the replicas that it deleted long ago",
                   GetPath());
-    context_.metrics.corruptions.Increment();
+    context_.CountCorruption();
   }
   return context_.options.inventory->AddRecovered({GetPath()});
 }

@@ -6,6 +6,7 @@
 #include "server/admin/admin_service.h"
 #include "server/admission/read_admission.h"
 #include "server/data_directory.h"
+#include "server/requests/corruption_report_service.h"
 #include "server/requests/locate_service.h"
 #include "server/requests/scan_service.h"
 #include "server/requests/write_service.h"
@@ -51,6 +52,7 @@ struct NodeServices {
   WriteService writes{context, locator, forwarder, lookups, write_admission};
   LocateService locates{context, locator, forwarder, lookups};
   ScanService scans{context, locator, forwarder, read_admission};
+  CorruptionReportService corruption_reports{context};
   std::unique_ptr<Lifecycle> lifecycle = Lifecycle::Start(context);
   std::unique_ptr<AdminService> admin = AdminService::Start(context, *lifecycle);
 };
@@ -127,6 +129,7 @@ class AssembledNode : public Node {
     options.is_node_departing = [this](NodeId node) {
       return membership_->GetNodeMode(node) != NodeMode::kActive;
     };
+    options.is_disk_full = [this] { return buckets_->GetDiskPressure() == DiskPressure::kFull; };
     options.has_duplicate = [this] { return !membership_->ListDuplicateAddresses().empty(); };
     options.on_route_changed = [this](GroupId group) {
       services_->lifecycle->OnRouteChanged(group);

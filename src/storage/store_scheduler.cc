@@ -1,6 +1,7 @@
 #include "storage/store_scheduler.h"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 
 namespace rpstore::storage {
@@ -74,8 +75,13 @@ void StoreScheduler::StartNextCompaction() {
 }
 
 void StoreScheduler::RunMaintenance() {
+  // Shares by size make the passes of all stores take equally long.
+  double total_bytes = 0;
+  for (const ScheduledStore* store : stores_) total_bytes += store->GetDiskBytes();
   for (ScheduledStore* store : stores_) {
-    store->RunMaintenance(resources_.options.scrub_bytes_per_second / stores_.size());
+    const double share = store->GetDiskBytes() / std::max(total_bytes, 1.0);
+    store->RunMaintenance(
+        static_cast<std::uint64_t>(std::ceil(share * resources_.options.scrub_bytes_per_second)));
   }
   StartNextCompaction();
   memtable_bytes_gauge_.Set(static_cast<double>(flushable_bytes_ + flushing_bytes_));

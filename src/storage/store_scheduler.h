@@ -15,6 +15,7 @@ class ScheduledStore {
   // Returns the memory that StartFlush would begin to release.
   virtual std::uint64_t GetFlushableBytes() const = 0;
   virtual void StartFlush() = 0;
+  virtual std::uint64_t GetDiskBytes() const = 0;
   virtual bool IsCompacting() const = 0;
   // Returns false if the store has no compaction work.
   virtual bool RunCompactionStep() = 0;

@@ -91,7 +91,7 @@ TEST(DegradedDiskTest, ErasingAllRecordsEndsDiskFullIfTheWalFilledTheDisk) {
   ASSERT_EQ(client.EraseRange({"key", "kez"}).ToString(), "ok");
   cluster.world().RunFor(3min);
   status = client.Put("key", "value");
-  EXPECT_KNOWN_BUG("wal-keeps-disk-full", status.ok()) << status.ToString();
+  EXPECT_TRUE(status.ok()) << status.ToString();
 }
 
 TEST(DegradedDiskTest, NodeRestartsOnAFullCopyOnWriteFileSystem) {
@@ -131,8 +131,7 @@ TEST(DegradedDiskTest, DamagedWalRecordCountsAsACorruption) {
   ASSERT_TRUE(cluster.StartNode(0).ok());
   cluster.world().RunFor(10s);
   ASSERT_GT(cluster.world().GetProbeCount("wal.damage_detected"), 0);
-  EXPECT_KNOWN_BUG("wal-damage-no-alert",
-                   ReadCounter(*cluster.node(0), "replica_corruptions_total") > 0);
+  EXPECT_TRUE(ReadCounter(*cluster.node(0), "replica_corruptions_total") > 0);
 }
 
 TEST(DegradedDiskTest, ScrubberReadsAtItsFullRateIfOneGroupHasAllRecords) {
@@ -150,8 +149,7 @@ TEST(DegradedDiskTest, ScrubberReadsAtItsFullRateIfOneGroupHasAllRecords) {
   cluster.world().RunFor(200s);
   const std::uint64_t scrubbed_bytes = disk.read_bytes() - earlier_bytes;
   ASSERT_GT(scrubbed_bytes, 0);
-  EXPECT_KNOWN_BUG("scrubber-rate-divided", scrubbed_bytes >= 120 * kBytesPerSecond)
-      << scrubbed_bytes;
+  EXPECT_TRUE(scrubbed_bytes >= 120 * kBytesPerSecond) << scrubbed_bytes;
 }
 
 }  // namespace

@@ -59,7 +59,7 @@ TEST(ReplicaRebuildTest, GroupWithACheckpointLargerThanAFrameIsRebuilt) {
   ASSERT_NO_FATAL_FAILURE(SplitIntoBuckets(cluster, /*depth=*/14));
   ReplaceFollowerMachine(cluster);
   const Status status = cluster.WaitUntilFullyReplicated(15s);
-  EXPECT_KNOWN_BUG("snapshot-exceeds-frame", status.ok()) << status.ToString();
+  EXPECT_TRUE(status.ok()) << status.ToString();
 }
 
 TEST(ReplicaRebuildTest, GroupWhoseManifestTakesSecondsToTransferIsRebuilt) {
@@ -67,7 +67,7 @@ TEST(ReplicaRebuildTest, GroupWhoseManifestTakesSecondsToTransferIsRebuilt) {
   ASSERT_NO_FATAL_FAILURE(FillSmallBuckets(cluster, /*batch_count=*/2));
   ReplaceFollowerMachine(cluster).network_interface().SetBandwidth(/*megabits_per_second=*/4);
   const Status status = cluster.WaitUntilFullyReplicated(2min);
-  EXPECT_KNOWN_BUG("snapshot-open-timeout-slow-link", status.ok()) << status.ToString();
+  EXPECT_TRUE(status.ok()) << status.ToString();
 }
 
 TEST(ReplicaRebuildTest, FollowerWithAHungDiskIsReplaced) {
@@ -141,7 +141,7 @@ TEST(ReplicaRebuildTest, ReplicaWithoutItsEmptyStateDirectoryRecovers) {
   std::ignore = cluster.StartNode(0);
   cluster.world().RunFor(1min);
   const Status status = cluster.CheckFullyReplicated();
-  EXPECT_KNOWN_BUG("missing-state-directory", status.ok()) << status.ToString();
+  EXPECT_TRUE(status.ok()) << status.ToString();
 }
 
 // A restarted follower needs a snapshot of 2 MB, which takes about two seconds.

@@ -152,6 +152,17 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Combine(testing::Values("/checkpoint", "/groups/", "/groups", ".wal", "/wal"),
                      testing::Values(InventoryState::kDamaged, InventoryState::kNotYetWritten)));
 
+TEST_F(UnreadableFileTest, UpgradeAcceptsAnInterruptedFirstSnapshotWhileTheWitnessIsValid) {
+  SimulatedMachine& machine = cluster_.machine(0);
+  ASSERT_TRUE(machine.runtime()
+                  .file_system()
+                  .CreateDirectories("/data/groups/0000000000000002/state-1")
+                  .ok());
+  machine.Crash();
+  RevertToFirstFormat(machine);
+  ExpectIntactAfterHealing("old");
+}
+
 // The first start after an upgrade and a reboot has neither an inventory nor a witness.
 class UpgradeAfterRebootTest : public UnreadableFileTest {
  protected:

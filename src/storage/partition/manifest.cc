@@ -180,6 +180,8 @@ Status ReconcileDirectory(FileSystem& file_system, const std::string& directory,
     RP_RETURN_IF_ERROR(file->VerifySize());
     expected_names.insert(file->GetName());
   }
+  // A copy of the data directory may omit an empty directory.
+  if (files.empty()) RP_RETURN_IF_ERROR(file_system.CreateDirectories(directory));
   const auto names = file_system.ListDirectory(directory);
   if (!names) return names.error();
   for (const std::string& name : *names) {

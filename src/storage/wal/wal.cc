@@ -139,6 +139,10 @@ class GroupCommitWal final : public Wal {
   }
 
   bool IsDiskFull() const override { return retry_timer_ != nullptr || files_.IsOutOfSpace(); }
+  void SetShrinking(bool is_shrinking) override {
+    files_.SetShrinking(is_shrinking);
+    if (is_shrinking) ReleaseFiles();
+  }
   std::uint64_t GetPendingBytes() const override { return pending_bytes_; }
 
  private:

@@ -64,6 +64,9 @@ class Wal {
   virtual std::vector<GroupId> GetGroupsUnderPressure() const = 0;
   // Returns whether the log cannot allocate its next file. Refuse client writes meanwhile.
   virtual bool IsDiskFull() const = 0;
+  // While set, the log deletes its free files but one, and asks for every checkpoint that frees
+  // one.
+  virtual void SetShrinking(bool is_shrinking) = 0;
   // Returns the bytes appended but not yet durable.
   virtual std::uint64_t GetPendingBytes() const = 0;
 };

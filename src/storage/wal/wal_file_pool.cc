@@ -43,6 +43,11 @@ void WalFilePool::PrepareSpareFile() {
   CreateSpareFile(runtime_.random()());
 }
 
+void WalFilePool::SetShrinking(bool is_shrinking) {
+  is_shrinking_ = is_shrinking;
+  if (is_shrinking) new_file_bytes_ = options_.initial_file_bytes;
+}
+
 // Retries keep `id`, so failed attempts leave at most one file behind.
 void WalFilePool::CreateSpareFile(std::uint64_t id) {
   creating_file_ = free_files_.empty();
@@ -72,7 +77,8 @@ void WalFilePool::ReleaseFilesBefore(WalSequence sequence) {
     free_files_.push_back(std::move(live_files_.front()));
     live_files_.pop_front();
   }
-  while (free_files_.size() > 1 && GetTotalBytes() > GetPressureBytes() + 3 * new_file_bytes_) {
+  while (free_files_.size() > 1 &&
+         (is_shrinking_ || GetTotalBytes() > GetPressureBytes() + 3 * new_file_bytes_)) {
     // A file whose removal fails is recycled after the next restart.
     runtime_.RunBlocking(
         WorkClass::kBackground,
@@ -86,7 +92,7 @@ void WalFilePool::ReleaseFilesBefore(WalSequence sequence) {
 }
 
 WalSequence WalFilePool::GetPressureSequence() const {
-  const std::uint64_t limit_bytes = IsOutOfSpace() ? 0 : GetPressureBytes();
+  const std::uint64_t limit_bytes = is_shrinking_ || IsOutOfSpace() ? 0 : GetPressureBytes();
   std::uint64_t used_bytes = live_files_.back().write_offset;
   for (auto file = std::next(live_files_.rbegin()); file != live_files_.rend(); ++file) {
     used_bytes += file->size_bytes;

@@ -20,6 +20,8 @@ class WalFilePool {
   void ReserveSpace(std::uint64_t batch_bytes);
   // Starts to create a file in the background if one will be needed soon.
   void PrepareSpareFile();
+  // See Wal::SetShrinking.
+  void SetShrinking(bool is_shrinking);
   // Frees the files whose records all precede `sequence`.
   void ReleaseFilesBefore(WalSequence sequence);
 
@@ -39,6 +41,7 @@ class WalFilePool {
   std::uint64_t new_file_bytes_;
   TimePoint last_switch_time_;
   bool creating_file_ = false;
+  bool is_shrinking_ = false;
   // Set from a failed creation until one succeeds or is no longer needed.
   std::unique_ptr<Timer> retry_timer_;
   CallbackGuard guard_;
