@@ -60,14 +60,14 @@ class HungFollowersTest : public testing::Test {
 TEST_F(HungFollowersTest, StatusListsAProblem) {
   const Result<nlohmann::json> status = client_.Administer("status");
   ASSERT_TRUE(status) << status.error().ToString();
-  EXPECT_KNOWN_BUG("hung-syncs-look-healthy", !status->at("problems").empty());
+  EXPECT_TRUE(!status->at("problems").empty());
 }
 
 TEST_F(HungFollowersTest, OnlyNodeWithAWorkingDiskIsNotSafeToStop) {
   const Result<nlohmann::json> verdict =
       client_.Administer("node-safe-to-stop", {{"nodes", {cluster_.machine(nodes_[0]).address()}}});
   ASSERT_TRUE(verdict) << verdict.error().ToString();
-  EXPECT_KNOWN_BUG("hung-syncs-look-healthy", verdict->at("safe") == false);
+  EXPECT_TRUE(verdict->at("safe") == false);
 }
 
 TEST(DegradedDiskTest, ErasingAllRecordsEndsDiskFullIfTheWalFilledTheDisk) {
