@@ -14,7 +14,7 @@
  */
 
 #define NODE_COUNT 5
-#define MIN_CONFIRMING_HOSTS 4
+#define MIN_CONFIRMING_HOSTS 4 /* The fifth is the one host that may be unreachable. */
 #define PAIR 3
 #define VOTERS 7
 #define ALL 31

@@ -78,6 +78,7 @@ ReplicaStatus RaftReplica::GetStatus() const {
           .incarnation = raft_.incarnation(),
           .applied = applier_.applied(),
           .last_entry = raft_.log().GetLastPosition(),
+          .compacted_index = raft_.log().compaction_point().index,
           .members = members_.ListMembers(),
           .waiting_for = members_.DescribeMissingQuorum()};
 }

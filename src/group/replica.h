@@ -31,6 +31,7 @@ struct ReplicaStatus {
   Incarnation incarnation{};
   LogPosition applied;
   LogPosition last_entry;
+  LogIndex compacted_index{};  // The log has only the entries after it.
   std::vector<MemberStatus> members;
   // Empty if this replica has a leader with a quorum; otherwise names the nodes that it waits for.
   std::string waiting_for;

@@ -28,7 +28,8 @@ void Raft::ResetElectionDeadline() {
 }
 
 void Raft::Nominate(const Peer& nominee, const Nomination& nomination) {
-  const bool was_leader = IsLeader();
+  const bool is_current_leader =
+      IsLeader() && term() >= nomination.highest_term && nomination.absent_voters.empty();
   Configuration configuration =
       BuildRecoveryConfiguration(log_.configuration(), nominee, nomination);
   for (const Peer& dead : nomination.dead_nodes) {
@@ -37,7 +38,7 @@ void Raft::Nominate(const Peer& nominee, const Nomination& nomination) {
     }
   }
   // The term is durable, so the generation also holds if another survivor wins the election.
-  if (!was_leader && (!is_nominated_ || term() < nomination.highest_term)) {
+  if (!is_current_leader && (!is_nominated_ || term() < nomination.highest_term)) {
     BecomeFollower(GetNextGenerationTerm(std::max(term(), nomination.highest_term)), NodeId{});
   }
   is_nominated_ = true;

@@ -215,6 +215,39 @@ TEST_P(SurvivorSelectionTest, RecoveryWaitsForTheNewestReplicaWhileItsStateIsClo
   ExpectRecoveryInOneCommand({members_[0], members_[1]}, "new");
 }
 
+TEST_P(SurvivorSelectionTest, RecoveryWaitsForAClosedReplicaWhosePeerNeedsASnapshot) {
+  cluster_.machine(members_[2]).Crash();
+  ASSERT_TRUE(client_.Put(kKey, "new").ok());
+  world_.RunFor(70s);  // The checkpoint follows the end of the stopped member's log.
+  cluster_.DestroyNode(members_[0]);
+  SimulatedMachine& newest = cluster_.machine(members_[1]);
+  newest.Crash();
+  newest.disk().InjectErrors({.path_substring = ".seg"});
+  for (const std::size_t index : {1, 2}) ASSERT_TRUE(cluster_.StartNode(members_[index]).ok());
+  world_.RunFor(10s);
+  const json result = RemoveDead({members_[0]}).value();
+  EXPECT_THAT(result.value("recovery_waits_for", json()).dump(), HasSubstr("cannot read"));
+}
+
+TEST_P(SurvivorSelectionTest, LeaderThatHasJustResumedIsNotPreferredToANewerLog) {
+  SimulatedMachine& old_leader = cluster_.machine(members_[0]);
+  world_.network().IsolateMachine(old_leader);
+  old_leader.Pause();
+  world_.RunFor(5s);
+  ASSERT_NO_FATAL_FAILURE(StartReplacement(members_[0], others_[0]));
+  ASSERT_TRUE(client_.Put(kKey, "new").ok());
+  world_.RunFor(1s);
+  for (const std::size_t index : {1, 2}) cluster_.DestroyNode(members_[index]);
+  world_.RunFor(60s);
+  SimClient& operator_client =
+      cluster_.AddClient({.seeds = {cluster_.machine(others_[1]).address()}, .timeout = 30s});
+  world_.network().HealAllLinks();
+  old_leader.Resume();
+  ASSERT_TRUE(operator_client.Administer("node-remove", MakeRemoval({members_[1], members_[2]})));
+  world_.RunFor(10s);
+  ExpectRecoveryInOneCommand({members_[1], members_[2]}, "new");
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SurvivorSelectionTest, testing::Values(1, 2, 3));
 
 }  // namespace

@@ -19,12 +19,18 @@ constexpr Duration kNominationTimeout = std::chrono::seconds(2);
 
 using DeadNodes = std::map<NodeId, Peer>;
 
+// A leader that has just resumed from a pause may report a quorum that is long gone.
+bool HasConfirmedLeader(const GroupSurvey& group) {
+  return group.IsAvailable() &&
+         (group.replicas.size() > 1 || group.GetBestReplica().starts_recovery());
+}
+
 // Returns the voters, besides the `named` ones, whose disks may return with the newest copy of an
 // unavailable `group`.
 std::vector<NodeId> ListAwaitedVoters(const Membership& membership, const ClusterSurvey& survey,
                                       const GroupSurvey& group, const NodeSet& named) {
   std::vector<NodeId> voters;
-  if (group.IsAvailable()) return voters;
+  if (HasConfirmedLeader(group)) return voters;
   for (const NodeId voter : group.possible_voters) {
     if (named.contains(voter) || !MayNodeReturn(membership, survey, voter)) continue;
     // A removed node has left every group, but a restarted replica has its checkpoint's route.
@@ -37,7 +43,7 @@ std::vector<NodeId> ListAwaitedVoters(const Membership& membership, const Cluste
 std::vector<NodeId> ListAbsentVoters(const ClusterSurvey& survey, const GroupSurvey& group) {
   std::vector<NodeId> voters;
   const wire::ReplicaReport* newest = FindAnyReplica(group, group.recovery_node);
-  if (newest == nullptr || group.IsAvailable()) return voters;
+  if (newest == nullptr || HasConfirmedLeader(group)) return voters;
   for (const Peer& voter : ListLatestVoters(*newest)) {
     if (survey.reports.contains(voter.id) && FindAnyReplica(group, voter.id) == nullptr) {
       voters.push_back(voter.id);
@@ -51,7 +57,7 @@ std::set<std::string> DescribeAwaitedNodes(const Membership& membership,
                                            const ClusterSurvey& survey, const GroupSurvey& group,
                                            const NodeSet& named) {
   std::set<std::string> descriptions;
-  if (group.IsAvailable()) return descriptions;
+  if (HasConfirmedLeader(group)) return descriptions;
   const auto add_node = [&](NodeId node, std::string_view remark) {
     descriptions.insert(DescribeNode(survey.nodes.at(node).peer).append(remark));
   };
@@ -65,13 +71,15 @@ std::set<std::string> DescribeAwaitedNodes(const Membership& membership,
   }
   // A closed replica can pass its log to an open voter, but it cannot supply a snapshot.
   const wire::ReplicaReport* newest = FindAnyReplica(group, group.recovery_node);
-  const auto is_open = [&](const Peer& voter) {
+  const auto can_receive_log = [&](const Peer& voter) {
     const wire::ReplicaReport* replica = FindAnyReplica(group, voter.id);
-    return replica != nullptr && !replica->closed();
+    return replica != nullptr && !replica->closed() &&
+           replica->last_index() >= newest->compacted_index();
   };
   if (newest != nullptr && newest->closed() &&
-      absl::c_none_of(ListLatestVoters(*newest), is_open)) {
-    add_node(group.recovery_node, " (cannot read its replica)");
+      absl::c_none_of(ListLatestVoters(*newest), can_receive_log)) {
+    add_node(group.recovery_node,
+             " (cannot read its replica: put its files back, or stop and name it)");
   }
   return descriptions;
 }

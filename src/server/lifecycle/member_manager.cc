@@ -138,6 +138,12 @@ Status MemberManager::NominateReplica(const wire::NominationRequest& request) {
   for (const wire::Member& node : request.dead_nodes()) {
     nomination.dead_nodes.push_back(FromWire(node));
   }
+  // A replica that has a leader reports only its committed voters.
+  for (const MemberStatus& member : replica->GetStatus().members) {
+    if (context_.membership.GetNodeMode(member.peer.id) >= NodeMode::kDead) {
+      nomination.dead_nodes.push_back(member.peer);
+    }
+  }
   for (const std::uint64_t node : request.absent_voters()) {
     nomination.absent_voters.push_back(NodeId{node});
   }

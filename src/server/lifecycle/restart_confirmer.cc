@@ -11,9 +11,7 @@ namespace {
 constexpr Duration kRoundInterval = std::chrono::milliseconds(200);
 // Includes this host. Bounds the connections that a restart of a large cluster opens.
 constexpr std::size_t kMaxSampleSize = 15;
-// While a host is unreachable. Three restarted hosts may be a whole group that was declared dead,
-// so they suffice only if one of them has been confirmed.
-constexpr std::size_t kMinConfirmingHosts = 4;
+constexpr std::size_t kMinConfirmingHosts = 3;
 // A server that is being started together with this one has this many rounds to begin listening.
 constexpr int kStartupRounds = 10;
 constexpr int kRoundsPerWarning = 150;
@@ -130,7 +128,11 @@ bool RestartConfirmer::IsConfirmed(const std::set<std::string>& hosts) {
   const std::size_t silent_count = count_answers(Answer::kNone);
   const std::size_t stopped_count = count_answers(Answer::kStopped);
   if (confirming_count <= silent_count + stopped_count) return false;
-  return confirming_count + (confirmed_count > 0 ? 1 : 0) >= kMinConfirmingHosts ||
+  // Three restarted hosts may be a whole group that was declared dead. The loss of a single machine
+  // must not stop them, though.
+  const bool has_outside_evidence =
+      confirming_count > kMinConfirmingHosts || confirmed_count > 0 || silent_count <= 1;
+  return (confirming_count >= kMinConfirmingHosts && has_outside_evidence) ||
          (silent_count == 0 && (stopped_count == 0 || round_count_ > kStartupRounds));
 }
 

@@ -70,6 +70,10 @@ ClusterSurvey AssembleSurvey(const Membership& membership,
     }
   }
   for (auto& [id, group] : survey.groups) {
+    for (wire::ReplicaReport& replica : group.replicas) {
+      // A leader that has just resumed from a pause takes a moment to notice its successor.
+      if (Term{replica.route().term()} < group.route.term) replica.set_leader(false);
+    }
     group.recovery_node = SelectRecoveryNode(group);
     RankReplicas(group);
     for (Peer& member : group.route.members) member = RecordVoter(member, survey, group);

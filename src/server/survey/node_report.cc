@@ -31,6 +31,7 @@ void DescribeReplica(const Replica& replica, NodeId self, wire::ReplicaReport& r
   report.set_applied_index(ToInteger(status.applied.index));
   report.set_last_term(ToInteger(status.last_entry.term));
   report.set_last_index(ToInteger(status.last_entry.index));
+  report.set_compacted_index(ToInteger(status.compacted_index));
   report.set_waiting_for(status.waiting_for);
   report.set_starts_recovery(status.is_recovery_node);
   report.set_incarnation(ToInteger(status.incarnation));
