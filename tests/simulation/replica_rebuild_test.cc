@@ -157,10 +157,10 @@ class SnapshotCatchUpTest : public testing::Test {
     ASSERT_TRUE(cluster_.StartNode(follower_).ok());
   }
 
-  SimCluster cluster_{
-      {.settings = {{"replace-after", "1h"}}, .configure_node = [](NodeOptions& options) {
-         options.group_limits.snapshot_bytes_per_second = 1 << 20;
-       }}};
+  SimCluster cluster_{{.settings = {{"replace-after", "1h"}, {"placement", "scatter"}},
+                       .configure_node = [](NodeOptions& options) {
+                         options.group_limits.snapshot_bytes_per_second = 1 << 20;
+                       }}};
   SimClient& client_ = cluster_.AddClient();
   std::size_t follower_ = 0;
 };
@@ -169,6 +169,8 @@ TEST_F(SnapshotCatchUpTest, NodeIsReadyOnlyOnceItsReplicaHasCaughtUp) {
   const Replica& leader = cluster_.FindLeader("key")->replica();
   const GroupId group = leader.group();
   const LogIndex missed_index = leader.GetAppliedIndex();
+  // The transfer outlasts the elections of the node's other groups.
+  cluster_.machine(follower_).network_interface().SetBandwidth(/*megabits_per_second=*/2);
   const NodeContext& context = cluster_.node(follower_)->context();
   const NodeMonitor& monitor =
       cluster_.machine(follower_).Own(std::make_unique<NodeMonitor>(std::vector{&context}));
