@@ -1,11 +1,11 @@
-# scrubber-rate-divided: the scrubber runs at a fraction of its rate if a node's data is in few groups
+# scrubber-rate-divided: the scrubber ran at a sixth of its rate if one group had a node's data
 
 **Found by:** an independent model-run test of HTTP, TLS and monitoring.
 
-**Symptom:** With 58 MiB in one of six groups, a flipped byte was found after 228 s instead of 89 s.
+**Symptom:** Damage at the end of 58 MiB was found after 228 s instead of 89 s.
 
-**Cause:** `StoreScheduler` gives each store an equal share of the rate, and discards the share of one that is empty or between passes.
+**Cause:** Each store got an equal share of the rate, and an empty store discarded its share.
 
-**Open.** Intended fix: divide the rate by the stores' bytes on disk, or pass an unused share on.
+**Fix:** The shares follow the stores' sizes.
 
-**Test:** `DegradedDiskTest.ScrubberReadsAtItsFullRateIfOneGroupHasAllRecords` is the expected failure.
+**Test:** `DegradedDiskTest.ScrubberReadsAtItsFullRateIfOneGroupHasAllRecords`.

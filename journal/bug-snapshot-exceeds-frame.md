@@ -1,12 +1,11 @@
-# snapshot-exceeds-frame: a group whose checkpoint exceeds 32 MiB cannot rebuild a replica
+# snapshot-exceeds-frame: a group whose checkpoint exceeded 32 MiB could never rebuild a replica
 
 **Found by:** an independent model-run test of stress and resource limits.
 
-**Symptom:** With `bucket-capacity 4KiB` and 1 KiB keys, groups of about 7,000 buckets stayed under-replicated beside a spare node, which
-logged that a message exceeds 33554432 bytes.
+**Symptom:** With about 7,000 buckets of 1 KiB keys in one group, a spare logged `exceeds 33554432 bytes` without end.
 
-**Cause:** `OpenSnapshotReply` carries the whole manifest in one frame, and nothing bounds a group's bucket count.
+**Cause:** One reply carried the whole manifest.
 
-**Open.** Intended fix: transfer the manifest in chunks, like the segment files.
+**Fix:** The reply has the first 64 KiB and a checksum. The rest follows in chunks after the files, so only the final round's manifest is transferred.
 
-**Test:** `ReplicaRebuildTest.GroupWithACheckpointLargerThanAFrameIsRebuilt` is the expected failure.
+**Test:** `ReplicaRebuildTest.GroupWithACheckpointLargerThanAFrameIsRebuilt`.

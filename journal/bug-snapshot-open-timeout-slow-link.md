@@ -1,12 +1,11 @@
-# snapshot-open-timeout-slow-link: a replica is never rebuilt if its manifest takes over 1 s to transfer
+# snapshot-open-timeout-slow-link: a replica was never rebuilt if its manifest took over a second to transfer
 
 **Found by:** an independent model-run test of leads in the core.
 
-**Symptom:** A spare node behind a 40 Mbit/s link fetched manifests of 4 MiB again and again, and no group regained its third replica.
+**Symptom:** Behind a link of 40 Mbit/s, six groups were still under-replicated after 80 s, while abandoned replies saturated the link.
 
-**Cause:** The first `OpenSnapshot` call has a fixed timeout of 1 s. Each new fetcher starts with that timeout again, and its reply queues
-behind the abandoned ones.
+**Cause:** The first call has a timeout of 1 s, and its reply carried the whole manifest.
 
-**Open.** Intended fix: transfer the manifest in chunks, which also fixes `snapshot-exceeds-frame`.
+**Fix:** The manifest is [sent in chunks](bug-snapshot-exceeds-frame.md).
 
-**Test:** `ReplicaRebuildTest.GroupWhoseManifestTakesSecondsToTransferIsRebuilt` is the expected failure.
+**Test:** `ReplicaRebuildTest.GroupWhoseManifestTakesSecondsToTransferIsRebuilt`.

@@ -1,11 +1,11 @@
-# wal-damage-no-alert: damage in the WAL is counted by no metric
+# wal-damage-no-alert: damage in the log was counted by no metric
 
 **Found by:** an independent model-run test of HTTP, TLS and monitoring.
 
-**Symptom:** A node logged and repaired a damaged WAL record, but both corruption counters stayed 0, so `RpstoreCorruption` did not fire.
+**Symptom:** A node logged damaged log records at its start, and `RpstoreCorruption` stayed silent.
 
-**Cause:** WAL recovery only logs and clears the verified bit. Only checkpoints and segments increment `replica_corruptions_total`.
+**Cause:** Only damaged checkpoints and segments were counted. The alert also needed an earlier sample, which damage at a start may lack.
 
-**Open.** Intended fix: count each damaged log chain, and alert on the time of the last damage, which needs no earlier sample.
+**Fix:** Recovery counts it, and the alert uses the new gauge `last_corruption_timestamp_seconds`. A damaged `membership` file is still only logged.
 
-**Test:** `DegradedDiskTest.DamagedWalRecordCountsAsACorruption` is the expected failure.
+**Test:** `DegradedDiskTest.DamagedWalRecordCountsAsACorruption`.

@@ -1,12 +1,12 @@
-# wal-keeps-disk-full: free WAL files keep a small disk full
+# wal-keeps-disk-full: free log files kept a small disk full
 
 **Found by:** an independent model-run test of the operator's tools.
 
-**Symptom:** On 256 MiB disks, fast overwrites grew the WAL to 216 MiB. After `erase-range` had erased everything, every put still ended as
-`disk_full` until a restart.
+**Symptom:** After `erase-range` had emptied the cluster, the log took 216 MiB of each 256 MiB disk, and every put ended as `disk_full` until a
+restart.
 
-**Cause:** `WalFilePool` keeps free files up to its pressure size plus three files, and never looks at the `disk_full` reserve.
+**Cause:** The log gave up files only above its own limit, or when it could not create one. It did not know of the `disk_full` reserve.
 
-**Open.** Intended fix: under disk pressure, force checkpoints, return to the initial file size, and delete all free files but one.
+**Fix:** Below the reserve, the log returns to small files, makes its groups checkpoint, and deletes every free file but one.
 
-**Test:** `DegradedDiskTest.ErasingAllRecordsEndsDiskFullIfTheWalFilledTheDisk` is the expected failure.
+**Test:** `DegradedDiskTest.ErasingAllRecordsEndsDiskFullIfTheWalFilledTheDisk`.

@@ -1,0 +1,12 @@
+# k30-interrupted-snapshot: a cleanly stopped node of 0.4.0 did not start after an upgrade if it was receiving a replica
+
+**Found by:** known from the design; shown by an independent model-run test of the known bugs and leads.
+
+**Symptom:** The node exited with `checkpoint is missing`, and each start named one more group.
+
+**Cause:** Without an inventory, an unfinished first snapshot looked like a checkpoint that was moved away.
+
+**Fix:** If the witness is of this boot, and neither it nor the log names the group, the node starts. Otherwise it still refuses, since the files may
+be a replica; the message names `rebuild-inventory`, which confirms all groups at once.
+
+**Test:** `UnreadableFileTest.UpgradeAcceptsAnInterruptedFirstSnapshotWhileTheWitnessIsValid`.
