@@ -7,6 +7,7 @@
 **Cause:** A command is not cancelled when its caller disconnects. A replica keeps four hashers and evicts the oldest even if it is
 unfinished, and the run that lost it starts another.
 
-**Open.** Intended fix: end a command when its connection closes, and make a fifth hash wait instead of evicting an unfinished one.
+**Fix:** `verify` and `repair` end when their caller's connection closes. A run that has lost its hash waits for a random time, with a limit that
+doubles, so concurrent runs take turns. Making a fifth hash wait instead would put a new run behind the abandoned ones.
 
-**Test:** `SharedResourceTest.VerifySucceedsAfterEarlierRunsWereInterrupted` is the expected failure.
+**Test:** `SharedResourceTest.VerifySucceedsAfterEarlierRunsWereInterrupted`.

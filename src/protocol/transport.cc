@@ -118,6 +118,10 @@ class PooledTransport final : public Transport {
     return {connection.GetPeerRole(), connection.GetPeerName(), connection.GetPeerAddress()};
   }
 
+  bool IsCallerConnected(ReplyToken token) const override {
+    return channels_.Find(token.connection_id) != nullptr;
+  }
+
   std::size_t GetUnsentBytes(ReplyToken token) const override {
     const Channel* channel = channels_.Find(token.connection_id);
     return channel == nullptr ? 0 : channel->connection->GetQueuedBytes();

@@ -109,6 +109,8 @@ class Transport {
   virtual void SendToCaller(ReplyToken token, MessageType type, const MessageBody& body) = 0;
   // Identifies the sender of the request or message whose handler is running.
   virtual Caller GetCurrentCaller() const = 0;
+  // Returns whether a reply can still reach the caller of `token`.
+  virtual bool IsCallerConnected(ReplyToken token) const = 0;
   // Returns the bytes of earlier replies that wait to be sent to the caller of `token`.
   virtual std::size_t GetUnsentBytes(ReplyToken token) const = 0;
 

@@ -152,8 +152,17 @@ TEST(SharedResourceTest, VerifySucceedsAfterEarlierRunsWereInterrupted) {
     cluster.world().RunFor(100ms);
     interrupted.machine().Crash();
   }
-  const std::string problems = run_verify();
-  EXPECT_KNOWN_BUG("interrupted-verifies-livelock", problems == "[]") << problems;
+  EXPECT_EQ(run_verify(), "[]");
+
+  int success_count = 0;
+  SimClient& concurrent = cluster.AddClient({.timeout = 1h});
+  for (int count = 0; count < 24; ++count) {
+    concurrent.core().Administer("verify", "{}", [&](const Result<std::string>& report) {
+      if (report && nlohmann::json::parse(*report)["ok"] == true) ++success_count;
+    });
+    cluster.world().RunFor(100ms);
+  }
+  EXPECT_TRUE(cluster.world().RunUntil([&] { return success_count == 24; }, 30min));
 }
 
 // Decoding takes no simulated time, so the bytes that one event reads stand for the stall.

@@ -148,7 +148,7 @@ class CommandDispatcher final : public AdminService {
     try {
       command.run(std::make_shared<admin::Invocation>(
           admin::Invocation{context_, lifecycle_, *step_timer, std::move(arguments), deadline,
-                            guard_.Wrap(send_reply)}));
+                            guard_.Wrap(send_reply), token}));
     } catch (const nlohmann::json::exception& error) {
       send_reply(MakeError(StatusCode::kInvalidArgument, "invalid arguments for {}: {}",
                            command.name, error.what()));

@@ -17,6 +17,11 @@ struct Invocation {
     step_timer = context.runtime.Schedule(delay, std::move(task));
   }
 
+  // Returns whether the caller has given up: `deadline` has passed, or it has disconnected.
+  bool IsAbandoned() const {
+    return context.runtime.Now() >= deadline || !context.transport.IsCallerConnected(reply_token);
+  }
+
   // Call directly before each change to the cluster, and reply with the status unless it is ok.
   // After `deadline` the caller may have given up and issued a later command. The error is then
   // kUnavailable, or kOutcomeUnknown if an earlier call permitted a change.
@@ -36,6 +41,7 @@ struct Invocation {
   nlohmann::json arguments;             // An object.
   TimePoint deadline;                   // For the reply. Counts from the kernel's receipt.
   Callback<Result<std::string>> reply;  // Called exactly once, with JSON text.
+  ReplyToken reply_token;
   bool has_mutated = false;
 };
 using InvocationPointer = std::shared_ptr<Invocation>;

@@ -24,6 +24,8 @@ constexpr int kConfirmingPasses = 4;
 constexpr int kMaxObstructedPasses = 10;
 constexpr Duration kPassInterval = std::chrono::milliseconds(500);
 constexpr Duration kCallTimeout = std::chrono::seconds(5);
+// Longer than any call of a pass or a change.
+constexpr Duration kMaxStepInterval = 2 * kCallTimeout;
 
 // Runs rounds of confirming passes and changes, until a round changes nothing and every key has
 // been listed with an owner.
@@ -37,9 +39,9 @@ class Repair : public std::enable_shared_from_this<Repair> {
   explicit Repair(InvocationPointer invocation) : invocation_(std::move(invocation)) {}
 
   void StartPass() {
-    if (invocation_->context.runtime.Now() >= invocation_->deadline) {
-      return Reply("the timeout expired");
-    }
+    if (invocation_->IsAbandoned()) return Reply("the timeout expired");
+    step_time_ = invocation_->context.runtime.Now();
+    was_paused_ = false;
     wire::NodeReportRequest request;
     request.set_lists_handoffs(true);
     for (const OwnershipChange& change : changes_) {
@@ -78,7 +80,34 @@ class Repair : public std::enable_shared_from_this<Repair> {
     invocation_->ScheduleStep(kPassInterval, [self = shared_from_this()] { self->StartPass(); });
   }
 
+  void RecordStep() {
+    const TimePoint now = invocation_->context.runtime.Now();
+    was_paused_ |= now - std::exchange(step_time_, now) > kMaxStepInterval;
+  }
+
+  // Returns false, having replied or started over, if the last listing no longer justifies a
+  // change. During a pause, an operator may have restored the nodes that it found missing.
+  bool BeginChange() {
+    if (invocation_->IsAbandoned()) {
+      Reply("the timeout expired");
+      return false;
+    }
+    RecordStep();
+    if (!was_paused_) return true;
+    invocation_->context.runtime.HitProbe("admin.repair_paused");
+    StartRound();
+    return false;
+  }
+
+  void StartRound() {
+    pass_count_ = obstructed_pass_count_ = 0;
+    changes_.clear();
+    ownerless_.Add(KeyRange::All());
+    StartPass();
+  }
+
   void ListNextPage() {
+    RecordStep();
     if (survey_.groups.empty()) return Reply("no group is known");
     for (const auto& [id, group] : survey_.groups) {
       if (!group.GetBestReplica().withheld().empty()) {
@@ -176,7 +205,7 @@ class Repair : public std::enable_shared_from_this<Repair> {
   }
 
   void DeclareDepartedNodesDead() {
-    if (!invocation_->BeginMutation().ok()) return Reply("the timeout expired");
+    if (!BeginChange()) return;
     wire::SaveRemovalRequest request;
     const Membership& membership = invocation_->context.membership;
     // The dead ones too, since an earlier run may have failed to save their removal.
@@ -194,12 +223,8 @@ class Repair : public std::enable_shared_from_this<Repair> {
   }
 
   void ExecuteNextChange() {
-    if (changes_.empty()) {
-      pass_count_ = obstructed_pass_count_ = 0;
-      ownerless_.Add(KeyRange::All());
-      return StartPass();
-    }
-    if (!invocation_->BeginMutation().ok()) return Reply("the timeout expired");
+    if (changes_.empty()) return StartRound();
+    if (!BeginChange()) return;
     wire::HandoffRequest& request = changes_.front().request;
     const GroupSurvey& group = survey_.groups.at(GroupId{request.target()});
     request.set_repair_id(repair_ids_.at(group.route.group));
@@ -235,6 +260,8 @@ class Repair : public std::enable_shared_from_this<Repair> {
   std::deque<OwnershipChange> changes_;  // Planned by every pass of this round.
   int pass_count_ = 0;
   int obstructed_pass_count_ = 0;
+  TimePoint step_time_;
+  bool was_paused_ = false;                      // Since the last pass began.
   std::map<GroupId, std::uint64_t> repair_ids_;  // Of this round. Not zero for a planned target.
   CoverageSet ownerless_{KeyRange::All()};       // In every listing since the last change.
   std::set<GroupId> unavailable_groups_;         // In an earlier pass.

@@ -17,6 +17,7 @@ namespace rpstore::admin {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(200);
+constexpr Duration kMaxRoundDelay = std::chrono::minutes(10);
 // A handoff or an election causes anomalies that disappear. Only one that is seen this many times
 // in a row is reported.
 constexpr int kMaxAttempts = 15;
@@ -52,7 +53,7 @@ class Verification : public std::enable_shared_from_this<Verification> {
   }
 
   bool ReplyIfExpired() {
-    if (context_.runtime.Now() < invocation_->deadline) return false;
+    if (!invocation_->IsAbandoned()) return false;
     problems_.push_back(fmt::format("the timeout expired before the end, with {} groups unchecked",
                                     unchecked_groups_.size()));
     Reply();
@@ -73,10 +74,13 @@ class Verification : public std::enable_shared_from_this<Verification> {
           group == survey_.groups.end() || CheckGroup(group->second, entry->second);
       entry = checked ? unchecked_groups_.erase(entry) : std::next(entry);
     }
-    if (unchecked_groups_.empty()) {
-      return next_round_groups_.empty() ? CheckTiling() : StartHashRound();
-    }
-    SurveyThen(kPollInterval, [this] { CheckHashes(); });
+    if (!unchecked_groups_.empty()) return SurveyThen(kPollInterval, [this] { CheckHashes(); });
+    if (next_round_groups_.empty()) return CheckTiling();
+    // A replica keeps only its latest hashes, so concurrent runs must back off for any to finish.
+    max_round_delay_ = std::min(2 * max_round_delay_, kMaxRoundDelay);
+    const Duration delay(context_.runtime.random()() % max_round_delay_.count());
+    SurveyThen(std::min(delay, invocation_->deadline - context_.runtime.Now()),
+               [this] { StartHashRound(); });
   }
 
   // Returns whether this round is finished with `group`.
@@ -182,6 +186,7 @@ class Verification : public std::enable_shared_from_this<Verification> {
   std::map<GroupId, GroupProgress> next_round_groups_;
   std::deque<KeyRange> unchecked_ranges_ = {KeyRange::All()};
   std::vector<std::pair<KeyRegion, const char*>> anomalies_;
+  Duration max_round_delay_ = std::chrono::seconds(1);
   int pass_count_ = 0;
   std::size_t bucket_count_ = 0;
   std::vector<std::string> problems_;

@@ -24,10 +24,12 @@ NodeGroups FindGroupsThatNeedNodes(const ClusterSurvey& survey, const Status& su
   }
   const auto is_named = [&](auto node) { return nodes.contains(NodeId{node}); };
   for (const auto& [id, group] : survey.groups) {
-    // The leader of an available group knows its members. Any other copy is a leftover.
+    // The leader of an available group knows its members, unless a change is uncommitted. Any other
+    // copy is a leftover.
     if (absl::c_any_of(group.possible_voters, is_named) ||
         absl::c_any_of(group.GetBestReplica().members(), is_named) ||
-        (held_groups.contains(id) && !group.IsAvailable())) {
+        (held_groups.contains(id) &&
+         (!group.IsAvailable() || group.GetBestReplica().changing_members()))) {
       found.groups.push_back(&group);
     }
   }

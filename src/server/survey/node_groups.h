@@ -8,8 +8,8 @@ namespace rpstore {
 
 // The groups that may need a set of nodes.
 struct NodeGroups {
-  // Those with a voter or a learner among the nodes, and the unavailable ones of which they store
-  // anything.
+  // Those with a voter or a learner among the nodes, and those of which they store anything
+  // while the group is unavailable or changes its members.
   std::vector<const GroupSurvey*> groups;
   // kUnavailable if `groups` may lack one.
   Status completeness;
