@@ -9,8 +9,6 @@
 **Fix:** Closed replicas are ranked like the others. If the newest is closed and its log names no open voter that it can bring up to date without a snapshot, the command names it and exits with status 3: it could supply no snapshot, and its
 election would make the older copies delete themselves. The command also waits for a replica that is being installed. It does not wait for one with a damaged checkpoint, which can never be read.
 
-The first version accepted any open voter, and an independent model-run test found a command that then exited with 0 and recovered nothing (closed-nominee-stalls-recovery).
-
 Cost: if the files never return, the operator must stop that node and declare it dead.
 
 **Tests:** `SurvivorSelectionTest.RecoveryWaitsForTheNewestReplicaWhileItsStateIsClosed` and `RecoveryWaitsForAClosedReplicaWhosePeerNeedsASnapshot`.

@@ -14,6 +14,6 @@
 | Fence them | They could never hold that group again, which a small cluster cannot afford |
 | **Substitute dead nodes** | Chosen. Each member that left has a successor, which is dead or has a newer log, so there are enough |
 
-What remains: if a successor runs but has lost its replica too, a substitute is missing. The group then waits for the former member until that is declared dead. No record is lost.
+What remains: if a successor runs but has lost its replica too, a substitute is missing. The command then names the former member and exits with status 3, until that is declared dead. No record is lost.
 
 **Tests:** `SurvivorSelectionTest.SurvivorWhoseLogNamesNoDeadNodeRecoversTheGroup`, `RecoveryConfigurationTest`; `spec/nomination.pml`.

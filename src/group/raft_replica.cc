@@ -198,6 +198,14 @@ Status RaftReplica::Nominate(Incarnation incarnation, raft::Nomination nominatio
   context_.runtime.HitProbe("group.replica_nominated");
   if (!raft_.fenced().empty()) context_.runtime.HitProbe("group.member_fenced");
   MarkChanged();
+  for (const NodeId voter : nomination.absent_voters) {
+    if (!raft_.GetCampaignConfiguration().IsVoter(voter)) continue;
+    return MakeStatus(
+        StatusCode::kUnavailable,
+        "it needs the vote of node {:016x}, which has no replica; if that lasts, stop "
+        "and name that node",
+        ToInteger(voter));
+  }
   return Status::Ok();
 }
 

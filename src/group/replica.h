@@ -93,7 +93,8 @@ class Replica {
   // Refused unless two survivors remain and all are known to be verified and intact.
   virtual Status FenceMembers(const std::vector<NodeId>& dead_members) = 0;
   // See Raft::Nominate. Refused unless this is the run `incarnation` of the replica, and it knows
-  // of no generation after that of `nomination.highest_term`.
+  // of no generation after that of `nomination.highest_term`. Also fails, but stays nominated, if
+  // the election needs an absent voter.
   virtual Status Nominate(Incarnation incarnation, raft::Nomination nomination) = 0;
   virtual void CancelNomination() = 0;
 };

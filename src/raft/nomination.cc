@@ -23,8 +23,12 @@ Configuration BuildRecoveryConfiguration(Configuration configuration, const Peer
       std::erase_if(configuration.learners, is_nominee);
     }
   }
-  const auto is_missing = [&](const Peer& peer) { return is_dead(peer) || is_absent(peer); };
-  if (absl::c_all_of(configuration.outgoing_voters, is_missing)) {
+  // Dead nodes become substitutes below, unless they are voters.
+  std::erase_if(configuration.learners, is_dead);
+  const auto is_dispensable = [&](const Peer& peer) {
+    return is_dead(peer) || is_absent(peer) || absl::c_linear_search(voters, peer);
+  };
+  if (absl::c_all_of(configuration.outgoing_voters, is_dispensable)) {
     configuration.outgoing_voters.clear();
   }
   // A fence would exclude an absent voter from the group permanently, although its node runs.

@@ -129,6 +129,8 @@ class Raft {
   void Nominate(const Peer& nominee, const Nomination& nomination);
   void CancelNomination();
   bool IsNominated() const { return is_nominated_; }
+  // Returns the configuration whose quorum elects this replica, and which it then leads.
+  const Configuration& GetCampaignConfiguration() const;
   // Makes the replica verified, like Options::verified.
   void MarkVerified();
 
@@ -189,8 +191,6 @@ class Raft {
 
   // election.cc
   void ResetElectionDeadline();
-  // Returns the configuration whose quorum elects this replica, and which it then leads.
-  const Configuration& GetCampaignConfiguration() const;
   bool CanCampaign() const;
   bool HasLiveLeader() const;
   void RequestVotes(MessageKind kind, Term proposed_term);

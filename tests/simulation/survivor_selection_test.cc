@@ -147,6 +147,16 @@ TEST_P(SurvivorSelectionTest, SurvivorWhoseLogNamesNoDeadNodeRecoversTheGroup) {
   ExpectRecoveryInOneCommand({others_[0], others_[1]}, "old");
 }
 
+TEST_P(SurvivorSelectionTest, SurvivorThatStoppedDuringAReplacementRecoversTheGroup) {
+  ASSERT_NO_FATAL_FAILURE(StartReplacement(members_[1], others_[1]));
+  cluster_.machine(members_[2]).Crash();
+  world_.RunFor(2s);
+  ASSERT_NO_FATAL_FAILURE(StartReplacement(members_[0], others_[0]));
+  world_.RunFor(2s);
+  ASSERT_NO_FATAL_FAILURE(LoseNodes({others_[0], others_[1]}));
+  ExpectRecoveryInOneCommand({others_[0], others_[1]}, "old");
+}
+
 TEST_P(SurvivorSelectionTest, SecondRecoveryFromASnapshotStartsALaterGeneration) {
   world_.RunFor(70s);                     // A checkpoint includes the record.
   cluster_.machine(members_[2]).Crash();  // Postpones the next one.

@@ -201,7 +201,10 @@ void ExecuteRecoveryPlan(const NodeContext& context, const RecoveryPlan& plan,
   for (const auto& [node, request] : plan.nominations) {
     context.transport.Call(node, MessageType::kNominateReplica, request, {}, kNominationTimeout,
                            [calls, name = DescribeNode(node)](const Result<Incoming>& reply) {
-                             if (!reply) calls->awaited_nodes.insert(name + " (did not accept)");
+                             if (!reply) {
+                               calls->awaited_nodes.insert(fmt::format(
+                                   "{} (did not accept: {})", name, reply.error().message()));
+                             }
                              if (--calls->pending_count == 0) calls->done(calls->awaited_nodes);
                            });
   }

@@ -79,7 +79,17 @@ TEST(RecoveryConfigurationTest, KeepsEveryVoterThatHasAReplica) {
   EXPECT_EQ(build_voters(kD, {kA, kB}, {}), MakePeers({kD, kB, kC}));
   EXPECT_EQ(build_voters(kD, {kA}, {kB}), MakePeers({kA, kD, kC}));
   EXPECT_EQ(build_voters(kC, {kA, kE}, {kB}), MakePeers({kA, kE, kC}));
+  EXPECT_EQ(build_voters(kC, {kD, kE}, {kA, kB}), MakePeers({kD, kE, kC}));
   EXPECT_EQ(build_voters(kC, {kA}, {kB}), initial.voters);
+}
+
+TEST(RecoveryConfigurationTest, StaysJointOnlyForAnOutgoingVoterThatHasAReplica) {
+  const Configuration joint{MakePeers({kD, kB, kC}), MakePeers({kA, kB, kC})};
+  const Peer nominee = MakePeers({kC}).front();
+  EXPECT_EQ(BuildRecoveryConfiguration(joint, nominee, {.dead_nodes = MakePeers({kD})}), joint);
+  EXPECT_EQ(BuildRecoveryConfiguration(
+                joint, nominee, {.dead_nodes = MakePeers({kD, kE}), .absent_voters = {kA, kB}}),
+            Configuration{MakePeers({kD, kE, kC})});
 }
 
 }  // namespace
