@@ -341,33 +341,22 @@ TEST_F(LostGroupTest, PausedRepairSparesDisksThatWereRestoredMeanwhile) {
   json addresses = json::array();
   for (const Peer& member : source_.members) addresses.push_back(member.address);
   ASSERT_NO_FATAL_FAILURE(RepeatUntilDone("node-drain", addresses));
-  // The coordinator is paused once it has requested the buckets in its fourth and last pass.
-  SimulatedMachine& coordinator = GetMachine(target_.members[0]);
-  std::set<TimePoint> listing_times;
-  world_.network().SetFrameFilter([&](auto& from, auto& /*to*/, const Slice& bytes) {
-    const Result<Frame> frame = DecodeFrame(bytes);
-    wire::NodeReportRequest request;
-    if (&from == &coordinator && frame && frame->header.kind == FrameKind::kRequest &&
-        frame->header.type == MessageType::kNodeReport &&
-        request.ParseFromString(std::string(frame->body.view())) && request.max_buckets() > 0 &&
-        (listing_times.empty() || world_.Now() > *listing_times.rbegin() + 250ms)) {
-      listing_times.insert(world_.Now());
-      if (listing_times.size() == 4) world_.ScheduleAction(0s, [&] { coordinator.Pause(); });
-    }
-    return FrameFault{};
+  // The clock jump stands for a pause within one event, during which the disks return.
+  world_.SetProbeHook([&](SimulatedMachine& coordinator, std::string_view probe) {
+    if (probe != "admin.repair_confirmed") return;
+    coordinator.JumpClocksForward(20s);
+    world_.ScheduleAction(0s, [&] {
+      world_.SetProbeHook(nullptr);
+      for (const auto& [machine, image] : detached_disks_) {
+        machine->CutPower();
+        machine->disk().RestoreImage(image);
+      }
+      EXPECT_TRUE(cluster_.HealAll().ok());
+    });
   });
-  SimClient& client = cluster_.AddClient({.seeds = {coordinator.address()}, .timeout = 600s});
-  client.core().Administer("repair", R"({"accept_data_loss":true})", [](const auto&) {});
-  ASSERT_TRUE(world_.RunUntil([&] { return listing_times.size() == 4; }));
-  world_.RunFor(1s);
-  world_.network().SetFrameFilter(nullptr);
-  for (const auto& [machine, image] : detached_disks_) {
-    machine->CutPower();
-    machine->disk().RestoreImage(image);
-    ASSERT_TRUE(cluster_.StartNode(machine->index()).ok());
-  }
-  world_.RunFor(30s);
-  coordinator.Resume();
+  SimClient& client = cluster_.AddClient({.seeds = {target_.members[0].address}, .timeout = 600s});
+  std::ignore = client.Administer("repair", {{"accept_data_loss", true}});
+  ASSERT_EQ(world_.GetProbeCount("admin.repair_confirmed"), 1);
   world_.RunFor(30s);
   EXPECT_EQ(client_.Get("key").value_or("failed"), "value");
 }

@@ -205,6 +205,7 @@ class Repair : public std::enable_shared_from_this<Repair> {
   }
 
   void DeclareDepartedNodesDead() {
+    invocation_->context.runtime.HitProbe("admin.repair_confirmed");
     if (!BeginChange()) return;
     wire::SaveRemovalRequest request;
     const Membership& membership = invocation_->context.membership;
