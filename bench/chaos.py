@@ -74,6 +74,7 @@ class FaultInjector:
                 self.fault_counts[name] += 1
             time.sleep(seconds)
         self._cluster.wait_until_healthy()
+        self._cluster.confirm_replaced_disks()
 
     def _generate_fault_names(self) -> Iterator[str]:
         while True:

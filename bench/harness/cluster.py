@@ -204,6 +204,12 @@ class Cluster:
             status = self.run_command("status", check=False)
             raise TimeoutError(f"{error}\n{status.stdout}{status.stderr}") from None
 
+    def confirm_replaced_disks(self) -> None:
+        """Runs the operator's step after a disk replacement, which must risk no data."""
+        previous_ids = [node["previous_id"] for node in self.get_status()["unconfirmed_nodes"]]
+        if previous_ids:
+            self.run_command("node", "remove", "--dead", *previous_ids)
+
     def wait_until_groups_are_founded(self) -> None:
         wait_until(lambda: self.get_status()["groups"] >= _GROUPS_PER_NODE * len(self.nodes),
                    "every node has founded its groups")

@@ -153,6 +153,7 @@ def _run_scenarios(result: AuditResult, names: Iterable[str]) -> None:
         counter = ProbeCounter(cluster.nodes)
         ALL_SCENARIOS[name].run(result.injector)
         cluster.wait_until_healthy()
+        cluster.confirm_replaced_disks()
         result.scenario_counts[name] += 1
         hit_probes |= {(name, probe) for probe in counter.count_probes()}
     result.missed_probes = {(name, probe) for name in result.scenario_counts

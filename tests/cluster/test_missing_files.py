@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster
+from harness import Cluster, wait_until
 from record_files import import_records, make_records, scan_records
 
 
@@ -84,3 +84,19 @@ def test_failed_start_with_more_threads_allows_the_previous_count(
     node.command[-1] = 1
     node.start()
     cluster.wait_until_healthy()
+
+
+def test_second_replaced_disk_joins_after_the_command_that_status_names(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(server_options=["--threads", 2])
+    cluster.run_command("put", "key", "value")
+    for node in cluster.nodes[:2]:
+        cluster.wait_until_healthy()
+        node.kill()
+        node.wipe_disk()
+        node.start()
+    wait_until(lambda: len(cluster.get_status()["unconfirmed_nodes"]) == 2, "status lists both")
+    cluster.confirm_replaced_disks()
+    cluster.wait_until_healthy()
+    assert cluster.get_status()["unconfirmed_nodes"] == []
+    assert cluster.run_command("get", "key").stdout.strip() == "value"
