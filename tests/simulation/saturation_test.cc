@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "simulation/harness/route_load.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -92,6 +93,30 @@ TEST_P(SaturationTest, GroupKeepsItsLeaderForAMinuteAndStillSplitsAndHandsOff) {
                                                                      : "admission.credit_awaited"),
             1000);
   for (const Loader& loader : loaders) ASSERT_GT(loader.stored_count(), 0);
+}
+
+TEST(ClientBurstTest, GroupKeepsItsLeaderWhileItsNodeReceivesTheBurst) {
+  constexpr int kClientCount = 2000;
+  SimCluster cluster({.node_count = 3, .settings = {}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(10s);
+  std::vector<SimClient*> clients;
+  for (int index = 0; index < kClientCount; ++index) {
+    clients.push_back(&cluster.AddClient());
+    ASSERT_TRUE(clients.back()->Put("key", "old").ok());
+  }
+  for (std::size_t index = 0; index < cluster.node_count(); ++index) {
+    cluster.machine(index).cpu().SetCosts({.per_packet = 300us, .per_byte = 250ns});
+  }
+  const double election_count = SumCounter(cluster, "elections_total");
+  for (int burst = 0; burst < 8; ++burst) {
+    for (SimClient* client : clients) {
+      client->StartWrite({{Mutation::Kind::kPut, "key", "new"}}, [](const auto& /*statuses*/) {});
+    }
+    cluster.world().RunFor(5s);
+  }
+  EXPECT_KNOWN_BUG("burst-deposes-leader",
+                   SumCounter(cluster, "elections_total") == election_count);
 }
 
 }  // namespace
