@@ -7,6 +7,6 @@ key was put back.
 
 **Cause:** `LoadCredentials` sets no password callback, so OpenSSL prompts on the event loop.
 
-**Open.** Intended fix: set a password callback that fails, and say in the warning that the key must not be encrypted.
+**Fix:** The passphrase callback refuses, so an encrypted key is an unusable file like any other.
 
-**Test:** `test_renewed_key_with_a_passphrase_does_not_stop_the_node` is the expected failure.
+**Test:** `test_renewed_key_with_a_passphrase_does_not_stop_the_node`.

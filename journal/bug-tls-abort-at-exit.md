@@ -7,6 +7,7 @@
 **Cause:** OpenSSL registers its cleanup with `atexit` after the global's destructor was registered, so the cleanup runs first. `SSL_new`
 then returns null on the I/O thread.
 
-**Open.** Intended fix: initialize OpenSSL with `OPENSSL_INIT_NO_ATEXIT`, and fail the connection if `SSL_new` returns null.
+**Fix:** The library disables OpenSSL's exit handler when it is loaded. If the application has used OpenSSL even earlier, as Python's `ssl`
+module may, a session that cannot be created fails as `unavailable` instead of aborting.
 
-**Test:** `test_global_client_stores_its_pending_insert_at_exit` is the expected failure.
+**Test:** `test_global_client_stores_its_pending_insert_at_exit`.

@@ -6,6 +6,8 @@
 
 **Cause:** The parent's I/O thread holds a global OpenSSL lock at the fork, and the child inherits it locked.
 
-**Open.** Intended fix: take a process-wide lock, shared around OpenSSL calls, exclusively in a `pthread_atfork` handler.
+**Fix:** The client's calls of OpenSSL, and the release of a thread's OpenSSL state, hold a process-wide lock for reading, which `fork()`
+takes for writing. The decode buffer pool has a fork handler too. Cost: two atomic operations per TLS call, and `fork()` waits for a
+handshake step.
 
-**Test:** `test_child_that_is_forked_during_handshakes_can_open_a_client` is the expected failure. It forks for 15 s, and can miss the bug.
+**Test:** `test_child_that_is_forked_during_handshakes_can_open_a_client`.

@@ -1,5 +1,7 @@
 #include "format/buffer_pool.h"
 
+#include <pthread.h>
+
 #include <mutex>
 #include <vector>
 
@@ -21,6 +23,11 @@ BufferPool& GetPool() {
   static auto* const pool = new BufferPool();
   return *pool;
 }
+
+// A child of fork() must not inherit the mutex from a thread that it does not have.
+[[maybe_unused]] const int kForkHandlerResult =
+    pthread_atfork([] { GetPool().mutex.lock(); }, [] { GetPool().mutex.unlock(); },
+                   [] { GetPool().mutex.unlock(); });
 
 std::unique_ptr<char[]> TakeBuffer() {
   BufferPool& pool = GetPool();

@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/logger.h"
+#include "runtime/tls/openssl_guard.h"
 
 namespace rpstore {
 namespace {
@@ -76,7 +77,7 @@ struct Credentials {
 };
 
 Result<Credentials> LoadCredentials(const std::string& directory) {
-  std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), FreeWithGuard<SSL_CTX_free, SSL_CTX>);
   SSL_CTX* context = owner.get();
   RP_CHECK(context != nullptr);
   ConfigurePolicy(context);
@@ -87,6 +88,8 @@ Result<Credentials> LoadCredentials(const std::string& directory) {
   const auto make_error = [](const std::string& path, const std::string& reason) {
     return MakeError(StatusCode::kInvalidArgument, "cannot use {}: {}", path, reason);
   };
+  // By default OpenSSL waits for a passphrase on the terminal or on standard input.
+  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });
   if (SSL_CTX_load_verify_file(context, authority_path.c_str()) != 1) {
     return make_error(authority_path, TakeOpenSslError());
   }
@@ -97,7 +100,9 @@ Result<Credentials> LoadCredentials(const std::string& directory) {
   }
   if (SSL_CTX_use_PrivateKey_file(context, key_path.c_str(), SSL_FILETYPE_PEM) != 1 ||
       SSL_CTX_check_private_key(context) != 1) {
-    return make_error(key_path, TakeOpenSslError());
+    return make_error(
+        key_path,
+        TakeOpenSslError() + "; it must be the key of the certificate, without a passphrase");
   }
   const std::optional<Role> role = GetCertificateRole(SSL_CTX_get0_certificate(context));
   if (!role)
@@ -108,6 +113,7 @@ Result<Credentials> LoadCredentials(const std::string& directory) {
 }  // namespace
 
 Result<std::shared_ptr<const TlsContext>> TlsContext::Load(const std::string& directory) {
+  const OpenSslGuard guard;
   auto result = std::make_shared<TlsContext>();
   result->directory_ = directory;
   result->loaded_version_ = ReadFileVersions(directory);
@@ -137,6 +143,7 @@ void TlsContext::ReloadChangedFiles() const {
   next_check_time_ = now + kReloadCheckInterval;
   std::string version = ReadFileVersions(directory_);
   if (version == loaded_version_) return;
+  const OpenSslGuard guard;
   Result<Credentials> credentials = LoadCredentials(directory_);
   if (credentials && credentials->role == role_) {
     context_ = std::move(credentials->context);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "runtime/tls/openssl_guard.h"
 
 namespace rpstore {
 namespace {
@@ -51,10 +52,13 @@ const BIO_METHOD* TlsSession::GetBioMethod() {
 
 TlsSession::TlsSession(const TlsContext& context, bool is_server,
                        Callback<std::string_view> write_ciphertext)
-    : ssl_(SSL_new(context.AcquireNativeHandle().get()), SSL_free),
-      write_ciphertext_(std::move(write_ciphertext)) {
+    : write_ciphertext_(std::move(write_ciphertext)) {
+  const OpenSslGuard guard;
+  ssl_.reset(SSL_new(context.AcquireNativeHandle().get()), FreeWithGuard<SSL_free, SSL>);
+  // An application that has used OpenSSL before loading this library shuts it down at exit.
+  if (!ssl_) return;
   BIO* bio = BIO_new(GetBioMethod());
-  RP_CHECK(ssl_ && bio != nullptr);
+  RP_CHECK(bio != nullptr);
   BIO_set_data(bio, this);
   SSL_set_bio(ssl_.get(), bio, bio);
   (is_server ? SSL_set_accept_state : SSL_set_connect_state)(ssl_.get());
@@ -63,6 +67,7 @@ TlsSession::TlsSession(const TlsContext& context, bool is_server,
 }
 
 Status TlsSession::AdvanceHandshake() {
+  if (!ssl_) return {StatusCode::kUnavailable, "OpenSSL cannot create a session"};
   ERR_clear_error();
   if (const int result = SSL_do_handshake(ssl_.get()); result != 1) {
     if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return Status::Ok();
@@ -89,10 +94,12 @@ Status TlsSession::AdvanceHandshake() {
 }
 
 std::string TlsSession::GetPeerName() const {
+  const OpenSslGuard guard;
   return GetCertificateName(SSL_get0_peer_certificate(ssl_.get()));
 }
 
 Result<std::size_t> TlsSession::Decrypt(std::span<char> buffer) {
+  const OpenSslGuard guard;
   if (!IsEstablished()) {
     if (Status status = AdvanceHandshake(); !status.ok()) return MakeError(std::move(status));
   }
@@ -110,6 +117,7 @@ Result<std::size_t> TlsSession::Decrypt(std::span<char> buffer) {
 }
 
 Status TlsSession::Encrypt(std::string_view plaintext) {
+  const OpenSslGuard guard;
   std::size_t count = 0;
   if (SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &count) == 1) return {};
   return MakeStatus(StatusCode::kOutcomeUnknown, "TLS error: {}", TakeOpenSslError());

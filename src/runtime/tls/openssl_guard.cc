@@ -1,0 +1,42 @@
+#include "runtime/tls/openssl_guard.h"
+
+#include <openssl/crypto.h>
+#include <pthread.h>
+
+#include "base/error.h"
+
+namespace rpstore {
+namespace {
+
+// Unlike std::shared_mutex, it may be locked for reading recursively.
+pthread_rwlock_t fork_lock = PTHREAD_RWLOCK_INITIALIZER;
+
+// Runs when the library is loaded, so usually before the application's first call of OpenSSL.
+[[maybe_unused]] const bool kIsInitialized = [] {
+  // OpenSSL would otherwise shut down at exit, before a global Client has finished its calls.
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  // The child's thread has another id, so it cannot unlock the lock.
+  return pthread_atfork([] { pthread_rwlock_wrlock(&fork_lock); },
+                        [] { pthread_rwlock_unlock(&fork_lock); },
+                        [] { pthread_rwlock_init(&fork_lock, nullptr); }) == 0;
+}();
+
+// OpenSSL also takes its mutexes when it frees the state of an exiting thread.
+struct ThreadStateReleaser {
+  ~ThreadStateReleaser() {
+    RP_CHECK(pthread_rwlock_rdlock(&fork_lock) == 0);
+    OPENSSL_thread_stop();
+    pthread_rwlock_unlock(&fork_lock);
+  }
+};
+
+}  // namespace
+
+OpenSslGuard::OpenSslGuard() {
+  thread_local const ThreadStateReleaser releaser;
+  RP_CHECK(pthread_rwlock_rdlock(&fork_lock) == 0);
+}
+
+OpenSslGuard::~OpenSslGuard() { pthread_rwlock_unlock(&fork_lock); }
+
+}  // namespace rpstore
