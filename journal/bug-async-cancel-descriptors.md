@@ -7,6 +7,6 @@
 **Cause:** A loop without awaited calls drops its `CallQueue`, and the next call creates another eventfd. The cancelled call's callback owns
 the old queue.
 
-**Open.** Intended fix: capture the queue weakly, or close its descriptor when Python drops it.
+**Fix:** A call's callback holds only a weak reference to the queue, so the descriptor closes with the last awaited call.
 
-**Test:** `test_cancelled_calls_keep_no_descriptors` is the expected failure.
+**Test:** `test_cancelled_calls_keep_no_descriptors`.

@@ -8,6 +8,6 @@ pending.
 **Cause:** `locate` runs the blocking method in the default executor, so its timeout starts only when a thread is free. The bound method
 keeps the native client alive, whose destructor is what `close` waits for.
 
-**Open.** Intended fix: add `LocateAsync` to the C++ client, and call it through `CallQueue`.
+**Fix:** The C++ client has `LocateAsync`, which Python calls like the other methods.
 
-**Test:** `test_concurrent_locate_calls_end_within_their_timeout` is the expected failure, for the timeout.
+**Test:** `test_concurrent_locate_calls_end_within_their_timeout`.

@@ -6,6 +6,7 @@
 
 **Cause:** A page ends after 16 MiB of keys and values, but each converted record takes about 150 bytes more.
 
-**Open.** Intended fix: count a fixed cost per record, or convert a batch only when the consumer reaches it.
+**Fix:** A page counts 150 bytes more per record, and an asynchronous stream converts 256 records at a time as they are consumed. The count
+alone left 73 MiB, because one batch can exceed a page.
 
-**Test:** `test_paused_stream_of_small_records_holds_about_one_page` is the expected failure.
+**Test:** `test_paused_stream_of_small_records_holds_about_one_page`.

@@ -6,6 +6,7 @@
 
 **Cause:** `DecodeRuns` keeps every decoded block, even one without a surviving record, and a page ends by its live bytes only.
 
-**Open.** Intended fix: drop buffers without survivors, copy the survivors of sparse blocks, and end a page by its decoded bytes.
+**Fix:** If less than a quarter of a piece's decoded bytes is live, the client copies the live records and frees the blocks. Cost: that
+copy.
 
-**Test:** `test_stream_does_not_keep_the_blocks_of_overwritten_values` is the expected failure.
+**Test:** `test_stream_does_not_keep_the_blocks_of_overwritten_values`.

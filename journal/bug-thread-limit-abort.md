@@ -6,6 +6,7 @@
 
 **Cause:** `WorkerPool::Submit` starts threads on demand, on the I/O thread, and catches nothing.
 
-**Open.** Intended fix: queue the job if the pool has a thread and otherwise run it inline, and return `unavailable` from `IoThread::Start`.
+**Fix:** A worker pool that cannot start a thread uses those it has, or runs the job inline if it has none. `IoThread::Start` returns
+`unavailable`.
 
-**Test:** `test_large_scan_does_not_abort_if_no_thread_can_start` is the expected failure.
+**Test:** `test_large_scan_does_not_abort_if_no_thread_can_start`.

@@ -38,6 +38,8 @@ std::size_t EstimateReadBytes(const ScanResult& result) {
                   result.buffers.size() * kTypicalBlockBytes);
 }
 
+std::size_t EstimateReadBytes(const RecordBatch& batch) { return EstimateReadBytes(batch.result); }
+
 template <typename T>
 std::size_t EstimateReadBytes(const Result<T>& result) {
   return result ? EstimateReadBytes(*result) : 0;
@@ -61,7 +63,10 @@ class CallQueue : public std::enable_shared_from_this<CallQueue> {
   auto MakeCallback(std::uint64_t call_id, Client& client, Deadline deadline = Deadline::max()) {
     const std::lock_guard lock(mutex_);
     outcomes_.try_emplace(call_id);
-    return [self = shared_from_this(), call_id, &client, deadline](auto outcome) {
+    // A cancelled call must not keep the queue's descriptor open.
+    return [queue = weak_from_this(), call_id, &client, deadline](auto outcome) {
+      const std::shared_ptr<CallQueue> self = queue.lock();
+      if (!self) return false;
       const std::size_t size_bytes = EstimateReadBytes(outcome);
       return self->AddOutcome({call_id, deadline}, /*is_large=*/size_bytes > kMaxSmallOutcomeBytes,
                               {MakeConverter(std::move(outcome)),
@@ -173,8 +178,8 @@ void StartScanPage(CallQueue& queue, std::uint64_t call_id, Client& client, Scan
   client.ScanStreamAsync(
       std::move(options),
       [add_outcome, page_bytes = std::size_t{0}](ScanResult batch) mutable {
-        page_bytes += CountRecordBytes(batch);
-        return add_outcome(Result<ScanResult>(std::move(batch))) && page_bytes <= kPageBytes;
+        page_bytes += EstimateConvertedBytes(batch);
+        return add_outcome(RecordBatch{std::move(batch)}) && page_bytes <= kPageBytes;
       },
       add_outcome);
 }
@@ -183,6 +188,7 @@ void StartScanPage(CallQueue& queue, std::uint64_t call_id, Client& client, Scan
 
 void BindCallQueue(py::module_& module) {
   using std::string;
+  py::class_<RecordBatch>(module, "RecordBatch").def("take_records", &RecordBatch::TakeRecords);
   py::class_<CallQueue, std::shared_ptr<CallQueue>>(module, "CallQueue")
       .def(py::init())
       .def("fileno", &CallQueue::descriptor)
@@ -195,6 +201,7 @@ void BindCallQueue(py::module_& module) {
       .def("erase_range", &StartCall<&Client::EraseRangeAsync, string, std::optional<string>>)
       .def("write", &StartWrite)
       .def("get", &StartCall<&Client::GetAsync, string>)
+      .def("locate", &StartCall<&Client::LocateAsync, string>)
       .def("scan", &StartScan)
       .def("scan_page", &StartScanPage);
 }

@@ -1,5 +1,7 @@
 #include "conversions.h"
 
+#include <span>
+
 #include "gil.h"
 
 namespace rpstore {
@@ -22,8 +24,8 @@ py::object MakeException(const Status& status) {
   return py::reinterpret_steal<py::object>(exception);
 }
 
-void AppendRecords(const ScanResult& result, py::list& records) {
-  for (const Record& record : result.records) {
+void AppendRecords(std::span<const Record> source, py::list& records) {
+  for (const Record& record : source) {
     py::tuple pair = py::make_tuple(py::bytes(record.key), py::bytes(record.value));
     // A tuple of bytes cannot be part of a cycle, so the collector need not traverse it.
     PyObject_GC_UnTrack(pair.ptr());
@@ -54,11 +56,27 @@ std::size_t CountRecordBytes(const ScanResult& result) {
   return size_bytes;
 }
 
+std::size_t EstimateConvertedBytes(const ScanResult& result) {
+  constexpr std::size_t kRecordOverheadBytes = 150;  // A tuple, two bytes objects and a list slot.
+  return CountRecordBytes(result) + result.records.size() * kRecordOverheadBytes;
+}
+
 bool ScanPage::AddBatch(ScanResult batch) {
-  size_bytes += CountRecordBytes(batch);
+  size_bytes += EstimateConvertedBytes(batch);
   batches.push_back(std::move(batch));
   return size_bytes <= kPageBytes;
 }
+
+py::list RecordBatch::TakeRecords() {
+  constexpr std::size_t kMaxRecordCount = 256;
+  const std::size_t count = std::min(kMaxRecordCount, result.records.size() - taken_count);
+  py::list records;
+  AppendRecords(std::span(result.records).subspan(taken_count, count), records);
+  taken_count += count;
+  return records;
+}
+
+py::object ConvertOutcome(RecordBatch batch) { return py::cast(std::move(batch)); }
 
 py::object ConvertOutcome(const Status& status) {
   RaiseOnError(status);
@@ -78,8 +96,15 @@ py::object ConvertOutcome(Result<std::string> value) {
 
 py::object ConvertOutcome(Result<ScanResult> result) {
   py::list records;
-  AppendRecords(GetValueOrRaise(std::move(result)), records);
+  AppendRecords(GetValueOrRaise(std::move(result)).records, records);
   return records;
+}
+
+py::object ConvertOutcome(Result<Location> result) {
+  const Location location = GetValueOrRaise(std::move(result));
+  const py::object high = location.high ? py::object(py::bytes(*location.high)) : py::none();
+  return py::make_tuple(py::bytes(location.low), high, location.epoch, location.group,
+                        location.replicas);
 }
 
 py::object ConvertOutcome(const ScanEnd& end) {
@@ -90,7 +115,7 @@ py::object ConvertOutcome(const ScanEnd& end) {
 py::object ConvertOutcome(const ScanPage& page) {
   const py::object resume = ConvertOutcome(page.end);
   py::list records;
-  for (const ScanResult& batch : page.batches) AppendRecords(batch, records);
+  for (const ScanResult& batch : page.batches) AppendRecords(batch.records, records);
   return py::make_tuple(records, resume);
 }
 

@@ -24,11 +24,14 @@ T GetValueOrRaise(Result<T> result) {
 using MutationTuples = std::vector<std::tuple<Mutation::Kind, std::string, std::string>>;
 std::vector<Mutation> ConvertMutations(MutationTuples&& tuples);
 
-// A streamed scan stops once its keys and values exceed this, and resumes when they are consumed.
+// A streamed scan stops once its records exceed this, and resumes when they are consumed.
 inline constexpr std::size_t kPageBytes = std::size_t{16} << 20;
 
 // Returns the size of the keys and values.
 std::size_t CountRecordBytes(const ScanResult& result);
+
+// Returns the size of the records as Python objects.
+std::size_t EstimateConvertedBytes(const ScanResult& result);
 
 // The first records of a streamed scan.
 struct ScanPage {
@@ -36,8 +39,17 @@ struct ScanPage {
   bool AddBatch(ScanResult batch);
 
   std::vector<ScanResult> batches;
-  std::size_t size_bytes = 0;  // Keys and values.
+  std::size_t size_bytes = 0;  // By EstimateConvertedBytes.
   ScanEnd end;
+};
+
+// A batch of an asynchronous stream. Its records become Python objects only as they are consumed.
+struct RecordBatch {
+  // Returns the next few records, or an empty list at the end.
+  pybind11::list TakeRecords();
+
+  ScanResult result;
+  std::size_t taken_count = 0;
 };
 
 // Each returns the Python result of a call, or throws its exception.
@@ -45,6 +57,8 @@ pybind11::object ConvertOutcome(const Status& status);
 pybind11::object ConvertOutcome(const std::vector<Status>& statuses);
 pybind11::object ConvertOutcome(Result<std::string> value);
 pybind11::object ConvertOutcome(Result<ScanResult> result);
+pybind11::object ConvertOutcome(Result<Location> result);
+pybind11::object ConvertOutcome(RecordBatch batch);
 // Returns the options that scan the rest, or None.
 pybind11::object ConvertOutcome(const ScanEnd& end);
 // Returns the records, and the options that scan the rest or None.

@@ -21,10 +21,6 @@ auto BindCall(Outcome (Client::*method)(Args...)) {
   };
 }
 
-py::object ConvertOptionalBytes(const std::optional<std::string>& bytes) {
-  return bytes ? py::object(py::bytes(*bytes)) : py::none();
-}
-
 py::object FetchScanPage(Client& client, const ScanOptions& options) {
   ScanPage page;
   page.end = RunWithoutGil([&] {
@@ -89,12 +85,7 @@ void BindClient(py::module_& module) {
       .def("scan_page", &FetchScanPage)
       .def("get_stats", &GetStats)
       .def("get", BindCall(&Client::Get))
-      .def("locate", [](Client& client, const std::string& key) {
-        const Location location =
-            GetValueOrRaise(RunWithoutGil([&] { return client.Locate(key); }));
-        return py::make_tuple(py::bytes(location.low), ConvertOptionalBytes(location.high),
-                              location.epoch, location.group, location.replicas);
-      });
+      .def("locate", BindCall(&Client::Locate));
 }
 
 void BindKeyCodec(py::module_& module) {

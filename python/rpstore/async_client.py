@@ -7,7 +7,7 @@ from datetime import datetime
 from typing import Any, NamedTuple, cast
 
 from rpstore import _native
-from rpstore._native import CallQueue
+from rpstore._native import CallQueue, RecordBatch
 from rpstore.client import BaseClient, Data, Location, Mutation, Record, build_scan_options
 from rpstore.errors import Error
 from rpstore.key_codec import encode_route_bounds
@@ -15,8 +15,8 @@ from rpstore.key_codec import encode_route_bounds
 
 class _Call(NamedTuple):
     future: asyncio.Future[Any]
-    # For a page of a stream: receives each list of records that precedes the call's result.
-    add_batch: Callable[[list[Record]], None] | None
+    # For a page of a stream: receives each batch of records that precedes the call's result.
+    add_batch: Callable[[RecordBatch], None] | None
 
 
 class _PendingCalls:
@@ -38,7 +38,7 @@ class _PendingCalls:
             except Exception as error:
                 call.future.set_exception(error)
                 continue
-            if call.add_batch and isinstance(outcome, list):
+            if call.add_batch and isinstance(outcome, RecordBatch):
                 call.add_batch(outcome)
             else:
                 call.future.set_result(outcome)
@@ -104,14 +104,15 @@ class AsyncClient(BaseClient):
     ) -> AsyncIterator[Record]:
         options: _native.ScanOptions | None = build_scan_options(start, end, prefix, limit, reverse)
         while options is not None:
-            batches: asyncio.Queue[list[Record] | None] = asyncio.Queue()
+            batches: asyncio.Queue[RecordBatch | None] = asyncio.Queue()
             page = asyncio.create_task(
                 self._run_call(CallQueue.scan_page, options, add_batch=batches.put_nowait))
             page.add_done_callback(lambda _: batches.put_nowait(None))
             try:
-                while (records := await batches.get()) is not None:
-                    for record in records:
-                        yield record
+                while (batch := await batches.get()) is not None:
+                    while records := batch.take_records():
+                        for record in records:
+                            yield record
                 options = page.result()
             finally:
                 page.cancel()
@@ -124,12 +125,11 @@ class AsyncClient(BaseClient):
         return await self.scan(start, end, limit=limit, reverse=reverse)
 
     async def locate(self, key: Data) -> Location:
-        """Unlike the other calls, this one waits on a thread of the default executor."""
-        return Location(*await asyncio.to_thread(self._get_handle().locate, key))
+        return Location(*await self._run_call(CallQueue.locate, key))
 
     async def _run_call(
         self, start_call: Callable[..., None], *arguments: object,
-        add_batch: Callable[[list[Record]], None] | None = None,
+        add_batch: Callable[[RecordBatch], None] | None = None,
     ) -> Any:
         _discard_calls_of_closed_loops()
         loop = asyncio.get_running_loop()

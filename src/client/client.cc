@@ -208,7 +208,11 @@ Result<std::shared_ptr<IoThread>> IoThread::Start(const IoThreadOptions& options
                                  .foreground_workers = options.decode_threads,
                                  .busy_poll_interval = options.busy_poll_interval});
   if (!loop) return MakeError(loop.error());
-  return std::make_shared<EventLoopThread>(std::move(*loop));
+  try {
+    return std::make_shared<EventLoopThread>(std::move(*loop));
+  } catch (const std::system_error& error) {
+    return MakeError(StatusCode::kUnavailable, "cannot start the I/O thread: {}", error.what());
+  }
 }
 
 Result<std::unique_ptr<Client>> Client::Open(ClientOptions options,
@@ -269,6 +273,10 @@ void Client::WriteAsync(std::vector<Mutation> mutations,
 
 void Client::GetAsync(std::string key, std::function<void(Result<std::string>)> done) {
   implementation_->SubmitCall(std::move(done), &ClientCore::Get, std::move(key));
+}
+
+void Client::LocateAsync(std::string key, std::function<void(Result<Location>)> done) {
+  implementation_->SubmitCall(std::move(done), &ClientCore::Locate, std::move(key));
 }
 
 void Client::ScanAsync(ScanOptions options, std::function<void(Result<ScanResult>)> done) {
@@ -362,9 +370,8 @@ ScanEnd Client::ScanStream(ScanOptions options, const std::function<bool(ScanRes
 }
 
 Result<Location> Client::Locate(std::string key) {
-  return implementation_->Await<Result<Location>>([&](auto done) {
-    implementation_->SubmitCall(std::move(done), &ClientCore::Locate, std::move(key));
-  });
+  return implementation_->Await<Result<Location>>(
+      [&](auto done) { LocateAsync(std::move(key), std::move(done)); });
 }
 
 Result<std::string> Client::Administer(std::string command, std::string arguments_json) {

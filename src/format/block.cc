@@ -12,6 +12,7 @@ namespace rpstore {
 char* DecodedEntries::AllocateBuffer(std::size_t size_bytes) {
   std::shared_ptr<char[]> buffer = format::AllocateDecodeBuffer(size_bytes);
   char* const start = buffer.get();
+  allocated_bytes += size_bytes;
   buffers.emplace_back(std::move(buffer));
   return start;
 }

@@ -33,6 +33,7 @@ struct BlockRun {
 struct DecodedEntries {
   std::vector<Entry> entries;
   std::vector<std::shared_ptr<const void>> buffers;
+  std::size_t allocated_bytes = 0;  // By AllocateBuffer.
 
   // Adds an uninitialized buffer to `buffers` and returns it.
   char* AllocateBuffer(std::size_t size_bytes);

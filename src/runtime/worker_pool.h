@@ -23,15 +23,19 @@ class WorkerPool {
         nice_increment_(nice_increment) {}
   ~WorkerPool() { queue_.stop(); }
 
-  // Runs `work` on a worker thread, then posts `done` to the runtime. Called on the loop.
+  // Runs `work` on a worker thread, then posts `done` to the runtime. Called on the loop. If the
+  // process may start no thread at all, `work` runs inline.
   void Submit(Task work, Task done);
 
  private:
+  void TryStartThread();
+
   Runtime& runtime_;
   const char* const thread_name_;
   const std::size_t max_threads_;
   const int nice_increment_;
   std::atomic<std::size_t> unfinished_job_count_ = 0;
+  bool has_logged_failure_ = false;
   boost::asio::thread_pool queue_{0};
   std::vector<std::jthread> threads_;
 };

@@ -7,7 +7,6 @@ import time
 import pytest
 
 from harness import reserve_port
-from known_bugs import known_bug
 from record_files import import_records, make_records
 from test_packages import run_python
 
@@ -50,8 +49,7 @@ def test_large_scan_does_not_abort_if_no_thread_can_start(install_root, shared_c
             assert len(client.scan(prefix="threads/")) == 50_000
         """, shared_cluster.seeds)
     assert result.stdout == "scanning\n", result.stderr
-    with known_bug("thread-limit-abort", intermittent=True):
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr
 
 
 def test_stream_does_not_keep_the_blocks_of_overwritten_values(rpstore, install_root,
@@ -70,8 +68,7 @@ def test_stream_does_not_keep_the_blocks_of_overwritten_values(rpstore, install_
         assert sum(1 for _ in client.scan_stream()) == 3000
         print(measure_peak_mebibytes() - initial_mebibytes)
         """)
-    with known_bug("stream-memory-dead-values", intermittent=True):
-        assert growth_mebibytes < 160
+    assert growth_mebibytes < 160
 
 
 def test_paused_stream_of_small_records_holds_about_one_page(rpstore, install_root, cluster):
@@ -90,8 +87,7 @@ def test_paused_stream_of_small_records_holds_about_one_page(rpstore, install_ro
             print(peaks[1] - peaks[0])
         asyncio.run(measure_further_stream())
         """)
-    with known_bug("k25-paused-stream-memory", intermittent=True):
-        assert growth_mebibytes < 64
+    assert growth_mebibytes < 64
 
 
 def test_cancelled_calls_keep_no_descriptors(rpstore, silent_address):
@@ -104,8 +100,7 @@ def test_cancelled_calls_keep_no_descriptors(rpstore, silent_address):
         return len(os.listdir("/proc/self/fd")) - initial_count
 
     new_descriptor_count = asyncio.run(count_new_descriptors())
-    with known_bug("async-cancel-descriptors", intermittent=True):
-        assert new_descriptor_count < 10
+    assert new_descriptor_count < 10
 
 
 def test_concurrent_locate_calls_end_within_their_timeout(rpstore, silent_address):
@@ -119,5 +114,4 @@ def test_concurrent_locate_calls_end_within_their_timeout(rpstore, silent_addres
             return time.monotonic() - start_time
 
     elapsed_seconds = asyncio.run(measure_seconds())
-    with known_bug("async-locate"):
-        assert elapsed_seconds < 2.5
+    assert elapsed_seconds < 2.5

@@ -52,6 +52,26 @@ std::size_t ChooseChunkCount(std::size_t raw_bytes, std::size_t run_count) {
       std::clamp<std::size_t>(raw_bytes / kMinDecodeChunkBytes, 1, kTypicalThreadCount));
 }
 
+// Blocks also hold overwritten and erased versions, whose memory a result must not keep.
+void ReleaseSparseBuffers(DecodedEntries& decoded) {
+  constexpr std::size_t kMaxAllocatedPerLiveByte = 4;
+  std::size_t live_bytes = 0;
+  for (const Entry& entry : decoded.entries) live_bytes += entry.key.size() + entry.value.size();
+  if (decoded.allocated_bytes <= kMaxAllocatedPerLiveByte * live_bytes) return;
+  DecodedEntries compact;
+  compact.entries.reserve(decoded.entries.size());
+  char* cursor = live_bytes > 0 ? compact.AllocateBuffer(live_bytes) : nullptr;
+  const auto copy_bytes = [&cursor](std::string_view bytes) {
+    const char* start = cursor;
+    cursor = std::copy(bytes.begin(), bytes.end(), cursor);
+    return std::string_view(start, bytes.size());
+  };
+  for (const Entry& entry : decoded.entries) {
+    compact.entries.push_back({copy_bytes(entry.key), copy_bytes(entry.value)});
+  }
+  decoded = std::move(compact);
+}
+
 }  // namespace
 
 Result<std::vector<std::shared_ptr<const ScanPiece>>> ExtractPieces(const wire::ScanReply& reply,
@@ -107,6 +127,7 @@ Result<DecodedEntries> DecodePiece(const ScanPiece& piece, const KeyRegion& regi
     std::erase_if(decoded->entries,
                   [&](const Entry& entry) { return !region.slots.Contains(entry.key); });
   }
+  if (decoded) ReleaseSparseBuffers(*decoded);
   return decoded;
 }
 
