@@ -7,6 +7,7 @@ for `/healthz` too, until the scans timed out.
 
 **Cause:** `HttpConnection` has no read pending while its handler runs, so it misses the peer's FIN and is never evictable.
 
-**Open.** Intended fix: watch for the end of the stream during a request, stop its scan, and keep some slots for new connections.
+**Fix:** At the connection limit, a `GET` whose caller has disconnected gives up its slot. Its scan still runs until its timeout, so beyond
+4,096 such reads further ones get 429; health checks and metrics are always served.
 
-**Test:** `test_scans_of_disconnected_clients_do_not_block_health_checks` is the expected failure.
+**Test:** `test_scans_of_disconnected_clients_do_not_block_health_checks`.

@@ -7,6 +7,7 @@
 
 **Cause:** The server closes the socket after its response while the body is unread, so the kernel sends RST.
 
-**Open.** Intended fix: shut down the sending side after the response, and discard input within a bound of time and bytes.
+**Fix:** After a response to an unread body, the node closes only its sending side, and discards input until the peer closes or for 30 s.
+Such a connection counts as idle.
 
-**Test:** `test_oversized_body_gets_status_400` is the expected failure.
+**Test:** `test_oversized_body_gets_status_400`.

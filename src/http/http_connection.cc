@@ -25,6 +25,8 @@ constexpr std::uint64_t kMaxBodyBytes = std::uint64_t{8} << 20;
 constexpr std::uint32_t kMaxHeaderBytes = 16 << 10;
 // A body also exists as mutations, as requests to the replicas, and as their outcomes.
 constexpr std::size_t kMemoryPerBodyByte = 6;
+// A read runs until its timeout even if its connection is closed.
+constexpr std::size_t kMaxAbandonedReads = 4096;
 // For each transfer, and for the wait for memory.
 constexpr std::chrono::seconds kTimeout{30};
 // How long a write may have waited in the kernel: half of the timeout of the node's client.
@@ -113,7 +115,9 @@ class HttpConnection final : public IdleConnection,
       : context_(context), stream_(std::move(stream)) {
     ++context_.connection_count;
   }
-  ~HttpConnection() override { --context_.connection_count; }
+  ~HttpConnection() override {
+    --(is_closed_ ? context_.closed_connection_count : context_.connection_count);
+  }
 
   void Start() {
     context_.idle_connections.push_back(*this);
@@ -141,7 +145,12 @@ class HttpConnection final : public IdleConnection,
   void Close() override {
     unlink();
     beast::get_lowest_layer(stream_).close();
+    if (std::exchange(is_closed_, true)) return;
+    --context_.connection_count;
+    ++context_.closed_connection_count;
   }
+
+  bool HasPeerClosed() override { return GetActivity().has_peer_closed; }
 
  private:
   auto BindHandler(void (HttpConnection::*method)(beast::error_code)) {
@@ -258,6 +267,7 @@ class HttpConnection final : public IdleConnection,
   }
 
   void DispatchRequest() {
+    if (is_closed_) return;
     auto& message = parser_->get();
     const bool is_get = IsReadMethod(message);
     HttpRequest request{.method = is_get ? "GET" : message.method_string(),
@@ -268,7 +278,13 @@ class HttpConnection final : public IdleConnection,
     if (status.ok()) status = CheckOrigin(message, request.path, context_.server_name);
     if (status.ok() && !is_get) status = RefuseConditions(message);
     if (status.ok() && !is_get) status = RefuseLateWrite();
+    if (status.ok() && is_get && request.path.starts_with("/v1/") &&
+        context_.closed_connection_count >= kMaxAbandonedReads) {
+      status = {StatusCode::kOverloaded,
+                "too many reads whose callers have disconnected are still running"};
+    }
     if (!status.ok()) return SendResponse(MakeErrorResponse(status));
+    if (is_get && !is_linked()) context_.reading_connections.push_back(*this);
     // The responder's copies share one reference, and its call returns that to this thread. The
     // connection is thus never destroyed on another.
     const auto reference =
@@ -285,6 +301,7 @@ class HttpConnection final : public IdleConnection,
   }
 
   void SendResponse(HttpResponse response) {
+    unlink();
     response_ = {};
     response_.result(response.status);
     if (parser_->is_header_done()) response_.version(parser_->get().version());
@@ -322,11 +339,28 @@ class HttpConnection final : public IdleConnection,
 
   void OnResponseSent(beast::error_code error) {
     ReleaseBody();
-    if (!error && response_.keep_alive()) ReadHeader();
+    if (error) return;
+    if (response_.keep_alive()) return ReadHeader();
+    if (parser_->is_done()) return;
+    // To close a socket with unread input resets it, and the peer would lose the response.
+    parser_ = nullptr;
+    memory_ = nullptr;
+    context_.idle_connections.push_back(*this);
+    beast::get_lowest_layer(stream_).socket().shutdown(Tcp::socket::shutdown_send, error);
+    beast::get_lowest_layer(stream_).expires_after(kTimeout);
+    DiscardInput(error);
+  }
+
+  void DiscardInput(beast::error_code error) {
+    if (error) return;
+    buffer_.clear();
+    beast::get_lowest_layer(stream_).async_read_some(buffer_.prepare(buffer_.max_size()),
+                                                     BindHandler(&HttpConnection::DiscardInput));
   }
 
   ConnectionContext& context_;
   Stream stream_;
+  bool is_closed_ = false;
   Caller caller_;
   std::chrono::sys_seconds caller_expiry_time_;  // With TLS.
   beast::flat_buffer buffer_{std::size_t{2} * kMaxHeaderBytes};

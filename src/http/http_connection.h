@@ -9,13 +9,17 @@
 
 namespace rpstore {
 
-// A connection that is waiting for a handshake or a request header.
+// A connection that may be closed to admit a new one.
 class IdleConnection : public boost::intrusive::list_base_hook<
                            boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
   virtual ~IdleConnection() = default;
   virtual void Close() = 0;
+  virtual bool HasPeerClosed() = 0;
 };
+
+using ConnectionList =
+    boost::intrusive::list<IdleConnection, boost::intrusive::constant_time_size<false>>;
 
 // What the connections of one server share. Confined to its thread, except for `memory_budget`.
 struct ConnectionContext {
@@ -24,9 +28,10 @@ struct ConnectionContext {
   std::string server_name;  // Empty with TLS, which already authenticates the name.
   std::shared_ptr<const TlsContext> tls;
   std::size_t connection_count = 0;
-  // The longest idle comes first.
-  boost::intrusive::list<IdleConnection, boost::intrusive::constant_time_size<false>>
-      idle_connections;
+  std::size_t closed_connection_count = 0;  // Closed by Close, but still referenced by a read.
+  // The oldest comes first. These wait for a handshake, a request header or the peer's close.
+  ConnectionList idle_connections;
+  ConnectionList reading_connections;  // These wait for the handler of a GET.
   StallDetector stalls;
 };
 

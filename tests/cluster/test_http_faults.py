@@ -29,14 +29,12 @@ def test_scans_of_disconnected_clients_do_not_block_health_checks(start_cluster)
             connection.sendall(b"GET /v1/records?timeout=2m HTTP/1.1\r\nHost: localhost\r\n\r\n")
             time.sleep(0.003)
     time.sleep(1)
-    with known_bug("abandoned-scans-block-healthz", intermittent=True):
-        assert get_status_or_error(node, "GET", "/healthz") == 200
+    assert get_status_or_error(node, "GET", "/healthz") == 200
 
 
 def test_oversized_body_gets_status_400(shared_cluster):
     request = "POST", "/v1/records", (), b" " * (12 << 20)
-    with known_bug("oversized-body-reset", intermittent=True):
-        assert get_status_or_error(shared_cluster.nodes[0], *request) == 400
+    assert get_status_or_error(shared_cluster.nodes[0], *request) == 400
 
 
 def test_batches_for_an_unavailable_range_fail_no_write_to_a_healthy_one(start_cluster):
