@@ -6,7 +6,6 @@
 
 **Cause:** The rule compares its forecast with zero, but nodes refuse writes at the reserve of up to 1 GiB.
 
-**Open.** Intended fix: export the reserve, and compare both the forecast and the current value with it. The test then needs that series
-too.
+**Fix:** The gauge `disk_reserve_bytes` exports the reserve, and the alert compares both the forecast and the current value with it.
 
-**Test:** `test_disk_alert_fires_hours_before_a_slowly_filling_disk_refuses_writes` is the expected failure.
+**Test:** `test_disk_alert_fires_hours_before_a_slowly_filling_disk_refuses_writes`.

@@ -15,11 +15,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down. Its replicas are rebuilt on other nodes."
       - alert: RpstoreDiskFillsSoon
-        expr: predict_linear(rpstore_disk_available_bytes[1h], 6 * 3600) < 0
+        expr: >-
+          predict_linear(rpstore_disk_available_bytes[1h], 6 * 3600) < rpstore_disk_reserve_bytes
+          or rpstore_disk_available_bytes < rpstore_disk_reserve_bytes
         for: 15m
         labels: {severity: critical}
         annotations:
-          summary: "The disk of {{ $labels.instance }} fills within 6 hours. Add nodes or set retention."
+          summary: "The disk of {{ $labels.instance }} is too full for writes, or will be within 6 hours. Add nodes or set retention."
       - alert: RpstoreCertificateExpiresSoon
         expr: (rpstore_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
         labels: {severity: warning}

@@ -20,7 +20,7 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
                  membership,
                  storage,
                  BucketMetrics(metrics),
-                 {runtime, std::move(data_directory)}},
+                 {runtime, metrics, std::move(data_directory)}},
         tick_timer_(runtime.ScheduleRepeating(kTickInterval, [this] { Tick(); })) {
     transport.SetHandler(
         MessageType::kHandoff,

@@ -29,6 +29,7 @@ void DiskSpaceMonitor::StartMeasurement() {
 
 void DiskSpaceMonitor::UpdatePressure(const DiskSpace& space) {
   const std::uint64_t reserve_bytes = std::min(space.capacity_bytes / 5, kMaxReserveBytes);
+  reserve_gauge_.Set(reserve_bytes);
   bytes_until_measurement_ = static_cast<std::int64_t>(reserve_bytes / 16);
   const DiskPressure previous = std::exchange(pressure_, DiskPressure::kNone);
   if (space.available_bytes < reserve_bytes) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string>
 
+#include "base/metrics.h"
 #include "membership/membership.h"
 #include "runtime/runtime.h"
 
@@ -12,8 +13,11 @@ namespace rpstore::bucket {
 // outgoing handoffs continue to work.
 class DiskSpaceMonitor {
  public:
-  DiskSpaceMonitor(Runtime& runtime, std::string directory)
-      : runtime_(runtime), directory_(std::move(directory)) {}
+  DiskSpaceMonitor(Runtime& runtime, Metrics& metrics, std::string directory)
+      : runtime_(runtime),
+        reserve_gauge_(metrics.GetGauge("disk_reserve_bytes",
+                                        "The free space below which writes are refused.")),
+        directory_(std::move(directory)) {}
 
   DiskPressure pressure() const { return pressure_; }
   // Measures the free space on a worker thread.
@@ -28,6 +32,7 @@ class DiskSpaceMonitor {
   void UpdatePressure(const DiskSpace& space);
 
   Runtime& runtime_;
+  prometheus::Gauge& reserve_gauge_;
   const std::string directory_;
   DiskPressure pressure_ = DiskPressure::kNone;
   bool measuring_ = false;
