@@ -6,6 +6,6 @@
 
 **Cause:** `record_columns.cc` recognizes an object by its first byte.
 
-**Open.** Intended fix: skip JSON whitespace first.
+**Fix:** Leading JSON whitespace is skipped.
 
-**Test:** `RecordColumnsTest.ObjectAfterWhitespaceHasColumnsToo` is the expected failure.
+**Test:** `RecordColumnsTest.ObjectAfterWhitespaceHasColumnsToo`.

@@ -141,6 +141,9 @@ Status CsvRowMapper::CheckIsNoHeader(const CsvRow& row) const {
 Status CsvRowMapper::ResolveFormulaEscapes(CsvRow& row) const {
   if (formula_escapes_ == FormulaEscapes::kKeep) return Status::Ok();
   for (std::size_t index = 0; index < row.size(); ++index) {
+    const bool is_stored = !value_ || index == value_ || index == key_or_route_ || index == id_ ||
+                           index == time_ || index == date_;
+    if (!is_stored) continue;
     std::optional<std::string> unescaped = UnescapeFormulas(row[index]);
     if (!unescaped) continue;
     if (formula_escapes_ == FormulaEscapes::kRefuse) {

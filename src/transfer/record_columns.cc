@@ -44,7 +44,9 @@ Result<std::unique_ptr<RecordColumns>> RecordColumns::Create(const std::string& 
 
 template <typename Visitor>
 bool RecordColumns::VisitMembers(const Record& record, Visitor visit) {
-  if (!record.value.starts_with('{') || !parser_.ParseObject(record.value).ok()) return false;
+  const std::string_view value =
+      record.value.substr(std::min(record.value.find_first_not_of(" \t\r\n"), record.value.size()));
+  if (!value.starts_with('{') || !parser_.ParseObject(value).ok()) return false;
   const std::optional<DecodedKey> key = DecodeKey(record.key);
   for (const auto& [name, type, text] : parser_.GetMembers()) {
     if (!IsBuiltInColumn(name) && !name.starts_with(kMemberPrefix)) {

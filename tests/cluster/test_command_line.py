@@ -73,3 +73,9 @@ def test_full_log_does_not_stop_a_command(shared_cluster: Cluster) -> None:
 def test_lost_output_is_an_error(shared_cluster: Cluster, arguments: list[str],
                                  expected_status: int) -> None:
     assert run_with_full_stream(shared_cluster, "stdout", *arguments) == expected_status
+
+
+def test_closed_standard_input_is_an_error(shared_cluster: Cluster) -> None:
+    command = ["sh", "-c", '"$@" <&-', "sh", *shared_cluster.make_client_command(["import", "-"])]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert result.returncode == 2 and "cannot read line 1" in result.stderr

@@ -289,6 +289,13 @@ TEST(CsvImportTest, EscapedFormulaIsAmbiguousWithoutAnOption) {
               ElementsAre(Pair("a", "'quoted'"), Pair("b", "'=1+1")));
 }
 
+TEST(CsvImportTest, EscapedFormulaInAnIgnoredColumnIsNoError) {
+  EXPECT_THAT(PreviewText("key,depot,note\na,Oslo,'=1\n",
+                          {.format = ImportFormat::kCsv, .mapping = {.value_column = "depot"}})
+                  .records,
+              ElementsAre(Pair("a", "Oslo")));
+}
+
 TEST(CsvImportTest, ExportImportsExactlyWithoutItsFormulaEscapes) {
   const std::vector<std::string> tokens = {"'", "=", "+",  "-",  "@",  "1",  "a",     " ",
                                            ";", ",", "\"", "\t", "\r", "\n", "\ufeff"};

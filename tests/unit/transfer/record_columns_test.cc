@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "support/known_bug.h"
 #include "transfer/record_output.h"
 
 namespace rpstore {
@@ -37,7 +36,7 @@ TEST(RecordColumnsTest, MembersBecomeColumnsAndKeepTheirText) {
 
 TEST(RecordColumnsTest, ObjectAfterWhitespaceHasColumnsToo) {
   const std::string text = FormatCsv("key,x", {{"a", R"({"x":1})"}, {"b", " \n{\"x\":2}"}});
-  EXPECT_KNOWN_BUG("columns-blank-after-whitespace", text == "key,x\na,1\nb,2\n") << text;
+  EXPECT_EQ(text, "key,x\na,1\nb,2\n");
 }
 
 TEST(RecordColumnsTest, OtherKeysAndValuesStayWhole) {
