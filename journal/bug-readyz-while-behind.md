@@ -8,7 +8,7 @@ s.
 **Cause:** `NodeMonitor` takes `ReplicaStatus::verified` for "caught up". It only means that the replica has lost nothing that it
 acknowledged.
 
-**Open.** Intended fix: count a replica as not ready while it fetches a snapshot, or while its applied index is far below the leader's
-commit index.
+**Fix:** A follower counts as catching up until it has applied the commit index that its leader sent 2 to 4 s ago, or the first one after its
+start or an election. The current index would make every follower under load unready. Cost: an overloaded node that lags by that much is unready too.
 
-**Test:** `SnapshotCatchUpTest.NodeIsReadyOnlyOnceItsReplicaHasCaughtUp` is the expected failure.
+**Test:** `SnapshotCatchUpTest.NodeIsReadyOnlyOnceItsReplicaHasCaughtUp`.

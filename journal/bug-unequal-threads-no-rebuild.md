@@ -7,6 +7,7 @@
 **Cause:** The cluster founds two groups per event loop, although each needs three processes. The small processes reach
 `kMaxMembershipsPerNode`, which a repair obeys too.
 
-**Open.** Intended fix: derive the group count from the loops that can share groups, or let a repair exceed the cap.
+**Fix:** A group that is not surplus and finds no replacement under the limit of 24 memberships may use one of 384. Founding fewer groups
+would not help existing clusters, or a large machine that is replaced by a small one. Cost: a small process can then hold a replica of every group.
 
-**Test:** `ReplicaRebuildTest.GroupsAreRebuiltIfOneProcessHasMostEventLoops` is the expected failure.
+**Test:** `ReplicaRebuildTest.GroupsAreRebuiltIfOneProcessHasMostEventLoops`.

@@ -14,6 +14,7 @@ constexpr std::int64_t kRecentContactTicks = ToTicks(std::chrono::seconds(2));
 constexpr std::int64_t kCommitSampleTicks = 4;
 // A leader that commits none of its pending entries for this long reports that it has no quorum.
 constexpr std::int64_t kCommitStallTicks = ToTicks(std::chrono::seconds(5));
+constexpr std::int64_t kLeaderCommitSampleTicks = ToTicks(std::chrono::seconds(2));
 constexpr std::int64_t kNeverStartedTicks = ToTicks(std::chrono::seconds(30));
 constexpr LogPosition kFoundingPosition{Term{1}, LogIndex{1}};
 
@@ -97,6 +98,10 @@ void MemberTracker::Tick() {
       return raft_.log().configuration().FindMember(entry.first) == nullptr;
     });
   }
+  if (raft_.IsLeader() || raft_.leader() == NodeId{}) leader_commits_.reset();
+  if (leader_commits_ && context_.tick_count % kLeaderCommitSampleTicks == 0) {
+    leader_commits_->older = std::exchange(leader_commits_->newer, leader_commits_->latest);
+  }
   const bool is_commit_pending = raft_.IsLeader() && raft_.commit_index() == older_commit_sample_ &&
                                  raft_.commit_index() < raft_.log().GetLastPosition().index;
   commit_stall_ticks_ = is_commit_pending ? commit_stall_ticks_ + 1 : 0;
@@ -123,6 +128,11 @@ bool MemberTracker::IsCaughtUp(NodeId node) const {
   return follower != nullptr && follower->last_support == raft::Support::kVerified &&
          follower->verified_match_index >= older_commit_sample_ &&
          FindRecentContact(node) != nullptr && !IsApplyLagging(node);
+}
+
+void MemberTracker::RecordLeaderCommit(LogIndex index) {
+  if (!leader_commits_) leader_commits_ = {.newer = index, .older = index};
+  leader_commits_->latest = index;
 }
 
 bool MemberTracker::IsApplyLagging(NodeId node) const {

@@ -30,6 +30,11 @@ class MemberTracker {
   std::optional<LogPosition> removal_position() const { return removal_position_; }
   // Leader only. Returns whether `node` is verified and at most a few ticks behind.
   bool IsCaughtUp(NodeId node) const;
+  // Records the commit index in an append from the current leader.
+  void RecordLeaderCommit(LogIndex index);
+  // Returns the index that a follower must have applied to count as caught up: its leader's commit
+  // index of a few seconds ago, or the first one since it had no leader.
+  LogIndex GetCatchUpIndex() const { return leader_commits_ ? leader_commits_->older : LogIndex{}; }
   bool IsApplyLagging(NodeId node) const;
   // Leader only. Returns the caught-up voter with the longest log, or zero.
   NodeId FindPreferredSuccessor() const;
@@ -55,6 +60,12 @@ class MemberTracker {
     bool recreated = false;
   };
 
+  struct CommitSamples {
+    LogIndex latest{};
+    LogIndex newer{};
+    LogIndex older{};
+  };
+
   const Contact* FindRecentContact(NodeId node) const;
   bool IsVerifiedAndIntact(NodeId node) const;
   bool IsCommittedMember(NodeId node) const;
@@ -72,6 +83,7 @@ class MemberTracker {
   // The commit index at the last two sampling ticks.
   LogIndex newer_commit_sample_{};
   LogIndex older_commit_sample_{};
+  std::optional<CommitSamples> leader_commits_;  // Set while this replica follows a leader.
   std::optional<LogPosition> removal_position_;
 };
 

@@ -69,18 +69,22 @@ GroupRoute RaftReplica::GetRoute() const {
 }
 
 ReplicaStatus RaftReplica::GetStatus() const {
-  return {.verified = raft_.verified() && applier_.is_open(),
-          .awaits_confirmation = AwaitsConfirmation(),
-          .damaged = IsDamaged(),
-          .changing_members = replacer_.IsChangingMembers(),
-          .has_had_leader = raft_.log().GetLastPosition().term > Term{1},
-          .is_recovery_node = raft_.IsNominated(),
-          .incarnation = raft_.incarnation(),
-          .applied = applier_.applied(),
-          .last_entry = raft_.log().GetLastPosition(),
-          .compacted_index = raft_.log().compaction_point().index,
-          .members = members_.ListMembers(),
-          .waiting_for = members_.DescribeMissingQuorum()};
+  return {
+      .verified = raft_.verified() && applier_.is_open(),
+      .awaits_confirmation = AwaitsConfirmation(),
+      .damaged = IsDamaged(),
+      .is_behind =
+          applier_.applied()
+              .index<members_.GetCatchUpIndex(), .changing_members = replacer_.IsChangingMembers(),
+                     .has_had_leader = raft_.log().GetLastPosition().term>
+                  Term{1},
+      .is_recovery_node = raft_.IsNominated(),
+      .incarnation = raft_.incarnation(),
+      .applied = applier_.applied(),
+      .last_entry = raft_.log().GetLastPosition(),
+      .compacted_index = raft_.log().compaction_point().index,
+      .members = members_.ListMembers(),
+      .waiting_for = members_.DescribeMissingQuorum()};
 }
 
 Result<LogPosition> RaftReplica::Propose(Slice command, Urgency urgency) {
@@ -223,7 +227,10 @@ void RaftReplica::HandleRaftMessage(raft::Message message, SenderState sender_st
     return context_.runtime.HitProbe("group.append_dropped");  // The leader repeats it.
   }
   if (message.kind == raft::MessageKind::kTimeoutNow) transfer_term_ = message.term + 1;
+  const NodeId appender = message.kind == raft::MessageKind::kAppend ? message.from.node : NodeId{};
+  const LogIndex commit_index = message.commit.index;
   raft_.Step(std::move(message));
+  if (appender != NodeId{} && appender == raft_.leader()) members_.RecordLeaderCommit(commit_index);
   MarkChanged();
 }
 

@@ -24,7 +24,8 @@ struct ReplicaStatus {
   bool verified = false;
   // The witness bit is set, but the node may have been declared dead while it was down.
   bool awaits_confirmation = false;
-  bool damaged = false;  // Its state files await a repair from a peer. The log is intact.
+  bool damaged = false;    // Its state files await a repair from a peer. The log is intact.
+  bool is_behind = false;  // A follower that lacks entries which were committed seconds ago.
   bool changing_members = false;
   bool has_had_leader = false;    // False while the founding of the group may still fail.
   bool is_recovery_node = false;  // An operator has nominated it for a forced recovery.

@@ -73,8 +73,8 @@ void NodeMonitor::Sampler::TakeSample() {
     statuses.push_back(replica->GetStatus());
   }
   replicas.Set(statuses.size());
-  replicas_unverified.Set(
-      absl::c_count_if(statuses, [](const auto& status) { return !status.verified; }));
+  replicas_unverified.Set(absl::c_count_if(
+      statuses, [](const auto& status) { return !status.verified || status.is_behind; }));
   replicas_without_quorum.Set(
       absl::c_count_if(statuses, [](const auto& status) { return !status.waiting_for.empty(); }));
   disk_available_bytes.Set(context.membership.self().load.disk_available_bytes);

@@ -18,8 +18,8 @@ class NodeMonitor {
 
   // Fails if an event loop has stopped running its timers.
   Status CheckHealth() const;
-  // Also fails until the cluster is initialized and every local replica is verified and has a
-  // leader.
+  // Also fails until the cluster is initialized and every local replica is verified, has caught
+  // up and has a leader.
   Status CheckReadiness() const;
   // Returns the Prometheus text format, with a "thread" label per event loop.
   HttpResponse RenderMetrics() const;

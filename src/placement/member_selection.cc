@@ -45,7 +45,8 @@ std::size_t CountZoneConflicts(const NodeInfo& node, const NodeList& members) {
 // Returns the first of the best `candidates` that may join `members`, or nullptr.
 template <typename CountFunction>
 const NodeInfo* SelectBest(const NodeList& candidates, const NodeList& members,
-                           const Topology& topology, CountFunction adjust_count) {
+                           const Topology& topology, std::size_t membership_limit,
+                           CountFunction adjust_count) {
   const NodeInfo* best = nullptr;
   CandidateRank best_rank;
   const auto is_unconfirmed = [&topology](const NodeInfo* node) {
@@ -55,7 +56,7 @@ const NodeInfo* SelectBest(const NodeList& candidates, const NodeList& members,
   for (const NodeInfo* node : candidates) {
     const std::size_t count = topology.GetMembershipCount(node->peer.id);
     const auto shares_host = [node](const NodeInfo* member) { return member->host == node->host; };
-    if (count >= kMaxMembershipsPerNode || (has_unconfirmed_member && is_unconfirmed(node)) ||
+    if (count >= membership_limit || (has_unconfirmed_member && is_unconfirmed(node)) ||
         std::any_of(members.begin(), members.end(), shares_host)) {
       continue;
     }
@@ -85,13 +86,15 @@ NodeList BuildRing(const NodeMap& nodes, std::uint64_t ordinal) {
 
 const NodeInfo* SelectRandomizedReplacement(const NodeMap& nodes, const Topology& topology,
                                             const std::vector<Peer>& members, NodeId leaving,
-                                            double noise, std::mt19937_64& random) {
+                                            double noise, std::mt19937_64& random,
+                                            std::size_t membership_limit = kMaxMembershipsPerNode) {
   NodeList candidates;
   for (const auto& [id, node] : nodes) {
     if (IsEligible(node) && FindMember(members, id) == nullptr) candidates.push_back(&node);
   }
   std::uniform_real_distribution<> distribution(0, noise);
   return SelectBest(candidates, ListRemainingMembers(nodes, members, leaving), topology,
+                    membership_limit,
                     [&](std::size_t count) { return count + distribution(random); });
 }
 
@@ -104,9 +107,10 @@ std::vector<Peer> SelectFoundingMembers(const NodeMap& nodes, const Topology& to
   std::rotate(ring.begin(), std::find(ring.begin(), ring.end(), members[0]), ring.end());
   std::vector<Peer> peers = {members[0]->peer};
   while (members.size() < kReplicasPerGroup) {
-    const NodeInfo* next = SelectBest(ring, members, topology, [](std::size_t count) {
-      return static_cast<double>(std::max(count + 1, kMembershipsPerNode));
-    });
+    const NodeInfo* next =
+        SelectBest(ring, members, topology, kMaxMembershipsPerNode, [](std::size_t count) {
+          return static_cast<double>(std::max(count + 1, kMembershipsPerNode));
+        });
     if (next == nullptr) return {};
     members.push_back(next);
     peers.push_back(next->peer);
@@ -116,9 +120,9 @@ std::vector<Peer> SelectFoundingMembers(const NodeMap& nodes, const Topology& to
 
 std::optional<Peer> SelectReplacement(const NodeMap& nodes, const Topology& topology,
                                       const std::vector<Peer>& members, NodeId leaving,
-                                      std::mt19937_64& random) {
-  const NodeInfo* node =
-      SelectRandomizedReplacement(nodes, topology, members, leaving, kRepairNoise, random);
+                                      std::mt19937_64& random, std::size_t membership_limit) {
+  const NodeInfo* node = SelectRandomizedReplacement(nodes, topology, members, leaving,
+                                                     kRepairNoise, random, membership_limit);
   return node == nullptr ? std::nullopt : std::optional(node->peer);
 }
 

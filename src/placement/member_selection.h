@@ -12,6 +12,10 @@ namespace rpstore::placement {
 // unused zone is eligible and has fewer than kMaxMembershipsPerNode memberships. At most one is
 // an UnconfirmedNode, so discarding all their directories costs a group one replica.
 inline constexpr std::size_t kMaxMembershipsPerNode = 4 * kMembershipsPerNode;
+// Applies instead if a group that is not surplus finds no replacement below that. With unequal
+// thread counts, the loops of the small processes reach the other limit while the cluster is
+// healthy.
+inline constexpr std::size_t kMaxRepairMembershipsPerNode = 16 * kMaxMembershipsPerNode;
 
 // Returns `founder` and two more members for its group number `ordinal`, or an empty vector if
 // there are no three hosts. Members are consecutive on a ring that depends only on `nodes` and
@@ -23,7 +27,8 @@ std::vector<Peer> SelectFoundingMembers(const NodeMap& nodes, const Topology& to
 // not certain, because the groups of a failed node all choose at once.
 std::optional<Peer> SelectReplacement(const NodeMap& nodes, const Topology& topology,
                                       const std::vector<Peer>& members, NodeId leaving,
-                                      std::mt19937_64& random);
+                                      std::mt19937_64& random,
+                                      std::size_t membership_limit = kMaxMembershipsPerNode);
 
 // Returns a node to replace the healthy member `leaving`, if that adds a zone to the group or
 // evens out the membership counts.

@@ -122,7 +122,7 @@ TEST(ReplicaRebuildTest, GroupsAreRebuiltIfOneProcessHasMostEventLoops) {
   ASSERT_EQ(cluster.WaitUntilFullyReplicated().ToString(), "ok");
   cluster.DestroyNode(2);
   const Status status = cluster.WaitUntilFullyReplicated(1min);
-  EXPECT_KNOWN_BUG("unequal-threads-no-rebuild", status.ok()) << status.ToString();
+  EXPECT_TRUE(status.ok()) << status.ToString();
 }
 
 TEST(ReplicaRebuildTest, ReplicaWithoutItsEmptyStateDirectoryRecovers) {
@@ -176,8 +176,7 @@ TEST_F(SnapshotCatchUpTest, NodeIsReadyOnlyOnceItsReplicaHasCaughtUp) {
       cluster_.machine(follower_).Own(std::make_unique<NodeMonitor>(std::vector{&context}));
   ASSERT_TRUE(cluster_.world().RunUntil([&] { return monitor.CheckReadiness().ok(); }));
   const Replica* replica = context.groups.FindReplica(group);
-  EXPECT_KNOWN_BUG("readyz-while-behind",
-                   replica != nullptr && replica->GetAppliedIndex() >= missed_index);
+  EXPECT_TRUE(replica != nullptr && replica->GetAppliedIndex() >= missed_index);
 }
 
 TEST_F(SnapshotCatchUpTest, WriteSucceedsIfTheLeaderHangsDuringTheTransfer) {

@@ -201,18 +201,26 @@ NodeId MemberManager::FindMemberWithDiskPressure(const ReplicaStatus& status) co
 
 void MemberManager::StartRepair(const GroupRoute& route, NodeId leaving,
                                 DiskPressure max_pressure) {
-  const std::optional<Peer> replacement =
-      placement::SelectReplacement(context_.membership.nodes(), context_.GetTopology(),
-                                   route.members, leaving, context_.runtime.random());
+  const bool is_surplus = context_.GetTopology().surplus_groups.contains(route.group);
+  const auto select_replacement = [&](std::size_t membership_limit) {
+    return placement::SelectReplacement(context_.membership.nodes(), context_.GetTopology(),
+                                        route.members, leaving, context_.runtime.random(),
+                                        membership_limit);
+  };
+  std::size_t membership_limit = placement::kMaxMembershipsPerNode;
+  std::optional<Peer> replacement = select_replacement(membership_limit);
+  if (!replacement && !is_surplus) {
+    membership_limit = placement::kMaxRepairMembershipsPerNode;
+    replacement = select_replacement(membership_limit);
+  }
   if (!replacement ||
       context_.membership.nodes().at(replacement->id).load.disk_pressure > max_pressure) {
     return;
   }
   // In a mass drain, surplus groups would otherwise take every membership that the remaining nodes
   // have, and no retained group could move there to receive their buckets.
-  const bool is_optional = context_.GetTopology().surplus_groups.contains(route.group) &&
-                           !IsNodeDown(context_.membership, leaving);
-  OfferReplica(route.group, *replacement, placement::kMaxMembershipsPerNode / (is_optional ? 2 : 1),
+  const bool is_optional = is_surplus && !IsNodeDown(context_.membership, leaving);
+  OfferReplica(route.group, *replacement, membership_limit / (is_optional ? 2 : 1),
                [this, route, leaving, replacement] {
                  ReplaceMember(route.group, route.version, leaving, *replacement);
                });
