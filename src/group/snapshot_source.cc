@@ -69,9 +69,7 @@ void SnapshotSource::ReadChunk(NodeId requester, const wire::ReadSnapshotRequest
     return SendManifestChunk(found->second.checkpoint.manifest, request.offset(), token);
   }
   std::string path = checkpointer_.GetStatePath() + "/" + request.file_name();
-  if (request.report_damage()) {
-    return on_damage(MakeStatus(StatusCode::kCorruption, "a copy of {} failed verification", path));
-  }
+  if (request.report_damage()) return VerifyFile(std::move(path), std::move(on_damage));
   // A whole chunk is charged now, and SendChunk refunds the unused part.
   const TimePoint now = context_.runtime.Now();
   const TimePoint start_time = std::max(now, context_.next_snapshot_chunk_time);
@@ -81,6 +79,20 @@ void SnapshotSource::ReadChunk(NodeId requester, const wire::ReadSnapshotRequest
                          on_damage = std::move(on_damage)]() mutable {
         SendChunk(std::move(path), offset, token, std::move(on_damage));
       });
+}
+
+// The requester's own disk may have damaged its copy.
+void SnapshotSource::VerifyFile(std::string path, Callback<Status> on_damage) {
+  const auto verify_file = context_.options.verify_state_file;
+  if (verify_file == nullptr) return;
+  RunOnWorker(
+      context_.runtime, WorkClass::kBackground,
+      [&file_system = context_.runtime.file_system(), verify_file, path = std::move(path)] {
+        return verify_file(file_system, path);
+      },
+      guard_.Wrap([on_damage = std::move(on_damage)](const Status& status) mutable {
+        if (status.code() == StatusCode::kCorruption) on_damage(status);
+      }));
 }
 
 void SnapshotSource::SendManifestChunk(const std::string& manifest, std::uint64_t offset,

@@ -36,6 +36,7 @@ class SnapshotSource {
     std::unique_ptr<Timer> rate_limit_timer;
   };
 
+  void VerifyFile(std::string path, Callback<Status> on_damage);
   void SendManifestChunk(const std::string& manifest, std::uint64_t offset, ReplyToken token);
   void SendChunk(std::string path, std::uint64_t offset, ReplyToken token,
                  Callback<Status> on_damage);

@@ -222,6 +222,19 @@ TEST_F(GroupDiskTest, LastCopyIsKeptAndReopenedWhenEveryReplicaIsDamaged) {
   EXPECT_EQ(world.GetProbeCount("group.snapshot_replaces_replica"), 0);
 }
 
+TEST_F(GroupDiskTest, RecipientWhoseDiskDamagesItsCopiesMarksNoSourceAsDamaged) {
+  OverflowLog();
+  verify_state_file = [](FileSystem& /*file_system*/, const std::string& path) {
+    return Status(StatusCode::kCorruption, path);
+  };
+  RebootNode(b);
+  ASSERT_TRUE(WaitUntilConverged());
+  b.FindReplica()->ReportCorruption({StatusCode::kCorruption, "injected"});
+  world.RunFor(10s);
+  ASSERT_GE(world.GetProbeCount("group.snapshot_file_damaged"), 2);
+  for (ToyNode* node : {&a, &c}) EXPECT_FALSE(node->FindReplica()->GetStatus().damaged);
+}
+
 TEST_F(GroupDiskTest, DamageInASnapshotSourceIsRepairedInsteadOfCopied) {
   c.machine->Crash();
   OverflowLog();

@@ -46,7 +46,7 @@ void ToyCluster::StartNode(ToyNode& node) {
     if (route.version > gossiped_route.version) gossiped_route = route;
   };
   options.find_route = [this](GroupId) { return &gossiped_route; };
-  options.verify_state_file = ToyStateMachine::VerifyFile;
+  options.verify_state_file = verify_state_file;
   auto host = GroupHost::Open(runtime, transport, metrics, std::move(options));
   ASSERT_TRUE(host) << host.error().ToString();
   node.host = &node.machine->Own(std::move(*host));

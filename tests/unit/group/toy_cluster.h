@@ -70,7 +70,10 @@ class ToyCluster {
     return future->value();
   }
 
-  GroupLimits limits = kLimits;  // Of the nodes that start later.
+  // Options of the nodes that start later.
+  GroupLimits limits = kLimits;
+  Status (*verify_state_file)(FileSystem&, const std::string&) = ToyStateMachine::VerifyFile;
+
   AppliedCommands applied_commands;
   GroupRoute gossiped_route;
   std::array<ToyNode, 6> nodes;
