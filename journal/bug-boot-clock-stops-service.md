@@ -7,6 +7,7 @@ unit does not restart after that status.
 
 **Cause:** `LoadCredentials` reports every failure as `kInvalidArgument`, and the unit is not ordered after `time-sync.target`.
 
-**Open.** Intended fix: exit with 3 for a missing file or a validity period, and add `After=time-sync.target`.
+**Fix:** `server` exits with 3 if its TLS files cannot be used, so systemd keeps trying. Another role still gives 2. The unit is ordered
+after `time-sync.target`.
 
-**Test:** `test_service_is_restarted_if_its_certificate_is_outside_its_validity` is the expected failure.
+**Test:** `test_service_is_restarted_if_its_certificate_is_outside_its_validity`.

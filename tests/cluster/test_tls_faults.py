@@ -91,8 +91,7 @@ def test_renewed_key_with_a_passphrase_does_not_stop_the_node(cluster, certifica
                             "-passout", "pass:example", "-out", tmp_path / "tls.key"], check=True)
             (tmp_path / "tls.key").rename(tls_directory / "tls.key")
             time.sleep(2)  # A process looks for new files at most once a second.
-            with known_bug("passphrase-key-hangs-node", intermittent=True):
-                assert is_node_answering()
+            assert is_node_answering()
         finally:
             process.kill()
 
@@ -107,8 +106,7 @@ def test_service_is_restarted_if_its_certificate_is_outside_its_validity(certifi
     assert "expired" in result.stderr
     unit = (ROOT / "packaging/rpstore.service").read_text()
     final_statuses = re.search(r"^RestartPreventExitStatus=(.*)", unit, re.MULTILINE)[1].split()
-    with known_bug("boot-clock-stops-service"):
-        assert str(result.returncode) not in final_statuses
+    assert str(result.returncode) not in final_statuses
 
 
 def test_global_client_stores_its_pending_insert_at_exit(cluster, certificates, install_root,
@@ -121,10 +119,9 @@ def test_global_client_stores_its_pending_insert_at_exit(cluster, certificates, 
     results = [subprocess.run([program, node.address, certificates["admin"], f"key{node.index}"],
                               capture_output=True, text=True, timeout=60)
                for node in cluster.nodes]
-    with known_bug("tls-abort-at-exit", intermittent=True):
-        assert [result.stderr for result in results if result.returncode != 0] == []
-        for node in cluster.nodes:
-            assert cluster.run_command("get", f"key{node.index}", check=False).returncode == 0
+    assert [result.stderr for result in results if result.returncode != 0] == []
+    for node in cluster.nodes:
+        assert cluster.run_command("get", f"key{node.index}", check=False).returncode == 0
 
 
 def test_child_that_is_forked_during_handshakes_can_open_a_client(cluster, certificates,
@@ -150,5 +147,4 @@ def test_child_that_is_forked_during_handshakes_can_open_a_client(cluster, certi
         os._exit(0)
         """, cluster.seeds, certificates["admin"])
     assert result.returncode == 0, result.stderr
-    with known_bug("tls-fork-hang", intermittent=True):
-        assert int(result.stdout) == 0
+    assert int(result.stdout) == 0

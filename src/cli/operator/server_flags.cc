@@ -147,7 +147,8 @@ Status ValidateTls(const ServerFlags& flags) {
   if (flags.tls_directory.empty()) return Status::Ok();
   if (flags.insecure) return {StatusCode::kInvalidArgument, "--tls-dir excludes --insecure"};
   const auto tls = TlsContext::Load(flags.tls_directory);
-  if (!tls) return tls.error();
+  // A service manager must keep trying, since a mount, the clock or a renewal may be late.
+  if (!tls) return {StatusCode::kUnavailable, tls.error().message()};
   if ((*tls)->role() == Role::kNode) return Status::Ok();
   return MakeStatus(StatusCode::kInvalidArgument,
                     "the certificate in {} has the role {}, but a server needs the role node",
