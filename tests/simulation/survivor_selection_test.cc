@@ -258,6 +258,39 @@ TEST_P(SurvivorSelectionTest, LeaderThatHasJustResumedIsNotPreferredToANewerLog)
   ExpectRecoveryInOneCommand({members_[1], members_[2]}, "new");
 }
 
+// The parameter is whether the stale member is paused, instead of stopped.
+using StaleCoordinatorTest = testing::TestWithParam<bool>;
+
+TEST_P(StaleCoordinatorTest, WaitsForANodeThatJoinedInItsAbsence) {
+  SimCluster cluster({.settings = {{"replace-after", "5s"}}});
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster, client, "key"));
+  SimulatedWorld& world = cluster.world();
+  SimulatedMachine& stale = cluster.machine(2);
+  GetParam() ? stale.Pause() : stale.Crash();
+  cluster.AddNode();
+  for (const std::size_t node : {0, 1, 3}) world.network().CutLink(stale, cluster.machine(node));
+  world.RunFor(60s);
+  ASSERT_TRUE(client.Put("key", "new").ok());
+  world.RunFor(1s);
+  nlohmann::json arguments = {{"dead", true}, {"accept_data_loss", true}};
+  for (const std::size_t node : {0, 1}) {
+    arguments["nodes"] += cluster.machine(node).address();
+    cluster.DestroyNode(node);
+  }
+  world.RunFor(60s);
+  if (GetParam()) stale.Resume();
+  ASSERT_TRUE(cluster.StartNode(2).ok());
+  SimClient& operator_client = cluster.AddClient({.seeds = {stale.address()}, .timeout = 30s});
+  EXPECT_FALSE(operator_client.Administer("node-remove", arguments));
+  world.network().HealAllLinks();
+  world.RunFor(15s);
+  ASSERT_TRUE(operator_client.Administer("node-remove", arguments));
+  world.RunFor(30s);
+  EXPECT_EQ(operator_client.Get("key").value_or("failed"), "new");
+}
+
+INSTANTIATE_TEST_SUITE_P(StoppedAndPaused, StaleCoordinatorTest, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(Seeds, SurvivorSelectionTest, testing::Values(1, 2, 3));
 
 }  // namespace

@@ -15,6 +15,20 @@
 namespace rpstore::admin {
 namespace {
 
+// Several times as long as a running node takes to contact one that has returned.
+constexpr std::chrono::seconds kMinRecoveryUptime{10};
+
+// A node that joined while this one was down may hold the newest replica, and is in no survey until
+// gossip has told of it.
+Status CheckNodeListIsCurrent(const Invocation& invocation, const ClusterSurvey& survey) {
+  if (invocation.lifecycle.GetContinuousUptime() < kMinRecoveryUptime) {
+    return MakeStatus(StatusCode::kUnavailable,
+                      "this node has run for less than {} s, and may not know all nodes yet",
+                      kMinRecoveryUptime.count());
+  }
+  return CheckNodeListsAgree(invocation.context.membership, survey);
+}
+
 bool HasGroupAtRisk(const ClusterSurvey& survey, const NodeSet& dead_nodes) {
   const std::vector<const GroupSurvey*> groups = FindGroupsOn(survey, dead_nodes);
   return std::any_of(groups.begin(), groups.end(),
@@ -119,6 +133,10 @@ void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& 
   std::vector<NodeInfo> departed_nodes;
   RecoveryPlan plan;
   if (risks_data_loss && silent_hosts.empty()) {
+    if (Status status = CheckNodeListIsCurrent(*invocation, survey);
+        accept_data_loss && !status.ok()) {
+      return invocation->reply(MakeError(std::move(status)));
+    }
     departed_nodes = SelectDepartedNodes(membership, survey, nodes);
     plan = PlanRecovery(membership, survey, nodes, departed_nodes);
   } else if (risks_data_loss) {

@@ -20,6 +20,7 @@ namespace rpstore {
 namespace {
 
 constexpr Duration kRoundInterval = std::chrono::seconds(1);
+constexpr Duration kMinPauseDuration = 3 * kRoundInterval;
 
 class NodeLifecycle final : public Lifecycle {
  public:
@@ -57,6 +58,11 @@ class NodeLifecycle final : public Lifecycle {
     }
   }
 
+  Duration GetContinuousUptime() const override {
+    const TimePoint now = context_.runtime.Now();
+    return now - last_round_time_ >= kMinPauseDuration ? Duration::zero() : now - resume_time_;
+  }
+
   void PrepareShutdown(Task done) override {
     round_timer_.reset();
     releaser_.ReleaseLeaderships(std::move(done));
@@ -64,6 +70,8 @@ class NodeLifecycle final : public Lifecycle {
 
  private:
   void RunRound() {
+    resume_time_ = context_.runtime.Now() - GetContinuousUptime();
+    last_round_time_ = context_.runtime.Now();
     DeleteRetiredReplicas();
     PublishRoutes();
     load_reporter_.ReportLoad();
@@ -108,6 +116,8 @@ class NodeLifecycle final : public Lifecycle {
   }
 
   LifecycleContext context_;
+  TimePoint resume_time_ = context_.runtime.Now();
+  TimePoint last_round_time_ = resume_time_;
   LoadReporter load_reporter_{context_};
   GroupFounder founder_{context_};
   ClusterInitializer initializer_{context_, founder_};

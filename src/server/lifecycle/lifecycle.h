@@ -21,6 +21,8 @@ class Lifecycle {
   virtual void InitializeCluster(std::map<std::string, std::string> settings, Duration timeout,
                                  Callback<Result<bool>> done) = 0;
   virtual void OnRouteChanged(GroupId group) = 0;
+  // Returns the time since this node started, or resumed from a pause of several seconds.
+  virtual Duration GetContinuousUptime() const = 0;
   // Hands every leadership to a peer and runs `done`, after at most two seconds.
   virtual void PrepareShutdown(Task done) = 0;
 };

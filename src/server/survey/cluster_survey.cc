@@ -196,6 +196,16 @@ void AddUnlistedGroups(ClusterSurvey& survey) {
   }
 }
 
+Status CheckNodeListsAgree(const Membership& membership, const ClusterSurvey& survey) {
+  const std::uint64_t node_list_digest = ComputeNodeListDigest(membership);
+  for (const auto& [id, report] : survey.reports) {
+    if (report.node_list_digest() == node_list_digest) continue;
+    return MakeStatus(StatusCode::kUnavailable, "{} knows other nodes than this node does",
+                      DescribeNode(survey.nodes.at(id).peer));
+  }
+  return Status::Ok();
+}
+
 Status CheckEveryGroupIsListed(const Membership& membership, const ClusterSurvey& survey) {
   const std::multiset<std::string> hosts = ListHostsThatMayReturn(membership, survey);
   const std::size_t dead_count =
@@ -210,12 +220,7 @@ Status CheckEveryGroupIsListed(const Membership& membership, const ClusterSurvey
                       "{} current or former nodes do not answer, among them {}", hosts.size(),
                       *hosts.begin());
   }
-  const std::uint64_t node_list_digest = ComputeNodeListDigest(membership);
-  for (const auto& [id, report] : survey.reports) {
-    if (report.node_list_digest() == node_list_digest) continue;
-    return MakeStatus(StatusCode::kUnavailable, "{} knows other nodes than this node does",
-                      DescribeNode(survey.nodes.at(id).peer));
-  }
+  RP_RETURN_IF_ERROR(CheckNodeListsAgree(membership, survey));
   if (survey.groups.empty()) return {StatusCode::kUnavailable, "no group is known"};
   if (survey.unlisted_groups.empty()) return Status::Ok();
   return MakeStatus(StatusCode::kUnavailable, "no voter of group {} has reported its buckets",

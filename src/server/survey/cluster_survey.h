@@ -74,6 +74,8 @@ std::vector<const GroupSurvey*> FindGroupsOn(const ClusterSurvey& survey, const 
 
 // Moves the unlisted groups that have had a leader and have a reporting replica to `groups`.
 void AddUnlistedGroups(ClusterSurvey& survey);
+// Returns ok if every node that answered lists the same nodes as this one.
+Status CheckNodeListsAgree(const Membership& membership, const ClusterSurvey& survey);
 // Returns ok if the nodes that answered prove that the cluster has no group but `survey.groups`.
 // A quorum needs two hosts, so one may be silent, unless two nodes were declared dead.
 Status CheckEveryGroupIsListed(const Membership& membership, const ClusterSurvey& survey);
