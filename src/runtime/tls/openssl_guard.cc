@@ -8,8 +8,9 @@
 namespace rpstore {
 namespace {
 
-// Unlike std::shared_mutex, it may be locked for reading recursively.
+// Unlike std::shared_mutex, it can be initialized again in a child.
 pthread_rwlock_t fork_lock = PTHREAD_RWLOCK_INITIALIZER;
+thread_local int guard_depth = 0;  // Only the outermost guard of a thread locks.
 
 // Runs when the library is loaded, so usually before the application's first call of OpenSSL.
 [[maybe_unused]] const bool kIsInitialized = [] {
@@ -34,9 +35,11 @@ struct ThreadStateReleaser {
 
 OpenSslGuard::OpenSslGuard() {
   thread_local const ThreadStateReleaser releaser;
-  RP_CHECK(pthread_rwlock_rdlock(&fork_lock) == 0);
+  if (guard_depth++ == 0) RP_CHECK(pthread_rwlock_rdlock(&fork_lock) == 0);
 }
 
-OpenSslGuard::~OpenSslGuard() { pthread_rwlock_unlock(&fork_lock); }
+OpenSslGuard::~OpenSslGuard() {
+  if (--guard_depth == 0) pthread_rwlock_unlock(&fork_lock);
+}
 
 }  // namespace rpstore

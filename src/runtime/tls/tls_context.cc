@@ -126,12 +126,14 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::Load(const std::string& di
 }
 
 std::shared_ptr<SSL_CTX> TlsContext::AcquireNativeHandle() const {
+  const OpenSslGuard guard;
   const std::lock_guard lock(mutex_);
   ReloadChangedFiles();
   return context_;
 }
 
 std::chrono::sys_seconds TlsContext::GetExpiryTime() const {
+  const OpenSslGuard guard;
   const std::lock_guard lock(mutex_);
   ReloadChangedFiles();
   return expiry_time_;
@@ -143,7 +145,6 @@ void TlsContext::ReloadChangedFiles() const {
   next_check_time_ = now + kReloadCheckInterval;
   std::string version = ReadFileVersions(directory_);
   if (version == loaded_version_) return;
-  const OpenSslGuard guard;
   Result<Credentials> credentials = LoadCredentials(directory_);
   if (credentials && credentials->role == role_) {
     context_ = std::move(credentials->context);
