@@ -10,7 +10,10 @@ version. The wait for the groups then took the earlier, higher version as its co
 
 **Fix.** A logged version counts only once this node knows its setting. The command then sees that another value is in force, and ends as
 `outcome_unknown`. A repetition reads the higher version and succeeds. Repeating it automatically was rejected, because a concurrent
-command looks the same. A change that is checked against such an outdated period cannot delete anything: it gets a higher version than the
-logged one only if its period is longer.
+command looks the same.
 
-**Test.** `RetentionChangeTest.ChangeThatLosesToOneThatOnlyTheLogsHaveIsNotAcknowledged`.
+The check for expiring records had the same gap. If a replica reported the logged version while its group had no leader, a shorter period was
+compared with the outdated one, passed, and got a higher version. It now needs every range whenever a log has a version that gossip lacks. If
+no replica reports that version, the new change outranks it only with a longer period.
+
+**Test.** `RetentionChangeTest.ChangeThatLosesToOneThatOnlyTheLogsHaveIsNotAcknowledged` and `OutdatedSavedPeriodApprovesNoShorterOneThanTheLogsHave`.

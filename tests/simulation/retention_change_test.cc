@@ -275,6 +275,44 @@ TEST_F(RetentionChangeTest, CutoffStaysAheadIfAllClocksWereAheadDuringTheChange)
   EXPECT_EQ(client_.Insert(key, "value").ToString(), "ok");
 }
 
+TEST_F(RetentionChangeTest, OutdatedSavedPeriodApprovesNoShorterOneThanTheLogsHave) {
+  const std::vector<std::size_t> replicas = cluster_.FindReplicaNodes("R1");
+  FillAllDisks();
+  ASSERT_TRUE(SetRetention("400d"));
+  CutPowerOfAllNodes();
+  // The replicas apply their logs, but lose their quorum before a leader restores the setting.
+  const auto has_logged_period = [this](std::size_t node) {
+    const auto& groups = cluster_.node(node)->context().buckets.groups();
+    return std::ranges::any_of(groups, [](const BucketGroup* group) {
+      return group->GetRetention().setting_text.starts_with("400d");
+    });
+  };
+  for (std::size_t node = 0; node < cluster_.node_count(); ++node) {
+    cluster_.machine(node).disk().SetFull(false);
+    ASSERT_TRUE(cluster_.StartNode(node).ok());
+  }
+  ASSERT_TRUE(cluster_.world().RunUntil([&] { return has_logged_period(replicas.at(2)); }));
+  cluster_.machine(replicas.at(0)).CutPower();
+  cluster_.machine(replicas.at(1)).CutPower();
+  ASSERT_EQ(cluster_.node(replicas.at(2))->context().membership.settings().retention, 720h);
+  EXPECT_EQ(SetSettingAt(replicas.at(2), "retention", "30d"), StatusCode::kInvalidArgument);
+  HealAndExpectRetention(9600h);
+}
+
+TEST(SettingChangeTest, CutoffLagsIfTheClockOfInitWasBehind) {
+  SimCluster cluster({.settings = {{"retention", "1h"}}});
+  cluster.machine(0).JumpWallClock(-720h);
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.machine(0).JumpWallClock(720h);
+  cluster.world().RunFor(30s);
+  SimClient& client = cluster.AddClient();
+  const auto time = std::chrono::floor<Timestamp::duration>(client.machine().GetWallTime() - 2h);
+  const std::string key = EncodeKey("R1", time, "id").value();
+  EXPECT_KNOWN_BUG("slow-clock-at-init-delays-expiry", client.Put(key, "value").IsKeyExpired());
+  ASSERT_TRUE(client.Administer("config-set", {{"retention", "1h"}, {"accept_data_loss", true}}));
+  EXPECT_TRUE(client.Put(key, "value").IsKeyExpired());
+}
+
 TEST(SettingChangeTest, OnePausedNodeOfThreeDelaysNoChange) {
   for (const char* name : {"replace-after", "retention"}) {
     SimCluster cluster({});

@@ -34,7 +34,7 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
                      [self = shared_from_this()](const Result<ExchangeResult>& result) {
                        if (!result) return self->Refuse(result.error());
                        self->ChooseVersions(*result);
-                       self->CheckRetention(result->later_time);
+                       self->CheckRetention(*result);
                      });
   }
 
@@ -60,14 +60,15 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
     }
   }
 
-  void CheckRetention(WallTime time) {
+  void CheckRetention(const ExchangeResult& result) {
     if (accepts_data_loss_ || !proposed_.retention) return ReserveVersions();
     const ClusterSettings& current = GetCurrentSettings();
-    // An unfinished change may have reached groups that this node cannot.
+    // An unfinished change, or one that only the logs have, may have set any period.
+    const std::uint64_t highest_version = std::max(
+        current.GetEntry(GetReservationName("retention")).version, result.logged_retention_version);
     const bool may_shorten = *proposed_.retention < current.retention.value_or(Duration::max()) ||
-                             current.GetEntry(GetReservationName("retention")).version >
-                                 current.GetEntry("retention").version;
-    CheckRetentionIsLossless(invocation_, *proposed_.retention, time, may_shorten,
+                             highest_version > current.GetEntry("retention").version;
+    CheckRetentionIsLossless(invocation_, *proposed_.retention, result.later_time, may_shorten,
                              [self = shared_from_this()](const Status& status) {
                                status.ok() ? self->ReserveVersions()
                                            : self->done_(MakeError(status));
