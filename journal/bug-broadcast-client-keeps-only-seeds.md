@@ -7,6 +7,6 @@ nodes.
 
 **Cause:** `ClusterView::ApplyAdjustment` returns early for a transient adjustment, so its members never become contacts.
 
-**Open.** Intended fix: add the members of a transient adjustment's routes as contacts.
+**Fix:** The client keeps the members of a transient adjustment as contacts. It still keeps no image and no route.
 
-**Test:** `ClientReachabilityTest.BroadcastClientOutlivesItsSeed` is the expected failure.
+**Test:** `ClientReachabilityTest.BroadcastClientOutlivesItsSeed`.

@@ -7,6 +7,6 @@
 **Cause:** A relay refuses a moved key with `kNotLeader`. An erasure stays pinned to its owner, and only `kMisdirected` returns it to its
 look-up.
 
-**Open.** Intended fix: treat the refusal as `kMisdirected` if the image names another owner, or never relay a range erasure.
+**Fix:** A range erasure is never relayed. The leader itself answers `misdirected`, which restarts the look-up.
 
-**Test:** `ClientReachabilityTest.RangeErasureThroughARelayFollowsItsBucket` is the expected failure.
+**Test:** `ClientReachabilityTest.RangeErasureThroughARelayFollowsItsBucket`.

@@ -7,6 +7,6 @@
 
 **Cause:** A large scan sends stripes to followers, and a failed handshake with any of them is fatal to it.
 
-**Open.** Intended fix: that of `tls-foreign-node-no-failover`, for handshakes that fail in either direction.
+**Fix:** That of [tls-foreign-node-no-failover](bug-tls-foreign-node-no-failover.md).
 
-**Test:** `test_large_scans_succeed_beside_a_node_of_another_authority` is the expected failure.
+**Test:** `test_large_scans_succeed_beside_a_node_of_another_authority`.

@@ -7,6 +7,7 @@
 **Cause:** A read leaves its cached route only at every fifth attempt, for one random contact. Nine of the 11 attempts that fit the timeout
 go to members already known to be silent.
 
-**Open.** Intended fix: once all members of a route are suspected, send every attempt to an unsuspected contact.
+**Fix:** Once a request has failed five times, and all members of its route are suspected, four of five attempts go to the healthiest
+contact. The fifth still goes to a member, which may only be slow.
 
-**Test:** `ClientReachabilityTest.ReadsSucceedAfterAllCachedReplicasWereReplaced` is the expected failure.
+**Test:** `ClientReachabilityTest.ReadsSucceedAfterAllCachedReplicasWereReplaced`.

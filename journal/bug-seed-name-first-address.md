@@ -7,6 +7,7 @@
 **Cause:** One 3 s timer covers all of `TcpStream::Connect`, which tries the next address only after an error. Each retry starts at the
 first address again.
 
-**Open.** Intended fix: start the next address after about 250 ms without an answer.
+**Fix:** After 900 ms without an answer, a connection tries the name's next address. The silent one gets another turn after the others, so a refusal
+by another address does not count as its own. A link with a longer round trip needs a name with one address.
 
-**Test:** `NameResolverTest.ConnectionReachesTheSecondAddressIfTheFirstIsSilent` is the expected failure.
+**Test:** `NameResolverTest.ConnectionReachesTheSecondAddressIfTheFirstIsSilent`.

@@ -8,7 +8,7 @@ leader. New clients worked.
 **Cause:** A failed verification of the server's certificate is `kPermissionDenied`, which the client takes for final. It neither suspects
 the node nor looks up the new leader.
 
-**Open.** Intended fix: treat a failed handshake as that peer being unreachable, and report `permission_denied` only if no node accepts one
-or a node refuses the role.
+**Fix:** A rejected handshake has its own cause. A client that some node has accepted treats the first rejecting host as unreachable, and tries others.
+It reports `permission_denied` once a second host rejects it with no reply in between, as after its own certificate has expired.
 
-**Test:** `test_open_writer_fails_over_from_a_foreign_node_at_its_leaders_address` is the expected failure.
+**Test:** `test_open_writer_fails_over_from_a_foreign_node_at_its_leaders_address`.

@@ -19,7 +19,8 @@ constexpr std::size_t kExpiryChecksPerBucket = 4;
 constexpr std::uint64_t kMaxRetentionCutoffSeconds = std::uint64_t{1} << 40;  // Fits a Timestamp.
 constexpr std::size_t kMaxFencedNodes = 4096;
 // All members of a cached route may have been replaced, so every Nth attempt goes to another node.
-// N is odd because every second attempt of a write goes to the presumed leader.
+// N is odd because every second attempt of a write goes to the presumed leader. After N attempts,
+// if all members are suspected, only every Nth attempt goes to one of them.
 constexpr std::uint32_t kContactRetryPeriod = 5;
 
 }  // namespace
@@ -48,6 +49,9 @@ void ClusterView::ApplyAdjustment(const wire::ImageAdjustment& adjustment) {
   for (const std::uint64_t node : adjustment.dead_nodes()) AddFencedNode(NodeId{node});
   is_transient_ = adjustment.transient();
   if (is_transient_) {
+    for (const wire::Route& route : adjustment.routes()) {
+      for (const wire::Member& member : route.members()) AddContact(FromWire(member));
+    }
     packed_index_.Clear();
     return image_.Erase(KeyRange::All());
   }
@@ -131,7 +135,12 @@ const Peer* ClusterView::FindLeader(GroupId group) const {
 const Peer& ClusterView::ChooseNode(GroupId group, const RetryState& retry, std::uint64_t rotation,
                                     NodeId avoided) const {
   const GroupRoute* route = FindRoute(group);
-  const bool asks_member = route != nullptr && (retry.failure_count + 1) % kContactRetryPeriod != 0;
+  const bool is_route_suspected = route != nullptr && retry.failure_count >= kContactRetryPeriod &&
+                                  absl::c_none_of(route->members, [this](const Peer& member) {
+                                    return health_.GetSuspicion(member) == Suspicion::kNone;
+                                  });
+  const bool is_nth_attempt = (retry.failure_count + 1) % kContactRetryPeriod == 0;
+  const bool asks_member = route != nullptr && is_nth_attempt == is_route_suspected;
   // Not the home node, which would serialize the parallel look-ups of a scan.
   if (!asks_member) rotation = runtime_.random()();
   absl::InlinedVector<const Peer*, 8> best_peers;

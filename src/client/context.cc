@@ -1,6 +1,7 @@
 #include "client/context.h"
 
 #include "base/error.h"
+#include "runtime/address.h"
 
 namespace rpstore::client {
 namespace {
@@ -35,6 +36,9 @@ void Context::FillRequestHeader(Epoch epoch, Duration attempt_timeout, Suspicion
 }
 
 Status Context::ParseReply(const Peer& peer, const Result<Incoming>& answer, MessageBody& reply) {
+  if (!answer && answer.error().cause() == std::errc::permission_denied) {
+    return RecordRejectedHandshake(peer, answer.error());
+  }
   if (!answer) {
     const StatusCode code = answer.error().code();
     if (code == StatusCode::kUnavailable || code == StatusCode::kOutcomeUnknown) {
@@ -42,6 +46,8 @@ Status Context::ParseReply(const Peer& peer, const Result<Incoming>& answer, Mes
     }
     return answer.error();
   }
+  has_received_reply = true;
+  if (!rejecting_host.empty()) rejecting_host.clear();
   if (view.IsFenced(answer->sender)) {
     runtime.HitProbe("client.fenced_reply_refused");
     health.SuspectNode(peer, Suspicion::kUnreachable);
@@ -50,6 +56,17 @@ Status Context::ParseReply(const Peer& peer, const Result<Incoming>& answer, Mes
   health.ClearSuspicion(peer, Suspicion::kSilent);
   if (answer->ParseBody(reply)) return Status::Ok();
   return MakeStatus(StatusCode::kOutcomeUnknown, "malformed reply from {}", peer.address);
+}
+
+// One node may have outdated or foreign certificates. The fault is this client's only if no node
+// has ever accepted it, or if two hosts have rejected it since the last reply.
+Status Context::RecordRejectedHandshake(const Peer& peer, const Status& error) {
+  if (!has_received_reply && binding.confirmed_seeds().empty()) return error;
+  const std::string_view host = GetHostAddress(peer.address);
+  if (rejecting_host.empty()) rejecting_host = host;
+  if (rejecting_host != host) return error;
+  health.SuspectNode(peer, Suspicion::kUnreachable);
+  return {StatusCode::kUnavailable, error.message()};
 }
 
 void Context::ApplyReplyHeader(const wire::ReplyHeader& header) {

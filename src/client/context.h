@@ -40,6 +40,8 @@ struct Context {
     return status;
   }
   Status ParseReply(const Peer& peer, const Result<Incoming>& answer, MessageBody& reply);
+  // Returns `error`, or kUnavailable if another node should be tried.
+  Status RecordRejectedHandshake(const Peer& peer, const Status& error);
   void ApplyReplyHeader(const wire::ReplyHeader& header);
 
   // Takes ownership of `operation` and starts it.
@@ -64,6 +66,8 @@ struct Context {
   TokenBudget retry_budget;
   ReadState reads;
   ClientStats stats;
+  bool has_received_reply = false;
+  std::string rejecting_host;  // The first whose handshake has failed since the last reply.
   std::list<std::unique_ptr<Operation>> operations;
   CallbackGuard guard;
 };

@@ -32,7 +32,8 @@ class Connection {
   // A small frame may share its buffer with others: copy bytes that are kept for long.
   // `on_close` runs at most once, with kUnavailable (or kPermissionDenied) if the connection was
   // never established, so that nothing was delivered, and with kOutcomeUnknown otherwise. Its
-  // cause is std::errc::connection_refused if the host is reachable and nothing listens there.
+  // cause is std::errc::connection_refused if the host is reachable and nothing listens there, and
+  // std::errc::permission_denied if either side rejected the handshake.
   virtual void Start(Callback<Slice> on_frame, Callback<Status> on_close) = 0;
   // Queues one frame: a copy of `head` followed by `tail`, whose large slices are not copied. All
   // frames queued in one loop iteration are written together.

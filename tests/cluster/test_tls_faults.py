@@ -8,7 +8,6 @@ import time
 import pytest
 
 from harness import issue_certificates, reserve_port, run_rpstore, wait_until
-from known_bugs import known_bug
 from record_files import import_records, make_records
 from test_http import ROOT
 from test_packages import run_python
@@ -56,8 +55,7 @@ def test_open_writer_fails_over_from_a_foreign_node_at_its_leaders_address(
         restart_with_foreign_certificate(cluster.find_replicas("key")[0], certificates["node"],
                                          tmp_path / "foreign")
         errors = client.write([rpstore.Mutation.put("key", "value")])
-    with known_bug("tls-foreign-node-no-failover", intermittent=True):
-        assert errors == [None]
+    assert errors == [None]
 
 
 def test_large_scans_succeed_beside_a_node_of_another_authority(cluster, certificates, tmp_path):
@@ -66,8 +64,7 @@ def test_large_scans_succeed_beside_a_node_of_another_authority(cluster, certifi
     restart_with_foreign_certificate(faulty_node, certificates["node"], tmp_path / "foreign")
     results = [cluster.run_command("scan", "--seeds", node.address, "--timeout", "30s", check=False)
                for node in healthy_nodes * 2]
-    with known_bug("one-node-tls-fails-scans", intermittent=True):
-        assert [result.stderr for result in results if result.returncode != 0] == []
+    assert [result.stderr for result in results if result.returncode != 0] == []
 
 
 def test_renewed_key_with_a_passphrase_does_not_stop_the_node(cluster, certificates, tmp_path):

@@ -56,7 +56,7 @@ TEST(ClientReachabilityTest, BroadcastClientOutlivesItsSeed) {
   cluster.machine(0).Crash();
   cluster.world().RunFor(5s);
   const Status status = client.Put("key", "value");
-  EXPECT_KNOWN_BUG("broadcast-client-keeps-only-seeds", status.ok()) << status.ToString();
+  EXPECT_TRUE(status.ok()) << status.ToString();
 }
 
 TEST(ClientReachabilityTest, ReadsSucceedAfterAllCachedReplicasWereReplaced) {
@@ -86,7 +86,7 @@ TEST(ClientReachabilityTest, ReadsSucceedAfterAllCachedReplicasWereReplaced) {
     });
   }
   ASSERT_TRUE(cluster.world().RunUntil([&] { return pending_count == 0; }));
-  EXPECT_KNOWN_BUG("reads-stall-on-removed-nodes", failure_count == 0) << failure_count;
+  EXPECT_EQ(failure_count, 0);
 }
 
 TEST(ClientReachabilityTest, RangeErasureThroughARelayFollowsItsBucket) {
@@ -124,7 +124,7 @@ TEST(ClientReachabilityTest, RangeErasureThroughARelayFollowsItsBucket) {
   for (RouteLoad& load : loads) load.SetSuspended(true);
   ASSERT_TRUE(world.RunUntil([&] { return statuses.size() == loads.size(); }));
   const Status status = FindFirstError(statuses);
-  EXPECT_KNOWN_BUG("erase-range-loops-at-relay", status.ok()) << status.ToString();
+  EXPECT_TRUE(status.ok()) << status.ToString();
 }
 
 // Pauses one of three zones while 600 clients insert into a tail that moves many times a second.

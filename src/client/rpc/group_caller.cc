@@ -67,12 +67,12 @@ const Peer& GroupCaller::ChooseMember() const {
   return survivor == retry_.failed_peers.end() ? untried : *survivor;
 }
 
-GroupCaller::Attempt GroupCaller::PlanAttempt(bool is_large, TimePoint now) {
+GroupCaller::Attempt GroupCaller::PlanAttempt(bool is_direct, TimePoint now) {
   Attempt attempt{.send_time = now, .timeout = GetAttemptTimeout(), .generation = generation_};
   const Peer* target = nullptr;
   if (const Peer* leader = context_.view.FindLeader(group_)) {
     attempt.leader = leader->id;
-    if (!is_large) {
+    if (!is_direct) {
       shared_.relays.RelayFirstContact(group_, *leader, attempt.timeout);
       target = ChooseRelay();
     }

@@ -46,8 +46,8 @@ class GroupCaller {
   // Returns nullptr if the leader is unknown or has just failed.
   const Peer* FindReachableLeader() const;
   bool HasNewLeader(const Attempt& attempt) const;
-  // A request that `is_large` is not relayed.
-  Attempt PlanAttempt(bool is_large, TimePoint now);
+  // A request that `is_direct` is not relayed.
+  Attempt PlanAttempt(bool is_direct, TimePoint now);
 
   // Call for every reply, even to an abandoned attempt.
   void RecordLatency(const Attempt& attempt, Duration retry_after);

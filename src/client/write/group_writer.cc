@@ -140,7 +140,7 @@ bool GroupWriter::ObtainSlot() {
 void GroupWriter::RequestCredit(const Peer& leader, std::size_t min_bytes, TimePoint now) {
   if (credit_attempt_ && credit_attempt_->leader == leader.id) return;
   context_.runtime.HitProbe("client.credit_requested");
-  credit_attempt_ = caller_.PlanAttempt(/*is_large=*/true, now);
+  credit_attempt_ = caller_.PlanAttempt(/*is_direct=*/true, now);
   ++pending_callback_count_;
   unserved_since_ = std::min(unserved_since_, queue_.front().batch->deadline - context_.timeout);
   const std::size_t payload_bytes = std::min(queue_.wire_bytes(), kMaxPayloadBytes);

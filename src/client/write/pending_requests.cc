@@ -27,9 +27,11 @@ void PendingRequests::SendRequest(Parts parts, const OwnerHint& owner, RequestSl
                                   TimePoint now) {
   const bool is_credited = slot == nullptr;
   const bool is_large = is_credited || parts.front().CountWireBytes() > kMaxUncreditedPayloadBytes;
+  // A relay refuses a moved key as kNotLeader, which would not make a range erasure look it up.
+  const bool is_direct = is_large || parts.front().batch->erasure != nullptr;
   const auto request = requests_.insert(
       requests_.end(),
-      {std::move(parts), owner, caller_.PlanAttempt(is_large, now), std::move(slot)});
+      {std::move(parts), owner, caller_.PlanAttempt(is_direct, now), std::move(slot)});
   const GroupCaller::Attempt& attempt = request->attempt;
   const Duration remaining_time = request->parts.back().batch->deadline - now;
   StackMessage<wire::WriteRequest> message_storage;

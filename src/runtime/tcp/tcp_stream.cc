@@ -24,6 +24,7 @@ using boost::asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr Duration kConnectTimeout = std::chrono::seconds(3);
+constexpr Duration kAddressTimeout = std::chrono::milliseconds(900);  // If a name has several.
 constexpr std::chrono::seconds kIncompleteFrameTimeout{60};
 // Encrypting in steps lets the peer decrypt one step while this side encrypts the next.
 constexpr std::size_t kEncryptionStepBytes = std::size_t{128} << 10;
@@ -88,7 +89,8 @@ void TcpStream::Connect(const std::string& address) {
   });
 }
 
-// Tries the first of `addresses`, and the others if that fails.
+// Tries the first of `addresses`, and the others if that fails. A silent one gets its turn again
+// after them.
 void TcpStream::ConnectToAddress(NameResolver::Addresses addresses, std::uint16_t port) {
   const tcp::endpoint endpoint(addresses.front(), port);
   addresses.erase(addresses.begin());
@@ -96,13 +98,19 @@ void TcpStream::ConnectToAddress(NameResolver::Addresses addresses, std::uint16_
   socket_.close(open_error);
   socket_.open(endpoint.protocol(), open_error);
   if (!open_error) ConfigureSocket(socket_.native_handle());
-  socket_.async_connect(endpoint, [self = shared_from_this(), addresses = std::move(addresses),
-                                   port](error_code error) {
-    if (self->state_ == State::kClosed) return;
+  socket_.async_connect(endpoint, [self = shared_from_this(), addresses, port,
+                                   attempt = ++connect_attempt_count_](error_code error) {
+    if (self->state_ == State::kClosed || attempt != self->connect_attempt_count_) return;
+    self->address_timer_ = nullptr;
     if (!error) return self->StartTransfer();
     if (!addresses.empty()) return self->ConnectToAddress(addresses, port);
     self->Fail(StatusCode::kUnavailable, error.message(), std::errc{error.value()});
   });
+  if (addresses.empty()) return;
+  addresses.push_back(endpoint.address());
+  address_timer_ =
+      context_.reactor.StartTimer(kAddressTimeout, Duration::zero(),
+                                  [this, addresses, port] { ConnectToAddress(addresses, port); });
 }
 
 void TcpStream::Adopt(TcpSocket socket) {
@@ -209,7 +217,8 @@ SocketPoller::ReadResult TcpStream::ReceiveBytes() {
   if (!status.ok()) {
     if (accepted_)
       GetLogger().error("closed the connection with {}: {}", peer_address_, status.message());
-    Fail(status.code(), status.message());
+    const bool is_rejected = status.code() == StatusCode::kPermissionDenied;
+    Fail(status.code(), status.message(), is_rejected ? std::errc::permission_denied : std::errc{});
   }
   return {static_cast<std::size_t>(count), may_have_more};
 }
@@ -387,6 +396,7 @@ void TcpStream::Close() {
   if (state_ == State::kOpen && !send_offloaded_) Flush();
   state_ = State::kClosed;
   deadline_timer_ = nullptr;
+  address_timer_ = nullptr;
   context_.incomplete_frame_bytes -= std::exchange(incomplete_frame_bytes_, 0);
   context_.poller.RemoveSocket(descriptor_, *this);
   is_reading_paused_ = false;

@@ -137,6 +137,8 @@ class TcpStream final : public SocketPoller::Socket,
   bool handshake_step_queued_ = false;
 
   TcpSocket socket_;
+  int connect_attempt_count_ = 0;
+  std::unique_ptr<Timer> address_timer_;
   std::optional<int> high_descriptor_;  // A duplicate of `descriptor_`, or -1 if that failed.
   std::string peer_address_;
   Callback<Status> on_close_;

@@ -9,7 +9,6 @@
 #include <deque>
 
 #include "simulated_runtime/recording_endpoint.h"
-#include "support/known_bug.h"
 #include "unit/runtime/runtime_fixture.h"
 
 namespace {
@@ -89,7 +88,7 @@ TEST(NameResolverTest, ConnectionReachesTheSecondAddressIfTheFirstIsSilent) {
     client.Send("request");
     ASSERT_TRUE(RunLoopUntil(*loop, [&] { return client.IsClosed() || !server.frames.empty(); }));
   }
-  EXPECT_KNOWN_BUG("seed-name-first-address", !server.frames.empty());
+  EXPECT_FALSE(server.frames.empty());
 }
 
 TEST(NameResolverTest, FailedLookupIsUnavailable) {
