@@ -7,7 +7,8 @@
 **Cause:** A confirmed duplicate was only logged.
 
 **Fix:** Both processes stop their replicas and clear their witness, which equals one node down. Stopping only one is unsafe, since the other lacks
-what the first has acknowledged. They do not exit, because the first to notice must stay until the second has.
+what the first has acknowledged. They exit only
+[after 30 s](bug-suspended-node-looks-healthy.md), because the first to notice must stay until the second has.
 
 **Remainder:** Copies that never reach each other. Let the copy acknowledge a write together with B, and let both stop. The original, with its
 witness, and the lagging C then have exactly the state and the messages of a run without a copy or that write, in which they must form a quorum. So no

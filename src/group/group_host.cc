@@ -20,7 +20,6 @@ constexpr std::uint64_t kLogMemoryReserveBytes = std::uint64_t{32} << 20;
 constexpr Duration kLateTickInterval = raft::kTickPeriod * 3 / 2;
 // After this many late ticks in a row one counts, so that a saturated node still detects failures.
 constexpr int kMaxConsecutiveLateTicks = 3;
-constexpr std::int64_t kSuspensionLogTicks = ToTicks(std::chrono::seconds(30));
 
 class RaftGroupHost final : public GroupHost {
  public:
@@ -100,6 +99,10 @@ class RaftGroupHost final : public GroupHost {
       if (slot.MayStoreRecords()) held.push_back(group);
     }
     return held;
+  }
+
+  Duration GetSuspensionTime() const override {
+    return (context_.is_suspended ? context_.tick_count - suspension_tick_ : 0) * raft::kTickPeriod;
   }
 
   bool HasUnconfirmedReplica() const override { return !context_.unconfirmed_groups.empty(); }
@@ -199,7 +202,7 @@ class RaftGroupHost final : public GroupHost {
         context_.options.has_duplicate()) {
       Suspend();
     }
-    if (context_.is_suspended) return LogSuspension();
+    if (context_.is_suspended) return;
     DetectLateTick();
     context_.batcher.Tick();
     if (context_.options.is_disk_full) context_.wal->SetShrinking(context_.options.is_disk_full());
@@ -215,18 +218,12 @@ class RaftGroupHost final : public GroupHost {
   // both stop, which equals one node down. The one that is restarted is unverified.
   void Suspend() {
     context_.is_suspended = true;
+    suspension_tick_ = context_.tick_count;
+    spdlog::error("node {:016x} stops its replicas, because another process runs with its id",
+                  ToInteger(context_.self()));
     context_.runtime.HitProbe("group.replicas_suspended");
     for (const auto& entry : active_slots_) entry.second->Suspend();
     context_.witness->ClearVerifiedBits();
-  }
-
-  void LogSuspension() {
-    if (context_.tick_count < next_suspension_log_tick_) return;
-    next_suspension_log_tick_ = context_.tick_count + kSuspensionLogTicks;
-    spdlog::error(
-        "node {:016x} has stopped its replicas, because another process ran with its id; stop the "
-        "copy, and then restart the original",
-        ToInteger(context_.self()));
   }
 
   void DetectLateTick() {
@@ -295,7 +292,7 @@ class RaftGroupHost final : public GroupHost {
   std::unique_ptr<Timer> tick_timer_;
   TimePoint last_tick_time_ = context_.runtime.Now();
   int late_tick_count_ = 0;
-  std::int64_t next_suspension_log_tick_ = 0;
+  std::int64_t suspension_tick_ = 0;
   CallbackGuard guard_;
 };
 

@@ -77,6 +77,9 @@ class GroupHost {
   // state, is creating or fetching one, or has one with a damaged checkpoint.
   virtual std::vector<GroupId> ListHeldGroups() const = 0;
 
+  // Returns for how long the replicas have been stopped because of a duplicate id, or zero.
+  virtual Duration GetSuspensionTime() const = 0;
+
   // Whether a replica recovered at the start lacks evidence that this node was not declared dead.
   // It is then unverified, whatever its witness says, and starts no election. Once false, it stays
   // false.

@@ -104,6 +104,11 @@ def test_copied_data_directory_is_named_in_the_log_and_in_status(cluster):
     assert f"Duplicate node id {duplicate['id']}" in cluster.run_command("status").stdout
     assert f"duplicate node id {duplicate['id']}" in original.get_process().read_log()
 
+    copy.kill()
+    assert "another process has run with the id" in original.wait_for_failure().splitlines()[-1]
+    original.start()
+    wait_until(lambda: not cluster.get_status()["groups_under_replicated"], "the original is back")
+
 
 @pytest.mark.parametrize("is_swap", [True, False])
 def test_open_and_new_clients_follow_nodes_to_other_addresses(start_cluster, is_swap):

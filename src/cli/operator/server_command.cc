@@ -25,6 +25,9 @@
 namespace rpstore {
 namespace {
 
+// The packaged unit does not restart a node that exits with it.
+constexpr int kInvalidArgumentExitStatus = 2;
+
 std::string GetLoopDirectory(const ServerFlags& flags, std::size_t index) {
   return index == 0 ? flags.data_directory
                     : fmt::format("{}/thread-{}", flags.data_directory, index);
@@ -107,11 +110,21 @@ std::size_t CountUsableCores() {
 // Fencing binds only the survivors. Two removed members of a group could still elect each other,
 // serve stale records and acknowledge writes that the survivors never see.
 void ExitIfRemovedAsDead(const NodeContext& context) {
-  constexpr int kInvalidArgumentExitStatus = 2;
   const NodeId id = context.membership.self().peer.id;
   if (context.membership.GetNodeMode(id) < NodeMode::kDead) return;
   spdlog::critical("node {:016x} was removed with --dead; empty {} to start it as a new node",
                    ToInteger(id), context.data_directory);
+  std::_Exit(kInvalidArgumentExitStatus);
+}
+
+// A node without replicas that stayed up would attract every rebuild and complete none. The delay
+// lets the other process notice the duplicate too.
+void ExitIfSuspended(const NodeContext& context) {
+  if (context.groups.GetSuspensionTime() < std::chrono::seconds(30)) return;
+  spdlog::critical(
+      "another process has run with the id {:016x} of {}; empty the directory that is a copy, and "
+      "then start the original again",
+      ToInteger(context.membership.self().peer.id), context.data_directory);
   std::_Exit(kInvalidArgumentExitStatus);
 }
 
@@ -165,6 +178,8 @@ class ServerProcess {
       host = context.membership.self().host;
       RP_RETURN_IF_ERROR(JoinClusterOfFirstLoop(nodes_.front()->context(), context));
       StartActivityReports(context);
+      suspension_timers_.push_back(context.runtime.ScheduleRepeating(
+          std::chrono::seconds(1), [&context] { ExitIfSuspended(context); }));
       ExitIfRemovedAsDead(context);
       context.membership.AddListener(
           [&context](MembershipChange /*change*/) { ExitIfRemovedAsDead(context); });
@@ -226,6 +241,7 @@ class ServerProcess {
   std::unique_ptr<HttpServer> http_server_;
   MemoryRetentionPolicy retention_policy_;
   std::vector<std::unique_ptr<Timer>> activity_timers_;
+  std::vector<std::unique_ptr<Timer>> suspension_timers_;
 };
 
 Status RunServer(const ServerFlags& flags) {
