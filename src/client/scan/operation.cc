@@ -307,7 +307,10 @@ class ScanOperation final : public Operation {
 
   Status MakeTimeoutError() const {
     const Status& last_error = replies_.last_error();
-    if (awaited_budget_ != nullptr && !fetcher_.HasPendingRequests()) {
+    // A scan that the budget admits late runs out of time although the nodes answer promptly. The
+    // waits of a stream include those for its consumer, which do not count against its timeout.
+    const bool has_mostly_waited = !consume_ && GetStats().phases.client_wait > timeout_ / 2;
+    if (has_mostly_waited || (awaited_budget_ != nullptr && !fetcher_.HasPendingRequests())) {
       return {StatusCode::kOverloaded,
               "the read cannot finish in time, because earlier reads fill read_budget_bytes"};
     }

@@ -71,6 +71,16 @@ TEST_F(ReadBudgetTest, LastingOverloadRefusesTheExcessAndKeepsTheThroughput) {
   EXPECT_EQ(counts_by_code[StatusCode::kUnavailable], 0);
 }
 
+// A reply takes longer than the sixteenth of the timeout that an admitted scan has at least.
+TEST_F(ReadBudgetTest, ScanThatIsAdmittedTooLateIsOverloaded) {
+  cluster.scan_hook = [](Exchange& exchange) { exchange.delay = milliseconds(80); };
+  StartScans(100);
+  ASSERT_TRUE(cluster.world.RunUntil([&] { return pending_count == 0; }));
+  EXPECT_GT(counts_by_code[StatusCode::kOk], 0);
+  EXPECT_GT(counts_by_code[StatusCode::kOverloaded], 0);
+  EXPECT_EQ(counts_by_code[StatusCode::kUnavailable], 0);
+}
+
 TEST_F(ReadBudgetTest, ScansOfAnUnreachableRangeLeaveTheBudgetToOthers) {
   cluster.AssignRange({MakeKey(100), GetEndKey()}, 4);
   ExpectExactScan(cluster);
