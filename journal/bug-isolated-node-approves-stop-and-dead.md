@@ -7,8 +7,9 @@
 **Cause:** As in [remove-unknown-groups](bug-remove-unknown-groups.md): no known group was at risk.
 
 **Fix:** `safe-to-stop` uses the same proof as a removal. `remove --dead` takes an incomplete survey for a risk of loss. One silent node makes a
-survey incomplete only if two nodes are dead, since it may then hold the last replica of their group.
+survey incomplete only if two nodes are dead, since it may then hold the last replica of their group. A handoff in progress to an
+unknown group does so whenever two are silent.
 
 Cost: a plain `--dead` needs `--accept-data-loss` while some range is unavailable and a second node is silent or two are dead.
 
-**Test:** `NodeCommandsTest.NodeThatKnowsNoGroupApprovesNothing`.
+**Test:** `NodeCommandsTest.NodeThatKnowsNoGroupApprovesNothing` and `LostGroupTest.HandoffToAnUnknownGroupMakesARemovalRiskALoss`.

@@ -6,7 +6,8 @@
 
 **Cause:** `status` searched for such ranges only if three nodes were silent or gone. This recovery needs two.
 
-**Fix:** It searches whenever the bounds digests do not add up, and warns if the search does not finish.
+**Fix:** It searches whenever the bounds digests do not add up, and warns if the search does not finish. A staged copy
+excuses a gap only while its source has that handoff in progress.
 
 Cost: a `status` that meets a handoff lists all buckets, for up to 1 s.
 

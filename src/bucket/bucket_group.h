@@ -67,6 +67,7 @@ struct OpenHandoff {
   bool prepared = false;  // Set only by the target.
   GroupId target{};       // Set only by the source.
   SlotMask slots;
+  bool aborted = false;  // Set only by the source.
 };
 
 // An owned interval of a read, made of one or more adjacent buckets with equal slots, pinned after

@@ -183,7 +183,8 @@ std::vector<OpenHandoff> BucketStateMachine::ListOpenHandoffs() const {
   std::vector<OpenHandoff> handoffs;
   for (const auto& [attempt, handoff] : state_.outgoing) {
     handoffs.push_back({state_.group, attempt, handoff.region.range, /*prepared=*/false,
-                        handoff.target.group, handoff.region.slots});
+                        handoff.target.group, handoff.region.slots,
+                        handoff.phase == OutgoingHandoff::Phase::kAborted});
   }
   for (const auto& [id, handoff] : state_.incoming) {
     handoffs.push_back({id.first, id.second, handoff.region.range, handoff.IsPrepared(), GroupId{},

@@ -229,6 +229,25 @@ TEST_F(LostGroupTest, StatusReportsARangeThatARecoveredTargetHasLost) {
   EXPECT_EQ(status["unavailable_ranges"][0]["waiting_for"], "`rpstore repair`");
 }
 
+TEST_F(LostGroupTest, HandoffToAnUnknownGroupMakesARemovalRiskALoss) {
+  CrashAllNodes();
+  for (const Peer& member : target_.members)
+    cluster_.DestroyNode(*cluster_.FindNodeIndex(member.id));
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  world_.RunFor(10s);
+  RetireUnavailableGroups();
+  world_.RunFor(120s);
+  ASSERT_FALSE(IsRouteKnown(target_));
+  json removal = {{"dead", true}};
+  for (const Peer& member : target_.members) removal["nodes"] += member.address;
+  SimClient& client = cluster_.AddClient({.seeds = {source_.members[0].address}});
+  StartHandoff(target_);
+  world_.RunFor(100ms);
+  EXPECT_FALSE(client.Administer("node-remove", removal));
+  WaitForProbe("handoff.abort_applied");
+  EXPECT_TRUE(client.Administer("node-remove", removal));
+}
+
 TEST_F(LostGroupTest, RepairWaitsForOneSilentNodeWithTheOnlyCopy) {
   CrashAllNodes();
   const std::size_t survivor = *cluster_.FindNodeIndex(source_.members[0].id);

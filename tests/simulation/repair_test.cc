@@ -230,6 +230,7 @@ TEST_F(InconsistentOwnershipTest, RepairActivatesAStagedCopyOfARangeWithoutOwner
   wire::BucketCommand command;
   ToWire(part, *command.mutable_release());
   ApplyCommand(source_, command);
+  EXPECT_EQ(client_.Administer("status").value()["unavailable_ranges"].size(), 1);
   ExpectOnlyChange("activated the staged copy of");
 }
 

@@ -1,5 +1,7 @@
 #include "server/admin/range_search.h"
 
+#include <absl/algorithm/container.h>
+
 #include <memory>
 #include <utility>
 
@@ -13,6 +15,15 @@ namespace {
 constexpr std::size_t kMaxRanges = 5000;
 // A handoff that began after the survey leaves a gap for less than this.
 constexpr Duration kRecheckDelay = std::chrono::milliseconds(200);
+
+bool IsOpenAtSource(const ClusterSurvey& survey, const wire::HandoffReport& incoming) {
+  const auto source = survey.groups.find(GroupId{incoming.source()});
+  if (source == survey.groups.end()) return false;
+  return absl::c_any_of(source->second.GetBestReplica().open_handoffs(), [&](const auto& outgoing) {
+    return outgoing.source() == incoming.source() && outgoing.attempt() == incoming.attempt() &&
+           !outgoing.aborted();
+  });
+}
 
 class SearchRun : public std::enable_shared_from_this<SearchRun> {
  public:
@@ -101,7 +112,7 @@ CoverageSet CollectMovingRanges(const ClusterSurvey& survey) {
   CoverageSet ranges;
   for (const auto& [id, group] : survey.groups) {
     for (const wire::HandoffReport& handoff : group.GetBestReplica().open_handoffs()) {
-      if (handoff.prepared() && survey.groups.contains(GroupId{handoff.source()})) {
+      if (handoff.prepared() && IsOpenAtSource(survey, handoff)) {
         const KeyRegion region = ParseRegion(handoff.range());
         ranges.Add(region.range, region.slots);
       }

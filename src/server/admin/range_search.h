@@ -40,8 +40,8 @@ struct RangeSearch {
   Duration time_limit = std::chrono::seconds(1);
 };
 
-// Returns the prepared ranges of the handoffs between groups of `survey`. Such a range has no owner
-// between its source's Commit and its target's Activate.
+// Returns the prepared ranges of the handoffs that two groups of `survey` have in progress. Such a
+// range has no owner between its source's Commit and its target's Activate.
 CoverageSet CollectMovingRanges(const ClusterSurvey& survey);
 
 // Lists all buckets in key order, and appends to `search.found`. `done` may run inline.

@@ -7,10 +7,22 @@
 namespace rpstore::admin {
 namespace {
 
+// The target may become the owner at any moment.
+bool HasHandoffToUnknownGroup(const ClusterSurvey& survey) {
+  for (const auto& [id, group] : survey.groups) {
+    for (const wire::HandoffReport& handoff : group.GetBestReplica().open_handoffs()) {
+      const GroupId target{handoff.target()};
+      if (target != GroupId{} && !handoff.aborted() && !survey.groups.contains(target)) return true;
+    }
+  }
+  return false;
+}
+
 // A handoff disturbs the digests, so only a listing of the buckets can show that a key has no
 // available owner.
 void CheckAvailableGroupsOwnAllKeys(const InvocationPointer& invocation, ClusterSurvey survey,
                                     Callback<bool> done) {
+  if (HasHandoffToUnknownGroup(survey)) return done(false);
   if (DoBoundsDigestsCoverKeySpace(survey)) return done(true);
   std::erase_if(survey.groups, [](const auto& entry) { return !entry.second.IsAvailable(); });
   RangeSearch search{.waits = {{GroupId{}, ""}},

@@ -96,6 +96,7 @@ void DescribeHandoffs(const BucketGroup& group, wire::ReplicaReport& report) {
     message.set_attempt(handoff.attempt);
     ToWire(KeyRegion{handoff.range, handoff.slots}, *message.mutable_range());
     message.set_prepared(handoff.prepared);
+    message.set_aborted(handoff.aborted);
     message.set_target(ToInteger(handoff.target));
   }
 }
