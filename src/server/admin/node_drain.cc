@@ -69,14 +69,16 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
   Status CheckRemainingHosts() const {
     std::set<HostId> hosts;
     for (const auto& [id, node] : membership_.nodes()) {
-      if (!nodes_.contains(id) && node.mode == NodeMode::kActive && up_nodes_.contains(id) && node.load.disk_pressure < DiskPressure::kFull) {
+      if (!nodes_.contains(id) && node.mode == NodeMode::kActive && up_nodes_.contains(id) &&
+          node.load.disk_pressure < DiskPressure::kFull) {
         hosts.insert(node.host);
       }
     }
     if (hosts.size() >= placement::kReplicasPerGroup) return Status::Ok();
     return MakeStatus(
         StatusCode::kInvalidArgument,
-        "only {} other nodes are up, active and not full, but three replicas need 3: add a node first{}",
+        "only {} other nodes are up, active and not full, but three replicas need 3: add a node "
+        "first{}",
         hosts.size(),
         active_nodes_.size() == nodes_.size() ? "" : ". An earlier drain stays in effect");
   }

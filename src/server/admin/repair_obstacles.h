@@ -12,6 +12,6 @@ namespace rpstore::admin {
 // `survey` has only the available groups, and its request had the regions of `changes` as
 // `probed_regions`.
 std::optional<std::string> FindStoredCopy(const Membership& membership, const ClusterSurvey& survey,
-                                         const std::deque<OwnershipChange>& changes);
+                                          const std::deque<OwnershipChange>& changes);
 
 }  // namespace rpstore::admin
