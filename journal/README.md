@@ -131,3 +131,189 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [fleet-benchmark](fleet-benchmark.md): The unattended fleet benchmark, and its reference run.
 - [fleet-measurements](fleet-measurements.md): What each change gained on the fleet.
 - [fleet-model](fleet-model.md): Reproducing the fleet's overloads in the simulator.
+
+## Bugs
+
+One file for each: how it was found and showed, its cause, its fix and its test.
+
+### Open, wholly or in part
+
+- [burst-deposes-leader](bug-burst-deposes-leader.md): A burst of client packets that outlasts the election timeout deposes a working leader.
+- [cross-origin-get-executes](bug-cross-origin-get-executes.md): Without TLS, a page of another origin could start a GET (partly fixed).
+- [cut-leader-delays-every-write](bug-cut-leader-delays-every-write.md): A leader that one client cannot reach delays each of its sparse writes.
+- [election-loop-unsplittable-buckets](bug-election-loop-unsplittable-buckets.md): A new leader decodes every unsplittable bucket in one loop iteration.
+- [expired-write-lands-after-pause](bug-expired-write-lands-after-pause.md): A resumed node executed expired writes over later acknowledged ones (partly fixed).
+- [failing-leader-blocks-group](bug-failing-leader-blocks-group.md): A leader that cannot write its segment files blocks its group.
+- [finished-batches-block-writes](bug-finished-batches-block-writes.md): Completed batches of other clients make an idle group refuse writes.
+- [forgotten-connections-fail-requests](bug-forgotten-connections-fail-requests.md): The first request fails after a firewall has forgotten a client's connections.
+- [full-btrfs-no-restart](bug-full-btrfs-no-restart.md): A node cannot restart on a full copy-on-write file system.
+- [hung-disk-never-replaced](bug-hung-disk-never-replaced.md): A replica whose disk hangs is never replaced.
+- [k1-dead-nodes-revive-group](bug-k1-dead-nodes-revive-group.md): Nodes that were declared dead serve again behind a partition (partly fixed).
+- [k11-cloned-node-splits-group](bug-k11-cloned-node-splits-group.md): Two processes with one node id both voted (partly fixed).
+- [k17-silent-zone-fails-inserts](bug-k17-silent-zone-fails-inserts.md): A few inserts spend their timeout when a zone goes silent under a fast-moving tail.
+- [k2-dead-nodes-keep-acknowledging](bug-k2-dead-nodes-keep-acknowledging.md): Two nodes that were only cut off keep acknowledging writes after a forced recovery (partly fixed).
+- [k31-late-relief](bug-k31-late-relief.md): Placement moves one more range although the load only alternates between two spread routes.
+- [k5-missing-wal-at-upgrade](bug-k5-missing-wal-at-upgrade.md): The first start after an upgrade and a reboot can miss that the newest log file is absent (partly fixed).
+- [k6-clock-errors-expire-records](bug-k6-clock-errors-expire-records.md): One wrong clock at `config set retention` lifted the rate limit of the cutoff (partly fixed).
+- [k7-restored-witness](bug-k7-restored-witness.md): A node whose disk and witness are rolled back together counts as verified (open).
+- [k9-second-init-on-wiped-seeds](bug-k9-second-init-on-wiped-seeds.md): A second `init` on wiped, isolated seeds creates another cluster (open).
+- [large-value-scans-memory](bug-large-value-scans-memory.md): Concurrent scans of 1 MiB records exceed `--memory-limit`.
+- [lost-founder-leaves-stuck-group](bug-lost-founder-leaves-stuck-group.md): A node that is lost while it founds a group leaves it without a quorum.
+- [lost-range-blocks-healthy-writes](bug-lost-range-blocks-healthy-writes.md): A write to a lost range blocks the same client's writes to healthy ranges.
+- [reads-exceed-memory-limit](bug-reads-exceed-memory-limit.md): HTTP reads of values that expand in JSON exceed `--memory-limit`.
+- [route-order](bug-route-order.md): Keys do not sort by route if a route contains `-`, `.` or a space (open).
+- [slow-client-clock-no-failover](bug-slow-client-clock-no-failover.md): A client's wrong clock disables the failover of its first write.
+- [slow-clock-at-init-delays-expiry](bug-slow-clock-at-init-delays-expiry.md): One clock that is behind during `init --retention` delays expiry (open).
+- [slow-group-takes-credits](bug-slow-group-takes-credits.md): Batches for a slow group starve another group of the same leader.
+- [slow-link-reads-fail](bug-slow-link-reads-fail.md): On a slow client link, duplicate requests make reads fail.
+- [slow-syncs-depose-leader](bug-slow-syncs-depose-leader.md): With three equally slow disks the leader resigns again and again.
+- [small-buckets-memory](bug-small-buckets-memory.md): Bucket metadata is outside the memory budget.
+- [snapshot-waits-for-paused-source](bug-snapshot-waits-for-paused-source.md): A group is unavailable for 8 s if its leader hangs while it sends a snapshot.
+- [truncated-pipe](bug-truncated-pipe.md): Input that is cut inside a CSV row's last cell stores a wrong record (partly fixed).
+- [unavailable-range-blocks-others](bug-unavailable-range-blocks-others.md): HTTP requests for an unavailable range stall and fail those for healthy ranges.
+- [upgrade-full-disk](bug-upgrade-full-disk.md): The first start after an upgrade from 0.4.0 fails on a full disk.
+- [writer-misses-new-addresses](bug-writer-misses-new-addresses.md): A busy writer never learns its followers' new addresses.
+
+### Closed
+
+- [abandoned-scans-block-healthz](bug-abandoned-scans-block-healthz.md): Requests of disconnected clients keep their connection slots.
+- [async-cancel-descriptors](bug-async-cancel-descriptors.md): Each cancelled asyncio call keeps a file descriptor until its timeout.
+- [async-locate](bug-async-locate.md): `AsyncClient.locate` overruns its timeout, and makes `close` skip pending writes.
+- [backup-resumes-other-cluster](bug-backup-resumes-other-cluster.md): `backup` continued the incomplete backup of another cluster.
+- [bad-disk-condemns-peers](bug-bad-disk-condemns-peers.md): One disk that returned wrong bytes made both intact replicas count as damaged.
+- [bare-year-bound](bug-bare-year-bound.md): `erase-range --until 2026` meant 20:26 today.
+- [base64-plus-wrong-key](bug-base64-plus-wrong-key.md): A `+` in a base64 URL parameter named another key.
+- [boot-clock-stops-service](bug-boot-clock-stops-service.md): A TLS node that boots before its clock is set is never restarted.
+- [broadcast-client-keeps-only-seeds](bug-broadcast-client-keeps-only-seeds.md): With `addressing broadcast`, a client fails once its seeds are down.
+- [broadcast-import-no-retry](bug-broadcast-import-no-retry.md): With `addressing broadcast`, import did not retry an unreachable range.
+- [closed-loop-keeps-read-budget](bug-closed-loop-keeps-read-budget.md): An `AsyncClient` refused all reads after an event loop closed with an unfinished one.
+- [closed-nominee-stalls-recovery](bug-closed-nominee-stalls-recovery.md): A forced recovery exited with 0 although its closed nominee could not bring the other survivor up to date.
+- [closed-replica-loses-recovery](bug-closed-replica-loses-recovery.md): A forced recovery ignored a replica whose state was closed, and deleted its newer log.
+- [closed-standard-input](bug-closed-standard-input.md): `import -` hung if standard input was closed.
+- [columns-blank-after-whitespace](bug-columns-blank-after-whitespace.md): Columns are empty for a JSON value that starts with whitespace.
+- [concurrent-drains-leave-two-nodes](bug-concurrent-drains-leave-two-nodes.md): Two simultaneous drains left two active nodes.
+- [config-set-waits-for-silent-node](bug-config-set-waits-for-silent-node.md): With one of three nodes silent, `config set` took 9 to 12 s.
+- [confirmer-ignores-hidden-groups](bug-confirmer-ignores-hidden-groups.md): A recovered group confirmed a stale range while a learner held the newer copy.
+- [corruption-report-ignored](bug-corruption-report-ignored.md): Nodes ignored a client's report of a damaged block.
+- [create-ca-overwrites-certificate](bug-create-ca-overwrites-certificate.md): `cert create-ca` overwrote the `ca.crt` of a TLS directory.
+- [csv-formula-after-semicolon](bug-csv-formula-after-semicolon.md): The CSV formula guard missed a formula after `;` or a line break.
+- [damaged-membership-not-recovered](bug-damaged-membership-not-recovered.md): A node without `--join` did not recover a damaged `membership` file.
+- [damaged-snapshot-evicts-intact-replica](bug-damaged-snapshot-evicts-intact-replica.md): One flipped bit was copied to all replicas, and the intact replica was deleted.
+- [dead-learner-is-no-substitute](bug-dead-learner-is-no-substitute.md): A forced recovery exited with 0 and recovered nothing if the survivor had stopped during a drain.
+- [delayed-retention-deletes](bug-delayed-retention-deletes.md): A paused node applied an expired `config set retention` over a later one.
+- [deleted-lock-corrupts-wal](bug-deleted-lock-corrupts-wal.md): After `lock` was deleted, a second process overwrote the live log.
+- [denied-batch-holds-credits](bug-denied-batch-holds-credits.md): Forbidden batches held the credits of authorized clients.
+- [disk-alert-after-refusals](bug-disk-alert-after-refusals.md): `RpstoreDiskFillsSoon` stays silent while a slowly filling disk stops all writes.
+- [download-differs-from-page](bug-download-differs-from-page.md): The dashboard's download had other rows than the page.
+- [drain-cancel-is-lost](bug-drain-cancel-is-lost.md): `node drain --cancel` exited with 0, but the node stayed draining.
+- [erase-range-dry-run-erases](bug-erase-range-dry-run-erases.md): `erase-range --from= --dry-run` erased the range.
+- [erase-range-loops-at-relay](bug-erase-range-loops-at-relay.md): `EraseRange` spends its timeout if its bucket moves while the client uses a relay.
+- [erase-range-skips-confirmation](bug-erase-range-skips-confirmation.md): `erase-range` did not ask on a terminal if its output was logged.
+- [expired-client-keeps-writing](bug-expired-client-keeps-writing.md): An expired certificate kept its rights on open connections.
+- [expired-retry-never-ends](bug-expired-retry-never-ends.md): One node's crash failed a restore that had expired records.
+- [failed-start-pins-threads](bug-failed-start-pins-threads.md): After a failed start with more threads, a node refused its previous `--threads`.
+- [full-log-aborts](bug-full-log-aborts.md): Commands aborted, or exited 0 with no output, on a full disk.
+- [handoff-with-dead-node](bug-handoff-with-dead-node.md): A group handed its range to nodes that it knew to be dead.
+- [healthy-while-disks-full](bug-healthy-while-disks-full.md): `status` and the dashboard showed no problem while full disks refused writes.
+- [http-batch-timeout-multiplied](bug-http-batch-timeout-multiplied.md): An HTTP batch went on after a slice had timed out, and could reorder a key.
+- [http-continued-read-as-false](bug-http-continued-read-as-false.md): `continued=True` was read as false.
+- [http-ignores-conditions](bug-http-ignores-conditions.md): `PUT` with `If-None-Match: *` overwrote a record.
+- [http-trims-record-id](bug-http-trims-record-id.md): HTTP trimmed `id` and `id_base64`, and so used another record.
+- [http-wrong-path-reads-as-absent](bug-http-wrong-path-reads-as-absent.md): A wrong base path answered `not_found`, like an absent key.
+- [hung-syncs-look-healthy](bug-hung-syncs-look-healthy.md): With two hung disks, `status`, the alerts and `safe-to-stop` reported health.
+- [import-encodings](bug-import-encodings.md): Import dropped a last letter, and stopped at a repeated byte order mark or an undecodable line.
+- [insert-batch-memory](bug-insert-batch-memory.md): Inserts of existing keys took unbounded memory on all three replicas.
+- [intact-replica-installs-damaged-snapshot](bug-intact-replica-installs-damaged-snapshot.md): A returning intact replica overwrote its files with a damaged snapshot.
+- [interrupted-verifies-livelock](bug-interrupted-verifies-livelock.md): Interrupted `verify` runs continue on the servers and livelock later ones.
+- [isolated-node-approves-stop-and-dead](bug-isolated-node-approves-stop-and-dead.md): A restarted, cut-off node approved `safe-to-stop` and `remove --dead` for a whole group.
+- [k10-foreign-seed](bug-k10-foreign-seed.md): A new client bound itself to a foreign cluster if the correct seeds were late.
+- [k12-damaged-last-batch](bug-k12-damaged-last-batch.md): Damage to the last log batch passes for a torn write, but loses no write (not a bug).
+- [k13-compact-hour](bug-k13-compact-hour.md): The error for the time `2027010806` advised an option that files it under 2034.
+- [k13-formula-round-trip](bug-k13-formula-round-trip.md): A CSV export and import changed values that resemble formulas.
+- [k13-stray-quotes](bug-k13-stray-quotes.md): Two stray quotes merged all rows between them.
+- [k15-partial-import-status](bug-k15-partial-import-status.md): Exit status 3 followed a partial import or restore.
+- [k25-paused-stream-memory](bug-k25-paused-stream-memory.md): A paused stream of small records holds ten times its page size.
+- [k3-empty-volumes-lose-writes](bug-k3-empty-volumes-lose-writes.md): Nodes that booted without their volumes took over, and the returning volumes lost writes.
+- [k30-interrupted-snapshot](bug-k30-interrupted-snapshot.md): A cleanly stopped node of 0.4.0 did not start after an upgrade if it was receiving a replica.
+- [k30-library-soname](bug-k30-library-soname.md): A program built for an earlier librpstore loaded a later one and crashed.
+- [k31-unconfirmed-relay](bug-k31-unconfirmed-relay.md): A leader assigned a stopped node as a relay although others had answered.
+- [k32-blind-checker](bug-k32-blind-checker.md): After a quorum loss, the simulator and the audit accepted the loss of any write.
+- [k4-repair-discards-learner-copy](bug-k4-repair-discards-learner-copy.md): `repair` recreated a range that a running learner stored.
+- [k4-survivor-names-no-dead-node](bug-k4-survivor-names-no-dead-node.md): The only replica of a group could not be recovered if its log named no dead node.
+- [k5-missing-group-at-upgrade](bug-k5-missing-group-at-upgrade.md): A stale replica served a range whose directory was absent on the two others.
+- [k8-evicted-node-tombstone](bug-k8-evicted-node-tombstone.md): Gossip forgot a departed node, whose disk could then return as a second owner.
+- [key-column-value](bug-key-column-value.md): `--key-column value` dropped the other of two columns.
+- [large-part-empty-backup](bug-large-part-empty-backup.md): `backup` with a large `--part-size` wrote empty parts and exited 0.
+- [late-scan-blames-cluster](bug-late-scan-blames-cluster.md): A scan that the read budget admitted late ended as `unavailable` in a healthy cluster.
+- [latency-table-stops](bug-latency-table-stops.md): The dashboard's latency table stopped after a restart of its node.
+- [link-changes-its-day](bug-link-changes-its-day.md): A dashboard link to 06:00-09:00 showed another day after midnight.
+- [local-start-joins-other-cluster](bug-local-start-joins-other-cluster.md): A failed `local start` joined the cluster that held its ports.
+- [logged-retention-overrides-later](bug-logged-retention-overrides-later.md): A change that only the logs had overrode a later, acknowledged retention.
+- [missing-state-directory](bug-missing-state-directory.md): A replica without its empty state directory was neither repaired nor replaced.
+- [missing-thread-directory](bug-missing-thread-directory.md): A node started without its `thread-N` directory.
+- [new-threads-join-other-cluster](bug-new-threads-join-other-cluster.md): New event loops joined another cluster at outdated `--join` addresses.
+- [newest-first-sorts-by-key](bug-newest-first-sorts-by-key.md): "Newest first" gave the last keys of several routes.
+- [night-after-clock-change](bug-night-after-clock-change.md): A night from 22:00 to 02:00 was refused on the day of a clock change.
+- [old-disk-repeats-forced-recovery](bug-old-disk-repeats-forced-recovery.md): One old disk repeated an earlier forced recovery, and replaced the healthy group.
+- [old-write-blocks-group](bug-old-write-blocks-group.md): One old write blocked all of a client's later writes to its group.
+- [one-node-tls-fails-scans](bug-one-node-tls-fails-scans.md): With TLS, one node with the wrong authority or clock fails every large scan.
+- [one-process-counts-as-mass-failure](bug-one-process-counts-as-mass-failure.md): With several threads, one lost node of four counted as a mass failure.
+- [oversized-body-reset](bug-oversized-body-reset.md): An HTTP body over 8 MiB gets a connection reset instead of status 400.
+- [passphrase-key-hangs-node](bug-passphrase-key-hangs-node.md): A renewed `tls.key` with a passphrase hangs a running node.
+- [paused-dead-removal](bug-paused-dead-removal.md): `node remove --dead` declared nodes dead after its caller had given up.
+- [paused-loop-escapes-node-commands](bug-paused-loop-escapes-node-commands.md): Node commands acted on only some event loops of a process.
+- [paused-repair-creates-second-owner](bug-paused-repair-creates-second-owner.md): A paused `repair` resumed and created a second owner.
+- [paused-upload-lands-late](bug-paused-upload-lands-late.md): A node that was paused during an HTTP upload executed the expired write.
+- [plain-dead-removal-discards-intact-copy](bug-plain-dead-removal-discards-intact-copy.md): Plain `node remove --dead` discarded the last intact copy.
+- [range-alert-silent-after-restart](bug-range-alert-silent-after-restart.md): `RpstoreRangeUnavailable` stayed silent after a restart of all nodes.
+- [reads-stall-on-removed-nodes](bug-reads-stall-on-removed-nodes.md): Reads time out in a healthy cluster when the cached replicas are gone.
+- [readyz-while-behind](bug-readyz-while-behind.md): `/readyz` is 200 while a replica is far behind.
+- [recovery-deadlock-newer-former-member](bug-recovery-deadlock-newer-former-member.md): A forced recovery never ended although two replicas ran.
+- [recovery-discards-newer-learner](bug-recovery-discards-newer-learner.md): A forced recovery preferred a stale voter to a learner that held every write.
+- [recovery-skips-group-with-departed-voters](bug-recovery-skips-group-with-departed-voters.md): A forced recovery exited with 0 and skipped a group whose survivor knew only former members.
+- [remove-unknown-groups](bug-remove-unknown-groups.md): `node remove` returned 0 while its nodes held every replica of a group.
+- [removed-learner-becomes-voter](bug-removed-learner-becomes-voter.md): `node remove` returned 0 for a node that then became a voter.
+- [removed-node-rejoins-with-threads](bug-removed-node-rejoins-with-threads.md): A removed node took replicas again after a restart with more threads.
+- [reopened-leader-overwrites-insert](bug-reopened-leader-overwrites-insert.md): A leader that reopened its store let an insert overwrite an acknowledged one.
+- [repair-onto-full-disk](bug-repair-onto-full-disk.md): A rebuild or a drain moved replicas onto a full disk, and every write was then refused.
+- [repeated-hour-is-ambiguous](bug-repeated-hour-is-ambiguous.md): The dashboard showed the repeated hour of a clock change twice.
+- [restart-hides-learner-from-recovery](bug-restart-hides-learner-from-recovery.md): After a restart of all nodes, the runbook missed a learner's only copy.
+- [restarted-seed-misses-successor](bug-restarted-seed-misses-successor.md): A survivor that had just restarted recovered its groups without asking a node that joined in its absence.
+- [restore-needs-write-access](bug-restore-needs-write-access.md): A backup could not be restored or verified from read-only storage.
+- [resumed-leader-wins-recovery](bug-resumed-leader-wins-recovery.md): A forced recovery nominated a stale leader that had just resumed.
+- [resumed-restore-hides-skipped](bug-resumed-restore-hides-skipped.md): A resumed restore exited 0, and no run reported the records that it had not stored.
+- [retention-change-not-applied](bug-retention-change-not-applied.md): `config set retention` succeeded although no group had applied it.
+- [retention-changes-share-version](bug-retention-changes-share-version.md): After a change by a fast clock, two later changes got the same version.
+- [retention-guard-bypass](bug-retention-guard-bypass.md): A restarted node that knew no group accepted a destructive retention.
+- [retention-lags-after-leader-change](bug-retention-lags-after-leader-change.md): Each change of leader delayed expiry further.
+- [retention-setting-lost-on-full-disks](bug-retention-setting-lost-on-full-disks.md): A retention that was set on full disks reverted at the restart.
+- [scrubber-rate-divided](bug-scrubber-rate-divided.md): The scrubber ran at a sixth of its rate if one group had a node's data.
+- [searches-are-not-cancelled](bug-searches-are-not-cancelled.md): Abandoned dashboard searches delayed later requests.
+- [second-recovery-reuses-generation](bug-second-recovery-reuses-generation.md): A second forced recovery reused a generation, and `repair` then created a second owner.
+- [seed-name-first-address](bug-seed-name-first-address.md): A name with several addresses never gets past a machine that is off.
+- [seed-spelling-blocks-failover](bug-seed-spelling-blocks-failover.md): A client with correct seeds failed while one was down, if it spelled them differently.
+- [separator-count-overflow](bug-separator-count-overflow.md): A value with thousands of separators overflowed a signed counter.
+- [skip-invalid-hides-wrong-cluster](bug-skip-invalid-hides-wrong-cluster.md): `import --skip-invalid` exited 0 with nothing stored if the cluster id was wrong.
+- [snapshot-exceeds-frame](bug-snapshot-exceeds-frame.md): A group whose checkpoint exceeded 32 MiB could never rebuild a replica.
+- [snapshot-open-timeout-slow-link](bug-snapshot-open-timeout-slow-link.md): A replica was never rebuilt if its manifest took over a second to transfer.
+- [stale-download-error](bug-stale-download-error.md): "The download failed" stayed on the dashboard.
+- [stale-replica-revives-group](bug-stale-replica-revives-group.md): A long-replaced node revived its groups on two former members.
+- [status-hides-ownerless-ranges](bug-status-hides-ownerless-ranges.md): `status` reported a healthy cluster while ranges had no owner.
+- [stream-memory-dead-values](bug-stream-memory-dead-values.md): `scan_stream` holds the blocks of overwritten values.
+- [suspended-node-looks-healthy](bug-suspended-node-looks-healthy.md): A node that had stopped its replicas passed for healthy, and blocked later rebuilds.
+- [thread-limit-abort](bug-thread-limit-abort.md): A large scan aborts the application if a decode thread cannot start.
+- [three-of-four-wait-after-restart](bug-three-of-four-wait-after-restart.md): With one machine of four off, a restart of the other three stopped all service.
+- [time-of-day-bound](bug-time-of-day-bound.md): `--since 06:00` with a future `--until` started today.
+- [time-zone-memory-leak](bug-time-zone-memory-leak.md): Each distinct `time_zone` of an HTTP scan stayed in memory.
+- [tls-abort-at-exit](bug-tls-abort-at-exit.md): A global C++ client with TLS aborts at exit.
+- [tls-foreign-node-no-failover](bug-tls-foreign-node-no-failover.md): With TLS, a foreign node at a dead leader's address fails an open writer for good.
+- [tls-fork-hang](bug-tls-fork-hang.md): With TLS, a new client in a forked child sometimes hangs.
+- [unbound-client-ignores-write-bound](bug-unbound-client-ignores-write-bound.md): A client that had not reached its cluster held any amount of pending writes.
+- [unequal-threads-no-rebuild](bug-unequal-threads-no-rebuild.md): With very unequal `--threads`, a lost node's replicas are never rebuilt.
+- [unknown-column-in-large-result](bug-unknown-column-in-large-result.md): A misspelled `--columns` name gave an empty column in a result over 64 MiB.
+- [unknown-kind-erases-range](bug-unknown-kind-erases-range.md): A mutation of kind 3 in a batch erased a range.
+- [uppercase-month-is-minutes](bug-uppercase-month-is-minutes.md): `erase-range --until "6M ago"` meant six minutes.
+- [verify-missing-report](bug-verify-missing-report.md): `verify` crashed its node when a replica outside the route stood in for a silent member.
+- [wal-damage-no-alert](bug-wal-damage-no-alert.md): Damage in the log was counted by no metric.
+- [wal-keeps-disk-full](bug-wal-keeps-disk-full.md): Free log files kept a small disk full.
+- [wide-text-is-cut](bug-wide-text-is-cut.md): The dashboard cut or collapsed cells without a sign.
