@@ -258,6 +258,21 @@ TEST_P(SurvivorSelectionTest, LeaderThatHasJustResumedIsNotPreferredToANewerLog)
   ExpectRecoveryInOneCommand({members_[1], members_[2]}, "new");
 }
 
+TEST_P(SurvivorSelectionTest, RangeIsListedAlthoughAResumedLeaderReportsAQuorum) {
+  SimulatedMachine& old_leader = cluster_.machine(members_[0]);
+  world_.network().IsolateMachine(old_leader);
+  old_leader.Pause();
+  for (const std::size_t index : {1, 2}) cluster_.DestroyNode(members_[index]);
+  world_.RunFor(60s);
+  SimClient& operator_client =
+      cluster_.AddClient({.seeds = {cluster_.machine(others_[0]).address()}, .timeout = 30s});
+  world_.network().HealAllLinks();
+  old_leader.Resume();
+  const json result =
+      operator_client.Administer("node-remove", MakeRemoval({members_[1], members_[2]})).value();
+  EXPECT_THAT(result["affected_ranges"].dump(), HasSubstr(FormatHexId(group_)));
+}
+
 // The parameter is whether the stale member is paused, instead of stopped.
 using StaleCoordinatorTest = testing::TestWithParam<bool>;
 

@@ -76,13 +76,15 @@ nlohmann::json ListAddresses(const Membership& membership, const ClusterSurvey& 
   return entries;
 }
 
-// A group whose replicas are damaged has a leader, but its ranges are listed too.
-ClusterSurvey MarkDamagedGroupsUnavailable(ClusterSurvey survey, const NodeSet& nodes) {
+// The ranges of a group at risk are listed even if it reports a leader, unless that one has
+// evidently kept every write.
+ClusterSurvey MarkGroupsAtRiskUnavailable(const Membership& membership, ClusterSurvey survey,
+                                          const NodeSet& nodes) {
   const auto is_damaged = [](const wire::ReplicaReport* replica) { return replica->damaged(); };
-  for (const GroupSurvey* group : FindGroupsOn(survey, nodes)) {
-    if (group->IsAvailable() && IsAtRisk(*group) &&
-        absl::c_any_of(ListAllReplicas(*group), is_damaged)) {
-      survey.groups.at(group->route.group).replicas.front().set_waiting_for("an intact replica");
+  for (const GroupSurvey* group : ListGroupsToRecover(membership, survey, nodes)) {
+    if (group->IsAvailable() &&
+        (!HasConfirmedLeader(*group) || absl::c_any_of(ListAllReplicas(*group), is_damaged))) {
+      survey.groups.at(group->route.group).replicas.front().set_waiting_for("an intact quorum");
     }
   }
   return survey;
@@ -163,7 +165,8 @@ void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& 
     if (risks_data_loss) result["precondition"] = kForcedRecoveryPrecondition;
     ExecuteRemoval(invocation, request, plan, std::move(result));
   };
-  FindUnavailableRanges(invocation, MarkDamagedGroupsUnavailable(survey, nodes), execute);
+  FindUnavailableRanges(invocation, MarkGroupsAtRiskUnavailable(membership, survey, nodes),
+                        execute);
 }
 
 }  // namespace rpstore::admin

@@ -19,12 +19,6 @@ constexpr Duration kNominationTimeout = std::chrono::seconds(2);
 
 using DeadNodes = std::map<NodeId, Peer>;
 
-// A leader that has just resumed from a pause may report a quorum that is long gone.
-bool HasConfirmedLeader(const GroupSurvey& group) {
-  return group.IsAvailable() &&
-         (group.replicas.size() > 1 || group.GetBestReplica().starts_recovery());
-}
-
 // Returns the voters, besides the `named` ones, whose disks may return with the newest copy of an
 // unavailable `group`.
 std::vector<NodeId> ListAwaitedVoters(const Membership& membership, const ClusterSurvey& survey,

@@ -51,6 +51,12 @@ NodeId SelectRecoveryNode(const GroupSurvey& group) {
   return NodeId{std::ranges::max(replicas, {}, get_rank)->node()};
 }
 
+// A leader that has just resumed from a pause may report a quorum that is long gone.
+bool HasConfirmedLeader(const GroupSurvey& group) {
+  return group.IsAvailable() &&
+         (group.replicas.size() > 1 || group.GetBestReplica().starts_recovery());
+}
+
 // Two survivors with current, intact disks hold every acknowledged write between them. Fewer may
 // not, and a group that is stuck in a membership change needs two in each of its configurations.
 bool IsAtRisk(const GroupSurvey& group) {

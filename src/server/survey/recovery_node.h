@@ -14,6 +14,9 @@ std::vector<Peer> ListLatestVoters(const wire::ReplicaReport& replica);
 
 // Returns the replica of `group` from which a forced recovery loses the least, or zero.
 NodeId SelectRecoveryNode(const GroupSurvey& group);
+// Returns whether `group` is available, and its leader was nominated or is not the only voter that
+// answered.
+bool HasConfirmedLeader(const GroupSurvey& group);
 // Returns whether the voters that answered may lack an acknowledged write.
 bool IsAtRisk(const GroupSurvey& group);
 // Returns a dead voter of `group` if it stays unavailable until a replica is nominated, or zero.

@@ -16,7 +16,7 @@ class GroupMembershipTest : public GroupFixture {
 
   Status Nominate(ToyNode& survivor, std::vector<Peer> dead) {
     Replica& replica = *survivor.FindReplica();
-    const Status status =
+    Status status =
         replica.Nominate(replica.GetStatus().incarnation, {.dead_nodes = std::move(dead)});
     world.RunFor(100ms);
     return status;
