@@ -6,13 +6,13 @@
 
 **Cause:** They were a majority of the hosts that they knew, and confirmed each other's restart.
 
-**Partial fix:** While two hosts are unreachable, a restart needs four hosts, or three of which one is itself confirmed. Requiring a host outside each *group* was considered first. It protects only the group of all three:
+**Partial fix:** While two hosts do not answer, and not all of those refuse connections, a restart needs four hosts, or three of which one is itself confirmed. Requiring a host outside each *group* was considered first. It protects only the group of all three:
 in a group with two of them, the third dead node is such a host.
 
 The first version applied while even one host was unreachable. `ClusterSurvivesTheLossOfTheInitializingNodeRightAfterInit` and an independent model-run test showed that a cluster of four
 then stopped after the loss of one machine and a restart. So three of four still confirm each other.
 
-Cost: in a cluster of five hosts, three that restart together wait while both other machines are unreachable, until one returns or is declared dead.
+Cost: in a cluster of five hosts, three that restart together wait while both others are down and one of those is unreachable, until one returns or is declared dead.
 
 **Why the rest has no fix.** Take four of seven nodes that restart and reach only each other. In one run the other three are switched off. In another they have declared the four dead and serve.
 The four have the same disks and receive the same messages in both, so a rule that serves in the first run serves in the second. Only a rule that waits for every host is safe, and with it one missing machine

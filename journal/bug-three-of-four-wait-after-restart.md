@@ -6,6 +6,6 @@
 
 **Cause:** The first [fix for dead nodes that confirm each other](bug-k1-dead-nodes-revive-group.md) required a fourth host while any was unreachable.
 
-**Fix:** It is required only while two are unreachable.
+**Fix:** It is required only while two do not answer.
 
 **Test:** `InitTest.ClusterSurvivesTheLossOfTheInitializingNodeRightAfterInit`.

@@ -4,6 +4,9 @@
  * stopped, and saves the removal on the others. Any node may crash at any time, and any answer may be
  * lost, so partitions need no state. Nodes 3 and 4 always count as confirmed.
  *
+ * Not modelled: a majority also confirms if every other host refuses connections. That is unsafe for
+ * a removed majority, which the precondition of the command excludes.
+ *
  * Checked: no two removed nodes are confirmed, which they need to be a quorum.
  *
  * mutant: THREE_RESTARTED_HOSTS_CONFIRM
@@ -14,7 +17,7 @@
  */
 
 #define NODE_COUNT 5
-#define MIN_CONFIRMING_HOSTS 4 /* The fifth is the one host that may be unreachable. */
+#define MIN_CONFIRMING_HOSTS 4 /* Or three, if one is confirmed. At most one other host lacks an answer. */
 #define PAIR 3
 #define VOTERS 7
 #define ALL 31

@@ -273,6 +273,62 @@ TEST_P(SurvivorSelectionTest, RangeIsListedAlthoughAResumedLeaderReportsAQuorum)
   EXPECT_THAT(result["affected_ranges"].dump(), HasSubstr(FormatHexId(group_)));
 }
 
+TEST_P(SurvivorSelectionTest, StatusNamesTheCommandForAGroupThatGossipHasForgotten) {
+  ReplaceWithStoppedLearner(members_[2], others_[0]);
+  for (const std::size_t node : members_) cluster_.DestroyNode(node);
+  world_.RunFor(10s);
+  ASSERT_TRUE(RemoveDead(members_).value().contains("recovery_waits_for"));
+  // The learner publishes the route until it has saved the removal.
+  for (int count = 0; count < 2; ++count) ASSERT_NO_FATAL_FAILURE(RestartAllNodes());
+  Membership& membership = cluster_.node(others_[1])->context().membership;
+  ASSERT_FALSE(membership.groups().contains(group_));
+  // Leaves no other group that needs the command.
+  for (const auto& [group, route] : std::map(membership.groups())) {
+    const auto is_dead = [&](const Peer& member) {
+      return membership.GetNodeMode(member.id) >= NodeMode::kDead;
+    };
+    if (absl::c_count_if(route.members, is_dead) > 1) membership.PublishGroupRetired(group);
+  }
+  world_.RunFor(120s);  // A group that is retiring looks unavailable, and would explain the gap.
+  EXPECT_THAT(client_.Administer("status").value()["problems"].dump(),
+              HasSubstr("recovery_pending"));
+}
+
+TEST(SharedHostTest, RecoveredGroupEndsOnThreeHosts) {
+  HostId host{};
+  SimCluster cluster(
+      {.settings = {{"replace-after", "1h"}}, .configure_node = [&](NodeOptions& options) {
+         if (options.listen_address == "node3:7000") options.host = host;
+       }});
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster, client, "key"));
+  SimulatedWorld& world = cluster.world();
+  const std::vector<std::size_t> members = cluster.FindReplicaNodes("key");
+  host = HostId{ToInteger(cluster.node_id(members[2]))};
+  cluster.machine(members[2]).Crash();
+  const std::size_t learner = cluster.AddNode();
+  Replica& leader = cluster.FindLeader("key")->replica();
+  const Peer peer = cluster.node(learner)->context().membership.self().peer;
+  ASSERT_TRUE(leader.ReplaceMember(cluster.node_id(members[2]), peer).ok());
+  ASSERT_TRUE(world.RunUntil([&] {
+    const Replica* replica = cluster.node(learner)->context().groups.FindReplica(leader.group());
+    return replica != nullptr && replica->GetStatus().last_entry == leader.GetStatus().last_entry;
+  }));
+  nlohmann::json arguments = {{"dead", true}, {"accept_data_loss", true}};
+  for (const std::size_t node : {members[0], members[1]}) {
+    arguments["nodes"] += cluster.machine(node).address();
+    cluster.DestroyNode(node);
+    cluster.AddNode();
+  }
+  ASSERT_TRUE(cluster.HealAll().ok());
+  world.RunFor(20s);
+  ASSERT_TRUE(client.Administer("node-remove", arguments));
+  world.RunFor(20s);
+  const std::vector<std::size_t> voters = cluster.FindReplicaNodes("key");
+  ASSERT_EQ(voters.size(), 3);
+  EXPECT_THAT(voters, testing::Not(testing::IsSupersetOf({learner, members[2]})));
+}
+
 // The parameter is whether the stale member is paused, instead of stopped.
 using StaleCoordinatorTest = testing::TestWithParam<bool>;
 

@@ -40,14 +40,9 @@ bool HasGroupAtRisk(const ClusterSurvey& survey, const NodeSet& dead_nodes) {
 // copy may be the newer one.
 bool MayEndUnknownGroup(const Membership& membership, const ClusterSurvey& survey,
                         const NodeSet& dead_nodes) {
-  const auto explains_gap = [](const auto& entry) {
-    return !entry.second.IsAvailable() || !entry.second.GetBestReplica().open_handoffs().empty();
-  };
   const bool is_confirmation_waiting =
       HasWithheldRange(survey) && ListHostsThatMayReturn(membership, survey).size() > 1;
-  const bool has_ownerless_keys =
-      !DoBoundsDigestsCoverKeySpace(survey) && absl::c_none_of(survey.groups, explains_gap);
-  return (is_confirmation_waiting || has_ownerless_keys) &&
+  return (is_confirmation_waiting || HasOwnerlessKeys(survey)) &&
          absl::c_any_of(dead_nodes,
                         [&](NodeId node) { return MayNodeReturn(membership, survey, node); });
 }

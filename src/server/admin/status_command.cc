@@ -219,8 +219,8 @@ json DescribeCluster(const Membership& membership, const ClusterSurvey& survey) 
 }
 
 void ReplyWithStatus(const InvocationPointer& invocation, ClusterSurvey survey) {
-  // The confirmation of a withheld range waits for these groups too.
-  if (HasWithheldRange(survey)) AddUnlistedGroups(survey);
+  // The confirmation of a withheld range and `repair` wait for these groups too.
+  if (HasWithheldRange(survey) || HasOwnerlessKeys(survey)) AddUnlistedGroups(survey);
   auto reply = [invocation, status = DescribeCluster(invocation->context.membership, survey)](
                    const UnavailableRanges& found) mutable {
     status["unavailable_ranges"] = found.ranges;

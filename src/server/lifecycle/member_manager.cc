@@ -39,6 +39,16 @@ DiskPressure GetMaxRepairPressure(const GroupRoute& route) {
   return unfenced_count < 2 ? DiskPressure::kFull : DiskPressure::kHigh;
 }
 
+// A forced recovery may promote a learner beside the voter on its own host that it was to replace.
+bool SharesHostWithVoter(const std::map<NodeId, NodeInfo>& nodes, const ReplicaStatus& status,
+                         const NodeInfo& node) {
+  return std::ranges::any_of(status.members, [&](const MemberStatus& member) {
+    const auto other = nodes.find(member.peer.id);
+    return !member.learner && member.peer.id != node.peer.id && other != nodes.end() &&
+           other->second.host == node.host;
+  });
+}
+
 }  // namespace
 
 MemberManager::MemberManager(LifecycleContext& context)
@@ -182,7 +192,8 @@ NodeId MemberManager::FindMemberToReplace(const ReplicaStatus& status) {
     if (!node->second.up && (is_departing || IsNodeSuperseded(nodes, node->second))) {
       return member.peer.id;
     }
-    if (is_departing) departing = member.peer.id;
+    if (is_departing || SharesHostWithVoter(nodes, status, node->second))
+      departing = member.peer.id;
   }
   return departing;
 }

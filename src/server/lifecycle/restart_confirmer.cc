@@ -130,8 +130,8 @@ bool RestartConfirmer::IsConfirmed(const std::set<std::string>& hosts) {
   if (confirming_count <= silent_count + stopped_count) return false;
   // Three restarted hosts may be a whole group that was declared dead. The loss of a single machine
   // must not stop them, though.
-  const bool has_outside_evidence =
-      confirming_count > kMinConfirmingHosts || confirmed_count > 0 || silent_count <= 1;
+  const bool has_outside_evidence = confirming_count > kMinConfirmingHosts || confirmed_count > 0 ||
+                                    silent_count + stopped_count <= 1;
   return (confirming_count >= kMinConfirmingHosts && has_outside_evidence) ||
          (silent_count == 0 && (stopped_count == 0 || round_count_ > kStartupRounds));
 }

@@ -13,9 +13,9 @@ namespace rpstore {
 //
 // `node remove --dead` saves the removal on every node that it reaches. A restarted replica that no
 // verified voter confirms stays unverified until a majority of a sample of the hosts, and at least
-// three, know of no removal of this node. If they are only three and two others are unreachable,
-// one of them must itself be confirmed. Two of three hosts suffice if the third is reachable and
-// runs no server, since they are then not cut off from it. See docs/replication.md.
+// three, know of no removal of this node. If they are only three and two others do not answer, one
+// of them must itself be confirmed. Any majority suffices if the other hosts are reachable and run
+// no server, since it is then not cut off from them. See docs/replication.md.
 class RestartConfirmer {
  public:
   // Must run before the first gossip exchange: a node that joins later may have joined only nodes

@@ -84,4 +84,11 @@ bool HasWithheldRange(const ClusterSurvey& survey) {
   });
 }
 
+bool HasOwnerlessKeys(const ClusterSurvey& survey) {
+  const auto explains_gap = [](const auto& entry) {
+    return !entry.second.IsAvailable() || !entry.second.GetBestReplica().open_handoffs().empty();
+  };
+  return !DoBoundsDigestsCoverKeySpace(survey) && absl::c_none_of(survey.groups, explains_gap);
+}
+
 }  // namespace rpstore

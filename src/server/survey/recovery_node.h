@@ -22,5 +22,8 @@ bool IsAtRisk(const GroupSurvey& group);
 // Returns a dead voter of `group` if it stays unavailable until a replica is nominated, or zero.
 NodeId FindBlockingDeadVoter(const Membership& membership, const GroupSurvey& group);
 bool HasWithheldRange(const ClusterSurvey& survey);
+// Returns whether the buckets leave a gap that no unavailable group or handoff explains. Needs a
+// survey with `computes_bounds_digest` and `lists_handoffs`.
+bool HasOwnerlessKeys(const ClusterSurvey& survey);
 
 }  // namespace rpstore
