@@ -7,8 +7,7 @@ all its writes failed.
 
 **Cause:** A write reply carries a route only if the bucket's epoch differs or the write was misdirected. An address change causes neither.
 
-**Open.** Intended fix: send a hash of the route's ids and addresses with each write, and return the route if it differs. A version that sent the hash
-once a second passed this test and the reproduction on real nodes. It was left out because it changed the schedule of
-`HotRouteThatChangesEvery20SecondsIsSpreadOnlyOnItsFirstTurn`, which then failed as it does on some other schedules.
+**Fix:** Once a second, a write carries a hash of its route's ids and addresses. The leader replies with the route if its own differs. That also
+covers replaced members. It costs 10 bytes and one route look-up per client and second. A client that writes to many groups checks one at a time.
 
-**Test:** `ClientReachabilityTest.BusyWriterLearnsTheNewAddressesOfFollowers` is the expected failure.
+**Test:** `ClientReachabilityTest.BusyWriterLearnsTheNewAddressesOfFollowers`.

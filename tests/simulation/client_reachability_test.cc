@@ -44,7 +44,7 @@ TEST(ClientReachabilityTest, BusyWriterLearnsTheNewAddressesOfFollowers) {
   for (std::uint64_t seed = 1; seed <= 100 && !status; ++seed)
     status = PutAfterFollowersMoved(seed);
   ASSERT_TRUE(status);
-  EXPECT_KNOWN_BUG("writer-misses-new-addresses", status->ok()) << status->ToString();
+  EXPECT_TRUE(status->ok()) << status->ToString();
 }
 
 TEST(ClientReachabilityTest, BroadcastClientOutlivesItsSeed) {

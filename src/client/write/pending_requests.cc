@@ -4,9 +4,12 @@
 
 #include "base/error.h"
 #include "protocol/stack_message.h"
+#include "routing/members_digest.h"
 
 namespace rpstore::client {
 namespace {
+
+constexpr Duration kRouteCheckInterval = std::chrono::seconds(1);
 
 Status MakeNoReplyStatus(const Peer& target) {
   return MakeStatus(StatusCode::kOutcomeUnknown, "no reply from {} before the timeout",
@@ -44,6 +47,11 @@ void PendingRequests::SendRequest(Parts parts, const OwnerHint& owner, RequestSl
     message.set_relay_group(ToInteger(owner.group));
   } else if (attempt.target.id != attempt.leader) {
     message.set_bypasses_leader(true);
+  }
+  if (now >= shared_.next_route_check_time) {
+    shared_.next_route_check_time = now + kRouteCheckInterval;
+    const GroupRoute* route = context_.view.FindRoute(owner.group);
+    if (route != nullptr) message.set_members_digest(ComputeMembersDigest(*route));
   }
   shared_.builder.MoveMutations(request->parts, message);
   request->mutation_count = message.mutations_size();

@@ -20,7 +20,8 @@ struct SharedWriteState {
   Throttle throttle;
   RequestSlots slots;
   SharedCallerState callers;
-  TimePoint closed_loop_until;  // See WriteRequest::is_closed_loop.
+  TimePoint closed_loop_until;      // See WriteRequest::is_closed_loop.
+  TimePoint next_route_check_time;  // See WriteRequest::members_digest.
 };
 
 // Takes over the parts that leave a group's queue or requests. No method sends anything inline.

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "base/error.h"
+#include "routing/members_digest.h"
 #include "server/requests/write_authorization.h"
 
 namespace rpstore {
@@ -110,8 +111,9 @@ void WriteService::ExecuteWrite(BucketGroup& group, std::size_t size_bytes, Time
   const std::string& first_key = request_.mutations(0).key();
   const std::uint32_t forwards = request_.header().forwards();
   const BucketDescriptor* bucket = group.FindBucket(first_key);
-  const bool stale_image =
-      forwards > 0 || bucket == nullptr || ToInteger(bucket->epoch) != request_.header().epoch();
+  const bool stale_image = forwards > 0 || bucket == nullptr ||
+                           ToInteger(bucket->epoch) != request_.header().epoch() ||
+                           HasStaleMembers(write.group);
   std::string last_key = request_.mutations_size() > 1 ? request_.mutations().rbegin()->key() : "";
   group.Write(
       request_, [this, finish_request = std::move(finish_request), write, forwards, stale_image,
@@ -123,6 +125,12 @@ void WriteService::ExecuteWrite(BucketGroup& group, std::size_t size_bytes, Time
         admission_.FinishWrite(write, reply);
         finish_request(reply);
       });
+}
+
+bool WriteService::HasStaleMembers(GroupId group) const {
+  if (request_.members_digest() == 0) return false;
+  const std::optional<GroupRoute> route = locator_.adjustments().FindRoute(group);
+  return route && ComputeMembersDigest(*route) != request_.members_digest();
 }
 
 void WriteService::HandleWrite(const Incoming& incoming) {

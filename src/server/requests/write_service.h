@@ -17,6 +17,8 @@ class WriteService {
  private:
   // Parses `body` into `request_`.
   Status ParseRequest(std::string_view body);
+  // Returns whether `request_` shows that its client has outdated members of `group`.
+  bool HasStaleMembers(GroupId group) const;
   void HandleWrite(const Incoming& incoming);
   // Executes, relays or redirects `request_`, the authorized body of `incoming`.
   void DispatchWrite(const Incoming& incoming, bool may_relay);
