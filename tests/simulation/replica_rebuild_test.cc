@@ -85,6 +85,19 @@ TEST(ReplicaRebuildTest, FollowerWithAHungDiskIsReplaced) {
                    std::ranges::count(cluster.FindReplicaNodes("key"), follower) == 0);
 }
 
+TEST(ReplicaRebuildTest, FollowerThatCannotReadAnySegmentFileIsReplaced) {
+  SimCluster cluster({.node_count = 4, .settings = {{"replace-after", "5s"}}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  ASSERT_TRUE(cluster.AddClient().Put("key", "value").ok());
+  cluster.world().RunFor(2min);  // A checkpoint moves the record into a segment file.
+  const std::size_t follower = cluster.FindReplicaNodes("key").at(2);
+  cluster.machine(follower).disk().InjectErrors({".seg", FileOperation::kRead});
+  cluster.world().RunFor(3min);
+  ASSERT_GT(cluster.world().GetProbeCount("group.corruption_reported"), 0);
+  EXPECT_KNOWN_BUG("unreadable-disk-never-replaced",
+                   std::ranges::count(cluster.FindReplicaNodes("key"), follower) == 0);
+}
+
 // Returns whether both other members of a group that `founder` is founding have its first entry.
 bool HasUnverifiedFollowers(const SimCluster& cluster, const Node& founder) {
   return std::ranges::any_of(founder.context().groups.ListReplicas(), [&](const Replica* replica) {
