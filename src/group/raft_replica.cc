@@ -69,22 +69,19 @@ GroupRoute RaftReplica::GetRoute() const {
 }
 
 ReplicaStatus RaftReplica::GetStatus() const {
-  return {
-      .verified = raft_.verified() && applier_.is_open(),
-      .awaits_confirmation = AwaitsConfirmation(),
-      .damaged = IsDamaged(),
-      .is_behind =
-          applier_.applied()
-              .index<members_.GetCatchUpIndex(), .changing_members = replacer_.IsChangingMembers(),
-                     .has_had_leader = raft_.log().GetLastPosition().term>
-                  Term{1},
-      .is_recovery_node = raft_.IsNominated(),
-      .incarnation = raft_.incarnation(),
-      .applied = applier_.applied(),
-      .last_entry = raft_.log().GetLastPosition(),
-      .compacted_index = raft_.log().compaction_point().index,
-      .members = members_.ListMembers(),
-      .waiting_for = members_.DescribeMissingQuorum()};
+  return {.verified = raft_.verified() && applier_.is_open(),
+          .awaits_confirmation = AwaitsConfirmation(),
+          .damaged = IsDamaged(),
+          .is_behind = (applier_.applied().index < members_.GetCatchUpIndex()),
+          .changing_members = replacer_.IsChangingMembers(),
+          .has_had_leader = raft_.log().GetLastPosition().term > Term{1},
+          .is_recovery_node = raft_.IsNominated(),
+          .incarnation = raft_.incarnation(),
+          .applied = applier_.applied(),
+          .last_entry = raft_.log().GetLastPosition(),
+          .compacted_index = raft_.log().compaction_point().index,
+          .members = members_.ListMembers(),
+          .waiting_for = members_.DescribeMissingQuorum()};
 }
 
 Result<LogPosition> RaftReplica::Propose(Slice command, Urgency urgency) {

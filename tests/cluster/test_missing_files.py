@@ -100,3 +100,17 @@ def test_second_replaced_disk_joins_after_the_command_that_status_names(
     cluster.wait_until_healthy()
     assert cluster.get_status()["unconfirmed_nodes"] == []
     assert cluster.run_command("get", "key").stdout.strip() == "value"
+
+
+def test_lost_thread_directory_is_given_up_by_rebuilding_the_inventory(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(server_options=["--threads", 2])
+    cluster.run_command("put", "key", "value")
+    node = cluster.nodes[0]
+    node.kill()
+    shutil.rmtree(node.data_directory / "thread-1")
+    (node.data_directory / "inventory").write_bytes(b"")
+    (node.data_directory / "rebuild-inventory").touch()
+    node.start()
+    cluster.wait_until_healthy()
+    assert cluster.run_command("get", "key").stdout.strip() == "value"
