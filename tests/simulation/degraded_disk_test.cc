@@ -28,6 +28,27 @@ TEST(DegradedDiskTest, GroupAcceptsWritesIfItsLeaderCannotWriteSegmentFiles) {
   EXPECT_KNOWN_BUG("failing-leader-blocks-group", status.ok()) << status.ToString();
 }
 
+TEST(DegradedDiskTest, SpareNodeThatCannotReadSegmentFilesBlocksNoRebuild) {
+  SimCluster cluster(
+      {.node_count = 4,
+       .settings = {
+           {"replace-after", "5s"}, {"placement", "scatter"}, {"bucket-capacity", "4KiB"}}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(30s);
+  ASSERT_TRUE(PutRecords(cluster.AddClient(), {.record_count = 400, .value_bytes = 1000}).ok());
+  cluster.world().RunFor(2min);  // Every group has segment files.
+  cluster.DestroyNode(3);
+  cluster.machine(cluster.AddNode()).disk().InjectErrors({".seg", FileOperation::kRead});
+  cluster.world().RunFor(2min);
+  // Each group of the lost node lacks one of the three working nodes.
+  const auto has_lost_voter = [&](const auto& entry) {
+    return std::ranges::count(entry.second.members, cluster.node_id(3), &Peer::id) > 0;
+  };
+  const auto group_count =
+      std::ranges::count_if(cluster.node(0)->context().membership.groups(), has_lost_voter);
+  EXPECT_KNOWN_BUG("failing-spare-blocks-rebuilds", group_count == 0) << group_count;
+}
+
 TEST(DegradedDiskTest, WritesSucceedIfAllDisksAreEquallySlow) {
   SimCluster cluster({.settings = {}, .configure_node = UseDefaultLimits});
   ASSERT_TRUE(cluster.Initialize().ok());
