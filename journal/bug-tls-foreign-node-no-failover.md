@@ -8,7 +8,7 @@ leader. New clients worked.
 **Cause:** A failed verification of the server's certificate is `kPermissionDenied`, which the client takes for final. It neither suspects
 the node nor looks up the new leader.
 
-**Fix:** A rejected handshake has its own cause. A client that some node has accepted treats the first rejecting host as unreachable, and tries others.
-It reports `permission_denied` once a second host rejects it with no reply in between, as after its own certificate has expired.
+**Fix:** A rejected handshake has its own cause. A client that some node has accepted treats a rejecting host as unreachable, and tries others.
+It reports `permission_denied` once most of a group, or every contact, has rejected it with no reply in between, as after its own certificate has expired.
 
 **Test:** `test_open_writer_fails_over_from_a_foreign_node_at_its_leaders_address`.

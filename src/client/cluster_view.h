@@ -70,6 +70,7 @@ class ClusterView {
   const PackedIndex& packed_index() const { return packed_index_; }
   // In no particular order.
   const auto& routes() const { return routes_; }
+  const std::vector<Peer>& contacts() const { return contacts_; }
   // The number of times that a route was added or changed.
   std::uint64_t route_change_count() const { return route_change_count_; }
 

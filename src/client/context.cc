@@ -1,5 +1,7 @@
 #include "client/context.h"
 
+#include <absl/algorithm/container.h>
+
 #include "base/error.h"
 #include "runtime/address.h"
 
@@ -47,7 +49,7 @@ Status Context::ParseReply(const Peer& peer, const Result<Incoming>& answer, Mes
     return answer.error();
   }
   has_received_reply = true;
-  if (!rejecting_host.empty()) rejecting_host.clear();
+  if (!rejecting_hosts.empty()) rejecting_hosts.clear();
   if (view.IsFenced(answer->sender)) {
     runtime.HitProbe("client.fenced_reply_refused");
     health.SuspectNode(peer, Suspicion::kUnreachable);
@@ -58,13 +60,23 @@ Status Context::ParseReply(const Peer& peer, const Result<Incoming>& answer, Mes
   return MakeStatus(StatusCode::kOutcomeUnknown, "malformed reply from {}", peer.address);
 }
 
-// One node may have outdated or foreign certificates. The fault is this client's only if no node
-// has ever accepted it, or if two hosts have rejected it since the last reply.
+// A node or a zone may have outdated or foreign certificates. The fault is this client's only if no
+// node has ever accepted it, or if most of a group, or every contact, has rejected it since the
+// last reply.
 Status Context::RecordRejectedHandshake(const Peer& peer, const Status& error) {
   if (!has_received_reply && binding.confirmed_seeds().empty()) return error;
-  const std::string_view host = GetHostAddress(peer.address);
-  if (rejecting_host.empty()) rejecting_host = host;
-  if (rejecting_host != host) return error;
+  rejecting_hosts.emplace(GetHostAddress(peer.address));
+  const auto has_rejected = [this](const Peer& node) {
+    return rejecting_hosts.contains(GetHostAddress(node.address));
+  };
+  const auto has_group_rejected = [&](const auto& entry) {
+    const std::vector<Peer>& members = entry.second->members;
+    return 2 * absl::c_count_if(members, has_rejected) > std::ssize(members);
+  };
+  if (absl::c_any_of(view.routes(), has_group_rejected) ||
+      absl::c_all_of(view.contacts(), has_rejected)) {
+    return error;
+  }
   health.SuspectNode(peer, Suspicion::kUnreachable);
   return {StatusCode::kUnavailable, error.message()};
 }

@@ -2,6 +2,7 @@
 
 #include <list>
 #include <memory>
+#include <set>
 
 #include "client/cluster_view.h"
 #include "client/pushed_adjustments.h"
@@ -67,7 +68,7 @@ struct Context {
   ReadState reads;
   ClientStats stats;
   bool has_received_reply = false;
-  std::string rejecting_host;  // The first whose handshake has failed since the last reply.
+  std::set<std::string, std::less<>> rejecting_hosts;  // Of the handshakes since the last reply.
   std::list<std::unique_ptr<Operation>> operations;
   CallbackGuard guard;
 };
