@@ -178,7 +178,8 @@ void StartScanPage(CallQueue& queue, std::uint64_t call_id, Client& client, Scan
   client.ScanStreamAsync(
       std::move(options),
       [add_outcome, page_bytes = std::size_t{0}](ScanResult batch) mutable {
-        page_bytes += EstimateConvertedBytes(batch);
+        // A queued batch keeps its blocks, which may also hold overwritten values.
+        page_bytes += std::max(EstimateConvertedBytes(batch), EstimateReadBytes(batch));
         return add_outcome(RecordBatch{std::move(batch)}) && page_bytes <= kPageBytes;
       },
       add_outcome);

@@ -25,8 +25,8 @@ constexpr std::uint64_t kMaxBodyBytes = std::uint64_t{8} << 20;
 constexpr std::uint32_t kMaxHeaderBytes = 16 << 10;
 // A body also exists as mutations, as requests to the replicas, and as their outcomes.
 constexpr std::size_t kMemoryPerBodyByte = 6;
-// A read runs until its timeout even if its connection is closed.
-constexpr std::size_t kMaxAbandonedReads = 4096;
+// A request runs until its timeout even if its connection is closed.
+constexpr std::size_t kMaxAbandonedRequests = 4096;
 // For each transfer, and for the wait for memory.
 constexpr std::chrono::seconds kTimeout{30};
 // How long a write may have waited in the kernel: half of the timeout of the node's client.
@@ -278,13 +278,13 @@ class HttpConnection final : public IdleConnection,
     if (status.ok()) status = CheckOrigin(message, request.path, context_.server_name);
     if (status.ok() && !is_get) status = RefuseConditions(message);
     if (status.ok() && !is_get) status = RefuseLateWrite();
-    if (status.ok() && is_get && request.path.starts_with("/v1/") &&
-        context_.closed_connection_count >= kMaxAbandonedReads) {
+    if (status.ok() && request.path.starts_with("/v1/") &&
+        context_.closed_connection_count >= kMaxAbandonedRequests) {
       status = {StatusCode::kOverloaded,
-                "too many reads whose callers have disconnected are still running"};
+                "too many requests whose callers have disconnected are still running"};
     }
     if (!status.ok()) return SendResponse(MakeErrorResponse(status));
-    if (is_get && !is_linked()) context_.reading_connections.push_back(*this);
+    if (!is_linked()) context_.dispatched_connections.push_back(*this);
     // The responder's copies share one reference, and its call returns that to this thread. The
     // connection is thus never destroyed on another.
     const auto reference =

@@ -28,10 +28,10 @@ struct ConnectionContext {
   std::string server_name;  // Empty with TLS, which already authenticates the name.
   std::shared_ptr<const TlsContext> tls;
   std::size_t connection_count = 0;
-  std::size_t closed_connection_count = 0;  // Closed by Close, but still referenced by a read.
+  std::size_t closed_connection_count = 0;  // Closed by Close, but still referenced by a request.
   // The oldest comes first. These wait for a handshake, a request header or the peer's close.
   ConnectionList idle_connections;
-  ConnectionList reading_connections;  // These wait for the handler of a GET.
+  ConnectionList dispatched_connections;  // These wait for their handler.
   StallDetector stalls;
 };
 

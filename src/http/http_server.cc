@@ -73,15 +73,15 @@ class TcpHttpServer : public HttpServer {
     progress_timer_.async_wait([this](error_code) { RecordProgress(); });
   }
 
-  // At the limit a new connection replaces one whose caller has given up on a read, or else an idle
+  // At the limit a new connection replaces one whose caller has disconnected, or else an idle
   // one, so that neither can fail a health check.
   void AdmitConnection(Tcp::socket socket) {
     if (context_.connection_count >= max_connections_) {
-      ConnectionList& reading = context_.reading_connections;
-      const auto abandoned =
-          std::find_if(reading.begin(), reading.end(), std::mem_fn(&IdleConnection::HasPeerClosed));
-      if (abandoned == reading.end() && context_.idle_connections.empty()) return;
-      (abandoned == reading.end() ? context_.idle_connections.front() : *abandoned).Close();
+      ConnectionList& dispatched = context_.dispatched_connections;
+      const auto abandoned = std::find_if(dispatched.begin(), dispatched.end(),
+                                          std::mem_fn(&IdleConnection::HasPeerClosed));
+      if (abandoned == dispatched.end() && context_.idle_connections.empty()) return;
+      (abandoned == dispatched.end() ? context_.idle_connections.front() : *abandoned).Close();
     }
     StartHttpConnection(context_, std::move(socket));
   }

@@ -90,6 +90,30 @@ def test_paused_stream_of_small_records_holds_about_one_page(rpstore, install_ro
     assert growth_mebibytes < 64
 
 
+def test_paused_stream_counts_overwritten_values_in_its_page(rpstore, install_root, start_cluster):
+    # The small memtable makes the first values reach a segment before they are overwritten.
+    cluster = start_cluster(server_options=["--memory-limit", "256MiB"])
+    put = rpstore.Mutation.put
+    with rpstore.Client(cluster.seeds, timeout=60) as client:
+        for start in range(0, 9000, 1000):
+            assert not any(client.write([put(f"{index:06}", f"{index:06}" * 1500)
+                                         for index in range(start, start + 1000)]))
+        assert not any(client.write([put(f"{index:06}", "s")
+                                     for index in range(9000) if index % 10 >= 3]))
+    mebibytes_per_stream = run_measurement(install_root, cluster, """
+        async def measure_streams():
+            client = rpstore.AsyncClient(sys.argv[1], timeout=30)
+            streams, peaks = [client.scan_stream() for _ in range(9)], []
+            for stream in streams:
+                await anext(stream)
+                await asyncio.sleep(0.5)
+                peaks.append(measure_peak_mebibytes())
+            print((peaks[-1] - peaks[0]) // 8)
+        asyncio.run(measure_streams())
+        """)
+    assert mebibytes_per_stream < 36
+
+
 def test_cancelled_calls_keep_no_descriptors(rpstore, silent_address):
     async def count_new_descriptors():
         client = rpstore.AsyncClient(silent_address, timeout=5)

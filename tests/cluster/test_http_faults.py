@@ -32,6 +32,20 @@ def test_scans_of_disconnected_clients_do_not_block_health_checks(start_cluster)
     assert get_status_or_error(node, "GET", "/healthz") == 200
 
 
+def test_writes_of_disconnected_clients_do_not_block_health_checks(start_cluster):
+    node, *other_nodes = start_cluster(http=True).nodes
+    for other_node in other_nodes:
+        other_node.kill()
+    host, _, port = node.http_address.partition(":")
+    for _ in range(1100):
+        with socket.create_connection((host, int(port))) as connection:
+            connection.sendall(b"PUT /v1/record?key=k HTTP/1.1\r\nHost: localhost\r\n"
+                               b"Content-Length: 0\r\n\r\n")
+            time.sleep(0.001)
+    time.sleep(0.3)
+    assert get_status_or_error(node, "GET", "/healthz") == 200
+
+
 def test_oversized_body_gets_status_400(shared_cluster):
     request = "POST", "/v1/records", (), b" " * (12 << 20)
     assert get_status_or_error(shared_cluster.nodes[0], *request) == 400
