@@ -11,5 +11,4 @@ then handled nothing else for 330 ms, which exceeds the election timeout of 300 
 **Open.** No fix was tried. A longer election timeout would slow every failover. The followers could instead extend theirs while the
 leader reports a saturated CPU, but that changes elections and needs its own model and tests.
 
-**Test.** `ClientBurstTest.GroupKeepsItsLeaderWhileItsNodeReceivesTheBurst`, an expected failure. The first test keeps its
-workload, seed and limits, and ends as skipped on a schedule where only its count of elections is wrong. Its `Bulk` case has no such mark.
+**Test.** `ClientBurstTest.GroupKeepsItsLeaderWhileItsNodeReceivesTheBurst`, an expected failure.

@@ -6,7 +6,7 @@
 
 **Cause.** Not known.
 
-**Open.** No fix was tried. Any change of a message's size changes the schedule, so the count is now an intermittent expected failure.
-The test's workload, seed and other assertions are unchanged.
+**Open.** No fix was tried. Any change of a message's size changes the schedule, and the committed one now shows the bug. One further move is therefore
+an intermittent expected failure, and two still fail the test. Its workload, seed and other assertions are unchanged.
 
 **Test.** The same.

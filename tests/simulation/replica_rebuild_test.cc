@@ -21,8 +21,9 @@ void SplitIntoBuckets(SimCluster& cluster, int depth) {
       const std::string key = fmt::format("key{:06}{:.<1000}", index, "");
       ++pending_count;
       cluster.FindLeader(key)->SplitAt(key, [&](const Status&) { --pending_count; });
-      if (pending_count == 64)
+      if (pending_count == 64) {
         ASSERT_TRUE(cluster.world().RunUntil([&] { return pending_count == 0; }));
+      }
     }
     ASSERT_TRUE(cluster.world().RunUntil([&] { return pending_count == 0; }));
   }

@@ -88,15 +88,11 @@ TEST_P(SaturationTest, GroupKeepsItsLeaderForAMinuteAndStillSplitsAndHandsOff) {
     EXPECT_GT(SumCounter(cluster, "bucket_splits_total"), split_count);
     EXPECT_GT(SumCounter(cluster, "handoffs_committed_total"), handoff_count);
   }
+  EXPECT_EQ(SumCounter(cluster, "elections_total"), election_count);
   EXPECT_GT(cluster.world().GetProbeCount(GetParam().batch_size == 1 ? "admission.client_paced"
                                                                      : "admission.credit_awaited"),
             1000);
   for (const Loader& loader : loaders) ASSERT_GT(loader.stored_count(), 0);
-  const double final_election_count = SumCounter(cluster, "elections_total");
-  if (GetParam().batch_size == 1) {
-    EXPECT_INTERMITTENT_KNOWN_BUG("burst-deposes-leader", final_election_count == election_count);
-  }
-  EXPECT_EQ(final_election_count, election_count);
 }
 
 TEST(ClientBurstTest, GroupKeepsItsLeaderWhileItsNodeReceivesTheBurst) {

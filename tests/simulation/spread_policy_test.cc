@@ -150,6 +150,7 @@ TEST_F(SpreadPolicyTest, HotRouteThatChangesEvery20SecondsIsSpreadOnlyOnItsFirst
   EXPECT_EQ(get_count("placement.spread"), spread_count);
   EXPECT_EQ(get_count("lifecycle.leader_transfer"), transfer_count);
   for (const RouteLoad& load : loads_) EXPECT_EQ(load.failed_count(), 0);
+  EXPECT_LE(get_count("placement.relieve"), relief_count + 1);
   EXPECT_INTERMITTENT_KNOWN_BUG("k31-late-relief", get_count("placement.relieve") == relief_count);
 }
 

@@ -4,7 +4,6 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "raft/generation.h"
 #include "simulation/simulator/key_generator.h"
@@ -120,16 +119,14 @@ const HeldWriteChecker::Sample* HeldWriteChecker::FindHeldSample(const GroupReco
   for (const auto& [node, position] : record.survivor_positions) {
     held_position = std::max(held_position, position);
   }
-  const Sample* next = nullptr;
-  for (const Sample& sample : std::views::reverse(record.samples)) {
-    if (sample.position <= held_position) {
-      const bool may_have_handed_off =
-          next != nullptr ? next->handoff_count != sample.handoff_count : sample.time != loss_time_;
-      return may_have_handed_off ? nullptr : &sample;
-    }
-    next = &sample;
-  }
-  return nullptr;
+  const auto held =
+      std::find_if(record.samples.rbegin(), record.samples.rend(),
+                   [&](const Sample& sample) { return sample.position <= held_position; });
+  if (held == record.samples.rend()) return nullptr;
+  const bool may_have_handed_off = held == record.samples.rbegin()
+                                       ? held->time != loss_time_
+                                       : std::prev(held)->handoff_count != held->handoff_count;
+  return may_have_handed_off ? nullptr : &*held;
 }
 
 Status HeldWriteChecker::CheckRecords(const ScanResult& records,
@@ -141,8 +138,8 @@ Status HeldWriteChecker::CheckRecords(const ScanResult& records,
     const Sample* sample = FindHeldSample(record);
     if (sample == nullptr) continue;
     for (const BucketDescriptor& bucket : sample->buckets) {
-      for (const auto& [key, list] :
-           std::ranges::subrange(writes.lower_bound(bucket.range.low), writes.end())) {
+      for (auto entry = writes.lower_bound(bucket.range.low); entry != writes.end(); ++entry) {
+        const auto& [key, list] = *entry;
         if (!bucket.range.Contains(key)) break;
         if (!bucket.slots.Contains(key) || expiry.MayHaveExpired(key)) continue;
         // An absent key gets ValueHash::kAbsent.
