@@ -16,18 +16,31 @@ constexpr Duration kOperatorDelay = 20s;
 constexpr Duration kRecoveryTimeout = 120s;
 constexpr std::size_t kMaxProbeWrites = 200;
 constexpr int kMaxVerifyAttempts = 5;
+constexpr int kMaxRemovalAttempts = 5;
+
+// Repeats the command after `unavailable`, as the command line does.
+Result<nlohmann::json> DeclareNodeDead(SimClient& client, NodeId node) {
+  for (int attempt = 1;; ++attempt) {
+    spdlog::warn("OPERATOR declares {:016x} dead", ToInteger(node));
+    // No survivor's disk is old, so the checker still demands every acknowledged write.
+    Result<nlohmann::json> reply =
+        client.Administer("node-remove", {{"nodes", {fmt::format("{:016x}", ToInteger(node))}},
+                                          {"dead", true},
+                                          {"accept_data_loss", true}});
+    if (reply) return reply;
+    spdlog::warn("OPERATOR got {}", reply.error().ToString());
+    if (reply.error().code() != StatusCode::kUnavailable || attempt == kMaxRemovalAttempts) {
+      return reply;
+    }
+    client.machine().world().RunFor(1s);
+  }
+}
 
 void DeclareNodesDead(SimClient& client, const std::set<NodeId>& nodes) {
   std::vector<NodeId> queue(nodes.begin(), nodes.end());
   for (std::size_t index = 0; index < queue.size(); ++index) {
     const NodeId node = queue[index];
-    spdlog::warn("OPERATOR declares {:016x} dead", ToInteger(node));
-    // No survivor's disk is old, so the checker still demands every acknowledged write.
-    const auto reply =
-        client.Administer("node-remove", {{"nodes", {fmt::format("{:016x}", ToInteger(node))}},
-                                          {"dead", true},
-                                          {"accept_data_loss", true}});
-    if (!reply) spdlog::warn("OPERATOR got {}", reply.error().ToString());
+    const Result<nlohmann::json> reply = DeclareNodeDead(client, node);
     // The command asks to be repeated once the other lost nodes are removed.
     if (reply && reply->contains("recovery_waits_for") && index < nodes.size())
       queue.push_back(node);
