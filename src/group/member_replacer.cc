@@ -1,5 +1,6 @@
 #include "group/member_replacer.h"
 
+#include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -33,15 +34,40 @@ Status MemberReplacer::Start(NodeId member, const Peer& replacement) {
   }
   const auto proposed = raft_.ProposeConfiguration(configuration.voters, {replacement});
   if (!proposed) return proposed.error();
-  attempt_ = {member, replacement, raft_.term(), LogIndex{}, context_.tick_count};
-  spdlog::info("group {:016x} is replacing node {:016x} with {}", ToInteger(group_),
-               ToInteger(member), replacement.address);
+  BeginAttempt(member, replacement);
   context_.runtime.HitProbe("group.learner_proposed");
   return Status::Ok();
 }
 
+void MemberReplacer::BeginAttempt(NodeId member, const Peer& replacement) {
+  attempt_ = {.member = member,
+              .replacement = replacement,
+              .start_index = raft_.log().GetLastIndex(),
+              .progress_tick = context_.tick_count};
+  last_attempt_term_ = raft_.term();
+  spdlog::info("group {:016x} is replacing node {:016x} with {}", ToInteger(group_),
+               ToInteger(member), replacement.address);
+}
+
+// The learner of a sole unfenced voter has the only other copy, and the voter's files may have
+// undetected damage. An attempt that was abandoned in this term is not resumed.
+void MemberReplacer::AdoptInheritedLearner() {
+  if (!raft_.IsLeader() || last_attempt_term_ == raft_.term()) return;
+  const raft::Configuration& configuration = raft_.log().configuration();
+  const auto is_unfenced = [this](const Peer& peer) { return !raft_.IsFenced(peer.id); };
+  const auto learner = absl::c_find_if(configuration.learners, is_unfenced);
+  const auto fenced_voter = absl::c_find_if_not(configuration.voters, is_unfenced);
+  if (learner == configuration.learners.end() || fenced_voter == configuration.voters.end() ||
+      absl::c_count_if(configuration.voters, is_unfenced) >= 2) {
+    return;
+  }
+  BeginAttempt(fenced_voter->id, *learner);
+  context_.runtime.HitProbe("group.learner_adopted");
+}
+
 void MemberReplacer::Tick(const MemberTracker& members, const SnapshotSource& snapshots) {
-  if (attempt_ && (!raft_.IsLeader() || attempt_->term != raft_.term())) attempt_.reset();
+  if (!raft_.IsLeader() || last_attempt_term_ != raft_.term()) attempt_.reset();
+  AdoptInheritedLearner();
   if (attempt_) return AdvanceLearner(members, snapshots);
   const raft::Configuration& configuration = raft_.log().configuration();
   if (raft_.IsLeader() && !configuration.learners.empty() &&
@@ -57,8 +83,8 @@ void MemberReplacer::AdvanceLearner(const MemberTracker& members, const Snapshot
     return attempt_.reset();
   }
   const LogIndex match_index = raft::FindProgress(raft_.followers(), learner.id)->match_index;
-  // Until a former member stores the entry that adds it again, it may still delete its replica.
-  if (members.IsCaughtUp(learner.id) && match_index >= raft_.log().configuration_index()) {
+  // Until a former member stores an entry of this attempt, it may still delete its replica.
+  if (members.IsCaughtUp(learner.id) && match_index >= attempt_->start_index) {
     std::vector<Peer> voters = raft_.log().configuration().voters;
     std::replace_if(
         voters.begin(), voters.end(),

@@ -8,7 +8,8 @@
 namespace rpstore::replication {
 
 // A leader's replacement of one voter: add a learner, wait until it has caught up, then swap the
-// two by joint consensus. A learner that belongs to no attempt is removed.
+// two by joint consensus. A learner that belongs to no attempt is removed, unless a leader that
+// is the sole unfenced voter inherited it.
 class MemberReplacer {
  public:
   MemberReplacer(HostContext& context, GroupId group, raft::Raft& raft)
@@ -22,17 +23,20 @@ class MemberReplacer {
   struct Attempt {
     NodeId member{};
     Peer replacement;
-    Term term{};
+    LogIndex start_index{};  // The leader's last index when the attempt began.
     LogIndex match_index{};
     std::int64_t progress_tick = 0;
   };
 
+  void BeginAttempt(NodeId member, const Peer& replacement);
+  void AdoptInheritedLearner();
   void AdvanceLearner(const MemberTracker& members, const SnapshotSource& snapshots);
 
   HostContext& context_;
   const GroupId group_;
   raft::Raft& raft_;
   std::optional<Attempt> attempt_;
+  Term last_attempt_term_{};
 };
 
 }  // namespace rpstore::replication

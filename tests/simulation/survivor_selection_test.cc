@@ -4,6 +4,7 @@
 #include "protocol/frame.h"
 #include "raft/generation.h"
 #include "simulation/survivor_fixture.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -49,6 +50,19 @@ class SurvivorSelectionTest : public SurvivorFixture {
     ASSERT_NO_FATAL_FAILURE(LoseNodes({members_[0], members_[1]}));
     ASSERT_TRUE(RemoveDead({members_[0], members_[1]}));
     ASSERT_TRUE(world_.RunUntil([&] { return FindReplica(members_[2])->IsLeader(); }));
+  }
+
+  // Stops the first member, and flips a bit in each segment file of its replica.
+  void DamageFirstMember() {
+    cluster_.machine(members_[0]).Crash();
+    SimulatedDisk& disk = cluster_.machine(members_[0]).disk();
+    std::size_t file_count = 0;
+    for (const std::string& path : disk.ListFiles(FormatHexId(group_))) {
+      if (!path.ends_with(".seg")) continue;
+      disk.FlipBit(path, 0);
+      ++file_count;
+    }
+    ASSERT_GT(file_count, 0);
   }
 
   bool IsLeader(std::size_t node) {
@@ -183,6 +197,33 @@ TEST_P(SurvivorSelectionTest, LearnerWithTheNewestLogIsPreferredToAStaleVoter) {
   ReplaceWithStoppedLearner(members_[2], others_[0]);
   ASSERT_NO_FATAL_FAILURE(LoseNodes({members_[0], members_[1]}));
   ExpectRecoveryInOneCommand({members_[0], members_[1]}, "new");
+}
+
+TEST_P(SurvivorSelectionTest, DamagedNomineeIsRepairedFromItsLearner) {
+  world_.RunFor(70s);  // A checkpoint moves the record into a segment file.
+  cluster_.machine(members_[2]).Crash();
+  const Peer learner = cluster_.node(others_[0])->context().membership.self().peer;
+  ASSERT_TRUE(FindReplica(members_[0])->ReplaceMember(cluster_.node_id(members_[2]), learner).ok());
+  ASSERT_TRUE(world_.RunUntil([&] { return FindReplica(others_[0]) != nullptr; }));
+  cluster_.machine(others_[0]).Crash();
+  ASSERT_NO_FATAL_FAILURE(DamageFirstMember());
+  ASSERT_NO_FATAL_FAILURE(LoseNodes({members_[1], members_[2]}));
+  ASSERT_LT(FindReplica(others_[0])->GetStatus().last_entry,
+            FindReplica(members_[0])->GetStatus().last_entry);
+  ExpectRecoveryInOneCommand({members_[1], members_[2]}, "old");
+}
+
+TEST_P(SurvivorSelectionTest, FormerMemberKeepsTheOnlyIntactCopy) {
+  world_.RunFor(70s);  // A checkpoint moves the record into a segment file.
+  cluster_.machine(members_[2]).Crash();
+  ASSERT_NO_FATAL_FAILURE(StartReplacement(members_[2], others_[0]));
+  world_.RunFor(2s);
+  ASSERT_NO_FATAL_FAILURE(DamageFirstMember());
+  ASSERT_NO_FATAL_FAILURE(LoseNodes({members_[1], others_[0]}));
+  ASSERT_TRUE(RemoveDead({members_[1], others_[0]}));
+  world_.RunFor(60s);
+  EXPECT_KNOWN_BUG("former-member-deletes-intact-copy",
+                   cluster_.AddClient().Get(kKey).value_or("failed") == "old");
 }
 
 TEST_P(SurvivorSelectionTest, FormerMemberWithTheNewestLogIsPreferredToAStaleVoter) {
