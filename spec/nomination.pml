@@ -189,6 +189,7 @@ end:
        assert(INCLUDES(entries[node], required_entries));
        append_entry(node);
        replicate(node, voters[node]);
+       nominated = nominated & ~BIT(node);
        required_entries = entries[node]
      }
   :: d_step { restart(node) }

@@ -202,6 +202,7 @@ void Raft::FinishConfigurationChange() {
                    EncodeConfiguration({.voters = current.voters, .learners = current.learners}));
     return;
   }
+  if (HasUnfencedMajority(current, hard_state_)) is_nominated_ = false;
   const bool is_removed = !current.IsVoter(self());
   const auto has_left = [&](const Progress& follower) {
     return current.FindMember(follower.node) == nullptr;

@@ -125,7 +125,8 @@ class Raft {
   // Starts a forced recovery: fences the dead voters and, unless this replica leads, begins a new
   // generation. It can then be elected at any step of a membership change, even as a learner. If it
   // is elected alone, it accepts no command until it has promoted a second voter. The nomination
-  // ends with this object, with an append from another leader, and with the fence of another voter.
+  // ends with this object, with an append from another leader, with the fence of another voter, and
+  // with a commit in a configuration that has an unfenced majority.
   void Nominate(const Peer& nominee, const Nomination& nomination);
   void CancelNomination();
   bool IsNominated() const { return is_nominated_; }

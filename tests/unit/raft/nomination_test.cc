@@ -30,6 +30,19 @@ TEST_F(NominationTest, SoleSurvivorNeedsANewNominationAfterARestart) {
   EXPECT_EQ(FindLeader(), kC);
 }
 
+TEST_F(NominationTest, NominationEndsWithTheRebuild) {
+  Nominate(kC);
+  RunTicks(20);
+  ASSERT_TRUE(GetRaft(kC).ProposeConfiguration(MakePeers({kA, kB, kC}), MakePeers({kD})));
+  RunTicks(20);
+  EXPECT_TRUE(GetRaft(kC).IsNominated());
+  ASSERT_TRUE(GetRaft(kC).ProposeConfiguration(MakePeers({kB, kC, kD}), {}));
+  RunTicks(20);
+  ASSERT_EQ(FindLeader(), kC);
+  EXPECT_TRUE(CommitCommand());
+  EXPECT_FALSE(GetRaft(kC).IsNominated());
+}
+
 TEST_F(NominationTest, StaleVoterDoesNotUseTheFencesOfANominatedLearner) {
   Isolate(kC);
   ASSERT_TRUE(GetRaft(kA).ProposeConfiguration(MakePeers({kA, kB, kC}), MakePeers({kD})));
