@@ -119,7 +119,7 @@ TEST_F(RetentionChangeTest, ChangeThatExpiresRecordsCountsThemAndNeedsConfirmati
   EXPECT_GT(client_.Administer("status").value()["retention_cutoff"], previous_cutoff);
 }
 
-TEST_F(RetentionChangeTest, ShorterPeriodNeedsConfirmationWhileAGroupIsUnavailable) {
+TEST_F(RetentionChangeTest, AnyPeriodNeedsConfirmationWhileAGroupIsUnavailable) {
   const std::vector<std::size_t> replicas = cluster_.FindReplicaNodes("R1");
   cluster_.machine(replicas.at(0)).CutPower();
   cluster_.machine(replicas.at(1)).CutPower();
@@ -127,8 +127,9 @@ TEST_F(RetentionChangeTest, ShorterPeriodNeedsConfirmationWhileAGroupIsUnavailab
   const Result<nlohmann::json> refused = SetRetention("1d");
   ASSERT_FALSE(refused);
   EXPECT_THAT(refused.error().message(), HasSubstr("did not answer"));
+  ASSERT_EQ(SetSettingAt(replicas.at(2), "retention", "1y"), StatusCode::kInvalidArgument);
   // The stopped members could return behind a partition, and go on with the earlier period.
-  const Result<nlohmann::json> unconfirmed = SetRetention("1y");
+  const Result<nlohmann::json> unconfirmed = SetRetention("1y", /*accepts_data_loss=*/true);
   ASSERT_FALSE(unconfirmed);
   EXPECT_THAT(unconfirmed.error().ToString(),
               AllOf(HasSubstr("outcome_unknown"), HasSubstr("groups did not answer")));
@@ -226,7 +227,10 @@ TEST_F(RetentionChangeTest, ChangeThatLosesToOneThatOnlyTheLogsHaveIsNotAcknowle
     cluster_.machine(node).disk().SetFull(false);
     ASSERT_TRUE(cluster_.StartNode(node).ok());
   }
-  ASSERT_EQ(SetSettingAt(0, "retention", "30d"), StatusCode::kOutcomeUnknown);
+  const auto overridden =
+      AddClientOf(0).Administer("config-set", {{"retention", "30d"}, {"accept_data_loss", true}});
+  ASSERT_FALSE(overridden);
+  ASSERT_EQ(overridden.error().code(), StatusCode::kOutcomeUnknown);
   ASSERT_EQ(SetSettingAt(0, "retention", "30d"), StatusCode::kOk);
   HealAndExpectRetention(720h);
 }
@@ -297,6 +301,33 @@ TEST_F(RetentionChangeTest, OutdatedSavedPeriodApprovesNoShorterOneThanTheLogsHa
   ASSERT_EQ(cluster_.node(replicas.at(2))->context().membership.settings().retention, 720h);
   EXPECT_EQ(SetSettingAt(replicas.at(2), "retention", "30d"), StatusCode::kInvalidArgument);
   HealAndExpectRetention(9600h);
+}
+
+TEST(SettingChangeTest, RepeatedCommandDoesNotOutrankAPeriodThatOnlyUnavailableGroupsHave) {
+  SimCluster cluster({.settings = {{"retention", "20d"}}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  SimClient& client = cluster.AddClient({.timeout = 20s});
+  const auto time =
+      std::chrono::floor<Timestamp::duration>(client.machine().GetWallTime() - 480h + 1min);
+  ASSERT_TRUE(client.Insert(EncodeKey("R1", time, "id").value(), "value").ok());
+  for (std::size_t node = 0; node < 3; ++node) cluster.machine(node).disk().SetFull(true);
+  ASSERT_TRUE(client.Administer("config-set", {{"retention", "30d"}}));
+  cluster.world().RunFor(2min);
+  for (std::size_t node = 0; node < 3; ++node) {
+    cluster.machine(node).CutPower();
+    cluster.machine(node).disk().SetFull(false);
+  }
+  // Two rebooted replicas have no quorum, so they apply no log and know only the saved period.
+  for (std::size_t node = 0; node < 2; ++node) ASSERT_TRUE(cluster.StartNode(node).ok());
+  cluster.world().RunFor(3s);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    const auto result = client.Administer("config-set", {{"retention", "20d"}});
+    ASSERT_FALSE(result);
+    EXPECT_THAT(result.error().message(), HasSubstr("nothing was changed"));
+  }
+  ASSERT_TRUE(cluster.HealAll().ok());
+  cluster.world().RunFor(2min);
+  EXPECT_EQ(client.Scan().value().records.size(), 1);
 }
 
 TEST(SettingChangeTest, CutoffLagsIfTheClockOfInitWasBehind) {

@@ -70,6 +70,14 @@ Status CheckEstimates(const ClusterSurvey& survey, const Status& coverage, Durat
     record_count += group.GetBestReplica().expiring_record_count();
   }
   if (record_count == 0 && coverage.ok()) return Status::Ok();
+  if (record_count == 0) {
+    return MakeStatus(
+        StatusCode::kInvalidArgument,
+        "cannot check whether a retention of {} would permanently delete records with times before "
+        "{}, because {}; nothing was changed. Repeat the command when every range is available, or "
+        "add --accept-data-loss. A retention of none needs no check",
+        DescribePeriod(period), FormatTime(cutoff_us), coverage.message());
+  }
   return MakeStatus(
       StatusCode::kInvalidArgument,
       "a retention of {} would permanently delete about {} records with times before {}{}; nothing "
@@ -143,14 +151,14 @@ std::string FormatRetentionCutoff(const ClusterSurvey& survey) {
 }
 
 void CheckRetentionIsLossless(const InvocationPointer& invocation, Duration period, WallTime time,
-                              bool may_shorten, Callback<Status> done) {
+                              Callback<Status> done) {
   const std::int64_t cutoff_us = (time - period).time_since_epoch() / std::chrono::microseconds(1);
   wire::NodeReportRequest request;
   request.set_proposed_cutoff_us(cutoff_us);
   SurveyOwners(
       invocation, request, &wire::ReplicaReport::has_expiring_record_count,
       [=, done = std::move(done)](const ClusterSurvey& survey, const Status& coverage) mutable {
-        done(CheckEstimates(survey, may_shorten ? coverage : Status::Ok(), period, cutoff_us));
+        done(CheckEstimates(survey, coverage, period, cutoff_us));
       });
 }
 

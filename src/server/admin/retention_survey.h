@@ -11,9 +11,9 @@ namespace rpstore::admin {
 std::string FormatRetentionCutoff(const ClusterSurvey& survey);
 
 // Passes ok to `done` if a retention of `period` would expire no stored record at `time`. Otherwise
-// the error says about how many it would. With `may_shorten`, every range must answer.
+// the error says about how many it would. Every range must answer.
 void CheckRetentionIsLossless(const InvocationPointer& invocation, Duration period, WallTime time,
-                              bool may_shorten, Callback<Status> done);
+                              Callback<Status> done);
 
 // Passes FormatRetentionCutoff to `done` once the owners of all keys have logged the version of
 // `expected`, or a later one that this node knows. They get a few more seconds to reach its cutoff.

@@ -62,13 +62,9 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
 
   void CheckRetention(const ExchangeResult& result) {
     if (accepts_data_loss_ || !proposed_.retention) return ReserveVersions();
-    const ClusterSettings& current = GetCurrentSettings();
-    // An unfinished change, or one that only the logs have, may have set any period.
-    const std::uint64_t highest_version = std::max(
-        current.GetEntry(GetReservationName("retention")).version, result.logged_retention_version);
-    const bool may_shorten = *proposed_.retention < current.retention.value_or(Duration::max()) ||
-                             highest_version > current.GetEntry("retention").version;
-    CheckRetentionIsLossless(invocation_, *proposed_.retention, result.later_time, may_shorten,
+    // No comparison with a known period can replace this: an unavailable group may have logged a
+    // longer one, or may not have applied the known one yet.
+    CheckRetentionIsLossless(invocation_, *proposed_.retention, result.later_time,
                              [self = shared_from_this()](const Status& status) {
                                status.ok() ? self->ReserveVersions()
                                            : self->done_(MakeError(status));
