@@ -20,6 +20,17 @@ bool IsLearnerOfWithdrawnGroup(const Membership& membership, const Replica& repl
          absl::c_none_of(replica.GetRoute().members, is_self);
 }
 
+// Counts the groups that have this node as a voter while its replica is damaged or being fetched.
+std::ptrdiff_t CountMissingReplicas(const NodeContext& context) {
+  const Membership& membership = context.membership;
+  const auto is_self = [&](const Peer& voter) { return voter.id == membership.self().peer.id; };
+  return absl::c_count_if(context.groups.ListHeldGroups(), [&](GroupId group) {
+    const auto route = membership.groups().find(group);
+    return context.groups.FindReplica(group) == nullptr && route != membership.groups().end() &&
+           absl::c_any_of(route->second.members, is_self);
+  });
+}
+
 }  // namespace
 
 NodeMonitor::Sampler::Sampler(const NodeContext& node)
@@ -72,9 +83,11 @@ void NodeMonitor::Sampler::TakeSample() {
     if (IsLearnerOfWithdrawnGroup(context.membership, *replica)) continue;
     statuses.push_back(replica->GetStatus());
   }
-  replicas.Set(statuses.size());
-  replicas_unverified.Set(absl::c_count_if(
-      statuses, [](const auto& status) { return !status.verified || status.is_behind; }));
+  const std::ptrdiff_t missing_count = CountMissingReplicas(context);
+  replicas.Set(std::ssize(statuses) + missing_count);
+  replicas_unverified.Set(missing_count + absl::c_count_if(statuses, [](const auto& status) {
+                            return !status.verified || status.is_behind;
+                          }));
   replicas_without_quorum.Set(
       absl::c_count_if(statuses, [](const auto& status) { return !status.waiting_for.empty(); }));
   disk_available_bytes.Set(context.membership.self().load.disk_available_bytes);

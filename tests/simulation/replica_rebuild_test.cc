@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "http/node_monitor.h"
+#include "server/survey/cluster_survey.h"
 #include "simulation/harness/scenario_steps.h"
 #include "support/known_bug.h"
 
@@ -191,6 +192,20 @@ TEST_F(SnapshotCatchUpTest, NodeIsReadyOnlyOnceItsReplicaHasCaughtUp) {
   ASSERT_TRUE(cluster_.world().RunUntil([&] { return monitor.CheckReadiness().ok(); }));
   const Replica* replica = context.groups.FindReplica(group);
   EXPECT_TRUE(replica != nullptr && replica->GetAppliedIndex() >= missed_index);
+}
+
+TEST_F(SnapshotCatchUpTest, NodeWithADamagedCheckpointIsReadyOnlyOnceItHasTheReplica) {
+  ASSERT_TRUE(cluster_.WaitUntilFullyReplicated(2min).ok());
+  const GroupId group = cluster_.FindLeader("key")->replica().group();
+  SimulatedMachine& machine = cluster_.machine(follower_);
+  machine.Crash();
+  machine.disk().FlipBit("/data/groups/" + FormatHexId(group) + "/checkpoint", 20);
+  machine.network_interface().SetBandwidth(/*megabits_per_second=*/2);
+  ASSERT_TRUE(cluster_.StartNode(follower_).ok());
+  const NodeContext& context = cluster_.node(follower_)->context();
+  const NodeMonitor& monitor = machine.Own(std::make_unique<NodeMonitor>(std::vector{&context}));
+  ASSERT_TRUE(cluster_.world().RunUntil([&] { return monitor.CheckReadiness().ok(); }));
+  EXPECT_NE(context.groups.FindReplica(group), nullptr);
 }
 
 TEST_F(SnapshotCatchUpTest, WriteSucceedsIfTheLeaderHangsDuringTheTransfer) {
