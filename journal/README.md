@@ -144,14 +144,18 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [election-loop-unsplittable-buckets](bug-election-loop-unsplittable-buckets.md): A new leader decodes every unsplittable bucket in one loop iteration.
 - [expired-write-lands-after-pause](bug-expired-write-lands-after-pause.md): A resumed node executed expired writes over later acknowledged ones (partly fixed).
 - [failing-leader-blocks-group](bug-failing-leader-blocks-group.md): A leader that cannot write its segment files blocks its group.
+- [failing-spare-blocks-rebuilds](bug-failing-spare-blocks-rebuilds.md): One spare node with a failing disk blocks every rebuild.
 - [finished-batches-block-writes](bug-finished-batches-block-writes.md): Completed batches of other clients make an idle group refuse writes.
 - [forgotten-connections-fail-requests](bug-forgotten-connections-fail-requests.md): The first request fails after a firewall has forgotten a client's connections.
+- [former-member-deletes-intact-copy](bug-former-member-deletes-intact-copy.md): A returning former member deletes the only intact copy of a block.
 - [full-btrfs-no-restart](bug-full-btrfs-no-restart.md): A node cannot restart on a full copy-on-write file system.
 - [hung-disk-never-replaced](bug-hung-disk-never-replaced.md): A replica whose disk hangs is never replaced.
 - [k1-dead-nodes-revive-group](bug-k1-dead-nodes-revive-group.md): Nodes that were declared dead serve again behind a partition (partly fixed).
 - [k11-cloned-node-splits-group](bug-k11-cloned-node-splits-group.md): Two processes with one node id both voted (partly fixed).
 - [k17-silent-zone-fails-inserts](bug-k17-silent-zone-fails-inserts.md): A few inserts spend their timeout when a zone goes silent under a fast-moving tail.
 - [k2-dead-nodes-keep-acknowledging](bug-k2-dead-nodes-keep-acknowledging.md): Two nodes that were only cut off keep acknowledging writes after a forced recovery (partly fixed).
+- [k21-partial-partition-fails-writes](bug-k21-partial-partition-fails-writes.md): Writes spend their timeout although one path to the leader works.
+- [k27-small-disk-cycles-replicas](bug-k27-small-disk-cycles-replicas.md): A node with a small disk loses and regains replicas in a cycle.
 - [k31-late-relief](bug-k31-late-relief.md): Placement moves one more range although the load only alternates between two spread routes.
 - [k5-missing-wal-at-upgrade](bug-k5-missing-wal-at-upgrade.md): The first start after an upgrade and a reboot can miss that the newest log file is absent (partly fixed).
 - [k6-clock-errors-expire-records](bug-k6-clock-errors-expire-records.md): One wrong clock at `config set retention` lifted the rate limit of the cutoff (partly fixed).
@@ -171,12 +175,13 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [snapshot-waits-for-paused-source](bug-snapshot-waits-for-paused-source.md): A group is unavailable for 8 s if its leader hangs while it sends a snapshot.
 - [truncated-pipe](bug-truncated-pipe.md): Input that is cut inside a CSV row's last cell stores a wrong record (partly fixed).
 - [unavailable-range-blocks-others](bug-unavailable-range-blocks-others.md): HTTP requests for an unavailable range stall and fail those for healthy ranges.
+- [unreadable-disk-never-replaced](bug-unreadable-disk-never-replaced.md): A replica that its own disk cannot repair never moves to a spare node (open).
 - [upgrade-full-disk](bug-upgrade-full-disk.md): The first start after an upgrade from 0.4.0 fails on a full disk.
-- [writer-misses-new-addresses](bug-writer-misses-new-addresses.md): A busy writer never learns its followers' new addresses.
 
 ### Closed
 
 - [abandoned-scans-block-healthz](bug-abandoned-scans-block-healthz.md): Requests of disconnected clients keep their connection slots.
+- [abandoned-writes-block-healthz](bug-abandoned-writes-block-healthz.md): Writes whose callers had disconnected kept their HTTP connection slots.
 - [async-cancel-descriptors](bug-async-cancel-descriptors.md): Each cancelled asyncio call keeps a file descriptor until its timeout.
 - [async-locate](bug-async-locate.md): `AsyncClient.locate` overruns its timeout, and makes `close` skip pending writes.
 - [backup-resumes-other-cluster](bug-backup-resumes-other-cluster.md): `backup` continued the incomplete backup of another cluster.
@@ -198,6 +203,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [create-ca-overwrites-certificate](bug-create-ca-overwrites-certificate.md): `cert create-ca` overwrote the `ca.crt` of a TLS directory.
 - [csv-formula-after-semicolon](bug-csv-formula-after-semicolon.md): The CSV formula guard missed a formula after `;` or a line break.
 - [damaged-membership-not-recovered](bug-damaged-membership-not-recovered.md): A node without `--join` did not recover a damaged `membership` file.
+- [damaged-nominee-deletes-intact-learner](bug-damaged-nominee-deletes-intact-learner.md): A forced recovery replaced a learner's intact copy with the nominee's damaged one.
 - [damaged-snapshot-evicts-intact-replica](bug-damaged-snapshot-evicts-intact-replica.md): One flipped bit was copied to all replicas, and the intact replica was deleted.
 - [dead-learner-is-no-substitute](bug-dead-learner-is-no-substitute.md): A forced recovery exited with 0 and recovered nothing if the survivor had stopped during a drain.
 - [delayed-retention-deletes](bug-delayed-retention-deletes.md): A paused node applied an expired `config set retention` over a later one.
@@ -212,6 +218,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [expired-client-keeps-writing](bug-expired-client-keeps-writing.md): An expired certificate kept its rights on open connections.
 - [expired-retry-never-ends](bug-expired-retry-never-ends.md): One node's crash failed a restore that had expired records.
 - [failed-start-pins-threads](bug-failed-start-pins-threads.md): After a failed start with more threads, a node refused its previous `--threads`.
+- [former-nominee-hides-lost-range](bug-former-nominee-hides-lost-range.md): A second forced recovery did not list a group whose resumed leader had been nominated in the first.
 - [full-log-aborts](bug-full-log-aborts.md): Commands aborted, or exited 0 with no output, on a full disk.
 - [handoff-with-dead-node](bug-handoff-with-dead-node.md): A group handed its range to nodes that it knew to be dead.
 - [healthy-while-disks-full](bug-healthy-while-disks-full.md): `status` and the dashboard showed no problem while full disks refused writes.
@@ -263,13 +270,16 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [paused-dead-removal](bug-paused-dead-removal.md): `node remove --dead` declared nodes dead after its caller had given up.
 - [paused-loop-escapes-node-commands](bug-paused-loop-escapes-node-commands.md): Node commands acted on only some event loops of a process.
 - [paused-repair-creates-second-owner](bug-paused-repair-creates-second-owner.md): A paused `repair` resumed and created a second owner.
+- [paused-stream-dead-values](bug-paused-stream-dead-values.md): A paused asyncio stream held 60 MiB in a range with overwritten values.
 - [paused-upload-lands-late](bug-paused-upload-lands-late.md): A node that was paused during an HTTP upload executed the expired write.
 - [plain-dead-removal-discards-intact-copy](bug-plain-dead-removal-discards-intact-copy.md): Plain `node remove --dead` discarded the last intact copy.
 - [range-alert-silent-after-restart](bug-range-alert-silent-after-restart.md): `RpstoreRangeUnavailable` stayed silent after a restart of all nodes.
 - [reads-stall-on-removed-nodes](bug-reads-stall-on-removed-nodes.md): Reads time out in a healthy cluster when the cached replicas are gone.
 - [readyz-while-behind](bug-readyz-while-behind.md): `/readyz` is 200 while a replica is far behind.
+- [readyz-without-replica](bug-readyz-without-replica.md): `/readyz` succeeded while the node was still fetching a replica.
 - [recovery-deadlock-newer-former-member](bug-recovery-deadlock-newer-former-member.md): A forced recovery never ended although two replicas ran.
 - [recovery-discards-newer-learner](bug-recovery-discards-newer-learner.md): A forced recovery preferred a stale voter to a learner that held every write.
+- [recovery-doubles-a-host](bug-recovery-doubles-a-host.md): A recovered group could keep two replicas in one process.
 - [recovery-skips-group-with-departed-voters](bug-recovery-skips-group-with-departed-voters.md): A forced recovery exited with 0 and skipped a group whose survivor knew only former members.
 - [remove-unknown-groups](bug-remove-unknown-groups.md): `node remove` returned 0 while its nodes held every replica of a group.
 - [removed-learner-becomes-voter](bug-removed-learner-becomes-voter.md): `node remove` returned 0 for a node that then became a voter.
@@ -277,9 +287,11 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [reopened-leader-overwrites-insert](bug-reopened-leader-overwrites-insert.md): A leader that reopened its store let an insert overwrite an acknowledged one.
 - [repair-onto-full-disk](bug-repair-onto-full-disk.md): A rebuild or a drain moved replicas onto a full disk, and every write was then refused.
 - [repeated-hour-is-ambiguous](bug-repeated-hour-is-ambiguous.md): The dashboard showed the repeated hour of a clock change twice.
+- [repeated-retention-outranks-logged](bug-repeated-retention-outranks-logged.md): A repeated `config set retention` deleted records without `--accept-data-loss`.
 - [restart-hides-learner-from-recovery](bug-restart-hides-learner-from-recovery.md): After a restart of all nodes, the runbook missed a learner's only copy.
 - [restarted-seed-misses-successor](bug-restarted-seed-misses-successor.md): A survivor that had just restarted recovered its groups without asking a node that joined in its absence.
 - [restore-needs-write-access](bug-restore-needs-write-access.md): A backup could not be restored or verified from read-only storage.
+- [resumed-leader-hides-lost-range](bug-resumed-leader-hides-lost-range.md): A forced recovery from a leader that had just resumed listed no range.
 - [resumed-leader-wins-recovery](bug-resumed-leader-wins-recovery.md): A forced recovery nominated a stale leader that had just resumed.
 - [resumed-restore-hides-skipped](bug-resumed-restore-hides-skipped.md): A resumed restore exited 0, and no run reported the records that it had not stored.
 - [retention-change-not-applied](bug-retention-change-not-applied.md): `config set retention` succeeded although no group had applied it.
@@ -308,6 +320,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [tls-abort-at-exit](bug-tls-abort-at-exit.md): A global C++ client with TLS aborts at exit.
 - [tls-foreign-node-no-failover](bug-tls-foreign-node-no-failover.md): With TLS, a foreign node at a dead leader's address fails an open writer for good.
 - [tls-fork-hang](bug-tls-fork-hang.md): With TLS, a new client in a forked child sometimes hangs.
+- [tls-zone-fails-scans](bug-tls-zone-fails-scans.md): Two nodes of one zone with a wrong authority failed large scans.
 - [unbound-client-ignores-write-bound](bug-unbound-client-ignores-write-bound.md): A client that had not reached its cluster held any amount of pending writes.
 - [unequal-threads-no-rebuild](bug-unequal-threads-no-rebuild.md): With very unequal `--threads`, a lost node's replicas are never rebuilt.
 - [unknown-column-in-large-result](bug-unknown-column-in-large-result.md): A misspelled `--columns` name gave an empty column in a result over 64 MiB.
@@ -317,3 +330,4 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [wal-damage-no-alert](bug-wal-damage-no-alert.md): Damage in the log was counted by no metric.
 - [wal-keeps-disk-full](bug-wal-keeps-disk-full.md): Free log files kept a small disk full.
 - [wide-text-is-cut](bug-wide-text-is-cut.md): The dashboard cut or collapsed cells without a sign.
+- [writer-misses-new-addresses](bug-writer-misses-new-addresses.md): A busy writer never learns its followers' new addresses.

@@ -11,6 +11,6 @@ pre-vote gives the stale voter both fences, and one lost vote then let that vote
 
 An earlier nominee is preferred only among equal logs. Preferring it always would keep a newer replica from ever being chosen. The command cancels that nomination and asks to be repeated.
 
-What remains: the older learners and former members delete their replicas once the nominee leads, although it may still be the only copy, and may have damage.
+What remains: [former-member-deletes-intact-copy](bug-former-member-deletes-intact-copy.md). For learners, see [damaged-nominee-deletes-intact-learner](bug-damaged-nominee-deletes-intact-learner.md).
 
 **Tests:** `SurvivorSelectionTest.LearnerWithTheNewestLogIsPreferredToAStaleVoter`, `NominationTest.StaleVoterDoesNotUseTheFencesOfANominatedLearner`; `spec/nomination.pml`.
