@@ -61,6 +61,8 @@ void MemberReplacer::AdoptInheritedLearner() {
       absl::c_count_if(configuration.voters, is_unfenced) >= 2) {
     return;
   }
+  // The two would be a quorum with one disk.
+  if (context_.options.is_on_other_host && !context_.options.is_on_other_host(learner->id)) return;
   BeginAttempt(fenced_voter->id, *learner);
   context_.runtime.HitProbe("group.learner_adopted");
 }

@@ -129,6 +129,10 @@ class AssembledNode : public Node {
     options.is_node_departing = [this](NodeId node) {
       return membership_->GetNodeMode(node) != NodeMode::kActive;
     };
+    options.is_on_other_host = [this](NodeId node) {
+      const auto entry = membership_->nodes().find(node);
+      return entry != membership_->nodes().end() && entry->second.host != membership_->self().host;
+    };
     options.is_disk_full = [this] { return buckets_->GetDiskPressure() == DiskPressure::kFull; };
     options.has_duplicate = [this] { return !membership_->ListDuplicateAddresses().empty(); };
     options.on_route_changed = [this](GroupId group) {

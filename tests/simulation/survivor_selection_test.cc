@@ -405,5 +405,34 @@ TEST_P(StaleCoordinatorTest, WaitsForANodeThatJoinedInItsAbsence) {
 INSTANTIATE_TEST_SUITE_P(StoppedAndPaused, StaleCoordinatorTest, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(Seeds, SurvivorSelectionTest, testing::Values(1, 2, 3));
 
+TEST(SharedHostTest, SoleSurvivorDoesNotPromoteALearnerOnItsOwnHost) {
+  HostId host{};
+  SimCluster cluster(
+      {.settings = {{"replace-after", "1h"}}, .configure_node = [&](NodeOptions& options) {
+         if (options.listen_address == "node3:7000") options.host = host;
+       }});
+  SimClient& client = cluster.AddClient();
+  ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster, client, "key"));
+  const std::vector<std::size_t> members = cluster.FindReplicaNodes("key");
+  const NodeId survivor = cluster.node_id(members[0]);
+  host = HostId{ToInteger(survivor)};
+  const Peer learner = cluster.node(cluster.AddNode())->context().membership.self().peer;
+  cluster.world().RunFor(1s);
+  ASSERT_TRUE(cluster.FindLeader("key")->replica().ReplaceMember(survivor, learner).ok());
+  for (const std::size_t index : {1, 2}) cluster.DestroyNode(members[index]);
+  cluster.world().RunFor(20s);
+  const nlohmann::json lost_addresses = {cluster.machine(members[1]).address(),
+                                         cluster.machine(members[2]).address()};
+  SimClient& operator_client = cluster.AddClient({.timeout = 30s});
+  ASSERT_TRUE(operator_client.Administer(
+      "node-remove", {{"nodes", lost_addresses}, {"dead", true}, {"accept_data_loss", true}}));
+  cluster.world().RunFor(20s);
+  cluster.AddNode();
+  cluster.world().RunFor(30s);
+  ASSERT_EQ(client.Get("key"), "old");
+  cluster.machine(cluster.node_count() - 1).Crash();
+  EXPECT_FALSE(client.Put("key", "new").ok());
+}
+
 }  // namespace
 }  // namespace rpstore
