@@ -126,6 +126,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [peer-comparison](peer-comparison.md): The comparison with PostgreSQL, MongoDB and etcd.
 - [scale-runs](scale-runs.md): 600 nodes on one machine.
 - [one-machine-results](one-machine-results.md): Every one-machine figure of 0.4.0, and its comparison with 0.5.0.
+- [cost-of-fixes](cost-of-fixes.md): The speed of 0.6.0 against 0.5.0.
 - [fleet](fleet.md): What the first runs on separate machines showed.
 - [fleet-early-results](fleet-early-results.md): Their tables, up to 0.4.0, with plots for [10](fleet-10.svg), [240](fleet-240.svg) and [600](fleet-600.svg) servers.
 - [fleet-benchmark](fleet-benchmark.md): The unattended fleet benchmark, and its reference run.
@@ -182,6 +183,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 
 - [abandoned-scans-block-healthz](bug-abandoned-scans-block-healthz.md): Requests of disconnected clients keep their connection slots.
 - [abandoned-writes-block-healthz](bug-abandoned-writes-block-healthz.md): Writes whose callers had disconnected kept their HTTP connection slots.
+- [adopted-learner-shares-process](bug-adopted-learner-shares-process.md): A sole survivor promoted a learner in its own process, which then acknowledged writes alone.
 - [async-cancel-descriptors](bug-async-cancel-descriptors.md): Each cancelled asyncio call keeps a file descriptor until its timeout.
 - [async-locate](bug-async-locate.md): `AsyncClient.locate` overruns its timeout, and makes `close` skip pending writes.
 - [backup-resumes-other-cluster](bug-backup-resumes-other-cluster.md): `backup` continued the incomplete backup of another cluster.

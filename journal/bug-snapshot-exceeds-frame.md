@@ -9,3 +9,6 @@
 **Fix:** The reply has the first 64 KiB and a checksum. The rest follows in chunks after the files, so only the final round's manifest is transferred.
 
 **Test:** `ReplicaRebuildTest.GroupWithACheckpointLargerThanAFrameIsRebuilt`.
+
+One later run on real processes, with 57,831 buckets on an oversubscribed machine, rebuilt none of six groups within 50 s. Its fetches ended
+in timeouts, not at the frame limit. The cause was not traced.
