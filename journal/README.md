@@ -165,7 +165,9 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [large-value-scans-memory](bug-large-value-scans-memory.md): Concurrent scans of 1 MiB records exceed `--memory-limit`.
 - [lost-founder-leaves-stuck-group](bug-lost-founder-leaves-stuck-group.md): A node that is lost while it founds a group leaves it without a quorum.
 - [lost-range-blocks-healthy-writes](bug-lost-range-blocks-healthy-writes.md): A write to a lost range blocks the same client's writes to healthy ranges.
+- [paused-learner-deletes-intact-copy](bug-paused-learner-deletes-intact-copy.md): A learner that stalls during a forced recovery deletes the only intact copy.
 - [reads-exceed-memory-limit](bug-reads-exceed-memory-limit.md): HTTP reads of values that expand in JSON exceed `--memory-limit`.
+- [recovery-doubles-a-host](bug-recovery-doubles-a-host.md): A recovered group can keep two replicas in one process.
 - [route-order](bug-route-order.md): Keys do not sort by route if a route contains `-`, `.` or a space (open).
 - [slow-client-clock-no-failover](bug-slow-client-clock-no-failover.md): A client's wrong clock disables the failover of its first write.
 - [slow-clock-at-init-delays-expiry](bug-slow-clock-at-init-delays-expiry.md): One clock that is behind during `init --retention` delays expiry (open).
@@ -281,7 +283,6 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [readyz-without-replica](bug-readyz-without-replica.md): `/readyz` succeeded while the node was still fetching a replica.
 - [recovery-deadlock-newer-former-member](bug-recovery-deadlock-newer-former-member.md): A forced recovery never ended although two replicas ran.
 - [recovery-discards-newer-learner](bug-recovery-discards-newer-learner.md): A forced recovery preferred a stale voter to a learner that held every write.
-- [recovery-doubles-a-host](bug-recovery-doubles-a-host.md): A recovered group could keep two replicas in one process.
 - [recovery-skips-group-with-departed-voters](bug-recovery-skips-group-with-departed-voters.md): A forced recovery exited with 0 and skipped a group whose survivor knew only former members.
 - [remove-unknown-groups](bug-remove-unknown-groups.md): `node remove` returned 0 while its nodes held every replica of a group.
 - [removed-learner-becomes-voter](bug-removed-learner-becomes-voter.md): `node remove` returned 0 for a node that then became a voter.

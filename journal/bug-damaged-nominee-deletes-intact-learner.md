@@ -15,4 +15,4 @@ departing learner is still removed. The swap waits until the learner stores an e
 **Cost:** An inherited learner that is down delays the rebuild by the 5 s stall timeout. A learner that is removed for a stall or a departure still deletes its copy,
 and so does a [former member](bug-former-member-deletes-intact-copy.md).
 
-**Test:** `SurvivorSelectionTest.DamagedNomineeIsRepairedFromItsLearner`.
+**Test:** `DamagedNomineeTest.IsRepairedFromItsLearner`.

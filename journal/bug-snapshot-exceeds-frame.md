@@ -11,4 +11,4 @@
 **Test:** `ReplicaRebuildTest.GroupWithACheckpointLargerThanAFrameIsRebuilt`.
 
 One later run on real processes, with 57,831 buckets on an oversubscribed machine, rebuilt none of six groups within 50 s. Its fetches ended
-in timeouts, not at the frame limit. The cause was not traced.
+in timeouts, not at the frame limit. The cause was not traced. The next run, under less load, rebuilt all groups.

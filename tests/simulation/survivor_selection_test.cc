@@ -199,18 +199,39 @@ TEST_P(SurvivorSelectionTest, LearnerWithTheNewestLogIsPreferredToAStaleVoter) {
   ExpectRecoveryInOneCommand({members_[0], members_[1]}, "new");
 }
 
-TEST_P(SurvivorSelectionTest, DamagedNomineeIsRepairedFromItsLearner) {
-  world_.RunFor(70s);  // A checkpoint moves the record into a segment file.
-  cluster_.machine(members_[2]).Crash();
-  const Peer learner = cluster_.node(others_[0])->context().membership.self().peer;
-  ASSERT_TRUE(FindReplica(members_[0])->ReplaceMember(cluster_.node_id(members_[2]), learner).ok());
-  ASSERT_TRUE(world_.RunUntil([&] { return FindReplica(others_[0]) != nullptr; }));
-  cluster_.machine(others_[0]).Crash();
-  ASSERT_NO_FATAL_FAILURE(DamageFirstMember());
-  ASSERT_NO_FATAL_FAILURE(LoseNodes({members_[1], members_[2]}));
-  ASSERT_LT(FindReplica(others_[0])->GetStatus().last_entry,
-            FindReplica(members_[0])->GetStatus().last_entry);
+class DamagedNomineeTest : public SurvivorSelectionTest {
+ protected:
+  // Leaves a damaged voter and its intact learner others_[0], which has the older log.
+  void LoseTheOtherVoters() {
+    world_.RunFor(70s);  // A checkpoint moves the record into a segment file.
+    cluster_.machine(members_[2]).Crash();
+    const Peer learner = cluster_.node(others_[0])->context().membership.self().peer;
+    ASSERT_TRUE(
+        FindReplica(members_[0])->ReplaceMember(cluster_.node_id(members_[2]), learner).ok());
+    ASSERT_TRUE(world_.RunUntil([&] { return FindReplica(others_[0]) != nullptr; }));
+    cluster_.machine(others_[0]).Crash();
+    ASSERT_NO_FATAL_FAILURE(DamageFirstMember());
+    ASSERT_NO_FATAL_FAILURE(LoseNodes({members_[1], members_[2]}));
+    ASSERT_LT(FindReplica(others_[0])->GetStatus().last_entry,
+              FindReplica(members_[0])->GetStatus().last_entry);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, DamagedNomineeTest, testing::Values(1, 2, 3));
+
+TEST_P(DamagedNomineeTest, IsRepairedFromItsLearner) {
+  ASSERT_NO_FATAL_FAILURE(LoseTheOtherVoters());
   ExpectRecoveryInOneCommand({members_[1], members_[2]}, "old");
+}
+
+TEST_P(DamagedNomineeTest, PausedLearnerKeepsTheOnlyIntactCopy) {
+  ASSERT_NO_FATAL_FAILURE(LoseTheOtherVoters());
+  ASSERT_TRUE(RemoveDead({members_[1], members_[2]}));
+  cluster_.machine(others_[0]).Pause();
+  world_.RunFor(7s);
+  cluster_.machine(others_[0]).Resume();
+  world_.RunFor(60s);
+  EXPECT_KNOWN_BUG("paused-learner-deletes-intact-copy",
+                   cluster_.AddClient().Get(kKey).value_or("failed") == "old");
 }
 
 TEST_P(SurvivorSelectionTest, FormerMemberKeepsTheOnlyIntactCopy) {
@@ -335,7 +356,11 @@ TEST_P(SurvivorSelectionTest, StatusNamesTheCommandForAGroupThatGossipHasForgott
               HasSubstr("recovery_pending"));
 }
 
-TEST(SharedHostTest, RecoveredGroupEndsOnThreeHosts) {
+// The parameter is the number of machines that replace the two lost ones.
+using NominatedLearnerTest = testing::TestWithParam<std::size_t>;
+INSTANTIATE_TEST_SUITE_P(NewMachines, NominatedLearnerTest, testing::Values(1, 2));
+
+TEST_P(NominatedLearnerTest, DoesNotKeepSharingAHostWithAVoter) {
   HostId host{};
   SimCluster cluster(
       {.settings = {{"replace-after", "1h"}}, .configure_node = [&](NodeOptions& options) {
@@ -359,13 +384,18 @@ TEST(SharedHostTest, RecoveredGroupEndsOnThreeHosts) {
   for (const std::size_t node : {members[0], members[1]}) {
     arguments["nodes"] += cluster.machine(node).address();
     cluster.DestroyNode(node);
-    cluster.AddNode();
   }
+  for (std::size_t count = 0; count < GetParam(); ++count) cluster.AddNode();
   ASSERT_TRUE(cluster.HealAll().ok());
   world.RunFor(20s);
   ASSERT_TRUE(client.Administer("node-remove", arguments));
   world.RunFor(20s);
   const std::vector<std::size_t> voters = cluster.FindReplicaNodes("key");
+  if (GetParam() == 1) {
+    EXPECT_KNOWN_BUG("recovery-doubles-a-host", !absl::c_linear_search(voters, learner) ||
+                                                    !absl::c_linear_search(voters, members[2]));
+    return;
+  }
   ASSERT_EQ(voters.size(), 3);
   EXPECT_THAT(voters, testing::Not(testing::IsSupersetOf({learner, members[2]})));
 }
