@@ -2,7 +2,6 @@
 
 import json
 import os
-import random
 import signal
 import socket
 from collections.abc import Iterator
@@ -14,12 +13,17 @@ import pytest
 from harness import Process, run_rpstore, wait_until
 
 NODE_COUNT = 4
+MAX_WORKER_COUNT = 32
 
 
 @pytest.fixture
-def first_port() -> int:
-    """The first of NODE_COUNT consecutive free ports below the ephemeral range."""
-    for port in random.sample(range(10100, 10990, NODE_COUNT), 100):
+def first_port(worker_id: str) -> int:
+    """The first of NODE_COUNT consecutive free ports below the ephemeral range.
+
+    Each pytest worker has its own candidates, so parallel tests cannot pick the same ports.
+    """
+    worker_index = 0 if worker_id == "master" else int(worker_id.removeprefix("gw"))
+    for port in range(10100 + worker_index * NODE_COUNT, 10990, MAX_WORKER_COUNT * NODE_COUNT):
         with suppress(OSError), ExitStack() as stack:
             for offset in range(NODE_COUNT):
                 stack.enter_context(socket.create_server(("127.0.0.1", port + offset)))

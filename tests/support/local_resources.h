@@ -15,7 +15,8 @@ class TemporaryDirectory {
   std::string path_;
 };
 
-// Returns a loopback address whose port was free at the time of the call.
+// Returns a loopback address whose port stays reserved until the process exits, so that parallel
+// tests cannot take it.
 std::string PickFreeAddress();
 
 }  // namespace rpstore
