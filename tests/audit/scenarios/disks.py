@@ -36,6 +36,8 @@ def restore_old_file(pattern: str, injector: Injector) -> None:
     def list_changed_files() -> list[Path]:
         names = []
         for old_path in sorted(copy_directory.rglob(pattern)):
+            if _is_tombstone(old_path):
+                continue
             name = old_path.relative_to(copy_directory)
             with suppress(FileNotFoundError):
                 if old_path.read_bytes() != (data_directory / name).read_bytes():
@@ -43,12 +45,17 @@ def restore_old_file(pattern: str, injector: Injector) -> None:
         return names
 
     wait_until(list_changed_files, f"a file that matches {pattern} changes", timeout_seconds=120)
+    injector.wait_until_verified()  # Only a replica that has caught up can be rolled back.
     with stop_acknowledging_follower(injector, *replicas):
         # The node may have deleted or renamed the files in the meantime.
         name = injector.generator.choice(list_changed_files() or [
             max(copy_directory.rglob(pattern)).relative_to(copy_directory)])
         shutil.copy(copy_directory / name, data_directory / name)
     shutil.rmtree(copy_directory)
+
+
+def _is_tombstone(path: Path) -> bool:
+    return path.name == "checkpoint" and not any(path.parent.glob("state-*"))
 
 
 def _copy_disk(injector: Injector, node: Node) -> Path:
