@@ -7,6 +7,7 @@
 
 #include <atomic>
 #include <deque>
+#include <future>
 
 #include "simulated_runtime/recording_endpoint.h"
 #include "unit/runtime/runtime_fixture.h"
@@ -15,6 +16,8 @@ namespace {
 
 std::atomic<bool> are_slow_names_blocked = false;
 std::atomic<int> slow_lookup_count = 0;
+std::promise<void> lookup_thread_exit;
+std::function<void()> before_detach;
 
 }  // namespace
 
@@ -30,10 +33,20 @@ extern "C" int getaddrinfo(const char* host, const char* service, const addrinfo
     while (last->ai_next != nullptr) last = last->ai_next;
     return resolve("127.0.0.1", service, hints, &last->ai_next);
   }
+  if (name == "exit.invalid") {
+    lookup_thread_exit.set_value_at_thread_exit();
+    return EAI_NONAME;
+  }
   if (!name.ends_with(".slow.invalid")) return resolve(host, service, hints, result);
   ++slow_lookup_count;
   are_slow_names_blocked.wait(true);
   return EAI_AGAIN;
+}
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int pthread_detach(pthread_t thread) noexcept {
+  if (before_detach) before_detach();
+  return reinterpret_cast<int (*)(pthread_t)>(dlsym(RTLD_NEXT, "pthread_detach"))(thread);
 }
 
 namespace rpstore {
@@ -89,6 +102,21 @@ TEST(NameResolverTest, ConnectionReachesTheSecondAddressIfTheFirstIsSilent) {
     ASSERT_TRUE(RunLoopUntil(*loop, [&] { return client.IsClosed() || !server.frames.empty(); }));
   }
   EXPECT_FALSE(server.frames.empty());
+}
+
+// glibc 2.36 can crash in pthread_detach if the thread exits during the call.
+TEST(NameResolverTest, LookupThreadDoesNotExitBeforeItIsDetached) {
+  const std::unique_ptr<EventLoop> loop = EventLoop::Create({}).value();
+  lookup_thread_exit = {};
+  const std::future<void> thread_exit = lookup_thread_exit.get_future();
+  std::optional<std::future_status> status_at_detach;
+  before_detach = [&] { status_at_detach = thread_exit.wait_for(std::chrono::milliseconds(200)); };
+  RecordingEndpoint client;
+  client.Connect(*loop, "exit.invalid:7400");
+  EXPECT_TRUE(RunLoopUntil(*loop, [&] { return client.IsClosed(); }));
+  before_detach = nullptr;
+  thread_exit.wait();
+  EXPECT_EQ(status_at_detach, std::future_status::timeout);
 }
 
 TEST(NameResolverTest, FailedLookupIsUnavailable) {
