@@ -71,6 +71,29 @@ TEST_F(ReadBudgetTest, LastingOverloadRefusesTheExcessAndKeepsTheThroughput) {
   EXPECT_EQ(counts_by_code[StatusCode::kUnavailable], 0);
 }
 
+TEST_F(ReadBudgetTest, BurstBeyondTheCapacityFailsNoScanThatStartsAfterItsTimeout) {
+  // Each call lasts one timeout, and returns how many of its 25 large scans and the earlier ones
+  // succeeded.
+  const auto run_steady_load = [&] {
+    for (int step = 0; step < 25; ++step) {
+      StartScans(1);
+      const TimePoint start_time = cluster.world.Now();
+      EXPECT_TRUE(cluster.Scan({.to = MakeKey(3)}).has_value());
+      cluster.world.RunFor(start_time + milliseconds(40) - cluster.world.Now());
+    }
+    return std::exchange(counts_by_code[StatusCode::kOk], 0);
+  };
+  ASSERT_EQ(run_steady_load(), 25);
+  StartScans(1500);
+  EXPECT_GT(run_steady_load(), 50);
+  const int refused_count = counts_by_code[StatusCode::kOverloaded];
+  EXPECT_GT(refused_count, 1000);
+  EXPECT_GE(run_steady_load(), 25);
+  EXPECT_EQ(pending_count, 0);
+  EXPECT_EQ(counts_by_code[StatusCode::kOverloaded], refused_count);
+  EXPECT_EQ(counts_by_code[StatusCode::kUnavailable], 0);
+}
+
 // A reply takes longer than the sixteenth of the timeout that an admitted scan has at least.
 TEST_F(ReadBudgetTest, ScanThatIsAdmittedTooLateIsOverloaded) {
   cluster.scan_hook = [](Exchange& exchange) { exchange.delay = milliseconds(80); };
