@@ -1,4 +1,4 @@
-# election-loop-unsplittable-buckets: a new leader decodes every unsplittable bucket in one loop iteration
+# election-loop-unsplittable-buckets: a new leader decoded every unsplittable bucket in one loop iteration
 
 **Found by:** an independent model-run test of stress and resource limits.
 
@@ -6,9 +6,10 @@
 restart, and one run became an election loop.
 
 **Cause:** A new leader checks the size of every bucket. `FindMedian` decodes a small bucket inline and finds no median in a single record,
-so `Splitter::RunSizeChecks` never reaches its limit of running splits.
+so `Splitter::RunSizeChecks` never reached its limit of running splits.
 
-**Open.** Intended fix: bound the bytes that one `RunSizeChecks` call reads, and skip a bucket with one entry.
+**Fix:** The splitter pauses for 1 ms after each 1 MiB of buckets whose median it has searched. `FindMedianKey` reads no block if the indexes
+show a single key.
 
-**Test:** `SharedResourceTest.NewLeaderChecksUnsplittableBucketsOverSeveralLoopIterations` is the expected failure. It bounds the bytes that
-one event reads, since decoding takes no simulated time.
+**Test:** `UnsplittableBucketTest.NewLeaderChecksThemOverSeveralLoopIterations` bounds the bytes that one event reads, since decoding takes no
+simulated time.

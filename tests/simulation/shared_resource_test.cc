@@ -22,7 +22,7 @@ TEST(SharedResourceTest, FinishedBatchesOfOtherClientsBlockNoWrite) {
     status = PutRecords(cluster.AddClient(), {.record_count = 256, .key_bytes = 1024});
     cluster.world().RunFor(10ms);
   }
-  EXPECT_KNOWN_BUG("finished-batches-block-writes", status.ok()) << status.ToString();
+  EXPECT_TRUE(status.ok()) << status.ToString();
 }
 
 // Writes `batch` again whenever it has ended, until the world is destroyed.
@@ -165,8 +165,12 @@ TEST(SharedResourceTest, VerifySucceedsAfterEarlierRunsWereInterrupted) {
   EXPECT_TRUE(cluster.world().RunUntil([&] { return success_count == 24; }, 30min));
 }
 
+// With a tombstone beside its record, only decoding shows that a bucket has no median.
+class UnsplittableBucketTest : public testing::TestWithParam</*has_tombstones=*/bool> {};
+INSTANTIATE_TEST_SUITE_P(Tombstones, UnsplittableBucketTest, testing::Bool());
+
 // Decoding takes no simulated time, so the bytes that one event reads stand for the stall.
-TEST(SharedResourceTest, NewLeaderChecksUnsplittableBucketsOverSeveralLoopIterations) {
+TEST_P(UnsplittableBucketTest, NewLeaderChecksThemOverSeveralLoopIterations) {
   constexpr std::size_t kRecordCount = 200;
   constexpr std::size_t kValueBytes = 50'000;
   SimCluster cluster({.configure_node = [](NodeOptions& options) {
@@ -178,6 +182,10 @@ TEST(SharedResourceTest, NewLeaderChecksUnsplittableBucketsOverSeveralLoopIterat
   SimClient& client = cluster.AddClient();
   ASSERT_TRUE(PutRecords(client, {.record_count = kRecordCount, .value_bytes = kValueBytes}).ok());
   cluster.world().RunFor(70s);  // A checkpoint moves the records into segment files.
+  for (std::size_t index = 0; GetParam() && index < kRecordCount; ++index) {
+    const Mutation erasure{Mutation::Kind::kErase, fmt::format("key{:06}.", index)};
+    ASSERT_TRUE(client.Write({erasure}).front().ok());
+  }
   ASSERT_EQ(cluster.FindLeader("key")->GetBucketCount(), kRecordCount);
 
   const std::size_t successor = cluster.FindReplicaNodes("key").at(1);
@@ -193,9 +201,7 @@ TEST(SharedResourceTest, NewLeaderChecksUnsplittableBucketsOverSeveralLoopIterat
   };
   std::ignore = cluster.world().RunUntil(record_event, 5s);
   ASSERT_GT(cluster.world().GetProbeCount("group.leader_elected"), election_count);
-  EXPECT_KNOWN_BUG("election-loop-unsplittable-buckets",
-                   max_event_bytes < kRecordCount * kValueBytes / 2)
-      << max_event_bytes;
+  EXPECT_LT(max_event_bytes, kRecordCount * kValueBytes / 2);
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ class WriteIsolationTest : public testing::Test {
     cluster.world().RunFor(30s);
   }
 
-  // Long keys fill a deduplication table with few records.
+  // A deduplication table could not hold these keys.
   std::size_t InsertLongKeys(std::size_t record_count) {
     std::vector<Mutation> mutations(record_count);
     for (Mutation& mutation : mutations) mutation.key = fmt::format("a{:.<1000}", ++key_count);

@@ -73,7 +73,10 @@ bool DeduplicationFloor::IsTableFull(std::uint64_t client_id, std::uint64_t sequ
   if (table.size_bytes() <= kMaxTableBytes / 2) return false;
   const ClientResults* client = table.FindClient(client_id);
   // A retry that is answered lets its client finish, which frees space.
-  if (client != nullptr && !client->FindResults(sequence).empty()) return false;
+  if (client != nullptr &&
+      (client->point_results().FindResult(sequence) || !client->FindResults(sequence).empty())) {
+    return false;
+  }
   const std::size_t share_bytes =
       std::max(kMaxTableBytes / 2 / table.client_count(), kMinShareBytes);
   return table.size_bytes() > kMaxTableBytes ||

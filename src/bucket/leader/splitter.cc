@@ -4,12 +4,19 @@ namespace rpstore::bucket {
 namespace {
 
 constexpr int kMaxRunningSplits = 64;
+// FindMedian may decode a bucket on the event loop, which must keep sending heartbeats.
+constexpr std::uint64_t kMaxSearchedBytesPerIteration = std::uint64_t{1} << 20;
+constexpr Duration kSearchPause = std::chrono::milliseconds(1);
 
 }  // namespace
 
 void Splitter::QueueSizeCheck(OwnedBucket& bucket) {
   bucket.size_check_pending = true;
   queued_low_bounds_.push_back(bucket.descriptor.range.low);
+  DeferSizeChecks();
+}
+
+void Splitter::DeferSizeChecks() {
   if (std::exchange(checks_deferred_, true)) return;
   context_.host.runtime.Defer(guard_.Wrap([this] {
     checks_deferred_ = false;
@@ -27,7 +34,15 @@ void Splitter::Tick() {
 }
 
 void Splitter::RunSizeChecks() {
-  while (!queued_low_bounds_.empty() && running_split_count_ < kMaxRunningSplits) {
+  while (!queued_low_bounds_.empty() && running_split_count_ < kMaxRunningSplits && !pause_timer_) {
+    if (searched_bytes_ >= kMaxSearchedBytesPerIteration) {
+      pause_timer_ = context_.host.runtime.Schedule(kSearchPause, [this] {
+        pause_timer_ = nullptr;
+        searched_bytes_ = 0;
+        RunSizeChecks();
+      });
+      return;
+    }
     OwnedBucket* bucket = context_.state.buckets.FindBucketAt(queued_low_bounds_.front());
     queued_low_bounds_.pop_front();
     if (bucket != nullptr) CheckSize(*bucket);
@@ -44,6 +59,7 @@ void Splitter::CheckSize(OwnedBucket& bucket) {
     return;
   }
   ++running_split_count_;
+  searched_bytes_ += size_bytes;
   store.FindMedian(
       bucket.descriptor.range,
       guard_.Wrap([this, descriptor = bucket.descriptor](const std::optional<std::string>& median) {
@@ -53,7 +69,10 @@ void Splitter::CheckSize(OwnedBucket& bucket) {
 
 void Splitter::ProposeSplit(const BucketDescriptor& descriptor,
                             const std::optional<std::string>& median) {
-  if (!median) return EndSplit(descriptor);
+  if (!median) {
+    EndSplit(descriptor);
+    return DeferSizeChecks();
+  }
   wire::BucketCommand command;
   command.mutable_split()->set_key(*median);
   command.mutable_split()->set_expected_epoch(ToInteger(descriptor.epoch));

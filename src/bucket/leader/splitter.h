@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <string>
 
 #include "bucket/leader/leader_context.h"
@@ -22,6 +23,7 @@ class Splitter {
   void Tick();
 
  private:
+  void DeferSizeChecks();
   void RunSizeChecks();
   void CheckSize(OwnedBucket& bucket);
   void ProposeSplit(const BucketDescriptor& descriptor, const std::optional<std::string>& median);
@@ -31,6 +33,8 @@ class Splitter {
   std::deque<std::string> queued_low_bounds_;
   bool checks_deferred_ = false;
   int running_split_count_ = 0;
+  std::uint64_t searched_bytes_ = 0;    // Of the buckets passed to FindMedian since the last pause.
+  std::unique_ptr<Timer> pause_timer_;  // No check runs while it is set.
   std::uint64_t capacity_bytes_ = 0;
   bool split_failed_ = false;
   CallbackGuard guard_;

@@ -9,8 +9,10 @@
 namespace rpstore::bucket {
 namespace {
 
-// Follows a client's results in the exported form, where each result starts with its code.
+// Follows a client's results in the exported form, where each result starts with its code. Earlier
+// versions also exported point results that way, with an empty high bound.
 constexpr std::uint8_t kEndOfResults = 0xFF;
+constexpr std::uint8_t kPointResultsTag = 0x80;     // Precedes a PointResults::Page.
 constexpr std::uint8_t kResultHasSlotsFlag = 0x40;  // Added to the code.
 // A client keeps buffers up to this size for its next requests.
 constexpr std::size_t kMaxRetainedKeyBytes = std::size_t{16} << 10;
@@ -28,36 +30,37 @@ std::span<const ClientResults::MutationResult> ClientResults::FindResults(
 }
 
 KeyRegion ClientResults::GetRegion(const MutationResult& result) const {
-  if (result.high_size == 0) return KeyRegion::ForKey(GetKey(result));
   return {{std::string(GetKey(result)), std::string(GetHigh(result))}, GetSlots(result)};
 }
 
 std::size_t ClientResults::GetSizeBytes() const {
   return sizeof(ClientResults) + std::span(results_).size_bytes() + keys_.size() +
-         std::span(finished_.intervals()).size_bytes();
+         point_results_.pages().size_bytes() + std::span(finished_.intervals()).size_bytes();
 }
 
 // The next request probably replaces the last one, and has the same size.
 void ClientResults::Prefetch() const {
-  PrefetchBytes(results_.data(), std::min(std::span(results_).size_bytes(), kMaxPrefetchedBytes));
-  PrefetchBytes(keys_.data(), std::min(keys_.size(), kMaxPrefetchedBytes));
+  const std::span<const PointResults::Page> pages = point_results_.pages();
+  PrefetchBytes(pages.data(), std::min(pages.size_bytes(), kMaxPrefetchedBytes));
 }
 
 void ClientResults::Export(const KeyRegion& region, std::string& output) const {
   format::AppendVarint(output, finished_.low_water_mark());
   format::AppendVarint(output, newest_send_time_us_);
   AppendIntervalLengths(output, finished_.ListIntervalLengths());
+  for (const PointResults::Page& page : point_results_.pages()) {
+    output.push_back(static_cast<char>(kPointResultsTag));
+    format::AppendVarint(output, page.index);
+    format::AppendVarint(output, page.executed_bits);
+    format::AppendVarint(output, page.conflict_bits);
+  }
   for (const MutationResult& result : results_) {
-    if (finished_.Contains(result.sequence)) continue;
-    const std::string_view key = GetKey(result);
-    const std::string_view high = GetHigh(result);
-    if (high.empty() ? !region.Contains(key) : !region.Overlaps(GetRegion(result))) continue;
+    if (finished_.Contains(result.sequence) || !region.Overlaps(GetRegion(result))) continue;
     const bool has_slots = result.slots_size != 0;
-    output.push_back(
-        static_cast<char>(static_cast<int>(result.code) | (has_slots ? kResultHasSlotsFlag : 0)));
+    output.push_back(static_cast<char>(has_slots ? kResultHasSlotsFlag : 0));
     format::AppendVarint(output, result.sequence);
-    format::AppendSizedBytes(output, key);
-    format::AppendSizedBytes(output, high);
+    format::AppendSizedBytes(output, GetKey(result));
+    format::AppendSizedBytes(output, GetHigh(result));
     if (has_slots) format::AppendVarint(output, GetSlots(result).bits());
   }
   output.push_back(static_cast<char>(kEndOfResults));
@@ -68,6 +71,7 @@ void ClientResults::Update(std::uint64_t low_water_mark,
                            std::uint64_t newest_send_time_us) {
   newest_send_time_us_ = std::max(newest_send_time_us_, newest_send_time_us);
   finished_.Add(low_water_mark, interval_lengths);
+  RemoveFinishedPointResults();
   std::size_t finished_count = CountResultsBelow(finished_.low_water_mark());
   for (const auto& [begin, end] : finished_.intervals()) {
     finished_count += CountResultsBelow(end) - CountResultsBelow(begin);
@@ -77,15 +81,13 @@ void ClientResults::Update(std::uint64_t low_water_mark,
 
 void ClientResults::AddResult(std::uint64_t sequence, std::string_view key, std::string_view high,
                               StatusCode code, SlotMask slots) {
+  if (high.empty()) return point_results_.AddResult(sequence, code);
   MutationResult result{sequence, static_cast<std::uint32_t>(keys_.size()),
                         static_cast<std::uint16_t>(key.size()),
-                        static_cast<std::uint16_t>(high.size()), code};
-  keys_.append(key);
-  if (!high.empty()) {
-    const std::size_t slots_offset = keys_.append(high).size();
-    if (!slots.IsAll()) format::AppendVarint(keys_, slots.bits());
-    result.slots_size = static_cast<std::uint8_t>(keys_.size() - slots_offset);
-  }
+                        static_cast<std::uint16_t>(high.size())};
+  const std::size_t slots_offset = keys_.append(key).append(high).size();
+  if (!slots.IsAll()) format::AppendVarint(keys_, slots.bits());
+  result.slots_size = static_cast<std::uint8_t>(keys_.size() - slots_offset);
   auto position = results_.begin() + static_cast<std::ptrdiff_t>(CountResultsBelow(sequence));
   while (position != results_.end() && position->sequence == sequence) ++position;
   results_.insert(position, result);
@@ -96,6 +98,13 @@ void ClientResults::Merge(format::ByteReader& reader) {
   const std::uint64_t newest_send_time_us = reader.ReadVarint();
   Update(low_water_mark, ReadIntervalLengths(reader), newest_send_time_us);
   for (std::uint8_t code = 0; !reader.failed() && (code = reader.ReadByte()) != kEndOfResults;) {
+    if (code == kPointResultsTag) {
+      PointResults::Page page{reader.ReadVarint()};
+      page.executed_bits = reader.ReadVarint();
+      page.conflict_bits = reader.ReadVarint();
+      point_results_.AddPage(page);
+      continue;
+    }
     const std::uint64_t sequence = reader.ReadVarint();
     const std::string_view key = reader.ReadSizedBytes();
     const std::string_view high = reader.ReadSizedBytes();
@@ -107,6 +116,7 @@ void ClientResults::Merge(format::ByteReader& reader) {
     if (finished_.Contains(sequence) || is_known) continue;
     AddResult(sequence, key, high, static_cast<StatusCode>(code & ~kResultHasSlotsFlag), slots);
   }
+  RemoveFinishedPointResults();
 }
 
 std::string_view ClientResults::GetKey(const MutationResult& result) const {
@@ -129,6 +139,11 @@ std::size_t ClientResults::CountResultsBelow(std::uint64_t sequence) const {
     return result.sequence < sequence;
   };
   return absl::c_partition_point(results_, is_below) - results_.begin();
+}
+
+void ClientResults::RemoveFinishedPointResults() {
+  point_results_.RemoveResults(0, finished_.low_water_mark());
+  for (const auto& [begin, end] : finished_.intervals()) point_results_.RemoveResults(begin, end);
 }
 
 void ClientResults::RemoveFinishedResults() {

@@ -8,6 +8,7 @@
 
 #include "base/key_region.h"
 #include "bucket/state/finished_sequences.h"
+#include "bucket/state/point_results.h"
 
 namespace rpstore::bucket {
 
@@ -15,24 +16,26 @@ namespace rpstore::bucket {
 // results of its other executed mutations.
 class ClientResults {
  public:
+  // An executed part of a range erasure.
   struct MutationResult {
     std::uint64_t sequence = 0;
-    std::uint32_t key_offset = 0;  // In `keys_`. The high bound of a range erasure follows the key.
+    std::uint32_t key_offset = 0;  // In `keys_`. The high bound follows the key.
     std::uint16_t key_size = 0;
     std::uint16_t high_size = 0;
-    StatusCode code = StatusCode::kOk;
     std::uint8_t slots_size = 0;  // The erased slots follow the high bound, unless they are all.
   };
 
   const FinishedSequences& finished() const { return finished_; }
   // No mutation that this client has executed, finished or not, was first sent later.
   std::uint64_t newest_send_time_us() const { return newest_send_time_us_; }
-  // Returns at most one result, except for a range erasure: one for each part that was executed.
+  const PointResults& point_results() const { return point_results_; }
+  // Returns one result for each executed part of the range erasure `sequence`.
   std::span<const MutationResult> FindResults(std::uint64_t sequence) const;
   KeyRegion GetRegion(const MutationResult& result) const;
   std::size_t GetSizeBytes() const;
   void Prefetch() const;
-  // Appends the finished set, the newest first-send time and the results for keys in `region`.
+  // Appends the finished set, the newest first-send time, all point results, and the range erasures
+  // that overlap `region`.
   void Export(const KeyRegion& region, std::string& output) const;
 
  private:
@@ -50,9 +53,11 @@ class ClientResults {
   SlotMask GetSlots(const MutationResult& result) const;
   std::size_t CountResultsBelow(std::uint64_t sequence) const;
   void RemoveFinishedResults();
+  void RemoveFinishedPointResults();
 
   FinishedSequences finished_;
   std::uint64_t newest_send_time_us_ = 0;
+  PointResults point_results_;  // Of unfinished sequence numbers only.
   // Ascending by sequence. Finished results are ignored, and removed once they are the majority.
   std::vector<MutationResult> results_;
   std::string keys_;

@@ -31,8 +31,9 @@ class DeduplicationTable {
   // Removes the clients that have sent nothing new since `floor_us`.
   void RaiseFloor(std::uint64_t floor_us);
 
-  // Returns the floor and, for each client in `writers`, the finished set and the results for
-  // keys in `region`. Omits the clients that have not changed since version() was `known_version`.
+  // Returns the floor and, for each client in `writers`, the finished set and at least the
+  // results for keys in `region`. Omits the clients that have not changed since version() was
+  // `known_version`.
   std::string Export(const KeyRegion& region, const WriterFilter& writers = {},
                      std::uint64_t known_version = 0) const;
   // Adds the output of Export to this table, and returns its clients. Idempotent.

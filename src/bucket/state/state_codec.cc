@@ -7,8 +7,8 @@
 namespace rpstore::bucket {
 namespace {
 
-// Version 2 only adds fields.
-constexpr std::uint32_t kCheckpointFormatVersion = 2;
+// Version 2 only adds fields. Version 3 adds pages of point results to the deduplication table.
+constexpr std::uint32_t kCheckpointFormatVersion = 3;
 
 void EncodeHandoffs(const GroupState& state, wire::BucketCheckpoint& checkpoint) {
   checkpoint.set_last_attempt(state.last_attempt);

@@ -72,11 +72,10 @@ std::optional<MutationOutcome> WriteApplier::ApplyMutation(const RequestStamp& s
     return ApplyRangeErasure(stamp, client, mutation);
   }
   // A recorded result is the right answer whichever group owns the key now.
-  const auto results = client.FindResults(mutation.sequence);
-  if (!results.empty() && !IsBugPlanted("skip_deduplication")) [[unlikely]] {
+  const std::optional<StatusCode> result = client.point_results().FindResult(mutation.sequence);
+  if (result && !IsBugPlanted("skip_deduplication")) [[unlikely]] {
     runtime_.HitProbe("bucket.write_deduplicated");
-    return results.front().code == StatusCode::kOk ? MutationOutcome::kOk
-                                                   : MutationOutcome::kAlreadyExists;
+    return *result == StatusCode::kOk ? MutationOutcome::kOk : MutationOutcome::kAlreadyExists;
   }
   OwnedBucket* bucket = state_.buckets.FindBucket(mutation.key);
   if (bucket == nullptr || (!bucket->frozen_slots.empty() && !bucket->IsWritable(mutation.key) &&

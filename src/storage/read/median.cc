@@ -14,6 +14,19 @@ using MedianCallback = Callback<std::optional<std::string>>;
 constexpr std::uint64_t kMinSidePercent = 42;
 constexpr std::uint64_t kMaxInlineDecodeBytes = std::uint64_t{512} << 10;
 
+// Returns false if the indexes prove that `range` has at most one key.
+bool MayHaveTwoKeys(std::span<const ReadSource> sources, const KeyRange& range) {
+  std::optional<std::string_view> key;
+  for (const ReadSource& source : sources) {
+    for (const BlockInfo& block :
+         source.contents->ListOverlappingBlocks(source.clip.Intersect(range))) {
+      if (!key) key = block.first_key;
+      if (block.first_key != *key || block.last_key != *key) return true;
+    }
+  }
+  return false;
+}
+
 std::optional<std::string> EstimateFromIndexes(std::span<const ReadSource> sources,
                                                const KeyRange& range) {
   std::vector<BlockInfo> blocks;
@@ -88,7 +101,7 @@ void FindMedianKey(StoreContext& context, std::span<const TableRef* const> table
   OpenTables(context, tables,
              [&context, range, filter,
               done = std::move(done)](Result<std::vector<ReadSource>> sources) mutable {
-               if (!sources) return done(std::nullopt);
+               if (!sources || !MayHaveTwoKeys(*sources, range)) return done(std::nullopt);
                BlockFetch fetch(*sources, range);
                if (fetch.raw_bytes() > kMaxInlineDecodeBytes) {
                  if (auto median = EstimateFromIndexes(*sources, range))

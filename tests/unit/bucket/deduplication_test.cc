@@ -6,6 +6,13 @@ namespace {
 using enum StatusCode;
 using DeduplicationTest = BucketFixture;
 
+// Unlike the result of a put, that of this mutation includes its 2 KB of bounds.
+MutationView MakeLongRangeErasure() {
+  static const std::string low(1000, 'k');
+  static const std::string high(1000, 'l');
+  return MakeEraseRange(low, high);
+}
+
 TEST(DeduplicationTableTest, KeepsExactlyTheResultsAtOrAboveTheLowWaterMark) {
   std::mt19937_64 random(1);
   DeduplicationTable table;
@@ -15,7 +22,7 @@ TEST(DeduplicationTableTest, KeepsExactlyTheResultsAtOrAboveTheLowWaterMark) {
     expected.erase(expected.begin(), expected.lower_bound(low_water_mark));
     const std::uint64_t added = low_water_mark + random() % 50;
     const std::string key(1 + random() % 1000, static_cast<char>(random()));
-    if (expected.emplace(added, key).second) table.AddResult(client, added, key, {}, kOk);
+    if (expected.emplace(added, key).second) table.AddResult(client, added, key, key + "z", kOk);
     const std::uint64_t probed = low_water_mark - 5 + random() % 60;
     const auto results = client.FindResults(probed);
     ASSERT_EQ(results.size(), expected.count(probed));
@@ -27,10 +34,50 @@ TEST(DeduplicationTableTest, KeepsExactlyTheResultsAtOrAboveTheLowWaterMark) {
   EXPECT_EQ(table.size_bytes(), 0);
 }
 
-TEST(DeduplicationTableTest, ExportSelectsResultsByRangeAndMergeIsIdempotent) {
+TEST(DeduplicationTableTest, KeepsAndExportsExactlyTheUnfinishedPointResults) {
+  std::mt19937_64 random(1);
+  for (int trial = 0; trial < 200; ++trial) {
+    DeduplicationTable table;
+    DeduplicationTable copy;
+    std::map<std::uint64_t, StatusCode> executed;
+    for (int step = 0; step < 5; ++step) {
+      const IntervalLengths lengths = {random() % 200, random() % 140};
+      ClientResults& client = table.UpdateClient(1, random() % 130, 1, lengths);
+      for (int count = 0; count < 100; ++count) {
+        const std::uint64_t sequence = random() % 500;
+        const StatusCode code = random() % 2 == 0 ? kOk : kAlreadyExists;
+        if (!client.finished().Contains(sequence) && executed.emplace(sequence, code).second)
+          table.AddResult(client, sequence, "key", {}, code);
+      }
+      ASSERT_TRUE(copy.Merge(table.Export({KeyRange::All()})).has_value());
+    }
+    ASSERT_EQ(copy.ComputeHash(), table.ComputeHash());
+    const ClientResults& client = *copy.FindClient(1);
+    for (std::uint64_t sequence = 0; sequence < 600; ++sequence) {
+      const bool has_result = executed.contains(sequence) && !client.finished().Contains(sequence);
+      ASSERT_EQ(client.point_results().FindResult(sequence),
+                has_result ? std::optional(executed[sequence]) : std::nullopt);
+    }
+  }
+}
+
+TEST(DeduplicationTableTest, MergesPointResultsThatEarlierVersionsExportedWithTheirKeys) {
+  // The floor, the client id, its low-water mark and its newest first-send time.
+  std::string exported = {0, 1, 5, 1};
+  exported += {static_cast<char>(kOk), 5, 1, 'a', 0};
+  exported += {static_cast<char>(kAlreadyExists), 70, 1, 'b', 0, '\xFF'};
+  DeduplicationTable table;
+  ASSERT_TRUE(table.Merge(exported).has_value());
+  const PointResults& results = table.FindClient(1)->point_results();
+  EXPECT_EQ(results.FindResult(5), kOk);
+  EXPECT_EQ(results.FindResult(6), std::nullopt);
+  EXPECT_EQ(results.FindResult(70), kAlreadyExists);
+}
+
+TEST(DeduplicationTableTest, ExportSelectsErasuresByRangeAndMergeIsIdempotent) {
   DeduplicationTable source;
   ClientResults& client = source.UpdateClient(1, 1, 1);
-  source.AddResult(client, 1, "a", {}, kOk);
+  source.AddResult(client, 1, "a", "b", kOk);
   source.AddResult(client, 2, "n", {}, kAlreadyExists);
   source.AddResult(client, 3, "a", "n", kOk);
   const std::string exported = source.Export({{"m", "z"}});
@@ -40,8 +87,7 @@ TEST(DeduplicationTableTest, ExportSelectsResultsByRangeAndMergeIsIdempotent) {
   const ClientResults& merged = target.UpdateClient(1, 0, 0);
   EXPECT_EQ(merged.finished().low_water_mark(), 1);
   EXPECT_EQ(merged.FindResults(1).size(), 0);
-  ASSERT_EQ(merged.FindResults(2).size(), 1);
-  EXPECT_EQ(merged.FindResults(2)[0].code, kAlreadyExists);
+  EXPECT_EQ(merged.point_results().FindResult(2), kAlreadyExists);
   EXPECT_EQ(merged.FindResults(3).size(), 1);
   EXPECT_EQ(target.Merge(exported.substr(0, exported.size() - 1)).error().code(), kCorruption);
 }
@@ -81,9 +127,7 @@ TEST(DeduplicationTableTest, OneUnfinishedMutationDoesNotRetainLaterResults) {
                     kOk);
     ASSERT_LT(table.size_bytes(), 1000);
   }
-  const ClientResults& client = *table.FindClient(1);
-  ASSERT_EQ(client.FindResults(1).size(), 1);
-  EXPECT_EQ(client.GetRegion(client.FindResults(1)[0]).range.low, "1");
+  EXPECT_EQ(table.FindClient(1)->point_results().FindResult(1), kOk);
 }
 
 TEST_F(DeduplicationTest, FinishedSetsOfSourceAndTargetMergeByUnion) {
@@ -117,8 +161,7 @@ TEST_F(DeduplicationTest, FinishedSetsOfSourceAndTargetMergeByUnion) {
 }
 
 TEST_F(DeduplicationTest, ClientThatFinishesNothingDoesNotFillTheTableForOthers) {
-  const std::string key(1000, 'k');
-  wire::WriteRequest request = MakeRequest(std::vector(100, MakeInsert(key, "")));
+  wire::WriteRequest request = MakeRequest(std::vector(50, MakeLongRangeErasure()));
   const wire::WriteRequest first_request = request;
   int request_count = 0;
   for (; Write(kSource, request) == kOk; ++request_count) {
@@ -135,7 +178,7 @@ TEST_F(DeduplicationTest, ClientThatFinishesNothingDoesNotFillTheTableForOthers)
 
 TEST_F(DeduplicationTest, LargeTableIsSentBeforeTheFreezeAndItsLaterChangesAfter) {
   std::vector<wire::WriteRequest> requests;
-  for (int index = 0; index < 1000; ++index) {
+  for (int index = 0; index < 1100; ++index) {
     StartWrite(kSource, requests.emplace_back(MakeRequest({MakePut("x", "old")})));
   }
   world_.RunFor(1s);
@@ -245,8 +288,7 @@ TEST_F(DeduplicationTest, ClientsAheadOfTheLeadersClockDoNotFillTheTable) {
   GetLeaderMachine(kSource).JumpWallClock(-24h);
   // Each client leaves 1 MB of results, and the table holds 16 MiB.
   for (std::uint64_t client_id = 1; client_id <= 24; ++client_id) {
-    wire::WriteRequest request =
-        MakeRequest(std::vector(1000, MakePut(std::string(1000, 'k'), "1")));
+    wire::WriteRequest request = MakeRequest(std::vector(500, MakeLongRangeErasure()));
     request.set_client_id(client_id);
     ASSERT_EQ(ListCodes(Await(StartWrite(kSource, request))).back(), kOk) << client_id;
     world_.RunFor(20s);
