@@ -42,8 +42,8 @@ struct GroupHostOptions {
   absl::AnyInvocable<bool(NodeId)> is_node_dead;
   // Optional. Returns whether a node is draining or removed. A leader abandons such a learner.
   absl::AnyInvocable<bool(NodeId)> is_node_departing;
-  // Optional. Returns whether a node is known to run in another process than this one.
-  absl::AnyInvocable<bool(NodeId)> is_on_other_host;
+  // Optional. Returns the process that a node runs in, or zero if that is unknown.
+  absl::AnyInvocable<HostId(NodeId)> find_host;
   // Optional. Returns whether another running process has this node's id. Polled at every tick.
   absl::AnyInvocable<bool()> has_duplicate;
   // Optional. Returns whether records are refused for lack of disk space. Polled at every tick.

@@ -62,7 +62,10 @@ void MemberReplacer::AdoptInheritedLearner() {
     return;
   }
   // The two would be a quorum with one disk.
-  if (context_.options.is_on_other_host && !context_.options.is_on_other_host(learner->id)) return;
+  if (auto& find_host = context_.options.find_host) {
+    const HostId host = find_host(learner->id);
+    if (host == HostId{} || host == find_host(context_.self())) return;
+  }
   BeginAttempt(fenced_voter->id, *learner);
   context_.runtime.HitProbe("group.learner_adopted");
 }

@@ -1,6 +1,7 @@
 #include "group/member_tracker.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
 #include "base/error.h"
@@ -163,6 +164,18 @@ bool MemberTracker::IsSecondRecreatedVote(const raft::Message& message, bool is_
            return entry.second.recreated && entry.first != message.from.node &&
                   is_voter(entry.first);
          });
+}
+
+bool MemberTracker::HasColocatedVoters() const {
+  if (!context_.options.find_host) return false;
+  absl::InlinedVector<HostId, 3> hosts;
+  for (const Peer& voter : raft_.log().configuration().voters) {
+    const HostId host = context_.options.find_host(voter.id);
+    if (host == HostId{} || raft_.IsFenced(voter.id)) continue;
+    if (absl::c_linear_search(hosts, host)) return true;
+    hosts.push_back(host);
+  }
+  return false;
 }
 
 std::vector<MemberStatus> MemberTracker::ListMembers() const {

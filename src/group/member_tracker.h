@@ -42,6 +42,8 @@ class MemberTracker {
   // Returns whether `message`, of a recreated replica, is a vote that would join that of another,
   // outside a forced recovery. `is_recreated` describes this replica.
   bool IsSecondRecreatedVote(const raft::Message& message, bool is_recreated) const;
+  // Returns whether two unfenced voters run in one process, as a forced recovery may leave them.
+  bool HasColocatedVoters() const;
   std::vector<MemberStatus> ListMembers() const;
   // Returns the value of ReplicaStatus::waiting_for.
   std::string DescribeMissingQuorum() const;

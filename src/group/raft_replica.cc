@@ -88,6 +88,11 @@ Result<LogPosition> RaftReplica::Propose(Slice command, Urgency urgency) {
   if (!raft_.IsLeader() || applier_.leader_term() != raft_.term() || !applier_.is_open()) {
     return MakeError(MakeNotLeaderError());
   }
+  // The two would be a quorum with one disk.
+  if (members_.HasColocatedVoters()) {
+    return MakeError(StatusCode::kUnavailable,
+                     "two voters of the group run in one process; it needs a node on another host");
+  }
   // While the WAL still has room, the commands that free space must pass.
   if (raft_.IsDiskStalled() && context_.wal->IsDiskFull()) {
     return MakeError(StatusCode::kDiskFull, "the write-ahead log has no space");

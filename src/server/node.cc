@@ -129,9 +129,9 @@ class AssembledNode : public Node {
     options.is_node_departing = [this](NodeId node) {
       return membership_->GetNodeMode(node) != NodeMode::kActive;
     };
-    options.is_on_other_host = [this](NodeId node) {
+    options.find_host = [this](NodeId node) {
       const auto entry = membership_->nodes().find(node);
-      return entry != membership_->nodes().end() && entry->second.host != membership_->self().host;
+      return entry == membership_->nodes().end() ? HostId{} : entry->second.host;
     };
     options.is_disk_full = [this] { return buckets_->GetDiskPressure() == DiskPressure::kFull; };
     options.has_duplicate = [this] { return !membership_->ListDuplicateAddresses().empty(); };

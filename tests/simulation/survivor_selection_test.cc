@@ -1,6 +1,7 @@
 // Which replica a forced recovery starts from, and for how long its nomination holds.
 #include <gmock/gmock.h>
 
+#include "group/group.pb.h"
 #include "protocol/frame.h"
 #include "raft/generation.h"
 #include "simulation/survivor_fixture.h"
@@ -360,7 +361,7 @@ TEST_P(SurvivorSelectionTest, StatusNamesTheCommandForAGroupThatGossipHasForgott
 using NominatedLearnerTest = testing::TestWithParam<std::size_t>;
 INSTANTIATE_TEST_SUITE_P(NewMachines, NominatedLearnerTest, testing::Values(1, 2));
 
-TEST_P(NominatedLearnerTest, DoesNotKeepSharingAHostWithAVoter) {
+TEST_P(NominatedLearnerTest, AcknowledgesNoWriteWithOnlyAVoterOnItsHost) {
   HostId host{};
   SimCluster cluster(
       {.settings = {{"replace-after", "1h"}}, .configure_node = [&](NodeOptions& options) {
@@ -380,6 +381,14 @@ TEST_P(NominatedLearnerTest, DoesNotKeepSharingAHostWithAVoter) {
     const Replica* replica = cluster.node(learner)->context().groups.FindReplica(leader.group());
     return replica != nullptr && replica->GetStatus().last_entry == leader.GetStatus().last_entry;
   }));
+  // Only the other groups can be rebuilt at first.
+  world.network().SetFrameFilter([group = leader.group()](auto&, auto&, const Slice& bytes) {
+    const Result<Frame> frame = DecodeFrame(bytes);
+    wire::OpenSnapshotRequest request;
+    return FrameFault{.drop = frame && frame->header.type == MessageType::kOpenSnapshot &&
+                              request.ParseFromString(std::string(frame->body.view())) &&
+                              GroupId{request.group()} == group};
+  });
   nlohmann::json arguments = {{"dead", true}, {"accept_data_loss", true}};
   for (const std::size_t node : {members[0], members[1]}) {
     arguments["nodes"] += cluster.machine(node).address();
@@ -390,14 +399,17 @@ TEST_P(NominatedLearnerTest, DoesNotKeepSharingAHostWithAVoter) {
   world.RunFor(20s);
   ASSERT_TRUE(client.Administer("node-remove", arguments));
   world.RunFor(20s);
+  EXPECT_FALSE(client.Put("key", "on one host").ok());
+  world.network().SetFrameFilter(nullptr);
+  world.RunFor(20s);
   const std::vector<std::size_t> voters = cluster.FindReplicaNodes("key");
-  if (GetParam() == 1) {
-    EXPECT_KNOWN_BUG("recovery-doubles-a-host", !absl::c_linear_search(voters, learner) ||
-                                                    !absl::c_linear_search(voters, members[2]));
-    return;
-  }
   ASSERT_EQ(voters.size(), 3);
   EXPECT_THAT(voters, testing::Not(testing::IsSupersetOf({learner, members[2]})));
+  EXPECT_EQ(client.Put("key", "new").ToString(), "ok");
+  for (std::size_t node = learner + 1; node < cluster.node_count(); ++node) {
+    cluster.machine(node).Crash();
+  }
+  EXPECT_FALSE(client.Put("key", "newer").ok());
 }
 
 // The parameter is whether the stale member is paused, instead of stopped.

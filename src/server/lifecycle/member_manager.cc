@@ -45,7 +45,7 @@ bool SharesHostWithVoter(const std::map<NodeId, NodeInfo>& nodes, const ReplicaS
   return std::ranges::any_of(status.members, [&](const MemberStatus& member) {
     const auto other = nodes.find(member.peer.id);
     return !member.learner && member.peer.id != node.peer.id && other != nodes.end() &&
-           other->second.host == node.host;
+           other->second.up && other->second.host == node.host;
   });
 }
 
@@ -178,6 +178,14 @@ Duration MemberManager::GetDowntime(const MemberStatus& member) const {
 NodeId MemberManager::FindMemberToReplace(const ReplicaStatus& status) {
   const auto& nodes = context_.membership.nodes();
   const Duration replace_after = context_.membership.settings().replace_after;
+  // The group accepts no command meanwhile, so this precedes even the replacement of a dead voter.
+  for (const MemberStatus& member : status.members) {
+    const auto node = nodes.find(member.peer.id);
+    if (!member.learner && node != nodes.end() && node->first != context_.GetSelfId() &&
+        SharesHostWithVoter(nodes, status, node->second)) {
+      return member.peer.id;
+    }
+  }
   NodeId departing{};
   for (const MemberStatus& member : status.members) {
     if (member.learner) continue;
@@ -192,8 +200,7 @@ NodeId MemberManager::FindMemberToReplace(const ReplicaStatus& status) {
     if (!node->second.up && (is_departing || IsNodeSuperseded(nodes, node->second))) {
       return member.peer.id;
     }
-    if (is_departing || SharesHostWithVoter(nodes, status, node->second))
-      departing = member.peer.id;
+    if (is_departing) departing = member.peer.id;
   }
   return departing;
 }

@@ -41,7 +41,9 @@ Peer RecordVoter(const Peer& voter, ClusterSurvey& survey, GroupSurvey& group) {
   group.possible_voters.insert(voter.id);
   // Gossip may have forgotten a lost voter, which an operator must still be able to name.
   const NodeInfo forgotten{.peer = voter, .host = HostId{ToInteger(voter.id)}, .up = false};
-  return survey.nodes.emplace(voter.id, forgotten).first->second.peer;
+  const NodeInfo& node = survey.nodes.emplace(voter.id, forgotten).first->second;
+  group.voter_hosts[voter.id] = node.host;
+  return node.peer;
 }
 
 ClusterSurvey AssembleSurvey(const Membership& membership,
@@ -163,8 +165,11 @@ bool GroupSurvey::IsHealthy(NodeId node) const {
 }
 
 bool GroupSurvey::IsUnderReplicated() const {
-  return std::count_if(route.members.begin(), route.members.end(),
-                       [this](const Peer& member) { return IsHealthy(member.id); }) < 3;
+  std::set<HostId> hosts;
+  for (const Peer& member : route.members) {
+    if (IsHealthy(member.id)) hosts.insert(voter_hosts.at(member.id));
+  }
+  return hosts.size() < 3;
 }
 
 std::string GroupSurvey::DescribeWait() const {

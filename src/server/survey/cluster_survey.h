@@ -32,6 +32,7 @@ struct GroupSurvey {
   std::vector<wire::ReplicaReport> other_replicas;
   // The members of `route`, and the voters in the logs of replicas that have no leader.
   std::set<NodeId> possible_voters;
+  std::map<NodeId, HostId> voter_hosts;  // Includes the members of `route`.
   // The replica from which a forced recovery loses the least, or zero.
   NodeId recovery_node{};
   NodeId blocking_dead_voter{};  // See FindBlockingDeadVoter.
@@ -45,6 +46,7 @@ struct GroupSurvey {
   bool IsAvailable() const;
   // Whether `node` answered, is verified and intact, and is not lagging.
   bool IsHealthy(NodeId node) const;
+  // Whether the healthy voters run on fewer than three hosts.
   bool IsUnderReplicated() const;
   // Says what an unavailable group waits for.
   std::string DescribeWait() const;
