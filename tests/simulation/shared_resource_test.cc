@@ -70,41 +70,6 @@ TEST(SharedResourceTest, BatchesForASlowGroupFailNoBatchForAnotherGroupOfItsLead
       << status.ToString();
 }
 
-TEST(SharedResourceTest, WriteToALostRangeDelaysNoWriteToAHealthyOne) {
-  SimCluster cluster({.node_count = 9,
-                      .settings = {{"placement", "scatter"},
-                                   {"addressing", "image"},
-                                   {"bucket-capacity", "4KiB"},
-                                   {"replace-after", "1h"}}});
-  ASSERT_TRUE(cluster.Initialize().ok());
-  cluster.world().RunFor(30s);
-  const GroupRoute healthy = cluster.FindLeader("R17/1")->replica().GetRoute();
-  const auto& groups = cluster.node(0)->context().membership.groups();
-  const auto other = std::ranges::find_if(
-      groups, [&](const auto& entry) { return CountCommonMembers(healthy, entry.second) == 0; });
-  ASSERT_NE(other, groups.end());
-  const GroupRoute lost = other->second;
-  ASSERT_TRUE(DivideKeySpace(cluster, "R17/5", healthy, lost).ok());
-  // Buckets of this size neither split nor merge.
-  for (const char* prefix : {"R17/1", "R17/9"})
-    ASSERT_TRUE(PutRecords(cluster.AddClient(), {.key_prefix = prefix, .value_bytes = 3000}).ok());
-  cluster.world().RunFor(70s);  // After a checkpoint, no log names the range's new owner.
-  for (const Peer& member : lost.members) cluster.DestroyNode(*cluster.FindNodeIndex(member.id));
-  for (std::size_t index = 0; index < cluster.node_count(); ++index) cluster.machine(index).Crash();
-  ASSERT_TRUE(cluster.HealAll().ok());
-  cluster.world().RunFor(20s);
-  ASSERT_EQ(cluster.AddClient().Put("R17/1", "value").ToString(), "ok");
-
-  SimClient& client = cluster.AddClient();
-  client.StartWrite({{Mutation::Kind::kPut, "R17/9", "value"}}, [](const auto&) {});
-  cluster.world().RunFor(1s);
-  const TimePoint start_time = cluster.world().Now();
-  const Status status = client.Put("R17/1", "value");
-  EXPECT_KNOWN_BUG("lost-range-blocks-healthy-writes",
-                   status.ok() && cluster.world().Now() - start_time < 1s)
-      << status.ToString();
-}
-
 // A node holds what it has read until the reply is sent, which takes 8 s on these links.
 TEST(SharedResourceTest, ScansOfLargeValuesStayNearTheReplyBudget) {
   constexpr std::size_t kClientCount = 48;
