@@ -1,10 +1,10 @@
-"""`node remove --dead` for nodes that still run."""
+"""`node remove --dead` for nodes that still run, and for nodes that the survivor does not know."""
 
 from collections.abc import Callable
 
 import pytest
 
-from harness import Cluster, NamespaceNetwork
+from harness import Cluster, NamespaceNetwork, wait_until
 
 
 @pytest.mark.skipif(not NamespaceNetwork.is_permitted(), reason="requires user namespaces")
@@ -23,3 +23,31 @@ def test_nodes_that_only_the_command_line_reaches_are_not_declared_dead(
     for node in cluster.nodes[1:]:
         node.kill()
     cluster.run_command(*removal)
+
+
+@pytest.mark.skipif(not NamespaceNetwork.is_permitted(), reason="requires user namespaces")
+def test_recovery_waits_for_a_seed_that_the_survivor_does_not_know(
+        start_cluster: Callable[..., Cluster]) -> None:
+    network = NamespaceNetwork()
+    cluster = start_cluster(network=network)
+    *lost_nodes, survivor = cluster.nodes
+    survivor.kill()
+    successor = cluster.add_node()
+    wait_until(lambda: cluster.get_status()["nodes_up"] == 3, "the successor has joined")
+    for node in lost_nodes:
+        node.kill()
+    network.partition([survivor.index], [successor.index])
+    survivor.start()
+    wait_until(lambda: cluster.run_command("config", "get", "--seeds", survivor.address,
+                                           check=False).returncode == 0, "the survivor answers")
+
+    def is_refused_by_survivor() -> bool:
+        result = cluster.run_command(
+            "node", "remove", "--dead", "--accept-data-loss",
+            *(node.address for node in lost_nodes),
+            "--seeds", f"{survivor.address},{successor.address}", check=False)
+        # The successor may run the command instead, and then waits for the survivor.
+        assert result.returncode in (2, 3), result
+        return f"is running at {successor.address}" in result.stderr
+
+    wait_until(is_refused_by_survivor, "the survivor has refused the recovery", 300)

@@ -24,12 +24,14 @@ struct NodeFlags {
   bool cancel = false;
   bool dead = false;
   bool accept_data_loss = false;
+  std::map<std::string, std::string> running_seeds;  // See ListRunningSeeds.
 
   json GetArguments() const {
     return {{"nodes", nodes},
             {"cancel", cancel},
             {"dead", dead},
-            {"accept_data_loss", accept_data_loss}};
+            {"accept_data_loss", accept_data_loss},
+            {"running_nodes", running_seeds}};
   }
 };
 
@@ -53,11 +55,20 @@ Status DrainNodes(Client& client, const NodeFlags& flags) {
   return Status::Ok();
 }
 
-Status RemoveNodes(Client& client, const NodeFlags& flags) {
+Status ProbeNodes(Client& client, NodeFlags& flags) {
+  RP_RETURN_IF_ERROR(CheckNodesAreSilent(client, flags.nodes, flags.connection.tls_directory));
+  if (!flags.accept_data_loss) return Status::Ok();
+  auto seeds = ListRunningSeeds(client, flags.connection);
+  if (!seeds) return seeds.error();
+  flags.running_seeds = std::move(*seeds);
+  return Status::Ok();
+}
+
+Status RemoveNodes(Client& client, const NodeFlags& parsed_flags) {
+  NodeFlags flags = parsed_flags;
   if (flags.dead) {
-    RP_RETURN_IF_ERROR(RetryWhileUnavailable(flags.connection.timeout, kPollInterval, [&] {
-      return CheckNodesAreSilent(client, flags.nodes, flags.connection.tls_directory);
-    }));
+    RP_RETURN_IF_ERROR(RetryWhileUnavailable(flags.connection.timeout, kPollInterval,
+                                             [&] { return ProbeNodes(client, flags); }));
   }
   json result;
   RP_RETURN_IF_ERROR(WaitUntilDone(client, "node-remove", flags, result));

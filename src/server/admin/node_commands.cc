@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <set>
 #include <utility>
 
@@ -71,6 +72,28 @@ Result<NodeSet> ResolveNodes(const Membership& membership, const ClusterSurvey& 
   return resolved;
 }
 
+// `running_nodes` maps the ids of the nodes that the caller has reached to their addresses. A
+// forced recovery waits for a silent node only if this node knows it, and does not take it for
+// lost.
+Status CheckRunningNodesAreKnown(const Membership& membership, const ClusterSurvey& survey,
+                                 std::map<std::string, std::string> running_nodes) {
+  for (const auto& [id, node] : survey.nodes) {
+    if (!IsNodeLost(membership, survey, id) || !MayNodeReturn(membership, survey, id))
+      running_nodes.erase(FormatHexId(id));
+  }
+  for (const NodeInfo& node : membership.ListForgottenNodes()) {
+    if (!MayNodeReturn(membership, survey, node.peer.id))
+      running_nodes.erase(FormatHexId(node.peer.id));
+  }
+  if (running_nodes.empty()) return Status::Ok();
+  return MakeStatus(StatusCode::kInvalidArgument,
+                    "node {} is running at {} and may hold the newest copy of a range, but {} has "
+                    "not heard from it; nothing was changed. Repeat the command once they reach "
+                    "each other",
+                    running_nodes.begin()->first, running_nodes.begin()->second,
+                    membership.self().peer.address);
+}
+
 // Passes the survey, the named nodes and the survey's completeness to `then`.
 void SurveyNodes(const InvocationPointer& invocation, bool prefer_up,
                  Callback<const ClusterSurvey&, const NodeSet&, const Status&> then) {
@@ -99,14 +122,19 @@ void RunNodeDrain(const InvocationPointer& invocation) {
 void RunNodeRemove(const InvocationPointer& invocation) {
   const bool dead = invocation->arguments.value("dead", false);
   const bool accept_data_loss = invocation->arguments.value("accept_data_loss", false);
-  SurveyNodes(invocation, /*prefer_up=*/!dead,
-              [=](const auto& survey, const NodeSet& nodes, const Status& completeness) {
-                if (dead) {
-                  return DeclareNodesDead(invocation, survey, completeness, nodes,
-                                          accept_data_loss);
-                }
-                DrainNodes(invocation, survey, completeness, nodes, NodeMode::kRemoved);
-              });
+  const auto running_nodes =
+      invocation->arguments.value("running_nodes", std::map<std::string, std::string>());
+  SurveyNodes(
+      invocation, /*prefer_up=*/!dead,
+      [=](const auto& survey, const NodeSet& nodes, const Status& completeness) {
+        const Status status =
+            CheckRunningNodesAreKnown(invocation->context.membership, survey, running_nodes);
+        if (!status.ok()) return invocation->reply(MakeError(status));
+        if (dead) {
+          return DeclareNodesDead(invocation, survey, completeness, nodes, accept_data_loss);
+        }
+        DrainNodes(invocation, survey, completeness, nodes, NodeMode::kRemoved);
+      });
 }
 
 void RunNodeSafeToStop(const InvocationPointer& invocation) {

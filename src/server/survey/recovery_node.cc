@@ -8,6 +8,13 @@
 #include "routing/wire_conversion.h"
 
 namespace rpstore {
+namespace {
+
+bool IsDiskCurrent(const wire::ReplicaReport& replica) {
+  return replica.verified() || replica.awaits_confirmation();
+}
+
+}  // namespace
 
 std::vector<const wire::ReplicaReport*> ListAllReplicas(const GroupSurvey& group) {
   std::vector<const wire::ReplicaReport*> replicas;
@@ -51,17 +58,19 @@ NodeId SelectRecoveryNode(const GroupSurvey& group) {
   return NodeId{std::ranges::max(replicas, {}, get_rank)->node()};
 }
 
-// A leader that has just resumed from a pause may report a quorum that is long gone.
+// A leader that has just resumed from a pause may report a quorum that is long gone. A voter with
+// a current disk would have reported the term of its successor.
 bool HasConfirmedLeader(const GroupSurvey& group) {
-  return group.IsAvailable() &&
-         (group.replicas.size() > 1 || group.GetBestReplica().starts_recovery());
+  if (!group.IsAvailable()) return false;
+  return group.GetBestReplica().starts_recovery() ||
+         std::any_of(group.replicas.begin() + 1, group.replicas.end(), IsDiskCurrent);
 }
 
 // Two survivors with current, intact disks hold every acknowledged write between them. Fewer may
 // not, and a group that is stuck in a membership change needs two in each of its configurations.
 bool IsAtRisk(const GroupSurvey& group) {
   const auto has_current_disk = [](const wire::ReplicaReport& replica) {
-    return (replica.verified() || replica.awaits_confirmation()) && !replica.damaged();
+    return IsDiskCurrent(replica) && !replica.damaged();
   };
   return absl::c_count_if(group.replicas, has_current_disk) < 2 ||
          (!group.IsAvailable() && group.possible_voters.size() > group.route.members.size());
