@@ -1,8 +1,12 @@
 #include "server/lifecycle/cluster_agreement.h"
 
 #include <algorithm>
+#include <map>
+#include <string>
 #include <utility>
 #include <vector>
+
+#include "runtime/address.h"
 
 namespace rpstore {
 namespace {
@@ -29,6 +33,15 @@ struct ClusterAgreement::Phase {
   VoteCount nodes;
   VoteCount seeds;
   wire::AcceptorState highest_accepted;
+  std::map<std::string, std::uint64_t> times_ms;  // By the address of the host.
+
+  std::uint64_t GetUpperMedianTimeMs() const {
+    std::vector<std::uint64_t> sorted;
+    sorted.reserve(times_ms.size());
+    for (const auto& [address, time_ms] : times_ms) sorted.push_back(time_ms);
+    std::sort(sorted.begin(), sorted.end());
+    return sorted.at(sorted.size() / 2);
+  }
 };
 
 ClusterAgreement::ClusterAgreement(LifecycleContext& context)
@@ -41,8 +54,7 @@ ClusterAgreement::ClusterAgreement(LifecycleContext& context)
                                            });
 }
 
-void ClusterAgreement::Propose(wire::ClusterProposal proposal,
-                               Callback<Result<wire::ClusterProposal>> done) {
+void ClusterAgreement::Propose(wire::ClusterProposal proposal, Callback<Result<Decision>> done) {
   const std::uint64_t round = (highest_ballot_ >> kBallotRandomBits) + 1;
   highest_ballot_ =
       round << kBallotRandomBits | context_.runtime.random()() >> (64 - kBallotRandomBits);
@@ -55,7 +67,8 @@ void ClusterAgreement::Propose(wire::ClusterProposal proposal,
     *request.mutable_proposal() = promise->has_accepted() ? promise->accepted() : proposal;
     RunPhase(request, [request, done = std::move(done)](Result<wire::AcceptorState> state) mutable {
       if (!state) return done(MakeError(state.error()));
-      done(request.proposal());
+      done(
+          Decision{request.proposal(), WallTime(std::chrono::milliseconds(state->wall_time_ms()))});
     });
   });
 }
@@ -77,8 +90,10 @@ void ClusterAgreement::HandleBallot(const wire::BallotRequest& request, ReplyTok
       *state_.mutable_accepted() = request.proposal();
     }
   }
-  file_.Write(state_, [this, token, state = state_](const Status& status) {
+  file_.Write(state_, [this, token, state = state_](const Status& status) mutable {
     if (!status.ok()) return context_.transport.ReplyError(token, status);
+    state.set_wall_time_ms(context_.runtime.GetWallTime().time_since_epoch() /
+                           std::chrono::milliseconds(1));
     context_.transport.Reply(token, state, {});
   });
 }
@@ -119,6 +134,13 @@ void ClusterAgreement::CountReply(Phase& phase, const Peer& acceptor,
   if (granted && state.accepted_ballot() > phase.highest_accepted.accepted_ballot()) {
     phase.highest_accepted = state;
   }
+  if (granted) {
+    // A seed's address may be spelled differently from that of the same node.
+    const auto& nodes = context_.membership.nodes();
+    const auto node = nodes.find(reply->sender);
+    const Peer& peer = node == nodes.end() ? acceptor : node->second.peer;
+    phase.times_ms[std::string(GetHostAddress(peer.address))] = state.wall_time_ms();
+  }
   const auto add_vote = [granted](VoteCount& count) {
     ++(granted ? count.granted : count.refused);
   };
@@ -132,6 +154,7 @@ void ClusterAgreement::CountReply(Phase& phase, const Peer& acceptor,
   }
 
   if (phase.self.IsWon() && phase.nodes.IsWon() && phase.seeds.IsWon()) {
+    phase.highest_accepted.set_wall_time_ms(phase.GetUpperMedianTimeMs());
     finish(phase.highest_accepted);
   } else if (phase.self.IsLost() || phase.nodes.IsLost() || phase.seeds.IsLost()) {
     context_.runtime.HitProbe("init.ballot_lost");

@@ -15,17 +15,23 @@ namespace rpstore {
 // do not intersect create two clusters, which refuse each other's connections.
 class ClusterAgreement {
  public:
+  struct Decision {
+    wire::ClusterProposal proposal;
+    WallTime time;  // The upper median of the quorum's clocks, which one slow clock cannot lower.
+  };
+
   explicit ClusterAgreement(LifecycleContext& context);
 
   // Runs one ballot. `done` receives the decided value, which may be another node's; or
   // kAlreadyExists if some node belongs to a cluster; or kUnavailable if the ballot failed.
-  void Propose(wire::ClusterProposal proposal, Callback<Result<wire::ClusterProposal>> done);
+  void Propose(wire::ClusterProposal proposal, Callback<Result<Decision>> done);
 
  private:
   struct Phase;
 
   void HandleBallot(const wire::BallotRequest& request, ReplyToken token);
   // `done` receives the state, among those of a quorum, with the highest accepted ballot.
+  // Its time is the upper median of their hosts' clocks.
   void RunPhase(const wire::BallotRequest& request, Callback<Result<wire::AcceptorState>> done);
   void CountReply(Phase& phase, const Peer& acceptor, const Result<Incoming>& reply);
 

@@ -123,21 +123,23 @@ void ClusterInitializer::FoundCandidateGroup() {
 void ClusterInitializer::ProposeCluster() {
   wire::ClusterProposal& proposal = requests_.front().proposal;
   proposal.set_first_group(ToInteger(candidate_group_));
-  agreement_.Propose(proposal, [this](Result<wire::ClusterProposal> decided) {
+  agreement_.Propose(proposal, [this](Result<ClusterAgreement::Decision> decided) {
     if (!decided) return FinishStep(decided.error());
     context_.runtime.HitProbe("init.decided");
     PublishDecision(*decided);
   });
 }
 
-void ClusterInitializer::PublishDecision(const wire::ClusterProposal& decided) {
+void ClusterInitializer::PublishDecision(const ClusterAgreement::Decision& decision) {
+  const wire::ClusterProposal& decided = decision.proposal;
   if (context_.membership.cluster_id() != ClusterId{}) return FinishStep(Status::Ok());
   // The caller may have given up during a pause. The next init finds the decision and finishes it.
   ExpireRequests(context_.runtime.Now(), kSlowNodeCause);
   if (requests_.empty()) return FinishStep(Status::Ok());
   for (const wire::ClusterProposal::Setting& setting : decided.settings()) {
-    const Status status = context_.membership.PublishSetting(setting.name(), setting.value());
-    if (!status.ok()) return FinishStep(status);
+    // Version 1 cannot override a later `config set`.
+    context_.membership.MergeSettings(
+        {{setting.name(), SettingEntry::Create(1, setting.value(), decision.time)}}, nullptr);
   }
   spdlog::info("initialized cluster {:016x}", decided.first_group());
   context_.membership.PublishClusterId(ClusterId{decided.first_group()},

@@ -36,7 +36,7 @@ class ClusterInitializer {
   void Advance();
   void FoundCandidateGroup();
   void ProposeCluster();
-  void PublishDecision(const wire::ClusterProposal& decided);
+  void PublishDecision(const ClusterAgreement::Decision& decision);
   void AwaitFirstBucket();
   void SaveClusterId(Callback<Status> done);
   void SaveClusterIdOnTwoMembers(std::vector<Peer> members, Callback<Status> done);
