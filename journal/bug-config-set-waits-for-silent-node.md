@@ -9,4 +9,6 @@
 **Fix.** The first waits 200 ms for it, and the others end at a majority. A retention's reply reuses the last survey. Until gossip calls the
 node down, each survey still waits 2 s for it, so a retention change with a 5 s timeout can need a repetition then.
 
-**Test.** `SettingChangeTest.OnePausedNodeOfThreeDelaysNoChange`.
+A group that changed its leader during that wait looked unavailable, and the period was refused. The check now takes up to three surveys.
+
+**Tests.** `SettingChangeTest.OnePausedNodeOfThreeDelaysNoChange` and `LeaderChangeDuringTheCheckRefusesNoPeriod`.

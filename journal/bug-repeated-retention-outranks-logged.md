@@ -8,10 +8,8 @@ three returned. `config set retention 20d` asked to be repeated, and was. When t
 **Cause.** The check for expiring records skipped unavailable ranges if the new period was not shorter than the saved one. No replica had
 applied its log, so nothing showed that the saved period was outdated. Each repetition published a higher version, and the second outranked `30d`.
 
-**Fix.** Two earlier fixes added conditions under which the saved period is distrusted, and each left a gap. The comparison is now gone:
-without `--accept-data-loss`, a period is published only after every range has reported that it expires no record.
+**Fix.** Two earlier fixes added conditions under which the saved period is distrusted, and each left a gap. A third required every range to
+answer, which [refused longer periods too](bug-longer-retention-refused-in-outage.md). Now a period that not every range has checked
+gets a version that outranks an unknown change only with a longer period, however often the command is repeated.
 
-**Cost.** While a range is unavailable, a longer period is refused too. `none` needs no check, and the flag still skips it.
-
-**Test.** `SettingChangeTest.RepeatedCommandDoesNotOutrankAPeriodThatOnlyUnavailableGroupsHave`. Two tests that publish a period while groups
-are unavailable now pass the flag.
+**Test.** `SettingChangeTest.RepeatedCommandDoesNotOutrankAPeriodThatOnlyUnavailableGroupsHave`.

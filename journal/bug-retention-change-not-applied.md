@@ -12,7 +12,7 @@ acknowledged from one node's memory.
 the log of the owner of every key. Otherwise the command ends as `outcome_unknown` and names the groups. That also holds for a group
 whose members are merely stopped: two of them can return behind a partition with the old period.
 
-**Cost.** While a range is unavailable, the command waits for its whole timeout and exits with 4, although the other ranges follow it.
+**Cost.** While a range is unavailable, the command [exits with 4](bug-retention-unconfirmed-in-outage.md), although the other ranges follow it.
 
 **Tests.** `RetentionChangeTest.NodeThatIsCutOffChangesNoSetting` and `ShortTimeoutDoesNotSkipTheWaitForTheGroups`.
 `ShorterPeriodNeedsConfirmationWhileAGroupIsUnavailable` expected success with a group down, and now expects `outcome_unknown`.

@@ -36,7 +36,7 @@ struct SettingEntry {
 };
 using SettingEntries = std::map<std::string, SettingEntry>;  // By name.
 
-// Returns the name of the entry that holds the highest version reserved for the setting `name`.
+// Returns the name of the entry that holds the highest reserved change of the setting `name`.
 std::string GetReservationName(const std::string& name);
 
 struct ClusterSettings {

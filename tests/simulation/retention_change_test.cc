@@ -61,6 +61,17 @@ class RetentionChangeTest : public testing::Test {
       cluster_.machine(node).disk().SetFull(true);
   }
 
+  // Leaves a period of 7d that only the logs have.
+  void ShortenOnFullDisksAndRestart() {
+    FillAllDisks();
+    for (const char* period : {"21d", "14d", "7d"}) ASSERT_TRUE(SetRetention(period));
+    CutPowerOfAllNodes();
+    for (std::size_t node = 0; node < cluster_.node_count(); ++node) {
+      cluster_.machine(node).disk().SetFull(false);
+      ASSERT_TRUE(cluster_.StartNode(node).ok());
+    }
+  }
+
   void HealAndExpectRetention(std::optional<Duration> expected) {
     ASSERT_TRUE(cluster_.HealAll().ok());
     cluster_.world().RunFor(30s);
@@ -119,22 +130,97 @@ TEST_F(RetentionChangeTest, ChangeThatExpiresRecordsCountsThemAndNeedsConfirmati
   EXPECT_GT(client_.Administer("status").value()["retention_cutoff"], previous_cutoff);
 }
 
-TEST_F(RetentionChangeTest, AnyPeriodNeedsConfirmationWhileAGroupIsUnavailable) {
-  const std::vector<std::size_t> replicas = cluster_.FindReplicaNodes("R1");
-  cluster_.machine(replicas.at(0)).CutPower();
-  cluster_.machine(replicas.at(1)).CutPower();
-  cluster_.world().RunFor(10s);
-  const Result<nlohmann::json> refused = SetRetention("1d");
-  ASSERT_FALSE(refused);
-  EXPECT_THAT(refused.error().message(), HasSubstr("did not answer"));
-  ASSERT_EQ(SetSettingAt(replicas.at(2), "retention", "1y"), StatusCode::kInvalidArgument);
-  // The stopped members could return behind a partition, and go on with the earlier period.
-  const Result<nlohmann::json> unconfirmed = SetRetention("1y", /*accepts_data_loss=*/true);
-  ASSERT_FALSE(unconfirmed);
-  EXPECT_THAT(unconfirmed.error().ToString(),
-              AllOf(HasSubstr("outcome_unknown"), HasSubstr("groups did not answer")));
-  HealAndExpectRetention(8760h);
+// The range of route R1 is unavailable, and that of `available_route_` is not.
+class RetentionOutageTest : public RetentionChangeTest {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(client_.Administer("config-set", {{"replace-after", "1h"}}));
+    InsertRecords(0s, 1000);
+    cluster_.world().RunFor(30s);
+    const std::vector<std::size_t> replicas = cluster_.FindReplicaNodes("R1");
+    cluster_.machine(replicas.at(0)).CutPower();
+    cluster_.machine(replicas.at(1)).CutPower();
+    cluster_.world().RunFor(10s);
+    for (int index = 0; index < 10; ++index) {
+      const std::string route = fmt::format("R{}", index);
+      if (cluster_.FindReplicaNodes(route + "/").empty()) continue;
+      if (cluster_.AddClient().Put(MakeKey(route, 719h), "value").ok()) available_route_ = route;
+    }
+    ASSERT_NE(available_route_, "");
+  }
+
+  std::string MakeKey(const std::string& route, Duration age) {
+    const WallTime time = client_.machine().GetWallTime() - age;
+    return EncodeKey(route, std::chrono::floor<Timestamp::duration>(time), "id").value();
+  }
+
+  std::string GetRetention() { return client_.Administer("config-get").value()["retention"]; }
+
+  // Sets `value`, which must keep a record that 30d expires, and accept one that 30d refuses.
+  void ExpectAvailableRangesFollow(const std::string& value) {
+    const std::string key = MakeKey(available_route_, 720h - 20s);
+    ASSERT_EQ(client_.Put(key, "value").ToString(), "ok");
+    const TimePoint start_time = client_.machine().Now();
+    const Result<nlohmann::json> result = SetRetention(value);
+    EXPECT_LT(client_.machine().Now() - start_time, 15s);
+    ASSERT_FALSE(result);
+    EXPECT_THAT(result.error().ToString(),
+                AllOf(HasSubstr("outcome_unknown"), HasSubstr("every available range has applied"),
+                      HasSubstr("groups did not answer")));
+    EXPECT_EQ(client_.Put(MakeKey(available_route_, 800h), "value").ToString(), "ok");
+    cluster_.world().RunFor(1min);
+    EXPECT_EQ(client_.Get(key).value_or("failed"), "value");
+  }
+
+  std::string available_route_;
+};
+
+TEST_F(RetentionOutageTest, ShorterPeriodIsRefusedAndChangesNothing) {
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    const Result<nlohmann::json> refused = SetRetention("719h30m");
+    ASSERT_FALSE(refused);
+    EXPECT_THAT(refused.error().ToString(),
+                AllOf(HasSubstr("invalid_argument"), HasSubstr("did not answer")));
+  }
+  EXPECT_EQ(GetRetention(), "720h");
+  HealAndExpectRetention(720h);
+}
+
+TEST_F(RetentionOutageTest, LongerPeriodNeedsNoFlag) {
+  ExpectAvailableRangesFollow("1y");
+  ExpectAvailableRangesFollow("1y");
+  ExpectAvailableRangesFollow("2y");
+  EXPECT_EQ(SetRetention("1y").error().code(), StatusCode::kInvalidArgument);
+  HealAndExpectRetention(17520h);
   EXPECT_TRUE(SetRetention("1y"));
+}
+
+TEST_F(RetentionOutageTest, NoneStopsExpiryInTheAvailableRanges) {
+  ExpectAvailableRangesFollow("none");
+  EXPECT_EQ(SetRetention("1y").error().code(), StatusCode::kInvalidArgument);
+  HealAndExpectRetention(std::nullopt);
+}
+
+TEST_F(RetentionOutageTest, LongerPeriodIsStillCheckedInTheAvailableRanges) {
+  for (std::size_t node = 0; node < cluster_.node_count(); ++node)
+    cluster_.machine(node).JumpWallClock(8760h);
+  const Result<nlohmann::json> refused = SetRetention("60d");
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message(), HasSubstr("would permanently delete about"));
+  EXPECT_EQ(GetRetention(), "720h");
+}
+
+TEST_F(RetentionOutageTest, ShorterPeriodWithTheFlagOverridesALongerOne) {
+  ExpectAvailableRangesFollow("1y");
+  EXPECT_EQ(SetRetention("10d", /*accepts_data_loss=*/true).error().code(),
+            StatusCode::kOutcomeUnknown);
+  HealAndExpectRetention(240h);
+}
+
+TEST_F(RetentionOutageTest, ChangeSucceedsOnceTheAvailableRangesHaveAppliedIt) {
+  const Result<nlohmann::json> result = SetRetention("1y");
+  ASSERT_EQ(GetRetention(), "8760h");
+  EXPECT_KNOWN_BUG("retention-unconfirmed-in-outage", result.has_value());
 }
 
 TEST_F(RetentionChangeTest, NodeThatIsCutOffChangesNoSetting) {
@@ -220,19 +306,23 @@ TEST_F(RetentionChangeTest, PeriodThatIsSetOnFullDisksSurvivesARestart) {
 }
 
 TEST_F(RetentionChangeTest, ChangeThatLosesToOneThatOnlyTheLogsHaveIsNotAcknowledged) {
-  FillAllDisks();
-  for (const char* period : {"21d", "14d", "7d"}) ASSERT_TRUE(SetRetention(period));
-  CutPowerOfAllNodes();
-  for (std::size_t node = 0; node < cluster_.node_count(); ++node) {
-    cluster_.machine(node).disk().SetFull(false);
-    ASSERT_TRUE(cluster_.StartNode(node).ok());
-  }
+  ASSERT_NO_FATAL_FAILURE(ShortenOnFullDisksAndRestart());
   const auto overridden =
       AddClientOf(0).Administer("config-set", {{"retention", "30d"}, {"accept_data_loss", true}});
   ASSERT_FALSE(overridden);
   ASSERT_EQ(overridden.error().code(), StatusCode::kOutcomeUnknown);
   ASSERT_EQ(SetSettingAt(0, "retention", "30d"), StatusCode::kOk);
   HealAndExpectRetention(720h);
+}
+
+TEST_F(RetentionChangeTest, UnflaggedChangeThatLosesToALoggedOneIsNotAcknowledged) {
+  ASSERT_NO_FATAL_FAILURE(ShortenOnFullDisksAndRestart());
+  const auto overridden = AddClientOf(0).Administer("config-set", {{"retention", "31d"}});
+  ASSERT_FALSE(overridden);
+  EXPECT_THAT(overridden.error().ToString(),
+              AllOf(HasSubstr("outcome_unknown"), HasSubstr("set retention to 168h")));
+  ASSERT_EQ(SetSettingAt(0, "retention", "31d"), StatusCode::kOk);
+  HealAndExpectRetention(744h);
 }
 
 TEST_F(RetentionChangeTest, SlowClockOfTheContactedNodeHidesNoExpiringRecord) {
@@ -320,28 +410,51 @@ TEST(SettingChangeTest, RepeatedCommandDoesNotOutrankAPeriodThatOnlyUnavailableG
   // Two rebooted replicas have no quorum, so they apply no log and know only the saved period.
   for (std::size_t node = 0; node < 2; ++node) ASSERT_TRUE(cluster.StartNode(node).ok());
   cluster.world().RunFor(3s);
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    const auto result = client.Administer("config-set", {{"retention", "20d"}});
-    ASSERT_FALSE(result);
-    EXPECT_THAT(result.error().message(), HasSubstr("nothing was changed"));
+  for (const char* period : {"20d", "20d", "20d1m", "20d1m", "20d2m", "29d", "29d"}) {
+    ASSERT_FALSE(client.Administer("config-set", {{"retention", period}}));
   }
   ASSERT_TRUE(cluster.HealAll().ok());
   cluster.world().RunFor(2min);
   EXPECT_EQ(client.Scan().value().records.size(), 1);
+  EXPECT_EQ(client.Administer("config-get").value()["retention"], "720h");
 }
 
-TEST(SettingChangeTest, CutoffLagsIfTheClockOfInitWasBehind) {
-  SimCluster cluster({.settings = {{"retention", "1h"}}});
-  cluster.machine(0).JumpWallClock(-720h);
+TEST(SettingChangeTest, OneSlowClockDuringInitDelaysNoExpiry) {
+  for (std::size_t slow_node = 0; slow_node < 3; ++slow_node) {
+    SimCluster cluster({.settings = {{"retention", "1h"}}});
+    cluster.machine(slow_node).JumpWallClock(-720h);
+    ASSERT_TRUE(cluster.Initialize().ok());
+    cluster.machine(slow_node).JumpWallClock(720h);
+    cluster.world().RunFor(30s);
+    SimClient& client = cluster.AddClient();
+    const auto time = std::chrono::floor<Timestamp::duration>(client.machine().GetWallTime() - 2h);
+    EXPECT_TRUE(client.Put(EncodeKey("R1", time, "id").value(), "v").IsKeyExpired()) << slow_node;
+  }
+}
+
+TEST(SettingChangeTest, OneFastClockDuringInitExpiresNoRecord) {
+  for (std::size_t fast_node = 0; fast_node < 3; ++fast_node) {
+    SimCluster cluster({.settings = {{"retention", "1h"}}});
+    cluster.machine(fast_node).JumpWallClock(720h);
+    ASSERT_TRUE(cluster.Initialize().ok());
+    SimClient& client = cluster.AddClient();
+    const auto time = std::chrono::floor<Timestamp::duration>(client.machine().GetWallTime());
+    ASSERT_TRUE(client.Put(EncodeKey("R1", time, "id").value(), "value").ok());
+    cluster.world().RunFor(2min);
+    EXPECT_EQ(client.Scan().value().records.size(), 1) << fast_node;
+  }
+}
+
+TEST(SettingChangeTest, LeaderChangeDuringTheCheckRefusesNoPeriod) {
+  SimCluster cluster({});
   ASSERT_TRUE(cluster.Initialize().ok());
-  cluster.machine(0).JumpWallClock(720h);
-  cluster.world().RunFor(30s);
-  SimClient& client = cluster.AddClient();
-  const auto time = std::chrono::floor<Timestamp::duration>(client.machine().GetWallTime() - 2h);
-  const std::string key = EncodeKey("R1", time, "id").value();
-  EXPECT_KNOWN_BUG("slow-clock-at-init-delays-expiry", client.Put(key, "value").IsKeyExpired());
-  ASSERT_TRUE(client.Administer("config-set", {{"retention", "1h"}, {"accept_data_loss", true}}));
-  EXPECT_TRUE(client.Put(key, "value").IsKeyExpired());
+  cluster.world().RunFor(10s);
+  const std::vector<std::size_t> replicas = cluster.FindReplicaNodes("key");
+  SimClient& client =
+      cluster.AddClient({.seeds = {cluster.machine(replicas.at(1)).address()}, .timeout = 15s});
+  cluster.machine(replicas.at(0)).Pause();
+  const auto result = client.Administer("config-set", {{"retention", "1h"}});
+  EXPECT_TRUE(result) << result.error().ToString();
 }
 
 TEST(SettingChangeTest, OnePausedNodeOfThreeDelaysNoChange) {

@@ -12,8 +12,11 @@ namespace rpstore::admin {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
-// A group whose leader's clock is behind cannot reach the cutoff.
-constexpr Duration kMaxCutoffWait = std::chrono::seconds(5);
+// Outlasts an election. An unavailable group may never return, and one whose leader's clock is
+// behind cannot reach the cutoff.
+constexpr Duration kMaxWaitAfterLogging = std::chrono::seconds(5);
+// A group whose leader changes during a survey looks unavailable in it.
+constexpr int kMaxEstimateSurveyCount = 3;
 constexpr std::size_t kMaxNamedGroups = 8;
 
 using ReplicaPredicate = std::function<bool(const wire::ReplicaReport&)>;
@@ -40,8 +43,7 @@ void SurveyOwners(const InvocationPointer& invocation, const wire::NodeReportReq
     ClusterSurvey satisfying = survey;
     std::vector<std::string> group_ids;
     for (const auto& [id, group] : survey.groups) {
-      const wire::ReplicaReport& replica = group.GetBestReplica();
-      if (group.IsAvailable() && (replica.bucket_count() == 0 || predicate(replica))) continue;
+      if (group.IsAvailable() && predicate(group.GetBestReplica())) continue;
       satisfying.groups.erase(id);
       group_ids.push_back(FormatHexId(id));
     }
@@ -62,23 +64,44 @@ void SurveyOwners(const InvocationPointer& invocation, const wire::NodeReportReq
   SurveyAndCheckCompleteness(invocation, std::move(check_survey), request);
 }
 
+// Repeats the survey while a range gives no estimate, in at most half of the remaining time.
+void SurveyEstimates(const InvocationPointer& invocation, std::int64_t cutoff_us, int survey_count,
+                     OwnerSurveyCallback done) {
+  wire::NodeReportRequest request;
+  request.set_proposed_cutoff_us(cutoff_us);
+  const TimePoint start_time = invocation->context.runtime.Now();
+  SurveyOwners(
+      invocation, request, &wire::ReplicaReport::has_expiring_record_count,
+      [=, done = std::move(done)](const ClusterSurvey& survey, const Status& coverage) mutable {
+        const TimePoint now = invocation->context.runtime.Now();
+        if (coverage.ok() || survey_count == 1 ||
+            now + 2 * (kPollInterval + (now - start_time)) >= invocation->deadline) {
+          return done(survey, coverage);
+        }
+        invocation->ScheduleStep(kPollInterval, [=, done = std::move(done)]() mutable {
+          SurveyEstimates(invocation, cutoff_us, survey_count - 1, std::move(done));
+        });
+      });
+}
+
 // `coverage` is the status of SurveyOwners.
-Status CheckEstimates(const ClusterSurvey& survey, const Status& coverage, Duration period,
-                      std::int64_t cutoff_us) {
+Result<RetentionCheck> CheckEstimates(const ClusterSurvey& survey, const Status& coverage,
+                                      Duration period, std::int64_t cutoff_us, bool may_shorten) {
   std::uint64_t record_count = 0;
   for (const auto& [id, group] : survey.groups) {
     record_count += group.GetBestReplica().expiring_record_count();
   }
-  if (record_count == 0 && coverage.ok()) return Status::Ok();
+  if (record_count == 0 && coverage.ok()) return RetentionCheck::kAllRanges;
+  if (record_count == 0 && !may_shorten) return RetentionCheck::kAvailableRanges;
   if (record_count == 0) {
-    return MakeStatus(
+    return MakeError(
         StatusCode::kInvalidArgument,
         "cannot check whether a retention of {} would permanently delete records with times before "
         "{}, because {}; nothing was changed. Repeat the command when every range is available, or "
-        "add --accept-data-loss. A retention of none needs no check",
+        "add --accept-data-loss. A longer period than the current one, or none, needs neither",
         DescribePeriod(period), FormatTime(cutoff_us), coverage.message());
   }
-  return MakeStatus(
+  return MakeError(
       StatusCode::kInvalidArgument,
       "a retention of {} would permanently delete about {} records with times before {}{}; nothing "
       "was changed. To delete them, repeat the command with --accept-data-loss",
@@ -110,28 +133,47 @@ Status CheckLoggedVersionsAreKnown(const NodeContext& context, const ClusterSurv
   return Status::Ok();
 }
 
-// `logged_time` is when a survey first found the version in all groups.
+// A group logs no setting while it owns no bucket.
+bool HasLoggedVersion(const wire::ReplicaReport& replica, std::uint64_t version) {
+  return replica.retention_setting_version() >= version ||
+         (replica.bucket_count() == 0 && replica.withheld().empty());
+}
+
+// Returns false if no range is available.
+bool HaveAvailableRangesLoggedVersion(const ClusterSurvey& survey, std::uint64_t version) {
+  bool has_available_range = false;
+  for (const auto& [id, group] : survey.groups) {
+    if (!group.IsAvailable() || group.GetBestReplica().bucket_count() == 0) continue;
+    if (!HasLoggedVersion(group.GetBestReplica(), version)) return false;
+    has_available_range = true;
+  }
+  return has_available_range;
+}
+
+// `logged_time` is when a survey first found the version in all available ranges.
 void PollRetention(const InvocationPointer& invocation, const RetentionState& expected,
                    std::optional<TimePoint> logged_time, Callback<Result<std::string>> done) {
-  const auto has_version = [version = expected.setting_version](const auto& replica) {
-    return replica.retention_setting_version() >= version;
-  };
+  const std::uint64_t version = expected.setting_version;
   const TimePoint start_time = invocation->context.runtime.Now();
   SurveyOwners(
-      invocation, {}, has_version,
+      invocation, {}, [version](const auto& replica) { return HasLoggedVersion(replica, version); },
       [=, done = std::move(done)](const ClusterSurvey& survey, const Status& coverage) mutable {
         const TimePoint now = invocation->context.runtime.Now();
-        const Status status =
-            coverage.ok() ? CheckLoggedVersionsAreKnown(invocation->context, survey) : coverage;
-        if (!status.ok()) logged_time.reset();
-        if (status.ok() && !logged_time) logged_time = now;
-        const bool is_last = now + kPollInterval + (now - start_time) >= invocation->deadline;
-        if (logged_time && (is_last || now - *logged_time >= kMaxCutoffWait ||
-                            HaveGroupsReachedCutoff(survey, expected))) {
+        const Status versions = CheckLoggedVersionsAreKnown(invocation->context, survey);
+        const bool is_logged =
+            versions.ok() && (coverage.ok() || HaveAvailableRangesLoggedVersion(survey, version));
+        logged_time = is_logged ? std::optional(logged_time.value_or(now)) : std::nullopt;
+        const bool is_last = now + kPollInterval + (now - start_time) >= invocation->deadline ||
+                             (is_logged && now - *logged_time >= kMaxWaitAfterLogging);
+        if (is_logged && coverage.ok() && (is_last || HaveGroupsReachedCutoff(survey, expected))) {
           return done(FormatRetentionCutoff(survey));
         }
         if (is_last) {
-          return done(MakeError(status.AddContext("some ranges may keep their earlier period")));
+          const Status& cause = coverage.ok() ? versions : coverage;
+          return done(MakeError(cause.AddContext(
+              is_logged ? "every available range has applied it, but the others keep their earlier "
+                          "period until they hear of it"
+                        : "some ranges may keep their earlier period")));
         }
         invocation->ScheduleStep(kPollInterval, [=, done = std::move(done)]() mutable {
           PollRetention(invocation, expected, logged_time, std::move(done));
@@ -151,14 +193,12 @@ std::string FormatRetentionCutoff(const ClusterSurvey& survey) {
 }
 
 void CheckRetentionIsLossless(const InvocationPointer& invocation, Duration period, WallTime time,
-                              Callback<Status> done) {
+                              bool may_shorten, Callback<Result<RetentionCheck>> done) {
   const std::int64_t cutoff_us = (time - period).time_since_epoch() / std::chrono::microseconds(1);
-  wire::NodeReportRequest request;
-  request.set_proposed_cutoff_us(cutoff_us);
-  SurveyOwners(
-      invocation, request, &wire::ReplicaReport::has_expiring_record_count,
+  SurveyEstimates(
+      invocation, cutoff_us, may_shorten ? kMaxEstimateSurveyCount : 1,
       [=, done = std::move(done)](const ClusterSurvey& survey, const Status& coverage) mutable {
-        done(CheckEstimates(survey, coverage, period, cutoff_us));
+        done(CheckEstimates(survey, coverage, period, cutoff_us, may_shorten));
       });
 }
 

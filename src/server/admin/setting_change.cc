@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/units.h"
 #include "server/admin/retention_survey.h"
 #include "server/admin/setting_exchange.h"
 
@@ -15,6 +16,31 @@ namespace {
 // also holds if a restart on full disks has lost a reservation.
 std::uint64_t GetRetentionVersionOffset(std::optional<Duration> period) {
   return period.value_or(Duration::max()) / std::chrono::seconds(1);
+}
+
+// Returns an entry that sets `period` and is safe for the ranges that cannot be checked, or nullopt
+// if `period` is shorter than the published or the reserved one.
+//
+// A group may have logged a later change that no running node knows. No change lowers the
+// difference between the version and the period's offset, and this entry keeps it. So it outranks
+// such a change only with a longer period, however often it is repeated. It also keeps the time of
+// the change, so that no cutoff jumps.
+std::optional<SettingEntry> CreateLengtheningEntry(const ClusterSettings& current, Duration period,
+                                                   std::uint64_t logged_version) {
+  const SettingEntry latest =
+      std::max(current.GetEntry("retention"), current.GetEntry(GetReservationName("retention")),
+               [](const auto& left, const auto& right) { return left.version < right.version; });
+  ClusterSettings base;
+  if (logged_version > latest.version || !base.ApplyEntry("retention", latest).ok() ||
+      period < current.retention.value_or(Duration::max())) {
+    return std::nullopt;
+  }
+  if (base.retention == period) return latest;
+  const std::uint64_t base_offset = GetRetentionVersionOffset(base.retention);
+  const std::uint64_t offset = GetRetentionVersionOffset(period);
+  if (offset <= base_offset) return std::nullopt;
+  return SettingEntry::Create(latest.version + (offset - base_offset), FormatDuration(period),
+                              base.retention_change_time);
 }
 
 // Owned by its pending step.
@@ -62,19 +88,21 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
 
   void CheckRetention(const ExchangeResult& result) {
     if (accepts_data_loss_ || !proposed_.retention) return ReserveVersions();
-    // No comparison with a known period can replace this: an unavailable group may have logged a
-    // longer one, or may not have applied the known one yet.
-    CheckRetentionIsLossless(invocation_, *proposed_.retention, result.later_time,
-                             [self = shared_from_this()](const Status& status) {
-                               status.ok() ? self->ReserveVersions()
-                                           : self->done_(MakeError(status));
-                             });
+    const std::optional<SettingEntry> lengthening = CreateLengtheningEntry(
+        GetCurrentSettings(), *proposed_.retention, result.logged_retention_version);
+    CheckRetentionIsLossless(
+        invocation_, *proposed_.retention, result.later_time, /*may_shorten=*/!lengthening,
+        [self = shared_from_this(), lengthening](const Result<RetentionCheck>& check) {
+          if (!check) return self->done_(MakeError(check.error()));
+          if (*check == RetentionCheck::kAvailableRanges)
+            self->entries_["retention"] = *lengthening;
+          self->ReserveVersions();
+        });
   }
 
   void ReserveVersions() {
     SettingEntries reservations;
-    for (const auto& [name, entry] : entries_)
-      reservations[GetReservationName(name)] = {entry.version};
+    for (const auto& [name, entry] : entries_) reservations[GetReservationName(name)] = entry;
     // A shorter retention is a remedy for full disks.
     ExchangeSettings(invocation_, reservations, SaveRequirement::kUnlessDiskFull,
                      [self = shared_from_this()](const Result<ExchangeResult>& result) {

@@ -12,7 +12,8 @@ using SettingValues = std::map<std::string, std::string>;
 // Changes the valid settings `values`, in these steps:
 //
 // 1. Read the highest versions, and the time, from a majority of the hosts.
-// 2. Unless `accepts_data_loss`, check that a new retention period expires no record.
+// 2. Unless `accepts_data_loss`, check that a new retention period expires no record. Unavailable
+//    ranges are exempt if the period is not shorter than the current one.
 // 3. Reserve higher versions on a majority.
 // 4. If the deadline has not passed, publish the values with those versions.
 // 5. Wait until a majority has saved them, and until every range has logged a new retention.

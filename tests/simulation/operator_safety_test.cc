@@ -1,0 +1,158 @@
+// Operator commands whose survey gets an outdated or incomplete answer.
+
+#include <gmock/gmock.h>
+
+#include "protocol/frame.h"
+#include "rpstore/key_codec.h"
+#include "simulation/forced_recovery_fixture.h"
+#include "simulation/survivor_fixture.h"
+#include "support/known_bug.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+using nlohmann::json;
+using testing::HasSubstr;
+
+TEST_F(ForcedRecoveryTest, RetentionCheckNeedsTheEstimateOfAWithheldRange) {
+  const auto time = std::chrono::floor<Timestamp::duration>(client_.machine().GetWallTime() - 48h);
+  const std::string key = EncodeKey("R1", time, "id").value();
+  ASSERT_TRUE(client_.Put(key, "value").ok());
+  world_.RunFor(70s);  // A checkpoint moves the record to a segment file.
+  SelectSurvivor(source_);
+  DestroyLostNodes();
+  world_.network().SetFrameFilter([](auto& /*from*/, auto& /*to*/, const Slice& bytes) {
+    const Result<Frame> frame = DecodeFrame(bytes);
+    return FrameFault{.drop = frame && frame->header.type == MessageType::kListClaims};
+  });
+  RemoveLostNodes();
+  world_.RunFor(60s);
+  ASSERT_THAT(client_.Administer("status").value()["unavailable_ranges"].dump(),
+              HasSubstr("to confirm"));
+  for (std::size_t node = 0; node < cluster_.node_count(); ++node)
+    cluster_.machine(node).disk().InjectErrors({".seg", FileOperation::kRead, 0.5});
+  for (int attempt = 0; attempt < 30; ++attempt) {
+    const Result<json> refused = client_.Administer("config-set", {{"retention", "1d"}});
+    ASSERT_THAT(refused ? "ok" : refused.error().message(), HasSubstr("nothing was changed"));
+    world_.RunFor(5s);
+  }
+  world_.network().SetFrameFilter(nullptr);
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  world_.RunFor(60s);
+  EXPECT_EQ(client_.Get(key).value_or("failed"), "value");
+}
+
+using ResumedLeaderTest = SurvivorFixture;
+
+TEST_P(ResumedLeaderTest, RangeIsListedIfTheOnlyOtherVoterHasAnOldDisk) {
+  SimulatedMachine& old_leader = cluster_.machine(members_[0]);
+  SimulatedMachine& follower = cluster_.machine(members_[1]);
+  const DiskImage old_disk = follower.disk().CopyImage();
+  world_.network().IsolateMachine(old_leader);
+  old_leader.Pause();
+  ASSERT_TRUE(client_.Put(kKey, "new").ok());
+  // No running node remembers the term of that write after these restarts.
+  cluster_.DestroyNode(members_[2]);
+  follower.CutPower();
+  follower.disk().RestoreImage(old_disk);
+  for (const std::size_t node : others_) cluster_.machine(node).Crash();
+  for (const std::size_t node : others_) ASSERT_TRUE(cluster_.StartNode(node).ok());
+  ASSERT_TRUE(cluster_.StartNode(members_[1]).ok());
+  world_.RunFor(30s);
+  SimClient& operator_client =
+      cluster_.AddClient({.seeds = {cluster_.machine(others_[0]).address()}, .timeout = 30s});
+  world_.network().HealAllLinks();
+  old_leader.Resume();
+  const json result = operator_client.Administer("node-remove", MakeRemoval({members_[2]})).value();
+  EXPECT_THAT(result["affected_ranges"].dump(), HasSubstr(FormatHexId(group_)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ResumedLeaderTest, testing::Values(1, 2, 3));
+
+// Node 3 has joined and replaced node 2 while that was down. Nodes 0 and 1 are lost, and no frame
+// passes between nodes 2 and 3.
+class UnknownSuccessorTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster_, client_, "key"));
+    world_.RunFor(1s);
+    cluster_.machine(2).Crash();
+    cluster_.AddNode();
+    world_.RunFor(60s);
+    ASSERT_TRUE(client_.Put("key", "new").ok());
+    world_.RunFor(1s);
+    for (const std::size_t node : {0, 1}) {
+      removal_["nodes"] += cluster_.machine(node).address();
+      cluster_.DestroyNode(node);
+    }
+    world_.network().CutLink(cluster_.machine(2), cluster_.machine(3));
+    ASSERT_TRUE(cluster_.StartNode(2).ok());
+    world_.RunFor(30s);
+  }
+
+  Result<json> RemoveLostNodes() {
+    return cluster_.AddClient({.seeds = {cluster_.machine(2).address()}, .timeout = 30s})
+        .Administer("node-remove", removal_);
+  }
+
+  // Repeats the removal once nodes 2 and 3 reach each other.
+  std::string HealAndReadKey() {
+    world_.network().HealAllLinks();
+    world_.RunFor(15s);
+    EXPECT_TRUE(RemoveLostNodes());
+    world_.RunFor(60s);
+    return cluster_.AddClient().Get("key").value_or("failed");
+  }
+
+  SimCluster cluster_{{.settings = {{"replace-after", "5s"}}}};
+  SimulatedWorld& world_ = cluster_.world();
+  SimClient& client_ = cluster_.AddClient({.timeout = 30s});
+  json removal_ = {{"dead", true}, {"accept_data_loss", true}};
+};
+
+TEST_F(UnknownSuccessorTest, RecoveryWaitsForANodeThatOnlyTheCallerReaches) {
+  removal_["running_nodes"] = json::object({{FormatHexId(cluster_.node_id(3)), "node3:7000"}});
+  const Result<json> refused = RemoveLostNodes();
+  EXPECT_THAT(refused ? "ok" : refused.error().message(), HasSubstr("node3:7000"));
+  world_.RunFor(30s);
+  EXPECT_EQ(HealAndReadKey(), "new");
+}
+
+TEST_F(UnknownSuccessorTest, RecoveryWaitsForANodeThatNobodyReaches) {
+  std::ignore = RemoveLostNodes();
+  world_.RunFor(30s);
+  const std::string value = HealAndReadKey();
+  ASSERT_NE(value, "failed");
+  EXPECT_KNOWN_BUG("recovery-misses-unknown-node", value == "new");
+}
+
+TEST(ReplacedNodeTest, RepairProceedsOnceItIsDeclaredDeadAfterItsSuccessorHasLeft) {
+  SimCluster cluster({.node_count = 7, .settings = {{"replace-after", "1h"}}});
+  SimClient& client = cluster.AddClient({.timeout = 60s});
+  ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster, client, "key"));
+  const std::vector<std::size_t> members = cluster.FindReplicaNodes("key");
+  for (const std::size_t node : members) cluster.machine(node).CutPower();
+  for (const std::size_t node : members) cluster.machine(node).disk().Wipe();
+  ASSERT_TRUE(cluster.HealAll().ok());
+  cluster.world().RunFor(30s);
+  json addresses;
+  for (const std::size_t node : members) addresses += cluster.machine(node).address();
+  cluster.DestroyNode(members[0]);
+  cluster.world().RunFor(30s);
+  const json repair_arguments = {{"accept_data_loss", true}};
+  const Result<json> refused = client.Administer("repair", repair_arguments);
+  ASSERT_THAT(refused ? refused->dump() : refused.error().message(),
+              HasSubstr(cluster.machine(members[0]).address()));
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    ASSERT_TRUE(client.Administer(
+        "node-remove", {{"nodes", addresses}, {"dead", true}, {"accept_data_loss", true}}));
+    cluster.world().RunFor(60s);
+    addresses = {addresses[0]};
+  }
+  EXPECT_EQ(client.Administer("repair", repair_arguments).value()["ok"], true);
+  EXPECT_EQ(client.Put("key", "new").ToString(), "ok");
+}
+
+}  // namespace
+}  // namespace rpstore
