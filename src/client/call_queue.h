@@ -51,6 +51,7 @@ class CallQueue {
   void PushCall(Receiver& receiver, Mutations mutations, Done done, Duration max_delay);
   // Ends a call that Receiver::StartCall has received. Must run on the loop.
   void FinishCall(std::size_t mutation_count);
+  bool IsNearlyFull() const { return pending_mutation_count_ >= kMaxPendingMutations / 8 * 7; }
 
  private:
   // A refusal allocates nothing, and its mutations are freed by the calling thread. Otherwise the

@@ -160,6 +160,7 @@ class Client::Implementation final : private client::CallQueue::Receiver {
 
   void StartCall(std::vector<Mutation> mutations, TimePoint call_time,
                  client::CallQueue::Done done) override {
+    MakeRoomForCalls();
     GetCore().Write(
         std::move(mutations),
         [this, done = std::move(done)](std::vector<Status> statuses) mutable {
@@ -170,7 +171,13 @@ class Client::Implementation final : private client::CallQueue::Receiver {
   }
 
   void RefuseCall(std::size_t mutation_count, client::CallQueue::Done done) override {
+    MakeRoomForCalls();
     CompleteWrite(done, std::vector(mutation_count, saturation_error_));
+  }
+
+  // A full queue refuses calls on their own threads, so the eviction must precede that.
+  void MakeRoomForCalls() {
+    if (io_thread_->write_calls().IsNearlyFull()) GetCore().EvictBlockedWrites();
   }
 
   void ReleaseReference() {

@@ -85,6 +85,8 @@ class RoutingClientCore final : public ClientCore {
                                  context_.reads.large_scan_budget.Reserve(size_bytes)};
   }
 
+  void EvictBlockedWrites() override { writer_.EvictBlockedWrites(); }
+
   ClientStats GetStats() const override {
     const TransportStats transport = context_.transport->GetStats();
     ClientStats stats = context_.stats;

@@ -41,6 +41,8 @@ class ClientCore {
                           Callback<Result<std::string>> done, CallTime call_time = {}) = 0;
   // Sets how much of the read budget is taken by results that their consumer has not received yet.
   virtual void SetHeldResultBytes(std::size_t size_bytes) = 0;
+  // Refuses some of the unsent writes that wait for failing groups, to make room for other calls.
+  virtual void EvictBlockedWrites() = 0;
   virtual ClientStats GetStats() const = 0;
 };
 

@@ -100,11 +100,16 @@ void GroupCaller::RecordSuccess(const Attempt& attempt) {
 }
 
 void GroupCaller::RecordFailure(const Attempt& attempt, Status error, Duration retry_after) {
+  const StatusCode code = error.code();
+  const TimePoint now = context_.runtime.Now();
+  // With an image, the other failures of a range reveal its owner, which has a queue of its own.
+  if (group_ == GroupId{} && code != StatusCode::kOverloaded &&
+      (code == StatusCode::kUnavailable || context_.view.is_transient())) {
+    unavailable_keys_until_ = now + context_.timeout;
+  }
   if (attempt.generation != generation_) return;
   ++generation_;
   last_error_ = std::move(error);
-  const StatusCode code = last_error_.code();
-  const TimePoint now = context_.runtime.Now();
   retry_time_ = now + retry_after;
   if (retry_after > Duration{}) return;
 

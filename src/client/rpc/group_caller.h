@@ -59,6 +59,9 @@ class GroupCaller {
   // Ok unless the latest attempt failed.
   const Status& last_error() const { return last_error_; }
 
+  // Returns whether this is group zero, and an attempt has recently failed because of its key.
+  bool HasUnavailableKeys(TimePoint now) const { return now < unavailable_keys_until_; }
+
   // Returns the time within which nearly all replies arrive.
   Duration GetStallThreshold() const;
   Duration GetAttemptTimeout() const;
@@ -91,6 +94,7 @@ class GroupCaller {
   std::uint64_t generation_ = 0;
   TimePoint retry_time_;
   TimePoint next_lookup_time_;
+  TimePoint unavailable_keys_until_;
   // A success resets the rest.
   RetryState retry_;
   Status last_error_;

@@ -8,15 +8,19 @@ namespace {
 constexpr std::size_t kMaxPendingRequests = 8;
 // More than one, so that a single slow request does not block a healthy group.
 constexpr std::size_t kMaxStalledRequests = 2;
+// A node searches 250 ms for an owner before it refuses a write, so this passes 500 such writes a
+// second.
+constexpr std::size_t kMaxIsolatedRequests = 128;
 
 }  // namespace
 
 GroupWriter::GroupWriter(Context& context, SharedWriteState& shared, WriteDispatcher& dispatcher,
-                         GroupId group, Task request_advance)
+                         GroupId group, bool isolates_parts, Task request_advance)
     : context_(context),
       shared_(shared),
       dispatcher_(dispatcher),
       group_(group),
+      isolates_parts_(isolates_parts),
       request_advance_(std::move(request_advance)) {}
 
 void GroupWriter::EnqueuePart(WritePart part) {
@@ -55,6 +59,8 @@ bool GroupWriter::IsStalled(TimePoint now) const {
 }
 
 bool GroupWriter::CanSend(TimePoint now) const {
+  if (isolates_parts_ && caller_.HasUnavailableKeys(now) && !requests_.is_paced())
+    return requests_.size() < kMaxIsolatedRequests;
   if (now < caller_.retry_time()) return false;
   if (requests_.size() == 0) return true;
   if (!caller_.last_error().ok() || requests_.is_paced()) return false;
@@ -162,6 +168,20 @@ void GroupWriter::RequestCredit(const Peer& leader, std::size_t min_bytes, TimeP
 bool GroupWriter::IsOverloaded(TimePoint now) const {
   const Status& error = caller_.last_error();
   return error.code() == StatusCode::kOverloaded || (error.ok() && !IsStalled(now));
+}
+
+bool GroupWriter::TryEvictPart(TimePoint now) {
+  const bool is_creditor_silent =
+      credit_attempt_ && now >= caller_.GetStallTime(*credit_attempt_) + last_credit_wait_;
+  if (IsOverloaded(now) && !is_creditor_silent && !caller_.HasUnavailableKeys(now)) return false;
+  std::optional<WritePart> part = queue_.TakeLastRefusable();
+  if (!part) return false;
+  context_.runtime.HitProbe("client.blocked_write_evicted");
+  part->history.last_error = {
+      StatusCode::kOverloaded,
+      "not sent: the group accepts no writes, and the client is at its limit of pending writes"};
+  dispatcher_.FailPart(*part);
+  return true;
 }
 
 bool GroupWriter::RefuseParts(TimePoint limit, TimePoint now) {

@@ -12,13 +12,17 @@ namespace rpstore::client {
 // servers nothing and can still be refused with certainty.
 class GroupWriter {
  public:
-  // `request_advance` must lead to a call of Advance from the event loop.
+  // `request_advance` must lead to a call of Advance from the event loop. With `isolates_parts`,
+  // which is for group zero, a part whose range is unavailable does not stop the others.
   GroupWriter(Context& context, SharedWriteState& shared, WriteDispatcher& dispatcher,
-              GroupId group, Task request_advance);
+              GroupId group, bool isolates_parts, Task request_advance);
 
   void EnqueuePart(WritePart part);
   // Does everything that is due, and returns when it must be called again at the latest.
   TimePoint Advance(TimePoint now);
+  // If the group fails or is silent, refuses the newest part that can be refused with certainty.
+  // Returns whether it did.
+  bool TryEvictPart(TimePoint now);
   // Returns whether no callback is pending. Only then may this be destroyed before the client.
   bool IsIdle() const {
     return requests_.IsIdle() && pending_callback_count_ == 0 && !awaits_slot_;
@@ -48,6 +52,7 @@ class GroupWriter {
   SharedWriteState& shared_;
   WriteDispatcher& dispatcher_;
   const GroupId group_;
+  const bool isolates_parts_;
   Task request_advance_;
   bool is_advance_requested_ = false;
   GroupCaller caller_{context_, shared_.callers, group_};

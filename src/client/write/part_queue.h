@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
+#include <optional>
 
 #include "client/write/write_part.h"
 
@@ -25,6 +27,16 @@ class PartQueue {
     if (front().indexes.empty()) parts_.erase(parts_.begin());
     wire_bytes_ -= prefix.CountWireBytes();
     return prefix;
+  }
+
+  // Removes and returns the last part of which no attempt may have taken effect.
+  std::optional<WritePart> TakeLastRefusable() {
+    const auto entry = std::find_if(parts_.rbegin(), parts_.rend(), [](const auto& candidate) {
+      return !candidate.second.history.unanswered;
+    });
+    if (entry == parts_.rend()) return std::nullopt;
+    wire_bytes_ -= entry->second.CountWireBytes();
+    return std::move(parts_.extract(std::prev(entry.base())).mapped());
   }
 
  private:

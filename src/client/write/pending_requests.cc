@@ -132,6 +132,8 @@ void PendingRequests::AbandonRequest(RequestList::iterator request) {
     }
     part.history.unanswered = true;
     part.history.last_error = MakeNoReplyStatus(request->attempt.target);
+    if (request->owner.group == GroupId{})
+      part.history.miss_failures.CountFailure(context_.runtime.Now());
     dispatcher_.RoutePart(std::move(part));
   }
 }

@@ -51,6 +51,7 @@ void WriteBatch::FinishMutation(std::uint32_t index, Status status, MutationInde
   const bool may_apply_later = status.code() == StatusCode::kOutcomeUnknown;
   statuses[index] = std::move(status);
   --unfinished_count;
+  memory_bytes -= std::string(std::move(mutations[index].value)).size();
   if (successors.empty() || successors[index] == 0) return;
   if (!may_apply_later) return released.push_back(successors[index]);
   for (index = successors[index]; index != 0; index = successors[index]) {

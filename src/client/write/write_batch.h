@@ -26,10 +26,12 @@ struct WriteHistory {
   bool has_missed_image = false;
   bool has_failed_lookup = false;
   bool needs_own_request = false;
+  bool is_bulk_miss = false;  // Was cut from a large part without a known owner.
   std::uint64_t first_send_time_us = 0;
   std::shared_ptr<const SequenceLease> lease;  // Set while in flight or `unanswered`.
   Status last_error;
   RetryState misdirections;
+  RetryState miss_failures;  // Of the attempts after which the owner was still unknown.
 };
 
 // The region of a kEraseRangeKind mutation besides its bounds, and its state between calls.
@@ -45,6 +47,7 @@ struct WriteBatch {
   // key order.
   MutationIndexes Prepare();
   // Records the final status of a mutation, and appends the next one of its key to `released`.
+  // Frees the mutation's value, and subtracts its size from `memory_bytes`.
   void FinishMutation(std::uint32_t index, Status status, MutationIndexes& released);
   // Returns at least the size of a mutation in a request.
   std::size_t GetWireBytes(std::uint32_t index) const;

@@ -16,15 +16,32 @@ constexpr std::size_t kMissFanOut = 8;
 // A request this soon after a completion is taken to be caused by it.
 constexpr Duration kMaxClosedLoopGap = std::chrono::microseconds(500);
 
+// A miss that has failed for longer than an election takes is in an unavailable range.
+constexpr Duration kMaxMissRetryTime = std::chrono::milliseconds(750);
+// A search for parts to evict visits every queue, so it pauses after it has found too few.
+constexpr Duration kEvictionInterval = std::chrono::milliseconds(10);
+
+// Each has its own queues, so that the writes of an unavailable range leave those of new writes.
+enum class MissClass : std::uint8_t { kNew, kBulk, kRetried, kUnavailable };
+
+MissClass ClassifyMiss(const WriteHistory& history, TimePoint now) {
+  const RetryState& failures = history.miss_failures;
+  if (failures.failure_count > 0 && now - failures.first_failure_time >= kMaxMissRetryTime)
+    return MissClass::kUnavailable;
+  if (history.is_bulk_miss) return MissClass::kBulk;
+  return failures.failure_count > 0 ? MissClass::kRetried : MissClass::kNew;
+}
+
 // The keys of one route probably have one owner, so they share a queue.
-std::size_t ChooseMissQueue(std::string_view key) {
-  return GetKeySlot(key.substr(0, key.find('/')));
+std::size_t ChooseMissQueue(std::string_view key, MissClass miss_class) {
+  return std::size_t{kSlotCount} * ToInteger(miss_class) + GetKeySlot(key.substr(0, key.find('/')));
 }
 
 }  // namespace
 
 void Writer::Write(std::vector<Mutation> mutations, TimePoint deadline,
                    Callback<std::vector<Status>> done) {
+  EvictBlockedParts(kMaxPendingBytes);
   if (pending_bytes_ >= kMaxPendingBytes) {
     const Status refusal =
         MakeStatus(StatusCode::kOverloaded, "the client has over {} bytes of pending writes",
@@ -47,6 +64,27 @@ void Writer::EraseRegion(const KeyRange& range, RangeErasure& erasure, TimePoint
   const auto batch = AddBatch(
       {{{kEraseRangeKind, range.low, range.high}}, std::move(complete), deadline, &erasure});
   ContinueBatch(batch, batch->Prepare(), erasure.history);
+}
+
+void Writer::EvictBlockedWrites() { EvictBlockedParts(pending_bytes_ - pending_bytes_ / 8); }
+
+void Writer::EvictBlockedParts(std::size_t max_bytes) {
+  if (pending_bytes_ < max_bytes) return;
+  const TimePoint now = context_.runtime.Now();
+  if (now < next_eviction_time_) return;
+  for (auto& [id, queue] : queues_) {
+    while (queue.writer->TryEvictPart(now)) {
+      if (pending_bytes_ < max_bytes) return;
+    }
+  }
+  next_eviction_time_ = now + kEvictionInterval;
+}
+
+void Writer::FinishMutation(WriteBatch& batch, std::uint32_t index, Status status,
+                            MutationIndexes& released) {
+  pending_bytes_ -= batch.memory_bytes;
+  batch.FinishMutation(index, std::move(status), released);
+  pending_bytes_ += batch.memory_bytes;
 }
 
 std::shared_ptr<WriteBatch> Writer::AddBatch(WriteBatch contents) {
@@ -79,7 +117,7 @@ void Writer::FailPart(const WritePart& part) {
   const Status status = DetermineTimeoutOutcome(part.history, context_.runtime);
   MutationIndexes released;
   for (const std::uint32_t index : part.indexes)
-    part.batch->FinishMutation(index, status, released);
+    FinishMutation(*part.batch, index, status, released);
   ContinueBatch(part.batch, std::move(released));
 }
 
@@ -95,8 +133,8 @@ void Writer::ApplyStatuses(WritePart part, ReplyStatuses& statuses,
     if (IsFinalWriteCode(status.code(), mutation.kind) ||
         (history.is_below_floor && status.code() == StatusCode::kUnavailable)) {
       history.misdirections = {};  // After progress, the rest only needs another owner.
-      batch.FinishMutation(index, DetermineOutcome(std::move(status), history, context_.runtime),
-                           released);
+      FinishMutation(batch, index, DetermineOutcome(std::move(status), history, context_.runtime),
+                     released);
       continue;
     }
     if (status.code() == StatusCode::kMisdirected) {
@@ -115,14 +153,22 @@ void Writer::ApplyStatuses(WritePart part, ReplyStatuses& statuses,
   ContinueBatch(part.batch, std::move(released));
   if (part.indexes.empty()) return;
 
-  const StatusCode code = history.last_error.code();
-  const Duration delay =
-      code == StatusCode::kMisdirected
-          ? ComputeBackoff(context_.runtime, context_.retry_budget, code, history.misdirections)
-                .delay
-          : Duration{};
+  const Duration delay = ComputePartBackoff(part);
   if (delay == Duration{}) return RoutePart(std::move(part));
   HoldPart(std::move(part), context_.runtime.Now() + delay);
+}
+
+// After any other failure, the group's queue backs off.
+Duration Writer::ComputePartBackoff(WritePart& part) {
+  WriteHistory& history = part.history;
+  const StatusCode code = history.last_error.code();
+  const bool is_misdirected = code == StatusCode::kMisdirected;
+  if (!is_misdirected &&
+      (code == StatusCode::kOverloaded || part.FindFirstOwner(context_.view).group != GroupId{})) {
+    return {};
+  }
+  RetryState& retry = is_misdirected ? history.misdirections : history.miss_failures;
+  return ComputeBackoff(context_.runtime, context_.retry_budget, code, retry).delay;
 }
 
 void Writer::RoutePart(WritePart part) {
@@ -141,8 +187,12 @@ void Writer::RouteUniformPart(WritePart part) {
   const std::size_t max_bytes = std::min(kMaxPayloadBytes, part.CountWireBytes() / kMissFanOut);
   while (!part.indexes.empty()) {
     WritePart prefix = part.TakePrefix(max_bytes);
-    if (prefix.CountWireBytes() > kMaxUncreditedPayloadBytes && TryHoldForLookup(prefix)) continue;
-    const QueueId id(GroupId{}, ChooseMissQueue(prefix.GetFirstKey()));
+    if (prefix.CountWireBytes() > kMaxUncreditedPayloadBytes) {
+      if (TryHoldForLookup(prefix)) continue;
+      prefix.history.is_bulk_miss = true;
+    }
+    const MissClass miss_class = ClassifyMiss(prefix.history, context_.runtime.Now());
+    const QueueId id(GroupId{}, ChooseMissQueue(prefix.GetFirstKey(), miss_class));
     EnqueuePart(id, std::move(prefix));
   }
 }
@@ -185,9 +235,12 @@ void Writer::ReleaseLookedUpPart(HeldPartId id) {
 void Writer::EnqueuePart(QueueId id, WritePart part) {
   std::optional<GroupWriter>& writer = queues_[id].writer;
   if (!writer) {
-    writer.emplace(context_, shared_, static_cast<WriteDispatcher&>(*this), id.first, [this, id] {
-      context_.runtime.Defer(context_.guard.Wrap([this, id] { AdvanceQueue(id); }));
-    });
+    const bool isolates_parts =
+        id.first == GroupId{} && id.second / kSlotCount != ToInteger(MissClass::kUnavailable);
+    writer.emplace(context_, shared_, static_cast<WriteDispatcher&>(*this), id.first,
+                   isolates_parts, [this, id] {
+                     context_.runtime.Defer(context_.guard.Wrap([this, id] { AdvanceQueue(id); }));
+                   });
   }
   writer->EnqueuePart(std::move(part));
 }

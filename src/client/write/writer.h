@@ -22,6 +22,8 @@ class Writer final : private WriteDispatcher {
   // then says so, and all regions that are sent with that history erase each key at most once.
   void EraseRegion(const KeyRange& range, RangeErasure& erasure, TimePoint deadline,
                    Callback<Status> done);
+  // See ClientCore::EvictBlockedWrites.
+  void EvictBlockedWrites();
 
  private:
   // A group has a second queue for large parts, so that small ones do not wait for their credits.
@@ -38,6 +40,12 @@ class Writer final : private WriteDispatcher {
   // Routes the `released` mutations, and completes `batch` if it is finished.
   void ContinueBatch(const std::shared_ptr<WriteBatch>& batch, MutationIndexes released,
                      const WriteHistory& history = {});
+
+  // Refuses parts that wait for failing groups, until `pending_bytes_` is below `max_bytes`.
+  void EvictBlockedParts(std::size_t max_bytes);
+  void FinishMutation(WriteBatch& batch, std::uint32_t index, Status status,
+                      MutationIndexes& released);
+  Duration ComputePartBackoff(WritePart& part);
 
   void RoutePart(WritePart part) override;
   void FailPart(const WritePart& part) override;
@@ -60,6 +68,7 @@ class Writer final : private WriteDispatcher {
   Context& context_;
   SharedWriteState shared_{context_};
   std::size_t pending_bytes_ = 0;
+  TimePoint next_eviction_time_;
   std::map<QueueId, Queue> queues_;  // Only those that are in use.
   std::map<HeldPartId, WritePart> held_parts_;
   std::uint64_t held_part_count_ = 0;

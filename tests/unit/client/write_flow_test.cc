@@ -212,5 +212,34 @@ TEST_F(WriteFlowTest, WritesBeyondTheMemoryBudgetAreRefusedAtOnce) {
   ExpectOutcome(StartWrite(1), StatusCode::kOk);
 }
 
+// Group 1 owns the keys of StartWrite, and group 4, which shares no node with it, the key "z".
+class BlockedWriteTest : public WriteFlowTest {
+ protected:
+  BlockedWriteTest() {
+    cluster.AssignRange({"x", GetEndKey()}, 4);
+    for (const char* key : {"z", "a"}) RP_CHECK(cluster.Put(key, "").ok());
+    for (std::size_t index = 0; index < 3; ++index) cluster.world.machine(index).Pause();
+  }
+};
+
+TEST_F(BlockedWriteTest, UnsentWritesOfASilentGroupMakeRoomForAnotherGroup) {
+  for (int count = 0; count < 64; ++count) StartWrite(1, kMaxValueBytes);
+  cluster.world.RunFor(300ms);
+  EXPECT_EQ(cluster.Put("z", "value").ToString(), "ok");
+  ExpectOutcome(calls.back(), StatusCode::kOverloaded);
+  EXPECT_TRUE(calls.at(62).statuses.empty());
+}
+
+TEST_F(BlockedWriteTest, FinishedMutationsOfABlockedBatchTakeNoRoom) {
+  std::vector<Mutation> batch = {{Mutation::Kind::kPut, "a", ""}};
+  for (int index = 0; index < 64; ++index) {
+    batch.push_back(
+        {Mutation::Kind::kPut, fmt::format("z{}", index), std::string(kMaxValueBytes, 'v')});
+  }
+  cluster.client->Write(std::move(batch), [](const auto&) {});
+  cluster.world.RunFor(2s);
+  EXPECT_EQ(cluster.Put("z", "value").ToString(), "ok");
+}
+
 }  // namespace
 }  // namespace rpstore
