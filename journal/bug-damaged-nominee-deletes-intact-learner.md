@@ -12,7 +12,7 @@ election the learner deleted its replica, was added again and received the damag
 departing learner is still removed. The swap waits until the learner stores an entry of the leader's term, which outdates any removal that the leader's log lacks.
 `spec/nomination.pml` is unchanged: its replacement step already admits any living node that is no voter, and it models neither damage nor the removal of learners.
 
-**Cost:** An inherited learner that is down delays the rebuild by the 5 s stall timeout. A learner that is removed for a stall or a departure still deletes its copy,
-and so does a [former member](bug-former-member-deletes-intact-copy.md).
+**Cost:** An inherited learner that is down delays the rebuild by the 5 s stall timeout. A learner that is removed for a stall or a departure
+becomes a [former member](bug-former-member-deletes-intact-copy.md).
 
 **Test:** `DamagedNomineeTest.IsRepairedFromItsLearner`.

@@ -1,16 +1,23 @@
-# former-member-deletes-intact-copy: a returning former member deletes the only intact copy of a block
-
-**State:** open.
+# former-member-deletes-intact-copy: a returning former member deleted the only intact copy of a block
 
 **Found by:** an independent model-run test of forced recovery, by reading the code; a simulated test confirmed it.
 
-**Symptom:** A member is replaced while it is down. Two current members are then lost, and the third has a damaged segment. The former member restarts and deletes
-its replica, before the command or just after the survivor's election. After the forced recovery, the records of the damaged block are unreadable.
+**Symptom:** A member is replaced while it is down. Two current members are then lost, and the third has a damaged segment. The former member restarted and deleted
+its replica. After the forced recovery, the records of the damaged block were unreadable, and no other copy existed.
 
-**Cause:** `MemberTracker::HandleProbeReply` accepts a committed exclusion from any replica, even a damaged one or one without a quorum.
+**Cause:** A committed exclusion from any one replica, even a damaged one without a quorum, made a replica delete itself.
 
-**Why it is open:** No fix has been attempted. Ignoring replies that are marked `damaged` misses damage that nothing has read yet. Keeping the replica does not suffice either:
-only members are repair sources, and nobody knows which records of the block have changed since the removal. A fix would retain the state directory
-for the operator when the exclusion comes from a group without an unfenced, running majority.
+**Invariant:** A removed replica's files are deleted only while two voters report no damage and have committed at least as much as it has logged.
+One voter is not enough, because its damage may be undetected. A second has its own files, or verified those that it fetched.
 
-**Test:** `SurvivorSelectionTest.FormerMemberKeepsTheOnlyIntactCopy`, an expected failure.
+**Fix:** `RemovalTracker` applies that rule. Until then the replica runs exactly like one that has not heard of its removal, so no new state needs a model.
+It can start a forced recovery, and a damaged voter tries it as a repair source. The snapshot must lie on that voter's own log, which then supplies the later
+entries. If two voters serve and the damage stays for 30 s, the replica stops, since it would misdirect requests and block `node remove`, and its files are retained.
+
+**Limit:** Once the voter has checkpointed past the former member's log, no repair is possible: nobody knows which records of the block have changed since, and
+serving the older ones would be a wrong answer. Reads of that block fail, and the older files stay on the disk.
+
+**Cost:** A removed replica is deleted one or two ticks later. While its group has fewer than two running voters, it stays, and its node is not ready and cannot be removed.
+Retained files stay until an operator deletes them. Probes have two more fields.
+
+**Tests:** `IntactCopyTest` (three cases), `DamagedSnapshotTest.FormerMemberKeepsItsReplicaUntilTwoVotersAnswer`.

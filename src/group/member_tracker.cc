@@ -62,37 +62,59 @@ bool MemberTracker::IsCommittedMember(NodeId node) const {
 void MemberTracker::SendProbes(const std::vector<Peer>& peers) {
   for (const Peer& peer : peers) {
     if (peer.id == context_.self()) continue;
-    context_.AddControlMessage(group_, peer)
-        .mutable_probe()
-        ->set_incarnation(ToInteger(raft_.incarnation()));
+    wire::MemberProbe& probe = *context_.AddControlMessage(group_, peer).mutable_probe();
+    probe.set_incarnation(ToInteger(raft_.incarnation()));
+    EncodePosition(raft_.GetCommitPosition(), *probe.mutable_commit());
   }
 }
 
-void MemberTracker::HandleProbe(NodeId sender, const wire::MemberProbe& probe, bool is_damaged) {
-  wire::MemberProbeReply& reply = *context_.AddControlMessage(group_, sender).mutable_probe_reply();
+void MemberTracker::ProbeKnownMembers() {
+  SendProbes(raft_.log().configuration().GetMembers());
+  const GroupRoute* route =
+      context_.options.find_route ? context_.options.find_route(group_) : nullptr;
+  if (route != nullptr && route->members != raft_.log().configuration().voters) {
+    SendProbes(route->members);
+  }
+}
+
+void MemberTracker::HandleProbe(const Peer& sender, const wire::MemberProbe& probe,
+                                bool is_damaged) {
+  const raft::Log& log = raft_.log();
+  // An older replica supplies a snapshot only if its log contains the compaction point.
+  const LogPosition commit = DecodePosition(probe.commit());
+  if (log.configuration().FindMember(sender.id) == nullptr &&
+      (commit.index < log.compaction_point().index || log.Contains(commit))) {
+    former_members_[sender.id] = {sender, context_.tick_count};
+  }
+  wire::MemberProbeReply& reply =
+      *context_.AddControlMessage(group_, sender.id).mutable_probe_reply();
   EncodePosition(raft_.GetCommitPosition(), *reply.mutable_commit());
-  reply.set_is_member(IsCommittedMember(sender));
+  reply.set_is_member(IsCommittedMember(sender.id));
+  reply.set_sender_is_voter(log.GetConfigurationAt(raft_.commit_index()).IsVoter(context_.self()));
   reply.set_verified(raft_.verified());
   reply.set_damaged(is_damaged);
-  if (!raft_.IsFenced(sender)) reply.set_unfenced_incarnation(probe.incarnation());
+  if (!raft_.IsFenced(sender.id)) reply.set_unfenced_incarnation(probe.incarnation());
 }
 
 void MemberTracker::HandleProbeReply(NodeId sender, const wire::MemberProbeReply& reply) {
   RecordContact(sender, reply.verified());
   contacts_.at(sender).intact_tick =
       reply.damaged() ? std::nullopt : std::optional(context_.tick_count);
-  if (!reply.is_member()) ObserveExclusion(DecodePosition(reply.commit()));
+  removal_tracker_.HandleProbeReply(sender, reply);
 }
 
-// The configuration at `commit` excludes this replica. That is a removal unless it predates the
-// replica's joining or any entry of its log.
-void MemberTracker::ObserveExclusion(LogPosition commit) {
-  if (commit >= std::max(join_position_, raft_.log().GetLastPosition())) {
-    removal_position_ = commit;
-  }
+std::vector<Peer> MemberTracker::ListFormerMembers() const {
+  std::vector<Peer> peers;
+  peers.reserve(former_members_.size());
+  for (const auto& entry : former_members_) peers.push_back(entry.second.peer);
+  return peers;
 }
 
-void MemberTracker::Tick() {
+void MemberTracker::Tick(bool is_sending_snapshot) {
+  removal_tracker_.Tick(is_sending_snapshot);
+  std::erase_if(former_members_, [this](const auto& entry) {
+    return context_.tick_count - entry.second.probe_tick > kRecentContactTicks;
+  });
   if (context_.tick_count % kCommitSampleTicks == 0) {
     older_commit_sample_ = std::exchange(newer_commit_sample_, raft_.commit_index());
     std::erase_if(contacts_, [this](const auto& entry) {
@@ -106,20 +128,18 @@ void MemberTracker::Tick() {
   const bool is_commit_pending = raft_.IsLeader() && raft_.commit_index() == older_commit_sample_ &&
                                  raft_.commit_index() < raft_.log().GetLastPosition().index;
   commit_stall_ticks_ = is_commit_pending ? commit_stall_ticks_ + 1 : 0;
-  if (!IsCommittedMember(context_.self())) ObserveExclusion(raft_.GetCommitPosition());
+  const bool is_excluded = !IsCommittedMember(context_.self()) &&
+                           raft_.GetCommitPosition() >= join_position_ &&
+                           raft_.log().configuration().FindMember(context_.self()) == nullptr;
+  if (is_excluded) ProbeKnownMembers();
 
   leaderless_ticks_ = raft_.leader() == NodeId{} ? leaderless_ticks_ + 1 : 0;
   if (leaderless_ticks_ == 0 || leaderless_ticks_ % kProbeTicks != 0) return;
-  SendProbes(raft_.log().configuration().GetMembers());
-  const GroupRoute* route =
-      context_.options.find_route ? context_.options.find_route(group_) : nullptr;
-  if (route != nullptr && route->members != raft_.log().configuration().voters) {
-    SendProbes(route->members);
-  }
+  if (!is_excluded) ProbeKnownMembers();
   if (leaderless_ticks_ >= kNeverStartedTicks &&
       std::max(join_position_, raft_.log().GetLastPosition()) == kFoundingPosition) {
     context_.runtime.HitProbe("group.never_started");
-    removal_position_ = kFoundingPosition;
+    removal_tracker_.MarkRemoved(kFoundingPosition);
   }
 }
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "group/host_context.h"
+#include "group/removal_tracker.h"
 
 namespace rpstore::replication {
 
@@ -21,13 +21,16 @@ class MemberTracker {
   // Followers do not hear from each other, so a new leader measures silence from its election.
   void ResetSilence() { silence_origin_tick_ = context_.tick_count; }
   void SendProbes(const std::vector<Peer>& peers);
-  void HandleProbe(NodeId sender, const wire::MemberProbe& probe, bool is_damaged);
+  void HandleProbe(const Peer& sender, const wire::MemberProbe& probe, bool is_damaged);
   void HandleProbeReply(NodeId sender, const wire::MemberProbeReply& reply);
-  // While there is no leader, asks the members whether this replica is still one of them.
-  void Tick();
+  // Asks the members whether this replica is still one of them, while it has no leader or its own
+  // log excludes it.
+  void Tick(bool is_sending_snapshot);
 
-  // Set once this replica is known to be removed: the position for its tombstone.
-  std::optional<LogPosition> removal_position() const { return removal_position_; }
+  // Set once this replica must be deleted.
+  const std::optional<Removal>& removal() const { return removal_tracker_.removal(); }
+  // Returns the nodes outside the group that have recently shown a replica with the same history.
+  std::vector<Peer> ListFormerMembers() const;
   // Leader only. Returns whether `node` is verified and at most a few ticks behind.
   bool IsCaughtUp(NodeId node) const;
   // Records the commit index in an append from the current leader.
@@ -62,6 +65,11 @@ class MemberTracker {
     bool recreated = false;
   };
 
+  struct FormerMember {
+    Peer peer;
+    std::int64_t probe_tick = 0;
+  };
+
   struct CommitSamples {
     LogIndex latest{};
     LogIndex newer{};
@@ -72,7 +80,7 @@ class MemberTracker {
   bool IsVerifiedAndIntact(NodeId node) const;
   bool IsCommittedMember(NodeId node) const;
   std::string DescribeCommitStall() const;
-  void ObserveExclusion(LogPosition commit);
+  void ProbeKnownMembers();
 
   HostContext& context_;
   const GroupId group_;
@@ -86,7 +94,8 @@ class MemberTracker {
   LogIndex newer_commit_sample_{};
   LogIndex older_commit_sample_{};
   std::optional<CommitSamples> leader_commits_;  // Set while this replica follows a leader.
-  std::optional<LogPosition> removal_position_;
+  std::map<NodeId, FormerMember> former_members_;
+  RemovalTracker removal_tracker_{context_, raft_, join_position_};
 };
 
 }  // namespace rpstore::replication

@@ -122,7 +122,7 @@ void RaftReplica::StartReadBarrier(std::vector<KeyRange> ranges, const BarrierOp
 }
 
 bool RaftReplica::ConfirmTerm(NodeId leader, Term term) const {
-  return raft_.verified() && raft_.term() <= term && !raft_.IsFenced(leader) && !removal_position();
+  return raft_.verified() && raft_.term() <= term && !raft_.IsFenced(leader) && !removal();
 }
 
 void RaftReplica::StartLogExchange() {
@@ -191,7 +191,7 @@ Status RaftReplica::FenceMembers(const std::vector<NodeId>& dead_members) {
 }
 
 Status RaftReplica::Nominate(Incarnation incarnation, raft::Nomination nomination) {
-  if (incarnation != raft_.incarnation() || removal_position() ||
+  if (incarnation != raft_.incarnation() || removal() ||
       raft::GetGeneration(raft_.term()) > raft::GetGeneration(nomination.highest_term)) {
     return MakeStatus(StatusCode::kUnavailable,
                       "the replica of group {:016x} has changed since the survey",
@@ -216,7 +216,7 @@ Status RaftReplica::Nominate(Incarnation incarnation, raft::Nomination nominatio
 }
 
 void RaftReplica::HandleRaftMessage(raft::Message message, SenderState sender_state) {
-  if (removal_position()) return;  // It must acknowledge nothing that its deletion would then lose.
+  if (removal()) return;  // It must acknowledge nothing that its deletion would then lose.
   members_.RecordContact(message.from.node, message.verified, sender_state.apply_lagging,
                          message.idle);
   members_.RecordRecreated(message.from.node, sender_state.recreated);
@@ -236,16 +236,17 @@ void RaftReplica::HandleRaftMessage(raft::Message message, SenderState sender_st
   MarkChanged();
 }
 
-void RaftReplica::HandleControlMessage(NodeId sender, const wire::GroupControlMessage& message) {
+void RaftReplica::HandleControlMessage(const Peer& sender,
+                                       const wire::GroupControlMessage& message) {
   if (message.has_probe()) return members_.HandleProbe(sender, message.probe(), IsDamaged());
-  if (raft_.IsFenced(sender)) return;
-  if (message.has_probe_reply()) HandleProbeReply(sender, message.probe_reply());
+  if (raft_.IsFenced(sender.id)) return;
+  if (message.has_probe_reply()) HandleProbeReply(sender.id, message.probe_reply());
   if (message.has_barrier_request()) {
-    barriers_.HandleRequest(sender, message.barrier_request());
+    barriers_.HandleRequest(sender.id, message.barrier_request());
     if (raft_.IsLeader()) MarkChanged();
   }
   if (message.has_barrier_reply()) {
-    barriers_.HandleReply(sender, message.barrier_reply());
+    barriers_.HandleReply(sender.id, message.barrier_reply());
     MarkChanged();
   }
 }
@@ -295,7 +296,7 @@ void RaftReplica::Tick() {
   }
   barriers_.Tick();
   snapshots_.Tick();
-  members_.Tick();
+  members_.Tick(snapshots_.IsSending());
   if (context_.tick_count % 2 == 0) RequestConfirmation();
   replacer_.Tick(members_, snapshots_);
   MarkChanged();

@@ -41,7 +41,7 @@ class RaftReplica final : public Replica {
 
   // Inputs from the host.
   void HandleRaftMessage(raft::Message message, SenderState sender_state);
-  void HandleControlMessage(NodeId sender, const wire::GroupControlMessage& message);
+  void HandleControlMessage(const Peer& sender, const wire::GroupControlMessage& message);
   void HandleRequest(const Incoming& call, const wire::OpenSnapshotRequest& request);
   void HandleRequest(const Incoming& call, const wire::ReadSnapshotRequest& request);
   void ConfirmRestart();
@@ -63,8 +63,10 @@ class RaftReplica final : public Replica {
   bool IsRecreated() const { return checkpointer_.recreated(); }
   // Whether a forced recovery discarded entries that this replica had committed.
   bool diverged() const { return diverged_; }
-  // Returns each of the other members in turn.
+  // Returns each of the other members, and of the former ones that still have a replica, in turn.
   std::optional<Peer> SelectRepairSource();
+  // Returns the oldest position of a snapshot with which `source` may repair this replica.
+  LogPosition GetMinRepairPosition(NodeId source) const;
   void OnRepairFailed();
   // Records whether `peer` refused the latest fetch because its files have wrong contents.
   void RecordPeerDamage(NodeId peer, bool is_damaged);
@@ -73,7 +75,7 @@ class RaftReplica final : public Replica {
   const raft::Raft& raft() const { return raft_; }
   std::size_t GetUnappliedBytes() const { return applier_.GetUnappliedBytes(); }
   LogPosition GetCheckpointPosition() const { return checkpointer_.base().position; }
-  std::optional<LogPosition> removal_position() const { return members_.removal_position(); }
+  const std::optional<Removal>& removal() const { return members_.removal(); }
 
  private:
   bool AwaitsConfirmation() const { return witness_verified_ && !raft_.verified(); }

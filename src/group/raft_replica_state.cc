@@ -65,6 +65,8 @@ void RaftReplica::CompactLog(bool force) {
   LogIndex limit = std::min(GetCheckpointPosition().index, index + kMaxCompactedEntries);
   if (!force) {
     if (checkpointer_.GetAgeTicks() < kCompactionDelayTicks) return;
+    // A repair from a former member needs the entries since its state.
+    if (raft_.IsNominated() || (needs_repair_ && !members_.ListFormerMembers().empty())) return;
     limit = snapshots_.GetOldestSessionIndex(limit);
     for (const raft::Progress& follower : raft_.followers()) {
       // A zero match index is unknown. Any other one before the log already requires a snapshot.
@@ -215,11 +217,21 @@ bool RaftReplica::CanReopenState(std::int64_t delay_ticks) const {
 
 std::optional<Peer> RaftReplica::SelectRepairSource() {
   std::vector<Peer> sources = raft_.log().configuration().GetMembers();
+  // Installing a snapshot would end a nomination that the group still needs.
+  if (!diverged_ && !raft_.IsNominated()) {
+    std::ranges::copy(members_.ListFormerMembers(), std::back_inserter(sources));
+  }
   std::erase_if(sources, [this](const Peer& peer) {
     return peer.id == context_.self() || raft_.IsFenced(peer.id);
   });
   if (sources.empty()) return std::nullopt;
   return sources[repair_attempt_count_ % sources.size()];
+}
+
+LogPosition RaftReplica::GetMinRepairPosition(NodeId source) const {
+  if (diverged_) return {};
+  const bool is_member = raft_.log().configuration().FindMember(source) != nullptr;
+  return is_member ? GetCheckpointPosition() : raft_.log().compaction_point();
 }
 
 // If no member can supply a copy, the local one may be the last, and most of it is still readable.

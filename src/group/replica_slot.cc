@@ -65,15 +65,15 @@ void ReplicaSlot::HandleControlMessage(const Peer& sender,
       FetchSnapshot(sender, min_position);
     }
   } else {
-    replica_->HandleControlMessage(sender.id, message);
+    replica_->HandleControlMessage(sender, message);
   }
 }
 
 void ReplicaSlot::Tick() {
   if (pending_) return;
-  if (std::exchange(retirement_pending_, false)) return Delete(kRetiredPosition);
+  if (std::exchange(retirement_pending_, false)) return Delete({kRetiredPosition});
   if (!replica_) return;
-  if (const auto position = replica_->removal_position()) return Delete(*position);
+  if (const auto& removal = replica_->removal()) return Delete(*removal);
   replica_->Tick();
   if (fetcher_) return;
   replica_->CompactLog(/*force=*/false);
@@ -84,7 +84,7 @@ void ReplicaSlot::Tick() {
   const Peer* current =
       context_.options.find_peer ? context_.options.find_peer(source->id) : nullptr;
   FetchSnapshot(current != nullptr ? *current : *source,
-                replica_->diverged() ? LogPosition{} : replica_->GetCheckpointPosition());
+                replica_->GetMinRepairPosition(source->id));
 }
 
 void ReplicaSlot::Suspend() {
@@ -177,13 +177,20 @@ void ReplicaSlot::InstallSnapshot(StoredReplica snapshot) {
   Commit(std::move(snapshot));
 }
 
-void ReplicaSlot::Delete(LogPosition removal_position) {
+void ReplicaSlot::Delete(Removal removal) {
+  StoredReplica tombstone{.removal_position = removal.position};
+  if (removal.retains_state) {
+    tombstone.retained_state_directory = replica_->GetStateDirectory();
+    spdlog::error("group {:016x} has fewer than two intact copies, so its files in {} are retained",
+                  ToInteger(group_), directory_.GetStatePath(tombstone.retained_state_directory));
+    context_.runtime.HitProbe("group.removed_state_retained");
+  }
   spdlog::info("deleting the replica of group {:016x}", ToInteger(group_));
   context_.runtime.HitProbe("group.replica_deleted");
   fetcher_.reset();
   StopReplica();
   context_.witness->SetVerified(group_, false);
-  Commit({.removal_position = removal_position});
+  Commit(std::move(tombstone));
 }
 
 void ReplicaSlot::StopReplica() {

@@ -49,7 +49,7 @@ class ReplicaSlot {
   void FetchSnapshot(const Peer& source, LogPosition min_position);
   void HandleFetchResult(Result<StoredReplica> fetched);
   void InstallSnapshot(StoredReplica snapshot);
-  void Delete(LogPosition removal_position);
+  void Delete(Removal removal);
   void StopReplica();
   // Makes `stored` the durable checkpoint and, unless it is a tombstone, starts a replica from it.
   void Commit(StoredReplica stored);

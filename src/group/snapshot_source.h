@@ -21,6 +21,7 @@ class SnapshotSource {
                  Callback<Status> on_damage);
   // Ends every session, because the state machine was closed.
   void Reset();
+  bool IsSending() const { return !sessions_.empty(); }
   // Ends the sessions that have been idle for ten seconds.
   void Tick();
 

@@ -5,7 +5,6 @@
 #include "protocol/frame.h"
 #include "raft/generation.h"
 #include "simulation/survivor_fixture.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -231,21 +230,56 @@ TEST_P(DamagedNomineeTest, PausedLearnerKeepsTheOnlyIntactCopy) {
   world_.RunFor(7s);
   cluster_.machine(others_[0]).Resume();
   world_.RunFor(60s);
-  EXPECT_KNOWN_BUG("paused-learner-deletes-intact-copy",
-                   cluster_.AddClient().Get(kKey).value_or("failed") == "old");
+  EXPECT_EQ(cluster_.AddClient().Get(kKey).value_or("failed"), "old");
 }
 
-TEST_P(SurvivorSelectionTest, FormerMemberKeepsTheOnlyIntactCopy) {
-  world_.RunFor(70s);  // A checkpoint moves the record into a segment file.
-  cluster_.machine(members_[2]).Crash();
-  ASSERT_NO_FATAL_FAILURE(StartReplacement(members_[2], others_[0]));
-  world_.RunFor(2s);
-  ASSERT_NO_FATAL_FAILURE(DamageFirstMember());
-  ASSERT_NO_FATAL_FAILURE(LoseNodes({members_[1], others_[0]}));
+class IntactCopyTest : public SurvivorSelectionTest {
+ protected:
+  // Replaces the stopped third member. After `delay`, leaves only the first, which is damaged.
+  void LoseTheGroupAfterAReplacement(Duration delay) {
+    world_.RunFor(70s);                     // A checkpoint moves the record into a segment file.
+    cluster_.machine(members_[0]).Crash();  // Postpones the next one by at least 30 s.
+    ASSERT_TRUE(cluster_.StartNode(members_[0]).ok());
+    world_.RunFor(2s);
+    cluster_.machine(members_[2]).Crash();
+    world_.RunFor(1s);
+    ASSERT_NO_FATAL_FAILURE(StartReplacement(members_[2], others_[0]));
+    world_.RunFor(delay);
+    ASSERT_NO_FATAL_FAILURE(DamageFirstMember());
+    ASSERT_NO_FATAL_FAILURE(LoseNodes({members_[1], others_[0]}));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, IntactCopyTest, testing::Values(1, 2, 3));
+
+TEST_P(IntactCopyTest, RepairsTheSurvivorWhoseLogReachesBackToIt) {
+  ASSERT_NO_FATAL_FAILURE(LoseTheGroupAfterAReplacement(2s));
   ASSERT_TRUE(RemoveDead({members_[1], others_[0]}));
   world_.RunFor(60s);
-  EXPECT_KNOWN_BUG("former-member-deletes-intact-copy",
-                   cluster_.AddClient().Get(kKey).value_or("failed") == "old");
+  EXPECT_EQ(cluster_.AddClient().Get(kKey).value_or("failed"), "old");
+}
+
+TEST_P(IntactCopyTest, StartsTheRecoveryIfTheDamagedSurvivorIsGivenUp) {
+  ASSERT_NO_FATAL_FAILURE(LoseTheGroupAfterAReplacement(70s));
+  world_.RunFor(60s);
+  ASSERT_NO_FATAL_FAILURE(LoseNodes({members_[0]}));
+  ExpectRecoveryInOneCommand({members_[0], members_[1], others_[0]}, "old");
+}
+
+TEST_P(IntactCopyTest, RetainsAnOlderCopyAndItsNodeCanStillBeRemoved) {
+  ASSERT_NO_FATAL_FAILURE(LoseTheGroupAfterAReplacement(70s));
+  SimulatedMachine& former = cluster_.machine(members_[2]);
+  std::vector<std::string> segment_paths = former.disk().ListFiles(FormatHexId(group_));
+  std::erase_if(segment_paths, [](const std::string& path) { return !path.ends_with(".seg"); });
+  ASSERT_FALSE(segment_paths.empty());
+  ASSERT_TRUE(RemoveDead({members_[1], others_[0]}));
+  bool is_removed = false;
+  for (int count = 0; count < 60 && !is_removed; ++count) {
+    world_.RunFor(5s);
+    const auto result = client_.Administer("node-remove", {{"nodes", {former.address()}}});
+    is_removed = result && result->value("done", false);
+  }
+  EXPECT_TRUE(is_removed);
+  EXPECT_THAT(former.disk().ListFiles(FormatHexId(group_)), testing::IsSupersetOf(segment_paths));
 }
 
 TEST_P(SurvivorSelectionTest, FormerMemberWithTheNewestLogIsPreferredToAStaleVoter) {

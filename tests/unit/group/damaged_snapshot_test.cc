@@ -101,6 +101,20 @@ TEST_F(DamagedSnapshotTest, LastCopyIsSentOnceTheIntactNodeIsFencedAndOlderFiles
   EXPECT_THAT(c.machine->disk().ListFiles("/retained-state-"), testing::SizeIs(1));
 }
 
+TEST_F(DamagedSnapshotTest, FormerMemberKeepsItsReplicaUntilTwoVotersAnswer) {
+  ReplaceKeyFile(a, ToyStateMachine::kDamagedValue, "old");
+  ASSERT_TRUE(ReplaceMember(c, d));
+  world.RunFor(1s);
+  for (ToyNode* node : {&b, &d}) node->machine->Crash();
+  StartNode(c);
+  world.RunFor(60s);
+  EXPECT_NE(c.FindReplica(), nullptr);
+  StartNode(d);
+  world.RunFor(3s);
+  EXPECT_EQ(c.FindReplica(), nullptr);
+  EXPECT_THAT(c.machine->disk().ListFiles("state-"), testing::IsEmpty());
+}
+
 TEST_F(DamagedSnapshotTest, MemberIsReplacedIfEveryVoterIsDamaged) {
   StartNode(c);
   world.RunFor(10s);

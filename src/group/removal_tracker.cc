@@ -1,0 +1,52 @@
+#include "group/removal_tracker.h"
+
+#include <algorithm>
+
+#include "group/group_directory.h"
+#include "group/wire_position.h"
+
+namespace rpstore::replication {
+namespace {
+
+constexpr std::int64_t kReplyLifetimeTicks = ToTicks(std::chrono::seconds(2));
+// A replica that keeps running beside a serving group misdirects requests, and blocks the removal
+// of its node. Damaged voters try each repair source several times within this timeout.
+constexpr std::int64_t kRepairTimeoutTicks = ToTicks(std::chrono::seconds(30));
+constexpr std::size_t kMinCopyCount = 2;
+
+}  // namespace
+
+void RemovalTracker::HandleProbeReply(NodeId sender, const wire::MemberProbeReply& reply) {
+  const LogPosition commit = DecodePosition(reply.commit());
+  if (commit == kRetiredPosition) return MarkRemoved(commit);
+  if (reply.is_member() || !reply.sender_is_voter()) {
+    exclusions_.erase(sender);
+  } else {
+    exclusions_[sender] = {commit, reply.damaged(), context_.tick_count};
+  }
+}
+
+void RemovalTracker::Tick(bool is_sending_snapshot) {
+  if (removal_) return;
+  // An exclusion is no removal if it predates this replica's joining or any entry of its log.
+  const LogPosition min_commit = std::max(join_position_, raft_.log().GetLastPosition());
+  std::erase_if(exclusions_, [&](const auto& entry) {
+    return context_.tick_count - entry.second.tick > kReplyLifetimeTicks ||
+           entry.second.commit < min_commit;
+  });
+  if (exclusions_.size() < kMinCopyCount) {
+    repair_wait_ticks_ = 0;
+    return;
+  }
+  LogPosition position;
+  std::size_t intact_count = 0;
+  for (const auto& [voter, exclusion] : exclusions_) {
+    position = std::max(position, exclusion.commit);
+    if (!exclusion.damaged) ++intact_count;
+  }
+  if (intact_count >= kMinCopyCount) return MarkRemoved(position);
+  repair_wait_ticks_ = is_sending_snapshot ? 0 : repair_wait_ticks_ + 1;
+  if (repair_wait_ticks_ >= kRepairTimeoutTicks) removal_ = {position, /*retains_state=*/true};
+}
+
+}  // namespace rpstore::replication

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "group/host_context.h"
+
+namespace rpstore::replication {
+
+struct Removal {
+  LogPosition position;  // For the tombstone.
+  // The group has fewer than two intact copies, so the state files must outlive the replica.
+  bool retains_state = false;
+};
+
+// Decides when a replica that its group has excluded is deleted.
+//
+// Invariant: the state files are deleted only while two voters report no damage, and have committed
+// at least as much as this replica has logged. Until then the replica runs like one that has not
+// heard of its exclusion, so it can supply a repair or start a forced recovery.
+class RemovalTracker {
+ public:
+  RemovalTracker(HostContext& context, const raft::Raft& raft, LogPosition join_position)
+      : context_(context), raft_(raft), join_position_(join_position) {}
+
+  void HandleProbeReply(NodeId sender, const wire::MemberProbeReply& reply);
+  void Tick(bool is_sending_snapshot);
+
+  // Once set, it does not change.
+  const std::optional<Removal>& removal() const { return removal_; }
+  void MarkRemoved(LogPosition position) { removal_ = removal_.value_or(Removal{position}); }
+
+ private:
+  struct Exclusion {
+    LogPosition commit;
+    bool damaged = false;
+    std::int64_t tick = 0;
+  };
+
+  HostContext& context_;
+  const raft::Raft& raft_;
+  const LogPosition join_position_;
+  std::map<NodeId, Exclusion> exclusions_;  // The recent replies of voters.
+  // For how long two voters have answered, without two intact ones or a snapshot transfer.
+  std::int64_t repair_wait_ticks_ = 0;
+  std::optional<Removal> removal_;
+};
+
+}  // namespace rpstore::replication
