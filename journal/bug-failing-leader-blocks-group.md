@@ -1,4 +1,4 @@
-# failing-leader-blocks-group: a leader that cannot write its segment files blocks its group
+# failing-leader-blocks-group: a leader that could not write its segment files blocked its group
 
 **Found by:** an independent model-run test of disks and power loss.
 
@@ -7,7 +7,10 @@ Two healthy replicas and a spare node were running.
 
 **Cause:** Only a slow WAL sync makes a leader hand over. The flusher retries without end, and disk pressure considers only free bytes.
 
-**Open.** Intended fix: after some seconds of failed flushes or of a suspended apply, transfer the leadership, stop campaigning and publish
-full disk pressure.
+**Fix:** Failed flushes and checkpoints, and a hung read that an entry waits for, mark the [disk as failing](bug-hung-disk-never-replaced.md). The node then
+hands over all leaderships, because its groups share the memtable budget, and is replaced after `replace-after`. It still campaigns, since its log may be
+the only electable one. Publishing disk pressure was rejected: it would move all replicas at once after a fault of seconds.
 
-**Test:** `DegradedDiskTest.GroupAcceptsWritesIfItsLeaderCannotWriteSegmentFiles` is the expected failure.
+**Cost:** A flush that hangs instead of failing is noticed only after 16 s, and writes may be refused until then.
+
+**Test:** `DegradedDiskTest.GroupAcceptsWritesIfItsLeaderCannotWriteSegmentFiles` and `StalledMemberTest.LeaderThatCannotFlushFailsNoWriteWithoutASpareNode`.

@@ -1,4 +1,4 @@
-# failing-spare-blocks-rebuilds: one spare node with a failing disk blocks every rebuild
+# failing-spare-blocks-rebuilds: one spare node with a failing disk blocked every rebuild
 
 **Found by:** an independent model-run test.
 
@@ -8,6 +8,8 @@ whose segment reads failed was their learner, and `status` named only the lost n
 **Cause:** The failing node never completes a snapshot, so it keeps the fewest memberships, by which `SelectReplacement` ranks. By reading,
 each new fetch also counts as progress, so the learner is never abandoned.
 
-**Open.** Intended fix: abandon a learner whose fetches keep failing, skip it for some minutes, and name it in `status`.
+**Fix:** A fetch counts as progress only where it gets further than the learner's earlier ones, so the learner is abandoned after 15 s, and its leader
+ranks it last for two minutes. A node that repeatedly cannot store a snapshot also gossips a [disk fault](bug-hung-disk-never-replaced.md), which spares
+the other leaders the attempt and names it in `status`. It is ranked last and not excluded, so a fault that has ended cannot block the only spare.
 
-**Test:** `DegradedDiskTest.SpareNodeThatCannotReadSegmentFilesBlocksNoRebuild` is the expected failure.
+**Test:** `DegradedDiskTest.SpareNodeThatCannotReadSegmentFilesBlocksNoRebuild` and `StalledMemberTest.SpareNodeWithAHungDiskBlocksNoRebuildAndIsNamed`.

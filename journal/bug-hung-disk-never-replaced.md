@@ -1,4 +1,4 @@
-# hung-disk-never-replaced: a replica whose disk hangs is never replaced
+# hung-disk-never-replaced: a replica whose disk hung was never replaced
 
 **Found by:** an independent model-run test of disks and power loss.
 
@@ -7,7 +7,14 @@ unavailable.
 
 **Cause:** A follower answers heartbeats without its disk, and `MemberManager::FindMemberToReplace` considers only silence and gossip.
 
-**Open.** Intended fix: record since when each voter has been behind without progress, replace it after `replace-after`, and name it in
-`status`.
+**Fix:** One mechanism for this and three related bugs; [placement](../docs/placement.md#stalled-members-and-failing-disks) has its rules. A node
+judges its own disk (`DiskHealth`) and reports a fault with every Raft message, so its idle groups move too. A leader counts the time for which a member
+answers without working or advancing, and replaces it after `replace-after`.
 
-**Test:** `ReplicaRebuildTest.FollowerWithAHungDiskIsReplaced` is the expected failure.
+The design required both other voters to be caught up. That would leave a group with two unreadable disks on one copy for ever. What keeps the last
+intact copy is instead the rule for the swap: the learner's files must have passed verification.
+
+**Cost:** A slow disk that passes for a failing one costs a leadership transfer and, after `replace-after`, a copy. Three wire fields and one in gossip.
+A disk on which nothing is read or written is not tested.
+
+**Test:** `ReplicaRebuildTest.FollowerWithAHungDiskIsReplaced`, `StalledMemberTest` and `DamagedSnapshotTest.StalledMemberIsNotEvictedForADamagedCopy`.

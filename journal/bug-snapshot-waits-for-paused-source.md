@@ -1,4 +1,4 @@
-# snapshot-waits-for-paused-source: a group is unavailable for 8 s if its leader hangs while it sends a snapshot
+# snapshot-waits-for-paused-source: a group was unavailable for 8 s if its leader hung while it sent a snapshot
 
 **Found by:** an independent model-run test of stress and resource limits.
 
@@ -7,6 +7,8 @@
 **Cause:** `ReplicaSlot::FetchSnapshot` ignores the new leader's offers while a fetcher exists, and that retries its silent source for 6 s
 and more.
 
-**Open.** Intended fix: abandon a fetch once a call has timed out and the replica follows another leader.
+**Fix:** The offer of a new leader replaces a fetch from another member whose latest call has timed out.
 
-**Test:** `SnapshotCatchUpTest.WriteSucceedsIfTheLeaderHangsDuringTheTransfer` is the expected failure.
+**Cost:** The transfer starts again, and the group accepts no write until it ends. That still exceeds a client's timeout if the snapshot is large.
+
+**Test:** `SnapshotCatchUpTest.WriteSucceedsIfTheLeaderHangsDuringTheTransfer`.

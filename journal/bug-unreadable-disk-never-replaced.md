@@ -1,4 +1,4 @@
-# unreadable-disk-never-replaced: a replica that its own disk cannot repair never moves to a spare node (open)
+# unreadable-disk-never-replaced: a replica that its own disk could not repair never moved to a spare node
 
 **Found by:** an independent model-run test of the fixes for damage and disks. 0.5.0 has it too.
 
@@ -7,8 +7,9 @@ and it fetched their snapshots again and again. No request failed.
 
 **Cause:** The replica answers Raft messages, and `FindMemberToReplace` considers only silence and gossip.
 
-**Remainder:** No fix was tried. The intended one replaces a voter that has been damaged for `replace-after`, while the two others are healthy. It
-must also make that node ineligible: without memberships it would be every leader's first choice, as in
-[suspended-node-looks-healthy](bug-suspended-node-looks-healthy.md).
+**Fix:** A damaged or closed replica counts as [stalled](bug-hung-disk-never-replaced.md), unless its repair gets further than before. A damaged leader
+hands over to an intact follower, which then replaces it. The node remembers that it could not store snapshots, so it attracts no replica.
 
-**Test:** `ReplicaRebuildTest.FollowerThatCannotReadAnySegmentFileIsReplaced` is the expected failure.
+**Cost:** That memory ends after ten minutes. The node is then given replicas again, until it fails again.
+
+**Test:** `ReplicaRebuildTest.FollowerThatCannotReadAnySegmentFileIsReplaced`, and `StalledMemberTest.TwoMembersThatCannotReadAreBothReplaced`.

@@ -39,6 +39,7 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   void CreateCheckpoint(Callback<Result<Checkpoint>> done) override;
   bool NeedsCheckpoint(Duration checkpoint_age) const override;
   void OnCheckpointReplaced() override;
+  Status CheckDisk() const override { return state_.store->CheckDisk(); }
   ApplyResult Apply(LogPosition position, const Slice& command) override;
   void ApplyForcedRecovery() override;
   bool IsAffecting(const Slice& command, std::span<const KeyRange> ranges) const override;

@@ -35,6 +35,8 @@ class Applier {
   bool is_open() const { return open_; }
   // Returns whether the state is exactly that of applied(), with no entry partly applied.
   bool IsAtEntryBoundary() const { return open_ && !suspended_; }
+  // Returns whether an entry is suspended, and the state machine has not resumed it yet.
+  bool IsWaitingForState() const { return open_ && suspended_ && !resumed_; }
   LogPosition applied() const { return applied_; }
   std::size_t GetUnappliedBytes() const { return raft_.log().size_bytes() - applied_log_bytes_; }
   // Returns whether the state machine is closed, or needs long to apply the committed entries.

@@ -36,7 +36,7 @@ Checkpointer::Checkpointer(HostContext& context, GroupId group, GroupDirectory& 
 void Checkpointer::StartIfDue(const raft::Raft& raft, const Applier& applier) {
   if (flags_ != stored_flags_) Request();
   if (!IsIdle() || (!requested_ && GetAgeTicks() < kPeriodTicks)) return;
-  if (last_attempt_failed_ && GetAgeTicks() < kRetryTicks) return;
+  if (!last_status_.ok() && GetAgeTicks() < kRetryTicks) return;
   if (context_.tick_count - start_tick_ < kReplayWaitTicks &&
       applier.GetUnappliedBytes() >= kMinAwaitedReplayBytes) {
     return;
@@ -96,12 +96,12 @@ void Checkpointer::WriteFile(StoredReplica stored, Checkpoint checkpoint, const 
 
 void Checkpointer::Finish(const Status& status) {
   if (!status.ok()) {
-    if (!last_attempt_failed_) {
+    if (last_status_.ok()) {
       spdlog::warn("group {:016x} cannot checkpoint: {}", ToInteger(group_), status.ToString());
     }
     requested_ = true;
   }
-  last_attempt_failed_ = !status.ok();
+  last_status_ = status;
   unwritten_checkpoint_ = {};
   phase_ = Phase::kIdle;
   finish_tick_ = context_.tick_count;

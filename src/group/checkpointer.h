@@ -28,6 +28,7 @@ class Checkpointer {
   void ClearRecreated() { flags_.recreated = false; }
 
   bool IsIdle() const { return phase_ == Phase::kIdle; }
+  const Status& last_status() const { return last_status_; }
   bool damaged() const { return flags_.damaged; }
   bool recreated() const { return flags_.recreated; }
   const std::string& state_directory() const { return state_directory_; }
@@ -65,7 +66,7 @@ class Checkpointer {
   Flags stored_flags_ = flags_;  // Those of the durable checkpoint.
   Phase phase_ = Phase::kIdle;
   bool requested_ = false;
-  bool last_attempt_failed_ = false;
+  Status last_status_;
   std::int64_t finish_tick_;
   CallbackGuard guard_;
 };

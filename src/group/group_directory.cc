@@ -180,6 +180,7 @@ void GroupDirectory::EnqueueWork(Work work, Callback<Status> done) {
 }
 
 void GroupDirectory::StartFirstJob() {
+  job_start_time_ = runtime_.Now();
   RunOnWorker(
       runtime_, WorkClass::kBackground,
       [&file_system = runtime_.file_system(), work = std::move(jobs_.front().work)]() mutable {

@@ -62,6 +62,8 @@ class GroupDirectory {
   using Work = absl::AnyInvocable<Status(FileSystem&)>;
   void EnqueueWork(Work work, Callback<Status> done);
   bool IsIdle() const { return jobs_.empty(); }
+  // Returns for how long the current operation has been running, or zero.
+  Duration GetJobAge() const { return IsIdle() ? Duration{} : runtime_.Now() - job_start_time_; }
 
   std::string GetCheckpointPath() const;
   std::string GenerateStateName() const;
@@ -81,6 +83,7 @@ class GroupDirectory {
   const std::shared_ptr<FileInventory> inventory_;
   const std::string path_;
   std::deque<Job> jobs_;  // The first is running.
+  TimePoint job_start_time_;
   CallbackGuard guard_;
 };
 

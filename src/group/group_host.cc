@@ -20,6 +20,7 @@ constexpr std::uint64_t kLogMemoryReserveBytes = std::uint64_t{32} << 20;
 constexpr Duration kLateTickInterval = raft::kTickPeriod * 3 / 2;
 // After this many late ticks in a row one counts, so that a saturated node still detects failures.
 constexpr int kMaxConsecutiveLateTicks = 3;
+constexpr std::int64_t kStalledLearnerTicks = ToTicks(std::chrono::minutes(2));
 
 class RaftGroupHost final : public GroupHost {
  public:
@@ -105,6 +106,14 @@ class RaftGroupHost final : public GroupHost {
     return (context_.is_suspended ? context_.tick_count - suspension_tick_ : 0) * raft::kTickPeriod;
   }
 
+  std::string DescribeDiskFault() const override { return context_.disk_health.DescribeFault(); }
+
+  std::set<NodeId> ListStalledLearners() const override {
+    std::set<NodeId> nodes;
+    for (const auto& entry : context_.stalled_learner_ticks) nodes.insert(entry.first);
+    return nodes;
+  }
+
   bool HasUnconfirmedReplica() const override { return !context_.unconfirmed_groups.empty(); }
 
   void ConfirmRestart() override {
@@ -177,7 +186,8 @@ class RaftGroupHost final : public GroupHost {
       }
       ActivateSlot(GroupId{encoded.group()})
           .HandleRaftMessage(sender_, std::move(*message),
-                             {encoded.apply_lagging(), encoded.recreated()});
+                             {encoded.apply_lagging(), encoded.recreated(), encoded.impaired(),
+                              encoded.fetched_bytes()});
     }
     for (const wire::GroupControlMessage& message : received_batch_.control_messages()) {
       const GroupId group{message.group()};
@@ -210,8 +220,19 @@ class RaftGroupHost final : public GroupHost {
       if (RaftReplica* replica = FindReplica(group)) replica->OnWalPressure();
     }
     for (const auto& entry : active_slots_) entry.second->Tick();
+    context_.disk_health.Update(CheckDisk());
+    std::erase_if(context_.stalled_learner_ticks, [this](const auto& entry) {
+      return context_.tick_count - entry.second >= kStalledLearnerTicks;
+    });
     LimitLogMemory();
     DeactivateDormantSlots();
+  }
+
+  // The errors of a full disk are no fault. Disk pressure moves its replicas.
+  Status CheckDisk() {
+    if (context_.options.is_disk_full && context_.options.is_disk_full()) return Status::Ok();
+    for (const auto& entry : active_slots_) RP_RETURN_IF_ERROR(entry.second->CheckDisk());
+    return Status::Ok();
   }
 
   // Each of the two processes may lack entries that the other has acknowledged under their id, so

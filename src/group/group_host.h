@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -81,6 +82,12 @@ class GroupHost {
 
   // Returns for how long the replicas have been stopped because of a duplicate id, or zero.
   virtual Duration GetSuspensionTime() const = 0;
+
+  // Returns why this node's disk is failing, or has failed in the last minutes without evidence of
+  // a recovery. Otherwise returns an empty string.
+  virtual std::string DescribeDiskFault() const = 0;
+  // Returns the nodes that recently made no progress as learners of groups that this node leads.
+  virtual std::set<NodeId> ListStalledLearners() const = 0;
 
   // Whether a replica recovered at the start lacks evidence that this node was not declared dead.
   // It is then unverified, whatever its witness says, and starts no election. Once false, it stays

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <set>
 
+#include "group/disk_health.h"
 #include "group/group_host.h"
 #include "group/peer_batcher.h"
 #include "raft/raft.h"
@@ -60,6 +62,9 @@ struct HostContext {
   bool is_suspended = false;
   // The rate limit's earliest time for the next snapshot chunk of any group.
   TimePoint next_snapshot_chunk_time;
+  DiskHealth disk_health;
+  // When a group that this node leads last abandoned each node as a learner, for lack of progress.
+  std::map<NodeId, std::int64_t> stalled_learner_ticks;
 
   NodeId self() const { return options.self.id; }
 

@@ -70,10 +70,10 @@ void MemberReplacer::AdoptInheritedLearner() {
   context_.runtime.HitProbe("group.learner_adopted");
 }
 
-void MemberReplacer::Tick(const MemberTracker& members, const SnapshotSource& snapshots) {
+void MemberReplacer::Tick(const MemberTracker& members) {
   if (!raft_.IsLeader() || last_attempt_term_ != raft_.term()) attempt_.reset();
   AdoptInheritedLearner();
-  if (attempt_) return AdvanceLearner(members, snapshots);
+  if (attempt_) return AdvanceLearner(members);
   const raft::Configuration& configuration = raft_.log().configuration();
   if (raft_.IsLeader() && !configuration.learners.empty() &&
       raft_.ProposeConfiguration(configuration.voters, {})) {
@@ -81,15 +81,18 @@ void MemberReplacer::Tick(const MemberTracker& members, const SnapshotSource& sn
   }
 }
 
-void MemberReplacer::AdvanceLearner(const MemberTracker& members, const SnapshotSource& snapshots) {
+void MemberReplacer::AdvanceLearner(const MemberTracker& members) {
   const Peer& learner = attempt_->replacement;
   if (context_.options.is_node_departing && context_.options.is_node_departing(learner.id)) {
     context_.runtime.HitProbe("group.departing_learner_abandoned");
     return attempt_.reset();
   }
   const LogIndex match_index = raft::FindProgress(raft_.followers(), learner.id)->match_index;
+  // Its log may advance, but that does not lead to a swap.
+  const bool is_unusable = members.IsImpaired(learner.id) &&
+                           (attempt_->requires_intact_copy || members.IsApplyLagging(learner.id));
   // Until a former member stores an entry of this attempt, it may still delete its replica.
-  if (members.IsCaughtUp(learner.id) && match_index >= attempt_->start_index) {
+  if (!is_unusable && members.IsCaughtUp(learner.id) && match_index >= attempt_->start_index) {
     std::vector<Peer> voters = raft_.log().configuration().voters;
     std::replace_if(
         voters.begin(), voters.end(),
@@ -97,15 +100,17 @@ void MemberReplacer::AdvanceLearner(const MemberTracker& members, const Snapshot
     if (raft_.ProposeConfiguration(std::move(voters), {})) {
       context_.runtime.HitProbe("group.swap_proposed");
       context_.metrics.replacements.Increment();
+      context_.stalled_learner_ticks.erase(learner.id);
       return attempt_.reset();
     }
   }
-  if (std::exchange(attempt_->match_index, match_index) < match_index ||
-      snapshots.HasSession(learner.id)) {
+  if ((std::exchange(attempt_->match_index, match_index) < match_index && !is_unusable) ||
+      members.IsFetchAdvancing(learner.id)) {
     attempt_->progress_tick = context_.tick_count;
   } else if (context_.tick_count - attempt_->progress_tick >= kStallTicks) {
     spdlog::warn("group {:016x} abandons the learner {}, which makes no progress",
                  ToInteger(group_), learner.address);
+    context_.stalled_learner_ticks[learner.id] = context_.tick_count;
     attempt_.reset();
   }
 }

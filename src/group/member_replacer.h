@@ -3,7 +3,6 @@
 #include <optional>
 
 #include "group/member_tracker.h"
-#include "group/snapshot_source.h"
 
 namespace rpstore::replication {
 
@@ -16,7 +15,9 @@ class MemberReplacer {
       : context_(context), group_(group), raft_(raft) {}
 
   Status Start(NodeId member, const Peer& replacement);
-  void Tick(const MemberTracker& members, const SnapshotSource& snapshots);
+  // Makes the attempt that Start has just begun abandon a learner whose copy is damaged.
+  void RequireIntactCopy() { attempt_->requires_intact_copy = true; }
+  void Tick(const MemberTracker& members);
   bool IsChangingMembers() const;
 
  private:
@@ -26,11 +27,12 @@ class MemberReplacer {
     LogIndex start_index{};  // The leader's last index when the attempt began.
     LogIndex match_index{};
     std::int64_t progress_tick = 0;
+    bool requires_intact_copy = false;
   };
 
   void BeginAttempt(NodeId member, const Peer& replacement);
   void AdoptInheritedLearner();
-  void AdvanceLearner(const MemberTracker& members, const SnapshotSource& snapshots);
+  void AdvanceLearner(const MemberTracker& members);
 
   HostContext& context_;
   const GroupId group_;

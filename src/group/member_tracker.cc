@@ -17,6 +17,8 @@ constexpr std::int64_t kCommitSampleTicks = 4;
 constexpr std::int64_t kCommitStallTicks = ToTicks(std::chrono::seconds(5));
 constexpr std::int64_t kLeaderCommitSampleTicks = ToTicks(std::chrono::seconds(2));
 constexpr std::int64_t kNeverStartedTicks = ToTicks(std::chrono::seconds(30));
+constexpr std::int64_t kFetchTimeoutTicks = ToTicks(std::chrono::seconds(10));
+constexpr std::int64_t kMinStallTicks = ToTicks(std::chrono::seconds(5));
 constexpr LogPosition kFoundingPosition{Term{1}, LogIndex{1}};
 
 std::string DescribePeer(const Peer& peer) {
@@ -38,8 +40,60 @@ MemberTracker::MemberTracker(HostContext& context, GroupId group, const raft::Ra
 void MemberTracker::RecordContact(NodeId node, bool verified, bool apply_lagging, bool idle) {
   const int extension_ticks = idle ? raft::Options{}.idle_extension_ticks : 0;
   Contact& contact = contacts_[node];
-  contact = {context_.tick_count + extension_ticks, verified, apply_lagging, contact.intact_tick,
-             contact.recreated};
+  contact = {context_.tick_count + extension_ticks,
+             verified,
+             apply_lagging,
+             contact.intact_tick,
+             contact.recreated,
+             contact.impaired};
+}
+
+void MemberTracker::RecordSenderState(NodeId node, const SenderState& state) {
+  Contact& contact = contacts_.at(node);
+  contact.recreated = state.recreated;
+  contact.impaired = state.impaired;
+  if (state.fetched_bytes > 0) RecordFetchedBytes(node, state.fetched_bytes);
+}
+
+void MemberTracker::RecordFetchedBytes(NodeId node, std::uint64_t fetched_bytes) {
+  Stall& stall = stalls_[node];
+  if (stall.max_fetched_bytes >= fetched_bytes) return;
+  stall.max_fetched_bytes = fetched_bytes;
+  stall.fetch_tick = context_.tick_count;
+  stall.tick_count = 0;
+}
+
+bool MemberTracker::IsFetchAdvancing(NodeId node) const {
+  const auto found = stalls_.find(node);
+  return found != stalls_.end() && found->second.fetch_tick &&
+         context_.tick_count - *found->second.fetch_tick < kFetchTimeoutTicks;
+}
+
+// Silence does not count: it has its own timeout, which is longer in a mass failure.
+void MemberTracker::CountStallTicks() {
+  std::erase_if(stalls_, [this](const auto& entry) {
+    return raft::FindProgress(raft_.followers(), entry.first) == nullptr;
+  });
+  for (const raft::Progress& follower : raft_.followers()) {
+    const Contact* contact = FindRecentContact(follower.node);
+    if (contact == nullptr) continue;
+    Stall& stall = stalls_[follower.node];
+    const bool has_advanced =
+        std::exchange(stall.match_index, follower.match_index) < follower.match_index;
+    if (!contact->impaired && (has_advanced || IsCaughtUp(follower.node))) {
+      stall.max_fetched_bytes.reset();
+      stall.tick_count = 0;
+    } else {
+      ++stall.tick_count;
+    }
+  }
+}
+
+Duration MemberTracker::GetStallTime(NodeId node) const {
+  const auto found = stalls_.find(node);
+  const bool is_stalled = found != stalls_.end() && found->second.tick_count >= kMinStallTicks &&
+                          FindRecentContact(node) != nullptr;
+  return is_stalled ? found->second.tick_count * raft::kTickPeriod : Duration{};
 }
 
 const MemberTracker::Contact* MemberTracker::FindRecentContact(NodeId node) const {
@@ -132,6 +186,7 @@ void MemberTracker::Tick(bool is_sending_snapshot) {
                            raft_.GetCommitPosition() >= join_position_ &&
                            raft_.log().configuration().FindMember(context_.self()) == nullptr;
   if (is_excluded) ProbeKnownMembers();
+  CountStallTicks();
 
   leaderless_ticks_ = raft_.leader() == NodeId{} ? leaderless_ticks_ + 1 : 0;
   if (leaderless_ticks_ == 0 || leaderless_ticks_ % kProbeTicks != 0) return;
@@ -161,15 +216,20 @@ bool MemberTracker::IsApplyLagging(NodeId node) const {
   return contact != nullptr && contact->apply_lagging;
 }
 
+bool MemberTracker::IsImpaired(NodeId node) const {
+  const Contact* contact = FindRecentContact(node);
+  return contact != nullptr && contact->impaired;
+}
+
 NodeId MemberTracker::FindPreferredSuccessor() const {
-  std::pair<LogIndex, NodeId> best;
+  std::tuple<bool, LogIndex, NodeId> best;
   for (const Peer& voter : raft_.log().configuration().voters) {
     if (voter.id == context_.self() || !IsCaughtUp(voter.id)) continue;
     const raft::Progress& follower = *raft::FindProgress(raft_.followers(), voter.id);
     if (raft_.IsEligibleSuccessor(follower))
-      best = std::max(best, {follower.match_index, voter.id});
+      best = std::max(best, {!IsImpaired(voter.id), follower.match_index, voter.id});
   }
-  return best.second;
+  return std::get<NodeId>(best);
 }
 
 bool MemberTracker::IsSecondRecreatedVote(const raft::Message& message, bool is_recreated) const {
@@ -210,7 +270,8 @@ std::vector<MemberStatus> MemberTracker::ListMembers() const {
     members.push_back({.peer = peer,
                        .learner = !configuration.IsVoter(peer.id),
                        .caught_up = IsCaughtUp(peer.id),
-                       .silence = (context_.tick_count - contact_tick) * raft::kTickPeriod});
+                       .silence = (context_.tick_count - contact_tick) * raft::kTickPeriod,
+                       .stall_time = GetStallTime(peer.id)});
   }
   return members;
 }

@@ -17,7 +17,10 @@ class MemberTracker {
   // If `idle`, the extension of the heartbeat period does not count as silence.
   void RecordContact(NodeId node, bool verified, bool apply_lagging = false, bool idle = false);
   // Call it after RecordContact.
-  void RecordRecreated(NodeId node, bool recreated) { contacts_.at(node).recreated = recreated; }
+  void RecordSenderState(NodeId node, const SenderState& state);
+  // Records how far the current fetch of `node` is. That is progress only beyond its earlier
+  // fetches, since one that keeps failing transfers the same bytes again and again.
+  void RecordFetchedBytes(NodeId node, std::uint64_t fetched_bytes);
   // Followers do not hear from each other, so a new leader measures silence from its election.
   void ResetSilence() { silence_origin_tick_ = context_.tick_count; }
   void SendProbes(const std::vector<Peer>& peers);
@@ -39,7 +42,12 @@ class MemberTracker {
   // index of a few seconds ago, or the first one since it had no leader.
   LogIndex GetCatchUpIndex() const { return leader_commits_ ? leader_commits_->older : LogIndex{}; }
   bool IsApplyLagging(NodeId node) const;
-  // Leader only. Returns the caught-up voter with the longest log, or zero.
+  // See wire::GroupRaftMessage::impaired.
+  bool IsImpaired(NodeId node) const;
+  // Leader only. Returns whether a fetch of `node` has made progress in the last ten seconds.
+  bool IsFetchAdvancing(NodeId node) const;
+  // Leader only. Returns the caught-up voter with the longest log, or zero. Prefers one that is not
+  // impaired.
   NodeId FindPreferredSuccessor() const;
   // All voters are a quorum even if unverified, which is safe while only one has lost its state.
   // Returns whether `message`, of a recreated replica, is a vote that would join that of another,
@@ -63,6 +71,15 @@ class MemberTracker {
     // Of the latest probe reply, unless that reported damage.
     std::optional<std::int64_t> intact_tick;
     bool recreated = false;
+    bool impaired = false;
+  };
+
+  // What a leader knows of a follower's progress since it last worked.
+  struct Stall {
+    LogIndex match_index{};
+    std::optional<std::uint64_t> max_fetched_bytes;
+    std::optional<std::int64_t> fetch_tick;  // When `max_fetched_bytes` last rose.
+    std::int64_t tick_count = 0;             // With contact, since the last progress.
   };
 
   struct FormerMember {
@@ -81,12 +98,15 @@ class MemberTracker {
   bool IsCommittedMember(NodeId node) const;
   std::string DescribeCommitStall() const;
   void ProbeKnownMembers();
+  void CountStallTicks();
+  Duration GetStallTime(NodeId node) const;
 
   HostContext& context_;
   const GroupId group_;
   const raft::Raft& raft_;
   const LogPosition join_position_;
   std::map<NodeId, Contact> contacts_;
+  std::map<NodeId, Stall> stalls_;
   std::int64_t silence_origin_tick_;
   std::int64_t leaderless_ticks_ = 0;
   std::int64_t commit_stall_ticks_ = 0;

@@ -14,6 +14,8 @@ namespace rpstore::replication {
 struct SenderState {
   bool apply_lagging = false;
   bool recreated = false;
+  bool impaired = false;
+  std::uint64_t fetched_bytes = 0;
 };
 
 // Coalesces the messages of all of a node's groups into one frame per peer and loop iteration.

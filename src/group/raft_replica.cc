@@ -112,6 +112,7 @@ Result<LogPosition> RaftReplica::Propose(Slice command, Urgency urgency) {
 
 void RaftReplica::ResumeApply() {
   applier_.Resume();
+  apply_wait_ticks_ = 0;
   MarkChanged();
 }
 
@@ -137,11 +138,17 @@ Status RaftReplica::ReplaceMember(NodeId member, const Peer& replacement) {
   return replacer_.Start(member, replacement);
 }
 
+Status RaftReplica::ReplaceStalledMember(NodeId member, const Peer& replacement) {
+  RP_RETURN_IF_ERROR(ReplaceMember(member, replacement));
+  replacer_.RequireIntactCopy();
+  return Status::Ok();
+}
+
 void RaftReplica::TransferLeadership(NodeId target) {
   // A successor accepts no write until it has applied its whole log.
   if (target == NodeId{}) {
     target = members_.FindPreferredSuccessor();
-  } else if (members_.IsApplyLagging(target)) {
+  } else if (members_.IsApplyLagging(target) || (members_.IsImpaired(target) && !IsImpaired())) {
     return;
   }
   if (raft_.TransferLeadership(target).ok()) MarkChanged();
@@ -219,7 +226,7 @@ void RaftReplica::HandleRaftMessage(raft::Message message, SenderState sender_st
   if (removal()) return;  // It must acknowledge nothing that its deletion would then lose.
   members_.RecordContact(message.from.node, message.verified, sender_state.apply_lagging,
                          message.idle);
-  members_.RecordRecreated(message.from.node, sender_state.recreated);
+  members_.RecordSenderState(message.from.node, sender_state);
   if (sender_state.recreated && members_.IsSecondRecreatedVote(message, IsRecreated())) {
     return context_.runtime.HitProbe("group.recreated_vote_dropped");
   }
@@ -289,6 +296,7 @@ void RaftReplica::Tick() {
   }
   if (on_founded_) TickFounding();
   TickClosedState();
+  TickImpairedState();
   VerifyDamagedState();
   if (applier_.is_open() &&
       applier_.state_machine()->NeedsCheckpoint(checkpointer_.GetAgeTicks() * raft::kTickPeriod)) {
@@ -298,7 +306,7 @@ void RaftReplica::Tick() {
   snapshots_.Tick();
   members_.Tick(snapshots_.IsSending());
   if (context_.tick_count % 2 == 0) RequestConfirmation();
-  replacer_.Tick(members_, snapshots_);
+  replacer_.Tick(members_);
   MarkChanged();
 }
 
@@ -359,7 +367,7 @@ void RaftReplica::ExecuteEffects() {
   for (const raft::Message& message : effects.messages) {
     const Peer* recipient = raft_.log().configuration().FindMember(message.to);
     if (recipient != nullptr) context_.batcher.SuggestAddress(*recipient);
-    context_.batcher.AddRaftMessage(group_, message, {applier_.IsLagging(), IsRecreated()});
+    context_.batcher.AddRaftMessage(group_, message, GetSenderState());
   }
   for (const Peer& follower : effects.snapshots_needed) {
     // The follower drives the transfer. Until it is done, each heartbeat repeats the offer.

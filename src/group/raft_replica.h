@@ -6,6 +6,7 @@
 
 #include "group/member_replacer.h"
 #include "group/read_barriers.h"
+#include "group/snapshot_source.h"
 #include "group/state_verifier.h"
 
 namespace rpstore::replication {
@@ -34,6 +35,7 @@ class RaftReplica final : public Replica {
   LogIndex GetAppliedIndex() const override { return applier_.applied().index; }
   void ReportCorruption(const Status& cause) override;
   Status ReplaceMember(NodeId member, const Peer& replacement) override;
+  Status ReplaceStalledMember(NodeId member, const Peer& replacement) override;
   void TransferLeadership(NodeId target) override;
   Status FenceMembers(const std::vector<NodeId>& dead_members) override;
   Status Nominate(Incarnation incarnation, raft::Nomination nomination) override;
@@ -50,6 +52,10 @@ class RaftReplica final : public Replica {
   // Campaigns until this replica leads a new group whose members are all verified.
   void StartFounding(Callback<Status> done);
   void Tick();
+  // Returns an error while a disk operation of this replica fails or hangs.
+  Status CheckDisk() const;
+  // Sets the progress of the current fetch, which the leader learns with each message.
+  void SetFetchedBytes(std::uint64_t fetched_bytes) { fetched_bytes_ = fetched_bytes; }
   // Frees a bounded part of the log before the checkpoint. Unless `force` is set, it keeps what
   // another member may still need.
   void CompactLog(bool force);
@@ -80,6 +86,8 @@ class RaftReplica final : public Replica {
  private:
   bool AwaitsConfirmation() const { return witness_verified_ && !raft_.verified(); }
   bool IsDamaged() const { return needs_repair_ || checkpointer_.damaged(); }
+  bool IsImpaired() const;
+  SenderState GetSenderState() const;
   void RequestConfirmation();
   void HandleProbeReply(NodeId sender, const wire::MemberProbeReply& reply);
   void MarkChanged();
@@ -92,6 +100,7 @@ class RaftReplica final : public Replica {
   void PublishRouteChange();
   void TickFounding();
   void TickClosedState();
+  void TickImpairedState();
   bool CanReopenState(std::int64_t delay_ticks) const;
   void VerifyDamagedState();
   Status CheckCanServeDamagedSnapshot(NodeId requester, bool has_replica);
@@ -127,6 +136,8 @@ class RaftReplica final : public Replica {
   std::map<NodeId, std::int64_t> catch_up_request_ticks_;
   std::size_t repair_attempt_count_ = 0;
   std::optional<std::int64_t> read_failure_tick_;
+  std::int64_t apply_wait_ticks_ = 0;
+  std::uint64_t fetched_bytes_ = 0;
   CallbackGuard guard_;
 };
 

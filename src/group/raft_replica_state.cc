@@ -22,6 +22,9 @@ constexpr std::int64_t kReopenDelayTicks = ToTicks(std::chrono::seconds(3));
 constexpr std::int64_t kRetryDelayTicks = ToTicks(std::chrono::milliseconds(500));
 // A member that needs a snapshot repeats its request within this time.
 constexpr std::int64_t kCatchUpRequestTicks = ToTicks(std::chrono::seconds(3));
+// A sync, and a read that an entry waits for, count as hung after this long.
+constexpr std::int64_t kSyncTimeoutTicks = ToTicks(std::chrono::seconds(5));
+constexpr std::int64_t kApplyReadTimeoutTicks = ToTicks(std::chrono::seconds(2));
 
 }  // namespace
 
@@ -136,6 +139,7 @@ void RaftReplica::HandleRequest(const Incoming& call, const wire::OpenSnapshotRe
   if (const Status status = CheckCanServeSnapshot(call.sender, request); !status.ok()) {
     return context_.transport.ReplyError(call.reply_token, status);
   }
+  members_.RecordFetchedBytes(call.sender, 0);
   wire::OpenSnapshotReply reply = snapshots_.OpenSession(call.sender);
   EncodePosition(raft_.log().GetLastPosition(), *reply.mutable_join_position());
   for (const NodeId node : raft_.fenced()) reply.add_fenced(ToInteger(node));
@@ -147,6 +151,7 @@ void RaftReplica::HandleRequest(const Incoming& call, const wire::OpenSnapshotRe
 
 void RaftReplica::HandleRequest(const Incoming& call, const wire::ReadSnapshotRequest& request) {
   members_.RecordContact(call.sender, /*verified=*/false);
+  members_.RecordFetchedBytes(call.sender, request.fetched_bytes());
   snapshots_.ReadChunk(call.sender, request, call.reply_token,
                        [this](const Status& cause) { ReportCorruption(cause); });
 }
@@ -179,6 +184,39 @@ void RaftReplica::TickClosedState() {
   if (applier_.is_open() || !read_failure_tick_) return;
   if (raft_.IsLeader()) TransferLeadership(NodeId{});
   if (!needs_repair_ && CanReopenState(kRetryDelayTicks)) OpenStateMachine();
+}
+
+Status RaftReplica::CheckDisk() const {
+  if (raft_.GetSyncDelayTicks() >= kSyncTimeoutTicks) {
+    return {StatusCode::kUnavailable, "a write to the write-ahead log does not finish"};
+  }
+  if (apply_wait_ticks_ >= kApplyReadTimeoutTicks) {
+    return MakeStatus(StatusCode::kUnavailable, "a read in {} does not finish",
+                      checkpointer_.GetStatePath());
+  }
+  if (applier_.is_open()) RP_RETURN_IF_ERROR(applier_.state_machine()->CheckDisk());
+  return checkpointer_.last_status();
+}
+
+// The replicas of a node share its log and its memtable budget, so a fault of one affects all.
+bool RaftReplica::IsImpaired() const {
+  return !applier_.is_open() || IsDamaged() || context_.disk_health.IsFailing();
+}
+
+SenderState RaftReplica::GetSenderState() const {
+  return {.apply_lagging = applier_.IsLagging() || context_.disk_health.IsFailing(),
+          .recreated = IsRecreated(),
+          .impaired = IsImpaired(),
+          .fetched_bytes = fetched_bytes_};
+}
+
+// Only a follower can be replaced. This replica still campaigns, since its log may be the only
+// electable one.
+void RaftReplica::TickImpairedState() {
+  apply_wait_ticks_ = applier_.IsWaitingForState() ? apply_wait_ticks_ + 1 : 0;
+  if (!raft_.IsLeader() || (!IsDamaged() && !context_.disk_health.IsFailing())) return;
+  const NodeId successor = members_.FindPreferredSuccessor();
+  if (successor != NodeId{} && !members_.IsImpaired(successor)) TransferLeadership(successor);
 }
 
 // Opening a state reads few of its bytes, so it does not disprove earlier damage: a failed read,

@@ -18,6 +18,9 @@ struct MemberStatus {
   bool learner = false;
   bool caught_up = false;  // Verified, and has applied nearly all entries. Known on the leader.
   Duration silence{};      // Time since this replica last heard from the member.
+  // For how long it has answered, but neither worked nor made progress toward that. Known on the
+  // leader, and zero for the first seconds.
+  Duration stall_time{};
 };
 
 struct ReplicaStatus {
@@ -88,6 +91,9 @@ class Replica {
   // Leader only. Adds `replacement` as a learner, then swaps it for `member` by joint consensus.
   // An attempt that stalls or loses its leader is abandoned, and the learner removed.
   virtual Status ReplaceMember(NodeId member, const Peer& replacement) = 0;
+  // Like ReplaceMember, but also abandons a learner whose copy is damaged, since the files of
+  // `member` may then be the only readable copy of some records.
+  virtual Status ReplaceStalledMember(NodeId member, const Peer& replacement) = 0;
   // Leader only. A zero `target` selects the most up-to-date voter.
   virtual void TransferLeadership(NodeId target) = 0;
   // Declares `dead_members` permanently lost. Called repeatedly on every survivor; idempotent.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/error.h"
 #include "group/wire_position.h"
 #include "raft/codec.h"
 
@@ -14,6 +15,9 @@ namespace {
 constexpr Duration kDiskFullRetryDelay = std::chrono::milliseconds(500);
 constexpr std::int64_t kMaxFetchBackoffTicks = ToTicks(std::chrono::seconds(1));
 constexpr WalSequence kDamagedCheckpointSequence = UINT64_MAX;
+constexpr Duration kDirectoryTimeout = std::chrono::seconds(20);
+// The first errors may be those of the source's files, which it then verifies.
+constexpr int kLocalFetchErrorsPerFault = 8;
 
 }  // namespace
 
@@ -62,6 +66,11 @@ void ReplicaSlot::HandleControlMessage(const Peer& sender,
     const raft::Raft& raft = replica_->raft();
     if (sender.id == raft.leader() && min_position > raft.GetCommitPosition()) {
       offer_expiry_tick_ = context_.tick_count + kMaxFetchBackoffTicks;
+      // The new leader may need this replica for its quorum.
+      if (fetcher_ && fetcher_->source() != sender.id && fetcher_->is_source_silent()) {
+        context_.runtime.HitProbe("group.silent_source_abandoned");
+        fetcher_.reset();
+      }
       FetchSnapshot(sender, min_position);
     }
   } else {
@@ -74,6 +83,7 @@ void ReplicaSlot::Tick() {
   if (std::exchange(retirement_pending_, false)) return Delete({kRetiredPosition});
   if (!replica_) return;
   if (const auto& removal = replica_->removal()) return Delete(*removal);
+  replica_->SetFetchedBytes(fetcher_ ? fetcher_->fetched_bytes() : 0);
   replica_->Tick();
   if (fetcher_) return;
   replica_->CompactLog(/*force=*/false);
@@ -85,6 +95,15 @@ void ReplicaSlot::Tick() {
       context_.options.find_peer ? context_.options.find_peer(source->id) : nullptr;
   FetchSnapshot(current != nullptr ? *current : *source,
                 replica_->GetMinRepairPosition(source->id));
+}
+
+Status ReplicaSlot::CheckDisk() const {
+  if (directory_.GetJobAge() >= kDirectoryTimeout ||
+      (pending_ && context_.tick_count - commit_start_tick_ >= ToTicks(kDirectoryTimeout))) {
+    return MakeStatus(StatusCode::kUnavailable, "a write for group {:016x} does not finish",
+                      ToInteger(group_));
+  }
+  return replica_ ? replica_->CheckDisk() : Status::Ok();
 }
 
 void ReplicaSlot::Suspend() {
@@ -126,9 +145,12 @@ void ReplicaSlot::HandleFetchResult(Result<StoredReplica> fetched) {
     replica_->RecordPeerDamage(fetcher_->source(),
                                is_refused && fetched.error().code() == StatusCode::kCorruption);
   }
+  if (fetcher_->has_local_error() && ++local_fetch_error_count_ >= kLocalFetchErrorsPerFault) {
+    context_.disk_health.RecordFault("cannot store a snapshot from " + fetched.error().message());
+  }
   fetcher_.reset();
   if (fetched) {
-    failed_fetch_count_ = 0;
+    failed_fetch_count_ = local_fetch_error_count_ = 0;
     return InstallSnapshot(std::move(*fetched));
   }
   if (std::has_single_bit(static_cast<unsigned>(++failed_fetch_count_))) {
@@ -187,6 +209,7 @@ void ReplicaSlot::Delete(Removal removal) {
   }
   spdlog::info("deleting the replica of group {:016x}", ToInteger(group_));
   context_.runtime.HitProbe("group.replica_deleted");
+  context_.disk_health.OnReplicaDeleted();
   fetcher_.reset();
   StopReplica();
   context_.witness->SetVerified(group_, false);
@@ -204,6 +227,7 @@ void ReplicaSlot::Commit(StoredReplica stored) {
   stored.wal_sequence = tombstone_sequence_ = context_.wal->GetLastSequence();
   removal_position_ = stored.removal_position;
   pending_ = std::move(stored);
+  commit_start_tick_ = context_.tick_count;
   WritePendingCheckpoint();
 }
 

@@ -28,6 +28,8 @@ class ReplicaSlot {
   void HandleRaftMessage(const Peer& sender, raft::Message message, SenderState sender_state);
   void HandleControlMessage(const Peer& sender, const wire::GroupControlMessage& message);
   void Tick();
+  // Returns an error while a disk operation of this slot fails or hangs.
+  Status CheckDisk() const;
   // Stops the replica for the rest of the process, and keeps its files.
   void Suspend();
 
@@ -66,10 +68,12 @@ class ReplicaSlot {
   bool has_suspended_replica_ = false;
   // The checkpoint being committed. There is no replica meanwhile.
   std::optional<StoredReplica> pending_;
+  std::int64_t commit_start_tick_ = 0;
   Callback<Status> on_founded_;
   std::unique_ptr<Timer> retry_timer_;
   std::unique_ptr<SnapshotFetcher> fetcher_;
   int failed_fetch_count_ = 0;
+  int local_fetch_error_count_ = 0;  // Both count since the last successful fetch.
   std::int64_t next_fetch_tick_ = 0;
   std::int64_t offer_expiry_tick_ = 0;
   std::unique_ptr<RaftReplica> replica_;

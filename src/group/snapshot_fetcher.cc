@@ -97,6 +97,7 @@ wire::ReadSnapshotRequest SnapshotFetcher::MakeReadRequest(const std::string& fi
   request.set_store_id(snapshot_.store_id());
   request.set_file_name(file_name);
   request.set_offset(offset);
+  request.set_fetched_bytes(fetched_bytes_);
   return request;
 }
 
@@ -136,8 +137,9 @@ void SnapshotFetcher::HandleChunkWritten(const Status& status, std::uint64_t siz
     report.set_report_damage(true);
     context_.transport.Send(source_, MessageType::kReadSnapshot, report, {.lane = Lane::kBulk});
   }
-  if (!status.ok()) return Finish(status);
+  if (!status.ok()) return FinishLocalWork(status);
   progress_tick_ = context_.tick_count;
+  fetched_bytes_ += size_bytes;
   file_offset_ += size_bytes;
   if (is_last) {
     fetched_files_.insert(std::move(missing_files_.back()));
@@ -165,6 +167,7 @@ void SnapshotFetcher::FetchManifest() {
 Status SnapshotFetcher::HandleManifestChunk(const Incoming& reply) {
   if (reply.attachment.empty()) return MakeMalformedReplyError();
   progress_tick_ = context_.tick_count;
+  fetched_bytes_ += reply.attachment.size();
   result_.manifest.append(reply.attachment.view());
   FetchManifest();
   return Status::Ok();
@@ -181,12 +184,13 @@ void SnapshotFetcher::SyncFiles() {
         }
         return file_system.SyncDirectory(path);
       },
-      guard_.Wrap([this](const Status& status) { Finish(status); }));
+      guard_.Wrap([this](const Status& status) { FinishLocalWork(status); }));
 }
 
 void SnapshotFetcher::CallSource(MessageType type, const MessageBody& body, Step retry,
                                  ReplyHandler handler) {
   auto on_reply = [this, retry, handler](Result<Incoming> reply) {
+    is_source_silent_ = !reply && reply.error().code() == StatusCode::kOutcomeUnknown;
     if (reply) {
       retry_count_ = 0;
       if (const Status status = (this->*handler)(*reply); !status.ok()) Finish(status);
@@ -204,6 +208,14 @@ void SnapshotFetcher::CallSource(MessageType type, const MessageBody& body, Step
   context_.transport.Call(source_, type, body, {.lane = Lane::kBulk},
                           retry_count_ == 0 ? kFirstCallTimeout : kRetryCallTimeout,
                           guard_.Wrap(std::move(on_reply)));
+}
+
+void SnapshotFetcher::FinishLocalWork(const Status& status) {
+  has_local_error_ = !status.ok();
+  if (status.ok() && !snapshot_.damaged() && !snapshot_.file_names().empty()) {
+    context_.disk_health.OnSnapshotStored();
+  }
+  Finish(status);
 }
 
 void SnapshotFetcher::Finish(const Status& status) {

@@ -23,6 +23,12 @@ class SnapshotFetcher {
   NodeId source() const { return source_.id; }
   // Returns whether the source has accepted a request for its snapshot.
   bool HasOpenedSnapshot() const { return round_count_ > 0; }
+  // Returns whether the latest call has timed out, and is being repeated.
+  bool is_source_silent() const { return is_source_silent_; }
+  // The bytes that were stored so far.
+  std::uint64_t fetched_bytes() const { return fetched_bytes_; }
+  // Returns whether the fetch failed in writing or verifying its own files.
+  bool has_local_error() const { return has_local_error_; }
 
  private:
   using Step = void (SnapshotFetcher::*)();
@@ -40,6 +46,7 @@ class SnapshotFetcher {
                                             std::uint64_t offset) const;
   // Calls the source, and repeats `retry` after a lost reply or while the source is busy.
   void CallSource(MessageType type, const MessageBody& body, Step retry, ReplyHandler handler);
+  void FinishLocalWork(const Status& status);
   void Finish(const Status& status);
 
   HostContext& context_;
@@ -52,9 +59,12 @@ class SnapshotFetcher {
   std::set<std::string> fetched_files_;
   std::vector<std::string> missing_files_;  // The last one is being fetched.
   std::uint64_t file_offset_ = 0;
+  std::uint64_t fetched_bytes_ = 0;
   int round_count_ = 0;
   int retry_count_ = 0;
   bool succeeded_ = false;
+  bool has_local_error_ = false;
+  bool is_source_silent_ = false;
   std::int64_t progress_tick_;
   std::unique_ptr<Timer> retry_timer_;
   CallbackGuard guard_;

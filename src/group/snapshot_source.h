@@ -25,7 +25,6 @@ class SnapshotSource {
   // Ends the sessions that have been idle for ten seconds.
   void Tick();
 
-  bool HasSession(NodeId requester) const { return sessions_.contains(requester); }
   // Returns the lowest of `limit` and the indexes after which the requesters will need the log.
   LogIndex GetOldestSessionIndex(LogIndex limit) const;
 

@@ -34,6 +34,9 @@ class StateMachine {
   virtual bool NeedsCheckpoint(Duration /*checkpoint_age*/) const { return false; }
   // A new checkpoint is durable, and the previous one's pin is released.
   virtual void OnCheckpointReplaced() {}
+  // Returns an error while background work on the state's files fails or hangs. Polled at every
+  // tick.
+  virtual Status CheckDisk() const { return Status::Ok(); }
 
   // Applies a committed command. After kSuspended the state machine calls Replica::ResumeApply, and
   // receives the same entry again.

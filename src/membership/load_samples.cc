@@ -24,6 +24,7 @@ void AddLoadSample(const NodeInfo& node, Duration age, wire::GossipMessage& mess
   sample.set_leader_count(node.load.leader_count);
   sample.set_sent_bytes_per_second(node.load.sent_bytes_per_second);
   sample.set_busy_percent(node.load.busy_percent);
+  sample.set_has_disk_fault(node.load.has_disk_fault);
   sample.set_data_bytes(node.load.data_bytes);
 }
 
@@ -51,7 +52,8 @@ void LoadSamples::MergeSample(const wire::LoadSample& sample, TimePoint now) {
                          .data_bytes = sample.data_bytes(),
                          .disk_pressure = static_cast<DiskPressure>(sample.disk_pressure()),
                          .sent_bytes_per_second = sample.sent_bytes_per_second(),
-                         .busy_percent = sample.busy_percent()});
+                         .busy_percent = sample.busy_percent(),
+                         .has_disk_fault = sample.has_disk_fault()});
 }
 
 void LoadSamples::SetLoad(NodeInfo& node, const NodeLoad& load) {

@@ -44,6 +44,7 @@ struct NodeLoad {
   DiskPressure disk_pressure = DiskPressure::kNone;
   std::uint64_t sent_bytes_per_second = 0;  // To readers.
   std::uint32_t busy_percent = 0;           // See LoadSignal. Zero without requests.
+  bool has_disk_fault = false;              // See GroupHost::DescribeDiskFault.
   bool operator==(const NodeLoad&) const = default;
 };
 

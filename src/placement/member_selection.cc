@@ -16,13 +16,13 @@ constexpr double kBalancingNoise = 1;
 
 // Lower is better.
 struct CandidateRank {
+  bool is_full = false;
+  bool has_disk_fault = false;
+  bool has_stalled = false;
   DiskPressure disk_pressure = DiskPressure::kNone;
   std::size_t zone_conflicts = 0;
   double memberships = 0;
-  bool operator<(const CandidateRank& other) const {
-    return std::tie(disk_pressure, zone_conflicts, memberships) <
-           std::tie(other.disk_pressure, other.zone_conflicts, other.memberships);
-  }
+  auto operator<=>(const CandidateRank&) const = default;
 };
 
 using NodeList = std::vector<const NodeInfo*>;
@@ -46,7 +46,7 @@ std::size_t CountZoneConflicts(const NodeInfo& node, const NodeList& members) {
 template <typename CountFunction>
 const NodeInfo* SelectBest(const NodeList& candidates, const NodeList& members,
                            const Topology& topology, std::size_t membership_limit,
-                           CountFunction adjust_count) {
+                           const std::set<NodeId>& stalled_nodes, CountFunction adjust_count) {
   const NodeInfo* best = nullptr;
   CandidateRank best_rank;
   const auto is_unconfirmed = [&topology](const NodeInfo* node) {
@@ -60,7 +60,11 @@ const NodeInfo* SelectBest(const NodeList& candidates, const NodeList& members,
         std::any_of(members.begin(), members.end(), shares_host)) {
       continue;
     }
-    const CandidateRank rank{node->load.disk_pressure, CountZoneConflicts(*node, members),
+    const CandidateRank rank{node->load.disk_pressure == DiskPressure::kFull,
+                             node->load.has_disk_fault,
+                             stalled_nodes.contains(node->peer.id),
+                             node->load.disk_pressure,
+                             CountZoneConflicts(*node, members),
                              adjust_count(count)};
     if (best == nullptr || rank < best_rank) std::tie(best, best_rank) = std::pair(node, rank);
   }
@@ -87,14 +91,15 @@ NodeList BuildRing(const NodeMap& nodes, std::uint64_t ordinal) {
 const NodeInfo* SelectRandomizedReplacement(const NodeMap& nodes, const Topology& topology,
                                             const std::vector<Peer>& members, NodeId leaving,
                                             double noise, std::mt19937_64& random,
-                                            std::size_t membership_limit = kMaxMembershipsPerNode) {
+                                            std::size_t membership_limit = kMaxMembershipsPerNode,
+                                            const std::set<NodeId>& stalled_nodes = {}) {
   NodeList candidates;
   for (const auto& [id, node] : nodes) {
     if (IsEligible(node) && FindMember(members, id) == nullptr) candidates.push_back(&node);
   }
   std::uniform_real_distribution<> distribution(0, noise);
   return SelectBest(candidates, ListRemainingMembers(nodes, members, leaving), topology,
-                    membership_limit,
+                    membership_limit, stalled_nodes,
                     [&](std::size_t count) { return count + distribution(random); });
 }
 
@@ -108,7 +113,7 @@ std::vector<Peer> SelectFoundingMembers(const NodeMap& nodes, const Topology& to
   std::vector<Peer> peers = {members[0]->peer};
   while (members.size() < kReplicasPerGroup) {
     const NodeInfo* next =
-        SelectBest(ring, members, topology, kMaxMembershipsPerNode, [](std::size_t count) {
+        SelectBest(ring, members, topology, kMaxMembershipsPerNode, {}, [](std::size_t count) {
           return static_cast<double>(std::max(count + 1, kMembershipsPerNode));
         });
     if (next == nullptr) return {};
@@ -120,9 +125,10 @@ std::vector<Peer> SelectFoundingMembers(const NodeMap& nodes, const Topology& to
 
 std::optional<Peer> SelectReplacement(const NodeMap& nodes, const Topology& topology,
                                       const std::vector<Peer>& members, NodeId leaving,
-                                      std::mt19937_64& random, std::size_t membership_limit) {
-  const NodeInfo* node = SelectRandomizedReplacement(nodes, topology, members, leaving,
-                                                     kRepairNoise, random, membership_limit);
+                                      std::mt19937_64& random, std::size_t membership_limit,
+                                      const std::set<NodeId>& stalled_nodes) {
+  const NodeInfo* node = SelectRandomizedReplacement(
+      nodes, topology, members, leaving, kRepairNoise, random, membership_limit, stalled_nodes);
   return node == nullptr ? std::nullopt : std::optional(node->peer);
 }
 
@@ -131,7 +137,7 @@ std::optional<Peer> SelectBalancingReplacement(const NodeMap& nodes, const Topol
                                                std::mt19937_64& random) {
   const NodeInfo* node =
       SelectRandomizedReplacement(nodes, topology, members, leaving, kBalancingNoise, random);
-  if (node == nullptr || HasDiskPressure(*node)) return std::nullopt;
+  if (node == nullptr || HasDiskPressure(*node) || node->load.has_disk_fault) return std::nullopt;
   const NodeList remaining = ListRemainingMembers(nodes, members, leaving);
   const std::size_t old_conflicts = CountZoneConflicts(nodes.at(leaving), remaining);
   const std::size_t new_conflicts = CountZoneConflicts(*node, remaining);

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <random>
+#include <set>
 #include <vector>
 
 #include "placement/load_model.h"
@@ -24,11 +25,13 @@ std::vector<Peer> SelectFoundingMembers(const NodeMap& nodes, const Topology& to
                                         NodeId founder, std::uint64_t ordinal);
 
 // Returns a node to replace `leaving` in `members`. Nodes with few memberships are likelier, but
-// not certain, because the groups of a failed node all choose at once.
+// not certain, because the groups of a failed node all choose at once. A node with a disk fault,
+// and then one of `stalled_nodes`, ranks after all others that have space.
 std::optional<Peer> SelectReplacement(const NodeMap& nodes, const Topology& topology,
                                       const std::vector<Peer>& members, NodeId leaving,
                                       std::mt19937_64& random,
-                                      std::size_t membership_limit = kMaxMembershipsPerNode);
+                                      std::size_t membership_limit = kMaxMembershipsPerNode,
+                                      const std::set<NodeId>& stalled_nodes = {});
 
 // Returns a node to replace the healthy member `leaving`, if that adds a zone to the group or
 // evens out the membership counts.

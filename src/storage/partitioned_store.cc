@@ -20,6 +20,10 @@ constexpr Duration kMaxQuietFlushDelay = std::chrono::milliseconds(200);
 constexpr std::uint64_t kBufferSizeDivisor = 4;
 // Bounds the flushes and merges that reads of erased records cause.
 constexpr Duration kErasedSpanMergeInterval = std::chrono::seconds(10);
+// A flush or a step of the scrub counts as hung after this long.
+constexpr Duration kJobTimeout = std::chrono::seconds(60);
+// Applies to a flush instead while the node refuses writes for lack of memory.
+constexpr Duration kOverloadedFlushTimeout = std::chrono::seconds(15);
 
 }  // namespace
 
@@ -183,6 +187,14 @@ void PartitionedStore::RunMaintenance(std::uint64_t scrub_bytes) {
   flusher_.RetryFailedFlush();
   scrubber_.ContinuePass(scrub_bytes);
   segments_.DeleteUnreferencedFiles();
+}
+
+Status PartitionedStore::CheckDisk() const {
+  RP_RETURN_IF_ERROR(flusher_.status());
+  const Duration flush_timeout = scheduler_->IsOverloaded() ? kOverloadedFlushTimeout : kJobTimeout;
+  if (flusher_.GetJobAge() < flush_timeout && scrubber_.GetJobAge() < kJobTimeout) return {};
+  return MakeStatus(StatusCode::kUnavailable, "an operation on the files in {} does not finish",
+                    context_->directory());
 }
 
 void PartitionedStore::MergeErasedSpan() {

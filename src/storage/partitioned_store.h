@@ -50,6 +50,7 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
 
   void CreateCheckpoint(Callback<Result<Checkpoint>> done) override;
   void ScrubRange(const KeyRange& range) override { scrubber_.ScrubRange(range); }
+  Status CheckDisk() const override;
 
  private:
   std::uint64_t GetFlushableBytes() const override { return flushable_bytes_; }

@@ -126,6 +126,8 @@ class RecordStore {
   virtual void CreateCheckpoint(Callback<Result<Checkpoint>> done) = 0;
   // Verifies the stored blocks of `range` now, ahead of the periodic scrub.
   virtual void ScrubRange(const KeyRange& range) = 0;
+  // Returns an error while flushes fail, or a flush or a step of the scrub hangs.
+  virtual Status CheckDisk() const = 0;
 };
 
 struct StorageOptions {

@@ -25,7 +25,7 @@ TEST(DegradedDiskTest, GroupAcceptsWritesIfItsLeaderCannotWriteSegmentFiles) {
     status = PutRecords(client, {.value_bytes = 20'000});
     cluster.world().RunFor(500ms);
   }
-  EXPECT_KNOWN_BUG("failing-leader-blocks-group", status.ok()) << status.ToString();
+  EXPECT_TRUE(status.ok()) << status.ToString();
 }
 
 TEST(DegradedDiskTest, SpareNodeThatCannotReadSegmentFilesBlocksNoRebuild) {
@@ -46,7 +46,7 @@ TEST(DegradedDiskTest, SpareNodeThatCannotReadSegmentFilesBlocksNoRebuild) {
   };
   const auto group_count =
       std::ranges::count_if(cluster.node(0)->context().membership.groups(), has_lost_voter);
-  EXPECT_KNOWN_BUG("failing-spare-blocks-rebuilds", group_count == 0) << group_count;
+  EXPECT_EQ(group_count, 0);
 }
 
 TEST(DegradedDiskTest, WritesSucceedIfAllDisksAreEquallySlow) {

@@ -83,8 +83,7 @@ TEST(ReplicaRebuildTest, FollowerWithAHungDiskIsReplaced) {
     ASSERT_EQ(client.Put("key", "value").ToString(), "ok");
     cluster.world().RunFor(1s);
   }
-  EXPECT_KNOWN_BUG("hung-disk-never-replaced",
-                   std::ranges::count(cluster.FindReplicaNodes("key"), follower) == 0);
+  EXPECT_EQ(std::ranges::count(cluster.FindReplicaNodes("key"), follower), 0);
 }
 
 TEST(ReplicaRebuildTest, FollowerThatCannotReadAnySegmentFileIsReplaced) {
@@ -96,8 +95,7 @@ TEST(ReplicaRebuildTest, FollowerThatCannotReadAnySegmentFileIsReplaced) {
   cluster.machine(follower).disk().InjectErrors({".seg", FileOperation::kRead});
   cluster.world().RunFor(3min);
   ASSERT_GT(cluster.world().GetProbeCount("group.corruption_reported"), 0);
-  EXPECT_KNOWN_BUG("unreadable-disk-never-replaced",
-                   std::ranges::count(cluster.FindReplicaNodes("key"), follower) == 0);
+  EXPECT_EQ(std::ranges::count(cluster.FindReplicaNodes("key"), follower), 0);
 }
 
 // Returns whether both other members of a group that `founder` is founding have its first entry.
@@ -215,7 +213,7 @@ TEST_F(SnapshotCatchUpTest, WriteSucceedsIfTheLeaderHangsDuringTheTransfer) {
       [&] { return world.GetProbeCount("group.snapshot_chunk_received") > chunk_count; }));
   cluster_.machine(cluster_.FindReplicaNodes("key").at(0)).Pause();
   const Status status = client_.Put("key", "value");
-  EXPECT_KNOWN_BUG("snapshot-waits-for-paused-source", status.ok()) << status.ToString();
+  EXPECT_TRUE(status.ok()) << status.ToString();
 }
 
 }  // namespace

@@ -106,6 +106,7 @@ void AddEventLoop(const wire::NodeReport& report, std::size_t membership_count, 
              absl::c_count_if(report.replicas(), is_damaged) +
                  absl::c_count_if(report.closed_replicas(), is_damaged));
   host["disk_full"] = host.value("disk_full", false) || report.is_disk_full();
+  if (host.value("disk_fault", "").empty()) host["disk_fault"] = report.disk_fault();
   host["version"] = report.version();
   host["disk_available_bytes"] = report.disk_available_bytes();
 }
@@ -113,7 +114,10 @@ void AddEventLoop(const wire::NodeReport& report, std::size_t membership_count, 
 // To an operator a node is a process, so the event loops of one host share an entry.
 void AddNodes(const ClusterSurvey& survey, json& status) {
   std::map<NodeId, std::size_t> membership_counts;
+  std::map<NodeId, std::size_t> stall_counts;
   for (const auto& [id, group] : survey.groups) {
+    for (const std::uint64_t node : group.GetBestReplica().stalled_members())
+      ++stall_counts[NodeId{node}];
     for (const Peer& member : group.route.members) ++membership_counts[member.id];
   }
   std::map<std::pair<std::string_view, HostId>, json> hosts;
@@ -132,6 +136,7 @@ void AddNodes(const ClusterSurvey& survey, json& status) {
                  {"http_address", node.http_address},
                  {"mode", kModeNames.at(ToInteger(node.mode))},
                  {"up", up && (host.is_null() || host["up"] == true)}});
+    AddToField(host, "stalled_replicas", stall_counts[id]);
     AddEventLoop(up ? report->second : wire::NodeReport::default_instance(), membership_counts[id],
                  host);
   }

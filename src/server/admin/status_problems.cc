@@ -80,6 +80,30 @@ void AddNodeOutages(const json& status, json& problems) {
   }
 }
 
+void AddProgressWarnings(const json& status, json& problems) {
+  const json& nodes = status.at("nodes");
+  const auto has_disk_fault = [](const json& node) {
+    return !node.value("disk_fault", "").empty();
+  };
+  if (const auto first = absl::c_find_if(nodes, has_disk_fault); first != nodes.end()) {
+    problems += MakeProblem(
+        "warning", "disk_failing",
+        fmt::format("A disk fails, hangs or did so recently on: {}. The fault on {}: {}",
+                    ListNames(nodes, "address", has_disk_fault), first->value("address", ""),
+                    first->value("disk_fault", "")));
+  }
+  // The other causes of a stall have problems of their own.
+  const auto is_stalled = [&](const json& node) {
+    return node.at("stalled_replicas") > 0 && node.at("damaged_replicas") == 0 &&
+           !has_disk_fault(node);
+  };
+  if (absl::c_any_of(nodes, is_stalled)) {
+    problems += MakeProblem("warning", "replicas_stalled",
+                            fmt::format("Replicas answer but make no progress on: {}.",
+                                        ListNames(nodes, "address", is_stalled)));
+  }
+}
+
 void AddCapacityWarnings(const json& status, json& problems) {
   const json& nodes = status.at("nodes");
   const auto has_damage = [](const json& node) { return node.at("damaged_replicas") > 0; };
@@ -172,6 +196,7 @@ json ListProblems(const json& status) {
   AddOutages(status, problems);
   AddNodeOutages(status, problems);
   AddNodeWarnings(status, problems);
+  AddProgressWarnings(status, problems);
   AddCapacityWarnings(status, problems);
   AddZoneWarnings(status, problems);
   return problems;

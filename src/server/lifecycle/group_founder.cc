@@ -68,7 +68,7 @@ void GroupFounder::FoundMissingGroups() {
 bool GroupFounder::IsShortOfGroups() {
   const Membership& membership = context_.membership;
   if (membership.cluster_id() == ClusterId{} || membership.groups().empty() ||
-      !placement::IsEligible(membership.self())) {
+      !placement::IsEligible(membership.self()) || membership.self().load.has_disk_fault) {
     return false;
   }
   const placement::Topology& topology = context_.GetTopology();

@@ -78,8 +78,8 @@ void MemberManager::RunRound() {
     return !IsNodeDown(context_.membership, entry.first);
   });
   std::size_t rebuild_count = offering_groups_.size();
-  std::vector<std::pair<GroupRoute, NodeId>> repairs;
-  std::vector<std::pair<GroupRoute, NodeId>> evacuations;
+  std::vector<Repair> repairs;
+  std::vector<Repair> evacuations;
   bool is_settled = offering_groups_.empty();
   for (Replica* replica : context_.groups.ListReplicas()) {
     const ReplicaStatus status = replica->GetStatus();
@@ -93,19 +93,21 @@ void MemberManager::RunRound() {
     if (status.changing_members) {
       ++rebuild_count;
     } else if (const NodeId leaving = FindMemberToReplace(status); leaving != NodeId{}) {
-      repairs.emplace_back(replica->GetRoute(), leaving);
+      repairs.push_back({replica->GetRoute(), leaving});
+    } else if (const NodeId stalled = FindStalledMember(status); stalled != NodeId{}) {
+      repairs.push_back({replica->GetRoute(), stalled, /*is_stalled=*/true});
     } else if (const NodeId pressured = FindMemberWithDiskPressure(status); pressured != NodeId{}) {
-      evacuations.emplace_back(replica->GetRoute(), pressured);
+      evacuations.push_back({replica->GetRoute(), pressured});
     }
   }
   std::shuffle(repairs.begin(), repairs.end(), context_.runtime.random());
   std::shuffle(evacuations.begin(), evacuations.end(), context_.runtime.random());
-  for (const auto& [route, leaving] : repairs) {
+  for (const Repair& repair : repairs) {
     const std::size_t limit = context_.GetTopology().is_mass_failure ? 1 : kMaxOutgoingRebuilds;
-    if (rebuild_count++ < limit) StartRepair(route, leaving, GetMaxRepairPressure(route));
+    if (rebuild_count++ < limit) StartRepair(repair, GetMaxRepairPressure(repair.route));
   }
-  for (const auto& [route, leaving] : evacuations) {
-    if (rebuild_count++ < kMaxOutgoingRebuilds) StartRepair(route, leaving, DiskPressure::kNone);
+  for (const Repair& evacuation : evacuations) {
+    if (rebuild_count++ < kMaxOutgoingRebuilds) StartRepair(evacuation, DiskPressure::kNone);
   }
   const TimePoint now = context_.runtime.Now();
   if (!is_settled || !repairs.empty()) {
@@ -205,6 +207,18 @@ NodeId MemberManager::FindMemberToReplace(const ReplicaStatus& status) {
   return departing;
 }
 
+// The leader is the source of the new copy, so it must be intact.
+NodeId MemberManager::FindStalledMember(const ReplicaStatus& status) const {
+  if (status.damaged) return {};
+  for (const MemberStatus& member : status.members) {
+    if (!member.learner && member.stall_time > Duration{} &&
+        member.stall_time >= context_.membership.settings().replace_after) {
+      return member.peer.id;
+    }
+  }
+  return {};
+}
+
 NodeId MemberManager::FindMemberWithDiskPressure(const ReplicaStatus& status) const {
   const auto& nodes = context_.membership.nodes();
   for (const MemberStatus& member : status.members) {
@@ -217,13 +231,13 @@ NodeId MemberManager::FindMemberWithDiskPressure(const ReplicaStatus& status) co
   return {};
 }
 
-void MemberManager::StartRepair(const GroupRoute& route, NodeId leaving,
-                                DiskPressure max_pressure) {
+void MemberManager::StartRepair(const Repair& repair, DiskPressure max_pressure) {
+  const GroupRoute& route = repair.route;
   const bool is_surplus = context_.GetTopology().surplus_groups.contains(route.group);
   const auto select_replacement = [&](std::size_t membership_limit) {
     return placement::SelectReplacement(context_.membership.nodes(), context_.GetTopology(),
-                                        route.members, leaving, context_.runtime.random(),
-                                        membership_limit);
+                                        route.members, repair.leaving, context_.runtime.random(),
+                                        membership_limit, context_.groups.ListStalledLearners());
   };
   std::size_t membership_limit = placement::kMaxMembershipsPerNode;
   std::optional<Peer> replacement = select_replacement(membership_limit);
@@ -231,16 +245,16 @@ void MemberManager::StartRepair(const GroupRoute& route, NodeId leaving,
     membership_limit = placement::kMaxRepairMembershipsPerNode;
     replacement = select_replacement(membership_limit);
   }
-  if (!replacement ||
-      context_.membership.nodes().at(replacement->id).load.disk_pressure > max_pressure) {
-    return;
-  }
+  if (!replacement) return;
+  const NodeLoad& load = context_.membership.nodes().at(replacement->id).load;
+  if (load.disk_pressure > max_pressure || (repair.is_stalled && load.has_disk_fault)) return;
   // In a mass drain, surplus groups would otherwise take every membership that the remaining nodes
   // have, and no retained group could move there to receive their buckets.
-  const bool is_optional = is_surplus && !IsNodeDown(context_.membership, leaving);
+  const bool is_optional = is_surplus && !IsNodeDown(context_.membership, repair.leaving);
   OfferReplica(route.group, *replacement, membership_limit / (is_optional ? 2 : 1),
-               [this, route, leaving, replacement] {
-                 ReplaceMember(route.group, route.version, leaving, *replacement);
+               [this, repair, replacement] {
+                 ReplaceMember(repair.route.group, repair.route.version, repair.leaving,
+                               *replacement, repair.is_stalled);
                });
 }
 
@@ -328,13 +342,14 @@ Status MemberManager::AdmitReplica(const wire::ReplicaOffer& offer) {
 }
 
 void MemberManager::ReplaceMember(GroupId group, std::uint64_t route_version, NodeId leaving,
-                                  const Peer& replacement) {
+                                  const Peer& replacement, bool is_stalled) {
   Replica* replica = context_.groups.FindReplica(group);
-  if (replica == nullptr || !replica->IsLeader() || replica->GetRoute().version != route_version ||
-      !replica->ReplaceMember(leaving, replacement).ok()) {
+  if (replica == nullptr || !replica->IsLeader() || replica->GetRoute().version != route_version) {
     return;
   }
-  context_.runtime.HitProbe("lifecycle.replacement_started");
+  const Status status = is_stalled ? replica->ReplaceStalledMember(leaving, replacement)
+                                   : replica->ReplaceMember(leaving, replacement);
+  if (status.ok()) context_.runtime.HitProbe("lifecycle.replacement_started");
 }
 
 }  // namespace rpstore

@@ -7,10 +7,11 @@
 
 namespace rpstore {
 
-// Changes the members of this node's groups. A leader replaces members that are silent, superseded,
-// draining, dead or short of disk space. A node with too many memberships, or in a zone that its
-// group already has, asks to be replaced in one group at a time. Either way the new member is asked
-// first, and refuses while it is receiving other replicas, which limits the rate of rebuilds.
+// Changes the members of this node's groups. A leader replaces members that are silent, stalled,
+// superseded, draining, dead or short of disk space. A node with too many memberships, or in a zone
+// that its group already has, asks to be replaced in one group at a time. Either way the new member
+// is asked first, and refuses while it is receiving other replicas, which limits the rate of
+// rebuilds.
 class MemberManager {
  public:
   explicit MemberManager(LifecycleContext& context);
@@ -19,6 +20,12 @@ class MemberManager {
   void RunRound();
 
  private:
+  struct Repair {
+    GroupRoute route;
+    NodeId leaving{};
+    bool is_stalled = false;  // See Replica::ReplaceStalledMember.
+  };
+
   void FenceDeadMembers(Replica& replica, const ReplicaStatus& status);
   Status NominateReplica(const wire::NominationRequest& request);
   void RecordDownMembers(const ReplicaStatus& status);
@@ -26,10 +33,12 @@ class MemberManager {
   Duration GetDowntime(const MemberStatus& member) const;
   // Returns the member that most needs replacing, or zero.
   NodeId FindMemberToReplace(const ReplicaStatus& status);
+  // Returns a voter that has answered without progress for `replace-after`, or zero.
+  NodeId FindStalledMember(const ReplicaStatus& status) const;
   // Returns a running follower whose disk is filling up, or zero.
   NodeId FindMemberWithDiskPressure(const ReplicaStatus& status) const;
   // Does nothing unless a replacement has at most `max_pressure`.
-  void StartRepair(const GroupRoute& route, NodeId leaving, DiskPressure max_pressure);
+  void StartRepair(const Repair& repair, DiskPressure max_pressure);
   void LeaveOneGroup();
   // Runs `on_accepted` if `node` agrees to take a replica of `group`.
   void OfferReplica(GroupId group, const Peer& node, std::size_t membership_limit,
@@ -37,7 +46,7 @@ class MemberManager {
   Status AdmitReplica(const wire::ReplicaOffer& offer);
   // Does nothing if the group's members are no longer those of `route_version`.
   void ReplaceMember(GroupId group, std::uint64_t route_version, NodeId leaving,
-                     const Peer& replacement);
+                     const Peer& replacement, bool is_stalled = false);
 
   LifecycleContext& context_;
   std::set<GroupId> offering_groups_;

@@ -39,6 +39,7 @@ void DescribeReplica(const Replica& replica, NodeId self, wire::ReplicaReport& r
     if (!status.waiting_for.empty() && !member.learner) {
       ToWire(member.peer, *report.add_latest_voters());
     }
+    if (member.stall_time > Duration{}) report.add_stalled_members(ToInteger(member.peer.id));
     if (replica.IsLeader()) report.add_members(ToInteger(member.peer.id));
     if (replica.IsLeader() && member.peer.id != self && !member.caught_up) {
       report.add_lagging_members(ToInteger(member.peer.id));
@@ -144,6 +145,7 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
     report.add_foreign_addresses(address);
   }
   report.set_is_disk_full(context.buckets.GetDiskPressure() == DiskPressure::kFull);
+  report.set_disk_fault(context.groups.DescribeDiskFault());
   const auto& selection = request.groups();
   for (const Replica* replica : context.groups.ListReplicas()) {
     if (!selection.empty() &&

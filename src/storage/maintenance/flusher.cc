@@ -90,7 +90,7 @@ void Flusher::Flush(std::uint64_t memory_bytes, Callback<Status> done) {
 }
 
 void Flusher::RetryFailedFlush() {
-  if (failing_ && !running_) StartJob();
+  if (!status_.ok() && !running_) StartJob();
 }
 
 void Flusher::StartJob() {
@@ -106,6 +106,7 @@ void Flusher::StartJob() {
     return false;
   });
   running_ = true;
+  job_start_time_ = context_.runtime().Now();
   context_.runtime().HitProbe("storage.flush_started");
   segments_.WriteTables(
       std::move(tasks), /*may_yield=*/true, context_.engine().flushed_bytes,
@@ -132,16 +133,16 @@ void Flusher::FinishJob(Batch batch, Result<SegmentSet::JobOutput> output) {
   running_ = false;
   const Status status = output ? Status::Ok() : output.error();
   if (output) {
-    if (failing_) spdlog::info("flushes to {} succeed again", context_.directory());
+    if (!status_.ok()) spdlog::info("flushes to {} succeed again", context_.directory());
     InstallTables(batch, std::move(*output));
     on_flushed_(batch.memory_bytes);
   } else {
-    if (!failing_) spdlog::warn("flush failed and will be retried: {}", status.ToString());
+    if (status_.ok()) spdlog::warn("flush failed and will be retried: {}", status.ToString());
     queued_.tables.insert(queued_.tables.begin(), batch.tables.begin(), batch.tables.end());
     queued_.memory_bytes += batch.memory_bytes;
   }
-  failing_ = !status.ok();
-  context_.runtime().HitProbe(failing_ ? "storage.flush_failed" : "storage.flush_finished");
+  status_ = status;
+  context_.runtime().HitProbe(status.ok() ? "storage.flush_finished" : "storage.flush_failed");
   // Waiters are posted because one of them may destroy the store.
   for (Callback<Status>& waiter : batch.waiters) {
     context_.runtime().Post(

@@ -25,6 +25,13 @@ class Flusher {
   // Repeats a flush that failed. Does nothing otherwise.
   void RetryFailedFlush();
 
+  // The result of the latest job.
+  const Status& status() const { return status_; }
+  // Returns for how long the current job has been running, or zero.
+  Duration GetJobAge() const {
+    return running_ ? context_.runtime().Now() - job_start_time_ : Duration{};
+  }
+
  private:
   struct Batch {
     std::vector<std::weak_ptr<Table>> tables;
@@ -42,7 +49,8 @@ class Flusher {
   Callback<std::uint64_t> on_flushed_;
   Batch queued_;
   bool running_ = false;
-  bool failing_ = false;
+  TimePoint job_start_time_;
+  Status status_;
   CallbackGuard guard_;
 };
 

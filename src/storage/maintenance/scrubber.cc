@@ -71,6 +71,7 @@ std::uint64_t Scrubber::StartJob(TableQueue& queue, std::uint64_t max_bytes) {
   }
   if (locations.empty()) return 0;
   running_ = true;
+  job_start_time_ = context_.runtime().Now();
   context_.RunJob(
       WorkClass::kBackground,
       [locations = std::move(locations)] {

@@ -20,6 +20,10 @@ class Scrubber {
   void ContinuePass(std::uint64_t budget_bytes);
   // Verifies the tables that overlap `range`, without a rate limit.
   void ScrubRange(const KeyRange& range);
+  // Returns for how long the current job has been running, or zero.
+  Duration GetJobAge() const {
+    return running_ ? context_.runtime().Now() - job_start_time_ : Duration{};
+  }
 
  private:
   // By file id and offset, which orders the reads and lists each table once.
@@ -38,6 +42,7 @@ class Scrubber {
   TimePoint next_pass_time_;
   std::uint64_t excess_bytes_ = 0;  // Verified beyond the budgets so far.
   bool running_ = false;
+  TimePoint job_start_time_;
 };
 
 }  // namespace rpstore::storage

@@ -127,5 +127,23 @@ TEST_F(DamagedSnapshotTest, MemberIsReplacedIfEveryVoterIsDamaged) {
   EXPECT_TRUE(IsDamaged(d));
 }
 
+TEST_F(DamagedSnapshotTest, StalledMemberIsNotEvictedForADamagedCopy) {
+  StartNode(c);
+  world.RunFor(10s);
+  ASSERT_TRUE(WaitUntilConverged());
+  for (ToyNode* node : {&a, &b, &c}) {
+    ReplaceKeyFile(*node, "old", ToyStateMachine::kDamagedValue);
+    node->FindReplica()->ReportCorruption({StatusCode::kCorruption, "injected"});
+  }
+  world.RunFor(10s);
+  ToyNode& leader = WaitForLeader();
+  const ToyNode& follower = &leader == &b ? c : b;
+  ASSERT_TRUE(leader.FindReplica()->ReplaceStalledMember(follower.peer.id, d.peer).ok());
+  ASSERT_TRUE(world.RunUntil([&] { return d.FindReplica() != nullptr; }));
+  world.RunFor(1min);
+  EXPECT_NE(follower.FindReplica(), nullptr);
+  EXPECT_EQ(d.FindReplica(), nullptr);
+}
+
 }  // namespace
 }  // namespace rpstore

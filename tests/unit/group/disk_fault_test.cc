@@ -168,16 +168,21 @@ TEST_F(GroupDiskTest, ProposalsAreRefusedOnceTheBacklogReachesItsBound) {
 }
 
 TEST_F(GroupDiskTest, ReplicasWhoseCheckpointsLagStopAcceptingEntries) {
-  for (ToyNode* node : {&b, &a}) {
-    node->state->set_checkpoints_fail(true);
-    for (int count = 0; count < 40; ++count) {
+  const auto write_filler = [this](int entry_count) {
+    for (int count = 0; count < entry_count; ++count) {
       StartWrite(a, "filler", std::string(1 << 20, 'v'));
       world.RunFor(50ms);
     }
-    EXPECT_GT(world.GetProbeCount("group.append_dropped"), 0);
-    EXPECT_EQ(Await(StartWrite(a, "key", "new")).code(),
-              node == &a ? StatusCode::kOverloaded : StatusCode::kOk);
-  }
+  };
+  b.state->set_checkpoints_fail(true);
+  write_filler(40);
+  EXPECT_GT(world.GetProbeCount("group.append_dropped"), 0);
+  EXPECT_EQ(Await(StartWrite(a, "key", "new")).code(), StatusCode::kOk);
+
+  a.state->set_checkpoints_fail(true);
+  write_filler(20);
+  EXPECT_EQ(Await(StartWrite(a, "key", "new")).code(), StatusCode::kOverloaded);
+  EXPECT_EQ(&WaitForLeader(&a), &c);  // The only member whose checkpoints work.
   for (ToyNode* node : {&b, &a}) node->state->set_checkpoints_fail(false);
   EXPECT_TRUE(Write("key", "newer"));
   EXPECT_TRUE(WaitUntilConverged());

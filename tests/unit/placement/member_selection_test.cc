@@ -41,6 +41,21 @@ TEST(MemberSelectionTest, ReplacementIsEligibleAndPrefersTheMissingZone) {
   EXPECT_EQ(select_replacement(), std::nullopt);
 }
 
+TEST(MemberSelectionTest, NodeThatHasFailedIsChosenOnlyIfNoOtherHasSpace) {
+  TestCluster cluster(6);
+  const auto select_replacement = [&] {
+    return SelectReplacement(cluster.nodes, cluster.GetTopology(), cluster.ListPeers({1, 2, 3}),
+                             NodeId{3}, cluster.random, kMaxMembershipsPerNode, {NodeId{5}});
+  };
+  cluster.GetNode(4).load.has_disk_fault = true;
+  for (int count = 0; count < 10; ++count) cluster.AddGroup(cluster.ListPeers({1, 2, 6}));
+  EXPECT_EQ(select_replacement(), cluster.GetNode(6).peer);
+  cluster.GetNode(6).load.disk_pressure = DiskPressure::kFull;
+  EXPECT_EQ(select_replacement(), cluster.GetNode(5).peer);
+  cluster.GetNode(5).up = false;
+  EXPECT_EQ(select_replacement(), cluster.GetNode(4).peer);
+}
+
 TEST(MemberSelectionTest, BalancingConvergesToEqualCounts) {
   TestCluster cluster(6);
   for (int count = 0; count < 12; ++count) cluster.AddGroup(cluster.ListPeers({1, 2, 3}));

@@ -1,0 +1,140 @@
+// Members that answer their leader but do not work are named, and replaced if that loses nothing.
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "simulation/harness/scenario_steps.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::Not;
+
+class StalledMemberTest : public testing::Test {
+ protected:
+  void StartCluster(std::size_t node_count, const std::string& replace_after = "5s") {
+    cluster_.emplace(SimClusterOptions{.node_count = node_count,
+                                       .settings = {{"replace-after", replace_after}}});
+    ASSERT_TRUE(cluster_->Initialize().ok());
+    client_ = &cluster_->AddClient();
+    ASSERT_TRUE(client_->Put("key", "value").ok());
+    cluster_->world().RunFor(
+        2min);  // The record is in a segment file, and the groups are balanced.
+    members_ = cluster_->FindReplicaNodes("key");
+  }
+
+  SimulatedDisk& GetDisk(std::size_t node) { return cluster_->machine(node).disk(); }
+
+  void WriteFor(std::chrono::seconds duration, std::size_t value_bytes = 10) {
+    for (int count = 0; count < duration / 500ms; ++count) {
+      ASSERT_EQ(PutRecords(*client_, {.value_bytes = value_bytes}).ToString(), "ok");
+      cluster_->world().RunFor(500ms);
+    }
+  }
+
+  // Returns the message of the problem `kind` in `status`, or an empty string.
+  std::string FindProblem(const std::string& kind) {
+    const nlohmann::json status = client_->Administer("status").value();
+    for (const nlohmann::json& problem : status.at("problems")) {
+      if (problem.at("kind") == kind) return problem.at("message");
+    }
+    return "";
+  }
+
+  void ExpectNamed(const std::string& kind, std::size_t node) {
+    EXPECT_THAT(FindProblem(kind), HasSubstr(cluster_->machine(node).address()));
+  }
+
+  std::optional<SimCluster> cluster_;
+  SimClient* client_ = nullptr;
+  std::vector<std::size_t> members_;
+};
+
+TEST_F(StalledMemberTest, NodeWithAHungDiskLeavesItsIdleGroupsTooAndIsNamed) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(4));
+  GetDisk(members_[2]).SetHung(true);
+  ASSERT_NO_FATAL_FAILURE(WriteFor(60s));
+  for (const auto& [group, route] : cluster_->node(members_[0])->context().membership.groups()) {
+    EXPECT_EQ(std::ranges::count(route.members, cluster_->node_id(members_[2]), &Peer::id), 0);
+  }
+  ExpectNamed("disk_failing", members_[2]);
+}
+
+TEST_F(StalledMemberTest, DiskThatRecoversBeforeReplaceAfterKeepsItsReplicas) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(4, "1m"));
+  GetDisk(members_[2]).SetHung(true);
+  ASSERT_NO_FATAL_FAILURE(WriteFor(30s));
+  ExpectNamed("disk_failing", members_[2]);
+  GetDisk(members_[2]).SetHung(false);
+  ASSERT_NO_FATAL_FAILURE(WriteFor(60s));
+  EXPECT_THAT(cluster_->FindReplicaNodes("key"), Contains(members_[2]));
+  EXPECT_THAT(client_->Administer("status").value().at("problems"), testing::IsEmpty());
+}
+
+TEST_F(StalledMemberTest, LeaderThatCannotFlushFailsNoWriteWithoutASpareNode) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(3));
+  GetDisk(members_[0]).InjectErrors({".seg", FileOperation::kWrite});
+  ASSERT_NO_FATAL_FAILURE(WriteFor(90s, /*value_bytes=*/20'000));
+  ExpectNamed("disk_failing", members_[0]);
+  GetDisk(members_[0]).ClearErrors();
+  EXPECT_EQ(cluster_->WaitUntilFullyReplicated().ToString(), "ok");
+}
+
+TEST_F(StalledMemberTest, NodeThatCannotReadIsStillNamedAfterItsReplacement) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(4));
+  GetDisk(members_[0]).InjectErrors({".seg", FileOperation::kRead});
+  cluster_->world().RunFor(3min);
+  EXPECT_THAT(cluster_->FindReplicaNodes("key"), Not(Contains(members_[0])));
+  ExpectNamed("disk_failing", members_[0]);
+}
+
+TEST_F(StalledMemberTest, TwoMembersThatCannotReadAreBothReplaced) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(5));
+  for (const std::size_t node : {members_[0], members_[1]}) {
+    GetDisk(node).InjectErrors({".seg", FileOperation::kRead});
+  }
+  cluster_->world().RunFor(3min);
+  EXPECT_THAT(cluster_->FindReplicaNodes("key"),
+              Not(Contains(testing::AnyOf(members_[0], members_[1]))));
+  EXPECT_EQ(client_->Get("key"), "value");
+}
+
+TEST_F(StalledMemberTest, NoMemberIsReplacedIfNoneIsIntact) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(4));
+  for (const std::size_t node : members_)
+    GetDisk(node).InjectErrors({".seg", FileOperation::kRead});
+  cluster_->world().RunFor(3min);
+  for (const std::size_t node : members_) GetDisk(node).ClearErrors();
+  ASSERT_EQ(cluster_->WaitUntilFullyReplicated().ToString(), "ok");
+  EXPECT_THAT(cluster_->FindReplicaNodes("key"), testing::UnorderedElementsAreArray(members_));
+  EXPECT_EQ(client_->Get("key"), "value");
+}
+
+TEST_F(StalledMemberTest, ReplicaThatCannotOpenItsFilesIsNamedAndThenReplaced) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(4, "40s"));
+  cluster_->machine(members_[2]).Crash();
+  GetDisk(members_[2]).InjectErrors({".seg", FileOperation::kOpen});
+  ASSERT_TRUE(cluster_->StartNode(members_[2]).ok());
+  ASSERT_NO_FATAL_FAILURE(WriteFor(20s));
+  ExpectNamed("replicas_stalled", members_[2]);
+  ASSERT_NO_FATAL_FAILURE(WriteFor(60s));
+  EXPECT_THAT(cluster_->FindReplicaNodes("key"), Not(Contains(members_[2])));
+}
+
+TEST_F(StalledMemberTest, SpareNodeWithAHungDiskBlocksNoRebuildAndIsNamed) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(4));
+  cluster_->DestroyNode(members_[2]);
+  const std::size_t spare = cluster_->AddNode();
+  GetDisk(spare).SetHung(true);
+  cluster_->world().RunFor(2min);
+  for (const auto& [group, route] : cluster_->node(members_[0])->context().membership.groups()) {
+    EXPECT_EQ(std::ranges::count(route.members, cluster_->node_id(members_[2]), &Peer::id), 0);
+  }
+  ExpectNamed("disk_failing", spare);
+}
+
+}  // namespace
+}  // namespace rpstore
