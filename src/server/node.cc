@@ -27,7 +27,9 @@ Status AssignResult(Result<T> result, T& target) {
 struct NodeServices {
   NodeServices(NodeContext layers, const StorageEngine& storage, const NodeOptions& options)
       : context(std::move(layers)),
-        credits(context.runtime, [&storage] { return storage.IsOverloaded(); }),
+        credits(
+            context.runtime, [&storage] { return storage.IsOverloaded(); },
+            [this](GroupId group) { return context.buckets.FindGroup(group) != nullptr; }),
         read_admission(context.runtime, context.transport, credits, options.max_scan_reply_bytes),
         write_admission(context.runtime, context.metrics, credits, pacer,
                         options.max_pending_write_bytes) {
@@ -40,7 +42,7 @@ struct NodeServices {
   }
 
   NodeContext context;
-  CreditPool credits;
+  GroupCreditPools credits;
   ReadAdmission read_admission;
   ClientPacer pacer{[this] { return read_admission.GetContendedBusyFraction(); }};
   WriteAdmission write_admission;

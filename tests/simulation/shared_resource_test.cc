@@ -65,9 +65,8 @@ TEST(SharedResourceTest, BatchesForASlowGroupFailNoBatchForAnotherGroupOfItsLead
   cluster.world().RunFor(2s);
   const TimePoint start_time = cluster.world().Now();
   const Status status = PutRecords(client, healthy_shape);
-  EXPECT_KNOWN_BUG("slow-group-takes-credits",
-                   status.ok() && cluster.world().Now() - start_time < 1s)
-      << status.ToString();
+  EXPECT_TRUE(status.ok()) << status.ToString();
+  EXPECT_LT(cluster.world().Now() - start_time, 1s);
 }
 
 // A node holds what it has read until the reply is sent, which takes 8 s on these links.

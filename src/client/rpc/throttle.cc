@@ -13,60 +13,63 @@ constexpr std::chrono::milliseconds kMaxCreditWait{1000};
 
 }  // namespace
 
-std::size_t Throttle::GetCreditBytes(NodeId node) const {
-  const auto credit = credits_.find(node);
+std::size_t Throttle::GetCreditBytes(NodeId node, GroupId group) const {
+  const auto credit = credits_.find({node, group});
   const bool is_valid = credit != credits_.end() && runtime_.Now() < credit->second.expiry_time;
   return is_valid ? credit->second.size_bytes : 0;
 }
 
-void Throttle::AddCredit(NodeId node, std::size_t size_bytes, Duration lifetime) {
+void Throttle::AddCredit(NodeId node, GroupId group, std::size_t size_bytes, Duration lifetime) {
   if (size_bytes == 0) return;
-  credits_[node] = {GetCreditBytes(node) + size_bytes, runtime_.Now() + lifetime};
+  credits_[{node, group}] = {GetCreditBytes(node, group) + size_bytes, runtime_.Now() + lifetime};
 }
 
-void Throttle::SpendCredit(NodeId node, std::size_t size_bytes) {
-  if (size_bytes < GetCreditBytes(node)) {
-    credits_.at(node).size_bytes -= size_bytes;
+void Throttle::SpendCredit(NodeId node, GroupId group, std::size_t size_bytes) {
+  if (size_bytes < GetCreditBytes(node, group)) {
+    credits_.at({node, group}).size_bytes -= size_bytes;
   } else {
-    credits_.erase(node);
+    credits_.erase({node, group});
   }
 }
 
-void Throttle::RequestCredit(const Peer& node, const Demand& demand, Duration network_timeout,
-                             Callback<const Status&> done) {
-  CreditRequest& request = requests_[node.id];
+void Throttle::RequestCredit(const Peer& node, GroupId group, const Demand& demand,
+                             Duration network_timeout, Callback<const Status&> done) {
+  CreditRequest& request = requests_[{node.id, group}];
   if (request.waiters.empty())
-    runtime_.Defer(
-        guard_.Wrap([this, node, network_timeout] { SendRequest(node, network_timeout); }));
+    runtime_.Defer(guard_.Wrap(
+        [this, node, group, network_timeout] { SendRequest(node, group, network_timeout); }));
   request.demand = {std::max(request.demand.min_bytes, demand.min_bytes),
                     request.demand.requested_bytes + demand.requested_bytes,
                     std::min(request.demand.call_time, demand.call_time)};
   request.waiters.push_back(std::move(done));
 }
 
-void Throttle::SendRequest(const Peer& node, Duration network_timeout) {
+void Throttle::SendRequest(const Peer& node, GroupId group, Duration network_timeout) {
   wire::CreditRequest request;
   request.set_client_id(client_id_);
-  const Demand& demand = requests_.at(node.id).demand;
+  request.set_group(ToInteger(group));
+  const Demand& demand = requests_.at({node.id, group}).demand;
   request.set_min_bytes(demand.min_bytes);
   request.set_requested_bytes(demand.requested_bytes);
   request.set_age_ms((runtime_.Now() - demand.call_time) / std::chrono::milliseconds(1));
   request.set_max_wait_ms(kMaxCreditWait.count());
   transport_.Call(node, MessageType::kRequestCredit, request, {}, kMaxCreditWait + network_timeout,
-                  [this, node](const Result<Incoming>& answer) { CompleteRequest(node, answer); });
+                  [this, node, group](const Result<Incoming>& answer) {
+                    CompleteRequest(node, group, answer);
+                  });
 }
 
-void Throttle::CompleteRequest(const Peer& node, const Result<Incoming>& answer) {
+void Throttle::CompleteRequest(const Peer& node, GroupId group, const Result<Incoming>& answer) {
   wire::CreditReply reply;
   Status status;
   if (!answer) {
     status = answer.error();
   } else if (answer->ParseBody(reply)) {
-    AddCredit(node.id, reply.credit_bytes(), std::chrono::milliseconds(reply.lifetime_ms()));
+    AddCredit(node.id, group, reply.credit_bytes(), std::chrono::milliseconds(reply.lifetime_ms()));
   } else {
     status = MakeStatus(StatusCode::kUnavailable, "malformed reply from {}", node.address);
   }
-  auto waiters = std::move(requests_.extract(node.id).mapped().waiters);
+  auto waiters = std::move(requests_.extract({node.id, group}).mapped().waiters);
   absl::c_shuffle(waiters, runtime_.random());  // The first one may spend the whole credit.
   for (auto& done : waiters) done(status);
 }

@@ -7,7 +7,7 @@
 
 namespace rpstore::client {
 
-// The credits that nodes have granted this client for large write requests. See
+// The credits that leaders have granted this client for large write requests to their groups. See
 // docs/load-control.md.
 class Throttle {
  public:
@@ -20,13 +20,14 @@ class Throttle {
   Throttle(Runtime& runtime, Transport& transport, std::uint64_t client_id)
       : runtime_(runtime), transport_(transport), client_id_(client_id) {}
 
-  std::size_t GetCreditBytes(NodeId node) const;
-  void AddCredit(NodeId node, std::size_t size_bytes, Duration lifetime);
-  void SpendCredit(NodeId node, std::size_t size_bytes);
-  // All callers share one request per node, so the credit may be spent again when `done` gets an ok
-  // status. `network_timeout` is in addition to the time for which the node may hold the request.
-  void RequestCredit(const Peer& node, const Demand& demand, Duration network_timeout,
-                     Callback<const Status&> done);
+  std::size_t GetCreditBytes(NodeId node, GroupId group) const;
+  void AddCredit(NodeId node, GroupId group, std::size_t size_bytes, Duration lifetime);
+  void SpendCredit(NodeId node, GroupId group, std::size_t size_bytes);
+  // All callers share one request per node and group, so the credit may be spent again when `done`
+  // gets an ok status. `network_timeout` is in addition to the time for which the node may hold the
+  // request.
+  void RequestCredit(const Peer& node, GroupId group, const Demand& demand,
+                     Duration network_timeout, Callback<const Status&> done);
 
  private:
   struct Credit {
@@ -38,14 +39,14 @@ class Throttle {
     std::vector<Callback<const Status&>> waiters;
   };
 
-  void SendRequest(const Peer& node, Duration network_timeout);
-  void CompleteRequest(const Peer& node, const Result<Incoming>& answer);
+  void SendRequest(const Peer& node, GroupId group, Duration network_timeout);
+  void CompleteRequest(const Peer& node, GroupId group, const Result<Incoming>& answer);
 
   Runtime& runtime_;
   Transport& transport_;
   const std::uint64_t client_id_;
-  std::map<NodeId, Credit> credits_;
-  std::map<NodeId, CreditRequest> requests_;
+  std::map<std::pair<NodeId, GroupId>, Credit> credits_;
+  std::map<std::pair<NodeId, GroupId>, CreditRequest> requests_;
   CallbackGuard guard_;
 };
 

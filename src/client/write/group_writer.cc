@@ -88,7 +88,7 @@ bool GroupWriter::SendNextRequest(TimePoint now) {
   const Peer* creditor = is_bulk ? caller_.FindReachableLeader() : nullptr;
   std::size_t max_bytes = kMaxUncreditedPayloadBytes;
   if (creditor != nullptr) {
-    const std::size_t credit_bytes = shared_.throttle.GetCreditBytes(creditor->id);
+    const std::size_t credit_bytes = shared_.throttle.GetCreditBytes(creditor->id, group_);
     const std::size_t min_bytes =
         std::max(max_bytes, first.batch->GetWireBytes(first.indexes.front())) +
         kRequestOverheadBytes;
@@ -151,7 +151,7 @@ void GroupWriter::RequestCredit(const Peer& leader, std::size_t min_bytes, TimeP
   unserved_since_ = std::min(unserved_since_, queue_.front().batch->deadline - context_.timeout);
   const std::size_t payload_bytes = std::min(queue_.wire_bytes(), kMaxPayloadBytes);
   shared_.throttle.RequestCredit(
-      leader,
+      leader, group_,
       {min_bytes, std::max(min_bytes, payload_bytes + kRequestOverheadBytes), unserved_since_},
       credit_attempt_->timeout, [this, attempt = *credit_attempt_](const Status& status) {
         --pending_callback_count_;

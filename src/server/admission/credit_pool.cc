@@ -31,9 +31,10 @@ void CreditPool::RequestCredit(Request request) {
 // Such a credit often stays unused, so it must not delay a client that waits. These credits have
 // their own bound, half of the limit.
 std::uint64_t CreditPool::TryGrantCredit(std::uint64_t client_id, std::uint64_t max_bytes) {
-  if (!requests_.empty() || speculative_bytes_ >= limit_bytes_ / 2 || is_blocked_()) return 0;
+  const std::uint64_t max_speculative_bytes = GetGrantableBytes() / 2;
+  if (!requests_.empty() || speculative_bytes_ >= max_speculative_bytes || is_blocked_()) return 0;
   const std::uint64_t size_bytes =
-      std::min({max_bytes, GetFreeBytes(), limit_bytes_ / 2 - speculative_bytes_});
+      std::min({max_bytes, GetFreeBytes(), max_speculative_bytes - speculative_bytes_});
   if (size_bytes <= kMaxUncreditedWriteBytes || size_bytes < std::min(max_bytes, kMinShareBytes))
     return 0;
   AddCredit(client_id, size_bytes, speculative_bytes_);
@@ -43,6 +44,15 @@ std::uint64_t CreditPool::TryGrantCredit(std::uint64_t client_id, std::uint64_t 
 
 void CreditPool::BeginWrite(std::uint64_t client_id, std::uint64_t size_bytes) {
   executing_bytes_ += size_bytes;
+  SpendCredits(client_id, size_bytes);
+}
+
+void CreditPool::ReleaseCredits(std::uint64_t client_id, std::uint64_t size_bytes) {
+  SpendCredits(client_id, size_bytes);
+  ServeRequests();
+}
+
+void CreditPool::SpendCredits(std::uint64_t client_id, std::uint64_t size_bytes) {
   // Newest first. Otherwise each write would spend a credit that its client has let expire, and
   // leave the new one, so that every client held one forever.
   for (auto credit = credits_.end(); credit != credits_.begin() && size_bytes > 0;) {
@@ -90,8 +100,13 @@ void CreditPool::RecordWriteLatency(const WriteLatency& latency) {
   limit_bytes_ = std::clamp(limit_bytes_, kMinLimitBytes, kMaxLimitBytes);
 }
 
+std::uint64_t CreditPool::GetGrantableBytes() const {
+  return limit_bytes_ / (count_busy_pools_() + (IsIdle() ? 1 : 0));
+}
+
 std::uint64_t CreditPool::GetFreeBytes() const {
-  return limit_bytes_ - std::min(limit_bytes_, unspent_bytes_ + executing_bytes_);
+  const std::uint64_t grantable_bytes = GetGrantableBytes();
+  return grantable_bytes - std::min(grantable_bytes, unspent_bytes_ + executing_bytes_);
 }
 
 void CreditPool::AddCredit(std::uint64_t client_id, std::uint64_t size_bytes,
@@ -103,12 +118,13 @@ void CreditPool::AddCredit(std::uint64_t client_id, std::uint64_t size_bytes,
 
 void CreditPool::ServeRequests() {
   while (!requests_.empty() && !is_blocked_()) {
-    const std::uint64_t share_bytes = std::max(
-        kMinShareBytes, limit_bytes_ / std::max<std::uint64_t>(kMinCreditCount, requests_.size()));
+    const std::uint64_t share_bytes =
+        std::max(kMinShareBytes,
+                 GetGrantableBytes() / std::max<std::uint64_t>(kMinCreditCount, requests_.size()));
     const std::uint64_t size_bytes =
         std::max(requests_.front().min_bytes, std::min(requests_.front().max_bytes, share_bytes));
     // One record may exceed the whole limit.
-    const bool is_idle = executing_bytes_ == 0 && unspent_bytes_ <= limit_bytes_ / 2;
+    const bool is_idle = executing_bytes_ == 0 && unspent_bytes_ <= GetGrantableBytes() / 2;
     if (size_bytes > GetFreeBytes() && !is_idle) return;
     Request request = std::move(requests_.front());
     requests_.pop_front();

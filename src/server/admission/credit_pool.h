@@ -8,9 +8,9 @@
 
 namespace rpstore {
 
-// Bounds the bytes of large writes that are on their way to one node or in progress there, however
-// many clients it has. The bound shrinks while those writes delay each other, reads or small
-// writes.
+// Bounds the bytes of one group's large writes that are on their way to its leader or in progress
+// there, however many clients it has. The bound shrinks while those writes delay each other, reads
+// or small writes.
 class CreditPool {
  public:
   // The lower limit is the minimum share of bulk writes.
@@ -29,9 +29,13 @@ class CreditPool {
     TimePoint call_time;           // Of the oldest write that needs the credit.
   };
 
-  // Nothing is granted while `is_blocked` returns true.
-  CreditPool(Runtime& runtime, absl::AnyInvocable<bool()> is_blocked)
-      : runtime_(runtime), is_blocked_(std::move(is_blocked)) {}
+  // Nothing is granted while `is_blocked` returns true. The pool grants its limit divided by
+  // `count_busy_pools`, the number of the node's pools that are not idle.
+  CreditPool(Runtime& runtime, absl::AnyInvocable<bool()> is_blocked,
+             absl::AnyInvocable<std::uint64_t() const> count_busy_pools)
+      : runtime_(runtime),
+        is_blocked_(std::move(is_blocked)),
+        count_busy_pools_(std::move(count_busy_pools)) {}
 
   // Answers requests in order of `call_time`, possibly inline. A write that needs several credits,
   // or follows a handoff, thus waits for its turn only once.
@@ -42,11 +46,14 @@ class CreditPool {
   // These bracket each large write, with or without a credit.
   void BeginWrite(std::uint64_t client_id, std::uint64_t size_bytes);
   void EndWrite(std::uint64_t size_bytes);
+  // For a write that this node does not execute.
+  void ReleaseCredits(std::uint64_t client_id, std::uint64_t size_bytes);
   void RecordWriteLatency(const WriteLatency& latency);
   // Call while reads or small writes are short of CPU time.
   void YieldToForeground() { was_foreground_delayed_ = true; }
 
   std::uint64_t limit_bytes() const { return limit_bytes_; }
+  bool IsIdle() const { return executing_bytes_ == 0 && credits_.empty() && requests_.empty(); }
 
  private:
   struct Credit {
@@ -56,7 +63,9 @@ class CreditPool {
     std::uint64_t* total_bytes = nullptr;  // The sum that includes this credit.
   };
 
+  std::uint64_t GetGrantableBytes() const;
   std::uint64_t GetFreeBytes() const;
+  void SpendCredits(std::uint64_t client_id, std::uint64_t size_bytes);
   void AddCredit(std::uint64_t client_id, std::uint64_t size_bytes, std::uint64_t& total_bytes);
   void ServeRequests();
   void ScheduleExpiry();
@@ -64,6 +73,7 @@ class CreditPool {
 
   Runtime& runtime_;
   absl::AnyInvocable<bool()> is_blocked_;
+  absl::AnyInvocable<std::uint64_t() const> count_busy_pools_;
   std::uint64_t limit_bytes_ = kMinLimitBytes;
   // The sums over `credits_`: of those that a client has waited for, and of the others.
   std::uint64_t unspent_bytes_ = 0;

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "protocol/transport.h"
-#include "server/admission/credit_pool.h"
+#include "server/admission/group_credit_pools.h"
 #include "storage/table/memory_charge.h"
 
 namespace rpstore {
@@ -33,7 +33,7 @@ class ReadAdmission {
     Callback<Result<Reservation>> start;  // An error is kOverloaded.
   };
 
-  ReadAdmission(Runtime& runtime, const Transport& transport, CreditPool& credits,
+  ReadAdmission(Runtime& runtime, const Transport& transport, GroupCreditPools& credits,
                 std::uint64_t max_reply_bytes)
       : runtime_(runtime),
         transport_(transport),
@@ -54,7 +54,7 @@ class ReadAdmission {
 
   Runtime& runtime_;
   const Transport& transport_;
-  CreditPool& credits_;
+  GroupCreditPools& credits_;
   const std::uint64_t max_reply_bytes_;
   const std::shared_ptr<storage::MemoryCounter> reserved_bytes_ =
       std::make_shared<storage::MemoryCounter>();

@@ -9,6 +9,8 @@ namespace {
 
 // The memory of a request in progress, beyond its body.
 constexpr std::uint64_t kRequestOverheadBytes = 512;
+// A group that commits nothing must not take the memory of the others.
+constexpr std::uint64_t kLimitPerGroupReserve = 16;
 
 // A client estimates sizes, so a request that spends a credit may turn out to be small.
 bool IsBulk(const WriteAdmission::AdmittedWrite& write) {
@@ -21,7 +23,7 @@ bool HasCode(const wire::WriteReply& reply, StatusCode code) {
 
 }  // namespace
 
-WriteAdmission::WriteAdmission(Runtime& runtime, Metrics& metrics, CreditPool& credits,
+WriteAdmission::WriteAdmission(Runtime& runtime, Metrics& metrics, GroupCreditPools& credits,
                                ClientPacer& pacer, std::uint64_t max_pending_bytes)
     : runtime_(runtime),
       credits_(credits),
@@ -43,9 +45,10 @@ bool WriteAdmission::AdmitWrite(const AdmittedWrite& write, Duration timeout,
   // A write that is admitted at the end of its timeout would be answered after it, and could
   // overwrite what its caller has written since.
   const bool is_expired = write.earlier_wait + queue_delay > timeout / 2;
-  if (!is_expired && pending_bytes_ < max_pending_bytes_) {
+  if (!is_expired && HasMemory(write.group)) {
     pending_bytes_ += write.size_bytes + kRequestOverheadBytes;
-    if (IsBulk(write)) credits_.BeginWrite(write.client_id, write.size_bytes);
+    pending_bytes_by_group_[write.group] += write.size_bytes + kRequestOverheadBytes;
+    if (IsBulk(write)) credits_.GetPool(write.group).BeginWrite(write.client_id, write.size_bytes);
     return true;
   }
   runtime_.HitProbe(is_expired ? "admission.write_expired" : "admission.write_memory_full");
@@ -57,17 +60,28 @@ bool WriteAdmission::AdmitWrite(const AdmittedWrite& write, Duration timeout,
   return false;
 }
 
+bool WriteAdmission::HasMemory(GroupId group) const {
+  if (pending_bytes_ < max_pending_bytes_) return true;
+  const auto entry = pending_bytes_by_group_.find(group);
+  return entry == pending_bytes_by_group_.end() ||
+         entry->second < max_pending_bytes_ / kLimitPerGroupReserve;
+}
+
 void WriteAdmission::FinishWrite(const AdmittedWrite& write, wire::WriteReply& reply) {
   const TimePoint now = runtime_.Now();
   pending_bytes_ -= write.size_bytes + kRequestOverheadBytes;
+  const auto entry = pending_bytes_by_group_.find(write.group);
+  entry->second -= write.size_bytes + kRequestOverheadBytes;
+  if (entry->second == 0) pending_bytes_by_group_.erase(entry);
   const bool was_replicated =
       HasCode(reply, StatusCode::kOk) || HasCode(reply, StatusCode::kAlreadyExists);
   WriteLatency latency{write.admission_time - write.arrival_time};
   if (was_replicated) latency.commit_latency = now - write.admission_time;
   if (IsBulk(write)) {
-    if (was_replicated) credits_.RecordWriteLatency(latency);
-    credits_.EndWrite(write.size_bytes);
-    credit_limit_.Set(static_cast<double>(credits_.limit_bytes()));
+    CreditPool& pool = credits_.GetPool(write.group);
+    if (was_replicated) pool.RecordWriteLatency(latency);
+    pool.EndWrite(write.size_bytes);
+    credit_limit_.Set(static_cast<double>(pool.limit_bytes()));
   }
   pacer_.RecordReply(now, latency, write.is_relayed);
   if (HasCode(reply, StatusCode::kOverloaded)) {
@@ -76,13 +90,13 @@ void WriteAdmission::FinishWrite(const AdmittedWrite& write, wire::WriteReply& r
   if (!was_replicated) return;
   SetRetryAfter(pacer_.retry_after(), reply);
   if (write.requested_credit_bytes == 0) return;
-  reply.set_credit_bytes(credits_.TryGrantCredit(write.client_id, write.requested_credit_bytes));
+  reply.set_credit_bytes(
+      credits_.GetPool(write.group).TryGrantCredit(write.client_id, write.requested_credit_bytes));
   reply.set_credit_lifetime_ms(CreditPool::kLifetime.count());
 }
 
 void WriteAdmission::DeclineWrite(std::uint64_t client_id, std::uint64_t size_bytes) {
-  credits_.BeginWrite(client_id, size_bytes);
-  credits_.EndWrite(size_bytes);
+  credits_.ReleaseCredits(client_id, size_bytes);
 }
 
 // One commit answers hundreds of clients, which must not all return at once.
@@ -96,7 +110,7 @@ void WriteAdmission::SetRetryAfter(Duration max_delay, wire::WriteReply& reply) 
       static_cast<std::uint32_t>(max_ms - runtime_.random()() % (max_ms / 2 + 1)));
 }
 
-void RegisterCreditHandler(Transport& transport, CreditPool& credits) {
+void RegisterCreditHandler(Transport& transport, GroupCreditPools& credits) {
   transport.SetHandler(MessageType::kRequestCredit, [&](const Incoming& incoming) {
     constexpr std::uint32_t kMaxWaitMs = 2000;
     wire::CreditRequest request;
@@ -105,15 +119,16 @@ void RegisterCreditHandler(Transport& transport, CreditPool& credits) {
                                   {StatusCode::kInvalidArgument, "malformed credit request"});
     }
     const std::chrono::milliseconds max_wait(std::min(request.max_wait_ms(), kMaxWaitMs));
-    credits.RequestCredit({request.client_id(), request.min_bytes(), request.requested_bytes(),
-                           incoming.arrival_time + max_wait,
-                           [&transport, token = incoming.reply_token](std::uint64_t size_bytes) {
-                             wire::CreditReply reply;
-                             reply.set_credit_bytes(size_bytes);
-                             reply.set_lifetime_ms(CreditPool::kLifetime.count());
-                             transport.Reply(token, reply, {});
-                           },
-                           incoming.arrival_time - std::chrono::milliseconds(request.age_ms())});
+    credits.GetPool(GroupId{request.group()})
+        .RequestCredit({request.client_id(), request.min_bytes(), request.requested_bytes(),
+                        incoming.arrival_time + max_wait,
+                        [&transport, token = incoming.reply_token](std::uint64_t size_bytes) {
+                          wire::CreditReply reply;
+                          reply.set_credit_bytes(size_bytes);
+                          reply.set_lifetime_ms(CreditPool::kLifetime.count());
+                          transport.Reply(token, reply, {});
+                        },
+                        incoming.arrival_time - std::chrono::milliseconds(request.age_ms())});
   });
 }
 

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "base/metrics.h"
 #include "protocol/client.pb.h"
 #include "protocol/transport.h"
 #include "server/admission/client_pacer.h"
-#include "server/admission/credit_pool.h"
+#include "server/admission/group_credit_pools.h"
 
 namespace rpstore {
 
@@ -23,8 +25,9 @@ class WriteAdmission {
     Duration earlier_wait{};  // Before `arrival_time`: at other nodes, or during a stall.
   };
 
-  // `max_pending_bytes` bounds the writes in progress.
-  WriteAdmission(Runtime& runtime, Metrics& metrics, CreditPool& credits, ClientPacer& pacer,
+  // `max_pending_bytes` bounds the writes in progress. Beyond it, each group may still have a
+  // sixteenth of it.
+  WriteAdmission(Runtime& runtime, Metrics& metrics, GroupCreditPools& credits, ClientPacer& pacer,
                  std::uint64_t max_pending_bytes);
 
   // Returns true if the write may be executed; FinishWrite must then follow. Otherwise `reply`
@@ -36,19 +39,21 @@ class WriteAdmission {
   void DeclineWrite(std::uint64_t client_id, std::uint64_t size_bytes);
 
  private:
+  bool HasMemory(GroupId group) const;
   void SetRetryAfter(Duration max_delay, wire::WriteReply& reply);
 
   Runtime& runtime_;
-  CreditPool& credits_;
+  GroupCreditPools& credits_;
   ClientPacer& pacer_;
   const std::uint64_t max_pending_bytes_;
   std::uint64_t pending_bytes_ = 0;
+  absl::flat_hash_map<GroupId, std::uint64_t> pending_bytes_by_group_;  // No entry is 0.
   prometheus::Counter& refused_requests_;
   prometheus::Counter& paced_replies_;
   prometheus::Gauge& credit_limit_;
 };
 
 // Answers kRequestCredit from `credits`.
-void RegisterCreditHandler(Transport& transport, CreditPool& credits);
+void RegisterCreditHandler(Transport& transport, GroupCreditPools& credits);
 
 }  // namespace rpstore

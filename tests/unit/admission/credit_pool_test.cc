@@ -37,7 +37,8 @@ class CreditPoolTest : public testing::Test {
   SimulatedWorld world_{/*seed=*/1};
   Runtime& runtime_ = world_.AddMachine().StartProcess();
   bool is_blocked_ = false;
-  CreditPool pool_{runtime_, [this] { return is_blocked_; }};
+  CreditPool pool_{runtime_, [this] { return is_blocked_; },
+                   [this] { return pool_.IsIdle() ? 0U : 1U; }};
   std::deque<Grant> grants_;
 };
 

@@ -39,7 +39,8 @@ class ReadAdmissionTest : public testing::Test {
   Runtime& runtime_ = world_.AddMachine().StartProcess();
   std::unique_ptr<Transport> server_ = Transport::Create(runtime_, {.self = NodeId{1}});
   std::vector<std::unique_ptr<Transport>> clients_;
-  CreditPool credits_{runtime_, [] { return false; }};
+  GroupCreditPools credits_{runtime_, [] { return false; }, [](GroupId) { return true; }};
+  CreditPool& pool_ = credits_.GetPool(GroupId{1});
   ReadAdmission admission_{runtime_, *server_, credits_, /*max_reply_bytes=*/2 * kMebibyte};
   std::vector<ReadAdmission::Reservation> reservations_;
   int refusal_count_ = 0;
@@ -67,13 +68,13 @@ TEST_F(ReadAdmissionTest, PromptReadLowersTheCreditLimitOnlyOnABusyNode) {
       world_.machine(0).cpu().ChargeTime(cpu_time_per_window);
       world_.RunFor(StandingDelayMeter::kWindow);
       admission_.RecordReadDelay(1ms);
-      credits_.RecordWriteLatency({.commit_latency = 1ms});
+      pool_.RecordWriteLatency({.commit_latency = 1ms});
     }
   };
   record_writes_with_reads(StandingDelayMeter::kWindow / 2);
-  EXPECT_EQ(credits_.limit_bytes(), CreditPool::kMaxLimitBytes);
+  EXPECT_EQ(pool_.limit_bytes(), CreditPool::kMaxLimitBytes);
   record_writes_with_reads(StandingDelayMeter::kWindow);
-  EXPECT_EQ(credits_.limit_bytes(), CreditPool::kMinLimitBytes);
+  EXPECT_EQ(pool_.limit_bytes(), CreditPool::kMinLimitBytes);
 }
 
 TEST_F(ReadAdmissionTest, RepliesAreShortWhileTheBudgetIsSpent) {

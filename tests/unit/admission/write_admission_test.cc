@@ -21,7 +21,7 @@ class WriteAdmissionTest : public testing::Test {
   SimulatedWorld world_{/*seed=*/1};
   Runtime& runtime_ = world_.AddMachine().StartProcess();
   Metrics metrics_;
-  CreditPool credits_{runtime_, [] { return false; }};
+  GroupCreditPools credits_{runtime_, [] { return false; }, [](GroupId) { return true; }};
   ClientPacer pacer_{[] { return 0.0; }};
   WriteAdmission admission_{runtime_, metrics_, credits_, pacer_, /*max_pending_bytes=*/100'000};
   wire::WriteReply refusal_;
@@ -44,6 +44,21 @@ TEST_F(WriteAdmissionTest, WritesWithoutCreditsStopAtTheMemoryLimit) {
   EXPECT_GT(refusal_.retry_after_ms(), 0);
   EXPECT_EQ(FinishWrite(write, StatusCode::kOk).retry_after_ms(), 0);
   EXPECT_TRUE(admission_.AdmitWrite(write, 1s, refusal_));
+}
+
+TEST_F(WriteAdmissionTest, GroupThatCommitsNothingLeavesMemoryAndCreditsForAnother) {
+  WriteAdmission::AdmittedWrite write{.group = GroupId{1},
+                                      .size_bytes = 50'000,
+                                      .arrival_time = runtime_.Now(),
+                                      .admission_time = runtime_.Now()};
+  for (int count = 0; count < 2; ++count) ASSERT_TRUE(admission_.AdmitWrite(write, 1s, refusal_));
+  ASSERT_FALSE(admission_.AdmitWrite(write, 1s, refusal_));
+  write.group = GroupId{2};
+  write.requested_credit_bytes = CreditPool::kMinLimitBytes;
+  ASSERT_TRUE(admission_.AdmitWrite(write, 1s, refusal_));
+  EXPECT_FALSE(admission_.AdmitWrite(write, 1s, refusal_));
+  // The two groups divide the limit, of which a reply grants at most half.
+  EXPECT_EQ(FinishWrite(write, StatusCode::kOk).credit_bytes(), CreditPool::kMinLimitBytes / 4);
 }
 
 TEST_F(WriteAdmissionTest, OnlyAStoredWriteEarnsACredit) {

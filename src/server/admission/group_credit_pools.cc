@@ -1,0 +1,31 @@
+#include "server/admission/group_credit_pools.h"
+
+#include <absl/algorithm/container.h>
+
+namespace rpstore {
+
+CreditPool& GroupCreditPools::GetPool(GroupId group) {
+  if (!pools_.contains(group) && !has_replica_(group)) group = GroupId{};
+  if (const auto entry = pools_.find(group); entry != pools_.end()) return entry->second;
+  std::erase_if(pools_, [this](const auto& entry) {
+    return entry.second.IsIdle() && !has_replica_(entry.first);
+  });
+  return pools_
+      .try_emplace(
+          group, runtime_, [this] { return is_blocked_(); }, [this] { return CountBusyPools(); })
+      .first->second;
+}
+
+void GroupCreditPools::ReleaseCredits(std::uint64_t client_id, std::uint64_t size_bytes) {
+  for (auto& [group, pool] : pools_) pool.ReleaseCredits(client_id, size_bytes);
+}
+
+void GroupCreditPools::YieldToForeground() {
+  for (auto& [group, pool] : pools_) pool.YieldToForeground();
+}
+
+std::uint64_t GroupCreditPools::CountBusyPools() const {
+  return absl::c_count_if(pools_, [](const auto& entry) { return !entry.second.IsIdle(); });
+}
+
+}  // namespace rpstore
