@@ -77,6 +77,12 @@ Status ValidateFraming(const http::request_parser<http::string_body>& parser) {
                     method);
 }
 
+// A page can remove neither header. Scripts that borrow a browser's User-Agent lack the second.
+bool IsFromBrowser(const http::request_header<>& header) {
+  return header[http::field::user_agent].starts_with("Mozilla/5") &&
+         header.count(http::field::accept_language) != 0;
+}
+
 Status CheckOrigin(const http::request_header<>& header, const std::string& path,
                    const std::string& server_name) {
   // These reveal nothing, and a load balancer sends its own name as Host.
@@ -89,6 +95,13 @@ Status CheckOrigin(const http::request_header<>& header, const std::string& path
     // A browser sends neither of those with a GET of a plain HTTP URL, except on loopback.
     const auto referer = boost::urls::parse_uri(header[http::field::referer]);
     if (origin.empty() && fetch_site.empty() && referer) origin = referer->encoded_origin();
+    // A page can suppress its Referer, but another origin's cannot add a header without an Origin.
+    if (origin.empty() && fetch_site.empty() && IsFromBrowser(header) &&
+        header.count("X-Requested-With") == 0) {
+      return {StatusCode::kPermissionDenied,
+              "a browser's request that names no origin is refused; use the dashboard or TLS, or "
+              "send the header X-Requested-With"};
+    }
   }
   return CheckSameOrigin(header[http::field::host], origin, fetch_site, server_name);
 }

@@ -12,7 +12,6 @@ from urllib.parse import urlencode
 import pytest
 
 from harness import wait_until
-from known_bugs import known_bug
 
 ROOT = Path(__file__).resolve().parents[2]
 
@@ -159,9 +158,16 @@ def test_page_of_another_origin_cannot_use_the_api(node, headers):
 
 def test_get_of_a_page_that_suppresses_its_referer_is_refused(node):
     headers = {"User-Agent": "Mozilla/5.0", "Accept": "*/*", "Accept-Language": "en"}
-    status, _ = send_request(node, "GET", "/v1/records", {"count": "true"}, headers=headers)
-    with known_bug("cross-origin-get-executes"):
-        assert status == 403
+    assert send_request(node, "GET", "/v1/records", {"count": "true"}, headers=headers)[0] == 403
+
+
+@pytest.mark.parametrize("headers", [
+    {"User-Agent": "Mozilla/5.0 (Windows NT 10.0; en-US) WindowsPowerShell/5.1"},
+    {"User-Agent": "node", "Accept-Language": "*"},
+    {"User-Agent": "Mozilla/5.0", "Accept-Language": "en", "X-Requested-With": "dashboard"},
+    {"User-Agent": "Mozilla/5.0", "Accept-Language": "en", "Sec-Fetch-Site": "none"}])
+def test_scripts_and_the_dashboard_need_no_referer(node, headers):
+    assert send_request(node, "GET", "/v1/records", {"limit": 1}, headers=headers)[0] == 200
 
 
 @pytest.mark.parametrize("method, header", [

@@ -49,7 +49,7 @@ export async function fetchBody(bodyType, path, parameters = {}, { timeoutMs = 4
   try {
     const signals = [AbortSignal.timeout(timeoutMs), signal].filter(Boolean);
     const response = await fetch(`${path}?${formatQueryString(parameters)}`,
-      { signal: AbortSignal.any(signals), cache: "no-store" });
+      { signal: AbortSignal.any(signals), cache: "no-store", headers: { "X-Requested-With": "dashboard" } });
     if (response.ok) return await response[bodyType]();
     failure = await response.json();
   } catch {
