@@ -18,18 +18,21 @@ void NodeHealth::SuspectNode(const Peer& peer, Suspicion suspicion) {
   if (peer.id != NodeId{}) suspect.id = peer.id;
   suspect.suspicion = std::max(suspect.suspicion, suspicion);
   suspect.expiry_time = runtime_.Now() + kAvoidanceTime;
-  suspect.next_probe_time = runtime_.Now() + kProbeInterval;
+  if (suspicion != Suspicion::kUnreachable) return;
+  if (next_probe_times_.size() == kMaxSuspects) next_probe_times_.erase(next_probe_times_.begin());
+  next_probe_times_[peer.address] = runtime_.Now() + kProbeInterval;
 }
 
 bool NodeHealth::TryStartProbe(const Peer& peer) {
-  if (GetSuspicion(peer) != Suspicion::kUnreachable) return false;
-  TimePoint& next_probe_time = suspects_.at(peer.address).next_probe_time;
+  if (!NeedsProbe(peer)) return false;
+  TimePoint& next_probe_time = next_probe_times_.at(peer.address);
   if (runtime_.Now() < next_probe_time) return false;
   next_probe_time = runtime_.Now() + kProbeInterval;
   return true;
 }
 
 void NodeHealth::ClearSuspicion(const Peer& peer, Suspicion min_suspicion) {
+  next_probe_times_.erase(peer.address);
   if (GetSuspicion(peer) >= min_suspicion) suspects_.erase(peer.address);
 }
 

@@ -25,10 +25,12 @@ class NodeHealth {
   explicit NodeHealth(const Runtime& runtime) : runtime_(runtime) {}
 
   void SuspectNode(const Peer& peer, Suspicion suspicion);
-  // Clears the suspicion of `peer` if it is at least `min_suspicion`.
+  // Call when `peer` has answered. Clears its suspicion if that is at least `min_suspicion`.
   void ClearSuspicion(const Peer& peer, Suspicion min_suspicion);
   Suspicion GetSuspicion(const Peer& peer) const;
-  // Returns true if `peer` is unreachable and has neither failed nor been probed recently. The
+  // Returns whether `peer` has not answered since it was unreachable, however long ago that was.
+  bool NeedsProbe(const Peer& peer) const { return next_probe_times_.contains(peer.address); }
+  // Returns true if `peer` needs a probe and has neither failed nor been probed recently. The
   // caller must then send it a request.
   [[nodiscard]] bool TryStartProbe(const Peer& peer);
   // Adds some of the nodes with at least `min_suspicion` to `header`.
@@ -39,13 +41,13 @@ class NodeHealth {
     NodeId id{};
     Suspicion suspicion = Suspicion::kNone;
     TimePoint expiry_time;
-    TimePoint next_probe_time;
   };
 
   void RemoveExpiredSuspects();
 
   const Runtime& runtime_;
   std::map<std::string, Suspect> suspects_;  // By address, since a seed has no known id.
+  std::map<std::string, TimePoint> next_probe_times_;
 };
 
 }  // namespace rpstore::client

@@ -35,6 +35,7 @@ struct Channel {
                                 const OutgoingBody& body) const;
   // Checks the identities in a received `header` and, if they match, completes the handshake.
   Status AcceptHeader(const TransportIdentity& self, const FrameHeader& header);
+  bool IsReceivingFrame() const { return connection && connection->IsReceivingFrame(); }
 
   std::uint64_t id = 0;
   bool outbound = false;
@@ -57,9 +58,10 @@ struct Channel {
   // Inbound: why every frame is refused.
   Status failure;
 
-  std::uint64_t last_call_id = 0;      // Outbound only.
-  std::size_t pending_call_count = 0;  // Outbound only.
-  ReplayWindow replay_window;          // Inbound only.
+  std::uint64_t last_call_id = 0;                           // Outbound only.
+  std::size_t pending_call_count = 0;                       // Outbound only.
+  TimePoint first_unanswered_call_time = TimePoint::max();  // Since the last received frame.
+  ReplayWindow replay_window;                               // Inbound only.
 };
 
 }  // namespace rpstore

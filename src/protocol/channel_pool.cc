@@ -23,13 +23,17 @@ void ChannelPool::AddAliases(Channel& channel) {
   }
 }
 
+void ChannelPool::RemoveDestinations(const Channel& channel) {
+  for (const NodeId id : {NodeId{}, channel.peer_id, channel.destination.id}) {
+    const auto entry = outbound_.find({id, channel.lane, channel.destination.address});
+    if (entry != outbound_.end() && entry->second == &channel) outbound_.erase(entry);
+  }
+}
+
 void ChannelPool::Remove(const Channel& channel) {
   if (channel.outbound) {
     --outbound_count_;
-    for (const NodeId id : {NodeId{}, channel.peer_id, channel.destination.id}) {
-      const auto entry = outbound_.find({id, channel.lane, channel.destination.address});
-      if (entry != outbound_.end() && entry->second == &channel) outbound_.erase(entry);
-    }
+    RemoveDestinations(channel);
   }
   if (FindShared(channel.peer_id) == &channel) shared_.erase(channel.peer_id);
   channels_.erase(channels_.find(channel.id));

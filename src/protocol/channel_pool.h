@@ -25,6 +25,8 @@ class ChannelPool {
   // Lets an outbound channel that has completed its handshake serve its address both as a seed and
   // as the node that answered, unless another channel already does.
   void AddAliases(Channel& channel);
+  // Makes FindOutbound no longer return `channel`, which still receives its replies.
+  void RemoveDestinations(const Channel& channel);
   void Remove(const Channel& channel);
 
   Channel* Find(std::uint64_t id) const;

@@ -70,6 +70,8 @@ constexpr std::size_t kMaxRelayedWriteBytes = 4096;
 
 // A write request with a larger body needs a credit, and is never forwarded.
 constexpr std::size_t kMaxUncreditedWriteBytes = 4096;
+// The exception: a follower forwards this much for a client that cannot reach the leader.
+constexpr std::size_t kMaxBypassingWriteBytes = std::size_t{64} << 10;
 
 constexpr Role GetRequiredRole(MessageType type) {
   if (type <= MessageType::kInspect || type == MessageType::kCheckTerm ||

@@ -1,6 +1,7 @@
 #include "protocol/transport.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <utility>
 
@@ -8,6 +9,7 @@
 #include "base/logger.h"
 #include "base/prefetch.h"
 #include "protocol/channel_pool.h"
+#include "protocol/dropped_connections.h"
 #include "protocol/field_count.h"
 #include "protocol/frame.h"
 #include "protocol/pending_calls.h"
@@ -82,12 +84,14 @@ class PooledTransport final : public Transport {
   void Call(const Peer& peer, MessageType type, const MessageBody& body, const SendOptions& options,
             Duration timeout, Callback<Result<Incoming>> done) override {
     const TimePoint now = runtime_.Now();
+    if (self_.node == NodeId{}) ReplaceDroppedChannels(peer, options.lane, now);
     Channel& channel = OpenChannel(peer, options.lane, now);
     if (!channel.connection) return PostFailure(std::move(done), channel.failure);
     Status status = SendFrame(channel, {FrameKind::kRequest, type, ++channel.last_call_id},
                               {&body, options.attachment});
     if (!status.ok()) return PostFailure(std::move(done), std::move(status));
     ++channel.pending_call_count;
+    dropped_connections_.RecordCall(channel, now);
     pending_calls_.Add({channel.id, channel.last_call_id}, now + timeout, std::move(done));
   }
 
@@ -135,7 +139,34 @@ class PooledTransport final : public Transport {
     return channel->handshake_time;
   }
 
+  bool IsSendingBacklog(const Peer& peer) const override {
+    const Channel* channel = channels_.FindOutbound(peer, Lane::kControl);
+    return channel != nullptr && channel->connection && channel->connection->IsSendingBacklog();
+  }
+
+  bool IsReceivingFrame(const Peer& peer) const override {
+    const Channel* channel = channels_.FindOutbound(peer, Lane::kControl);
+    return channel != nullptr && channel->IsReceivingFrame();
+  }
+
+  bool IsReceivingAnyFrame() const override {
+    return !channels_.SelectChannels(std::mem_fn(&Channel::IsReceivingFrame)).empty();
+  }
+
  private:
+  // The pending calls keep their connection, in case its packets were only delayed.
+  void ReplaceDroppedChannels(const Peer& peer, Lane lane, TimePoint now) {
+    for (const Channel* channel :
+         dropped_connections_.FindDroppedChannels(channels_.FindOutbound(peer, lane), now)) {
+      runtime_.HitProbe("transport.dropped_connection_replaced");
+      if (channel->pending_call_count == 0) {
+        RemoveChannel(*channel);
+      } else {
+        channels_.RemoveDestinations(*channel);
+      }
+    }
+  }
+
   // Returns the channel to `peer`. Its connection is null during the reconnect delay.
   Channel& OpenChannel(const Peer& peer, Lane lane, TimePoint now) {
     Channel* channel = channels_.FindOutbound(peer, lane);
@@ -290,6 +321,7 @@ class PooledTransport final : public Transport {
   // A handler or completion may destroy the transport, so each runs as the last step.
   void ReceiveFrame(Channel& channel, const Slice& bytes) {
     ++stats_.messages_received;
+    dropped_connections_.RecordFrame(channel);
     stats_.bytes_received += bytes.size();
     Result<Frame> frame = DecodeFrame(bytes);
     if (!frame) return AbortChannel(channel, frame.error().message());
@@ -413,6 +445,7 @@ class PooledTransport final : public Transport {
   std::map<MessageType, Callback<Incoming>> handlers_;
   std::vector<Callback<NodeId>> disconnect_listeners_;
   ChannelPool channels_;
+  DroppedConnectionDetector dropped_connections_{channels_};
   PendingCalls pending_calls_;  // Invariant: the channel of every call is in `channels_`.
   std::vector<std::pair<ReplyToken, std::string>> deferred_replies_;
   TransportStats stats_;

@@ -39,6 +39,13 @@ class Connection {
   // frames queued in one loop iteration are written together.
   virtual void Send(std::string_view head, std::span<const Slice> tail) = 0;
   virtual std::size_t GetQueuedBytes() const = 0;
+  // Returns whether several packets wait for the link, and the peer's host keeps acknowledging.
+  virtual bool IsSendingBacklog() const = 0;
+  // Returns whether a frame is incomplete, and its bytes keep arriving.
+  virtual bool IsReceivingFrame() const = 0;
+  // Returns whether the peer's host has let a retransmission timeout pass. That of a paused process
+  // does not.
+  virtual bool IsUnacknowledged() const = 0;
   // An outbound connection starts as kControl, and an accepted one as kRead. Except for kControl,
   // an accepted connection is not read while over kMaxUnsentBytes are queued. Only a hint.
   virtual void SetTrafficClass(TrafficClass /*traffic_class*/) {}

@@ -5,7 +5,6 @@ import subprocess
 import pytest
 
 from harness import CLIENTS, NamespaceNetwork
-from known_bugs import known_bug
 from test_packages import run_python
 
 
@@ -32,5 +31,4 @@ def test_get_succeeds_after_a_firewall_has_forgotten_the_connections(install_roo
             print(error)
         """, cluster.seeds, wrapper=wrapper)
     assert result.returncode == 0, result.stderr
-    with known_bug("forgotten-connections-fail-requests", intermittent=True):
-        assert result.stdout == "b'value'\n"
+    assert result.stdout == "b'value'\n"

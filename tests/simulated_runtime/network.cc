@@ -37,6 +37,7 @@ struct SimulatedNetwork::Socket {
   SocketPointer peer;  // Set while the socket is established and open.
   std::weak_ptr<Socket> weak_peer;
   bool closed = false;
+  bool is_forgotten = false;
   Callback<Slice> on_frame;
   Callback<Status> on_close;
   std::vector<Slice> frames_before_connect;
@@ -67,6 +68,21 @@ class SimulatedNetwork::SocketHandle final : public Connection {
 
   std::size_t GetQueuedBytes() const override {
     return socket_->peer ? socket_->unsent_bytes + socket_->peer->unread_bytes : 0;
+  }
+
+  bool IsSendingBacklog() const override {
+    return !socket_->unsent_frames.empty() && !IsUnacknowledged();
+  }
+
+  bool IsReceivingFrame() const override {
+    const SocketPointer& peer = socket_->peer;
+    return peer && !peer->unsent_frames.empty() && !IsUnacknowledged();
+  }
+
+  bool IsUnacknowledged() const override {
+    return socket_->peer &&
+           (socket_->is_forgotten ||
+            !network_.IsReachable(socket_->process->machine(), *socket_->peer_machine));
   }
 
   std::string GetPeerAddress() const override {
@@ -102,6 +118,13 @@ void SimulatedNetwork::CutLink(const SimulatedMachine& first, const SimulatedMac
 void SimulatedNetwork::IsolateMachine(const SimulatedMachine& machine, LinkCutMode mode) {
   for (std::size_t index = 0; index < machine.world().machine_count(); ++index) {
     CutLink(machine, machine.world().machine(index), mode);
+  }
+}
+
+void SimulatedNetwork::ForgetConnections(const SimulatedMachine& machine) {
+  for (const auto& [id, socket] : open_sockets_) {
+    socket->is_forgotten |= socket->peer && (&socket->process->machine() == &machine ||
+                                             socket->peer_machine == &machine);
   }
 }
 
@@ -156,7 +179,10 @@ std::unique_ptr<Connection> SimulatedNetwork::Connect(SimulatedProcess& process,
 bool SimulatedNetwork::IsReachable(const SimulatedMachine& from, const std::string& address) const {
   const auto owner = address_owners_.find(address);
   if (owner == address_owners_.end()) return true;
-  const SimulatedMachine& to = *owner->second;
+  return IsReachable(from, *owner->second);
+}
+
+bool SimulatedNetwork::IsReachable(const SimulatedMachine& from, const SimulatedMachine& to) const {
   return to.IsPoweredOn() && !cuts_.contains({from.index(), to.index()}) &&
          !cuts_.contains({to.index(), from.index()});
 }
@@ -291,6 +317,7 @@ void SimulatedNetwork::DeliverFrame(Socket& sender, const SocketPointer& receive
 
 // A cut affects what is sent during it. Frames already in flight still arrive.
 void SimulatedNetwork::Transmit(const Socket& sender, TimePoint arrival_time, Task on_arrival) {
+  if (sender.is_forgotten) return;
   const auto cut = cuts_.find({sender.process->machine().index(), sender.peer_machine->index()});
   if (cut == cuts_.end()) {
     events_.ScheduleAt(arrival_time, std::move(on_arrival));

@@ -68,6 +68,8 @@ class SimulatedNetwork {
                LinkCutMode mode = LinkCutMode::kDrop);
   // Cuts the links between `machine` and every other existing machine.
   void IsolateMachine(const SimulatedMachine& machine, LinkCutMode mode = LinkCutMode::kDrop);
+  // Loses all further frames of the open connections of `machine`, like a firewall that restarts.
+  void ForgetConnections(const SimulatedMachine& machine);
   // Heals both directions.
   void HealLink(const SimulatedMachine& first, const SimulatedMachine& second);
   void HealAllLinks();
@@ -101,6 +103,7 @@ class SimulatedNetwork {
   void ScheduleConnectAttempt(const SocketPointer& socket, const std::string& address,
                               Duration delay, int remaining_attempts);
   bool IsReachable(const SimulatedMachine& from, const std::string& address) const;
+  bool IsReachable(const SimulatedMachine& from, const SimulatedMachine& to) const;
   void Establish(const SocketPointer& socket, const std::shared_ptr<Listener>& listener);
   void SendFrame(const SocketPointer& socket, const Slice& frame);
   FrameFault DrawFault(SimulatedMachine& from, SimulatedMachine& to, const Slice& frame);

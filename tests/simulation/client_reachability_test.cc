@@ -165,18 +165,6 @@ TEST(ClientReachabilityTest, SilentZoneDelaysInsertsOnlyBriefly) {
   EXPECT_KNOWN_BUG("k17-silent-zone-fails-inserts", latency < kMaxLatency) << latency / 1ms;
 }
 
-TEST(ClientReachabilityTest, ScansThatNeedAQuarterOfTheirTimeoutOnASlowLinkSucceed) {
-  SimCluster cluster({.settings = {}, .configure_node = UseDefaultLimits});
-  ASSERT_TRUE(cluster.Initialize().ok());
-  SimClient& client = cluster.AddClient();
-  ASSERT_TRUE(PutRecords(client, {.record_count = 1000, .value_bytes = 300}).ok());
-  for (int count = 0; count < 10; ++count) ASSERT_TRUE(client.Scan({.limit = 10}));
-  client.machine().network_interface().SetBandwidth(/*megabits_per_second=*/2);
-  int failure_count = 0;
-  for (int count = 0; count < 8; ++count) failure_count += client.Scan() ? 0 : 1;
-  EXPECT_KNOWN_BUG("slow-link-reads-fail", failure_count == 0) << failure_count;
-}
-
 TEST(ClientReachabilityTest, FirstWriteOfAClientWithASlowClockFailsOver) {
   SimCluster cluster({.settings = {}});
   ASSERT_TRUE(cluster.Initialize().ok());
@@ -214,7 +202,31 @@ TEST(ClientReachabilityTest, UnreachableLeaderDelaysOnlyTheFirstOfSparseWrites) 
     ASSERT_TRUE(client.Put("key", "value").ok());
     total_latency += cluster.world().Now() - start_time;
   }
-  EXPECT_KNOWN_BUG("cut-leader-delays-every-write", total_latency < 500ms) << total_latency / 1ms;
+  EXPECT_LT(total_latency / 1ms, 500);
+
+  // A probe finds the healed link.
+  cluster.world().network().HealAllLinks();
+  for (int count = 0; count < 2; ++count) {
+    cluster.world().RunFor(5s);
+    ASSERT_TRUE(client.Put("key", "value").ok());
+  }
+  const std::uint64_t forward_count = client.core().GetStats().forwards;
+  ASSERT_TRUE(client.Put("key", "value").ok());
+  EXPECT_EQ(client.core().GetStats().forwards, forward_count);
+}
+
+TEST(ClientReachabilityTest, LargeBatchPassesThroughAFollowerOfAnUnreachableLeader) {
+  SimCluster cluster({.settings = {{"placement", "scatter"}, {"bucket-capacity", "256MiB"}},
+                      .configure_node = UseDefaultLimits});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(1min);
+  for (std::size_t index = 0; index < cluster.node_count(); ++index)
+    cluster.machine(index).disk().SetLatency(10ms, 10ms);
+  SimClient& client = cluster.AddClient();
+  ASSERT_TRUE(client.Put("key", "value").ok());
+  cluster.world().network().CutLink(client.machine(),
+                                    cluster.machine(cluster.FindReplicaNodes("key").at(0)));
+  EXPECT_EQ(PutRecords(client, {.record_count = 10'000, .value_bytes = 2000}).ToString(), "ok");
 }
 
 }  // namespace

@@ -33,8 +33,7 @@ const Peer* GroupCaller::FindReachableLeader() const {
   // A member that is cut off also redirects, so the third member precedes a leader that failed.
   const bool was_redirected =
       last_error_.code() == StatusCode::kNotLeader && !absl::c_linear_search(failed_peers, *leader);
-  const bool is_suspected = context_.health.GetSuspicion(*leader) == Suspicion::kUnreachable;
-  return was_redirected || !is_suspected ? leader : nullptr;
+  return was_redirected || !context_.health.NeedsProbe(*leader) ? leader : nullptr;
 }
 
 const Peer* GroupCaller::ChooseRelay() {
@@ -59,7 +58,11 @@ const Peer& GroupCaller::ChooseMember() const {
   const auto is_suspected = [this](const Peer& peer) {
     return context_.health.GetSuspicion(peer) != Suspicion::kNone;
   };
-  const Peer& untried = context_.view.ChooseNode(group_, retry_, context_.runtime.random()());
+  const Peer* leader = context_.view.FindLeader(group_);
+  const NodeId avoided =
+      leader != nullptr && context_.health.NeedsProbe(*leader) ? leader->id : NodeId{};
+  const Peer& untried =
+      context_.view.ChooseNode(group_, retry_, context_.runtime.random()(), avoided);
   if (!is_suspected(untried) || last_error_.code() != StatusCode::kNotLeader) return untried;
   // During an election both survivors refuse, which leaves the silent old leader as the untried
   // one.
@@ -229,8 +232,8 @@ bool GroupCaller::CheckSuperseded(const Attempt& attempt, GroupId owner) {
     const Peer* leader = context_.view.FindLeader(owner);
     const NodeId recipient = attempt.is_relayed ? attempt.leader : attempt.target.id;
     if (!is_stalled || leader == nullptr || leader->id == recipient ||
-        leader->address == attempt.target.address ||
-        context_.health.GetSuspicion(*leader) == Suspicion::kUnreachable || !TryAdmitResend(now)) {
+        leader->address == attempt.target.address || context_.health.NeedsProbe(*leader) ||
+        !TryAdmitResend(now)) {
       return false;
     }
   }

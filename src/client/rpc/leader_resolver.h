@@ -30,7 +30,7 @@ class LeaderResolver {
   void ResolveGroup(GroupId group, const std::string& key, const Peer* relay,
                     Callback<const Result<GroupAnswer>&> done);
   // Call after a forwarded write has succeeded. Tests an unreachable leader with a request of its
-  // own, since a write that did so after the suspicion expired would wait for its timeout.
+  // own, since a write that did so would wait for its timeout.
   void ProbeLeader(GroupId group);
 
  private:

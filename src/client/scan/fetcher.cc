@@ -212,21 +212,44 @@ TimePoint ScanFetcher::GetNextHedgeTime() const {
   return next_time;
 }
 
-void ScanFetcher::HedgeSlowRequests(TimePoint now) {
+void ScanFetcher::HedgeSlowRequests(TimePoint now, TimePoint deadline) {
   for (auto next = requests_.begin(); next != requests_.end();) {
     const auto entry = next++;
     PendingRequest& request = entry->second;
-    if (now < request.hedge_time || now < GetHedgeTime(request) || !TryAbandonRequest(request, now))
+    if (now < request.hedge_time || now < GetHedgeTime(request) ||
+        !TryAbandonRequest(request, now, deadline))
       continue;
     planner_.FinishRequest(request.call->plan());
     requests_.erase(entry);
   }
 }
 
-bool ScanFetcher::TryAbandonRequest(PendingRequest& request, TimePoint now) {
+TimePoint ScanFetcher::FindTransferWaitEnd(const PendingRequest& request, TimePoint now,
+                                           TimePoint deadline) {
+  HedgePolicy& policy = context_.reads.hedge_policy;
+  // If only the node's link is slow, another replica needs no more than this.
+  const Duration reserve = options_.timeout / 4;
+  const TimePoint send_time = request.call->times().send_time;
+  if (context_.transport->IsReceivingFrame(request.call->GetAwaitedPeer())) {
+    if (request.call->plan().hedge_count > 0) policy.RecordSlowLink();
+    return policy.is_link_fast() ? now : std::min(send_time + options_.timeout, deadline) - reserve;
+  }
+  // The first bytes of the reply may be queued on the client's link, behind those of other nodes.
+  const TimePoint end_time = std::min(send_time + reserve, deadline - reserve);
+  return !policy.is_link_fast() && now < end_time && context_.transport->IsReceivingAnyFrame()
+             ? end_time
+             : now;
+}
+
+bool ScanFetcher::TryAbandonRequest(PendingRequest& request, TimePoint now, TimePoint deadline) {
   if (replies_.ListUnanswered(request.call->plan()).empty()) return true;
   const Peer& slow_peer = request.call->GetAwaitedPeer();
   const Duration age = now - request.call->times().send_time;
+  if (const TimePoint end_time = FindTransferWaitEnd(request, now, deadline); now < end_time) {
+    context_.runtime.HitProbe("client.hedge_awaits_transfer");
+    request.hedge_time = std::min(now + std::max(age / 4, GetHedgeDelay(request, 0)), end_time);
+    return false;
+  }
   context_.health.SuspectNode(slow_peer, Suspicion::kSlow);
   // If two replicas were slow, the whole group probably is.
   if (context_.reads.hedge_policy.TryHedge(

@@ -29,7 +29,7 @@ class ScanFetcher {
   // Ends the round. `record_limit` is 0 for none. Returns false if segments wait for budget().
   bool SendRound(std::uint64_t record_limit, TimePoint deadline);
   // Queues the segments of overdue requests again. Their replies are still accepted.
-  void HedgeSlowRequests(TimePoint now);
+  void HedgeSlowRequests(TimePoint now, TimePoint deadline);
   TimePoint GetNextHedgeTime() const;
   // Ignores all replies to earlier requests. Requires that none was for a stripe.
   void CancelRequests();
@@ -72,7 +72,10 @@ class ScanFetcher {
   // Returns when `request` is retried if it cannot be hedged.
   TimePoint GetFailureTime(const PendingRequest& request) const;
   // Returns false if `request` stays pending.
-  bool TryAbandonRequest(PendingRequest& request, TimePoint now);
+  bool TryAbandonRequest(PendingRequest& request, TimePoint now, TimePoint deadline);
+  // Returns until when the overdue `request` should wait for a transfer that a duplicate would only
+  // slow down, or `now`.
+  TimePoint FindTransferWaitEnd(const PendingRequest& request, TimePoint now, TimePoint deadline);
 
   Context& context_;
   ScanCoverage& coverage_;

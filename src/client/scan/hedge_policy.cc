@@ -14,6 +14,14 @@ void HedgePolicy::RecordReply(RequestClass request_class, TimePoint send_time,
   last_reply_time_ = reply_time;
 }
 
+void HedgePolicy::RecordTransfer(std::size_t size_bytes, Duration latency) {
+  // A rate limiter lets a smaller reply pass as one burst.
+  constexpr std::size_t kMinSampleBytes = std::size_t{64} << 10;
+  constexpr Duration kMaxTimePerByte = std::chrono::nanoseconds(80);  // 100 Mbit/s.
+  is_link_fast_ |= size_bytes >= kMinSampleBytes &&
+                   latency <= kMaxTimePerByte * static_cast<std::int64_t>(size_bytes);
+}
+
 TimePoint HedgePolicy::GetWaitStartTime(TimePoint send_time) const {
   const bool is_queued = last_reply_time_ - send_time <= 2 * (last_reply_time_ - last_send_time_);
   return is_queued ? std::max(send_time, last_reply_time_) : send_time;

@@ -18,6 +18,12 @@ class HedgePolicy {
   static constexpr std::uint32_t kMaxDoublings = 5;
 
   void RecordReply(RequestClass request_class, TimePoint send_time, TimePoint reply_time);
+  void RecordTransfer(std::size_t size_bytes, Duration latency);
+  // Call when a hedge is itself overdue while its reply arrives.
+  void RecordSlowLink() { is_link_fast_ = false; }
+  // Returns whether a large reply has shown that the client's link has room for duplicates, so that
+  // a slow transfer is the node's fault.
+  bool is_link_fast() const { return is_link_fast_; }
   // Returns the time from which a request counts as waiting. While replies keep arriving that took
   // at least half as long, its own is probably queued behind them on the client's link, and
   // repeating it would only add to that queue.
@@ -43,6 +49,7 @@ class HedgePolicy {
   // Of the latest reply.
   TimePoint last_send_time_;
   TimePoint last_reply_time_;
+  bool is_link_fast_ = false;
   TokenBudget budget_;
 };
 

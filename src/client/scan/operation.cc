@@ -123,7 +123,7 @@ class ScanOperation final : public Operation {
     if (is_consumer_busy_) ResetDeadline();
     MergeDecodedSegments();
     if (!IsComplete() && replies_.fatal_error().ok() && now < GetFailureTime()) {
-      fetcher_.HedgeSlowRequests(now);
+      fetcher_.HedgeSlowRequests(now, deadline_);
       FillWindow(now);
       MergeDecodedSegments();
       AssembleResultEarly();

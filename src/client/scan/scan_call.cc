@@ -30,6 +30,8 @@ void ScanCall::HandleAnswer(const Result<Incoming>& answer, Completion done) {
   const Status status = context_.ReceiveReply(plan_.target, answer, reply);
   if (!status.ok()) return done(*this, status, reply, {});
   RecordReply(answer->sender, reply);
+  context_.reads.hedge_policy.RecordTransfer(answer->attachment.size(),
+                                             times_.reply_time - times_.send_time);
   if (!term_check_ || !HasCoveringPiece(reply)) {
     is_answered_ = true;
     return done(*this, status, reply, answer->attachment);

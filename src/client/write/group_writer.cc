@@ -100,6 +100,9 @@ bool GroupWriter::SendNextRequest(TimePoint now) {
     unserved_since_ = TimePoint::max();
   } else if (now < requests_.paced_until() || !ObtainSlot()) {
     return false;
+  } else if (is_bulk && requests_.is_forwarding_prompt()) {
+    context_.runtime.HitProbe("client.bulk_write_bypassed_leader");
+    max_bytes = kMaxBypassingWriteBytes - kRequestOverheadBytes;
   }
   if (!first.history.last_error.ok()) {
     ++context_.stats.retries;
@@ -159,7 +162,8 @@ void GroupWriter::RequestCredit(const Peer& leader, std::size_t min_bytes, TimeP
         if (!credit_attempt_ || credit_attempt_->leader != attempt.leader) return;
         credit_attempt_.reset();
         last_credit_wait_ = status.ok() ? context_.runtime.Now() - attempt.send_time : Duration{};
-        if (status.ok()) return;
+        // On a slow link, the credit request waits behind the writes that precede it.
+        if (status.ok() || context_.transport->IsSendingBacklog(attempt.target)) return;
         context_.health.SuspectNode(attempt.target, Suspicion::kUnreachable);
         caller_.RecordFailure(attempt, status);
       });

@@ -10,6 +10,7 @@ namespace rpstore::client {
 namespace {
 
 constexpr Duration kRouteCheckInterval = std::chrono::seconds(1);
+constexpr Duration kTransferCheckInterval = SharedCallerState::kMinStallThreshold;
 
 Status MakeNoReplyStatus(const Peer& target) {
   return MakeStatus(StatusCode::kOutcomeUnknown, "no reply from {} before the timeout",
@@ -29,12 +30,14 @@ PendingRequests::PendingRequests(Context& context, SharedWriteState& shared,
 void PendingRequests::SendRequest(Parts parts, const OwnerHint& owner, RequestSlots::Slot slot,
                                   TimePoint now) {
   const bool is_credited = slot == nullptr;
-  const bool is_large = is_credited || parts.front().CountWireBytes() > kMaxUncreditedPayloadBytes;
+  std::size_t payload_bytes = 0;
+  for (const WritePart& part : parts) payload_bytes += part.CountWireBytes();
+  const bool is_large = is_credited || payload_bytes > kMaxUncreditedPayloadBytes;
   // A relay refuses a moved key as kNotLeader, which would not make a range erasure look it up.
   const bool is_direct = is_large || parts.front().batch->erasure != nullptr;
   const auto request = requests_.insert(
-      requests_.end(),
-      {std::move(parts), owner, caller_.PlanAttempt(is_direct, now), std::move(slot)});
+      requests_.end(), {std::move(parts), owner, caller_.PlanAttempt(is_direct, now),
+                        std::move(slot), now + kTransferCheckInterval});
   const GroupCaller::Attempt& attempt = request->attempt;
   const Duration remaining_time = request->parts.back().batch->deadline - now;
   StackMessage<wire::WriteRequest> message_storage;
@@ -76,6 +79,7 @@ void PendingRequests::ReviewRequests(TimePoint now) {
     const auto request = next++;
     const GroupCaller::Attempt& attempt = request->attempt;
     ExpireParts(*request, now);
+    if (now >= request->transfer_check_time) CheckTransfer(*request, now);
     const GroupId owner = FindCurrentOwner(*request);
     if (caller_.CheckSuperseded(attempt, owner)) {
       AbandonRequest(request);
@@ -94,7 +98,8 @@ void PendingRequests::ReviewRequests(TimePoint now) {
 TimePoint PendingRequests::GetNextExpiryTime() const {
   TimePoint time = TimePoint::max();
   for (const Request& request : requests_) {
-    time = std::min(time, request.attempt.send_time + request.attempt.timeout);
+    time = std::min(
+        {time, request.attempt.send_time + request.attempt.timeout, request.transfer_check_time});
     if (!request.parts.empty()) time = std::min(time, request.parts.front().batch->deadline);
   }
   return time;
@@ -122,8 +127,24 @@ void PendingRequests::ExpireParts(Request& request, TimePoint now) {
   request.parts.erase(request.parts.begin(), part);
 }
 
+void PendingRequests::CheckTransfer(Request& request, TimePoint now) {
+  GroupCaller::Attempt& attempt = request.attempt;
+  request.transfer_check_time = TimePoint::max();
+  if (request.parts.empty() || !(context_.transport->IsSendingBacklog(attempt.target) ||
+                                 context_.transport->IsReceivingFrame(attempt.target))) {
+    return;
+  }
+  context_.runtime.HitProbe("client.write_awaits_transfer");
+  request.transfer_check_time = now + kTransferCheckInterval;
+  // If only this node's link is slow, the rest of the call's timeout suffices for another path.
+  const TimePoint end_time = std::min(now + caller_.GetAttemptTimeout(),
+                                      request.parts.back().batch->deadline - context_.timeout / 4);
+  attempt.timeout = std::max(attempt.timeout, end_time - attempt.send_time);
+}
+
 void PendingRequests::AbandonRequest(RequestList::iterator request) {
   request->is_abandoned = true;
+  is_forwarding_prompt_ = false;
   request->slot = nullptr;
   abandoned_requests_.splice(abandoned_requests_.end(), requests_, request);
   for (WritePart& part : std::exchange(request->parts, {})) {
@@ -219,9 +240,12 @@ void PendingRequests::RecordResult(const Request& request, const wire::WriteRepl
   // A misdirected mutation is no failure of the group, and backs off by itself.
   ReplyStatuses statuses(reply);
   Status error;
+  is_forwarding_prompt_ = false;
   for (int count = 0; count < request.mutation_count; ++count) {
     Status status = statuses.TakeNextStatus();
     if (IsFinalWriteCode(status.code(), Mutation::Kind::kPut)) {
+      is_forwarding_prompt_ = is_forwarded && attempt.leader != NodeId{} && !is_paced_ &&
+                              context_.runtime.Now() < caller_.GetStallTime(attempt);
       if (is_forwarded) shared_.callers.leaders.ProbeLeader(request.owner.group);
       return caller_.RecordSuccess(attempt);
     }

@@ -37,6 +37,8 @@ class PendingRequests {
   // The end of the latest `retry_after`.
   TimePoint paced_until() const { return paced_until_; }
   bool is_paced() const { return is_paced_; }
+  // Returns whether the latest answer was a prompt success that a follower had forwarded.
+  bool is_forwarding_prompt() const { return is_forwarding_prompt_; }
 
  private:
   struct Request {
@@ -45,6 +47,7 @@ class PendingRequests {
     OwnerHint owner;
     GroupCaller::Attempt attempt;
     RequestSlots::Slot slot;
+    TimePoint transfer_check_time;  // TimePoint::max() once its connection was seen idle.
     int mutation_count = 0;
     std::size_t expired_mutation_count = 0;  // They precede those of `parts` in the request.
     std::string expired_key;
@@ -56,6 +59,8 @@ class PendingRequests {
 
   GroupId FindCurrentOwner(const Request& request) const;
   void ExpireParts(Request& request, TimePoint now);
+  // Restarts the attempt's timeout while the request or its reply may still be on the link.
+  void CheckTransfer(Request& request, TimePoint now);
   void AbandonRequest(RequestList::iterator request);
   void ApplyLateReply(const Request& request, const wire::WriteReply& reply);
   void HandleAnswer(RequestList::iterator position, const Result<Incoming>& answer);
@@ -73,6 +78,7 @@ class PendingRequests {
   RequestList abandoned_requests_;
   TimePoint paced_until_;
   bool is_paced_ = false;  // The latest reply had a `retry_after`.
+  bool is_forwarding_prompt_ = false;
 };
 
 }  // namespace rpstore::client

@@ -14,4 +14,9 @@ struct SocketActivity {
 
 SocketActivity GetSocketActivity(int descriptor);
 
+// These two return false for an invalid `descriptor`. See Connection::IsSendingBacklog.
+bool HasMovingBacklog(int descriptor);
+// Returns whether a retransmission or a window probe awaits its acknowledgment.
+bool IsRetransmitting(int descriptor);
+
 }  // namespace rpstore

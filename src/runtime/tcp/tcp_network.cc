@@ -12,6 +12,7 @@
 #include "base/logger.h"
 #include "runtime/address.h"
 #include "runtime/descriptor_budget.h"
+#include "runtime/tcp/socket_activity.h"
 
 namespace rpstore {
 namespace {
@@ -37,6 +38,9 @@ class TcpConnection final : public Connection {
     stream_->Send(head, tail);
   }
   std::size_t GetQueuedBytes() const override { return stream_->GetQueuedBytes(); }
+  bool IsSendingBacklog() const override { return HasMovingBacklog(stream_->descriptor()); }
+  bool IsReceivingFrame() const override { return stream_->IsReceivingFrame(); }
+  bool IsUnacknowledged() const override { return IsRetransmitting(stream_->descriptor()); }
   void SetTrafficClass(TrafficClass traffic_class) override {
     stream_->set_traffic_class(traffic_class);
     if (traffic_class == TrafficClass::kControl) stream_->PrioritizeCloseAtExit();

@@ -317,6 +317,13 @@ void TcpStream::Send(std::string_view head, std::span<const Slice> tail) {
   ScheduleFlush();
 }
 
+bool TcpStream::IsReceivingFrame() const {
+  constexpr Duration kMaxPacketGap = std::chrono::milliseconds(600);  // Outlasts a retransmission.
+  const bool has_incomplete_frame =
+      reader_.GetBufferBytes() > 0 || (tls_ && tls_->HasIncompleteRecord());
+  return has_incomplete_frame && GetSocketActivity(descriptor_).receive_age < kMaxPacketGap;
+}
+
 void TcpStream::TrackUnsentBytes() {
   const std::size_t unsent_bytes = accepted_ && state_ != State::kClosed ? GetQueuedBytes() : 0;
   context_.unsent_bytes += unsent_bytes - std::exchange(unsent_bytes_, unsent_bytes);

@@ -76,6 +76,7 @@ class TcpStream final : public SocketPoller::Socket,
   void set_receiver_state(const ReceiverState& state) { receiver_state_ = state; }
 
   std::size_t GetQueuedBytes() const { return plaintext_queue_.size() + socket_queue_.size(); }
+  bool IsReceivingFrame() const;
   Role GetPeerRole() const { return tls_ ? tls_->GetPeerRole() : Role::kNode; }
   std::optional<std::string> GetPeerName() const {
     return tls_ ? std::optional(tls_->GetPeerName()) : std::nullopt;

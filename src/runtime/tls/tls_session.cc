@@ -116,6 +116,8 @@ Result<std::size_t> TlsSession::Decrypt(std::span<char> buffer) {
                    "TLS error: {}", TakeOpenSslError());
 }
 
+bool TlsSession::HasIncompleteRecord() const { return SSL_has_pending(ssl_.get()) == 1; }
+
 Status TlsSession::Encrypt(std::string_view plaintext) {
   const OpenSslGuard guard;
   std::size_t count = 0;

@@ -30,6 +30,8 @@ class TlsSession {
   // handshake, or kUnavailable if the peer's certificate is outside its validity period, so that no
   // plaintext was delivered, and with kOutcomeUnknown otherwise.
   Result<std::size_t> Decrypt(std::span<char> buffer);
+  // Whether the last Decrypt has left a part of a record, which can have 16 KiB.
+  bool HasIncompleteRecord() const;
   // Requires IsEstablished().
   Status Encrypt(std::string_view plaintext);
 

@@ -167,7 +167,10 @@ void WriteService::DispatchWrite(const Incoming& incoming, bool may_relay) {
                         });
   }
   // A single large record is forwarded, since its client cannot cut it into smaller requests.
-  if (incoming.body.size() > kMaxUncreditedWriteBytes && request_.mutations_size() > 1) {
+  const std::size_t max_bytes = group != nullptr && request_.bypasses_leader()
+                                    ? kMaxBypassingWriteBytes
+                                    : kMaxUncreditedWriteBytes;
+  if (incoming.body.size() > max_bytes && request_.mutations_size() > 1) {
     return DeclineLargeWrite(incoming, group);
   }
   if (group != nullptr &&
