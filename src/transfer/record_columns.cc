@@ -16,8 +16,13 @@ constexpr std::size_t kMaxMemberColumns = 256;
 constexpr std::size_t kMaxNameBytes = 256;
 constexpr std::string_view kMemberPrefix = "value.";
 
+// For a key that has no such part, a selected column shows the member with that name.
+bool IsKeyPartColumn(std::string_view name) {
+  return name == "route" || name == "time" || name == "id";
+}
+
 bool IsBuiltInColumn(std::string_view name) {
-  return name == "route" || name == "time" || name == "id" || name == "key" || name == "value";
+  return IsKeyPartColumn(name) || name == "key" || name == "value";
 }
 
 }  // namespace
@@ -121,6 +126,10 @@ std::span<const std::string_view> RecordColumns::GetCells(const Record& record) 
   const bool has_members =
       VisitMembers(record, [&](const std::string& name, std::string_view text) {
         if (!SetCell(name, text)) has_every_column = false;
+        if (!key && !selects_all_ && name.starts_with(kMemberPrefix)) {
+          const std::string member_name = name.substr(kMemberPrefix.size());
+          if (IsKeyPartColumn(member_name)) SetCell(member_name, text);
+        }
       });
   if (!has_members || !has_every_column || !selects_all_) SetCell("value", record.value);
   return cells_;

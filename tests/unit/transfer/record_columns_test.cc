@@ -63,5 +63,10 @@ TEST(RecordColumnsTest, StreamedResultRefusesUnknownNamesAtItsEnd) {
   EXPECT_THAT(FormatCsv("key,z", records, 1), testing::HasSubstr("no record has the column \"z\""));
 }
 
+TEST(RecordColumnsTest, SelectedKeyPartOfAPlainKeyShowsTheMemberWithItsName) {
+  const std::vector<Record> records = {{"42", R"({"id":"42","name":"Ann","time":"06:00"})"}};
+  EXPECT_EQ(FormatCsv("id,name,time", records, 1), "id,name,time\n42,Ann,06:00\n");
+}
+
 }  // namespace
 }  // namespace rpstore
