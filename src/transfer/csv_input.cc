@@ -193,6 +193,9 @@ Status ReadCsvRecords(LineReader& lines, const ColumnMapping& mapping, const Csv
   const Result<std::optional<CsvHeader>> header = FindHeader(lines, mapping);
   if (!header) return header.error();
   if (!*header) return Status::Ok();
+  const Status status =
+      CsvRowMapper((*header)->names, mapping, options.formula_escapes).CheckHeader();
+  if (!status.ok()) return status.AddContext(fmt::format("line {}", lines.line_number()));
   on_header(lines.line_number());
   return ParseLinesInParallel(
       lines, [&] { return std::make_unique<CsvRecordParser>(lines, **header, mapping, options); },

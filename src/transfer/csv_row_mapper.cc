@@ -14,9 +14,10 @@
 namespace rpstore {
 namespace {
 
-// Makes "Scanned At", "scanned_at" and "SCANNED-AT" equal.
+// Makes "Scanned At", "scanned_at" and "SCANNED-AT" equal, and "@time" equal to its escaped form.
 std::string NormalizeName(std::string_view name) {
   std::string normalized(TrimCell(name));
+  normalized = UnescapeFormulas(normalized).value_or(normalized);
   std::erase_if(normalized, [](char byte) { return byte == ' ' || byte == '_' || byte == '-'; });
   absl::AsciiStrToLower(&normalized);
   return normalized;
@@ -66,6 +67,12 @@ CsvRowMapper::CsvRowMapper(CsvRow names, const ColumnMapping& mapping,
   }
 }
 
+Status CsvRowMapper::CheckHeader() const {
+  if (value_) return Status::Ok();  // No name is stored.
+  CsvRow names = names_;
+  return ResolveFormulaEscapes(names);
+}
+
 bool CsvRowMapper::IsDataRow(const CsvRow& row) const {
   const std::size_t cell_count = CountCellsWithoutBlankTail(row);
   return cell_count > 0 &&
@@ -82,7 +89,7 @@ Result<InputRecord> CsvRowMapper::MapRow(CsvRow row) {
   if (Status status = ResolveFormulaEscapes(row); !status.ok()) return MakeError(std::move(status));
   std::string value = value_ ? row[*value_] : FormatAsJson(row);
   if (!time_) return InputRecord{std::move(row[key_or_route_]), std::move(value)};
-  CodecKeyCells cells{row[key_or_route_], row[*time_]};
+  CodecKeyCells cells{TrimCell(row[key_or_route_]), row[*time_]};
   if (id_) cells.id = TrimCell(row[*id_]);
   if (date_) cells.date = row[*date_];
   return MakeCodecRecord(cells, std::move(value), time_options_);

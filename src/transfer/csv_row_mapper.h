@@ -19,6 +19,8 @@ class CsvRowMapper {
  public:
   CsvRowMapper(CsvRow names, const ColumnMapping& mapping, FormulaEscapes formula_escapes);
 
+  // Returns an error if a name that the records would store is ambiguous.
+  Status CheckHeader() const;
   // Returns false for a blank row or a repeated header.
   bool IsDataRow(const CsvRow& row) const;
   Result<InputRecord> MapRow(CsvRow row);

@@ -289,6 +289,15 @@ TEST(CsvImportTest, EscapedFormulaIsAmbiguousWithoutAnOption) {
               ElementsAre(Pair("a", "'quoted'"), Pair("b", "'=1+1")));
 }
 
+TEST(CsvImportTest, EscapedFormulaInTheHeaderIsResolvedAsInACell) {
+  const std::string text = "'@id,'+kg,note\na,1,x\n'@id,'+kg,note\n";
+  ImportOptions options{.format = ImportFormat::kCsv, .mapping = {.key_column = "@id"}};
+  EXPECT_THAT(PreviewText(text, options).error, testing::StartsWith("line 1: column 1 has a '"));
+  options.csv.formula_escapes = FormulaEscapes::kRemove;
+  EXPECT_THAT(PreviewText(text, options).records,
+              ElementsAre(Pair("a", R"({"@id":"a","+kg":"1","note":"x"})")));
+}
+
 TEST(CsvImportTest, EscapedFormulaInAnIgnoredColumnIsNoError) {
   EXPECT_THAT(PreviewText("key,depot,note\na,Oslo,'=1\n",
                           {.format = ImportFormat::kCsv, .mapping = {.value_column = "depot"}})
