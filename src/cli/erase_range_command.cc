@@ -40,7 +40,10 @@ std::string QuoteText(std::string_view text) {
 }
 
 // Returns the count, the first and last key, and the routes of the records that `options` selects.
-Result<std::string> DescribeRecords(Client& client, const ScanOptions& options) {
+// If `requires_times`, a key without a time is an error: it can sort between two times.
+Result<std::string> DescribeRecords(Client& client, const ScanOptions& options,
+                                    bool requires_times) {
+  std::optional<std::string> untimed_key;
   std::string first_key;
   std::string last_key;
   std::set<std::string> routes;
@@ -49,10 +52,21 @@ Result<std::string> DescribeRecords(Client& client, const ScanOptions& options) 
       if (first_key.empty()) first_key = record.key;
       last_key = record.key;
       if (routes.size() > kMaxListedRoutes) continue;
-      if (const auto parts = DecodeKey(record.key)) routes.insert(QuoteText(parts->route));
+      if (const auto parts = DecodeKey(record.key)) {
+        routes.insert(QuoteText(parts->route));
+      } else if (requires_times) {
+        untimed_key = record.key;
+        return false;
+      }
     }
     return true;
   });
+  if (untimed_key) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "nothing was erased: the key {} has no time, but sorts between --since and "
+                     "--until; select the range with --from and --to",
+                     QuoteText(*untimed_key));
+  }
   if (!end.status.ok()) return MakeError(end.status.AddContext("nothing was erased"));
   const std::uint64_t count = end.stats.records;
   if (count == 0) return "0 records";
@@ -91,7 +105,8 @@ Status RunEraseRange(Client& client, const EraseRangeArguments& arguments) {
   }
   ScanOptions& options = resolved->options;
   if (!arguments.dry_run) options.limit = kMaxCountedRecords;
-  const Result<std::string> description = DescribeRecords(client, options);
+  const Result<std::string> description =
+      DescribeRecords(client, options, arguments.query.since || arguments.query.until);
   if (!description) return description.error();
   if (arguments.dry_run) return WriteStandardOutput(fmt::format("Would erase {}\n", *description));
   if (!arguments.yes && isatty(STDIN_FILENO) == 1) {

@@ -48,7 +48,7 @@ Result<InputRecord> ParseRecord(JsonObjectParser& object, std::string_view line,
 
   const Result<std::string> time = GetMember(object, *mapping.time_column, MemberRole::kKey);
   if (!time) return MakeError(time.error());
-  CodecKeyCells cells{*key_or_route, *time};
+  CodecKeyCells cells{TrimCell(*key_or_route), *time};
   Result<std::string> id;
   if (mapping.id_column) {
     id = GetMember(object, *mapping.id_column, MemberRole::kKey);

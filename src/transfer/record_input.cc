@@ -1,6 +1,7 @@
 #include "transfer/record_input.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 
 #include "base/error.h"
 #include "base/key_range.h"
@@ -46,6 +47,15 @@ std::string_view TrimCell(std::string_view cell) {
   return cell;
 }
 
+Result<std::string> ParseRoute(std::string_view text) {
+  std::string route(absl::StripAsciiWhitespace({text.data(), text.size()}));
+  if (TrimCell(route).size() == route.size()) return route;
+  return MakeError(StatusCode::kInvalidArgument,
+                   "route \"{}\" starts or ends with a no-break or zero-width space; remove it, or "
+                   "select such records by key or prefix",
+                   absl::CHexEscape(route));
+}
+
 Result<Timestamp> ParseTimeCells(const CodecKeyCells& cells, const TimeParsingOptions& options) {
   return cells.date ? ParseDateAndTime(TrimCell(*cells.date), TrimCell(cells.time), options)
                     : ParseTimestamp(TrimCell(cells.time), options);
@@ -57,7 +67,9 @@ Result<InputRecord> MakeCodecRecord(const CodecKeyCells& cells, std::string valu
   if (!time) return MakeError(time.error());
   const std::string id = cells.id ? std::string(*cells.id) : ComputeDefaultId(value);
   if (id.empty()) return MakeError(StatusCode::kInvalidArgument, "the id is empty");
-  Result<std::string> key = EncodeKey(TrimCell(cells.route), *time, id);
+  const Result<std::string> route = ParseRoute(cells.route);
+  if (!route) return MakeError(route.error());
+  Result<std::string> key = EncodeKey(*route, *time, id);
   if (!key) return MakeError(key.error());
   return InputRecord{std::move(*key), std::move(value)};
 }

@@ -62,6 +62,10 @@ Status ReadJsonRecords(LineReader& lines, const ColumnMapping& mapping, const Re
 // Removes the surrounding whitespace, including no-break and zero-width spaces.
 std::string_view TrimCell(std::string_view cell);
 
+// Removes the ASCII whitespace around a route, which no key can have. Returns kInvalidArgument if
+// an invisible character remains there: an import would trim it, but EncodeKey keeps it.
+Result<std::string> ParseRoute(std::string_view text);
+
 struct CodecKeyCells {
   std::string_view route;
   std::string_view time;

@@ -69,7 +69,9 @@ Result<TimeBound> EncodeTimeBound(const std::string& route, const Result<Timesta
 
 Result<ResolvedScanQuery> ResolveRouteQuery(const ScanQuery& query,
                                             const TimeParsingOptions& options) {
-  const std::string route(TrimCell(*query.route));  // As on import.
+  const Result<std::string> parsed_route = ParseRoute(*query.route);
+  if (!parsed_route) return MakeError(parsed_route.error());
+  const std::string& route = *parsed_route;
   if (const auto key = EncodeKey(route, Timestamp{}, ""); !key) return MakeError(key.error());
   if (!query.since && !query.until) return ResolvedScanQuery{ScanOptions::ForPrefix(route + '/')};
 
