@@ -1,6 +1,7 @@
 #include "http/scan_response.h"
 
 #include "base/error.h"
+#include "protocol/json_bytes.h"
 #include "transfer/record_output.h"
 
 namespace rpstore {
@@ -45,6 +46,10 @@ Result<HttpResponse> ScanResponseBuilder::Finish() {
     if (!status.ok()) return MakeError(status);
   }
   if (format_ == ScanFormat::kJson) *output_ += "\n]";
+  if (!binary_cells_.empty()) {
+    for (std::string& part : binary_cells_) response_.further_body_parts.push_back(std::move(part));
+    output_ = &response_.further_body_parts.emplace_back("]");
+  }
   if (format_ != ScanFormat::kCsv) *output_ += fmt::format(",\"count\":{}}}\n", record_count_);
   return std::move(response_);
 }
@@ -78,11 +83,27 @@ Status ScanResponseBuilder::AppendRecords(const ScanResult& batch) {
                : AppendCsvRow(record, *output_);
     } else {
       *output_ += record_count_++ == 0 ? "\n" : ",\n";
-      columns_ ? AppendJsonCells(columns_->GetCells(record), *output_)
-               : AppendJsonRecord(record, *output_);
+      columns_ ? AppendJsonRow(columns_->GetCells(record)) : AppendJsonRecord(record, *output_);
     }
   }
   return Status::Ok();
+}
+
+// `rows` escapes the bytes of a cell that is not UTF-8, which a reader cannot undo.
+void ScanResponseBuilder::AppendJsonRow(std::span<const std::string_view> cells) {
+  AppendJsonCells(cells, *output_);
+  for (std::size_t column = 0; column < cells.size(); ++column) {
+    if (IsValidUtf8(cells[column])) continue;
+    const char* separator = binary_cells_.empty() ? ",\"binary_cells\":[" : ",";
+    if (binary_cells_.empty() || binary_cells_.back().size() >= kBodyPartBytes)
+      binary_cells_.emplace_back();
+    std::string& part = binary_cells_.back();
+    required_bytes_ -= part.empty() ? 0 : part.capacity();
+    part += fmt::format(R"({}{{"row":{},"column":{},)", separator, record_count_ - 1, column);
+    AppendJsonMember("value", cells[column], part);
+    part += '}';
+    required_bytes_ += part.capacity();
+  }
 }
 
 }  // namespace rpstore

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <memory>
+#include <span>
+#include <string>
 #include <vector>
 
 #include "http/http_message.h"
@@ -27,6 +29,7 @@ class ScanResponseBuilder {
  private:
   void AppendHeader();
   Status AppendRecords(const ScanResult& batch);
+  void AppendJsonRow(std::span<const std::string_view> cells);
 
   const ScanFormat format_;
   const std::unique_ptr<RecordColumns> columns_;
@@ -36,6 +39,7 @@ class ScanResponseBuilder {
   std::string* output_ = &response_.body;  // The last part of the body.
   std::size_t required_bytes_ = 0;         // For the parts before it.
   std::size_t record_count_ = 0;
+  std::vector<std::string> binary_cells_;  // The parts of that JSON array.
 };
 
 }  // namespace rpstore

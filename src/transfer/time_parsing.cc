@@ -496,7 +496,10 @@ absl::Time ToAbslTime(Timestamp time) {
 }
 
 std::string FormatTimestamp(Timestamp time, absl::TimeZone zone) {
-  return absl::FormatTime(absl::RFC3339_full, ToAbslTime(time), zone);
+  // RFC 3339 has four-digit years, and no seconds in an offset, as a local mean time has.
+  const int offset_s = zone.At(ToAbslTime(time)).offset;
+  if (offset_s % 60 != 0) zone = absl::FixedTimeZone(offset_s - offset_s % 60);
+  return absl::FormatTime("%E4Y-%m-%d%ET%H:%M:%E*S%Ez", ToAbslTime(time), zone);
 }
 
 }  // namespace rpstore

@@ -1,5 +1,6 @@
 """The dashboard in a real browser."""
 
+import base64
 import csv
 import json
 import os
@@ -170,6 +171,20 @@ def test_download_has_the_rows_shown_in_the_export_format(shared_cluster, browse
     assert path.read_bytes() == "\ufeff".encode() + expected
 
 
+def test_download_keeps_bytes_that_are_not_utf8(shared_cluster, browser, tmp_path):
+    values = [b"\xff", b"\\xff", b"=\xfe;@", b"\xef\xbb\xbf\x80", b'\xc3\xa9"\xe9\n'] * 2000
+    import_records(shared_cluster, [
+        {"key": f"bytes/{index:05}", "value_base64": base64.b64encode(value).decode()}
+        for index, value in enumerate(values)])
+    expected = subprocess.check_output(shared_cluster.make_client_command(
+        ["scan", "--prefix", "bytes/", "--format", "csv", "--columns", "all"]))
+    open_query(browser, shared_cluster, "prefix=bytes/", "10,000 records")
+    browser.find_element(By.ID, "download").click()
+    path = tmp_path / "Downloads/records.csv"
+    wait_until(lambda: path.exists() and path.stat().st_size, "the download is complete")
+    assert path.read_bytes() == "\ufeff".encode() + expected
+
+
 def test_download_does_not_depend_on_the_cluster(start_cluster, browser, tmp_path):
     cluster = start_cluster(http=True)
     cluster.run_command("put", "key", "value")
@@ -207,6 +222,15 @@ def test_link_keeps_its_day(shared_cluster, browser):
     parameters = parse_qs(urlsplit(browser.current_url).query)
     assert parameters["since"] + parameters["until"] == [
         f"{date}T06:00:00+00:00", f"{date}T09:00:00+00:00"]
+
+
+def test_link_keeps_a_year_below_1000(shared_cluster, browser):
+    shared_cluster.run_command("put", "early/0900-01-01T00:00:00.000000Z/P1", "value")
+    open_query(browser, shared_cluster, "time_zone=Europe/Oslo", "Enter a route")
+    submit_query(browser, route="early", since="0900-01-01T00:00:00Z", until="0900-01-01T00:00:01Z")
+    wait_for_text(browser, "query-status", "1 record")
+    browser.refresh()
+    wait_for_text(browser, "query-status", "1 record")
 
 
 def test_newest_first_orders_several_routes_by_time(shared_cluster, browser):

@@ -79,6 +79,12 @@ paths:
                   records: {type: array, items: {$ref: "#/components/schemas/Record"}}
                   columns: {type: array, items: {type: string}}
                   rows: {type: array, items: {type: array, items: {type: string}}}
+                  binary_cells:
+                    description: The bytes of the cells that are not UTF-8, which rows shows with escapes.
+                    type: array
+                    items:
+                      type: object
+                      properties: {row: {type: integer}, column: {type: integer}, value_base64: {type: string}}
                   description: {type: string, description: The times that since and until resolved to.}
                   count: {type: integer}
             text/csv: {schema: {type: string}}

@@ -72,11 +72,18 @@ function pinUrl(query, { description }) {
   history.replaceState(null, "", `?${formatQueryString(pinned)}`);
 }
 
+// Returns a map from each row that has binary cells to them. It stays valid if the rows are sorted.
+function groupBinaryCells({ rows, binary_cells = [] }) {
+  const cellsByRow = new Map(binary_cells.map(({ row }) => [rows[row], new Map()]));
+  for (const { row, column, value_base64 } of binary_cells) cellsByRow.get(rows[row]).set(column, value_base64);
+  return cellsByRow;
+}
+
 // Saves the rows that are shown. Another request could return other records.
-function downloadCsv({ columns, rows }, fileName) {
+function downloadCsv({ columns, rows }, binaryCells, fileName) {
+  const parts = [columns, ...rows].flatMap((row) => formatCsvRow(row, binaryCells.get(row)));
   // Without a byte order mark, Excel does not read the file as UTF-8.
-  const text = `\ufeff${[columns, ...rows].map(formatCsvRow).join("")}`;
-  const href = URL.createObjectURL(new Blob([text], { type: "text/csv; charset=utf-8" }));
+  const href = URL.createObjectURL(new Blob(["\ufeff", ...parts], { type: "text/csv; charset=utf-8" }));
   createElement("a", { href, download: fileName }).click();
   setTimeout(URL.revokeObjectURL, 60000, href);
 }
@@ -93,11 +100,12 @@ async function runQuery(query, pinsUrl = false) {
   try {
     const result = await fetchBody("json", "v1/records", { ...query, columns: "all" }, { signal });
     if (signal.aborted) return;
+    const binaryCells = groupBinaryCells(result);
     const timeIndex = result.columns.indexOf("time");
     if (needsSorting && timeIndex >= 0) result.rows = sortNewestFirst(result.rows, timeIndex);
     const description = showRows(result, query.time_zone);
     if (pinsUrl) pinUrl(query, result);
-    downloadButton.onclick = () => downloadCsv(result, `${query.route.trim() || "records"}.csv`);
+    downloadButton.onclick = () => downloadCsv(result, binaryCells, `${query.route.trim() || "records"}.csv`);
     downloadButton.hidden = !result.count;
 
     const range = description ? ` of ${description} (${query.time_zone})` : "";

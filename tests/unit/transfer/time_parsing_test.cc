@@ -86,6 +86,14 @@ TEST(TimeParsingTest, ErrorForACompactHourNamesBothReadings) {
   EXPECT_THAT(ParseInBerlin("1799388000"), testing::Not(HasSubstr("minutes")));
 }
 
+TEST(TimeParsingTest, FormattedTimeOfAnEarlyYearParsesToTheSameInstant) {
+  const absl::TimeZone zone = ParseTimeZone("America/New_York").value();
+  const Timestamp time = ParseTimestamp("0900-06-01T12:00:00Z", {.zone = zone}).value();
+  EXPECT_EQ(FormatTimestamp(time, absl::UTCTimeZone()), "0900-06-01T12:00:00+00:00");
+  EXPECT_EQ(FormatTimestamp(time, zone), "0900-06-01T07:04:00-04:56");
+  EXPECT_EQ(ParseTimestamp(FormatTimestamp(time, zone), {.zone = zone}), time);
+}
+
 TEST(TimeParsingTest, DateAloneIsTheFirstInstantOfThatDay) {
   const auto parse_date = [](const char* text, const char* zone_name) {
     const absl::TimeZone zone = ParseTimeZone(zone_name).value();
