@@ -84,3 +84,16 @@ def test_stop_ignores_reused_process_id(directory: Path) -> None:
     assert "Stopped 0 nodes" in run_rpstore("local", "stop", "--dir", directory).stdout
     assert unrelated_process.is_running()
     unrelated_process.kill()
+
+
+def test_nodes_are_found_after_their_logs_are_deleted(directory: Path, first_port: int) -> None:
+    start_arguments = ["local", "start", "--dir", directory, "--port", first_port]
+    run_rpstore(*start_arguments, "--nodes", NODE_COUNT, check=True)
+    (directory / "node1.log").unlink()
+    stop_output = run_rpstore("local", "stop", "--dir", directory).stdout
+    (directory / "node1.log").touch()  # Lets the fixture stop the nodes after a failure.
+    assert f"Stopped {NODE_COUNT} nodes" in stop_output
+
+    for path in directory.glob("*.log"):
+        path.unlink()
+    assert f"{NODE_COUNT} nodes are running" in run_rpstore(*start_arguments, check=True).stdout

@@ -50,11 +50,15 @@ std::string GetNodePath(const std::string& directory, std::size_t index) {
   return fmt::format("{}/node{}", error ? directory : canonical.string(), index);
 }
 
+// A node's data directory, log and process id file may each have been deleted.
 std::uint64_t CountExistingNodes(const std::string& directory) {
-  std::uint64_t count = 0;
-  std::error_code error;
-  while (std::filesystem::exists(GetNodePath(directory, count) + ".log", error)) ++count;
-  return count;
+  for (std::uint64_t count = kMaxNodes; count > 0; --count) {
+    const std::string path = GetNodePath(directory, count - 1);
+    for (const char* suffix : {"", ".log", ".pid"}) {
+      if (std::error_code error; std::filesystem::exists(path + suffix, error)) return count;
+    }
+  }
+  return 0;
 }
 
 std::vector<std::string> ListSeeds(const LocalFlags& flags) {

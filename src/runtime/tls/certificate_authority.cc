@@ -5,6 +5,7 @@
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -148,6 +149,19 @@ Status IssueCertificate(const std::string& authority_directory, const Certificat
                         const std::string& output_directory) {
   const Result<Credential> authority = ReadAuthority(authority_directory);
   if (!authority) return authority.error();
+  const ASN1_TIME* authority_end = X509_get0_notAfter(authority->certificate.get());
+  if (X509_cmp_current_time(authority_end) <= 0) {
+    return MakeStatus(StatusCode::kInvalidArgument,
+                      "the authority in {} has expired, so no peer would accept the certificate; "
+                      "create a new one with `rpstore cert create-ca`",
+                      authority_directory);
+  }
+  if (int day_count = 0, second_count = 0;
+      ASN1_TIME_diff(&day_count, &second_count, nullptr, authority_end) == 1 &&
+      day_count + 1 < request.validity.count()) {
+    spdlog::warn("the authority in {} expires within {} days, and the certificate with it",
+                 authority_directory, day_count + 1);
+  }
   const Attributes subject = {{NID_organizationalUnitName, std::string(GetRoleName(request.role))},
                               {NID_commonName, request.name}};
   Attributes extensions = {
