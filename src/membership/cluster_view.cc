@@ -106,7 +106,8 @@ std::vector<NodeInfo> ClusterView::ListForgottenNodes() const {
         description.ParseFromString(value.bytes)) {
       forgotten.push_back({.peer = {ParseId<NodeId>(entry.first), description.address()},
                            .host = HostId{description.host()},
-                           .up = false});
+                           .up = false,
+                           .successor_host = HostId{description.successor_host()}});
     }
     return true;
   });
@@ -275,9 +276,17 @@ void ClusterView::SuspectNode(NodeId node) {
 
 void ClusterView::ForgetNode(NodeId node) {
   const std::string key = MakeKey(EntryKind::kNode, node);
-  if (const GossipValue* value = table_.Find(key)) {
-    MergeEntry(key, {ReplaceLiveness(value->version, kForgotten), value->bytes, GetDeletionTime()});
+  const GossipValue* value = table_.Find(key);
+  wire::NodeDescription description;
+  if (value == nullptr || !description.ParseFromString(value->bytes)) return;
+  for (const auto& [id, other] : nodes_) {
+    // A node that RestoreForgottenNode has listed again keeps its first successor.
+    if (description.successor_host() == 0 && other.up &&
+        other.peer.address == description.address())
+      description.set_successor_host(ToInteger(other.host));
   }
+  MergeEntry(key, {ReplaceLiveness(value->version, kForgotten), description.SerializeAsString(),
+                   GetDeletionTime()});
 }
 
 int ClusterView::GetTimeoutScale() const {
@@ -347,6 +356,7 @@ void ClusterView::ApplyNode(NodeId node, const GossipValue& value) {
     for (auto& [group, route] : groups_) UpdateMemberAddress(route, info.peer);
   }
   info.host = HostId{description.host()};
+  info.successor_host = HostId{description.successor_host()};
   info.zone = description.zone();
   info.http_address = description.http_address();
   if (info.peer.address == self_.peer.address) {

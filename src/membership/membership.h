@@ -56,6 +56,8 @@ struct NodeInfo {
   NodeMode mode = NodeMode::kActive;
   bool up = true;
   NodeLoad load;  // The latest sample that reached this node.
+  // The host that had its address when it was forgotten, or zero.
+  HostId successor_host{};
 };
 
 // Returns whether `node` is down and another node of `nodes` is up at its address.

@@ -11,9 +11,11 @@ namespace rpstore::placement {
 std::vector<UnconfirmedNode> ListUnconfirmedNodes(const Membership& membership) {
   const std::vector<NodeInfo> forgotten_nodes = membership.ListForgottenNodes();
   absl::flat_hash_map<std::string_view, std::vector<const NodeInfo*>> nodes_by_address;
+  absl::flat_hash_map<HostId, std::vector<const NodeInfo*>> nodes_by_successor;
   const auto add_node = [&](const NodeInfo& node) {
     if (membership.GetNodeMode(node.peer.id) >= NodeMode::kRemoved) return;
     nodes_by_address[GetHostAddress(node.peer.address)].push_back(&node);
+    if (node.successor_host != HostId{}) nodes_by_successor[node.successor_host].push_back(&node);
   };
   for (const NodeInfo& node : forgotten_nodes) add_node(node);
   for (const auto& [id, node] : membership.nodes()) add_node(node);
@@ -24,6 +26,12 @@ std::vector<UnconfirmedNode> ListUnconfirmedNodes(const Membership& membership) 
       // The event loops of one host share its address, apart from their suffixes.
       if (other->peer.id != id &&
           (other->host != node.host || other->peer.address == node.peer.address)) {
+        unconfirmed_nodes.push_back({node, *other});
+      }
+    }
+    for (const NodeInfo* other : nodes_by_successor[node.host]) {
+      if (other->host != node.host &&
+          GetHostAddress(other->peer.address) != GetHostAddress(node.peer.address)) {
         unconfirmed_nodes.push_back({node, *other});
       }
     }

@@ -127,6 +127,109 @@ TEST_F(UnknownSuccessorTest, RecoveryWaitsForANodeThatNobodyReaches) {
   EXPECT_KNOWN_BUG("recovery-misses-unknown-node", value == "new");
 }
 
+TEST(UnconfirmedNodeTest, StaysUnconfirmedAtAnotherAddress) {
+  SimCluster cluster({});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(10s);
+  const std::string previous_id = FormatHexId(cluster.node_id(0));
+  cluster.machine(0).CutPower();
+  cluster.machine(0).disk().Wipe();
+  ASSERT_TRUE(cluster.HealAll().ok());
+  cluster.world().RunFor(30s);
+  for (const std::size_t node : {0, 1}) cluster.machine(node).CutPower();
+  const DiskImage new_directory = cluster.machine(0).disk().CopyImage();
+  cluster.machine(0).disk().RestoreImage(cluster.machine(1).disk().CopyImage());
+  cluster.machine(1).disk().RestoreImage(new_directory);
+  ASSERT_TRUE(cluster.HealAll().ok());
+  cluster.world().RunFor(30s);
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  EXPECT_THAT(client.Administer("status").value()["unconfirmed_nodes"].dump(),
+              HasSubstr(cluster.machine(1).address()));
+  ASSERT_TRUE(client.Administer("node-remove", {{"nodes", {previous_id}}, {"dead", true}}));
+  EXPECT_EQ(client.Administer("status").value()["unconfirmed_nodes"], json::array());
+}
+
+// Three nodes remain after two others were declared dead. They restart, but node 2 is lost.
+class RemovalAfterRestartTest : public testing::Test {
+ protected:
+  void LoseNodes(bool dead_nodes_share_host) {
+    ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster_, client_, "key"));
+    for (int count = 0; count < 2; ++count) {
+      const std::size_t node = cluster_.AddNode();
+      cluster_.world().RunFor(30s);
+      if (dead_nodes_share_host && count == 0) {
+        host_ = HostId{ToInteger(cluster_.node_id(node))};
+        continue;
+      }
+      if (dead_nodes_share_host) cluster_.DestroyNode(node - 1);
+      cluster_.DestroyNode(node);
+      ASSERT_TRUE(RemoveDead(node));
+      cluster_.world().RunFor(150s);
+    }
+    cluster_.DestroyNode(2);
+    for (const std::size_t node : {0, 1}) cluster_.machine(node).Crash();
+    ASSERT_TRUE(cluster_.HealAll().ok());
+    cluster_.world().RunFor(30s);
+  }
+
+  Result<json> RemoveDead(std::size_t node, bool accepts_data_loss = false) {
+    return client_.Administer("node-remove", {{"nodes", {cluster_.machine(node).address()}},
+                                              {"dead", true},
+                                              {"accept_data_loss", accepts_data_loss}});
+  }
+
+  HostId host_{};  // Of node 4, unless zero.
+  SimCluster cluster_{{.configure_node = [this](NodeOptions& options) {
+    if (options.listen_address == "node4:7000") options.host = host_;
+  }}};
+  SimClient& client_ = cluster_.AddClient({.timeout = 30s});
+};
+
+TEST_F(RemovalAfterRestartTest, NeedsNoFlagAfterTheLossOfOneHostWithTwoEventLoops) {
+  ASSERT_NO_FATAL_FAILURE(LoseNodes(/*dead_nodes_share_host=*/true));
+  const Result<json> removal = RemoveDead(2);
+  ASSERT_TRUE(removal) << removal.error().ToString();
+  EXPECT_EQ(client_.Get("key"), "old");
+}
+
+TEST_F(RemovalAfterRestartTest, NeedsNoFlagAfterTheLossOfTwoHosts) {
+  ASSERT_NO_FATAL_FAILURE(LoseNodes(/*dead_nodes_share_host=*/false));
+  EXPECT_KNOWN_BUG("plain-dead-needs-flag-after-restart", RemoveDead(2).has_value());
+  ASSERT_TRUE(RemoveDead(2, /*accepts_data_loss=*/true));
+  EXPECT_EQ(client_.Get("key"), "old");
+}
+
+using PostponedRecoveryTest = SurvivorFixture;
+
+TEST_P(PostponedRecoveryTest, SilentNodeThatNeverHeldTheGroupPostponesNothing) {
+  world_.RunFor(1s);
+  for (const std::size_t index : {0, 1}) cluster_.DestroyNode(members_[index]);
+  cluster_.machine(others_[0]).Crash();
+  world_.RunFor(20s);
+  const json result = RemoveDead({members_[0], members_[1]}).value();
+  EXPECT_KNOWN_BUG("k26-silent-node-postpones-recovery", !result.contains("recovery_waits_for"));
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  world_.RunFor(20s);
+  ASSERT_TRUE(RemoveDead({members_[0], members_[1]}));
+  world_.RunFor(60s);
+  EXPECT_EQ(client_.Get(kKey), "old");
+}
+
+TEST_P(PostponedRecoveryTest, LearnerOfALostGroupBecomesItsVoter) {
+  ReplaceWithStoppedLearner(members_[2], others_[0]);
+  for (const std::size_t node : members_) cluster_.DestroyNode(node);
+  world_.RunFor(10s);
+  ASSERT_TRUE(RemoveDead(members_).value().contains("recovery_waits_for"));
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  world_.RunFor(20s);
+  ASSERT_TRUE(RemoveDead(members_));
+  ASSERT_TRUE(world_.RunUntil(
+      [this] { return absl::c_linear_search(cluster_.FindReplicaNodes(kKey), others_[0]); }));
+  EXPECT_EQ(client_.Get(kKey), "old");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PostponedRecoveryTest, testing::Values(1));
+
 TEST(ReplacedNodeTest, RepairProceedsOnceItIsDeclaredDeadAfterItsSuccessorHasLeft) {
   SimCluster cluster({.node_count = 7, .settings = {{"replace-after", "1h"}}});
   SimClient& client = cluster.AddClient({.timeout = 60s});

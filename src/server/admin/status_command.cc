@@ -179,14 +179,14 @@ json ListDuplicateNodes(const ClusterSurvey& survey) {
 
 // One entry per process. The id of a host names all its event loops.
 json ListUnconfirmedNodes(const Membership& membership, const ClusterSurvey& survey) {
-  std::map<std::string, std::string> addresses_by_previous_id;
+  std::set<std::pair<std::string, std::string>> addresses_by_previous_id;
   for (const auto& [node, predecessor] : placement::ListUnconfirmedNodes(membership)) {
     if (!survey.reports.contains(node.peer.id) || survey.reports.contains(predecessor.peer.id)) {
       continue;
     }
     const std::string previous_id = predecessor.host == node.host ? FormatHexId(predecessor.peer.id)
                                                                   : FormatHexId(predecessor.host);
-    addresses_by_previous_id[previous_id] = GetHostAddress(node.peer.address);
+    addresses_by_previous_id.emplace(previous_id, GetHostAddress(node.peer.address));
   }
   json entries = json::array();
   for (const auto& [previous_id, address] : addresses_by_previous_id) {

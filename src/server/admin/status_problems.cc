@@ -139,10 +139,11 @@ void AddNodeWarnings(const json& status, json& problems) {
   for (const json& node : status.at("unconfirmed_nodes")) {
     problems += MakeProblem(
         "warning", "unconfirmed_node",
-        fmt::format("{0} has another data directory than node {1}, which ran there, and a group "
-                    "takes only one such node. If its volume is not mounted, restart it with the "
-                    "volume. If the other directory is lost, run `rpstore node remove --dead {1}`.",
-                    node.value("address", ""), node.value("previous_id", "")));
+        fmt::format(
+            "{0} has another data directory than node {1}, whose address it took, and a group "
+            "takes only one such node. If its volume is not mounted, restart it with the "
+            "volume. If the other directory is lost, run `rpstore node remove --dead {1}`.",
+            node.value("address", ""), node.value("previous_id", "")));
   }
   if (const std::size_t count = status.at("nodes_down")) {
     const auto is_down = [](const json& node) { return node.at("up") != true; };

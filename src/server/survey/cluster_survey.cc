@@ -213,9 +213,11 @@ Status CheckNodeListsAgree(const Membership& membership, const ClusterSurvey& su
 
 Status CheckEveryGroupIsListed(const Membership& membership, const ClusterSurvey& survey) {
   const std::multiset<std::string> hosts = ListHostsThatMayReturn(membership, survey);
-  const std::size_t dead_count =
-      ListDepartedNodes(membership, survey).size() - ListRevivableNodes(membership, survey).size();
-  if (hosts.size() == 1 && dead_count >= 2) {
+  std::set<HostId> dead_hosts;
+  for (const NodeInfo& node : ListDepartedNodes(membership, survey)) {
+    if (!MayNodeReturn(membership, survey, node.peer.id)) dead_hosts.insert(node.host);
+  }
+  if (hosts.size() == 1 && dead_hosts.size() >= 2) {
     return MakeStatus(StatusCode::kUnavailable,
                       "{} does not answer, and may hold the last replica of a group of dead nodes",
                       *hosts.begin());

@@ -79,7 +79,7 @@ void AddUnlistedGroups(ClusterSurvey& survey);
 // Returns ok if every node that answered lists the same nodes as this one.
 Status CheckNodeListsAgree(const Membership& membership, const ClusterSurvey& survey);
 // Returns ok if the nodes that answered prove that the cluster has no group but `survey.groups`.
-// A quorum needs two hosts, so one may be silent, unless two nodes were declared dead.
+// A quorum needs two hosts, so one may be silent, unless two hosts were declared dead.
 Status CheckEveryGroupIsListed(const Membership& membership, const ClusterSurvey& survey);
 // Returns whether the buckets of the available groups tile the key space. False during some steps
 // of a handoff. Needs a survey with `computes_bounds_digest`.
