@@ -1,14 +1,23 @@
-# burst-deposes-leader: a burst of client packets that outlasts the election timeout deposes a working leader
+# burst-deposes-leader: a burst of client packets that outlasted the election timeout deposed a working leader
 
-**Found by** `SaturationTest.GroupKeepsItsLeaderForAMinuteAndStillSplitsAndHandsOff/Small` on other schedules. It fails on 1 of
-offsets 0 to 23 with 0.5.0's protocols, and failed on 2 of offsets 0 to 15 during the work on 0.6.0, so any change of the schedule can make it fail.
+**Found by** `SaturationTest.GroupKeepsItsLeaderForAMinuteAndStillSplitsAndHandsOff/Small`, which failed on one schedule in 10 to 40.
 
 **How it showed.** Three saturated nodes held three elections within two seconds of a handoff. No write was lost.
 
-**Cause.** In the run that was traced, 1,000 clients turned to the handoff's target at once. At the test's 300 µs per packet its node
-then handled nothing else for 330 ms, which exceeds the election timeout of 300 ms. Pacing acts only on a client's next request.
+**Causes.** A node counted the time that messages waited in its own queue as silence of their senders. Its leaders resigned, and its followers campaigned.
+Also, a shared look-up derived its timeout from the queue delay without a bound. One that started in a burst waited for many seconds after its requests had expired,
+and then answered 8,192 waiters at once, which was the next burst.
 
-**Open.** No fix was tried. A longer election timeout would slow every failover. The followers could instead extend theirs while the
-leader reports a saturated CPU, but that changes elections and needs its own model and tests.
+**Fix.** The election timeout grows by the decaying peak of the queue delay. A leader's resignation also waits for as long as its node has read nothing newer,
+which covers a loop that is busy sending. Each adds at most 2 s. The leader still refuses writes after 300 ms, and reports its missing quorum after 500 ms.
+A look-up's round lasts at most a second. Only timers change, so the Spin models stand.
 
-**Test.** `ClientBurstTest.GroupKeepsItsLeaderWhileItsNodeReceivesTheBurst`, an expected failure.
+**Failed attempts.** The mean queue delay alone is zero while a loop only sends. Remembering it for 10 s missed a node's first burst of replies, and would have slowed every
+failover after one. Skipping ticks would slow the failover of any loaded node.
+
+**Cost.** A failover takes longer by the followers' queue delay. A leader that receives nothing at all resigns after 2.5 s, which matters only if its followers still hear it.
+
+**Limit.** This was measured only in simulation, whose nodes read packets in arrival order. A real loop reads its peers' connections first, so fewer of its messages wait.
+A real loop that spends 300 ms in one iteration sends no heartbeat, and is replaced like a paused one.
+
+**Tests.** `ClientBurstTest.GroupKeepsItsLeaderWhileItsNodeReceivesTheBurst`, `ElectionTest.LeaderWithUnreadMessagesResignsLaterButWithinABound`.

@@ -291,7 +291,7 @@ std::string MemberTracker::DescribeCommitStall() const {
 
 std::string MemberTracker::DescribeMissingQuorum() const {
   if (raft_.IsLeader() && commit_stall_ticks_ >= kCommitStallTicks) return DescribeCommitStall();
-  if (raft_.leader() != NodeId{}) return "";
+  if (raft_.leader() != NodeId{} && !raft_.HasLostQuorum()) return "";
   std::vector<std::string> silent_voters;
   for (const MemberStatus& member : ListMembers()) {
     const NodeId node = member.peer.id;

@@ -292,7 +292,8 @@ void RaftReplica::Tick() {
   if (context_.is_tick_late) {
     raft_.OnLocalStall();
   } else if (!awaits_founder) {
-    raft_.Tick();
+    Runtime& runtime = context_.runtime;
+    raft_.Tick({runtime.GetQueueDelay(), runtime.Now() - runtime.network().GetArrivalTime()});
   }
   if (on_founded_) TickFounding();
   TickClosedState();

@@ -16,6 +16,9 @@ namespace {
 
 // A leader that has lost its quorum refuses proposals at once and steps down this much later.
 constexpr int kStepDownTicks = 4;
+// A write may wait for the previous sync as well as its own, so equal disks already differ by a
+// factor of two.
+constexpr int kMinSyncTimeRatio = 4;
 
 Status MakeUnavailable(std::string message) {
   return {StatusCode::kUnavailable, std::move(message)};
@@ -67,21 +70,35 @@ bool Raft::IsIdle(const Progress& follower) const {
          std::min(follower.verified_match_index, commit_index_) == log_.GetLastIndex();
 }
 
-void Raft::TickLeader() {
+void Raft::TickLeader(std::int64_t reply_delay_ticks) {
   for (Progress& follower : followers_) TickFollower(follower);
   if (HasActiveQuorum()) quorum_contact_tick_ = tick_count_;
-  if (tick_count_ - quorum_contact_tick_ >= kStepDownTicks) return BecomeFollower(term(), NodeId{});
-
-  if (tick_count_ >= transfer_deadline_tick_) transfer_target_ = NodeId{};
-  // If every disk is stalled, an election would gain nothing.
-  if (transfer_target_ == NodeId{} && IsDiskStalled() && IsSuccessorAheadOfDisk()) {
-    std::ignore = TransferLeadership(FindBestSuccessor()->node);
+  if (tick_count_ - quorum_contact_tick_ >= kStepDownTicks + reply_delay_ticks) {
+    return BecomeFollower(term(), NodeId{});
   }
+  if (tick_count_ >= transfer_deadline_tick_) transfer_target_ = NodeId{};
+  YieldToFasterDisk();
 }
 
-bool Raft::IsSuccessorAheadOfDisk() const {
+bool Raft::HasLostQuorum() const {
+  return IsLeader() && tick_count_ - quorum_contact_tick_ >= kStepDownTicks;
+}
+
+// If every disk is slow, an election would gain nothing.
+void Raft::YieldToFasterDisk() {
   const Progress* successor = FindBestSuccessor();
-  return successor != nullptr && successor->match_index > persisted_index_;
+  if (successor == nullptr) return;
+  bool is_successor_faster = false;
+  for (PendingWrite& write : pending_writes_) {
+    if (write.last_index > successor->match_index) break;
+    if (write.last_index <= persisted_index_) continue;
+    const std::int64_t age_ticks = tick_count_ - write.start_tick;
+    write.successor_sync_ticks = write.successor_sync_ticks.value_or(age_ticks);
+    is_successor_faster |= age_ticks >= kMinSyncTimeRatio * *write.successor_sync_ticks;
+  }
+  if (is_successor_faster && IsDiskStalled() && transfer_target_ == NodeId{}) {
+    std::ignore = TransferLeadership(successor->node);
+  }
 }
 
 bool Raft::IsReachable(const Progress& follower) const {

@@ -15,6 +15,14 @@ namespace {
 
 // The oldest fence is dropped beyond this count. Its node has long left the configuration.
 constexpr std::size_t kMaxFencedNodes = 256;
+// The most that a slow disk, or the queue of received messages, adds to an election timeout.
+constexpr std::int64_t kMaxExtensionTicks = std::chrono::seconds(2) / kTickPeriod;
+// A queue delay is measured only once it is over, so the recent peak has to predict it.
+constexpr int kQueueDelayDecayTicks = 2;
+
+std::int64_t ToExtensionTicks(std::chrono::nanoseconds delay) {
+  return std::min(delay / kTickPeriod, kMaxExtensionTicks);
+}
 
 }  // namespace
 
@@ -31,11 +39,15 @@ Raft::Raft(const Options& options, DurableState state)
   ResetElectionDeadline();
 }
 
-void Raft::Tick() {
+void Raft::Tick(const InputDelay& delay) {
   ++tick_count_;
-  if (IsLeader()) {
-    TickLeader();
-  } else if (tick_count_ >= election_deadline_tick_) {
+  if (tick_count_ % kQueueDelayDecayTicks == 0) --queue_delay_ticks_;
+  queue_delay_ticks_ = std::max(queue_delay_ticks_, ToExtensionTicks(delay.queue_delay));
+  // A reply passes the follower's queue, which may be as long as this one, and then may be unread.
+  if (IsLeader()) return TickLeader(queue_delay_ticks_ + ToExtensionTicks(delay.newest_input_age));
+  // A candidate cannot win before its own vote is durable, nor campaign again.
+  if (role_ == ReplicaRole::kCandidate && !IsHardStateDurable()) return;
+  if (tick_count_ >= election_deadline_tick_ + queue_delay_ticks_) {
     if (role_ == ReplicaRole::kCandidate) ++failed_election_count_;
     StartCampaign();
   }
@@ -148,7 +160,11 @@ std::optional<LogWrite> Raft::TakeWrite() {
 
 void Raft::OnPersisted(std::uint64_t write_id) {
   // The time spent on syncing a vote does not count against the election that it belongs to.
-  if (!IsHardStateDurable()) ResetElectionDeadline();
+  // The other voters may need as long again.
+  if (!IsHardStateDurable()) {
+    ResetElectionDeadline();
+    election_deadline_tick_ += std::min(GetSyncDelayTicks(), kMaxExtensionTicks);
+  }
   persisted_write_id_ = std::max(persisted_write_id_, write_id);
   while (!pending_writes_.empty() && pending_writes_.front().id <= write_id) {
     persisted_index_ = std::max(persisted_index_, pending_writes_.front().last_index);

@@ -32,7 +32,8 @@ struct Options {
   // grow by idle_extension_ticks.
   int idle_after_ticks = 40;
   int idle_extension_ticks = 4;
-  // A leader whose oldest write is pending for this long yields to a follower that has synced it.
+  // A leader whose oldest write is pending for this long yields to a follower that has synced it in
+  // a fraction of that time.
   int disk_stall_ticks = 20;
   std::size_t max_append_bytes = std::size_t{256} << 10;
   // Unacknowledged bytes per follower.
@@ -47,6 +48,14 @@ enum class FenceKind : std::uint8_t {
   kProvisional,
   // The survivors count whether verified or not.
   kFinal,
+};
+
+// How far the node is behind in reading its messages, from any sender.
+struct InputDelay {
+  std::chrono::nanoseconds queue_delay{};  // Of the recently read ones.
+  // Since the arrival of the last one that was read. It is also long if none has arrived, but then
+  // no client gains from a resignation.
+  std::chrono::nanoseconds newest_input_age{};
 };
 
 // The work that the driver owes. The parts are independent and should run in parallel: Raft itself
@@ -72,8 +81,8 @@ class Raft {
   // The state machine must be at state.base.position.
   Raft(const Options& options, DurableState state);
 
-  // Call every kTickPeriod.
-  void Tick();
+  // Call every kTickPeriod. `delay` postpones an election and a leader's resignation.
+  void Tick(const InputDelay& delay = {});
   // Call instead of Tick if the local event loop was stalled, so that messages may be unread. No
   // timeout advances, and a leader sends its overdue heartbeats.
   void OnLocalStall();
@@ -160,17 +169,19 @@ class Raft {
   // The other members, on a leader. A learner is ready for promotion once its verified_match_index
   // is near commit_index().
   const std::vector<Progress>& followers() const { return followers_; }
+  // Returns whether this is a leader whose resignation only an InputDelay postpones.
+  bool HasLostQuorum() const;
   // Returns the age of the oldest unsynced write, or 0.
   std::int64_t GetSyncDelayTicks() const;
   bool IsDiskStalled() const { return GetSyncDelayTicks() >= options_.disk_stall_ticks; }
-  // Returns whether a follower that could lead has synced more of the log than this replica.
-  bool IsSuccessorAheadOfDisk() const;
 
  private:
   struct PendingWrite {
     std::uint64_t id = 0;
     LogIndex last_index{};
     std::int64_t start_tick = 0;
+    // On a leader: how long a follower that could lead took to sync the same entries.
+    std::optional<std::int64_t> successor_sync_ticks;
   };
 
   struct LogExchange {
@@ -219,7 +230,8 @@ class Raft {
 
   // leader.cc: proposals, commits, membership and transfer.
   void BecomeLeader();
-  void TickLeader();
+  void TickLeader(std::int64_t reply_delay_ticks);
+  void YieldToFasterDisk();
   LogPosition AppendAsLeader(EntryType type, Slice payload, Urgency urgency = Urgency::kHigh);
   void TickFollower(Progress& follower) const;
   bool IsIdle(const Progress& follower) const;
@@ -266,6 +278,7 @@ class Raft {
   std::deque<PendingWrite> pending_writes_;
 
   std::int64_t tick_count_ = 0;
+  std::int64_t queue_delay_ticks_ = 0;  // The decaying peak of InputDelay::queue_delay.
   std::int64_t leader_contact_tick_ = 0;
   std::int64_t campaign_start_tick_ = 0;
   std::int64_t election_deadline_tick_ = 0;

@@ -95,6 +95,7 @@ class AsioEventLoop final : public EventLoop {
   FileSystem& file_system() override { return GetPosixFileSystem(); }
   Network& network() override { return network_; }
   LoadSignal GetLoad() override { return load_meter_.GetLoad(Now()); }
+  Duration GetQueueDelay() override { return load_meter_.GetQueueDelay(Now()); }
   void HitProbe(std::string_view name) override {
     if (logs_probes_) GetLogger().trace("probe {}", name);
   }

@@ -27,6 +27,11 @@ LoadSignal LoadMeter::GetLoad(TimePoint now) {
   return load_;
 }
 
+Duration LoadMeter::GetQueueDelay(TimePoint now) {
+  UpdateQueueDelay(now);
+  return load_.queue_delay;
+}
+
 void LoadMeter::UpdateQueueDelay(TimePoint now) {
   const Duration elapsed = now - delay_time_;
   if (elapsed < kSamplePeriod) return;

@@ -19,6 +19,7 @@ class LoadMeter {
 
   void RecordQueueDelay(TimePoint now, Duration delay);
   LoadSignal GetLoad(TimePoint now);
+  Duration GetQueueDelay(TimePoint now);
 
  private:
   void UpdateQueueDelay(TimePoint now);

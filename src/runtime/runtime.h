@@ -67,6 +67,8 @@ class Runtime {
   virtual FileSystem& file_system() = 0;
   virtual Network& network() = 0;
   virtual LoadSignal GetLoad() = 0;
+  // Returns LoadSignal::queue_delay without sampling the CPUs.
+  virtual Duration GetQueueDelay() = 0;
 
   // Marks a protocol step or a rare path, such as "handoff.freeze_applied". The simulator counts
   // probes and injects faults at them; the real runtime logs them at the trace level.

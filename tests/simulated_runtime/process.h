@@ -30,6 +30,7 @@ class SimulatedProcess final : public Runtime, private Network {
   FileSystem& file_system() override { return *file_system_; }
   Network& network() override { return *this; }
   LoadSignal GetLoad() override { return load_meter_.GetLoad(Now()); }
+  Duration GetQueueDelay() override { return load_meter_.GetQueueDelay(Now()); }
   void HitProbe(std::string_view name) override;
   void StopProcess(const Status& reason) override;
 

@@ -57,8 +57,7 @@ TEST(DegradedDiskTest, WritesSucceedIfAllDisksAreEquallySlow) {
   RouteLoad load(cluster, /*inserts_per_second=*/8, /*route_count=*/1);
   cluster.world().RunFor(3min);
   load.Stop();
-  EXPECT_KNOWN_BUG("slow-syncs-depose-leader", load.failed_count() == 0)
-      << load.failed_count() << " inserts failed: " << load.last_error().ToString();
+  EXPECT_EQ(load.failed_count(), 0) << load.last_error().ToString();
 }
 
 // Both followers of the only bucket have hung disks, so that its group commits nothing.

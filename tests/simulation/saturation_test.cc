@@ -4,7 +4,6 @@
 #include <deque>
 
 #include "simulation/harness/route_load.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -115,8 +114,7 @@ TEST(ClientBurstTest, GroupKeepsItsLeaderWhileItsNodeReceivesTheBurst) {
     }
     cluster.world().RunFor(5s);
   }
-  EXPECT_KNOWN_BUG("burst-deposes-leader",
-                   SumCounter(cluster, "elections_total") == election_count);
+  EXPECT_EQ(SumCounter(cluster, "elections_total"), election_count);
 }
 
 }  // namespace

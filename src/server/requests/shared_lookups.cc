@@ -18,6 +18,8 @@ constexpr int kMinHotQueryCount = 64;
 constexpr int kMaxRounds = 3;
 constexpr Duration kFirstRoundTimeout = milliseconds(60);  // Doubles with each round.
 constexpr milliseconds kRequestTimeout{500};
+// No reply comes after kRequestTimeout, and the waiters accumulate until they are answered at once.
+constexpr Duration kMaxRoundTimeout = 2 * kRequestTimeout;
 // A reply about a group delays the news of an election by as long as it is reused.
 constexpr Duration kElectionReplyLifetime = milliseconds(10);
 constexpr Duration kActiveLeaderReplyLifetime = milliseconds(100);
@@ -105,8 +107,9 @@ void SharedLookups::StartRound(const LookupId& id) {
   }
   // If this node is slow, the others probably are too, and a further round would only add load.
   const Duration timeout = kFirstRoundTimeout + 4 * context_.runtime.GetLoad().queue_delay;
-  lookup.timer = context_.runtime.Schedule(timeout * (1 << lookup.round_count++),
-                                           [this, id] { StartRound(LookupId(id)); });
+  lookup.timer =
+      context_.runtime.Schedule(std::min(timeout * (1 << lookup.round_count++), kMaxRoundTimeout),
+                                [this, id] { StartRound(LookupId(id)); });
   if (id.first == GroupId{}) return AskIndex(id, lookup);
   AskGroup(id, lookup);
 }

@@ -111,6 +111,41 @@ TEST_F(ElectionTest, StallOfEveryDiskCausesNoElection) {
   EXPECT_TRUE(GetRaft(kA).IsLeader());
 }
 
+TEST_F(ElectionTest, LeaderDoesNotYieldToAFollowerWhoseDiskIsAlmostAsSlow) {
+  for (const NodeId node : {kA, kB, kC}) SetDiskStalled(node, true);
+  EXPECT_FALSE(CommitCommand());
+  RunTicks(Options{}.disk_stall_ticks);
+  for (const NodeId node : {kB, kC}) SetDiskStalled(node, false);
+  RunTicks(2 * Options{}.disk_stall_ticks);
+  EXPECT_EQ(FindLeader(), kA);
+  RunTicks(2 * Options{}.disk_stall_ticks);
+  EXPECT_NE(FindLeader(), kA);
+  EXPECT_TRUE(CommitCommand());
+}
+
+TEST_F(ElectionTest, VotesThatTakeASecondToSyncElectInOneTerm) {
+  const Term term = GetRaft(kB).term();
+  Isolate(kA);
+  for (const NodeId node : {kB, kC}) SetDiskStalled(node, true);
+  for (const NodeId node : {kB, kC}) GetRaft(node).OnPeerDisconnected(kA);
+  RunTicks(20);
+  for (const NodeId node : {kC, kB}) {
+    SetDiskStalled(node, false);
+    RunTicks(12);
+  }
+  EXPECT_TRUE(CommitCommand());
+  EXPECT_EQ(GetRaft(kB).term(), term + 1);
+}
+
+TEST_F(ElectionTest, LeaderWithUnreadMessagesResignsLaterButWithinABound) {
+  Raft& leader = GetRaft(kA);
+  for (int count = 1; count <= 30; ++count) leader.Tick({.newest_input_age = count * kTickPeriod});
+  EXPECT_TRUE(leader.HasLostQuorum());
+  EXPECT_FALSE(leader.CheckCanPropose().ok());
+  for (int count = 31; count <= 60; ++count) leader.Tick({.newest_input_age = count * kTickPeriod});
+  EXPECT_FALSE(leader.IsLeader());
+}
+
 // Parameters: the follower that notices first, whether the other notices before any message
 // arrives, and the node that lacks the last entry (D is not a member).
 using ConnectionResetTest = testing::TestWithParam<std::tuple<NodeId, bool, NodeId>>;
