@@ -7,14 +7,14 @@ way around it, `--accept-data-loss`, skipped the check of the available ranges t
 
 **Cause.** An unavailable group may have logged a longer period that no running node knows, so every period needed every range's answer.
 
-**Fix.** The versions order such changes without knowing them. Let the *base* of a change be its version minus its period in seconds. A checked
-or flagged change takes a higher base than the one that it read. A period that is not shorter than the published and the reserved one, and that only
-the available ranges have checked, keeps the base. An unknown later change has at least that base, so it loses only to a longer period, and a
-repetition publishes the same entry. The entry also keeps the time of the earlier change, so no cutoff jumps in a range that was not checked.
+**Fix.** A change that has succeeded is in the log of every range. So one available range whose latest version is the published one proves that no such change is
+unknown, and a period that is not shorter then needs only the available ranges' estimates. It keeps the time of the earlier change, so no cutoff jumps in
+a range that was not checked. A reservation now holds the value too, since that change may be in force somewhere.
 
-A reservation now holds the value too, since the change may be in force somewhere.
+The first attempt used a smaller version instead, which [lost to a concurrent shorter period](bug-paused-retention-outranks-longer.md).
 
-**Cost.** The same period, set again during an outage without the flag, does not advance a lagging cutoff. The exit status
+**Cost.** While no range is available, every period but `none` is refused, since no range could apply it. The same period, set again during an outage without the flag, does not
+advance a lagging cutoff. A change that ended with status 4, and that a restart on full disks has left only in unavailable groups, can be overridden by a shorter one. The exit status
 [remains 4](bug-retention-unconfirmed-in-outage.md).
 
 **Tests.** `RetentionOutageTest`, `RetentionChangeTest.UnflaggedChangeThatLosesToALoggedOneIsNotAcknowledged`.

@@ -9,7 +9,7 @@ three returned. `config set retention 20d` asked to be repeated, and was. When t
 applied its log, so nothing showed that the saved period was outdated. Each repetition published a higher version, and the second outranked `30d`.
 
 **Fix.** Two earlier fixes added conditions under which the saved period is distrusted, and each left a gap. A third required every range to
-answer, which [refused longer periods too](bug-longer-retention-refused-in-outage.md). Now a period that not every range has checked
-gets a version that outranks an unknown change only with a longer period, however often the command is repeated.
+answer, which [refused longer periods too](bug-longer-retention-refused-in-outage.md). Now the saved period counts only if an
+available range has logged it as its latest.
 
 **Test.** `SettingChangeTest.RepeatedCommandDoesNotOutrankAPeriodThatOnlyUnavailableGroupsHave`.

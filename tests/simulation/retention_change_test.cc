@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>
 
+#include "protocol/frame.h"
 #include "rpstore/key_codec.h"
 #include "simulation/harness/sim_cluster.h"
 #include "support/known_bug.h"
@@ -258,6 +259,24 @@ TEST_F(RetentionChangeTest, NodeThatIsPausedInItsSurveyDropsTheChange) {
   EXPECT_EQ(CountRecords(), 20);
 }
 
+TEST_F(RetentionChangeTest, PausedChangeDoesNotOverrideALongerOneThatMetAnOutage) {
+  const std::size_t silent_node = AddDrainedNode();
+  InsertRecords(0s, 1000);
+  cluster_.world().RunFor(30s);
+  const std::vector<std::size_t> replicas = cluster_.FindReplicaNodes("R1");
+  cluster_.machine(silent_node).Pause();  // The first survey waits for it, after the other reports.
+  SimClient& first_client =
+      cluster_.AddClient({.seeds = {cluster_.machine(replicas.at(0)).address()}, .timeout = 60s});
+  first_client.core().Administer("config-set", R"({"retention":"30d"})", [](auto /*result*/) {});
+  cluster_.world().RunFor(100ms);
+  cluster_.machine(replicas.at(0)).Pause();
+  cluster_.machine(silent_node).Resume();
+  ASSERT_EQ(SetSettingAt(replicas.at(1), "retention", "50d"), StatusCode::kOk);
+  InsertRecords(960h, 20);
+  HealAndExpectRetention(1200h);
+  EXPECT_EQ(CountRecords(), 1020);
+}
+
 // The first change is published on one node only, whose clock is ahead.
 class DelayedRetentionChangeTest : public RetentionChangeTest {
  protected:
@@ -317,7 +336,14 @@ TEST_F(RetentionChangeTest, ChangeThatLosesToOneThatOnlyTheLogsHaveIsNotAcknowle
 
 TEST_F(RetentionChangeTest, UnflaggedChangeThatLosesToALoggedOneIsNotAcknowledged) {
   ASSERT_NO_FATAL_FAILURE(ShortenOnFullDisksAndRestart());
+  // The versions are read before the groups have applied their logs, and the estimates afterwards.
+  cluster_.world().network().SetFrameFilter([](auto& /*from*/, auto& /*to*/, const Slice& bytes) {
+    const Result<Frame> frame = DecodeFrame(bytes);
+    const bool is_report = frame && frame->header.type == MessageType::kNodeReport;
+    return FrameFault{.extra_delay = is_report ? 700ms : 0ms};
+  });
   const auto overridden = AddClientOf(0).Administer("config-set", {{"retention", "31d"}});
+  cluster_.world().network().SetFrameFilter(nullptr);
   ASSERT_FALSE(overridden);
   EXPECT_THAT(overridden.error().ToString(),
               AllOf(HasSubstr("outcome_unknown"), HasSubstr("set retention to 168h")));
@@ -411,7 +437,9 @@ TEST(SettingChangeTest, RepeatedCommandDoesNotOutrankAPeriodThatOnlyUnavailableG
   for (std::size_t node = 0; node < 2; ++node) ASSERT_TRUE(cluster.StartNode(node).ok());
   cluster.world().RunFor(3s);
   for (const char* period : {"20d", "20d", "20d1m", "20d1m", "20d2m", "29d", "29d"}) {
-    ASSERT_FALSE(client.Administer("config-set", {{"retention", period}}));
+    const auto result = client.Administer("config-set", {{"retention", period}});
+    ASSERT_FALSE(result);
+    EXPECT_THAT(result.error().message(), HasSubstr("nothing was changed"));
   }
   ASSERT_TRUE(cluster.HealAll().ok());
   cluster.world().RunFor(2min);

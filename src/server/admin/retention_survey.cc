@@ -64,24 +64,17 @@ void SurveyOwners(const InvocationPointer& invocation, const wire::NodeReportReq
   SurveyAndCheckCompleteness(invocation, std::move(check_survey), request);
 }
 
-// Repeats the survey while a range gives no estimate, in at most half of the remaining time.
-void SurveyEstimates(const InvocationPointer& invocation, std::int64_t cutoff_us, int survey_count,
-                     OwnerSurveyCallback done) {
-  wire::NodeReportRequest request;
-  request.set_proposed_cutoff_us(cutoff_us);
-  const TimePoint start_time = invocation->context.runtime.Now();
-  SurveyOwners(
-      invocation, request, &wire::ReplicaReport::has_expiring_record_count,
-      [=, done = std::move(done)](const ClusterSurvey& survey, const Status& coverage) mutable {
-        const TimePoint now = invocation->context.runtime.Now();
-        if (coverage.ok() || survey_count == 1 ||
-            now + 2 * (kPollInterval + (now - start_time)) >= invocation->deadline) {
-          return done(survey, coverage);
-        }
-        invocation->ScheduleStep(kPollInterval, [=, done = std::move(done)]() mutable {
-          SurveyEstimates(invocation, cutoff_us, survey_count - 1, std::move(done));
-        });
-      });
+// A change that has succeeded is in the log of every range, and an available one has applied its
+// log. The saved settings prove nothing: a restart on full disks loses them.
+bool IsLatestLoggedVersion(const ClusterSurvey& survey, std::uint64_t version) {
+  bool is_logged = false;
+  for (const auto& [id, group] : survey.groups) {
+    const wire::ReplicaReport& replica = group.GetBestReplica();
+    if (replica.retention_setting_version() > version) return false;
+    is_logged |= group.IsAvailable() && replica.bucket_count() > 0 &&
+                 replica.retention_setting_version() == version;
+  }
+  return is_logged;
 }
 
 // `coverage` is the status of SurveyOwners.
@@ -98,7 +91,8 @@ Result<RetentionCheck> CheckEstimates(const ClusterSurvey& survey, const Status&
         StatusCode::kInvalidArgument,
         "cannot check whether a retention of {} would permanently delete records with times before "
         "{}, because {}; nothing was changed. Repeat the command when every range is available, or "
-        "add --accept-data-loss. A longer period than the current one, or none, needs neither",
+        "add --accept-data-loss. A longer period needs only one available range, and none needs no "
+        "check",
         DescribePeriod(period), FormatTime(cutoff_us), coverage.message());
   }
   return MakeError(
@@ -107,6 +101,31 @@ Result<RetentionCheck> CheckEstimates(const ClusterSurvey& survey, const Status&
       "was changed. To delete them, repeat the command with --accept-data-loss",
       DescribePeriod(period), record_count, FormatTime(cutoff_us),
       coverage.ok() ? "" : ", and an unknown number of others, because " + coverage.message());
+}
+
+// Repeats the survey while a missing estimate refuses the period, in at most half of the remaining
+// time.
+void SurveyEstimates(const InvocationPointer& invocation, Duration period, std::int64_t cutoff_us,
+                     std::optional<std::uint64_t> lengthened_version, int survey_count,
+                     Callback<Result<RetentionCheck>> done) {
+  wire::NodeReportRequest request;
+  request.set_proposed_cutoff_us(cutoff_us);
+  const TimePoint start_time = invocation->context.runtime.Now();
+  SurveyOwners(
+      invocation, request, &wire::ReplicaReport::has_expiring_record_count,
+      [=, done = std::move(done)](const ClusterSurvey& survey, const Status& coverage) mutable {
+        const bool may_shorten =
+            !lengthened_version || !IsLatestLoggedVersion(survey, *lengthened_version);
+        const TimePoint now = invocation->context.runtime.Now();
+        if (coverage.ok() || !may_shorten || survey_count == 1 ||
+            now + 2 * (kPollInterval + (now - start_time)) >= invocation->deadline) {
+          return done(CheckEstimates(survey, coverage, period, cutoff_us, may_shorten));
+        }
+        invocation->ScheduleStep(kPollInterval, [=, done = std::move(done)]() mutable {
+          SurveyEstimates(invocation, period, cutoff_us, lengthened_version, survey_count - 1,
+                          std::move(done));
+        });
+      });
 }
 
 // The target of a handoff may have adopted the version without the cutoff.
@@ -193,13 +212,11 @@ std::string FormatRetentionCutoff(const ClusterSurvey& survey) {
 }
 
 void CheckRetentionIsLossless(const InvocationPointer& invocation, Duration period, WallTime time,
-                              bool may_shorten, Callback<Result<RetentionCheck>> done) {
+                              std::optional<std::uint64_t> lengthened_version,
+                              Callback<Result<RetentionCheck>> done) {
   const std::int64_t cutoff_us = (time - period).time_since_epoch() / std::chrono::microseconds(1);
-  SurveyEstimates(
-      invocation, cutoff_us, may_shorten ? kMaxEstimateSurveyCount : 1,
-      [=, done = std::move(done)](const ClusterSurvey& survey, const Status& coverage) mutable {
-        done(CheckEstimates(survey, coverage, period, cutoff_us, may_shorten));
-      });
+  SurveyEstimates(invocation, period, cutoff_us, lengthened_version, kMaxEstimateSurveyCount,
+                  std::move(done));
 }
 
 void WaitUntilRetentionIsLogged(const InvocationPointer& invocation, const RetentionState& expected,

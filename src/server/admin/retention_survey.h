@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "server/admin/commands.h"
@@ -15,9 +16,11 @@ std::string FormatRetentionCutoff(const ClusterSurvey& survey);
 enum class RetentionCheck : std::uint8_t { kAllRanges, kAvailableRanges };
 
 // Succeeds if a retention of `period` would expire no stored record at `time`. Otherwise the error
-// says about how many it would. With `may_shorten`, every range must answer.
+// says about how many it would. Every range must answer, unless `period` is not shorter than that
+// of `lengthened_version`, and an available range shows that no later change has succeeded.
 void CheckRetentionIsLossless(const InvocationPointer& invocation, Duration period, WallTime time,
-                              bool may_shorten, Callback<Result<RetentionCheck>> done);
+                              std::optional<std::uint64_t> lengthened_version,
+                              Callback<Result<RetentionCheck>> done);
 
 // Passes FormatRetentionCutoff to `done` once the owners of all keys have logged the version of
 // `expected`, or a later one that this node knows. They get a few more seconds to reach its cutoff.

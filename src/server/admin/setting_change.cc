@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/units.h"
 #include "server/admin/retention_survey.h"
 #include "server/admin/setting_exchange.h"
 
@@ -18,29 +17,18 @@ std::uint64_t GetRetentionVersionOffset(std::optional<Duration> period) {
   return period.value_or(Duration::max()) / std::chrono::seconds(1);
 }
 
-// Returns an entry that sets `period` and is safe for the ranges that cannot be checked, or nullopt
-// if `period` is shorter than the published or the reserved one.
-//
-// A group may have logged a later change that no running node knows. No change lowers the
-// difference between the version and the period's offset, and this entry keeps it. So it outranks
-// such a change only with a longer period, however often it is repeated. It also keeps the time of
-// the change, so that no cutoff jumps.
-std::optional<SettingEntry> CreateLengtheningEntry(const ClusterSettings& current, Duration period,
-                                                   std::uint64_t logged_version) {
-  const SettingEntry latest =
-      std::max(current.GetEntry("retention"), current.GetEntry(GetReservationName("retention")),
-               [](const auto& left, const auto& right) { return left.version < right.version; });
-  ClusterSettings base;
-  if (logged_version > latest.version || !base.ApplyEntry("retention", latest).ok() ||
-      period < current.retention.value_or(Duration::max())) {
+// Returns the version of the published retention, or nullopt if `period` is shorter than that one
+// or than a reserved one, which may be in force somewhere.
+std::optional<std::uint64_t> FindLengthenedVersion(const ClusterSettings& current,
+                                                   Duration period) {
+  const SettingEntry reservation = current.GetEntry(GetReservationName("retention"));
+  const std::uint64_t version = current.GetEntry("retention").version;
+  ClusterSettings reserved = current;
+  if (reservation.version > version && !reserved.ApplyEntry("retention", reservation).ok())
     return std::nullopt;
-  }
-  if (base.retention == period) return latest;
-  const std::uint64_t base_offset = GetRetentionVersionOffset(base.retention);
-  const std::uint64_t offset = GetRetentionVersionOffset(period);
-  if (offset <= base_offset) return std::nullopt;
-  return SettingEntry::Create(latest.version + (offset - base_offset), FormatDuration(period),
-                              base.retention_change_time);
+  const Duration longest = std::max(current.retention.value_or(Duration::max()),
+                                    reserved.retention.value_or(Duration::max()));
+  return period >= longest ? std::optional(version) : std::nullopt;
 }
 
 // Owned by its pending step.
@@ -88,14 +76,16 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
 
   void CheckRetention(const ExchangeResult& result) {
     if (accepts_data_loss_ || !proposed_.retention) return ReserveVersions();
-    const std::optional<SettingEntry> lengthening = CreateLengtheningEntry(
-        GetCurrentSettings(), *proposed_.retention, result.logged_retention_version);
+    const ClusterSettings& current = GetCurrentSettings();
+    // With the time of the earlier change, no cutoff jumps in a range that was not checked.
+    const SettingEntry lengthening = SettingEntry::Create(
+        entries_.at("retention").version, values_.at("retention"), current.retention_change_time);
     CheckRetentionIsLossless(
-        invocation_, *proposed_.retention, result.later_time, /*may_shorten=*/!lengthening,
+        invocation_, *proposed_.retention, result.later_time,
+        FindLengthenedVersion(current, *proposed_.retention),
         [self = shared_from_this(), lengthening](const Result<RetentionCheck>& check) {
           if (!check) return self->done_(MakeError(check.error()));
-          if (*check == RetentionCheck::kAvailableRanges)
-            self->entries_["retention"] = *lengthening;
+          if (*check == RetentionCheck::kAvailableRanges) self->entries_["retention"] = lengthening;
           self->ReserveVersions();
         });
   }
