@@ -14,10 +14,14 @@ One voter is not enough, because its damage may be undetected. A second has its 
 It can start a forced recovery, and a damaged voter tries it as a repair source. The snapshot must lie on that voter's own log, which then supplies the later
 entries. If two voters serve and the damage stays for 30 s, the replica stops, since it would misdirect requests and block `node remove`, and its files are retained.
 
+**Failed attempt:** At first a kept replica whose history the recovery had discarded could not rejoin: it asked only the members in that history for a snapshot.
+It now fetches from the leader that contradicts it, and retains its own files, which may be newer.
+
 **Limit:** Once the voter has checkpointed past the former member's log, no repair is possible: nobody knows which records of the block have changed since, and
 serving the older ones would be a wrong answer. Reads of that block fail, and the older files stay on the disk.
 
 **Cost:** A removed replica is deleted one or two ticks later. While its group has fewer than two running voters, it stays, and its node is not ready and cannot be removed.
 Retained files stay until an operator deletes them. Probes have two more fields.
 
-**Tests:** `IntactCopyTest` (three cases), `DamagedSnapshotTest.FormerMemberKeepsItsReplicaUntilTwoVotersAnswer`.
+**Tests:** `IntactCopyTest` (three cases), `DamagedSnapshotTest.FormerMemberKeepsItsReplicaUntilTwoVotersAnswer`,
+`DamagedSnapshotTest.SuccessorThatARecoveryMissedRejoinsAndRetainsItsFiles`.

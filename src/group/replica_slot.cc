@@ -46,7 +46,14 @@ void ReplicaSlot::Found(std::vector<Peer> members, Callback<Status> done) {
 
 void ReplicaSlot::HandleRaftMessage(const Peer& sender, raft::Message message,
                                     SenderState sender_state) {
-  if (replica_) return replica_->HandleRaftMessage(std::move(message), sender_state);
+  if (replica_) {
+    // The members in a discarded history may all be gone, and need not include this leader.
+    if (replica_->diverged() && message.kind == raft::MessageKind::kAppend &&
+        message.term == replica_->raft().term() && !replica_->raft().IsFenced(sender.id)) {
+      FetchSnapshot(sender, LogPosition{});
+    }
+    return replica_->HandleRaftMessage(std::move(message), sender_state);
+  }
   // The sender counts this node as a member. It need not lead: the election may need this node.
   const bool is_invitation =
       message.kind == raft::MessageKind::kAppend || message.kind == raft::MessageKind::kPreVote;
@@ -182,8 +189,12 @@ void ReplicaSlot::InstallSnapshot(StoredReplica snapshot) {
       context_.runtime.HitProbe("group.intact_state_retained");
     }
   } else {
-    if (replica_)
+    if (replica_) {
       snapshot.raft_state.hard_state = replica_->raft().GetDurableState(base).hard_state;
+      snapshot.retained_state_directory = replica_->GetStateDirectory();
+      spdlog::error("group {:016x} has writes that a forced recovery discarded, and retains {}",
+                    ToInteger(group_), directory_.GetStatePath(snapshot.retained_state_directory));
+    }
     context_.witness->SetVerified(group_, false);
   }
   raft::HardState& hard_state = snapshot.raft_state.hard_state;

@@ -115,6 +115,21 @@ TEST_F(DamagedSnapshotTest, FormerMemberKeepsItsReplicaUntilTwoVotersAnswer) {
   EXPECT_THAT(c.machine->disk().ListFiles("state-"), testing::IsEmpty());
 }
 
+TEST_F(DamagedSnapshotTest, SuccessorThatARecoveryMissedRejoinsAndRetainsItsFiles) {
+  ReplaceKeyFile(a, ToyStateMachine::kDamagedValue, "old");
+  ASSERT_TRUE(ReplaceMember(c, d));
+  ASSERT_TRUE(Write("key", "new"));
+  OverflowLog();
+  for (ToyNode* node : {&a, &b, &d}) node->machine->Crash();
+  StartNode(c);
+  const Incarnation incarnation = c.FindReplica()->GetStatus().incarnation;
+  ASSERT_TRUE(c.FindReplica()->Nominate(incarnation, {.dead_nodes = {a.peer, b.peer}}).ok());
+  StartNode(d);
+  ASSERT_TRUE(ReplaceMember(a, d));
+  EXPECT_EQ(Read(d, "key"), "old");
+  EXPECT_THAT(ListKeyFiles(d, "new"), testing::SizeIs(1));
+}
+
 TEST_F(DamagedSnapshotTest, MemberIsReplacedIfEveryVoterIsDamaged) {
   StartNode(c);
   world.RunFor(10s);
