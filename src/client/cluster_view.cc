@@ -147,7 +147,8 @@ const Peer& ClusterView::ChooseNode(GroupId group, const RetryState& retry, std:
   std::size_t best_penalty = std::numeric_limits<std::size_t>::max();
   for (const Peer& peer : asks_member ? route->members : contacts_) {
     const std::size_t penalty =
-        ComputePenalty(peer, retry, avoided != NodeId{} && peer.id == avoided);
+        asks_member ? ComputePenalty(peer, retry, avoided != NodeId{} && peer.id == avoided)
+                    : ComputeContactPenalty(peer, retry, avoided != NodeId{} && peer.id == avoided);
     if (penalty < best_penalty) best_peers.clear();
     best_penalty = std::min(best_penalty, penalty);
     if (penalty == best_penalty) best_peers.push_back(&peer);
@@ -170,7 +171,7 @@ const Peer& ClusterView::ChooseContact(GroupId group, const RetryState& retry) c
   for (std::size_t offset = 0; offset < contacts_.size(); ++offset) {
     const std::size_t index = (home_index_ + offset) % contacts_.size();
     const std::size_t penalty =
-        ComputePenalty(contacts_[index], retry, is_avoided(contacts_[index]));
+        ComputeContactPenalty(contacts_[index], retry, is_avoided(contacts_[index]));
     if (penalty >= best_penalty) continue;
     best_index = index;
     best_penalty = penalty;
@@ -232,6 +233,13 @@ std::size_t ClusterView::ComputePenalty(const Peer& peer, const RetryState& retr
   }
   penalty = 2 * penalty + (is_avoided ? 1 : 0);
   return 2 * penalty + (IsUnconfirmedSeed(peer) ? 1 : 0);
+}
+
+// Nodes fail together, as in a zone, so a contact that is merely not suspected may be silent too.
+std::size_t ClusterView::ComputeContactPenalty(const Peer& peer, const RetryState& retry,
+                                               bool is_avoided) const {
+  const bool is_unverified = !retry.failed_peers.empty() && !health_.HasJustAnswered(peer);
+  return 2 * ComputePenalty(peer, retry, is_avoided) + (is_unverified ? 1 : 0);
 }
 
 }  // namespace rpstore::client

@@ -79,6 +79,8 @@ class ClusterView {
   bool IsUnconfirmedSeed(const Peer& peer) const;
   // The node with the lowest penalty is chosen.
   std::size_t ComputePenalty(const Peer& peer, const RetryState& retry, bool is_avoided) const;
+  std::size_t ComputeContactPenalty(const Peer& peer, const RetryState& retry,
+                                    bool is_avoided) const;
 
   Runtime& runtime_;
   const NodeHealth& health_;

@@ -6,6 +6,7 @@ namespace rpstore::client {
 namespace {
 
 constexpr Duration kProbeInterval = std::chrono::seconds(1);
+constexpr Duration kMaxAnswerAge = std::chrono::milliseconds(750);  // One attempt of a write.
 constexpr std::size_t kMaxSuspects = 256;
 constexpr int kMaxListedNodes = 8;
 
@@ -34,6 +35,14 @@ bool NodeHealth::TryStartProbe(const Peer& peer) {
 void NodeHealth::ClearSuspicion(const Peer& peer, Suspicion min_suspicion) {
   next_probe_times_.erase(peer.address);
   if (GetSuspicion(peer) >= min_suspicion) suspects_.erase(peer.address);
+  if (suspects_.empty()) return;
+  if (answer_times_.size() == kMaxSuspects) answer_times_.clear();
+  answer_times_[peer.address] = runtime_.Now();
+}
+
+bool NodeHealth::HasJustAnswered(const Peer& peer) const {
+  const auto entry = answer_times_.find(peer.address);
+  return entry != answer_times_.end() && runtime_.Now() < entry->second + kMaxAnswerAge;
 }
 
 Suspicion NodeHealth::GetSuspicion(const Peer& peer) const {

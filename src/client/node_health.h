@@ -27,6 +27,8 @@ class NodeHealth {
   void SuspectNode(const Peer& peer, Suspicion suspicion);
   // Call when `peer` has answered. Clears its suspicion if that is at least `min_suspicion`.
   void ClearSuspicion(const Peer& peer, Suspicion min_suspicion);
+  // Returns whether `peer` has answered within the last moments, while other nodes were suspected.
+  bool HasJustAnswered(const Peer& peer) const;
   Suspicion GetSuspicion(const Peer& peer) const;
   // Returns whether `peer` has not answered since it was unreachable, however long ago that was.
   bool NeedsProbe(const Peer& peer) const { return next_probe_times_.contains(peer.address); }
@@ -48,6 +50,7 @@ class NodeHealth {
   const Runtime& runtime_;
   std::map<std::string, Suspect> suspects_;  // By address, since a seed has no known id.
   std::map<std::string, TimePoint> next_probe_times_;
+  std::map<std::string, TimePoint> answer_times_;
 };
 
 }  // namespace rpstore::client

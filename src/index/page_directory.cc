@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <set>
 
 #include <absl/algorithm/container.h>
 
@@ -70,8 +71,15 @@ std::vector<NodeId> PageDirectory::ComputeHolders(const KeyRange& page,
     scores.emplace_back(ComputeChecksum(page.low, ToInteger(id)), &node);
   }
   std::vector<NodeId> holders;
+  std::set<std::string_view> zones;
   while (holders.size() < GetHolderCount() && !scores.empty()) {
-    const NodeInfo* best = absl::c_max_element(scores)->second;
+    // A request gives up before it has tried three silent holders, so they must not share a zone.
+    const bool needs_other_zone = holders.size() == kMinHolderCount - 1 && zones.size() == 1;
+    const auto get_rank = [&](const auto& score) {
+      return std::pair(needs_other_zone && !zones.contains(score.second->zone), score.first);
+    };
+    const NodeInfo* best = std::ranges::max_element(scores, {}, get_rank)->second;
+    zones.insert(best->zone);
     holders.push_back(best->peer.id);
     std::erase_if(scores, [best](const auto& score) { return score.second->host == best->host; });
   }

@@ -26,7 +26,8 @@ class PageDirectory {
   // Returns the number of holders per page. It is higher while a large cluster has few pages, so
   // that no node serves more than a few percent of the look-ups.
   std::size_t GetHolderCount() const;
-  // Returns the holders of `page`, on distinct hosts. The first one splits and merges the page.
+  // Returns the holders of `page`, on distinct hosts and not all in one zone. The first one splits
+  // and merges the page.
   const std::vector<NodeId>& GetHolders(const KeyRange& page);
   bool IsHeldLocally(const KeyRange& page);
   // Returns the nodes that would hold `page` if `excluded` were down.

@@ -36,6 +36,10 @@ struct Channel {
   // Checks the identities in a received `header` and, if they match, completes the handshake.
   Status AcceptHeader(const TransportIdentity& self, const FrameHeader& header);
   bool IsReceivingFrame() const { return connection && connection->IsReceivingFrame(); }
+  // Returns whether a call has waited since `time`, and the peer's host acknowledges nothing.
+  bool IsUnacknowledgedSince(TimePoint time) const {
+    return first_unanswered_call_time <= time && connection && connection->IsUnacknowledged();
+  }
 
   std::uint64_t id = 0;
   bool outbound = false;

@@ -10,9 +10,10 @@ namespace {
 // TCP has retransmitted once by then, and a write's first attempt has not timed out yet.
 constexpr Duration kMinSilence = std::chrono::milliseconds(500);
 
+// A connection that is still being established has its own timeout.
 bool IsDropped(const Channel* channel, TimePoint now) {
-  return channel != nullptr && channel->first_unanswered_call_time <= now - kMinSilence &&
-         channel->connection && channel->connection->IsUnacknowledged();
+  return channel != nullptr && channel->received_hello &&
+         channel->IsUnacknowledgedSince(now - kMinSilence);
 }
 
 }  // namespace

@@ -149,6 +149,11 @@ class PooledTransport final : public Transport {
     return channel != nullptr && channel->IsReceivingFrame();
   }
 
+  bool IsUnacknowledgedSince(const Peer& peer, TimePoint time) const override {
+    const Channel* channel = channels_.FindOutbound(peer, Lane::kControl);
+    return channel != nullptr && channel->IsUnacknowledgedSince(time);
+  }
+
   bool IsReceivingAnyFrame() const override {
     return !channels_.SelectChannels(std::mem_fn(&Channel::IsReceivingFrame)).empty();
   }

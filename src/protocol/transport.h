@@ -117,9 +117,10 @@ class Transport {
   virtual TransportStats GetStats() const = 0;
   // Returns when the first frame arrived on the open control connection to `peer`, if one has.
   virtual std::optional<TimePoint> GetHandshakeTime(const Peer& peer) const = 0;
-  // See the methods of Connection. These apply to the control connection to `peer`.
+  // See the methods of Connection and Channel. These apply to the control connection to `peer`.
   virtual bool IsSendingBacklog(const Peer& peer) const = 0;
   virtual bool IsReceivingFrame(const Peer& peer) const = 0;
+  virtual bool IsUnacknowledgedSince(const Peer& peer, TimePoint time) const = 0;
   // Visits every connection.
   virtual bool IsReceivingAnyFrame() const = 0;
 };

@@ -43,8 +43,8 @@ class Connection {
   virtual bool IsSendingBacklog() const = 0;
   // Returns whether a frame is incomplete, and its bytes keep arriving.
   virtual bool IsReceivingFrame() const = 0;
-  // Returns whether the peer's host has let a retransmission timeout pass. That of a paused process
-  // does not.
+  // Returns whether the peer's host has not accepted the connection yet, or has let a
+  // retransmission timeout pass. That of a paused process does both in time.
   virtual bool IsUnacknowledged() const = 0;
   // An outbound connection starts as kControl, and an accepted one as kRead. Except for kControl,
   // an accepted connection is not read while over kMaxUnsentBytes are queued. Only a hint.

@@ -80,9 +80,8 @@ class SimulatedNetwork::SocketHandle final : public Connection {
   }
 
   bool IsUnacknowledged() const override {
-    return socket_->peer &&
-           (socket_->is_forgotten ||
-            !network_.IsReachable(socket_->process->machine(), *socket_->peer_machine));
+    return !socket_->peer || socket_->is_forgotten ||
+           !network_.IsReachable(socket_->process->machine(), *socket_->peer_machine);
   }
 
   std::string GetPeerAddress() const override {

@@ -1,6 +1,7 @@
 // An open client keeps working while the nodes that it knows move, leave or are hard to reach.
 #include <gtest/gtest.h>
 
+#include "index/page_directory.h"
 #include "simulation/harness/route_load.h"
 #include "simulation/harness/scenario_steps.h"
 #include "support/known_bug.h"
@@ -162,7 +163,22 @@ TEST(ClientReachabilityTest, SilentZoneDelaysInsertsOnlyBriefly) {
   Duration latency{};
   for (std::uint64_t seed = 100; seed <= 1600 && latency < kMaxLatency; seed += 100)
     latency = MeasureInsertLatencyInAZoneOutage(seed);
-  EXPECT_KNOWN_BUG("k17-silent-zone-fails-inserts", latency < kMaxLatency) << latency / 1ms;
+  ASSERT_LT(latency / 1ms, ClientOptions().timeout / 1ms * 3 / 4);
+  EXPECT_INTERMITTENT_KNOWN_BUG("k17-silent-zone-fails-inserts", latency < kMaxLatency);
+}
+
+TEST(ClientReachabilityTest, NoIndexPageHasAllItsHoldersInOneZone) {
+  SimCluster cluster({.node_count = 12, .zone_count = 2, .settings = {}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(20s);
+  Membership& membership = cluster.node(0)->context().membership;
+  const PageDirectory pages(membership);
+  for (int index = 0; index < 100; ++index) {
+    std::set<std::string> zones;
+    for (const NodeId holder : pages.ComputeHolders({std::to_string(index), GetEndKey()}, {}))
+      zones.insert(membership.nodes().at(holder).zone);
+    ASSERT_EQ(zones.size(), 2);
+  }
 }
 
 TEST(ClientReachabilityTest, FirstWriteOfAClientWithASlowClockFailsOver) {

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "simulation/harness/scenario_steps.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -34,7 +33,7 @@ TEST(PartialPartitionTest, WritesReachALeaderThroughItsOnlyConnectedFollower) {
   }
   ASSERT_TRUE(cluster.world().RunUntil([&] { return statuses.size() == clients.size(); }));
   const Status status = FindFirstError(statuses);
-  EXPECT_KNOWN_BUG("k21-partial-partition-fails-writes", status.ok()) << status.ToString();
+  EXPECT_EQ(status.ToString(), "ok");
 }
 
 }  // namespace

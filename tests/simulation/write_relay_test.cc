@@ -154,7 +154,7 @@ TEST_F(WriteRelayTest, RelayCutOffFromTheLeaderFailsNoInsert) {
   ASSERT_NO_FATAL_FAILURE(StartHotLoad());
   cluster_->world().network().CutOneWayLink(FindLeaderMachine(), *last_relay_);
   ExpectEveryInsertStored();
-  EXPECT_GT(CountProbes("client.resent_to_new_leader"), 0);
+  EXPECT_GT(CountProbes("relay.cut_off"), 0);
 }
 
 // The leader's pings succeed, so it keeps assigning this relay.

@@ -19,7 +19,7 @@ constexpr Duration kMaxIdleTime = std::chrono::seconds(10);
 
 const Peer* RelayTable::FindRelay(GroupId group) const {
   const Entry* entry = FindEntry(group);
-  if (entry == nullptr) return nullptr;
+  if (entry == nullptr || context_.runtime.Now() < entry->suspended_until) return nullptr;
   const std::optional<Peer>& relay = entry->assigned_relay ? entry->assigned_relay : common_relay_;
   return relay ? &*relay : nullptr;
 }
@@ -51,6 +51,8 @@ void RelayTable::AssignRelay(GroupId group, const Peer& relay) {
 
 void RelayTable::ApplyReply(GroupId group, GroupId owner, const Peer* used_relay,
                             const wire::WriteReply& reply) {
+  if (used_relay != nullptr && reply.is_relay_cut_off())
+    return HandleCutOffRelay(group, *used_relay);
   if (!reply.relays().empty()) {
     const Peer relay = FromWire(reply.relays(0));
     if (!reply.keeps_relay()) return AssignRelay(owner, relay);
@@ -64,10 +66,24 @@ void RelayTable::ApplyReply(GroupId group, GroupId owner, const Peer* used_relay
   if (!reply.keeps_relay() && reply.codes(0) == ToInteger(StatusCode::kOk)) {
     entries_.erase(owner);
   } else if (FindEntry(group) != nullptr) {
-    const Entry& entry = RenewEntry(group);
+    Entry& entry = RenewEntry(group);
+    entry.was_cut_off &= reply.codes(0) != ToInteger(StatusCode::kOk);
     if (FindEntry(owner) != nullptr) return;
     Entry copy = entry;
     RenewEntry(owner) = std::move(copy);
+  }
+}
+
+void RelayTable::HandleCutOffRelay(GroupId group, const Peer& relay) {
+  const Peer* current = FindRelay(group);
+  if (current == nullptr || *current != relay) return;
+  ReplaceFailedRelay(group, relay);
+  Entry& entry = RenewEntry(group);
+  const Peer* leader = context_.view.FindLeader(group);
+  if (std::exchange(entry.was_cut_off, true) ||
+      (leader != nullptr && context_.health.NeedsProbe(*leader))) {
+    context_.runtime.HitProbe("client.relaying_suspended");
+    entry.suspended_until = context_.runtime.Now() + context_.timeout;
   }
 }
 

@@ -10,7 +10,8 @@ namespace rpstore::client {
 
 // The groups whose small writes this client sends through a relay. They all use one "common relay",
 // unless a leader has assigned another. Only a successful write, or a long time without any, ends
-// the relaying: a group that fails is the one that its clients must not overload.
+// the relaying: a group that fails is the one that its clients must not overload. It is suspended
+// if two relays in a row, or one and this client, are cut off from the leader.
 class RelayTable {
  public:
   explicit RelayTable(Context& context) : context_(context) {}
@@ -38,11 +39,14 @@ class RelayTable {
   struct Entry {
     std::optional<Peer> assigned_relay;
     TimePoint expiry_time;
+    bool was_cut_off = false;  // A relay could not reach the leader since the last success.
+    TimePoint suspended_until;
   };
 
   const Entry* FindEntry(GroupId group) const;
   // Adds the entry if it is missing, and postpones its expiry.
   Entry& RenewEntry(GroupId group);
+  void HandleCutOffRelay(GroupId group, const Peer& relay);
   // Returns false if a connection to `leader` would be the second one with a pending handshake.
   bool TryAdmitConnection(const Peer& leader, Duration timeout);
 

@@ -40,7 +40,9 @@ class TcpConnection final : public Connection {
   std::size_t GetQueuedBytes() const override { return stream_->GetQueuedBytes(); }
   bool IsSendingBacklog() const override { return HasMovingBacklog(stream_->descriptor()); }
   bool IsReceivingFrame() const override { return stream_->IsReceivingFrame(); }
-  bool IsUnacknowledged() const override { return IsRetransmitting(stream_->descriptor()); }
+  bool IsUnacknowledged() const override {
+    return stream_->descriptor() < 0 || IsRetransmitting(stream_->descriptor());
+  }
   void SetTrafficClass(TrafficClass traffic_class) override {
     stream_->set_traffic_class(traffic_class);
     if (traffic_class == TrafficClass::kControl) stream_->PrioritizeCloseAtExit();

@@ -19,6 +19,9 @@ constexpr Duration kSecondBatchDelay = std::chrono::milliseconds(25);
 // Below the timeout of a client's attempt, which would send the request again.
 constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(500);
 constexpr Duration kMaxLeaderSilence = std::chrono::milliseconds(200);
+// Longer than the election that follows a loss of power, during which the clients must not turn to
+// the followers, and shorter than a client's attempt.
+constexpr Duration kMaxUnacknowledgedTime = std::chrono::milliseconds(600);
 constexpr Duration kBatchTimeout = std::chrono::seconds(5);
 constexpr Duration kLookupInterval = std::chrono::milliseconds(50);
 
@@ -171,6 +174,10 @@ void WriteRelay::ScheduleLookup(const Destination& destination, Duration delay) 
 void WriteRelay::LookUpLeader(const Destination& destination) {
   const Queue& queue = queues_.at(destination);
   if (queue.sent_batches.empty()) return;
+  if (context_.transport.IsUnacknowledgedSince(queue.leader,
+                                               context_.runtime.Now() - kMaxUnacknowledgedTime)) {
+    return RefuseCutOffQueue(destination);
+  }
   ScheduleLookup(destination, kLookupInterval);
   if (!lookups_.CanAnswer(destination.first)) return;
   wire::RequestHeader header;
@@ -201,6 +208,24 @@ void WriteRelay::AbandonQueue(const Destination& destination, const wire::ReplyH
   }
   pending_count_ -= queue.requests.size();
   for (const PendingRequest& request : queue.requests) on_declined_(request.incoming);
+}
+
+void WriteRelay::RefuseCutOffQueue(const Destination& destination) {
+  context_.runtime.HitProbe("relay.cut_off");
+  const auto entry = queues_.extract(destination);
+  const auto refuse_batch = [this](const Batch& batch, StatusCode code) {
+    pending_count_ -= batch.size();
+    for (const PendingRequest& request : batch) {
+      wire::WriteReply reply;
+      reply.mutable_codes()->Resize(request.mutation_count, ToInteger(code));
+      reply.set_message("the relay cannot reach the leader");
+      reply.set_is_relay_cut_off(true);
+      context_.transport.Reply(request.incoming.reply_token, reply, {});
+    }
+  };
+  for (const auto& [id, batch] : entry.mapped().sent_batches)
+    refuse_batch(batch, StatusCode::kOutcomeUnknown);
+  refuse_batch(entry.mapped().requests, StatusCode::kUnavailable);
 }
 
 void WriteRelay::FinishBatch(const Destination& destination, std::uint64_t batch_id,

@@ -67,6 +67,8 @@ class WriteRelay {
   void LookUpLeader(const Destination& destination);
   // Ends all requests for `destination`, and names its successor in `header`.
   void AbandonQueue(const Destination& destination, const wire::ReplyHeader& header);
+  // Ends all requests for `destination`, whose leader this node cannot reach.
+  void RefuseCutOffQueue(const Destination& destination);
   void ReplyWithUnknownOutcome(const PendingRequest& request, std::string_view cause,
                                const wire::ReplyHeader& header);
   void FinishBatch(const Destination& destination, std::uint64_t batch_id,
