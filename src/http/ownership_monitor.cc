@@ -25,7 +25,8 @@ bool OwnershipMonitor::IsCheckDue() const {
   });
   if (checker == nodes.end() || checker->first != membership.self().peer.id) return false;
   const auto is_down = [](const auto& entry) { return !entry.second.up; };
-  return absl::c_count_if(nodes, is_down) + std::ssize(membership.ListForgottenNodes()) >= 2;
+  return !membership.recent_dead_nodes().empty() ||
+         absl::c_count_if(nodes, is_down) + std::ssize(membership.ListForgottenNodes()) >= 2;
 }
 
 void OwnershipMonitor::RunCheck() {
@@ -40,9 +41,7 @@ void OwnershipMonitor::RunCheck() {
     wire::AdminReply reply;
     if (!incoming || !incoming->ParseBody(reply)) return;
     const auto status = nlohmann::json::parse(reply.result_json());
-    const bool found = absl::c_any_of(status.at("unavailable_ranges"), [](const auto& range) {
-      return range.at("group").is_null();
-    });
+    const bool found = !status.at("unavailable_ranges").empty();
     if (found || status.at("unavailable_ranges_complete") == true) has_ownerless_keys_ = found;
   };
   context_.transport.Call(context_.membership.self().peer, MessageType::kInspect, request, {},

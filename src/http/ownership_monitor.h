@@ -6,9 +6,9 @@
 
 namespace rpstore {
 
-// Finds keys whose group no running node knows. Gossip has no route of such a group after a restart
-// of all nodes, so only `status` can tell. Of the nodes that serve metrics, the one with the lowest
-// id runs it periodically, while at least two nodes are down or have left.
+// Finds keys that a recovered group withholds, or whose group no running node knows, as after a
+// restart of all nodes. Only `status` can tell. Of the nodes that serve metrics, the one with the
+// lowest id runs it periodically, while a node is dead, or at least two are down or have left.
 class OwnershipMonitor {
  public:
   explicit OwnershipMonitor(const NodeContext& context);

@@ -11,6 +11,7 @@
 #include "membership/gossiper.h"
 #include "membership/mode_replicator.h"
 #include "membership/state_file.h"
+#include "runtime/address.h"
 
 namespace rpstore {
 namespace {
@@ -57,6 +58,7 @@ class GossipMembership final : public Membership {
     return view_.page_bounds();
   }
   NodeMode GetNodeMode(NodeId node) const override { return view_.GetNodeMode(node); }
+  bool IsRemovalChecked(NodeId node) const override { return view_.IsRemovalChecked(node); }
   std::vector<NodeInfo> ListForgottenNodes() const override { return view_.ListForgottenNodes(); }
   const std::deque<NodeId>& recent_dead_nodes() const override { return view_.recent_dead_nodes(); }
   bool IsGroupRetired(GroupId group) const override { return view_.IsGroupRetired(group); }
@@ -227,7 +229,11 @@ class GossipMembership final : public Membership {
 
 bool IsNodeSuperseded(const std::map<NodeId, NodeInfo>& nodes, const NodeInfo& node) {
   return !node.up && std::any_of(nodes.begin(), nodes.end(), [&node](const auto& entry) {
-    return entry.second.up && entry.second.peer.address == node.peer.address;
+    const NodeInfo& other = entry.second;
+    // A process with another data directory may have fewer event loops.
+    return other.up && (other.host == node.host ? other.peer.address == node.peer.address
+                                                : GetHostAddress(other.peer.address) ==
+                                                      GetHostAddress(node.peer.address));
   });
 }
 

@@ -18,7 +18,8 @@ namespace {
 
 // Returns the event loops of the hosts that `name` denotes. A node that lost its disk shares its
 // address with its successor. An address names the host that is up if `prefer_up`, and otherwise
-// those that are down. A host is up if any of its loops answered.
+// those that are down. A host is up if any of its loops answered. Without `prefer_up`, the id of a
+// loop that a running host has replaced names only that loop. With it, dead loops come last.
 NodeSet ResolveName(const ClusterSurvey& survey, const std::string& name, bool prefer_up) {
   std::set<HostId> matching_hosts;
   std::set<HostId> up_hosts;
@@ -31,11 +32,16 @@ NodeSet ResolveName(const ClusterSurvey& survey, const std::string& name, bool p
   }
   NodeSet preferred;
   NodeSet others;
+  NodeSet departed;
   for (const auto& [id, node] : survey.nodes) {
     if (!matching_hosts.contains(node.host)) continue;
-    (up_hosts.contains(node.host) == prefer_up ? preferred : others).insert(id);
+    const bool is_host_up = up_hosts.contains(node.host);
+    if (!prefer_up && is_host_up && FormatHexId(id) == name && IsNodeSuperseded(survey.nodes, node))
+      return {id};
+    const bool is_dead = prefer_up && node.mode >= NodeMode::kDead;
+    (is_dead ? departed : is_host_up == prefer_up ? preferred : others).insert(id);
   }
-  return preferred.empty() ? others : preferred;
+  return !preferred.empty() ? preferred : !others.empty() ? others : departed;
 }
 
 // A forced recovery may have to be repeated after gossip has forgotten some of the named nodes.

@@ -41,7 +41,7 @@ class SearchRun : public std::enable_shared_from_this<SearchRun> {
   void HandlePage(const BucketPage& page, bool is_recheck) {
     UnavailableRanges& found = search_.found;
     if (search_.confirms_gaps && page.group_count != search_.survey.groups.size()) {
-      found.complete = false;
+      found.MarkIncomplete(page.range.low);
       return done_(std::move(found));
     }
     for (const BucketStats& bucket : page.buckets) {
@@ -57,9 +57,11 @@ class SearchRun : public std::enable_shared_from_this<SearchRun> {
     }
     AppendRanges(page, gaps);
     if (page.range.high == GetEndKey()) return done_(std::move(found));
-    found.complete &= invocation_->context.runtime.Now() < deadline_ &&
-                      (found.ranges.empty() || !search_.stops_at_first_range);
-    if (!found.complete) return done_(std::move(found));
+    if (!found.complete || invocation_->context.runtime.Now() >= deadline_ ||
+        (search_.stops_at_first_range && !found.ranges.empty())) {
+      found.MarkIncomplete(page.range.high);
+      return done_(std::move(found));
+    }
     ListPage({page.range.high, GetEndKey()}, /*is_recheck=*/false);
   }
 
@@ -101,11 +103,15 @@ void UnavailableRanges::Append(UnavailableRange entry) {
       last->range.high == entry.region.range.low) {
     last->range.high = std::move(entry.region.range.high);
   } else if (ranges.size() == kMaxRanges) {
-    complete = false;
+    MarkIncomplete(entry.region.range.low);
   } else {
     last_indexes[entry.group] = ranges.size();
     ranges.push_back(std::move(entry));
   }
+}
+
+void UnavailableRanges::MarkIncomplete(const std::string& key) {
+  if (std::exchange(complete, false) || key < first_omitted_key) first_omitted_key = key;
 }
 
 CoverageSet CollectMovingRanges(const ClusterSurvey& survey) {

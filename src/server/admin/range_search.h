@@ -22,9 +22,12 @@ void to_json(nlohmann::json& object, const UnavailableRange& range);
 struct UnavailableRanges {
   // Extends the group's last range instead, if `entry` continues it.
   void Append(UnavailableRange entry);
+  // Records that `ranges` may lack keys from `key` on.
+  void MarkIncomplete(const std::string& key);
 
   std::vector<UnavailableRange> ranges;  // The withheld ones, then the others in key order.
   bool complete = true;                  // False if the search reached its size or time limit.
+  std::string first_omitted_key;         // Unless `complete`.
   std::map<GroupId, std::size_t> last_indexes;  // Into `ranges`.
 };
 

@@ -107,6 +107,7 @@ void AddEventLoop(const wire::NodeReport& report, std::size_t membership_count, 
                  absl::c_count_if(report.closed_replicas(), is_damaged));
   host["disk_full"] = host.value("disk_full", false) || report.is_disk_full();
   if (host.value("disk_fault", "").empty()) host["disk_fault"] = report.disk_fault();
+  host["joined"] = host.value("joined", true) && !report.has_no_cluster_id();
   host["version"] = report.version();
   host["disk_available_bytes"] = report.disk_available_bytes();
 }

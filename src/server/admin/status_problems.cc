@@ -145,6 +145,13 @@ void AddNodeWarnings(const json& status, json& problems) {
             "volume. If the other directory is lost, run `rpstore node remove --dead {1}`.",
             node.value("address", ""), node.value("previous_id", "")));
   }
+  const auto is_outside = [](const json& node) { return node.at("joined") != true; };
+  if (status.at("initialized") == true && absl::c_any_of(status.at("nodes"), is_outside)) {
+    problems += MakeProblem("warning", "node_not_joined",
+                            fmt::format("These nodes have not joined. Restart them with a running "
+                                        "member in --join: {}.",
+                                        ListNames(status.at("nodes"), "address", is_outside)));
+  }
   if (const std::size_t count = status.at("nodes_down")) {
     const auto is_down = [](const json& node) { return node.at("up") != true; };
     problems += MakeProblem("warning", "nodes_down",

@@ -20,7 +20,9 @@ std::string DescribeRevivableNodes(const Membership& membership, const ClusterSu
 }
 
 std::string DescribeConfirmationWait(const Membership& membership, const ClusterSurvey& survey) {
-  std::string wait = "every group and all nodes but one, to confirm its ownership";
+  std::string wait = "every group and the other nodes, to confirm its ownership";
+  const Status listed = CheckEveryGroupIsListed(membership, survey);
+  if (!listed.ok()) wait += ": " + listed.message();
   const std::string departed = DescribeRevivableNodes(membership, survey);
   if (departed.empty() || ListHostsThatMayReturn(membership, survey).size() <= 1) return wait;
   return fmt::format(
@@ -35,7 +37,8 @@ UnavailableRanges ListWithheldRanges(const Membership& membership, const Cluster
     const std::string wait = group.replicas.size() < 2
                                  ? "a second replica: add a node if none is spare"
                                  : DescribeConfirmationWait(membership, survey);
-    withheld.complete &= !group.GetBestReplica().has_more_withheld();
+    // The regions of different slots are not reported in key order.
+    if (group.GetBestReplica().has_more_withheld()) withheld.MarkIncomplete("");
     for (const wire::Range& range : group.GetBestReplica().withheld()) {
       withheld.Append({ParseRegion(range), id, wait});
     }
@@ -108,16 +111,25 @@ RangeSearch PlanOwnerlessSearch(const Membership& membership, ClusterSurvey surv
 
 void FindUnavailableRanges(const InvocationPointer& invocation, ClusterSurvey survey,
                            Callback<UnavailableRanges> done) {
-  RunRangeSearch(invocation,
-                 PlanUnavailableSearch(invocation->context.membership, std::move(survey)),
-                 std::move(done));
+  RangeSearch search = PlanUnavailableSearch(invocation->context.membership, std::move(survey));
+  search.time_limit = (invocation->deadline - invocation->context.runtime.Now()) / 4;
+  RunRangeSearch(invocation, std::move(search),
+                 [done = std::move(done)](UnavailableRanges found) mutable {
+                   if (!std::exchange(found.complete, true)) {
+                     found.ranges.push_back({{{found.first_omitted_key, GetEndKey()}},
+                                             GroupId{},
+                                             "groups that the search has not listed one by one"});
+                   }
+                   done(std::move(found));
+                 });
 }
 
 void FindUnavailableOrOwnerlessRanges(const InvocationPointer& invocation, ClusterSurvey survey,
                                       Callback<UnavailableRanges> done) {
   const Membership& membership = invocation->context.membership;
   if (membership.cluster_id() == ClusterId{} || !MayHaveOwnerlessRanges(survey)) {
-    return FindUnavailableRanges(invocation, std::move(survey), std::move(done));
+    return RunRangeSearch(invocation, PlanUnavailableSearch(membership, std::move(survey)),
+                          std::move(done));
   }
   invocation->context.runtime.HitProbe("admin.gap_search_started");
   RunRangeSearch(invocation, PlanOwnerlessSearch(membership, std::move(survey)), std::move(done));

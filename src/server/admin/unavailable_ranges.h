@@ -5,11 +5,13 @@
 namespace rpstore::admin {
 
 // Finds the withheld keys, and those of the unavailable groups of `survey`. `done` may run inline.
+// The result is complete: if the search reaches a limit, the last range is the rest of the keys.
 void FindUnavailableRanges(const InvocationPointer& invocation, ClusterSurvey survey,
                            Callback<UnavailableRanges> done);
 
-// Also finds the keys of groups that no running node knows, which is possible after all nodes
-// restarted and three disks were replaced. `survey` must have the groups' digests and handoffs.
+// Stops at a limit instead. Also finds the keys of groups that no running node knows, which is
+// possible after all nodes restarted and three disks were replaced. `survey` must have the groups'
+// digests and handoffs.
 void FindUnavailableOrOwnerlessRanges(const InvocationPointer& invocation, ClusterSurvey survey,
                                       Callback<UnavailableRanges> done);
 

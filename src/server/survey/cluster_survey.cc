@@ -204,7 +204,7 @@ void AddUnlistedGroups(ClusterSurvey& survey) {
 Status CheckNodeListsAgree(const Membership& membership, const ClusterSurvey& survey) {
   const std::uint64_t node_list_digest = ComputeNodeListDigest(membership);
   for (const auto& [id, report] : survey.reports) {
-    if (report.node_list_digest() == node_list_digest) continue;
+    if (report.node_list_digest() == node_list_digest || report.has_no_cluster_id()) continue;
     return MakeStatus(StatusCode::kUnavailable, "{} knows other nodes than this node does",
                       DescribeNode(survey.nodes.at(id).peer));
   }
@@ -302,7 +302,10 @@ std::multiset<std::string> ListSilentHosts(const Membership& membership,
 std::multiset<std::string> ListHostsThatMayReturn(const Membership& membership,
                                                   const ClusterSurvey& survey) {
   std::multiset<std::string> hosts = ListSilentHosts(membership, survey);
-  hosts.merge(ListHostAddresses(ListRevivableNodes(membership, survey)));
+  std::vector<NodeInfo> departed = ListRevivableNodes(membership, survey);
+  std::erase_if(departed,
+                [&](const NodeInfo& node) { return membership.IsRemovalChecked(node.peer.id); });
+  hosts.merge(ListHostAddresses(departed));
   return hosts;
 }
 

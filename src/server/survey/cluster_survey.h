@@ -76,7 +76,7 @@ std::vector<const GroupSurvey*> FindGroupsOn(const ClusterSurvey& survey, const 
 
 // Moves the unlisted groups that have had a leader and have a reporting replica to `groups`.
 void AddUnlistedGroups(ClusterSurvey& survey);
-// Returns ok if every node that answered lists the same nodes as this one.
+// Returns ok if every member that answered lists the same nodes as this one.
 Status CheckNodeListsAgree(const Membership& membership, const ClusterSurvey& survey);
 // Returns ok if the nodes that answered prove that the cluster has no group but `survey.groups`.
 // A quorum needs two hosts, so one may be silent, unless two hosts were declared dead.
@@ -106,7 +106,7 @@ std::vector<std::string> DescribeNodes(const std::vector<NodeInfo>& nodes);
 std::multiset<std::string> ListSilentHosts(const Membership& membership,
                                            const ClusterSurvey& survey,
                                            const std::set<NodeId>& excluded_nodes = {});
-// Returns the silent hosts, and those of the departed nodes that may return.
+// Returns the silent hosts, and those of the departed nodes that may return with a group.
 std::multiset<std::string> ListHostsThatMayReturn(const Membership& membership,
                                                   const ClusterSurvey& survey);
 

@@ -25,11 +25,13 @@ NodeGroups FindGroupsThatNeedNodes(const ClusterSurvey& survey, const Status& su
   const auto is_named = [&](auto node) { return nodes.contains(NodeId{node}); };
   for (const auto& [id, group] : survey.groups) {
     // The leader of an available group knows its members, unless a change is uncommitted. Any other
-    // copy is a leftover.
+    // copy is a leftover, once two voters have intact ones.
+    const auto is_intact = [](const wire::ReplicaReport& replica) { return !replica.damaged(); };
     if (absl::c_any_of(group.possible_voters, is_named) ||
         absl::c_any_of(group.GetBestReplica().members(), is_named) ||
         (held_groups.contains(id) &&
-         (!group.IsAvailable() || group.GetBestReplica().changing_members()))) {
+         (!group.IsAvailable() || group.GetBestReplica().changing_members() ||
+          absl::c_count_if(group.replicas, is_intact) < 2))) {
       found.groups.push_back(&group);
     }
   }

@@ -9,7 +9,7 @@ namespace rpstore {
 // The groups that may need a set of nodes.
 struct NodeGroups {
   // Those with a voter or a learner among the nodes, and those of which they store anything
-  // while the group is unavailable or changes its members.
+  // while the group is unavailable, changes its members or has fewer than two intact voters.
   std::vector<const GroupSurvey*> groups;
   // kUnavailable if `groups` may lack one.
   Status completeness;

@@ -128,6 +128,7 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
   const NodeInfo& self = context.membership.self();
   wire::NodeReport report;
   report.set_version(RPSTORE_VERSION);
+  report.set_has_no_cluster_id(context.membership.cluster_id() == ClusterId{});
   report.set_active(self.mode == NodeMode::kActive);
   report.set_connections(context.transport.GetStats().open_connections);
   report.set_messages_received(context.transport.GetStats().messages_received);

@@ -367,5 +367,13 @@ TEST_F(MembershipTest, NodeOfAnotherClusterIsNotAdmitted) {
   EXPECT_EQ(nodes_[3]->nodes().size(), 1);
 }
 
+TEST(SupersededNodeTest, ProcessWithFewerEventLoopsSupersedesEveryEarlierLoop) {
+  const NodeInfo earlier{.peer = {NodeId{2}, "machine:7000/1"}, .host = HostId{1}, .up = false};
+  NodeInfo running{.peer = {NodeId{3}, "machine:7000"}, .host = HostId{3}};
+  EXPECT_TRUE(IsNodeSuperseded({{NodeId{2}, earlier}, {NodeId{3}, running}}, earlier));
+  running.host = earlier.host;
+  EXPECT_FALSE(IsNodeSuperseded({{NodeId{2}, earlier}, {NodeId{3}, running}}, earlier));
+}
+
 }  // namespace
 }  // namespace rpstore

@@ -1,0 +1,194 @@
+// The steps of docs/forced-recovery.md in clusters that are large or have former nodes.
+
+#include <gmock/gmock.h>
+
+#include "http/node_monitor.h"
+#include "protocol/json_bytes.h"
+#include "simulation/forced_recovery_fixture.h"
+#include "simulation/survivor_fixture.h"
+#include "support/known_bug.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+using nlohmann::json;
+using testing::HasSubstr;
+
+Result<json> RemoveDeadNodes(SimClient& client, const std::vector<std::string>& names,
+                             bool accepts_data_loss) {
+  return client.Administer(
+      "node-remove", {{"nodes", names}, {"dead", true}, {"accept_data_loss", accepts_data_loss}});
+}
+
+// Returns whether the drain or the removal has finished within a minute.
+bool RepeatUntilDone(SimCluster& cluster, SimClient& client, const std::string& command,
+                     const std::vector<std::string>& names) {
+  for (int attempt = 0; attempt < 30; ++attempt) {
+    const Result<json> result = client.Administer(command, {{"nodes", names}});
+    if (result && result->at("done") == true) return true;
+    cluster.world().RunFor(2s);
+  }
+  return false;
+}
+
+TEST(RecoveryRunbookTest, NodeWithTheOnlyOtherCopyOfASoleSurvivorIsNotRemoved) {
+  SimCluster cluster({});
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster, client, "key"));
+  for (int count = 0; count < 2; ++count) cluster.AddNode();
+  cluster.world().RunFor(2s);
+  ASSERT_TRUE(RepeatUntilDone(cluster, client, "node-drain", {"node4:7000"}));
+  cluster.machine(2).Crash();
+  ASSERT_TRUE(RepeatUntilDone(cluster, client, "node-drain", {"node2:7000"}));
+  cluster.world().RunFor(2s);
+  for (const std::size_t node : {1, 3}) cluster.DestroyNode(node);
+  ASSERT_TRUE(cluster.StartNode(2).ok());
+  cluster.world().RunFor(15s);
+  ASSERT_TRUE(RemoveDeadNodes(client, {"node1:7000", "node3:7000"}, true));
+  cluster.world().RunFor(5s);
+  EXPECT_FALSE(RepeatUntilDone(cluster, client, "node-remove", {"node2:7000"}));
+  for (int count = 0; count < 2; ++count) cluster.AddNode();
+  cluster.world().RunFor(60s);
+  EXPECT_TRUE(RepeatUntilDone(cluster, client, "node-remove", {"node2:7000"}));
+}
+
+TEST(RecoveryRunbookTest, ListCoversTheKeysThatItsSearchHadNoTimeFor) {
+  SimCluster cluster({.configure_node = UseDefaultLimits});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  SimClient& client = cluster.AddClient({.seeds = {cluster.machine(0).address()}, .timeout = 15s});
+  // A page of the listing holds about 250 buckets with such keys.
+  const auto make_key = [](int index) { return fmt::format("{:x>1000}{:04}", "", index); };
+  for (int index = 0; index < 2000; ++index)
+    ASSERT_TRUE(client.Put(make_key(index), std::string(2000, 'v')).ok());
+  cluster.world().RunFor(30s);
+  for (const std::size_t node : {1, 2}) cluster.DestroyNode(node);
+  cluster.world().RunFor(20s);
+  cluster.world().network().SetFrameFilter([](auto& from, auto& to, const Slice& bytes) {
+    return FrameFault{.extra_delay = &from == &to && bytes.size() > 100'000 ? 1500ms : 0ms};
+  });
+  const json result =
+      RemoveDeadNodes(client, {cluster.machine(1).address(), cluster.machine(2).address()}, true)
+          .value();
+  ASSERT_GT(result["affected_ranges"].size(), 0);
+  for (int index = 0; index < 2000; ++index) {
+    ASSERT_TRUE(absl::c_any_of(result["affected_ranges"], [&](const json& range) {
+      return GetRangeFields(range).value().Contains(make_key(index));
+    })) << index;
+  }
+}
+
+TEST(RecoveryRunbookTest, RemovedNodesBlockNoRangeAfterARebootOfASurvivor) {
+  SimCluster cluster({.node_count = 5});
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster, client, "key"));
+  ASSERT_TRUE(RepeatUntilDone(cluster, client, "node-remove", {"node3:7000", "node4:7000"}));
+  for (const std::size_t node : {2, 3, 4}) cluster.DestroyNode(node);
+  cluster.world().RunFor(10s);
+  ASSERT_TRUE(RemoveDeadNodes(client, {cluster.machine(2).address()}, false));
+  ASSERT_TRUE(client.Put("key", "new").ok());
+  cluster.world().RunFor(5s);
+  cluster.machine(cluster.FindReplicaNodes("key").front()).CutPower();
+  ASSERT_TRUE(cluster.HealAll().ok());
+  cluster.world().RunFor(30s);
+  EXPECT_EQ(client.Get("key").value_or("failed"), "new");
+}
+
+TEST(RecoveryRunbookTest, NodeThatRefusesToJoinIsNamedAndBlocksNoConfirmation) {
+  SimCluster cluster({.configure_node = [](NodeOptions& options) {
+    if (options.listen_address == "node3:7000") options.join_addresses = {"node1:7000"};
+    if (options.listen_address == "node4:7000")
+      options.join_addresses = {"node3:7000", "node0:7000"};
+  }});
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster, client, "key"));
+  cluster.world().RunFor(10s);
+  for (const std::size_t node : {1, 2}) cluster.DestroyNode(node);
+  cluster.world().RunFor(10s);
+  ASSERT_TRUE(RemoveDeadNodes(client, {"node1:7000", "node2:7000"}, true));
+  cluster.AddNode();
+  cluster.world().network().CutLink(cluster.machine(0), cluster.machine(cluster.AddNode()));
+  cluster.world().RunFor(3s);
+  cluster.world().network().HealAllLinks();
+  cluster.world().RunFor(60s);
+  EXPECT_EQ(client.Get("key").value_or("failed"), "old");
+  ASSERT_EQ(cluster.node(3)->context().membership.cluster_id(), ClusterId{});
+  EXPECT_THAT(client.Administer("status").value()["problems"].dump(),
+              HasSubstr("member in --join: node3:7000"));
+}
+
+TEST(RecoveryRunbookTest, IdOfAReplacedEventLoopNamesOnlyThatLoop) {
+  HostId host{};
+  SimCluster cluster({.configure_node = [&](NodeOptions& options) {
+    if (options.listen_address == "node3:7000") options.host = host;
+  }});
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster, client, "key"));
+  host = HostId{ToInteger(cluster.node_id(0))};
+  const std::size_t loop = cluster.AddNode();
+  cluster.world().RunFor(60s);
+  const NodeId lost_id = cluster.node_id(loop);
+  // The groups of that loop lose their quorum, so gossip does not forget it.
+  for (const std::size_t node : {1, 2}) cluster.DestroyNode(node);
+  cluster.machine(loop).CutPower();
+  cluster.machine(loop).disk().Wipe();
+  ASSERT_TRUE(cluster.StartNode(loop).ok());
+  cluster.world().RunFor(20s);
+  const Membership& membership = cluster.node(0)->context().membership;
+  ASSERT_TRUE(membership.nodes().contains(lost_id));
+  const Result<json> result =
+      RemoveDeadNodes(client, {"node1:7000", "node2:7000", FormatHexId(lost_id)}, true);
+  ASSERT_TRUE(result) << result.error().ToString();
+  EXPECT_GE(membership.GetNodeMode(lost_id), NodeMode::kDead);
+  for (const std::size_t node : {std::size_t{0}, loop})
+    EXPECT_EQ(membership.GetNodeMode(cluster.node_id(node)), NodeMode::kActive);
+}
+
+TEST(RecoveryRunbookTest, DrainOfAStoppedNodeIsCancelledDespiteItsDeadPredecessor) {
+  SimCluster cluster({.node_count = 4});
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster, client, "key"));
+  cluster.machine(3).CutPower();
+  cluster.world().RunFor(5s);
+  ASSERT_TRUE(RemoveDeadNodes(client, {"node3:7000"}, false));
+  cluster.machine(3).disk().Wipe();
+  ASSERT_TRUE(cluster.StartNode(3).ok());
+  cluster.world().RunFor(5s);
+  ASSERT_TRUE(client.Administer("node-drain", {{"nodes", {"node3:7000"}}}));
+  cluster.machine(3).Crash();
+  const auto result =
+      client.Administer("node-drain", {{"nodes", {"node3:7000"}}, {"cancel", true}});
+  EXPECT_TRUE(result) << result.error().ToString();
+}
+
+TEST_F(ForcedRecoveryTest, NodeThatKeepsARangeWithheldIsNamedAndRaisesTheAlert) {
+  http_address_ = "localhost:8400";
+  const std::size_t observer = cluster_.AddNode();
+  const NodeMonitor& monitor = cluster_.machine(observer).Own(
+      std::make_unique<NodeMonitor>(std::vector{&cluster_.node(observer)->context()}));
+  SimulatedMachine& silent = cluster_.machine(cluster_.AddNode());
+  world_.RunFor(1s);
+  ASSERT_TRUE(RepeatUntilDone(cluster_, client_, "node-drain", {silent.address()}));
+  world_.RunFor(30s);
+  source_ = cluster_.FindLeader("key")->replica().GetRoute();
+  for (const Peer& member : source_.members) {
+    if (member.id != cluster_.node_id(observer) && lost_nodes_.size() < 2)
+      lost_nodes_.push_back(member);
+  }
+  DestroyLostNodes();
+  RemoveLostNodes();
+  silent.Crash();
+  world_.RunFor(40s);
+  EXPECT_KNOWN_BUG("one-down-node-withholds-ranges", client_.Get("key").has_value());
+  EXPECT_THAT(client_.Administer("status").value()["unavailable_ranges"].dump(),
+              HasSubstr(silent.address() + " does not answer"));
+  const std::string alert_input = "groups_without_quorum{thread=\"0\"} 0";
+  EXPECT_THAT(monitor.RenderMetrics().body, testing::Not(HasSubstr(alert_input)));
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  world_.RunFor(60s);
+  EXPECT_EQ(client_.Get("key"), "value");
+  EXPECT_THAT(monitor.RenderMetrics().body, HasSubstr(alert_input));
+}
+
+}  // namespace
+}  // namespace rpstore
