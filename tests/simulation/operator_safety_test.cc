@@ -122,8 +122,6 @@ TEST_F(UnknownSuccessorTest, RecoveryWaitsForANodeThatOnlyTheCallerReaches) {
 TEST_F(UnknownSuccessorTest, RecoveryWaitsForANodeThatNobodyReaches) {
   std::ignore = RemoveLostNodes();
   world_.RunFor(30s);
-  world_.network().HealAllLinks();
-  cluster_.AddNode();  // The second replica of the recovered groups.
   const std::string value = HealAndReadKey();
   ASSERT_NE(value, "failed");
   EXPECT_KNOWN_BUG("recovery-misses-unknown-node", value == "new");
