@@ -18,7 +18,9 @@ The rate limit trusted any monotonic interval.
 
 **Not covered.** If most clocks are ahead during the command itself, the cutoff jumps too far, and stays there until the period is set
 again. No node can tell that from a correct time. Lowering the cutoff whenever two clocks disagree with it was rejected: two clocks
-that are a year behind for a moment would suspend expiry for a year, because the cutoff returns at a limited rate.
+that are a year behind for a moment would suspend expiry for a year, because the cutoff returns at a limited rate. Logging the highest
+cutoff as a bound for that return would avoid it, but a handoff relies on a cutoff that only increases under one version, and it would bring back no record.
+Without `--accept-data-loss` the command itself deletes nothing, since its check uses the same wrong time.
 
 **Tests.** `RetentionChangeTest.FastClockOfTheContactedNodeDoesNotLiftTheRateLimit` and `SlowClockOfTheContactedNodeHidesNoExpiringRecord`;
 `RetentionTest.SettingWithAFutureTimeDoesNotLiftTheRateLimit` and `JumpOfAllMonotonicClocksDoesNotLiftTheRateLimit`.
