@@ -9,13 +9,16 @@ every group kept its quorum.
 failed. One page in 27 had all three holders in the silent zone, and a look-up gives up before it reaches a substitute. Shorter delays came from replacing one
 silent relay by the next untried contact.
 
-**Fix:** A page's holders are never all in one zone. After a failed look-up the client pings six contacts, and a retry prefers one that has just answered.
-Replies that name silent nodes, the earlier plan, would not help: gossip knows none in the first seconds. The pings alone left 2 of 96 runs with an insert of about 5 s.
+**Fix:** A page's holders are never all in one zone, and a retry prefers a contact that has just answered. Replies that name silent nodes, the earlier plan,
+would not help: gossip knows none in the first seconds.
 
-**Partly open:** In 400 simulated outages the slowest insert took 1.9 s, and 29 had one over 1.5 s, against 44 of 96 before. Such a write follows its tail through
-several groups, and waits for the failover of a relay, a handoff and a leader in turn.
+**Partly open:** In 200 simulated outages no insert failed, and the slowest took 2.5 s. But 90 had one over 1.5 s, as many as before. Such a write meets several silent
+relays in a row, or waits for the failover of a relay, a handoff and a leader in turn.
 
-**Cost:** Six pings when look-ups start to fail. A zone with few nodes holds more than its share of the pages.
+**Failed attempt:** Pinging six contacts after a failed look-up cut those runs to 29 of 400. But look-ups also fail in an overload, where the pings of 2,000 clients
+deposed a leader (`ClientBurstTest`).
+
+**Cost:** A zone with few nodes holds more than its share of the pages.
 
 **Test:** `ClientReachabilityTest.NoIndexPageHasAllItsHoldersInOneZone`. `SilentZoneDelaysInsertsOnlyBriefly` requires that no insert comes near its
 timeout, and is an expected failure for the bound of 1.5 s.

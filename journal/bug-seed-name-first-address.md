@@ -8,6 +8,6 @@
 first address again.
 
 **Fix:** After 900 ms without an answer, a connection tries the name's next address. The silent one gets another turn after the others, so a refusal
-by another address does not count as its own. A link with a longer round trip needs a name with one address.
+by another address does not count as its own.
 
 **Test:** `NameResolverTest.ConnectionReachesTheSecondAddressIfTheFirstIsSilent`.

@@ -229,7 +229,9 @@ std::size_t ClusterView::ComputePenalty(const Peer& peer, const RetryState& retr
   constexpr std::size_t kFailurePenalty = ToInteger(Suspicion::kUnreachable) + 1;
   std::size_t penalty = ToInteger(health_.GetSuspicion(peer));
   for (std::size_t index = 0; index < retry.failed_peers.size(); ++index) {
-    if (retry.failed_peers[index].address == peer.address) penalty += (index + 1) * kFailurePenalty;
+    const Peer& failed = retry.failed_peers[index];
+    if (failed.address == peer.address && (failed.id == peer.id || !health_.IsWrongNode(failed)))
+      penalty += (index + 1) * kFailurePenalty;
   }
   penalty = 2 * penalty + (is_avoided ? 1 : 0);
   return 2 * penalty + (IsUnconfirmedSeed(peer) ? 1 : 0);

@@ -34,6 +34,8 @@ class ClusterView {
   void ApplyAdjustment(const wire::ImageAdjustment& adjustment);
   void MergeRoute(const GroupRoute& update);
   void AddFencedNode(NodeId node);
+  // Replaces the id of a learned contact with the same address.
+  void AddContact(const Peer& peer);
   void InsertPage(wire::PackedPage page);
   void InsertBucket(const BucketDescriptor& bucket) {
     if (!is_transient_) image_.Insert(bucket);
@@ -75,7 +77,6 @@ class ClusterView {
   std::uint64_t route_change_count() const { return route_change_count_; }
 
  private:
-  void AddContact(const Peer& peer);
   bool IsUnconfirmedSeed(const Peer& peer) const;
   // The node with the lowest penalty is chosen.
   std::size_t ComputePenalty(const Peer& peer, const RetryState& retry, bool is_avoided) const;

@@ -26,7 +26,15 @@ Context::Context(Runtime& runtime, const ClientOptions& options)
       binding(runtime, *transport, options),
       health(runtime),
       view(runtime, health, binding.confirmed_seeds(), options),
-      reads(runtime, *transport, view, health, options) {}
+      reads(runtime, *transport, view, health, options) {
+  transport->SetWrongNodeListener([this](const Peer& peer, NodeId actual_id) {
+    this->runtime.HitProbe("client.wrong_node_at_address");
+    const Peer actual{actual_id, peer.address};
+    health.RecordWrongNode(peer);
+    health.ClearSuspicion(actual, Suspicion::kSlow);
+    view.AddContact(actual);
+  });
+}
 
 Context::~Context() = default;
 

@@ -13,6 +13,7 @@ constexpr int kMaxListedNodes = 8;
 }  // namespace
 
 void NodeHealth::SuspectNode(const Peer& peer, Suspicion suspicion) {
+  if (IsWrongNode(peer)) return;
   RemoveExpiredSuspects();
   if (suspects_.size() == kMaxSuspects) suspects_.erase(suspects_.begin());
   Suspect& suspect = suspects_[peer.address];
@@ -22,6 +23,17 @@ void NodeHealth::SuspectNode(const Peer& peer, Suspicion suspicion) {
   if (suspicion != Suspicion::kUnreachable) return;
   if (next_probe_times_.size() == kMaxSuspects) next_probe_times_.erase(next_probe_times_.begin());
   next_probe_times_[peer.address] = runtime_.Now() + kProbeInterval;
+}
+
+void NodeHealth::RecordWrongNode(const Peer& peer) {
+  if (wrong_node_expiry_times_.size() == kMaxSuspects) wrong_node_expiry_times_.clear();
+  wrong_node_expiry_times_[{peer.id, peer.address}] = runtime_.Now() + kAvoidanceTime;
+}
+
+bool NodeHealth::IsWrongNode(const Peer& peer) const {
+  if (wrong_node_expiry_times_.empty()) return false;
+  const auto entry = wrong_node_expiry_times_.find({peer.id, peer.address});
+  return entry != wrong_node_expiry_times_.end() && runtime_.Now() < entry->second;
 }
 
 bool NodeHealth::TryStartProbe(const Peer& peer) {
@@ -35,7 +47,7 @@ bool NodeHealth::TryStartProbe(const Peer& peer) {
 void NodeHealth::ClearSuspicion(const Peer& peer, Suspicion min_suspicion) {
   next_probe_times_.erase(peer.address);
   if (GetSuspicion(peer) >= min_suspicion) suspects_.erase(peer.address);
-  if (suspects_.empty()) return;
+  if (suspects_.empty() && wrong_node_expiry_times_.empty()) return;
   if (answer_times_.size() == kMaxSuspects) answer_times_.clear();
   answer_times_[peer.address] = runtime_.Now();
 }
@@ -46,6 +58,7 @@ bool NodeHealth::HasJustAnswered(const Peer& peer) const {
 }
 
 Suspicion NodeHealth::GetSuspicion(const Peer& peer) const {
+  if (IsWrongNode(peer)) return Suspicion::kUnreachable;
   const auto entry = suspects_.find(peer.address);
   const bool is_suspected = entry != suspects_.end() && runtime_.Now() < entry->second.expiry_time;
   return is_suspected ? entry->second.suspicion : Suspicion::kNone;
@@ -65,8 +78,9 @@ void NodeHealth::ListUnresponsiveNodes(Suspicion min_suspicion, wire::RequestHea
 }
 
 void NodeHealth::RemoveExpiredSuspects() {
-  if (suspects_.empty()) return;
+  if (suspects_.empty() && wrong_node_expiry_times_.empty()) return;
   const TimePoint now = runtime_.Now();
+  std::erase_if(wrong_node_expiry_times_, [now](const auto& entry) { return entry.second <= now; });
   std::erase_if(suspects_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
 }
 

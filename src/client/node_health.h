@@ -25,6 +25,9 @@ class NodeHealth {
   explicit NodeHealth(const Runtime& runtime) : runtime_(runtime) {}
 
   void SuspectNode(const Peer& peer, Suspicion suspicion);
+  // Another node has the address of `peer`. That makes `peer` unreachable, but not its address.
+  void RecordWrongNode(const Peer& peer);
+  bool IsWrongNode(const Peer& peer) const;
   // Call when `peer` has answered. Clears its suspicion if that is at least `min_suspicion`.
   void ClearSuspicion(const Peer& peer, Suspicion min_suspicion);
   // Returns whether `peer` has answered within the last moments, while other nodes were suspected.
@@ -51,6 +54,7 @@ class NodeHealth {
   std::map<std::string, Suspect> suspects_;  // By address, since a seed has no known id.
   std::map<std::string, TimePoint> next_probe_times_;
   std::map<std::string, TimePoint> answer_times_;
+  std::map<std::pair<NodeId, std::string>, TimePoint> wrong_node_expiry_times_;
 };
 
 }  // namespace rpstore::client

@@ -52,6 +52,7 @@ struct Channel {
 
   // The handshake.
   bool received_hello = false;
+  TimePoint connect_time;
   TimePoint handshake_time;  // When the hello was received. Outbound only.
   bool peer_has_hello = false;
   NodeId peer_id{};

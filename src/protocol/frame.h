@@ -25,7 +25,7 @@ enum class FrameKind : std::uint8_t {
   // From the side that accepted it.
   kReply = 3,
   kErrorReply = 4,  // The body is an encoded status.
-  kWelcome = 5,     // Carries only a hello, in answer to one.
+  kWelcome = 5,     // Answers a hello. The body is a wire::Welcome.
   // The sender handles no further frame, and handled no request above `call_id`. The body is an
   // encoded status.
   kGoodbye = 6,

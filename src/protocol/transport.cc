@@ -12,6 +12,7 @@
 #include "protocol/dropped_connections.h"
 #include "protocol/field_count.h"
 #include "protocol/frame.h"
+#include "protocol/peer_clocks.h"
 #include "protocol/pending_calls.h"
 
 namespace rpstore {
@@ -67,6 +68,10 @@ class PooledTransport final : public Transport {
 
   void AddDisconnectListener(Callback<NodeId> listener) override {
     disconnect_listeners_.push_back(std::move(listener));
+  }
+
+  void SetWrongNodeListener(Callback<const Peer&, NodeId> listener) override {
+    wrong_node_listener_ = std::move(listener);
   }
 
   void Send(const Peer& peer, MessageType type, const MessageBody& body,
@@ -132,6 +137,8 @@ class PooledTransport final : public Transport {
   }
 
   TransportStats GetStats() const override { return stats_; }
+
+  std::uint64_t GetCorrectedTimeUs() const override { return clocks_.GetCorrectedTimeUs(); }
 
   std::optional<TimePoint> GetHandshakeTime(const Peer& peer) const override {
     const Channel* channel = channels_.FindOutbound(peer, Lane::kControl);
@@ -207,6 +214,7 @@ class PooledTransport final : public Transport {
   void StartConnection(Channel& channel, std::unique_ptr<Connection> connection) {
     ++stats_.open_connections;
     channel.failure = Status::Ok();
+    channel.connect_time = runtime_.Now();
     channel.connection = std::move(connection);
     channel.connection->SetReceiverState(GetMemoryRange(channel));
     channel.connection->Start(
@@ -357,8 +365,14 @@ class PooledTransport final : public Transport {
 
   void ReceiveGoodbye(Channel& channel, const Frame& frame) {
     const Status reason = DecodeStatus(frame.body.view()).AddContext(channel.destination.address);
-    FailCalls(channel, frame.header.call_id, {StatusCode::kOutcomeUnknown, reason.message()});
     const bool is_foreign = AreDifferentClusters(self_.cluster, frame.header.cluster_id);
+    const Peer& peer = channel.destination;
+    const NodeId sender = frame.header.hello ? frame.header.hello->sender : peer.id;
+    if (wrong_node_listener_ && frame.header.cluster_id == self_.cluster && peer.id != NodeId{} &&
+        sender != peer.id) {
+      runtime_.Post(guard_.Wrap([this, peer, sender] { wrong_node_listener_(peer, sender); }));
+    }
+    FailCalls(channel, frame.header.call_id, {StatusCode::kOutcomeUnknown, reason.message()});
     FailChannel(
         channel,
         {StatusCode::kUnavailable, reason.message(),
@@ -366,10 +380,18 @@ class PooledTransport final : public Transport {
         reason.code() == StatusCode::kOverloaded ? CloseCause::kIdle : CloseCause::kFailure);
   }
 
+  void ReceiveWelcome(const Channel& channel, const Frame& frame) {
+    wire::Welcome welcome;
+    if (!Incoming{.body = frame.body}.ParseBody(welcome)) return;
+    clocks_.RecordWelcome(channel.destination.address, welcome,
+                          runtime_.Now() - channel.connect_time);
+  }
+
   void ReceiveReply(Channel& channel, Frame frame) {
     if (const Status status = AcceptHeader(channel, frame.header); !status.ok()) {
       return AbortChannel(channel, status.message());
     }
+    if (frame.header.kind == FrameKind::kWelcome) return ReceiveWelcome(channel, frame);
     if (frame.header.kind == FrameKind::kMessage) {
       channel.connection->SetTrafficClass(GetTrafficClass(channel, frame));
       return RunHandler(channel, {}, std::move(frame));
@@ -394,8 +416,15 @@ class PooledTransport final : public Transport {
         channel.failure = std::move(status);
       }
     }
+    // The goodbye proves that the request reached no handler. The next handshake is then rejected.
+    if (channel.connection->HasClientExpired()) {
+      channel.failure = {StatusCode::kUnavailable, "the client's certificate has expired"};
+    }
     if (!channel.failure.ok()) return SendGoodbye(channel, channel.failure);
-    if (!channel.peer_has_hello) std::ignore = SendFrame(channel, {FrameKind::kWelcome}, {});
+    if (!channel.peer_has_hello) {
+      const wire::Welcome welcome = clocks_.MakeWelcome();
+      std::ignore = SendFrame(channel, {FrameKind::kWelcome}, {&welcome});
+    }
     channel.last_used_time = runtime_.Now();
     channel.connection->SetTrafficClass(GetTrafficClass(channel, frame));
     if (header.type == MessageType::kGroupBatch && channel.peer_id != NodeId{} &&
@@ -449,6 +478,8 @@ class PooledTransport final : public Transport {
   std::uint64_t current_channel_id_ = 0;  // Of the last frame that was passed to a handler.
   std::map<MessageType, Callback<Incoming>> handlers_;
   std::vector<Callback<NodeId>> disconnect_listeners_;
+  Callback<const Peer&, NodeId> wrong_node_listener_;
+  PeerClocks clocks_{runtime_};
   ChannelPool channels_;
   DroppedConnectionDetector dropped_connections_{channels_};
   PendingCalls pending_calls_;  // Invariant: the channel of every call is in `channels_`.

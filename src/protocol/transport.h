@@ -89,6 +89,9 @@ class Transport {
   // `listener` runs when the control connection to a node is reset or refused, but not
   // when either side closes it for being idle.
   virtual void AddDisconnectListener(Callback<NodeId> listener) = 0;
+  // `listener` gets the peer of a call and the id of the other node that refused the call at that
+  // address. It runs before the call's completion.
+  virtual void SetWrongNodeListener(Callback<const Peer&, NodeId> listener) = 0;
 
   // Sends a one-way message, which may be lost.
   virtual void Send(const Peer& peer, MessageType type, const MessageBody& body,
@@ -115,6 +118,8 @@ class Transport {
   virtual std::size_t GetUnsentBytes(ReplyToken token) const = 0;
 
   virtual TransportStats GetStats() const = 0;
+  // See PeerClocks.
+  virtual std::uint64_t GetCorrectedTimeUs() const = 0;
   // Returns when the first frame arrived on the open control connection to `peer`, if one has.
   virtual std::optional<TimePoint> GetHandshakeTime(const Peer& peer) const = 0;
   // See the methods of Connection and Channel. These apply to the control connection to `peer`.

@@ -58,6 +58,9 @@ class Connection {
   virtual Role GetPeerRole() const = 0;
   // Returns the common name in the peer's certificate, or nullopt without TLS.
   virtual std::optional<std::string> GetPeerName() const { return std::nullopt; }
+  // Returns whether the peer is a client whose certificate has expired since the handshake. Its
+  // frames are still delivered, and must be refused.
+  virtual bool HasClientExpired() const { return false; }
   // For logs and error messages only.
   virtual std::string GetPeerAddress() const = 0;
 };

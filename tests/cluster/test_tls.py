@@ -178,7 +178,7 @@ def test_expired_client_loses_its_open_connections(rpstore, start_cluster, tmp_p
         client.put("library", "before")
         assert put_over_https() == 200
         time.sleep(max(0, expiry_time + 1 - time.time()))
-        with pytest.raises(rpstore.Error):
+        with pytest.raises(rpstore.PermissionDeniedError):
             client.put("library", "after")
         with pytest.raises(rpstore.PermissionDeniedError):
             client.get("library")

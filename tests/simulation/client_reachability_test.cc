@@ -181,25 +181,35 @@ TEST(ClientReachabilityTest, NoIndexPageHasAllItsHoldersInOneZone) {
   }
 }
 
-TEST(ClientReachabilityTest, FirstWriteOfAClientWithASlowClockFailsOver) {
-  SimCluster cluster({.settings = {}});
+TEST(ClientReachabilityTest, RequestsSucceedAfterAllNodesHaveTakenEachOthersAddresses) {
+  std::map<std::string, std::string> new_addresses;
+  SimCluster cluster({.node_count = 18,
+                      .settings = {{"placement", "scatter"}, {"bucket-capacity", "4KiB"}},
+                      .configure_node = [&](NodeOptions& options) {
+                        if (!new_addresses.empty())
+                          options.listen_address = new_addresses.at(options.listen_address);
+                      }});
   ASSERT_TRUE(cluster.Initialize().ok());
-  RouteLoad load(cluster, /*inserts_per_second=*/1, /*route_count=*/1);
-  cluster.world().RunFor(4min);  // The deduplication floor starts to follow the clock.
-  load.Stop();
-  // Only a client whose first attempt goes to the paused leader is affected, so several start.
-  const std::vector<std::size_t> nodes = cluster.FindReplicaNodes("key");
-  cluster.machine(nodes.at(0)).Pause();
-  std::vector<Status> statuses;
-  for (int count = 0; count < 10; ++count) {
-    SimClient& client = cluster.AddClient({.seeds = {cluster.machine(nodes.at(1)).address()}});
-    client.machine().JumpWallClock(-5min);
-    client.StartWrite({{Mutation::Kind::kPut, "key", "value"}},
-                      [&](const std::vector<Status>& result) { statuses.push_back(result.at(0)); });
+  ASSERT_TRUE(PutRecords(cluster.AddClient(), {.record_count = 200, .value_bytes = 300}).ok());
+  cluster.world().RunFor(1min);
+  std::vector<SimClient*> clients(100);
+  for (SimClient*& client : clients) {
+    client =
+        &cluster.AddClient({.seeds = {cluster.machine(0).address(), cluster.machine(1).address(),
+                                      cluster.machine(2).address()}});
+    ASSERT_TRUE(client->Scan());
   }
-  ASSERT_TRUE(cluster.world().RunUntil([&] { return statuses.size() == 10; }));
-  const Status status = FindFirstError(statuses);
-  EXPECT_KNOWN_BUG("slow-client-clock-no-failover", status.ok()) << status.ToString();
+  for (std::size_t index = 0; index < cluster.node_count(); ++index) {
+    cluster.machine(index).Crash();
+    new_addresses[cluster.machine(index).address()] =
+        cluster.machine((index + 1) % cluster.node_count()).address();
+  }
+  ASSERT_TRUE(cluster.HealAll().ok());
+  cluster.world().RunFor(30s);
+  for (std::size_t index = 0; index < clients.size(); index += 2) {
+    EXPECT_EQ(clients[index]->Put("key000100", "value").ToString(), "ok");
+    EXPECT_TRUE(clients[index + 1]->Get("key000050"));
+  }
 }
 
 TEST(ClientReachabilityTest, UnreachableLeaderDelaysOnlyTheFirstOfSparseWrites) {

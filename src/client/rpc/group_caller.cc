@@ -33,6 +33,7 @@ const Peer* GroupCaller::FindReachableLeader() const {
   // A member that is cut off also redirects, so the third member precedes a leader that failed.
   const bool was_redirected =
       last_error_.code() == StatusCode::kNotLeader && !absl::c_linear_search(failed_peers, *leader);
+  if (context_.health.IsWrongNode(*leader)) return nullptr;
   return was_redirected || !context_.health.NeedsProbe(*leader) ? leader : nullptr;
 }
 

@@ -8,7 +8,6 @@ namespace rpstore::client {
 namespace {
 
 constexpr int kMaxRounds = 3;
-constexpr int kPingedContactCount = 6;
 constexpr Duration kLookupTimeout = std::chrono::milliseconds(500);
 
 }  // namespace
@@ -42,7 +41,6 @@ void LeaderResolver::AskNextNode(std::uint64_t id) {
   if (lookup.round_count == kMaxRounds) {
     for (const Peer& node : lookup.silent_nodes)
       context_.health.SuspectNode(node, Suspicion::kSilent);
-    if (suspension_ == Duration{}) PingContacts(lookup.group);
     suspended_until_ = context_.runtime.Now() + suspension_;
     suspension_ = std::max(std::min(2 * suspension_, context_.timeout), kLookupTimeout);
     return lookups_.extract(id).mapped().done(
@@ -74,18 +72,8 @@ void LeaderResolver::ProbeLeader(GroupId group) {
   const Peer* leader = context_.view.FindLeader(group);
   if (leader == nullptr || !context_.health.TryStartProbe(*leader)) return;
   context_.runtime.HitProbe("client.unreachable_leader_probed");
-  PingNode(*leader);
-}
-
-void LeaderResolver::PingContacts(GroupId group) {
-  RetryState pinged;
-  for (int count = 0; count < kPingedContactCount; ++count)
-    PingNode(pinged.failed_peers.emplace_back(context_.view.ChooseContact(group, pinged)));
-}
-
-void LeaderResolver::PingNode(const Peer& node) {
-  context_.transport->Call(node, MessageType::kPing, wire::RequestHeader(), {}, kLookupTimeout,
-                           [this, node](const Result<Incoming>& answer) {
+  context_.transport->Call(*leader, MessageType::kPing, wire::RequestHeader(), {}, kLookupTimeout,
+                           [this, node = *leader](const Result<Incoming>& answer) {
                              wire::ReplyHeader reply;
                              std::ignore = context_.ParseReply(node, answer, reply);
                            });

@@ -46,9 +46,6 @@ class LeaderResolver {
   };
 
   void AskNextNode(std::uint64_t id);
-  // Finds a responsive node for the resend that follows a failed look-up.
-  void PingContacts(GroupId group);
-  void PingNode(const Peer& node);
   Peer ChooseNode(const GroupLookup& lookup) const;
 
   Context& context_;

@@ -5,6 +5,10 @@ namespace {
 
 constexpr std::uint64_t kMaxCombinedAgeMicroseconds = 5'000'000;
 
+std::uint64_t GetWallTimeMicroseconds(const Runtime& runtime) {
+  return runtime.GetWallTime().time_since_epoch() / std::chrono::microseconds(1);
+}
+
 void SwapKeyAndValue(Mutation& mutation, wire::Mutation& message) {
   message.mutable_key()->swap(mutation.key);
   if (mutation.kind != Mutation::Kind::kErase) message.mutable_value()->swap(mutation.value);
@@ -58,12 +62,12 @@ void RequestBuilder::RestoreMutations(std::span<WritePart> parts, wire::WriteReq
 
 void RequestBuilder::CorrectClock(std::uint64_t server_time_us) {
   runtime_.HitProbe("client.clock_corrected");
-  clock_offset_us_ += static_cast<std::int64_t>(server_time_us - GetClusterTimeMicroseconds());
+  clock_offset_us_ = server_time_us - GetWallTimeMicroseconds(runtime_);
 }
 
 std::uint64_t RequestBuilder::GetClusterTimeMicroseconds() const {
-  return runtime_.GetWallTime().time_since_epoch() / std::chrono::microseconds(1) +
-         clock_offset_us_;
+  return clock_offset_us_ ? GetWallTimeMicroseconds(runtime_) + *clock_offset_us_
+                          : transport_.GetCorrectedTimeUs();
 }
 
 }  // namespace rpstore::client

@@ -1,9 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "client/write/write_part.h"
-#include "protocol/message_type.h"
+#include "protocol/transport.h"
 
 namespace rpstore::client {
 
@@ -16,8 +17,8 @@ inline constexpr std::size_t kMaxUncreditedPayloadBytes =
 // deduplicate them.
 class RequestBuilder {
  public:
-  explicit RequestBuilder(Runtime& runtime)
-      : runtime_(runtime), client_id_(runtime.random()() | 1) {}
+  RequestBuilder(Runtime& runtime, const Transport& transport)
+      : runtime_(runtime), transport_(transport), client_id_(runtime.random()() | 1) {}
 
   std::uint64_t client_id() const { return client_id_; }
 
@@ -35,8 +36,11 @@ class RequestBuilder {
   std::uint64_t GetClusterTimeMicroseconds() const;
 
   Runtime& runtime_;
+  const Transport& transport_;
   const std::uint64_t client_id_;
-  std::int64_t clock_offset_us_ = 0;  // The cluster's wall time minus the local one.
+  // The time of a group that has refused one, minus the local time. It overrides the handshakes,
+  // which know nothing of a floor that is ahead of the clocks.
+  std::optional<std::uint64_t> clock_offset_us_;
   SequenceTracker sequences_;
 };
 

@@ -11,7 +11,7 @@ namespace rpstore::client {
 // What the writes of one client to all groups share.
 struct SharedWriteState {
   explicit SharedWriteState(Context& context)
-      : builder(context.runtime),
+      : builder(context.runtime, *context.transport),
         throttle(context.runtime, *context.transport, builder.client_id()),
         slots(context.runtime),
         callers(context) {}

@@ -16,6 +16,7 @@ constexpr std::size_t kMissFanOut = 8;
 // A request this soon after a completion is taken to be caused by it.
 constexpr Duration kMaxClosedLoopGap = std::chrono::microseconds(500);
 
+constexpr Duration kMaxHandshakeWait = std::chrono::seconds(1);
 // A miss that has failed for longer than an election takes is in an unavailable range.
 constexpr Duration kMaxMissRetryTime = std::chrono::milliseconds(750);
 // A search for parts to evict visits every queue, so it pauses after it has found too few.
@@ -183,6 +184,7 @@ void Writer::RouteUniformPart(WritePart part) {
     const QueueId id(owner.group, part.CountWireBytes() > kMaxUncreditedPayloadBytes ? 1 : 0);
     return EnqueuePart(id, std::move(part));
   }
+  if (TryHoldForHandshake(part)) return;
   if (!std::exchange(part.history.has_missed_image, true) && TryHoldForLookup(part)) return;
   const std::size_t max_bytes = std::min(kMaxPayloadBytes, part.CountWireBytes() / kMissFanOut);
   while (!part.indexes.empty()) {
@@ -195,6 +197,32 @@ void Writer::RouteUniformPart(WritePart part) {
     const QueueId id(GroupId{}, ChooseMissQueue(prefix.GetFirstKey(), miss_class));
     EnqueuePart(id, std::move(prefix));
   }
+}
+
+bool Writer::TryHoldForHandshake(WritePart& part) {
+  if (has_pinged_seed_ || context_.has_received_reply ||
+      !context_.binding.confirmed_seeds().empty() ||
+      context_.runtime.Now() >= part.batch->deadline) {
+    return false;
+  }
+  const Peer& seed = context_.view.contacts().front();
+  part.history.last_error = {StatusCode::kUnavailable, "no reply from " + seed.address};
+  parts_awaiting_handshake_.push_back(HoldPart(std::move(part), TimePoint::max()));
+  if (parts_awaiting_handshake_.size() > 1) return true;
+  // If the ping fails, the writes find out why.
+  context_.transport->Call(
+      seed, MessageType::kPing, wire::RequestHeader(), {},
+      std::min(kMaxHandshakeWait, context_.timeout / 4),
+      [this](const Result<Incoming>& /*answer*/) {
+        has_pinged_seed_ = true;
+        for (const HeldPartId& id : std::exchange(parts_awaiting_handshake_, {})) {
+          auto held = held_parts_.extract(id);
+          if (!held) continue;
+          held.mapped().history.last_error = Status::Ok();
+          RoutePart(std::move(held.mapped()));
+        }
+      });
+  return true;
 }
 
 bool Writer::TryHoldForLookup(WritePart& part) {

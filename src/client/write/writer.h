@@ -55,6 +55,9 @@ class Writer final : private WriteDispatcher {
 
   // Requires that all keys of `part` have the same owner, or none.
   void RouteUniformPart(WritePart part);
+  // Holds `part` until a first handshake has shown the cluster's time. The first-send time of an
+  // unanswered attempt cannot be corrected.
+  bool TryHoldForHandshake(WritePart& part);
   // Holds `part` for a look-up of its first key, unless it should be forwarded instead.
   bool TryHoldForLookup(WritePart& part);
   HeldPartId HoldPart(WritePart part, TimePoint end_time);
@@ -72,6 +75,8 @@ class Writer final : private WriteDispatcher {
   std::map<QueueId, Queue> queues_;  // Only those that are in use.
   std::map<HeldPartId, WritePart> held_parts_;
   std::uint64_t held_part_count_ = 0;
+  bool has_pinged_seed_ = false;
+  std::vector<HeldPartId> parts_awaiting_handshake_;
   // One timer serves all queues. It is not postponed when a request ends, which would cost more
   // than an occasional idle expiry.
   std::unique_ptr<Timer> timer_;

@@ -30,6 +30,15 @@ constexpr std::chrono::seconds kIncompleteFrameTimeout{60};
 constexpr std::size_t kEncryptionStepBytes = std::size_t{128} << 10;
 constexpr std::size_t kMaxOffloadedBytes = 2048;
 
+constexpr int kKeepAliveIdleSeconds = 120;
+// Frames wait for the TLS handshake, so only a keepalive shows that the peer's machine has lost the
+// connection. A timeout would also end the handshakes that wait for a busy server.
+constexpr int kHandshakeKeepAliveIdleSeconds = 2;
+
+void SetKeepAliveIdleTime(int descriptor, int seconds) {
+  setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, &seconds, sizeof(seconds));
+}
+
 void ConfigureSocket(int descriptor) {
   const auto set_option = [descriptor](int level, int name, int value) {
     setsockopt(descriptor, level, name, &value, sizeof(value));
@@ -43,7 +52,8 @@ void ConfigureSocket(int descriptor) {
   // backoff, which would otherwise outlast a partition by minutes.
   set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, 6000);
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 120);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 2);
+  SetKeepAliveIdleTime(descriptor, kKeepAliveIdleSeconds);
 }
 
 // Returns the age of the SO_TIMESTAMPNS in `message`, or zero if it has none.
@@ -89,28 +99,36 @@ void TcpStream::Connect(const std::string& address) {
   });
 }
 
-// Tries the first of `addresses`, and the others if that fails. A silent one gets its turn again
-// after them.
+// Tries the first of `addresses`, and the next one if that fails or is slow. A slow attempt
+// continues, and the first that succeeds ends the others.
 void TcpStream::ConnectToAddress(NameResolver::Addresses addresses, std::uint16_t port) {
   const tcp::endpoint endpoint(addresses.front(), port);
   addresses.erase(addresses.begin());
+  const auto socket =
+      connecting_sockets_.emplace(connecting_sockets_.end(), socket_.get_executor());
   error_code open_error;  // async_connect opens the socket again and reports the error.
-  socket_.close(open_error);
-  socket_.open(endpoint.protocol(), open_error);
-  if (!open_error) ConfigureSocket(socket_.native_handle());
-  socket_.async_connect(endpoint, [self = shared_from_this(), addresses, port,
+  socket->open(endpoint.protocol(), open_error);
+  if (!open_error) ConfigureSocket(socket->native_handle());
+  socket->async_connect(endpoint, [self = shared_from_this(), socket, addresses, port,
                                    attempt = ++connect_attempt_count_](error_code error) {
-    if (self->state_ == State::kClosed || attempt != self->connect_attempt_count_) return;
-    self->address_timer_ = nullptr;
-    if (!error) return self->StartTransfer();
-    if (!addresses.empty()) return self->ConnectToAddress(addresses, port);
-    self->Fail(StatusCode::kUnavailable, error.message(), std::errc{error.value()});
+    if (self->state_ == State::kClosed || self->connecting_sockets_.empty()) return;
+    if (!error) {
+      self->socket_ = std::move(*socket);
+      self->connecting_sockets_.clear();
+      self->address_timer_ = nullptr;
+      return self->StartTransfer();
+    }
+    self->connecting_sockets_.erase(socket);
+    if (attempt == self->connect_attempt_count_ && !addresses.empty())
+      return self->ConnectToAddress(addresses, port);
+    if (self->connecting_sockets_.empty())
+      self->Fail(StatusCode::kUnavailable, error.message(), std::errc{error.value()});
   });
-  if (addresses.empty()) return;
-  addresses.push_back(endpoint.address());
-  address_timer_ =
-      context_.reactor.StartTimer(kAddressTimeout, Duration::zero(),
-                                  [this, addresses, port] { ConnectToAddress(addresses, port); });
+  address_timer_ = addresses.empty()
+                       ? nullptr
+                       : context_.reactor.StartTimer(
+                             kAddressTimeout, Duration::zero(),
+                             [this, addresses, port] { ConnectToAddress(addresses, port); });
 }
 
 void TcpStream::Adopt(TcpSocket socket) {
@@ -143,6 +161,7 @@ void TcpStream::StartTransfer() {
   state_ = State::kOpen;
   deadline_timer_ = nullptr;
   if (tls_ && !accepted_) {
+    SetKeepAliveIdleTime(descriptor_, kHandshakeKeepAliveIdleSeconds);
     const Result<std::size_t> started = tls_->Decrypt({});  // Queues the ClientHello.
     if (!started) return Fail(started.error().code(), started.error().message());
   }
@@ -174,10 +193,6 @@ SocketPoller::ReadResult TcpStream::HandleReadable() {
     Fail(StatusCode::kOutcomeUnknown, "this node's certificate has expired");
     return {};
   }
-  if (tls_ && tls_->HasClientExpired()) {
-    Fail(StatusCode::kOutcomeUnknown, "the client's certificate has expired");
-    return {};
-  }
   if (!tls_ || tls_->IsEstablished()) return ReceiveBytes();
   if (!std::exchange(handshake_step_queued_, true)) {
     context_.handshakes.AddStep([self] { self->RunHandshakeStep(); },
@@ -189,6 +204,8 @@ SocketPoller::ReadResult TcpStream::HandleReadable() {
 void TcpStream::RunHandshakeStep() {
   handshake_step_queued_ = false;
   if (state_ == State::kOpen && ReceiveBytes().byte_count > 0) context_.poller.RequestRead(*this);
+  if (!accepted_ && state_ == State::kOpen && tls_->IsEstablished())
+    SetKeepAliveIdleTime(descriptor_, kKeepAliveIdleSeconds);
 }
 
 // Waiting for readiness, rather than for data, leaves an idle connection without a buffer.
@@ -410,6 +427,7 @@ void TcpStream::Close() {
   TrackUnsentBytes();
   error_code ignored;
   socket_.close(ignored);
+  connecting_sockets_.clear();
   if (!send_offloaded_) CloseDescriptor();
 }
 

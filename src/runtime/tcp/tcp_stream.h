@@ -3,6 +3,7 @@
 #include <boost/asio/ip/tcp.hpp>
 
 #include <array>
+#include <list>
 #include <memory>
 #include <optional>
 #include <span>
@@ -81,6 +82,7 @@ class TcpStream final : public SocketPoller::Socket,
   std::optional<std::string> GetPeerName() const {
     return tls_ ? std::optional(tls_->GetPeerName()) : std::nullopt;
   }
+  bool HasClientExpired() const { return tls_ && tls_->HasClientExpired(); }
   const std::string& peer_address() const { return peer_address_; }
 
   // For ReplyWriter.
@@ -138,6 +140,7 @@ class TcpStream final : public SocketPoller::Socket,
   bool handshake_step_queued_ = false;
 
   TcpSocket socket_;
+  std::list<TcpSocket> connecting_sockets_;
   int connect_attempt_count_ = 0;
   std::unique_ptr<Timer> address_timer_;
   std::optional<int> high_descriptor_;  // A duplicate of `descriptor_`, or -1 if that failed.

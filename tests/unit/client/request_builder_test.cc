@@ -16,7 +16,9 @@ WritePart MakePart(std::string key) {
 // floor passes the newest. With any shorter span, a retry could execute twice.
 TEST(RequestBuilderTest, CombinedRequestSpansTheFirstSendTimesOfAllParts) {
   SimulatedWorld world(/*seed=*/1);
-  RequestBuilder builder(world.AddMachine().StartProcess());
+  Runtime& runtime = world.AddMachine().StartProcess();
+  const std::unique_ptr<Transport> transport = Transport::Create(runtime, {});
+  RequestBuilder builder(runtime, *transport);
   std::vector<WritePart> parts = {MakePart("retried")};
   wire::WriteRequest first;
   builder.MoveMutations(parts, first);

@@ -18,6 +18,7 @@ std::atomic<bool> are_slow_names_blocked = false;
 std::atomic<int> slow_lookup_count = 0;
 std::promise<void> lookup_thread_exit;
 std::function<void()> before_detach;
+std::function<void()> after_connect;
 
 }  // namespace
 
@@ -47,6 +48,16 @@ extern "C" int getaddrinfo(const char* host, const char* service, const addrinfo
 extern "C" int pthread_detach(pthread_t thread) noexcept {
   if (before_detach) before_detach();
   return reinterpret_cast<int (*)(pthread_t)>(dlsym(RTLD_NEXT, "pthread_detach"))(thread);
+}
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int connect(int descriptor, const sockaddr* address, socklen_t size_bytes) {
+  const auto real_connect = reinterpret_cast<decltype(&connect)>(dlsym(RTLD_NEXT, "connect"));
+  const int result = real_connect(descriptor, address, size_bytes);
+  const int error = errno;
+  if (error == EINPROGRESS && result < 0 && after_connect) after_connect();
+  errno = error;
+  return result;
 }
 
 namespace rpstore {
@@ -79,20 +90,50 @@ TEST(NameResolverTest, SlowNamesDelayNeitherOtherNamesNorTheEndOfTheLoop) {
   are_slow_names_blocked.notify_all();
 }
 
+// A listener at the first address of "two-addresses.invalid". Its accept queue is full, so it drops
+// SYN packets.
+struct SilentListener {
+  using tcp = boost::asio::ip::tcp;
+
+  explicit SilentListener(const std::string& port)
+      : acceptor(context, {boost::asio::ip::make_address("127.0.0.2"),
+                           static_cast<std::uint16_t>(std::stoi(port))}) {
+    acceptor.listen(/*backlog=*/0);
+    queued_socket.connect(acceptor.local_endpoint());
+  }
+
+  boost::asio::io_context context;
+  tcp::acceptor acceptor;
+  tcp::socket queued_socket{context};
+};
+
+TEST(NameResolverTest, SlowConnectionContinuesWhileTheNextAddressIsTried) {
+  const std::unique_ptr<EventLoop> loop = EventLoop::Create({}).value();
+  const std::string address = PickFreeAddress();
+  const std::string port = address.substr(address.rfind(':') + 1);
+  SilentListener listener(port);
+  listener.acceptor.non_blocking(true);
+  // The first SYN is lost, and its retransmission after a second succeeds.
+  int connect_count = 0;
+  after_connect = [&] {
+    if (++connect_count == 1) listener.acceptor.accept();
+  };
+  RecordingEndpoint client;
+  client.Connect(*loop, "two-addresses.invalid:" + port);
+  EXPECT_TRUE(RunLoopUntil(
+      *loop, [&] { return client.IsClosed() || !client.connection->IsUnacknowledged(); }));
+  after_connect = nullptr;
+  EXPECT_FALSE(client.IsClosed());
+  EXPECT_LE(connect_count, 2);
+}
+
 TEST(NameResolverTest, ConnectionReachesTheSecondAddressIfTheFirstIsSilent) {
-  using boost::asio::ip::tcp;
   const std::unique_ptr<EventLoop> loop = EventLoop::Create({}).value();
   const std::string address = PickFreeAddress();
   const std::string port = address.substr(address.rfind(':') + 1);
   RecordingEndpoint server;
   server.Listen(*loop, address);
-  // A listener whose accept queue is full drops further SYN packets.
-  boost::asio::io_context context;
-  const tcp::endpoint silent_endpoint(boost::asio::ip::make_address("127.0.0.2"), std::stoi(port));
-  tcp::acceptor silent_listener(context, silent_endpoint);
-  silent_listener.listen(/*backlog=*/0);
-  tcp::socket queued_socket(context);
-  queued_socket.connect(silent_endpoint);
+  const SilentListener silent_listener(port);
 
   // Two attempts start within a client's default timeout.
   for (int attempt = 0; attempt < 2 && server.frames.empty(); ++attempt) {

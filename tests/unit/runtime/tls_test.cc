@@ -1,5 +1,9 @@
 #include <gmock/gmock.h>
+#include <linux/filter.h>
 #include <openssl/ssl.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
 
 #include <filesystem>
 #include <fstream>
@@ -137,6 +141,26 @@ TEST_F(TlsTest, KeysArePrivateAndNeverOverwritten) {
             perms::owner_read | perms::owner_write);
   EXPECT_EQ(CreateCertificateAuthority(directory_.path() + "/ca", days(1)).code(),
             StatusCode::kAlreadyExists);
+}
+
+// The host acknowledges the ClientHello for a hung server, and then loses power.
+TEST_F(TlsTest, HandshakeEndsIfTheServersHostFallsSilent) {
+  using boost::asio::ip::tcp;
+  client_loop_ = EventLoop::Create({IssueDirectory("ca", Role::kWriter)}).value();
+  boost::asio::io_context context;
+  tcp::acceptor acceptor(context, {boost::asio::ip::address_v4::loopback(), 0});
+  client_.Connect(*client_loop_, fmt::format("127.0.0.1:{}", acceptor.local_endpoint().port()));
+  client_.Send("request");
+  tcp::socket socket = acceptor.accept();
+  ASSERT_TRUE(RunLoopUntil(*client_loop_, [&] { return socket.available() > 0; }));
+  const int is_enabled = 1;
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_QUICKACK, &is_enabled, sizeof(is_enabled));
+  sock_filter drop_packet = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog filter{1, &drop_packet};
+  ASSERT_EQ(
+      setsockopt(socket.native_handle(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)), 0);
+  ASSERT_TRUE(RunLoopUntil(*client_loop_, [&] { return client_.IsClosed(); }));
+  EXPECT_EQ(client_.close_status->code(), StatusCode::kUnavailable);
 }
 
 }  // namespace
