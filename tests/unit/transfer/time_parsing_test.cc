@@ -197,8 +197,9 @@ TEST(ScanQueryTest, OpenTimeBoundExcludesKeysWithoutATime) {
   EXPECT_GT(from, "R1/.settings");
 }
 
-TEST(ScanQueryTest, RouteIsTrimmedAsOnImport) {
-  EXPECT_EQ(ResolveInBerlin({.route = " R17\u00a0"})->options.from, "R17/");
+TEST(ScanQueryTest, RouteIsTrimmedOnlyOfCharactersThatNoKeyHas) {
+  EXPECT_EQ(ResolveInBerlin({.route = " R17\t"}).value().options.from, "R17/");
+  EXPECT_FALSE(ResolveInBerlin({.route = " R17\u00a0"}).has_value());
 }
 
 TEST(ScanQueryTest, AcceptsRelativeTimes) {
