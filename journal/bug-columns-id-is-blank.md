@@ -6,6 +6,7 @@
 
 **Cause.** `route`, `time` and `id` came only from a key of the form ROUTE/TIME/ID. Fields with those names were available only as `value.id` and the like.
 
-**Fix.** For a key without parts, a selected column shows the field with its name. An error was rejected, because a streamed result learns of the field too late.
+**Fix.** For a key without parts, a selected column shows the field with its name. If no record has the part or the field, that is an error, as for any other name.
+The first fix lacked that error, so `id,value` still gave an empty column; a second independent model-run test found that.
 
-**Test.** `SelectedKeyPartOfAPlainKeyShowsTheMemberWithItsName`.
+**Test.** `SelectedKeyPartOfAPlainKeyShowsTheMemberWithItsName`, `SelectedKeyPartThatNoRecordHasIsAnError`.

@@ -97,9 +97,12 @@ Status RecordColumns::FinishDiscovery(bool has_more_records) {
 Status RecordColumns::CheckSelectedColumns() const {
   if (!has_codec_key_ && !has_other_key_) return Status::Ok();
   for (const std::string& name : names_) {
-    if (IsBuiltInColumn(name) || is_filled_[indexes_.at(name)] || member_name_set_.contains(name))
-      continue;
-    std::string known_names = "route, time, id, key, value";
+    const bool is_discovered =
+        IsKeyPartColumn(name)
+            ? has_codec_key_ || member_name_set_.contains(std::string(kMemberPrefix) + name)
+            : IsBuiltInColumn(name) || member_name_set_.contains(name);
+    if (is_discovered || is_filled_[indexes_.at(name)]) continue;
+    std::string known_names = has_codec_key_ ? "route, time, id, key, value" : "key, value";
     for (const std::string& member_name : member_names_)
       AppendPrintable(", " + member_name, known_names);
     return MakeStatus(StatusCode::kInvalidArgument,

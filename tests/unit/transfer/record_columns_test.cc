@@ -68,5 +68,11 @@ TEST(RecordColumnsTest, SelectedKeyPartOfAPlainKeyShowsTheMemberWithItsName) {
   EXPECT_EQ(FormatCsv("id,name,time", records, 1), "id,name,time\n42,Ann,06:00\n");
 }
 
+TEST(RecordColumnsTest, SelectedKeyPartThatNoRecordHasIsAnError) {
+  EXPECT_THAT(
+      FormatCsv("id,name", {{"42", R"({"ID":"42","name":"Ann"})"}}, 1),
+      testing::HasSubstr("no record has the column \"id\"; the columns are key, value, ID"));
+}
+
 }  // namespace
 }  // namespace rpstore
