@@ -6,6 +6,7 @@
 
 **Cause:** The fix of abandoned-scans-block-healthz covered only `GET`.
 
-**Fix:** It covers every request. Cost: at the connection limit, a caller that has only half-closed may lose the response to its write.
+**Fix:** It covers every request. Cost: at the connection limit, a caller that has only half-closed may lose the response to its write (see
+half-closed-writer-evicted).
 
 **Test:** `test_writes_of_disconnected_clients_do_not_block_health_checks`.

@@ -1,13 +1,16 @@
-# large-value-scans-memory: concurrent scans of 1 MiB records exceed `--memory-limit`
+# large-value-scans-memory: concurrent scans of 1 MiB records exceeded `--memory-limit`
 
 **Found by:** an independent model-run test of stress and resource limits.
 
 **Symptom:** 500 clients that scanned such records took nodes with a limit of 256 MiB to 406 MiB.
 
-**Cause:** With its budget exhausted, `ReadAdmission` still starts one read per idle connection and charges it 64 KiB. A reply has at least
-one whole block per part.
+**Cause:** `ReadAdmission` charged a read its requested size, or 64 KiB with the budget exhausted. A reply has at least one whole block per
+part and run.
 
-**Open.** Intended fix: charge a read's planned bytes before fetching its blocks, and make reads wait beyond twice the budget.
+**Fix:** Before a read fetches blocks of over 96 KiB, it reserves their size, within 1.5 times the reply budget. Otherwise the reply omits that
+part, or waits in order if it has no other. Making all reads wait was rejected: a few paused clients would then delay every small read.
 
-**Test:** `SharedResourceTest.ScansOfLargeValuesStayNearTheReplyBudget` is the expected failure. It bounds the bytes that a node has read
-and not yet sent.
+**Cost:** In one run of that overload on a busy machine, the peak fell from 423 to 100 MiB, and the scans that finished within 5 s from 787 to
+616 of 1,000.
+
+**Test:** `SharedResourceTest.ScansOfLargeValuesStayNearTheReplyBudget` bounds the bytes that a node has read and not yet sent.

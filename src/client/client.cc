@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "client/call_queue.h"
 #include "client/client_core.h"
+#include "client/client_memory_control.h"
 #include "client/context.h"
 #include "client/held_results.h"
 #include "client/rpc/cluster_binding.h"
@@ -301,6 +302,14 @@ void Client::ScanStreamAsync(ScanOptions options, std::function<bool(ScanResult)
 
 std::shared_ptr<const void> Client::ReserveReadBudget(std::size_t size_bytes) {
   return implementation_->ReserveReadBudget(size_bytes);
+}
+
+void ClientMemoryControl::LimitBlockedWrites(Client& client, std::size_t max_bytes) {
+  client.implementation_->Submit(std::function<void(Status)>(),
+                                 [max_bytes](ClientCore& core, auto completion) {
+                                   core.LimitBlockedWrites(max_bytes);
+                                   completion(Status::Ok());
+                                 });
 }
 
 Status Client::Insert(std::string key, std::string value) {

@@ -86,6 +86,7 @@ class RoutingClientCore final : public ClientCore {
   }
 
   void EvictBlockedWrites() override { writer_.EvictBlockedWrites(); }
+  void LimitBlockedWrites(std::size_t max_bytes) override { writer_.EvictBlockedParts(max_bytes); }
 
   ClientStats GetStats() const override {
     const TransportStats transport = context_.transport->GetStats();

@@ -89,6 +89,10 @@ class Api {
     const bool is_large = request.body.size() > kMaxInlineBytes;
     auto run = [handle, call = ApiCall{*client_, bulk_thread_, std::move(request),
                                        std::move(respond)}]() mutable {
+      if (call.request.abandonment_flag && *call.request.abandonment_flag) {
+        return call.respond(MakeErrorResponse(
+            {StatusCode::kUnavailable, "not executed: the caller has closed its connection"}));
+      }
       if (const Status status = handle(call); !status.ok()) call.respond(MakeErrorResponse(status));
     };
     if (handle == InspectCluster) return boost::asio::post(blocking_threads_, std::move(run));

@@ -7,9 +7,6 @@
 
 namespace rpstore {
 
-// Larger inputs are parsed or formatted on `bulk_thread`, so that they delay no small request.
-inline constexpr std::size_t kMaxInlineBytes = std::size_t{128} << 10;
-
 // An authorized request with known parameter names.
 struct ApiCall {
   Client& client;

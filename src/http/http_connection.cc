@@ -25,8 +25,10 @@ constexpr std::uint64_t kMaxBodyBytes = std::uint64_t{8} << 20;
 constexpr std::uint32_t kMaxHeaderBytes = 16 << 10;
 // A body also exists as mutations, as requests to the replicas, and as their outcomes.
 constexpr std::size_t kMemoryPerBodyByte = 6;
-// A request runs until its timeout even if its connection is closed.
+// A request runs until its timeout even if its connection is closed. For reads and for writes.
 constexpr std::size_t kMaxAbandonedRequests = 4096;
+// Beyond this, reads get at most the default timeout, so that long ones never fill that limit.
+constexpr std::size_t kMaxLongAbandonedReads = 512;
 // For each transfer, and for the wait for memory.
 constexpr std::chrono::seconds kTimeout{30};
 // How long a write may have waited in the kernel: half of the timeout of the node's client.
@@ -129,11 +131,12 @@ class HttpConnection final : public IdleConnection,
     ++context_.connection_count;
   }
   ~HttpConnection() override {
-    --(is_closed_ ? context_.closed_connection_count : context_.connection_count);
+    if (!is_closed_) --context_.connection_count;
+    if (abandoned_count_ != nullptr) --*abandoned_count_;
   }
 
   void Start() {
-    context_.idle_connections.push_back(*this);
+    context_.waiting_connections.push_back(*this);
     beast::error_code ignored;
     const auto peer = beast::get_lowest_layer(stream_).socket().remote_endpoint(ignored);
     caller_.address = NetworkAddress{peer.address().to_string(), peer.port()}.ToString();
@@ -160,12 +163,20 @@ class HttpConnection final : public IdleConnection,
     beast::get_lowest_layer(stream_).close();
     if (std::exchange(is_closed_, true)) return;
     --context_.connection_count;
-    ++context_.closed_connection_count;
+    if (!is_dispatched_) return;
+    abandoned_count_ = &GetAbandonedCount();
+    ++*abandoned_count_;
   }
 
-  bool HasPeerClosed() override { return GetActivity().has_peer_closed; }
+  bool IsEvictable() override { return !is_dispatched_ || GetActivity().has_peer_closed; }
 
  private:
+  // Returns the count for the kind of the current request.
+  std::size_t& GetAbandonedCount() {
+    return IsReadMethod(parser_->get()) ? context_.abandoned_read_count
+                                        : context_.abandoned_write_count;
+  }
+
   auto BindHandler(void (HttpConnection::*method)(beast::error_code)) {
     return [self = this->shared_from_this(), method](beast::error_code error, std::size_t) {
       (*self.*method)(error);
@@ -173,7 +184,7 @@ class HttpConnection final : public IdleConnection,
   }
 
   void ReadHeader() {
-    if (!is_linked()) context_.idle_connections.push_back(*this);
+    if (!is_linked()) context_.waiting_connections.push_back(*this);
     memory_ = std::make_shared<MemoryReservation>(context_.memory_budget);
     buffer_.shrink_to_fit();
     parser_ = std::make_unique<http::request_parser<http::string_body>>();
@@ -186,6 +197,7 @@ class HttpConnection final : public IdleConnection,
   void OnHeader(beast::error_code error) {
     unlink();
     arrival_time_ = Clock::now();
+    memory_wait_ = {};
     if (!error && !IsReadMethod(parser_->get())) header_wait_ = GetActivity().receive_age;
     beast::get_lowest_layer(stream_).expires_after(kTimeout);
     if (error || !beast::iequals(parser_->get()[http::field::expect], "100-continue"))
@@ -217,7 +229,9 @@ class HttpConnection final : public IdleConnection,
   void WaitForMemory(const MemoryDemand& demand, void (HttpConnection::*proceed)()) {
     const auto timer = std::make_shared<asio::steady_timer>(
         stream_.get_executor(), arrival_time_ + demand.timeout.value_or(kTimeout));
-    timer->async_wait([self = this->shared_from_this(), timer, proceed](beast::error_code error) {
+    timer->async_wait([self = this->shared_from_this(), timer, proceed,
+                       start_time = Clock::now()](beast::error_code error) {
+      self->memory_wait_ = Clock::now() - start_time;
       if (error == asio::error::operation_aborted) return (*self.*proceed)();
       self->memory_ = nullptr;
       self->SendResponse(MakeErrorResponse(
@@ -269,7 +283,8 @@ class HttpConnection final : public IdleConnection,
     context_.stalls.RecordProgress(Clock::now());
     // After a stall, the caller's kernel still sends the rest of a body, which then looks new.
     const Duration unread_wait = header_wait_ + context_.stalls.MeasureStallSince(arrival_time_);
-    const Duration wait = std::max(unread_wait, activity.receive_age);
+    // The same holds after a wait for memory, which a caller that is still connected has accepted.
+    const Duration wait = std::max(unread_wait + memory_wait_, activity.receive_age);
     if (unread_wait <= kMaxWriteWait &&
         (!activity.has_peer_closed || wait <= kMaxClosedWriteWait)) {
       return Status::Ok();
@@ -279,25 +294,44 @@ class HttpConnection final : public IdleConnection,
                       wait / std::chrono::milliseconds(1));
   }
 
+  // Sets `flag` once the caller has closed its side, but not before `delay` has passed.
+  void DetectAbandonment(std::shared_ptr<std::atomic<bool>> flag, Duration delay) {
+    abandonment_timer_.expires_after(delay);
+    abandonment_timer_.async_wait(
+        [weak_self = this->weak_from_this(), flag = std::move(flag)](beast::error_code error) {
+          const auto self = weak_self.lock();
+          if (error || !self || !self->is_dispatched_) return;
+          *flag = self->is_closed_ || self->GetActivity().has_peer_closed;
+          if (!*flag) self->DetectAbandonment(flag, kMaxClosedWriteWait);
+        });
+  }
+
   void DispatchRequest() {
     if (is_closed_) return;
     auto& message = parser_->get();
     const bool is_get = IsReadMethod(message);
-    HttpRequest request{.method = is_get ? "GET" : message.method_string(),
-                        .body = std::move(message.body()),
-                        .caller = caller_,
-                        .memory = memory_};
+    HttpRequest request{
+        .method = is_get ? "GET" : message.method_string(),
+        .body = std::move(message.body()),
+        .caller = caller_,
+        .memory = memory_,
+        .allows_long_timeout = context_.abandoned_read_count < kMaxLongAbandonedReads};
     Status status = ParseTarget(message.target(), request);
     if (status.ok()) status = CheckOrigin(message, request.path, context_.server_name);
     if (status.ok() && !is_get) status = RefuseConditions(message);
     if (status.ok() && !is_get) status = RefuseLateWrite();
     if (status.ok() && request.path.starts_with("/v1/") &&
-        context_.closed_connection_count >= kMaxAbandonedRequests) {
+        GetAbandonedCount() >= kMaxAbandonedRequests) {
       status = {StatusCode::kOverloaded,
                 "too many requests whose callers have disconnected are still running"};
     }
     if (!status.ok()) return SendResponse(MakeErrorResponse(status));
-    if (!is_linked()) context_.dispatched_connections.push_back(*this);
+    if (!is_linked()) context_.waiting_connections.push_back(*this);
+    is_dispatched_ = true;
+    if (request.body.size() > kMaxInlineBytes) {
+      request.abandonment_flag = std::make_shared<std::atomic<bool>>();
+      DetectAbandonment(request.abandonment_flag, kMaxWriteWait);
+    }
     // The responder's copies share one reference, and its call returns that to this thread. The
     // connection is thus never destroyed on another.
     const auto reference =
@@ -307,6 +341,7 @@ class HttpConnection final : public IdleConnection,
       response = ChargeResponse(std::move(response), is_get, *(*reference)->memory_);
       asio::post(executor,
                  [self = std::move(*reference), response = std::move(response)]() mutable {
+                   if (self->is_closed_) return;
                    if (!response.memory_demand) return self->SendResponse(std::move(response));
                    self->WaitForMemory(*response.memory_demand, &HttpConnection::DispatchRequest);
                  });
@@ -315,6 +350,8 @@ class HttpConnection final : public IdleConnection,
 
   void SendResponse(HttpResponse response) {
     unlink();
+    is_dispatched_ = false;
+    abandonment_timer_.cancel();
     response_ = {};
     response_.result(response.status);
     if (parser_->is_header_done()) response_.version(parser_->get().version());
@@ -358,7 +395,7 @@ class HttpConnection final : public IdleConnection,
     // To close a socket with unread input resets it, and the peer would lose the response.
     parser_ = nullptr;
     memory_ = nullptr;
-    context_.idle_connections.push_back(*this);
+    context_.waiting_connections.push_back(*this);
     beast::get_lowest_layer(stream_).socket().shutdown(Tcp::socket::shutdown_send, error);
     beast::get_lowest_layer(stream_).expires_after(kTimeout);
     DiscardInput(error);
@@ -374,12 +411,16 @@ class HttpConnection final : public IdleConnection,
   ConnectionContext& context_;
   Stream stream_;
   bool is_closed_ = false;
+  bool is_dispatched_ = false;
+  std::size_t* abandoned_count_ = nullptr;  // The one that includes this connection.
   Caller caller_;
   std::chrono::sys_seconds caller_expiry_time_;  // With TLS.
   beast::flat_buffer buffer_{std::size_t{2} * kMaxHeaderBytes};
   // These belong to the current request.
   Clock::time_point arrival_time_;
   Duration header_wait_{};  // Of a write: how long before `arrival_time_` the kernel had it.
+  Duration memory_wait_{};
+  asio::steady_timer abandonment_timer_{stream_.get_executor()};
   std::shared_ptr<MemoryReservation> memory_;
   std::unique_ptr<http::request_parser<http::string_body>> parser_;
   http::response<http::string_body> response_;

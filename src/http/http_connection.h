@@ -15,7 +15,8 @@ class IdleConnection : public boost::intrusive::list_base_hook<
  public:
   virtual ~IdleConnection() = default;
   virtual void Close() = 0;
-  virtual bool HasPeerClosed() = 0;
+  // Returns whether it has no request, or its caller has closed its side.
+  virtual bool IsEvictable() = 0;
 };
 
 using ConnectionList =
@@ -28,10 +29,12 @@ struct ConnectionContext {
   std::string server_name;  // Empty with TLS, which already authenticates the name.
   std::shared_ptr<const TlsContext> tls;
   std::size_t connection_count = 0;
-  std::size_t closed_connection_count = 0;  // Closed by Close, but still referenced by a request.
-  // The oldest comes first. These wait for a handshake, a request header or the peer's close.
-  ConnectionList idle_connections;
-  ConnectionList dispatched_connections;  // These wait for their handler.
+  // The requests that still run after Close.
+  std::size_t abandoned_read_count = 0;
+  std::size_t abandoned_write_count = 0;
+  // These wait for a handshake, a request header, their handler or the peer's close. The one that
+  // has waited longest comes first.
+  ConnectionList waiting_connections;
   StallDetector stalls;
 };
 

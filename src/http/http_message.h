@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <functional>
 #include <map>
@@ -13,6 +14,9 @@
 
 namespace rpstore {
 
+// Larger inputs are parsed or formatted on `bulk_thread`, so that they delay no small request.
+inline constexpr std::size_t kMaxInlineBytes = std::size_t{128} << 10;
+
 // The parameters of a query string, or the members of a JSON object.
 using Fields = std::map<std::string, std::string>;
 
@@ -24,6 +28,11 @@ struct HttpRequest {
   Caller caller;
   // Covers `body` and its parsed forms. A handler must grow it before it builds a large response.
   std::shared_ptr<MemoryReservation> memory;
+  // False while many reads whose callers have disconnected are running.
+  bool allows_long_timeout = true;
+  // Null unless `body` exceeds kMaxInlineBytes. Once it is set, no further mutation may be sent:
+  // the caller may have given up, and written the same keys elsewhere.
+  std::shared_ptr<std::atomic<bool>> abandonment_flag;
 };
 
 // Asks the server to repeat a GET once the request's reservation has this size.

@@ -69,19 +69,21 @@ class TcpHttpServer : public HttpServer {
 
   void RecordProgress() {
     context_.stalls.RecordProgress(std::chrono::steady_clock::now());
+    context_.memory_budget.RequestReclamation();
     progress_timer_.expires_after(StallDetector::kProgressInterval);
     progress_timer_.async_wait([this](error_code) { RecordProgress(); });
   }
 
-  // At the limit a new connection replaces one whose caller has disconnected, or else an idle
-  // one, so that neither can fail a health check.
+  // At the limit a new connection replaces the oldest one that is idle or whose caller has
+  // disconnected, so that neither can fail a health check. A caller that has only half-closed looks
+  // disconnected, but is usually answered long before its connection is the oldest.
   void AdmitConnection(Tcp::socket socket) {
     if (context_.connection_count >= max_connections_) {
-      ConnectionList& dispatched = context_.dispatched_connections;
-      const auto abandoned = std::find_if(dispatched.begin(), dispatched.end(),
-                                          std::mem_fn(&IdleConnection::HasPeerClosed));
-      if (abandoned == dispatched.end() && context_.idle_connections.empty()) return;
-      (abandoned == dispatched.end() ? context_.idle_connections.front() : *abandoned).Close();
+      ConnectionList& waiting = context_.waiting_connections;
+      const auto evicted =
+          std::find_if(waiting.begin(), waiting.end(), std::mem_fn(&IdleConnection::IsEvictable));
+      if (evicted == waiting.end()) return;
+      evicted->Close();
     }
     StartHttpConnection(context_, std::move(socket));
   }

@@ -36,8 +36,20 @@ void MemoryBudget::GrantWaiters(std::unique_lock<std::mutex> lock) {
   for (const auto& callback : callbacks) callback();
 }
 
+void MemoryBudget::RequestReclamation() {
+  std::unique_lock lock(mutex_);
+  if (waiters_.empty()) return;
+  std::vector<std::function<void()>> callbacks;
+  for (const auto& [reservation, reclaim] : reclaimers_) {
+    if (reservation->size_bytes_ > 0) callbacks.push_back(reclaim);
+  }
+  lock.unlock();
+  for (const auto& callback : callbacks) callback();
+}
+
 MemoryReservation::~MemoryReservation() {
   std::unique_lock lock(budget_.mutex_);
+  budget_.reclaimers_.erase(this);
   budget_.waiters_.remove_if([this](const auto& waiter) { return waiter.reservation == this; });
   budget_.SetSizeLocked(*this, 0);
   budget_.GrantWaiters(std::move(lock));
@@ -57,6 +69,11 @@ void MemoryReservation::ShrinkTo(std::size_t size_bytes) {
   std::unique_lock lock(budget_.mutex_);
   budget_.SetSizeLocked(*this, std::min(size_bytes, size_bytes_));
   budget_.GrantWaiters(std::move(lock));
+}
+
+void MemoryReservation::SetReclaimer(std::function<void()> reclaim) {
+  const std::lock_guard lock(budget_.mutex_);
+  budget_.reclaimers_[this] = std::move(reclaim);
 }
 
 void MemoryReservation::WaitForSize(std::size_t size_bytes, std::function<void()> on_granted) {

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <functional>
 #include <list>
+#include <map>
 #include <mutex>
 
 namespace rpstore {
@@ -20,6 +21,8 @@ class MemoryBudget {
   explicit MemoryBudget(std::size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
   std::size_t GetMaxReservationBytes() const { return capacity_bytes_ - capacity_bytes_ / 8; }
+  // If a reservation waits, calls the reclaimers of all others.
+  void RequestReclamation();
 
  private:
   friend class MemoryReservation;
@@ -39,6 +42,7 @@ class MemoryBudget {
   std::mutex mutex_;
   std::size_t reserved_bytes_ = 0;
   std::list<Waiter> waiters_;  // In order of arrival.
+  std::map<const MemoryReservation*, std::function<void()>> reclaimers_;
 };
 
 // One request's share of a MemoryBudget. Thread-safe.
@@ -56,6 +60,9 @@ class MemoryReservation {
   // Releases everything, so that waiters cannot deadlock, and calls `on_granted` on any thread once
   // the size is `size_bytes`, or GetMaxBytes if that is less.
   void WaitForSize(std::size_t size_bytes, std::function<void()> on_granted);
+  // `reclaim` is called repeatedly while other reservations wait, so that a request that makes no
+  // progress can shrink this one. It may still be called after the request has ended.
+  void SetReclaimer(std::function<void()> reclaim);
 
   std::size_t GetMaxBytes() const { return budget_.GetMaxReservationBytes(); }
 

@@ -6,7 +6,9 @@
 
 #include "base/error.h"
 #include "base/key_range.h"
+#include "client/client_memory_control.h"
 #include "http/endpoints.h"
+#include "rpstore/limits.h"
 #include "runtime/audit_log.h"
 #include "transfer/json_object_parser.h"
 #include "transfer/record_input.h"
@@ -14,6 +16,8 @@
 
 namespace rpstore {
 namespace {
+
+constexpr std::size_t kMaxJsonBytesPerByte = 6;  // A control character.
 
 // `value` is set for a write, and then provides the default id.
 Result<std::string> ResolveKey(const Fields& fields, std::optional<std::string_view> value) {
@@ -76,13 +80,25 @@ Status AuthorizeMutations(const Caller& caller, const std::vector<Mutation>& mut
 constexpr std::size_t kMaxSliceMutations = 32768;
 constexpr std::size_t kMaxMessageCount = 1000;
 
+// While other requests wait for memory, writes for unavailable ranges keep only a part of it.
+void LimitMemoryOfBlockedWrite(ApiCall& call) {
+  constexpr std::size_t kBudgetPerBlockedByte = 16;
+  const std::size_t max_bytes = call.request.memory->GetMaxBytes() / kBudgetPerBlockedByte;
+  call.request.memory->SetReclaimer([&client = call.client, max_bytes] {
+    ClientMemoryControl::LimitBlockedWrites(client, max_bytes);
+  });
+}
+
 // Writes the slices of one batch in turn, and then responds.
 class BatchWrite : public std::enable_shared_from_this<BatchWrite> {
  public:
   using Slices = std::deque<std::vector<Mutation>>;
 
-  BatchWrite(Client& client, Slices slices, Responder respond)
-      : client_(client), slices_(std::move(slices)), respond_(std::move(respond)) {}
+  BatchWrite(const ApiCall& call, Slices slices)
+      : client_(call.client),
+        slices_(std::move(slices)),
+        respond_(call.respond),
+        abandonment_flag_(call.request.abandonment_flag) {}
 
   void WriteNextSlice() {
     if (slices_.empty()) {
@@ -99,7 +115,9 @@ class BatchWrite : public std::enable_shared_from_this<BatchWrite> {
       // A later slice could overtake a mutation of its key whose outcome is
       // unknown, or run long after the caller has given up.
       if (Clock::now() >= deadline || absl::c_any_of(statuses, IsTimeout)) {
-        self->RefuseRemainingSlices();
+        self->RefuseRemainingSlices("not sent: an earlier part of the batch timed out");
+      } else if (self->abandonment_flag_ && *self->abandonment_flag_) {
+        self->RefuseRemainingSlices("not sent: the caller has closed its connection");
       }
       self->WriteNextSlice();
     });
@@ -113,9 +131,8 @@ class BatchWrite : public std::enable_shared_from_this<BatchWrite> {
            status.code() == StatusCode::kUnavailable;
   }
 
-  void RefuseRemainingSlices() {
-    const Status refusal(StatusCode::kUnavailable,
-                         "not sent: an earlier part of the batch timed out");
+  void RefuseRemainingSlices(const char* message) {
+    const Status refusal(StatusCode::kUnavailable, message);
     for (const auto& slice : std::exchange(slices_, {}))
       AppendFailures(std::vector(slice.size(), refusal));
   }
@@ -136,6 +153,7 @@ class BatchWrite : public std::enable_shared_from_this<BatchWrite> {
   Client& client_;
   Slices slices_;
   const Responder respond_;
+  const std::shared_ptr<const std::atomic<bool>> abandonment_flag_;
   HttpResponse response_{.further_body_parts = {R"({"failures":[)"}};
   std::size_t outcome_count_ = 0;
   std::size_t failure_count_ = 0;
@@ -146,11 +164,17 @@ class BatchWrite : public std::enable_shared_from_this<BatchWrite> {
 Status GetRecord(ApiCall& call) {
   const Result<std::string> key = ResolveKey(call.request.parameters, std::nullopt);
   if (!key) return key.error();
-  call.client.GetAsync(*key, [key = *key, respond = call.respond](Result<std::string> value) {
+  call.client.GetAsync(*key, [key = *key, respond = call.respond,
+                              memory = call.request.memory](Result<std::string> value) {
     if (!value) return respond(MakeErrorResponse(value.error()));
-    std::string json;
-    AppendJsonRecord({key, *value}, json);
-    respond(MakeJsonResponse(json));
+    // Further values are decoded while this one is formatted, so none is formatted in vain.
+    const std::size_t max_bytes = kMaxJsonBytesPerByte * (value->size() + 2 * kMaxKeyBytes);
+    if (value->size() > MemoryBudget::kMaxSmallBytes && !memory->TryGrowTo(max_bytes))
+      return respond({.memory_demand = MemoryDemand{max_bytes}});
+    HttpResponse response;
+    AppendJsonRecord({key, *value}, response.body);
+    response.body += '\n';
+    respond(std::move(response));
   });
   return Status::Ok();
 }
@@ -172,6 +196,7 @@ Status WriteRecord(ApiCall& call) {
     LogKeyErasure(request.caller, {{std::string_view(*key)}});
     call.client.EraseAsync(*key, done);
   } else {
+    LimitMemoryOfBlockedWrite(call);
     const auto store = request.method == "PUT" ? &Client::PutAsync : &Client::InsertAsync;
     (call.client.*store)(*key, std::move(request.body), done);
   }
@@ -193,7 +218,8 @@ Status WriteRecords(ApiCall& call) {
   RP_RETURN_IF_ERROR(parse_status);
   for (const auto& slice : slices)
     RP_RETURN_IF_ERROR(AuthorizeMutations(call.request.caller, slice));
-  std::make_shared<BatchWrite>(call.client, std::move(slices), call.respond)->WriteNextSlice();
+  LimitMemoryOfBlockedWrite(call);
+  std::make_shared<BatchWrite>(call, std::move(slices))->WriteNextSlice();
   return Status::Ok();
 }
 

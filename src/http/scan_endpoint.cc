@@ -4,6 +4,7 @@
 #include <boost/asio/post.hpp>
 
 #include <atomic>
+#include <mutex>
 
 #include "base/error.h"
 #include "base/units.h"
@@ -17,8 +18,8 @@ using Clock = std::chrono::steady_clock;
 
 // Keys and values. A response is sent only once it is complete, so it must fit in memory.
 constexpr std::size_t kMaxScanBytes = std::size_t{32} << 20;
-// For the second attempt of a scan of unknown size. It suffices unless most bytes need escapes.
-constexpr std::size_t kRetryReservationBytes = kMaxScanBytes + kMaxScanBytes / 2;
+// A scan that has received nothing for this long yields its memory to waiting requests.
+constexpr std::chrono::seconds kStallTime{1};
 constexpr std::chrono::minutes kMaxTimeout{5};
 constexpr std::chrono::seconds kDefaultCountTimeout{30};
 
@@ -73,8 +74,9 @@ Status ParseOutputOptions(const Fields& fields, ScanParameters& parameters) {
   return Status::Ok();
 }
 
-// Reserves memory as records arrive, so a scan that waits for an unavailable range holds none. If
-// the budget is exhausted, it discards its records and has the server repeat it with a reservation.
+// Reserves memory as records arrive. If the budget is exhausted, or the scan stalls while others
+// wait, it discards its records and only measures the rest. The server then repeats it with a
+// reservation, so a scan of an unavailable range neither holds memory nor waits for any.
 class ScanCall : public std::enable_shared_from_this<ScanCall> {
  public:
   ScanCall(ApiCall& call, ScanParameters parameters)
@@ -88,15 +90,27 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
 
   // These two run on the client's I/O thread. Each batch is formatted while the next is fetched.
   bool OnBatch(ScanResult batch) {
+    last_batch_time_ = Clock::now();
     admission_status_ = counts_only_ ? CountBatch(std::move(batch)) : QueueBatch(std::move(batch));
-    return admission_status_.ok() && !has_formatting_failed_;
+    return admission_status_.ok();
   }
 
   void OnEnd(const ScanEnd& end) {
     RunFormattingTask([self = shared_from_this(), end] {
+      std::unique_lock lock(self->builder_mutex_);
       HttpResponse response = self->BuildResponse(end);
       self->builder_.reset();  // Before the server releases its reservation.
+      lock.unlock();
       self->respond_(std::move(response));
+    });
+  }
+
+  void DiscardIfStalled() {
+    if (counts_only_ || Clock::now() - last_batch_time_.load() < kStallTime) return;
+    boost::asio::post(bulk_thread_, [self = shared_from_this()] {
+      const std::lock_guard lock(self->builder_mutex_);
+      // Without a builder, the reservation is empty or covers the response.
+      if (self->builder_) self->DiscardRecordsLocked();
     });
   }
 
@@ -121,13 +135,28 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
       record_bytes_ += record.key.size() + record.value.size();
     record_count_ += batch.records.size();
     if (record_bytes_ > kMaxScanBytes) return MakeSizeError(FormatSize(kMaxScanBytes));
+    if (is_discarding_) return Status::Ok();
     // A batch is freed once it is formatted, so its reservation passes to the response.
-    if (!memory_->TryGrowTo(GetBatchBytes())) return {StatusCode::kOverloaded, ""};
+    if (!memory_->TryGrowTo(GetBatchBytes())) {
+      is_discarding_ = true;
+      batch = {};
+    }
     RunFormattingTask([self = shared_from_this(), batch = std::move(batch)]() mutable {
-      if (self->has_formatting_failed_) return;
-      self->has_formatting_failed_ = !self->builder_->AddBatch(std::move(batch)).ok();
+      const std::lock_guard lock(self->builder_mutex_);
+      if (self->is_discarding_ || !self->builder_->AddBatch(std::move(batch)).ok())
+        self->DiscardRecordsLocked();
     });
     return Status::Ok();
+  }
+
+  void DiscardRecordsLocked() {
+    is_discarding_ = true;
+    if (builder_) {
+      formatted_bytes_ = builder_->required_bytes();
+      formatted_input_bytes_ = builder_->input_bytes();
+    }
+    builder_.reset();
+    memory_->ShrinkTo(0);
   }
 
   std::size_t GetBatchBytes() const { return record_bytes_ + record_count_ * sizeof(Record); }
@@ -139,21 +168,23 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
 
   HttpResponse BuildResponse(const ScanEnd& end) {
     if (!end.status.ok()) return MakeErrorResponse(end.status);
-    Status error = has_formatting_failed_ ? Status(StatusCode::kOverloaded, "") : admission_status_;
-    if (error.ok()) {
+    if (!admission_status_.ok()) return MakeErrorResponse(admission_status_);
+    if (builder_) {
       Result<HttpResponse> response = builder_->Finish();
       if (response) return std::move(*response);
-      error = response.error();
+      if (response.error().code() != StatusCode::kOverloaded)
+        return MakeErrorResponse(response.error());
+      DiscardRecordsLocked();
     }
-    if (error.code() != StatusCode::kOverloaded) return MakeErrorResponse(error);
-    const std::size_t required_bytes = std::max(GetBatchBytes(), builder_->required_bytes());
-    if (required_bytes > memory_->GetMaxBytes()) {
+    if (std::max(GetBatchBytes(), formatted_bytes_) > memory_->GetMaxBytes()) {
       return MakeErrorResponse(MakeSizeError("the memory that this node has for one response"));
     }
-    const bool is_size_unknown = end.resume.has_value();
-    const std::size_t size_bytes = is_size_unknown && required_bytes <= kRetryReservationBytes
-                                       ? kRetryReservationBytes
-                                       : 2 * required_bytes;
+    // The other records probably expand like the formatted ones. Doubling bounds the attempts if
+    // not.
+    const std::size_t estimated_bytes =
+        formatted_bytes_ * record_bytes_ / std::max<std::size_t>(formatted_input_bytes_, 1);
+    const std::size_t size_bytes =
+        std::max({GetBatchBytes() * 5 / 4, estimated_bytes * 9 / 8, 2 * formatted_bytes_});
     return {.memory_demand = MemoryDemand{size_bytes, timeout_}};
   }
 
@@ -167,9 +198,14 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
   Status admission_status_;
   std::size_t record_bytes_ = 0;
   std::size_t record_count_ = 0;
-  // Used on the I/O thread while the result is small, and then only on `bulk_thread_`.
-  std::unique_ptr<ScanResponseBuilder> builder_;
-  std::atomic<bool> has_formatting_failed_ = false;
+  std::atomic<Clock::time_point> last_batch_time_ = start_time_;
+  std::atomic<bool> is_discarding_ = false;
+  // Guards the rest. The I/O thread locks it only while the result is small. A count needs no lock.
+  std::mutex builder_mutex_;
+  std::unique_ptr<ScanResponseBuilder> builder_;  // Null once discarded, and after the end.
+  // Of the discarded builder.
+  std::size_t formatted_bytes_ = 0;
+  std::size_t formatted_input_bytes_ = 0;
 };
 
 }  // namespace
@@ -180,8 +216,13 @@ Status ScanRecords(ApiCall& call) {
   ScanParameters parameters;
   RP_RETURN_IF_ERROR(ParseQuery(fields, parameters));
   RP_RETURN_IF_ERROR(ParseOutputOptions(fields, parameters));
-  const ScanOptions options = parameters.query.options;
+  ScanOptions options = parameters.query.options;
+  if (options.timeout && !call.request.allows_long_timeout)
+    options.timeout = std::min(*options.timeout, ClientOptions().timeout);
   const auto scan = std::make_shared<ScanCall>(call, std::move(parameters));
+  call.request.memory->SetReclaimer([weak_scan = std::weak_ptr(scan)] {
+    if (const auto running_scan = weak_scan.lock()) running_scan->DiscardIfStalled();
+  });
   call.client.ScanStreamAsync(
       options, [scan](ScanResult batch) { return scan->OnBatch(std::move(batch)); },
       [scan](const ScanEnd& end) { scan->OnEnd(end); });

@@ -8,6 +8,7 @@ namespace rpstore {
 namespace {
 
 constexpr std::size_t kBodyPartBytes = std::size_t{120} << 10;
+constexpr std::size_t kBodyPartCapacityBytes = kBodyPartBytes + kBodyPartBytes / 16;
 
 }  // namespace
 
@@ -72,12 +73,6 @@ Status ScanResponseBuilder::AppendRecords(const ScanResult& batch) {
     return Status::Ok();
   }
   for (const Record& record : batch.records) {
-    if (output_->size() >= kBodyPartBytes) {
-      required_bytes_ += output_->capacity();
-      if (!memory_.TryGrowTo(required_bytes_)) return {StatusCode::kOverloaded, ""};
-      output_ = &response_.further_body_parts.emplace_back();
-      output_->reserve(kBodyPartBytes + kBodyPartBytes / 16);
-    }
     if (format_ == ScanFormat::kCsv) {
       columns_ ? AppendCsvCells(columns_->GetCells(record), *output_)
                : AppendCsvRow(record, *output_);
@@ -85,6 +80,15 @@ Status ScanResponseBuilder::AppendRecords(const ScanResult& batch) {
       *output_ += record_count_++ == 0 ? "\n" : ",\n";
       columns_ ? AppendJsonRow(columns_->GetCells(record)) : AppendJsonRecord(record, *output_);
     }
+    input_bytes_ += record.key.size() + record.value.size();
+    if (output_->size() < kBodyPartBytes) continue;
+    // A large record leaves up to half of its part unused.
+    const bool is_oversized = output_->capacity() > kBodyPartCapacityBytes;
+    required_bytes_ += is_oversized ? output_->size() : output_->capacity();
+    if (!memory_.TryGrowTo(required_bytes_)) return {StatusCode::kOverloaded, ""};
+    if (is_oversized) output_->shrink_to_fit();
+    output_ = &response_.further_body_parts.emplace_back();
+    output_->reserve(kBodyPartCapacityBytes);
   }
   return Status::Ok();
 }

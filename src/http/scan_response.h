@@ -25,6 +25,8 @@ class ScanResponseBuilder {
   Result<HttpResponse> Finish();
 
   std::size_t required_bytes() const { return required_bytes_; }
+  // The keys and values of the formatted records.
+  std::size_t input_bytes() const { return input_bytes_; }
 
  private:
   void AppendHeader();
@@ -38,6 +40,7 @@ class ScanResponseBuilder {
   HttpResponse response_;
   std::string* output_ = &response_.body;  // The last part of the body.
   std::size_t required_bytes_ = 0;         // For the parts before it.
+  std::size_t input_bytes_ = 0;
   std::size_t record_count_ = 0;
   std::vector<std::string> binary_cells_;  // The parts of that JSON array.
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -30,6 +31,9 @@ struct ReadOptions {
   std::uint64_t stripe_bytes = 0;
   // The recipient stores the blocks as they are, so even a small result is compressed.
   bool is_for_storage = false;
+  // A read has at least one block of each run, whatever `max_bytes` is. If some hold large values,
+  // this receives their raw size before they are fetched. False fails the read with kOverloaded.
+  std::function<bool(std::uint64_t)> admit_large_blocks;
 };
 
 struct ReadResult {

@@ -4,10 +4,11 @@ import itertools
 import json
 import socket
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
+from contextlib import ExitStack
+from urllib.parse import urlencode
 
 from harness import wait_until
-from known_bugs import known_bug
 from record_files import import_records, make_records
 from test_http import send_request
 
@@ -19,14 +20,20 @@ def get_status_or_error(node, *request):
         return repr(error)
 
 
+def open_request(node, request_line):
+    host, _, port = node.http_address.partition(":")
+    connection = socket.create_connection((host, int(port)), timeout=60)
+    connection.sendall(request_line.encode() + b" HTTP/1.1\r\nHost: localhost\r\n"
+                       b"Content-Length: 0\r\n\r\n")
+    return connection
+
+
 def test_scans_of_disconnected_clients_do_not_block_health_checks(start_cluster):
     node, *other_nodes = start_cluster(http=True).nodes
     for other_node in other_nodes:
         other_node.kill()
-    host, _, port = node.http_address.partition(":")
     for _ in range(1100):
-        with socket.create_connection((host, int(port))) as connection:
-            connection.sendall(b"GET /v1/records?timeout=2m HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        with open_request(node, "GET /v1/records?timeout=2m"):
             time.sleep(0.003)
     time.sleep(1)
     assert get_status_or_error(node, "GET", "/healthz") == 200
@@ -36,14 +43,29 @@ def test_writes_of_disconnected_clients_do_not_block_health_checks(start_cluster
     node, *other_nodes = start_cluster(http=True).nodes
     for other_node in other_nodes:
         other_node.kill()
-    host, _, port = node.http_address.partition(":")
     for _ in range(1100):
-        with socket.create_connection((host, int(port))) as connection:
-            connection.sendall(b"PUT /v1/record?key=k HTTP/1.1\r\nHost: localhost\r\n"
-                               b"Content-Length: 0\r\n\r\n")
+        with open_request(node, "PUT /v1/record?key=k"):
             time.sleep(0.001)
     time.sleep(0.3)
     assert get_status_or_error(node, "GET", "/healthz") == 200
+
+
+def test_half_closed_writer_outlasts_idle_connections(start_cluster):
+    node, *other_nodes = start_cluster(http=True, server_wrapper=["prlimit", "--nofile=512"]).nodes
+    for other_node in other_nodes:
+        other_node.kill()
+    with ExitStack() as stack:
+        def open_idle_connection():
+            connection = stack.enter_context(open_request(node, "GET /healthz"))
+            assert connection.recv(12) == b"HTTP/1.1 200"
+
+        for _ in range(64):  # The limit.
+            open_idle_connection()
+        writer = stack.enter_context(open_request(node, "PUT /v1/record?key=k"))
+        writer.shutdown(socket.SHUT_WR)
+        for _ in range(8):
+            open_idle_connection()
+        assert writer.recv(10) == b"HTTP/1.1 5"
 
 
 def test_oversized_body_gets_status_400(shared_cluster):
@@ -51,9 +73,10 @@ def test_oversized_body_gets_status_400(shared_cluster):
     assert get_status_or_error(shared_cluster.nodes[0], *request) == 400
 
 
-def test_batches_for_an_unavailable_range_fail_no_write_to_a_healthy_one(start_cluster):
+def start_cluster_with_lost_range(start_cluster, **options):
+    """Returns a running node, a key without a quorum, and a key with one."""
     cluster = start_cluster(5, http=True, init_options=[
-        "--placement", "scatter", "--bucket-capacity", "64KiB", "--replace-after", "1h"])
+        "--placement", "scatter", "--bucket-capacity", "64KiB", "--replace-after", "1h"], **options)
     records = make_records("", 5000, value_bytes=200)
     import_records(cluster, records)
     keys = [record["key"] for record in records[::250]]
@@ -66,6 +89,8 @@ def test_batches_for_an_unavailable_range_fail_no_write_to_a_healthy_one(start_c
         return replicas_by_key == previous
 
     wait_until(is_placement_stable, "no bucket moves")
+    cluster.run_command("config", "set", "bucket-capacity", "64MiB")  # No split moves a key later.
+    wait_until(is_placement_stable, "no bucket moves")
     lost_key, healthy_key = max(itertools.combinations(keys, 2), key=lambda pair: len(
         replicas_by_key[pair[0]] - replicas_by_key[pair[1]]))
     # At most one of the two stopped nodes has a replica of healthy_key.
@@ -73,12 +98,21 @@ def test_batches_for_an_unavailable_range_fail_no_write_to_a_healthy_one(start_c
                        key=lambda node: node in replicas_by_key[healthy_key])[:2]:
         node.kill()
     node = cluster.get_started_nodes()[0]
-    put_request = "PUT", "/v1/record", {"key": healthy_key}, "v" * 10_000
-    wait_until(lambda: send_request(node, *put_request)[0] == 200, "the healthy range has a leader")
+    wait_until(lambda: send_request(node, "PUT", "/v1/record", {"key": healthy_key}, "v")[0] == 200,
+               "the healthy range has a leader")
+    return node, lost_key, healthy_key
 
+
+def make_batch(key, record_count):
+    return json.dumps([{"operation": "put", "key": f"{key}/{index}", "value": "v" * 1000}
+                       for index in range(record_count)])
+
+
+def test_batches_for_an_unavailable_range_fail_no_write_to_a_healthy_one(start_cluster):
+    node, lost_key, healthy_key = start_cluster_with_lost_range(start_cluster)
+    put_request = "PUT", "/v1/record", {"key": healthy_key}, "v" * 10_000
     # The last batches are small, so that they fill the limit of pending bytes exactly.
-    batches = [json.dumps([{"operation": "put", "key": f"{lost_key}/{index}", "value": "v" * 1000}
-                           for index in range(record_count)])
+    batches = [make_batch(lost_key, record_count)
                for record_count in [1000] * 70 + [100] * 12 + [5] * 25]
     statuses = set()
     with ThreadPoolExecutor(len(batches)) as executor:
@@ -89,5 +123,46 @@ def test_batches_for_an_unavailable_range_fail_no_write_to_a_healthy_one(start_c
         while not all(future.done() for future in futures):
             statuses.add(send_request(node, *put_request)[0])
             time.sleep(0.1)
-    with known_bug("unavailable-range-blocks-others", intermittent=True):
-        assert statuses <= {200}
+    assert statuses <= {200}
+
+
+def test_batches_for_an_unavailable_range_leave_memory_for_a_healthy_one(start_cluster):
+    node, lost_key, healthy_key = start_cluster_with_lost_range(
+        start_cluster, server_options=["--memory-limit", "256MiB"])
+    # Nine fit in memory. If each stayed for its timeout, a later request would get 429 after 30 s.
+    batch = make_batch(lost_key, 1000)
+    with ThreadPoolExecutor(100) as executor:
+        futures = [executor.submit(send_request, node, "POST", "/v1/records", body=batch)
+                   for _ in range(100)]
+        wait(futures, return_when=FIRST_COMPLETED)
+        healthy_batch = make_batch(healthy_key, 100)
+        status, result = send_request(node, "POST", "/v1/records", body=healthy_batch)
+        assert (status, result.get("stored")) == (200, 100)
+        assert {future.result()[0] for future in futures} == {200}
+
+
+def test_scans_that_end_in_an_unavailable_range_leave_memory_for_a_healthy_one(start_cluster):
+    node, lost_key, healthy_key = start_cluster_with_lost_range(
+        start_cluster, server_options=["--memory-limit", "256MiB"])
+    assert send_request(node, "PUT", "/v1/record", {"key": healthy_key}, "v" * 400_000)[0] == 200
+    low, high = sorted([lost_key, healthy_key])
+    # The scans run from the healthy side towards the lost range.
+    scan = {"from": low, "to": high + "~", "reverse": healthy_key == high, "timeout": "5m"}
+    with ExitStack() as stack:
+        for _ in range(200):
+            stack.enter_context(open_request(node, f"GET /v1/records?{urlencode(scan)}"))
+        # A body reserves six times its size, so this one needs most of the memory.
+        body = "[" + " " * 8_000_000 + "]"
+        for _ in range(10):
+            assert send_request(node, "POST", "/v1/records", body=body)[0] == 200
+
+
+def test_abandoned_scans_of_an_unavailable_range_fail_no_healthy_request(start_cluster):
+    node, lost_key, healthy_key = start_cluster_with_lost_range(start_cluster)
+    scan = {"prefix": lost_key, "timeout": "5m"}
+    for _ in range(60):
+        for _ in range(100):
+            open_request(node, f"GET /v1/records?{urlencode(scan)}").close()
+        assert send_request(node, "PUT", "/v1/record", {"key": healthy_key}, "v")[0] != 429
+    wait_until(lambda: send_request(node, "GET", "/v1/record", {"key": healthy_key})[0] == 200,
+               "a read of the healthy range succeeds")

@@ -4,7 +4,7 @@ import json
 import socket
 import threading
 import time
-from http.client import HTTPConnection
+from http.client import HTTPConnection, HTTPResponse
 
 import pytest
 
@@ -80,3 +80,46 @@ def test_batch_sends_no_slice_after_one_has_timed_out(start_cluster):
     resumption.join()
     codes = {failure["index"]: failure["code"] for failure in failures}
     assert 0 not in codes or codes.get(32_768) == "unavailable"
+
+
+def start_upload(node, request_line, body_bytes):
+    """Returns a connection whose header the node has read."""
+    host, _, port = node.http_address.partition(":")
+    connection = socket.create_connection((host, int(port)), timeout=60)
+    connection.sendall(f"{request_line} HTTP/1.1\r\nContent-Length: {body_bytes}\r\n"
+                       "Expect: 100-continue\r\n\r\n".encode())
+    assert connection.recv(4096).startswith(b"HTTP/1.1 100")
+    return connection
+
+
+def read_json_response(connection):
+    response = HTTPResponse(connection)
+    response.begin()
+    return json.load(response)
+
+
+def test_upload_whose_caller_closes_while_it_waits_for_memory_is_refused(start_cluster):
+    node = start_cluster(http=True, server_options=["--memory-limit", "256MiB"]).nodes[0]
+    # Of the 56 MiB for bodies, the first two reserve 55. The third fits in the kernel's buffers.
+    with (start_upload(node, "POST /v1/records", 8_000_000) as blocker,
+          start_upload(node, "POST /v1/records", 1_700_000),
+          start_upload(node, "PUT /v1/record?key=upload", 300_000) as writer):
+        writer.sendall(b"v" * 300_000)
+        writer.shutdown(socket.SHUT_WR)
+        time.sleep(0.5)
+        blocker.close()
+        assert read_json_response(writer).get("code") == "unavailable"
+
+
+def test_batch_sends_no_slice_long_after_its_caller_has_closed(start_cluster):
+    leader, *followers = start_cluster(http=True).find_replicas("key")
+    body = json.dumps([{"key": f"key{index}", "value": ""} for index in range(32_769)]).encode()
+    for node in followers:
+        node.pause()
+    with start_upload(leader, "POST /v1/records", len(body)) as connection:
+        connection.sendall(body)
+        connection.shutdown(socket.SHUT_WR)
+        time.sleep(3)  # Less than the timeout of the first slice.
+        for node in followers:
+            node.resume()
+        assert read_json_response(connection).get("stored", 0) <= 32_768

@@ -55,6 +55,7 @@ def test_concurrent_scans_and_bodies_stay_within_the_memory_limit(start_cluster)
     assert measure_peak_resident_bytes(node) < 256 * 2**20
     invalid_keys = json.dumps([{"key": "", "value": ""}] * 300_000).encode()
     for request_count, expected_status, request in [
+            (60, 200, ("GET", "/v1/records?prefix=scan/")),
             (16, 400, ("POST", "/v1/records", b"[" * 8_000_000)),
             (16, 400, ("POST", "/v1/records", b"[{" + b'"":1,' * 1_600_000 + b'"":1}]')),
             (8, 200, ("POST", "/v1/records", [invalid_keys]))]:

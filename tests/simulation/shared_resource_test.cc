@@ -4,7 +4,6 @@
 #include <nlohmann/json.hpp>
 
 #include "simulation/harness/scenario_steps.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -73,6 +72,7 @@ TEST(SharedResourceTest, BatchesForASlowGroupFailNoBatchForAnotherGroupOfItsLead
 TEST(SharedResourceTest, ScansOfLargeValuesStayNearTheReplyBudget) {
   constexpr std::size_t kClientCount = 48;
   constexpr std::size_t kValueBytes = 1 << 20;
+  std::size_t success_count = 0;
   SimCluster cluster(
       {.settings = {{"bucket-capacity", "256MiB"}}, .configure_node = [](NodeOptions& options) {
          UseDefaultLimits(options);
@@ -87,13 +87,17 @@ TEST(SharedResourceTest, ScansOfLargeValuesStayNearTheReplyBudget) {
   const SimulatedDisk& disk = cluster.machine(cluster.FindReplicaNodes("key").at(0)).disk();
   const std::uint64_t earlier_bytes = disk.read_bytes();
   for (std::size_t index = 0; index < kClientCount; ++index) {
-    SimClient& client = cluster.AddClient({.timeout = 60s});
+    SimClient& client = cluster.AddClient({.timeout = 5min});
     client.machine().network_interface().SetBandwidth(/*megabits_per_second=*/1);
-    client.StartScan(ScanOptions::ForPrefix(fmt::format("key{:06}", index)), [](const auto&) {});
+    client.StartScan(ScanOptions::ForPrefix(fmt::format("key{:06}", index)),
+                     [&](const auto& result) {
+                       success_count += result && result->records.size() == 1 ? 1 : 0;
+                     });
   }
   cluster.world().RunFor(200ms);
   const std::uint64_t read_bytes = disk.read_bytes() - earlier_bytes;
-  EXPECT_KNOWN_BUG("large-value-scans-memory", read_bytes <= 8 * kValueBytes) << read_bytes;
+  EXPECT_LE(read_bytes, 8 * kValueBytes);
+  EXPECT_TRUE(cluster.world().RunUntil([&] { return success_count == kClientCount; }, 5min));
 }
 
 TEST(SharedResourceTest, VerifySucceedsAfterEarlierRunsWereInterrupted) {

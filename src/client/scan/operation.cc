@@ -226,17 +226,32 @@ class ScanOperation final : public Operation {
     for (std::size_t index = decodes_inline ? 1 : 0; index < batch->job_count(); ++index) {
       decode_reservations_.push_back(
           fetcher_.budget().Reserve(batch->raw_bytes() / batch->job_count()));
-      context_.runtime.RunBlocking(
-          WorkClass::kForeground, [batch] { batch->RunNextJob(); },
+      Task start_job =
           decode_guard_.Wrap([this, batch, reservation = std::prev(decode_reservations_.end())] {
-            AcceptDecodedSegments(*batch);
-            decode_reservations_.erase(reservation);
-          }));
+            StartDecodeJob(batch, reservation);
+          });
+      ReadBudget& budget = context_.reads.decode_budget;
+      budget.HasRoom(deadline_) ? start_job() : budget.AwaitRoom(deadline_, std::move(start_job));
     }
     if (!decodes_inline) return;
     while (batch->RunNextJob()) {
     }
     AcceptDecodedSegments(*batch);
+  }
+
+  // Releases `reservation` once the job's results are accepted.
+  void StartDecodeJob(const std::shared_ptr<DecodeBatch>& batch,
+                      std::list<ReadBudget::Reservation>::iterator reservation) {
+    decode_reservations_.push_back(
+        context_.reads.decode_budget.Reserve(batch->raw_bytes() / batch->job_count()));
+    context_.runtime.RunBlocking(
+        WorkClass::kForeground, [batch] { batch->RunNextJob(); },
+        decode_guard_.Wrap(
+            [this, batch, reservation, job_reservation = std::prev(decode_reservations_.end())] {
+              AcceptDecodedSegments(*batch);
+              decode_reservations_.erase(reservation);
+              decode_reservations_.erase(job_reservation);
+            }));
   }
 
   void AcceptDecodedSegments(DecodeBatch& batch) {
@@ -368,7 +383,7 @@ class ScanOperation final : public Operation {
       context_, coverage_, replies_, stats_, {has_limit_, is_point_read_, timeout_}, [this] {
         ScheduleAdvance();
       }};
-  std::list<ReadBudget::Reservation> decode_reservations_;  // One per pending job.
+  std::list<ReadBudget::Reservation> decode_reservations_;  // Of the pending jobs.
   CallbackGuard decode_guard_;
   ReadBudget::Reservation window_reservation_;
   ReadBudget* awaited_budget_ = nullptr;

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "format/block_header.h"
 #include "routing/wire_conversion.h"
+#include "rpstore/types.h"
 
 namespace rpstore::client {
 namespace {
@@ -40,6 +41,12 @@ std::vector<BlockHeader> ListHeadersByFirstKey(const ScanPiece& piece) {
     return left.first_key < right.first_key;
   });
   return headers;
+}
+
+// The Entry and the Record of a tiny record take far more memory than its bytes.
+std::size_t GetDecodedBytes(const BlockHeader& header) {
+  return std::max<std::size_t>(header.raw_bytes,
+                               header.entry_count * (sizeof(Entry) + sizeof(Record)));
 }
 
 std::size_t ChooseChunkCount(std::size_t raw_bytes, std::size_t run_count) {
@@ -95,19 +102,19 @@ Result<std::vector<std::shared_ptr<const ScanPiece>>> ExtractPieces(const wire::
 std::vector<DecodeChunk> DivideIntoChunks(const ScanPiece& piece) {
   const std::vector<BlockHeader> headers = ListHeadersByFirstKey(piece);
   std::size_t total_bytes = 0;
-  for (const BlockHeader& header : headers) total_bytes += header.raw_bytes;
+  for (const BlockHeader& header : headers) total_bytes += GetDecodedBytes(header);
   const std::size_t chunk_bytes = total_bytes / ChooseChunkCount(total_bytes, piece.runs.size());
   std::vector<DecodeChunk> chunks = {{piece.region.range}};
   std::size_t offset = 0;
   for (const BlockHeader& header : headers) {
-    const bool is_past_cut = offset + header.raw_bytes / 2 > chunks.size() * chunk_bytes;
-    offset += header.raw_bytes;
+    const bool is_past_cut = offset + GetDecodedBytes(header) / 2 > chunks.size() * chunk_bytes;
+    offset += GetDecodedBytes(header);
     if (is_past_cut && chunks.back().range.low < header.first_key &&
         header.first_key < piece.region.range.high) {
       chunks.back().range.high = header.first_key;
       chunks.push_back({{std::string(header.first_key), piece.region.range.high}});
     }
-    chunks.back().raw_bytes += header.raw_bytes;
+    chunks.back().raw_bytes += GetDecodedBytes(header);
     chunks.back().record_count += header.entry_count;
   }
   return chunks;

@@ -15,6 +15,7 @@ struct ReadState {
       : replicas(runtime, view, health),
         small_scan_budget(runtime, options.read_budget_bytes / 2),
         large_scan_budget(runtime, options.read_budget_bytes / 2),
+        decode_budget(runtime, options.read_budget_bytes / 2),
         stream_windows(runtime, options.read_budget_bytes),
         reporter(runtime, transport),
         warmer(runtime, transport, view, options.max_connections) {}
@@ -24,6 +25,8 @@ struct ReadState {
   // A scan uses the first until it turns out large, so small ones never wait for large ones.
   ReadBudget small_scan_budget;
   ReadBudget large_scan_budget;
+  // What the workers are decoding. A reply can decode to many times the size that it reserved.
+  ReadBudget decode_budget;
   // What streams have read ahead of their consumers. Nothing waits for it: once stalled consumers
   // have spent it, a stream fetches one reply at a time.
   ReadBudget stream_windows;

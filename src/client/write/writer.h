@@ -24,6 +24,8 @@ class Writer final : private WriteDispatcher {
                    Callback<Status> done);
   // See ClientCore::EvictBlockedWrites.
   void EvictBlockedWrites();
+  // Refuses parts that wait for failing groups, until `pending_bytes_` is below `max_bytes`.
+  void EvictBlockedParts(std::size_t max_bytes);
 
  private:
   // A group has a second queue for large parts, so that small ones do not wait for their credits.
@@ -41,8 +43,6 @@ class Writer final : private WriteDispatcher {
   void ContinueBatch(const std::shared_ptr<WriteBatch>& batch, MutationIndexes released,
                      const WriteHistory& history = {});
 
-  // Refuses parts that wait for failing groups, until `pending_bytes_` is below `max_bytes`.
-  void EvictBlockedParts(std::size_t max_bytes);
   void FinishMutation(WriteBatch& batch, std::uint32_t index, Status status,
                       MutationIndexes& released);
   Duration ComputePartBackoff(WritePart& part);

@@ -37,33 +37,74 @@ void ReadAdmission::AdmitRead(Read read) {
   }
   runtime_.HitProbe("admission.read_delayed");
   reads.push_back(std::move(read));
+  ScheduleRetries();
+}
+
+std::shared_ptr<storage::MemoryCharge> ReadAdmission::TryReserveLargeBlocks(
+    std::uint64_t size_bytes) {
+  if (!waiting_large_reads_.empty() || !HasMemoryForLargeBlocks()) return nullptr;
+  return std::make_shared<storage::MemoryCharge>(reserved_bytes_, size_bytes);
+}
+
+void ReadAdmission::AwaitLargeBlocks(Read read) {
+  runtime_.HitProbe("admission.large_read_delayed");
+  waiting_large_reads_.push_back(std::move(read));
+  ScheduleRetries();
+}
+
+std::uint64_t ReadAdmission::GetUsedBytes() const {
+  return *reserved_bytes_ + runtime_.network().GetUnsentBytes();
+}
+
+// The limit is above that of other reads, which would otherwise starve these.
+bool ReadAdmission::HasMemoryForLargeBlocks() const {
+  return GetUsedBytes() < max_reply_bytes_ + max_reply_bytes_ / 2;
+}
+
+bool ReadAdmission::RefuseIfExpired(Read& read) {
+  if (runtime_.Now() <= read.deadline) return false;
+  runtime_.HitProbe("admission.read_expired");
+  read.start(
+      MakeError(StatusCode::kOverloaded, "the read waited at the node for its whole timeout"));
+  return true;
+}
+
+void ReadAdmission::StartRead(Read& read, std::uint64_t size_bytes) {
+  read.start(Reservation{size_bytes,
+                         std::make_shared<storage::MemoryCharge>(reserved_bytes_, size_bytes)});
+}
+
+bool ReadAdmission::TryStartRead(Read& read) {
+  if (RefuseIfExpired(read)) return true;
+  const bool has_memory = GetUsedBytes() < max_reply_bytes_;
+  if (transport_.GetUnsentBytes(read.reply_token) > (has_memory ? kMaxUnsentBytes : 0))
+    return false;
+  StartRead(read, has_memory ? read.max_bytes : std::min(read.max_bytes, kShortReplyBytes));
+  return true;
+}
+
+bool ReadAdmission::TryStartLargeRead(Read& read) {
+  if (RefuseIfExpired(read)) return true;
+  if (!HasMemoryForLargeBlocks() || transport_.GetUnsentBytes(read.reply_token) > kMaxUnsentBytes)
+    return false;
+  StartRead(read, read.max_bytes);
+  return true;
+}
+
+void ReadAdmission::ScheduleRetries() {
   if (!retry_timer_)
     retry_timer_ = runtime_.ScheduleRepeating(kRetryPeriod, [this] { RetryWaitingReads(); });
 }
 
-bool ReadAdmission::TryStartRead(Read& read) {
-  if (runtime_.Now() > read.deadline) {
-    runtime_.HitProbe("admission.read_expired");
-    read.start(
-        MakeError(StatusCode::kOverloaded, "the read waited at the node for its whole timeout"));
-    return true;
-  }
-  const bool has_memory = *reserved_bytes_ + runtime_.network().GetUnsentBytes() < max_reply_bytes_;
-  if (transport_.GetUnsentBytes(read.reply_token) > (has_memory ? kMaxUnsentBytes : 0))
-    return false;
-  const std::uint64_t size_bytes =
-      has_memory ? read.max_bytes : std::min(read.max_bytes, kShortReplyBytes);
-  read.start(Reservation{size_bytes,
-                         std::make_shared<storage::MemoryCharge>(reserved_bytes_, size_bytes)});
-  return true;
-}
-
 void ReadAdmission::RetryWaitingReads() {
+  for (auto read = waiting_large_reads_.begin(); read != waiting_large_reads_.end();) {
+    read = TryStartLargeRead(*read) ? waiting_large_reads_.erase(read) : std::next(read);
+  }
   for (auto& [connection_id, reads] : waiting_reads_) {
     while (!reads.empty() && TryStartRead(reads.front())) reads.pop_front();
   }
   std::erase_if(waiting_reads_, [](const auto& entry) { return entry.second.empty(); });
-  if (waiting_reads_.empty()) retry_timer_ = nullptr;
+  if (waiting_reads_.empty() && waiting_large_reads_.empty()) retry_timer_ = nullptr;
 }
 
 }  // namespace rpstore

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <map>
 #include <memory>
 
@@ -11,7 +12,8 @@
 namespace rpstore {
 
 // Bounds the memory of scan replies. A client that does not take its replies delays only its own
-// reads; while such clients hold the whole budget, the others get short replies.
+// reads; while such clients hold the whole budget, the others get short replies, and their reads
+// of large values wait.
 class ReadAdmission {
  public:
   static constexpr std::uint64_t kShortReplyBytes = std::uint64_t{64} << 10;
@@ -47,9 +49,20 @@ class ReadAdmission {
   double GetContendedBusyFraction();
   // May run `read.start` inline.
   void AdmitRead(Read read);
+  // A block with a large value exceeds any short reply, and needs a reservation of its own. Returns
+  // null if there is no memory, or if other reads wait for it.
+  std::shared_ptr<storage::MemoryCharge> TryReserveLargeBlocks(std::uint64_t size_bytes);
+  // Starts `read`, whose `max_bytes` are such blocks, once there is memory. Never inline.
+  void AwaitLargeBlocks(Read read);
 
  private:
+  std::uint64_t GetUsedBytes() const;
+  bool HasMemoryForLargeBlocks() const;
+  bool RefuseIfExpired(Read& read);
+  void StartRead(Read& read, std::uint64_t size_bytes);
   bool TryStartRead(Read& read);
+  bool TryStartLargeRead(Read& read);
+  void ScheduleRetries();
   void RetryWaitingReads();
 
   Runtime& runtime_;
@@ -61,7 +74,8 @@ class ReadAdmission {
   std::uint64_t prompt_read_count_ = kPromptReadsPerDelayedRead;  // Since the last delayed read.
   TimePoint contention_end_time_;
   std::map<std::uint64_t, std::deque<Read>> waiting_reads_;  // By connection.
-  std::unique_ptr<Timer> retry_timer_;  // Set while `waiting_reads_` is not empty.
+  std::list<Read> waiting_large_reads_;
+  std::unique_ptr<Timer> retry_timer_;  // Set while a read waits.
 };
 
 }  // namespace rpstore

@@ -159,7 +159,7 @@ void ScanExecution::ReadParts() {
   in_read_loop_ = true;
   const std::size_t max_pending_count = budget_.limit == 0 ? kMaxPendingReads : 1;
   while (pending_read_count_ < max_pending_count && next_part_index_ < parts_.size()) {
-    const Part& part = parts_[next_part_index_++];
+    Part& part = parts_[next_part_index_++];
     if (finished_slots_.Covers(part.requested_slots) || next_part_index_ > kMaxPartsPerReply) {
       if (stale_image_) DescribeBuckets(part, {}, nullptr);
     } else if (!part.status.ok()) {
@@ -169,9 +169,13 @@ void ScanExecution::ReadParts() {
       ReadOptions options = budget_;
       // The pending reads together stay within twice the remaining budget.
       if (pending_read_count_++ > 0) options.max_bytes = 1 + budget_.max_bytes / kMaxPendingReads;
+      options.admit_large_blocks = [this, &part](std::uint64_t size_bytes) {
+        return AdmitLargeBlocks(part, size_bytes);
+      };
       part.interval.snapshot->Read(part.interval.range, options,
                                    [self = shared_from_this(), &part](Result<ReadResult> result) {
-                                     self->OnRead(part, std::move(result));
+                                     if (part.refused_bytes == 0)
+                                       self->OnRead(part, std::move(result));
                                      --self->pending_read_count_;
                                      if (!self->in_read_loop_) self->ReadParts();
                                    });
@@ -179,6 +183,42 @@ void ScanExecution::ReadParts() {
   }
   in_read_loop_ = false;
   if (pending_read_count_ > 0) return;
+  const auto refused =
+      absl::c_find_if(parts_, [](const Part& part) { return part.refused_bytes > 0; });
+  // The client asks again for what a reply omits, but needs some progress.
+  refused == parts_.end() || has_read_part_ ? SendReply() : ReadRefusedPart(*refused);
+}
+
+bool ScanExecution::AdmitLargeBlocks(Part& part, std::uint64_t size_bytes) {
+  if (auto charge = admission_.TryReserveLargeBlocks(size_bytes)) {
+    large_block_charges_.push_back(std::move(charge));
+    return true;
+  }
+  part.refused_bytes = size_bytes;
+  finished_slots_ = SlotMask::All();
+  return false;
+}
+
+void ScanExecution::ReadRefusedPart(const Part& part) {
+  reservation_ = {};
+  large_block_charges_.clear();
+  auto finish = [self = shared_from_this(), &part](Result<ReadResult> result) {
+    self->OnRead(part, std::move(result));
+    self->SendReply();
+  };
+  admission_.AwaitLargeBlocks({reply_token_, deadline_, part.refused_bytes,
+                               [this, &part, finish = std::move(finish)](
+                                   const Result<ReadAdmission::Reservation>& reservation) {
+                                 if (!reservation) return finish(MakeError(reservation.error()));
+                                 reservation_ = *reservation;
+                                 ReadOptions options = budget_;
+                                 options.max_bytes =
+                                     std::min(options.max_bytes, part.refused_bytes);
+                                 part.interval.snapshot->Read(part.interval.range, options, finish);
+                               }});
+}
+
+void ScanExecution::SendReply() {
   reply_.set_read_time_us(EndPhase());
   done_(reply_, attachment_);
 }
@@ -186,6 +226,7 @@ void ScanExecution::ReadParts() {
 void ScanExecution::OnRead(const Part& part, Result<ReadResult> result) {
   if (!result)
     return AddFailedPiece({part.interval.range, part.requested_slots}, result.error(), reply_);
+  has_read_part_ = true;
   wire::ScanPiece& piece = *reply_.add_pieces();
   ToWire(KeyRegion{result->covered, part.interval.slots}, *piece.mutable_range());
   piece.set_group(ToInteger(part.group));

@@ -33,6 +33,7 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
     SlotMask requested_slots;  // Those of interval.slots that the request names.
     GroupId group{};
     Status status;
+    std::uint64_t refused_bytes = 0;  // Of its large blocks, if there was no memory for them.
   };
 
   // Starts the next phase, and returns the microseconds of the one that ends.
@@ -44,6 +45,10 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   void ReportUnownedRegions();
   void OnAdmitted(const Result<ReadAdmission::Reservation>& reservation);
   void ReadParts();
+  bool AdmitLargeBlocks(Part& part, std::uint64_t size_bytes);
+  // Waits for memory, and then replies with `part` alone.
+  void ReadRefusedPart(const Part& part);
+  void SendReply();
   void OnRead(const Part& part, Result<ReadResult> result);
   void DescribeBuckets(const Part& part, const KeyRange& covered, wire::ScanPiece* piece);
   void AddAdjustment(std::span<const BucketDescriptor> descriptors);
@@ -54,6 +59,7 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   ReplyToken reply_token_;
   TimePoint deadline_;
   ReadAdmission::Reservation reservation_;
+  std::vector<std::shared_ptr<storage::MemoryCharge>> large_block_charges_;
   std::vector<KeyRegion> regions_;
   const Epoch client_epoch_;
   ReadOptions budget_;
@@ -72,6 +78,7 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   std::size_t next_part_index_ = 0;
   std::size_t pending_read_count_ = 0;
   bool in_read_loop_ = false;
+  bool has_read_part_ = false;
   wire::ScanReply reply_;
   std::vector<Slice> attachment_;
 };

@@ -12,6 +12,7 @@ namespace {
 constexpr std::uint64_t kMaxInlineEncodeBytes = std::uint64_t{384} << 10;
 // Part of a leaf is sent only once, which repays compression only from this size.
 constexpr std::size_t kMinCompressedPartRecords = 48;
+constexpr std::uint64_t kMaxUsualBlockBytes = std::uint64_t{96} << 10;
 
 }  // namespace
 
@@ -24,6 +25,7 @@ BlockFetch::BlockFetch(std::span<const ReadSource> sources, const KeyRange& rang
     for (std::size_t index = part.interval.begin; index < part.interval.end; ++index) {
       const BlockInfo block = source.contents->GetBlock(index);
       raw_bytes_ += block.raw_bytes;
+      if (block.raw_bytes > kMaxUsualBlockBytes) large_block_bytes_ += block.raw_bytes;
       if (block.IsInside(part.run.clip)) inner_raw_bytes_ += block.raw_bytes;
       if (source.contents->has_leaves()) AddLeaf(*source.contents->leaves()[index], part);
     }

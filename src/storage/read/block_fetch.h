@@ -28,6 +28,8 @@ class BlockFetch {
   // The raw bytes of all blocks, and of those that lie entirely in the range.
   std::uint64_t raw_bytes() const { return raw_bytes_; }
   std::uint64_t inner_raw_bytes() const { return inner_raw_bytes_; }
+  // The raw bytes of the blocks that a large value has taken far beyond the usual size.
+  std::uint64_t large_block_bytes() const { return large_block_bytes_; }
 
  private:
   struct Part {
@@ -48,6 +50,7 @@ class BlockFetch {
   BlockCodec leaf_codec_ = kStoredCodec;
   std::uint64_t raw_bytes_ = 0;
   std::uint64_t inner_raw_bytes_ = 0;
+  std::uint64_t large_block_bytes_ = 0;
   std::uint64_t unencoded_bytes_ = 0;
 };
 

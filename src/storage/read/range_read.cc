@@ -78,6 +78,11 @@ void ReadSources(StoreContext& context, std::span<const ReadSource> sources, con
                  Callback<Result<ReadResult>> done) {
   ReadPlan plan = PlanRead(ListBlockExtents(sources, range), range, options);
   BlockFetch fetch(sources, plan.covered);
+  if (fetch.large_block_bytes() > 0 && options.admit_large_blocks &&
+      !options.admit_large_blocks(fetch.large_block_bytes())) {
+    return done(MakeError(StatusCode::kOverloaded, "no memory for {} bytes of large blocks",
+                          fetch.large_block_bytes()));
+  }
   const bool is_small = fetch.raw_bytes() <= kMaxCutInputBytes &&
                         (fetch.inner_raw_bytes() <= kMaxCutInnerBytes ||
                          (options.limit != 0 && options.limit <= kMaxCutRecords));

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstddef>
+
+#include "rpstore/client.h"
+
+namespace rpstore {
+
+// For a server whose own memory limit is below the bounds of its client. Not a public interface.
+class ClientMemoryControl {
+ public:
+  // See ClientCore::LimitBlockedWrites. Thread-safe, and does not block.
+  static void LimitBlockedWrites(Client& client, std::size_t max_bytes);
+};
+
+}  // namespace rpstore
