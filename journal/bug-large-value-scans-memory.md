@@ -8,9 +8,10 @@
 part and run.
 
 **Fix:** Before a read fetches blocks of over 96 KiB, it reserves their size, within 1.5 times the reply budget. Otherwise the reply omits that
-part, or waits in order if it has no other. Making all reads wait was rejected: a few paused clients would then delay every small read.
+part, or waits in order if it has no other. A forwarder without that memory
+replaces a large reply by a refusal with the IAM. Making all reads wait was rejected: a few paused clients would then delay every small read.
 
 **Cost:** In one run of that overload on a busy machine, the peak fell from 423 to 100 MiB, and the scans that finished within 5 s from 787 to
 616 of 1,000.
 
-**Test:** `SharedResourceTest.ScansOfLargeValuesStayNearTheReplyBudget` bounds the bytes that a node has read and not yet sent.
+**Test:** `LargeValueScanTest.ScansStayNearTheReplyBudget` bounds the bytes that a node has read and not yet sent.

@@ -1,12 +1,17 @@
-# small-buckets-memory: bucket metadata is outside the memory budget
+# small-buckets-memory: bucket metadata was outside the memory budget
 
 **Found by:** an independent model-run test of stress and resource limits.
 
 **Symptom:** `config set bucket-capacity 4KiB` on 300 MB of records took every node with a limit of 256 MiB to 490 MiB. A bucket costs about
 3.5 KiB, or 30 KiB with 1 KiB keys.
 
-**Cause:** `NodeOptions::SetBufferMemory` budgets no bucket metadata, and the splitter has no limit on the number of buckets.
+**Cause:** `NodeOptions::SetBufferMemory` budgeted no bucket metadata, and the splitter had no limit on the number of buckets.
 
-**Open.** Intended fix: stop splitting, and list a problem in `status`, once a node's buckets take their share of the budget.
+**Fix:** `BucketMemory` estimates the memory of all of a node's buckets. Beyond half of their budget, the size at which its leaders split doubles
+with each 1/64 of the budget. A plain stop was rejected, because the tail bucket would then grow without bound. The same case now peaks at
+132 MiB with 5,500 buckets.
 
-**Test:** `test_smallest_bucket_capacity_stays_within_the_limit` is the expected failure.
+**Cost:** Buckets can exceed `bucket-capacity`. The leader goes by its own node, so a node that has far more buckets or far less memory than the
+leaders of its groups is not protected, and buckets that an earlier version created remain until the capacity is raised.
+
+**Tests:** `SharedResourceTest.BucketsBecomeLargerOnceTheyTakeHalfOfTheirMemory` and `test_smallest_bucket_capacity_stays_within_the_limit`.

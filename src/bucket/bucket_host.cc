@@ -14,13 +14,15 @@ constexpr Duration kClaimsBarrierTimeout = std::chrono::seconds(1);
 class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
  public:
   BucketHostImpl(Runtime& runtime, Transport& transport, Membership& membership,
-                 StorageEngine& storage, Metrics& metrics, std::string data_directory)
+                 StorageEngine& storage, Metrics& metrics, std::string data_directory,
+                 std::uint64_t max_bucket_bytes)
       : context_{runtime,
                  transport,
                  membership,
                  storage,
                  BucketMetrics(metrics),
-                 {runtime, metrics, std::move(data_directory)}},
+                 {runtime, metrics, std::move(data_directory)},
+                 BucketMemory(max_bucket_bytes)},
         tick_timer_(runtime.ScheduleRepeating(kTickInterval, [this] { Tick(); })) {
     transport.SetHandler(
         MessageType::kHandoff,
@@ -178,8 +180,17 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
                                       context_.guard.Wrap(std::move(send_claims)));
   }
 
+  void MeasureBucketMemory() {
+    context_.bucket_memory.Clear();
+    for (const BucketStateMachine* state_machine : state_machines_) {
+      for (const OwnedBucket& bucket : state_machine->state().buckets.GetAll())
+        context_.bucket_memory.AddBucket(bucket.descriptor.range);
+    }
+  }
+
   void Tick() {
     context_.disk_space.StartMeasurement();
+    MeasureBucketMemory();
     std::size_t bucket_count = 0;
     std::size_t handoff_count = 0;
     std::size_t deduplication_bytes = 0;
@@ -208,9 +219,10 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
 
 std::unique_ptr<BucketHost> BucketHost::Create(Runtime& runtime, Transport& transport,
                                                Membership& membership, StorageEngine& storage,
-                                               Metrics& metrics, std::string data_directory) {
+                                               Metrics& metrics, std::string data_directory,
+                                               std::uint64_t max_bucket_bytes) {
   return std::make_unique<bucket::BucketHostImpl>(runtime, transport, membership, storage, metrics,
-                                                  std::move(data_directory));
+                                                  std::move(data_directory), max_bucket_bytes);
 }
 
 }  // namespace rpstore

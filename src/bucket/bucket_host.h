@@ -27,10 +27,12 @@ struct BucketEvent {
 class BucketHost {
  public:
   // A group refuses inserts and puts with kDiskFull while `data_directory`, or that of another
-  // running member, is nearly full.
+  // running member, is nearly full. The metadata of all buckets stays within about
+  // `max_bucket_bytes`.
   static std::unique_ptr<BucketHost> Create(Runtime& runtime, Transport& transport,
                                             Membership& membership, StorageEngine& storage,
-                                            Metrics& metrics, std::string data_directory);
+                                            Metrics& metrics, std::string data_directory,
+                                            std::uint64_t max_bucket_bytes);
   virtual ~BucketHost() = default;
 
   virtual std::unique_ptr<StateMachine> CreateStateMachine(Replica& replica) = 0;

@@ -100,6 +100,8 @@ StateMachine::ApplyResult BucketStateMachine::ApplyControlCommand(LogPosition po
   // Listeners learn of a new owner before any held request is redirected to it.
   if (context.event) {
     context.event->is_leader = leader_ != nullptr;
+    if (context.event->kind == BucketEvent::Kind::kSplit)
+      host_.bucket_memory.AddBucket(context.event->buckets.back().range);
     if (leader_) leader_->OnBucketsChanged(*context.event);
     registry_.PublishEvent(std::move(*context.event));
   }

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "bucket/bucket_host.h"
+#include "bucket/bucket_memory.h"
 #include "bucket/disk_space_monitor.h"
 #include "bucket/proposal_pacer.h"
 
@@ -36,6 +37,7 @@ struct HostContext {
   StorageEngine& storage;
   BucketMetrics metrics;
   DiskSpaceMonitor disk_space;
+  BucketMemory bucket_memory;
   ProposalPacer pacer{runtime};
   CallbackGuard guard;
 

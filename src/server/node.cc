@@ -77,8 +77,8 @@ class AssembledNode : public Node {
         Membership::Start(runtime_, *transport_, metrics_, MakeMembershipOptions(self)),
         membership_));
     storage_ = StorageEngine::Create(runtime_, metrics_, options_.storage);
-    buckets_ =
-        BucketHost::Create(runtime_, *transport_, *membership_, *storage_, metrics_, directory);
+    buckets_ = BucketHost::Create(runtime_, *transport_, *membership_, *storage_, metrics_,
+                                  directory, options_.max_bucket_bytes);
     RP_RETURN_IF_ERROR(AssignResult(
         GroupHost::Open(runtime_, *transport_, metrics_, MakeGroupHostOptions(self)), groups_));
     services_ = std::make_unique<NodeServices>(
@@ -166,6 +166,7 @@ void NodeOptions::SetBufferMemory(std::uint64_t total_bytes) {
   group_limits.max_wal_bytes = std::min(total_bytes / 8, GroupLimits{}.max_wal_bytes);
   max_pending_write_bytes = std::min(total_bytes / 32, NodeOptions{}.max_pending_write_bytes);
   max_scan_reply_bytes = total_bytes / 8;
+  max_bucket_bytes = std::max(total_bytes / 4, std::uint64_t{32} << 20);
 }
 
 Result<std::unique_ptr<Node>> Node::Start(Runtime& runtime, NodeOptions options) {

@@ -23,10 +23,11 @@ struct NodeOptions {
   GroupLimits group_limits;
   std::uint64_t max_pending_write_bytes = std::uint64_t{32} << 20;
   std::uint64_t max_scan_reply_bytes = std::uint64_t{256} << 20;
+  std::uint64_t max_bucket_bytes = std::uint64_t{4} << 30;  // For their metadata.
   // Optional. Bulk writes get only their minimum share while this returns true.
   std::function<bool()> is_memory_short;
 
-  // Divides `total_bytes` among memtables, caches, Raft logs and requests.
+  // Divides `total_bytes` among memtables, caches, Raft logs, buckets and requests.
   void SetBufferMemory(std::uint64_t total_bytes);
 };
 

@@ -10,7 +10,6 @@ from http.client import HTTPConnection
 
 import pytest
 
-from known_bugs import known_bug
 from record_files import import_records
 from test_resource_limits import measure_peak_resident_bytes
 
@@ -59,5 +58,4 @@ def test_smallest_bucket_capacity_stays_within_the_limit(cluster):
     while ((peak_bytes := max(map(measure_peak_resident_bytes, cluster.nodes))) < LIMIT_BYTES
            and time.monotonic() < deadline):
         time.sleep(0.1)
-    with known_bug("small-buckets-memory", intermittent=True):
-        assert peak_bytes < LIMIT_BYTES
+    assert peak_bytes < LIMIT_BYTES

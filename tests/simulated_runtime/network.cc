@@ -278,6 +278,7 @@ void SimulatedNetwork::SendFrame(const SocketPointer& socket, const Slice& frame
                         source.TransferBytes(destination, frame.size(), events_.Now()));
   }
   socket->unsent_bytes += frame.size();
+  unsent_bytes_[socket->process->machine().index()] += frame.size();
   socket->unsent_frames.push_back(std::move(outgoing));
   if (socket->unsent_frames.size() == 1) SendNextSegment(socket);
 }
@@ -286,8 +287,10 @@ void SimulatedNetwork::SendNextSegment(const SocketPointer& socket) {
   const std::size_t size_bytes = std::min(kSegmentBytes, socket->unsent_bytes);
   const TimePoint end_time = socket->process->machine().network_interface().TransferBytes(
       socket->peer_machine->network_interface(), size_bytes, events_.Now());
-  events_.ScheduleAt(end_time, [this, socket, remaining_bytes = size_bytes]() mutable {
+  events_.ScheduleAt(end_time, [this, socket, remaining_bytes = size_bytes,
+                                machine_index = socket->process->machine().index()]() mutable {
     std::list<OutgoingFrame>& frames = socket->unsent_frames;
+    unsent_bytes_[machine_index] -= socket->closed ? socket->unsent_bytes : remaining_bytes;
     if (socket->closed) return frames.clear();
     socket->unsent_bytes -= remaining_bytes;
     for (; !frames.empty() && frames.front().unsent_bytes <= remaining_bytes; frames.pop_front()) {

@@ -98,6 +98,7 @@ class SimulatedNetwork {
   void StopListening(const SimulatedProcess& process);
   std::unique_ptr<Connection> Connect(SimulatedProcess& process, const std::string& address);
   void CloseSockets(const SimulatedProcess& process);
+  std::size_t GetUnsentBytes(std::size_t machine_index) { return unsent_bytes_[machine_index]; }
 
   SocketPointer CreateSocket(SimulatedProcess& process);
   void ScheduleConnectAttempt(const SocketPointer& socket, const std::string& address,
@@ -126,6 +127,7 @@ class SimulatedNetwork {
   std::map<std::string, std::shared_ptr<Listener>> listeners_;
   std::map<std::string, const SimulatedMachine*> address_owners_;  // Outlives the listeners.
   std::map<std::uint64_t, SocketPointer> open_sockets_;
+  std::map<std::size_t, std::size_t> unsent_bytes_;  // Of the sockets, by machine index.
   std::uint64_t next_socket_id_ = 0;
   std::uint64_t sent_frame_count_ = 0;
   std::uint64_t sent_bytes_ = 0;

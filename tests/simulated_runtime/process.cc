@@ -186,6 +186,10 @@ bool SimulatedProcess::UsesTls() const { return machine_.world().network().condi
 
 void SimulatedProcess::StopListening() { machine_.world().network().StopListening(*this); }
 
+std::size_t SimulatedProcess::GetUnsentBytes() const {
+  return machine_.world().network().GetUnsentBytes(machine_.index());
+}
+
 std::unique_ptr<Connection> SimulatedProcess::Connect(const std::string& address) {
   return machine_.world().network().Connect(*this, address);
 }

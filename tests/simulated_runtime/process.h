@@ -59,6 +59,7 @@ class SimulatedProcess final : public Runtime, private Network {
                 Callback<std::unique_ptr<Connection>> on_accept) override;
   void StopListening() override;
   std::unique_ptr<Connection> Connect(const std::string& address) override;
+  std::size_t GetUnsentBytes() const override;
   TimePoint GetArrivalTime() const override { return arrival_time_; }
   bool UsesTls() const override;
 

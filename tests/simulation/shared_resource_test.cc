@@ -68,36 +68,64 @@ TEST(SharedResourceTest, BatchesForASlowGroupFailNoBatchForAnotherGroupOfItsLead
   EXPECT_LT(cluster.world().Now() - start_time, 1s);
 }
 
+// With nine nodes, the clients' seed has no replica, and forwards their requests.
+class LargeValueScanTest : public testing::TestWithParam</*node_count=*/std::size_t> {};
+INSTANTIATE_TEST_SUITE_P(Nodes, LargeValueScanTest, testing::Values(3, 9));
+
 // A node holds what it has read until the reply is sent, which takes 8 s on these links.
-TEST(SharedResourceTest, ScansOfLargeValuesStayNearTheReplyBudget) {
+TEST_P(LargeValueScanTest, ScansStayNearTheReplyBudget) {
   constexpr std::size_t kClientCount = 48;
   constexpr std::size_t kValueBytes = 1 << 20;
   std::size_t success_count = 0;
-  SimCluster cluster(
-      {.settings = {{"bucket-capacity", "256MiB"}}, .configure_node = [](NodeOptions& options) {
-         UseDefaultLimits(options);
-         options.storage.cache_bytes = 256 << 10;
-         options.storage.scrub_interval = 1h;
-         options.max_scan_reply_bytes = 2 * kValueBytes;
-       }});
+  SimCluster cluster({.node_count = GetParam(),
+                      .settings = {{"bucket-capacity", "256MiB"}},
+                      .configure_node = [](NodeOptions& options) {
+                        UseDefaultLimits(options);
+                        options.storage.cache_bytes = 256 << 10;
+                        options.storage.scrub_interval = 1h;
+                        options.max_scan_reply_bytes = 2 * kValueBytes;
+                      }});
   ASSERT_TRUE(cluster.Initialize().ok());
   const RecordShape shape{.record_count = kClientCount, .value_bytes = kValueBytes};
   ASSERT_TRUE(PutRecords(cluster.AddClient({.timeout = 60s}), shape).ok());
   cluster.world().RunFor(2min);  // A checkpoint moves the records into segment files.
   const SimulatedDisk& disk = cluster.machine(cluster.FindReplicaNodes("key").at(0)).disk();
   const std::uint64_t earlier_bytes = disk.read_bytes();
+  std::vector<std::string> seeds;
+  for (std::size_t index = 0; index < cluster.node_count() && seeds.empty(); ++index) {
+    if (std::ranges::count(cluster.FindReplicaNodes("key"), index) == 0)
+      seeds.push_back(cluster.machine(index).address());
+  }
   for (std::size_t index = 0; index < kClientCount; ++index) {
-    SimClient& client = cluster.AddClient({.timeout = 5min});
+    SimClient& client = cluster.AddClient({.seeds = seeds, .timeout = 5min});
     client.machine().network_interface().SetBandwidth(/*megabits_per_second=*/1);
-    client.StartScan(ScanOptions::ForPrefix(fmt::format("key{:06}", index)),
-                     [&](const auto& result) {
-                       success_count += result && result->records.size() == 1 ? 1 : 0;
-                     });
+    const std::string key = fmt::format("key{:06}", index);
+    client.StartScan({.from = key, .to = key + '\0', .limit = 1}, [&](const auto& result) {
+      success_count += result && result->records.size() == 1 ? 1 : 0;
+    });
   }
   cluster.world().RunFor(200ms);
   const std::uint64_t read_bytes = disk.read_bytes() - earlier_bytes;
-  EXPECT_LE(read_bytes, 8 * kValueBytes);
+  // What an owner passes to a forwarder leaves it at once.
+  EXPECT_TRUE(GetParam() > 3 || read_bytes <= 8 * kValueBytes) << read_bytes;
+  for (std::size_t index = 0; index < cluster.node_count(); ++index)
+    EXPECT_LE(cluster.node(index)->context().runtime.network().GetUnsentBytes(), 4 * kValueBytes);
   EXPECT_TRUE(cluster.world().RunUntil([&] { return success_count == kClientCount; }, 5min));
+}
+
+TEST(SharedResourceTest, BucketsBecomeLargerOnceTheyTakeHalfOfTheirMemory) {
+  SimCluster cluster(
+      {.settings = {{"bucket-capacity", "4KiB"}},
+       .configure_node = [](NodeOptions& options) { options.max_bucket_bytes = 512 << 10; }});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  const RecordShape shape{.record_count = 4000, .value_bytes = 1000};
+  ASSERT_TRUE(PutRecords(cluster.AddClient({.timeout = 60s}), shape).ok());
+  cluster.world().RunFor(30s);
+  std::size_t bucket_count = 0;
+  for (const BucketGroup* group : cluster.node(0)->context().buckets.groups())
+    bucket_count += group->GetBucketCount();
+  EXPECT_GT(bucket_count, 90);
+  EXPECT_LT(bucket_count, 200);
 }
 
 TEST(SharedResourceTest, VerifySucceedsAfterEarlierRunsWereInterrupted) {

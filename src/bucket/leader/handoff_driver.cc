@@ -28,6 +28,8 @@ constexpr std::size_t kMaxDeltaBytes = std::size_t{64} << 20;
 constexpr Duration kCallTimeout = milliseconds(3000);
 // Bounds the time for which an unresponsive target holds writes, beyond two usual round trips.
 constexpr Duration kFreezeTimeout = milliseconds(500);
+// The same for a slow target with a large delta. It is below the default timeout of a write.
+constexpr Duration kMaxFrozenDeltaTime = milliseconds(2000);
 constexpr Duration kRetryDelay = milliseconds(50);
 
 }  // namespace
@@ -144,6 +146,9 @@ void HandoffDriver::CatchUp() {
 void HandoffDriver::SendFrozenState() {
   if (!frozen_at_) frozen_at_ = context_.host.runtime.Now();
   if (delta_chunks_.size() > 1) {
+    if (context_.host.runtime.Now() - *frozen_at_ > kMaxFrozenDeltaTime)
+      return Abort(
+          {StatusCode::kOverloaded, "the target takes the frozen range's delta too slowly"});
     return SendChunk({}, TakeDeltaChunk(), &HandoffDriver::SendFrozenState);
   }
   const OutgoingHandoff& handoff = GetHandoff();

@@ -1,5 +1,9 @@
 #include "bucket/leader/splitter.h"
 
+#include <spdlog/spdlog.h>
+
+#include "base/units.h"
+
 namespace rpstore::bucket {
 namespace {
 
@@ -24,9 +28,21 @@ void Splitter::DeferSizeChecks() {
   }));
 }
 
+std::uint64_t Splitter::GetCapacityBytes() const {
+  return context_.host.bucket_memory.GetSplitThreshold(
+      context_.host.membership.settings().bucket_capacity_bytes);
+}
+
 void Splitter::Tick() {
-  const std::uint64_t capacity_bytes = context_.host.membership.settings().bucket_capacity_bytes;
+  const std::uint64_t capacity_bytes = GetCapacityBytes();
   if (capacity_bytes == capacity_bytes_ && !split_failed_) return RunSizeChecks();
+  if (capacity_bytes >
+      std::max(capacity_bytes_, context_.host.membership.settings().bucket_capacity_bytes)) {
+    spdlog::warn(
+        "group {:016x} splits only buckets above {}: this node has no memory for more "
+        "buckets; raise bucket-capacity or --memory-limit",
+        ToInteger(context_.state.group), FormatSize(capacity_bytes));
+  }
   capacity_bytes_ = capacity_bytes;
   split_failed_ = false;
   queued_low_bounds_.clear();
@@ -51,7 +67,7 @@ void Splitter::RunSizeChecks() {
 
 void Splitter::CheckSize(OwnedBucket& bucket) {
   RecordStore& store = *context_.state.store;
-  const std::uint64_t capacity_bytes = context_.host.membership.settings().bucket_capacity_bytes;
+  const std::uint64_t capacity_bytes = GetCapacityBytes();
   const std::uint64_t size_bytes = store.EstimateBytes(bucket.descriptor.range);
   if (size_bytes <= capacity_bytes) {
     bucket.bytes_until_size_check = static_cast<std::int64_t>(capacity_bytes - size_bytes);

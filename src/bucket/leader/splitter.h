@@ -23,6 +23,7 @@ class Splitter {
   void Tick();
 
  private:
+  std::uint64_t GetCapacityBytes() const;
   void DeferSizeChecks();
   void RunSizeChecks();
   void CheckSize(OwnedBucket& bucket);

@@ -185,7 +185,8 @@ void Forwarder::OnPeerResult(std::unique_ptr<ForwardedRequest> request, NodeId p
     const bool exhausted = request->reply_header().forwards() >= kMaxForwards;
     if (hop.owner != GroupId{} && exhausted && request->IsMisdirected())
       locator_.ReportWrongOwner(request->target);
-    return SendReply(*request, hop, result->attachment);
+    const bool has_memory = request->AdmitAttachment(result->attachment.size());
+    return SendReply(*request, hop, has_memory ? result->attachment : Slice());
   }
   if (result ||
       (result.error().code() != StatusCode::kUnavailable && !request->skip_silent_holder)) {

@@ -29,6 +29,8 @@ class ForwardedRequest {
   virtual bool IsMisdirected() const = 0;
   // Makes the reply refer the client to `next_hop`, if the request allows that.
   virtual bool TryRedirect(const Peer& /*next_hop*/) { return false; }
+  // Returns false, and makes the reply a refusal, if this node has no memory to pass it on.
+  virtual bool AdmitAttachment(std::size_t /*size_bytes*/) { return true; }
   // Runs just before the reply is sent.
   virtual void FinishReply() {}
 

@@ -38,6 +38,14 @@ class ForwardedScan
     ToWire(next_hop, *reply().mutable_redirect());
     return true;
   }
+  // One large value exceeds the requested size. The refusal keeps the IAM, for a direct retry.
+  bool AdmitAttachment(std::size_t size_bytes) override {
+    if (size_bytes <= 4 * kMaxForwardedReplyBytes || admission->TryReserveLargeBlocks(size_bytes))
+      return true;
+    reply().clear_pieces();
+    SetFailure({StatusCode::kOverloaded, "the forwarding node has no memory for the reply"});
+    return false;
+  }
   void FinishReply() override {
     for (const std::string& key : page_bounds) reply().add_cut_keys(key);
     absl::c_sort(*reply().mutable_cut_keys());
@@ -45,6 +53,7 @@ class ForwardedScan
 
   // Sent as cut keys, so that the client looks up the remaining index pages in parallel.
   std::vector<std::string> page_bounds;
+  ReadAdmission* admission = nullptr;
 };
 
 Result<std::vector<KeyRegion>> ParseScan(const Incoming& incoming, wire::ScanRequest& request) {
@@ -156,6 +165,7 @@ void ScanService::HandleScan(const Incoming& incoming) {
       request.set_max_bytes(kMaxForwardedReplyBytes);
     request.clear_term_claims();  // The follower checks its fences against this node only.
     auto forwarded = std::make_unique<ForwardedScan>(std::move(request), target, token);
+    forwarded->admission = &admission_;
     for (const KeyRange& page :
          locator_.pages().ListPages(target.range, max_page_count, target.reverse)) {
       if (page.low > target.range.low) forwarded->page_bounds.push_back(page.low);

@@ -18,7 +18,8 @@ BucketNode::BucketNode(Runtime& runtime, const Peer& self,
                                    .cache_bytes = 64 << 10,
                                    .block_bytes = 1 << 10,
                                    .scrub_interval = std::chrono::hours(1)});
-  buckets = BucketHost::Create(runtime, *transport, *membership, *storage, metrics, "/data");
+  buckets = BucketHost::Create(runtime, *transport, *membership, *storage, metrics, "/data",
+                               /*max_bucket_bytes=*/1 << 30);
   GroupHostOptions options{
       self, "/data", "/run", {.initial_wal_file_bytes = 64 << 10, .max_wal_bytes = 256 << 10}};
   options.create_state_machine = [this](Replica& replica) {

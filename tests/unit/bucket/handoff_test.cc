@@ -79,6 +79,28 @@ TEST_F(HandoffTest, SilentTargetAbortsTheHandoffAndWritesResume) {
   EXPECT_EQ(VerifyFile(), expected_);
 }
 
+TEST_F(HandoffTest, SlowTargetWithALargeDeltaHoldsWritesOnlyBriefly) {
+  for (const std::size_t member : ListMembers(kTarget))
+    world_.machine(member).disk().SetLatency(100ms, 100ms);
+  const Future<Status> handoff = StartHandoff(kSource, kTarget, right_);
+  const std::string value(600'000, 'v');
+  std::optional<TimePoint> first_refusal_time;
+  for (int count = 0; !handoff->has_value(); ++count) {
+    ASSERT_LT(count, 1000);
+    const wire::WriteRequest request = MakeRequest(std::vector(4, MakePut("x", value)));
+    if (Write(kSource, request) == kOk)
+      expected_["x"] = value;
+    else if (!first_refusal_time)
+      first_refusal_time = world_.Now();
+    world_.RunFor(10ms);
+  }
+  ASSERT_TRUE(first_refusal_time);
+  EXPECT_LT(world_.Now() - *first_refusal_time, 3s);
+  EXPECT_EQ(Await(handoff).code(), kOverloaded);
+  WaitUntilHandoffsSettle();
+  EXPECT_EQ(VerifyFile(), expected_);
+}
+
 TEST_F(HandoffTest, PreparedTargetServesNoReadBeforeItActivates) {
   is_dropped_ = IsDecision;
   ASSERT_TRUE(Await(StartHandoff(kSource, kTarget, right_)).ok());
