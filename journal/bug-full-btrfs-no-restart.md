@@ -1,4 +1,4 @@
-# full-btrfs-no-restart: a node cannot restart on a full copy-on-write file system
+# full-btrfs-no-restart: a node could not restart on a full copy-on-write file system
 
 **Found by:** an independent model-run test of disks and power loss.
 
@@ -6,6 +6,10 @@
 
 **Cause:** `PrepareForWriting` rewrites the newest WAL batch and returns any error. On such a file system an overwrite needs free space.
 
-**Open.** Intended fix: start with the rewrite pending, and count the batch as unsynced until it succeeds.
+**Fix:** The start continues, and the rewrite precedes the next batch. Unless the witness shows that the batch was synced, the replicas start unverified.
+They become verified only through a later batch, so no majority counts on a batch that may be only in the page cache.
 
-**Test:** `DegradedDiskTest.NodeRestartsOnAFullCopyOnWriteFileSystem` is the expected failure.
+**Cost:** A node that was killed during a sync, or rebooted, stays unverified until its disk has space. A start that must also replace a group's
+checkpoint, because its log records are unusable, still needs free space.
+
+**Test:** `DegradedDiskTest.NodeRestartsOnAFullCopyOnWriteFileSystem` and `WalTest.RestartOnAFullCopyOnWriteDiskKeepsTheBitsOnlyIfTheLastBatchWasSynced`.

@@ -1,4 +1,4 @@
-# k27-small-disk-cycles-replicas: a node with a small disk loses and regains replicas in a cycle
+# k27-small-disk-cycles-replicas: a node with a small disk lost and regained replicas in a cycle
 
 **Found by:** the work on [full disks](full-disks.md); a simulated test now shows it.
 
@@ -8,6 +8,9 @@ most of them about 50 a minute. The simulated disk has under 3 MB, so real cycle
 **Cause:** A node under disk pressure gives up its replicas. The pressure then ends, and membership balancing, which ignores capacity, returns
 replicas to it.
 
-**Open.** Intended fix: balance by the fraction of each disk's capacity.
+**Fix:** Nodes gossip how many bytes they can write before disk pressure begins. A move for balance, or off a disk that is not yet full, needs twice the
+replica's size of that on its target, which checks again with its current figure. The replacement of a lost member is exempt.
 
-**Test:** `UnequalDisksTest.NodeWithASmallDiskStopsLosingAndRegainingReplicas` is the expected failure.
+**Cost:** A node with a small disk keeps fewer memberships, and two members may stay in one zone if the third zone has no room. One field in gossip.
+
+**Test:** `UnequalDisksTest.NodeWithASmallDiskStopsLosingAndRegainingReplicas`.

@@ -1,4 +1,4 @@
-# upgrade-full-disk: the first start after an upgrade from 0.4.0 fails on a full disk
+# upgrade-full-disk: the first start after an upgrade from 0.4.0 failed on a full disk
 
 **Found by:** an independent model-run test of import, backup, retention and upgrade.
 
@@ -6,7 +6,10 @@
 
 **Cause:** The migration must write `inventory` and `identity`, and any failure ends the start.
 
-**Open.** Intended fix: reuse space that the node already holds, such as a free WAL file. Serving without the migration is no fix, since
-0.4.0 could then open newer files.
+**Fix:** Serving without the migration would let 0.4.0 open newer files. But only `identity` keeps it out, and that file of 28 bytes can be overwritten in
+place, within one sector. The node writes version 3, "no inventory yet", and retries the migration every second. A restart meanwhile repeats the checks of a
+first start. Reusing a free WAL file was rejected, since a small log has none.
 
-**Test:** `UnreadableFileTest.FirstStartAfterAnUpgradeSucceedsOnAFullDisk` is the expected failure.
+**Cost:** One more version of `identity`. On a copy-on-write file system the overwrite can fail too, and the start is then refused as before.
+
+**Test:** `UnreadableFileTest.FirstStartAfterAnUpgradeSucceedsOnAFullDisk`.

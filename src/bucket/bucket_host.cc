@@ -83,6 +83,7 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
   }
 
   DiskPressure GetDiskPressure() const override { return context_.disk_space.pressure(); }
+  std::uint64_t GetDiskHeadroom() const override { return context_.disk_space.headroom_bytes(); }
 
   void AddListener(Callback<const BucketEvent&> listener) override {
     listeners_.push_back(std::move(listener));

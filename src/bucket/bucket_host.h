@@ -48,6 +48,8 @@ class BucketHost {
   virtual std::vector<BucketGroup*> FindOwners(const KeyRange& range) = 0;
 
   virtual DiskPressure GetDiskPressure() const = 0;
+  // Returns how many bytes can be written before there is disk pressure.
+  virtual std::uint64_t GetDiskHeadroom() const = 0;
 
   // `listener` runs outside Apply.
   virtual void AddListener(Callback<const BucketEvent&> listener) = 0;

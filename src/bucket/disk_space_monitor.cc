@@ -31,10 +31,12 @@ void DiskSpaceMonitor::UpdatePressure(const DiskSpace& space) {
   const std::uint64_t reserve_bytes = std::min(space.capacity_bytes / 5, kMaxReserveBytes);
   reserve_gauge_.Set(reserve_bytes);
   bytes_until_measurement_ = static_cast<std::int64_t>(reserve_bytes / 16);
+  const std::uint64_t pressure_bytes = reserve_bytes + space.capacity_bytes / kHighPressureDivisor;
+  headroom_bytes_ = space.available_bytes - std::min(space.available_bytes, pressure_bytes);
   const DiskPressure previous = std::exchange(pressure_, DiskPressure::kNone);
   if (space.available_bytes < reserve_bytes) {
     pressure_ = DiskPressure::kFull;
-  } else if (space.available_bytes < reserve_bytes + space.capacity_bytes / kHighPressureDivisor) {
+  } else if (space.available_bytes < pressure_bytes) {
     pressure_ = DiskPressure::kHigh;
   }
   if (pressure_ == previous) return;

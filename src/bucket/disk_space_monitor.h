@@ -20,6 +20,8 @@ class DiskSpaceMonitor {
         directory_(std::move(directory)) {}
 
   DiskPressure pressure() const { return pressure_; }
+  // Returns how many bytes can be written before there is pressure, as of the last measurement.
+  std::uint64_t headroom_bytes() const { return headroom_bytes_; }
   // Measures the free space on a worker thread.
   void StartMeasurement();
   // Starts a measurement if the writes since the last one may have consumed much of the reserve.
@@ -35,6 +37,7 @@ class DiskSpaceMonitor {
   prometheus::Gauge& reserve_gauge_;
   const std::string directory_;
   DiskPressure pressure_ = DiskPressure::kNone;
+  std::uint64_t headroom_bytes_ = 0;
   bool measuring_ = false;
   std::int64_t bytes_until_measurement_ = 0;
   CallbackGuard guard_;

@@ -25,6 +25,7 @@ void AddLoadSample(const NodeInfo& node, Duration age, wire::GossipMessage& mess
   sample.set_sent_bytes_per_second(node.load.sent_bytes_per_second);
   sample.set_busy_percent(node.load.busy_percent);
   sample.set_has_disk_fault(node.load.has_disk_fault);
+  sample.set_disk_headroom_bytes(node.load.disk_headroom_bytes);
   sample.set_data_bytes(node.load.data_bytes);
 }
 
@@ -53,12 +54,14 @@ void LoadSamples::MergeSample(const wire::LoadSample& sample, TimePoint now) {
                          .disk_pressure = static_cast<DiskPressure>(sample.disk_pressure()),
                          .sent_bytes_per_second = sample.sent_bytes_per_second(),
                          .busy_percent = sample.busy_percent(),
-                         .has_disk_fault = sample.has_disk_fault()});
+                         .has_disk_fault = sample.has_disk_fault(),
+                         .disk_headroom_bytes = sample.disk_headroom_bytes()});
 }
 
 void LoadSamples::SetLoad(NodeInfo& node, const NodeLoad& load) {
   // Other programs change the free space of a disk all the time.
   node.load.disk_available_bytes = load.disk_available_bytes;
+  node.load.disk_headroom_bytes = load.disk_headroom_bytes;
   if (load.writes_per_second + load.reads_per_second > 0 || load != node.load) idle_seconds_ = 0;
   node.load = load;
 }

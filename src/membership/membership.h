@@ -45,6 +45,7 @@ struct NodeLoad {
   std::uint64_t sent_bytes_per_second = 0;  // To readers.
   std::uint32_t busy_percent = 0;           // See LoadSignal. Zero without requests.
   bool has_disk_fault = false;              // See GroupHost::DescribeDiskFault.
+  std::uint64_t disk_headroom_bytes = 0;    // See BucketHost::GetDiskHeadroom.
   bool operator==(const NodeLoad&) const = default;
 };
 

@@ -91,11 +91,15 @@ NodeList BuildRing(const NodeMap& nodes, std::uint64_t ordinal) {
 const NodeInfo* SelectRandomizedReplacement(const NodeMap& nodes, const Topology& topology,
                                             const std::vector<Peer>& members, NodeId leaving,
                                             double noise, std::mt19937_64& random,
+                                            std::uint64_t replica_bytes,
                                             std::size_t membership_limit = kMaxMembershipsPerNode,
                                             const std::set<NodeId>& stalled_nodes = {}) {
   NodeList candidates;
   for (const auto& [id, node] : nodes) {
-    if (IsEligible(node) && FindMember(members, id) == nullptr) candidates.push_back(&node);
+    if (IsEligible(node) && FindMember(members, id) == nullptr &&
+        HasRoomForReplicas(node.load.disk_headroom_bytes, replica_bytes)) {
+      candidates.push_back(&node);
+    }
   }
   std::uniform_real_distribution<> distribution(0, noise);
   return SelectBest(candidates, ListRemainingMembers(nodes, members, leaving), topology,
@@ -126,17 +130,20 @@ std::vector<Peer> SelectFoundingMembers(const NodeMap& nodes, const Topology& to
 std::optional<Peer> SelectReplacement(const NodeMap& nodes, const Topology& topology,
                                       const std::vector<Peer>& members, NodeId leaving,
                                       std::mt19937_64& random, std::size_t membership_limit,
-                                      const std::set<NodeId>& stalled_nodes) {
-  const NodeInfo* node = SelectRandomizedReplacement(
-      nodes, topology, members, leaving, kRepairNoise, random, membership_limit, stalled_nodes);
+                                      const std::set<NodeId>& stalled_nodes,
+                                      std::uint64_t replica_bytes) {
+  const NodeInfo* node =
+      SelectRandomizedReplacement(nodes, topology, members, leaving, kRepairNoise, random,
+                                  replica_bytes, membership_limit, stalled_nodes);
   return node == nullptr ? std::nullopt : std::optional(node->peer);
 }
 
 std::optional<Peer> SelectBalancingReplacement(const NodeMap& nodes, const Topology& topology,
                                                const std::vector<Peer>& members, NodeId leaving,
-                                               std::mt19937_64& random) {
-  const NodeInfo* node =
-      SelectRandomizedReplacement(nodes, topology, members, leaving, kBalancingNoise, random);
+                                               std::mt19937_64& random,
+                                               std::uint64_t replica_bytes) {
+  const NodeInfo* node = SelectRandomizedReplacement(nodes, topology, members, leaving,
+                                                     kBalancingNoise, random, replica_bytes);
   if (node == nullptr || HasDiskPressure(*node) || node->load.has_disk_fault) return std::nullopt;
   const NodeList remaining = ListRemainingMembers(nodes, members, leaving);
   const std::size_t old_conflicts = CountZoneConflicts(nodes.at(leaving), remaining);

@@ -26,17 +26,26 @@ std::vector<Peer> SelectFoundingMembers(const NodeMap& nodes, const Topology& to
 
 // Returns a node to replace `leaving` in `members`. Nodes with few memberships are likelier, but
 // not certain, because the groups of a failed node all choose at once. A node with a disk fault,
-// and then one of `stalled_nodes`, ranks after all others that have space.
+// and then one of `stalled_nodes`, ranks after all others that have space. One that has no room for
+// `replica_bytes` is not chosen.
 std::optional<Peer> SelectReplacement(const NodeMap& nodes, const Topology& topology,
                                       const std::vector<Peer>& members, NodeId leaving,
                                       std::mt19937_64& random,
                                       std::size_t membership_limit = kMaxMembershipsPerNode,
-                                      const std::set<NodeId>& stalled_nodes = {});
+                                      const std::set<NodeId>& stalled_nodes = {},
+                                      std::uint64_t replica_bytes = 0);
 
 // Returns a node to replace the healthy member `leaving`, if that adds a zone to the group or
-// evens out the membership counts.
+// evens out the membership counts, and the node has room for `replica_bytes`.
 std::optional<Peer> SelectBalancingReplacement(const NodeMap& nodes, const Topology& topology,
                                                const std::vector<Peer>& members, NodeId leaving,
-                                               std::mt19937_64& random);
+                                               std::mt19937_64& random,
+                                               std::uint64_t replica_bytes = 0);
+
+// Returns whether a node can take replicas of `replica_bytes`, and compact them, without coming
+// under disk pressure, which would move them away again.
+inline bool HasRoomForReplicas(std::uint64_t headroom_bytes, std::uint64_t replica_bytes) {
+  return headroom_bytes >= 2 * replica_bytes;
+}
 
 }  // namespace rpstore::placement

@@ -13,6 +13,21 @@ namespace {
 constexpr std::size_t kVersionOffset = 8;
 constexpr std::size_t kPayloadOffset = 12;
 
+Status WriteContents(FileSystem& file_system, const std::string& path, OpenMode mode,
+                     std::uint32_t format_version, std::string_view payload) {
+  std::string contents(kPayloadOffset, '\0');
+  contents.append(payload);
+  auto* header = reinterpret_cast<unsigned char*>(contents.data());
+  boost::endian::store_little_u32(header + kVersionOffset, format_version);
+  boost::endian::store_little_u64(
+      header, ComputeChecksum(std::string_view(contents).substr(kVersionOffset)));
+
+  auto file = file_system.OpenFile(path, mode);
+  if (!file) return file.error();
+  RP_RETURN_IF_ERROR((*file)->Write(0, contents));
+  return (*file)->Sync();
+}
+
 }  // namespace
 
 std::string GetParentDirectory(const std::string& path) {
@@ -21,20 +36,16 @@ std::string GetParentDirectory(const std::string& path) {
   return separator == 0 ? "/" : path.substr(0, separator);
 }
 
+Status OverwriteCheckedFile(FileSystem& file_system, const std::string& path,
+                            std::uint32_t format_version, std::string_view payload) {
+  return WriteContents(file_system, path, OpenMode::kExisting, format_version, payload);
+}
+
 Status WriteCheckedFile(FileSystem& file_system, const std::string& path,
                         std::uint32_t format_version, std::string_view payload) {
-  std::string contents(kPayloadOffset, '\0');
-  contents.append(payload);
-  auto* header = reinterpret_cast<unsigned char*>(contents.data());
-  boost::endian::store_little_u32(header + kVersionOffset, format_version);
-  boost::endian::store_little_u64(
-      header, ComputeChecksum(std::string_view(contents).substr(kVersionOffset)));
-
   const std::string temporary_path = path + ".tmp";
-  auto file = file_system.OpenFile(temporary_path, OpenMode::kCreateOrTruncate);
-  if (!file) return file.error();
-  RP_RETURN_IF_ERROR((*file)->Write(0, contents));
-  RP_RETURN_IF_ERROR((*file)->Sync());
+  RP_RETURN_IF_ERROR(WriteContents(file_system, temporary_path, OpenMode::kCreateOrTruncate,
+                                   format_version, payload));
   RP_RETURN_IF_ERROR(file_system.Rename(temporary_path, path));
   const Status status = file_system.SyncDirectory(GetParentDirectory(path));
   // Callers take kDiskFull to mean that `path` still has its old contents.

@@ -80,6 +80,10 @@ std::string GetParentDirectory(const std::string& path);
 // Atomically and durably replaces `path` with `payload`, a format version and a checksum.
 Status WriteCheckedFile(FileSystem& file_system, const std::string& path,
                         std::uint32_t format_version, std::string_view payload);
+// Like WriteCheckedFile, but in place, which needs no free space on most file systems. It is atomic
+// only if the file keeps its size and fits into one sector.
+Status OverwriteCheckedFile(FileSystem& file_system, const std::string& path,
+                            std::uint32_t format_version, std::string_view payload);
 // Returns the payload. kCorruption if damaged; kInvalidArgument for another format version.
 Result<std::string> ReadCheckedFile(FileSystem& file_system, const std::string& path,
                                     std::uint32_t format_version,

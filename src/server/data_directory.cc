@@ -11,10 +11,12 @@
 namespace rpstore {
 namespace {
 
-// Both versions hold the node id in hexadecimal. The second also states that the directory has an
-// inventory, and keeps out the releases that would not maintain it.
+// All versions hold the node id in hexadecimal. The second also states that the directory has an
+// inventory, and keeps out the releases that would not maintain it. The third only keeps them out,
+// while a full disk delays the migration.
 constexpr std::uint32_t kVersionWithoutInventory = 1;
 constexpr std::uint32_t kVersionWithInventory = 2;
+constexpr std::uint32_t kVersionAwaitingInventory = 3;
 constexpr std::array<std::string_view, 2> kStateFileNames = {"membership", "init_ballot"};
 constexpr Duration kCheckPeriod = std::chrono::seconds(1);
 
@@ -36,6 +38,14 @@ Status CheckHasNoNodeData(FileSystem& file_system, const std::string& directory,
   return Status::Ok();
 }
 
+std::string EncodeIdentity(NodeId node) { return fmt::format("{:016x}", ToInteger(node)); }
+
+Status FinishMigration(FileSystem& file_system, FileInventory& inventory,
+                       const std::string& identity_path, NodeId node) {
+  RP_RETURN_IF_ERROR(inventory.FinishRebuild());
+  return WriteCheckedFile(file_system, identity_path, kVersionWithInventory, EncodeIdentity(node));
+}
+
 }  // namespace
 
 Status DataDirectory::Open() {
@@ -54,9 +64,10 @@ Status DataDirectory::LoadOrCreateIdentity() {
   FileSystem& file_system = runtime_.file_system();
   Result<std::string> stored = ReadCheckedFile(file_system, identity_path_, kVersionWithInventory);
   const bool requires_inventory = stored.has_value();
-  if (!stored && stored.error().code() == StatusCode::kInvalidArgument) {
-    auto previous = ReadCheckedFile(file_system, identity_path_, kVersionWithoutInventory);
-    if (previous || previous.error().code() != StatusCode::kInvalidArgument) stored = previous;
+  for (const std::uint32_t version : {kVersionWithoutInventory, kVersionAwaitingInventory}) {
+    if (stored || stored.error().code() != StatusCode::kInvalidArgument) break;
+    auto other = ReadCheckedFile(file_system, identity_path_, version);
+    if (other || other.error().code() != StatusCode::kInvalidArgument) stored = other;
   }
   if (!stored) {
     return stored.error().code() == StatusCode::kNotFound ? CreateIdentity() : stored.error();
@@ -109,7 +120,7 @@ Status DataDirectory::StartInventoryRebuild() {
 
 Status DataDirectory::WriteIdentity(std::uint32_t format_version) {
   return WriteCheckedFile(runtime_.file_system(), identity_path_, format_version,
-                          fmt::format("{:016x}", ToInteger(node_id_)));
+                          EncodeIdentity(node_id_));
 }
 
 Status DataDirectory::StartMonitoring() {
@@ -127,8 +138,12 @@ Status DataDirectory::StartMonitoring() {
   RP_RETURN_IF_ERROR(inventory_->AddRecovered(paths));
   if (!inventory_->IsRebuilding()) return Status::Ok();
   runtime_.HitProbe("server.inventory_rebuilt");
-  RP_RETURN_IF_ERROR(inventory_->FinishRebuild());
-  return WriteIdentity(kVersionWithInventory);
+  const Status status =
+      FinishMigration(runtime_.file_system(), *inventory_, identity_path_, node_id_);
+  if (status.code() != StatusCode::kDiskFull) return status;
+  is_migration_pending_ = true;
+  return OverwriteCheckedFile(runtime_.file_system(), identity_path_, kVersionAwaitingInventory,
+                              EncodeIdentity(node_id_));
 }
 
 Status DataDirectory::AddLoopDirectory(const std::string& path) {
@@ -139,9 +154,16 @@ void DataDirectory::StartCheck() {
   if (std::exchange(is_checking_, true)) return;
   RunOnWorker(
       runtime_, WorkClass::kBackground,
-      [inventory = inventory_] { return inventory->CheckAllFiles(); },
+      [&file_system = runtime_.file_system(), inventory = inventory_, path = identity_path_,
+       node = node_id_, is_migration_pending = is_migration_pending_] {
+        const Status status = inventory->CheckAllFiles();
+        return status.ok() && is_migration_pending
+                   ? FinishMigration(file_system, *inventory, path, node)
+                   : status;
+      },
       guard_.Wrap([this](const Status& status) {
         is_checking_ = false;
+        is_migration_pending_ &= !status.ok();
         if (status.code() == StatusCode::kNotFound) runtime_.StopProcess(status);
       }));
 }

@@ -44,6 +44,7 @@ class DataDirectory {
   NodeId node_id_{};
   std::unique_ptr<Timer> check_timer_;
   bool is_checking_ = false;
+  bool is_migration_pending_ = false;  // Each check retries it.
   CallbackGuard guard_;
 };
 

@@ -123,7 +123,11 @@ TEST(DegradedDiskTest, NodeRestartsOnAFullCopyOnWriteFileSystem) {
   cluster.machine(0).disk().SetCopyOnWrite(true);
   cluster.machine(0).disk().SetFull(true);
   const Status status = cluster.StartNode(0);
-  EXPECT_KNOWN_BUG("full-btrfs-no-restart", status.ok()) << status.ToString();
+  ASSERT_TRUE(status.ok()) << status.ToString();
+  cluster.world().RunFor(10s);
+  cluster.machine(0).disk().SetFull(false);
+  EXPECT_EQ(cluster.WaitUntilFullyReplicated().ToString(), "ok");
+  EXPECT_EQ(cluster.CheckReplicasAgree().ToString(), "ok");
 }
 
 // Flips a bit of the first occurrence of `value` in the files whose path contains `path_substring`.

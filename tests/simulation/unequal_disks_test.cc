@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "simulation/harness/scenario_steps.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -27,10 +26,9 @@ std::uint64_t CountLateReplacements(std::uint64_t seed) {
 }
 
 TEST(UnequalDisksTest, NodeWithASmallDiskStopsLosingAndRegainingReplicas) {
-  std::uint64_t replacement_count = 0;
-  for (std::uint64_t seed = 100; seed <= 1000 && replacement_count == 0; seed += 100)
-    replacement_count = CountLateReplacements(seed);
-  EXPECT_KNOWN_BUG("k27-small-disk-cycles-replicas", replacement_count == 0) << replacement_count;
+  for (std::uint64_t seed = 100; seed <= 1000; seed += 100) {
+    EXPECT_EQ(CountLateReplacements(seed), 0) << "seed " << seed;
+  }
 }
 
 }  // namespace

@@ -245,8 +245,23 @@ TEST_F(UnreadableFileTest, FirstStartAfterAnUpgradeSucceedsOnAFullDisk) {
   machine.Crash();
   RevertToFirstFormat(machine);
   machine.disk().SetFull(true);
-  const Status status = cluster_.StartNode(0);
-  EXPECT_KNOWN_BUG("upgrade-full-disk", status.ok()) << status.ToString();
+  const auto has_identity_version = [&machine](std::uint32_t version) {
+    return ReadCheckedFile(machine.runtime().file_system(), "/data/identity", version).has_value();
+  };
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    machine.Crash();
+    ASSERT_EQ(cluster_.StartNode(0).ToString(), "ok");
+    cluster_.world().RunFor(3s);
+    EXPECT_FALSE(has_identity_version(1));  // The release without an inventory must refuse it.
+  }
+  machine.disk().SetFull(false);
+  cluster_.world().RunFor(3s);
+  EXPECT_TRUE(has_identity_version(2));
+
+  machine.CutPower();
+  machine.disk().HideFiles("/membership");
+  EXPECT_EQ(cluster_.StartNode(0).code(), StatusCode::kNotFound);
+  ExpectIntactAfterHealing("old");
 }
 
 TEST_F(UnreadableFileTest, RebuildAcceptsALostWalOnlyAfterItIsDeclaredLost) {

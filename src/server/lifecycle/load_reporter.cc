@@ -29,7 +29,10 @@ void LoadReporter::ReportLoad() {
   Membership& membership = context_.membership;
   // A new leader must learn of a full disk before the reserve is used up.
   const bool is_full = load.disk_pressure == DiskPressure::kFull;
+  // Other programs change the free space all the time, so that alone causes no report.
+  load.disk_headroom_bytes = membership.self().load.disk_headroom_bytes;
   if (load == membership.self().load && !refreshes && !is_full) return;
+  load.disk_headroom_bytes = context_.buckets.GetDiskHeadroom();
   membership.PublishLoad(load);
   leaders.erase(context_.GetSelfId());
   for (const NodeId leader : leaders) {

@@ -234,10 +234,16 @@ NodeId MemberManager::FindMemberWithDiskPressure(const ReplicaStatus& status) co
 void MemberManager::StartRepair(const Repair& repair, DiskPressure max_pressure) {
   const GroupRoute& route = repair.route;
   const bool is_surplus = context_.GetTopology().surplus_groups.contains(route.group);
+  // A member with a full disk makes its group refuse writes, so any node without pressure is
+  // better.
+  const bool requires_headroom =
+      max_pressure == DiskPressure::kNone &&
+      context_.membership.nodes().at(repair.leaving).load.disk_pressure != DiskPressure::kFull;
   const auto select_replacement = [&](std::size_t membership_limit) {
     return placement::SelectReplacement(context_.membership.nodes(), context_.GetTopology(),
                                         route.members, repair.leaving, context_.runtime.random(),
-                                        membership_limit, context_.groups.ListStalledLearners());
+                                        membership_limit, context_.groups.ListStalledLearners(),
+                                        requires_headroom ? GetReplicaBytes(route.group) : 0);
   };
   std::size_t membership_limit = placement::kMaxMembershipsPerNode;
   std::optional<Peer> replacement = select_replacement(membership_limit);
@@ -252,7 +258,7 @@ void MemberManager::StartRepair(const Repair& repair, DiskPressure max_pressure)
   // have, and no retained group could move there to receive their buckets.
   const bool is_optional = is_surplus && !IsNodeDown(context_.membership, repair.leaving);
   OfferReplica(route.group, *replacement, membership_limit / (is_optional ? 2 : 1),
-               [this, repair, replacement] {
+               requires_headroom, [this, repair, replacement] {
                  ReplaceMember(repair.route.group, repair.route.version, repair.leaving,
                                *replacement, repair.is_stalled);
                });
@@ -278,7 +284,8 @@ void MemberManager::LeaveOneGroup() {
       continue;
     }
     const std::optional<Peer> replacement = placement::SelectBalancingReplacement(
-        nodes, topology, route.members, context_.GetSelfId(), context_.runtime.random());
+        nodes, topology, route.members, context_.GetSelfId(), context_.runtime.random(),
+        GetReplicaBytes(route.group));
     if (!replacement) continue;
     wire::LeaveRequest request;
     request.set_group(ToInteger(route.group));
@@ -288,7 +295,7 @@ void MemberManager::LeaveOneGroup() {
     const std::size_t membership_limit =
         std::max(topology.GetMembershipCount(replacement->id) + 1,
                  static_cast<std::size_t>(topology.mean_membership_count));
-    return OfferReplica(route.group, *replacement, membership_limit,
+    return OfferReplica(route.group, *replacement, membership_limit, /*requires_headroom=*/true,
                         [this, request, leader = nodes.at(route.leader).peer] {
                           context_.runtime.HitProbe("lifecycle.leave_requested");
                           context_.transport.Send(leader, MessageType::kLeaveGroup, request, {});
@@ -296,12 +303,17 @@ void MemberManager::LeaveOneGroup() {
   }
 }
 
-void MemberManager::OfferReplica(GroupId group, const Peer& node, std::size_t membership_limit,
-                                 Task on_accepted) {
+std::uint64_t MemberManager::GetReplicaBytes(GroupId group) const {
   const BucketGroup* buckets = context_.buckets.FindGroup(group);
+  return buckets == nullptr ? 0 : buckets->GetDiskBytes();
+}
+
+void MemberManager::OfferReplica(GroupId group, const Peer& node, std::size_t membership_limit,
+                                 bool requires_headroom, Task on_accepted) {
   wire::ReplicaOffer offer;
   offer.set_group(ToInteger(group));
-  offer.set_disk_bytes(buckets == nullptr ? 0 : buckets->GetDiskBytes());
+  offer.set_disk_bytes(GetReplicaBytes(group));
+  offer.set_requires_headroom(requires_headroom);
   offer.set_membership_limit(membership_limit);
   offering_groups_.insert(group);
   context_.CallForStatus(
@@ -336,6 +348,14 @@ Status MemberManager::AdmitReplica(const wire::ReplicaOffer& offer) {
       replicas.size() + reservations_.size() >= offer.membership_limit()) {
     return MakeStatus(StatusCode::kOverloaded, "the node has {} replicas and is receiving {}",
                       replicas.size(), incoming_count);
+  }
+  // The replicas that are still arriving count as equally large.
+  const std::uint64_t headroom_bytes = context_.buckets.GetDiskHeadroom();
+  if (offer.requires_headroom() &&
+      !placement::HasRoomForReplicas(headroom_bytes, (incoming_count + 1) * offer.disk_bytes())) {
+    return MakeStatus(StatusCode::kDiskFull,
+                      "a replica of {} bytes may exceed the {} bytes until disk pressure",
+                      offer.disk_bytes(), headroom_bytes);
   }
   reservations_[GroupId{offer.group()}] = now + LifecycleContext::kCallTimeout;
   return Status::Ok();

@@ -42,7 +42,8 @@ class MemberManager {
   void LeaveOneGroup();
   // Runs `on_accepted` if `node` agrees to take a replica of `group`.
   void OfferReplica(GroupId group, const Peer& node, std::size_t membership_limit,
-                    Task on_accepted);
+                    bool requires_headroom, Task on_accepted);
+  std::uint64_t GetReplicaBytes(GroupId group) const;
   Status AdmitReplica(const wire::ReplicaOffer& offer);
   // Does nothing if the group's members are no longer those of `route_version`.
   void ReplaceMember(GroupId group, std::uint64_t route_version, NodeId leaving,

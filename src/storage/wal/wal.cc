@@ -54,16 +54,22 @@ void CheckWitness(Runtime& runtime, const WalContents& contents, Witness& witnes
   }
 }
 
-// Ensures that there is a file to write to, and that everything that was read is durable.
+// The newest recovered batch. After a crash or a failed sync it may be only in the page cache, even
+// in clean pages, so it is written again before any other.
+struct BatchRewrite {
+  WalFile file;
+  std::uint64_t offset = 0;
+  WalBatch batch;
+
+  Status Execute() const { return WriteBatch(file, offset, batch); }
+};
+
+// Ensures that there is a file to write to.
 Status PrepareForWriting(Runtime& runtime, const WalOptions& options, WalContents& contents) {
   std::vector<std::string> paths;
   paths.reserve(contents.files.size());
   for (const WalFile& file : contents.files) paths.push_back(file.path);
   RP_RETURN_IF_ERROR(options.inventory->AddRecovered(paths));
-  if (const auto& newest = contents.newest_batch) {
-    // After a crash or a failed sync the batch may be only in the page cache, even in clean pages.
-    return WriteBatch(contents.files.back(), newest->offset, newest->batch);
-  }
   if (!contents.files.empty()) return Status::Ok();
   Result<WalFile> file = CreateWalFile(runtime.file_system(), *options.inventory, options.directory,
                                        runtime.random()(), options.initial_file_bytes);
@@ -84,6 +90,10 @@ class GroupCommitWal final : public Wal {
         incarnation_(Incarnation{runtime.random()()}),
         files_(runtime, options, std::move(contents.files)),
         last_sequence_(files_.current().last_sequence) {
+    if (auto& newest = contents.newest_batch) {
+      rewrite_ = std::make_shared<BatchRewrite>(
+          BatchRewrite{files_.current(), newest->offset, std::move(newest->batch)});
+    }
     for (const auto& [group, chain] : contents.chains) {
       last_sequence_ = std::max(last_sequence_, chain.checkpoint_sequence);
       if (!chain.sequences.empty())
@@ -93,8 +103,18 @@ class GroupCommitWal final : public Wal {
     ReleaseFiles();
   }
 
-  // Writes an empty batch with the new incarnation. On a full disk the first real batch does it.
+  // Makes the recovered log durable, and writes an empty batch with the new incarnation. On a full
+  // disk the first real batch does what remains.
   Status StartIncarnation() {
+    if (const Status status = rewrite_ ? rewrite_->Execute() : Status::Ok(); !status.ok()) {
+      if (status.code() != StatusCode::kDiskFull) return status;
+      // An overwrite needs space on a copy-on-write file system. Unless the batch is known to be
+      // synced, it may still be lost, and verifying a replica again takes a later batch.
+      runtime_.HitProbe("wal.rewrite_postponed");
+      if (witness_.GetSequence() != rewrite_->batch.last_sequence) witness_.ClearVerifiedBits();
+      return Status::Ok();
+    }
+    rewrite_.reset();
     const WalBatch batch = TakeBatch();
     const Status status = WriteBatch(files_.current(), files_.current().write_offset, batch);
     if (status.ok()) RecordDurableBatch(batch);
@@ -166,7 +186,9 @@ class GroupCommitWal final : public Wal {
     auto batch = std::make_shared<WalBatch>(TakeBatch());
     RunOnWorker(
         runtime_, WorkClass::kLog,
-        [&file_system = runtime_.file_system(), file = files_.current(), batch] {
+        [&file_system = runtime_.file_system(), file = files_.current(), batch,
+         rewrite = rewrite_] {
+          if (rewrite) RP_RETURN_IF_ERROR(rewrite->Execute());
           return AppendBatch(file_system, file, *batch);
         },
         guard_.Wrap([this, batch, start = runtime_.Now()](const Status& status) {
@@ -185,6 +207,7 @@ class GroupCommitWal final : public Wal {
   }
 
   void FinishWrite(const WalBatch& batch) {
+    rewrite_.reset();
     RecordDurableBatch(batch);
     retry_timer_.reset();
     writing_ = !queued_records_.empty();
@@ -219,6 +242,7 @@ class GroupCommitWal final : public Wal {
   const Incarnation incarnation_;
   WalFilePool files_;
   WalSequence last_sequence_;
+  std::shared_ptr<const BatchRewrite> rewrite_;  // Null once it is done.
   std::map<GroupId, Unreleased> groups_;
   std::vector<WalRecord> queued_records_;
   // One for each record of the batch being written, then one for each of queued_records_.

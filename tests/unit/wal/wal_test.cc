@@ -140,6 +140,29 @@ TEST_F(WalTest, FullDiskDelaysRecordsAndPermitsARestart) {
       world.RunUntil([&] { return durable_counts[kSecondGroup] == 1 && !wal->IsDiskFull(); }));
 }
 
+TEST_F(WalTest, RestartOnAFullCopyOnWriteDiskKeepsTheBitsOnlyIfTheLastBatchWasSynced) {
+  witness->SetVerified(kFirstGroup, true);
+  AppendAndSync(kFirstGroup, "synced");
+  machine.disk().SetCopyOnWrite(true);
+  machine.disk().SetFull(true);
+  CrashAndOpen();
+  EXPECT_TRUE(witness->IsVerified(kFirstGroup));
+
+  machine.disk().SetFull(false);
+  AppendAndSync(kFirstGroup, "later");
+  witness->SetSequence(witness->GetSequence() - 1);  // As after a crash before the sync returned.
+  machine.disk().SetFull(true);
+  CrashAndOpen();
+  EXPECT_FALSE(witness->IsVerified(kFirstGroup));
+
+  machine.disk().SetFull(false);
+  DamageBatch(2);  // It was only in the page cache.
+  AppendAndSync(kFirstGroup, "last");
+  machine.CutPower();
+  Open();
+  EXPECT_THAT(GetRecovered(kFirstGroup), ElementsAre("synced", "later", "last"));
+}
+
 TEST(WalPowerLossTest, KeepsAPrefixWithEveryAcknowledgedRecord) {
   for (std::uint64_t seed = 1; seed <= 200; ++seed) {
     WalFixture fixture(seed);
