@@ -26,7 +26,7 @@ void BucketStateMachine::Open(const std::string& directory, const std::string& m
   if (!store_manifest) return done(MakeError(store_manifest.error()));
   host_.storage.OpenStore(
       directory, *store_manifest,
-      guard_.Wrap([this](const Status& cause) { replica_.ReportCorruption(cause); }),
+      guard_.Wrap([this](const Status& cause) { replica_.ReportDamagedFile(cause); }),
       guard_.Wrap([this, manifest, done = std::move(done)](Result<OpenedStore> opened) mutable {
         if (!opened) return done(MakeError(opened.error()));
         state_.store = std::move(opened->store);

@@ -76,11 +76,7 @@ class RaftGroupHost final : public GroupHost {
   }
 
   std::vector<GroupId> ListRetiredGroups() const override {
-    std::vector<GroupId> retired;
-    for (const auto& [group, slot] : slots_) {
-      if (slot.IsRetired()) retired.push_back(group);
-    }
-    return retired;
+    return ListGroups(&ReplicaSlot::IsRetired);
   }
 
   bool HasTombstone(GroupId group) const override {
@@ -95,11 +91,11 @@ class RaftGroupHost final : public GroupHost {
   }
 
   std::vector<GroupId> ListHeldGroups() const override {
-    std::vector<GroupId> held;
-    for (const auto& [group, slot] : slots_) {
-      if (slot.MayStoreRecords()) held.push_back(group);
-    }
-    return held;
+    return ListGroups(&ReplicaSlot::MayStoreRecords);
+  }
+
+  std::vector<GroupId> ListAwaitedGroups() const override {
+    return ListGroups(&ReplicaSlot::AwaitsSnapshot);
   }
 
   Duration GetSuspensionTime() const override {
@@ -138,6 +134,14 @@ class RaftGroupHost final : public GroupHost {
   }
 
  private:
+  std::vector<GroupId> ListGroups(bool (ReplicaSlot::*is_selected)() const) const {
+    std::vector<GroupId> groups;
+    for (const auto& [group, slot] : slots_) {
+      if ((slot.*is_selected)()) groups.push_back(group);
+    }
+    return groups;
+  }
+
   template <typename Visitor>
   void ForEachReplica(Visitor visitor) {
     for (const auto& entry : active_slots_) {

@@ -79,6 +79,8 @@ class GroupHost {
   // Returns every group of which this node may store records: it has a replica in any role or
   // state, is creating or fetching one, or has one with a damaged checkpoint.
   virtual std::vector<GroupId> ListHeldGroups() const = 0;
+  // Returns the held groups without a running replica, and those that are between two fetches.
+  virtual std::vector<GroupId> ListAwaitedGroups() const = 0;
 
   // Returns for how long the replicas have been stopped because of a duplicate id, or zero.
   virtual Duration GetSuspensionTime() const = 0;

@@ -11,6 +11,8 @@ namespace rpstore::replication {
 namespace {
 
 constexpr std::int64_t kStallTicks = ToTicks(std::chrono::seconds(5));
+constexpr std::int64_t kRoundTicks = ToTicks(std::chrono::seconds(5));
+constexpr int kMaxDivergingRounds = 6;
 
 }  // namespace
 
@@ -81,18 +83,41 @@ void MemberReplacer::Tick(const MemberTracker& members) {
   }
 }
 
+// Under steady writes, a learner with a slow disk or link is never caught up. It is a valid copy if
+// it stays within one round, and is abandoned if it cannot approach that.
+bool MemberReplacer::AdvanceRound(const raft::Progress& learner) {
+  std::optional<CatchUpRound>& round = attempt_->round;
+  if (round && context_.tick_count - round->start_tick < kRoundTicks) return false;
+  const LogIndex commit_index = raft_.commit_index();
+  const std::uint64_t lag =
+      ToInteger(commit_index) - ToInteger(std::min(learner.match_index, commit_index));
+  const bool is_finished = round && learner.last_support == raft::Support::kVerified &&
+                           learner.verified_match_index >= round->commit_index;
+  const int diverging_count =
+      round && learner.match_index < round->commit_index && lag >= round->lag
+          ? round->diverging_count + 1
+          : 0;
+  round = {context_.tick_count, commit_index, lag, diverging_count};
+  return is_finished;
+}
+
 void MemberReplacer::AdvanceLearner(const MemberTracker& members) {
   const Peer& learner = attempt_->replacement;
   if (context_.options.is_node_departing && context_.options.is_node_departing(learner.id)) {
     context_.runtime.HitProbe("group.departing_learner_abandoned");
     return attempt_.reset();
   }
-  const LogIndex match_index = raft::FindProgress(raft_.followers(), learner.id)->match_index;
+  const raft::Progress& progress = *raft::FindProgress(raft_.followers(), learner.id);
+  const LogIndex match_index = progress.match_index;
+  const bool has_advanced = std::exchange(attempt_->match_index, match_index) < match_index;
+  const bool keeps_pace =
+      has_advanced && AdvanceRound(progress) && !members.IsApplyLagging(learner.id);
   // Its log may advance, but that does not lead to a swap.
   const bool is_unusable = members.IsImpaired(learner.id) &&
                            (attempt_->requires_intact_copy || members.IsApplyLagging(learner.id));
   // Until a former member stores an entry of this attempt, it may still delete its replica.
-  if (!is_unusable && members.IsCaughtUp(learner.id) && match_index >= attempt_->start_index) {
+  if (!is_unusable && (members.IsCaughtUp(learner.id) || keeps_pace) &&
+      match_index >= attempt_->start_index) {
     std::vector<Peer> voters = raft_.log().configuration().voters;
     std::replace_if(
         voters.begin(), voters.end(),
@@ -104,8 +129,9 @@ void MemberReplacer::AdvanceLearner(const MemberTracker& members) {
       return attempt_.reset();
     }
   }
-  if ((std::exchange(attempt_->match_index, match_index) < match_index && !is_unusable) ||
-      members.IsFetchAdvancing(learner.id)) {
+  const bool is_diverging =
+      attempt_->round && attempt_->round->diverging_count >= kMaxDivergingRounds;
+  if ((has_advanced && !is_unusable && !is_diverging) || members.IsFetchAdvancing(learner.id)) {
     attempt_->progress_tick = context_.tick_count;
   } else if (context_.tick_count - attempt_->progress_tick >= kStallTicks) {
     spdlog::warn("group {:016x} abandons the learner {}, which makes no progress",

@@ -21,6 +21,14 @@ class MemberReplacer {
   bool IsChangingMembers() const;
 
  private:
+  // A period in which the learner is to store what was committed at its start.
+  struct CatchUpRound {
+    std::int64_t start_tick = 0;
+    LogIndex commit_index{};
+    std::uint64_t lag = 0;    // In entries, at the start.
+    int diverging_count = 0;  // The preceding rounds in a row in which the lag did not shrink.
+  };
+
   struct Attempt {
     NodeId member{};
     Peer replacement;
@@ -28,10 +36,14 @@ class MemberReplacer {
     LogIndex match_index{};
     std::int64_t progress_tick = 0;
     bool requires_intact_copy = false;
+    std::optional<CatchUpRound> round;  // Set from its first acknowledgment on.
   };
 
   void BeginAttempt(NodeId member, const Peer& replacement);
   void AdoptInheritedLearner();
+  // Starts the next round if one is due, and returns whether the learner completed the previous
+  // one.
+  bool AdvanceRound(const raft::Progress& learner);
   void AdvanceLearner(const MemberTracker& members);
 
   HostContext& context_;

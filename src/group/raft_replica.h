@@ -34,6 +34,7 @@ class RaftReplica final : public Replica {
   LogPosition GetExchangedPosition() const override { return raft_.exchanged_position(); }
   LogIndex GetAppliedIndex() const override { return applier_.applied().index; }
   void ReportCorruption(const Status& cause) override;
+  void ReportDamagedFile(const Status& cause) override;
   Status ReplaceMember(NodeId member, const Peer& replacement) override;
   Status ReplaceStalledMember(NodeId member, const Peer& replacement) override;
   void TransferLeadership(NodeId target) override;
@@ -137,6 +138,7 @@ class RaftReplica final : public Replica {
   std::size_t repair_attempt_count_ = 0;
   std::optional<std::int64_t> read_failure_tick_;
   std::int64_t apply_wait_ticks_ = 0;
+  std::int64_t open_wait_ticks_ = 0;
   std::uint64_t fetched_bytes_ = 0;
   CallbackGuard guard_;
 };

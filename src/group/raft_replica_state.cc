@@ -22,9 +22,10 @@ constexpr std::int64_t kReopenDelayTicks = ToTicks(std::chrono::seconds(3));
 constexpr std::int64_t kRetryDelayTicks = ToTicks(std::chrono::milliseconds(500));
 // A member that needs a snapshot repeats its request within this time.
 constexpr std::int64_t kCatchUpRequestTicks = ToTicks(std::chrono::seconds(3));
-// A sync, and a read that an entry waits for, count as hung after this long.
+// A sync, a read that an entry waits for, and the opening of a state count as hung after this long.
 constexpr std::int64_t kSyncTimeoutTicks = ToTicks(std::chrono::seconds(5));
 constexpr std::int64_t kApplyReadTimeoutTicks = ToTicks(std::chrono::seconds(2));
+constexpr std::int64_t kOpenTimeoutTicks = ToTicks(std::chrono::seconds(20));
 
 }  // namespace
 
@@ -180,6 +181,15 @@ void RaftReplica::ReportCorruption(const Status& cause) {
   }));
 }
 
+// A replica that was reopened because no peer could repair it gains nothing by closing again.
+void RaftReplica::ReportDamagedFile(const Status& cause) {
+  if (!read_failure_tick_ || !checkpointer_.damaged() || !applier_.is_open()) {
+    return ReportCorruption(cause);
+  }
+  needs_repair_ = true;
+  has_wrong_contents_ |= HasWrongContents(cause);
+}
+
 void RaftReplica::TickClosedState() {
   if (applier_.is_open() || !read_failure_tick_) return;
   if (raft_.IsLeader()) TransferLeadership(NodeId{});
@@ -190,7 +200,7 @@ Status RaftReplica::CheckDisk() const {
   if (raft_.GetSyncDelayTicks() >= kSyncTimeoutTicks) {
     return {StatusCode::kUnavailable, "a write to the write-ahead log does not finish"};
   }
-  if (apply_wait_ticks_ >= kApplyReadTimeoutTicks) {
+  if (apply_wait_ticks_ >= kApplyReadTimeoutTicks || open_wait_ticks_ >= kOpenTimeoutTicks) {
     return MakeStatus(StatusCode::kUnavailable, "a read in {} does not finish",
                       checkpointer_.GetStatePath());
   }
@@ -214,7 +224,9 @@ SenderState RaftReplica::GetSenderState() const {
 // electable one.
 void RaftReplica::TickImpairedState() {
   apply_wait_ticks_ = applier_.IsWaitingForState() ? apply_wait_ticks_ + 1 : 0;
-  if (!raft_.IsLeader() || (!IsDamaged() && !context_.disk_health.IsFailing())) return;
+  const bool is_opening = applier_.state_machine() != nullptr && !applier_.is_open();
+  open_wait_ticks_ = is_opening ? open_wait_ticks_ + 1 : 0;
+  if (!raft_.IsLeader() || !IsImpaired()) return;
   const NodeId successor = members_.FindPreferredSuccessor();
   if (successor != NodeId{} && !members_.IsImpaired(successor)) TransferLeadership(successor);
 }

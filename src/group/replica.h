@@ -87,6 +87,9 @@ class Replica {
   // The state machine cannot read its files. The replica stops serving until it is repaired from
   // peers (for kCorruption) or reopened. An entry whose Apply calls this counts as not applied.
   virtual void ReportCorruption(const Status& cause) = 0;
+  // Like ReportCorruption, for damage that failed only a read or background work. A replica that
+  // already serves its damaged copy continues to.
+  virtual void ReportDamagedFile(const Status& cause) = 0;
 
   // Leader only. Adds `replacement` as a learner, then swaps it for `member` by joint consensus.
   // An attempt that stalls or loses its leader is abandoned, and the learner removed.

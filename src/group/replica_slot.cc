@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kDiskFullRetryDelay = std::chrono::milliseconds(500);
 constexpr std::int64_t kMaxFetchBackoffTicks = ToTicks(std::chrono::seconds(1));
+// A group that still needs this node invites it again within this time.
+constexpr std::int64_t kInvitationTimeoutTicks = ToTicks(std::chrono::seconds(5));
 constexpr WalSequence kDamagedCheckpointSequence = UINT64_MAX;
 constexpr Duration kDirectoryTimeout = std::chrono::seconds(20);
 // The first errors may be those of the source's files, which it then verifies.
@@ -127,6 +129,12 @@ bool ReplicaSlot::IsDormant() const {
 bool ReplicaSlot::MayStoreRecords() const {
   const bool has_damaged_checkpoint = tombstone_sequence_ == kDamagedCheckpointSequence && !purged_;
   return replica_ || has_suspended_replica_ || pending_ || fetcher_ || has_damaged_checkpoint;
+}
+
+bool ReplicaSlot::AwaitsSnapshot() const {
+  const bool is_retrying =
+      failed_fetch_count_ > 0 && context_.tick_count < next_fetch_tick_ + kInvitationTimeoutTicks;
+  return !replica_ && (MayStoreRecords() || is_retrying);
 }
 
 void ReplicaSlot::Purge() {

@@ -38,6 +38,8 @@ class ReplicaSlot {
   bool IsDormant() const;
   // See GroupHost::ListHeldGroups.
   bool MayStoreRecords() const;
+  // See GroupHost::ListAwaitedGroups.
+  bool AwaitsSnapshot() const;
   LogPosition removal_position() const { return removal_position_; }
   bool HasTombstone() const { return removal_position_ != LogPosition{}; }
   bool IsRetired() const { return removal_position_ == kRetiredPosition; }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <tuple>
 #include <utility>
 
 #include "base/error.h"
@@ -43,7 +44,11 @@ Status TombstoneArchive::Load() {
   } else {
     spdlog::error("{} is damaged, so the node forgets the replicas that it deleted long ago",
                   GetPath());
+    context_.runtime.HitProbe("group.tombstones_damaged");
     context_.CountCorruption();
+    // If this fails, the next start reports the file again.
+    std::ignore = WriteArchiveFile(context_.runtime.file_system(), *context_.options.inventory,
+                                   GetPath(), {});
   }
   return context_.options.inventory->AddRecovered({GetPath()});
 }

@@ -24,10 +24,9 @@ bool IsLearnerOfWithdrawnGroup(const Membership& membership, const Replica& repl
 std::ptrdiff_t CountMissingReplicas(const NodeContext& context) {
   const Membership& membership = context.membership;
   const auto is_self = [&](const Peer& voter) { return voter.id == membership.self().peer.id; };
-  return absl::c_count_if(context.groups.ListHeldGroups(), [&](GroupId group) {
+  return absl::c_count_if(context.groups.ListAwaitedGroups(), [&](GroupId group) {
     const auto route = membership.groups().find(group);
-    return context.groups.FindReplica(group) == nullptr && route != membership.groups().end() &&
-           absl::c_any_of(route->second.members, is_self);
+    return route != membership.groups().end() && absl::c_any_of(route->second.members, is_self);
   });
 }
 

@@ -115,7 +115,8 @@ Status DataDirectory::StartInventoryRebuild() {
   const auto groups = runtime_.file_system().ListDirectory(path_ + "/groups");
   if (groups) return Status::Ok();
   if (groups.error().code() != StatusCode::kNotFound) return groups.error();
-  return CheckHasNoNodeData(runtime_.file_system(), path_, "groups");
+  RP_RETURN_IF_ERROR(CheckHasNoNodeData(runtime_.file_system(), path_, "groups"));
+  return runtime_.file_system().CreateDirectories(path_ + "/groups");
 }
 
 Status DataDirectory::WriteIdentity(std::uint32_t format_version) {

@@ -28,25 +28,39 @@ TEST(DegradedDiskTest, GroupAcceptsWritesIfItsLeaderCannotWriteSegmentFiles) {
   EXPECT_TRUE(status.ok()) << status.ToString();
 }
 
-TEST(DegradedDiskTest, SpareNodeThatCannotReadSegmentFilesBlocksNoRebuild) {
+// Loses one of four nodes, adds one whose disk `degrade_disk` changes, and returns the number of
+// groups that keep the lost voter.
+std::ptrdiff_t CountBlockedRebuilds(std::size_t value_bytes,
+                                    absl::FunctionRef<void(SimulatedDisk&)> degrade_disk) {
   SimCluster cluster(
       {.node_count = 4,
        .settings = {
            {"replace-after", "5s"}, {"placement", "scatter"}, {"bucket-capacity", "4KiB"}}});
-  ASSERT_TRUE(cluster.Initialize().ok());
+  EXPECT_TRUE(cluster.Initialize().ok());
   cluster.world().RunFor(30s);
-  ASSERT_TRUE(PutRecords(cluster.AddClient(), {.record_count = 400, .value_bytes = 1000}).ok());
+  EXPECT_TRUE(
+      PutRecords(cluster.AddClient(), {.record_count = 400, .value_bytes = value_bytes}).ok());
   cluster.world().RunFor(2min);  // Every group has segment files.
   cluster.DestroyNode(3);
-  cluster.machine(cluster.AddNode()).disk().InjectErrors({".seg", FileOperation::kRead});
+  degrade_disk(cluster.machine(cluster.AddNode()).disk());
   cluster.world().RunFor(2min);
   // Each group of the lost node lacks one of the three working nodes.
   const auto has_lost_voter = [&](const auto& entry) {
     return std::ranges::count(entry.second.members, cluster.node_id(3), &Peer::id) > 0;
   };
-  const auto group_count =
-      std::ranges::count_if(cluster.node(0)->context().membership.groups(), has_lost_voter);
-  EXPECT_EQ(group_count, 0);
+  return std::ranges::count_if(cluster.node(0)->context().membership.groups(), has_lost_voter);
+}
+
+TEST(DegradedDiskTest, SpareNodeThatCannotReadSegmentFilesBlocksNoRebuild) {
+  const auto fail_reads = [](SimulatedDisk& disk) {
+    disk.InjectErrors({".seg", FileOperation::kRead});
+  };
+  EXPECT_EQ(CountBlockedRebuilds(/*value_bytes=*/1000, fail_reads), 0);
+}
+
+TEST(DegradedDiskTest, SpareNodeThatIsTooSmallForAnyReplicaBlocksNoRebuild) {
+  const auto shrink = [](SimulatedDisk& disk) { disk.SetCapacity(400 << 10); };
+  EXPECT_EQ(CountBlockedRebuilds(/*value_bytes=*/8000, shrink), 0);
 }
 
 TEST(DegradedDiskTest, WritesSucceedIfAllDisksAreEquallySlow) {
@@ -140,6 +154,28 @@ bool DamageValue(SimulatedDisk& disk, std::string_view path_substring, std::stri
     return true;
   }
   return false;
+}
+
+TEST(DegradedDiskTest, WritesSucceedIfCompactionNeedsABlockThatNoReplicaCanRepair) {
+  SimCluster cluster({.settings = {}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  SimClient& client = cluster.AddClient();
+  ASSERT_TRUE(PutRecords(client, {.record_count = 20, .value_bytes = 1000}).ok());
+  cluster.world().RunFor(2min);  // A checkpoint moves the records into segment files.
+  for (const std::size_t index : {0, 1, 2}) {
+    SimulatedDisk& disk = cluster.machine(index).disk();
+    for (const std::string& path : disk.ListFiles(".seg")) disk.FlipBit(path, 500);
+  }
+  int late_failure_count = 0;
+  for (const TimePoint start = cluster.world().Now(); cluster.world().Now() < start + 3min;) {
+    const Status status = PutRecords(client, {.record_count = 20, .value_bytes = 1000});
+    if (!status.ok() && cluster.world().Now() > start + 1min) ++late_failure_count;
+    cluster.world().RunFor(200ms);
+  }
+  ASSERT_GT(cluster.world().GetProbeCount("storage.compaction_failed"), 0);
+  EXPECT_EQ(late_failure_count, 0);
+  // Each replica stopped serving only once.
+  EXPECT_EQ(cluster.world().GetProbeCount("group.damaged_state_reopened"), 3);
 }
 
 TEST(DegradedDiskTest, DamagedWalRecordCountsAsACorruption) {

@@ -206,6 +206,26 @@ TEST_F(SnapshotCatchUpTest, NodeWithADamagedCheckpointIsReadyOnlyOnceItHasTheRep
   EXPECT_NE(context.groups.FindReplica(group), nullptr);
 }
 
+TEST_F(SnapshotCatchUpTest, NodeIsNotReadyBetweenFailedFetches) {
+  ASSERT_TRUE(cluster_.WaitUntilFullyReplicated(2min).ok());
+  const std::string group = FormatHexId(cluster_.FindLeader("key")->replica().group());
+  SimulatedMachine& machine = cluster_.machine(follower_);
+  machine.Crash();
+  // The directory now resembles a copy from before the node joined the group.
+  FileSystem& file_system = machine.StartProcess().file_system();
+  const std::string path = "/data/groups/" + group;
+  ASSERT_TRUE(FileInventory::Open(file_system, "/data").value()->Remove(path + "/checkpoint").ok());
+  ASSERT_TRUE(file_system.Remove(path).ok());
+  machine.Crash();
+  machine.disk().InjectErrors({group, FileOperation::kWrite});
+  ASSERT_TRUE(cluster_.StartNode(follower_).ok());
+  const NodeMonitor& monitor =
+      machine.Own(std::make_unique<NodeMonitor>(std::vector{&cluster_.node(follower_)->context()}));
+  EXPECT_FALSE(cluster_.world().RunUntil([&] { return monitor.CheckReadiness().ok(); }, 30s));
+  machine.disk().ClearErrors();
+  EXPECT_TRUE(cluster_.world().RunUntil([&] { return monitor.CheckReadiness().ok(); }));
+}
+
 TEST_F(SnapshotCatchUpTest, WriteSucceedsIfTheLeaderHangsDuringTheTransfer) {
   SimulatedWorld& world = cluster_.world();
   const std::uint64_t chunk_count = world.GetProbeCount("group.snapshot_chunk_received");

@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "simulation/harness/route_load.h"
 #include "simulation/harness/scenario_steps.h"
 
 namespace rpstore {
@@ -134,6 +135,17 @@ TEST_F(StalledMemberTest, SpareNodeWithAHungDiskBlocksNoRebuildAndIsNamed) {
     EXPECT_EQ(std::ranges::count(route.members, cluster_->node_id(members_[2]), &Peer::id), 0);
   }
   ExpectNamed("disk_failing", spare);
+}
+
+TEST_F(StalledMemberTest, SpareNodeWithSlowSyncsBlocksNoRebuildUnderSteadyWrites) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(3));
+  RouteLoad load(*cluster_, /*inserts_per_second=*/40, /*route_count=*/1);
+  cluster_->DestroyNode(members_[2]);
+  const std::size_t spare = cluster_->AddNode();
+  GetDisk(spare).SetLatency(600ms, 700ms);
+  cluster_->world().RunFor(90s);
+  EXPECT_THAT(cluster_->FindReplicaNodes("key"), Contains(spare));
+  load.Stop();
 }
 
 }  // namespace

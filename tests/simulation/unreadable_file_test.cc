@@ -264,6 +264,20 @@ TEST_F(UnreadableFileTest, FirstStartAfterAnUpgradeSucceedsOnAFullDisk) {
   ExpectIntactAfterHealing("old");
 }
 
+TEST_F(UnreadableFileTest, NodeStartsAfterTwoInterruptedFirstStarts) {
+  SimulatedMachine& machine = cluster_.machine(0);
+  machine.Crash();
+  machine.disk().Wipe();
+  for (const FileErrorRule& rule : {FileErrorRule{"/inventory", FileOperation::kWrite},
+                                    FileErrorRule{"/groups", FileOperation::kCreateDirectories}}) {
+    machine.disk().InjectErrors(rule);
+    ASSERT_FALSE(cluster_.StartNode(0).ok());
+    machine.Crash();
+  }
+  machine.disk().ClearErrors();
+  EXPECT_EQ(cluster_.StartNode(0).ToString(), "ok");
+}
+
 TEST_F(UnreadableFileTest, RebuildAcceptsALostWalOnlyAfterItIsDeclaredLost) {
   ASSERT_TRUE(client_.Put("key", "new").ok());
   cluster_.machine(0).Crash();

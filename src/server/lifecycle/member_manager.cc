@@ -24,6 +24,8 @@ constexpr Duration kStartupBalancingDelay = 10s;
 constexpr Duration kBalancingInterval = 2s;
 constexpr Duration kIdleBalancingInterval = 5s;
 constexpr Duration kWarningInterval = 30s;
+// A node that refused a replica ranks last for this long.
+constexpr Duration kRefusalLifetime = 10s;
 
 bool IsNodeDown(const Membership& membership, NodeId node) {
   const auto entry = membership.nodes().find(node);
@@ -76,6 +78,9 @@ MemberManager::MemberManager(LifecycleContext& context)
 void MemberManager::RunRound() {
   std::erase_if(down_times_, [this](const auto& entry) {
     return !IsNodeDown(context_.membership, entry.first);
+  });
+  std::erase_if(refusal_times_, [this](const auto& entry) {
+    return context_.runtime.Now() - entry.second >= kRefusalLifetime;
   });
   std::size_t rebuild_count = offering_groups_.size();
   std::vector<Repair> repairs;
@@ -239,10 +244,12 @@ void MemberManager::StartRepair(const Repair& repair, DiskPressure max_pressure)
   const bool requires_headroom =
       max_pressure == DiskPressure::kNone &&
       context_.membership.nodes().at(repair.leaving).load.disk_pressure != DiskPressure::kFull;
+  std::set<NodeId> stalled_nodes = context_.groups.ListStalledLearners();
+  for (const auto& entry : refusal_times_) stalled_nodes.insert(entry.first);
   const auto select_replacement = [&](std::size_t membership_limit) {
     return placement::SelectReplacement(context_.membership.nodes(), context_.GetTopology(),
                                         route.members, repair.leaving, context_.runtime.random(),
-                                        membership_limit, context_.groups.ListStalledLearners(),
+                                        membership_limit, stalled_nodes,
                                         requires_headroom ? GetReplicaBytes(route.group) : 0);
   };
   std::size_t membership_limit = placement::kMaxMembershipsPerNode;
@@ -316,12 +323,14 @@ void MemberManager::OfferReplica(GroupId group, const Peer& node, std::size_t me
   offer.set_requires_headroom(requires_headroom);
   offer.set_membership_limit(membership_limit);
   offering_groups_.insert(group);
-  context_.CallForStatus(
-      node, MessageType::kOfferReplica, offer,
-      [this, group, on_accepted = std::move(on_accepted)](const Status& status) mutable {
-        offering_groups_.erase(group);
-        if (status.ok()) on_accepted();
-      });
+  context_.CallForStatus(node, MessageType::kOfferReplica, offer,
+                         [this, group, id = node.id,
+                          on_accepted = std::move(on_accepted)](const Status& status) mutable {
+                           offering_groups_.erase(group);
+                           if (status.ok()) return on_accepted();
+                           if (status.code() != StatusCode::kOverloaded)
+                             refusal_times_[id] = context_.runtime.Now();
+                         });
 }
 
 Status MemberManager::AdmitReplica(const wire::ReplicaOffer& offer) {

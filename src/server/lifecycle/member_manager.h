@@ -54,6 +54,8 @@ class MemberManager {
   std::set<GroupId> unfenced_groups_;  // Their last attempt to fence a dead member failed.
   // The accepted offers whose replicas have not appeared yet, with their expiry times.
   std::map<GroupId, TimePoint> reservations_;
+  // When each node last refused a replica, other than for being busy, or did not answer the offer.
+  std::map<NodeId, TimePoint> refusal_times_;
   // When gossip first reported each member down that it still reports so.
   std::map<NodeId, TimePoint> down_times_;
   TimePoint next_balancing_time_;

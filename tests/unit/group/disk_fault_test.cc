@@ -188,6 +188,30 @@ TEST_F(GroupDiskTest, ReplicasWhoseCheckpointsLagStopAcceptingEntries) {
   EXPECT_TRUE(WaitUntilConverged());
 }
 
+TEST_F(GroupDiskTest, ReplicaWhoseStateNeverOpensHandsOverTheLeadership) {
+  b.machine->Crash();
+  b.open_hangs = true;
+  StartNode(b);
+  c.machine->Crash();
+  ASSERT_TRUE(Write("key", "new"));  // Only `b` can win the next election.
+  a.machine->Crash();
+  StartNode(c);
+  ASSERT_TRUE(world.RunUntil([&] { return b.FindReplica()->GetRoute().leader == b.peer.id; }));
+  StartNode(a);
+  EXPECT_TRUE(Write("key", "newer"));
+  world.RunFor(30s);
+  EXPECT_NE(b.host->DescribeDiskFault(), "");
+}
+
+TEST_F(GroupDiskTest, LeaderWhoseApplyWaitsForAHungReadHandsOverTheLeadership) {
+  a.state->set_suspension_time(1h);
+  StartWrite(a, std::string(ToyStateMachine::kSuspendingPrefix), "value");
+  world.RunFor(4s);
+  EXPECT_NE(FindLeader(), &a);
+  EXPECT_NE(a.host->DescribeDiskFault(), "");
+  EXPECT_TRUE(Write("key", "new"));
+}
+
 TEST_F(GroupDiskTest, FullDisksRefuseWritesButServeReads) {
   for (ToyNode& node : nodes) node.machine->disk().SetFull(true);
   for (int count = 0; count < 30; ++count) {

@@ -45,5 +45,12 @@ TEST_F(TombstoneArchiveTest, FormerMemberRejoinsTheCurrentGroup) {
   EXPECT_EQ(Read(a, "key"), "new");
 }
 
+TEST_F(TombstoneArchiveTest, DamagedFileIsReportedOnlyAtTheFirstStart) {
+  a.machine->Crash();
+  ASSERT_TRUE(a.machine->disk().FlipRandomBit("/tombstones"));
+  for (int count = 0; count < 2; ++count) RebootNode(a);
+  EXPECT_EQ(world.GetProbeCount("group.tombstones_damaged"), 1);
+}
+
 }  // namespace
 }  // namespace rpstore

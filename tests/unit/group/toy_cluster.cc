@@ -39,7 +39,9 @@ void ToyCluster::StartNode(ToyNode& node) {
   GroupHostOptions options{node.peer, "/data", "/run", limits};
   options.inventory = FileInventory::Open(runtime.file_system(), "/data").value();
   options.create_state_machine = [this, &runtime, &node](Replica& replica) {
-    return std::make_unique<ToyStateMachine>(runtime, replica, applied_commands, &node.state);
+    auto state = std::make_unique<ToyStateMachine>(runtime, replica, applied_commands, &node.state);
+    state->set_open_hangs(node.open_hangs);
+    return state;
   };
   options.on_route_changed = [this, &node](GroupId group) {
     const GroupRoute route = node.host->FindReplica(group)->GetRoute();

@@ -19,6 +19,7 @@ struct ToyNode {
   Peer peer;
   GroupHost* host = nullptr;
   ToyStateMachine* state = nullptr;
+  bool open_hangs = false;  // Applies to the state machines that are created later.
 
   Replica* FindReplica() const;
   bool IsVerified() const;

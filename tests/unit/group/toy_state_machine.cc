@@ -25,6 +25,7 @@ Status ToyStateMachine::VerifyFile(FileSystem& file_system, const std::string& p
 
 void ToyStateMachine::Open(const std::string& directory, const std::string& manifest,
                            Callback<Result<Checkpoint>> done) {
+  if (open_hangs_) return;
   directory_ = directory;
   const Checkpoint checkpoint{manifest, absl::StrSplit(manifest, ',', absl::SkipEmpty())};
   for (const std::string& name : checkpoint.file_names) {

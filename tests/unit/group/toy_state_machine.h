@@ -42,6 +42,7 @@ class ToyStateMachine final : public StateMachine {
   void Read(const std::string& key, Duration timeout, Callback<Result<std::string>> done);
   const std::map<std::string, std::string>& records() const { return records_; }
   void set_checkpoints_fail(bool fail) { checkpoints_fail_ = fail; }
+  void set_open_hangs(bool hangs) { open_hangs_ = hangs; }
   void set_urgency(Urgency urgency) { urgency_ = urgency; }
   void set_suspension_time(Duration time) { suspension_time_ = time; }
 
@@ -57,6 +58,7 @@ class ToyStateMachine final : public StateMachine {
   std::map<std::string, std::string> file_names_;
   std::map<LogPosition, Callback<Status>> proposals_;
   bool checkpoints_fail_ = false;
+  bool open_hangs_ = false;
   bool suspended_ = false;
   Duration suspension_time_ = std::chrono::milliseconds(2);
   std::unique_ptr<Timer> resume_timer_;
