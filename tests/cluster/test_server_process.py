@@ -127,6 +127,26 @@ def test_malformed_input_closes_only_its_connection(cluster: Cluster) -> None:
     cluster.run_command("put", "key", "value", "--seeds", node.address)
 
 
+def test_stalled_frames_close_no_connection_that_is_sending(start_cluster) -> None:
+    node = start_cluster(server_options=["--memory-limit", "256MiB"]).nodes[0]
+
+    def start_frame(frame_bytes: int) -> socket.socket:
+        connection = stack.enter_context(open_socket(node))
+        connection.sendall(PLAIN_PREAMBLE + struct.pack("<I", frame_bytes))
+        assert len(connection.recv(8)) == 8
+        return connection
+
+    with ExitStack() as stack:
+        for _ in range(20):
+            start_frame(32 << 20)
+        wait_until(lambda: "incomplete frames exceed" in node.get_process().read_log(),
+                   "the announced frames fill their memory")
+        with suppress(ConnectionError):
+            start_frame(1 << 20).sendall(b"\x01" * (1 << 20))
+        wait_until(lambda: "fails its checksum" in node.get_process().read_log(),
+                   "the node has read the whole frame")
+
+
 def test_connections_cannot_take_the_descriptors_that_files_need(cluster: Cluster) -> None:
     node = cluster.nodes[0]
     node.command = ["prlimit", "--nofile=256", *node.command]

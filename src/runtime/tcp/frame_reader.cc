@@ -2,6 +2,8 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "runtime/network.h"
 
@@ -11,6 +13,8 @@ namespace {
 constexpr std::size_t kPrefixBytes = 4;
 // Below this size a copy is cheaper than the extra read for whatever follows the frame.
 constexpr std::size_t kMinDirectReadBytes = 8192;
+// A buffer takes memory only where it is written, in pages of up to this size.
+constexpr std::size_t kMaxPageBytes = std::size_t{2} << 20;
 
 std::size_t DecodeLength(const char* prefix) {
   return boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(prefix));
@@ -21,6 +25,10 @@ std::size_t DecodeLength(const char* prefix) {
 std::span<char> FrameReader::SelectBuffer(std::span<char> scratch) const {
   if (!frame_ || frame_bytes_ - frame_filled_ < kMinDirectReadBytes) return scratch;
   return {frame_.get() + frame_filled_, frame_bytes_ - frame_filled_};
+}
+
+std::size_t FrameReader::GetBufferBytes() const {
+  return frame_ ? std::min(frame_bytes_, frame_filled_ + kMaxPageBytes) : prefix_filled_;
 }
 
 // The whole frames at the start of `bytes` share one allocation. Returns the other bytes.
@@ -50,6 +58,7 @@ Status FrameReader::Consume(std::string_view bytes, std::vector<Slice>& frames) 
       if ((prefix_filled_ += count) < kPrefixBytes) break;
       frame_bytes_ = DecodeLength(prefix_.data());
       if (frame_bytes_ > kMaxFrameBytes) {
+        prefix_filled_ = 0;
         return MakeStatus(StatusCode::kOutcomeUnknown, "frame of {} bytes exceeds the limit of {}",
                           frame_bytes_, kMaxFrameBytes);
       }

@@ -21,8 +21,9 @@ class FrameReader {
   // buffer. Fails if a frame exceeds kMaxFrameBytes.
   Status Consume(std::string_view bytes, std::vector<Slice>& frames);
 
-  // Returns the size of the incomplete frame's buffer.
-  std::size_t GetBufferBytes() const { return frame_ ? frame_bytes_ : 0; }
+  // Returns the memory that the incomplete frame or length prefix may occupy, or 0 if there is
+  // none.
+  std::size_t GetBufferBytes() const;
 
  private:
   std::string_view ConsumeWholeFrames(std::string_view bytes, std::vector<Slice>& frames) const;

@@ -222,7 +222,7 @@ SocketPoller::ReadResult TcpStream::ReceiveBytes() {
     return {};
   }
   Status status = ConsumeBytes(std::string_view(buffer.data(), count));
-  if (status.ok() && accepted_) status = TrackIncompleteFrame();
+  if (status.ok() && accepted_ && state_ == State::kOpen) TrackIncompleteFrame();
   const bool may_have_more = std::cmp_equal(count, buffer.size());
   if (!context_.received_frames.empty() && !may_have_more && reader_.GetBufferBytes() == 0) {
     wait_start_time_.reset();
@@ -303,21 +303,42 @@ Status TcpStream::ConsumePreamble(std::string_view& bytes) {
 }
 
 // Bounds the time and the memory that slow senders can occupy.
-Status TcpStream::TrackIncompleteFrame() {
-  context_.incomplete_frame_bytes += reader_.GetBufferBytes();
-  context_.incomplete_frame_bytes -=
-      std::exchange(incomplete_frame_bytes_, reader_.GetBufferBytes());
+void TcpStream::TrackIncompleteFrame() {
+  ForgetIncompleteFrame();
   if (!context_.received_frames.empty()) deadline_timer_ = nullptr;
-  if (incomplete_frame_bytes_ == 0 || deadline_timer_) return Status::Ok();
-  if (context_.incomplete_frame_bytes > context_.max_incomplete_frame_bytes &&
-      traffic_class() != TrafficClass::kControl) {
-    return MakeStatus(StatusCode::kOutcomeUnknown, "incomplete frames exceed {} bytes in total",
-                      context_.max_incomplete_frame_bytes);
+  incomplete_frame_bytes_ = reader_.GetBufferBytes();
+  if (incomplete_frame_bytes_ == 0) return;
+  context_.incomplete_frame_bytes += incomplete_frame_bytes_;
+  auto& streams = context_.incomplete_frame_streams;
+  incomplete_frame_position_ = streams.insert(streams.end(), this);
+  if (!deadline_timer_) {
+    deadline_timer_ =
+        context_.reactor.StartTimer(kIncompleteFrameTimeout, Duration::zero(), [this] {
+          Fail(StatusCode::kOutcomeUnknown, "a frame stayed incomplete past its timeout");
+        });
   }
-  deadline_timer_ = context_.reactor.StartTimer(kIncompleteFrameTimeout, Duration::zero(), [this] {
-    Fail(StatusCode::kOutcomeUnknown, "a frame stayed incomplete past its timeout");
-  });
-  return Status::Ok();
+  CloseStalledSenders();
+}
+
+void TcpStream::ForgetIncompleteFrame() {
+  if (incomplete_frame_bytes_ == 0) return;
+  context_.incomplete_frame_bytes -= std::exchange(incomplete_frame_bytes_, 0);
+  context_.incomplete_frame_streams.erase(incomplete_frame_position_);
+}
+
+// May close this stream too.
+void TcpStream::CloseStalledSenders() {
+  auto& streams = context_.incomplete_frame_streams;
+  while (context_.incomplete_frame_bytes > context_.max_incomplete_frame_bytes) {
+    const auto stalled = std::ranges::find_if(streams, [](const TcpStream* stream) {
+      return stream->traffic_class() != TrafficClass::kControl;
+    });
+    if (stalled == streams.end()) return;
+    const std::string reason = fmt::format("incomplete frames exceed {} bytes in total",
+                                           context_.max_incomplete_frame_bytes);
+    GetLogger().error("closed the connection with {}: {}", (*stalled)->peer_address_, reason);
+    (*stalled)->Fail(StatusCode::kOutcomeUnknown, reason);
+  }
 }
 
 void TcpStream::Send(std::string_view head, std::span<const Slice> tail) {
@@ -421,7 +442,7 @@ void TcpStream::Close() {
   state_ = State::kClosed;
   deadline_timer_ = nullptr;
   address_timer_ = nullptr;
-  context_.incomplete_frame_bytes -= std::exchange(incomplete_frame_bytes_, 0);
+  ForgetIncompleteFrame();
   context_.poller.RemoveSocket(descriptor_, *this);
   is_reading_paused_ = false;
   TrackUnsentBytes();

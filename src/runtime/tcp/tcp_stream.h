@@ -26,6 +26,8 @@ namespace rpstore {
 
 using TcpSocket = boost::asio::basic_stream_socket<boost::asio::ip::tcp, Reactor::executor_type>;
 
+class TcpStream;
+
 // What the streams of one event loop share.
 struct TcpContext {
   static constexpr std::size_t kScratchBytes = std::size_t{128} << 10;
@@ -41,8 +43,9 @@ struct TcpContext {
   std::vector<Slice> received_frames;
   // The total size of the incomplete frames of accepted connections.
   std::size_t incomplete_frame_bytes = 0;
-  std::size_t unsent_bytes = 0;  // Of all accepted connections.
-  TimePoint arrival_time;        // Of the bytes that were read last.
+  std::list<TcpStream*> incomplete_frame_streams;  // Least recently read first.
+  std::size_t unsent_bytes = 0;                    // Of all accepted connections.
+  TimePoint arrival_time;                          // Of the bytes that were read last.
   Duration arrival_uncertainty{};
   bool has_node_certificate_expired = false;
   NameResolver resolver{reactor};
@@ -106,7 +109,9 @@ class TcpStream final : public SocketPoller::Socket,
   ssize_t ReadSocket(std::span<char> buffer);
   Status ConsumeBytes(std::string_view bytes);
   Status ConsumePreamble(std::string_view& bytes);
-  Status TrackIncompleteFrame();
+  void TrackIncompleteFrame();
+  void ForgetIncompleteFrame();
+  void CloseStalledSenders();
   void TrackUnsentBytes();
   void ScheduleFlush();
   Status EncryptQueuedBytes();
@@ -134,6 +139,8 @@ class TcpStream final : public SocketPoller::Socket,
   std::size_t unsent_bytes_ = 0;            // Likewise.
   SendQueue socket_queue_;
 
+  // In `incomplete_frame_streams`, while `incomplete_frame_bytes_` is not 0.
+  std::list<TcpStream*>::iterator incomplete_frame_position_;
   SendQueue plaintext_queue_;  // Awaits encryption. Unused without TLS.
   std::optional<TlsSession> tls_;
   bool handshake_begun_ = !accepted_;

@@ -45,6 +45,14 @@ TEST(FramingTest, FramesSurviveArbitraryShortWritesAndReads) {
   EXPECT_EQ(reader.GetBufferBytes(), 0);
 }
 
+// The stream starts its timeout for any reader that reports a buffer.
+TEST(FramingTest, PartialLengthPrefixCountsAsAnIncompleteFrame) {
+  FrameReader reader;
+  std::vector<Slice> frames;
+  ASSERT_TRUE(reader.Consume("\x01", frames).ok());
+  EXPECT_GT(reader.GetBufferBytes(), 0);
+}
+
 TEST(FramingTest, OversizedLengthIsRejectedBeforeAllocation) {
   FrameReader reader;
   std::vector<Slice> frames;
