@@ -4,7 +4,7 @@
 
 **How it showed.** After both routes were spread, the next three cycles had one further move by load. No request failed.
 
-**Cause.** Not known.
+**Cause.** Not known. On a later build, none of 15 schedules with a log of every move showed it.
 
 **Open.** No fix was tried. Any change of a message's size changes the schedule, and the committed one now shows the bug. One further move is therefore
 an intermittent expected failure, and two still fail the test. Its workload, seed and other assertions are unchanged.

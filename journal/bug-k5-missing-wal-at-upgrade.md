@@ -15,6 +15,9 @@ again, or a file that is over half full has no spare. One refusing node keeps th
 Only refusing every such start would cover it, and then no directory of 0.4.0 would open unattended after a reboot. A start with `rebuild-inventory`
 trusts the operator.
 
+**Failed attempt:** Expecting the spare from a quarter of the file on, where the log creates it, refused nothing more. A batch large enough to cause the
+move also makes the log create the next spare, which then takes the place of the absent file.
+
 **Cost:** After a reboot that interrupted a bulk load, an upgrade from 0.4.0 may ask for the confirmation although nothing is missing.
 
 **Test:** `UpgradeAfterRebootTest.LogThatEndsInAFullFileIsRefused`. `AbsentWalFileThatBeginsWithALargeBatchIsNoticed` is the expected failure.

@@ -7,9 +7,12 @@
 **Cause:** The swap needed a learner that was at most 400 ms behind, while any advance of its log counted as progress. The learner was neither promoted
 nor abandoned. The same mistake: a spare that refused every offer, as too small, kept the fewest memberships and was asked again.
 
-**Fix:** A learner also qualifies once it has stored what was committed 5 s earlier. One that fails to, without reducing its lag, for 30 s is abandoned.
+**Fix:** A learner also qualifies once it has stored what was committed 5 s earlier, if the leaving member is worse. One that
+gets no closer to a swap for 30 s is abandoned, and its leader then refuses to balance toward it for two minutes.
 A node that refuses an offer, other than for being busy, ranks last for 10 s.
 
-**Cost:** The slow node becomes a voter even if a faster one was available. Its groups count as under-replicated while it lags.
+**Failed attempt:** Without the condition on the leaving member, balancing evicted healthy voters for a slow new node, and one later failure then failed writes.
 
-**Test:** `StalledMemberTest.SpareNodeWithSlowSyncsBlocksNoRebuildUnderSteadyWrites` and `DegradedDiskTest.SpareNodeThatIsTooSmallForAnyReplicaBlocksNoRebuild`.
+**Cost:** The slow node replaces a lost one even if a faster one was available. Its groups count as under-replicated while it lags, and `status` names it.
+
+**Test:** `StalledMemberTest.SpareNodeWithSlowSyncsBlocksNoRebuildUnderSteadyWrites`, `HealthyMemberIsNotReplacedByASlowNode` and `DegradedDiskTest.SpareNodeThatIsTooSmallForAnyReplicaBlocksNoRebuild`.

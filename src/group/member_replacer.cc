@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::int64_t kStallTicks = ToTicks(std::chrono::seconds(5));
 constexpr std::int64_t kRoundTicks = ToTicks(std::chrono::seconds(5));
-constexpr int kMaxDivergingRounds = 6;
+constexpr int kMaxFutileRounds = 6;
 
 }  // namespace
 
@@ -85,7 +85,7 @@ void MemberReplacer::Tick(const MemberTracker& members) {
 
 // Under steady writes, a learner with a slow disk or link is never caught up. It is a valid copy if
 // it stays within one round, and is abandoned if it cannot approach that.
-bool MemberReplacer::AdvanceRound(const raft::Progress& learner) {
+bool MemberReplacer::AdvanceRound(const MemberTracker& members, const raft::Progress& learner) {
   std::optional<CatchUpRound>& round = attempt_->round;
   if (round && context_.tick_count - round->start_tick < kRoundTicks) return false;
   const LogIndex commit_index = raft_.commit_index();
@@ -93,12 +93,26 @@ bool MemberReplacer::AdvanceRound(const raft::Progress& learner) {
       ToInteger(commit_index) - ToInteger(std::min(learner.match_index, commit_index));
   const bool is_finished = round && learner.last_support == raft::Support::kVerified &&
                            learner.verified_match_index >= round->commit_index;
-  const int diverging_count =
-      round && learner.match_index < round->commit_index && lag >= round->lag
-          ? round->diverging_count + 1
-          : 0;
-  round = {context_.tick_count, commit_index, lag, diverging_count};
+  // A completed round is followed by another only if the swap needs a learner that is caught up.
+  const bool is_futile =
+      round && (is_finished ? !members.IsApplyLagging(learner.node) : lag >= round->lag);
+  const int futile_count = is_futile ? round->futile_count + 1 : 0;
+  round = {context_.tick_count, commit_index, lag, futile_count};
   return is_finished;
+}
+
+bool MemberReplacer::AcceptsSlowLearner(const MemberTracker& members,
+                                        const raft::Progress& learner) const {
+  const NodeId member = attempt_->member;
+  const raft::Progress* leaving = raft::FindProgress(raft_.followers(), member);
+  if (leaving != nullptr &&
+      (members.IsImpaired(member) ||
+       (!members.IsCaughtUp(member) && leaving->match_index < learner.match_index))) {
+    return true;
+  }
+  // A node that was abandoned before is chosen again only if there is no other.
+  return context_.stalled_learner_ticks.contains(learner.node) &&
+         context_.options.is_node_departing && context_.options.is_node_departing(member);
 }
 
 void MemberReplacer::AdvanceLearner(const MemberTracker& members) {
@@ -110,8 +124,9 @@ void MemberReplacer::AdvanceLearner(const MemberTracker& members) {
   const raft::Progress& progress = *raft::FindProgress(raft_.followers(), learner.id);
   const LogIndex match_index = progress.match_index;
   const bool has_advanced = std::exchange(attempt_->match_index, match_index) < match_index;
-  const bool keeps_pace =
-      has_advanced && AdvanceRound(progress) && !members.IsApplyLagging(learner.id);
+  const bool keeps_pace = has_advanced && AdvanceRound(members, progress) &&
+                          AcceptsSlowLearner(members, progress) &&
+                          !members.IsApplyLagging(learner.id);
   // Its log may advance, but that does not lead to a swap.
   const bool is_unusable = members.IsImpaired(learner.id) &&
                            (attempt_->requires_intact_copy || members.IsApplyLagging(learner.id));
@@ -129,9 +144,8 @@ void MemberReplacer::AdvanceLearner(const MemberTracker& members) {
       return attempt_.reset();
     }
   }
-  const bool is_diverging =
-      attempt_->round && attempt_->round->diverging_count >= kMaxDivergingRounds;
-  if ((has_advanced && !is_unusable && !is_diverging) || members.IsFetchAdvancing(learner.id)) {
+  const bool is_too_slow = attempt_->round && attempt_->round->futile_count >= kMaxFutileRounds;
+  if ((has_advanced && !is_unusable && !is_too_slow) || members.IsFetchAdvancing(learner.id)) {
     attempt_->progress_tick = context_.tick_count;
   } else if (context_.tick_count - attempt_->progress_tick >= kStallTicks) {
     spdlog::warn("group {:016x} abandons the learner {}, which makes no progress",

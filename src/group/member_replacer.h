@@ -25,8 +25,9 @@ class MemberReplacer {
   struct CatchUpRound {
     std::int64_t start_tick = 0;
     LogIndex commit_index{};
-    std::uint64_t lag = 0;    // In entries, at the start.
-    int diverging_count = 0;  // The preceding rounds in a row in which the lag did not shrink.
+    std::uint64_t lag = 0;  // In entries, at the start.
+    // The preceding rounds in a row that brought the swap no closer.
+    int futile_count = 0;
   };
 
   struct Attempt {
@@ -43,7 +44,9 @@ class MemberReplacer {
   void AdoptInheritedLearner();
   // Starts the next round if one is due, and returns whether the learner completed the previous
   // one.
-  bool AdvanceRound(const raft::Progress& learner);
+  bool AdvanceRound(const MemberTracker& members, const raft::Progress& learner);
+  // Returns whether the group gains from `learner` even if that always lags.
+  bool AcceptsSlowLearner(const MemberTracker& members, const raft::Progress& learner) const;
   void AdvanceLearner(const MemberTracker& members);
 
   HostContext& context_;

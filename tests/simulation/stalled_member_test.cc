@@ -148,5 +148,28 @@ TEST_F(StalledMemberTest, SpareNodeWithSlowSyncsBlocksNoRebuildUnderSteadyWrites
   load.Stop();
 }
 
+TEST_F(StalledMemberTest, HealthyMemberIsNotReplacedByASlowNode) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(3));
+  RouteLoad load(*cluster_, /*inserts_per_second=*/40, /*route_count=*/1);
+  const std::size_t slow_node = cluster_->AddNode();
+  GetDisk(slow_node).SetLatency(600ms, 700ms);
+  const Peer learner = cluster_->node(slow_node)->context().membership.self().peer;
+  Replica& leader = cluster_->FindLeader("key")->replica();
+  ASSERT_TRUE(leader.ReplaceMember(cluster_->node_id(members_[2]), learner).ok());
+  ASSERT_TRUE(
+      cluster_->world().RunUntil([&] { return !leader.GetStatus().changing_members; }, 90s));
+  EXPECT_EQ(std::ranges::count(leader.GetRoute().members, learner.id, &Peer::id), 0);
+  load.Stop();
+}
+
+TEST_F(StalledMemberTest, VoterThatStaysBehindIsNamed) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(3));
+  GetDisk(members_[2]).SetLatency(1s, 1100ms);
+  RouteLoad load(*cluster_, /*inserts_per_second=*/40, /*route_count=*/1);
+  cluster_->world().RunFor(10s);
+  ExpectNamed("groups_under_replicated", members_[2]);
+  load.Stop();
+}
+
 }  // namespace
 }  // namespace rpstore

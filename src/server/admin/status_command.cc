@@ -116,10 +116,14 @@ void AddEventLoop(const wire::NodeReport& report, std::size_t membership_count, 
 void AddNodes(const ClusterSurvey& survey, json& status) {
   std::map<NodeId, std::size_t> membership_counts;
   std::map<NodeId, std::size_t> stall_counts;
+  std::map<NodeId, std::size_t> unhealthy_counts;
   for (const auto& [id, group] : survey.groups) {
     for (const std::uint64_t node : group.GetBestReplica().stalled_members())
       ++stall_counts[NodeId{node}];
-    for (const Peer& member : group.route.members) ++membership_counts[member.id];
+    for (const Peer& member : group.route.members) {
+      ++membership_counts[member.id];
+      if (group.IsUnderReplicated() && !group.IsHealthy(member.id)) ++unhealthy_counts[member.id];
+    }
   }
   std::map<std::pair<std::string_view, HostId>, json> hosts;
   for (const auto& [id, node] : survey.nodes) {
@@ -137,6 +141,7 @@ void AddNodes(const ClusterSurvey& survey, json& status) {
                  {"http_address", node.http_address},
                  {"mode", kModeNames.at(ToInteger(node.mode))},
                  {"up", up && (host.is_null() || host["up"] == true)}});
+    AddToField(host, "unhealthy_replicas", unhealthy_counts[id]);
     AddToField(host, "stalled_replicas", stall_counts[id]);
     AddEventLoop(up ? report->second : wire::NodeReport::default_instance(), membership_counts[id],
                  host);

@@ -159,9 +159,14 @@ void AddNodeWarnings(const json& status, json& problems) {
                                         ListNames(status.at("nodes"), "address", is_down)));
   }
   if (const std::size_t count = status.at("groups_under_replicated")) {
+    const auto is_behind = [](const json& node) {
+      return node.at("up") == true && node.at("unhealthy_replicas") > 0;
+    };
+    const std::string names = ListNames(status.at("nodes"), "address", is_behind);
     problems += MakeProblem(
         "warning", "groups_under_replicated",
-        FormatCount(count, "group has", "groups have") + " fewer than three healthy replicas.");
+        FormatCount(count, "group has", "groups have") + " fewer than three healthy replicas." +
+            (names.empty() ? "" : fmt::format(" Running, but behind or damaged: {}.", names)));
   }
   if (status.at("versions").size() > 1) {
     const auto is_up = [](const json& node) { return node.at("up") == true; };

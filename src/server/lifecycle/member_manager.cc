@@ -66,6 +66,8 @@ MemberManager::MemberManager(LifecycleContext& context)
       });
   context_.SetHandler<wire::LeaveRequest>(
       MessageType::kLeaveGroup, [this](const auto& request, const Incoming& incoming) {
+        if (context_.groups.ListStalledLearners().contains(FromWire(request.replacement()).id))
+          return;
         ReplaceMember(GroupId{request.group()}, request.route_version(), incoming.sender,
                       FromWire(request.replacement()));
       });
