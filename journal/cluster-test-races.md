@@ -35,3 +35,8 @@ nothing, because the import was too slow there. At a raised scheduling priority 
 | `init --placement` | 50 | 60 |
 
 No set-up had none, so the failure itself was not reproduced. The test now sets the policy at `init`; its workload and assertions are unchanged.
+
+## A node that read a half-copied key
+
+`test_authority_is_replaced[restarts]` failed once on a machine with a load average of 90. The last restarted node was still starting when the test
+overwrote `tls.key`, read an empty file, and exited with the right error. The test now waits until the cluster is healthy before it replaces the next files.

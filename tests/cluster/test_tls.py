@@ -142,6 +142,8 @@ def test_authority_is_replaced(start_cluster: Callable[..., Cluster], tmp_path: 
             cluster.run_command("node", "safe-to-stop", node.address, "--timeout", "2m")
             node.restart()
         cluster.run_command("put", "key", "value")
+        # A node that is still starting would read half-copied files, and exit.
+        cluster.wait_until_healthy()
     result = run_rpstore("get", "key", "--seeds", cluster.seeds, "--tls-dir", revoked_directory)
     assert "permission_denied" in result.stderr
 
