@@ -11,6 +11,8 @@ replicas to it.
 **Fix:** Nodes gossip how many bytes they can write before disk pressure begins. A move for balance, or off a disk that is not yet full, needs twice the
 replica's size of that on its target, which checks again with its current figure. The replacement of a lost member is exempt.
 
+That alone left a cycle in 2 of 80 schedules: rebalancing filled the node's new, nearly empty replicas from several groups at once. It now needs headroom too.
+
 **Cost:** A node with a small disk keeps fewer memberships, and two members may stay in one zone if the third zone has no room. One field in gossip.
 
 **Test:** `UnequalDisksTest.NodeWithASmallDiskStopsLosingAndRegainingReplicas`.

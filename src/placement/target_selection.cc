@@ -99,6 +99,19 @@ std::optional<RangeOffer> MakeOffer(const LoadModel& model, const GroupLoad& sou
   return offer;
 }
 
+// Each group of a node may accept a round of such moves before the node's next load sample. Zero
+// headroom without pressure means that the disk has not been measured.
+bool HasRoomForRange(const NodeMap& nodes, const RangeOffer& offer, const GroupRoute& target) {
+  return std::ranges::all_of(target.members, [&](const Peer& member) {
+    const auto node = nodes.find(member.id);
+    if (node == nodes.end()) return true;
+    const NodeLoad& load = node->second.load;
+    return !HasDiskPressure(node->second) &&
+           (load.disk_headroom_bytes == 0 ||
+            load.disk_headroom_bytes >= load.group_count * kMaxMovesPerRound * offer.size_bytes);
+  });
+}
+
 }  // namespace
 
 std::vector<const GroupRoute*> SampleTargets(const NodeMap& nodes, const GroupMap& groups,
@@ -202,7 +215,8 @@ bool ShouldAcceptOffer(const LoadModel& model, const RangeOffer& offer, const Gr
       return has_spare_load && is_less_busy && has_less_data &&
              find_maximum(&LoadModel::GetGrowthRate) < offer.source_node_growth_rate;
     case MoveReason::kRebalance:
-      return has_less_data && target.size_bytes + offer.size_bytes < offer.source_size_bytes;
+      return has_less_data && target.size_bytes + offer.size_bytes < offer.source_size_bytes &&
+             HasRoomForRange(model.nodes(), offer, target.route);
     case MoveReason::kDivide:
       return target.rates.writes_per_second < offer.rates.writes_per_second;
     case MoveReason::kEvacuate:
