@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/corruption_metrics.h"
 #include "group/disk_health.h"
 #include "group/group_host.h"
 #include "group/peer_batcher.h"
@@ -27,10 +28,7 @@ struct ReplicationMetrics {
       registry.GetCounter("snapshots_installed_total", "Snapshots fetched and installed.");
   prometheus::Counter& snapshot_sent_bytes =
       registry.GetCounter("snapshot_sent_bytes_total", "Snapshot bytes sent to other nodes.");
-  prometheus::Counter& corruptions =
-      registry.GetCounter("replica_corruptions_total", "Times that a replica was found damaged.");
-  prometheus::Gauge& corruption_time = registry.GetGauge(
-      "last_corruption_timestamp_seconds", "When a replica was last found damaged, or 0.");
+  CorruptionMetrics corruptions{registry};
   prometheus::Counter& replacements = registry.GetCounter(
       "member_replacements_total", "Group members replaced under this node's leadership.");
   prometheus::Gauge& log_bytes =
@@ -68,11 +66,7 @@ struct HostContext {
 
   NodeId self() const { return options.self.id; }
 
-  void CountCorruption() {
-    metrics.corruptions.Increment();
-    metrics.corruption_time.Set(
-        std::chrono::duration<double>(runtime.GetWallTime().time_since_epoch()).count());
-  }
+  void CountCorruption() { metrics.corruptions.CountCorruption(runtime.GetWallTime()); }
 
   // Returns an empty message to fill. It is sent in this loop iteration.
   wire::GroupControlMessage& AddControlMessage(GroupId group, NodeId recipient) {

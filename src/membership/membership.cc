@@ -35,7 +35,7 @@ class GossipMembership final : public Membership {
       : runtime_(runtime),
         transport_(transport),
         join_policy_(std::move(options.join_addresses)),
-        file_(runtime, options.directory + "/membership", kViewFormatVersion),
+        file_(runtime, metrics, options.directory + "/membership", kViewFormatVersion),
         view_(runtime, options.self, [this](MembershipChange change) { RecordChange(change); }),
         gossiper_(runtime, transport, metrics, view_, join_policy_),
         next_save_time_(runtime.Now()),

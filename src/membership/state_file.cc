@@ -18,6 +18,7 @@ Status StateFile::Read(MessageBody& message) const {
   if (!payload && payload.error().code() != StatusCode::kCorruption) return payload.error();
   if (!payload || !message.ParseFromString(*payload)) {
     spdlog::warn("{} is damaged; its content will be recovered from other nodes", path_);
+    corruptions_.CountCorruption(runtime_.GetWallTime());
     message.Clear();
   }
   return Status::Ok();

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/corruption_metrics.h"
 #include "protocol/transport.h"
 #include "runtime/runtime.h"
 
@@ -14,10 +15,13 @@ namespace rpstore {
 // those requested during a write are coalesced into one of the latest message.
 class StateFile {
  public:
-  StateFile(Runtime& runtime, std::string path, std::uint32_t format_version)
-      : runtime_(runtime), path_(std::move(path)), format_version_(format_version) {}
+  StateFile(Runtime& runtime, Metrics& metrics, std::string path, std::uint32_t format_version)
+      : runtime_(runtime),
+        corruptions_(metrics),
+        path_(std::move(path)),
+        format_version_(format_version) {}
 
-  // Blocks. Creates a missing file, and logs a damaged one. Both leave `message` empty.
+  // Blocks. Creates a missing file, and reports a damaged one. Both leave `message` empty.
   Status Read(MessageBody& message) const;
   // `done` runs when `message`, or a later one, is durable.
   void Write(const MessageBody& message, Callback<Status> done);
@@ -26,6 +30,7 @@ class StateFile {
   void StartNextWrite();
 
   Runtime& runtime_;
+  const CorruptionMetrics corruptions_;
   const std::string path_;
   const std::uint32_t format_version_;
   bool writing_ = false;

@@ -46,7 +46,8 @@ struct ClusterAgreement::Phase {
 
 ClusterAgreement::ClusterAgreement(LifecycleContext& context)
     : context_(context),
-      file_(context.runtime, context.data_directory + "/init_ballot", kAcceptorFormatVersion),
+      file_(context.runtime, context.metrics, context.data_directory + "/init_ballot",
+            kAcceptorFormatVersion),
       read_status_(file_.Read(state_)) {
   context_.SetHandler<wire::BallotRequest>(MessageType::kDecideCluster,
                                            [this](const auto& request, const Incoming& incoming) {
