@@ -5,6 +5,7 @@
 
 #include "protocol/frame.h"
 #include "rpstore/key_codec.h"
+#include "simulation/forced_recovery_fixture.h"
 #include "simulation/harness/sim_cluster.h"
 #include "support/known_bug.h"
 
@@ -447,6 +448,56 @@ TEST(SettingChangeTest, RepeatedCommandDoesNotOutrankAPeriodThatOnlyUnavailableG
   EXPECT_EQ(client.Administer("config-get").value()["retention"], "720h");
 }
 
+// `source_` owns route R1, and `target_` owns route R2.
+class AlternatingOutageTest : public ForcedRecoveryTest {
+ protected:
+  void CutPowerOfGroup(const GroupRoute& route) {
+    for (const Peer& member : route.members) GetMachine(member).CutPower();
+  }
+
+  Result<nlohmann::json> SetRetention(const std::string& value) {
+    return cluster_.AddClient({.timeout = 30s}).Administer("config-set", {{"retention", value}});
+  }
+};
+
+TEST_F(AlternatingOutageTest, UnflaggedPeriodsDoNotOverrideAnUnconfirmedOneThatFullDisksLost) {
+  ASSERT_TRUE(client_.Administer("config-set", {{"retention", "30d"}, {"replace-after", "1h"}}));
+  const auto make_key = [this](const char* route, Duration age) {
+    const WallTime time = client_.machine().GetWallTime() - age;
+    return EncodeKey(route, std::chrono::floor<Timestamp::duration>(time), "id").value();
+  };
+  cluster_.FindLeader("R2")->SplitAt("R2", [](const Status& /*status*/) {});
+  world_.RunFor(100ms);
+  cluster_.FindLeader("R2")->HandOff({"R2", GetEndKey()}, target_, [](const Status& /*status*/) {});
+  WaitForProbe("handoff.finish_applied");
+  CutPowerOfGroup(target_);
+  for (std::size_t node = 0; node < cluster_.node_count(); ++node)
+    cluster_.machine(node).disk().SetFull(true);
+  ASSERT_EQ(SetRetention("400d").error().code(), StatusCode::kOutcomeUnknown);
+  for (const Peer& member : source_.members) GetMachine(member).disk().SetFull(false);
+  world_.RunFor(10s);
+  const std::string key = make_key("R1", 300 * 24h);
+  ASSERT_EQ(client_.Put(key, "value").ToString(), "ok");
+
+  for (std::size_t node = 0; node < cluster_.node_count(); ++node) {
+    cluster_.machine(node).CutPower();
+    cluster_.machine(node).disk().SetFull(false);
+  }
+  for (std::size_t node = 0; node < cluster_.node_count(); ++node) {
+    if (absl::c_none_of(source_.members, [&](const Peer& member) {
+          return member.address == cluster_.machine(node).address();
+        })) {
+      ASSERT_TRUE(cluster_.StartNode(node).ok());
+    }
+  }
+  world_.RunFor(15s);
+  for (int attempt = 0; attempt < 2; ++attempt) ASSERT_FALSE(SetRetention("250d"));
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  world_.RunFor(60s);
+  EXPECT_KNOWN_BUG("unconfirmed-retention-is-overridden",
+                   client_.Scan().value().records.size() == 2);
+}
+
 TEST(SettingChangeTest, OneSlowClockDuringInitDelaysNoExpiry) {
   for (std::size_t slow_node = 0; slow_node < 3; ++slow_node) {
     SimCluster cluster({.settings = {{"retention", "1h"}}});
@@ -483,6 +534,30 @@ TEST(SettingChangeTest, LeaderChangeDuringTheCheckRefusesNoPeriod) {
   cluster.machine(replicas.at(0)).Pause();
   const auto result = client.Administer("config-set", {{"retention", "1h"}});
   EXPECT_TRUE(result) << result.error().ToString();
+}
+
+TEST(SettingChangeTest, ResumedLeaderApprovesNoPeriodThatExpiresRecordsOfItsSuccessor) {
+  SimCluster cluster({.node_count = 5, .settings = {}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(2min);  // The balancer has finished and moves no leadership.
+  const std::vector<std::size_t> replicas = cluster.FindReplicaNodes("R1");
+  SimulatedMachine& leader = cluster.machine(replicas.at(0));
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  leader.Pause();
+  cluster.world().network().IsolateMachine(leader);
+  const auto time = std::chrono::floor<Timestamp::duration>(client.machine().GetWallTime() - 48h);
+  ASSERT_TRUE(client.Put(EncodeKey("R1", time, "id").value(), "value").ok());
+  cluster.machine(replicas.at(1)).Crash();
+  cluster.machine(replicas.at(2)).Crash();
+  cluster.world().network().HealAllLinks();
+  leader.Resume();
+  const auto result = cluster.AddClient({.seeds = {leader.address()}, .timeout = 30s})
+                          .Administer("config-set", {{"retention", "1d"}});
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message(), HasSubstr("nothing was changed"));
+  ASSERT_TRUE(cluster.HealAll().ok());
+  cluster.world().RunFor(1min);
+  EXPECT_EQ(client.Scan().value().records.size(), 1);
 }
 
 TEST(SettingChangeTest, OnePausedNodeOfThreeDelaysNoChange) {

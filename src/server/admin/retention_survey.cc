@@ -64,15 +64,15 @@ void SurveyOwners(const InvocationPointer& invocation, const wire::NodeReportReq
   SurveyAndCheckCompleteness(invocation, std::move(check_survey), request);
 }
 
-// A change that has succeeded is in the log of every range, and an available one has applied its
-// log. The saved settings prove nothing: a restart on full disks loses them.
+// A change that has succeeded is in the log of every range, and a leader with an estimate has
+// applied its log. The saved settings prove nothing: a restart on full disks loses them.
 bool IsLatestLoggedVersion(const ClusterSurvey& survey, std::uint64_t version) {
   bool is_logged = false;
   for (const auto& [id, group] : survey.groups) {
     const wire::ReplicaReport& replica = group.GetBestReplica();
     if (replica.retention_setting_version() > version) return false;
-    is_logged |= group.IsAvailable() && replica.bucket_count() > 0 &&
-                 replica.retention_setting_version() == version;
+    is_logged |= group.IsAvailable() && replica.has_expiring_record_count() &&
+                 replica.bucket_count() > 0 && replica.retention_setting_version() == version;
   }
   return is_logged;
 }

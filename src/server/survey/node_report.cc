@@ -17,6 +17,8 @@ namespace {
 // Keeps a report with the longest keys, for dozens of groups, below the frame limit.
 constexpr std::size_t kMaxKeyBytesPerGroup = std::size_t{512} << 10;
 constexpr int kMaxWithheldRanges = 64;
+// Below the timeout of a report.
+constexpr Duration kBarrierTimeout = std::chrono::seconds(1);
 
 void DescribeReplica(const Replica& replica, NodeId self, wire::ReplicaReport& report) {
   const ReplicaStatus status = replica.GetStatus();
@@ -217,13 +219,29 @@ void ReplyAfterLeaderUpdates(const NodeContext& context, wire::NodeReport report
   count_down();
 }
 
+// Passes true to `done` if `replica` leads in `term` after a read barrier. Its state then had every
+// acknowledged write at any earlier time of that leadership.
+void ConfirmLeadership(Replica& replica, Term term, Callback<bool> done) {
+  replica.StartReadBarrier(
+      {KeyRange::All()}, {.timeout = kBarrierTimeout},
+      [&replica, term, done = std::move(done)](const Status& status) mutable {
+        done(status.ok() && replica.IsLeader() && replica.GetRoute().term == term);
+      });
+}
+
+// A leader that was paused or cut off reports a quorum for a while, but may lack records.
 void ReplyWithExpiryEstimates(const NodeContext& context, Timestamp cutoff, wire::NodeReport report,
                               ReplyToken token) {
   const auto estimate = [cutoff](BucketGroup& group, wire::ReplicaReport& replica, auto done) {
-    group.EstimateOlderRecords(cutoff, [&replica, done](const Result<std::uint64_t>& count) {
-      if (count) replica.set_expiring_record_count(*count);
-      done();
-    });
+    group.EstimateOlderRecords(
+        cutoff, [&group, &replica, done](const Result<std::uint64_t>& count) {
+          if (!count) return done();
+          ConfirmLeadership(group.replica(), Term{replica.route().term()},
+                            [&replica, count = *count, done](bool is_confirmed) {
+                              if (is_confirmed) replica.set_expiring_record_count(count);
+                              done();
+                            });
+        });
   };
   ReplyAfterLeaderUpdates(context, std::move(report), token, estimate);
 }
