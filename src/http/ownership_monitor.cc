@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "protocol/client.pb.h"
+#include "protocol/json_bytes.h"
 
 namespace rpstore {
 namespace {
@@ -36,6 +37,9 @@ void OwnershipMonitor::RunCheck() {
   }
   wire::AdminRequest request;
   request.set_command("status");
+  nlohmann::json arguments;
+  SetBytesField(arguments, "search_start_key", search_start_key_);
+  request.set_arguments_json(arguments.dump());
   request.set_timeout_ms(kCheckInterval.count());
   auto record_result = [this](const Result<Incoming>& incoming) {
     wire::AdminReply reply;
@@ -43,6 +47,8 @@ void OwnershipMonitor::RunCheck() {
     const auto status = nlohmann::json::parse(reply.result_json());
     const bool found = !status.at("unavailable_ranges").empty();
     if (found || status.at("unavailable_ranges_complete") == true) has_ownerless_keys_ = found;
+    if (!found)
+      search_start_key_ = GetBytesField(status, "next_search_start_key").value().value_or("");
   };
   context_.transport.Call(context_.membership.self().peer, MessageType::kInspect, request, {},
                           kCheckInterval, guard_.Wrap(std::move(record_result)));

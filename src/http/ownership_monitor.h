@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <string>
 
 #include "server/node_context.h"
 
@@ -22,6 +23,8 @@ class OwnershipMonitor {
 
   const NodeContext& context_;
   bool has_ownerless_keys_ = false;
+  // The search of a large file takes several checks. It advances only while it finds nothing.
+  std::string search_start_key_;
   std::unique_ptr<Timer> timer_;
   CallbackGuard guard_;
 };

@@ -190,5 +190,45 @@ TEST_F(ForcedRecoveryTest, NodeThatKeepsARangeWithheldIsNamedAndRaisesTheAlert) 
   EXPECT_THAT(monitor.RenderMetrics().body, HasSubstr(alert_input));
 }
 
+TEST_F(ForcedRecoveryTest, OwnerlessKeysBeyondTheTimeLimitOfOneSearchRaiseTheAlert) {
+  // A page of the listing holds about 250 buckets with such bounds.
+  const auto split_buckets = [this] {
+    for (int index = 0; index < 600; ++index) {
+      cluster_.FindLeader("key")->SplitAt(fmt::format("{:a>1000}{:04}", "", index),
+                                          [](const Status& /*status*/) {});
+    }
+  };
+  cluster_.FindLeader("z")->SplitAt("z", [](const Status& /*status*/) {});
+  world_.RunFor(100ms);
+  cluster_.FindLeader("z")->HandOff({"z", GetEndKey()}, target_, [](const Status& /*status*/) {});
+  WaitForProbe("handoff.finish_applied");
+  lost_nodes_ = target_.members;
+  DestroyLostNodes();
+  RemoveLostNodes();
+  http_address_ = "localhost:8400";
+  const std::size_t observer = cluster_.AddNode();
+  world_.RunFor(120s);
+  split_buckets();
+  world_.RunFor(1s);
+  world_.network().SetFrameFilter([](auto& /*from*/, auto& /*to*/, const Slice& bytes) {
+    return FrameFault{.extra_delay = bytes.size() > 400'000 ? 1100ms : 0ms};
+  });
+  const json status = client_.Administer("status").value();
+  ASSERT_EQ(status["unavailable_ranges_complete"], false);
+  ASSERT_EQ(status["unavailable_ranges"], json::array());
+
+  const NodeMonitor& monitor = cluster_.machine(observer).Own(
+      std::make_unique<NodeMonitor>(std::vector{&cluster_.node(observer)->context()}));
+  for (int round = 0; round < 15; ++round) {
+    split_buckets();  // Empty buckets are merged again.
+    world_.RunFor(3s);
+  }
+  EXPECT_THAT(monitor.RenderMetrics().body, HasSubstr("groups_without_quorum{thread=\"0\"} 1"));
+  world_.network().SetFrameFilter(nullptr);
+  ASSERT_EQ(client_.Administer("repair", {{"accept_data_loss", true}}).value()["error"], "");
+  world_.RunFor(30s);
+  EXPECT_THAT(monitor.RenderMetrics().body, HasSubstr("groups_without_quorum{thread=\"0\"} 0"));
+}
+
 }  // namespace
 }  // namespace rpstore

@@ -129,8 +129,9 @@ CoverageSet CollectMovingRanges(const ClusterSurvey& survey) {
 
 void RunRangeSearch(const InvocationPointer& invocation, RangeSearch search,
                     Callback<UnavailableRanges> done) {
+  const KeyRange range{search.start_key, GetEndKey()};
   std::make_shared<SearchRun>(invocation, std::move(search), std::move(done))
-      ->ListPage(KeyRange::All(), /*is_recheck=*/false);
+      ->ListPage(range, /*is_recheck=*/false);
 }
 
 }  // namespace rpstore::admin

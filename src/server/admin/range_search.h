@@ -40,6 +40,7 @@ struct RangeSearch {
   // Reports a gap only if every group answers, and a second listing has the gap too.
   bool confirms_gaps = false;
   bool stops_at_first_range = false;
+  std::string start_key;  // Buckets below it are not listed.
   Duration time_limit = std::chrono::seconds(1);
 };
 
@@ -47,7 +48,7 @@ struct RangeSearch {
 // range has no owner between its source's Commit and its target's Activate.
 CoverageSet CollectMovingRanges(const ClusterSurvey& survey);
 
-// Lists all buckets in key order, and appends to `search.found`. `done` may run inline.
+// Lists the buckets in key order, and appends to `search.found`. `done` may run inline.
 void RunRangeSearch(const InvocationPointer& invocation, RangeSearch search,
                     Callback<UnavailableRanges> done);
 

@@ -229,17 +229,25 @@ json DescribeCluster(const Membership& membership, const ClusterSurvey& survey) 
   return status;
 }
 
+// With the argument "search_start_key", OwnershipMonitor continues a search for ownerless keys that
+// stopped at a limit. Only then does the result have "next_search_start_key".
 void ReplyWithStatus(const InvocationPointer& invocation, ClusterSurvey survey) {
+  const auto start_key = GetBytesField(invocation->arguments, "search_start_key");
+  if (!start_key) return invocation->reply(MakeError(start_key.error()));
   // The confirmation of a withheld range and `repair` wait for these groups too.
   if (HasWithheldRange(survey) || HasOwnerlessKeys(survey)) AddUnlistedGroups(survey);
-  auto reply = [invocation, status = DescribeCluster(invocation->context.membership, survey)](
+  auto reply = [invocation, is_resumable = start_key->has_value(),
+                status = DescribeCluster(invocation->context.membership, survey)](
                    const UnavailableRanges& found) mutable {
     status["unavailable_ranges"] = found.ranges;
     status["unavailable_ranges_complete"] = found.complete;
+    if (is_resumable && !found.complete)
+      SetBytesField(status, "next_search_start_key", found.first_omitted_key);
     status["problems"] = ListProblems(status);
     invocation->reply(FormatJson(status));
   };
-  FindUnavailableOrOwnerlessRanges(invocation, std::move(survey), std::move(reply));
+  FindUnavailableOrOwnerlessRanges(invocation, std::move(survey), start_key->value_or(""),
+                                   std::move(reply));
 }
 
 }  // namespace

@@ -125,14 +125,16 @@ void FindUnavailableRanges(const InvocationPointer& invocation, ClusterSurvey su
 }
 
 void FindUnavailableOrOwnerlessRanges(const InvocationPointer& invocation, ClusterSurvey survey,
-                                      Callback<UnavailableRanges> done) {
+                                      std::string start_key, Callback<UnavailableRanges> done) {
   const Membership& membership = invocation->context.membership;
   if (membership.cluster_id() == ClusterId{} || !MayHaveOwnerlessRanges(survey)) {
     return RunRangeSearch(invocation, PlanUnavailableSearch(membership, std::move(survey)),
                           std::move(done));
   }
   invocation->context.runtime.HitProbe("admin.gap_search_started");
-  RunRangeSearch(invocation, PlanOwnerlessSearch(membership, std::move(survey)), std::move(done));
+  RangeSearch search = PlanOwnerlessSearch(membership, std::move(survey));
+  search.start_key = std::move(start_key);
+  RunRangeSearch(invocation, std::move(search), std::move(done));
 }
 
 }  // namespace rpstore::admin

@@ -11,8 +11,8 @@ void FindUnavailableRanges(const InvocationPointer& invocation, ClusterSurvey su
 
 // Stops at a limit instead. Also finds the keys of groups that no running node knows, which is
 // possible after all nodes restarted and three disks were replaced. `survey` must have the groups'
-// digests and handoffs.
+// digests and handoffs. The search for those keys begins at `start_key`.
 void FindUnavailableOrOwnerlessRanges(const InvocationPointer& invocation, ClusterSurvey survey,
-                                      Callback<UnavailableRanges> done);
+                                      std::string start_key, Callback<UnavailableRanges> done);
 
 }  // namespace rpstore::admin
