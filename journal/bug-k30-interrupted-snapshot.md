@@ -1,4 +1,4 @@
-# k30-interrupted-snapshot: a cleanly stopped node of 0.4.0 did not start after an upgrade if it was receiving a replica
+# k30-interrupted-snapshot: a cleanly stopped node of 0.4.0 did not start after an upgrade if it was receiving a replica (partly fixed)
 
 **Found by:** known from the design; shown by an independent model-run test of the known bugs and leads.
 
@@ -9,4 +9,5 @@
 **Fix:** If the witness is of this boot, and neither it nor the log names the group, the node starts. Otherwise it still refuses, since the files may
 be a replica; the message names `rebuild-inventory`, which confirms all groups at once.
 
-**Test:** `UnreadableFileTest.UpgradeAcceptsAnInterruptedFirstSnapshotWhileTheWitnessIsValid`.
+**Test:** `UnreadableFileTest.UpgradeAcceptsAnInterruptedFirstSnapshotWhileTheWitnessIsValid`. After a reboot the directory equals one whose checkpoint was moved
+away, so the refusal remains; `InterruptedFirstSnapshotIsAccepted` is its expected failure.

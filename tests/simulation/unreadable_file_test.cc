@@ -226,6 +226,16 @@ TEST_F(UpgradeAfterRebootTest, AbsentWalFileThatBeginsWithALargeBatchIsNoticed) 
   EXPECT_KNOWN_BUG("k5-missing-wal-at-upgrade", !actual || *actual == value);
 }
 
+TEST_F(UpgradeAfterRebootTest, InterruptedFirstSnapshotIsAccepted) {
+  SimulatedMachine& machine = cluster_.machine(0);
+  FileSystem& file_system = machine.runtime().file_system();
+  ASSERT_TRUE(file_system.CreateDirectories("/data/groups/0000000000000002/state-1").ok());
+  machine.CutPower();
+  const Status status = UpgradeNode(0, "");
+  EXPECT_KNOWN_BUG("k30-interrupted-snapshot", status.ok());
+  EXPECT_THAT(status.message(), testing::HasSubstr("rebuild-inventory"));
+}
+
 TEST_F(UpgradeAfterRebootTest, AbsentGroupWithCheckpointedRecordsIsRefused) {
   cluster_.world().RunFor(130s);
   const std::string group_path =
