@@ -29,6 +29,8 @@ struct StoredReplica {
   bool damaged = false;
   // The replica was fetched in place of a voter's lost one, and has not been verified since.
   bool recreated = false;
+  // Not a field of the file. The replica starts verified. See RaftReplica::ClaimFoundingSnapshot.
+  bool founding = false;
   // Not a field of the file. If set, writing this checkpoint keeps the previous one as
   // `retained-<name>`, which exempts the state directory of that name from removal.
   std::string retained_state_directory;

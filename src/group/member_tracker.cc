@@ -19,7 +19,6 @@ constexpr std::int64_t kLeaderCommitSampleTicks = ToTicks(std::chrono::seconds(2
 constexpr std::int64_t kNeverStartedTicks = ToTicks(std::chrono::seconds(30));
 constexpr std::int64_t kFetchTimeoutTicks = ToTicks(std::chrono::seconds(10));
 constexpr std::int64_t kMinStallTicks = ToTicks(std::chrono::seconds(5));
-constexpr LogPosition kFoundingPosition{Term{1}, LogIndex{1}};
 
 std::string DescribePeer(const Peer& peer) {
   return fmt::format("node {:016x} ({})", ToInteger(peer.id), peer.address);
@@ -192,9 +191,9 @@ void MemberTracker::Tick(bool is_sending_snapshot) {
   if (leaderless_ticks_ == 0 || leaderless_ticks_ % kProbeTicks != 0) return;
   if (!is_excluded) ProbeKnownMembers();
   if (leaderless_ticks_ >= kNeverStartedTicks &&
-      std::max(join_position_, raft_.log().GetLastPosition()) == kFoundingPosition) {
+      std::max(join_position_, raft_.log().GetLastPosition()) == raft::kFoundingPosition) {
     context_.runtime.HitProbe("group.never_started");
-    removal_tracker_.MarkRemoved(kFoundingPosition);
+    removal_tracker_.MarkRemoved(raft::kFoundingPosition);
   }
 }
 

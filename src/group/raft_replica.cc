@@ -29,8 +29,8 @@ RaftReplica::RaftReplica(HostContext& context, GroupId group, GroupDirectory& di
       checkpointer_(context, group, directory, stored),
       snapshots_(context, checkpointer_),
       raft_({.self = {context.self(), Incarnation{context.runtime.random()()}},
-             .verified =
-                 context.witness->IsVerified(group) && !context.unconfirmed_groups.contains(group)},
+             .verified = (stored.founding || context.witness->IsVerified(group)) &&
+                         !context.unconfirmed_groups.contains(group)},
             std::move(stored.raft_state)),
       applier_(raft_),
       barriers_(context, group, raft_, applier_, [this] { StartLogExchange(); }),
@@ -148,6 +148,8 @@ void RaftReplica::TransferLeadership(NodeId target) {
   // A successor accepts no write until it has applied its whole log.
   if (target == NodeId{}) {
     target = members_.FindPreferredSuccessor();
+    // Any other voter may be closed too, and would hand the leadership back at its next tick.
+    if (target == NodeId{} && !applier_.is_open()) return;
   } else if (members_.IsApplyLagging(target) || (members_.IsImpaired(target) && !IsImpaired())) {
     return;
   }
@@ -269,6 +271,14 @@ void RaftReplica::StartFounding(Callback<Status> done) {
   MarkChanged();
 }
 
+// Before the founder leaves term 1 it is unverified, so the only quorum without it is that of two
+// founding snapshots. A member that asks for its first has therefore been in no quorum. A second
+// could verify a disk that was rolled back while the founder was paused.
+bool RaftReplica::ClaimFoundingSnapshot(NodeId requester) {
+  return on_founded_ && raft_.term() == Term{1} &&
+         founding_snapshot_recipients_.insert(requester).second;
+}
+
 void RaftReplica::TickFounding() {
   const bool is_founded =
       IsLeader() && absl::c_all_of(raft_.log().configuration().voters, [this](const Peer& voter) {
@@ -317,6 +327,8 @@ void RaftReplica::MarkChanged() {
 
 void RaftReplica::Process() {
   if (!std::exchange(changed_, false)) return;
+  // The founder has lost nothing either. It waits so that the first election needs all members.
+  if (on_founded_ && !raft_.verified() && raft_.term() > Term{1}) raft_.MarkVerified();
   applier_.UpdateLeadership();
   ApplyCommittedEntries();
   applier_.UpdateLeadership();

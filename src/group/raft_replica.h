@@ -18,7 +18,8 @@ class RaftReplica final : public Replica {
  public:
   static constexpr Duration kFoundingTimeout = std::chrono::seconds(10);
 
-  // `stored` must be durable. The replica starts verified if the witness says so.
+  // `stored` must be durable. The replica starts verified if the witness or
+  // `stored.founding` says so.
   RaftReplica(HostContext& context, GroupId group, GroupDirectory& directory, StoredReplica stored);
   ~RaftReplica() override;
 
@@ -99,6 +100,7 @@ class RaftReplica final : public Replica {
   void ServeEntryBoundary();
   void ExecuteEffects();
   void PublishRouteChange();
+  bool ClaimFoundingSnapshot(NodeId requester);
   void TickFounding();
   void TickClosedState();
   void TickImpairedState();
@@ -126,6 +128,7 @@ class RaftReplica final : public Replica {
   std::tuple<NodeId, Term, LogIndex> published_route_;
   Term transfer_term_{};  // The last term that a leader asked this replica to start.
   Callback<Status> on_founded_;
+  std::set<NodeId> founding_snapshot_recipients_;
 
   bool needs_repair_ = false;
   // Reopening the state does not end the need for a repair.

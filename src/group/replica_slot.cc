@@ -183,7 +183,10 @@ void ReplicaSlot::HandleFetchResult(Result<StoredReplica> fetched) {
 // replica's own files may be the last readable copy of some records, so they stay on the disk.
 void ReplicaSlot::InstallSnapshot(StoredReplica snapshot) {
   const raft::LogBase base = snapshot.raft_state.base;
+  // A replica that was deleted because its group had not started stored no entry.
+  if (removal_position_ == raft::kFoundingPosition) snapshot.recreated = false;
   if (replica_) snapshot.recreated = replica_->IsRecreated();
+  snapshot.founding &= !replica_;
   if (replica_ && !replica_->diverged()) {
     if (base.position.index < replica_->raft().log().compaction_point().index) {
       return directory_.RemoveState(snapshot.state_directory);

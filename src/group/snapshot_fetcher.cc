@@ -74,6 +74,7 @@ Status SnapshotFetcher::HandleOpenReply(const Incoming& reply) {
   }
   result_.damaged |= snapshot_.damaged();
   result_.recreated = snapshot_.requester_had_replica();
+  result_.founding |= snapshot_.founding();
   result_.manifest = snapshot_.manifest();
   result_.join_position = DecodePosition(snapshot_.join_position());
 

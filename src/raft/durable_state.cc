@@ -7,7 +7,7 @@ namespace rpstore::raft {
 DurableState DurableState::ForNewGroup(Configuration configuration) {
   DurableState state;
   state.hard_state.term = Term{1};
-  state.base = {{Term{1}, LogIndex{1}}, std::move(configuration), LogIndex{1}};
+  state.base = {kFoundingPosition, std::move(configuration), LogIndex{1}};
   return state;
 }
 

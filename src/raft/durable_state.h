@@ -11,6 +11,9 @@
 
 namespace rpstore::raft {
 
+// The base of a new group's log.
+inline constexpr LogPosition kFoundingPosition{Term{1}, LogIndex{1}};
+
 // One run of one replica.
 struct ReplicaId {
   NodeId node{};

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "server/survey/recovery_node.h"
 #include "simulation/harness/sim_cluster.h"
 
 namespace rpstore {
@@ -35,8 +36,16 @@ class OrphanedRouteTest : public testing::TestWithParam<std::uint64_t> {
     EXPECT_TRUE(world_.RunUntil([&] { return cluster_.node(founder) == nullptr; }));
     world_.SetProbeHook(nullptr);
     cluster_.node(0)->context().membership.PublishGroup(route_);
+    // The other two would elect one of themselves.
+    std::vector<SimulatedMachine*> followers;
+    for (const Peer& member : route_.members) {
+      const std::size_t index = cluster_.FindNodeIndex(member.id).value_or(founder);
+      if (index != founder) followers.push_back(&cluster_.machine(index));
+    }
+    world_.network().CutLink(*followers.at(0), *followers.at(1));
     EXPECT_TRUE(
         world_.RunUntil([&] { return world_.GetProbeCount("group.never_started") == 2; }, 60s));
+    world_.network().HealLink(*followers[0], *followers[1]);
     return founder;
   }
 
@@ -61,8 +70,9 @@ class OrphanedRouteTest : public testing::TestWithParam<std::uint64_t> {
     }
     const json arguments = {{"nodes", names}, {"dead", true}, {"accept_data_loss", true}};
     Result<json> removal = client_.Administer("node-remove", arguments);
-    // As in the runbook: a node that has just started may not have answered yet.
-    if (removal && removal->contains("recovery_waits_for")) {
+    // As in the runbook: a node that has just started may not have answered, or be known, yet.
+    if (removal ? removal->contains("recovery_waits_for")
+                : removal.error().code() == StatusCode::kUnavailable) {
       world_.RunFor(5s);
       removal = client_.Administer("node-remove", arguments);
     }
@@ -98,6 +108,20 @@ TEST_P(OrphanedRouteTest, RouteOfAWipedFounderIsWithdrawnWithNoOperator) {
   ASSERT_TRUE(cluster_.HealAll().ok());
   ExpectHealthyCluster();
   EXPECT_GT(world_.GetProbeCount("lifecycle.route_withdrawn"), 0);
+}
+
+TEST_P(OrphanedRouteTest, AbortedHandoffToAGroupThatNeverStartedLosesNothing) {
+  cluster_.machine(InterruptFounding()).disk().Wipe();
+  cluster_.FindLeader("key")->HandOff(KeyRange::All(), route_, [](const Status& /*status*/) {});
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  world_.RunFor(2min);
+  ASSERT_EQ(cluster_.FindLeader("key")->ListOpenHandoffs().size(), 1);
+  EXPECT_EQ(client_.Get("key"), "value");
+  EXPECT_TRUE(client_.Put("key", "new").ok());
+  EXPECT_EQ(client_.Administer("repair", {{"accept_data_loss", true}}).value()["error"], "");
+  EXPECT_TRUE(cluster_.FindLeader("key")->ListOpenHandoffs().empty());
+  EXPECT_EQ(client_.Get("key"), "new");
+  ExpectHealthyCluster();
 }
 
 TEST_P(OrphanedRouteTest, RouteStaysWhileTheFounderMayReturn) {
@@ -218,6 +242,16 @@ TEST_P(OrphanedRouteTest, RepairRestoresARangeThatWasCommittedToALostGroup) {
   EXPECT_EQ(client_.Get("key"), "value");
   world_.RunFor(1s);
   ExpectHealthyCluster();
+}
+
+TEST(OwnerlessKeysTest, AreNotExplainedByAnAbortedHandoff) {
+  ClusterSurvey survey;
+  wire::ReplicaReport& leader = survey.groups[GroupId{1}].replicas.emplace_back();
+  leader.set_leader(true);
+  wire::HandoffReport& handoff = *leader.add_open_handoffs();
+  EXPECT_FALSE(HasOwnerlessKeys(survey));
+  handoff.set_aborted(true);
+  EXPECT_TRUE(HasOwnerlessKeys(survey));
 }
 
 INSTANTIATE_TEST_SUITE_P(, OrphanedRouteTest, testing::Values(1, 2, 3));

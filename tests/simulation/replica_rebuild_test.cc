@@ -5,7 +5,6 @@
 #include "http/node_monitor.h"
 #include "server/survey/cluster_survey.h"
 #include "simulation/harness/scenario_steps.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -99,13 +98,13 @@ TEST(ReplicaRebuildTest, FollowerThatCannotReadAnySegmentFileIsReplaced) {
 }
 
 // Returns whether both other members of a group that `founder` is founding have its first entry.
-bool HasUnverifiedFollowers(const SimCluster& cluster, const Node& founder) {
+bool HasUncommittedFirstEntry(const SimCluster& cluster, const Node& founder) {
   return std::ranges::any_of(founder.context().groups.ListReplicas(), [&](const Replica* replica) {
     return std::ranges::count_if(cluster.ListRunningNodes(), [&](const Node* node) {
              const Replica* member = node->context().groups.FindReplica(replica->group());
              if (member == nullptr) return false;
              const ReplicaStatus status = member->GetStatus();
-             return status.has_had_leader && !status.verified &&
+             return status.has_had_leader && status.applied.term == Term{1} &&
                     member->GetRoute().leader == founder.context().membership.self().peer.id;
            }) == 3;
   });
@@ -117,10 +116,10 @@ TEST(ReplicaRebuildTest, GroupWhoseFounderIsLostAfterItsFirstElectionRecovers) {
   cluster.world().RunFor(30s);
   const std::size_t founder = cluster.AddNode();
   ASSERT_TRUE(cluster.world().RunUntil(
-      [&] { return HasUnverifiedFollowers(cluster, *cluster.node(founder)); }));
+      [&] { return HasUncommittedFirstEntry(cluster, *cluster.node(founder)); }));
   cluster.DestroyNode(founder);
   const Status status = cluster.WaitUntilFullyReplicated(2min);
-  EXPECT_KNOWN_BUG("lost-founder-leaves-stuck-group", status.ok()) << status.ToString();
+  EXPECT_TRUE(status.ok()) << status.ToString();
 }
 
 TEST(ReplicaRebuildTest, GroupsAreRebuiltIfOneProcessHasMostEventLoops) {

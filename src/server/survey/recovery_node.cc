@@ -95,7 +95,10 @@ bool HasWithheldRange(const ClusterSurvey& survey) {
 
 bool HasOwnerlessKeys(const ClusterSurvey& survey) {
   const auto explains_gap = [](const auto& entry) {
-    return !entry.second.IsAvailable() || !entry.second.GetBestReplica().open_handoffs().empty();
+    // An aborted handoff moves nothing, and stays open for good if its target never started.
+    return !entry.second.IsAvailable() ||
+           !absl::c_all_of(entry.second.GetBestReplica().open_handoffs(),
+                           std::mem_fn(&wire::HandoffReport::aborted));
   };
   return !DoBoundsDigestsCoverKeySpace(survey) && absl::c_none_of(survey.groups, explains_gap);
 }

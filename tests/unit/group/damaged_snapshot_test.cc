@@ -130,6 +130,17 @@ TEST_F(DamagedSnapshotTest, SuccessorThatARecoveryMissedRejoinsAndRetainsItsFile
   EXPECT_THAT(ListKeyFiles(d, "new"), testing::SizeIs(1));
 }
 
+TEST_F(DamagedSnapshotTest, ClosedReplicasDoNotExchangeTheLeadership) {
+  ReplaceKeyFile(b, "old", ToyStateMachine::kDamagedValue);
+  const Term term = a.FindReplica()->GetRoute().term;
+  for (ToyNode* node : {&a, &b}) {
+    node->FindReplica()->ReportCorruption({StatusCode::kCorruption, "injected"});
+  }
+  world.RunFor(2s);
+  EXPECT_LE(ToInteger(a.FindReplica()->GetRoute().term), ToInteger(term) + 1);
+  EXPECT_TRUE(Write("other", "new"));
+}
+
 TEST_F(DamagedSnapshotTest, MemberIsReplacedIfEveryVoterIsDamaged) {
   StartNode(c);
   world.RunFor(10s);

@@ -32,6 +32,59 @@ TEST(GroupFoundingTest, GroupThatCannotStartIsDeleted) {
   for (const ToyNode& node : cluster.nodes) EXPECT_EQ(node.FindReplica(), nullptr);
 }
 
+// Starts to found the group, and returns once the founder has won its first election.
+void RunUntilFirstElection(ToyCluster& cluster, Task on_elected) {
+  cluster.world.SetProbeHook([&](SimulatedMachine& /*machine*/, std::string_view name) {
+    if (name == "group.leader_elected") on_elected();
+  });
+  cluster.a.host->FoundGroup(ToyCluster::kGroup, {cluster.a.peer, cluster.b.peer, cluster.c.peer},
+                             [](const Status& /*status*/) {});
+  ASSERT_TRUE(cluster.world.RunUntil(
+      [&] { return cluster.world.GetProbeCount("group.leader_elected") > 0; }));
+  cluster.world.SetProbeHook(nullptr);
+}
+
+TEST(GroupFoundingTest, GroupSurvivesTheLossOfAnyMemberAtItsFirstElection) {
+  for (const std::size_t index : {0, 1, 2}) {
+    ToyCluster cluster;
+    RunUntilFirstElection(cluster, [&] { cluster.IsolateNode(cluster.nodes[index]); });
+    cluster.nodes[index].machine->CutPower();
+    EXPECT_TRUE(cluster.Write("key", "value")) << index;
+  }
+}
+
+TEST(GroupFoundingTest, MembersThatDeletedThemselvesAsNeverStartedRejoin) {
+  ToyCluster cluster;
+  cluster.world.network().CutLink(*cluster.b.machine, *cluster.c.machine);
+  cluster.SetBatchFilter([](const ToyNode&, const ToyNode&, const wire::GroupBatch& batch) {
+    return FrameFault{.drop = std::ranges::any_of(batch.raft_messages(), [](const auto& entry) {
+                        return entry.message().has_entries();
+                      })};
+  });
+  RunUntilFirstElection(cluster, [] {});
+  cluster.IsolateNode(cluster.a);
+  cluster.world.RunFor(35s);
+  ASSERT_EQ(cluster.world.GetProbeCount("group.never_started"), 2);
+  cluster.world.network().SetFrameFilter(nullptr);
+  cluster.world.network().HealAllLinks();
+  EXPECT_TRUE(cluster.Write("key", "value"));
+}
+
+TEST(GroupFoundingTest, MemberThatFetchesItsReplicaAgainIsUnverified) {
+  ToyCluster cluster;
+  cluster.c.machine->CutPower();
+  cluster.a.host->FoundGroup(ToyCluster::kGroup, {cluster.a.peer, cluster.b.peer, cluster.c.peer},
+                             [](const Status& /*status*/) {});
+  cluster.world.RunFor(1s);
+  EXPECT_TRUE(cluster.b.IsVerified());
+  cluster.b.machine->CutPower();
+  cluster.b.machine->disk().Wipe();
+  cluster.StartNode(cluster.b);
+  cluster.world.RunFor(5s);
+  ASSERT_NE(cluster.b.FindReplica(), nullptr);
+  EXPECT_FALSE(cluster.b.IsVerified());
+}
+
 TEST_F(GroupMembershipTest, IdleGroupKeepsItsFounderAsLeader) {
   world.RunFor(10min);
   EXPECT_EQ(FindLeader(), &a);
