@@ -9,7 +9,8 @@ Also, a shared look-up derived its timeout from the queue delay without a bound.
 and then answered 8,192 waiters at once, which was the next burst.
 
 **Fix.** The election timeout grows by the decaying peak of the queue delay. A leader's resignation also waits for as long as its node has read nothing newer,
-which covers a loop that is busy sending. Each adds at most 2 s. The leader still refuses writes after 300 ms, and reports its missing quorum after 500 ms.
+which covers a loop that is busy sending. Each adds at most 2 s. A follower in that state repeats its last reply while a heartbeat is overdue.
+The leader still refuses writes after 300 ms, and reports its missing quorum after 500 ms.
 A look-up's round lasts at most a second. Only timers change, so the Spin models stand.
 
 **Failed attempts.** The mean queue delay alone is zero while a loop only sends. Remembering it for 10 s missed a node's first burst of replies, and would have slowed every

@@ -45,6 +45,10 @@ void Raft::Tick(const InputDelay& delay) {
   queue_delay_ticks_ = std::max(queue_delay_ticks_, ToExtensionTicks(delay.queue_delay));
   // A reply passes the follower's queue, which may be as long as this one, and then may be unread.
   if (IsLeader()) return TickLeader(queue_delay_ticks_ + ToExtensionTicks(delay.newest_input_age));
+  // An overdue heartbeat may be unread, and a leader on an idle node cannot allow for that.
+  append_reply_due_ |= leader_ != NodeId{} &&
+                       tick_count_ - leader_contact_tick_ > options_.heartbeat_ticks &&
+                       (queue_delay_ticks_ > 0 || delay.newest_input_age >= kTickPeriod);
   // A candidate cannot win before its own vote is durable, nor campaign again.
   if (role_ == ReplicaRole::kCandidate && !IsHardStateDurable()) return;
   if (tick_count_ >= election_deadline_tick_ + queue_delay_ticks_) {

@@ -146,6 +146,16 @@ TEST_F(ElectionTest, LeaderWithUnreadMessagesResignsLaterButWithinABound) {
   EXPECT_FALSE(leader.IsLeader());
 }
 
+TEST_F(ElectionTest, FollowersWithUnreadHeartbeatsKeepTheirLeaderInOffice) {
+  for (const NodeId node : {kB, kC}) CutOneWayLink(kA, node);
+  for (int count = 0; count < 20; ++count) {
+    GetRaft(kA).Tick();
+    for (const NodeId node : {kB, kC}) GetRaft(node).Tick({.queue_delay = 20 * kTickPeriod});
+    RunUntilIdle();
+  }
+  EXPECT_TRUE(GetRaft(kA).IsLeader());
+}
+
 // Parameters: the follower that notices first, whether the other notices before any message
 // arrives, and the node that lacks the last entry (D is not a member).
 using ConnectionResetTest = testing::TestWithParam<std::tuple<NodeId, bool, NodeId>>;
