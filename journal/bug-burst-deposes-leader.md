@@ -22,3 +22,6 @@ failover after one. Skipping ticks would slow the failover of any loaded node.
 A real loop that spends 300 ms in one iteration sends no heartbeat, and is replaced like a paused one.
 
 **Tests.** `ClientBurstTest.GroupKeepsItsLeaderWhileItsNodeReceivesTheBurst`, `ElectionTest.LeaderWithUnreadMessagesResignsLaterButWithinABound`.
+
+**Related.** A tick that followed a late one within a millisecond counted as 50 ms of silence. It no longer counts.
+`FailureDetectionTest.StalledFollowerDoesNotCountUnreadHeartbeatsAsSilence` shows that in one phase of the timer.

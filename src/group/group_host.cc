@@ -253,8 +253,14 @@ class RaftGroupHost final : public GroupHost {
 
   void DetectLateTick() {
     const TimePoint now = context_.runtime.Now();
-    context_.is_tick_late = now - std::exchange(last_tick_time_, now) > kLateTickInterval &&
-                            late_tick_count_ < kMaxConsecutiveLateTicks;
+    const Duration interval = now - std::exchange(last_tick_time_, now);
+    // The timer keeps its phase, so the tick after a late one may follow at once.
+    if (interval < raft::kTickPeriod / 2) {
+      context_.is_tick_late = true;
+      return;
+    }
+    context_.is_tick_late =
+        interval > kLateTickInterval && late_tick_count_ < kMaxConsecutiveLateTicks;
     late_tick_count_ = context_.is_tick_late ? late_tick_count_ + 1 : 0;
   }
 
