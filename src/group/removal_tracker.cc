@@ -1,6 +1,7 @@
 #include "group/removal_tracker.h"
 
 #include <algorithm>
+#include <set>
 
 #include "group/group_directory.h"
 #include "group/wire_position.h"
@@ -39,12 +40,15 @@ void RemovalTracker::Tick(bool is_sending_snapshot) {
     return;
   }
   LogPosition position;
-  std::size_t intact_count = 0;
+  // Voters in one process share a disk. Those on unknown hosts count as one.
+  std::set<HostId> intact_hosts;
+  auto& find_host = context_.options.find_host;
   for (const auto& [voter, exclusion] : exclusions_) {
     position = std::max(position, exclusion.commit);
-    if (!exclusion.damaged) ++intact_count;
+    if (!exclusion.damaged)
+      intact_hosts.insert(find_host ? find_host(voter) : HostId{ToInteger(voter)});
   }
-  if (intact_count >= kMinCopyCount) return MarkRemoved(position);
+  if (intact_hosts.size() >= kMinCopyCount) return MarkRemoved(position);
   repair_wait_ticks_ = is_sending_snapshot ? 0 : repair_wait_ticks_ + 1;
   if (repair_wait_ticks_ >= kRepairTimeoutTicks) removal_ = {position, /*retains_state=*/true};
 }

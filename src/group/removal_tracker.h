@@ -15,9 +15,9 @@ struct Removal {
 
 // Decides when a replica that its group has excluded is deleted.
 //
-// Invariant: the state files are deleted only while two voters report no damage, and have committed
-// at least as much as this replica has logged. Until then the replica runs like one that has not
-// heard of its exclusion, so it can supply a repair or start a forced recovery.
+// Invariant: the state files are deleted only while two voters on distinct hosts report no damage,
+// and have committed at least as much as this replica has logged. Until then the replica runs like
+// one that has not heard of its exclusion, so it can supply a repair or start a forced recovery.
 class RemovalTracker {
  public:
   RemovalTracker(HostContext& context, const raft::Raft& raft, LogPosition join_position)

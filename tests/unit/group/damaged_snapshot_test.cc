@@ -115,6 +115,17 @@ TEST_F(DamagedSnapshotTest, FormerMemberKeepsItsReplicaUntilTwoVotersAnswer) {
   EXPECT_THAT(c.machine->disk().ListFiles("state-"), testing::IsEmpty());
 }
 
+TEST_F(DamagedSnapshotTest, FormerMemberCountsTwoVotersOnOneHostAsOneCopy) {
+  ReplaceKeyFile(a, ToyStateMachine::kDamagedValue, "old");
+  ASSERT_TRUE(ReplaceMember(c, d));
+  world.RunFor(1s);
+  b.machine->Crash();
+  hosts[d.peer.id] = HostId{ToInteger(a.peer.id)};
+  StartNode(c);
+  world.RunFor(60s);
+  EXPECT_THAT(ListKeyFiles(c, "old"), testing::SizeIs(1));
+}
+
 TEST_F(DamagedSnapshotTest, SuccessorThatARecoveryMissedRejoinsAndRetainsItsFiles) {
   ReplaceKeyFile(a, ToyStateMachine::kDamagedValue, "old");
   ASSERT_TRUE(ReplaceMember(c, d));

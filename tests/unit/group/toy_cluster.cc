@@ -48,6 +48,9 @@ void ToyCluster::StartNode(ToyNode& node) {
     if (route.version > gossiped_route.version) gossiped_route = route;
   };
   options.find_route = [this](GroupId) { return &gossiped_route; };
+  options.find_host = [this](NodeId id) {
+    return hosts.contains(id) ? hosts.at(id) : HostId{ToInteger(id)};
+  };
   options.verify_state_file = verify_state_file;
   auto host = GroupHost::Open(runtime, transport, metrics, std::move(options));
   ASSERT_TRUE(host) << host.error().ToString();

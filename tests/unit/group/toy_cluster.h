@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <map>
 #include <optional>
 
 #include "group/group.pb.h"
@@ -73,6 +74,7 @@ class ToyCluster {
 
   // Options of the nodes that start later.
   GroupLimits limits = kLimits;
+  std::map<NodeId, HostId> hosts;  // Any other node has a host of its own. Applies at once.
   Status (*verify_state_file)(FileSystem&, const std::string&) = ToyStateMachine::VerifyFile;
 
   AppliedCommands applied_commands;
