@@ -53,8 +53,7 @@ enum class FenceKind : std::uint8_t {
 // How far the node is behind in reading its messages, from any sender.
 struct InputDelay {
   std::chrono::nanoseconds queue_delay{};  // Of the recently read ones.
-  // Since the arrival of the last one that was read. It is also long if none has arrived, but then
-  // no client gains from a resignation.
+  // Since the arrival of the last one that was read. It is also long if none has arrived.
   std::chrono::nanoseconds newest_input_age{};
 };
 
