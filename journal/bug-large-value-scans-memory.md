@@ -11,7 +11,7 @@ part and run.
 part, or waits in order if it has no other. A forwarder without that memory
 replaces a large reply by a refusal with the IAM. Making all reads wait was rejected: a few paused clients would then delay every small read.
 
-**Cost:** In one run of that overload on a busy machine, the peak fell from 423 to 100 MiB, and the scans that finished within 5 s from 787 to
-616 of 1,000.
+**Cost:** In that overload on a machine with a varying load, the peak fell from 423 MiB to about 110. Of the 1,000 scans, 787 finished within 5 s
+in one run before, and 318 to 616 in three runs after; the others were refused. With 100 clients all finished.
 
 **Test:** `LargeValueScanTest.ScansStayNearTheReplyBudget` bounds the bytes that a node has read and not yet sent.

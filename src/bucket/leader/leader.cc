@@ -20,6 +20,23 @@ bool IsFollowerDiskFull(const LeaderContext& context) {
   });
 }
 
+// The last chunk of an attempt has the bounds of all its buckets, and must fit in a frame.
+std::vector<KeyRegion> DivideIntoAttempts(const BucketTable& buckets, const KeyRegion& region) {
+  constexpr std::size_t kMaxBucketsPerAttempt = 4096;
+  std::vector<KeyRegion> parts;
+  for (const KeyRegion& owned : buckets.ListOwnedRegions(region.range, region.slots)) {
+    parts.push_back(owned);
+    std::size_t bucket_count = 0;
+    for (const OwnedBucket& bucket : buckets.GetOverlapping(owned.range)) {
+      if (++bucket_count <= kMaxBucketsPerAttempt) continue;
+      bucket_count = 1;
+      parts.back().range.high = bucket.descriptor.range.low;
+      parts.push_back({{bucket.descriptor.range.low, owned.range.high}, owned.slots});
+    }
+  }
+  return parts;
+}
+
 }  // namespace
 
 Leader::Leader(HostContext& host, Replica& replica, const GroupState& state)
@@ -35,7 +52,7 @@ Leader::Leader(HostContext& host, Replica& replica, const GroupState& state)
 
 void Leader::HandOff(const KeyRegion& region, const GroupRoute& target, Callback<Status> done) {
   const GroupState& state = context_.state;
-  const std::vector<KeyRegion> parts = state.buckets.ListOwnedRegions(region.range, region.slots);
+  const std::vector<KeyRegion> parts = DivideIntoAttempts(state.buckets, region);
   Status status;
   if (parts.empty() || !state.buckets.IsOwned(region.range, SlotMask::None())) {
     status = MakeStatus(StatusCode::kMisdirected, "the group does not own {}", region.ToString());

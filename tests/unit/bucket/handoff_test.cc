@@ -101,6 +101,17 @@ TEST_F(HandoffTest, SlowTargetWithALargeDeltaHoldsWritesOnlyBriefly) {
   EXPECT_EQ(VerifyFile(), expected_);
 }
 
+// With keys of 1 KiB, the bounds of 16,000 buckets would exceed a frame.
+TEST_F(HandoffTest, ThousandsOfBucketsMoveInSeveralAttempts) {
+  for (int index = 0; index < 4200; ++index)
+    GetLeader(kSource).SplitAt(fmt::format("n{:04}", index), [](const Status& /*status*/) {});
+  ASSERT_TRUE(world_.RunUntil([&] { return GetLeader(kSource).GetBucketCount() == 4202; }));
+  ASSERT_TRUE(HandOff(kSource, kTarget, right_).ok());
+  EXPECT_EQ(world_.GetProbeCount("handoff.preparation_sent"), 2);
+  EXPECT_EQ(GetLeader(kTarget).GetBucketCount(), 4201);
+  EXPECT_EQ(VerifyFile(), expected_);
+}
+
 TEST_F(HandoffTest, PreparedTargetServesNoReadBeforeItActivates) {
   is_dropped_ = IsDecision;
   ASSERT_TRUE(Await(StartHandoff(kSource, kTarget, right_)).ok());
