@@ -78,6 +78,7 @@ class CallQueue : public std::enable_shared_from_this<CallQueue> {
   // most one of them is large, so that the loop can resume the other callers in time.
   std::vector<std::uint64_t> TakeReadyIds() {
     const std::lock_guard lock(mutex_);
+    is_loop_stopped_ = false;
     if (!large_backlog_.empty()) {
       ready_ids_.push_back(large_backlog_.front().id);
       large_backlog_.pop_front();
@@ -104,6 +105,16 @@ class CallQueue : public std::enable_shared_from_this<CallQueue> {
     outcomes_.erase(call_id);
   }
 
+  // Call while the event loop is stopped. The queued outcomes then no longer count against the read
+  // budget, nor do later ones of a bounded size, which have no deadline, until the loop runs again.
+  void ReleaseReadBudget() {
+    const std::lock_guard lock(mutex_);
+    is_loop_stopped_ = true;
+    for (auto& [call_id, outcomes] : outcomes_) {
+      for (QueuedOutcome& outcome : outcomes) outcome.reservation = nullptr;
+    }
+  }
+
  private:
   using Converter = std::function<py::object()>;
   struct QueuedOutcome {
@@ -124,6 +135,7 @@ class CallQueue : public std::enable_shared_from_this<CallQueue> {
     const std::lock_guard lock(mutex_);
     const auto entry = outcomes_.find(call.id);
     if (entry == outcomes_.end()) return false;
+    if (is_loop_stopped_ && call.deadline == Deadline::max()) outcome.reservation = nullptr;
     entry->second.push_back(std::move(outcome));
     if (ready_ids_.empty() && large_backlog_.empty()) eventfd_write(descriptor_, 1);
     if (is_large) {
@@ -154,6 +166,7 @@ class CallQueue : public std::enable_shared_from_this<CallQueue> {
   // Each outcome has an element in one of these, until TakeReadyIds returns it.
   std::vector<std::uint64_t> ready_ids_;
   std::deque<Call> large_backlog_;
+  bool is_loop_stopped_ = false;
 };
 
 template <auto Method, typename... Arguments>
@@ -195,6 +208,7 @@ void BindCallQueue(py::module_& module) {
       .def("fileno", &CallQueue::descriptor)
       .def("take_ready_ids", &CallQueue::TakeReadyIds)
       .def("discard_call", &CallQueue::DiscardCall)
+      .def("release_read_budget", &CallQueue::ReleaseReadBudget)
       .def("take_outcome", &CallQueue::TakeOutcome)
       .def("insert", &StartCall<&Client::InsertAsync, string, string>)
       .def("put", &StartCall<&Client::PutAsync, string, string>)

@@ -35,14 +35,12 @@ py::object WriteBatch(Client& client, MutationTuples tuples) {
   return ConvertOutcome(RunWithoutGil([&] { return client.Write(std::move(mutations)); }));
 }
 
-// The I/O thread does not exist in the child of a fork(), where destruction would wait for it.
-struct ForkSafeDeleter {
+struct GilReleasingDeleter {
   void operator()(Client* client) const {
-    if (getpid() == process_id) RunWithoutGil([client] { delete client; });
+    RunWithoutGil([client] { delete client; });
   }
-  pid_t process_id = getpid();
 };
-using ClientHandle = std::unique_ptr<Client, ForkSafeDeleter>;
+using ClientHandle = std::unique_ptr<Client, GilReleasingDeleter>;
 
 ClientHandle OpenClient(std::vector<std::string> seeds, std::chrono::milliseconds timeout,
                         const std::string& tls_directory, std::string cluster_id) {

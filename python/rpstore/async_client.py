@@ -48,12 +48,14 @@ class _PendingCalls:
 _pending_calls: dict[asyncio.AbstractEventLoop, _PendingCalls] = {}
 
 
-def _discard_calls_of_closed_loops() -> None:
-    """A closed loop never resumes its tasks, so their results would hold the read budget."""
+def _release_results_of_stopped_loops() -> None:
+    """A stopped loop may never resume its tasks, so their results would hold the read budget."""
     for loop in list(_pending_calls):
         if loop.is_closed() and (calls := _pending_calls.pop(loop, None)):
             for call_id in list(calls.by_id):
                 calls.queue.discard_call(call_id)
+        elif not loop.is_running() and (calls := _pending_calls.get(loop)):
+            calls.queue.release_read_budget()
 
 
 class AsyncClient(BaseClient):
@@ -131,7 +133,7 @@ class AsyncClient(BaseClient):
         self, start_call: Callable[..., None], *arguments: object,
         add_batch: Callable[[RecordBatch], None] | None = None,
     ) -> Any:
-        _discard_calls_of_closed_loops()
+        _release_results_of_stopped_loops()
         loop = asyncio.get_running_loop()
         calls = _pending_calls.get(loop) or _pending_calls.setdefault(loop, _PendingCalls(loop))
         call_id = next(calls.call_ids)

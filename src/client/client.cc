@@ -1,5 +1,7 @@
 #include "rpstore/client.h"
 
+#include <unistd.h>
+
 #include <atomic>
 #include <future>
 #include <thread>
@@ -31,11 +33,15 @@ class EventLoopThread final : public IoThread {
     thread_.join();
   }
 
+  // The thread does not exist there, so nothing that it uses may be awaited or destroyed.
+  bool IsInForkedChild() const { return getpid() != process_id_; }
+
   EventLoop& loop() { return *loop_; }
   client::CallQueue& write_calls() { return write_calls_; }
   bool IsCurrentThread() const { return thread_.get_id() == std::this_thread::get_id(); }
 
  private:
+  const pid_t process_id_ = getpid();
   std::unique_ptr<EventLoop> loop_;
   client::CallQueue write_calls_{*loop_};
   std::thread thread_;
@@ -85,6 +91,8 @@ class Client::Implementation final : private client::CallQueue::Receiver {
   }
 
   EventLoop& loop() { return io_thread_->loop(); }
+
+  bool IsInForkedChild() const { return io_thread_->IsInForkedChild(); }
 
   void CheckMayBlock() const {
     const bool is_outside_callback = !io_thread_->IsCurrentThread();
@@ -217,7 +225,10 @@ Result<std::shared_ptr<IoThread>> IoThread::Start(const IoThreadOptions& options
                                  .busy_poll_interval = options.busy_poll_interval});
   if (!loop) return MakeError(loop.error());
   try {
-    return std::make_shared<EventLoopThread>(std::move(*loop));
+    return std::shared_ptr<IoThread>(new EventLoopThread(std::move(*loop)),
+                                     [](const EventLoopThread* thread) {
+                                       if (!thread->IsInForkedChild()) delete thread;
+                                     });
   } catch (const std::system_error& error) {
     return MakeError(StatusCode::kUnavailable, "cannot start the I/O thread: {}", error.what());
   }
@@ -235,6 +246,10 @@ Result<std::unique_ptr<Client>> Client::Open(ClientOptions options,
   if (!loop_thread) {
     return MakeError(StatusCode::kInvalidArgument, "io_thread was not created by IoThread::Start");
   }
+  if (loop_thread->IsInForkedChild()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "io_thread was started before fork(); start a new one");
+  }
   return std::unique_ptr<Client>(
       new Client(std::make_unique<Implementation>(std::move(options), std::move(loop_thread))));
 }
@@ -243,7 +258,13 @@ Client::Client(std::unique_ptr<Implementation> implementation)
     : implementation_(std::move(implementation)) {}
 
 // `implementation_` must stay usable while it waits, since a callback may start another operation.
-Client::~Client() { implementation_->Close(); }
+Client::~Client() {
+  if (implementation_->IsInForkedChild()) {
+    std::ignore = implementation_.release();
+    return;
+  }
+  implementation_->Close();
+}
 
 void Client::InsertAsync(std::string key, std::string value, std::function<void(Status)> done) {
   implementation_->SubmitWrite(Mutation{Mutation::Kind::kInsert, std::move(key), std::move(value)},

@@ -1,11 +1,12 @@
 """A C++ client that is offered far more than it can serve, against real nodes.
 
-bench/client_benchmark.cc generates the loads. Their latency and goodput are not asserted.
+bench/client_benchmark.cc generates the loads. Their goodput is not asserted.
 """
 
 import json
 
 from harness import Process, get_binary_path
+from known_bugs import known_bug
 
 
 def run_client_benchmark(cluster, name):
@@ -35,3 +36,5 @@ def test_saturated_io_thread_is_bounded_in_memory_and_reports_every_outcome(clus
     assert stored_count + unknown_count + sum(refused_counts) == 8 * 320_000
     record_count = int(cluster.run_command("scan", "--count").stdout)
     assert 0 < stored_count <= record_count <= stored_count + unknown_count
+    with known_bug("k20-saturated-client-returns-late", intermittent=True):
+        assert counters["max_ms"] <= 2100

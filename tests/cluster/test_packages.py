@@ -12,6 +12,7 @@ from datetime import datetime, timedelta, timezone
 import pytest
 
 from harness import run_rpstore
+from known_bugs import known_bug
 from record_files import import_records, make_records
 
 
@@ -168,6 +169,8 @@ def test_asyncio_burst_of_large_scans_is_bounded_in_memory_and_time(install_root
     assert outcomes == {50_000, "overloaded"}
     assert max_latency < 3.5
     assert run_burst("scan_stream", 100, timeout=30)[0] == {50_000}
+    with known_bug("k20-saturated-client-returns-late", intermittent=True):
+        assert max_latency <= 3.1
 
 
 def test_asyncio_cancelled_scans_and_suspended_streams_hold_no_read_budget(rpstore, cluster):
@@ -188,7 +191,8 @@ def test_asyncio_cancelled_scans_and_suspended_streams_hold_no_read_budget(rpsto
     asyncio.run(run_calls())
 
 
-def test_asyncio_stream_of_a_closed_loop_holds_no_read_budget(install_root, cluster):
+@pytest.mark.parametrize("ending", ["close", "stop"])
+def test_asyncio_stream_of_a_closed_loop_holds_no_read_budget(install_root, cluster, ending):
     import_records(cluster, make_records("closed/", 100_000, 200))
     result = run_python(install_root, """
         import asyncio, sys, time, rpstore
@@ -201,9 +205,10 @@ def test_asyncio_stream_of_a_closed_loop_holds_no_read_budget(install_root, clus
         for _ in range(8):
             loop = asyncio.new_event_loop()
             assert loop.run_until_complete(read_first_record())
-            loop.close()
+            if sys.argv[2] == "close":
+                loop.close()
             time.sleep(0.3)
-        """, cluster.seeds)
+        """, cluster.seeds, ending)
     assert result.returncode == 0, result.stderr
 
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "index/page_directory.h"
+#include "protocol/frame.h"
 #include "simulation/harness/route_load.h"
 #include "simulation/harness/scenario_steps.h"
 #include "support/known_bug.h"
@@ -164,7 +165,7 @@ TEST(ClientReachabilityTest, SilentZoneDelaysInsertsOnlyBriefly) {
   for (std::uint64_t seed = 100; seed <= 1600 && latency < kMaxLatency; seed += 100)
     latency = MeasureInsertLatencyInAZoneOutage(seed);
   ASSERT_LT(latency / 1ms, ClientOptions().timeout / 1ms * 3 / 4);
-  EXPECT_INTERMITTENT_KNOWN_BUG("k17-silent-zone-fails-inserts", latency < kMaxLatency);
+  EXPECT_KNOWN_BUG("k17-silent-zone-fails-inserts", latency < kMaxLatency) << latency / 1ms;
 }
 
 TEST(ClientReachabilityTest, NoIndexPageHasAllItsHoldersInOneZone) {
@@ -210,6 +211,23 @@ TEST(ClientReachabilityTest, RequestsSucceedAfterAllNodesHaveTakenEachOthersAddr
     EXPECT_EQ(clients[index]->Put("key000100", "value").ToString(), "ok");
     EXPECT_TRUE(clients[index + 1]->Get("key000050"));
   }
+}
+
+// A node whose disk hangs answers everything but the reads of blocks that it has not cached.
+TEST(ClientReachabilityTest, GetSucceedsIfTheOnlySeedAnswersNoRead) {
+  SimCluster cluster({.settings = {}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(30s);
+  ASSERT_TRUE(cluster.AddClient().Put("key", "value").ok());
+  const SimulatedMachine& seed = cluster.machine(0);
+  cluster.world().network().SetFrameFilter([&seed](const SimulatedMachine& from, const auto&,
+                                                   const Slice& frame) {
+    return FrameFault{.drop =
+                          &from == &seed && DecodeFrame(frame)->header.type == MessageType::kScan};
+  });
+  const Result<std::string> value = cluster.AddClient({.seeds = {seed.address()}}).Get("key");
+  ASSERT_TRUE(value) << value.error().ToString();
+  EXPECT_EQ(*value, "value");
 }
 
 TEST(ClientReachabilityTest, UnreachableLeaderDelaysOnlyTheFirstOfSparseWrites) {

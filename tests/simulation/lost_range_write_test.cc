@@ -84,6 +84,14 @@ TEST_P(LostRangeWriteTest, BatchesThatFillTheClientFailNoHealthyWrite) {
   ExpectHealthyWriteWithin(1s);
 }
 
+TEST_P(LostRangeWriteTest, LargeValuesFailNoHealthyWrite) {
+  for (int count = 0; count < 150; ++count) {
+    StartLostWrite(1, 1'000'000);
+    cluster.world().RunFor(20ms);
+    ASSERT_EQ(client->Put("R17/1", "value").ToString(), "ok");
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Addressing, LostRangeWriteTest,
                          testing::Values("index", "image", "broadcast"));
 

@@ -12,6 +12,10 @@ using std::chrono::milliseconds;
 
 constexpr Duration kMaxStallThreshold = std::chrono::seconds(2);
 constexpr int kStallThresholdsPerTimeout = 3;
+// The largest threshold leaves a call no second attempt, so it must not outlast its cause.
+constexpr Duration kSlowReplyLifetime = std::chrono::seconds(5);
+// The replies of a node that resumes arrive together, and show no lasting slowness.
+constexpr Duration kLateSampleInterval = milliseconds(20);
 
 // In case no relay can reach the leader, one in kRetriesPerBypass retries goes straight to it after
 // this many timeouts. More would flood a leader that is only slow.
@@ -88,7 +92,20 @@ GroupCaller::Attempt GroupCaller::PlanAttempt(bool is_direct, TimePoint now) {
 }
 
 void GroupCaller::RecordLatency(const Attempt& attempt, Duration retry_after) {
-  shared_.latency.RecordLatency(context_.runtime.Now() - attempt.send_time);
+  const TimePoint now = context_.runtime.Now();
+  const Duration latency = now - attempt.send_time;
+  constexpr Duration kMinThreshold = SharedCallerState::kMinStallThreshold;
+  if (latency >= kMinThreshold / 2 || retry_after > Duration{}) {
+    if (now >= shared_.slow_until) {
+      shared_.latency = {kMinThreshold, kMinThreshold};
+      shared_.recent_retry_after = {};
+    }
+    shared_.slow_until = now + kSlowReplyLifetime;
+  }
+  if (latency <= GetStallThreshold() || now >= shared_.next_late_sample_time) {
+    if (latency > GetStallThreshold()) shared_.next_late_sample_time = now + kLateSampleInterval;
+    shared_.latency.RecordLatency(latency);
+  }
   shared_.recent_retry_after = std::max(shared_.recent_retry_after / 2, retry_after);
 }
 
@@ -145,6 +162,7 @@ Duration GroupCaller::AdjustRelayedBackoff(const Attempt& attempt, Duration dela
 }
 
 Duration GroupCaller::GetStallThreshold() const {
+  if (context_.runtime.Now() >= shared_.slow_until) return SharedCallerState::kMinStallThreshold;
   return std::min(shared_.latency.GetThreshold() + 2 * shared_.recent_retry_after,
                   kMaxStallThreshold);
 }

@@ -21,6 +21,8 @@ struct SharedCallerState {
   // A node that paces its clients is slow rather than silent, and their look-ups would starve it.
   // The stall threshold therefore grows by twice this much.
   Duration recent_retry_after{};
+  TimePoint slow_until;  // The two estimates above apply until then.
+  TimePoint next_late_sample_time;
   TimePoint next_free_resend_time;
   TimePoint last_prompt_send_time;  // Of the last request that succeeded without stalling.
 };

@@ -23,12 +23,13 @@ class RouteResolver {
   // For a payload that must not be forwarded. If the view still has no owner of `key` when `done`
   // runs, the look-up has failed.
   void ResolveOwner(const std::string& key, Task done);
+  // Asks for the owner of `key` alone, without a fetch of its section.
+  void LocateKey(const std::string& key, Task done);
   // A request for `key` was forwarded or redirected.
   void RecordForward(std::string_view key) { fetcher_.RecordForward(key); }
 
  private:
   bool CountMiss(std::string_view key, bool needs_history);
-  void LocateKey(const std::string& key, Task done);
 
   Context& context_;
   IndexFetcher fetcher_;

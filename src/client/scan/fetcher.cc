@@ -251,6 +251,9 @@ bool ScanFetcher::TryAbandonRequest(PendingRequest& request, TimePoint now, Time
     return false;
   }
   context_.health.SuspectNode(slow_peer, Suspicion::kSlow);
+  // A hedge could only go to the same seed. That names other nodes even if its disk hangs.
+  if (context_.view.contacts().size() == 1)
+    context_.resolver.LocateKey(request.call->plan().regions.front().range.low, [] {});
   // If two replicas were slow, the whole group probably is.
   if (context_.reads.hedge_policy.TryHedge(
           /*is_unlikely_to_help=*/request.call->plan().hedge_count > 0)) {

@@ -59,8 +59,14 @@ bool GroupWriter::IsStalled(TimePoint now) const {
 }
 
 bool GroupWriter::CanSend(TimePoint now) const {
-  if (isolates_parts_ && caller_.HasUnavailableKeys(now) && !requests_.is_paced())
-    return requests_.size() < kMaxIsolatedRequests;
+  if (isolates_parts_ && caller_.HasUnavailableKeys(now) && !requests_.is_paced()) {
+    // A request in flight cannot be evicted, and a single record is not cut to the size of a
+    // request.
+    const WritePart& part = queue_.front();
+    const bool is_large =
+        part.batch->GetWireBytes(part.indexes.front()) > kMaxUncreditedPayloadBytes;
+    return requests_.size() < (is_large ? kMaxPendingRequests : kMaxIsolatedRequests);
+  }
   if (now < caller_.retry_time()) return false;
   if (requests_.size() == 0) return true;
   if (!caller_.last_error().ok() || requests_.is_paced()) return false;
@@ -180,11 +186,7 @@ bool GroupWriter::TryEvictPart(TimePoint now) {
   if (IsOverloaded(now) && !is_creditor_silent && !caller_.HasUnavailableKeys(now)) return false;
   std::optional<WritePart> part = queue_.TakeLastRefusable();
   if (!part) return false;
-  context_.runtime.HitProbe("client.blocked_write_evicted");
-  part->history.last_error = {
-      StatusCode::kOverloaded,
-      "not sent: the group accepts no writes, and the client is at its limit of pending writes"};
-  dispatcher_.FailPart(*part);
+  dispatcher_.EvictPart(std::move(*part));
   return true;
 }
 

@@ -12,6 +12,19 @@ namespace {
 constexpr Duration kRouteCheckInterval = std::chrono::seconds(1);
 constexpr Duration kTransferCheckInterval = SharedCallerState::kMinStallThreshold;
 
+// One request a second checks its route, and so does that of a group which those keep missing.
+bool TryStartRouteCheck(SharedWriteState& shared, GroupId group, TimePoint now) {
+  constexpr Duration kMaxUncheckedTime = std::chrono::seconds(5);
+  constexpr std::size_t kMaxGroups = 65536;
+  auto& deadlines = shared.route_check_deadlines;
+  if (deadlines.size() == kMaxGroups) deadlines.clear();
+  TimePoint& deadline = deadlines.try_emplace(group, now + kMaxUncheckedTime).first->second;
+  if (now < std::min(deadline, shared.next_route_check_time)) return false;
+  deadline = now + kMaxUncheckedTime;
+  shared.next_route_check_time = now + kRouteCheckInterval;
+  return true;
+}
+
 Status MakeNoReplyStatus(const Peer& target) {
   return MakeStatus(StatusCode::kOutcomeUnknown, "no reply from {} before the timeout",
                     target.address);
@@ -51,8 +64,7 @@ void PendingRequests::SendRequest(Parts parts, const OwnerHint& owner, RequestSl
   } else if (attempt.target.id != attempt.leader) {
     message.set_bypasses_leader(true);
   }
-  if (now >= shared_.next_route_check_time) {
-    shared_.next_route_check_time = now + kRouteCheckInterval;
+  if (TryStartRouteCheck(shared_, owner.group, now)) {
     const GroupRoute* route = context_.view.FindRoute(owner.group);
     if (route != nullptr) message.set_members_digest(ComputeMembersDigest(*route));
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "client/rpc/group_caller.h"
 #include "client/rpc/request_slots.h"
 #include "client/rpc/throttle.h"
@@ -20,8 +22,10 @@ struct SharedWriteState {
   Throttle throttle;
   RequestSlots slots;
   SharedCallerState callers;
-  TimePoint closed_loop_until;      // See WriteRequest::is_closed_loop.
-  TimePoint next_route_check_time;  // See WriteRequest::members_digest.
+  TimePoint closed_loop_until;  // See WriteRequest::is_closed_loop.
+  // See WriteRequest::members_digest.
+  TimePoint next_route_check_time;
+  absl::flat_hash_map<GroupId, TimePoint> route_check_deadlines;
 };
 
 // Takes over the parts that leave a group's queue or requests. No method sends anything inline.
@@ -33,6 +37,8 @@ class WriteDispatcher {
   virtual void RoutePart(WritePart part) = 0;
   // Gives the mutations of `part` the status that follows from their history.
   virtual void FailPart(const WritePart& part) = 0;
+  // Refuses the mutations of `part`, which has had no unanswered attempt, to free their memory.
+  virtual void EvictPart(WritePart part) = 0;
   // Reports all mutations of `batch` as stored, unless its call has returned. Its parts continue,
   // and servers deduplicate them.
   virtual void AcknowledgeBatch(WriteBatch& batch) = 0;

@@ -78,7 +78,23 @@ void Writer::EvictBlockedParts(std::size_t max_bytes) {
       if (pending_bytes_ < max_bytes) return;
     }
   }
-  next_eviction_time_ = now + kEvictionInterval;
+  std::vector<HeldPartId> stalled_ids;
+  for (const auto& [id, part] : held_parts_) {
+    const TimePoint call_time = part.batch->deadline - context_.timeout;
+    if (!part.history.unanswered && now - call_time >= SharedCallerState::kMinStallThreshold)
+      stalled_ids.push_back(id);
+  }
+  for (; !stalled_ids.empty() && pending_bytes_ >= max_bytes; stalled_ids.pop_back())
+    EvictPart(std::move(held_parts_.extract(stalled_ids.back()).mapped()));
+  if (pending_bytes_ >= max_bytes) next_eviction_time_ = now + kEvictionInterval;
+}
+
+void Writer::EvictPart(WritePart part) {
+  context_.runtime.HitProbe("client.blocked_write_evicted");
+  part.history.last_error = {
+      StatusCode::kOverloaded,
+      "not sent: the range accepts no writes, and the client is at its limit of pending writes"};
+  FailPart(part);
 }
 
 void Writer::FinishMutation(WriteBatch& batch, std::uint32_t index, Status status,

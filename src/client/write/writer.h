@@ -24,7 +24,8 @@ class Writer final : private WriteDispatcher {
                    Callback<Status> done);
   // See ClientCore::EvictBlockedWrites.
   void EvictBlockedWrites();
-  // Refuses parts that wait for failing groups, until `pending_bytes_` is below `max_bytes`.
+  // Refuses parts that wait for failing groups or their owners, until `pending_bytes_` is below
+  // `max_bytes`.
   void EvictBlockedParts(std::size_t max_bytes);
 
  private:
@@ -49,6 +50,7 @@ class Writer final : private WriteDispatcher {
 
   void RoutePart(WritePart part) override;
   void FailPart(const WritePart& part) override;
+  void EvictPart(WritePart part) override;
   void AcknowledgeBatch(WriteBatch& batch) override;
   void ApplyStatuses(WritePart part, ReplyStatuses& statuses,
                      const OwnerHint& refusing_owner) override;

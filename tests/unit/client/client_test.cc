@@ -3,6 +3,8 @@
 #include "rpstore/client.h"
 
 #include <gtest/gtest.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <future>
@@ -249,6 +251,24 @@ TEST_F(ThreadedClientTest, AsynchronousStreamDeliversEveryRecordBeforeItComplete
   EXPECT_TRUE(end.status.ok());
   EXPECT_FALSE(end.resume);
   EXPECT_EQ(keys, "abcdefghijklmnopqrstuvwxyz");
+}
+
+// The child of a fork() has no I/O thread, but may run the destructors of its globals.
+TEST_F(ThreadedClientTest, ForkedChildCanDestroyAnInheritedClient) {
+  std::shared_ptr<IoThread> io_thread = IoThread::Start().value();
+  std::unique_ptr<Client> client = OpenClient(io_thread);
+  ASSERT_TRUE(client->Put("key", "value").ok());
+  const pid_t child = fork();
+  if (child == 0) {
+    alarm(60);
+    client = nullptr;
+    io_thread = nullptr;
+    _exit(0);
+  }
+  int wait_status = -1;
+  ASSERT_EQ(waitpid(child, &wait_status, 0), child);
+  EXPECT_EQ(wait_status, 0);
+  EXPECT_TRUE(client->Put("key", "value").ok());
 }
 
 }  // namespace

@@ -212,6 +212,32 @@ TEST_F(WriteFlowTest, WritesBeyondTheMemoryBudgetAreRefusedAtOnce) {
   ExpectOutcome(StartWrite(1), StatusCode::kOk);
 }
 
+TEST_F(WriteFlowTest, SlowRepliesOfThePastLeaveTimeForAResend) {
+  for (script.delay = 300ms; script.delay < 3s; script.delay += 30ms)
+    ExpectOutcome(StartWrite(1), StatusCode::kOk);
+  cluster.world.RunFor(10s);
+  script = {.drop_reply = true};
+  const Call& call = StartWrite(1);
+  cluster.world.RunFor(100ms);
+  script = {};
+  ExpectOutcome(call, StatusCode::kOk);
+}
+
+TEST_F(WriteFlowTest, BusyGroupDoesNotTakeTheRouteChecksOfAnother) {
+  cluster.AssignRange({"x", GetEndKey()}, 4);
+  for (const char* key : {"z", "a", "z"}) ASSERT_TRUE(cluster.Put(key, "").ok());
+  int check_count = 0;
+  cluster.write_hook = [&](std::size_t, const wire::WriteRequest& request) {
+    if (request.mutations(0).key() == "z" && request.members_digest() != 0) ++check_count;
+    return Script{};
+  };
+  for (int count = 0; count < 5; ++count) {
+    cluster.world.RunFor(5s);
+    for (const char* key : {"a", "z"}) ASSERT_TRUE(cluster.Put(key, "").ok());
+  }
+  EXPECT_EQ(check_count, 5);
+}
+
 // Group 1 owns the keys of StartWrite, and group 4, which shares no node with it, the key "z".
 class BlockedWriteTest : public WriteFlowTest {
  protected:
