@@ -5,6 +5,7 @@
 
 #include "rpstore/limits.h"
 #include "simulation/harness/scenario_steps.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -60,6 +61,14 @@ TEST_F(SlowLinkTest, LargestValueIsWrittenAndReadWithoutADuplicate) {
   ASSERT_EQ(client->Put("large", value).ToString(), "ok");
   EXPECT_TRUE(client->Get("large") == value);
   EXPECT_LT(GetWireBytes() - start_bytes, 3 * kMaxValueBytes);
+}
+
+TEST_F(SlowLinkTest, StreamThatNeedsManyTimeoutsSucceeds) {
+  ASSERT_TRUE(PutRecords(*client, {"large", 2000, 0, 10'000}).ok());
+  SetClientBandwidth(3);
+  const auto end = AwaitResult<ScanEnd>(
+      cluster.world(), [&](auto done) { client->StartScanStream({}, {}, std::move(done)); });
+  EXPECT_KNOWN_BUG("slow-link-streams-fail", end.status.ok()) << end.status.ToString();
 }
 
 // The reply keeps arriving, but would take twice the timeout.
