@@ -1,4 +1,4 @@
-# former-member-deletes-intact-copy: a returning former member deleted the only intact copy of a block
+# former-member-deletes-intact-copy: a returning former member deleted the only intact copy of a block (partly fixed)
 
 **Found by:** an independent model-run test of forced recovery, by reading the code; a simulated test confirmed it.
 
@@ -17,11 +17,11 @@ entries. If two voters serve and the damage stays for 30 s, the replica stops, s
 **Failed attempt:** At first a kept replica whose history the recovery had discarded could not rejoin: it asked only the members in that history for a snapshot.
 It now fetches from the leader that contradicts it, and retains its own files, which may be newer.
 
-**Limit:** Once the voter has checkpointed past the former member's log, no repair is possible: nobody knows which records of the block have changed since, and
+**Open:** Once the voter has checkpointed past the former member's log, no repair is possible: nobody knows which records of the block have changed since, and
 serving the older ones would be a wrong answer. Reads of that block fail, and the older files stay on the disk.
 
 **Cost:** A removed replica is deleted one or two ticks later. While its group has fewer than two running voters, it stays, and its node is not ready and cannot be removed.
 Retained files stay until an operator deletes them. Probes have two more fields.
 
-**Tests:** `IntactCopyTest` (three cases), `DamagedSnapshotTest.FormerMemberKeepsItsReplicaUntilTwoVotersAnswer`,
+**Tests:** `IntactCopyTest`, whose `RepairsTheSurvivorThatHasCheckpointedSince` is the expected failure, `DamagedSnapshotTest.FormerMemberKeepsItsReplicaUntilTwoVotersAnswer`,
 `DamagedSnapshotTest.SuccessorThatARecoveryMissedRejoinsAndRetainsItsFiles`.

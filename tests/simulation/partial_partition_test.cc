@@ -1,7 +1,9 @@
 // Writes find the one working path to a leader whose other links are broken.
 #include <gtest/gtest.h>
 
+#include "protocol/frame.h"
 #include "simulation/harness/scenario_steps.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -34,6 +36,24 @@ TEST(PartialPartitionTest, WritesReachALeaderThroughItsOnlyConnectedFollower) {
   ASSERT_TRUE(cluster.world().RunUntil([&] { return statuses.size() == clients.size(); }));
   const Status status = FindFirstError(statuses);
   EXPECT_EQ(status.ToString(), "ok");
+}
+
+// As behind an inbound firewall rule, the leader exchanges Raft messages but receives no request.
+TEST(PartialPartitionTest, LeaderThatNobodyCanCallIsReplaced) {
+  SimCluster cluster({.settings = {}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(2min);
+  SimClient& client = cluster.AddClient();
+  ASSERT_TRUE(client.Put("key", "old").ok());
+  const std::size_t leader = cluster.FindReplicaNodes("key").at(0);
+  cluster.world().network().SetFrameFilter([&](auto& from, auto& to, const Slice& bytes) {
+    const Result<Frame> frame = DecodeFrame(bytes);
+    return FrameFault{.drop = &to == &cluster.machine(leader) && &from != &to && frame &&
+                              frame->header.kind == FrameKind::kRequest};
+  });
+  const Status status = client.Put("key", "new");
+  cluster.world().network().SetFrameFilter(nullptr);
+  EXPECT_KNOWN_BUG("blocked-port-keeps-leader", status.ok()) << status.ToString();
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "protocol/frame.h"
 #include "raft/generation.h"
 #include "simulation/survivor_fixture.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -256,6 +257,14 @@ TEST_P(IntactCopyTest, RepairsTheSurvivorWhoseLogReachesBackToIt) {
   ASSERT_TRUE(RemoveDead({members_[1], others_[0]}));
   world_.RunFor(60s);
   EXPECT_EQ(cluster_.AddClient().Get(kKey).value_or("failed"), "old");
+}
+
+TEST_P(IntactCopyTest, RepairsTheSurvivorThatHasCheckpointedSince) {
+  ASSERT_NO_FATAL_FAILURE(LoseTheGroupAfterAReplacement(70s));
+  ASSERT_TRUE(RemoveDead({members_[1], others_[0]}));
+  world_.RunFor(60s);
+  EXPECT_KNOWN_BUG("former-member-deletes-intact-copy",
+                   cluster_.AddClient().Get(kKey).value_or("failed") == "old");
 }
 
 TEST_P(IntactCopyTest, StartsTheRecoveryIfTheDamagedSurvivorIsGivenUp) {
