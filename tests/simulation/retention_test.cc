@@ -12,11 +12,23 @@ constexpr Duration kRetention = 20s;
 using ResourceUsage = std::map<std::string, double>;
 
 // Adds the cluster's usage in each second of `period_count` retention periods.
-ResourceUsage AccumulateUsage(SimCluster& cluster, const SimClient& client, int period_count) {
+// A client may fetch the index for the first time at any moment, which is one step and no growth.
+// `fetched_entry_count` is set to that step, and is not counted.
+ResourceUsage AccumulateUsage(SimCluster& cluster, const SimClient& client, int period_count,
+                              double& fetched_entry_count) {
+  const auto count_entries = [&] {
+    return static_cast<double>(client.core().GetStats().image_entries);
+  };
+  const auto has_fetched = [&] {
+    return cluster.world().GetProbeCount("client.section_fetched") > 0;
+  };
   ResourceUsage usage;
   for (int second = 0; second < period_count * (kRetention / 1s); ++second) {
+    const double previous_count = count_entries();
+    const bool had_fetched = has_fetched();
     cluster.world().RunFor(1s);
-    usage["image_entries"] += client.core().GetStats().image_entries;
+    if (!had_fetched && has_fetched()) fetched_entry_count = count_entries() - previous_count;
+    usage["image_entries"] += count_entries() - fetched_entry_count;
     for (std::size_t index = 0; index < cluster.node_count(); ++index) {
       usage["disk_bytes"] += cluster.machine(index).disk().GetUsedBytes();
       for (const auto& family : cluster.node(index)->context().metrics.registry().Collect()) {
@@ -47,10 +59,11 @@ TEST_P(RetentionClusterTest, UsageLevelsOffOverTwentyPeriodsAndFallsWhenWritesSt
        .settings = {{"bucket-capacity", "4KiB"}, {"placement", GetParam()}, {"retention", "20s"}}});
   ASSERT_TRUE(cluster.Initialize().ok());
   RouteLoad load(cluster, 100, 5);
-  AccumulateUsage(cluster, load.client(), 5);
-  const ResourceUsage early = AccumulateUsage(cluster, load.client(), 5);
-  AccumulateUsage(cluster, load.client(), 5);
-  const ResourceUsage late = AccumulateUsage(cluster, load.client(), 5);
+  double fetched_entry_count = 0;
+  AccumulateUsage(cluster, load.client(), 5, fetched_entry_count);
+  const ResourceUsage early = AccumulateUsage(cluster, load.client(), 5, fetched_entry_count);
+  AccumulateUsage(cluster, load.client(), 5, fetched_entry_count);
+  const ResourceUsage late = AccumulateUsage(cluster, load.client(), 5, fetched_entry_count);
   // Anything that grows with the ingested bytes has a ratio of 2.3.
   for (const char* name : {"rpstore_led_buckets", "rpstore_index_entries",
                            "rpstore_storage_memtable_bytes", "rpstore_storage_cache_bytes",
