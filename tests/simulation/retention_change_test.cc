@@ -219,6 +219,15 @@ TEST_F(RetentionOutageTest, ShorterPeriodWithTheFlagOverridesALongerOne) {
   HealAndExpectRetention(240h);
 }
 
+TEST_F(RetentionOutageTest, LongerPeriodWithTheFlagIsPublished) {
+  const Result<nlohmann::json> unconfirmed = SetRetention("1y", /*accepts_data_loss=*/true);
+  ASSERT_FALSE(unconfirmed);
+  EXPECT_THAT(unconfirmed.error().ToString(),
+              AllOf(HasSubstr("outcome_unknown"), HasSubstr("groups did not answer")));
+  HealAndExpectRetention(8760h);
+  EXPECT_TRUE(SetRetention("1y"));
+}
+
 TEST_F(RetentionOutageTest, ChangeSucceedsOnceTheAvailableRangesHaveAppliedIt) {
   const Result<nlohmann::json> result = SetRetention("1y");
   ASSERT_EQ(GetRetention(), "8760h");
@@ -276,6 +285,67 @@ TEST_F(RetentionChangeTest, PausedChangeDoesNotOverrideALongerOneThatMetAnOutage
   InsertRecords(960h, 20);
   HealAndExpectRetention(1200h);
   EXPECT_EQ(CountRecords(), 1020);
+}
+
+// A change to 50d is paused in its check, and one to 30d completes. A second one to 30d therefore
+// takes a higher version than the first change.
+class OverlappingRetentionChangeTest : public RetentionChangeTest {
+ protected:
+  void SetUp() override {
+    longer_node_ = AddDrainedNode();
+    shorter_node_ = AddDrainedNode();
+    cluster_.machine(shorter_node_).Pause();  // The survey waits for it.
+    StartChange(longer_node_, "50d", longer_code_);
+    cluster_.world().RunFor(100ms);
+    cluster_.machine(longer_node_).Pause();
+    cluster_.machine(shorter_node_).Resume();
+    ASSERT_EQ(SetSettingAt(0, "retention", "30d"), StatusCode::kOk);
+    StartChange(shorter_node_, "30d", shorter_code_);
+  }
+
+  void StartChange(std::size_t node, const std::string& value, std::optional<StatusCode>& code) {
+    cluster_.AddClient({.seeds = {cluster_.machine(node).address()}, .timeout = 120s})
+        .core()
+        .Administer(
+            "config-set", nlohmann::json{{"retention", value}}.dump(),
+            [&code](auto result) { code = result ? StatusCode::kOk : result.error().code(); });
+  }
+
+  void FinishLongerChange() {
+    cluster_.machine(longer_node_).Resume();
+    ASSERT_TRUE(cluster_.world().RunUntil([this] { return longer_code_.has_value(); }));
+  }
+
+  std::size_t longer_node_ = 0;
+  std::size_t shorter_node_ = 0;
+  std::optional<StatusCode> longer_code_;
+  std::optional<StatusCode> shorter_code_;
+};
+
+TEST_F(OverlappingRetentionChangeTest, ChangeThatWasPausedInItsCheckDoesNotOverrideALongerOne) {
+  cluster_.world().RunFor(100ms);
+  cluster_.machine(shorter_node_).Pause();
+  FinishLongerChange();
+  ASSERT_EQ(longer_code_, StatusCode::kOk);
+  InsertRecords(960h, 20);
+  HealAndExpectRetention(1200h);
+  EXPECT_EQ(shorter_code_, StatusCode::kInvalidArgument);
+  EXPECT_EQ(CountRecords(), 20);
+}
+
+TEST_F(OverlappingRetentionChangeTest, ChangeBelowTheReservationOfAPausedOneIsNotAcknowledged) {
+  const ClusterSettings& settings = cluster_.node(0)->context().membership.settings();
+  ASSERT_TRUE(cluster_.world().RunUntil([&] {
+    return settings.GetEntry(GetReservationName("retention")).version >
+           settings.GetEntry("retention").version;
+  }));
+  cluster_.machine(shorter_node_).Pause();
+  FinishLongerChange();
+  EXPECT_EQ(longer_code_, StatusCode::kOutcomeUnknown);
+  ASSERT_EQ(SetSettingAt(0, "retention", "50d"), StatusCode::kOk);
+  InsertRecords(960h, 20);
+  HealAndExpectRetention(1200h);
+  EXPECT_EQ(CountRecords(), 20);
 }
 
 // The first change is published on one node only, whose clock is ahead.
@@ -509,6 +579,21 @@ TEST(SettingChangeTest, OneSlowClockDuringInitDelaysNoExpiry) {
     const auto time = std::chrono::floor<Timestamp::duration>(client.machine().GetWallTime() - 2h);
     EXPECT_TRUE(client.Put(EncodeKey("R1", time, "id").value(), "v").IsKeyExpired()) << slow_node;
   }
+}
+
+TEST(SettingChangeTest, SamePeriodAdvancesALaggingCutoff) {
+  SimCluster cluster({.settings = {{"retention", "1h"}}});
+  for (std::size_t node = 0; node < 3; ++node) cluster.machine(node).JumpWallClock(-720h);
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(5s);
+  for (std::size_t node = 0; node < 3; ++node) cluster.machine(node).JumpWallClock(720h);
+  cluster.world().RunFor(30s);
+  SimClient& client = cluster.AddClient();
+  const auto time = std::chrono::floor<Timestamp::duration>(client.machine().GetWallTime() - 2h);
+  const std::string key = EncodeKey("R1", time, "id").value();
+  ASSERT_EQ(client.Put(key, "value").ToString(), "ok");
+  ASSERT_TRUE(client.Administer("config-set", {{"retention", "1h"}, {"accept_data_loss", true}}));
+  EXPECT_TRUE(client.Put(key, "value").IsKeyExpired());
 }
 
 TEST(SettingChangeTest, OneFastClockDuringInitExpiresNoRecord) {

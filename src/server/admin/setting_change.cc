@@ -62,6 +62,7 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
   }
 
   void ChooseVersions(const ExchangeResult& result) {
+    read_retention_version_ = GetCurrentSettings().GetEntry("retention").version;
     for (const auto& [name, value] : values_) {
       std::uint64_t version =
           std::max(GetCurrentSettings().GetEntry(name).version,
@@ -100,7 +101,28 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
                      });
   }
 
+  // A concurrent change is published on a majority, and this one is reserved on a majority. So
+  // either this function finds that change, or CheckNoHigherReservation fails for that change.
+  bool WouldOverrideUncheckedPeriod() const {
+    if (accepts_data_loss_ || !proposed_.retention) return false;
+    const ClusterSettings& current = GetCurrentSettings();
+    const std::uint64_t version = current.GetEntry("retention").version;
+    return version > read_retention_version_ && version <= entries_.at("retention").version &&
+           current.retention.value_or(Duration::max()) > *proposed_.retention;
+  }
+
+  // The command that holds a higher reservation may still publish a shorter period.
+  Status CheckNoHigherReservation() const {
+    const SettingEntry reservation = GetCurrentSettings().GetEntry(GetReservationName("retention"));
+    if (reservation.version <= entries_.at("retention").version) return Status::Ok();
+    return {StatusCode::kUnavailable, "a concurrent change of retention may override it"};
+  }
+
   void PublishEntries() {
+    if (WouldOverrideUncheckedPeriod()) {
+      return Refuse({StatusCode::kInvalidArgument,
+                     "a concurrent change has set a longer retention, so repeat the command"});
+    }
     if (const Status status = invocation_->BeginMutation(); !status.ok())
       return done_(MakeError(status));
     invocation_->context.membership.MergeSettings(entries_, nullptr);
@@ -121,9 +143,12 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
   void WaitForGroups() {
     const SettingEntry& entry = entries_.at("retention");
     RP_CHECK(proposed_.ApplyEntry("retention", entry).ok());
-    WaitUntilRetentionIsLogged(
-        invocation_, {entry.version, proposed_.GetConfirmedCutoffUs()},
-        [self = shared_from_this()](const Result<std::string>& cutoff) { self->Finish(cutoff); });
+    WaitUntilRetentionIsLogged(invocation_, {entry.version, proposed_.GetConfirmedCutoffUs()},
+                               [self = shared_from_this(), status = CheckNoHigherReservation()](
+                                   const Result<std::string>& cutoff) {
+                                 status.ok() ? self->Finish(cutoff)
+                                             : self->Finish(MakeError(status));
+                               });
   }
 
   void Finish(const Result<std::string>& cutoff) {
@@ -148,6 +173,7 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
   Callback<Result<std::string>> done_;
   ClusterSettings proposed_;  // The defaults, with `values_`.
   SettingEntries entries_;
+  std::uint64_t read_retention_version_ = 0;  // The published one, before the check.
 };
 
 }  // namespace
