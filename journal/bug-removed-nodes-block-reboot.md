@@ -1,4 +1,4 @@
-# removed-nodes-block-reboot: Two earlier removals kept all ranges withheld after a survivor's reboot
+# removed-nodes-block-reboot: Two earlier removals kept all ranges withheld after a survivor's reboot (open)
 
 **Found by** an independent model-run test of the operator's tools.
 
@@ -7,8 +7,9 @@
 **Cause.** The confirmation counted removed nodes as silent hosts that may hold an unknown group. That was needed while `node remove` could
 [miss a group](bug-remove-unknown-groups.md).
 
-**Fix.** The command now proves that no group needs the node, so its mode entry records that, and such a node no longer counts.
+**Failed attempt.** The mode entry recorded that the command had checked the removal, and such a node did not count. That lost records, since a removed node
+[can become a nominee](bug-removed-nominee-is-not-awaited.md), and is undone. A fix must durably clear such a mark before the nomination.
 
-**What remains.** A node that an earlier release removed has no such proof. It counts until `node remove --dead --accept-data-loss` names it, which `status` says.
+**Workaround.** Repeat `node remove --dead` with `--accept-data-loss`, which declares the stopped removed nodes dead.
 
-**Test.** `RecoveryRunbookTest.RemovedNodesBlockNoRangeAfterARebootOfASurvivor`.
+**Test.** `RecoveryRunbookTest.RemovedNodesBlockNoRangeAfterARebootOfASurvivor`, an expected failure.

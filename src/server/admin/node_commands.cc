@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <utility>
@@ -16,10 +17,20 @@
 namespace rpstore::admin {
 namespace {
 
+// Returns whether `node` is not the first loop of its host, and another loop of that host has its
+// address. Unlike IsNodeSuperseded, that also holds while the host is stopped.
+bool HasSiblingAtSameAddress(const ClusterSurvey& survey, const NodeInfo& node) {
+  return ToInteger(node.peer.id) != ToInteger(node.host) &&
+         std::ranges::any_of(survey.nodes, [&node](const auto& entry) {
+           return entry.first != node.peer.id && entry.second.host == node.host &&
+                  entry.second.peer.address == node.peer.address;
+         });
+}
+
 // Returns the event loops of the hosts that `name` denotes. A node that lost its disk shares its
 // address with its successor. An address names the host that is up if `prefer_up`, and otherwise
 // those that are down. A host is up if any of its loops answered. Without `prefer_up`, the id of a
-// loop that a running host has replaced names only that loop. With it, dead loops come last.
+// loop that its host has replaced names only that loop. With it, dead loops come last.
 NodeSet ResolveName(const ClusterSurvey& survey, const std::string& name, bool prefer_up) {
   std::set<HostId> matching_hosts;
   std::set<HostId> up_hosts;
@@ -36,8 +47,11 @@ NodeSet ResolveName(const ClusterSurvey& survey, const std::string& name, bool p
   for (const auto& [id, node] : survey.nodes) {
     if (!matching_hosts.contains(node.host)) continue;
     const bool is_host_up = up_hosts.contains(node.host);
-    if (!prefer_up && is_host_up && FormatHexId(id) == name && IsNodeSuperseded(survey.nodes, node))
+    if (!prefer_up && FormatHexId(id) == name &&
+        ((is_host_up && IsNodeSuperseded(survey.nodes, node)) ||
+         HasSiblingAtSameAddress(survey, node))) {
       return {id};
+    }
     const bool is_dead = prefer_up && node.mode >= NodeMode::kDead;
     (is_dead ? departed : is_host_up == prefer_up ? preferred : others).insert(id);
   }

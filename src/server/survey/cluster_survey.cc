@@ -302,10 +302,8 @@ std::multiset<std::string> ListSilentHosts(const Membership& membership,
 std::multiset<std::string> ListHostsThatMayReturn(const Membership& membership,
                                                   const ClusterSurvey& survey) {
   std::multiset<std::string> hosts = ListSilentHosts(membership, survey);
-  std::vector<NodeInfo> departed = ListRevivableNodes(membership, survey);
-  std::erase_if(departed,
-                [&](const NodeInfo& node) { return membership.IsRemovalChecked(node.peer.id); });
-  hosts.merge(ListHostAddresses(departed));
+  // A removed node keeps its files, so a forced recovery may have nominated it since.
+  hosts.merge(ListHostAddresses(ListRevivableNodes(membership, survey)));
   return hosts;
 }
 
