@@ -223,9 +223,14 @@ TEST_F(ForcedRecoveryTest, OwnerlessKeysBeyondTheTimeLimitOfOneSearchRaiseTheAle
   lost_nodes_ = target_.members;
   DestroyLostNodes();
   RemoveLostNodes();
+  world_.RunFor(120s);
+  // Gossip forgets the route of the lost group, which would raise the alert by itself.
+  for (std::size_t node = 0; node < cluster_.node_count(); ++node) cluster_.machine(node).Crash();
+  ASSERT_TRUE(cluster_.HealAll().ok());
   http_address_ = "localhost:8400";
   const std::size_t observer = cluster_.AddNode();
-  world_.RunFor(120s);
+  world_.RunFor(60s);
+  ASSERT_FALSE(cluster_.node(observer)->context().membership.groups().contains(target_.group));
   split_buckets();
   world_.RunFor(1s);
   world_.network().SetFrameFilter([](auto& /*from*/, auto& /*to*/, const Slice& bytes) {
