@@ -125,6 +125,7 @@ TEST_P(SurvivorSelectionTest, CommandIsIncompleteIfTheNomineeRestartsAfterTheSur
       operator_client.Administer("node-remove", MakeRemoval({members_[0], members_[1]})).value();
   world_.network().SetFrameFilter(nullptr);
   EXPECT_THAT(result.value("recovery_waits_for", json()).dump(), HasSubstr("did not accept"));
+  world_.RunFor(10s);  // A node that has just started refuses to execute the command.
   ExpectRecoveryInOneCommand({members_[0]}, "old");
 }
 
