@@ -139,55 +139,44 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 
 ### Open, wholly or in part
 
-- [burst-deposes-leader](bug-burst-deposes-leader.md): A burst of client packets that outlasts the election timeout deposes a working leader.
-- [cross-origin-get-executes](bug-cross-origin-get-executes.md): Without TLS, a page of another origin could start a GET (partly fixed).
-- [cut-leader-delays-every-write](bug-cut-leader-delays-every-write.md): A leader that one client cannot reach delays each of its sparse writes.
-- [election-loop-unsplittable-buckets](bug-election-loop-unsplittable-buckets.md): A new leader decodes every unsplittable bucket in one loop iteration.
+- [blocked-port-keeps-leader](bug-blocked-port-keeps-leader.md): A node whose port is blocked keeps its leaderships, and nobody can write to them.
 - [expired-write-lands-after-pause](bug-expired-write-lands-after-pause.md): A resumed node executed expired writes over later acknowledged ones (partly fixed).
-- [failing-leader-blocks-group](bug-failing-leader-blocks-group.md): A leader that cannot write its segment files blocks its group.
-- [failing-spare-blocks-rebuilds](bug-failing-spare-blocks-rebuilds.md): One spare node with a failing disk blocks every rebuild.
-- [finished-batches-block-writes](bug-finished-batches-block-writes.md): Completed batches of other clients make an idle group refuse writes.
-- [forgotten-connections-fail-requests](bug-forgotten-connections-fail-requests.md): The first request fails after a firewall has forgotten a client's connections.
-- [former-member-deletes-intact-copy](bug-former-member-deletes-intact-copy.md): A returning former member deletes the only intact copy of a block.
-- [full-btrfs-no-restart](bug-full-btrfs-no-restart.md): A node cannot restart on a full copy-on-write file system.
-- [hung-disk-never-replaced](bug-hung-disk-never-replaced.md): A replica whose disk hangs is never replaced.
+- [former-member-deletes-intact-copy](bug-former-member-deletes-intact-copy.md): A returning former member deleted the only intact copy of a block (partly fixed).
 - [k1-dead-nodes-revive-group](bug-k1-dead-nodes-revive-group.md): Nodes that were declared dead serve again behind a partition (partly fixed).
 - [k11-cloned-node-splits-group](bug-k11-cloned-node-splits-group.md): Two processes with one node id both voted (partly fixed).
-- [k17-silent-zone-fails-inserts](bug-k17-silent-zone-fails-inserts.md): A few inserts spend their timeout when a zone goes silent under a fast-moving tail.
+- [k17-silent-zone-fails-inserts](bug-k17-silent-zone-fails-inserts.md): A few inserts spent their timeout when a zone went silent under a fast-moving tail.
 - [k2-dead-nodes-keep-acknowledging](bug-k2-dead-nodes-keep-acknowledging.md): Two nodes that were only cut off keep acknowledging writes after a forced recovery (partly fixed).
-- [k21-partial-partition-fails-writes](bug-k21-partial-partition-fails-writes.md): Writes spend their timeout although one path to the leader works.
-- [k27-small-disk-cycles-replicas](bug-k27-small-disk-cycles-replicas.md): A node with a small disk loses and regains replicas in a cycle.
+- [k20-saturated-client-returns-late](bug-k20-saturated-client-returns-late.md): Calls return over 100 ms after their timeout if the I/O thread or asyncio loop is saturated.
+- [k26-silent-node-postpones-recovery](bug-k26-silent-node-postpones-recovery.md): Any silent node postpones every forced recovery (open).
+- [k29-simultaneous-start-recovers-slowly](bug-k29-simultaneous-start-recovers-slowly.md): Writes stay slow for seconds after thousands of idle clients resume at once.
+- [k30-interrupted-snapshot](bug-k30-interrupted-snapshot.md): A cleanly stopped node of 0.4.0 did not start after an upgrade if it was receiving a replica (partly fixed).
 - [k31-late-relief](bug-k31-late-relief.md): Placement moves one more range although the load only alternates between two spread routes.
 - [k5-missing-wal-at-upgrade](bug-k5-missing-wal-at-upgrade.md): The first start after an upgrade and a reboot can miss that the newest log file is absent (partly fixed).
 - [k6-clock-errors-expire-records](bug-k6-clock-errors-expire-records.md): One wrong clock at `config set retention` lifted the rate limit of the cutoff (partly fixed).
 - [k7-restored-witness](bug-k7-restored-witness.md): A node whose disk and witness are rolled back together counts as verified (open).
 - [k9-second-init-on-wiped-seeds](bug-k9-second-init-on-wiped-seeds.md): A second `init` on wiped, isolated seeds creates another cluster (open).
-- [large-value-scans-memory](bug-large-value-scans-memory.md): Concurrent scans of 1 MiB records exceed `--memory-limit`.
-- [lost-founder-leaves-stuck-group](bug-lost-founder-leaves-stuck-group.md): A node that is lost while it founds a group leaves it without a quorum.
-- [lost-range-blocks-healthy-writes](bug-lost-range-blocks-healthy-writes.md): A write to a lost range blocks the same client's writes to healthy ranges.
-- [paused-learner-deletes-intact-copy](bug-paused-learner-deletes-intact-copy.md): A learner that stalls during a forced recovery deletes the only intact copy.
-- [reads-exceed-memory-limit](bug-reads-exceed-memory-limit.md): HTTP reads of values that expand in JSON exceed `--memory-limit`.
-- [recovery-doubles-a-host](bug-recovery-doubles-a-host.md): A recovered group can keep two replicas in one process.
+- [one-down-node-withholds-ranges](bug-one-down-node-withholds-ranges.md): One down node keeps every recovered range withheld (partly fixed).
+- [plain-dead-needs-flag-after-restart](bug-plain-dead-needs-flag-after-restart.md): `node remove --dead` asks for `--accept-data-loss` although nothing is at risk (partly fixed).
+- [recovery-misses-unknown-node](bug-recovery-misses-unknown-node.md): A forced recovery ignores a node that its seed has never heard of (partly fixed).
+- [removed-nodes-block-reboot](bug-removed-nodes-block-reboot.md): Two earlier removals kept all ranges withheld after a survivor's reboot (open).
+- [retention-unconfirmed-in-outage](bug-retention-unconfirmed-in-outage.md): `config set retention` exits with 4 while a range is unavailable (partly fixed).
 - [route-order](bug-route-order.md): Keys do not sort by route if a route contains `-`, `.` or a space (open).
-- [slow-client-clock-no-failover](bug-slow-client-clock-no-failover.md): A client's wrong clock disables the failover of its first write.
-- [slow-clock-at-init-delays-expiry](bug-slow-clock-at-init-delays-expiry.md): One clock that is behind during `init --retention` delays expiry (open).
-- [slow-group-takes-credits](bug-slow-group-takes-credits.md): Batches for a slow group starve another group of the same leader.
-- [slow-link-reads-fail](bug-slow-link-reads-fail.md): On a slow client link, duplicate requests make reads fail.
-- [slow-syncs-depose-leader](bug-slow-syncs-depose-leader.md): With three equally slow disks the leader resigns again and again.
-- [small-buckets-memory](bug-small-buckets-memory.md): Bucket metadata is outside the memory budget.
-- [snapshot-waits-for-paused-source](bug-snapshot-waits-for-paused-source.md): A group is unavailable for 8 s if its leader hangs while it sends a snapshot.
+- [slow-link-streams-fail](bug-slow-link-streams-fail.md): A large stream or a backup times out on links of a few Mbit/s.
 - [truncated-pipe](bug-truncated-pipe.md): Input that is cut inside a CSV row's last cell stores a wrong record (partly fixed).
-- [unavailable-range-blocks-others](bug-unavailable-range-blocks-others.md): HTTP requests for an unavailable range stall and fail those for healthy ranges.
-- [unreadable-disk-never-replaced](bug-unreadable-disk-never-replaced.md): A replica that its own disk cannot repair never moves to a spare node (open).
-- [upgrade-full-disk](bug-upgrade-full-disk.md): The first start after an upgrade from 0.4.0 fails on a full disk.
+- [unconfirmed-retention-is-overridden](bug-unconfirmed-retention-is-overridden.md): After a restart on full disks, a shorter period passes for a longer one (open).
+- [untimed-keys-in-time-queries](bug-untimed-keys-in-time-queries.md): A query by time can select a key that has no time (partly fixed).
 
 ### Closed
 
+- [abandoned-reads-refuse-others](bug-abandoned-reads-refuse-others.md): 4,096 abandoned scans refused every HTTP request.
 - [abandoned-scans-block-healthz](bug-abandoned-scans-block-healthz.md): Requests of disconnected clients keep their connection slots.
 - [abandoned-writes-block-healthz](bug-abandoned-writes-block-healthz.md): Writes whose callers had disconnected kept their HTTP connection slots.
+- [aborted-handoff-stays-open](bug-aborted-handoff-stays-open.md): An aborted handoff to a group that never started hid ownerless keys from two checks.
 - [adopted-learner-shares-process](bug-adopted-learner-shares-process.md): A sole survivor promoted a learner in its own process, which then acknowledged writes alone.
+- [announced-frames-close-others](bug-announced-frames-close-others.md): Four bytes from one client closed the connections of others.
 - [async-cancel-descriptors](bug-async-cancel-descriptors.md): Each cancelled asyncio call keeps a file descriptor until its timeout.
 - [async-locate](bug-async-locate.md): `AsyncClient.locate` overruns its timeout, and makes `close` skip pending writes.
+- [b11-reboot-needs-flag](bug-b11-reboot-needs-flag.md): Two pages disagreed on the command after a reboot with one member lost.
 - [backup-resumes-other-cluster](bug-backup-resumes-other-cluster.md): `backup` continued the incomplete backup of another cluster.
 - [bad-disk-condemns-peers](bug-bad-disk-condemns-peers.md): One disk that returned wrong bytes made both intact replicas count as damaged.
 - [bare-year-bound](bug-bare-year-bound.md): `erase-range --until 2026` meant 20:26 today.
@@ -195,35 +184,58 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [boot-clock-stops-service](bug-boot-clock-stops-service.md): A TLS node that boots before its clock is set is never restarted.
 - [broadcast-client-keeps-only-seeds](bug-broadcast-client-keeps-only-seeds.md): With `addressing broadcast`, a client fails once its seeds are down.
 - [broadcast-import-no-retry](bug-broadcast-import-no-retry.md): With `addressing broadcast`, import did not retry an unreachable range.
+- [burst-deposes-leader](bug-burst-deposes-leader.md): A burst of client packets that outlasted the election timeout deposed a working leader.
 - [closed-loop-keeps-read-budget](bug-closed-loop-keeps-read-budget.md): An `AsyncClient` refused all reads after an event loop closed with an unfinished one.
 - [closed-nominee-stalls-recovery](bug-closed-nominee-stalls-recovery.md): A forced recovery exited with 0 although its closed nominee could not bring the other survivor up to date.
 - [closed-replica-loses-recovery](bug-closed-replica-loses-recovery.md): A forced recovery ignored a replica whose state was closed, and deleted its newer log.
+- [closed-replicas-exchange-leadership](bug-closed-replicas-exchange-leadership.md): Two replicas with closed states handed the leadership back and forth at every tick.
 - [closed-standard-input](bug-closed-standard-input.md): `import -` hung if standard input was closed.
 - [columns-blank-after-whitespace](bug-columns-blank-after-whitespace.md): Columns are empty for a JSON value that starts with whitespace.
+- [columns-id-is-blank](bug-columns-id-is-blank.md): `--columns id,name` exported an empty `id` column.
 - [concurrent-drains-leave-two-nodes](bug-concurrent-drains-leave-two-nodes.md): Two simultaneous drains left two active nodes.
 - [config-set-waits-for-silent-node](bug-config-set-waits-for-silent-node.md): With one of three nodes silent, `config set` took 9 to 12 s.
 - [confirmer-ignores-hidden-groups](bug-confirmer-ignores-hidden-groups.md): A recovered group confirmed a stale range while a learner held the newer copy.
 - [corruption-report-ignored](bug-corruption-report-ignored.md): Nodes ignored a client's report of a damaged block.
 - [create-ca-overwrites-certificate](bug-create-ca-overwrites-certificate.md): `cert create-ca` overwrote the `ca.crt` of a TLS directory.
+- [cross-origin-get-executes](bug-cross-origin-get-executes.md): Without TLS, a page of another origin could start a GET.
 - [csv-formula-after-semicolon](bug-csv-formula-after-semicolon.md): The CSV formula guard missed a formula after `;` or a line break.
+- [cut-leader-delays-every-write](bug-cut-leader-delays-every-write.md): A leader that one client could not reach delayed each of its sparse writes.
 - [damaged-membership-not-recovered](bug-damaged-membership-not-recovered.md): A node without `--join` did not recover a damaged `membership` file.
 - [damaged-nominee-deletes-intact-learner](bug-damaged-nominee-deletes-intact-learner.md): A forced recovery replaced a learner's intact copy with the nominee's damaged one.
 - [damaged-snapshot-evicts-intact-replica](bug-damaged-snapshot-evicts-intact-replica.md): One flipped bit was copied to all replicas, and the intact replica was deleted.
+- [damaged-state-file-sets-no-metric](bug-damaged-state-file-sets-no-metric.md): A damaged `membership` or `init_ballot` file raised no alert.
+- [damaged-tombstones-count-again](bug-damaged-tombstones-count-again.md): A damaged `tombstones` file counted as a new corruption at every start.
 - [dead-learner-is-no-substitute](bug-dead-learner-is-no-substitute.md): A forced recovery exited with 0 and recovered nothing if the survivor had stopped during a drain.
 - [delayed-retention-deletes](bug-delayed-retention-deletes.md): A paused node applied an expired `config set retention` over a later one.
 - [deleted-lock-corrupts-wal](bug-deleted-lock-corrupts-wal.md): After `lock` was deleted, a second process overwrote the live log.
 - [denied-batch-holds-credits](bug-denied-batch-holds-credits.md): Forbidden batches held the credits of authorized clients.
 - [disk-alert-after-refusals](bug-disk-alert-after-refusals.md): `RpstoreDiskFillsSoon` stays silent while a slowly filling disk stops all writes.
 - [download-differs-from-page](bug-download-differs-from-page.md): The dashboard's download had other rows than the page.
+- [download-escapes-bytes](bug-download-escapes-bytes.md): The dashboard's CSV had `\xNN` where the API's has the byte.
 - [drain-cancel-is-lost](bug-drain-cancel-is-lost.md): `node drain --cancel` exited with 0, but the node stayed draining.
+- [early-year-is-misprinted](bug-early-year-is-misprinted.md): A time before the year 1000 was printed in a form that did not parse.
+- [election-loop-unsplittable-buckets](bug-election-loop-unsplittable-buckets.md): A new leader decoded every unsplittable bucket in one loop iteration.
 - [erase-range-dry-run-erases](bug-erase-range-dry-run-erases.md): `erase-range --from= --dry-run` erased the range.
 - [erase-range-loops-at-relay](bug-erase-range-loops-at-relay.md): `EraseRange` spends its timeout if its bucket moves while the client uses a relay.
 - [erase-range-skips-confirmation](bug-erase-range-skips-confirmation.md): `erase-range` did not ask on a terminal if its output was logged.
+- [expired-authority-issues](bug-expired-authority-issues.md): `cert issue` succeeded with an expired authority.
 - [expired-client-keeps-writing](bug-expired-client-keeps-writing.md): An expired certificate kept its rights on open connections.
+- [expired-client-outcome-unknown](bug-expired-client-outcome-unknown.md): The first write after a client's certificate had expired ended as `outcome_unknown`.
 - [expired-retry-never-ends](bug-expired-retry-never-ends.md): One node's crash failed a restore that had expired records.
 - [failed-start-pins-threads](bug-failed-start-pins-threads.md): After a failed start with more threads, a node refused its previous `--threads`.
+- [failing-leader-blocks-group](bug-failing-leader-blocks-group.md): A leader that could not write its segment files blocked its group.
+- [failing-spare-blocks-rebuilds](bug-failing-spare-blocks-rebuilds.md): One spare node with a failing disk blocked every rebuild.
+- [finished-batches-block-writes](bug-finished-batches-block-writes.md): Completed batches of other clients made an idle group refuse writes.
+- [forgotten-connections-fail-requests](bug-forgotten-connections-fail-requests.md): The first request failed after a firewall had forgotten a client's connections.
+- [forked-child-hangs-at-exit](bug-forked-child-hangs-at-exit.md): A forked C++ child hung in the destructor of an inherited client.
 - [former-nominee-hides-lost-range](bug-former-nominee-hides-lost-range.md): A second forced recovery did not list a group whose resumed leader had been nominated in the first.
+- [formula-escape-in-header](bug-formula-escape-in-header.md): Import kept the `'` that an export puts before a column name.
+- [frozen-delta-blocks-writes](bug-frozen-delta-blocks-writes.md): A handoff to a slow target refused writes for many seconds.
+- [full-btrfs-no-restart](bug-full-btrfs-no-restart.md): A node could not restart on a full copy-on-write file system.
 - [full-log-aborts](bug-full-log-aborts.md): Commands aborted, or exited 0 with no output, on a full disk.
+- [half-closed-writer-evicted](bug-half-closed-writer-evicted.md): At the connection limit, a half-closed writer lost its response.
+- [half-joined-node-blocks-recovery](bug-half-joined-node-blocks-recovery.md): A node that refused to join kept recovered ranges withheld.
+- [handoff-exceeds-frame](bug-handoff-exceeds-frame.md): A range of many buckets with long keys could not be handed off.
 - [handoff-with-dead-node](bug-handoff-with-dead-node.md): A group handed its range to nodes that it knew to be dead.
 - [healthy-while-disks-full](bug-healthy-while-disks-full.md): `status` and the dashboard showed no problem while full disks refused writes.
 - [http-batch-timeout-multiplied](bug-http-batch-timeout-multiplied.md): An HTTP batch went on after a slice had timed out, and could reorder a key.
@@ -231,11 +243,14 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [http-ignores-conditions](bug-http-ignores-conditions.md): `PUT` with `If-None-Match: *` overwrote a record.
 - [http-trims-record-id](bug-http-trims-record-id.md): HTTP trimmed `id` and `id_base64`, and so used another record.
 - [http-wrong-path-reads-as-absent](bug-http-wrong-path-reads-as-absent.md): A wrong base path answered `not_found`, like an absent key.
+- [hung-disk-never-replaced](bug-hung-disk-never-replaced.md): A replica whose disk hung was never replaced.
 - [hung-syncs-look-healthy](bug-hung-syncs-look-healthy.md): With two hung disks, `status`, the alerts and `safe-to-stop` reported health.
 - [import-encodings](bug-import-encodings.md): Import dropped a last letter, and stopped at a repeated byte order mark or an undecodable line.
 - [insert-batch-memory](bug-insert-batch-memory.md): Inserts of existing keys took unbounded memory on all three replicas.
 - [intact-replica-installs-damaged-snapshot](bug-intact-replica-installs-damaged-snapshot.md): A returning intact replica overwrote its files with a damaged snapshot.
+- [interrupted-first-starts-block-node](bug-interrupted-first-starts-block-node.md): Two crashes during a node's first starts left a directory that it refused.
 - [interrupted-verifies-livelock](bug-interrupted-verifies-livelock.md): Interrupted `verify` runs continue on the servers and livelock later ones.
+- [isolated-founder-strands-group](bug-isolated-founder-strands-group.md): A 35 s partition of a joining node left its new group without a quorum for good.
 - [isolated-node-approves-stop-and-dead](bug-isolated-node-approves-stop-and-dead.md): A restarted, cut-off node approved `safe-to-stop` and `remove --dead` for a whole group.
 - [k10-foreign-seed](bug-k10-foreign-seed.md): A new client bound itself to a foreign cluster if the correct seeds were late.
 - [k12-damaged-last-batch](bug-k12-damaged-last-batch.md): Damage to the last log batch passes for a torn write, but loses no write (not a bug).
@@ -243,10 +258,14 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [k13-formula-round-trip](bug-k13-formula-round-trip.md): A CSV export and import changed values that resemble formulas.
 - [k13-stray-quotes](bug-k13-stray-quotes.md): Two stray quotes merged all rows between them.
 - [k15-partial-import-status](bug-k15-partial-import-status.md): Exit status 3 followed a partial import or restore.
+- [k21-partial-partition-fails-writes](bug-k21-partial-partition-fails-writes.md): Writes spent their timeout although one path to the leader worked.
+- [k24-detach-crash-untested](bug-k24-detach-crash-untested.md): The fix of a crash in `pthread_detach` had no test.
 - [k25-paused-stream-memory](bug-k25-paused-stream-memory.md): A paused stream of small records holds ten times its page size.
+- [k27-small-disk-cycles-replicas](bug-k27-small-disk-cycles-replicas.md): A node with a small disk lost and regained replicas in a cycle.
+- [k29-weakened-tests](bug-k29-weakened-tests.md): Two tests had lost their strict case.
 - [k3-empty-volumes-lose-writes](bug-k3-empty-volumes-lose-writes.md): Nodes that booted without their volumes took over, and the returning volumes lost writes.
-- [k30-interrupted-snapshot](bug-k30-interrupted-snapshot.md): A cleanly stopped node of 0.4.0 did not start after an upgrade if it was receiving a replica.
 - [k30-library-soname](bug-k30-library-soname.md): A program built for an earlier librpstore loaded a later one and crashed.
+- [k31-old-checkpoint-probe](bug-k31-old-checkpoint-probe.md): The audit's `old-checkpoint` scenario sometimes missed its probe.
 - [k31-unconfirmed-relay](bug-k31-unconfirmed-relay.md): A leader assigned a stopped node as a relay although others had answered.
 - [k32-blind-checker](bug-k32-blind-checker.md): After a quorum loss, the simulator and the audit accepted the loss of any write.
 - [k4-repair-discards-learner-copy](bug-k4-repair-discards-learner-copy.md): `repair` recreated a range that a running learner stored.
@@ -254,46 +273,69 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [k5-missing-group-at-upgrade](bug-k5-missing-group-at-upgrade.md): A stale replica served a range whose directory was absent on the two others.
 - [k8-evicted-node-tombstone](bug-k8-evicted-node-tombstone.md): Gossip forgot a departed node, whose disk could then return as a second owner.
 - [key-column-value](bug-key-column-value.md): `--key-column value` dropped the other of two columns.
+- [large-lost-writes-block-others](bug-large-lost-writes-block-others.md): Large writes to a lost range made the same client's healthy writes fail as `overloaded`.
 - [large-part-empty-backup](bug-large-part-empty-backup.md): `backup` with a large `--part-size` wrote empty parts and exited 0.
+- [large-value-scans-memory](bug-large-value-scans-memory.md): Concurrent scans of 1 MiB records exceeded `--memory-limit`.
 - [late-scan-blames-cluster](bug-late-scan-blames-cluster.md): A scan that the read budget admitted late ended as `unavailable` in a healthy cluster.
 - [latency-table-stops](bug-latency-table-stops.md): The dashboard's latency table stopped after a restart of its node.
 - [link-changes-its-day](bug-link-changes-its-day.md): A dashboard link to 06:00-09:00 showed another day after midnight.
 - [local-start-joins-other-cluster](bug-local-start-joins-other-cluster.md): A failed `local start` joined the cluster that held its ports.
+- [local-stop-counts-logs](bug-local-stop-counts-logs.md): `local stop` left nodes running if a log file had been deleted.
 - [logged-retention-overrides-later](bug-logged-retention-overrides-later.md): A change that only the logs had overrode a later, acknowledged retention.
+- [longer-retention-refused-in-outage](bug-longer-retention-refused-in-outage.md): While a range was unavailable, a longer retention was refused.
+- [lost-founder-leaves-stuck-group](bug-lost-founder-leaves-stuck-group.md): A node that was lost while it founded a group left it without a quorum.
+- [lost-range-blocks-healthy-writes](bug-lost-range-blocks-healthy-writes.md): A write to a lost range blocked the same client's writes to healthy ranges.
+- [lost-thread-blocks-recovery](bug-lost-thread-blocks-recovery.md): The lost event loop of a running node could not be declared dead.
 - [missing-state-directory](bug-missing-state-directory.md): A replica without its empty state directory was neither repaired nor replaced.
 - [missing-thread-directory](bug-missing-thread-directory.md): A node started without its `thread-N` directory.
 - [new-threads-join-other-cluster](bug-new-threads-join-other-cluster.md): New event loops joined another cluster at outdated `--join` addresses.
 - [newest-first-sorts-by-key](bug-newest-first-sorts-by-key.md): "Newest first" gave the last keys of several routes.
 - [night-after-clock-change](bug-night-after-clock-change.md): A night from 22:00 to 02:00 was refused on the day of a clock change.
+- [old-disk-confirms-resumed-leader](bug-old-disk-confirms-resumed-leader.md): A forced recovery listed no range if a rolled-back voter answered beside a resumed leader.
 - [old-disk-repeats-forced-recovery](bug-old-disk-repeats-forced-recovery.md): One old disk repeated an earlier forced recovery, and replaced the healthy group.
+- [old-loop-id-kills-stopped-node](bug-old-loop-id-kills-stopped-node.md): The id of a replaced event loop declared its whole stopped node dead.
+- [old-pause-disables-failover](bug-old-pause-disables-failover.md): After one node's pause had ended, a client's write timed out in the next fault.
 - [old-write-blocks-group](bug-old-write-blocks-group.md): One old write blocked all of a client's later writes to its group.
 - [one-node-tls-fails-scans](bug-one-node-tls-fails-scans.md): With TLS, one node with the wrong authority or clock fails every large scan.
 - [one-process-counts-as-mass-failure](bug-one-process-counts-as-mass-failure.md): With several threads, one lost node of four counted as a mass failure.
+- [only-seed-answers-no-read](bug-only-seed-answers-no-read.md): A new client failed its reads if its only seed had a hung disk.
+- [opening-leader-blocks-group](bug-opening-leader-blocks-group.md): A replica whose state never opened won an election and kept the leadership.
 - [oversized-body-reset](bug-oversized-body-reset.md): An HTTP body over 8 MiB gets a connection reset instead of status 400.
 - [passphrase-key-hangs-node](bug-passphrase-key-hangs-node.md): A renewed `tls.key` with a passphrase hangs a running node.
 - [paused-dead-removal](bug-paused-dead-removal.md): `node remove --dead` declared nodes dead after its caller had given up.
+- [paused-learner-deletes-intact-copy](bug-paused-learner-deletes-intact-copy.md): A learner that stalled during a forced recovery deleted the only intact copy.
 - [paused-loop-escapes-node-commands](bug-paused-loop-escapes-node-commands.md): Node commands acted on only some event loops of a process.
 - [paused-repair-creates-second-owner](bug-paused-repair-creates-second-owner.md): A paused `repair` resumed and created a second owner.
+- [paused-retention-outranks-longer](bug-paused-retention-outranks-longer.md): A paused `config set retention` overrode a later, longer period.
 - [paused-stream-dead-values](bug-paused-stream-dead-values.md): A paused asyncio stream held 60 MiB in a range with overwritten values.
 - [paused-upload-lands-late](bug-paused-upload-lands-late.md): A node that was paused during an HTTP upload executed the expired write.
 - [plain-dead-removal-discards-intact-copy](bug-plain-dead-removal-discards-intact-copy.md): Plain `node remove --dead` discarded the last intact copy.
+- [queued-upload-lands-late](bug-queued-upload-lands-late.md): A write that waited for HTTP memory ran long after its caller had closed.
 - [range-alert-silent-after-restart](bug-range-alert-silent-after-restart.md): `RpstoreRangeUnavailable` stayed silent after a restart of all nodes.
+- [reads-exceed-memory-limit](bug-reads-exceed-memory-limit.md): HTTP reads of values that expand in JSON exceeded `--memory-limit`.
 - [reads-stall-on-removed-nodes](bug-reads-stall-on-removed-nodes.md): Reads time out in a healthy cluster when the cached replicas are gone.
+- [readyz-between-fetches](bug-readyz-between-fetches.md): `/readyz` succeeded between a voter's failed attempts to fetch its replica.
 - [readyz-while-behind](bug-readyz-while-behind.md): `/readyz` is 200 while a replica is far behind.
 - [readyz-without-replica](bug-readyz-without-replica.md): `/readyz` succeeded while the node was still fetching a replica.
 - [recovery-deadlock-newer-former-member](bug-recovery-deadlock-newer-former-member.md): A forced recovery never ended although two replicas ran.
 - [recovery-discards-newer-learner](bug-recovery-discards-newer-learner.md): A forced recovery preferred a stale voter to a learner that held every write.
+- [recovery-doubles-a-host](bug-recovery-doubles-a-host.md): A recovered group acknowledged writes with two replicas in one process.
+- [recovery-list-is-cut](bug-recovery-list-is-cut.md): A forced recovery lost writes outside the ranges that it listed.
 - [recovery-skips-group-with-departed-voters](bug-recovery-skips-group-with-departed-voters.md): A forced recovery exited with 0 and skipped a group whose survivor knew only former members.
+- [remove-ignores-kept-replica](bug-remove-ignores-kept-replica.md): `node remove` succeeded for the node with the only other copy of a sole survivor.
 - [remove-unknown-groups](bug-remove-unknown-groups.md): `node remove` returned 0 while its nodes held every replica of a group.
 - [removed-learner-becomes-voter](bug-removed-learner-becomes-voter.md): `node remove` returned 0 for a node that then became a voter.
 - [removed-node-rejoins-with-threads](bug-removed-node-rejoins-with-threads.md): A removed node took replicas again after a restart with more threads.
+- [removed-nominee-is-not-awaited](bug-removed-nominee-is-not-awaited.md): A stale group took the ranges of a removed node that a forced recovery had nominated.
 - [reopened-leader-overwrites-insert](bug-reopened-leader-overwrites-insert.md): A leader that reopened its store let an insert overwrite an acknowledged one.
 - [repair-onto-full-disk](bug-repair-onto-full-disk.md): A rebuild or a drain moved replicas onto a full disk, and every write was then refused.
 - [repeated-hour-is-ambiguous](bug-repeated-hour-is-ambiguous.md): The dashboard showed the repeated hour of a clock change twice.
 - [repeated-retention-outranks-logged](bug-repeated-retention-outranks-logged.md): A repeated `config set retention` deleted records without `--accept-data-loss`.
+- [repeated-retention-outranks-stalled-longer](bug-repeated-retention-outranks-stalled-longer.md): A paused change overrode a longer period that had succeeded.
 - [restart-hides-learner-from-recovery](bug-restart-hides-learner-from-recovery.md): After a restart of all nodes, the runbook missed a learner's only copy.
 - [restarted-seed-misses-successor](bug-restarted-seed-misses-successor.md): A survivor that had just restarted recovered its groups without asking a node that joined in its absence.
 - [restore-needs-write-access](bug-restore-needs-write-access.md): A backup could not be restored or verified from read-only storage.
+- [resumed-leader-approves-retention](bug-resumed-leader-approves-retention.md): A shorter retention deleted records without `--accept-data-loss`.
 - [resumed-leader-hides-lost-range](bug-resumed-leader-hides-lost-range.md): A forced recovery from a leader that had just resumed listed no range.
 - [resumed-leader-wins-recovery](bug-resumed-leader-wins-recovery.md): A forced recovery nominated a stale leader that had just resumed.
 - [resumed-restore-hides-skipped](bug-resumed-restore-hides-skipped.md): A resumed restore exited 0, and no run reported the records that it had not stored.
@@ -302,20 +344,35 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [retention-guard-bypass](bug-retention-guard-bypass.md): A restarted node that knew no group accepted a destructive retention.
 - [retention-lags-after-leader-change](bug-retention-lags-after-leader-change.md): Each change of leader delayed expiry further.
 - [retention-setting-lost-on-full-disks](bug-retention-setting-lost-on-full-disks.md): A retention that was set on full disks reverted at the restart.
+- [rotated-addresses-fail-requests](bug-rotated-addresses-fail-requests.md): Open clients timed out after all nodes had restarted at each other's addresses.
+- [route-check-skips-groups](bug-route-check-skips-groups.md): A writer of several groups checked the members of only some.
+- [route-trim-selects-other-route](bug-route-trim-selects-other-route.md): A route that ends in a no-break space selected another route.
 - [scrubber-rate-divided](bug-scrubber-rate-divided.md): The scrubber ran at a sixth of its rate if one group had a node's data.
+- [search-limit-hides-ownerless-keys](bug-search-limit-hides-ownerless-keys.md): Keys without an owner raised no alert in a large file.
 - [searches-are-not-cancelled](bug-searches-are-not-cancelled.md): Abandoned dashboard searches delayed later requests.
 - [second-recovery-reuses-generation](bug-second-recovery-reuses-generation.md): A second forced recovery reused a generation, and `repair` then created a second owner.
 - [seed-name-first-address](bug-seed-name-first-address.md): A name with several addresses never gets past a machine that is off.
 - [seed-spelling-blocks-failover](bug-seed-spelling-blocks-failover.md): A client with correct seeds failed while one was down, if it spelled them differently.
 - [separator-count-overflow](bug-separator-count-overflow.md): A value with thousands of separators overflowed a signed counter.
 - [skip-invalid-hides-wrong-cluster](bug-skip-invalid-hides-wrong-cluster.md): `import --skip-invalid` exited 0 with nothing stored if the cluster id was wrong.
+- [slow-client-clock-no-failover](bug-slow-client-clock-no-failover.md): A client's wrong clock disabled the failover of its first write.
+- [slow-clock-at-init-delays-expiry](bug-slow-clock-at-init-delays-expiry.md): One clock that is behind during `init --retention` delayed expiry.
+- [slow-group-takes-credits](bug-slow-group-takes-credits.md): Batches for a slow group starved another group of the same leader.
+- [slow-link-reads-fail](bug-slow-link-reads-fail.md): On a slow client link, duplicate requests made reads fail.
+- [slow-name-never-connects](bug-slow-name-never-connects.md): A name with several addresses never connected if a connection took over 900 ms.
+- [slow-spare-blocks-rebuilds](bug-slow-spare-blocks-rebuilds.md): One spare node with slow log syncs, or without room, blocked the rebuilds of a lost node.
+- [slow-syncs-depose-leader](bug-slow-syncs-depose-leader.md): With three equally slow disks the leader resigned again and again.
+- [small-buckets-memory](bug-small-buckets-memory.md): Bucket metadata was outside the memory budget.
 - [snapshot-exceeds-frame](bug-snapshot-exceeds-frame.md): A group whose checkpoint exceeded 32 MiB could never rebuild a replica.
 - [snapshot-open-timeout-slow-link](bug-snapshot-open-timeout-slow-link.md): A replica was never rebuilt if its manifest took over a second to transfer.
+- [snapshot-waits-for-paused-source](bug-snapshot-waits-for-paused-source.md): A group was unavailable for 8 s if its leader hung while it sent a snapshot.
 - [stale-download-error](bug-stale-download-error.md): "The download failed" stayed on the dashboard.
 - [stale-replica-revives-group](bug-stale-replica-revives-group.md): A long-replaced node revived its groups on two former members.
 - [status-hides-ownerless-ranges](bug-status-hides-ownerless-ranges.md): `status` reported a healthy cluster while ranges had no owner.
+- [stopped-loop-keeps-read-budget](bug-stopped-loop-keeps-read-budget.md): An event loop that was stopped but not closed held an `AsyncClient`'s read budget.
 - [stream-memory-dead-values](bug-stream-memory-dead-values.md): `scan_stream` holds the blocks of overwritten values.
 - [suspended-node-looks-healthy](bug-suspended-node-looks-healthy.md): A node that had stopped its replicas passed for healthy, and blocked later rebuilds.
+- [test-ports-collide](bug-test-ports-collide.md): Parallel tests could take each other's ports.
 - [thread-limit-abort](bug-thread-limit-abort.md): A large scan aborts the application if a decode thread cannot start.
 - [three-of-four-wait-after-restart](bug-three-of-four-wait-after-restart.md): With one machine of four off, a restart of the other three stopped all service.
 - [time-of-day-bound](bug-time-of-day-bound.md): `--since 06:00` with a future `--until` started today.
@@ -323,14 +380,21 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [tls-abort-at-exit](bug-tls-abort-at-exit.md): A global C++ client with TLS aborts at exit.
 - [tls-foreign-node-no-failover](bug-tls-foreign-node-no-failover.md): With TLS, a foreign node at a dead leader's address fails an open writer for good.
 - [tls-fork-hang](bug-tls-fork-hang.md): With TLS, a new client in a forked child sometimes hangs.
+- [tls-handshake-never-times-out](bug-tls-handshake-never-times-out.md): With TLS, a node that hung and was then power-cycled stayed unreachable for two minutes.
 - [tls-zone-fails-scans](bug-tls-zone-fails-scans.md): Two nodes of one zone with a wrong authority failed large scans.
+- [unavailable-range-blocks-others](bug-unavailable-range-blocks-others.md): HTTP requests for an unavailable range stalled and failed those for healthy ranges.
 - [unbound-client-ignores-write-bound](bug-unbound-client-ignores-write-bound.md): A client that had not reached its cluster held any amount of pending writes.
+- [unconfirmed-mark-stays-with-address](bug-unconfirmed-mark-stays-with-address.md): A node that started without its volume counted as confirmed at another address.
 - [unequal-threads-no-rebuild](bug-unequal-threads-no-rebuild.md): With very unequal `--threads`, a lost node's replicas are never rebuilt.
 - [unknown-column-in-large-result](bug-unknown-column-in-large-result.md): A misspelled `--columns` name gave an empty column in a result over 64 MiB.
 - [unknown-kind-erases-range](bug-unknown-kind-erases-range.md): A mutation of kind 3 in a batch erased a range.
+- [unreadable-disk-never-replaced](bug-unreadable-disk-never-replaced.md): A replica that its own disk could not repair never moved to a spare node.
+- [unrepairable-block-stops-writes](bug-unrepairable-block-stops-writes.md): A block that no replica could repair closed the group again and again.
+- [upgrade-full-disk](bug-upgrade-full-disk.md): The first start after an upgrade from 0.4.0 failed on a full disk.
 - [uppercase-month-is-minutes](bug-uppercase-month-is-minutes.md): `erase-range --until "6M ago"` meant six minutes.
 - [verify-missing-report](bug-verify-missing-report.md): `verify` crashed its node when a replica outside the route stood in for a silent member.
 - [wal-damage-no-alert](bug-wal-damage-no-alert.md): Damage in the log was counted by no metric.
 - [wal-keeps-disk-full](bug-wal-keeps-disk-full.md): Free log files kept a small disk full.
 - [wide-text-is-cut](bug-wide-text-is-cut.md): The dashboard cut or collapsed cells without a sign.
+- [withheld-range-skips-retention-check](bug-withheld-range-skips-retention-check.md): A retention deleted the records of a withheld range without `--accept-data-loss`.
 - [writer-misses-new-addresses](bug-writer-misses-new-addresses.md): A busy writer never learns its followers' new addresses.
