@@ -10,4 +10,5 @@
 be a replica; the message names `rebuild-inventory`, which confirms all groups at once.
 
 **Test:** `UnreadableFileTest.UpgradeAcceptsAnInterruptedFirstSnapshotWhileTheWitnessIsValid`. After a reboot the directory equals one whose checkpoint was moved
-away, so the refusal remains; `InterruptedFirstSnapshotIsAccepted` is its expected failure.
+away, so the refusal remains; `InterruptedFirstSnapshotIsAccepted` is its expected failure. It also remains on a new node that was receiving its very first
+replicas, since only a verified replica shows that the witness is of this boot.

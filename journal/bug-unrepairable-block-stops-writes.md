@@ -1,4 +1,4 @@
-# unrepairable-block-stops-writes: a block that no replica could repair closed the group again and again
+# unrepairable-block-stops-writes: a block that no replica could repair closed the group again and again (partly fixed)
 
 **Found by:** known from the work on damage; shown in a simulated cluster.
 
@@ -11,4 +11,5 @@
 **Remainder:** The partitions that are compacted together with the block keep their runs. An `insert` whose existence check needs the block cannot be
 applied by any replica, and blocks the group's writes until an intact copy returns. Either takes damage to every reachable replica.
 
-**Test:** `DegradedDiskTest.WritesSucceedIfCompactionNeedsABlockThatNoReplicaCanRepair`.
+**Test:** `DegradedDiskTest.WritesSucceedIfCompactionNeedsABlockThatNoReplicaCanRepair`. `InsertThatNeedsABlockThatNoReplicaCanRepairBlocksNoOtherWrite`
+is the expected failure.

@@ -22,7 +22,11 @@ struct CandidateRank {
   DiskPressure disk_pressure = DiskPressure::kNone;
   std::size_t zone_conflicts = 0;
   double memberships = 0;
-  auto operator<=>(const CandidateRank&) const = default;
+  auto GetKey() const {
+    return std::tie(is_full, has_disk_fault, has_stalled, disk_pressure, zone_conflicts,
+                    memberships);
+  }
+  bool operator<(const CandidateRank& other) const { return GetKey() < other.GetKey(); }
 };
 
 using NodeList = std::vector<const NodeInfo*>;

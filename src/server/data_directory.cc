@@ -139,8 +139,7 @@ Status DataDirectory::StartMonitoring() {
   RP_RETURN_IF_ERROR(inventory_->AddRecovered(paths));
   if (!inventory_->IsRebuilding()) return Status::Ok();
   runtime_.HitProbe("server.inventory_rebuilt");
-  const Status status =
-      FinishMigration(runtime_.file_system(), *inventory_, identity_path_, node_id_);
+  Status status = FinishMigration(runtime_.file_system(), *inventory_, identity_path_, node_id_);
   if (status.code() != StatusCode::kDiskFull) return status;
   is_migration_pending_ = true;
   return OverwriteCheckedFile(runtime_.file_system(), identity_path_, kVersionAwaitingInventory,

@@ -156,16 +156,31 @@ bool DamageValue(SimulatedDisk& disk, std::string_view path_substring, std::stri
   return false;
 }
 
-TEST(DegradedDiskTest, WritesSucceedIfCompactionNeedsABlockThatNoReplicaCanRepair) {
-  SimCluster cluster({.settings = {}});
+// Stores the keys of PutRecords, and damages their first block on all three nodes.
+void StoreDamagedRecords(SimCluster& cluster, SimClient& client) {
   ASSERT_TRUE(cluster.Initialize().ok());
-  SimClient& client = cluster.AddClient();
   ASSERT_TRUE(PutRecords(client, {.record_count = 20, .value_bytes = 1000}).ok());
   cluster.world().RunFor(2min);  // A checkpoint moves the records into segment files.
   for (const std::size_t index : {0, 1, 2}) {
     SimulatedDisk& disk = cluster.machine(index).disk();
     for (const std::string& path : disk.ListFiles(".seg")) disk.FlipBit(path, 500);
   }
+}
+
+TEST(DegradedDiskTest, InsertThatNeedsABlockThatNoReplicaCanRepairBlocksNoOtherWrite) {
+  SimCluster cluster({.settings = {}});
+  SimClient& client = cluster.AddClient();
+  ASSERT_NO_FATAL_FAILURE(StoreDamagedRecords(cluster, client));
+  ASSERT_FALSE(client.Insert("key000000", "value").ok());
+  cluster.world().RunFor(30s);
+  const Status status = client.Put("other", "value");
+  EXPECT_KNOWN_BUG("unrepairable-block-stops-writes", status.ok()) << status.ToString();
+}
+
+TEST(DegradedDiskTest, WritesSucceedIfCompactionNeedsABlockThatNoReplicaCanRepair) {
+  SimCluster cluster({.settings = {}});
+  SimClient& client = cluster.AddClient();
+  ASSERT_NO_FATAL_FAILURE(StoreDamagedRecords(cluster, client));
   int late_failure_count = 0;
   for (const TimePoint start = cluster.world().Now(); cluster.world().Now() < start + 3min;) {
     const Status status = PutRecords(client, {.record_count = 20, .value_bytes = 1000});
