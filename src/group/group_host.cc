@@ -61,14 +61,18 @@ class RaftGroupHost final : public GroupHost {
   void FoundGroup(GroupId group, std::vector<Peer> members, Callback<Status> done) override {
     std::set<NodeId> ids;
     for (const Peer& member : members) ids.insert(member.id);
-    if (!slots_.contains(group) && ids.size() == members.size() && ids.contains(context_.self())) {
-      return ActivateSlot(group).Found(std::move(members), std::move(done));
+    Status status;
+    if (slots_.contains(group) || ids.size() != members.size() || !ids.contains(context_.self())) {
+      status =
+          MakeStatus(StatusCode::kInvalidArgument,
+                     "group {:016x} must be new and have distinct members, including this node",
+                     ToInteger(group));
+    } else if (context_.IsMigrationPending()) {
+      status = {StatusCode::kDiskFull, "the migration of the data directory awaits free space"};
     }
-    context_.runtime.Post(guard_.Wrap([group, done = std::move(done)]() mutable {
-      done(MakeStatus(StatusCode::kInvalidArgument,
-                      "group {:016x} must be new and have distinct members, including this node",
-                      ToInteger(group)));
-    }));
+    if (status.ok()) return ActivateSlot(group).Found(std::move(members), std::move(done));
+    context_.runtime.Post(
+        guard_.Wrap([status, done = std::move(done)]() mutable { done(status); }));
   }
 
   void DeleteReplica(GroupId group) override {

@@ -49,6 +49,9 @@ struct GroupHostOptions {
   absl::AnyInvocable<bool()> has_duplicate;
   // Optional. Returns whether records are refused for lack of disk space. Polled at every tick.
   absl::AnyInvocable<bool()> is_disk_full;
+  // Optional. Returns whether `inventory` is not stored yet. The node then creates no replica,
+  // whose unfinished directory the next start could not tell from one that has lost its checkpoint.
+  absl::AnyInvocable<bool()> is_migration_pending;
   // Optional. Checks a file of a received snapshot, on a worker thread, so that damage in the
   // source's copy does not spread. Returns kCorruption if the file is damaged.
   Status (*verify_state_file)(FileSystem& file_system, const std::string& path) = nullptr;

@@ -66,6 +66,10 @@ struct HostContext {
 
   NodeId self() const { return options.self.id; }
 
+  bool IsMigrationPending() {
+    return options.is_migration_pending && options.is_migration_pending();
+  }
+
   void CountCorruption() { metrics.corruptions.CountCorruption(runtime.GetWallTime()); }
 
   // Returns an empty message to fill. It is sent in this loop iteration.

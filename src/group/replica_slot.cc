@@ -144,6 +144,7 @@ void ReplicaSlot::Purge() {
 
 void ReplicaSlot::FetchSnapshot(const Peer& source, LogPosition min_position) {
   if (fetcher_ || pending_ || purged_ || context_.tick_count < next_fetch_tick_) return;
+  if (!replica_ && context_.IsMigrationPending()) return;
   wire::OpenSnapshotRequest request;
   request.set_group(ToInteger(group_));
   EncodePosition(min_position, *request.mutable_min_position());

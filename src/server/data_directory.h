@@ -24,6 +24,8 @@ class DataDirectory {
   // Lists the identity of the initialized data directory `path`, which is inside this one. Blocks.
   Status AddLoopDirectory(const std::string& path);
 
+  // Whether a full disk has kept the inventory from being written since the start.
+  bool is_migration_pending() const { return is_migration_pending_; }
   NodeId node_id() const { return node_id_; }
   const std::shared_ptr<FileInventory>& inventory() const { return inventory_; }
 

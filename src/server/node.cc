@@ -136,6 +136,7 @@ class AssembledNode : public Node {
       return entry == membership_->nodes().end() ? HostId{} : entry->second.host;
     };
     options.is_disk_full = [this] { return buckets_->GetDiskPressure() == DiskPressure::kFull; };
+    options.is_migration_pending = [this] { return data_directory_.is_migration_pending(); };
     options.has_duplicate = [this] { return !membership_->ListDuplicateAddresses().empty(); };
     options.on_route_changed = [this](GroupId group) {
       services_->lifecycle->OnRouteChanged(group);

@@ -274,6 +274,27 @@ TEST_F(UnreadableFileTest, FirstStartAfterAnUpgradeSucceedsOnAFullDisk) {
   ExpectIntactAfterHealing("old");
 }
 
+TEST_F(UnreadableFileTest, NodeWhoseMigrationIsPendingCreatesNoGroupDirectory) {
+  SimulatedMachine& machine = cluster_.machine(0);
+  machine.Crash();
+  RevertToFirstFormat(machine);
+  machine.disk().SetFull(true);
+  ASSERT_TRUE(cluster_.StartNode(0).ok());
+  const auto list_groups = [&machine] {
+    return machine.disk().ListDirectory("/data/groups").value();
+  };
+  const std::vector<std::string> initial_groups = list_groups();
+  std::vector<Peer> members;
+  for (const Node* node : cluster_.ListRunningNodes())
+    members.push_back(node->context().membership.self().peer);
+  for (const std::size_t founder : {0, 1}) {
+    cluster_.node(founder)->context().groups.FoundGroup(GroupId{2 + founder}, members,
+                                                        [](const Status& /*status*/) {});
+  }
+  cluster_.world().RunFor(5s);
+  EXPECT_EQ(list_groups(), initial_groups);
+}
+
 TEST_F(UnreadableFileTest, NodeStartsAfterTwoInterruptedFirstStarts) {
   SimulatedMachine& machine = cluster_.machine(0);
   machine.Crash();

@@ -106,7 +106,7 @@ class GroupCommitWal final : public Wal {
   // Makes the recovered log durable, and writes an empty batch with the new incarnation. On a full
   // disk the first real batch does what remains.
   Status StartIncarnation() {
-    if (const Status status = rewrite_ ? rewrite_->Execute() : Status::Ok(); !status.ok()) {
+    if (Status status = rewrite_ ? rewrite_->Execute() : Status::Ok(); !status.ok()) {
       if (status.code() != StatusCode::kDiskFull) return status;
       // An overwrite needs space on a copy-on-write file system. Unless the batch is known to be
       // synced, it may still be lost, and verifying a replica again takes a later batch.
