@@ -100,7 +100,9 @@ TEST_P(LargeValueScanTest, ScansStayNearTheReplyBudget) {
     SimClient& client = cluster.AddClient({.seeds = seeds, .timeout = 5min});
     client.machine().network_interface().SetBandwidth(/*megabits_per_second=*/1);
     const std::string key = fmt::format("key{:06}", index);
-    client.StartScan({.from = key, .to = key + '\0', .limit = 1}, [&](const auto& result) {
+    ScanOptions options = ScanOptions::ForPrefix(key);
+    if (!seeds.empty()) options.limit = 1;  // The forwarded reply then carries the record.
+    client.StartScan(options, [&](const auto& result) {
       success_count += result && result->records.size() == 1 ? 1 : 0;
     });
   }
