@@ -1,6 +1,6 @@
 # slow-name-never-connects: a name with several addresses never connected if a connection took over 900 ms
 
-**Found by:** a model-run reading of the code; a unit test confirmed that the slow attempt was abandoned.
+**Found by:** a model-run reading of the code.
 
 **Cause:** The attempt on the next address closed the pending one.
 
