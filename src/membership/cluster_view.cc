@@ -30,8 +30,6 @@ enum class EntryKind : char {
 enum Liveness : std::uint64_t { kAlive, kSuspected, kForgotten, kLivenessCount };
 
 constexpr std::uint64_t kFinalModeVersion = std::uint64_t{1} << 62;
-// Follows the mode in the entry of a removed node. Releases before 0.6.0 did not write it.
-constexpr char kCheckedRemovalMark = 1;
 constexpr std::uint64_t kRetiredVersion = std::numeric_limits<std::uint64_t>::max();
 constexpr std::size_t kIdKeyBytes = 9;
 // Every image adjustment lists them.
@@ -187,9 +185,8 @@ void ClusterView::SetNodeMode(NodeId node, NodeMode mode) {
       mode >= NodeMode::kRemoved
           ? kFinalModeVersion + ToInteger(mode)
           : std::max<std::int64_t>(0, runtime_.GetWallTime().time_since_epoch() / milliseconds(1));
-  std::string bytes(1, static_cast<char>(mode));
-  if (mode == NodeMode::kRemoved) bytes += kCheckedRemovalMark;
-  MergeEntry(key, {std::max(GetVersion(key) + 1, min_version), bytes});
+  MergeEntry(key,
+             {std::max(GetVersion(key) + 1, min_version), std::string(1, static_cast<char>(mode))});
 }
 
 void ClusterView::SetGroup(const GroupRoute& route) {
@@ -383,11 +380,6 @@ NodeMode ClusterView::GetNodeMode(NodeId node) const {
   const auto info = nodes_.find(node);
   if (info != nodes_.end()) return info->second.mode;
   return FindPublishedMode(node).value_or(NodeMode::kActive);
-}
-
-bool ClusterView::IsRemovalChecked(NodeId node) const {
-  const GossipValue* value = table_.Find(MakeKey(EntryKind::kNodeMode, node));
-  return value != nullptr && value->bytes.size() > 1 && value->bytes[1] == kCheckedRemovalMark;
 }
 
 std::optional<NodeMode> ClusterView::FindPublishedMode(NodeId node) const {

@@ -42,7 +42,6 @@ class ClusterView {
   std::vector<NodeInfo> ListForgottenNodes() const;
   const std::deque<NodeId>& recent_dead_nodes() const { return recent_dead_nodes_; }
   NodeMode GetNodeMode(NodeId node) const;
-  bool IsRemovalChecked(NodeId node) const;
 
   // Merges the cluster id, entries and load samples of `message`.
   void MergeMessage(const wire::GossipMessage& message, NodeId sender);

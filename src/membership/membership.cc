@@ -58,7 +58,6 @@ class GossipMembership final : public Membership {
     return view_.page_bounds();
   }
   NodeMode GetNodeMode(NodeId node) const override { return view_.GetNodeMode(node); }
-  bool IsRemovalChecked(NodeId node) const override { return view_.IsRemovalChecked(node); }
   std::vector<NodeInfo> ListForgottenNodes() const override { return view_.ListForgottenNodes(); }
   const std::deque<NodeId>& recent_dead_nodes() const override { return view_.recent_dead_nodes(); }
   bool IsGroupRetired(GroupId group) const override { return view_.IsGroupRetired(group); }

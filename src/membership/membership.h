@@ -98,9 +98,6 @@ class Membership {
   // Also answers for a node that is missing from nodes(). An event loop that is neither removed nor
   // dead has the mode of its host's first loop, and is removed if that one is dead.
   virtual NodeMode GetNodeMode(NodeId node) const = 0;
-  // Whether `node` is removed, by a command that proved that no group needs it. A release before
-  // 0.6.0 also removed nodes of whose groups it did not know.
-  virtual bool IsRemovalChecked(NodeId node) const = 0;
   // The removed and superseded nodes that were dropped from nodes().
   virtual std::vector<NodeInfo> ListForgottenNodes() const = 0;
   // The last few nodes of whose declaration as dead this node has learned.
