@@ -43,13 +43,8 @@ void Raft::Tick(const InputDelay& delay) {
   ++tick_count_;
   if (tick_count_ % kQueueDelayDecayTicks == 0) --queue_delay_ticks_;
   queue_delay_ticks_ = std::max(queue_delay_ticks_, ToExtensionTicks(delay.queue_delay));
-  if (IsLeader()) {
-    // Without a sign of overload, the clients of uncommitted entries wait for the resignation.
-    const bool is_awaited = queue_delay_ticks_ == 0 && commit_index_ < log_.GetLastIndex();
-    // A reply passes the follower's queue, which may be as long as this one, and may be unread.
-    return TickLeader(is_awaited ? 0
-                                 : queue_delay_ticks_ + ToExtensionTicks(delay.newest_input_age));
-  }
+  // A reply passes the follower's queue, which may be as long as this one, and then may be unread.
+  if (IsLeader()) return TickLeader(queue_delay_ticks_ + ToExtensionTicks(delay.newest_input_age));
   // An overdue heartbeat may be unread, and a leader on an idle node cannot allow for that.
   append_reply_due_ |= leader_ != NodeId{} &&
                        tick_count_ - leader_contact_tick_ > options_.heartbeat_ticks &&

@@ -146,13 +146,6 @@ TEST_F(ElectionTest, LeaderWithUnreadMessagesResignsLaterButWithinABound) {
   EXPECT_FALSE(leader.IsLeader());
 }
 
-TEST_F(ElectionTest, CutOffLeaderWithAPendingWriteResignsWithoutDelay) {
-  Raft& leader = GetRaft(kA);
-  ASSERT_TRUE(leader.Propose(Slice(std::string("command"))));
-  for (int count = 1; count <= 12; ++count) leader.Tick({.newest_input_age = count * kTickPeriod});
-  EXPECT_FALSE(leader.IsLeader());
-}
-
 TEST_F(ElectionTest, FollowersWithUnreadHeartbeatsKeepTheirLeaderInOffice) {
   for (const NodeId node : {kB, kC}) CutOneWayLink(kA, node);
   for (int count = 0; count < 20; ++count) {
