@@ -1,4 +1,4 @@
-# upgrade-full-disk: the first start after an upgrade from 0.4.0 failed on a full disk
+# upgrade-full-disk: the first start after an upgrade from 0.4.0 failed on a full disk (partly fixed)
 
 **Found by:** an independent model-run test of import, backup, retention and upgrade.
 
@@ -10,6 +10,8 @@
 place, within one sector. The node writes version 3, "no inventory yet", and retries the migration every second. A restart meanwhile repeats the checks of a
 first start. Reusing a free WAL file was rejected, since a small log has none.
 
-**Cost:** One more version of `identity`. On a copy-on-write file system the overwrite can fail too, and the start is then refused as before.
+**Cost:** One more version of `identity`.
 
-**Test:** `UnreadableFileTest.FirstStartAfterAnUpgradeSucceedsOnAFullDisk`.
+**Remainder:** On a copy-on-write file system the overwrite can fail too, and the start is then refused as before.
+
+**Test:** `UnreadableFileTest.FirstStartAfterAnUpgradeSucceedsOnAFullDisk`. `FirstStartAfterAnUpgradeSucceedsOnAFullCopyOnWriteDisk` is the expected failure.

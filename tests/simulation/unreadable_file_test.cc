@@ -274,6 +274,16 @@ TEST_F(UnreadableFileTest, FirstStartAfterAnUpgradeSucceedsOnAFullDisk) {
   ExpectIntactAfterHealing("old");
 }
 
+TEST_F(UnreadableFileTest, FirstStartAfterAnUpgradeSucceedsOnAFullCopyOnWriteDisk) {
+  SimulatedMachine& machine = cluster_.machine(0);
+  machine.Crash();
+  RevertToFirstFormat(machine);
+  machine.disk().SetCopyOnWrite(true);
+  machine.disk().SetFull(true);
+  const Status status = cluster_.StartNode(0);
+  EXPECT_KNOWN_BUG("upgrade-full-disk", status.ok()) << status.ToString();
+}
+
 TEST_F(UnreadableFileTest, NodeWhoseMigrationIsPendingCreatesNoGroupDirectory) {
   SimulatedMachine& machine = cluster_.machine(0);
   machine.Crash();
