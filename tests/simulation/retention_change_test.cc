@@ -269,6 +269,18 @@ TEST_F(RetentionChangeTest, NodeThatIsPausedInItsSurveyDropsTheChange) {
   EXPECT_EQ(CountRecords(), 20);
 }
 
+TEST_F(RetentionChangeTest, ChangeWhoseCallerHasDisconnectedIsDropped) {
+  const std::size_t node = AddDrainedNode();
+  CutOffNode(node);
+  SimClient& caller = AddClientOf(node);
+  caller.core().Administer("config-set", R"({"retention":"1d","accept_data_loss":true})",
+                           [](auto /*result*/) {});
+  cluster_.world().RunFor(200ms);
+  caller.machine().Crash();
+  ASSERT_EQ(SetSettingAt(1, "retention", "2y"), StatusCode::kOk);
+  HealAndExpectRetention(17520h);
+}
+
 TEST_F(RetentionChangeTest, PausedChangeDoesNotOverrideALongerOneThatMetAnOutage) {
   const std::size_t silent_node = AddDrainedNode();
   InsertRecords(0s, 1000);

@@ -24,9 +24,10 @@ struct Invocation {
 
   // Call directly before each change to the cluster, and reply with the status unless it is ok.
   // After `deadline` the caller may have given up and issued a later command. The error is then
-  // kUnavailable, or kOutcomeUnknown if an earlier call permitted a change.
+  // kUnavailable, or kOutcomeUnknown if an earlier call permitted a change. A disconnection stops
+  // only a command that has changed nothing yet.
   Status BeginMutation() {
-    if (context.runtime.Now() < deadline) {
+    if (has_mutated ? context.runtime.Now() < deadline : !IsAbandoned()) {
       has_mutated = true;
       return Status::Ok();
     }
