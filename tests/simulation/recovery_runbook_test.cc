@@ -120,22 +120,31 @@ TEST(RecoveryRunbookTest, NodeThatRefusesToJoinIsNamedAndBlocksNoConfirmation) {
               HasSubstr("member in --join: node3:7000"));
 }
 
-void ExpectIdOfAReplacedLoopNamesOnlyThatLoop(bool stops_host) {
+void ExpectIdOfAReplacedLoopNamesOnlyThatLoop(bool stops_host, bool changes_address = false) {
   HostId host{};
   SimCluster cluster({.configure_node = [&](NodeOptions& options) {
-    if (options.listen_address == "node3:7000") options.host = host;
+    if (options.listen_address == "node3:7000" ||
+        (changes_address && options.listen_address == "node4:7000")) {
+      options.host = host;
+      if (changes_address) options.listen_address += "/1";
+    }
   }});
   SimClient& client = cluster.AddClient({.timeout = 30s});
   ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster, client, "key"));
   host = HostId{ToInteger(cluster.node_id(0))};
-  const std::size_t loop = cluster.AddNode();
+  std::size_t loop = cluster.AddNode();
   cluster.world().RunFor(60s);
   const NodeId lost_id = cluster.node_id(loop);
   // The groups of that loop lose their quorum, so gossip does not forget it.
   for (const std::size_t node : {1, 2}) cluster.DestroyNode(node);
-  cluster.machine(loop).CutPower();
-  cluster.machine(loop).disk().Wipe();
-  ASSERT_TRUE(cluster.StartNode(loop).ok());
+  if (changes_address) {
+    cluster.DestroyNode(loop);
+    loop = cluster.AddNode();
+  } else {
+    cluster.machine(loop).CutPower();
+    cluster.machine(loop).disk().Wipe();
+    ASSERT_TRUE(cluster.StartNode(loop).ok());
+  }
   cluster.world().RunFor(20s);
   const std::vector<NodeId> live_ids = {cluster.node_id(0), cluster.node_id(loop)};
   const std::size_t observer = stops_host ? cluster.AddNode() : 0;
@@ -160,6 +169,10 @@ TEST(RecoveryRunbookTest, IdOfAReplacedEventLoopNamesOnlyThatLoop) {
 
 TEST(RecoveryRunbookTest, IdOfAReplacedEventLoopDoesNotNameItsStoppedHost) {
   ExpectIdOfAReplacedLoopNamesOnlyThatLoop(/*stops_host=*/true);
+}
+
+TEST(RecoveryRunbookTest, IdOfAReplacedEventLoopDoesNotNameItsMovedHost) {
+  ExpectIdOfAReplacedLoopNamesOnlyThatLoop(/*stops_host=*/true, /*changes_address=*/true);
 }
 
 TEST(RecoveryRunbookTest, DrainOfAStoppedNodeIsCancelledDespiteItsDeadPredecessor) {

@@ -17,13 +17,20 @@
 namespace rpstore::admin {
 namespace {
 
+// Returns the suffix "/N" of a loop's address, which outlasts a change of its host's address, or
+// the whole address if it has none.
+std::string_view GetLoopSuffix(std::string_view address) {
+  const std::string_view suffix = address.substr(GetHostAddress(address).size());
+  return suffix.empty() ? address : suffix;
+}
+
 // Returns whether `node` is not the first loop of its host, and another loop of that host has its
-// address. Unlike IsNodeSuperseded, that also holds while the host is stopped.
-bool HasSiblingAtSameAddress(const ClusterSurvey& survey, const NodeInfo& node) {
+// index. Unlike IsNodeSuperseded, that also holds while the host is stopped, or after it has moved.
+bool HasSiblingWithSameIndex(const ClusterSurvey& survey, const NodeInfo& node) {
   return ToInteger(node.peer.id) != ToInteger(node.host) &&
          std::ranges::any_of(survey.nodes, [&node](const auto& entry) {
            return entry.first != node.peer.id && entry.second.host == node.host &&
-                  entry.second.peer.address == node.peer.address;
+                  GetLoopSuffix(entry.second.peer.address) == GetLoopSuffix(node.peer.address);
          });
 }
 
@@ -49,7 +56,7 @@ NodeSet ResolveName(const ClusterSurvey& survey, const std::string& name, bool p
     const bool is_host_up = up_hosts.contains(node.host);
     if (!prefer_up && FormatHexId(id) == name &&
         ((is_host_up && IsNodeSuperseded(survey.nodes, node)) ||
-         HasSiblingAtSameAddress(survey, node))) {
+         HasSiblingWithSameIndex(survey, node))) {
       return {id};
     }
     const bool is_dead = prefer_up && node.mode >= NodeMode::kDead;
