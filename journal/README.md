@@ -164,7 +164,9 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [slow-link-streams-fail](bug-slow-link-streams-fail.md): A large stream or a backup times out on links of a few Mbit/s.
 - [truncated-pipe](bug-truncated-pipe.md): Input that is cut inside a CSV row's last cell stores a wrong record (partly fixed).
 - [unconfirmed-retention-is-overridden](bug-unconfirmed-retention-is-overridden.md): After a restart on full disks, a shorter period passes for a longer one (open).
+- [unrepairable-block-stops-writes](bug-unrepairable-block-stops-writes.md): A block that no replica could repair closed the group again and again (partly fixed).
 - [untimed-keys-in-time-queries](bug-untimed-keys-in-time-queries.md): A query by time can select a key that has no time (partly fixed).
+- [upgrade-full-disk](bug-upgrade-full-disk.md): The first start after an upgrade from 0.4.0 failed on a full disk (partly fixed).
 
 ### Closed
 
@@ -249,6 +251,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [insert-batch-memory](bug-insert-batch-memory.md): Inserts of existing keys took unbounded memory on all three replicas.
 - [intact-replica-installs-damaged-snapshot](bug-intact-replica-installs-damaged-snapshot.md): A returning intact replica overwrote its files with a damaged snapshot.
 - [interrupted-first-starts-block-node](bug-interrupted-first-starts-block-node.md): Two crashes during a node's first starts left a directory that it refused.
+- [interrupted-retention-overrides-later](bug-interrupted-retention-overrides-later.md): An interrupted `config set retention` overrode a later one.
 - [interrupted-verifies-livelock](bug-interrupted-verifies-livelock.md): Interrupted `verify` runs continue on the servers and livelock later ones.
 - [isolated-founder-strands-group](bug-isolated-founder-strands-group.md): A 35 s partition of a joining node left its new group without a quorum for good.
 - [isolated-node-approves-stop-and-dead](bug-isolated-node-approves-stop-and-dead.md): A restarted, cut-off node approved `safe-to-stop` and `remove --dead` for a whole group.
@@ -293,6 +296,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [night-after-clock-change](bug-night-after-clock-change.md): A night from 22:00 to 02:00 was refused on the day of a clock change.
 - [old-disk-confirms-resumed-leader](bug-old-disk-confirms-resumed-leader.md): A forced recovery listed no range if a rolled-back voter answered beside a resumed leader.
 - [old-disk-repeats-forced-recovery](bug-old-disk-repeats-forced-recovery.md): One old disk repeated an earlier forced recovery, and replaced the healthy group.
+- [old-loop-id-kills-moved-node](bug-old-loop-id-kills-moved-node.md): The id of a replaced event loop named its whole node after a change of address.
 - [old-loop-id-kills-stopped-node](bug-old-loop-id-kills-stopped-node.md): The id of a replaced event loop declared its whole stopped node dead.
 - [old-pause-disables-failover](bug-old-pause-disables-failover.md): After one node's pause had ended, a client's write timed out in the next fault.
 - [old-write-blocks-group](bug-old-write-blocks-group.md): One old write blocked all of a client's later writes to its group.
@@ -309,6 +313,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [paused-retention-outranks-longer](bug-paused-retention-outranks-longer.md): A paused `config set retention` overrode a later, longer period.
 - [paused-stream-dead-values](bug-paused-stream-dead-values.md): A paused asyncio stream held 60 MiB in a range with overwritten values.
 - [paused-upload-lands-late](bug-paused-upload-lands-late.md): A node that was paused during an HTTP upload executed the expired write.
+- [pending-migration-blocks-reboot](bug-pending-migration-blocks-reboot.md): A node that was upgraded on a full disk refused to start after a reboot.
 - [plain-dead-removal-discards-intact-copy](bug-plain-dead-removal-discards-intact-copy.md): Plain `node remove --dead` discarded the last intact copy.
 - [queued-upload-lands-late](bug-queued-upload-lands-late.md): A write that waited for HTTP memory ran long after its caller had closed.
 - [range-alert-silent-after-restart](bug-range-alert-silent-after-restart.md): `RpstoreRangeUnavailable` stayed silent after a restart of all nodes.
@@ -389,8 +394,6 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [unknown-column-in-large-result](bug-unknown-column-in-large-result.md): A misspelled `--columns` name gave an empty column in a result over 64 MiB.
 - [unknown-kind-erases-range](bug-unknown-kind-erases-range.md): A mutation of kind 3 in a batch erased a range.
 - [unreadable-disk-never-replaced](bug-unreadable-disk-never-replaced.md): A replica that its own disk could not repair never moved to a spare node.
-- [unrepairable-block-stops-writes](bug-unrepairable-block-stops-writes.md): A block that no replica could repair closed the group again and again.
-- [upgrade-full-disk](bug-upgrade-full-disk.md): The first start after an upgrade from 0.4.0 failed on a full disk.
 - [uppercase-month-is-minutes](bug-uppercase-month-is-minutes.md): `erase-range --until "6M ago"` meant six minutes.
 - [verify-missing-report](bug-verify-missing-report.md): `verify` crashed its node when a replica outside the route stood in for a silent member.
 - [wal-damage-no-alert](bug-wal-damage-no-alert.md): Damage in the log was counted by no metric.
