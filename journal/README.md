@@ -400,4 +400,5 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [wal-keeps-disk-full](bug-wal-keeps-disk-full.md): Free log files kept a small disk full.
 - [wide-text-is-cut](bug-wide-text-is-cut.md): The dashboard cut or collapsed cells without a sign.
 - [withheld-range-skips-retention-check](bug-withheld-range-skips-retention-check.md): A retention deleted the records of a withheld range without `--accept-data-loss`.
+- [write-during-retention-check](bug-write-during-retention-check.md): The manual did not say that a retention check misses concurrent writes.
 - [writer-misses-new-addresses](bug-writer-misses-new-addresses.md): A busy writer never learns its followers' new addresses.
