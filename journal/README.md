@@ -167,6 +167,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [unrepairable-block-stops-writes](bug-unrepairable-block-stops-writes.md): A block that no replica could repair closed the group again and again (partly fixed).
 - [untimed-keys-in-time-queries](bug-untimed-keys-in-time-queries.md): A query by time can select a key that has no time (partly fixed).
 - [upgrade-full-disk](bug-upgrade-full-disk.md): The first start after an upgrade from 0.4.0 failed on a full disk (partly fixed).
+- [write-during-retention-check](bug-write-during-retention-check.md): The check of a shorter retention misses concurrent writes.
 
 ### Closed
 
@@ -400,5 +401,4 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [wal-keeps-disk-full](bug-wal-keeps-disk-full.md): Free log files kept a small disk full.
 - [wide-text-is-cut](bug-wide-text-is-cut.md): The dashboard cut or collapsed cells without a sign.
 - [withheld-range-skips-retention-check](bug-withheld-range-skips-retention-check.md): A retention deleted the records of a withheld range without `--accept-data-loss`.
-- [write-during-retention-check](bug-write-during-retention-check.md): The manual did not say that a retention check misses concurrent writes.
 - [writer-misses-new-addresses](bug-writer-misses-new-addresses.md): A busy writer never learns its followers' new addresses.

@@ -1,4 +1,4 @@
-# write-during-retention-check: The manual did not say that a retention check misses concurrent writes
+# write-during-retention-check: The check of a shorter retention misses concurrent writes
 
 **Found by** an independent model-run test of the fixes to retention, with a paused node.
 
@@ -6,4 +6,6 @@
 
 **Cause.** The check runs once. Such a write overlaps the command, and would be refused as expired if it came a moment later.
 
-**Outcome.** The program is unchanged, and the manual states the limit. Closing it would need every group to refuse old keys before the check. There is no test.
+**Open.** No fix was tried. Every group would have to refuse keys older than the proposed cutoff before the check, and accept them again if it fails.
+
+**Test.** `OldKeysThatAreWrittenDuringTheCheckAreKept` is the expected failure.

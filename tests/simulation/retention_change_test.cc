@@ -281,6 +281,20 @@ TEST_F(RetentionChangeTest, ChangeWhoseCallerHasDisconnectedIsDropped) {
   HealAndExpectRetention(17520h);
 }
 
+TEST_F(RetentionChangeTest, OldKeysThatAreWrittenDuringTheCheckAreKept) {
+  AddClientOf(0).core().Administer("config-set", R"({"retention":"30d"})", [](auto /*result*/) {});
+  const ClusterSettings& settings = cluster_.node(1)->context().membership.settings();
+  // The reservation follows the check.
+  ASSERT_TRUE(cluster_.world().RunUntil(
+      [&] { return settings.GetEntry(GetReservationName("retention")).version > 0; }));
+  cluster_.machine(0).Pause();
+  InsertRecords(960h, 20);
+  ASSERT_EQ(CountRecords(), 20);
+  cluster_.machine(0).Resume();
+  cluster_.world().RunFor(30s);
+  EXPECT_KNOWN_BUG("write-during-retention-check", CountRecords() == 20);
+}
+
 TEST_F(RetentionChangeTest, PausedChangeDoesNotOverrideALongerOneThatMetAnOutage) {
   const std::size_t silent_node = AddDrainedNode();
   InsertRecords(0s, 1000);
