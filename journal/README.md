@@ -156,6 +156,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [k7-restored-witness](bug-k7-restored-witness.md): A node whose disk and witness are rolled back together counts as verified (open).
 - [k9-second-init-on-wiped-seeds](bug-k9-second-init-on-wiped-seeds.md): A second `init` on wiped, isolated seeds creates another cluster (open).
 - [one-down-node-withholds-ranges](bug-one-down-node-withholds-ranges.md): One down node keeps every recovered range withheld (partly fixed).
+- [one-way-cut-fails-write](bug-one-way-cut-fails-write.md): A write can spend its timeout while one node's links are cut in one direction.
 - [plain-dead-needs-flag-after-restart](bug-plain-dead-needs-flag-after-restart.md): `node remove --dead` asks for `--accept-data-loss` although nothing is at risk (partly fixed).
 - [recovery-misses-unknown-node](bug-recovery-misses-unknown-node.md): A forced recovery ignores a node that its seed has never heard of (partly fixed).
 - [removed-nodes-block-reboot](bug-removed-nodes-block-reboot.md): Two earlier removals kept all ranges withheld after a survivor's reboot (open).

@@ -130,3 +130,12 @@ That sweep was not repeated afterwards.
 | 410 | `LeadershipsSettleAfterANodeIsLost` | A transfer by count was held back because it would overload the follower. Five minutes later noise allowed it, and two more followed | Open. A cluster that has lost a node can thus still hold an occasional election |
 | 406 | `RefusalNamesTheOwnerOfAHalf...` | No scan was refused, since image adjustments are now pushed | The test drops them. 0 of 40 |
 | 415 | `OverloadedRelayLosesItsExcessClients` | Each window moved an interval of client ids, so the remaining clients then all moved or all stayed. 4 of 40 schedules | 0 of 200 if the id is multiplied by the window's salt instead of added to it |
+
+Failures of later builds, none of them a wrong answer, and none with an expected failure:
+
+| Test | Schedules | Observation |
+|---|---|---|
+| `MassFailureTest/1` | 1 of 20 at f68c5cd, 0 of 60 at 9d755bd, and the committed one at f78c83e | Inserts still fail 6 s after the healing. In the traced run the returning nodes fetched snapshots, and leaders at 80% load received up to 900 repeated writes a second |
+| `FailoverTest.LeaderThatOnlyClientsReach...` | Offsets 1 to 3 at c4f4079 | 617 ms against a limit of 600, since a leader postpones its resignation by its input delay |
+| `LostGroupTest.StatusDoesNotBlameStoppedFormerNodes...` | Offset 7 at f78c83e | The handoff of its set-up never commits; not traced |
+| The simulator's `data-loss` seed 2600000890 | At 35ed008 | After groups were lost, `repair` discards two staged copies, which the checker does not expect. Probably their source was lost and the checker is too narrow; not confirmed |
