@@ -155,6 +155,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [k6-clock-errors-expire-records](bug-k6-clock-errors-expire-records.md): One wrong clock at `config set retention` lifted the rate limit of the cutoff (partly fixed).
 - [k7-restored-witness](bug-k7-restored-witness.md): A node whose disk and witness are rolled back together counts as verified (open).
 - [k9-second-init-on-wiped-seeds](bug-k9-second-init-on-wiped-seeds.md): A second `init` on wiped, isolated seeds creates another cluster (open).
+- [large-lost-writes-block-others](bug-large-lost-writes-block-others.md): Large writes to a lost range made the same client's healthy writes fail as `overloaded` (partly fixed).
 - [one-down-node-withholds-ranges](bug-one-down-node-withholds-ranges.md): One down node keeps every recovered range withheld (partly fixed).
 - [one-way-cut-fails-write](bug-one-way-cut-fails-write.md): A write can spend its timeout while one node's links are cut in one direction.
 - [plain-dead-needs-flag-after-restart](bug-plain-dead-needs-flag-after-restart.md): `node remove --dead` asks for `--accept-data-loss` although nothing is at risk (partly fixed).
@@ -162,6 +163,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [removed-nodes-block-reboot](bug-removed-nodes-block-reboot.md): Two earlier removals kept all ranges withheld after a survivor's reboot (open).
 - [retention-unconfirmed-in-outage](bug-retention-unconfirmed-in-outage.md): `config set retention` exits with 4 while a range is unavailable (partly fixed).
 - [route-order](bug-route-order.md): Keys do not sort by route if a route contains `-`, `.` or a space (open).
+- [slow-joiner-evicts-healthy-voters](bug-slow-joiner-evicts-healthy-voters.md): Balancing replaces a healthy voter by a node with a slow disk (partly fixed).
 - [slow-link-streams-fail](bug-slow-link-streams-fail.md): A large stream or a backup times out on links of a few Mbit/s.
 - [truncated-pipe](bug-truncated-pipe.md): Input that is cut inside a CSV row's last cell stores a wrong record (partly fixed).
 - [unconfirmed-retention-is-overridden](bug-unconfirmed-retention-is-overridden.md): After a restart on full disks, a shorter period passes for a longer one (open).
@@ -278,7 +280,6 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [k5-missing-group-at-upgrade](bug-k5-missing-group-at-upgrade.md): A stale replica served a range whose directory was absent on the two others.
 - [k8-evicted-node-tombstone](bug-k8-evicted-node-tombstone.md): Gossip forgot a departed node, whose disk could then return as a second owner.
 - [key-column-value](bug-key-column-value.md): `--key-column value` dropped the other of two columns.
-- [large-lost-writes-block-others](bug-large-lost-writes-block-others.md): Large writes to a lost range made the same client's healthy writes fail as `overloaded`.
 - [large-part-empty-backup](bug-large-part-empty-backup.md): `backup` with a large `--part-size` wrote empty parts and exited 0.
 - [large-value-scans-memory](bug-large-value-scans-memory.md): Concurrent scans of 1 MiB records exceeded `--memory-limit`.
 - [late-scan-blames-cluster](bug-late-scan-blames-cluster.md): A scan that the read budget admitted late ended as `unavailable` in a healthy cluster.

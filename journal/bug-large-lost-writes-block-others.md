@@ -1,4 +1,4 @@
-# large-lost-writes-block-others: large writes to a lost range made the same client's healthy writes fail as `overloaded`
+# large-lost-writes-block-others: large writes to a lost range made the same client's healthy writes fail as `overloaded` (partly fixed)
 
 **Found by:** an independent model-run test of the fix of [lost-range-blocks-healthy-writes](bug-lost-range-blocks-healthy-writes.md).
 
@@ -9,3 +9,5 @@
 **Fix:** Held parts are evicted too once their call is 250 ms old, and a queue has at most eight large records in flight.
 
 **Test:** `LostRangeWriteTest.LargeValuesFailNoHealthyWrite`.
+
+**Open.** On real processes at 9fc5b2e, three runs refused 4, 38 and 0 of 300 healthy writes; a control refused none. The cause is not traced, and no test shows it.
