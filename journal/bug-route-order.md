@@ -17,4 +17,7 @@ codec. Three changes were considered:
 The header and the manual now state the real order, and that bare route names are the bounds for several routes. Python's `decode_key`
 raises `InvalidArgumentError` for the year 0000 and for an id that is not UTF-8, where it raised other exceptions.
 
+No interface encodes bounds over several routes: `--route`, `route=` and `scan_route` take one, and are exact. Only a caller's own key bounds are affected.
+Bare names are wrong too if a bound extends another route: `R17-B` to `R18` includes `R17`, and `R17` to `R17-B` omits it. The manual states that.
+
 **Test:** `KeyCodecTest.KeysSortByRoute` is the expected failure.

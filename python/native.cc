@@ -71,7 +71,8 @@ void BindClient(py::module_& module) {
       .def_static("for_prefix",
                   [](const std::string& prefix) { return ScanOptions::ForPrefix(prefix); })
       .def_readwrite("limit", &ScanOptions::limit)
-      .def_readwrite("reverse", &ScanOptions::reverse);
+      .def_readwrite("reverse", &ScanOptions::reverse)
+      .def_readwrite("require_time", &ScanOptions::require_time);
   py::class_<Client, ClientHandle>(module, "Client")
       .def(py::init(&OpenClient))
       .def("insert", BindCall(&Client::Insert))

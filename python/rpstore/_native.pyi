@@ -20,6 +20,7 @@ class MutationKind:
 class ScanOptions:
     limit: int | None
     reverse: bool
+    require_time: bool
     def __init__(self, start: _Data, end: _Data | None, /) -> None: ...
     @staticmethod
     def for_prefix(prefix: _Data, /) -> ScanOptions: ...

@@ -8,9 +8,10 @@ from typing import Any, NamedTuple, cast
 
 from rpstore import _native
 from rpstore._native import CallQueue, RecordBatch
-from rpstore.client import BaseClient, Data, Location, Mutation, Record, build_scan_options
+from rpstore.client import (
+    BaseClient, Data, Location, Mutation, Record, build_route_options, build_scan_options,
+)
 from rpstore.errors import Error
-from rpstore.key_codec import encode_route_bounds
 
 
 class _Call(NamedTuple):
@@ -123,8 +124,8 @@ class AsyncClient(BaseClient):
         self, route: str, since: datetime | None = None, until: datetime | None = None, *,
         limit: int | None = None, reverse: bool = False,
     ) -> list[Record]:
-        start, end = encode_route_bounds(route, since, until)
-        return await self.scan(start, end, limit=limit, reverse=reverse)
+        options = build_route_options(route, since, until, limit, reverse)
+        return cast(list[Record], await self._run_call(CallQueue.scan, options, self._timeout))
 
     async def locate(self, key: Data) -> Location:
         return Location(*await self._run_call(CallQueue.locate, key))

@@ -149,8 +149,7 @@ class Client(BaseClient):
         limit: int | None = None, reverse: bool = False,
     ) -> list[Record]:
         """Returns the records of `route` with a time in [since, until). None is unbounded."""
-        start, end = encode_route_bounds(route, since, until)
-        return self.scan(start, end, limit=limit, reverse=reverse)
+        return self._get_handle().scan(build_route_options(route, since, until, limit, reverse))
 
     def locate(self, key: Data) -> Location:
         """Returns the bucket that contains `key`."""
@@ -170,4 +169,12 @@ def build_scan_options(
         options = _native.ScanOptions.for_prefix(prefix)
     options.limit = limit
     options.reverse = reverse
+    return options
+
+
+def build_route_options(
+    route: str, since: datetime | None, until: datetime | None, limit: int | None, reverse: bool
+) -> _native.ScanOptions:
+    options = build_scan_options(*encode_route_bounds(route, since, until), None, limit, reverse)
+    options.require_time = True
     return options

@@ -13,12 +13,13 @@
 #include "cli/connection_flags.h"
 #include "cli/console.h"
 #include "cli/range_flags.h"
+#include "transfer/bulk_writer.h"
 #include "transfer/record_output.h"
 
 namespace rpstore {
 namespace {
 
-// An erasure takes constant time per group, so only a dry run counts further than this.
+// A range erasure takes constant time per group, so only a dry run counts further than this.
 constexpr std::uint64_t kMaxCountedRecords = 1'000'000;
 constexpr std::size_t kMaxListedRoutes = 10;
 
@@ -40,10 +41,7 @@ std::string QuoteText(std::string_view text) {
 }
 
 // Returns the count, the first and last key, and the routes of the records that `options` selects.
-// If `requires_times`, a key without a time is an error: it can sort between two times.
-Result<std::string> DescribeRecords(Client& client, const ScanOptions& options,
-                                    bool requires_times) {
-  std::optional<std::string> untimed_key;
+Result<std::string> DescribeRecords(Client& client, const ScanOptions& options) {
   std::string first_key;
   std::string last_key;
   std::set<std::string> routes;
@@ -52,21 +50,10 @@ Result<std::string> DescribeRecords(Client& client, const ScanOptions& options,
       if (first_key.empty()) first_key = record.key;
       last_key = record.key;
       if (routes.size() > kMaxListedRoutes) continue;
-      if (const auto parts = DecodeKey(record.key)) {
-        routes.insert(QuoteText(parts->route));
-      } else if (requires_times) {
-        untimed_key = record.key;
-        return false;
-      }
+      if (const auto parts = DecodeKey(record.key)) routes.insert(QuoteText(parts->route));
     }
     return true;
   });
-  if (untimed_key) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "nothing was erased: the key {} has no time, but sorts between --since and "
-                     "--until; select the range with --from and --to",
-                     QuoteText(*untimed_key));
-  }
   if (!end.status.ok()) return MakeError(end.status.AddContext("nothing was erased"));
   const std::uint64_t count = end.stats.records;
   if (count == 0) return "0 records";
@@ -95,24 +82,51 @@ Status ConfirmErasure(const std::string& description) {
   return {StatusCode::kInvalidArgument, "nothing was erased: the erasure was not confirmed"};
 }
 
+// Erases key by key: any range between two times can contain a key without a time, which may be
+// written after the scan.
+Status EraseScannedRecords(Client& client, const ScanOptions& options) {
+  BulkWriter writer(client, Mutation::Kind::kErase,
+                    [](std::string_view, std::uint64_t, const Status& error) { return error; });
+  bool has_erased = false;
+  Status status;
+  const ScanEnd end = client.ScanStream(options, [&](const ScanResult& batch) {
+    for (const Record& record : batch.records) {
+      // The first key is erased as a range, for which the cluster requires the role admin.
+      status = has_erased
+                   ? writer.Add(std::string(record.key), "")
+                   : client.EraseRange(std::string(record.key), KeyRange::ForKey(record.key).high);
+      if (!status.ok()) return false;
+      has_erased = true;
+    }
+    return true;
+  });
+  if (status.ok()) status = writer.Flush();
+  if (status.ok()) status = end.status;
+  if (status.ok() || !has_erased) return status;
+  return MakeStatus(StatusCode::kOutcomeUnknown, "only some of the records are erased: {}",
+                    status.ToString());
+}
+
 Status RunEraseRange(Client& client, const EraseRangeArguments& arguments) {
   RP_RETURN_IF_ERROR(ValidateBounds(arguments.query));
-  Result<ResolvedScanQuery> resolved = ResolveScanQuery(
+  const Result<ResolvedScanQuery> resolved = ResolveScanQuery(
       arguments.query, std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now()));
   if (!resolved) return resolved.error();
   if (!resolved->time_range_description.empty()) {
     PrintDiagnostic(fmt::format("Selecting {}", resolved->time_range_description));
   }
-  ScanOptions& options = resolved->options;
-  if (!arguments.dry_run) options.limit = kMaxCountedRecords;
-  const Result<std::string> description =
-      DescribeRecords(client, options, arguments.query.since || arguments.query.until);
+  const ScanOptions& options = resolved->options;
+  ScanOptions count_options = options;
+  if (!arguments.dry_run) count_options.limit = kMaxCountedRecords;
+  const Result<std::string> description = DescribeRecords(client, count_options);
   if (!description) return description.error();
   if (arguments.dry_run) return WriteStandardOutput(fmt::format("Would erase {}\n", *description));
   if (!arguments.yes && isatty(STDIN_FILENO) == 1) {
     RP_RETURN_IF_ERROR(ConfirmErasure(*description));
   }
-  RP_RETURN_IF_ERROR(client.EraseRange(options.from, options.to.value_or(GetEndKey())));
+  RP_RETURN_IF_ERROR(options.require_time
+                         ? EraseScannedRecords(client, options)
+                         : client.EraseRange(options.from, options.to.value_or(GetEndKey())));
   return WriteChangeSummary(fmt::format("Erased {}\n", *description));
 }
 

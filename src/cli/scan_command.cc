@@ -138,6 +138,7 @@ std::string FormatResumeOptions(const ScanOptions& resume) {
   std::string text = FormatKeyOption("--from", resume.from);
   if (resume.to) text += " " + FormatKeyOption("--to", *resume.to);
   if (resume.reverse) text += " --reverse";
+  if (resume.require_time) text += " --require-time";
   if (resume.limit) text += fmt::format(" --limit {}", *resume.limit);
   return text;
 }
@@ -233,6 +234,8 @@ void AddScanCommand(Command& root) {
   for (const char* name : {"--from", "--to", "--prefix"}) command.AllowEmptyValue(name);
   command.AddOption("--limit", &query.limit, "Maximum number of records");
   command.AddFlag("--reverse", &query.reverse, "Start at the highest key");
+  command.AddFlag("--require-time", &query.require_time,
+                  "Omit keys without a time, as --since and --until do");
   command.AddChoice("--format", &arguments->format, {"table", "jsonl", "csv"}, "Output format");
   command.AddOption("--columns", &arguments->columns,
                     "CSV columns from the key and the JSON value: all, or such as time,id,depot");

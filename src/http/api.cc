@@ -39,8 +39,8 @@ struct Endpoint {
 const std::vector<Endpoint>& GetEndpoints() {
   static const std::vector<std::string> kKeyNames = {"key", "route", "time", "id"};
   static const std::vector<std::string> kScanNames = {
-      "from",  "to",      "prefix", "route",   "since", "until",  "time_zone",
-      "limit", "reverse", "format", "columns", "count", "timeout"};
+      "from",  "to",      "prefix", "route",   "since", "until",   "time_zone",
+      "limit", "reverse", "format", "columns", "count", "timeout", "require_time"};
   static const std::vector<Endpoint> kEndpoints = {
       {"GET", "/v1/record", Role::kReader, kKeyNames, GetRecord},
       {"POST", "/v1/record", Role::kInserter, kKeyNames, WriteRecord},

@@ -43,6 +43,7 @@ Status ParseQuery(const Fields& fields, ScanParameters& parameters) {
                       fields.at("limit"));
   }
   RP_RETURN_IF_ERROR(ParseBoolean(fields, "reverse", query.reverse));
+  RP_RETURN_IF_ERROR(ParseBoolean(fields, "require_time", query.require_time));
   const auto now = std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now());
   Result<ResolvedScanQuery> resolved = ResolveScanQuery(query, now);
   if (!resolved) return resolved.error();

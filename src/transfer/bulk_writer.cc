@@ -132,9 +132,9 @@ void BulkWriter::RetryRefusedMutations(const Batch& batch, std::vector<Status>& 
       return;
     }
     sent_count = indexes.size();
-    // A delayed copy of an unanswered put must not apply after a later put of its key. Only the
-    // client's low-water mark prevents that, and a pending batch would hold it back.
-    if (kind_ == Mutation::Kind::kPut) {
+    // A delayed copy of an unanswered put or erasure must not apply after a later write of its key.
+    // Only the client's low-water mark prevents that, and a pending batch would hold it back.
+    if (kind_ != Mutation::Kind::kInsert) {
       for (const Batch& sent : sent_batches_) sent.statuses.wait();
     }
     std::this_thread::sleep_for(delay);

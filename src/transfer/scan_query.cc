@@ -75,7 +75,7 @@ Result<ResolvedScanQuery> ResolveRouteQuery(const ScanQuery& query,
   if (const auto key = EncodeKey(route, Timestamp{}, ""); !key) return MakeError(key.error());
   if (!query.since && !query.until) return ResolvedScanQuery{ScanOptions::ForPrefix(route + '/')};
 
-  // A time starts with a digit, so an open bound excludes keys such as "R17/description".
+  // A time starts with a digit.
   const Result<TimeBound> since =
       query.since ? EncodeTimeBound(route, ParseTimeBound(*query.since, query.until, -1, options),
                                     *options.zone)
@@ -124,6 +124,7 @@ Result<ResolvedScanQuery> ResolveScanQuery(const ScanQuery& query, Timestamp now
   if (query.to && (!options.to || *query.to < *options.to)) options.to = query.to;
   options.limit = query.limit;
   options.reverse = query.reverse;
+  options.require_time = query.require_time || query.since || query.until;
   return resolved;
 }
 

@@ -21,6 +21,7 @@ struct ScanQuery {
   std::string time_format = "auto";
   std::optional<std::uint64_t> limit;
   bool reverse = false;
+  bool require_time = false;   // `since` and `until` imply it.
   bool suggests_flags = true;  // Whether an error may name a command-line option.
 };
 

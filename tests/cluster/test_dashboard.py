@@ -241,6 +241,18 @@ def test_newest_first_orders_several_routes_by_time(shared_cluster, browser):
     open_query(browser, shared_cluster, "prefix=new&reverse=true&limit=1", "needs a route")
 
 
+def test_key_without_a_time_is_neither_newest_nor_counted(shared_cluster, browser):
+    time = "2027-01-08T06:00:00.000000Z"
+    for name in "1042", f"{time}/P1", f"{time}/P2", "description":
+        shared_cluster.run_command("put", f"mixed/{name}", "value")
+    for query, status in [("reverse=true", "4 records"),
+                          ("reverse=true&limit=1", "The last 1 of 2 records")]:
+        open_query(browser, shared_cluster, f"route=mixed&{query}", status)
+        assert list_cells(browser, 2)[0] == "P2"
+    open_query(browser, shared_cluster, "route=mixed&until=2028-01-01&limit=1",
+               "The first 1 of 2 records")
+
+
 def test_latency_table_survives_a_restart(start_cluster, browser):
     cluster = start_cluster(http=True)
     for index in range(50):

@@ -46,6 +46,15 @@ def test_role_limits_commands_at_every_node(tls_cluster: Cluster, certificates: 
             assert (result.returncode, "permission_denied" in result.stderr) == expected, result
 
 
+def test_erasure_by_time_needs_the_role_admin(tls_cluster: Cluster,
+                                              certificates: dict[str, Path]) -> None:
+    tls_cluster.run_command("put", "role/2027-01-08T06:00:00.000000Z/P1", "value")
+    result = run_rpstore("erase-range", "--route", "role", "--until", "2028-01-01",
+                         "--seeds", tls_cluster.seeds, "--tls-dir", certificates["writer"])
+    assert result.returncode == 3 and "permission_denied" in result.stderr
+    assert tls_cluster.run_command("scan", "--route", "role", "--count").stdout == "1\n"
+
+
 def open_https_connection(node, tls_directory):
     context = ssl.create_default_context(cafile=tls_directory / "ca.crt")
     context.check_hostname = False

@@ -7,12 +7,16 @@
 #include <utility>
 
 #include "client/scan/sibling_merge.h"
+#include "rpstore/key_codec.h"
 
 namespace rpstore::client {
 
 void ScanMerger::AddSegment(DecodedEntries entries, std::size_t raw_bytes,
                             const std::string* frontier) {
   added_bytes_ += raw_bytes;
+  if (requires_time_) {
+    std::erase_if(entries.entries, [](const Entry& entry) { return !DecodeKey(entry.key); });
+  }
   if (order_.reverse) absl::c_reverse(entries.entries);
   if (!entries.entries.empty()) sources_.push_back({std::move(entries)});
   DecodedEntries merged = MergeSources(frontier);

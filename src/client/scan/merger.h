@@ -14,8 +14,8 @@ namespace rpstore::client {
 // covered up to its key.
 class ScanMerger {
  public:
-  ScanMerger(ScanOrder order, std::optional<std::uint64_t> limit)
-      : order_(order), limit_(limit.value_or(UINT64_MAX)) {}
+  ScanMerger(ScanOrder order, std::optional<std::uint64_t> limit, bool requires_time)
+      : order_(order), limit_(limit.value_or(UINT64_MAX)), requires_time_(requires_time) {}
 
   // `entries` ascend. No later segment has a key before the bound `frontier`, which is null if this
   // segment is the last.
@@ -25,7 +25,7 @@ class ScanMerger {
   void AssembleRecords(std::size_t extra_count);
   // Returns the records that were released since the last call.
   ScanResult TakeRecords();
-  void Reset() { *this = ScanMerger(order_, limit_); }
+  void Reset() { *this = ScanMerger(order_, limit_, requires_time_); }
 
   // Counts the records that lie beyond the frontier.
   std::size_t CountHeldRecords() const;
@@ -33,6 +33,7 @@ class ScanMerger {
   // The size of the segments that were added since TakeRecords.
   std::size_t added_bytes() const { return added_bytes_; }
   std::uint64_t released_count() const { return released_count_; }
+  bool requires_time() const { return requires_time_; }
   std::uint64_t GetRemainingLimit() const { return limit_ - released_count_; }
 
  private:
@@ -46,6 +47,7 @@ class ScanMerger {
 
   ScanOrder order_;
   std::uint64_t limit_;
+  bool requires_time_;
   std::vector<Source> sources_;  // Those that reach beyond the frontier: at most one per slot.
   std::vector<DecodedEntries> released_;
   ScanResult result_;  // Precedes `released_`.

@@ -63,7 +63,7 @@ class ScanOperation final : public Operation {
         consume_(std::move(consume)),
         done_(std::move(done)),
         coverage_(MakeCoverage()),
-        merger_(order_, options.limit) {}
+        merger_(order_, options.limit, options.require_time) {}
 
  private:
   void Start() override {
@@ -339,8 +339,10 @@ class ScanOperation final : public Operation {
   ScanOptions GetResumeOptions() const {
     KeyRange range = range_;
     order_.SetStart(range, GetFrontier());
-    ScanOptions resume{
-        .from = std::move(range.low), .reverse = order_.reverse, .timeout = timeout_option_};
+    ScanOptions resume{.from = std::move(range.low),
+                       .reverse = order_.reverse,
+                       .timeout = timeout_option_,
+                       .require_time = merger_.requires_time()};
     if (range.high != GetEndKey()) resume.to = std::move(range.high);
     if (has_limit_) resume.limit = merger_.GetRemainingLimit();
     return resume;

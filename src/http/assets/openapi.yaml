@@ -53,6 +53,10 @@ paths:
         - {name: time_zone, in: query, schema: {type: string, default: UTC}}
         - {name: limit, in: query, schema: {type: integer, minimum: 0}}
         - {name: reverse, in: query, schema: {type: boolean, default: false}}
+        - name: require_time
+          in: query
+          schema: {type: boolean, default: false}
+          description: Omits keys without a time. since and until imply it.
         - {name: format, in: query, schema: {type: string, enum: [json, csv], default: json}}
         - name: columns
           in: query

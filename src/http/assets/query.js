@@ -96,13 +96,16 @@ async function runQuery(query, pinsUrl = false) {
   if (needsSorting && query.limit) {
     return showStatus("“Newest first” with a limit needs a route, because records are stored by route.", true);
   }
+  // Keys without a time would otherwise use up the limit of "Newest first".
+  const require_time = Boolean(query.since || query.until || (query.reverse && query.limit));
   showStatus("Searching…");
   try {
-    const result = await fetchBody("json", "v1/records", { ...query, columns: "all" }, { signal });
+    const result = await fetchBody("json", "v1/records", { ...query, require_time, columns: "all" }, { signal });
     if (signal.aborted) return;
     const binaryCells = groupBinaryCells(result);
     const timeIndex = result.columns.indexOf("time");
     if (needsSorting && timeIndex >= 0) result.rows = sortNewestFirst(result.rows, timeIndex);
+    else if (query.reverse) result.rows.sort((a, b) => !a[timeIndex] - !b[timeIndex]);
     const description = showRows(result, query.time_zone);
     if (pinsUrl) pinUrl(query, result);
     downloadButton.onclick = () => downloadCsv(result, binaryCells, `${query.route.trim() || "records"}.csv`);
@@ -114,7 +117,7 @@ async function runQuery(query, pinsUrl = false) {
     const part = query.reverse ? "The last" : "The first";
     showStatus(`${part} ${describeCount(result.count)}`);
     if (!query.route && !query.prefix) return; // Counting would read the whole cluster.
-    const total = await fetchBody("json", "v1/records", { ...pinRange(result), count: true }, { signal })
+    const total = await fetchBody("json", "v1/records", { ...pinRange(result), require_time, count: true }, { signal })
       .catch(() => null);
     showStatus(total ? `${part} ${formatCount(result.count)} of ${describeCount(total.count)}` :
       `${part} ${describeCount(result.count)} The total is unknown.`);

@@ -161,6 +161,22 @@ TEST_F(ClientScanTest, FailedStreamResumesWithoutGapOrRepeat) {
   }
 }
 
+TEST_F(ClientScanTest, KeysWithoutATimeDoNotCountTowardsTheLimitOfAResumedStream) {
+  RecordList expected;
+  for (const int index : {10, 80, 150, 220}) {
+    expected.emplace_back(EncodeKey(MakeKey(index), Timestamp{}, "id").value(), "value");
+    cluster.records.insert(expected.back());
+  }
+  expected.pop_back();
+  FailPiecesWithKey(cluster, MakeKey(100), ToInteger(StatusCode::kIoError));
+  RecordList received;
+  const ScanEnd failed = StreamRecords(cluster, {.limit = 3, .require_time = true}, received);
+  ASSERT_EQ(failed.status.code(), StatusCode::kUnavailable);
+  cluster.scan_hook = [](Exchange&) {};
+  EXPECT_TRUE(StreamRecords(cluster, failed.resume.value(), received).status.ok());
+  EXPECT_EQ(received, expected);
+}
+
 TEST(ClientScanFaultTest, DroppedDelayedAndDuplicatedPiecesGiveExactResults) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     MockCluster cluster(seed, {.timeout = std::chrono::seconds(30)});
