@@ -1,5 +1,8 @@
 #include "transfer/backup.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+
 #include <algorithm>
 #include <deque>
 #include <future>
@@ -17,12 +20,20 @@ namespace rpstore {
 namespace {
 
 constexpr std::uint32_t kBackupFormatVersion = 1;
-constexpr std::string_view kPartSuffix = ".rpbackup";
+constexpr const char* kPartPrefix = "part-";
+constexpr const char* kPartSuffix = ".rpbackup";
 constexpr std::size_t kMaxCompressingParts = 4;
 constexpr std::size_t kMaxRestoringParts = 4;
 
 std::string GetPartPath(const std::string& directory, std::uint64_t index) {
-  return fmt::format("{}/part-{:08}{}", directory, index, kPartSuffix);
+  return fmt::format("{}/{}{:08}{}", directory, kPartPrefix, index, kPartSuffix);
+}
+
+// Copying a directory may add files such as "._part-00000000.rpbackup" or "part-00000000
+// (1).rpbackup".
+bool IsPartName(absl::string_view name) {
+  return absl::ConsumePrefix(&name, kPartPrefix) && absl::ConsumeSuffix(&name, kPartSuffix) &&
+         std::ranges::all_of(name, absl::ascii_isdigit);
 }
 
 // To the caller, a missing or damaged backup is a bad argument and not a fault of the cluster.
@@ -51,8 +62,7 @@ struct BackupPrefix {
 Result<BackupPrefix> VerifyParts(const std::string& directory) {
   const auto names = GetPosixFileSystem().ListDirectory(directory);
   if (!names) return MakeUnreadableError(names.error());
-  const std::uint64_t part_count = std::count_if(
-      names->begin(), names->end(), [](const auto& name) { return name.ends_with(kPartSuffix); });
+  const std::uint64_t part_count = std::ranges::count_if(*names, IsPartName);
   BackupPrefix prefix;
   for (std::uint64_t index = 0; index < part_count; ++index) {
     const Result<wire::BackupPart> part = ReadPart(directory, index);

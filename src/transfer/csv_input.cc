@@ -28,7 +28,8 @@ std::vector<std::string> ListRequiredColumns(const ColumnMapping& mapping) {
 
 struct CsvHeader {
   CsvDialect dialect;
-  CsvRow names;  // Trimmed, without trailing empty ones.
+  CsvRow names;                   // Trimmed, without trailing empty ones.
+  std::uint64_t line_number = 0;  // Of its first line.
 };
 
 // The delimiter is the one under which `line` has all `required` columns.
@@ -50,10 +51,39 @@ std::optional<CsvHeader> MatchHeader(std::string_view line,
   return std::nullopt;
 }
 
+std::string RemoveQuotes(std::string_view line) {
+  std::string text(line);
+  std::erase(text, '"');
+  return text;
+}
+
+// Returns whether `header_lines` would be a header and a row if their quotes were stray.
+bool MayHeaderEncloseRow(const LineBuffer& header_lines, const ColumnMapping& mapping) {
+  const std::optional<CsvHeader> header =
+      MatchHeader(RemoveQuotes(header_lines.GetLine(0)), ListRequiredColumns(mapping));
+  if (!header) return false;
+  const CsvRowMapper mapper(header->names, mapping, FormulaEscapes::kKeep);
+  for (std::size_t index = 1; index < header_lines.line_count(); ++index) {
+    if (mapper.MayBeRow(
+            absl::StrSplit(RemoveQuotes(header_lines.GetLine(index)), header->dialect.delimiter)))
+      return true;
+  }
+  return false;
+}
+
+Status MakeEnclosedRowsStatus(std::uint64_t last_line_number) {
+  return MakeAmbiguityStatus(fmt::format(
+      "a quoted cell encloses what may be other rows, up to line {}; remove the stray quotes, or "
+      "pass --multiline-cells if it is one cell",
+      last_line_number));
+}
+
 // Skips the titles and notes above the header. Returns nullopt for a blank file.
-Result<std::optional<CsvHeader>> FindHeader(LineReader& lines, const ColumnMapping& mapping) {
+Result<std::optional<CsvHeader>> FindHeader(LineReader& lines, const ColumnMapping& mapping,
+                                            const CsvOptions& options) {
   const std::vector<std::string> required = ListRequiredColumns(mapping);
   std::string first_line;
+  LineBuffer open_lines;  // From the last line with an odd number of quotes on.
   while (lines.line_number() < kMaxLinesBeforeHeader || first_line.empty()) {
     const Result<std::string_view> line = lines.ReadLine();
     if (!line) return MakeError(line.error());
@@ -63,6 +93,22 @@ Result<std::optional<CsvHeader>> FindHeader(LineReader& lines, const ColumnMappi
     }
     if (first_line.empty()) first_line = TrimCell(*line);
     std::optional<CsvHeader> header = MatchHeader(*line, required);
+    if (header) header->line_number = lines.line_number();
+    const bool has_odd_quotes = std::ranges::count(*line, '"') % 2 == 1;
+    if (open_lines.line_count() > 0 && open_lines.text().size() <= kMaxImportLineBytes) {
+      open_lines.AppendLine(lines.line_number(), *line);
+      if (has_odd_quotes && (header = MatchHeader(open_lines.text(), required))) {
+        header->line_number = open_lines.GetLineNumber(0);
+        if (!options.accepts_multiline_cells && MayHeaderEncloseRow(open_lines, mapping)) {
+          return MakeError(MakeEnclosedRowsStatus(lines.line_number())
+                               .AddContext(fmt::format("line {}", header->line_number)));
+        }
+      }
+    }
+    if (has_odd_quotes) {
+      open_lines = {};
+      open_lines.AppendLine(lines.line_number(), *line);
+    }
     if (!header) continue;
     for (const std::string& name : required) {
       if (FindColumns(header->names, name).size() == 1) continue;
@@ -134,12 +180,7 @@ class CsvRecordParser final : public RecordParser {
     const std::uint64_t line_number = lines.GetLineNumber(0);
     if (!mapper_.IsDataRow(row)) return Status::Ok();
     if (!accepts_multiline_cells_ && mapper_.MayEncloseRows(row, delimiter_)) {
-      return sink(
-          line_number,
-          MakeError(MakeAmbiguityStatus(fmt::format("a quoted cell encloses what may be other "
-                                                    "rows, up to line {}; remove the stray quotes, "
-                                                    "or pass --multiline-cells if it is one cell",
-                                                    last_line_number))));
+      return sink(line_number, MakeError(MakeEnclosedRowsStatus(last_line_number)));
     }
     const Status text_status = lines_.ValidateLine(lines.text());
     Result<InputRecord> record =
@@ -156,8 +197,7 @@ class CsvRecordParser final : public RecordParser {
   bool HasSeveralOpenRows() const {
     std::size_t row_count = 0;
     for (std::size_t index = 0; index < open_lines_.line_count() && row_count < 2; ++index) {
-      std::string line(open_lines_.GetLine(index));
-      std::erase(line, '"');
+      const std::string line = RemoveQuotes(open_lines_.GetLine(index));
       if (mapper_.HasValidTime(absl::StrSplit(line, delimiter_))) ++row_count;
     }
     return row_count == 2;
@@ -190,13 +230,13 @@ class CsvRecordParser final : public RecordParser {
 Status ReadCsvRecords(LineReader& lines, const ColumnMapping& mapping, const CsvOptions& options,
                       const RecordSink& sink,
                       const std::function<void(std::uint64_t line_number)>& on_header) {
-  const Result<std::optional<CsvHeader>> header = FindHeader(lines, mapping);
+  const Result<std::optional<CsvHeader>> header = FindHeader(lines, mapping, options);
   if (!header) return header.error();
   if (!*header) return Status::Ok();
   const Status status =
       CsvRowMapper((*header)->names, mapping, options.formula_escapes).CheckHeader();
   if (!status.ok()) return status.AddContext(fmt::format("line {}", lines.line_number()));
-  on_header(lines.line_number());
+  on_header((*header)->line_number);
   return ParseLinesInParallel(
       lines, [&] { return std::make_unique<CsvRecordParser>(lines, **header, mapping, options); },
       sink);

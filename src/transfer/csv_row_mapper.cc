@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -18,7 +19,7 @@ namespace {
 std::string NormalizeName(std::string_view name) {
   std::string normalized(TrimCell(name));
   normalized = UnescapeFormulas(normalized).value_or(normalized);
-  std::erase_if(normalized, [](char byte) { return byte == ' ' || byte == '_' || byte == '-'; });
+  std::erase_if(normalized, [](char byte) { return absl::StrContains(" _-\r\n", byte); });
   absl::AsciiStrToLower(&normalized);
   return normalized;
 }
@@ -102,11 +103,12 @@ bool CsvRowMapper::HasValidTime(const CsvRow& row) const {
   return ParseTimeCells(cells, time_options_).has_value();
 }
 
+bool CsvRowMapper::MayBeRow(const CsvRow& cells) const {
+  if (time_) return HasValidTime(cells);
+  return HasAllCells(cells) && CountCellsWithoutBlankTail(cells) <= names_.size();
+}
+
 bool CsvRowMapper::MayEncloseRows(const CsvRow& row, char delimiter) const {
-  const auto is_valid = [this](const CsvRow& cells) {
-    if (time_) return HasValidTime(cells);
-    return HasAllCells(cells) && CountCellsWithoutBlankTail(cells) <= names_.size();
-  };
   const auto end = row.begin() + std::min(row.size(), names_.size());
   for (auto cell = row.begin(); cell != end; ++cell) {
     const std::size_t first_end = cell->find_first_of("\r\n");
@@ -117,11 +119,11 @@ bool CsvRowMapper::MayEncloseRows(const CsvRow& row, char delimiter) const {
     CsvRow last = absl::StrSplit(cell->substr(last_start), delimiter);
     last.insert(last.end(), std::next(cell), row.end());
     if (!HasAllCells(first) || !HasAllCells(last)) continue;
-    int valid_count = (is_valid(first) ? 1 : 0) + (is_valid(last) ? 1 : 0);
+    int valid_count = (MayBeRow(first) ? 1 : 0) + (MayBeRow(last) ? 1 : 0);
     for (const absl::string_view line :
          absl::StrSplit(cell->substr(first_end, last_start - first_end), absl::ByAnyChar("\r\n"),
                         absl::SkipEmpty())) {
-      if (is_valid(absl::StrSplit(line, delimiter))) ++valid_count;
+      if (MayBeRow(absl::StrSplit(line, delimiter))) ++valid_count;
     }
     if (valid_count >= 2) return true;
   }

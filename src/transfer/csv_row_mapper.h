@@ -28,6 +28,8 @@ class CsvRowMapper {
   // Returns whether `row` has every column, and a valid time in the time column.
   bool HasValidTime(const CsvRow& row) const;
 
+  // Returns HasValidTime, or without a time column whether `cells` fill exactly the columns.
+  bool MayBeRow(const CsvRow& cells) const;
   // Returns whether a cell of `row` would span several rows if its two quotes were stray.
   bool MayEncloseRows(const CsvRow& row, char delimiter) const;
 

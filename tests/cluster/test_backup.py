@@ -57,6 +57,17 @@ def test_interrupted_backup_and_restore_resume(cluster: Cluster, tmp_path: Path)
     assert scan_records(cluster) == records
 
 
+def test_files_that_copying_adds_are_no_parts(cluster: Cluster, tmp_path: Path) -> None:
+    directory = tmp_path / "backup"
+    _, parts = create_backup(cluster, directory)
+    for name in f"._{parts[0].name}", f"{parts[0].stem} (1).rpbackup":
+        (directory / name).write_bytes(b"metadata")
+    assert "5000 records" in cluster.run_command("restore", directory, "--verify-only").stdout
+    parts[1].unlink()
+    result = cluster.run_command("restore", directory, "--verify-only", check=False)
+    assert result.returncode == 2 and parts[1].name in result.stderr
+
+
 def test_backup_of_another_cluster_is_not_resumed(cluster: Cluster, shared_cluster: Cluster,
                                                   tmp_path: Path) -> None:
     directory = tmp_path / "backup"

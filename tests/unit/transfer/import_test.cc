@@ -52,6 +52,30 @@ TEST(CsvImportTest, WaysOfSavingOneTableAgree) {
   }
 }
 
+TEST(CsvImportTest, HeaderCellMayHaveLineBreaks) {
+  const std::string row = "R17,2027-01-08T06:00Z,42,5\n";
+  const std::string header = "route,\"Scanned\r\nat\",parcel,\"Weight\n\n(g)\"\n";
+  for (const std::string title : {"", "Parcels over 12\"\n", "\"Two\nlines\"\n"}) {
+    const Preview preview = PreviewText(title + header + row + header,
+                                        {.format = ImportFormat::kCsv, .mapping = kParcelMapping});
+    EXPECT_EQ(preview.error, "") << title;
+    EXPECT_THAT(preview.records, ElementsAre(Pair("R17/2027-01-08T06:00:00.000000Z/42",
+                                                  HasSubstr(R"json("Weight\n\n(g)":"5")json"))));
+  }
+}
+
+TEST(CsvImportTest, HeaderCellThatMayEncloseARowIsAmbiguous) {
+  const std::string text = "key,\"size\na,12\"\nb,3\n";
+  ImportOptions options{.format = ImportFormat::kCsv, .skip_invalid = true};
+  EXPECT_THAT(PreviewText(text, options).error, testing::StartsWith("line 1: a quoted cell"));
+  options.csv.accepts_multiline_cells = true;
+  EXPECT_THAT(PreviewText(text, options).records, ElementsAre(testing::Key("b")));
+  EXPECT_THAT(PreviewText("route,scanned_at,parcel,\"size\nR17,2027-01-08T06:00Z,42,12\"\n",
+                          {.format = ImportFormat::kCsv, .mapping = kParcelMapping})
+                  .error,
+              testing::StartsWith("line 1: a quoted cell"));
+}
+
 TEST(CsvImportTest, CellsAreKeptExactly) {
   EXPECT_THAT(PreviewText("key,value\n007, x \nq,\"a,\"\"b\"\"\r\n\nc\"\ne,\n", kCsv).records,
               ElementsAre(Pair("007", " x "), Pair("q", "a,\"b\"\r\n\nc"), Pair("e", "")));
@@ -269,7 +293,8 @@ TEST(CsvImportTest, PipeThatEndsInsideARowStoresNoPartOfIt) {
   EXPECT_THAT(preview.error, testing::StartsWith("line 3: the pipe ended"));
   EXPECT_THAT(preview.records, ElementsAre(testing::Key("a")));
   EXPECT_EQ(PreviewText(MakeLongTable("b,12500\r"), options).records.size(), 2);
-  EXPECT_EQ(PreviewText("key,value\na,1", options).records.size(), 1);
+  EXPECT_THAT(PreviewText("key,value\na,1", options).error,
+              testing::StartsWith("line 2: the pipe ended"));
 }
 
 TEST(CsvImportTest, FileThatIsCutInsideARowStoresNoPartOfIt) {
