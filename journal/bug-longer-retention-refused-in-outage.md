@@ -14,7 +14,7 @@ a range that was not checked. A reservation now holds the value too, since that 
 The first attempt used a smaller version instead, which [lost to a concurrent shorter period](bug-paused-retention-outranks-longer.md).
 
 **Cost.** While no range is available, every period but `none` is refused, since no range could apply it. The same period, set again during an outage without the flag, does not
-advance a lagging cutoff. A change that ended with status 4, and that a restart on full disks has left only in unavailable groups, can be overridden by a shorter one. The exit status
+advance a lagging cutoff. A change that ended with status 4, and that a restart on full disks has left only in unavailable groups, can be [overridden by a shorter one](bug-unconfirmed-retention-is-overridden.md). The exit status
 [remains 4](bug-retention-unconfirmed-in-outage.md).
 
 **Tests.** `RetentionOutageTest`, `RetentionChangeTest.UnflaggedChangeThatLosesToALoggedOneIsNotAcknowledged`.

@@ -8,4 +8,7 @@
 
 **Fix.** The id of any loop but the first also names only that loop if another loop of its host has the same address.
 
+The scenario that found it still ends with fewer records, since it destroys all three replicas of some groups. In three runs that located every key
+beforehand, 188, 272 and 412 of 3,000 records were missing, and each had had its replicas only on the destroyed disks.
+
 **Test.** `RecoveryRunbookTest.IdOfAReplacedEventLoopDoesNotNameItsStoppedHost`.

@@ -49,7 +49,11 @@ struct RetentionState {
   std::uint64_t cutoff_us = 0;  // Codec keys with an earlier time are expired, unless this is 0.
   std::uint64_t max_jump_cutoff_us = 0;  // Up to this value, the cutoff has no rate limit.
   std::string setting_text;  // See SettingEntry. Empty if the version was logged before 0.6.0.
+  // If not 0, expiry is suspended until the group stores no codec key with an earlier time. Each
+  // group derives this from its own log, so wire::Retention omits it.
+  std::uint64_t unchecked_cutoff_us = 0;
 
+  bool IsExpirySuspended() const { return unchecked_cutoff_us != 0; }
   Timestamp GetCutoff() const {
     return cutoff_us == 0 ? Timestamp::min() : Timestamp(std::chrono::microseconds(cutoff_us));
   }

@@ -9,6 +9,7 @@
 #include <span>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "base/error.h"
 #include "base/ids.h"
@@ -49,12 +50,20 @@ Result<Duration> ParsePeriod(const std::string& text) {
                    FormatDuration(kMinPeriod));
 }
 
+std::uint64_t ComputeCutoffUs(WallTime time, std::optional<Duration> period) {
+  if (!period) return 0;
+  return std::max(time.time_since_epoch() - *period, Duration::zero()) /
+         std::chrono::microseconds(1);
+}
+
 }  // namespace
 
 SettingEntry SettingEntry::Create(std::uint64_t version, const std::string& value,
-                                  WallTime change_time) {
-  return {version, fmt::format("{}\n{}", value,
-                               change_time.time_since_epoch() / std::chrono::milliseconds(1))};
+                                  WallTime change_time, std::optional<WallTime> check_time) {
+  const auto format_line = [](WallTime time) {
+    return fmt::format("\n{}", time.time_since_epoch() / std::chrono::milliseconds(1));
+  };
+  return {version, value + format_line(change_time) + (check_time ? format_line(*check_time) : "")};
 }
 
 std::string GetReservationName(const std::string& name) {
@@ -92,12 +101,15 @@ Status ClusterSettings::SetValue(const std::string& name, const std::string& val
 Status ClusterSettings::ApplyEntry(const std::string& name, SettingEntry entry) {
   const SettingEntry& stored = entries[name] = std::move(entry);
   if (name.ends_with(kReservationSuffix)) return Status::Ok();
-  const std::pair<std::string, std::string> fields = absl::StrSplit(stored.text, '\n');
-  RP_RETURN_IF_ERROR(SetValue(name, fields.first));
+  std::vector<std::string> lines = absl::StrSplit(stored.text, '\n');
+  lines.resize(3);
+  RP_RETURN_IF_ERROR(SetValue(name, lines[0]));
   if (name == "retention") {
     std::uint64_t time_ms = 0;
-    if (!absl::SimpleAtoi(fields.second, &time_ms)) time_ms = stored.version;  // Saved by 0.4.0.
+    if (!absl::SimpleAtoi(lines[1], &time_ms)) time_ms = stored.version;  // Saved by 0.4.0.
     retention_change_time = WallTime(std::chrono::milliseconds(time_ms));
+    if (!absl::SimpleAtoi(lines[2], &time_ms)) time_ms = 0;
+    retention_check_time = WallTime(std::chrono::milliseconds(time_ms));
   }
   return Status::Ok();
 }
@@ -108,9 +120,11 @@ SettingEntry ClusterSettings::GetEntry(const std::string& name) const {
 }
 
 std::uint64_t ClusterSettings::GetConfirmedCutoffUs() const {
-  if (!retention) return 0;
-  const Duration cutoff = retention_change_time.time_since_epoch() - *retention;
-  return std::max(cutoff, Duration::zero()) / std::chrono::microseconds(1);
+  return ComputeCutoffUs(retention_change_time, retention);
+}
+
+std::uint64_t ClusterSettings::GetCheckedCutoffUs() const {
+  return ComputeCutoffUs(retention_check_time, retention);
 }
 
 std::map<std::string, std::string> ClusterSettings::ListValues() const {

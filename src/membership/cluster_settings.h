@@ -29,10 +29,12 @@ enum class LoadSplit : std::uint8_t {
 
 // One setting as gossip carries and saves it. The highest version wins.
 struct SettingEntry {
-  static SettingEntry Create(std::uint64_t version, const std::string& value, WallTime change_time);
+  static SettingEntry Create(std::uint64_t version, const std::string& value, WallTime change_time,
+                             std::optional<WallTime> check_time = std::nullopt);
 
   std::uint64_t version = 0;
-  std::string text;  // The value, a newline, and the wall time of the change in ms.
+  // Lines with the value, the wall time of the change in ms and, optionally, that of its check.
+  std::string text;
 };
 using SettingEntries = std::map<std::string, SettingEntry>;  // By name.
 
@@ -47,6 +49,8 @@ struct ClusterSettings {
   Duration replace_after = std::chrono::seconds(60);
   std::optional<Duration> retention;
   WallTime retention_change_time;
+  // At this time, `retention` must expire no stored record. The epoch, if a loss was accepted.
+  WallTime retention_check_time;
   SettingEntries entries;  // Of the settings that were ever set, and of their reservations.
 
   // Sets "bucket-capacity", "placement", "addressing", "load-split", "replace-after" or "retention"
@@ -59,6 +63,8 @@ struct ClusterSettings {
   std::map<std::string, std::string> ListValues() const;
   // Returns the cutoff that `retention` implied when it was set, or 0 if there is none.
   std::uint64_t GetConfirmedCutoffUs() const;
+  // Returns the cutoff that `retention` implied at `retention_check_time`, or 0 if there is none.
+  std::uint64_t GetCheckedCutoffUs() const;
 };
 
 }  // namespace rpstore

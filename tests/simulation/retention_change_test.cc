@@ -281,18 +281,56 @@ TEST_F(RetentionChangeTest, ChangeWhoseCallerHasDisconnectedIsDropped) {
   HealAndExpectRetention(17520h);
 }
 
-TEST_F(RetentionChangeTest, OldKeysThatAreWrittenDuringTheCheckAreKept) {
-  AddClientOf(0).core().Administer("config-set", R"({"retention":"30d"})", [](auto /*result*/) {});
-  const ClusterSettings& settings = cluster_.node(1)->context().membership.settings();
-  // The reservation follows the check.
-  ASSERT_TRUE(cluster_.world().RunUntil(
-      [&] { return settings.GetEntry(GetReservationName("retention")).version > 0; }));
-  cluster_.machine(0).Pause();
-  InsertRecords(960h, 20);
-  ASSERT_EQ(CountRecords(), 20);
-  cluster_.machine(0).Resume();
-  cluster_.world().RunFor(30s);
-  EXPECT_KNOWN_BUG("write-during-retention-check", CountRecords() == 20);
+// The period changes from none to 30d without the flag. Records that are 40 days old are inserted
+// after its check.
+class WriteDuringRetentionCheckTest : public RetentionChangeTest {
+ protected:
+  void SetUp() override {
+    const std::size_t node = AddDrainedNode();
+    ASSERT_TRUE(SetRetention("none"));
+    InsertRecords(0s, 300);
+    AddClientOf(node).core().Administer(
+        "config-set", R"({"retention":"30d"})",
+        [this](const auto& result) { status_ = result ? Status::Ok() : result.error(); });
+    const ClusterSettings& settings = cluster_.node(1)->context().membership.settings();
+    // The reservation follows the check.
+    ASSERT_TRUE(cluster_.world().RunUntil([&] {
+      return settings.GetEntry(GetReservationName("retention")).text.starts_with("30d");
+    }));
+    cluster_.machine(node).Pause();
+    InsertRecords(960h, 20);
+    cluster_.machine(node).Resume();
+    ASSERT_TRUE(cluster_.world().RunUntil([this] { return status_.has_value(); }));
+  }
+
+  std::string ListProblems() { return client_.Administer("status").value()["problems"].dump(); }
+
+  std::optional<Status> status_;
+};
+
+TEST_F(WriteDuringRetentionCheckTest, OldKeysAreKeptAndReported) {
+  EXPECT_THAT(status_.value().ToString(),
+              AllOf(HasSubstr("outcome_unknown"), HasSubstr("the check did not see")));
+  cluster_.AddNode();
+  cluster_.AddNode();
+  cluster_.world().RunFor(2min);
+  CutPowerOfAllNodes();
+  HealAndExpectRetention(720h);
+  EXPECT_EQ(CountRecords(), 320);
+  EXPECT_THAT(ListProblems(), HasSubstr("expiry_suspended"));
+  EXPECT_THAT(SetRetention("30d").error().message(), HasSubstr("about 20 records"));
+}
+
+TEST_F(WriteDuringRetentionCheckTest, LongerPeriodResumesExpiry) {
+  ASSERT_TRUE(SetRetention("50d"));
+  EXPECT_EQ(CountRecords(), 320);
+  EXPECT_THAT(ListProblems(), testing::Not(HasSubstr("expiry_suspended")));
+}
+
+TEST_F(WriteDuringRetentionCheckTest, FlagDeletesTheOldKeys) {
+  ASSERT_TRUE(SetRetention("30d", /*accepts_data_loss=*/true));
+  EXPECT_EQ(CountRecords(), 300);
+  EXPECT_THAT(ListProblems(), testing::Not(HasSubstr("expiry_suspended")));
 }
 
 TEST_F(RetentionChangeTest, PausedChangeDoesNotOverrideALongerOneThatMetAnOutage) {
@@ -590,8 +628,7 @@ TEST_F(AlternatingOutageTest, UnflaggedPeriodsDoNotOverrideAnUnconfirmedOneThatF
   for (int attempt = 0; attempt < 2; ++attempt) ASSERT_FALSE(SetRetention("250d"));
   ASSERT_TRUE(cluster_.HealAll().ok());
   world_.RunFor(60s);
-  EXPECT_KNOWN_BUG("unconfirmed-retention-is-overridden",
-                   client_.Scan().value().records.size() == 2);
+  EXPECT_EQ(client_.Scan().value().records.size(), 2);
 }
 
 TEST(SettingChangeTest, OneSlowClockDuringInitDelaysNoExpiry) {

@@ -253,6 +253,7 @@ void HandoffDriver::SendChunk(wire::HandoffChunk chunk, std::string payload, Ste
   }
   checksum_ = ComputeChecksum(payload, checksum_);
   FillId(*chunk.mutable_id());
+  chunk.mutable_retention()->set_setting_version(context_.state.retention.setting_version);
   if (chunk_count_ == 0) {
     ToWire(region_, *chunk.mutable_range());
     *chunk.mutable_retention() = EncodeRetention(context_.state.retention);

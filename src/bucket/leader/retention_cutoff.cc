@@ -14,6 +14,8 @@ constexpr std::uint64_t kMaxCutoffRate = 2;
 // A longer time between two proposals may be a jump of the monotonic clock.
 constexpr Duration kMaxCreditedInterval = 3 * kMaxProposalInterval;
 constexpr Duration kMaxAgreeingClockOffset = std::chrono::seconds(10);
+// A check decodes up to 32 MiB.
+constexpr Duration kCheckInterval = std::chrono::seconds(10);
 
 std::uint64_t SubtractOrZero(std::uint64_t time_us, std::uint64_t period_us) {
   return std::max(time_us, period_us) - period_us;
@@ -39,14 +41,36 @@ void RetentionCutoff::Tick() {
     membership.MergeSettings({{"retention", {current.setting_version, current.setting_text}}},
                              nullptr);
   }
+  CheckStoredRecords();
   const bool is_due =
-      version > current.setting_version || current.cutoff_us < current.max_jump_cutoff_us ||
+      version > current.setting_version || current.IsExpirySuspended() ||
+      current.cutoff_us < current.max_jump_cutoff_us ||
       (membership.settings().retention && context_.host.runtime.Now() >= next_proposal_time_);
   if (context_.state.buckets.size() == 0) {
     base_time_ = context_.host.runtime.Now();
   } else if (is_due) {
     clock_.Read([this](const GroupClock::Reading& reading) { ProposeCutoff(reading); });
   }
+}
+
+// The applied state refuses keys below the unchecked cutoff, so a count of 0 stays true.
+void RetentionCutoff::CheckStoredRecords() {
+  const RetentionState& current = context_.state.retention;
+  const std::uint64_t version = current.setting_version;
+  const TimePoint now = context_.host.runtime.Now();
+  if (!current.IsExpirySuspended() || version == passed_check_version_ ||
+      (version == started_check_version_ && now < next_check_time_)) {
+    return;
+  }
+  started_check_version_ = version;
+  next_check_time_ = now + kCheckInterval;
+  context_.state.store->EstimateOlderRecords(
+      Timestamp(std::chrono::microseconds(current.unchecked_cutoff_us)),
+      guard_.Wrap([this, version](const Result<std::uint64_t>& count) {
+        if (!count || *count > 0) return;
+        passed_check_version_ = version;
+        clock_.Read([this](const GroupClock::Reading& reading) { ProposeCutoff(reading); });
+      }));
 }
 
 void RetentionCutoff::ProposeCutoff(const GroupClock::Reading& reading) {
@@ -57,12 +81,14 @@ void RetentionCutoff::ProposeCutoff(const GroupClock::Reading& reading) {
                                                                            : reading.local;
   const RetentionState& current = context_.state.retention;
   if (setting.retention_version() < current.setting_version) return;
+  const bool is_new = setting.retention_version() > current.setting_version;
+  const bool resumes_expiry = !is_new && current.IsExpirySuspended();
+  if (resumes_expiry && passed_check_version_ != current.setting_version) return;
   const TimePoint now = context_.host.runtime.Now();
   const Duration elapsed = std::min(now - std::exchange(base_time_, now), kMaxCreditedInterval);
   RetentionState next{.setting_version = setting.retention_version(),
                       .setting_text = setting.retention_text()};
   if (period_us > 0) {
-    const bool is_new = next.setting_version > current.setting_version;
     next.max_jump_cutoff_us = LimitJumpCutoff(
         is_new ? setting.confirmed_cutoff_us() : current.max_jump_cutoff_us, reading);
     const std::uint64_t target_us = SubtractOrZero(reading.GetEarlierTimeUs(), period_us);
@@ -75,11 +101,13 @@ void RetentionCutoff::ProposeCutoff(const GroupClock::Reading& reading) {
         next.cutoff_us < target_us ? now : now + std::min(interval, kMaxProposalInterval);
   }
   base_cutoff_us_ = std::max(next.cutoff_us, current.cutoff_us);
-  if (!next.Supersedes(current)) return;
+  if (!resumes_expiry && !next.Supersedes(current)) return;
   wire::BucketCommand command;
-  *command.mutable_retention() = EncodeRetention(next);
+  *(resumes_expiry ? command.mutable_checked_retention() : command.mutable_retention()) =
+      EncodeRetention(next);
   // The next cutoff supersedes a failed proposal.
-  context_.proposer.Propose(command, [](const Status& /*status*/) {});
+  context_.proposer.Propose(
+      command, guard_.Wrap([this](const Status& /*status*/) { CheckStoredRecords(); }));
 }
 
 }  // namespace rpstore::bucket

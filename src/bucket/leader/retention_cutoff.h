@@ -11,6 +11,8 @@ namespace rpstore::bucket {
 //
 // The setting is logged with the cutoff. The leader publishes it again if gossip has lost it, as
 // after a restart of nodes that could not save it.
+//
+// While expiry is suspended, the leader repeatedly looks for records below the unchecked cutoff.
 class RetentionCutoff {
  public:
   explicit RetentionCutoff(LeaderContext& context) : context_(context) {}
@@ -19,6 +21,7 @@ class RetentionCutoff {
   void Tick();
 
  private:
+  void CheckStoredRecords();
   void ProposeCutoff(const GroupClock::Reading& reading);
 
   LeaderContext& context_;
@@ -27,7 +30,12 @@ class RetentionCutoff {
   TimePoint base_time_ = context_.host.runtime.Now();
   std::uint64_t base_cutoff_us_ = context_.state.retention.cutoff_us;
   TimePoint next_proposal_time_;
+  // The setting versions for which a check has last started, and has last found no record.
+  std::uint64_t started_check_version_ = 0;
+  std::uint64_t passed_check_version_ = 0;
+  TimePoint next_check_time_;
   GroupClock clock_{context_};
+  CallbackGuard guard_;
 };
 
 }  // namespace rpstore::bucket

@@ -146,6 +146,9 @@ Status ApplyCommand(ApplyContext& context, const wire::BucketCommand& command,
     case wire::BucketCommand::kRetention:
       ApplyRetention(context, DecodeRetention(command.retention()));
       break;
+    case wire::BucketCommand::kCheckedRetention:
+      ApplyCheckedRetention(context, DecodeRetention(command.checked_retention()));
+      break;
     case wire::BucketCommand::kHashId:  // These change no state.
     case wire::BucketCommand::kRepairId:
     case wire::BucketCommand::COMMAND_NOT_SET:

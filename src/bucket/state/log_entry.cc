@@ -11,7 +11,8 @@ constexpr int kMaxIntervalLengthCount = 128;
 
 bool IsVisibleToReaders(const wire::BucketCommand& command) {
   return command.has_create_first_bucket() || command.has_retention() ||
-         command.has_commit_attempt() || command.has_decision() || command.has_reclaim_attempt() ||
+         command.has_checked_retention() || command.has_commit_attempt() ||
+         command.has_decision() || command.has_reclaim_attempt() ||
          command.has_withhold_attempt() || command.has_resolution() || command.has_adopt() ||
          command.has_release() || command.chunk().has_preparation();
 }

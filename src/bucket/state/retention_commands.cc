@@ -4,12 +4,34 @@
 
 #include "bucket/state/source_commands.h"
 #include "bucket/state/stored_regions.h"
+#include "membership/cluster_settings.h"
 
 namespace rpstore::bucket {
+namespace {
+
+// A version that was logged without its text counts as `none`.
+ClusterSettings ParseSetting(const RetentionState& retention) {
+  ClusterSettings settings;
+  const Status status =
+      settings.ApplyEntry("retention", {retention.setting_version, retention.setting_text});
+  return status.ok() ? settings : ClusterSettings();
+}
+
+// Returns the checked cutoff of the newer setting `retention`, or 0 if the group needs no check.
+std::uint64_t GetUncheckedCutoffUs(const GroupState& state, const RetentionState& retention) {
+  if (!IsAnyKeyStored(state, KeyRange::All(), SlotMask::All())) return 0;
+  const ClusterSettings next = ParseSetting(retention);
+  const bool is_shorter = next.retention.value_or(Duration::max()) <
+                          ParseSetting(state.retention).retention.value_or(Duration::max());
+  return is_shorter || state.retention.IsExpirySuspended() ? next.GetCheckedCutoffUs() : 0;
+}
+
+}  // namespace
 
 void ApplyRetention(ApplyContext& context, const RetentionState& retention) {
   GroupState& state = context.state;
   if (!retention.Supersedes(state.retention)) return;
+  RetentionState next = retention;
   if (retention.setting_version != state.retention.setting_version) {
     // Under the old setting, a target may have expired staged records that the new one keeps.
     for (const auto& [attempt, handoff] : state.outgoing) {
@@ -17,10 +39,30 @@ void ApplyRetention(ApplyContext& context, const RetentionState& retention) {
       SetHandoffPhase(state, attempt, OutgoingHandoff::Phase::kAborted);
       context.runtime.HitProbe("handoff.aborted_by_retention_change");
     }
+    next.unchecked_cutoff_us = GetUncheckedCutoffUs(state, retention);
+    if (next.IsExpirySuspended())
+      next.cutoff_us = std::min(next.cutoff_us, state.retention.cutoff_us);
+  } else if (state.retention.IsExpirySuspended()) {
+    return;
   }
-  state.retention = retention;
-  state.store->SetExpiryCutoff(retention.GetCutoff());
+  state.retention = std::move(next);
+  state.store->SetExpiryCutoff(state.retention.GetCutoff());
   context.runtime.HitProbe("bucket.retention_cutoff_applied");
+}
+
+void ApplyCheckedRetention(ApplyContext& context, const RetentionState& retention) {
+  if (retention.setting_version != context.state.retention.setting_version) return;
+  context.state.retention.unchecked_cutoff_us = 0;
+  ApplyRetention(context, retention);
+}
+
+Status ValidateSourceRetention(const GroupState& state, std::uint64_t setting_version) {
+  if (setting_version >= state.retention.setting_version ||
+      ParseSetting(state.retention).GetCheckedCutoffUs() == 0) {
+    return Status::Ok();
+  }
+  return {StatusCode::kInvalidArgument,
+          "the source has an older retention setting than the target"};
 }
 
 void AdoptSourceRetention(ApplyContext& context, const RetentionState& source) {

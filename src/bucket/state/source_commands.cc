@@ -57,6 +57,9 @@ Status ValidateBegin(const GroupState& state, const KeyRegion& region, GroupId t
     return MakeStatus(StatusCode::kMisdirected, "{} is not a sequence of this group's buckets",
                       range.ToString());
   }
+  if (state.retention.IsExpirySuspended()) {
+    return {StatusCode::kUnavailable, "the group may store records that the target would expire"};
+  }
   for (const OwnedBucket& bucket : buckets) {
     if (bucket.attempt == 0) continue;
     return MakeStatus(StatusCode::kUnavailable, "{} is already in a handoff", range.ToString());

@@ -134,6 +134,7 @@ Status Prepare(ApplyContext& context, IncomingHandoff& handoff,
 Status ApplyChunk(ApplyContext& context, const wire::HandoffChunk& chunk, const Slice& payload) {
   GroupState& state = context.state;
   const std::pair key(GroupId{chunk.id().source()}, chunk.id().attempt());
+  RP_RETURN_IF_ERROR(ValidateSourceRetention(state, chunk.retention().setting_version()));
   if (!state.incoming.contains(key)) RP_RETURN_IF_ERROR(AcceptOffer(context, chunk));
   IncomingHandoff& handoff = state.incoming.at(key);
   if (chunk.index() + 1 == handoff.chunk_count && chunk.checksum() == handoff.checksum) {

@@ -148,9 +148,11 @@ void WriteApplier::EraseRegion(const KeyRegion& region, std::uint64_t client_id)
 }
 
 bool WriteApplier::IsExpired(std::string_view key) const {
-  if (state_.retention.cutoff_us == 0) return false;
+  const std::uint64_t cutoff_us =
+      std::max(state_.retention.cutoff_us, state_.retention.unchecked_cutoff_us);
+  if (cutoff_us == 0) return false;
   const std::optional<DecodedKey> decoded = DecodeKey(key);
-  return decoded && decoded->time < state_.retention.GetCutoff();
+  return decoded && decoded->time < Timestamp(std::chrono::microseconds(cutoff_us));
 }
 
 std::optional<WriteApplier::Comparison> WriteApplier::CompareWithCached(std::string_view key,

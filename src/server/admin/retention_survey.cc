@@ -152,6 +152,17 @@ Status CheckLoggedVersionsAreKnown(const NodeContext& context, const ClusterSurv
   return Status::Ok();
 }
 
+Status CheckNoExpiryIsSuspended(const ClusterSurvey& survey) {
+  for (const auto& [id, group] : survey.groups) {
+    if (!group.IsAvailable() || !group.GetBestReplica().is_expiry_suspended()) continue;
+    return MakeStatus(StatusCode::kUnavailable,
+                      "group {} may store older records that the check did not see. It keeps them, "
+                      "and expires nothing until they are erased or retention is set again",
+                      FormatHexId(id));
+  }
+  return Status::Ok();
+}
+
 // A group logs no setting while it owns no bucket.
 bool HasLoggedVersion(const wire::ReplicaReport& replica, std::uint64_t version) {
   return replica.retention_setting_version() >= version ||
@@ -184,9 +195,12 @@ void PollRetention(const InvocationPointer& invocation, const RetentionState& ex
         logged_time = is_logged ? std::optional(logged_time.value_or(now)) : std::nullopt;
         const bool is_last = now + kPollInterval + (now - start_time) >= invocation->deadline ||
                              (is_logged && now - *logged_time >= kMaxWaitAfterLogging);
-        if (is_logged && coverage.ok() && (is_last || HaveGroupsReachedCutoff(survey, expected))) {
+        const Status expiry = CheckNoExpiryIsSuspended(survey);
+        if (is_logged && coverage.ok() && expiry.ok() &&
+            (is_last || HaveGroupsReachedCutoff(survey, expected))) {
           return done(FormatRetentionCutoff(survey));
         }
+        if (is_last && is_logged && !expiry.ok()) return done(MakeError(expiry));
         if (is_last) {
           const Status& cause = coverage.ok() ? versions : coverage;
           return done(MakeError(cause.AddContext(

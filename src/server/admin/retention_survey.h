@@ -24,8 +24,8 @@ void CheckRetentionIsLossless(const InvocationPointer& invocation, Duration peri
 
 // Passes FormatRetentionCutoff to `done` once the owners of all keys have logged the version of
 // `expected`, or a later one that this node knows. They get a few more seconds to reach its cutoff.
-// Fails a few seconds after only the available ranges have logged it, or shortly before the
-// deadline.
+// Fails a few seconds after only the available ranges have logged it, or if a group's expiry
+// stays suspended that long, or shortly before the deadline.
 void WaitUntilRetentionIsLogged(const InvocationPointer& invocation, const RetentionState& expected,
                                 Callback<Result<std::string>> done);
 

@@ -78,9 +78,13 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
   void CheckRetention(const ExchangeResult& result) {
     if (accepts_data_loss_ || !proposed_.retention) return ReserveVersions();
     const ClusterSettings& current = GetCurrentSettings();
+    const auto create_entry = [&](WallTime change_time) {
+      return SettingEntry::Create(entries_.at("retention").version, values_.at("retention"),
+                                  change_time, /*check_time=*/result.earlier_time);
+    };
+    entries_["retention"] = create_entry(result.earlier_time);
     // With the time of the earlier change, no cutoff jumps in a range that was not checked.
-    const SettingEntry lengthening = SettingEntry::Create(
-        entries_.at("retention").version, values_.at("retention"), current.retention_change_time);
+    const SettingEntry lengthening = create_entry(current.retention_change_time);
     CheckRetentionIsLossless(
         invocation_, *proposed_.retention, result.later_time,
         FindLengthenedVersion(current, *proposed_.retention),

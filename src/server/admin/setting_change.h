@@ -16,7 +16,8 @@ using SettingValues = std::map<std::string, std::string>;
 //    ranges are exempt if the period is not shorter than the current one.
 // 3. Reserve higher versions on a majority.
 // 4. If the deadline has not passed, publish the values with those versions.
-// 5. Wait until a majority has saved them, and until every range has logged a new retention.
+// 5. Wait until a majority has saved them, and until every range has logged a new retention. A
+//    group repeats the check of step 2 in its log order; see bucket/state/retention_commands.h.
 //
 // A command that starts after this one's deadline reads its reservation, so it takes a higher
 // version, however late step 4 takes effect. No version depends on a clock.

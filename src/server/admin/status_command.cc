@@ -69,6 +69,7 @@ void AddGroups(const ClusterSurvey& survey, json& status) {
                        {"under_replicated", group.IsUnderReplicated()},
                        {"majority_zone", FindMajorityZone(survey, group.route)},
                        {"changing_members", best.changing_members()},
+                       {"expiry_suspended", best.is_expiry_suspended()},
                        {"waiting_for", group.IsAvailable() ? "" : group.DescribeWait()},
                        {"dead_voter", group.blocking_dead_voter == NodeId{}
                                           ? json()

@@ -120,6 +120,14 @@ void AddCapacityWarnings(const json& status, json& problems) {
                                         "the drain of: {}.",
                                         ListNames(nodes, "address", is_draining)));
   }
+  const auto is_suspended = [](const json& group) { return group.at("expiry_suspended") == true; };
+  if (absl::c_any_of(status.at("group_details"), is_suspended)) {
+    problems += MakeProblem(
+        "warning", "expiry_suspended",
+        fmt::format("These groups expire nothing, because `retention` would delete records whose "
+                    "loss was not accepted: {}. Run `rpstore config set retention` again.",
+                    ListNames(status.at("group_details"), "id", is_suspended)));
+  }
   if (status.at("unavailable_ranges").empty() && status.at("unavailable_ranges_complete") != true) {
     problems += MakeProblem("warning", "ownership_unchecked",
                             "The search for keys with no owner did not finish. `rpstore verify` "

@@ -64,6 +64,8 @@ void DescribeData(const BucketGroup& group, wire::ReplicaReport& report) {
   report.set_handoff_cursor(group.GetHandoffCursor());
   report.set_retention_setting_version(group.GetRetention().setting_version);
   report.set_retention_cutoff_us(group.GetRetention().cutoff_us);
+  report.set_is_expiry_suspended(group.GetBucketCount() > 0 &&
+                                 group.GetRetention().IsExpirySuspended());
   for (const KeyRegion& region : CoalesceRegions(group.ListWithheldBuckets())) {
     if (report.withheld_size() == kMaxWithheldRanges) return report.set_has_more_withheld(true);
     ToWire(region, *report.add_withheld());

@@ -33,6 +33,23 @@ class RetentionTest : public BucketFixture {
     }
   }
 
+  // Sets `period` without accepting a loss. Only the members of `group` learn of it.
+  void PublishCheckedRetention(GroupId group, const std::string& period) {
+    for (BucketNode* node : nodes_) node->transport->SetHandler(MessageType::kGossip, nullptr);
+    const WallTime now = world_.machine(0).GetWallTime();
+    const SettingEntry entry = SettingEntry::Create(100, period, now, /*check_time=*/now);
+    for (const std::size_t index : ListMembers(group)) {
+      nodes_[index]->membership->MergeSettings({{"retention", entry}}, nullptr);
+    }
+    world_.RunFor(1500ms);
+  }
+
+  // Moves the keys from "R2" on to kTarget.
+  void DivideKeySpace() {
+    ASSERT_TRUE(SplitAt(kSource, "R2").ok());
+    ASSERT_TRUE(HandOff(kSource, kTarget, GetKeysFrom("R2")).ok());
+  }
+
   void ApplyRetention(const std::string& period) {
     SetSetting("retention", period);
     WaitForProbe("bucket.retention_cutoff_applied");
@@ -243,6 +260,76 @@ TEST_F(RetentionTest, IdleRangeFreesItsDiskSpace) {
     EXPECT_EQ(FindReplica(index, kSource)->GetDiskBytes(), 0);
     EXPECT_EQ(FindReplica(index, kSource)->EstimateBytes(KeyRange::All()), 0);
   }
+}
+
+TEST_F(RetentionTest, CheckedPeriodSuspendsExpiryUntilOlderRecordsAreErased) {
+  Records expected = InsertRecords(kSource, MakeKey("R1", 2h), 10);
+  PublishCheckedRetention(kSource, "1h");
+  EXPECT_EQ(Write(kSource, MakePut(MakeKey("R1", 3h), "1")), kInvalidArgument);
+  EXPECT_EQ(HandOff(kSource, kTarget, KeyRange::All()).code(), kUnavailable);
+  const Records plain = InsertRecords(kSource, "plain", 5000);  // Causes checkpoints.
+  expected.insert(plain.begin(), plain.end());
+  RestartAll();
+  world_.RunFor(30s);
+  EXPECT_EQ(VerifyFile(), expected);
+
+  ASSERT_EQ(Write(kSource, MakeEraseRange("R1", "R2")), kOk);
+  InsertRecords(kSource, MakeKey("R1", 1h - 20s), 10);
+  world_.RunFor(2min);
+  EXPECT_EQ(VerifyFile(), plain);
+}
+
+TEST_F(RetentionTest, TargetWithACheckedPeriodRefusesASourceWithAnOlderSetting) {
+  ASSERT_NO_FATAL_FAILURE(DivideKeySpace());
+  const Records expected = InsertRecords(kSource, MakeKey("R1", 2h), 10);
+  PublishCheckedRetention(kTarget, "1h");
+  ASSERT_NE(GetLeader(kTarget).GetRetention().cutoff_us, 0);
+  EXPECT_FALSE(HandOff(kSource, kTarget, {"", "R2"}).ok());
+  EXPECT_EQ(VerifyFile(), expected);
+}
+
+TEST_F(RetentionTest, TargetThatChecksAPeriodDuringAHandoffRefusesTheRemainingChunks) {
+  ASSERT_NO_FATAL_FAILURE(DivideKeySpace());
+  Records expected = InsertRecords(kSource, "R1", 1);
+  DelaySnapshotChunks(100ms);
+  const Future<Status> handoff = StartHandoff(kSource, kTarget, {"", "R2"});
+  world_.RunFor(50ms);
+  // These are in the delta, and too large to be sent while the range is frozen.
+  expected.merge(InsertRecords(kSource, MakeKey("R1", 2h), 10, /*value_bytes=*/10000));
+  WaitForProbe("handoff.offer_applied");
+  world_.network().SetFrameFilter([](auto& /*from*/, auto& /*to*/, const Slice& bytes) {
+    return FrameFault{.drop = DecodeFrame(bytes).value().header.type == MessageType::kHandoff};
+  });
+  PublishCheckedRetention(kTarget, "1h");
+  ASSERT_NE(GetLeader(kTarget).GetRetention().cutoff_us, 0);
+  world_.network().SetFrameFilter(nullptr);
+  EXPECT_THAT(Await(handoff).message(), testing::HasSubstr("older retention setting"));
+  WaitUntilHandoffsSettle();
+  EXPECT_EQ(VerifyFile(), expected);
+}
+
+TEST_F(RetentionTest, CheckedPeriodThatIsProposedTwiceStaysSuspended) {
+  const Records expected = InsertRecords(kSource, MakeKey("R1", 2h), 10);
+  for (const std::size_t index : ListMembers(kSource))
+    world_.machine(index).disk().SetLatency(1200ms, 1200ms);
+  PublishCheckedRetention(kSource, "1h");
+  world_.RunFor(10s);
+  for (const std::size_t index : ListMembers(kSource))
+    world_.machine(index).disk().SetLatency(1ms, 1ms);
+  world_.RunFor(10s);
+  EXPECT_EQ(VerifyFile(), expected);
+}
+
+TEST_F(RetentionTest, TargetThatAdoptsACheckedPeriodWithAnOfferKeepsItsOlderRecords) {
+  ASSERT_NO_FATAL_FAILURE(DivideKeySpace());
+  const Records expected = InsertRecords(kTarget, MakeKey("R2", 2h), 10);
+  ASSERT_TRUE(SplitAt(kSource, "R1").ok());
+  PublishCheckedRetention(kSource, "1h");
+  ASSERT_TRUE(HandOff(kSource, kTarget, {"R1", "R2"}).ok());
+  ASSERT_TRUE(HandOff(kSource, kTarget, {"", "R1"}).ok());
+  PublishCheckedRetention(kTarget, "1h");
+  world_.RunFor(30s);
+  EXPECT_EQ(VerifyFile(), expected);
 }
 
 TEST_F(RetentionTest, LeaderWithAClockFarAheadExpiresNothingEarly) {
