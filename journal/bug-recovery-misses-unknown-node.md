@@ -11,7 +11,17 @@ The command recovered the group from the stale replica, and the newer copy was d
 if it does not know one of them, or takes it for lost.
 
 **What remains.** If the node is stopped, or is not among the seeds, the survivor's state and messages equal those of a run in which nobody joined,
-where the recovery must proceed. Only a rule that no node joins while another is down would tell them apart, and it would end the replacement of lost nodes.
+where the recovery must proceed. The two runs differ only after the survivor has stopped, so its disk is the same, and a simulated test confirms that
+it receives the same frames. Any rule therefore decides both alike:
+
+| Idea | Objection |
+|---|---|
+| Refuse if the survivor has not heard from the lost nodes since its start, or lacks a majority of its nodes | That refuses the other run too, which is the ordinary case: a power loss that two of three disks do not survive |
+| Let no node replace another that has not saved its id | A lost node saves nothing, so no group would heal without an operator |
+| Let the newer copy win once the two meet | The recovered group has acknowledged writes by then, and those would be lost instead |
+| Merge the two copies | Both may have acknowledged an `insert` of one key, and an absent key may have been erased |
+
+The operator alone can tell the runs apart, so the runbook asks for a comparison of `status` with the machines.
 
 **Tests.** `UnknownSuccessorTest.RecoveryWaitsForANodeThatOnlyTheCallerReaches`, `test_recovery_waits_for_a_seed_that_the_survivor_does_not_know`.
-`UnknownSuccessorTest.RecoveryWaitsForANodeThatNobodyReaches` is the expected failure.
+`UnknownSuccessorTest.RecoveryWaitsForANodeThatNobodyReaches` is the expected failure, and `StoppedSuccessorTest` checks the argument.

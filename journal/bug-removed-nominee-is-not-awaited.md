@@ -10,4 +10,4 @@
 
 **Cost.** removed-nodes-block-reboot is open again.
 
-**Test.** `RecoveryRunbookTest.RemovedNodesBlockNoRangeAfterARebootOfASurvivor` fails if the confirmation ignores removed nodes. No test of the project replays the loss itself.
+**Test.** `ForcedRecoveryTest.StaleGroupWaitsForARemovedNomineeThatHasCrashed` reads the older value if the confirmation ignores removed nodes.

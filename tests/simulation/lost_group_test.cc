@@ -75,13 +75,16 @@ class LostGroupTest : public ForcedRecoveryTest {
 
   void ExpectNoUnavailableRangeDuringHandoff() {
     source_ = cluster_.FindLeader("key")->replica().GetRoute();
+    // The evacuation of a surplus group may have committed a handoff already.
+    const std::uint64_t commit_count = world_.GetProbeCount("handoff.commit_applied");
     StartHandoff(FindDisjointGroup({source_}));
     // The target does not learn of the decision, so the range has no owner.
-    world_.network().SetFrameFilter([&](auto& /*from*/, auto& /*to*/, const Slice& bytes) {
-      const Result<Frame> frame = DecodeFrame(bytes);
-      return FrameFault{.drop = frame && frame->header.type == MessageType::kHandoff &&
-                                world_.GetProbeCount("handoff.commit_applied") > 0};
-    });
+    world_.network().SetFrameFilter(
+        [this, commit_count](auto& /*from*/, auto& /*to*/, const Slice& bytes) {
+          const Result<Frame> frame = DecodeFrame(bytes);
+          return FrameFault{.drop = frame && frame->header.type == MessageType::kHandoff &&
+                                    world_.GetProbeCount("handoff.commit_applied") > commit_count};
+        });
     WaitForProbe("handoff.commit_applied");
     EXPECT_EQ(client_.Administer("status").value()["unavailable_ranges"], json::array());
     EXPECT_EQ(world_.GetProbeCount("admin.gap_search_started"), 1);

@@ -231,6 +231,23 @@ TEST_F(NodeCommandsTest, CancellationSupersedesADrainThatItsSeedHasMissed) {
   EXPECT_EQ(GetOwnMode(4), NodeMode::kActive);
 }
 
+TEST_F(NodeCommandsTest, InterruptedDrainDoesNotOverrideALaterCancellation) {
+  StartCluster(5);
+  // The drain waits for one node to save the mode.
+  world().network().SetFrameFilter([this](auto& from, auto& to, const Slice& bytes) {
+    const Result<Frame> frame = DecodeFrame(bytes);
+    return FrameFault{.drop = frame && frame->header.type == MessageType::kSaveNodeModes &&
+                              &from == &cluster_->machine(0) && &to == &cluster_->machine(2)};
+  });
+  GetClient(0).core().Administer("node-drain", NameNodes({4}).dump(), [](const auto&) {});
+  ASSERT_TRUE(world().RunUntil([this] { return GetOwnMode(4) == NodeMode::kDraining; }));
+  GetClient(0).machine().Crash();
+  EXPECT_THAT(RunCommand(1, "node-drain", NameNodes({4}, {{"cancel", true}})),
+              HasSubstr("\"done\":true"));
+  world().RunFor(20s);
+  EXPECT_EQ(GetOwnMode(4), NodeMode::kActive);
+}
+
 TEST_F(NodeCommandsTest, CutOffSeedDoesNotAcknowledgeACancellation) {
   StartCluster(5);
   CutOffFromNodes(1);

@@ -127,6 +127,46 @@ TEST_F(UnknownSuccessorTest, RecoveryWaitsForANodeThatNobodyReaches) {
   EXPECT_KNOWN_BUG("recovery-misses-unknown-node", value == "new");
 }
 
+// Stops node 2 of three, optionally lets a fourth node replace it, and stops the others. Returns
+// the frames that node 2 receives from its restart until the reply to a forced recovery.
+std::vector<std::string> RecordInputsOfSurvivor(bool has_successor) {
+  SimCluster cluster({.settings = {{"replace-after", "5s"}}});
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  StoreKeyInPermanentGroup(cluster, client, "key");
+  cluster.machine(2).Crash();
+  if (has_successor) cluster.AddNode();
+  cluster.world().RunFor(60s);
+  EXPECT_EQ(cluster.FindReplicaNodes("key").size(), 3);
+  EXPECT_EQ(absl::c_linear_search(cluster.FindReplicaNodes("key"), 2), !has_successor);
+  for (const std::size_t node : {0, 1}) cluster.DestroyNode(node);
+  if (has_successor) cluster.machine(3).Crash();
+  std::vector<std::string> inputs;
+  cluster.world().network().SetFrameFilter([&](auto& from, auto& to, const Slice& bytes) {
+    if (&to != &cluster.machine(2) || &from == &to) return FrameFault();
+    const Frame frame = DecodeFrame(bytes).value();
+    wire::AdminRequest request;
+    const bool is_command = request.ParseFromString(std::string(frame.body.view()));
+    request.clear_timeout_ms();  // It depends on the latency of the connection.
+    inputs.push_back(is_command ? request.SerializeAsString() : std::string(frame.body.view()));
+    return FrameFault();
+  });
+  EXPECT_TRUE(cluster.StartNode(2).ok());
+  cluster.world().RunFor(30s);
+  std::ignore = cluster.AddClient({.seeds = {cluster.machine(2).address()}, .timeout = 30s})
+                    .Administer("node-remove", {{"nodes", {"node0:7000", "node1:7000"}},
+                                                {"dead", true},
+                                                {"accept_data_loss", true}});
+  cluster.world().network().SetFrameFilter(nullptr);
+  return inputs;
+}
+
+// Checks the argument in journal/bug-recovery-misses-unknown-node.md.
+TEST(StoppedSuccessorTest, SurvivorReceivesTheSameFramesWhetherOrNotItWasReplaced) {
+  const std::vector<std::string> inputs = RecordInputsOfSurvivor(/*has_successor=*/false);
+  EXPECT_THAT(inputs, testing::Contains(HasSubstr("node-remove")));
+  EXPECT_EQ(RecordInputsOfSurvivor(/*has_successor=*/true), inputs);
+}
+
 TEST(UnconfirmedNodeTest, StaysUnconfirmedAtAnotherAddress) {
   SimCluster cluster({});
   ASSERT_TRUE(cluster.Initialize().ok());

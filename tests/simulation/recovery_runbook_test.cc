@@ -97,6 +97,45 @@ TEST(RecoveryRunbookTest, RemovedNodesBlockNoRangeAfterARebootOfASurvivor) {
   EXPECT_EQ(client.Get("key").value_or("failed"), "new");
 }
 
+// A stale replica of `source_` has missed the handoff to `target_`, whose last copy is on a node
+// that was removed while it was stopped.
+TEST_F(ForcedRecoveryTest, StaleGroupWaitsForARemovedNomineeThatHasCrashed) {
+  ASSERT_TRUE(client_.Administer("config-set", {{"replace-after", "1h"}}));
+  const Peer stale = SelectSurvivor(source_);
+  // Every group keeps a quorum without the two nodes.
+  const auto groups = cluster_.node(0)->context().membership.groups();
+  const auto removed = absl::c_find_if(target_.members, [&](const Peer& member) {
+    return absl::c_none_of(groups, [&](const auto& entry) {
+      return absl::c_linear_search(entry.second.members, member) &&
+             absl::c_linear_search(entry.second.members, stale);
+    });
+  });
+  ASSERT_NE(removed, target_.members.end());
+  const std::size_t removed_index = *cluster_.FindNodeIndex(removed->id);
+  world_.network().IsolateMachine(GetMachine(stale));
+  ASSERT_TRUE(cluster_.MoveBucket("key", target_).ok());
+  ASSERT_TRUE(client_.Put("key", "new").ok());
+  // No group becomes surplus, so `source_` does not retire.
+  for (int count = 0; count < 2; ++count) cluster_.AddNode();
+  world_.RunFor(2s);
+  cluster_.machine(removed_index).Crash();
+  ASSERT_TRUE(RepeatUntilDone(cluster_, client_, "node-remove", {removed->address}));
+  for (const Peer& member : cluster_.FindLeader("key")->replica().GetRoute().members)
+    lost_nodes_.push_back(member);
+  DestroyLostNodes();
+  ASSERT_TRUE(cluster_.StartNode(removed_index).ok());
+  world_.RunFor(15s);
+  RemoveLostNodes();
+  cluster_.machine(removed_index).Crash();
+  world_.RunFor(60s);
+  EXPECT_EQ(CountOwners(), 0);
+  ASSERT_TRUE(cluster_.StartNode(removed_index).ok());
+  world_.RunFor(15s);
+  RemoveLostNodes();
+  world_.RunFor(60s);
+  EXPECT_EQ(client_.Get("key").value_or("failed"), "new");
+}
+
 TEST(RecoveryRunbookTest, NodeThatRefusesToJoinIsNamedAndBlocksNoConfirmation) {
   SimCluster cluster({.configure_node = [](NodeOptions& options) {
     if (options.listen_address == "node3:7000") options.join_addresses = {"node1:7000"};

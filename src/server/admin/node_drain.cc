@@ -96,9 +96,14 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
             const NodeMode current = membership_.GetNodeMode(node);
             return current != mode && current < NodeMode::kRemoved;
           };
-          // The next version is above that of the change which this node had missed.
-          if (absl::c_any_of(nodes, is_superseded))
+          if (absl::c_any_of(nodes, is_superseded)) {
+            // The other change may be one that the caller issued after it had given up.
+            if (invocation_->IsAbandoned()) {
+              return Fail({StatusCode::kOutcomeUnknown, "another command has changed the mode"});
+            }
+            // The next version is above that of the change which this node had missed.
             return PublishMode(nodes, mode, std::move(done));
+          }
           const Status status = CheckModeIsInEffect(nodes, mode, saving_hosts);
           status.ok() ? done() : Fail(status);
         });
