@@ -1,17 +1,23 @@
-# k7-restored-witness: a node whose disk and witness are rolled back together counts as verified (open)
+# k7-restored-witness: a node whose disk and witness are rolled back together counts as verified (partly fixed)
 
 **Found by:** known from the design; now shown in a simulated group.
 
-**Symptom:** A and B acknowledge a write. B returns to an earlier disk and witness, as a machine does that resumes from a memory snapshot. With A cut
-off, B and the lagging C serve the old value.
+**Symptom:** A and B acknowledge a write. B returns to an earlier disk and witness: both directories are restored from a copy, or the machine resumes from a memory
+snapshot. With A cut off, B and the lagging C serve the old value.
 
 **Cause:** The witness is the only evidence that a disk is current, and it matches the old disk.
 
-**Remainder:** No fix is possible within the promises. B and C have exactly the state and the messages of a run in which B paused before the write,
-and A failed. They must serve in that run, since one node is down and no data is lost. Only A knows the difference.
+**Fix:** The witness stores its own ctime, and a mismatch makes every replica start unverified. The inode number and the birth time would not do: `cp -a` over the
+existing file keeps both. The ctime is stable only if no start allocates the file again and no store faults, so the pages are mapped and locked at once.
+
+**Cost:** A witness of an earlier release has no ctime, so the first start after an upgrade counts as a reboot, and each group needs its three members once.
+So does a start after `chown` or `chmod` of the file, and any start with a runtime directory that is not on tmpfs.
+
+**Remainder:** A memory snapshot restores the ctime too, and no fix is possible within the promises. B and C have exactly the state and the messages of a run in which B
+paused before the write, and A failed. They must serve in that run, since one node is down and no data is lost. Only A knows the difference.
 
 Clocks do not help. The monotonic clocks are part of the restored state. The wall clock jumps only when the hypervisor or NTP sets it, which may be after the
 first vote. And a step of the wall clock, or a pause of a virtual machine, shows the same jump, so dropping the flag would make a group wait in cases
 where it must serve. A sound signal must come from outside the machine's state, such as a hypervisor's generation id; none is read.
 
-**Test:** `GroupDiskTest.ReplicaWhoseDiskAndWitnessAreRolledBackIsNotTrusted` is the expected failure.
+**Tests:** `WitnessCopyTest` and `RestoredWitnessTest`, whose `MachineThatResumesFromAMemorySnapshotIsNotTrusted` is the expected failure.

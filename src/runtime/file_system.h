@@ -39,6 +39,9 @@ class MappedFile {
  public:
   virtual ~MappedFile() = default;
   virtual std::span<char> bytes() = 0;
+  // The file's ctime when it was mapped, in nanoseconds. Copying, overwriting or moving the file
+  // changes it, and no call can set it. On tmpfs, mapping the file and storing to it do not.
+  virtual std::uint64_t change_time_ns() const = 0;
 };
 
 struct DiskSpace {

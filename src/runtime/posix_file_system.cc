@@ -118,15 +118,19 @@ class PosixFile final : public File {
 
 class PosixMapping final : public MappedFile {
  public:
-  explicit PosixMapping(std::span<char> bytes) : bytes_(bytes) {}
+  PosixMapping(std::span<char> bytes, const timespec& change_time)
+      : bytes_(bytes),
+        change_time_ns_(change_time.tv_sec * 1'000'000'000ULL + change_time.tv_nsec) {}
   PosixMapping(const PosixMapping&) = delete;
   PosixMapping& operator=(const PosixMapping&) = delete;
   ~PosixMapping() override { munmap(bytes_.data(), bytes_.size()); }
 
   std::span<char> bytes() override { return bytes_; }
+  std::uint64_t change_time_ns() const override { return change_time_ns_; }
 
  private:
   const std::span<char> bytes_;
+  const std::uint64_t change_time_ns_;
 };
 
 Result<std::shared_ptr<File>> OpenAndLock(const std::string& path, int flags) {
@@ -154,15 +158,26 @@ class PosixFileSystem final : public FileSystem {
     const auto file = PosixFile::Open(path, O_RDWR | O_CREAT | O_NOFOLLOW);
     if (!file) return MakeError(file.error());
     const int descriptor = (*file)->descriptor();
-    // A store to an unallocated page of a full file system would raise SIGBUS.
-    int error = EINTR;
-    while (error == EINTR) error = posix_fallocate(descriptor, 0, size_bytes);
-    if (error != 0) return MakeError(MakeErrnoStatus("allocate", path, error));
-    void* start = mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+    struct stat attributes {};
+    if (fstat(descriptor, &attributes) != 0) return MakeError(MakeErrnoStatus("stat", path));
+    // A store to an unallocated page of a full file system would raise SIGBUS. An allocation
+    // changes the ctime even if it adds no page.
+    if (std::cmp_less(std::min(attributes.st_size, attributes.st_blocks * S_BLKSIZE), size_bytes)) {
+      int error = EINTR;
+      while (error == EINTR) error = posix_fallocate(descriptor, 0, size_bytes);
+      if (error != 0) return MakeError(MakeErrnoStatus("allocate", path, error));
+      if (fstat(descriptor, &attributes) != 0) return MakeError(MakeErrnoStatus("stat", path));
+    }
+    // So does a page fault on a store. The pages are therefore mapped now, and kept out of swap if
+    // RLIMIT_MEMLOCK allows it.
+    void* start =
+        mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, descriptor, 0);
     if (start == MAP_FAILED) {  // NOLINT(performance-no-int-to-ptr)
       return MakeError(MakeErrnoStatus("map", path));
     }
-    return std::make_unique<PosixMapping>(std::span(static_cast<char*>(start), size_bytes));
+    mlock(start, size_bytes);
+    return std::make_unique<PosixMapping>(std::span(static_cast<char*>(start), size_bytes),
+                                          attributes.st_ctim);
   }
 
   Result<std::shared_ptr<File>> LockFile(const std::string& path) override {

@@ -60,7 +60,10 @@ class SimulatedDisk {
   // Rolls the disk back to `image`. Mapped files and the boot id are unchanged, as with Wipe.
   void RestoreImage(const DiskImage& image);
   void Wipe() { RestoreImage({}); }
-  void RemoveMappedFiles() { mapped_files_.clear(); }
+  void RemoveMappedFiles() {
+    mapped_files_.clear();
+    ++mapped_change_time_ns_;
+  }
   // Requires a file at `path` that is longer than `offset`.
   void FlipBit(const std::string& path, std::uint64_t offset);
   // Flips a bit before the trailing zeros of a random file whose path contains `path_substring`.
@@ -113,6 +116,8 @@ class SimulatedDisk {
   void CountRead(std::size_t size_bytes) { read_bytes_ += size_bytes; }
   Result<std::shared_ptr<SimulatedInode>> OpenFile(const std::string& path, OpenMode mode);
   Result<std::shared_ptr<std::string>> MapFile(const std::string& path, std::size_t size_bytes);
+  // Of every mapped file. It differs for one that is created again after RemoveMappedFiles.
+  std::uint64_t mapped_change_time_ns() const { return mapped_change_time_ns_; }
   // Makes later stores through the existing mappings invisible.
   void DetachMappings();
   // Returns the injected error of this call, or ok.
@@ -150,6 +155,7 @@ class SimulatedDisk {
   std::optional<FileErrorRule> error_rule_;
   std::vector<DirectoryOperation> unsynced_operations_;
   std::map<std::string, std::shared_ptr<std::string>> mapped_files_;
+  std::uint64_t mapped_change_time_ns_ = 1;
   Duration min_latency_ = kDefaultMinLatency;
   Duration max_latency_ = kDefaultMaxLatency;
   std::uint64_t capacity_bytes_ = std::uint64_t{100} << 30;

@@ -94,11 +94,14 @@ class SimulatedFile final : public File {
 
 class SimulatedMapping final : public MappedFile {
  public:
-  explicit SimulatedMapping(std::shared_ptr<std::string> bytes) : bytes_(std::move(bytes)) {}
+  SimulatedMapping(std::shared_ptr<std::string> bytes, std::uint64_t change_time_ns)
+      : bytes_(std::move(bytes)), change_time_ns_(change_time_ns) {}
   std::span<char> bytes() override { return *bytes_; }
+  std::uint64_t change_time_ns() const override { return change_time_ns_; }
 
  private:
   std::shared_ptr<std::string> bytes_;
+  const std::uint64_t change_time_ns_;
 };
 
 class SimulatedFileSystem final : public FileSystem {
@@ -133,7 +136,7 @@ class SimulatedFileSystem final : public FileSystem {
     }
     auto bytes = disk_.MapFile(NormalizePath(path), size_bytes);
     if (!bytes) return MakeError(bytes.error());
-    return std::make_unique<SimulatedMapping>(std::move(*bytes));
+    return std::make_unique<SimulatedMapping>(std::move(*bytes), disk_.mapped_change_time_ns());
   }
 
   Result<std::shared_ptr<File>> LockFile(const std::string& path) override {

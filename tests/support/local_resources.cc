@@ -10,8 +10,8 @@
 
 namespace rpstore {
 
-TemporaryDirectory::TemporaryDirectory()
-    : path_(std::filesystem::temp_directory_path() / "rpstore-XXXXXX") {
+TemporaryDirectory::TemporaryDirectory(const std::filesystem::path& parent)
+    : path_(parent / "rpstore-XXXXXX") {
   RP_CHECK(mkdtemp(path_.data()) != nullptr);
 }
 

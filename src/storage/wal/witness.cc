@@ -21,6 +21,8 @@ struct WitnessLayout {
   std::array<std::atomic<GroupId>, Witness::kMaxGroups> verified_groups;
   // Parallel to `verified_groups`. Zero in a file that an earlier release created.
   std::array<std::atomic<WalSequence>, Witness::kMaxGroups> checkpoint_sequences;
+  // The file's ctime, which no copy of it has. Zero in a file that an earlier release created.
+  std::atomic<std::uint64_t> change_time_ns;
 };
 
 WitnessLayout& GetLayout(MappedFile& file) {
@@ -53,6 +55,12 @@ Result<std::unique_ptr<Witness>> Witness::Open(FileSystem& file_system,
   auto file = file_system.MapFile(GetPath(directory, node), sizeof(WitnessLayout));
   if (!file) return MakeError(file.error());
   WitnessLayout& layout = GetLayout(**file);
+  // A restored file would match the disk that was restored with it. Its other fields still show
+  // which files that disk must have.
+  if (layout.change_time_ns != (*file)->change_time_ns()) {
+    layout.incarnation = Incarnation{};
+    layout.change_time_ns = (*file)->change_time_ns();
+  }
   auto witness = std::make_unique<Witness>(std::move(*file));
   const std::uint64_t boot_hash = ComputeChecksum(file_system.GetBootId(), kWitnessFormatVersion);
   if (layout.boot_hash != boot_hash) {

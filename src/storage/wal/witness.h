@@ -21,7 +21,8 @@ class Witness {
   static constexpr std::size_t kMaxGroups = 500;
 
   static std::string GetPath(const std::string& directory, NodeId node);
-  // Creates `directory` and the file of `node` in it if they are missing.
+  // Creates `directory` and the file of `node` in it if they are missing. No disk is current for a
+  // file that was copied or overwritten since its last use.
   static Result<std::unique_ptr<Witness>> Open(FileSystem& file_system,
                                                const std::string& directory, NodeId node);
   explicit Witness(std::unique_ptr<MappedFile> file) : file_(std::move(file)) {}

@@ -106,22 +106,38 @@ TEST(GroupLastBatchTest, DamageToTheLastWalBatchOfOneReplicaLosesNoWrite) {
   }
 }
 
-// A machine that resumes from a memory snapshot rolls both back.
-TEST_F(GroupDiskTest, ReplicaWhoseDiskAndWitnessAreRolledBackIsNotTrusted) {
-  SimulatedDisk& disk = b.machine->disk();
-  const DiskImage old_image = disk.CopyImage();
-  constexpr std::size_t kWitnessBytes = 24 + 16 * Witness::kMaxGroups;
-  const std::string witness_path = Witness::GetPath("/run", b.peer.id);
-  const std::string old_witness = *disk.MapFile(witness_path, kWitnessBytes).value();
-  IsolateNode(c);
-  ASSERT_TRUE(Write("key", "new"));
-  b.machine->Crash();
-  disk.RestoreImage(old_image);
-  *disk.MapFile(witness_path, kWitnessBytes).value() = old_witness;
+class RestoredWitnessTest : public GroupFixture {
+ protected:
+  // Rolls back the disk and the witness of `b` to before a write that `c` lacks, and cuts off `a`.
+  void RollBackWrite(bool recreates_witness_file) {
+    SimulatedDisk& disk = b.machine->disk();
+    const DiskImage old_image = disk.CopyImage();
+    constexpr std::size_t kWitnessBytes = 32 + 16 * Witness::kMaxGroups;
+    const std::string witness_path = Witness::GetPath("/run", b.peer.id);
+    const std::string old_witness = *disk.MapFile(witness_path, kWitnessBytes).value();
+    IsolateNode(c);
+    ASSERT_TRUE(Write("key", "new"));
+    b.machine->Crash();
+    disk.RestoreImage(old_image);
+    if (recreates_witness_file) disk.RemoveMappedFiles();
+    *disk.MapFile(witness_path, kWitnessBytes).value() = old_witness;
+    world.network().HealAllLinks();
+    IsolateNode(a);
+    StartNode(b);
+    world.RunFor(10s);
+  }
+};
+
+TEST_F(RestoredWitnessTest, CopyOfTheRuntimeDirectoryIsNotTrusted) {
+  ASSERT_NO_FATAL_FAILURE(RollBackWrite(/*recreates_witness_file=*/true));
+  EXPECT_EQ(Read(c, "key"), "error: unavailable");
   world.network().HealAllLinks();
-  IsolateNode(a);
-  StartNode(b);
-  world.RunFor(10s);
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(Read(c, "key"), "new");
+}
+
+TEST_F(RestoredWitnessTest, MachineThatResumesFromAMemorySnapshotIsNotTrusted) {
+  ASSERT_NO_FATAL_FAILURE(RollBackWrite(/*recreates_witness_file=*/false));
   EXPECT_KNOWN_BUG("k7-restored-witness", Read(c, "key") != "old");
 }
 

@@ -1,1 +1,1 @@
-rpstore_add_test(wal rpstore_storage rpstore_simulated_runtime)
+rpstore_add_test(wal rpstore_storage rpstore_simulated_runtime rpstore_test_support)
