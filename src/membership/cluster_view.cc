@@ -165,13 +165,6 @@ void ClusterView::AdoptClusterId(ClusterId cluster_id) {
   on_change_(MembershipChange::kClusterId);
 }
 
-Status ClusterView::SetSetting(const std::string& name, const std::string& value) {
-  RP_RETURN_IF_ERROR(ClusterSettings().SetValue(name, value));
-  MergeSetting(name, SettingEntry::Create(settings_.GetEntry(name).version + 1, value,
-                                          runtime_.GetWallTime()));
-  return Status::Ok();
-}
-
 void ClusterView::MergeSetting(const std::string& name, const SettingEntry& entry) {
   MergeEntry(MakeKey(EntryKind::kSetting, name), {entry.version, entry.text});
 }

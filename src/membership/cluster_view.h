@@ -55,7 +55,6 @@ class ClusterView {
   void Restore(const wire::SavedView& saved);
 
   void AdoptClusterId(ClusterId cluster_id);
-  Status SetSetting(const std::string& name, const std::string& value);
   void MergeSetting(const std::string& name, const SettingEntry& entry);
   void SetNodeMode(NodeId node, NodeMode mode);
   void SetGroup(const GroupRoute& route);

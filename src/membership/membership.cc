@@ -83,12 +83,6 @@ class GossipMembership final : public Membership {
     file_.Write(view_.Save(), std::move(done));
   }
 
-  Status PublishSetting(const std::string& name, const std::string& value) override {
-    RP_RETURN_IF_ERROR(view_.SetSetting(name, value));
-    gossiper_.SchedulePush();
-    return Status::Ok();
-  }
-
   void MergeSettings(const SettingEntries& entries, Callback<Status> done) override {
     for (const auto& [name, entry] : entries) view_.MergeSetting(name, entry);
     gossiper_.SchedulePush();

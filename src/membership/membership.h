@@ -127,9 +127,6 @@ class Membership {
   // Sets the cluster id, which init has decided, unless one is known. `done` runs once the view is
   // saved.
   virtual void PublishClusterId(ClusterId cluster_id, Callback<Status> done) = 0;
-  // Publishes `value` with the next version that this node knows of. That orders it only before the
-  // changes of `config set`, as init needs; see server/admin/setting_change.h.
-  virtual Status PublishSetting(const std::string& name, const std::string& value) = 0;
   // Adopts and spreads each of `entries` that is newer than this node's. Unless `done` is null, it
   // runs once the view is saved.
   virtual void MergeSettings(const SettingEntries& entries, Callback<Status> done) = 0;

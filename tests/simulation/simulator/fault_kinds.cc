@@ -5,6 +5,7 @@
 
 #include "simulation/simulator/fault_injector.h"
 #include "simulation/simulator/operator_commands.h"
+#include "support/publish_setting.h"
 
 namespace rpstore {
 namespace {
@@ -265,7 +266,7 @@ void FaultInjector::ChangeSetting(std::size_t node_index) {
                                                               {"addressing", "image"}});
   spdlog::warn("OPERATOR sets {} to {}", setting.first, setting.second);
   node->context().runtime.Post([node, setting] {
-    RP_CHECK(node->context().membership.PublishSetting(setting.first, setting.second).ok());
+    PublishSetting(node->context().membership, setting.first, setting.second);
   });
 }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "routing/coverage_set.h"
+#include "support/publish_setting.h"
 
 namespace rpstore::bucket {
 namespace {
@@ -54,7 +55,9 @@ void BucketFixture::HealAll() {
 
 void BucketFixture::SetSetting(const std::string& name, const std::string& value) {
   settings_[name] = value;
-  for (BucketNode* node : nodes_) ASSERT_TRUE(node->membership->PublishSetting(name, value).ok());
+  for (std::size_t index = 0; index < nodes_.size(); ++index) {
+    PublishSetting(*nodes_[index]->membership, name, value, world_.machine(index).GetWallTime());
+  }
 }
 
 std::vector<std::size_t> BucketFixture::ListMembers(GroupId group) {

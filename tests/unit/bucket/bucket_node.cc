@@ -1,6 +1,7 @@
 #include "unit/bucket/bucket_node.h"
 
 #include "base/error.h"
+#include "support/publish_setting.h"
 
 namespace rpstore::bucket {
 
@@ -12,7 +13,8 @@ BucketNode::BucketNode(Runtime& runtime, const Peer& self,
   membership =
       Membership::Start(runtime, *transport, metrics, {.self = {self}, .directory = "/data"})
           .value();
-  for (const auto& [name, value] : settings) RP_CHECK(membership->PublishSetting(name, value).ok());
+  for (const auto& [name, value] : settings)
+    PublishSetting(*membership, name, value, runtime.GetWallTime());
   storage = StorageEngine::Create(runtime, metrics,
                                   {.memtable_bytes = 256 << 10,
                                    .cache_bytes = 64 << 10,

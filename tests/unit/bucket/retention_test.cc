@@ -1,5 +1,6 @@
 #include "protocol/frame.h"
 #include "rpstore/key_codec.h"
+#include "support/publish_setting.h"
 #include "unit/bucket/bucket_fixture.h"
 
 namespace rpstore::bucket {
@@ -29,7 +30,8 @@ class RetentionTest : public BucketFixture {
   // Only the members of `group` learn of the setting.
   void PublishRetention(GroupId group, const std::string& period) {
     for (const std::size_t index : ListMembers(group)) {
-      ASSERT_TRUE(nodes_[index]->membership->PublishSetting("retention", period).ok());
+      PublishSetting(*nodes_[index]->membership, "retention", period,
+                     world_.machine(index).GetWallTime());
     }
   }
 
@@ -345,7 +347,7 @@ TEST_F(RetentionTest, LeaderWithAnOutdatedSettingExpiresNothing) {
   const Records expected = InsertRecords(kSource, MakeKey("R1", 0s), 10);
   for (BucketNode* node : nodes_) node->transport->SetHandler(MessageType::kGossip, nullptr);
   Membership& membership = *nodes_[GetLeaderMachine(kSource).index()]->membership;
-  ASSERT_TRUE(membership.PublishSetting("retention", "10s").ok());
+  PublishSetting(membership, "retention", "10s", GetLeaderMachine(kSource).GetWallTime());
   world_.RunFor(30s);
   EXPECT_EQ(VerifyFile(), expected);
   SetSetting("retention", "10s");

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "simulated_runtime/world.h"
+#include "support/publish_setting.h"
 
 namespace rpstore {
 namespace {
@@ -169,7 +170,7 @@ TEST_F(MembershipTest, PageBoundSpreadsGraduallyAndDelaysNoOtherChange) {
   world_.RunFor(1s);
 
   nodes_[0]->PublishPageBound("second", true);
-  ASSERT_TRUE(nodes_[0]->PublishSetting("placement", "scatter").ok());
+  PublishSetting(*nodes_[0], "placement", "scatter");
   EXPECT_TRUE(WaitUntilAll(
       [](const auto& node) { return node.settings().placement == PlacementPolicy::kScatter; },
       250ms));
@@ -177,7 +178,7 @@ TEST_F(MembershipTest, PageBoundSpreadsGraduallyAndDelaysNoOtherChange) {
 
 TEST_F(MembershipTest, RestartedNodeNeedsNoSeed) {
   StartCluster(8);
-  ASSERT_TRUE(nodes_[3]->PublishSetting("placement", "scatter").ok());
+  PublishSetting(*nodes_[3], "placement", "scatter");
   nodes_[3]->PublishPageBound("m", true);
   world_.RunFor(1s);
   world_.machine(0).CutPower();
@@ -194,7 +195,7 @@ TEST_F(MembershipTest, RestartedNodeNeedsNoSeed) {
 TEST_F(MembershipTest, SavedViewIncludesRetirements) {
   StartCluster(3);
   nodes_[1]->PublishGroupRetired(GroupId{5});
-  ASSERT_TRUE(nodes_[1]->PublishSetting("placement", "scatter").ok());  // Saves the view.
+  PublishSetting(*nodes_[1], "placement", "scatter");  // Saves the view.
   world_.RunFor(1s);
   world_.machine(1).CutPower();
   StartNode(1, {}, ids_[1]);
