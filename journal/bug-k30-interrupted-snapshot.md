@@ -6,9 +6,14 @@
 
 **Cause:** Without an inventory, an unfinished first snapshot looked like a checkpoint that was moved away.
 
-**Fix:** If the witness is of this boot, and neither it nor the log names the group, the node starts. Otherwise it still refuses, since the files may
-be a replica; the message names `rebuild-inventory`, which confirms all groups at once.
+**Fix:** The node starts if the witness lists a verified replica and neither it nor the log names the group. It also starts, even after a reboot, if its log has
+never had a record: it has then never voted or stored an entry. Otherwise it refuses, and names `rebuild-inventory`, which confirms all groups at once.
 
-**Test:** `UnreadableFileTest.UpgradeAcceptsAnInterruptedFirstSnapshotWhileTheWitnessIsValid`. After a reboot the directory equals one whose checkpoint was moved
-away, so the refusal remains; `InterruptedFirstSnapshotIsAccepted` is its expected failure. It also remains on a new node that was receiving its very first
-replicas, since only a verified replica shows that the witness is of this boot.
+**Remainder:** A node that has had replicas, and has rebooted or has no verified one. Its directory equals one whose checkpoint was moved away.
+
+**Rejected:** Starting without that group and retaining its files. If the checkpoint was moved away on two nodes, both fetch the third, older replica, and their new
+checkpoints and log records then keep the moved ones from being put back. If it was moved away on all three, `repair` recreates the range empty. The refusal
+loses nothing.
+
+**Tests:** `UnreadableFileTest.UpgradeAcceptsAnInterruptedFirstSnapshotWhileTheWitnessIsValid` and
+`UpgradeAfterRebootTest.InterruptedSnapshotOfANodeThatNeverHadAReplicaIsAccepted`. `InterruptedFirstSnapshotIsAccepted` is the expected failure.

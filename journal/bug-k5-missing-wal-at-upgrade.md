@@ -15,6 +15,9 @@ again, or a file that is over half full has no spare. One refusing node keeps th
 Only refusing every such start would cover it, and then no directory of 0.4.0 would open unattended after a reboot. A start with `rebuild-inventory`
 trusts the operator.
 
+The same holds for each start after a reboot while a full disk delays the migration, since the inventory is not stored yet. Refusing those starts was the outage
+[pending-migration-blocks-reboot](bug-pending-migration-blocks-reboot.md). Naming the newest file in `identity` would change its size, so its overwrite would no longer be atomic.
+
 **Failed attempt:** Expecting the spare from a quarter of the file on, where the log creates it, refused nothing more. A batch large enough to cause the
 move also makes the log create the next spare, which then takes the place of the absent file.
 

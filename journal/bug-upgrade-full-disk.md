@@ -1,4 +1,4 @@
-# upgrade-full-disk: the first start after an upgrade from 0.4.0 failed on a full disk (partly fixed)
+# upgrade-full-disk: the first start after an upgrade from 0.4.0 failed on a full disk
 
 **Found by:** an independent model-run test of import, backup, retention and upgrade.
 
@@ -10,8 +10,10 @@
 place, within one sector. The node writes version 3, "no inventory yet", and retries the migration every second. A restart meanwhile repeats the checks of a
 first start. Reusing a free WAL file was rejected, since a small log has none.
 
-**Cost:** One more version of `identity`.
+On a copy-on-write file system the overwrite can fail too, and the node then starts with version 1. Such a disk stores no newer file either, and no inventory
+is trusted before version 2.
 
-**Remainder:** On a copy-on-write file system the overwrite can fail too, and the start is then refused as before.
+**Cost:** One more version of `identity`. On a copy-on-write file system, 0.4.0 is kept out only from the retry that follows the return of space, up to a second
+later. A downgrade is not supported in any case.
 
-**Test:** `UnreadableFileTest.FirstStartAfterAnUpgradeSucceedsOnAFullDisk`. `FirstStartAfterAnUpgradeSucceedsOnAFullCopyOnWriteDisk` is the expected failure.
+**Tests:** `UnreadableFileTest.FirstStartAfterAnUpgradeSucceedsOnAFullDisk` and `FirstStartAfterAnUpgradeSucceedsOnAFullCopyOnWriteDisk`.

@@ -31,6 +31,8 @@ struct StoredReplica {
   bool recreated = false;
   // Not a field of the file. The replica starts verified. See RaftReplica::ClaimFoundingSnapshot.
   bool founding = false;
+  // Not a field of the file. The replica must not start before this checkpoint is written.
+  bool is_unwritten = false;
   // Not a field of the file. If set, writing this checkpoint keeps the previous one as
   // `retained-<name>`, which exempts the state directory of that name from removal.
   std::string retained_state_directory;

@@ -108,6 +108,8 @@ class RaftGroupHost final : public GroupHost {
 
   std::string DescribeDiskFault() const override { return context_.disk_health.DescribeFault(); }
 
+  bool HasSlowSyncs() const override { return context_.wal->HasSlowSyncs(); }
+
   std::set<NodeId> ListStalledLearners() const override {
     std::set<NodeId> nodes;
     for (const auto& entry : context_.stalled_learner_ticks) nodes.insert(entry.first);
@@ -195,7 +197,7 @@ class RaftGroupHost final : public GroupHost {
       ActivateSlot(GroupId{encoded.group()})
           .HandleRaftMessage(sender_, std::move(*message),
                              {encoded.apply_lagging(), encoded.recreated(), encoded.impaired(),
-                              encoded.fetched_bytes()});
+                              encoded.fetched_bytes(), encoded.has_slow_syncs()});
     }
     for (const wire::GroupControlMessage& message : received_batch_.control_messages()) {
       const GroupId group{message.group()};

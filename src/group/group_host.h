@@ -91,6 +91,8 @@ class GroupHost {
   // Returns why this node's disk is failing, or has failed in the last minutes without evidence of
   // a recovery. Otherwise returns an empty string.
   virtual std::string DescribeDiskFault() const = 0;
+  // See Wal::HasSlowSyncs.
+  virtual bool HasSlowSyncs() const = 0;
   // Returns the nodes that recently made no progress as learners of groups that this node leads.
   virtual std::set<NodeId> ListStalledLearners() const = 0;
 

@@ -127,9 +127,13 @@ void MemberReplacer::AdvanceLearner(const MemberTracker& members) {
   const bool keeps_pace = has_advanced && AdvanceRound(members, progress) &&
                           AcceptsSlowLearner(members, progress) &&
                           !members.IsApplyLagging(learner.id);
+  // A slow learner is caught up whenever its group has been idle for one sync.
+  const bool is_slower = attempt_->requires_fast_syncs && members.HasSlowSyncs(learner.id) &&
+                         !members.HasSlowSyncs(attempt_->member);
   // Its log may advance, but that does not lead to a swap.
-  const bool is_unusable = members.IsImpaired(learner.id) &&
-                           (attempt_->requires_intact_copy || members.IsApplyLagging(learner.id));
+  const bool is_unusable =
+      is_slower || (members.IsImpaired(learner.id) &&
+                    (attempt_->requires_intact_copy || members.IsApplyLagging(learner.id)));
   // Until a former member stores an entry of this attempt, it may still delete its replica.
   if (!is_unusable && (members.IsCaughtUp(learner.id) || keeps_pace) &&
       match_index >= attempt_->start_index) {

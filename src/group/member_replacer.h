@@ -17,6 +17,8 @@ class MemberReplacer {
   Status Start(NodeId member, const Peer& replacement);
   // Makes the attempt that Start has just begun abandon a learner whose copy is damaged.
   void RequireIntactCopy() { attempt_->requires_intact_copy = true; }
+  // Makes that attempt abandon a learner with slow syncs, unless the leaving member has them too.
+  void RequireFastSyncs() { attempt_->requires_fast_syncs = true; }
   void Tick(const MemberTracker& members);
   bool IsChangingMembers() const;
 
@@ -37,6 +39,7 @@ class MemberReplacer {
     LogIndex match_index{};
     std::int64_t progress_tick = 0;
     bool requires_intact_copy = false;
+    bool requires_fast_syncs = false;
     std::optional<CatchUpRound> round;  // Set from its first acknowledgment on.
   };
 

@@ -44,13 +44,15 @@ void MemberTracker::RecordContact(NodeId node, bool verified, bool apply_lagging
              apply_lagging,
              contact.intact_tick,
              contact.recreated,
-             contact.impaired};
+             contact.impaired,
+             contact.has_slow_syncs};
 }
 
 void MemberTracker::RecordSenderState(NodeId node, const SenderState& state) {
   Contact& contact = contacts_.at(node);
   contact.recreated = state.recreated;
   contact.impaired = state.impaired;
+  contact.has_slow_syncs = state.has_slow_syncs;
   if (state.fetched_bytes > 0) RecordFetchedBytes(node, state.fetched_bytes);
 }
 
@@ -218,6 +220,12 @@ bool MemberTracker::IsApplyLagging(NodeId node) const {
 bool MemberTracker::IsImpaired(NodeId node) const {
   const Contact* contact = FindRecentContact(node);
   return contact != nullptr && contact->impaired;
+}
+
+bool MemberTracker::HasSlowSyncs(NodeId node) const {
+  if (node == context_.self()) return context_.wal->HasSlowSyncs();
+  const Contact* contact = FindRecentContact(node);
+  return contact != nullptr && contact->has_slow_syncs;
 }
 
 NodeId MemberTracker::FindPreferredSuccessor() const {

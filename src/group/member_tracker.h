@@ -44,6 +44,8 @@ class MemberTracker {
   bool IsApplyLagging(NodeId node) const;
   // See wire::GroupRaftMessage::impaired.
   bool IsImpaired(NodeId node) const;
+  // See Wal::HasSlowSyncs. `node` may be this one.
+  bool HasSlowSyncs(NodeId node) const;
   // Leader only. Returns whether a fetch of `node` has made progress in the last ten seconds.
   bool IsFetchAdvancing(NodeId node) const;
   // Leader only. Returns the caught-up voter with the longest log, or zero. Prefers one that is not
@@ -72,6 +74,7 @@ class MemberTracker {
     std::optional<std::int64_t> intact_tick;
     bool recreated = false;
     bool impaired = false;
+    bool has_slow_syncs = false;
   };
 
   // What a leader knows of a follower's progress since it last worked.

@@ -42,6 +42,7 @@ void PeerBatcher::AddRaftMessage(GroupId group, const raft::Message& message,
   encoded.set_group(ToInteger(group));
   encoded.set_apply_lagging(sender_state.apply_lagging);
   encoded.set_recreated(sender_state.recreated);
+  encoded.set_has_slow_syncs(sender_state.has_slow_syncs);
   encoded.set_impaired(sender_state.impaired);
   encoded.set_fetched_bytes(sender_state.fetched_bytes);
   encoded.set_payload_checksum(ComputePayloadChecksum(message));

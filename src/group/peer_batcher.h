@@ -16,6 +16,7 @@ struct SenderState {
   bool recreated = false;
   bool impaired = false;
   std::uint64_t fetched_bytes = 0;
+  bool has_slow_syncs = false;
 };
 
 // Coalesces the messages of all of a node's groups into one frame per peer and loop iteration.

@@ -144,6 +144,12 @@ Status RaftReplica::ReplaceStalledMember(NodeId member, const Peer& replacement)
   return Status::Ok();
 }
 
+Status RaftReplica::ReplaceHealthyMember(NodeId member, const Peer& replacement) {
+  RP_RETURN_IF_ERROR(ReplaceMember(member, replacement));
+  replacer_.RequireFastSyncs();
+  return Status::Ok();
+}
+
 void RaftReplica::TransferLeadership(NodeId target) {
   // A successor accepts no write until it has applied its whole log.
   if (target == NodeId{}) {

@@ -38,6 +38,7 @@ class RaftReplica final : public Replica {
   void ReportDamagedFile(const Status& cause) override;
   Status ReplaceMember(NodeId member, const Peer& replacement) override;
   Status ReplaceStalledMember(NodeId member, const Peer& replacement) override;
+  Status ReplaceHealthyMember(NodeId member, const Peer& replacement) override;
   void TransferLeadership(NodeId target) override;
   Status FenceMembers(const std::vector<NodeId>& dead_members) override;
   Status Nominate(Incarnation incarnation, raft::Nomination nomination) override;

@@ -218,7 +218,8 @@ SenderState RaftReplica::GetSenderState() const {
   return {.apply_lagging = applier_.IsLagging() || context_.disk_health.IsFailing(),
           .recreated = IsRecreated(),
           .impaired = IsImpaired(),
-          .fetched_bytes = fetched_bytes_};
+          .fetched_bytes = fetched_bytes_,
+          .has_slow_syncs = context_.wal->HasSlowSyncs()};
 }
 
 // Only a follower can be replaced. This replica still campaigns, since its log may be the only

@@ -27,6 +27,10 @@ GroupDirectory MakeGroupDirectory(HostContext& context, GroupId group) {
   return {context.runtime, context.options.inventory, context.options.data_directory, group};
 }
 
+std::string GetWalDirectory(const HostContext& context) {
+  return context.options.data_directory + "/wal";
+}
+
 bool MayLackUnlistedFiles(const HostContext& context) {
   return context.options.inventory->IsRebuilding() && !IsBugPlanted("trust_rebuilt_inventory");
 }
@@ -55,7 +59,13 @@ Status RemoveInterruptedSnapshot(HostContext& context, const GroupDirectory& dir
   }
   const Result<bool> has_state = directory.HasStateDirectory();
   if (!has_state) return has_state.error();
-  return *has_state ? MakeUnprovenLossStatus(context, directory.GetCheckpointPath()) : Status::Ok();
+  if (!*has_state) return Status::Ok();
+  // If only starts have advanced the sequence, the node has never voted or stored an entry.
+  const auto wal = ReadWal(context.runtime.file_system(), GetWalDirectory(context), {});
+  const bool is_new_node =
+      wal && wal->newest_batch && wal->newest_batch->batch.last_sequence % kRestartSequenceGap == 0;
+  return is_new_node ? Status::Ok()
+                     : MakeUnprovenLossStatus(context, directory.GetCheckpointPath());
 }
 
 // Returns whether the log shows a sign that it continued in a file that is absent. Without a
@@ -166,7 +176,7 @@ Status OpenWal(HostContext& context, const RecoveredGroups& groups, WalRecovery&
     if (stored && !stored->IsTombstone()) sequences[group] = stored->wal_sequence;
   }
   const GroupLimits& limits = context.options.limits;
-  WalOptions options{.directory = context.options.data_directory + "/wal",
+  WalOptions options{.directory = GetWalDirectory(context),
                      .initial_file_bytes = limits.initial_wal_file_bytes,
                      .pressure_bytes = limits.max_wal_bytes,
                      .inventory = context.options.inventory};
@@ -217,7 +227,9 @@ Status RecoverInto(HostContext& context, RecoveredGroups& groups) {
     context.witness->SetVerified(group, false);
     // The unusable records must not hide later ones from the next recovery.
     stored->wal_sequence = context.wal->GetLastSequence();
-    RP_RETURN_IF_ERROR(MakeGroupDirectory(context, group).WriteCheckpointNow(*stored));
+    Status written = MakeGroupDirectory(context, group).WriteCheckpointNow(*stored);
+    stored->is_unwritten = written.code() == StatusCode::kDiskFull;
+    if (!written.ok() && !stored->is_unwritten) return written;
   }
   return Status::Ok();
 }

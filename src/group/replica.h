@@ -97,6 +97,9 @@ class Replica {
   // Like ReplaceMember, but also abandons a learner whose copy is damaged, since the files of
   // `member` may then be the only readable copy of some records.
   virtual Status ReplaceStalledMember(NodeId member, const Peer& replacement) = 0;
+  // Like ReplaceMember, for a move that the group does not need. It also abandons a learner with
+  // slow log syncs, unless `member` has them too.
+  virtual Status ReplaceHealthyMember(NodeId member, const Peer& replacement) = 0;
   // Leader only. A zero `target` selects the most up-to-date voter.
   virtual void TransferLeadership(NodeId target) = 0;
   // Declares `dead_members` permanently lost. Called repeatedly on every survivor; idempotent.

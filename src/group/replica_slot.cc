@@ -35,6 +35,8 @@ void ReplicaSlot::Recover(std::optional<StoredReplica> stored) {
   } else if (stored->IsTombstone()) {
     removal_position_ = stored->removal_position;
     tombstone_sequence_ = stored->wal_sequence;
+  } else if (stored->is_unwritten) {
+    Commit(std::move(*stored));
   } else {
     replica_ = std::make_unique<RaftReplica>(context_, group_, directory_, std::move(*stored));
   }

@@ -142,8 +142,10 @@ Status DataDirectory::StartMonitoring() {
   Status status = FinishMigration(runtime_.file_system(), *inventory_, identity_path_, node_id_);
   if (status.code() != StatusCode::kDiskFull) return status;
   is_migration_pending_ = true;
-  return OverwriteCheckedFile(runtime_.file_system(), identity_path_, kVersionAwaitingInventory,
-                              EncodeIdentity(node_id_));
+  status = OverwriteCheckedFile(runtime_.file_system(), identity_path_, kVersionAwaitingInventory,
+                                EncodeIdentity(node_id_));
+  // A disk that refuses an overwrite stores no file in a newer format either.
+  return status.code() == StatusCode::kDiskFull ? Status::Ok() : status;
 }
 
 Status DataDirectory::AddLoopDirectory(const std::string& path) {

@@ -162,6 +162,24 @@ TEST_F(StalledMemberTest, HealthyMemberIsNotReplacedByASlowNode) {
   load.Stop();
 }
 
+TEST_F(StalledMemberTest, BalancingMovesNoIdleGroupToASlowNodeUntilItsDiskRecovers) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(3));
+  const auto initial_groups = cluster_->node(members_[0])->context().membership.groups();
+  const std::size_t slow_node = cluster_->AddNode();
+  GetDisk(slow_node).SetLatency(900ms, 1s);
+  const auto is_voter = [&] {
+    return std::ranges::any_of(
+        cluster_->node(members_[0])->context().membership.groups(), [&](const auto& entry) {
+          const GroupRoute& route = entry.second;
+          return initial_groups.contains(route.group) &&
+                 std::ranges::count(route.members, cluster_->node_id(slow_node), &Peer::id) > 0;
+        });
+  };
+  EXPECT_FALSE(cluster_->world().RunUntil(is_voter, 3min));
+  GetDisk(slow_node).SetLatency(1ms, 2ms);
+  EXPECT_TRUE(cluster_->world().RunUntil(is_voter, 3min));
+}
+
 TEST_F(StalledMemberTest, VoterThatStaysBehindIsNamed) {
   ASSERT_NO_FATAL_FAILURE(StartCluster(3));
   GetDisk(members_[2]).SetLatency(1s, 1100ms);

@@ -236,6 +236,18 @@ TEST_F(UpgradeAfterRebootTest, InterruptedFirstSnapshotIsAccepted) {
   EXPECT_THAT(status.message(), testing::HasSubstr("rebuild-inventory"));
 }
 
+TEST_F(UpgradeAfterRebootTest, InterruptedSnapshotOfANodeThatNeverHadAReplicaIsAccepted) {
+  const std::size_t index = cluster_.AddNode();
+  SimulatedMachine& machine = cluster_.machine(index);
+  ASSERT_TRUE(machine.runtime()
+                  .file_system()
+                  .CreateDirectories("/data/groups/0000000000000002/state-1")
+                  .ok());
+  machine.CutPower();
+  EXPECT_EQ(UpgradeNode(index, "").ToString(), "ok");
+  ExpectIntactAfterHealing("old");
+}
+
 TEST_F(UpgradeAfterRebootTest, AbsentGroupWithCheckpointedRecordsIsRefused) {
   cluster_.world().RunFor(130s);
   const std::string group_path =
@@ -280,8 +292,14 @@ TEST_F(UnreadableFileTest, FirstStartAfterAnUpgradeSucceedsOnAFullCopyOnWriteDis
   RevertToFirstFormat(machine);
   machine.disk().SetCopyOnWrite(true);
   machine.disk().SetFull(true);
-  const Status status = cluster_.StartNode(0);
-  EXPECT_KNOWN_BUG("upgrade-full-disk", status.ok()) << status.ToString();
+  ASSERT_EQ(cluster_.StartNode(0).ToString(), "ok");
+  cluster_.world().RunFor(3s);
+  EXPECT_EQ(client_.Get("key"), "old");
+  machine.disk().SetFull(false);
+  cluster_.world().RunFor(2s);
+  EXPECT_TRUE(ReadCheckedFile(machine.runtime().file_system(), "/data/identity", 2));
+  machine.CutPower();
+  ExpectIntactAfterHealing("old");
 }
 
 TEST_F(UnreadableFileTest, NodeWhoseMigrationIsPendingCreatesNoGroupDirectory) {

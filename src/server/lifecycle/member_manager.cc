@@ -69,7 +69,7 @@ MemberManager::MemberManager(LifecycleContext& context)
         if (context_.groups.ListStalledLearners().contains(FromWire(request.replacement()).id))
           return;
         ReplaceMember(GroupId{request.group()}, request.route_version(), incoming.sender,
-                      FromWire(request.replacement()));
+                      FromWire(request.replacement()), &Replica::ReplaceHealthyMember);
       });
   context_.SetHandler<wire::NominationRequest>(
       MessageType::kNominateReplica, [this](const auto& request, const Incoming& incoming) {
@@ -268,8 +268,9 @@ void MemberManager::StartRepair(const Repair& repair, DiskPressure max_pressure)
   const bool is_optional = is_surplus && !IsNodeDown(context_.membership, repair.leaving);
   OfferReplica(route.group, *replacement, membership_limit / (is_optional ? 2 : 1),
                requires_headroom, [this, repair, replacement] {
-                 ReplaceMember(repair.route.group, repair.route.version, repair.leaving,
-                               *replacement, repair.is_stalled);
+                 ReplaceMember(
+                     repair.route.group, repair.route.version, repair.leaving, *replacement,
+                     repair.is_stalled ? &Replica::ReplaceStalledMember : &Replica::ReplaceMember);
                });
 }
 
@@ -373,13 +374,12 @@ Status MemberManager::AdmitReplica(const wire::ReplicaOffer& offer) {
 }
 
 void MemberManager::ReplaceMember(GroupId group, std::uint64_t route_version, NodeId leaving,
-                                  const Peer& replacement, bool is_stalled) {
+                                  const Peer& replacement, ReplaceMethod replace) {
   Replica* replica = context_.groups.FindReplica(group);
   if (replica == nullptr || !replica->IsLeader() || replica->GetRoute().version != route_version) {
     return;
   }
-  const Status status = is_stalled ? replica->ReplaceStalledMember(leaving, replacement)
-                                   : replica->ReplaceMember(leaving, replacement);
+  const Status status = (replica->*replace)(leaving, replacement);
   if (status.ok()) context_.runtime.HitProbe("lifecycle.replacement_started");
 }
 

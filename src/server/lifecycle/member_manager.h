@@ -20,6 +20,9 @@ class MemberManager {
   void RunRound();
 
  private:
+  // Replica::ReplaceMember or one of its variants.
+  using ReplaceMethod = Status (Replica::*)(NodeId, const Peer&);
+
   struct Repair {
     GroupRoute route;
     NodeId leaving{};
@@ -47,7 +50,7 @@ class MemberManager {
   Status AdmitReplica(const wire::ReplicaOffer& offer);
   // Does nothing if the group's members are no longer those of `route_version`.
   void ReplaceMember(GroupId group, std::uint64_t route_version, NodeId leaving,
-                     const Peer& replacement, bool is_stalled = false);
+                     const Peer& replacement, ReplaceMethod replace);
 
   LifecycleContext& context_;
   std::set<GroupId> offering_groups_;

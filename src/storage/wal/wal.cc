@@ -16,9 +16,10 @@
 namespace rpstore {
 namespace {
 
-// A restart skips this many sequences, so that it never reuses those of a lost tail.
-constexpr WalSequence kRestartSequenceGap = WalSequence{1} << 32;
 constexpr std::chrono::milliseconds kDiskFullRetryDelay{100};
+// A follower that is further behind than this does not count as caught up.
+constexpr std::chrono::milliseconds kSlowSyncTime{400};
+constexpr std::chrono::seconds kSyncProbeDelay{3};
 
 // Returns kDiskFull only if the write may be repeated. After a failed sync nothing is known about
 // the file's pages, whatever the cause.
@@ -116,8 +117,13 @@ class GroupCommitWal final : public Wal {
     }
     rewrite_.reset();
     const WalBatch batch = TakeBatch();
+    const TimePoint start_time = runtime_.Now();
     const Status status = WriteBatch(files_.current(), files_.current().write_offset, batch);
-    if (status.ok()) RecordDurableBatch(batch);
+    if (status.ok()) {
+      RecordDurableBatch(batch);
+      mean_sync_time_ = runtime_.Now() - start_time;
+      ScheduleSyncProbe();
+    }
     return status.code() == StatusCode::kDiskFull ? Status::Ok() : status;
   }
 
@@ -159,6 +165,7 @@ class GroupCommitWal final : public Wal {
   }
 
   bool IsDiskFull() const override { return retry_timer_ != nullptr || files_.IsOutOfSpace(); }
+  bool HasSlowSyncs() const override { return mean_sync_time_ >= kSlowSyncTime; }
   void SetShrinking(bool is_shrinking) override {
     files_.SetShrinking(is_shrinking);
     if (is_shrinking) ReleaseFiles();
@@ -194,9 +201,19 @@ class GroupCommitWal final : public Wal {
         guard_.Wrap([this, batch, start = runtime_.Now()](const Status& status) {
           if (status.code() == StatusCode::kDiskFull) return RetryWrite(*batch);
           if (!status.ok()) return runtime_.StopProcess(status.AddContext("cannot write the WAL"));
-          sync_latency_.Observe(std::chrono::duration<double>(runtime_.Now() - start).count());
+          const Duration sync_time = runtime_.Now() - start;
+          sync_latency_.Observe(std::chrono::duration<double>(sync_time).count());
+          mean_sync_time_ = (mean_sync_time_ + sync_time) / 2;
+          ScheduleSyncProbe();
           FinishWrite(*batch);
         }));
+  }
+
+  void ScheduleSyncProbe() {
+    if (!HasSlowSyncs()) return probe_timer_.reset();
+    probe_timer_ = runtime_.Schedule(kSyncProbeDelay, [this] {
+      if (!std::exchange(writing_, true)) StartWrite();
+    });
   }
 
   void RetryWrite(const WalBatch& batch) {
@@ -251,6 +268,8 @@ class GroupCommitWal final : public Wal {
   // A write is scheduled, running, or waiting for retry_timer_.
   bool writing_ = false;
   std::unique_ptr<Timer> retry_timer_;
+  Duration mean_sync_time_{};  // An exponential moving average.
+  std::unique_ptr<Timer> probe_timer_;
   CallbackGuard guard_;
 };
 

@@ -64,6 +64,9 @@ class Wal {
   virtual std::vector<GroupId> GetGroupsUnderPressure() const = 0;
   // Returns whether the log cannot allocate its next file. Refuse client writes meanwhile.
   virtual bool IsDiskFull() const = 0;
+  // Returns whether the recent syncs were too slow for a replica to keep up with steady writes. An
+  // idle log then writes empty batches, so that the result follows the disk.
+  virtual bool HasSlowSyncs() const = 0;
   // While set, the log deletes its free files but one, and asks for every checkpoint that frees
   // one.
   virtual void SetShrinking(bool is_shrinking) = 0;

@@ -10,6 +10,9 @@
 
 namespace rpstore {
 
+// A restart skips this many sequences, so that it never reuses those of a lost tail.
+inline constexpr WalSequence kRestartSequenceGap = WalSequence{1} << 32;
+
 // One group's unbroken run of records after its checkpoint.
 struct WalChain {
   WalSequence checkpoint_sequence = 0;

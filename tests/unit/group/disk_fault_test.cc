@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "storage/wal/wal.h"
 #include "storage/wal/wal_reader.h"
 #include "support/known_bug.h"
 #include "unit/group/toy_cluster.h"
@@ -198,10 +199,49 @@ TEST_F(GroupDiskTest, ReplicasWhoseCheckpointsLagStopAcceptingEntries) {
   a.state->set_checkpoints_fail(true);
   write_filler(20);
   EXPECT_EQ(Await(StartWrite(a, "key", "new")).code(), StatusCode::kOverloaded);
+  // The refusals continue, with another code once the leadership has moved.
+  for (int count = 20; count < 40; ++count) {
+    EXPECT_THAT(Await(StartWrite(a, "filler", std::string(1 << 20, 'v'))).code(),
+                testing::AnyOf(StatusCode::kOverloaded, StatusCode::kNotLeader));
+    world.RunFor(50ms);
+  }
   EXPECT_EQ(&WaitForLeader(&a), &c);  // The only member whose checkpoints work.
   for (ToyNode* node : {&b, &a}) node->state->set_checkpoints_fail(false);
   EXPECT_TRUE(Write("key", "newer"));
   EXPECT_TRUE(WaitUntilConverged());
+}
+
+TEST_F(GroupDiskTest, StartOnAFullDiskPostponesTheCheckpointThatSkipsUnusableRecords) {
+  b.machine->Crash();
+  Runtime& runtime = b.machine->StartProcess();
+  Metrics& metrics = b.machine->Own(std::make_unique<Metrics>());
+  Witness& witness =
+      b.machine->Own(Witness::Open(runtime.file_system(), "/run", b.peer.id).value());
+  const WalOptions options{
+      .directory = "/data/wal",
+      .inventory = FileInventory::Open(runtime.file_system(), "/data").value()};
+  WalRecovery recovery;
+  b.machine
+      ->Own(Wal::Open(runtime, metrics, witness, options,
+                      {{kGroup, witness.GetCheckpointSequence(kGroup)}}, recovery)
+                .value())
+      .Append(kGroup, {Slice(std::string("no log record"))}, [] {});
+  world.RunFor(100ms);
+  b.machine->Crash();
+  b.machine->disk().SetFull(true);
+  StartNode(b);
+  ASSERT_EQ(world.GetProbeCount("group.log_damaged"), 1);
+  ASSERT_TRUE(Write("key", "new"));
+  world.RunFor(5s);
+  EXPECT_EQ(b.FindReplica(), nullptr);
+  EXPECT_THAT(b.host->ListHeldGroups(), testing::ElementsAre(kGroup));
+
+  b.machine->disk().SetFull(false);
+  ASSERT_TRUE(WaitUntilConverged());
+  RebootNode(b);
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(world.GetProbeCount("group.log_damaged"), 1);
+  EXPECT_EQ(Read(b, "key"), "new");
 }
 
 TEST_F(GroupDiskTest, ReplicaWhoseStateNeverOpensHandsOverTheLeadership) {
