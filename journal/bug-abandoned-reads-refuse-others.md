@@ -7,10 +7,13 @@ ranges got 429 for five minutes.
 
 **Cause:** One limit counted all requests that outlive their connections, and the client cannot cancel a scan.
 
-**Fix:** Reads and writes are counted apart. Beyond 512 abandoned reads, a new scan waits at most the default 5 s, so long ones cannot fill the
-limit.
+**Fix:** Reads and writes are counted apart, and closing a connection stops its scan or get through `ScanOptions::stop_token`. A first fix only cut
+the timeouts of new scans to 5 s, so over 500 abandoned reads a second still filled the limit.
 
-**Cost:** Meanwhile a connected caller's longer `timeout` is cut too. Over about 500 abandoned reads a second still fill the limit, until 5 s
-after they stop.
+Such a burst had a second effect, for native clients too: its reads waited at the barrier of the group without a quorum, and took all 2,048 scan
+executions of that node. Beyond that limit, each group may now have 32 more.
 
-**Test:** `test_abandoned_scans_of_an_unavailable_range_fail_no_healthy_request`.
+**Cost:** A node may run 32 more scans per group.
+
+**Tests:** `test_abandoned_scans_of_an_unavailable_range_fail_no_healthy_request`, `test_burst_of_abandoned_reads_fails_no_healthy_read` and
+`ClientScanTest.StopRequestEndsAScanThatGetsNoReply`.

@@ -13,6 +13,6 @@ others for theirs every 100 ms. The client then refuses such writes beyond a six
 for 1 s discards its records. A scan without memory reads on and only measures its result, so it queues only if its whole range has answered.
 
 **Cost:** A scan that finds no memory reads its range twice. The one request that was sent to a failing group keeps its batch's memory for up
-to 5 s, which with the smallest `--memory-limit` and a body of 8 MiB is most of it.
+to 5 s, which with the smallest `--memory-limit` and a body of 8 MiB is most of it: see [large-batch-delays-others](bug-large-batch-delays-others.md).
 
 **Tests:** `BlockedWriteTest`, and the three tests of batches and scans for an unavailable range in `tests/cluster/test_http_faults.py`.

@@ -82,6 +82,7 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
     return owners;
   }
 
+  const BucketMemory& GetBucketMemory() const override { return context_.bucket_memory; }
   DiskPressure GetDiskPressure() const override { return context_.disk_space.pressure(); }
   std::uint64_t GetDiskHeadroom() const override { return context_.disk_space.headroom_bytes(); }
 

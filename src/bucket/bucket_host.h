@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "bucket/bucket_group.h"
+#include "bucket/bucket_memory.h"
 #include "membership/membership.h"
 
 namespace rpstore {
@@ -50,6 +51,7 @@ class BucketHost {
   virtual DiskPressure GetDiskPressure() const = 0;
   // Returns how many bytes can be written before there is disk pressure.
   virtual std::uint64_t GetDiskHeadroom() const = 0;
+  virtual const bucket::BucketMemory& GetBucketMemory() const = 0;
 
   // `listener` runs outside Apply.
   virtual void AddListener(Callback<const BucketEvent&> listener) = 0;

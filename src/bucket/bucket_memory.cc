@@ -1,6 +1,7 @@
 #include "bucket/bucket_memory.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace rpstore::bucket {
 namespace {
@@ -11,6 +12,13 @@ constexpr std::uint64_t kBytesPerBoundByte = 14;
 constexpr std::uint64_t kStepsPerBudget = 64;
 constexpr std::uint64_t kMaxThresholdBytes = std::uint64_t{1} << 30;  // The largest capacity.
 
+std::uint64_t ScaleCapacity(std::uint64_t capacity_bytes, std::uint64_t used_bytes,
+                            std::uint64_t budget_bytes) {
+  const std::uint64_t step =
+      std::clamp(used_bytes * kStepsPerBudget / budget_bytes, kStepsPerBudget / 2, kStepsPerBudget);
+  return std::min(capacity_bytes << (step - kStepsPerBudget / 2), kMaxThresholdBytes);
+}
+
 }  // namespace
 
 void BucketMemory::AddBucket(const KeyRange& range) {
@@ -18,10 +26,22 @@ void BucketMemory::AddBucket(const KeyRange& range) {
   used_bytes_ += kFixedBucketBytes + 2 * kBytesPerBoundByte * range.low.size();
 }
 
+void BucketMemory::Clear() {
+  std::shift_left(earlier_used_bytes_.begin(), earlier_used_bytes_.end(), 1);
+  earlier_used_bytes_.back() = std::exchange(used_bytes_, 0);
+}
+
 std::uint64_t BucketMemory::GetSplitThreshold(std::uint64_t capacity_bytes) const {
-  const std::uint64_t step = std::clamp(used_bytes_ * kStepsPerBudget / budget_bytes_,
-                                        kStepsPerBudget / 2, kStepsPerBudget);
-  return std::min(capacity_bytes << (step - kStepsPerBudget / 2), kMaxThresholdBytes);
+  return ScaleCapacity(capacity_bytes, used_bytes_, budget_bytes_);
+}
+
+std::uint64_t BucketMemory::EstimateSplitThreshold(const NodeLoad& load,
+                                                   std::uint64_t capacity_bytes) const {
+  if (load.bucket_budget_bytes == 0) return capacity_bytes;  // No report has arrived yet.
+  const std::uint64_t gained_bytes =
+      used_bytes_ - std::min(used_bytes_, earlier_used_bytes_.front());
+  return ScaleCapacity(capacity_bytes, load.bucket_memory_bytes + gained_bytes,
+                       load.bucket_budget_bytes);
 }
 
 }  // namespace rpstore::bucket

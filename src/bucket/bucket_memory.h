@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "base/key_range.h"
+#include "membership/membership.h"
 
 namespace rpstore::bucket {
 
@@ -14,15 +16,23 @@ class BucketMemory {
   // Counts a replica's bucket: its state, its partition, its part of the checkpoint and its index
   // entries.
   void AddBucket(const KeyRange& range);
-  void Clear() { used_bytes_ = 0; }
+  // Starts a new count. Call it about once a second.
+  void Clear();
 
   // Returns the size above which a bucket splits. It is `capacity_bytes` up to half of the budget,
   // and doubles with each further 1/64, up to 1 GiB, so the largest buckets still split.
   std::uint64_t GetSplitThreshold(std::uint64_t capacity_bytes) const;
+  // The same for another node. Its `load` is up to a few seconds old, so it is assumed to have
+  // gained as many buckets since then as this node.
+  std::uint64_t EstimateSplitThreshold(const NodeLoad& load, std::uint64_t capacity_bytes) const;
+
+  std::uint64_t budget_bytes() const { return budget_bytes_; }
+  std::uint64_t used_bytes() const { return used_bytes_; }
 
  private:
   const std::uint64_t budget_bytes_;
   std::uint64_t used_bytes_ = 0;
+  std::array<std::uint64_t, 3> earlier_used_bytes_{};  // At the last calls of Clear, oldest first.
 };
 
 }  // namespace rpstore::bucket

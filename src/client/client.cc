@@ -301,7 +301,18 @@ void Client::WriteAsync(std::vector<Mutation> mutations,
 }
 
 void Client::GetAsync(std::string key, std::function<void(Result<std::string>)> done) {
-  implementation_->SubmitCall(std::move(done), &ClientCore::Get, std::move(key));
+  ClientMemoryControl::GetAsync(*this, std::move(key), {}, std::move(done));
+}
+
+void ClientMemoryControl::GetAsync(Client& client, std::string key, std::stop_token stop_token,
+                                   std::function<void(Result<std::string>)> done) {
+  Client::Implementation& implementation = *client.implementation_;
+  implementation.Submit(
+      std::move(done),
+      [key = std::move(key), call_time = implementation.loop().Now(),
+       stop_token = std::move(stop_token)](ClientCore& core, auto completion) mutable {
+        core.Get(std::move(key), std::move(completion), call_time, std::move(stop_token));
+      });
 }
 
 void Client::LocateAsync(std::string key, std::function<void(Result<Location>)> done) {

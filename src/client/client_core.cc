@@ -32,13 +32,17 @@ class RoutingClientCore final : public ClientCore {
     });
   }
 
-  void Get(std::string key, Callback<Result<std::string>> done, CallTime call_time) override {
+  void Get(std::string key, Callback<Result<std::string>> done, CallTime call_time,
+           std::stop_token stop_token) override {
     if (Status status = ValidateKey(key); !status.ok()) {
       return context_.DeferCompletion(std::move(done), MakeError(std::move(status)));
     }
     KeyRange range = KeyRange::ForKey(key);
     Scan(
-        {.from = std::move(range.low), .to = std::move(range.high), .limit = 1},
+        {.from = std::move(range.low),
+         .to = std::move(range.high),
+         .limit = 1,
+         .stop_token = std::move(stop_token)},
         [key = std::move(key), done = std::move(done)](Result<ScanResult> result) mutable {
           if (!result) return done(MakeError(result.error()));
           if (!result->records.empty()) return done(std::string(result->records.front().value));

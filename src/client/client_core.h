@@ -28,8 +28,8 @@ class ClientCore {
   virtual void Write(std::vector<Mutation> mutations, Callback<std::vector<Status>> done,
                      CallTime call_time = {}) = 0;
   virtual void EraseRange(KeyRange range, Callback<Status> done, CallTime call_time = {}) = 0;
-  virtual void Get(std::string key, Callback<Result<std::string>> done,
-                   CallTime call_time = {}) = 0;
+  virtual void Get(std::string key, Callback<Result<std::string>> done, CallTime call_time = {},
+                   std::stop_token stop_token = {}) = 0;
   virtual void Scan(ScanOptions options, Callback<Result<ScanResult>> done,
                     CallTime call_time = {}) = 0;
   virtual void ScanStream(ScanOptions options, BatchConsumer consume, Callback<ScanEnd> done,

@@ -11,6 +11,9 @@ class ClientMemoryControl {
  public:
   // See ClientCore::LimitBlockedWrites. Thread-safe, and does not block.
   static void LimitBlockedWrites(Client& client, std::size_t max_bytes);
+  // Client::GetAsync with a ScanOptions::stop_token.
+  static void GetAsync(Client& client, std::string key, std::stop_token stop_token,
+                       std::function<void(Result<std::string>)> done);
 };
 
 }  // namespace rpstore

@@ -89,7 +89,8 @@ class Api {
     const bool is_large = request.body.size() > kMaxInlineBytes;
     auto run = [handle, call = ApiCall{*client_, bulk_thread_, std::move(request),
                                        std::move(respond)}]() mutable {
-      if (call.request.abandonment_flag && *call.request.abandonment_flag) {
+      if (call.request.stop_token.stop_requested() ||
+          (call.request.abandonment_flag && *call.request.abandonment_flag)) {
         return call.respond(MakeErrorResponse(
             {StatusCode::kUnavailable, "not executed: the caller has closed its connection"}));
       }

@@ -25,10 +25,8 @@ constexpr std::uint64_t kMaxBodyBytes = std::uint64_t{8} << 20;
 constexpr std::uint32_t kMaxHeaderBytes = 16 << 10;
 // A body also exists as mutations, as requests to the replicas, and as their outcomes.
 constexpr std::size_t kMemoryPerBodyByte = 6;
-// A request runs until its timeout even if its connection is closed. For reads and for writes.
+// A running write or status request outlasts its closed connection. For reads and for writes.
 constexpr std::size_t kMaxAbandonedRequests = 4096;
-// Beyond this, reads get at most the default timeout, so that long ones never fill that limit.
-constexpr std::size_t kMaxLongAbandonedReads = 512;
 // For each transfer, and for the wait for memory.
 constexpr std::chrono::seconds kTimeout{30};
 // How long a write may have waited in the kernel: half of the timeout of the node's client.
@@ -166,6 +164,7 @@ class HttpConnection final : public IdleConnection,
     if (!is_dispatched_) return;
     abandoned_count_ = &GetAbandonedCount();
     ++*abandoned_count_;
+    stop_source_.request_stop();
   }
 
   bool IsEvictable() override { return !is_dispatched_ || GetActivity().has_peer_closed; }
@@ -310,12 +309,11 @@ class HttpConnection final : public IdleConnection,
     if (is_closed_) return;
     auto& message = parser_->get();
     const bool is_get = IsReadMethod(message);
-    HttpRequest request{
-        .method = is_get ? "GET" : message.method_string(),
-        .body = std::move(message.body()),
-        .caller = caller_,
-        .memory = memory_,
-        .allows_long_timeout = context_.abandoned_read_count < kMaxLongAbandonedReads};
+    HttpRequest request{.method = is_get ? "GET" : message.method_string(),
+                        .body = std::move(message.body()),
+                        .caller = caller_,
+                        .memory = memory_,
+                        .stop_token = stop_source_.get_token()};
     Status status = ParseTarget(message.target(), request);
     if (status.ok()) status = CheckOrigin(message, request.path, context_.server_name);
     if (status.ok() && !is_get) status = RefuseConditions(message);
@@ -413,6 +411,7 @@ class HttpConnection final : public IdleConnection,
   bool is_closed_ = false;
   bool is_dispatched_ = false;
   std::size_t* abandoned_count_ = nullptr;  // The one that includes this connection.
+  std::stop_source stop_source_;
   Caller caller_;
   std::chrono::sys_seconds caller_expiry_time_;  // With TLS.
   beast::flat_buffer buffer_{std::size_t{2} * kMaxHeaderBytes};

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -28,8 +29,8 @@ struct HttpRequest {
   Caller caller;
   // Covers `body` and its parsed forms. A handler must grow it before it builds a large response.
   std::shared_ptr<MemoryReservation> memory;
-  // False while many reads whose callers have disconnected are running.
-  bool allows_long_timeout = true;
+  // Stops once the server has closed the connection, so that no response can be sent.
+  std::stop_token stop_token;
   // Null unless `body` exceeds kMaxInlineBytes. Once it is set, no further mutation may be sent:
   // the caller may have given up, and written the same keys elsewhere.
   std::shared_ptr<std::atomic<bool>> abandonment_flag;

@@ -164,18 +164,20 @@ class BatchWrite : public std::enable_shared_from_this<BatchWrite> {
 Status GetRecord(ApiCall& call) {
   const Result<std::string> key = ResolveKey(call.request.parameters, std::nullopt);
   if (!key) return key.error();
-  call.client.GetAsync(*key, [key = *key, respond = call.respond,
-                              memory = call.request.memory](Result<std::string> value) {
-    if (!value) return respond(MakeErrorResponse(value.error()));
-    // Further values are decoded while this one is formatted, so none is formatted in vain.
-    const std::size_t max_bytes = kMaxJsonBytesPerByte * (value->size() + 2 * kMaxKeyBytes);
-    if (value->size() > MemoryBudget::kMaxSmallBytes && !memory->TryGrowTo(max_bytes))
-      return respond({.memory_demand = MemoryDemand{max_bytes}});
-    HttpResponse response;
-    AppendJsonRecord({key, *value}, response.body);
-    response.body += '\n';
-    respond(std::move(response));
-  });
+  ClientMemoryControl::GetAsync(
+      call.client, *key, call.request.stop_token,
+      [key = *key, respond = call.respond,
+       memory = call.request.memory](Result<std::string> value) {
+        if (!value) return respond(MakeErrorResponse(value.error()));
+        // Further values are decoded while this one is formatted, so none is formatted in vain.
+        const std::size_t max_bytes = kMaxJsonBytesPerByte * (value->size() + 2 * kMaxKeyBytes);
+        if (value->size() > MemoryBudget::kMaxSmallBytes && !memory->TryGrowTo(max_bytes))
+          return respond({.memory_demand = MemoryDemand{max_bytes}});
+        HttpResponse response;
+        AppendJsonRecord({key, *value}, response.body);
+        response.body += '\n';
+        respond(std::move(response));
+      });
   return Status::Ok();
 }
 

@@ -218,8 +218,7 @@ Status ScanRecords(ApiCall& call) {
   RP_RETURN_IF_ERROR(ParseQuery(fields, parameters));
   RP_RETURN_IF_ERROR(ParseOutputOptions(fields, parameters));
   ScanOptions options = parameters.query.options;
-  if (options.timeout && !call.request.allows_long_timeout)
-    options.timeout = std::min(*options.timeout, ClientOptions().timeout);
+  options.stop_token = call.request.stop_token;
   const auto scan = std::make_shared<ScanCall>(call, std::move(parameters));
   call.request.memory->SetReclaimer([weak_scan = std::weak_ptr(scan)] {
     if (const auto running_scan = weak_scan.lock()) running_scan->DiscardIfStalled();

@@ -27,6 +27,8 @@ void AddLoadSample(const NodeInfo& node, Duration age, wire::GossipMessage& mess
   sample.set_has_disk_fault(node.load.has_disk_fault);
   sample.set_disk_headroom_bytes(node.load.disk_headroom_bytes);
   sample.set_data_bytes(node.load.data_bytes);
+  sample.set_bucket_budget_bytes(node.load.bucket_budget_bytes);
+  sample.set_bucket_memory_bytes(node.load.bucket_memory_bytes);
 }
 
 }  // namespace
@@ -55,7 +57,9 @@ void LoadSamples::MergeSample(const wire::LoadSample& sample, TimePoint now) {
                          .sent_bytes_per_second = sample.sent_bytes_per_second(),
                          .busy_percent = sample.busy_percent(),
                          .has_disk_fault = sample.has_disk_fault(),
-                         .disk_headroom_bytes = sample.disk_headroom_bytes()});
+                         .disk_headroom_bytes = sample.disk_headroom_bytes(),
+                         .bucket_budget_bytes = sample.bucket_budget_bytes(),
+                         .bucket_memory_bytes = sample.bucket_memory_bytes()});
 }
 
 void LoadSamples::SetLoad(NodeInfo& node, const NodeLoad& load) {

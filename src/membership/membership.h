@@ -46,6 +46,8 @@ struct NodeLoad {
   std::uint32_t busy_percent = 0;           // See LoadSignal. Zero without requests.
   bool has_disk_fault = false;              // See GroupHost::DescribeDiskFault.
   std::uint64_t disk_headroom_bytes = 0;    // See BucketHost::GetDiskHeadroom.
+  std::uint64_t bucket_budget_bytes = 0;    // These two: see BucketMemory.
+  std::uint64_t bucket_memory_bytes = 0;
   bool operator==(const NodeLoad&) const = default;
 };
 

@@ -2,13 +2,18 @@
 
 import itertools
 import json
+import select
 import socket
 import time
 from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
+from http.client import HTTPConnection
 from urllib.parse import urlencode
 
+import pytest
+
 from harness import wait_until
+from known_bugs import known_bug
 from record_files import import_records, make_records
 from test_http import send_request
 
@@ -166,3 +171,28 @@ def test_abandoned_scans_of_an_unavailable_range_fail_no_healthy_request(start_c
         assert send_request(node, "PUT", "/v1/record", {"key": healthy_key}, "v")[0] != 429
     wait_until(lambda: send_request(node, "GET", "/v1/record", {"key": healthy_key})[0] == 200,
                "a read of the healthy range succeeds")
+
+
+@pytest.mark.parametrize("path, name", [("/v1/records", "prefix"), ("/v1/record", "key")])
+def test_burst_of_abandoned_reads_fails_no_healthy_read(start_cluster, path, name):
+    node, lost_key, healthy_key = start_cluster_with_lost_range(start_cluster)
+    for _ in range(80):
+        for _ in range(100):
+            open_request(node, f"GET {path}?{urlencode({name: lost_key})}").close()
+        status, result = send_request(node, "GET", "/v1/record", {"key": healthy_key})
+        assert status != 429, result
+
+
+def test_large_batch_for_an_unavailable_range_delays_no_healthy_one(start_cluster):
+    node, lost_key, healthy_key = start_cluster_with_lost_range(
+        start_cluster, server_options=["--memory-limit", "256MiB"])
+    body = make_batch(lost_key, 7500).encode()
+    with closing(HTTPConnection(node.http_address, timeout=60)) as connection:
+        # The node reserves the memory before it reads the body.
+        connection.request("POST", "/v1/records", body)
+        status, result = send_request(node, "POST", "/v1/records",
+                                      body=make_batch(healthy_key, 3000))
+        assert (status, result.get("stored")) == (200, 3000)
+        is_answered = bool(select.select([connection.sock], [], [], 0)[0])
+    with known_bug("large-batch-delays-others", intermittent=True):
+        assert not is_answered

@@ -29,8 +29,17 @@ void Splitter::DeferSizeChecks() {
 }
 
 std::uint64_t Splitter::GetCapacityBytes() const {
-  return context_.host.bucket_memory.GetSplitThreshold(
-      context_.host.membership.settings().bucket_capacity_bytes);
+  const Membership& membership = context_.host.membership;
+  const BucketMemory& memory = context_.host.bucket_memory;
+  const std::uint64_t setting_bytes = membership.settings().bucket_capacity_bytes;
+  std::uint64_t capacity_bytes = memory.GetSplitThreshold(setting_bytes);
+  for (const Peer& member : context_.replica.GetRoute().members) {
+    const auto node = membership.nodes().find(member.id);
+    if (member.id == membership.self().peer.id || node == membership.nodes().end()) continue;
+    capacity_bytes =
+        std::max(capacity_bytes, memory.EstimateSplitThreshold(node->second.load, setting_bytes));
+  }
+  return capacity_bytes;
 }
 
 void Splitter::Tick() {
@@ -39,7 +48,7 @@ void Splitter::Tick() {
   if (capacity_bytes >
       std::max(capacity_bytes_, context_.host.membership.settings().bucket_capacity_bytes)) {
     spdlog::warn(
-        "group {:016x} splits only buckets above {}: this node has no memory for more "
+        "group {:016x} splits only buckets above {}: a member has no memory for more "
         "buckets; raise bucket-capacity or --memory-limit",
         ToInteger(context_.state.group), FormatSize(capacity_bytes));
   }

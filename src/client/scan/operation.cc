@@ -56,6 +56,7 @@ class ScanOperation final : public Operation {
         start_time_(start_time),
         order_{options.reverse},
         has_limit_(options.limit.has_value()),
+        stop_token_(std::move(options.stop_token)),
         timeout_option_(options.timeout),
         timeout_(options.timeout ? ClampTimeout(*options.timeout) : context.timeout),
         range_(NormalizeRange(std::move(options.from), std::move(options.to))),
@@ -81,8 +82,16 @@ class ScanOperation final : public Operation {
     if (!context_.binding.is_bound()) local_phase_ = &ScanPhases::connection;
     context_.binding.AwaitBinding(deadline_, guard_.Wrap([this](const Status& status) {
       if (!status.ok()) return EndScan(status);
+      if (stop_token_.stop_possible()) WatchStopToken();
       Advance();
     }));
+  }
+
+  // The callback runs on the thread that requests the stop.
+  void WatchStopToken() {
+    stop_callback_.emplace(stop_token_, [&runtime = context_.runtime, advance = guard_.Wrap([this] {
+                             ScheduleAdvance();
+                           })] { runtime.Post(advance); });
   }
 
   ScanCoverage MakeCoverage() const {
@@ -135,6 +144,8 @@ class ScanOperation final : public Operation {
     if (!is_consumer_busy_) {
       if (IsComplete()) return EndScan(Status::Ok());
       if (!replies_.fatal_error().ok()) return EndScan(replies_.fatal_error());
+      if (stop_token_.stop_requested())
+        return EndScan({StatusCode::kUnavailable, "the read was stopped"});
       if (now >= GetFailureTime()) return EndScan(MakeTimeoutError());
       wake_time_ = std::min(wake_time_, GetFailureTime());
     }
@@ -369,6 +380,7 @@ class ScanOperation final : public Operation {
   const TimePoint start_time_;
   const ScanOrder order_;
   const bool has_limit_;
+  const std::stop_token stop_token_;
   const std::optional<std::chrono::milliseconds> timeout_option_;
   const Duration timeout_;
   const KeyRange range_;
@@ -396,6 +408,7 @@ class ScanOperation final : public Operation {
   TimePoint deadline_;
   TimePoint wake_time_;
   std::unique_ptr<Timer> timer_;
+  std::optional<std::stop_callback<Task>> stop_callback_;
 };
 
 // No valid key lies between an oversized bound and the first key after all that share its prefix.

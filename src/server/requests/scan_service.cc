@@ -12,6 +12,8 @@ namespace {
 
 constexpr int kMaxIntervals = 8192;
 constexpr int kMaxExecutions = 2048;
+// Scans of a group without a quorum wait until their deadline, and can reach that limit alone.
+constexpr int kMaxExtraExecutionsPerGroup = 32;
 // A forwarded reply crosses up to four nodes, so it carries few records; with its IAM the client
 // fetches the rest directly.
 constexpr std::uint64_t kMaxForwardedReplyBytes = std::uint64_t{64} << 10;
@@ -173,7 +175,8 @@ void ScanService::HandleScan(const Incoming& incoming) {
     return forwarder_.ForwardToOwner(std::move(forwarded));
   }
 
-  if (execution_token_.use_count() > kMaxExecutions) {
+  ExecutionTokens execution_tokens = AcquireExecutionTokens(groups);
+  if (execution_tokens.empty()) {
     wire::ScanReply reply;
     for (const KeyRegion& region : *regions) {
       AddFailedPiece(
@@ -189,7 +192,8 @@ void ScanService::HandleScan(const Incoming& incoming) {
   const TimePoint start_time = context_.runtime.Now();
   const Duration queue_time = start_time - incoming.arrival_time;
   queue_delay_.Observe(std::chrono::duration<double>(queue_time).count());
-  auto send_reply = [this, token, start_time, queue_time, execution_token = execution_token_](
+  auto send_reply = [this, token, start_time, queue_time,
+                     execution_tokens = std::move(execution_tokens)](
                         wire::ScanReply& reply, const std::vector<Slice>& attachment) {
     admission_.RecordReadDelay(queue_time + std::chrono::microseconds(reply.barrier_time_us()));
     reply.set_queue_time_us(queue_time / std::chrono::microseconds(1));
@@ -204,6 +208,20 @@ void ScanService::HandleScan(const Incoming& incoming) {
                                   std::move(send_reply))
       ->Start(std::move(groups), token,
               incoming.arrival_time + GetRequestTimeout(request.header()));
+}
+
+ScanService::ExecutionTokens ScanService::AcquireExecutionTokens(
+    std::span<BucketGroup* const> groups) {
+  if (execution_token_.use_count() <= kMaxExecutions) return {execution_token_};
+  absl::erase_if(extra_tokens_, [](const auto& entry) { return entry.second.use_count() == 1; });
+  ExecutionTokens tokens;
+  for (BucketGroup* group : groups) {
+    std::shared_ptr<char>& token = extra_tokens_[group->replica().group()];
+    if (!token) token = std::make_shared<char>();
+    if (token.use_count() > kMaxExtraExecutionsPerGroup) return {};
+    tokens.push_back(token);
+  }
+  return tokens;
 }
 
 std::vector<BucketGroup*> ScanService::SelectGroups(const wire::ScanRequest& request,

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
 #include "server/admission/read_admission.h"
 #include "server/requests/forwarder.h"
 #include "server/requests/recent_readers.h"
@@ -15,8 +18,12 @@ class ScanService {
               ReadAdmission& admission);
 
  private:
+  using ExecutionTokens = absl::InlinedVector<std::shared_ptr<char>, 1>;
+
   void HandleScan(const Incoming& incoming);
   void HandleTermCheck(const Incoming& incoming);
+  // Returns none if the node, and one of `groups`, are both at their limit of executions.
+  ExecutionTokens AcquireExecutionTokens(std::span<BucketGroup* const> groups);
   // Returns the local groups to read; none if the request should be forwarded.
   std::vector<BucketGroup*> SelectGroups(const wire::ScanRequest& request,
                                          const std::vector<KeyRegion>& regions);
@@ -32,6 +39,8 @@ class ScanService {
   prometheus::Counter& sent_bytes_;
   // Each execution holds a copy, so the use count also falls when one is dropped unfinished.
   std::shared_ptr<char> execution_token_ = std::make_shared<char>();
+  // The same for each group's executions beyond the node's limit.
+  absl::flat_hash_map<GroupId, std::shared_ptr<char>> extra_tokens_;
 };
 
 }  // namespace rpstore

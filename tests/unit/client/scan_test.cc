@@ -145,6 +145,19 @@ TEST_F(ClientScanTest, TimeoutNamesTheMissingInterval) {
               HasSubstr(R"(missing ["key000090", "key000120") )"));
 }
 
+TEST_F(ClientScanTest, StopRequestEndsAScanThatGetsNoReply) {
+  cluster.scan_hook = [](Exchange& exchange) { exchange.drop_reply = true; };
+  std::stop_source stop_source;
+  std::optional<Status> status;
+  cluster.client->Scan({.timeout = std::chrono::minutes(5), .stop_token = stop_source.get_token()},
+                       [&](const Result<ScanResult>& result) { status = result.error(); });
+  cluster.world.RunFor(std::chrono::minutes(1));
+  ASSERT_FALSE(status);
+  stop_source.request_stop();
+  cluster.world.RunFor(std::chrono::milliseconds(1));
+  EXPECT_THAT(status.value().message(), HasSubstr("was stopped"));
+}
+
 TEST_F(ClientScanTest, FailedStreamResumesWithoutGapOrRepeat) {
   for (const bool reverse : {false, true}) {
     const ScanOptions options{.limit = 250, .reverse = reverse};
