@@ -18,4 +18,4 @@ Rejected on paper:
 **Cost.** A shorter period takes two log entries and a second count in each group. A suspended group uses more disk and gives up no range until the operator
 acts. A checkpoint field, a log command and a third line in the setting are new.
 
-**Tests.** `WriteDuringRetentionCheckTest`; `RetentionTest.CheckedPeriodSuspendsExpiryUntilOlderRecordsAreErased` and the four tests that follow it.
+**Tests.** `WriteDuringRetentionCheckTest`; `RetentionGuardTest`, which lost records on 304 of 320 seeds without the fix and on none with it; `RetentionTest.CheckedPeriodSuspendsExpiryUntilOlderRecordsAreErased` and the four tests that follow it.
