@@ -302,10 +302,15 @@ TEST_P(FormerMemberTest, DoesNotRecoverTheGroupASecondTime) {
                    .contains("recovery_waits_for"));
   const NodeContext& former_member = cluster_.node(third_)->context();
   ASSERT_NE(former_member.groups.FindReplica(group), nullptr);
+  // It may lead once the recovered group has recruited it, which replaces the last of the pair.
+  const auto is_in_pair = [&](const Peer& member) {
+    return member.id == cluster_.node_id(pair_[0]) || member.id == cluster_.node_id(pair_[1]);
+  };
   EXPECT_FALSE(world_.RunUntil(
       [&] {
         const Replica* replica = former_member.groups.FindReplica(group);
-        return replica != nullptr && replica->IsLeader();
+        return replica != nullptr && replica->IsLeader() &&
+               absl::c_any_of(replica->GetRoute().members, is_in_pair);
       },
       20s));
   EXPECT_GE(former_member.membership.GetNodeMode(cluster_.node_id(pair_[0])), NodeMode::kDead);

@@ -188,7 +188,19 @@ TEST_P(SurvivorSelectionTest, SecondRecoveryFromASnapshotStartsALaterGeneration)
   cluster_.machine(*learner).Crash();
   ASSERT_NO_FATAL_FAILURE(LoseNodes({members_[2]}));
   ASSERT_EQ(raft::GetGeneration(FindReplica(learner.value_or(0))->GetStatus().last_entry.term), 0);
+  // Another group on the same three nodes has lost every replica, and waits for `repair`.
+  std::set<GroupId> lost_groups;
+  for (const auto& entry : cluster_.node(learner.value_or(0))->context().membership.groups()) {
+    lost_groups.insert(entry.first);
+  }
+  for (const std::size_t node : others_) {
+    std::erase_if(lost_groups, [&](GroupId group) {
+      return cluster_.node(node)->context().groups.FindReplica(group) != nullptr;
+    });
+  }
   ExpectRecoveryInOneCommand({members_[2]}, "old");
+  EXPECT_EQ(client_.Administer("status").value()["groups_unavailable"], lost_groups.size());
+  ASSERT_TRUE(client_.Administer("repair", {{"accept_data_loss", true}}));
   EXPECT_EQ(client_.Administer("status").value()["groups_unavailable"], 0);
   EXPECT_GE(raft::GetGeneration(FindReplica(learner.value_or(0))->GetRoute().term), 2);
 }
