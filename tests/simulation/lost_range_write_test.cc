@@ -20,6 +20,8 @@ class LostRangeWriteTest : public testing::TestWithParam<const char*> {
         groups, [&](const auto& entry) { return CountCommonMembers(healthy, entry.second) == 0; });
     ASSERT_NE(other, groups.end());
     const GroupRoute lost = other->second;
+    stale_client = &cluster.AddClient();
+    ASSERT_TRUE(stale_client->Put("R17/1", "value").ok());
     ASSERT_TRUE(DivideKeySpace(cluster, "R17/5", healthy, lost).ok());
     // Buckets of this size neither split nor merge.
     for (const char* prefix : {"R17/1", "R17/9"})
@@ -54,6 +56,7 @@ class LostRangeWriteTest : public testing::TestWithParam<const char*> {
                                    {"bucket-capacity", "4KiB"},
                                    {"replace-after", "1h"}}}};
   SimClient* client = nullptr;
+  SimClient* stale_client = nullptr;  // Its image assigns all keys to the healthy group.
 
  private:
   int lost_write_count_ = 0;
@@ -90,6 +93,15 @@ TEST_P(LostRangeWriteTest, LargeValuesFailNoHealthyWrite) {
     cluster.world().RunFor(20ms);
     ASSERT_EQ(client->Put("R17/1", "value").ToString(), "ok");
   }
+}
+
+TEST_P(LostRangeWriteTest, OutdatedImageEntryFailsNoWriteToTheFormerOwner) {
+  client = stale_client;
+  for (int count = 0; count < 20; ++count) {
+    StartLostWrite(1, 10);
+    cluster.world().RunFor(50ms);
+  }
+  EXPECT_EQ(client->Put("R17/1", "value").ToString(), "ok");
 }
 
 INSTANTIATE_TEST_SUITE_P(Addressing, LostRangeWriteTest,

@@ -24,6 +24,8 @@ GroupWriter::GroupWriter(Context& context, SharedWriteState& shared, WriteDispat
       request_advance_(std::move(request_advance)) {}
 
 void GroupWriter::EnqueuePart(WritePart part) {
+  if (part.history.has_lost_owner)
+    last_doubtful_deadline_ = std::max(last_doubtful_deadline_, part.batch->deadline);
   queue_.AddPart(std::move(part));
   RequestAdvance();
 }
@@ -86,7 +88,9 @@ bool GroupWriter::SendNextRequest(TimePoint now) {
   const WritePart& first = queue_.front();
   OwnerHint owner = first.FindFirstOwner(context_.view);
   if (owner.group != group_) {
-    dispatcher_.RoutePart(queue_.TakeFront());
+    WritePart part = queue_.TakeFront();
+    part.history.has_lost_owner |= owner.group == GroupId{};
+    dispatcher_.RoutePart(std::move(part));
     return true;
   }
   const bool is_bulk = HasBulkBacklog();
@@ -183,8 +187,14 @@ bool GroupWriter::IsOverloaded(TimePoint now) const {
 bool GroupWriter::TryEvictPart(TimePoint now) {
   const bool is_creditor_silent =
       credit_attempt_ && now >= caller_.GetStallTime(*credit_attempt_) + last_credit_wait_;
-  if (IsOverloaded(now) && !is_creditor_silent && !caller_.HasUnavailableKeys(now)) return false;
-  std::optional<WritePart> part = queue_.TakeLastRefusable();
+  const bool is_failing =
+      !IsOverloaded(now) || is_creditor_silent || caller_.HasUnavailableKeys(now);
+  if (queue_.empty() || (!is_failing && queue_.front().batch->deadline > last_doubtful_deadline_))
+    return false;
+  // An outdated index entry can return the parts of a lost range to a healthy group's queue.
+  std::optional<WritePart> part = queue_.TakeLastRefusable([&](const WritePart& candidate) {
+    return is_failing || (candidate.history.has_lost_owner && IsCallStalled(context_, candidate));
+  });
   if (!part) return false;
   dispatcher_.EvictPart(std::move(*part));
   return true;

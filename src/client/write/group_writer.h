@@ -20,8 +20,8 @@ class GroupWriter {
   void EnqueuePart(WritePart part);
   // Does everything that is due, and returns when it must be called again at the latest.
   TimePoint Advance(TimePoint now);
-  // If the group fails or is silent, refuses the newest part that can be refused with certainty.
-  // Returns whether it did.
+  // Refuses the newest part that can be refused with certainty, if the group fails or is silent or
+  // the part's owner is in doubt. Returns whether it did.
   bool TryEvictPart(TimePoint now);
   // Returns whether no callback is pending. Only then may this be destroyed before the client.
   bool IsIdle() const {
@@ -67,6 +67,7 @@ class GroupWriter {
   RequestSlots::Slot slot_;
   bool awaits_slot_ = false;
   TimePoint shedding_until_;
+  TimePoint last_doubtful_deadline_;  // Of the queued parts with `has_lost_owner`.
 };
 
 }  // namespace rpstore::client

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <map>
 #include <optional>
@@ -29,10 +31,12 @@ class PartQueue {
     return prefix;
   }
 
-  // Removes and returns the last part of which no attempt may have taken effect.
-  std::optional<WritePart> TakeLastRefusable() {
-    const auto entry = std::find_if(parts_.rbegin(), parts_.rend(), [](const auto& candidate) {
-      return !candidate.second.history.unanswered;
+  // Removes and returns the last part that `is_eligible`, and of which no attempt may have taken
+  // effect.
+  std::optional<WritePart> TakeLastRefusable(
+      absl::FunctionRef<bool(const WritePart&)> is_eligible) {
+    const auto entry = std::find_if(parts_.rbegin(), parts_.rend(), [&](const auto& candidate) {
+      return !candidate.second.history.unanswered && is_eligible(candidate.second);
     });
     if (entry == parts_.rend()) return std::nullopt;
     wire_bytes_ -= entry->second.CountWireBytes();

@@ -229,6 +229,13 @@ void PendingRequests::ParseAnswer(const Request& request, const Result<Incoming>
   }
   if (status.ok()) {
     caller_.RecordLatency(request.attempt, std::chrono::milliseconds(reply.retry_after_ms()));
+    // No node knows the owner, so no IAM will correct an entry that names a former one. The key
+    // would then fail every request to that group.
+    if (reply.header().broadcast() && reply.codes(0) == ToInteger(StatusCode::kUnavailable) &&
+        !request.parts.empty() && request.expired_mutation_count == 0) {
+      context_.view.InvalidateOwner(KeyRegion::ForKey(request.parts.front().GetFirstKey()),
+                                    request.owner);
+    }
     const GroupId owner = reply.header().has_adjustment() ? FindCurrentOwner(request) : group;
     shared_.callers.relays.ApplyReply(group, owner, request.attempt.is_relayed ? &target : nullptr,
                                       reply);

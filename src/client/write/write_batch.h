@@ -24,6 +24,7 @@ struct WriteHistory {
   // The group no longer deduplicates the first-send time, so it refuses every further retry.
   bool is_below_floor = false;
   bool has_missed_image = false;
+  bool has_lost_owner = false;  // Its image entry was invalidated while it was queued.
   bool has_failed_lookup = false;
   bool needs_own_request = false;
   bool is_bulk_miss = false;  // Was cut from a large part without a known owner.

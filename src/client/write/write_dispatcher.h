@@ -28,6 +28,12 @@ struct SharedWriteState {
   absl::flat_hash_map<GroupId, TimePoint> route_check_deadlines;
 };
 
+// Returns whether the call of `part` has taken longer than a healthy write does.
+inline bool IsCallStalled(const Context& context, const WritePart& part) {
+  const TimePoint call_time = part.batch->deadline - context.timeout;
+  return context.runtime.Now() - call_time >= SharedCallerState::kMinStallThreshold;
+}
+
 // Takes over the parts that leave a group's queue or requests. No method sends anything inline.
 class WriteDispatcher {
  public:

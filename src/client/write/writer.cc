@@ -80,9 +80,7 @@ void Writer::EvictBlockedParts(std::size_t max_bytes) {
   }
   std::vector<HeldPartId> stalled_ids;
   for (const auto& [id, part] : held_parts_) {
-    const TimePoint call_time = part.batch->deadline - context_.timeout;
-    if (!part.history.unanswered && now - call_time >= SharedCallerState::kMinStallThreshold)
-      stalled_ids.push_back(id);
+    if (!part.history.unanswered && IsCallStalled(context_, part)) stalled_ids.push_back(id);
   }
   for (; !stalled_ids.empty() && pending_bytes_ >= max_bytes; stalled_ids.pop_back())
     EvictPart(std::move(held_parts_.extract(stalled_ids.back()).mapped()));

@@ -189,7 +189,9 @@ void SharedLookups::HandleReply(const LookupId& id, const wire::LocateReply& rep
   const auto entry = lookups_.find(id);
   if (entry == lookups_.end() || entry->second.reply) return;
   Lookup& lookup = entry->second;
-  if (reply.header().adjustment().routes().empty()) return;
+  // A broadcast is the last resort. If it found no owner of the look-up's key, further rounds would
+  // only fail the waiters for other keys too.
+  if (reply.header().adjustment().routes().empty() && !reply.header().broadcast()) return;
   lookup.reply = reply;
   const Duration group_lifetime =
       reply.is_leader_active() ? kActiveLeaderReplyLifetime : kElectionReplyLifetime;

@@ -166,6 +166,9 @@ void WriteService::DispatchWrite(const Incoming& incoming, bool may_relay) {
                           context_.transport.DeferReply(token, reply);
                         });
   }
+  // An unspent credit would count against other writes until it expires.
+  if (incoming.body.size() > kMaxUncreditedWriteBytes)
+    admission_.DeclineWrite(request_.client_id(), incoming.body.size());
   // A single large record is forwarded, since its client cannot cut it into smaller requests.
   const std::size_t max_bytes = group != nullptr && request_.bypasses_leader()
                                     ? kMaxBypassingWriteBytes
@@ -190,7 +193,6 @@ void WriteService::DispatchWrite(const Incoming& incoming, bool may_relay) {
 
 void WriteService::DeclineLargeWrite(const Incoming& incoming, const BucketGroup* owner) {
   context_.runtime.HitProbe("admission.large_write_declined");
-  admission_.DeclineWrite(request_.client_id(), incoming.body.size());
   wire::WriteReply reply;
   SetRefusal(request_,
              {owner == nullptr ? StatusCode::kMisdirected : StatusCode::kNotLeader,

@@ -212,6 +212,21 @@ TEST_F(WriteFlowTest, WritesBeyondTheMemoryBudgetAreRefusedAtOnce) {
   ExpectOutcome(StartWrite(1), StatusCode::kOk);
 }
 
+// Each look-up returns the entry that the group has just refused.
+TEST_F(WriteFlowTest, WritesWithAnOutdatedOwnerMakeRoomForAnotherGroup) {
+  cluster.AssignRange({"x", GetEndKey()}, 4);
+  for (const char* key : {"z", "a"}) ASSERT_TRUE(cluster.Put(key, "").ok());
+  cluster.write_hook = [](std::size_t, const wire::WriteRequest& request) {
+    if (request.mutations(0).key() == "z") return Script{};
+    return Script{.refusal = StatusCode::kMisdirected, .delay = 200ms};
+  };
+  for (int count = 0; count < 150; ++count) {
+    StartWrite(1, kMaxValueBytes);
+    cluster.world.RunFor(20ms);
+    ASSERT_EQ(cluster.Put("z", "value").ToString(), "ok");
+  }
+}
+
 TEST_F(WriteFlowTest, SlowRepliesOfThePastLeaveTimeForAResend) {
   for (script.delay = 300ms; script.delay < 3s; script.delay += 30ms)
     ExpectOutcome(StartWrite(1), StatusCode::kOk);
