@@ -44,7 +44,8 @@ def test_lost_quorum_is_recovered_only_on_request(cluster: Cluster) -> None:
     refusal = cluster.run_command("node", "remove", "--dead", *addresses, check=False)
     assert refusal.returncode == 2 and "--accept-data-loss" in refusal.stderr
     removal = cluster.run_command("node", "remove", "--dead", "--accept-data-loss", *addresses)
-    assert '["", end)' in removal.stdout
+    # The ranges are printed before the recovery begins, in case the command is interrupted.
+    assert '["", end)' in removal.stdout.partition("declared dead;")[0]
     cluster.wait_until_healthy()
     assert cluster.run_command("get", "key").stdout.strip() == "value"
 

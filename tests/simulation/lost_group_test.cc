@@ -281,6 +281,17 @@ TEST_F(LostGroupTest, RepairWaitsForOneSilentNodeWithTheOnlyCopy) {
   EXPECT_EQ(client_.Get("key").value_or("failed"), "value");
 }
 
+TEST_F(LostGroupTest, ListOnlyPreviewsARepair) {
+  CrashAllNodes();
+  DetachDisks(source_);
+  const json preview =
+      client_.Administer("repair", {{"accept_data_loss", true}, {"list_only", true}}).value();
+  EXPECT_EQ(CountOwners(), 0);
+  EXPECT_EQ(preview["departed_nodes"], json::array());
+  ASSERT_EQ(preview["changes"].size(), 1);
+  EXPECT_EQ(Repair()["changes"], preview["changes"]);
+}
+
 TEST_F(LostGroupTest, RepairRecreatesARangeAlthoughItsPlannedOwnerRetires) {
   CrashAllNodes();
   DetachDisks(source_);

@@ -6,6 +6,7 @@
 
 #include "placement/topology.h"
 #include "protocol/frame.h"
+#include "server/survey/cluster_survey.h"
 #include "simulation/harness/sim_cluster.h"
 
 namespace rpstore {
@@ -246,6 +247,56 @@ TEST_F(NodeCommandsTest, InterruptedDrainDoesNotOverrideALaterCancellation) {
               HasSubstr("\"done\":true"));
   world().RunFor(20s);
   EXPECT_EQ(GetOwnMode(4), NodeMode::kActive);
+}
+
+TEST_F(NodeCommandsTest, AddressDoesNotNameANodeThatJoinsDuringTheSurvey) {
+  StartCluster(6);
+  ASSERT_TRUE(RepeatUntilDone(0, "node-drain", NameNodes({4})));
+  cluster_->machine(5).CutPower();
+  cluster_->machine(5).disk().Wipe();
+  world().RunFor(5s);
+  cluster_->machine(4).Pause();  // The survey waits for it.
+  world().ScheduleAction(100ms, [this] { ASSERT_TRUE(cluster_->StartNode(5).ok()); });
+  const json removal = NameNodes({5}, {{"dead", true}});
+  EXPECT_THAT(RunCommand(0, "node-remove", removal), HasSubstr("joined during the command"));
+  cluster_->machine(4).Resume();
+  EXPECT_TRUE(RepeatUntilDone(0, "node-remove", removal));
+  world().RunFor(10s);
+  ASSERT_NE(cluster_->node(5), nullptr);
+  EXPECT_EQ(GetOwnMode(5), NodeMode::kActive);
+}
+
+TEST_F(NodeCommandsTest, ListOnlyDrainsNoNode) {
+  StartCluster(4);
+  EXPECT_THAT(RunCommand(0, "node-remove", NameNodes({3}, {{"list_only", true}})),
+              HasSubstr(FormatHexId(cluster_->node_id(3))));
+  world().RunFor(5s);
+  EXPECT_EQ(GetOwnMode(3), NodeMode::kActive);
+}
+
+TEST_F(NodeCommandsTest, ListOnlyPreviewsAForcedRecovery) {
+  StartCluster(3);
+  for (const std::size_t index : {1, 2}) cluster_->DestroyNode(index);
+  world().RunFor(10s);
+  json removal =
+      NameNodes({1, 2}, {{"dead", true}, {"accept_data_loss", true}, {"list_only", true}});
+  const json preview = GetClient(0).Administer("node-remove", removal).value();
+  EXPECT_EQ(GetContext(0).membership.GetNodeMode(cluster_->node_id(1)), NodeMode::kActive);
+  removal["list_only"] = false;
+  const json result = GetClient(0).Administer("node-remove", removal).value();
+  EXPECT_EQ(GetContext(0).membership.GetNodeMode(cluster_->node_id(1)), NodeMode::kDead);
+  EXPECT_NE(result.at("affected_ranges"), json::array());
+  EXPECT_EQ(preview.at("affected_ranges"), result.at("affected_ranges"));
+}
+
+TEST_F(NodeCommandsTest, LeaderIsNotSafeToStopWhileItsFollowersCannotReachEachOther) {
+  StartCluster(12);
+  const Indexes members = cluster_->FindReplicaNodes("key");
+  const json leader = NameNodes({members.at(0)});
+  ASSERT_THAT(RunCommand(members[0], "node-safe-to-stop", leader), HasSubstr("\"safe\":true"));
+  // No group has noticed the cut yet.
+  world().network().CutLink(cluster_->machine(members.at(1)), cluster_->machine(members.at(2)));
+  EXPECT_THAT(RunCommand(members[0], "node-safe-to-stop", leader), HasSubstr("did not reach"));
 }
 
 TEST_F(NodeCommandsTest, CutOffSeedDoesNotAcknowledgeACancellation) {

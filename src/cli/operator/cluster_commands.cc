@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "cli/connection_flags.h"
+#include "cli/console.h"
 #include "cli/operator/admin_client.h"
 #include "cli/operator/report_format.h"
 #include "cli/operator/status_format.h"
@@ -99,11 +100,21 @@ Status VerifyCluster(Client& client) {
 }
 
 Status RepairOwnership(Client& client, bool accept_data_loss) {
+  // After an interruption, a repetition finds nothing to list.
   json result;
-  RP_RETURN_IF_ERROR(CallAdmin(client, "repair", {{"accept_data_loss", accept_data_loss}}, result));
+  RP_RETURN_IF_ERROR(CallAdmin(
+      client, "repair", {{"accept_data_loss", accept_data_loss}, {"list_only", true}}, result));
   for (const std::string& change : result.value("changes", std::vector<std::string>())) {
-    fmt::print("{}\n", change);
+    PrintDiagnostic("planned: " + change);
   }
+  if (result["ok"] == true) {
+    RP_RETURN_IF_ERROR(CallAdmin(client, "repair", {{"accept_data_loss", true}}, result));
+  }
+  std::string summary;
+  for (const std::string& change : result.value("changes", std::vector<std::string>())) {
+    summary += change + '\n';
+  }
+  RP_RETURN_IF_ERROR(WriteChangeSummary(summary));  // Flushes, since `verify` can take hours.
   PrintRemovalNotes(result);
   if (result["ok"] == true) return VerifyCluster(client);
   return MakeStatus(StatusCode::kUnavailable, "repair stopped: {}", result.value("error", ""));

@@ -64,18 +64,42 @@ Status ProbeNodes(Client& client, NodeFlags& flags) {
   return Status::Ok();
 }
 
+void PrintAffectedRanges(const json& result) {
+  PrintRangeList(result, "affected_ranges", "These ranges may have lost acknowledged writes:");
+}
+
+// Returns the bounds and slots of the affected ranges in `result`.
+json GetAffectedRegions(const json& result) {
+  json regions = result.value("affected_ranges", json::array());
+  for (json& region : regions) region.erase("waiting_for");
+  return regions;
+}
+
+// If the command is interrupted after the recovery has begun, a repetition finds nothing to list.
+Status PreviewAffectedRanges(Client& client, const NodeFlags& flags, json& preview) {
+  json arguments = flags.GetArguments();
+  arguments["list_only"] = true;
+  RP_RETURN_IF_ERROR(RetryWhileUnavailable(flags.connection.timeout, kPollInterval, [&] {
+    return CallAdmin(client, "node-remove", arguments, preview);
+  }));
+  PrintAffectedRanges(preview);
+  return WriteStandardOutput("");  // Flushes.
+}
+
 Status RemoveNodes(Client& client, const NodeFlags& parsed_flags) {
   NodeFlags flags = parsed_flags;
   if (flags.dead) {
     RP_RETURN_IF_ERROR(RetryWhileUnavailable(flags.connection.timeout, kPollInterval,
                                              [&] { return ProbeNodes(client, flags); }));
   }
+  json preview = json::object();
+  if (flags.accept_data_loss) RP_RETURN_IF_ERROR(PreviewAffectedRanges(client, flags, preview));
   json result;
   RP_RETURN_IF_ERROR(WaitUntilDone(client, "node-remove", flags, result));
   fmt::print("{}: {}\n", fmt::join(flags.nodes, ", "),
              flags.dead ? "declared dead; `rpstore status` shows the rebuild" : "removed");
   if (flags.dead) {
-    PrintRangeList(result, "affected_ranges", "These ranges may have lost acknowledged writes:");
+    if (GetAffectedRegions(result) != GetAffectedRegions(preview)) PrintAffectedRanges(result);
     const auto unreached = result.value("unreached_nodes", std::vector<std::string>());
     if (!unreached.empty()) {
       fmt::print("These nodes have not saved the removal, and learn of it by gossip: {}\n",

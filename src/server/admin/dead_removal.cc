@@ -62,15 +62,6 @@ Status MakeDataLossRefusal(const Status& completeness, const std::vector<Unavail
   return {StatusCode::kInvalidArgument, message + PreviewDepartedNodes(departed_nodes)};
 }
 
-nlohmann::json ListAddresses(const Membership& membership, const ClusterSurvey& survey,
-                             const NodeSet& nodes) {
-  nlohmann::json entries = nlohmann::json::array();
-  for (const auto& [id, node] : ListKnownNodes(membership, survey)) {
-    if (nodes.contains(id)) entries.push_back({{"id", FormatHexId(id)}, {"address", node.address}});
-  }
-  return entries;
-}
-
 // The ranges of a group at risk are listed even if it reports a leader, unless that one has
 // evidently kept every write.
 ClusterSurvey MarkGroupsAtRiskUnavailable(const Membership& membership, ClusterSurvey survey,
@@ -108,8 +99,18 @@ void ExecuteRemoval(const InvocationPointer& invocation, const wire::SaveRemoval
 
 }  // namespace
 
+nlohmann::json ListNodeAddresses(const Membership& membership, const ClusterSurvey& survey,
+                                 const NodeSet& nodes) {
+  nlohmann::json entries = nlohmann::json::array();
+  for (const auto& [id, node] : ListKnownNodes(membership, survey)) {
+    if (nodes.contains(id)) entries.push_back({{"id", FormatHexId(id)}, {"address", node.address}});
+  }
+  return entries;
+}
+
 void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& survey,
-                      const Status& completeness, const NodeSet& nodes, bool accept_data_loss) {
+                      const Status& completeness, const NodeSet& nodes, bool accept_data_loss,
+                      bool list_only) {
   for (const NodeId node : nodes) {
     if (!survey.reports.contains(node)) continue;
     return invocation->reply(MakeError(StatusCode::kInvalidArgument,
@@ -117,9 +118,8 @@ void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& 
                                        survey.nodes.at(node).peer.address));
   }
   const Membership& membership = invocation->context.membership;
-  if (invocation->arguments.contains("list_only")) {
-    return invocation->reply(FormatJson({{"nodes", ListAddresses(membership, survey, nodes)}}));
-  }
+  const nlohmann::json addresses = ListNodeAddresses(membership, survey, nodes);
+  if (list_only && !accept_data_loss) return invocation->reply(FormatJson({{"nodes", addresses}}));
   const bool risks_data_loss =
       !completeness.ok() || HasGroupAtRisk(survey, nodes) ||
       MayEndUnknownGroup(membership, survey, nodes) ||
@@ -150,13 +150,17 @@ void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& 
       return invocation->reply(
           MakeError(MakeDataLossRefusal(completeness, affected.ranges, departed_nodes)));
     }
+    nlohmann::json result = {{"affected_ranges", affected.ranges},
+                             {"affected_ranges_complete", affected.complete}};
+    if (list_only) {
+      result["nodes"] = addresses;
+      return invocation->reply(FormatJson(result));
+    }
     for (const UnavailableRange& entry : affected.ranges) {
       spdlog::warn("an operator accepted the loss of writes in {}", entry.region.ToString());
     }
-    nlohmann::json result = {{"done", true},
-                             {"affected_ranges", affected.ranges},
-                             {"affected_ranges_complete", affected.complete},
-                             {"departed_nodes", DescribeNodes(departed_nodes)}};
+    result["done"] = true;
+    result["departed_nodes"] = DescribeNodes(departed_nodes);
     if (risks_data_loss) result["precondition"] = kForcedRecoveryPrecondition;
     ExecuteRemoval(invocation, request, plan, std::move(result));
   };

@@ -5,9 +5,14 @@
 
 namespace rpstore::admin {
 
+// Returns an array with the `id` and `address` of each of `nodes`.
+nlohmann::json ListNodeAddresses(const Membership& membership, const ClusterSurvey& survey,
+                                 const NodeSet& nodes);
+
 // Runs `node remove --dead` for `nodes`, and replies to `invocation`. See
-// SurveyAndCheckCompleteness for `completeness`.
+// SurveyAndCheckCompleteness for `completeness`. With `list_only` it changes nothing.
 void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& survey,
-                      const Status& completeness, const NodeSet& nodes, bool accept_data_loss);
+                      const Status& completeness, const NodeSet& nodes, bool accept_data_loss,
+                      bool list_only);
 
 }  // namespace rpstore::admin

@@ -125,12 +125,23 @@ Status CheckRunningNodesAreKnown(const Membership& membership, const ClusterSurv
 void SurveyNodes(const InvocationPointer& invocation, bool prefer_up,
                  Callback<const ClusterSurvey&, const NodeSet&, const Status&> then) {
   auto names = invocation->arguments.at("nodes").get<std::vector<std::string>>();
+  NodeSet asked_nodes;
+  for (const auto& [id, node] : invocation->context.membership.nodes()) asked_nodes.insert(id);
   SurveyAndCheckCompleteness(
-      invocation, [invocation, prefer_up, names = std::move(names), then = std::move(then)](
-                      const ClusterSurvey& survey, const Status& completeness) mutable {
+      invocation,
+      [invocation, prefer_up, names = std::move(names), asked_nodes = std::move(asked_nodes),
+       then = std::move(then)](const ClusterSurvey& survey, const Status& completeness) mutable {
         const Result<NodeSet> nodes =
             ResolveNodes(invocation->context.membership, survey, names, prefer_up);
         if (!nodes) return invocation->reply(MakeError(nodes.error()));
+        // A node that was not asked has no report, although it may be running.
+        for (const NodeId node : *nodes) {
+          if (asked_nodes.contains(node) || !invocation->context.membership.nodes().contains(node))
+            continue;
+          return invocation->reply(MakeError(
+              StatusCode::kUnavailable, "node {} joined during the command; nothing was changed",
+              FormatHexId(node)));
+        }
         then(survey, *nodes, completeness);
       });
 }
@@ -149,6 +160,7 @@ void RunNodeDrain(const InvocationPointer& invocation) {
 void RunNodeRemove(const InvocationPointer& invocation) {
   const bool dead = invocation->arguments.value("dead", false);
   const bool accept_data_loss = invocation->arguments.value("accept_data_loss", false);
+  const bool list_only = invocation->arguments.value("list_only", false);
   const auto running_nodes =
       invocation->arguments.value("running_nodes", std::map<std::string, std::string>());
   SurveyNodes(
@@ -158,7 +170,12 @@ void RunNodeRemove(const InvocationPointer& invocation) {
             CheckRunningNodesAreKnown(invocation->context.membership, survey, running_nodes);
         if (!status.ok()) return invocation->reply(MakeError(status));
         if (dead) {
-          return DeclareNodesDead(invocation, survey, completeness, nodes, accept_data_loss);
+          return DeclareNodesDead(invocation, survey, completeness, nodes, accept_data_loss,
+                                  list_only);
+        }
+        if (list_only) {
+          return invocation->reply(FormatJson(
+              {{"nodes", ListNodeAddresses(invocation->context.membership, survey, nodes)}}));
         }
         DrainNodes(invocation, survey, completeness, nodes, NodeMode::kRemoved);
       });

@@ -3,6 +3,7 @@
 
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <deque>
@@ -152,7 +153,7 @@ class Repair : public std::enable_shared_from_this<Repair> {
     for (const BucketStats& bucket : listing_.buckets) {
       ownerless_.Remove(bucket.descriptor.range, bucket.descriptor.slots);
     }
-    if (changes_.empty() && ownerless_.empty()) return Finish();
+    if (changes_.empty() && ownerless_.empty()) return list_only_ ? ReplyWithPlan() : Finish();
     if (changes_.empty()) {
       // A gap is in a handoff, or the passes planned it for different groups.
       invocation_->context.runtime.HitProbe("admin.repair_round_repeated");
@@ -172,7 +173,7 @@ class Repair : public std::enable_shared_from_this<Repair> {
     CountPass();
   }
 
-  bool IsRegistrationPass() const { return pass_count_ == kConfirmingPasses - 2; }
+  bool IsRegistrationPass() const { return !list_only_ && pass_count_ == kConfirmingPasses - 2; }
 
   void CountPass() {
     bool is_superseded = false;
@@ -186,6 +187,7 @@ class Repair : public std::enable_shared_from_this<Repair> {
       is_superseded |= repair_id != 0 && repair_id != repair_ids_[id];
     }
     if (++pass_count_ < kConfirmingPasses) return SchedulePass();
+    if (list_only_) return ReplyWithPlan();
     if (!is_superseded) return DeclareDepartedNodesDead();
     invocation_->context.runtime.HitProbe("admin.repair_superseded");
     pass_count_ = 0;
@@ -201,6 +203,11 @@ class Repair : public std::enable_shared_from_this<Repair> {
                       gaps.front().ToString()));
     }
     for (const auto& route : orphaned_routes_) invocation_->context.membership.WithdrawGroup(route);
+    Reply("");
+  }
+
+  void ReplyWithPlan() {
+    for (const OwnershipChange& change : changes_) executed_.push_back(change.description);
     Reply("");
   }
 
@@ -228,6 +235,7 @@ class Repair : public std::enable_shared_from_this<Repair> {
     if (!BeginChange()) return;
     wire::HandoffRequest& request = changes_.front().request;
     const GroupSurvey& group = survey_.groups.at(GroupId{request.target()});
+    spdlog::warn("an operator's repair requests this change: {}", changes_.front().description);
     request.set_repair_id(repair_ids_.at(group.route.group));
     invocation_->context.transport.Call(
         {NodeId{group.GetBestReplica().node()}, group.ListAddresses().front()},
@@ -255,6 +263,7 @@ class Repair : public std::enable_shared_from_this<Repair> {
   }
 
   const InvocationPointer invocation_;
+  const bool list_only_ = invocation_->arguments.value("list_only", false);
   ClusterSurvey survey_;
   std::vector<GroupRoute> orphaned_routes_;  // Withdrawn once every key has an owner.
   BucketPage listing_;
@@ -266,8 +275,8 @@ class Repair : public std::enable_shared_from_this<Repair> {
   std::map<GroupId, std::uint64_t> repair_ids_;  // Of this round. Not zero for a planned target.
   CoverageSet ownerless_{KeyRange::All()};       // In every listing since the last change.
   std::set<GroupId> unavailable_groups_;         // In an earlier pass.
-  std::vector<std::string> executed_;
-  std::vector<std::string> departed_nodes_;  // Declared dead by this command.
+  std::vector<std::string> executed_;            // With `list_only_`, the planned changes.
+  std::vector<std::string> departed_nodes_;      // Declared dead by this command.
 };
 
 }  // namespace

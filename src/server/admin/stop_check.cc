@@ -1,5 +1,7 @@
 #include "server/admin/stop_check.h"
 
+#include <memory>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -8,6 +10,11 @@
 
 namespace rpstore::admin {
 namespace {
+
+// Longer than the timeout of the relay's own call.
+constexpr Duration kLinkTimeout = std::chrono::seconds(3);
+
+using Links = std::set<std::pair<NodeId, NodeId>>;  // From the first node to the second.
 
 // Returns an empty string if `group` keeps a quorum without `nodes`.
 std::string DescribeQuorumRisk(const GroupSurvey& group, const NodeSet& nodes) {
@@ -43,6 +50,36 @@ void CheckDisks(const InvocationPointer& invocation, std::map<NodeId, NodeInfo> 
       });
 }
 
+// No message passes between two followers until their leader stops. So the first node of each link
+// must relay a report of the second.
+void CheckLinks(const InvocationPointer& invocation, const Links& links,
+                std::map<NodeId, NodeInfo> nodes) {
+  if (links.empty()) return CheckDisks(invocation, std::move(nodes));
+  struct Calls {
+    std::map<NodeId, NodeInfo> nodes;
+    std::size_t pending_count = 0;
+    std::vector<std::string> reasons;
+  };
+  const auto calls = std::make_shared<Calls>(Calls{std::move(nodes), links.size()});
+  for (const auto& [from, to] : links) {
+    const Peer sender = calls->nodes.at(from).peer;
+    wire::NodeReportRequest request;
+    request.set_relay_to(ToInteger(to));
+    invocation->context.transport.Call(
+        sender, MessageType::kNodeReport, request, {}, kLinkTimeout,
+        [invocation, calls, sender,
+         recipient = calls->nodes.at(to).peer](const Result<Incoming>& reply) {
+          if (!reply) {
+            calls->reasons.push_back(fmt::format("{} did not reach {}, its partner in a quorum",
+                                                 DescribeNode(sender), DescribeNode(recipient)));
+          }
+          if (--calls->pending_count > 0) return;
+          calls->reasons.empty() ? CheckDisks(invocation, calls->nodes)
+                                 : ReplyWithReasons(*invocation, calls->reasons);
+        });
+  }
+}
+
 }  // namespace
 
 void CheckNodesCanStop(const InvocationPointer& invocation, const ClusterSurvey& survey,
@@ -51,16 +88,21 @@ void CheckNodesCanStop(const InvocationPointer& invocation, const ClusterSurvey&
   std::vector<std::string> reasons;
   if (!needed.completeness.ok()) reasons.push_back(needed.completeness.message());
   std::map<NodeId, NodeInfo> remaining_members;
+  Links links;
   for (const GroupSurvey* group : needed.groups) {
     if (const std::string risk = DescribeQuorumRisk(*group, nodes); !risk.empty()) {
       reasons.push_back(fmt::format("group {} {}", FormatHexId(group->route.group), risk));
     }
+    std::vector<NodeId> quorum;
     for (const Peer& member : group->route.members) {
-      if (!nodes.contains(member.id)) remaining_members[member.id] = survey.nodes.at(member.id);
+      if (nodes.contains(member.id)) continue;
+      remaining_members[member.id] = survey.nodes.at(member.id);
+      quorum.push_back(member.id);
     }
+    if (quorum.size() == 2) links.insert({{quorum[0], quorum[1]}, {quorum[1], quorum[0]}});
   }
   if (!reasons.empty()) return ReplyWithReasons(*invocation, reasons);
-  CheckDisks(invocation, std::move(remaining_members));
+  CheckLinks(invocation, links, std::move(remaining_members));
 }
 
 }  // namespace rpstore::admin
