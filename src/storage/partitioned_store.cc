@@ -38,7 +38,7 @@ PartitionedStore::PartitionedStore(std::shared_ptr<StoreScheduler> scheduler,
       lookup_(*context_, partitions_),
       flusher_(*context_, segments_, [this](std::uint64_t bytes) { HandleFlushed(bytes); }),
       compactor_(*context_, partitions_, segments_, [this] { scheduler_->RequestCompaction(); }),
-      scrubber_(*context_, partitions_) {
+      scrubber_(*context_, partitions_, segments_) {
   scheduler_->AddStore(this);
 }
 

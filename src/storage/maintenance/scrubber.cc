@@ -23,68 +23,94 @@ Status VerifyTable(const TableLocation& location) {
   return {};
 }
 
+struct FileStep {
+  std::shared_ptr<const SegmentFile> file;
+  std::shared_ptr<SegmentVerifier> verifier;
+  std::uint64_t end_offset = 0;
+
+  Status Execute() const {
+    return verifier->VerifyUpTo(end_offset, [this](std::uint64_t offset, std::size_t length) {
+      return file->Read(offset, length, IoMode::kBlocking);
+    });
+  }
+};
+
 }  // namespace
 
-Scrubber::Scrubber(StoreContext& context, PartitionMap& partitions)
+Scrubber::Scrubber(StoreContext& context, PartitionMap& partitions, const SegmentSet& segments)
     : context_(context),
       partitions_(partitions),
+      segments_(segments),
       next_pass_time_(context.runtime().Now() + context.engine().options.scrub_interval) {}
 
 void Scrubber::ContinuePass(std::uint64_t budget_bytes) {
-  if (running_) return;
-  if (excess_bytes_ >= budget_bytes) {
-    excess_bytes_ -= budget_bytes;
-    return;
-  }
+  if (running_ || budget_bytes == 0) return;
   const TimePoint now = context_.runtime().Now();
-  if (periodic_queue_.empty()) {
-    if (next_key_.empty() && now < next_pass_time_) return;
-    const std::string& high = partitions_.ListBatchFrom(next_key_).back()->range.high;
-    EnqueueTables({next_key_, high}, periodic_queue_);
-    next_key_ = high == GetEndKey() ? "" : high;
+  if (pending_file_ids_.empty()) {
+    if (now < next_pass_time_) return;
+    for (const auto& file : segments_.files()) pending_file_ids_.insert(file->id());
   }
   next_pass_time_ = now + context_.engine().options.scrub_interval;
-  const std::uint64_t allowed_bytes = budget_bytes - excess_bytes_;
-  excess_bytes_ = std::max(StartJob(periodic_queue_, allowed_bytes), allowed_bytes) - allowed_bytes;
-}
-
-void Scrubber::ScrubRange(const KeyRange& range) {
-  EnqueueTables(range, urgent_queue_);
-  if (!running_) StartJob(urgent_queue_, kUrgentJobBytes);
-}
-
-void Scrubber::EnqueueTables(const KeyRange& range, TableQueue& queue) {
-  partitions_.VisitTables(range, [&](const TableRef& table) {
-    const TableLocation& location = table.table->location;
-    if (table.table->is_on_disk()) queue[{location.file->id(), location.offset}] = table.table;
+  std::vector<FileStep> steps;
+  for (const auto& file : segments_.files()) {
+    if (budget_bytes == 0) break;
+    if (!pending_file_ids_.contains(file->id())) continue;
+    if (!progress_.verifier || progress_.file_id != file->id()) {
+      progress_ = {file->id(), 0,
+                   std::make_shared<SegmentVerifier>(file->path(), file->size_bytes())};
+    }
+    const std::uint64_t step_bytes = std::min(budget_bytes, file->size_bytes() - progress_.offset);
+    budget_bytes -= step_bytes;
+    progress_.offset += step_bytes;
+    steps.push_back({file, progress_.verifier, progress_.offset});
+    if (progress_.offset < file->size_bytes()) break;
+    pending_file_ids_.erase(file->id());
+    progress_ = {};
+  }
+  if (budget_bytes > 0) pending_file_ids_.clear();  // The remaining files were deleted.
+  if (steps.empty()) return;
+  // After an error, the file's next step continues from the offset that its verifier has reached.
+  StartJob([steps = std::move(steps)] {
+    for (const FileStep& step : steps) RP_RETURN_IF_ERROR(step.Execute());
+    return Status::Ok();
   });
 }
 
-std::uint64_t Scrubber::StartJob(TableQueue& queue, std::uint64_t max_bytes) {
+void Scrubber::ScrubRange(const KeyRange& range) {
+  partitions_.VisitTables(range, [this](const TableRef& table) {
+    const TableLocation& location = table.table->location;
+    if (table.table->is_on_disk())
+      urgent_queue_[{location.file->id(), location.offset}] = table.table;
+  });
+  if (!running_) StartUrgentJob();
+}
+
+void Scrubber::StartUrgentJob() {
   std::vector<TableLocation> locations;
   std::uint64_t bytes = 0;
-  while (!queue.empty() && bytes < max_bytes) {
-    if (const std::shared_ptr<Table> table = queue.extract(queue.begin()).mapped().lock()) {
+  while (!urgent_queue_.empty() && bytes < kUrgentJobBytes) {
+    if (const std::shared_ptr<Table> table =
+            urgent_queue_.extract(urgent_queue_.begin()).mapped().lock()) {
       locations.push_back(table->location);
       bytes += table->location.data_bytes + table->location.index_bytes;
     }
   }
-  if (locations.empty()) return 0;
+  if (locations.empty()) return;
+  StartJob([locations = std::move(locations)] {
+    for (const TableLocation& location : locations) RP_RETURN_IF_ERROR(VerifyTable(location));
+    return Status::Ok();
+  });
+}
+
+void Scrubber::StartJob(absl::AnyInvocable<Status()> verify) {
   running_ = true;
   job_start_time_ = context_.runtime().Now();
-  context_.RunJob(
-      WorkClass::kBackground,
-      [locations = std::move(locations)] {
-        for (const TableLocation& location : locations) RP_RETURN_IF_ERROR(VerifyTable(location));
-        return Status::Ok();
-      },
-      [this](const Status& status) {
-        running_ = false;
-        context_.ReportIfCorrupt(status);
-        context_.runtime().HitProbe(status.ok() ? "storage.scrub_passed" : "storage.scrub_failed");
-        StartJob(urgent_queue_, kUrgentJobBytes);
-      });
-  return bytes;
+  context_.RunJob(WorkClass::kBackground, std::move(verify), [this](const Status& status) {
+    running_ = false;
+    context_.ReportIfCorrupt(status);
+    context_.runtime().HitProbe(status.ok() ? "storage.scrub_passed" : "storage.scrub_failed");
+    StartUrgentJob();
+  });
 }
 
 }  // namespace rpstore::storage

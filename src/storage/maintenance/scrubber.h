@@ -3,20 +3,24 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <utility>
 
 #include "storage/partition/partition_map.h"
+#include "storage/segment/segment_checksum.h"
+#include "storage/segment/segment_set.h"
 #include "storage/store_context.h"
 
 namespace rpstore::storage {
 
-// Verifies the checksums of one store's tables in the background, and reports damage to the
+// Verifies the checksums of one store's files in the background, and reports damage to the
 // context, so that a replica is repaired before a second one fails.
 class Scrubber {
  public:
-  Scrubber(StoreContext& context, PartitionMap& partitions);
+  Scrubber(StoreContext& context, PartitionMap& partitions, const SegmentSet& segments);
 
-  // Continues the periodic pass by `budget_bytes` on average.
+  // Continues the periodic pass by `budget_bytes`. It verifies whole files, as the recipient of a
+  // snapshot does, since damage in their unreferenced bytes also blocks a rebuild.
   void ContinuePass(std::uint64_t budget_bytes);
   // Verifies the tables that overlap `range`, without a rate limit.
   void ScrubRange(const KeyRange& range);
@@ -29,18 +33,23 @@ class Scrubber {
   // By file id and offset, which orders the reads and lists each table once.
   using TableQueue = std::map<std::pair<std::uint64_t, std::uint64_t>, std::weak_ptr<Table>>;
 
-  void EnqueueTables(const KeyRange& range, TableQueue& queue);
-  // Verifies tables from the front of `queue` up to the first that reaches `max_bytes`. Returns
-  // their size.
-  std::uint64_t StartJob(TableQueue& queue, std::uint64_t max_bytes);
+  // A file that the periodic pass has begun. It holds no reference, which would delay the deletion.
+  struct FileProgress {
+    std::uint64_t file_id = 0;
+    std::uint64_t offset = 0;
+    std::shared_ptr<SegmentVerifier> verifier;
+  };
+
+  void StartUrgentJob();
+  void StartJob(absl::AnyInvocable<Status()> verify);
 
   StoreContext& context_;
   PartitionMap& partitions_;
-  TableQueue periodic_queue_;
+  const SegmentSet& segments_;
+  std::set<std::uint64_t> pending_file_ids_;  // Of the periodic pass; empty between passes.
+  FileProgress progress_;
   TableQueue urgent_queue_;
-  std::string next_key_;  // Where the pass continues after `periodic_queue_`; empty between passes.
   TimePoint next_pass_time_;
-  std::uint64_t excess_bytes_ = 0;  // Verified beyond the budgets so far.
   bool running_ = false;
   TimePoint job_start_time_;
 };

@@ -16,21 +16,34 @@ std::string SegmentChecksum::GetTrailer() const {
   return {reinterpret_cast<const char*>(&checksum), kSegmentTrailerBytes};
 }
 
+SegmentVerifier::SegmentVerifier(std::string path, std::uint64_t size_bytes)
+    : path_(std::move(path)), size_bytes_(size_bytes) {}
+
+Status SegmentVerifier::VerifyUpTo(std::uint64_t end_offset, ReadFunction read) {
+  const std::uint64_t body_bytes =
+      std::max(size_bytes_, kSegmentTrailerBytes) - kSegmentTrailerBytes;
+  for (const std::uint64_t limit = std::min(end_offset, body_bytes); offset_ < limit;) {
+    const std::uint64_t length = std::min(kReadBytes, limit - offset_);
+    const auto bytes = read(offset_, length);
+    if (!bytes) return bytes.error();
+    checksum_.AddBytes(bytes->view());
+    offset_ += length;
+  }
+  if (end_offset < size_bytes_) return {};
+  const auto trailer = read(body_bytes, kSegmentTrailerBytes);
+  if (!trailer) return trailer.error();
+  if (trailer->view() == checksum_.GetTrailer()) return {};
+  return MakeStatus(StatusCode::kCorruption, "checksum mismatch in {}", path_);
+}
+
 Status VerifySegmentFile(FileSystem& file_system, const std::string& path) {
   const auto file = file_system.OpenFile(path, OpenMode::kExisting);
   const auto size = file.and_then([](const auto& opened) { return opened->GetSize(); });
   if (!size) return size.error();
-  const std::uint64_t body_bytes = std::max(*size, kSegmentTrailerBytes) - kSegmentTrailerBytes;
-  SegmentChecksum checksum;
-  for (std::uint64_t offset = 0; offset < body_bytes; offset += kReadBytes) {
-    const auto bytes = (*file)->Read(offset, std::min(kReadBytes, body_bytes - offset));
-    if (!bytes) return bytes.error();
-    checksum.AddBytes(bytes->view());
-  }
-  const auto trailer = (*file)->Read(body_bytes, kSegmentTrailerBytes);
-  if (!trailer) return trailer.error();
-  if (trailer->view() == checksum.GetTrailer()) return {};
-  return MakeStatus(StatusCode::kCorruption, "checksum mismatch in {}", path);
+  return SegmentVerifier(path, *size)
+      .VerifyUpTo(*size, [&file](std::uint64_t offset, std::size_t length) {
+        return (*file)->Read(offset, length);
+      });
 }
 
 }  // namespace rpstore::storage

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <xxhash.h>
 
 #include <cstdint>
@@ -26,6 +27,24 @@ class SegmentChecksum {
  private:
   std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state_{XXH3_createState(),
                                                                   &XXH3_freeState};
+};
+
+// Verifies a segment file from its start to its end, in steps. It blocks.
+class SegmentVerifier {
+ public:
+  using ReadFunction = absl::FunctionRef<Result<Slice>(std::uint64_t offset, std::size_t length)>;
+
+  SegmentVerifier(std::string path, std::uint64_t size_bytes);
+
+  // Reads up to `end_offset`. The step that reaches the file's size returns kCorruption if the
+  // trailer differs.
+  Status VerifyUpTo(std::uint64_t end_offset, ReadFunction read);
+
+ private:
+  const std::string path_;
+  const std::uint64_t size_bytes_;
+  std::uint64_t offset_ = 0;
+  SegmentChecksum checksum_;
 };
 
 // Verifies a copy of a segment file without its manifest. Returns kCorruption if it is damaged. It

@@ -72,6 +72,18 @@ TEST_F(CorruptMiddleBlockTest, PeriodicScrubReportsWithoutAnyRead) {
   EXPECT_TRUE(WaitForReport(2 * StorageOptions().scrub_interval));
 }
 
+TEST(StoreFaultTest, PeriodicScrubReportsDamageOutsideTheTables) {
+  StoreHarness harness;
+  const RecordMap records = harness.PutRecords(0, 50000);
+  ASSERT_TRUE(harness.CreateAndCommitCheckpoint().ok());
+  SimulatedDisk& disk = harness.machine().disk();
+  const std::string path = disk.ListFiles(".seg").at(0);
+  disk.FlipBit(path, disk.OpenFile(path, OpenMode::kReadOnly).value()->size() - 1);
+  EXPECT_EQ(harness.ScanRange().value(), records);
+  EXPECT_TRUE(harness.world().RunUntil([&] { return harness.corruption_count() > 0; },
+                                       2 * StorageOptions().scrub_interval));
+}
+
 TEST(StoreFaultTest, SnapshotFilePassesVerificationUntilABitFlips) {
   StoreHarness harness;
   harness.PutRecords(0, 50000);
