@@ -300,7 +300,7 @@ class RaftGroupHost final : public GroupHost {
 
   void DeactivateDormantSlots() {
     std::erase_if(active_slots_, [this](const auto& entry) {
-      if (!entry.second->IsDormant()) return false;
+      if (!entry.second->IsDormant() || entry.second->HasDamagedCheckpoint()) return false;
       if (entry.second->purged()) slots_.erase(entry.first);
       return true;
     });

@@ -166,7 +166,8 @@ std::vector<Peer> MemberTracker::ListFormerMembers() const {
 }
 
 void MemberTracker::Tick(bool is_sending_snapshot) {
-  removal_tracker_.Tick(is_sending_snapshot);
+  removal_tracker_.Tick(std::max(join_position_, raft_.log().GetLastPosition()),
+                        is_sending_snapshot);
   std::erase_if(former_members_, [this](const auto& entry) {
     return context_.tick_count - entry.second.probe_tick > kRecentContactTicks;
   });

@@ -118,7 +118,7 @@ class MemberTracker {
   LogIndex older_commit_sample_{};
   std::optional<CommitSamples> leader_commits_;  // Set while this replica follows a leader.
   std::map<NodeId, FormerMember> former_members_;
-  RemovalTracker removal_tracker_{context_, raft_, join_position_};
+  RemovalTracker removal_tracker_{context_};
 };
 
 }  // namespace rpstore::replication

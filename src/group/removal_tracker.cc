@@ -27,10 +27,8 @@ void RemovalTracker::HandleProbeReply(NodeId sender, const wire::MemberProbeRepl
   }
 }
 
-void RemovalTracker::Tick(bool is_sending_snapshot) {
+void RemovalTracker::Tick(LogPosition min_commit, bool is_sending_snapshot) {
   if (removal_) return;
-  // An exclusion is no removal if it predates this replica's joining or any entry of its log.
-  const LogPosition min_commit = std::max(join_position_, raft_.log().GetLastPosition());
   std::erase_if(exclusions_, [&](const auto& entry) {
     return context_.tick_count - entry.second.tick > kReplyLifetimeTicks ||
            entry.second.commit < min_commit;

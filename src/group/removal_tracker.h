@@ -20,11 +20,11 @@ struct Removal {
 // one that has not heard of its exclusion, so it can supply a repair or start a forced recovery.
 class RemovalTracker {
  public:
-  RemovalTracker(HostContext& context, const raft::Raft& raft, LogPosition join_position)
-      : context_(context), raft_(raft), join_position_(join_position) {}
+  explicit RemovalTracker(HostContext& context) : context_(context) {}
 
   void HandleProbeReply(NodeId sender, const wire::MemberProbeReply& reply);
-  void Tick(bool is_sending_snapshot);
+  // An exclusion that was committed before `min_commit` is no removal.
+  void Tick(LogPosition min_commit, bool is_sending_snapshot);
 
   // Once set, it does not change.
   const std::optional<Removal>& removal() const { return removal_; }
@@ -38,8 +38,6 @@ class RemovalTracker {
   };
 
   HostContext& context_;
-  const raft::Raft& raft_;
-  const LogPosition join_position_;
   std::map<NodeId, Exclusion> exclusions_;  // The recent replies of voters.
   // For how long two voters have answered, without two intact ones or a snapshot transfer.
   std::int64_t repair_wait_ticks_ = 0;

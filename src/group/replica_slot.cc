@@ -16,6 +16,7 @@ constexpr Duration kDiskFullRetryDelay = std::chrono::milliseconds(500);
 constexpr std::int64_t kMaxFetchBackoffTicks = ToTicks(std::chrono::seconds(1));
 // A group that still needs this node invites it again within this time.
 constexpr std::int64_t kInvitationTimeoutTicks = ToTicks(std::chrono::seconds(5));
+constexpr std::int64_t kRemovalProbeTicks = ToTicks(std::chrono::seconds(1));
 constexpr WalSequence kDamagedCheckpointSequence = UINT64_MAX;
 constexpr Duration kDirectoryTimeout = std::chrono::seconds(20);
 // The first errors may be those of the source's files, which it then verifies.
@@ -69,6 +70,8 @@ void ReplicaSlot::HandleRaftMessage(const Peer& sender, raft::Message message,
 void ReplicaSlot::HandleControlMessage(const Peer& sender,
                                        const wire::GroupControlMessage& message) {
   if (!replica_) {
+    if (removal_tracker_ && message.has_probe_reply())
+      removal_tracker_->HandleProbeReply(sender.id, message.probe_reply());
     if (!message.has_probe() || !IsRetired()) return;
     auto& reply = *context_.AddControlMessage(group_, sender).mutable_probe_reply();
     EncodePosition(kRetiredPosition, *reply.mutable_commit());
@@ -92,6 +95,7 @@ void ReplicaSlot::HandleControlMessage(const Peer& sender,
 void ReplicaSlot::Tick() {
   if (pending_) return;
   if (std::exchange(retirement_pending_, false)) return Delete({kRetiredPosition});
+  if (HasDamagedCheckpoint()) return TickDamagedCheckpoint();
   if (!replica_) return;
   if (const auto& removal = replica_->removal()) return Delete(*removal);
   replica_->SetFetchedBytes(fetcher_ ? fetcher_->fetched_bytes() : 0);
@@ -106,6 +110,28 @@ void ReplicaSlot::Tick() {
       context_.options.find_peer ? context_.options.find_peer(source->id) : nullptr;
   FetchSnapshot(current != nullptr ? *current : *source,
                 replica_->GetMinRepairPosition(source->id));
+}
+
+// No snapshot replaces the files of a node that has left the group. They are deleted like a removed
+// replica, except that no log says how much the voters must have committed.
+void ReplicaSlot::TickDamagedCheckpoint() {
+  const GroupRoute* route =
+      context_.options.find_route ? context_.options.find_route(group_) : nullptr;
+  if (fetcher_ || route == nullptr ||
+      std::ranges::count(route->members, context_.self(), &Peer::id) > 0) {
+    return removal_tracker_.reset();
+  }
+  if (!removal_tracker_) removal_tracker_.emplace(context_);
+  if (context_.tick_count % kRemovalProbeTicks == 0) {
+    for (const Peer& voter : route->members)
+      context_.AddControlMessage(group_, voter).mutable_probe();
+  }
+  removal_tracker_->Tick({raft::kFoundingPosition.term, raft::kFoundingPosition.index + 1},
+                         /*is_sending_snapshot=*/false);
+  const std::optional<Removal> removal = removal_tracker_->removal();
+  if (!removal) return;
+  removal_tracker_.reset();
+  if (!removal->retains_state) Delete(*removal);
 }
 
 Status ReplicaSlot::CheckDisk() const {
@@ -128,9 +154,12 @@ bool ReplicaSlot::IsDormant() const {
          directory_.IsIdle();
 }
 
+bool ReplicaSlot::HasDamagedCheckpoint() const {
+  return tombstone_sequence_ == kDamagedCheckpointSequence && !purged_;
+}
+
 bool ReplicaSlot::MayStoreRecords() const {
-  const bool has_damaged_checkpoint = tombstone_sequence_ == kDamagedCheckpointSequence && !purged_;
-  return replica_ || has_suspended_replica_ || pending_ || fetcher_ || has_damaged_checkpoint;
+  return replica_ || has_suspended_replica_ || pending_ || fetcher_ || HasDamagedCheckpoint();
 }
 
 bool ReplicaSlot::AwaitsSnapshot() const {

@@ -40,6 +40,8 @@ class ReplicaSlot {
   bool MayStoreRecords() const;
   // See GroupHost::ListAwaitedGroups.
   bool AwaitsSnapshot() const;
+  // Such a slot needs ticks although it is dormant.
+  bool HasDamagedCheckpoint() const;
   LogPosition removal_position() const { return removal_position_; }
   bool HasTombstone() const { return removal_position_ != LogPosition{}; }
   bool IsRetired() const { return removal_position_ == kRetiredPosition; }
@@ -53,6 +55,7 @@ class ReplicaSlot {
   void FetchSnapshot(const Peer& source, LogPosition min_position);
   void HandleFetchResult(Result<StoredReplica> fetched);
   void InstallSnapshot(StoredReplica snapshot);
+  void TickDamagedCheckpoint();
   void Delete(Removal removal);
   void StopReplica();
   // Makes `stored` the durable checkpoint and, unless it is a tombstone, starts a replica from it.
@@ -78,6 +81,8 @@ class ReplicaSlot {
   int local_fetch_error_count_ = 0;  // Both count since the last successful fetch.
   std::int64_t next_fetch_tick_ = 0;
   std::int64_t offer_expiry_tick_ = 0;
+  // For a damaged checkpoint, while gossip does not list this node as a voter.
+  std::optional<RemovalTracker> removal_tracker_;
   std::unique_ptr<RaftReplica> replica_;
   CallbackGuard guard_;
 };

@@ -105,8 +105,11 @@ class NodeLifecycle final : public Lifecycle {
     }
     RepublishRetirements();
     std::vector<GroupId> retired;
-    for (const Replica* replica : context_.groups.ListReplicas()) {
-      if (context_.membership.IsGroupRetired(replica->group())) retired.push_back(replica->group());
+    for (const GroupId group : context_.groups.ListHeldGroups()) {
+      // Without a replica, the files have a damaged checkpoint unless one is being created.
+      const bool is_settled =
+          context_.groups.FindReplica(group) != nullptr || context_.groups.IsReplicaAbsent(group);
+      if (is_settled && context_.membership.IsGroupRetired(group)) retired.push_back(group);
     }
     for (const GroupId group : retired) {
       spdlog::info("deleting the replica of retired group {:016x}", ToInteger(group));

@@ -211,6 +211,30 @@ TEST_F(GroupDiskTest, ReplicasWhoseCheckpointsLagStopAcceptingEntries) {
   EXPECT_TRUE(WaitUntilConverged());
 }
 
+TEST_F(GroupDiskTest, DamagedCheckpointOfAFormerMemberIsDeletedOnceTwoVotersAnswer) {
+  OverflowLog();
+  b.machine->Crash();
+  ASSERT_TRUE(ReplaceMember(b, d));
+  ASSERT_TRUE(Write("key", "new"));
+  world.RunFor(1s);
+  ASSERT_TRUE(b.machine->disk().FlipRandomBit("/checkpoint"));
+  for (ToyNode* node : {&c, &d}) node->machine->Crash();
+  StartNode(b);
+  world.RunFor(60s);
+  EXPECT_THAT(b.host->ListHeldGroups(), testing::ElementsAre(kGroup));
+  EXPECT_THAT(b.machine->disk().ListFiles("/state-"), testing::Not(testing::IsEmpty()));
+
+  for (ToyNode* node : {&c, &d}) StartNode(*node);
+  world.RunFor(5s);
+  EXPECT_TRUE(b.host->HasTombstone(kGroup));
+  EXPECT_THAT(b.machine->disk().ListFiles("/state-"), testing::IsEmpty());
+  RebootNode(b);
+  EXPECT_EQ(world.GetProbeCount("group.checkpoint_damaged"), 1);
+  ASSERT_TRUE(ReplaceMember(c, b));
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(Read(b, "key"), "new");
+}
+
 TEST_F(GroupDiskTest, StartOnAFullDiskPostponesTheCheckpointThatSkipsUnusableRecords) {
   b.machine->Crash();
   Runtime& runtime = b.machine->StartProcess();
