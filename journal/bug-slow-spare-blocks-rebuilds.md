@@ -13,6 +13,6 @@ A node that refuses an offer, other than for being busy, ranks last for 10 s.
 
 **Failed attempt:** Without the condition on the leaving member, balancing evicted healthy voters for a slow new node, and one later failure then failed writes.
 
-**Cost:** The slow node replaces a lost one even if a faster one was available. Its groups count as under-replicated while it lags, and `status` names it.
+**Cost:** The slow node's groups count as under-replicated while it lags, and `status` names it.
 
 **Test:** `StalledMemberTest.SpareNodeWithSlowSyncsBlocksNoRebuildUnderSteadyWrites`, `HealthyMemberIsNotReplacedByASlowNode` and `DegradedDiskTest.SpareNodeThatIsTooSmallForAnyReplicaBlocksNoRebuild`.

@@ -25,6 +25,7 @@ void AddLoadSample(const NodeInfo& node, Duration age, wire::GossipMessage& mess
   sample.set_sent_bytes_per_second(node.load.sent_bytes_per_second);
   sample.set_busy_percent(node.load.busy_percent);
   sample.set_has_disk_fault(node.load.has_disk_fault);
+  sample.set_has_slow_syncs(node.load.has_slow_syncs);
   sample.set_disk_headroom_bytes(node.load.disk_headroom_bytes);
   sample.set_data_bytes(node.load.data_bytes);
   sample.set_bucket_budget_bytes(node.load.bucket_budget_bytes);
@@ -59,7 +60,8 @@ void LoadSamples::MergeSample(const wire::LoadSample& sample, TimePoint now) {
                          .has_disk_fault = sample.has_disk_fault(),
                          .disk_headroom_bytes = sample.disk_headroom_bytes(),
                          .bucket_budget_bytes = sample.bucket_budget_bytes(),
-                         .bucket_memory_bytes = sample.bucket_memory_bytes()});
+                         .bucket_memory_bytes = sample.bucket_memory_bytes(),
+                         .has_slow_syncs = sample.has_slow_syncs()});
 }
 
 void LoadSamples::SetLoad(NodeInfo& node, const NodeLoad& load) {

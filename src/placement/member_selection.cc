@@ -21,10 +21,11 @@ struct CandidateRank {
   bool has_stalled = false;
   DiskPressure disk_pressure = DiskPressure::kNone;
   std::size_t zone_conflicts = 0;
+  bool has_slow_syncs = false;
   double memberships = 0;
   auto GetKey() const {
     return std::tie(is_full, has_disk_fault, has_stalled, disk_pressure, zone_conflicts,
-                    memberships);
+                    has_slow_syncs, memberships);
   }
   bool operator<(const CandidateRank& other) const { return GetKey() < other.GetKey(); }
 };
@@ -64,11 +65,14 @@ const NodeInfo* SelectBest(const NodeList& candidates, const NodeList& members,
         std::any_of(members.begin(), members.end(), shares_host)) {
       continue;
     }
+    // Among stalled nodes, a fast one that always refuses must not keep out a slow one that works.
+    const bool has_stalled = stalled_nodes.contains(node->peer.id);
     const CandidateRank rank{node->load.disk_pressure == DiskPressure::kFull,
                              node->load.has_disk_fault,
-                             stalled_nodes.contains(node->peer.id),
+                             has_stalled,
                              node->load.disk_pressure,
                              CountZoneConflicts(*node, members),
+                             node->load.has_slow_syncs && !has_stalled,
                              adjust_count(count)};
     if (best == nullptr || rank < best_rank) std::tie(best, best_rank) = std::pair(node, rank);
   }
@@ -113,6 +117,14 @@ const NodeInfo* SelectRandomizedReplacement(const NodeMap& nodes, const Topology
 
 }  // namespace
 
+bool HasGroupOfFastHosts(const NodeMap& nodes) {
+  std::set<HostId> hosts;
+  for (const auto& [id, node] : nodes) {
+    if (IsEligible(node) && !node.load.has_slow_syncs) hosts.insert(node.host);
+  }
+  return hosts.size() >= kReplicasPerGroup;
+}
+
 std::vector<Peer> SelectFoundingMembers(const NodeMap& nodes, const Topology& topology,
                                         NodeId founder, std::uint64_t ordinal) {
   NodeList members = {&nodes.at(founder)};
@@ -149,6 +161,7 @@ std::optional<Peer> SelectBalancingReplacement(const NodeMap& nodes, const Topol
   const NodeInfo* node = SelectRandomizedReplacement(nodes, topology, members, leaving,
                                                      kBalancingNoise, random, replica_bytes);
   if (node == nullptr || HasDiskPressure(*node) || node->load.has_disk_fault) return std::nullopt;
+  if (node->load.has_slow_syncs && !nodes.at(leaving).load.has_slow_syncs) return std::nullopt;
   const NodeList remaining = ListRemainingMembers(nodes, members, leaving);
   const std::size_t old_conflicts = CountZoneConflicts(nodes.at(leaving), remaining);
   const std::size_t new_conflicts = CountZoneConflicts(*node, remaining);

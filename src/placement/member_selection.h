@@ -18,6 +18,9 @@ inline constexpr std::size_t kMaxMembershipsPerNode = 4 * kMembershipsPerNode;
 // healthy.
 inline constexpr std::size_t kMaxRepairMembershipsPerNode = 16 * kMaxMembershipsPerNode;
 
+// Returns whether the eligible nodes without slow syncs suffice for a group.
+bool HasGroupOfFastHosts(const NodeMap& nodes);
+
 // Returns `founder` and two more members for its group number `ordinal`, or an empty vector if
 // there are no three hosts. Members are consecutive on a ring that depends only on `nodes` and
 // `ordinal`, so nodes that all found groups at once receive equal numbers of memberships.
@@ -26,8 +29,8 @@ std::vector<Peer> SelectFoundingMembers(const NodeMap& nodes, const Topology& to
 
 // Returns a node to replace `leaving` in `members`. Nodes with few memberships are likelier, but
 // not certain, because the groups of a failed node all choose at once. A node with a disk fault,
-// and then one of `stalled_nodes`, ranks after all others that have space. One that has no room for
-// `replica_bytes` is not chosen.
+// and then one of `stalled_nodes`, ranks after all others that have space. Slow syncs count after
+// the zone, and before the memberships. A node that has no room for `replica_bytes` is not chosen.
 std::optional<Peer> SelectReplacement(const NodeMap& nodes, const Topology& topology,
                                       const std::vector<Peer>& members, NodeId leaving,
                                       std::mt19937_64& random,
@@ -36,7 +39,7 @@ std::optional<Peer> SelectReplacement(const NodeMap& nodes, const Topology& topo
                                       std::uint64_t replica_bytes = 0);
 
 // Returns a node to replace the healthy member `leaving`, if that adds a zone to the group or
-// evens out the membership counts, and the node has room for `replica_bytes`.
+// evens out the membership counts, and the node has room for `replica_bytes` and is not slower.
 std::optional<Peer> SelectBalancingReplacement(const NodeMap& nodes, const Topology& topology,
                                                const std::vector<Peer>& members, NodeId leaving,
                                                std::mt19937_64& random,

@@ -180,6 +180,26 @@ TEST_F(StalledMemberTest, BalancingMovesNoIdleGroupToASlowNodeUntilItsDiskRecove
   EXPECT_TRUE(cluster_->world().RunUntil(is_voter, 3min));
 }
 
+TEST_F(StalledMemberTest, RepairsPreferHealthyNodesToASlowSpare) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(4));
+  const std::size_t slow_node = cluster_->AddNode();
+  GetDisk(slow_node).SetLatency(900ms, 1s);
+  cluster_->world().RunFor(2min);
+  const auto& groups = cluster_->node(members_[0])->context().membership.groups();
+  const auto list_groups = [&groups](NodeId node) {
+    std::set<GroupId> ids;
+    for (const auto& [group, route] : groups) {
+      if (std::ranges::count(route.members, node, &Peer::id) > 0) ids.insert(group);
+    }
+    return ids;
+  };
+  const std::set<GroupId> initial_groups = list_groups(cluster_->node_id(slow_node));
+  const NodeId lost_node = cluster_->node_id(members_[2]);
+  cluster_->DestroyNode(members_[2]);
+  ASSERT_TRUE(cluster_->world().RunUntil([&] { return list_groups(lost_node).empty(); }, 90s));
+  EXPECT_THAT(list_groups(cluster_->node_id(slow_node)), testing::IsSubsetOf(initial_groups));
+}
+
 TEST_F(StalledMemberTest, VoterThatStaysBehindIsNamed) {
   ASSERT_NO_FATAL_FAILURE(StartCluster(3));
   GetDisk(members_[2]).SetLatency(1s, 1100ms);

@@ -71,6 +71,9 @@ bool GroupFounder::IsShortOfGroups() {
       !placement::IsEligible(membership.self()) || membership.self().load.has_disk_fault) {
     return false;
   }
+  // The founder becomes a voter.
+  if (context_.groups.HasSlowSyncs() && placement::HasGroupOfFastHosts(membership.nodes()))
+    return false;
   const placement::Topology& topology = context_.GetTopology();
   return membership.groups().size() < placement::kGroupsPerNode * topology.eligible_node_count &&
          (IsNewNode() ||

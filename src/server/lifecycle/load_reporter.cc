@@ -15,6 +15,7 @@ void LoadReporter::ReportLoad() {
   NodeLoad load = context_.MeasureRates();
   load.disk_available_bytes = disk_available_bytes_;
   load.disk_pressure = context_.buckets.GetDiskPressure();
+  load.has_slow_syncs = context_.groups.HasSlowSyncs();
   load.has_disk_fault = !context_.groups.DescribeDiskFault().empty();
   std::set<NodeId> leaders;
   for (BucketGroup* group : context_.buckets.groups()) {

@@ -56,6 +56,34 @@ TEST(MemberSelectionTest, NodeThatHasFailedIsChosenOnlyIfNoOtherHasSpace) {
   EXPECT_EQ(select_replacement(), cluster.GetNode(4).peer);
 }
 
+TEST(MemberSelectionTest, SlowNodeIsChosenOnlyIfNoOtherIsBetter) {
+  TestCluster cluster(5);
+  const std::vector<Peer> members = cluster.ListPeers({1, 2, 3});
+  for (int count = 0; count < 12; ++count) cluster.AddGroup(cluster.ListPeers({1, 3, 4}));
+  const Topology topology = cluster.GetTopology();
+  const Peer slow_peer = cluster.GetNode(5).peer;
+  const auto select_replacement = [&](const std::set<NodeId>& stalled_nodes) {
+    return SelectReplacement(cluster.nodes, topology, members, NodeId{3}, cluster.random,
+                             kMaxMembershipsPerNode, stalled_nodes);
+  };
+  const auto select_for_balance = [&] {
+    return SelectBalancingReplacement(cluster.nodes, topology, members, NodeId{3}, cluster.random);
+  };
+  cluster.GetNode(5).load.has_slow_syncs = true;
+  EXPECT_EQ(select_replacement({}), cluster.GetNode(4).peer);
+  EXPECT_EQ(select_replacement({NodeId{4}}), slow_peer);
+  EXPECT_EQ(select_replacement({NodeId{4}, NodeId{5}}), slow_peer);
+  EXPECT_THAT(SelectFoundingMembers(cluster.nodes, topology, NodeId{1}, 0),
+              testing::Not(testing::Contains(slow_peer)));
+  EXPECT_TRUE(HasGroupOfFastHosts(cluster.nodes));
+  cluster.GetNode(4).up = false;
+  EXPECT_EQ(select_replacement({}), slow_peer);
+  EXPECT_EQ(select_for_balance(), std::nullopt);
+  cluster.GetNode(3).load.has_slow_syncs = true;
+  EXPECT_EQ(select_for_balance(), slow_peer);
+  EXPECT_FALSE(HasGroupOfFastHosts(cluster.nodes));
+}
+
 TEST(MemberSelectionTest, BalancingConvergesToEqualCounts) {
   TestCluster cluster(6);
   for (int count = 0; count < 12; ++count) cluster.AddGroup(cluster.ListPeers({1, 2, 3}));
