@@ -39,6 +39,20 @@ def test_one_seed_suffices_under_another_spelling(cluster):
     cluster.run_command("put", "key", "value", "--seeds", seeds, "--timeout", "30s")
 
 
+def test_one_seed_suffices_after_the_other_has_moved(start_cluster):
+    cluster = start_cluster(http=True)
+    node = cluster.add_node()  # Its address is no --join address.
+    cluster.wait_until_healthy()
+    seeds = f"{cluster.nodes[0].address},{node.address}"
+    node.kill()
+    node.address, node.http_address = node.http_address, None
+    for _ in range(2):
+        node.start()
+        cluster.wait_until_healthy()
+        cluster.run_command("put", "key", "value", "--seeds", seeds, "--timeout", "30s")
+        node.kill()
+
+
 def test_python_client_can_pin_its_cluster(cluster, rpstore):
     cluster_id = cluster.get_status()["cluster_id"]
     rpstore.Client(cluster.seeds, cluster_id=cluster_id).put("key", "value")
