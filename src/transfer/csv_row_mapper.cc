@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "protocol/json_bytes.h"
 #include "transfer/formula_escape.h"
 #include "transfer/record_output.h"
 
@@ -24,6 +25,13 @@ std::string NormalizeName(std::string_view name) {
   return normalized;
 }
 
+Status DecodeCell(const std::string& name, std::string& cell) {
+  Result<std::string> bytes = DecodeBase64Field(name, cell);
+  if (!bytes) return bytes.error();
+  cell = std::move(*bytes);
+  return Status::Ok();
+}
+
 }  // namespace
 
 std::vector<std::size_t> FindColumns(const CsvRow& names, const std::string& name) {
@@ -33,6 +41,8 @@ std::vector<std::size_t> FindColumns(const CsvRow& names, const std::string& nam
     if (names[index] == name) exact_matches.push_back(index);
     if (NormalizeName(names[index]) == NormalizeName(name)) matches.push_back(index);
   }
+  if (matches.empty() && (name == "key" || name == "value"))
+    return FindColumns(names, name + kBase64Suffix);
   return exact_matches.empty() ? matches : exact_matches;
 }
 
@@ -55,6 +65,11 @@ CsvRowMapper::CsvRowMapper(CsvRow names, const ColumnMapping& mapping,
   if (!value_ && !time_ && names_.size() == 2 && FindColumn("value") != key_or_route_) {
     value_ = FindColumn("value");
   }
+  const auto is_base64 = [this](std::size_t index, const std::string& name) {
+    return NormalizeName(names_[index]) != NormalizeName(name);
+  };
+  is_key_base64_ = is_base64(key_or_route_, mapping.route_column.value_or(mapping.key_column));
+  is_value_base64_ = value_ && is_base64(*value_, mapping.value_column.value_or("value"));
   std::set<std::string> used_names;
   for (const std::string& column_name : names_) {
     const std::string suffix = fmt::format("_{}", member_prefixes_.size() + 1);
@@ -89,6 +104,9 @@ Result<InputRecord> CsvRowMapper::MapRow(CsvRow row) {
   if (Status status = CheckIsNoHeader(row); !status.ok()) return MakeError(std::move(status));
   if (Status status = ResolveFormulaEscapes(row); !status.ok()) return MakeError(std::move(status));
   std::string value = value_ ? row[*value_] : FormatAsJson(row);
+  Status status = is_value_base64_ ? DecodeCell("value", value) : Status::Ok();
+  if (status.ok() && is_key_base64_) status = DecodeCell("key", row[key_or_route_]);
+  if (!status.ok()) return MakeError(std::move(status));
   if (!time_) return InputRecord{std::move(row[key_or_route_]), std::move(value)};
   CodecKeyCells cells{TrimCell(row[key_or_route_]), row[*time_]};
   if (id_) cells.id = TrimCell(row[*id_]);

@@ -10,7 +10,7 @@
 namespace rpstore {
 
 // Returns the indexes of the columns that are named exactly `name`, or else of those that differ
-// from it only in case, spaces, '_' and '-'.
+// from it only in case, whitespace, '_' and '-'. "key" and "value" fall back on their base64 forms.
 std::vector<std::size_t> FindColumns(const CsvRow& names, const std::string& name);
 std::size_t CountCellsWithoutBlankTail(const CsvRow& row);
 
@@ -50,6 +50,8 @@ class CsvRowMapper {
   const std::optional<std::size_t> time_;
   const std::optional<std::size_t> id_;
   std::optional<std::size_t> value_;
+  bool is_key_base64_ = false;
+  bool is_value_base64_ = false;
   CsvRow normalized_names_;
   std::vector<std::string> member_prefixes_;  // The JSON text before each cell.
   std::string json_buffer_;

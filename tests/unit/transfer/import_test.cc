@@ -91,6 +91,18 @@ TEST(CsvImportTest, RowBecomesACodecKeyAndAJsonValue) {
                        R"("column_4":"x","Note":"1,5","Note_6":"ü"})")));
 }
 
+TEST(CsvImportTest, Base64ColumnsAreDecoded) {
+  EXPECT_THAT(PreviewText("key,value_base64\na,/w==\n", kCsv).records,
+              ElementsAre(Pair("a", "\xff")));
+  EXPECT_THAT(PreviewText("value,Key Base64\nYQ==,/w==\n", kCsv).records,
+              ElementsAre(Pair("\xff", "YQ==")));
+  EXPECT_THAT(PreviewText("key,value_base64\na,%\n", kCsv).error, testing::StartsWith("line 2"));
+  const ImportOptions options{.format = ImportFormat::kCsv,
+                              .mapping = {.value_column = "value_base64"}};
+  EXPECT_THAT(PreviewText("key,value_base64\na,/w==\n", options).records,
+              ElementsAre(Pair("a", "/w==")));
+}
+
 TEST(CsvImportTest, FurtherColumnsAreNotDropped) {
   EXPECT_THAT(PreviewText("key,value,note\na,1,x\n", kCsv).records,
               ElementsAre(Pair("a", R"({"key":"a","value":"1","note":"x"})")));
