@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 
 #include "base/error.h"
 #include "routing/wire_conversion.h"
@@ -13,6 +14,8 @@ namespace rpstore::client {
 namespace {
 
 constexpr std::size_t kMaxLearnedContacts = 16;
+// Once the list is full, its last slots hold the members of the latest route.
+constexpr std::ptrdiff_t kRecentContacts = 3;
 constexpr std::size_t kPackedEntriesPerImageEntry = 8;
 constexpr std::size_t kMaxInvalidatedEntries = 1024;
 constexpr std::size_t kExpiryChecksPerBucket = 4;
@@ -209,13 +212,30 @@ void ClusterView::SampleContacts(std::span<const Peer> nodes) {
 void ClusterView::AddContact(const Peer& peer) {
   const auto known = std::find_if(contacts_.begin() + seed_count_, contacts_.end(),
                                   [&](const Peer& other) { return other.address == peer.address; });
+  const bool is_full = contacts_.size() == seed_count_ + kMaxLearnedContacts;
   if (known != contacts_.end()) {
     known->id = peer.id;
-  } else if (contacts_.size() < seed_count_ + kMaxLearnedContacts) {
-    contacts_.push_back(peer);
-  } else {
-    contacts_.back() = peer;
+    if (is_full && contacts_.end() - known <= kRecentContacts)
+      std::rotate(known, known + 1, contacts_.end());
+    return;
   }
+  if (is_full) contacts_.erase(contacts_.end() - kRecentContacts);
+  contacts_.push_back(peer);
+}
+
+void ClusterView::ReplaceUnreachableContacts() {
+  const auto is_unreachable = [this](const Peer& peer) { return health_.NeedsProbe(peer); };
+  if (!std::all_of(contacts_.begin() + seed_count_, contacts_.end(), is_unreachable)) return;
+  std::map<std::string, Peer>
+      candidates;  // Sorted, since the order of `routes_` varies by process.
+  for (const auto& [group, route] : routes_) {
+    for (const Peer& member : route->members) {
+      if (!is_unreachable(member)) candidates.emplace(member.address, member);
+    }
+  }
+  if (candidates.empty()) return;
+  contacts_.resize(seed_count_);
+  for (const auto& [address, member] : candidates) AddContact(member);
 }
 
 bool ClusterView::IsUnconfirmedSeed(const Peer& peer) const {
@@ -240,7 +260,8 @@ std::size_t ClusterView::ComputePenalty(const Peer& peer, const RetryState& retr
 // Nodes fail together, as in a zone, so a contact that is merely not suspected may be silent too.
 std::size_t ClusterView::ComputeContactPenalty(const Peer& peer, const RetryState& retry,
                                                bool is_avoided) const {
-  const bool is_unverified = !retry.failed_peers.empty() && !health_.HasJustAnswered(peer);
+  const bool is_unverified =
+      health_.NeedsProbe(peer) || (!retry.failed_peers.empty() && !health_.HasJustAnswered(peer));
   return 2 * ComputePenalty(peer, retry, is_avoided) + (is_unverified ? 1 : 0);
 }
 

@@ -36,6 +36,8 @@ class ClusterView {
   void AddFencedNode(NodeId node);
   // Replaces the id of a learned contact with the same address.
   void AddContact(const Peer& peer);
+  // If all learned contacts have been unreachable, replaces them with members of the known routes.
+  void ReplaceUnreachableContacts();
   void InsertPage(wire::PackedPage page);
   void InsertBucket(const BucketDescriptor& bucket) {
     if (!is_transient_) image_.Insert(bucket);

@@ -53,6 +53,7 @@ Status Context::ParseReply(const Peer& peer, const Result<Incoming>& answer, Mes
     const StatusCode code = answer.error().code();
     if (code == StatusCode::kUnavailable || code == StatusCode::kOutcomeUnknown) {
       health.SuspectNode(peer, Suspicion::kUnreachable);
+      view.ReplaceUnreachableContacts();
     }
     return answer.error();
   }

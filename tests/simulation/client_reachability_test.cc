@@ -182,6 +182,31 @@ TEST(ClientReachabilityTest, NoIndexPageHasAllItsHoldersInOneZone) {
   }
 }
 
+TEST(ClientReachabilityTest, WriteLeavesAPausedFollowerAfterTheOtherMembersSwappedAddresses) {
+  std::map<std::string, std::string> new_addresses;
+  SimCluster cluster({.node_count = 5, .settings = {}, .configure_node = [&](NodeOptions& options) {
+                        if (new_addresses.contains(options.listen_address))
+                          options.listen_address = new_addresses.at(options.listen_address);
+                      }});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(1min);
+  SimClient& client = cluster.AddClient();
+  ASSERT_TRUE(client.Put("key", "value").ok());
+  const std::vector<std::size_t> nodes = cluster.FindReplicaNodes("key");
+  for (const int index : {0, 1}) {
+    cluster.machine(nodes[index]).Crash();
+    new_addresses[cluster.machine(nodes[index]).address()] =
+        cluster.machine(nodes[1 - index]).address();
+  }
+  ASSERT_TRUE(cluster.HealAll().ok());
+  cluster.world().RunFor(30s);
+  cluster.machine(nodes[2]).Pause();
+  cluster.world().RunFor(3s);
+  const TimePoint start_time = cluster.world().Now();
+  EXPECT_EQ(client.Put("key", "value").ToString(), "ok");
+  EXPECT_LT((cluster.world().Now() - start_time) / 1ms, 2000);
+}
+
 TEST(ClientReachabilityTest, RequestsSucceedAfterAllNodesHaveTakenEachOthersAddresses) {
   std::map<std::string, std::string> new_addresses;
   SimCluster cluster({.node_count = 18,

@@ -252,7 +252,7 @@ bool GroupCaller::CheckSuperseded(const Attempt& attempt, GroupId owner) {
     const NodeId recipient = attempt.is_relayed ? attempt.leader : attempt.target.id;
     if (!is_stalled || leader == nullptr || leader->id == recipient ||
         leader->address == attempt.target.address || context_.health.NeedsProbe(*leader) ||
-        !TryAdmitResend(now)) {
+        context_.health.IsWrongNode(*leader) || !TryAdmitResend(now)) {
       return false;
     }
   }

@@ -28,5 +28,47 @@ TEST(ClientContextTest, RejectedHandshakesAreFinalOnlyForMostOfAGroup) {
   EXPECT_EQ(reject_handshake("b1:1"), StatusCode::kPermissionDenied);
 }
 
+// The seed and the nodes 1 to 18 have left the cluster, and the nodes 19 to 21 run.
+class ContactTest : public testing::Test {
+ protected:
+  ContactTest() {
+    for (std::uint64_t group = 1; group <= 7; ++group) AddRoute(group, 3 * group - 2);
+  }
+
+  void AddRoute(std::uint64_t group, std::uint64_t first_node) {
+    GroupRoute route{.group = GroupId{group}};
+    for (std::uint64_t node = first_node; node < first_node + 3; ++node)
+      route.members.push_back({NodeId{node}, fmt::format("node{}:1", node)});
+    context.view.MergeRoute(route);
+  }
+
+  // Fails each chosen contact that is not `node`, after which the suspicion expires.
+  bool TryReachNode(NodeId node) {
+    for (int count = 0; count < 25; ++count) {
+      const Peer contact = context.view.ChooseNode(GroupId{}, {}, 0);
+      if (contact.id == node) return true;
+      wire::ReplyHeader reply;
+      std::ignore =
+          context.ParseReply(contact, MakeError(StatusCode::kUnavailable, "refused"), reply);
+      world.RunFor(NodeHealth::kAvoidanceTime);
+    }
+    return false;
+  }
+
+  SimulatedWorld world{/*seed=*/1};
+  Context context{world.AddMachine().StartProcess(), {.seeds = {"seed:1"}}};
+};
+
+TEST_F(ContactTest, FullListTakesAllMembersOfTheLatestRoute) {
+  EXPECT_EQ(std::ranges::count_if(context.view.contacts(),
+                                  [](const Peer& contact) { return contact.id >= NodeId{19}; }),
+            3);
+}
+
+TEST_F(ContactTest, MembersOfOtherRoutesReplaceUnreachableContacts) {
+  AddRoute(/*group=*/8, /*first_node=*/16);
+  EXPECT_TRUE(TryReachNode(NodeId{19}));
+}
+
 }  // namespace
 }  // namespace rpstore::client
