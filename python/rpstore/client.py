@@ -1,6 +1,8 @@
 """The blocking client."""
 
+import math
 import os
+import sys
 from collections.abc import Iterable, Iterator
 from datetime import datetime, timedelta
 from typing import NamedTuple
@@ -12,6 +14,7 @@ from rpstore.key_codec import encode_route_bounds
 Data = bytes | str
 Record = tuple[bytes, bytes]
 
+_MAX_TIMEOUT_S = 30 * 24 * 3600  # The C++ client shortens a longer timeout to this.
 _LOCAL_SEEDS = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
 
 
@@ -64,11 +67,14 @@ class BaseClient:
             tls_dir = os.environ.get("RPSTORE_TLS_DIR", "")
         if cluster_id is None:
             cluster_id = os.environ.get("RPSTORE_CLUSTER_ID", "")
+        if math.isnan(timeout):
+            raise InvalidArgumentError("timeout is not a number")
+        timeout = max(-_MAX_TIMEOUT_S, min(timeout, _MAX_TIMEOUT_S))
         self._timeout = timeout
         self._process_id = os.getpid()
         self._handle: _native.Client | None = _native.Client(
-            [seed.strip() for seed in seeds], timedelta(seconds=timeout), os.fspath(tls_dir),
-            cluster_id,
+            [seed.strip() for seed in seeds], timedelta(seconds=timeout),
+            os.path.abspath(tls_dir) if tls_dir else "", cluster_id,
         )
 
     def get_stats(self) -> dict[str, int]:
@@ -167,7 +173,7 @@ def build_scan_options(
         raise InvalidArgumentError("prefix cannot be combined with start or end")
     else:
         options = _native.ScanOptions.for_prefix(prefix)
-    options.limit = limit
+    options.limit = None if limit is None else min(limit, sys.maxsize)
     options.reverse = reverse
     return options
 

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <filesystem>
 #include <future>
 #include <thread>
 #include <variant>
@@ -220,7 +221,16 @@ Result<std::shared_ptr<IoThread>> IoThread::Start(const IoThreadOptions& options
                      "busy_poll_interval is {} us; it must be from 0 to {}",
                      options.busy_poll_interval.count(), kMaxBusyPollInterval.count());
   }
-  auto loop = EventLoop::Create({.tls_directory = options.tls_directory,
+  // The certificates are reloaded later, when the working directory may have changed.
+  std::error_code error_code;
+  const std::string tls_directory =
+      options.tls_directory.empty() ? ""
+                                    : std::filesystem::absolute(options.tls_directory, error_code);
+  if (error_code) {
+    return MakeError(StatusCode::kInvalidArgument, "cannot resolve tls_directory {}: {}",
+                     options.tls_directory, error_code.message());
+  }
+  auto loop = EventLoop::Create({.tls_directory = tls_directory,
                                  .foreground_workers = options.decode_threads,
                                  .busy_poll_interval = options.busy_poll_interval});
   if (!loop) return MakeError(loop.error());

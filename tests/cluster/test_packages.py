@@ -173,6 +173,15 @@ def test_asyncio_burst_of_large_scans_is_bounded_in_memory_and_time(install_root
         assert max_latency <= 3.1
 
 
+def test_python_accepts_an_infinite_timeout_and_a_huge_limit(rpstore, cluster):
+    with rpstore.Client(cluster.seeds, timeout=float("inf")) as client:
+        client.put("huge/key", "value")
+        assert client.scan(prefix="huge/", limit=2**64) == [(b"huge/key", b"value")]
+    for timeout in ("nan", "-inf"):
+        with pytest.raises(rpstore.InvalidArgumentError):
+            rpstore.Client(cluster.seeds, timeout=float(timeout))
+
+
 def test_asyncio_cancelled_scans_and_suspended_streams_hold_no_read_budget(rpstore, cluster):
     import_records(cluster, make_records("held/", 50_000, value_bytes=200))
 
