@@ -1,12 +1,17 @@
-# slow-link-streams-fail: a large stream or a backup times out on links of a few Mbit/s
+# slow-link-streams-fail: a large stream or a backup timed out on links of a few Mbit/s
 
-**Found by:** an independent model-run test of backups. It remains after the fix of [slow-link-reads-fail](bug-slow-link-reads-fail.md).
+**Found by:** an independent model-run test of backups. It remained after the fix of [slow-link-reads-fail](bug-slow-link-reads-fail.md).
 
-**Symptom:** With each node's link at 3 Mbit/s, a backup of 30 MB ends as `unavailable` after its first 40 records.
+**Symptom:** With each node's link at 3 Mbit/s, a backup of 30 MB ended as `unavailable` after its first 40 records.
 
-**Cause:** By reading only: a stream requests several replies of up to 768 KiB at once, whatever the link's rate. They share the link, so the one that it needs next
-does not arrive within a timeout.
+**Cause:** A stream requested up to 32 MiB at once, whatever the link's rate. The replies share the link, so the one that it needed next did not arrive within a timeout.
 
-**Open.** No fix was tried. Intended fix: limit a stream's requested bytes to what the link has carried in a fraction of the timeout.
+**Fix:** A client's streams share a `TransferWindow`, which limits their requested bytes to what has arrived in a quarter of the timeout. It starts at 256 KiB.
 
-**Test:** `SlowLinkTest.StreamThatNeedsManyTimeoutsSucceeds` is the expected failure.
+On real processes with 1 Mbit/s per node, a backup of 9 MB failed in both layouts before, and now completes. The first report's link was itself broken: its queue of 37 KB
+dropped the kernel's 64 KB segments, and plain TCP took 9 s for 220 KB. A backup still fails on that link.
+
+**Cost:** A client's first stream needs about four more round trips to reach its full rate. A stream over many nearly empty buckets may stay at four requests at a time if a
+round trip is slow. A link that slows down abruptly can still fail a stream, which `ScanEnd::resume` continues.
+
+**Test:** `SlowStreamTest`.

@@ -5,7 +5,6 @@
 
 #include "rpstore/limits.h"
 #include "simulation/harness/scenario_steps.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -63,14 +62,6 @@ TEST_F(SlowLinkTest, LargestValueIsWrittenAndReadWithoutADuplicate) {
   EXPECT_LT(GetWireBytes() - start_bytes, 3 * kMaxValueBytes);
 }
 
-TEST_F(SlowLinkTest, StreamThatNeedsManyTimeoutsSucceeds) {
-  ASSERT_TRUE(PutRecords(*client, {"large", 2000, 0, 10'000}).ok());
-  SetClientBandwidth(3);
-  const auto end = AwaitResult<ScanEnd>(
-      cluster.world(), [&](auto done) { client->StartScanStream({}, {}, std::move(done)); });
-  EXPECT_KNOWN_BUG("slow-link-streams-fail", end.status.ok()) << end.status.ToString();
-}
-
 // The reply keeps arriving, but would take twice the timeout.
 TEST_F(SlowLinkTest, ScanLeavesANodeWhoseLinkIsTooSlow) {
   for (const std::size_t node : cluster.FindReplicaNodes("key")) {
@@ -81,6 +72,38 @@ TEST_F(SlowLinkTest, ScanLeavesANodeWhoseLinkIsTooSlow) {
     cluster.world().RunFor(1min);
   }
 }
+
+struct SlowStreamCase {
+  const char* bucket_capacity;
+  std::size_t value_bytes;
+  double megabits_per_second;
+};
+
+class SlowStreamTest : public testing::TestWithParam<SlowStreamCase> {};
+
+TEST_P(SlowStreamTest, StreamThatNeedsManyTimeoutsSucceeds) {
+  const auto [bucket_capacity, value_bytes, megabits_per_second] = GetParam();
+  SimCluster cluster({.node_count = 9,
+                      .settings = {{"bucket-capacity", bucket_capacity}, {"placement", "scatter"}},
+                      .configure_node = UseDefaultLimits});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  SimClient& writer = cluster.AddClient({.timeout = 1min});
+  ASSERT_TRUE(PutRecords(writer, {"key", 12'000'000 / value_bytes, 0, value_bytes}).ok());
+  cluster.world().RunFor(1min);
+  SimClient& client = cluster.AddClient();
+  client.machine().network_interface().SetBandwidth(megabits_per_second);
+  for (int count = 0; count < 2; ++count) {
+    const auto end = AwaitResult<ScanEnd>(
+        cluster.world(), [&](auto done) { client.StartScanStream({}, {}, std::move(done)); });
+    EXPECT_EQ(end.status.ToString(), "ok");
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Layouts, SlowStreamTest,
+                         testing::Values(SlowStreamCase{"256MiB", 10'000, 3},
+                                         SlowStreamCase{"256MiB", 10'000, 1},
+                                         SlowStreamCase{"256KiB", 2000, 1},
+                                         SlowStreamCase{"2MiB", 500'000, 5}));
 
 TEST(ForgottenConnectionTest, FirstRequestSucceedsOverNewConnections) {
   SimCluster cluster(

@@ -50,11 +50,17 @@ void ScanFetcher::SwitchToLargeBudget() {
   if (std::exchange(budget_, large) != large) has_used_budget_ = false;
 }
 
+bool ScanFetcher::HasRoomForRequest() const {
+  const TransferWindow& window = context_.reads.stream_transfers;
+  return requests_.size() + planner_.planned_count() < kMaxRequests &&
+         (!options_.is_stream ||
+          (planner_.planned_count() + 1) * window.min_reply_bytes() <= window.GetAvailableBytes());
+}
+
 // Retries and hedges have budgets of their own. If they used this one, the scans of an unreachable
 // range would fill it.
 void ScanFetcher::PlanSegment(const ScanSegment& segment, TimePoint deadline) {
-  if (&segment != &coverage_.front() && requests_.size() + planner_.planned_count() >= kMaxRequests)
-    return;
+  if (&segment != &coverage_.front() && !HasRoomForRequest()) return;
   if (segment.history.is_stripe || stats_.counters().wire_bytes > kMaxReplyBytes)
     SwitchToLargeBudget();
   if (segment.history.retry.failure_count == 0 && !budget_->HasRoom(deadline)) {
@@ -75,14 +81,19 @@ bool ScanFetcher::SendRound(std::uint64_t record_limit, TimePoint deadline) {
   const std::size_t share_bytes =
       !IsLarge() ? budget_->GetAvailableBytes() / kMaxRequestsOfSmallScan
                  : budget_->capacity_bytes() / (1 + requests_.size() + round.size());
-  const std::size_t max_bytes = std::clamp(share_bytes, kMinReplyBytes, kMaxReplyBytes);
+  const std::size_t max_stripe_bytes =
+      options_.is_stream && !round.empty()
+          ? std::clamp(context_.reads.stream_transfers.GetAvailableBytes() / round.size(),
+                       kMinReplyBytes, kMaxReplyBytes)
+          : kMaxReplyBytes;
+  const std::size_t max_bytes = std::clamp(share_bytes, kMinReplyBytes, max_stripe_bytes);
   const bool is_narrow = requests_.size() + round.size() <= kMaxRequestsOfSmallScan;
   absl::flat_hash_set<NodeId> recipients;
   for (const PlannedRequest& plan : round) recipients.insert(plan.target.id);
   for (PlannedRequest& plan : round) {
     if (has_room || plan.is_repeated) {
       wire::ScanRequest message = plan.is_stripe
-                                      ? BuildMessage(plan, record_limit, kMaxReplyBytes, false)
+                                      ? BuildMessage(plan, record_limit, max_stripe_bytes, false)
                                       : BuildMessage(plan, record_limit, max_bytes, is_narrow);
       SendRequest(std::move(plan), std::move(message), recipients);
       continue;
@@ -156,6 +167,8 @@ void ScanFetcher::SendRequest(PlannedRequest plan, wire::ScanRequest message,
   has_used_budget_ = true;
   PendingRequest& request = requests_[plan.id];
   if (!plan.is_repeated) request.reservation = budget_->Reserve(message.max_bytes());
+  if (options_.is_stream)
+    request.transfer = context_.reads.stream_transfers.Reserve(message.max_bytes());
   // A miss takes two more hops, so it starts with a doubled delay. Other delays double only once
   // all three replicas have been asked.
   const std::uint32_t doubling_count =
@@ -178,6 +191,11 @@ void ScanFetcher::HandleOutcome(const ScanCall& call, const Status& status,
   RecordNodeTime(plan.target.address, times.reply_time - times.send_time, stats_.counters());
   if (status.ok()) {
     stats_.timeline().AttributeReply(times, reply, now);
+    if (entry && options_.is_stream) {
+      context_.reads.stream_transfers.RecordReply(entry.mapped().transfer, attachment.size(),
+                                                  times.reply_time - times.send_time,
+                                                  options_.timeout);
+    }
     if (plan.id == 1 && plan.is_miss && !options_.is_point_read && !reply.header().broadcast() &&
         (reply.has_redirect() || reply.header().forwards() > 0)) {
       context_.resolver.RecordReadMiss(plan.regions.front().range.low);

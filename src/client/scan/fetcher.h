@@ -16,6 +16,7 @@ class ScanFetcher {
   struct Options {
     bool has_limit = false;
     bool is_point_read = false;
+    bool is_stream = false;
     Duration timeout{};
   };
 
@@ -47,6 +48,7 @@ class ScanFetcher {
   struct PendingRequest {
     std::shared_ptr<ScanCall> call;
     ReadBudget::Reservation reservation;
+    TransferWindow::Reservation transfer;  // Only for a stream.
     TimePoint hedge_time;
   };
   struct HedgedCall {
@@ -56,6 +58,8 @@ class ScanFetcher {
 
   bool IsLarge() const { return budget_ == &context_.reads.large_scan_budget; }
   void SwitchToLargeBudget();
+  // Returns whether the current round may get a further request.
+  bool HasRoomForRequest() const;
   wire::ScanRequest BuildMessage(const PlannedRequest& plan, std::uint64_t record_limit,
                                  std::size_t max_bytes, bool asks_for_stripes) const;
   void LimitForwardedReply(const PlannedRequest& plan, wire::ScanRequest& message);

@@ -393,10 +393,12 @@ class ScanOperation final : public Operation {
   ScanMerger merger_;
   ScanStatsCollector stats_{start_time_};
   ScanReplyHandler replies_{context_, coverage_, stats_, has_limit_};
-  ScanFetcher fetcher_{
-      context_, coverage_, replies_, stats_, {has_limit_, is_point_read_, timeout_}, [this] {
-        ScheduleAdvance();
-      }};
+  ScanFetcher fetcher_{context_,
+                       coverage_,
+                       replies_,
+                       stats_,
+                       {has_limit_, is_point_read_, consume_ != nullptr, timeout_},
+                       [this] { ScheduleAdvance(); }};
   std::list<ReadBudget::Reservation> decode_reservations_;  // Of the pending jobs.
   CallbackGuard decode_guard_;
   ReadBudget::Reservation window_reservation_;

@@ -5,6 +5,7 @@
 #include "client/scan/read_budget.h"
 #include "client/scan/replica_selector.h"
 #include "client/scan/reporter.h"
+#include "client/scan/transfer_window.h"
 
 namespace rpstore::client {
 
@@ -30,6 +31,7 @@ struct ReadState {
   // What streams have read ahead of their consumers. Nothing waits for it: once stalled consumers
   // have spent it, a stream fetches one reply at a time.
   ReadBudget stream_windows;
+  TransferWindow stream_transfers;
   ScanReporter reporter;
   ConnectionWarmer warmer;
 };
