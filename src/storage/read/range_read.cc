@@ -21,6 +21,9 @@ constexpr std::uint64_t kMaxUncutInputBytes = std::uint64_t{224} << 10;
 constexpr std::uint64_t kMaxCutRecords = 128;
 constexpr std::uint64_t kMaxCutInnerBytes = std::uint64_t{8} << 10;
 constexpr std::uint64_t kMaxCutInputBytes = std::uint64_t{512} << 10;
+// A read has a block of each run, and their number has no bound while compaction lags. A result
+// that exceeds its `max_bytes` by this much is therefore cut too, or it might not fit a frame.
+constexpr std::uint64_t kMaxExcessBytes = std::uint64_t{12} << 20;
 
 // Returns the part of `range` whose indexes the read needs, judging by the tables' sizes.
 KeyRange FindLookaheadRange(std::span<const TableRef* const> tables, const KeyRange& range,
@@ -39,18 +42,38 @@ KeyRange FindLookaheadRange(std::span<const TableRef* const> tables, const KeyRa
   return PlanRead(std::move(extents), range, options).covered;
 }
 
+// Returns how many of `entries`, in scan order, a cut result has.
+std::size_t CountRequestedEntries(std::span<const Entry> entries, const ReadOptions& options) {
+  const std::size_t max_count =
+      options.limit == 0 ? entries.size() : std::min<std::size_t>(options.limit, entries.size());
+  std::size_t count = 0;
+  for (std::uint64_t size_bytes = 0; count < max_count && size_bytes < kMaxExcessBytes; ++count) {
+    const Entry& entry = entries[options.reverse ? entries.size() - 1 - count : count];
+    size_bytes += entry.key.size() + entry.value.size();
+  }
+  return count;
+}
+
+bool IsOversized(const std::vector<BlockRun>& runs, const ReadOptions& options) {
+  std::uint64_t size_bytes = 0;
+  for (const BlockRun& run : runs) {
+    for (const Slice& block : run.blocks) size_bytes += block.size();
+  }
+  return size_bytes > kMaxExcessBytes && size_bytes - kMaxExcessBytes > options.max_bytes;
+}
+
 // Replaces the runs of `result` with one run of exactly the requested records.
 Status CutResult(ReadResult& result, const ReadOptions& options) {
   const auto decoded = DecodeRuns(result.runs, result.covered);
   if (!decoded) return decoded.error();
   std::span<const Entry> entries = decoded->entries;
-  if (options.limit != 0 && entries.size() > options.limit) {
+  if (const std::size_t count = CountRequestedEntries(entries, options); count < entries.size()) {
     if (options.reverse) {
-      entries = entries.last(options.limit);
+      entries = entries.last(count);
       result.covered.low = entries.front().key;
     } else {
-      result.covered.high = entries[options.limit].key;
-      entries = entries.first(options.limit);
+      result.covered.high = entries[count].key;
+      entries = entries.first(count);
     }
   }
   result.runs.clear();
@@ -97,7 +120,8 @@ void ReadSources(StoreContext& context, std::span<const ReadSource> sources, con
        done = std::move(done)](Result<std::vector<BlockRun>> runs) mutable {
         if (!runs) return done(MakeError(runs.error()));
         ReadResult result{std::move(plan.covered), std::move(*runs), std::move(plan.cut_keys)};
-        const Status status = is_cut ? CutResult(result, options) : Status::Ok();
+        const Status status =
+            is_cut || IsOversized(result.runs, options) ? CutResult(result, options) : Status::Ok();
         if (!status.ok()) return done(MakeError(context.ReportIfCorrupt(status)));
         if (is_stopped_by_limit && result.runs.empty())
           context.ReportErasedSpan(result.covered.low);

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "rpstore/limits.h"
 #include "storage/segment/segment_checksum.h"
 #include "unit/storage/store_harness.h"
 
@@ -191,6 +192,29 @@ TEST(StoreFaultTest, FullDiskDelaysFlushesAndLosesNothing) {
   ASSERT_TRUE(harness.CreateAndCommitCheckpoint().ok());
   ASSERT_TRUE(harness.Restart().ok());
   EXPECT_EQ(harness.ScanRange().value(), records);
+}
+
+// Nothing bounds the number of runs while they cannot be merged.
+TEST(StoreFaultTest, ReadOfAKeyWithManyLargeVersionsFitsAFrame) {
+  StoreHarness harness({.memtable_bytes = 64 << 10});
+  harness.machine().disk().SetFull(true);
+  RecordMap records;
+  for (int count = 0; count < 40; ++count) {
+    records = harness.PutRecords(0, 1, 1, kMaxValueBytes);
+    harness.world().RunFor(std::chrono::milliseconds(100));
+    std::ignore = harness.CreateAndCommitCheckpoint();
+  }
+  const std::string key = MakeNumberedKey(0);
+  for (const KeyRange& range : {KeyRange::ForKey(key), KeyRange{key, GetEndKey()}}) {
+    const auto result = harness.ReadOnce(*harness.store().PinRange(range), range, {});
+    ASSERT_TRUE(result);
+    std::size_t result_bytes = 0;
+    for (const BlockRun& run : result->runs) {
+      for (const Slice& block : run.blocks) result_bytes += block.size();
+    }
+    EXPECT_LT(result_bytes, kMaxFrameBytes / 2);
+    EXPECT_TRUE(harness.ScanRange(range).value() == records);
+  }
 }
 
 }  // namespace
