@@ -11,7 +11,10 @@
 with each 1/64 of the budget. A plain stop was rejected, because the tail bucket would then grow without bound. The same case now peaks at
 132 MiB with 5,500 buckets.
 
-**Cost:** Buckets can exceed `bucket-capacity`. The leader goes by its own node, so a node that has far more buckets or far less memory than the
-leaders of its groups is not protected, and buckets that an earlier version created remain until the capacity is raised.
+At first a leader went by its own node, which left a follower with less memory unprotected. Each node now gossips its budget and its use, and a leader
+takes the largest size of any member. It adds its own node's growth of the last three seconds to their reports: without that, a burst of splits took a
+follower to three times its budget before its report arrived.
 
-**Tests:** `SharedResourceTest.BucketsBecomeLargerOnceTheyTakeHalfOfTheirMemory` and `test_smallest_bucket_capacity_stays_within_the_limit`.
+**Cost:** Buckets can exceed `bucket-capacity`. A load sample has about 10 more bytes. [Existing buckets](bug-existing-buckets-exceed-memory.md) are not merged.
+
+**Tests:** `SharedResourceTest.BucketsBecomeLargerOnceTheyTakeHalfOfTheirMemory`, `SmallNodeTest.LeadersSplitNoMoreBucketsThanItHolds` and `test_smallest_bucket_capacity_stays_within_the_limit`.

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "simulation/harness/scenario_steps.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -115,6 +116,13 @@ TEST_P(LargeValueScanTest, ScansStayNearTheReplyBudget) {
   EXPECT_TRUE(cluster.world().RunUntil([&] { return success_count == kClientCount; }, 5min));
 }
 
+std::size_t CountBuckets(SimCluster& cluster, std::size_t node_index) {
+  std::size_t bucket_count = 0;
+  for (const BucketGroup* group : cluster.node(node_index)->context().buckets.groups())
+    bucket_count += group->GetBucketCount();
+  return bucket_count;
+}
+
 TEST(SharedResourceTest, BucketsBecomeLargerOnceTheyTakeHalfOfTheirMemory) {
   SimCluster cluster(
       {.settings = {{"bucket-capacity", "4KiB"}},
@@ -123,12 +131,55 @@ TEST(SharedResourceTest, BucketsBecomeLargerOnceTheyTakeHalfOfTheirMemory) {
   const RecordShape shape{.record_count = 4000, .value_bytes = 1000};
   ASSERT_TRUE(PutRecords(cluster.AddClient({.timeout = 60s}), shape).ok());
   cluster.world().RunFor(30s);
-  std::size_t bucket_count = 0;
-  for (const BucketGroup* group : cluster.node(0)->context().buckets.groups())
-    bucket_count += group->GetBucketCount();
+  const std::size_t bucket_count = CountBuckets(cluster, 0);
   EXPECT_GT(bucket_count, 90);
   EXPECT_LT(bucket_count, 200);
 }
+
+// The parameter is the index of the node with little memory.
+class SmallNodeTest : public testing::TestWithParam<std::size_t> {
+ protected:
+  void SetUp() override { ASSERT_TRUE(cluster_.Initialize().ok()); }
+
+  void ShrinkNode() {
+    small_address_ = cluster_.machine(GetParam()).address();
+    cluster_.machine(GetParam()).Crash();
+    cluster_.world().RunFor(5s);
+    ASSERT_TRUE(cluster_.StartNode(GetParam()).ok());
+    cluster_.world().RunFor(10s);
+  }
+
+  void WriteRecords() {
+    const RecordShape shape{.record_count = 4000, .value_bytes = 1000};
+    ASSERT_TRUE(PutRecords(cluster_.AddClient({.timeout = 60s}), shape).ok());
+    cluster_.world().RunFor(30s);
+  }
+
+  // Half of the small budget holds about 95 buckets, and all of it 190.
+  static constexpr std::size_t kMaxBucketCount = 200;
+  std::string small_address_;
+  SimCluster cluster_{
+      {.settings = {{"bucket-capacity", "4KiB"}}, .configure_node = [this](NodeOptions& options) {
+         if (options.listen_address == small_address_) options.max_bucket_bytes = 512 << 10;
+       }}};
+};
+
+TEST_P(SmallNodeTest, LeadersSplitNoMoreBucketsThanItHolds) {
+  ASSERT_NO_FATAL_FAILURE(ShrinkNode());
+  ASSERT_NO_FATAL_FAILURE(WriteRecords());
+  EXPECT_GT(CountBuckets(cluster_, GetParam()), 90);
+  EXPECT_LT(CountBuckets(cluster_, GetParam()), kMaxBucketCount);
+}
+
+TEST_P(SmallNodeTest, ExistingBucketsFitItsMemory) {
+  ASSERT_NO_FATAL_FAILURE(WriteRecords());
+  ASSERT_NO_FATAL_FAILURE(ShrinkNode());
+  cluster_.world().RunFor(1min);
+  EXPECT_KNOWN_BUG("existing-buckets-exceed-memory",
+                   CountBuckets(cluster_, GetParam()) < kMaxBucketCount);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachNode, SmallNodeTest, testing::Values(0, 1, 2));
 
 TEST(SharedResourceTest, VerifySucceedsAfterEarlierRunsWereInterrupted) {
   SimCluster cluster({.settings = {{"bucket-capacity", "256MiB"}}});

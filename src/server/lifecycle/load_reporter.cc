@@ -17,6 +17,8 @@ void LoadReporter::ReportLoad() {
   load.disk_pressure = context_.buckets.GetDiskPressure();
   load.has_slow_syncs = context_.groups.HasSlowSyncs();
   load.has_disk_fault = !context_.groups.DescribeDiskFault().empty();
+  load.bucket_budget_bytes = context_.buckets.GetBucketMemory().budget_bytes();
+  load.bucket_memory_bytes = context_.buckets.GetBucketMemory().used_bytes();
   std::set<NodeId> leaders;
   for (BucketGroup* group : context_.buckets.groups()) {
     load.disk_bytes += group->GetDiskBytes();

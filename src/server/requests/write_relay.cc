@@ -213,13 +213,19 @@ void WriteRelay::AbandonQueue(const Destination& destination, const wire::ReplyH
 void WriteRelay::RefuseCutOffQueue(const Destination& destination) {
   context_.runtime.HitProbe("relay.cut_off");
   const auto entry = queues_.extract(destination);
-  const auto refuse_batch = [this](const Batch& batch, StatusCode code) {
+  // If the addressed leader has been replaced, its clients need the successor and no other relay.
+  const std::optional<GroupRoute> route = lookups_.adjustments().FindRoute(destination.first);
+  const bool has_other_leader =
+      route && route->leader != NodeId{} && route->leader != destination.second;
+  const auto refuse_batch = [&](const Batch& batch, StatusCode code) {
     pending_count_ -= batch.size();
     for (const PendingRequest& request : batch) {
       wire::WriteReply reply;
       reply.mutable_codes()->Resize(request.mutation_count, ToInteger(code));
       reply.set_message("the relay cannot reach the leader");
-      reply.set_is_relay_cut_off(true);
+      reply.set_is_relay_cut_off(!has_other_leader);
+      if (has_other_leader)
+        ToWire(*route, *reply.mutable_header()->mutable_adjustment()->add_routes());
       context_.transport.Reply(request.incoming.reply_token, reply, {});
     }
   };
