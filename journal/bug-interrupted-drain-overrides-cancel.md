@@ -1,6 +1,6 @@
 # interrupted-drain-overrides-cancel: An interrupted `node drain` undid a later `node drain --cancel`
 
-**Found by** a model-run reading of the code, and then reproduced in the simulator.
+**Found by** a model-run reading of the code, and by an independent model-run test of the operator's commands.
 
 **Symptom.** A drain waited for a silent node to save the mode, and was interrupted. `--cancel` succeeded on another seed. Three seconds later the node was draining again.
 

@@ -136,6 +136,30 @@ TEST_F(ForcedRecoveryTest, StaleGroupWaitsForARemovedNomineeThatHasCrashed) {
   EXPECT_EQ(client_.Get("key").value_or("failed"), "new");
 }
 
+TEST(RecoveryRunbookTest, RepairFoundsAGroupIfNoneHasSurvived) {
+  SimCluster cluster({.node_count = 4, .configure_node = [](NodeOptions& options) {
+                        options.join_addresses = {"node3:7000"};
+                      }});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(20s);
+  SimClient& client = cluster.AddClient({.seeds = {"node3:7000"}, .timeout = 30s});
+  ASSERT_TRUE(RepeatUntilDone(cluster, client, "node-drain", {"node3:7000"}));
+  cluster.world().RunFor(10s);
+  for (const std::size_t node : {0, 1, 2}) cluster.DestroyNode(node);
+  cluster.world().RunFor(10s);
+  ASSERT_TRUE(RemoveDeadNodes(client, {"node0:7000", "node1:7000", "node2:7000"}, true));
+  const auto repair = [&] {
+    return client.Administer("repair", {{"accept_data_loss", true}}).value();
+  };
+  EXPECT_THAT(repair()["error"].dump(), HasSubstr("start more servers"));
+  for (int count = 0; count < 2; ++count) cluster.AddNode();
+  cluster.world().RunFor(3s);
+  ASSERT_TRUE(client.Administer("node-drain", {{"nodes", {"node3:7000"}}, {"cancel", true}}));
+  EXPECT_EQ(repair()["error"], "");
+  EXPECT_EQ(client.Put("key", "value").ToString(), "ok");
+  EXPECT_EQ(cluster.WaitUntilFullyReplicated().ToString(), "ok");
+}
+
 TEST(RecoveryRunbookTest, NodeThatRefusesToJoinIsNamedAndBlocksNoConfirmation) {
   SimCluster cluster({.configure_node = [](NodeOptions& options) {
     if (options.listen_address == "node3:7000") options.join_addresses = {"node1:7000"};

@@ -109,7 +109,7 @@ class Repair : public std::enable_shared_from_this<Repair> {
 
   void ListNextPage() {
     RecordStep();
-    if (survey_.groups.empty()) return Reply("no group is known");
+    if (survey_.groups.empty()) return FoundFirstGroup();
     for (const auto& [id, group] : survey_.groups) {
       if (!group.GetBestReplica().withheld().empty()) {
         // An abandoned handoff withholds its range for a moment.
@@ -125,6 +125,22 @@ class Repair : public std::enable_shared_from_this<Repair> {
     ListBucketPage(invocation_->context, survey_, {listing_.range.high, GetEndKey()},
                    kMaxBucketsPerPage,
                    [self = shared_from_this()](const BucketPage& page) { self->AddPage(page); });
+  }
+
+  // Nodes found groups only beside existing ones, so nothing else replaces the last group.
+  void FoundFirstGroup() {
+    if (has_founded_group_ || !survey_.unlisted_groups.empty() ||
+        !ListSilentHosts(invocation_->context.membership, survey_).empty()) {
+      return Reply("no group is known");
+    }
+    if (list_only_) {
+      executed_.push_back("a new group created an empty bucket for " + KeyRange::All().ToString());
+      return Reply("");
+    }
+    has_founded_group_ = true;
+    invocation_->lifecycle.FoundGroup([self = shared_from_this()](const Result<GroupId>& group) {
+      group ? self->SchedulePass() : self->Reply(group.error().message());
+    });
   }
 
   void AddPage(const BucketPage& page) {
@@ -270,6 +286,7 @@ class Repair : public std::enable_shared_from_this<Repair> {
   std::deque<OwnershipChange> changes_;  // Planned by every pass of this round.
   int pass_count_ = 0;
   int obstructed_pass_count_ = 0;
+  bool has_founded_group_ = false;
   TimePoint step_time_;
   bool was_paused_ = false;                      // Since the last pass began.
   std::map<GroupId, std::uint64_t> repair_ids_;  // Of this round. Not zero for a planned target.

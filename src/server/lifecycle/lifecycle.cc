@@ -48,6 +48,8 @@ class NodeLifecycle final : public Lifecycle {
     initializer_.Initialize(settings, timeout, std::move(done));
   }
 
+  void FoundGroup(Callback<Result<GroupId>> done) override { founder_.FoundGroup(std::move(done)); }
+
   // A group that has never had a leader is not published, because its founding may still fail.
   void OnRouteChanged(GroupId group) override {
     const Replica* replica = context_.groups.FindReplica(group);

@@ -20,6 +20,8 @@ class Lifecycle {
   // the cluster already existed.
   virtual void InitializeCluster(std::map<std::string, std::string> settings, Duration timeout,
                                  Callback<Result<bool>> done) = 0;
+  // Founds one empty group, led by this node.
+  virtual void FoundGroup(Callback<Result<GroupId>> done) = 0;
   virtual void OnRouteChanged(GroupId group) = 0;
   // Returns the time since this node started, or resumed from a pause of several seconds.
   virtual Duration GetContinuousUptime() const = 0;
