@@ -114,6 +114,8 @@ void BulkWriter::RetryRefusedMutations(const Batch& batch, std::vector<Status>& 
     std::chrono::seconds stall_timeout{};
     for (std::size_t index = 0; index < statuses.size(); ++index) {
       const StatusCode code = statuses[index].code();
+      // A retry is a new mutation, which would erase a record that was stored after the first one.
+      if (code == StatusCode::kOutcomeUnknown && kind_ == Mutation::Kind::kErase) return;
       stall_timeout = std::max(stall_timeout, GetStallTimeout(code));
       if (code == StatusCode::kOverloaded || code == StatusCode::kUnavailable ||
           code == StatusCode::kOutcomeUnknown ||
@@ -132,9 +134,9 @@ void BulkWriter::RetryRefusedMutations(const Batch& batch, std::vector<Status>& 
       return;
     }
     sent_count = indexes.size();
-    // A delayed copy of an unanswered put or erasure must not apply after a later write of its key.
-    // Only the client's low-water mark prevents that, and a pending batch would hold it back.
-    if (kind_ != Mutation::Kind::kInsert) {
+    // A delayed copy of an unanswered put must not apply after a later put of its key. Only the
+    // client's low-water mark prevents that, and a pending batch would hold it back.
+    if (kind_ == Mutation::Kind::kPut) {
       for (const Batch& sent : sent_batches_) sent.statuses.wait();
     }
     std::this_thread::sleep_for(delay);

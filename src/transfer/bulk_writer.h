@@ -20,7 +20,7 @@ class BulkWriter {
   using FailureHandler =
       std::function<Status(std::string_view key, std::uint64_t tag, const Status& error)>;
 
-  // Puts of one key apply in the order of Add.
+  // Puts of one key apply in the order of Add. An erasure takes effect at most once.
   BulkWriter(Client& client, Mutation::Kind kind, FailureHandler on_failure)
       : client_(client), kind_(kind), on_failure_(std::move(on_failure)) {}
 

@@ -122,6 +122,17 @@ TEST(BulkWriterTest, BatchIsRetriedAfterRoundsThatStoreNothing) {
   EXPECT_EQ(writer.stored_count(), 2);
 }
 
+TEST(BulkWriterTest, UnansweredErasureIsNotRepeated) {
+  DelayingNode node({{"key", 1}}, "");
+  const auto client =
+      Client::Open({.seeds = {node.address()}, .timeout = std::chrono::minutes(1)}).value();
+  BulkWriter writer(*client, Mutation::Kind::kErase,
+                    [](auto /*key*/, auto /*tag*/, const Status& error) { return error; });
+  EXPECT_TRUE(writer.Add("key", "").ok());
+  EXPECT_EQ(writer.Flush().code(), StatusCode::kOutcomeUnknown);
+  node.Stop();
+}
+
 // Answers each write with the next of `codes`, and then with the last.
 class ScriptedNode {
  public:
