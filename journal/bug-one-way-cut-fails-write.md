@@ -1,10 +1,14 @@
-# one-way-cut-fails-write: A write can spend its timeout while one node's links are cut in one direction
+# one-way-cut-fails-write: a write without an image spent its timeout at one node that could not reach the leader
 
 **Found by** the simulator's `one-failure` profile: seeds 2600001109 and 2600001665, of 2,000 new ones.
 
-**Symptom.** One put ends as `outcome_unknown` after about 5 s. In both runs the fault is `one_way_cuts`, handoffs abort because their target does not answer,
-and decisions are forwarded. It was not run on real processes.
+**Symptom.** With `broadcast` addressing, the client and one follower could not reach a leader. The other follower could, but a put ended as `outcome_unknown` after 5 s.
 
-**Open.** The cause is not traced, and no fix was tried. Whether a recent change introduced it is unknown.
+**Cause.** The nodes that had failed were recorded in the queue of the misses. A miss backs off outside of that queue, which then ends, or is reset by another key's success.
+From its third attempt on, the write therefore always went to the client's home node.
 
-**Test.** `simulator_one_way_cut` replays the second seed, and is skipped while the bug occurs.
+**Fix.** A miss carries the last two nodes that failed it, and avoids them.
+
+**Cost.** Retries for an unavailable range that the image lacks reach more contacts.
+
+**Tests.** `PartialPartitionTest.WriteWithoutAnImageTriesEveryNode`, and `simulator_one_way_cut`, which replays the second seed.

@@ -19,11 +19,8 @@ foreach(profile data-loss quorum-loss hot-group one-failure)
   add_test(NAME simulator_profile_${profile} COMMAND rpstore_simulator --profile ${profile}
                                                      --seed-count 10)
 endforeach()
-# An intermittent expected failure: known_bug("one-way-cut-fails-write").
 add_test(NAME simulator_one_way_cut COMMAND rpstore_simulator --profile one-failure --seed
                                             2600001665)
-set_tests_properties(simulator_one_way_cut
-                     PROPERTIES SKIP_REGULAR_EXPRESSION "FAILED: put of .* ended as outcome_unknown")
 
 file(GLOB fleet_model_sources CONFIGURE_DEPENDS fleet_model/*.cc)
 add_executable(rpstore_fleet_model ${fleet_model_sources})

@@ -56,9 +56,12 @@ const Peer* GroupCaller::ChooseRelay() {
   return shared_.relays.FindRelay(group_);
 }
 
-const Peer& GroupCaller::ChooseMember() const {
+const Peer& GroupCaller::ChooseMember(const RetryState& miss_failures) const {
+  // A miss backs off outside of its queue, whose state meanwhile ends or is reset by other keys.
+  const RetryState& retry =
+      group_ == GroupId{} && !miss_failures.failed_peers.empty() ? miss_failures : retry_;
   // Once IAMs have arrived, a random contact would mostly be a member of a hot group.
-  if (group_ == GroupId{} && retry_.failure_count == 0)
+  if (group_ == GroupId{} && retry.failure_count == 0)
     return context_.view.ChooseContact(group_, {});
   const auto is_suspected = [this](const Peer& peer) {
     return context_.health.GetSuspicion(peer) != Suspicion::kNone;
@@ -67,15 +70,16 @@ const Peer& GroupCaller::ChooseMember() const {
   const NodeId avoided =
       leader != nullptr && context_.health.NeedsProbe(*leader) ? leader->id : NodeId{};
   const Peer& untried =
-      context_.view.ChooseNode(group_, retry_, context_.runtime.random()(), avoided);
+      context_.view.ChooseNode(group_, retry, context_.runtime.random()(), avoided);
   if (!is_suspected(untried) || last_error_.code() != StatusCode::kNotLeader) return untried;
   // During an election both survivors refuse, which leaves the silent old leader as the untried
   // one.
-  const auto survivor = absl::c_find_if_not(retry_.failed_peers, is_suspected);
-  return survivor == retry_.failed_peers.end() ? untried : *survivor;
+  const auto survivor = absl::c_find_if_not(retry.failed_peers, is_suspected);
+  return survivor == retry.failed_peers.end() ? untried : *survivor;
 }
 
-GroupCaller::Attempt GroupCaller::PlanAttempt(bool is_direct, TimePoint now) {
+GroupCaller::Attempt GroupCaller::PlanAttempt(bool is_direct, TimePoint now,
+                                              const RetryState& miss_failures) {
   Attempt attempt{.send_time = now, .timeout = GetAttemptTimeout(), .generation = generation_};
   const Peer* target = nullptr;
   if (const Peer* leader = context_.view.FindLeader(group_)) {
@@ -87,7 +91,7 @@ GroupCaller::Attempt GroupCaller::PlanAttempt(bool is_direct, TimePoint now) {
     attempt.is_relayed = target != nullptr;
     if (!attempt.is_relayed) target = FindReachableLeader();
   }
-  attempt.target = target != nullptr ? *target : ChooseMember();
+  attempt.target = target != nullptr ? *target : ChooseMember(miss_failures);
   return attempt;
 }
 

@@ -48,8 +48,9 @@ class GroupCaller {
   // Returns nullptr if the leader is unknown or has just failed.
   const Peer* FindReachableLeader() const;
   bool HasNewLeader(const Attempt& attempt) const;
-  // A request that `is_direct` is not relayed.
-  Attempt PlanAttempt(bool is_direct, TimePoint now);
+  // A request that `is_direct` is not relayed. With group zero, the nodes in `miss_failures`, which
+  // are those of the request's first key, are avoided.
+  Attempt PlanAttempt(bool is_direct, TimePoint now, const RetryState& miss_failures = {});
 
   // Call for every reply, even to an abandoned attempt.
   void RecordLatency(const Attempt& attempt, Duration retry_after);
@@ -84,7 +85,7 @@ class GroupCaller {
   // budget must pay.
   bool TryAdmitResend(TimePoint now);
   const Peer* ChooseRelay();
-  const Peer& ChooseMember() const;
+  const Peer& ChooseMember(const RetryState& miss_failures) const;
   bool HasLostRecipient(const Attempt& attempt) const;
   void SuspectDeposedLeader(NodeId leader);
   Duration AdjustRelayedBackoff(const Attempt& attempt, Duration delay);

@@ -86,6 +86,11 @@ bool GroupWriter::HasBulkBacklog() const {
 
 bool GroupWriter::SendNextRequest(TimePoint now) {
   const WritePart& first = queue_.front();
+  if (!first.batch->done) {
+    context_.runtime.HitProbe("client.acknowledged_write_dropped");
+    dispatcher_.FailPart(queue_.TakeFront());  // Only frees it, since its call has returned.
+    return true;
+  }
   OwnerHint owner = first.FindFirstOwner(context_.view);
   if (owner.group != group_) {
     WritePart part = queue_.TakeFront();
@@ -134,7 +139,7 @@ PendingRequests::Parts GroupWriter::TakeParts(std::size_t max_bytes, OwnerHint& 
     const WritePart& next = queue_.front();
     const std::size_t taken_bytes = queued_bytes - queue_.wire_bytes();
     const OwnerHint next_owner = next.FindFirstOwner(context_.view);
-    if (next_owner.group != group_ ||
+    if (next_owner.group != group_ || !next.batch->done ||
         taken_bytes + next.batch->GetWireBytes(next.indexes.front()) > max_bytes) {
       break;
     }

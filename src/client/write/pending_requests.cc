@@ -25,6 +25,12 @@ bool TryStartRouteCheck(SharedWriteState& shared, GroupId group, TimePoint now) 
   return true;
 }
 
+// Returns whether another node may succeed with a mutation that got `code`.
+bool IsPathFailure(std::uint32_t code) {
+  return code == ToInteger(StatusCode::kNotLeader) || code == ToInteger(StatusCode::kUnavailable) ||
+         code == ToInteger(StatusCode::kOutcomeUnknown);
+}
+
 Status MakeNoReplyStatus(const Peer& target) {
   return MakeStatus(StatusCode::kOutcomeUnknown, "no reply from {} before the timeout",
                     target.address);
@@ -48,9 +54,11 @@ void PendingRequests::SendRequest(Parts parts, const OwnerHint& owner, RequestSl
   const bool is_large = is_credited || payload_bytes > kMaxUncreditedPayloadBytes;
   // A relay refuses a moved key as kNotLeader, which would not make a range erasure look it up.
   const bool is_direct = is_large || parts.front().batch->erasure != nullptr;
+  GroupCaller::Attempt planned =
+      caller_.PlanAttempt(is_direct, now, parts.front().history.miss_failures);
   const auto request = requests_.insert(
-      requests_.end(), {std::move(parts), owner, caller_.PlanAttempt(is_direct, now),
-                        std::move(slot), now + kTransferCheckInterval});
+      requests_.end(),
+      {std::move(parts), owner, std::move(planned), std::move(slot), now + kTransferCheckInterval});
   const GroupCaller::Attempt& attempt = request->attempt;
   const Duration remaining_time = request->parts.back().batch->deadline - now;
   StackMessage<wire::WriteRequest> message_storage;
@@ -165,8 +173,10 @@ void PendingRequests::AbandonRequest(RequestList::iterator request) {
     }
     part.history.unanswered = true;
     part.history.last_error = MakeNoReplyStatus(request->attempt.target);
-    if (request->owner.group == GroupId{})
+    if (request->owner.group == GroupId{}) {
       part.history.miss_failures.CountFailure(context_.runtime.Now());
+      part.history.miss_failures.AddFailedPeer(request->attempt.target);
+    }
     dispatcher_.RoutePart(std::move(part));
   }
 }
@@ -201,7 +211,10 @@ void PendingRequests::HandleAnswer(RequestList::iterator position, const Result<
     std::ignore = statuses.TakeNextStatus();
   }
   const bool is_denied = reply.codes(0) == ToInteger(StatusCode::kPermissionDenied);
+  const bool is_failed_miss =
+      request.owner.group == GroupId{} && absl::c_any_of(reply.codes(), IsPathFailure);
   for (WritePart& part : request.parts) {
+    if (is_failed_miss) part.history.miss_failures.AddFailedPeer(request.attempt.target);
     // A node denies a whole request, possibly because of another call's mutation.
     if (is_denied && std::ssize(part.indexes) < request.mutation_count) {
       part.history.needs_own_request = true;

@@ -45,8 +45,8 @@ class WriteDispatcher {
   virtual void FailPart(const WritePart& part) = 0;
   // Refuses the mutations of `part`, which has had no unanswered attempt, to free their memory.
   virtual void EvictPart(WritePart part) = 0;
-  // Reports all mutations of `batch` as stored, unless its call has returned. Its parts continue,
-  // and servers deduplicate them.
+  // Reports all mutations of `batch` as stored, unless its call has returned. Its parts are not
+  // sent again.
   virtual void AcknowledgeBatch(WriteBatch& batch) = 0;
   // Takes a status for each mutation of `part`, and finishes or retries it. A misdirected mutation
   // invalidates its image entry if that is no newer than `refusing_owner`.

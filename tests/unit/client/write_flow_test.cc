@@ -143,6 +143,17 @@ TEST_F(WriteFlowTest, LateReplyToAnAbandonedRequestCompletesItsCall) {
   EXPECT_EQ(cluster.records[MakeKey(0)], "later");
 }
 
+TEST_F(WriteFlowTest, WriteThatALateReplyAcknowledgedIsNotSentAgain) {
+  script.delay = 1s;
+  const Call& call = StartWrite(3);
+  cluster.world.RunFor(100ms);
+  script = {.drop_reply = true};
+  ExpectOutcome(call, StatusCode::kOk);
+  mutation_counts.clear();
+  cluster.world.RunFor(10s);
+  EXPECT_THAT(mutation_counts, ElementsAre());
+}
+
 TEST_F(WriteFlowTest, LateRefusalOfAnAbandonedRequestIsNoResult) {
   script = {.refusal = StatusCode::kDiskFull, .delay = 1s};
   const Call& call = StartWrite(1);
