@@ -9,8 +9,9 @@ namespace rpstore::replication {
 namespace {
 
 constexpr int kMaxRounds = 8;
-constexpr Duration kFirstCallTimeout = std::chrono::seconds(1);
-constexpr Duration kRetryCallTimeout = std::chrono::seconds(3);
+constexpr Duration kMaxSourceSilence = std::chrono::seconds(1);
+// A repeated call transfers its chunk again, which delays every chunk on a slow link or node.
+constexpr Duration kCallTimeout = std::chrono::seconds(3);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(20);
 constexpr std::int64_t kProgressTimeoutTicks = ToTicks(std::chrono::seconds(6));
 // Bounds the dirty pages that one sync writes, and so its effect on the WAL's sync latency.
@@ -51,6 +52,10 @@ SnapshotFetcher::SnapshotFetcher(HostContext& context, GroupDirectory& directory
 
 SnapshotFetcher::~SnapshotFetcher() {
   if (!succeeded_ && round_count_ > 0) directory_.RemoveState(result_.state_directory);
+}
+
+bool SnapshotFetcher::is_source_silent() const {
+  return unanswered_since_ && context_.runtime.Now() - *unanswered_since_ >= kMaxSourceSilence;
 }
 
 void SnapshotFetcher::OpenSnapshot() {
@@ -191,9 +196,8 @@ void SnapshotFetcher::SyncFiles() {
 void SnapshotFetcher::CallSource(MessageType type, const MessageBody& body, Step retry,
                                  ReplyHandler handler) {
   auto on_reply = [this, retry, handler](Result<Incoming> reply) {
-    is_source_silent_ = !reply && reply.error().code() == StatusCode::kOutcomeUnknown;
+    if (reply || reply.error().code() != StatusCode::kOutcomeUnknown) unanswered_since_.reset();
     if (reply) {
-      retry_count_ = 0;
       if (const Status status = (this->*handler)(*reply); !status.ok()) Finish(status);
       return;
     }
@@ -203,11 +207,11 @@ void SnapshotFetcher::CallSource(MessageType type, const MessageBody& body, Step
     if (!is_transient || context_.tick_count - progress_tick_ >= kProgressTimeoutTicks) {
       return Finish(reply.error());
     }
-    ++retry_count_;
     retry_timer_ = context_.runtime.Schedule(kRetryDelay, [this, retry] { (this->*retry)(); });
   };
+  if (!unanswered_since_) unanswered_since_ = context_.runtime.Now();
   context_.transport.Call(source_, type, body, {.lane = Lane::kBulk},
-                          retry_count_ == 0 ? kFirstCallTimeout : kRetryCallTimeout,
+                          HasOpenedSnapshot() ? kCallTimeout : kMaxSourceSilence,
                           guard_.Wrap(std::move(on_reply)));
 }
 

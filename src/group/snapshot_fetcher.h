@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -23,8 +24,8 @@ class SnapshotFetcher {
   NodeId source() const { return source_.id; }
   // Returns whether the source has accepted a request for its snapshot.
   bool HasOpenedSnapshot() const { return round_count_ > 0; }
-  // Returns whether the latest call has timed out, and is being repeated.
-  bool is_source_silent() const { return is_source_silent_; }
+  // Returns whether the source has left a call unanswered for a second.
+  bool is_source_silent() const;
   // The bytes that were stored so far.
   std::uint64_t fetched_bytes() const { return fetched_bytes_; }
   // Returns whether the fetch failed in writing or verifying its own files.
@@ -61,10 +62,9 @@ class SnapshotFetcher {
   std::uint64_t file_offset_ = 0;
   std::uint64_t fetched_bytes_ = 0;
   int round_count_ = 0;
-  int retry_count_ = 0;
   bool succeeded_ = false;
   bool has_local_error_ = false;
-  bool is_source_silent_ = false;
+  std::optional<TimePoint> unanswered_since_;
   std::int64_t progress_tick_;
   std::unique_ptr<Timer> retry_timer_;
   CallbackGuard guard_;

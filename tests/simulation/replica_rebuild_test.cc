@@ -71,6 +71,22 @@ TEST(ReplicaRebuildTest, GroupWhoseManifestTakesSecondsToTransferIsRebuilt) {
   EXPECT_TRUE(status.ok()) << status.ToString();
 }
 
+TEST(ReplicaRebuildTest, ChunkThatTakesOverASecondIsTransferredOnce) {
+  constexpr std::size_t kRecordCount = 400;
+  constexpr std::size_t kValueBytes = 10000;
+  SimCluster cluster({.settings = {{"replace-after", "5s"}}, .configure_node = UseDefaultLimits});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  ASSERT_TRUE(
+      PutRecords(cluster.AddClient(), {.record_count = kRecordCount, .value_bytes = kValueBytes})
+          .ok());
+  cluster.world().RunFor(2min);  // A checkpoint moves the records into a segment file.
+  SimulatedNetworkInterface& link = ReplaceFollowerMachine(cluster).network_interface();
+  link.SetBandwidth(/*megabits_per_second=*/6);
+  ASSERT_TRUE(cluster.WaitUntilFullyReplicated(2min).ok());
+  EXPECT_GT(link.counters().received_bytes, kRecordCount * kValueBytes);
+  EXPECT_LT(link.counters().received_bytes, 1.2 * kRecordCount * kValueBytes);
+}
+
 TEST(ReplicaRebuildTest, FollowerWithAHungDiskIsReplaced) {
   SimCluster cluster({.node_count = 4, .settings = {{"replace-after", "5s"}}});
   ASSERT_TRUE(cluster.Initialize().ok());
