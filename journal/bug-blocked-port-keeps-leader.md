@@ -1,12 +1,18 @@
-# blocked-port-keeps-leader: a node whose port is blocked keeps its leaderships, and nobody can write to them
+# blocked-port-keeps-leader: a node whose port was blocked kept its leaderships, and nobody could write to them
 
 **Found by:** an independent model-run test with firewall rules.
 
-**Symptom:** After one inbound rule on the node with the lowest id, inserts into the groups that it leads fail until it is stopped. No record is lost.
+**Symptom:** After one inbound rule on the node with the lowest id, inserts into the groups that it led failed until it was stopped. No record was lost.
 
-**Cause:** Two nodes send their group batches over the connection that the one with the lower id opened. The blocked node thus keeps its quorum,
+**Cause:** Two nodes send their group batches over the connection that the one with the lower id opened. The blocked node thus kept its quorum,
 but clients and forwarded writes need its port.
 
-**Open.** No fix was tried. A follower whose own connection to the leader stays unacknowledged could stop using the shared one, which would cause an election.
+**Fix:** A follower whose calls to the leader have been unacknowledged for 700 ms says so in its replies. Once every eligible successor does, the leader hands over.
+No leader transfers a group to a node that it cannot call. A transfer is always safe, so the Spin models stand.
 
-**Test:** `PartialPartitionTest.LeaderThatNobodyCanCallIsReplaced` is the expected failure. It drops the requests to the leader, and not whole connections.
+**Rejected:** If the follower stopped using the shared connection, the blocked node would count as down, and one more failure would end the quorum.
+
+**Cost:** One wire field. Only calls show the fault, so the first write to an idle group can wait for about two attempt timeouts.
+
+**Test:** `PartialPartitionTest.LeaderThatNobodyCanCallIsReplaced`. Its earlier form dropped single requests on working connections, which no firewall rule does.
+It now drops all packets to the port.

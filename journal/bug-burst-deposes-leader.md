@@ -16,8 +16,7 @@ A look-up's round lasts at most a second. Only timers change, so the Spin models
 **Failed attempts.** The mean queue delay alone is zero while a loop only sends. Remembering it for 10 s missed a node's first burst of replies, and would have slowed every
 failover after one. Skipping ticks would slow the failover of any loaded node. Resigning at once while a write is pending brought the elections back on 2 of 20 schedules.
 
-**Cost.** A failover takes longer by the followers' queue delay. A leader that receives nothing at all resigns after 2.5 s, which stalls writes for about 3 s if its followers still hear it.
-If it is cut off, the client of a pending write finds the new leader by itself: the longest such stall in about 120 simulated runs was 617 ms.
+**Cost.** A failover takes longer by the followers' queue delay. The first version also [delayed the resignation of a leader that receives nothing](bug-inbound-loss-delays-resignation.md).
 
 **Limit.** This was measured only in simulation, whose nodes read packets in arrival order. A real loop reads its peers' connections first, so fewer of its messages wait.
 A real loop that spends 300 ms in one iteration sends no heartbeat, and is replaced like a paused one.

@@ -16,6 +16,8 @@ namespace {
 constexpr std::size_t kMaxApplyBytesPerIteration = std::size_t{512} << 10;
 // Beyond this many unapplied or unsynced bytes, a replica accepts no further entries.
 constexpr std::size_t kMaxBacklogBytes = std::size_t{64} << 20;
+// TCP has retransmitted a segment twice by then.
+constexpr Duration kMaxPortSilence = std::chrono::milliseconds(700);
 
 Status MakeNotLeaderError() { return {StatusCode::kNotLeader, "the replica is not the leader"}; }
 
@@ -156,10 +158,17 @@ void RaftReplica::TransferLeadership(NodeId target) {
     target = members_.FindPreferredSuccessor();
     // Any other voter may be closed too, and would hand the leadership back at its next tick.
     if (target == NodeId{} && !applier_.is_open()) return;
-  } else if (members_.IsApplyLagging(target) || (members_.IsImpaired(target) && !IsImpaired())) {
+  } else if (members_.IsApplyLagging(target) || (members_.IsImpaired(target) && !IsImpaired()) ||
+             IsPortBlocked(target)) {
     return;
   }
   if (raft_.TransferLeadership(target).ok()) MarkChanged();
+}
+
+bool RaftReplica::IsPortBlocked(NodeId node) const {
+  const Peer* peer = context_.options.find_peer ? context_.options.find_peer(node) : nullptr;
+  return peer != nullptr &&
+         context_.transport.IsPortBlockedSince(*peer, context_.runtime.Now() - kMaxPortSilence);
 }
 
 void RaftReplica::RequestConfirmation() {
@@ -309,7 +318,9 @@ void RaftReplica::Tick() {
     raft_.OnLocalStall();
   } else if (!awaits_founder) {
     Runtime& runtime = context_.runtime;
-    raft_.Tick({runtime.GetQueueDelay(), runtime.Now() - runtime.network().GetArrivalTime()});
+    raft_.SetLeaderPortBlocked(!raft_.IsLeader() && IsPortBlocked(raft_.leader()));
+    raft_.Tick({runtime.GetQueueDelay(), runtime.Now() - runtime.network().GetArrivalTime(),
+                runtime.network().HasUnreadInput()});
   }
   if (on_founded_) TickFounding();
   TickClosedState();

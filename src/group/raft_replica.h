@@ -90,6 +90,7 @@ class RaftReplica final : public Replica {
   bool AwaitsConfirmation() const { return witness_verified_ && !raft_.verified(); }
   bool IsDamaged() const { return needs_repair_ || checkpointer_.damaged(); }
   bool IsImpaired() const;
+  bool IsPortBlocked(NodeId node) const;
   SenderState GetSenderState() const;
   void RequestConfirmation();
   void HandleProbeReply(NodeId sender, const wire::MemberProbeReply& reply);

@@ -1,6 +1,7 @@
 #include "protocol/transport.h"
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <map>
 #include <utility>
@@ -159,6 +160,14 @@ class PooledTransport final : public Transport {
   bool IsUnacknowledgedSince(const Peer& peer, TimePoint time) const override {
     const Channel* channel = channels_.FindOutbound(peer, Lane::kControl);
     return channel != nullptr && channel->IsUnacknowledgedSince(time);
+  }
+
+  bool IsPortBlockedSince(const Peer& peer, TimePoint time) const override {
+    return std::ranges::any_of(std::array{Lane::kControl, Lane::kBulk}, [&](Lane lane) {
+      const Channel* channel = channels_.FindOutbound(peer, lane);
+      return channel != nullptr && channel->connect_time <= time &&
+             channel->IsUnacknowledgedSince(time);
+    });
   }
 
   bool IsReceivingAnyFrame() const override {

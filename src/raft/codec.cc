@@ -163,6 +163,7 @@ void EncodeMessage(const Message& message, wire::RaftMessage& encoded,
   encoded.set_rejected(message.rejected);
   encoded.set_rejected_index(ToInteger(message.rejected_index));
   encoded.set_needs_verification(message.needs_verification);
+  encoded.set_is_port_blocked(message.is_port_blocked);
   encoded.set_candidate_incarnation(ToInteger(message.candidate_incarnation));
   for (const NodeId node : message.fenced) encoded.add_fenced(ToInteger(node));
   for (const NodeId node : message.provisionally_fenced)
@@ -189,6 +190,7 @@ Result<Message> DecodeMessage(const wire::RaftMessage& encoded, std::string_view
       .rejected = encoded.rejected(),
       .rejected_index = LogIndex{encoded.rejected_index()},
       .needs_verification = encoded.needs_verification(),
+      .is_port_blocked = encoded.is_port_blocked(),
       .candidate_incarnation = Incarnation{encoded.candidate_incarnation()},
       .fenced = DecodeNodeIds(encoded.fenced()),
       .provisionally_fenced = DecodeNodeIds(encoded.provisionally_fenced()),

@@ -65,6 +65,7 @@ void Raft::FlushAppendReply() {
   Message reply = MakeMessage(MessageKind::kAppendReply, leader_);
   reply.position = log_.GetPosition(acknowledged_index_);
   reply.idle = leader_idle_;
+  reply.is_port_blocked = leader_ == blocked_node_;
   reply.needs_verification = !verified_ && verification_index_ == LogIndex{};
   effects_.messages.push_back(std::move(reply));
 }

@@ -78,6 +78,7 @@ void Raft::TickLeader(std::int64_t reply_delay_ticks) {
   }
   if (tick_count_ >= transfer_deadline_tick_) transfer_target_ = NodeId{};
   YieldToFasterDisk();
+  YieldIfPortIsBlocked();
 }
 
 bool Raft::HasLostQuorum() const {
@@ -99,6 +100,14 @@ void Raft::YieldToFasterDisk() {
   if (is_successor_faster && IsDiskStalled() && transfer_target_ == NodeId{}) {
     std::ignore = TransferLeadership(successor->node);
   }
+}
+
+// Raft messages can use connections that this node has opened, but no write can.
+void Raft::YieldIfPortIsBlocked() {
+  const bool is_callable = absl::c_any_of(followers_, [this](const Progress& follower) {
+    return IsEligibleSuccessor(follower) && !follower.reports_blocked_port;
+  });
+  if (!is_callable && transfer_target_ == NodeId{}) std::ignore = TransferLeadership(NodeId{});
 }
 
 bool Raft::IsReachable(const Progress& follower) const {

@@ -46,6 +46,8 @@ struct Message {
   LogIndex rejected_index{};
   // kAppendReply: the sender is unverified, and its log has no entry that would verify it.
   bool needs_verification = false;
+  // kAppendReply: the sender's calls, such as forwarded writes, do not reach the port of `to`.
+  bool is_port_blocked = false;
   // kPreVoteReply and kVoteReply: the only incarnation of `to` that may count this reply.
   Incarnation candidate_incarnation{};
   // The members that the sender has fenced. The recipient fences them too.

@@ -12,6 +12,7 @@ void Progress::RecordReply(const Message& reply) {
   }
   incarnation = reply.from.incarnation;
   last_support = ToSupport(reply.verified);
+  reports_blocked_port = reply.is_port_blocked;
   ticks_since_reply = 0;
 }
 

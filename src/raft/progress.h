@@ -35,6 +35,7 @@ struct Progress {
   std::int64_t ticks_since_append = 0;
   std::int64_t ticks_since_heartbeat = 0;
   bool heartbeat_due = false;
+  bool reports_blocked_port = false;  // Message::is_port_blocked of the latest reply.
   // The entries up to here are sent without a batching delay.
   LogIndex expedited_index{};
   // The latest kVerification entry that this leader appended for `incarnation`.

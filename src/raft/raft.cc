@@ -44,7 +44,10 @@ void Raft::Tick(const InputDelay& delay) {
   if (tick_count_ % kQueueDelayDecayTicks == 0) --queue_delay_ticks_;
   queue_delay_ticks_ = std::max(queue_delay_ticks_, ToExtensionTicks(delay.queue_delay));
   // A reply passes the follower's queue, which may be as long as this one, and then may be unread.
-  if (IsLeader()) return TickLeader(queue_delay_ticks_ + ToExtensionTicks(delay.newest_input_age));
+  if (IsLeader()) {
+    return TickLeader(queue_delay_ticks_ +
+                      (delay.has_unread_input ? ToExtensionTicks(delay.newest_input_age) : 0));
+  }
   // An overdue heartbeat may be unread, and a leader on an idle node cannot allow for that.
   append_reply_due_ |= leader_ != NodeId{} &&
                        tick_count_ - leader_contact_tick_ > options_.heartbeat_ticks &&

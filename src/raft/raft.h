@@ -55,6 +55,7 @@ struct InputDelay {
   std::chrono::nanoseconds queue_delay{};  // Of the recently read ones.
   // Since the arrival of the last one that was read. It is also long if none has arrived.
   std::chrono::nanoseconds newest_input_age{};
+  bool has_unread_input = false;
 };
 
 // The work that the driver owes. The parts are independent and should run in parallel: Raft itself
@@ -88,6 +89,9 @@ class Raft {
   void Step(Message message);
   // Reports a reset or refused connection. If `node` is the leader, a pre-vote starts at once.
   void OnPeerDisconnected(NodeId node);
+  // Reports whether this node's calls fail to reach the current leader's port. A leader hands over
+  // once all of its eligible successors report that.
+  void SetLeaderPortBlocked(bool is_blocked) { blocked_node_ = is_blocked ? leader_ : NodeId{}; }
   // Reports that the write `write_id` and all earlier ones are durable.
   void OnPersisted(std::uint64_t write_id);
   void OnApplied(LogIndex index);
@@ -231,6 +235,7 @@ class Raft {
   void BecomeLeader();
   void TickLeader(std::int64_t reply_delay_ticks);
   void YieldToFasterDisk();
+  void YieldIfPortIsBlocked();
   LogPosition AppendAsLeader(EntryType type, Slice payload, Urgency urgency = Urgency::kHigh);
   void TickFollower(Progress& follower) const;
   bool IsIdle(const Progress& follower) const;
@@ -291,6 +296,7 @@ class Raft {
   LogIndex acknowledged_index_{};
   bool append_reply_due_ = false;
   bool leader_idle_ = false;
+  NodeId blocked_node_{};
   std::map<NodeId, LogExchange> exchanges_;
   // It is not persisted, so a replica assumes that its whole log was exchanged when it starts, and
   // again when it becomes verified.

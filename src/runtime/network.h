@@ -85,6 +85,8 @@ class Network {
   // Returns how much earlier than that a frame of an accepted connection may have been ready. After
   // a pause of the process, the time of a single frame is unknown.
   virtual std::chrono::nanoseconds GetArrivalUncertainty() const { return {}; }
+  // Returns whether the loop has had to postpone reading frames that have arrived.
+  virtual bool HasUnreadInput() const = 0;
   // Returns the bytes that the process holds for all accepted connections until they can be sent.
   virtual std::size_t GetUnsentBytes() const { return 0; }
   // Returns when this side's certificate or its authority expires, or nullopt without TLS.

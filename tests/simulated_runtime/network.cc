@@ -38,6 +38,7 @@ struct SimulatedNetwork::Socket {
   std::weak_ptr<Socket> weak_peer;
   bool closed = false;
   bool is_forgotten = false;
+  bool is_accepted = false;
   Callback<Slice> on_frame;
   Callback<Status> on_close;
   std::vector<Slice> frames_before_connect;
@@ -127,6 +128,15 @@ void SimulatedNetwork::ForgetConnections(const SimulatedMachine& machine) {
   }
 }
 
+void SimulatedNetwork::BlockPort(const SimulatedMachine& machine) {
+  blocked_ports_.insert(machine.index());
+  for (const auto& [id, socket] : open_sockets_) {
+    if (socket->is_accepted && socket->peer && &socket->process->machine() == &machine) {
+      socket->is_forgotten = socket->peer->is_forgotten = true;
+    }
+  }
+}
+
 void SimulatedNetwork::HealOneWayLink(Link link) {
   auto cut = cuts_.extract(link);
   if (!cut) return;
@@ -178,7 +188,7 @@ std::unique_ptr<Connection> SimulatedNetwork::Connect(SimulatedProcess& process,
 bool SimulatedNetwork::IsReachable(const SimulatedMachine& from, const std::string& address) const {
   const auto owner = address_owners_.find(address);
   if (owner == address_owners_.end()) return true;
-  return IsReachable(from, *owner->second);
+  return !blocked_ports_.contains(owner->second->index()) && IsReachable(from, *owner->second);
 }
 
 bool SimulatedNetwork::IsReachable(const SimulatedMachine& from, const SimulatedMachine& to) const {
@@ -208,6 +218,7 @@ void SimulatedNetwork::ScheduleConnectAttempt(const SocketPointer& socket,
 void SimulatedNetwork::Establish(const SocketPointer& socket,
                                  const std::shared_ptr<Listener>& listener) {
   const SocketPointer accepted = CreateSocket(*listener->process);
+  accepted->is_accepted = true;
   listener->process->machine().network_interface().CountAcceptedConnection();
   for (const auto& [local, remote] : {std::pair(socket, accepted), std::pair(accepted, socket)}) {
     local->weak_peer = local->peer = remote;

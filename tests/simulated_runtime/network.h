@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -70,6 +71,8 @@ class SimulatedNetwork {
   void IsolateMachine(const SimulatedMachine& machine, LinkCutMode mode = LinkCutMode::kDrop);
   // Loses all further frames of the open connections of `machine`, like a firewall that restarts.
   void ForgetConnections(const SimulatedMachine& machine);
+  // Drops all packets to the port of `machine`. The connections that it opens keep working.
+  void BlockPort(const SimulatedMachine& machine);
   // Heals both directions.
   void HealLink(const SimulatedMachine& first, const SimulatedMachine& second);
   void HealAllLinks();
@@ -124,6 +127,7 @@ class SimulatedNetwork {
   std::shared_ptr<FrameFilter> filter_;  // Shared, so that a filter can replace itself.
   std::map<std::size_t, Role> roles_;
   absl::btree_map<Link, LinkCut> cuts_;
+  std::set<std::size_t> blocked_ports_;  // Machine indexes.
   std::map<std::string, std::shared_ptr<Listener>> listeners_;
   std::map<std::string, const SimulatedMachine*> address_owners_;  // Outlives the listeners.
   std::map<std::uint64_t, SocketPointer> open_sockets_;

@@ -52,6 +52,8 @@ void SimulatedProcess::RecordArrival(TimePoint arrival_time) {
   load_meter_.RecordQueueDelay(Now(), Now() - arrival_time);
 }
 
+bool SimulatedProcess::HasUnreadInput() const { return machine_.cpu().backlog() > Duration{}; }
+
 void SimulatedProcess::Post(Task task) {
   ready_tasks_.push_back(std::move(task));
   ScheduleIteration();

@@ -61,6 +61,7 @@ class SimulatedProcess final : public Runtime, private Network {
   std::unique_ptr<Connection> Connect(const std::string& address) override;
   std::size_t GetUnsentBytes() const override;
   TimePoint GetArrivalTime() const override { return arrival_time_; }
+  bool HasUnreadInput() const override;
   bool UsesTls() const override;
 
   void ScheduleIteration();

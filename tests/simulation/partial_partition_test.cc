@@ -1,24 +1,28 @@
 // Writes find the one working path to a leader whose other links are broken.
 #include <gtest/gtest.h>
 
-#include "protocol/frame.h"
 #include "simulation/harness/scenario_steps.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
 
 using namespace std::chrono_literals;
 
+// Returns new clients that have each written "key".
+std::vector<SimClient*> AddWriters(SimCluster& cluster, std::size_t client_count) {
+  std::vector<SimClient*> clients(client_count);
+  for (SimClient*& client : clients) {
+    client = &cluster.AddClient();
+    RP_CHECK(client->Put("key", "value").ok());
+  }
+  return clients;
+}
+
 TEST(PartialPartitionTest, WritesReachALeaderThroughItsOnlyConnectedFollower) {
   SimCluster cluster({.node_count = 9, .settings = {{"placement", "scatter"}}});
   ASSERT_TRUE(cluster.Initialize().ok());
   cluster.world().RunFor(2min);
-  std::vector<SimClient*> clients(100);
-  for (SimClient*& client : clients) {
-    client = &cluster.AddClient();
-    ASSERT_TRUE(client->Put("key", "value").ok());
-  }
+  const std::vector<SimClient*> clients = AddWriters(cluster, /*client_count=*/100);
   const std::vector<std::size_t> nodes = cluster.FindReplicaNodes("key");
   SimulatedNetwork& network = cluster.world().network();
   const SimulatedMachine& leader = cluster.machine(nodes.at(0));
@@ -38,22 +42,62 @@ TEST(PartialPartitionTest, WritesReachALeaderThroughItsOnlyConnectedFollower) {
   EXPECT_EQ(status.ToString(), "ok");
 }
 
-// As behind an inbound firewall rule, the leader exchanges Raft messages but receives no request.
+// The client reaches both followers, of which only one reaches the leader.
+TEST(PartialPartitionTest, WriteWithoutAnImageTriesEveryNode) {
+  for (const std::size_t follower : {1, 2}) {
+    SimCluster cluster({.settings = {{"addressing", "broadcast"}}});
+    ASSERT_TRUE(cluster.Initialize().ok());
+    cluster.world().RunFor(10s);
+    const std::vector<SimClient*> clients = AddWriters(cluster, /*client_count=*/20);
+    const std::vector<std::size_t> nodes = cluster.FindReplicaNodes("key");
+    SimulatedNetwork& network = cluster.world().network();
+    const SimulatedMachine& leader = cluster.machine(nodes.at(0));
+    network.CutLink(leader, cluster.machine(nodes.at(follower)));
+    cluster.world().RunFor(1s);
+    for (SimClient* client : clients) {
+      network.CutLink(client->machine(), leader);
+      EXPECT_EQ(client->Put("key", "value").ToString(), "ok");
+    }
+  }
+}
+
+// Only a node with a higher id sends its Raft messages over a connection that the other opened, so
+// each node is blocked in turn.
 TEST(PartialPartitionTest, LeaderThatNobodyCanCallIsReplaced) {
+  for (std::size_t blocked = 0; blocked < 3; ++blocked) {
+    SimCluster cluster({.settings = {}});
+    ASSERT_TRUE(cluster.Initialize().ok());
+    cluster.world().RunFor(2min);
+    SimClient& client = cluster.AddClient();
+    ASSERT_TRUE(client.Put("key", "old").ok());
+    cluster.FindLeader("key")->replica().TransferLeadership(cluster.node_id(blocked));
+    cluster.world().RunFor(200ms);
+    ASSERT_EQ(cluster.FindReplicaNodes("key").at(0), blocked);
+    cluster.world().network().BlockPort(cluster.machine(blocked));
+    // The balancer must not return the leadership either.
+    for (int count = 0; count < 300; ++count) {
+      ASSERT_EQ(client.Put("key", "new").ToString(), "ok") << "node" << blocked << ", " << count;
+      ASSERT_NE(cluster.FindReplicaNodes("key").at(0), blocked) << count;
+      cluster.world().RunFor(200ms);
+    }
+  }
+}
+
+// Its followers keep hearing it, so only its resignation starts an election.
+TEST(PartialPartitionTest, LeaderThatReceivesNothingResignsAfterItsElectionTimeout) {
   SimCluster cluster({.settings = {}});
   ASSERT_TRUE(cluster.Initialize().ok());
   cluster.world().RunFor(2min);
   SimClient& client = cluster.AddClient();
   ASSERT_TRUE(client.Put("key", "old").ok());
-  const std::size_t leader = cluster.FindReplicaNodes("key").at(0);
-  cluster.world().network().SetFrameFilter([&](auto& from, auto& to, const Slice& bytes) {
-    const Result<Frame> frame = DecodeFrame(bytes);
-    return FrameFault{.drop = &to == &cluster.machine(leader) && &from != &to && frame &&
-                              frame->header.kind == FrameKind::kRequest};
-  });
-  const Status status = client.Put("key", "new");
-  cluster.world().network().SetFrameFilter(nullptr);
-  EXPECT_KNOWN_BUG("blocked-port-keeps-leader", status.ok()) << status.ToString();
+  const SimulatedMachine& leader = cluster.machine(cluster.FindReplicaNodes("key").at(0));
+  SimulatedWorld& world = cluster.world();
+  for (std::size_t index = 0; index < world.machine_count(); ++index) {
+    world.network().CutOneWayLink(world.machine(index), leader);
+  }
+  const TimePoint start_time = world.Now();
+  EXPECT_EQ(client.Put("key", "new").ToString(), "ok");
+  EXPECT_LT(world.Now() - start_time, 1200ms);
 }
 
 }  // namespace

@@ -112,8 +112,12 @@ void SocketPoller::DispatchEvents() {
        {TrafficClass::kControl, TrafficClass::kRead, TrafficClass::kWrite, TrafficClass::kBulk}) {
     read_count += ReadSockets(traffic_class);
   }
-  if (!absl::c_all_of(readable_sockets_, std::mem_fn(&SocketQueue::empty))) ScheduleDispatch();
+  if (HasUnreadSockets()) ScheduleDispatch();
   CoalesceWakeUps(read_count);
+}
+
+bool SocketPoller::HasUnreadSockets() const {
+  return !absl::c_all_of(readable_sockets_, std::mem_fn(&SocketQueue::empty));
 }
 
 void SocketPoller::CollectEvents() {

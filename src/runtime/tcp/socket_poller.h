@@ -59,6 +59,7 @@ class SocketPoller {
   void RequestRead(Socket& socket);
   // Calls HandleWritable once. Requires that a write has just failed with EAGAIN.
   static void WaitUntilWritable(Socket& socket) { socket.awaits_writable_ = true; }
+  bool HasUnreadSockets() const;
   // Polls soon, even without an event.
   void ScheduleDispatch();
 

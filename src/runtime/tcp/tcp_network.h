@@ -30,6 +30,7 @@ class TcpNetwork final : public Network {
   void ResolveAddress(const std::string& address, Callback<std::vector<std::string>> done) override;
   TimePoint GetArrivalTime() const override { return context_.arrival_time; }
   Duration GetArrivalUncertainty() const override { return context_.arrival_uncertainty; }
+  bool HasUnreadInput() const override { return context_.poller.HasUnreadSockets(); }
   std::size_t GetUnsentBytes() const override { return context_.unsent_bytes; }
   std::optional<std::chrono::sys_seconds> GetCertificateExpiry() const override;
 

@@ -136,22 +136,12 @@ TEST_F(WriteFlowTest, LateReplyToAnAbandonedRequestCompletesItsCall) {
   ExpectOutcome(call, StatusCode::kOk);
   EXPECT_THAT(mutation_counts, ElementsAre(3, 3));
 
-  // The resends neither report a second result nor overwrite a later value.
+  // The resend is not repeated, and neither reports a second result nor overwrites a later value.
   cluster.records[MakeKey(0)] = "later";
   cluster.world.RunFor(10s);
+  EXPECT_THAT(mutation_counts, ElementsAre(3, 3));
   EXPECT_LT(call.latency, 1100ms);
   EXPECT_EQ(cluster.records[MakeKey(0)], "later");
-}
-
-TEST_F(WriteFlowTest, WriteThatALateReplyAcknowledgedIsNotSentAgain) {
-  script.delay = 1s;
-  const Call& call = StartWrite(3);
-  cluster.world.RunFor(100ms);
-  script = {.drop_reply = true};
-  ExpectOutcome(call, StatusCode::kOk);
-  mutation_counts.clear();
-  cluster.world.RunFor(10s);
-  EXPECT_THAT(mutation_counts, ElementsAre());
 }
 
 TEST_F(WriteFlowTest, LateRefusalOfAnAbandonedRequestIsNoResult) {

@@ -139,10 +139,17 @@ TEST_F(ElectionTest, VotesThatTakeASecondToSyncElectInOneTerm) {
 
 TEST_F(ElectionTest, LeaderWithUnreadMessagesResignsLaterButWithinABound) {
   Raft& leader = GetRaft(kA);
-  for (int count = 1; count <= 30; ++count) leader.Tick({.newest_input_age = count * kTickPeriod});
+  InputDelay delay{.has_unread_input = true};
+  const auto run_ticks = [&](int tick_count) {
+    for (int count = 0; count < tick_count; ++count) {
+      delay.newest_input_age += kTickPeriod;
+      leader.Tick(delay);
+    }
+  };
+  run_ticks(30);
   EXPECT_TRUE(leader.HasLostQuorum());
   EXPECT_FALSE(leader.CheckCanPropose().ok());
-  for (int count = 31; count <= 60; ++count) leader.Tick({.newest_input_age = count * kTickPeriod});
+  run_ticks(30);
   EXPECT_FALSE(leader.IsLeader());
 }
 
