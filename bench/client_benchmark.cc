@@ -34,13 +34,21 @@ std::unique_ptr<Client> OpenClient(std::shared_ptr<IoThread> io_thread = StartIo
       .value();
 }
 
-rusage GetResourceUsage() {
+double CountPageFaults() {
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
-  return usage;
+  return static_cast<double>(usage.ru_minflt);
 }
 
-double CountPageFaults() { return static_cast<double>(GetResourceUsage().ru_minflt); }
+// `ru_maxrss` would include the peak of the parent process, which it keeps across exec.
+double ReadPeakMemoryMib() {
+  std::ifstream status("/proc/self/status");
+  for (std::string word; status >> word && word != "VmHWM:";) continue;
+  double peak_kib = 0;
+  status >> peak_kib;
+  RP_CHECK(peak_kib > 0);
+  return peak_kib / 1024;
+}
 
 std::vector<std::string> ListFirstKeys(Client& client, std::uint64_t key_count) {
   std::vector<std::string> keys;
@@ -156,7 +164,7 @@ void MeasureScanBurst(benchmark::State& state) {
     }
     client = nullptr;  // Waits for the pending scans.
   }
-  state.counters["peak_mib"] = static_cast<double>(GetResourceUsage().ru_maxrss) / 1024;
+  state.counters["peak_mib"] = ReadPeakMemoryMib();
 }
 BENCHMARK(MeasureScanBurst)
     ->ArgName("rate")
@@ -246,7 +254,7 @@ void MeasureSaturatedIoThread(benchmark::State& state) {
   }
   ReportSchedulerTimes(state, io_thread);
   state.counters["max_ms"] = max_latency.count();
-  state.counters["peak_mib"] = static_cast<double>(GetResourceUsage().ru_maxrss) / 1024;
+  state.counters["peak_mib"] = ReadPeakMemoryMib();
 }
 BENCHMARK(MeasureSaturatedIoThread)
     ->ArgNames({"rate", "batch"})
