@@ -10,8 +10,12 @@ snapshot. With A cut off, B and the lagging C serve the old value.
 **Fix:** The witness stores its own ctime, and a mismatch makes every replica start unverified. The inode number and the birth time would not do: `cp -a` over the
 existing file keeps both. The ctime is stable only if no start allocates the file again and no store faults, so the pages are mapped and locked at once.
 
-**Cost:** A witness of an earlier release has no ctime, so the first start after an upgrade counts as a reboot, and each group needs its three members once.
-So does a start after `chown` or `chmod` of the file, and any start with a runtime directory that is not on tmpfs.
+An independent model-run test then showed that a witness left in an earlier `--runtime-dir` also matches a restored disk. The data directory now names its runtime
+directory, and a start with another one deletes the previous witness.
+
+**Failed attempt:** Distrusting the witness of an earlier release, which has no ctime. An upgrade with one node down then left its groups without a quorum.
+
+**Cost:** A start counts as a reboot after `chown` or `chmod` of the file, after a change of `--runtime-dir`, and with a runtime directory that is not on tmpfs.
 
 **Remainder:** A memory snapshot restores the ctime too, and no fix is possible within the promises. B and C have exactly the state and the messages of a run in which B
 paused before the write, and A failed. They must serve in that run, since one node is down and no data is lost. Only A knows the difference.
@@ -20,4 +24,7 @@ Clocks do not help. The monotonic clocks are part of the restored state. The wal
 first vote. And a step of the wall clock, or a pause of a virtual machine, shows the same jump, so dropping the flag would make a group wait in cases
 where it must serve. A sound signal must come from outside the machine's state, such as a hypervisor's generation id; none is read.
 
-**Tests:** `WitnessCopyTest` and `RestoredWitnessTest`, whose `MachineThatResumesFromAMemorySnapshotIsNotTrusted` is the expected failure.
+Two restores of files also stay undetected: a copy of an earlier release's witness, and a runtime directory that was renamed away and back, which changes no file's
+ctime. The directory's own ctime cannot serve, since nodes share the directory.
+
+**Tests:** `WitnessTest.StartWithAnotherRuntimeDirectoryDeletesThePreviousWitness`, `WitnessCopyTest` and `RestoredWitnessTest`, whose `MachineThatResumesFromAMemorySnapshotIsNotTrusted` is the expected failure.

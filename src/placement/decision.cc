@@ -275,9 +275,9 @@ std::vector<LeaderTransfer> DecideTransfers(const NodeSnapshot& node, NodeHistor
   const bool follows_change = node.now - history.last_change_time < kTransferPeriod;
   std::vector<LeaderTransfer> transfers;
   for (const GroupSnapshot& group : node.groups) {
-    // A transfer would abort the group's moves.
-    if (!group.is_leader || (may_lead && !(follows_change && group.moving_ranges.empty())))
-      continue;
+    // A transfer would abort the group's moves, or stall the many clients of its relays.
+    const bool may_move = follows_change && group.moving_ranges.empty() && !group.has_relays;
+    if (!group.is_leader || (may_lead && !may_move)) continue;
     const std::optional<LeaderTransfer> transfer =
         PlanTransfer(node.model, node.topology, group.load, group.successors);
     if (transfer) transfers.push_back(*transfer);

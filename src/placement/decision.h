@@ -23,6 +23,7 @@ struct GroupSnapshot {
   std::vector<BucketStats> spread_tails;
   // Lists every bucket, so it is called only for a goal that is due.
   std::function<GroupProfile()> build_profile;
+  bool has_relays = false;
 };
 
 struct NodeSnapshot {

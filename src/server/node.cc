@@ -11,6 +11,7 @@
 #include "server/requests/scan_service.h"
 #include "server/requests/write_service.h"
 #include "storage/segment/segment_checksum.h"
+#include "storage/wal/witness.h"
 
 namespace rpstore {
 namespace {
@@ -68,6 +69,8 @@ class AssembledNode : public Node {
     const std::string& directory = options_.data_directory;
     RP_RETURN_IF_ERROR(runtime_.file_system().CreateDirectories(options_.runtime_directory));
     RP_RETURN_IF_ERROR(data_directory_.Open());
+    RP_RETURN_IF_ERROR(Witness::RecordDirectory(
+        runtime_.file_system(), directory, options_.runtime_directory, data_directory_.node_id()));
     Peer self{.address = options_.advertise_address.empty() ? options_.listen_address
                                                             : options_.advertise_address};
     self.id = data_directory_.node_id();
@@ -82,7 +85,8 @@ class AssembledNode : public Node {
     RP_RETURN_IF_ERROR(AssignResult(
         GroupHost::Open(runtime_, *transport_, metrics_, MakeGroupHostOptions(self)), groups_));
     services_ = std::make_unique<NodeServices>(
-        NodeContext{runtime_, metrics_, *transport_, *membership_, *groups_, *buckets_, directory},
+        NodeContext{runtime_, metrics_, *transport_, *membership_, *groups_, *buckets_, directory,
+                    [this](GroupId group) { return services_->writes.HasRelays(group); }},
         *storage_, options_);
     RP_RETURN_IF_ERROR(data_directory_.StartMonitoring());
     RP_RETURN_IF_ERROR(transport_->Listen(options_.listen_address));

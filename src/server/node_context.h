@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "bucket/bucket_host.h"
@@ -17,6 +18,7 @@ struct NodeContext {
   GroupHost& groups;
   BucketHost& buckets;
   std::string data_directory;
+  std::function<bool(GroupId)> has_relays;  // See RelaySelector::HasRelays.
 };
 
 }  // namespace rpstore

@@ -53,6 +53,7 @@ placement::GroupSnapshot Balancer::MeasureGroup(BucketGroup& group) const {
       .spread_tails = mover_.MeasureBuckets(group, placement::IsSpreadTail),
       .build_profile = [this, &group] { return mover_.BuildProfile(group); }};
   if (!snapshot.is_leader) return snapshot;
+  snapshot.has_relays = context_.has_relays(group.replica().group());
   const ReplicaStatus status = group.replica().GetStatus();
   for (const MemberStatus& member : status.members) {
     // A new leader would abandon a change of members.

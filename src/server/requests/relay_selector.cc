@@ -127,6 +127,12 @@ void RelaySelector::RecordBatch(NodeId relay, std::uint32_t busy_percent) {
   contacts_[relay] = {context_.runtime.Now(), busy_percent};
 }
 
+bool RelaySelector::HasRelays(GroupId group) const {
+  const auto found = groups_.find(group);
+  return found != groups_.end() && !found->second.relays.empty() &&
+         context_.runtime.Now() < found->second.release_time;
+}
+
 Duration RelaySelector::GetBatchInterval() const {
   return std::min<Duration>(static_cast<int>(last_batch_times_.size()) * kBatchIntervalPerRelay,
                             kMaxBatchInterval);

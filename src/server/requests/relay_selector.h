@@ -31,6 +31,8 @@ class RelaySelector {
   void RecordRequest(GroupId group, std::uint64_t client_id, RequestOrigin origin, TimePoint now,
                      Duration latency, wire::WriteReply& reply);
   void RecordBatch(NodeId relay, std::uint32_t busy_percent);
+  // Returns whether this node currently assigns the clients of `group` to relays.
+  bool HasRelays(GroupId group) const;
   // Returns the time between one relay's batches that limits this node's total rate of batches.
   Duration GetBatchInterval() const;
   // Returns the size of a batch that limits the bytes that all relays have in flight to this node.

@@ -174,8 +174,12 @@ void WriteRelay::ScheduleLookup(const Destination& destination, Duration delay) 
 void WriteRelay::LookUpLeader(const Destination& destination) {
   const Queue& queue = queues_.at(destination);
   if (queue.sent_batches.empty()) return;
-  if (context_.transport.IsUnacknowledgedSince(queue.leader,
-                                               context_.runtime.Now() - kMaxUnacknowledgedTime)) {
+  // A former leader may have failed long ago. The look-ups get time to name its successor, since a
+  // refusal makes the client leave this relay.
+  const TimePoint now = context_.runtime.Now();
+  const TimePoint enqueue_time = queue.sent_batches.begin()->second.front().enqueue_time;
+  if (now - enqueue_time >= kMaxLeaderSilence &&
+      context_.transport.IsUnacknowledgedSince(queue.leader, now - kMaxUnacknowledgedTime)) {
     return RefuseCutOffQueue(destination);
   }
   ScheduleLookup(destination, kLookupInterval);

@@ -14,6 +14,8 @@ class WriteService {
   WriteService(const NodeContext& context, Locator& locator, Forwarder& forwarder,
                SharedLookups& lookups, WriteAdmission& admission);
 
+  bool HasRelays(GroupId group) const { return relay_selector_.HasRelays(group); }
+
  private:
   // Parses `body` into `request_`.
   Status ParseRequest(std::string_view body);

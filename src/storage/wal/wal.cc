@@ -107,6 +107,8 @@ class GroupCommitWal final : public Wal {
   // Makes the recovered log durable, and writes an empty batch with the new incarnation. On a full
   // disk the first real batch does what remains.
   Status StartIncarnation() {
+    witness_.PrepareIncarnation(rewrite_ ? rewrite_->batch.incarnation : Incarnation{},
+                                incarnation_);
     if (Status status = rewrite_ ? rewrite_->Execute() : Status::Ok(); !status.ok()) {
       if (status.code() != StatusCode::kDiskFull) return status;
       // An overwrite needs space on a copy-on-write file system. Unless the batch is known to be

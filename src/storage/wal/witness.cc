@@ -1,5 +1,7 @@
 #include "storage/wal/witness.h"
 
+#include <spdlog/spdlog.h>
+
 #include <array>
 #include <atomic>
 
@@ -10,6 +12,7 @@ namespace rpstore {
 namespace {
 
 constexpr std::uint64_t kWitnessFormatVersion = 1;
+constexpr std::uint32_t kRecordFormatVersion = 1;
 
 // The process may be killed between any two stores, so each is atomic and they stay in order.
 struct WitnessLayout {
@@ -23,6 +26,8 @@ struct WitnessLayout {
   std::array<std::atomic<WalSequence>, Witness::kMaxGroups> checkpoint_sequences;
   // The file's ctime, which no copy of it has. Zero in a file that an earlier release created.
   std::atomic<std::uint64_t> change_time_ns;
+  // Of the latest start, whose first batch may be on the disk before `incarnation` names it.
+  std::atomic<Incarnation> next_incarnation;
 };
 
 WitnessLayout& GetLayout(MappedFile& file) {
@@ -57,10 +62,11 @@ Result<std::unique_ptr<Witness>> Witness::Open(FileSystem& file_system,
   WitnessLayout& layout = GetLayout(**file);
   // A restored file would match the disk that was restored with it. Its other fields still show
   // which files that disk must have.
-  if (layout.change_time_ns != (*file)->change_time_ns()) {
+  if (layout.change_time_ns != 0 && layout.change_time_ns != (*file)->change_time_ns()) {
     layout.incarnation = Incarnation{};
-    layout.change_time_ns = (*file)->change_time_ns();
+    layout.next_incarnation = Incarnation{};
   }
+  layout.change_time_ns = (*file)->change_time_ns();
   auto witness = std::make_unique<Witness>(std::move(*file));
   const std::uint64_t boot_hash = ComputeChecksum(file_system.GetBootId(), kWitnessFormatVersion);
   if (layout.boot_hash != boot_hash) {
@@ -68,6 +74,21 @@ Result<std::unique_ptr<Witness>> Witness::Open(FileSystem& file_system,
     layout.boot_hash = boot_hash;
   }
   return witness;
+}
+
+Status Witness::RecordDirectory(FileSystem& file_system, const std::string& data_directory,
+                                const std::string& directory, NodeId node) {
+  const std::string record_path = data_directory + "/runtime_directory";
+  const Result<std::string> previous =
+      ReadCheckedFile(file_system, record_path, kRecordFormatVersion);
+  if (previous == directory) return Status::Ok();
+  if (previous) {
+    // The node's user may have lost access to that directory, and then cannot use it again either.
+    const Status status = file_system.Remove(GetPath(*previous, node));
+    if (!status.ok()) spdlog::warn("cannot delete the previous witness: {}", status.ToString());
+  }
+  const Status status = WriteCheckedFile(file_system, record_path, kRecordFormatVersion, directory);
+  return status.code() == StatusCode::kDiskFull ? Status::Ok() : status;
 }
 
 bool Witness::IsVerified(GroupId group) const { return FindSlot(*file_, group) != nullptr; }
@@ -99,13 +120,19 @@ WalSequence Witness::GetCheckpointSequence(GroupId group) const {
 
 bool Witness::IsDiskCurrent(Incarnation incarnation, WalSequence sequence) const {
   const WitnessLayout& layout = GetLayout(*file_);
-  return layout.incarnation == incarnation && layout.sequence <= sequence;
+  return (layout.incarnation == incarnation || layout.next_incarnation == incarnation) &&
+         layout.sequence <= sequence;
 }
 
 WalSequence Witness::GetSequence() const { return GetLayout(*file_).sequence; }
 
 void Witness::ClearVerifiedBits() {
   for (std::atomic<GroupId>& slot : GetLayout(*file_).verified_groups) slot = GroupId{};
+}
+
+void Witness::PrepareIncarnation(Incarnation recovered, Incarnation next) {
+  SetIncarnation(recovered);
+  GetLayout(*file_).next_incarnation = next;
 }
 
 void Witness::SetIncarnation(Incarnation incarnation) {

@@ -25,6 +25,10 @@ class Witness {
   // file that was copied or overwritten since its last use.
   static Result<std::unique_ptr<Witness>> Open(FileSystem& file_system,
                                                const std::string& directory, NodeId node);
+  // Stores `directory` in `data_directory`, and deletes the witness in the one that was stored
+  // before, if that differs: it would stay valid for an old copy of the disk. Call it before Open.
+  static Status RecordDirectory(FileSystem& file_system, const std::string& data_directory,
+                                const std::string& directory, NodeId node);
   explicit Witness(std::unique_ptr<MappedFile> file) : file_(std::move(file)) {}
 
   // Meaningful only after Wal::Open, which clears every bit unless the disk is current.
@@ -44,6 +48,9 @@ class Witness {
   // Returns whether a disk with this last incarnation and sequence has every acknowledged record.
   bool IsDiskCurrent(Incarnation incarnation, WalSequence sequence) const;
   void ClearVerifiedBits();
+  // Makes the disk current both before and after the first batch of `next`. Call it after clearing
+  // the bits that the disk does not justify.
+  void PrepareIncarnation(Incarnation recovered, Incarnation next);
   void SetIncarnation(Incarnation incarnation);
   void SetSequence(WalSequence sequence);
 

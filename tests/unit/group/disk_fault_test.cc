@@ -113,7 +113,7 @@ class RestoredWitnessTest : public GroupFixture {
   void RollBackWrite(bool recreates_witness_file) {
     SimulatedDisk& disk = b.machine->disk();
     const DiskImage old_image = disk.CopyImage();
-    constexpr std::size_t kWitnessBytes = 32 + 16 * Witness::kMaxGroups;
+    constexpr std::size_t kWitnessBytes = 40 + 16 * Witness::kMaxGroups;
     const std::string witness_path = Witness::GetPath("/run", b.peer.id);
     const std::string old_witness = *disk.MapFile(witness_path, kWitnessBytes).value();
     IsolateNode(c);

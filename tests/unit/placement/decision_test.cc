@@ -98,6 +98,16 @@ TEST_F(DecisionTest, HotGroupKeepsItsLeaderUnlessThatDrains) {
   EXPECT_EQ(WaitForActions().transfers.size(), 2);
 }
 
+TEST_F(DecisionTest, GroupWithRelaysKeepsItsLeaderUnlessThatDrains) {
+  DisableRangeMoves();
+  for (int index = 0; index < 3; ++index) AddLedGroup(2400);
+  ASSERT_EQ(WaitForActions().transfers.size(), 1);
+  for (GroupSnapshot& group : groups_) group.has_relays = true;
+  EXPECT_THAT(WaitForActions().transfers, IsEmpty());
+  cluster_.GetNode(1).mode = NodeMode::kDraining;
+  EXPECT_EQ(WaitForActions().transfers.size(), 3);
+}
+
 TEST_F(DecisionTest, TransferLeavesTheLowestMaximumAndAvoidsDiskPressure) {
   DisableRangeMoves();
   AddLedGroup(3000);

@@ -43,6 +43,13 @@ TEST_F(WitnessCopyTest, UntouchedFileStaysValid) {
   EXPECT_TRUE(RestartNode());
 }
 
+TEST_F(WitnessCopyTest, FileOfAnEarlierReleaseIsValid) {
+  RestartNode();
+  std::filesystem::resize_file(path_, 24 + 16 * Witness::kMaxGroups);
+  EXPECT_TRUE(RestartNode());
+  EXPECT_TRUE(RestartNode());
+}
+
 TEST_F(WitnessCopyTest, FileThatIsReplacedByItsCopyIsInvalidOnce) {
   RestartNode();
   std::filesystem::copy_file(path_, copy_path_);

@@ -21,6 +21,33 @@ TEST_F(WitnessTest, ProcessCrashKeepsOnlyTheBitsThatWereSet) {
   EXPECT_FALSE(witness->IsVerified(kSecondGroup));
 }
 
+// A failed sync ends a start at the same point as a kill during that sync.
+TEST_F(WitnessTest, StartsThatEndDuringASyncKeepTheBits) {
+  AppendAndSync(kFirstGroup, "x");
+  machine.disk().InjectErrors({".wal", FileOperation::kSync, /*probability=*/0.4});
+  int failure_count = 0;
+  for (int count = 0; count < 50; ++count) {
+    machine.Crash();
+    failure_count += !TryOpen().ok();
+    ASSERT_TRUE(witness->IsVerified(kFirstGroup)) << count;
+  }
+  EXPECT_GT(failure_count, 10);
+}
+
+TEST_F(WitnessTest, StartWithAnotherRuntimeDirectoryDeletesThePreviousWitness) {
+  const auto record_directory = [this](const std::string& directory) {
+    machine.Crash();
+    return Witness::RecordDirectory(machine.StartProcess().file_system(), "/data", directory,
+                                    NodeId{1});
+  };
+  ASSERT_TRUE(record_directory("/run").ok() && record_directory("/run").ok());
+  CrashAndOpen();
+  EXPECT_TRUE(witness->IsVerified(kFirstGroup));
+  ASSERT_TRUE(record_directory("/other").ok());
+  CrashAndOpen();
+  EXPECT_FALSE(witness->IsVerified(kFirstGroup));
+}
+
 TEST_F(WitnessTest, RebootClearsTheBits) {
   machine.CutPower();
   Open();
