@@ -12,13 +12,16 @@ One voter is not enough, because its damage may be undetected. A second has its 
 
 **Fix:** `RemovalTracker` applies that rule. Until then the replica runs exactly like one that has not heard of its removal, so no new state needs a model.
 It can start a forced recovery, and a damaged voter tries it as a repair source. The snapshot must lie on that voter's own log, which then supplies the later
-entries. If two voters serve and the damage stays for 30 s, the replica stops, since it would misdirect requests and block `node remove`, and its files are retained.
+entries. If voters on two hosts answer and the damage stays for 30 s, the replica stops, since it would misdirect requests and block `node remove`, and its files are retained.
 
 **Failed attempt:** At first a kept replica whose history the recovery had discarded could not rejoin: it asked only the members in that history for a snapshot.
 It now fetches from the leader that contradicts it, and retains its own files, which may be newer.
 
+The timeout at first counted voters and not hosts. A former member then stopped beside two voters in one process, and no recovery could use it after that host was lost.
+
 **Open:** Once the voter has checkpointed past the former member's log, no repair is possible: nobody knows which records of the block have changed since, and
-serving the older ones would be a wrong answer. Reads of that block fail, and the older files stay on the disk.
+serving the older ones would be a wrong answer. Reads of that block fail, and the older files stay on the disk. The block's checksum cannot prove an older copy
+current either: replicas flush and compact independently, so their blocks differ, and a stored record names no log index.
 
 **Cost:** A removed replica is deleted one or two ticks later. While its group has fewer than two running voters, it stays, and its node is not ready and cannot be removed.
 Retained files stay until an operator deletes them. Probes have two more fields.

@@ -33,21 +33,20 @@ void RemovalTracker::Tick(LogPosition min_commit, bool is_sending_snapshot) {
     return context_.tick_count - entry.second.tick > kReplyLifetimeTicks ||
            entry.second.commit < min_commit;
   });
-  if (exclusions_.size() < kMinCopyCount) {
-    repair_wait_ticks_ = 0;
-    return;
-  }
   LogPosition position;
   // Voters in one process share a disk. Those on unknown hosts count as one.
+  std::set<HostId> hosts;
   std::set<HostId> intact_hosts;
   auto& find_host = context_.options.find_host;
   for (const auto& [voter, exclusion] : exclusions_) {
     position = std::max(position, exclusion.commit);
-    if (!exclusion.damaged)
-      intact_hosts.insert(find_host ? find_host(voter) : HostId{ToInteger(voter)});
+    const HostId host = find_host ? find_host(voter) : HostId{ToInteger(voter)};
+    hosts.insert(host);
+    if (!exclusion.damaged) intact_hosts.insert(host);
   }
   if (intact_hosts.size() >= kMinCopyCount) return MarkRemoved(position);
-  repair_wait_ticks_ = is_sending_snapshot ? 0 : repair_wait_ticks_ + 1;
+  repair_wait_ticks_ =
+      is_sending_snapshot || hosts.size() < kMinCopyCount ? 0 : repair_wait_ticks_ + 1;
   if (repair_wait_ticks_ >= kRepairTimeoutTicks) removal_ = {position, /*retains_state=*/true};
 }
 

@@ -39,7 +39,7 @@ class RemovalTracker {
 
   HostContext& context_;
   std::map<NodeId, Exclusion> exclusions_;  // The recent replies of voters.
-  // For how long two voters have answered, without two intact ones or a snapshot transfer.
+  // For how long two hosts have answered, without two intact ones or a snapshot transfer.
   std::int64_t repair_wait_ticks_ = 0;
   std::optional<Removal> removal_;
 };

@@ -124,6 +124,7 @@ TEST_F(DamagedSnapshotTest, FormerMemberCountsTwoVotersOnOneHostAsOneCopy) {
   StartNode(c);
   world.RunFor(60s);
   EXPECT_THAT(ListKeyFiles(c, "old"), testing::SizeIs(1));
+  EXPECT_NE(c.FindReplica(), nullptr);  // Only a running replica can start a forced recovery.
 }
 
 TEST_F(DamagedSnapshotTest, SuccessorThatARecoveryMissedRejoinsAndRetainsItsFiles) {
