@@ -3,7 +3,7 @@
  * The lost leader 0 had the log: voters {0, 1, 2}, a write, voters {0, 2, 3}, a write. One or two
  * of the nodes 1 to 3 survive, each with any prefix of it, so a survivor may be a voter, a learner
  * or a former member. Node 4 is a spare. The command runs up to twice, and its nomination arrives
- * at any later time. Any node may restart, and one disk may be restored from any earlier copy after
+ * at any later time. Any survivor may be silent during a command. Any node may restart, and one disk may be restored from any earlier copy after
  * the last command. A log is the set of its entries plus the term of the last one. An election or
  * a commit is one step of all living voters: remove_dead.pml has the smaller steps and quorums.
  *
@@ -11,6 +11,7 @@
  * can win its election; and its generation is above that of the gossiped route.
  *
  * mutant: VOTER_IS_PREFERRED
+ * mutant: SILENT_NODE_IS_NOT_AWAITED
  * mutant: FENCES_SUFFICE
  * mutant: NOMINATION_SURVIVES_A_RESTART
  * mutant: INCARNATION_IS_IGNORED
@@ -46,9 +47,13 @@
   (HAS(CAMPAIGN_VOTERS(node), node) && GRANTS(node, 1) && GRANTS(node, 2) && GRANTS(node, 3) && \
    GRANTS(node, 4))
 #define FOLLOWS(node, peer) (!HAS(voters[node] & ~dead, peer) || term[peer] <= term[node])
-#define CAN_COMMIT(node)                                                                         \
-  (HAS(leaders, node) && entry_count < ENTRY_COUNT && FOLLOWS(node, 1) && FOLLOWS(node, 2) && \
-   FOLLOWS(node, 3) && FOLLOWS(node, 4))
+#define CAN_COMMIT(node) (HAS_QUORUM(node) && entry_count < ENTRY_COUNT)
+#define HAS_QUORUM(node) \
+  (HAS(leaders, node) && FOLLOWS(node, 1) && FOLLOWS(node, 2) && FOLLOWS(node, 3) && FOLLOWS(node, 4))
+#define IS_ELECTABLE(node) (IS_VOTER(node) || (voters[node] & ~reporting) != 0)
+/* What a survey ranks before the log. */
+#define PRIORITY(node) \
+  (4 * (VOTER_IS_PREFERRED && IS_VOTER(node)) + 2 * HAS_QUORUM(node) + IS_ELECTABLE(node))
 
 /* On disk. A node without entries has no replica. */
 byte entries[NODE_COUNT], log_term[NODE_COUNT], term[NODE_COUNT], voters[NODE_COUNT];
@@ -62,7 +67,7 @@ byte command_count, nominee, highest_term, absent;
 bool nominee_restarted;
 byte copied_node, copied_entries, copied_log_term, copied_term, copied_voters;
 bool copied_fence, copied_nomination, restored;
-hidden byte i, chosen, spare;
+hidden byte i, chosen, spare, reporting;
 
 inline restart(node) {
   leaders = leaders & ~BIT(node);
@@ -91,22 +96,37 @@ inline replicate(node, recipients) {
   skip
 }
 
-inline run_command() {
+/* SelectRecoveryNode and PlanRecovery, with a report from every living node outside of `silent`. */
+inline run_command(silent) {
   command_count++;
   nominee = 0; nominee_restarted = false; absent = 0;
   highest_term = (GOSSIPED_GENERATION_IS_IGNORED -> 0 : GOSSIPED_TERM);
+  reporting = 0;
   for (i : 1 .. NODE_COUNT - 1) {
-    highest_term = MAX(highest_term, term[i]);
+    reporting = reporting | (entries[i] -> BIT(i) & ~(silent) : 0)
+  }
+  for (i : 1 .. NODE_COUNT - 1) {
     if
-    :: !entries[i] -> absent = absent | (BIT(i) & ~dead)
-    :: entries[i] && nominee && VOTER_IS_PREFERRED && IS_VOTER(i) != IS_VOTER(nominee) ->
-       nominee = (IS_VOTER(i) -> i : nominee)
-    :: else ->
-       nominee = (!nominee || !IS_UP_TO_DATE(nominee, i) ||
-                  (IS_UP_TO_DATE(i, nominee) && HAS(nominated, i)) -> i : nominee)
+    :: HAS(reporting, i) ->
+       highest_term = MAX(highest_term, term[i]);
+       nominee = (!nominee || PRIORITY(i) > PRIORITY(nominee) ||
+                  (PRIORITY(i) == PRIORITY(nominee) &&
+                   (!IS_UP_TO_DATE(nominee, i) || (IS_UP_TO_DATE(i, nominee) && HAS(nominated, i))))
+                  -> i : nominee)
+    :: else -> absent = absent | (BIT(i) & ~dead & ~(silent))
     fi
   }
-  skip
+  if
+  :: (silent) && !SILENT_NODE_IS_NOT_AWAITED -> nominee = 0
+  :: else ->
+     /* The nomination of a rival is cancelled, and the command must be repeated. */
+     chosen = nominated & reporting & ~BIT(nominee);
+     nominated = nominated & ~chosen;
+     nominee = (chosen -> 0 : nominee);
+     for (i : 1 .. NODE_COUNT - 1) { recovery_voters[i] = (HAS(chosen, i) -> 0 : recovery_voters[i]) }
+  fi;
+  highest_term = (nominee -> highest_term : 0);
+  absent = (nominee -> absent : 0)
 }
 
 /* BuildRecoveryConfiguration. */
@@ -213,6 +233,9 @@ end:
   od
 }
 
+#define COMMAND_STEP(silent) \
+  :: d_step { command_count < MAX_COMMANDS && !restored && required_entries -> run_command((silent)) }
+
 init {
   byte node, length;
   atomic {
@@ -239,6 +262,9 @@ init {
   }
 end:
   do
-  :: d_step { command_count < MAX_COMMANDS && !restored && required_entries -> run_command() }
+  COMMAND_STEP(0)
+  COMMAND_STEP(BIT(1) & ~dead)
+  COMMAND_STEP(BIT(2) & ~dead)
+  COMMAND_STEP(BIT(3) & ~dead)
   od
 }

@@ -5,7 +5,8 @@
  * lost, so partitions need no state. Nodes 3 and 4 always count as confirmed.
  *
  * Not modelled: a majority also confirms if every other host refuses connections. That is unsafe for
- * a removed majority, which the precondition of the command excludes.
+ * a removed majority, which the precondition of the command excludes. For the same reason, the model
+ * has five nodes: three restarted hosts also confirm each other if at most one other is missing.
  *
  * Checked: no two removed nodes are confirmed, which they need to be a quorum.
  *
