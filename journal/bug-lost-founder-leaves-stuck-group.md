@@ -18,5 +18,8 @@ so its first election still needs all three. The Spin models start from verified
 
 **Cost:** One wire field. A member whose founding reply is lost starts unverified, and the loss of the founder in the same milliseconds still needs a forced recovery.
 
+**Open remainder:** The founder cannot tell a repeated request after a lost reply from that of a member whose disk was rolled back. Marking both would risk a loss to
+avoid an outage of an empty group. `GroupFoundingTest.GroupSurvivesALostFoundingReplyAndTheLossOfItsFounder` is the expected failure.
+
 **Tests:** `ReplicaRebuildTest.GroupWhoseFounderIsLostAfterItsFirstElectionRecovers`, `GroupFoundingTest.GroupSurvivesTheLossOfAnyMemberAtItsFirstElection`,
 `GroupFoundingTest.MemberThatFetchesItsReplicaAgainIsUnverified`.

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "protocol/frame.h"
+#include "support/known_bug.h"
 #include "unit/group/toy_cluster.h"
 
 namespace rpstore {
@@ -51,6 +53,21 @@ TEST(GroupFoundingTest, GroupSurvivesTheLossOfAnyMemberAtItsFirstElection) {
     cluster.nodes[index].machine->CutPower();
     EXPECT_TRUE(cluster.Write("key", "value")) << index;
   }
+}
+
+TEST(GroupFoundingTest, GroupSurvivesALostFoundingReplyAndTheLossOfItsFounder) {
+  ToyCluster cluster;
+  bool has_dropped_reply = false;
+  cluster.world.network().SetFrameFilter([&](auto& /*from*/, auto& to, const Slice& bytes) {
+    const FrameHeader header = DecodeFrame(bytes).value().header;
+    return FrameFault{.drop = &to == cluster.b.machine && header.kind == FrameKind::kReply &&
+                              header.type == MessageType::kOpenSnapshot &&
+                              !std::exchange(has_dropped_reply, true)};
+  });
+  RunUntilFirstElection(cluster, [&] { cluster.IsolateNode(cluster.a); });
+  ASSERT_TRUE(has_dropped_reply);
+  cluster.a.machine->CutPower();
+  EXPECT_KNOWN_BUG("lost-founder-leaves-stuck-group", cluster.Write("key", "value"));
 }
 
 TEST(GroupFoundingTest, MembersThatDeletedThemselvesAsNeverStartedRejoin) {
