@@ -183,11 +183,11 @@ INSTANTIATE_TEST_SUITE_P(
 // leave behind.
 class InconsistentOwnershipTest : public ForcedRecoveryTest {
  protected:
-  // Prepares `target_` for a handoff of `range_`, which is empty, that `source_` does not know.
-  void StageUnknownHandoff() {
+  // Prepares `target_` for a handoff of `range_`, which is empty, that `source` does not know.
+  void StageUnknownHandoff(GroupId source) {
     wire::BucketCommand command;
     wire::HandoffChunk& chunk = *command.mutable_chunk();
-    chunk.mutable_id()->set_source(ToInteger(source_.group));
+    chunk.mutable_id()->set_source(ToInteger(source));
     chunk.mutable_id()->set_attempt(1000);
     ToWire(range_, *chunk.mutable_range());
     chunk.set_checksum(ComputeChecksum("", bucket::ComputeRegionChecksum({range_})));
@@ -219,12 +219,17 @@ TEST_F(InconsistentOwnershipTest, RepairDeletesTheCopyWithTheLowerEpoch) {
 }
 
 TEST_F(InconsistentOwnershipTest, RepairDiscardsAStagedCopyOfAnOwnedRange) {
-  StageUnknownHandoff();
+  StageUnknownHandoff(source_.group);
   ExpectOnlyChange("discarded the staged copy of");
 }
 
+TEST_F(InconsistentOwnershipTest, RepairSaysIfTheSourceOfAStagedCopyIsLost) {
+  StageUnknownHandoff(GroupId{1});
+  ExpectOnlyChange("discarded the staged copy from a lost group of");
+}
+
 TEST_F(InconsistentOwnershipTest, RepairActivatesAStagedCopyOfARangeWithoutOwner) {
-  StageUnknownHandoff();
+  StageUnknownHandoff(source_.group);
   BucketDescriptor part = *cluster_.FindLeader("key")->FindBucket("key");
   part.range = range_;
   wire::BucketCommand command;

@@ -65,11 +65,10 @@ class RepairPlanner {
     const bool activates = handoff.prepared() &&
                            std::any_of(gaps_.begin(), gaps_.end(),
                                        [&](const KeyRegion& gap) { return gap.Overlaps(region); });
-    wire::HandoffDecision& decision =
-        *AddChange(target,
-                   activates ? "activated the staged copy of" : "discarded the staged copy of",
-                   region)
-             .mutable_decision();
+    const std::string action =
+        fmt::format("{} the staged copy{} of", activates ? "activated" : "discarded",
+                    survey_.groups.contains(GroupId{handoff.source()}) ? "" : " from a lost group");
+    wire::HandoffDecision& decision = *AddChange(target, action.c_str(), region).mutable_decision();
     decision.mutable_id()->set_source(handoff.source());
     decision.mutable_id()->set_attempt(handoff.attempt());
     decision.set_committed(activates);
