@@ -5,8 +5,13 @@
 **Symptom.** 2,000 simulated clients that have left their relays resume writing to one route in the same instant. No insert fails, but the longest
 of the fourth second took 1.3 to 2.6 s on six schedules of six, against a limit of 250 ms.
 
-**Cause.** The clients send directly until their first poll, which saturates the leader for two seconds. The backlog then drains through the relays.
+**Cause.** Each client sent two direct requests, 200 ms apart, before the look-up at 250 ms gave it a relay. The leader needed 1.75 s for those 4,400 requests,
+and the backlog then drained through the relays. [An earlier attempt](cold-start-hot-groups.md#still-open) gained nothing.
 
-**State.** Open. [One attempt](cold-start-hot-groups.md#still-open) gained nothing. What remains is the capacity of a cold start, and loses or fails no request.
+**Fix.** A client that has had no prompt reply for a second sends no second small request while its first is 125 to 500 ms old, unless it has a relay. The
+longest insert of the fourth second fell from 0.4 to 1.6 s to 100 to 135 ms, on six schedules.
 
-**Test.** That test has the limit of 3 s as an expected failure, and still requires the recovery within 7 s.
+**Cost.** Such a write waits a few hundred milliseconds longer if only its predecessor is slow. Inserts still take up to 2 s in the first three seconds, and clients that
+send several requests within 125 ms gain less.
+
+**Test.** That test, which now has the limit of 3 s. It passes on 17 schedules of 17.

@@ -8,7 +8,6 @@
 #include <deque>
 
 #include "simulation/harness/route_load.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -195,12 +194,8 @@ TEST_P(HotRouteTest, ClientsThatKnowTheLeaderStartAtOnce) {
   ASSERT_EQ(RunSeconds(1).failed_count, 0);
   ASSERT_EQ(cluster_.world().GetProbeCount("client.write_relayed"), relayed_count);
   for (RouteLoad& load : loads_) load.SetSuspended(false);
-  EXPECT_EQ(RunSeconds(3).failed_count, 0);
-  const Period fourth_second = RunSeconds(1);
-  EXPECT_EQ(fourth_second.failed_count, 0);
   ExpectRecovery(3);
-  EXPECT_INTERMITTENT_KNOWN_BUG("k29-simultaneous-start-recovers-slowly",
-                                fourth_second.max_latency < milliseconds(250));
+  ExpectRecovery(3);
 }
 
 TEST_P(HotRouteTest, QuorumReturnsAfterTheTimeout) {

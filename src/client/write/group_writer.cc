@@ -11,6 +11,8 @@ constexpr std::size_t kMaxStalledRequests = 2;
 // A node searches 250 ms for an owner before it refuses a write, so this passes 500 such writes a
 // second.
 constexpr std::size_t kMaxIsolatedRequests = 128;
+// A client that has had no prompt reply for this long does not know the leader's load.
+constexpr Duration kMinIdleTime = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -71,10 +73,20 @@ bool GroupWriter::CanSend(TimePoint now) const {
   }
   if (now < caller_.retry_time()) return false;
   if (requests_.size() == 0) return true;
-  if (!caller_.last_error().ok() || requests_.is_paced()) return false;
+  if (!caller_.last_error().ok() || requests_.is_paced() || MayNeedRelay(now)) return false;
   const bool is_slow =
       now - requests_.GetOldestAttempt().send_time >= SharedCallerState::kMinStallThreshold;
   return requests_.size() < (is_slow ? kMaxStalledRequests : kMaxPendingRequests);
+}
+
+// Thousands of idle clients may have resumed at once. Their second direct requests would double the
+// leader's backlog, just before the look-up that follows the stall gives them a relay.
+bool GroupWriter::MayNeedRelay(TimePoint now) const {
+  constexpr Duration kThreshold = SharedCallerState::kMinStallThreshold;
+  const TimePoint send_time = requests_.GetOldestAttempt().send_time;
+  return now >= send_time + kThreshold / 2 && now < send_time + 2 * kThreshold &&
+         shared_.callers.last_prompt_send_time + kMinIdleTime < send_time && group_ != GroupId{} &&
+         shared_.callers.relays.FindRelay(group_) == nullptr && !HasBulkBacklog();
 }
 
 bool GroupWriter::HasBulkBacklog() const {

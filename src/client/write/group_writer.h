@@ -32,6 +32,8 @@ class GroupWriter {
   void RequestAdvance();
   bool IsStalled(TimePoint now) const;
   bool CanSend(TimePoint now) const;
+  // Returns whether the next request should wait for a look-up. Requires a pending request.
+  bool MayNeedRelay(TimePoint now) const;
   // Returns whether the queue needs a credit.
   bool HasBulkBacklog() const;
   // Returns false if the first part must wait.

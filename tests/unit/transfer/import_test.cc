@@ -55,9 +55,10 @@ TEST(CsvImportTest, WaysOfSavingOneTableAgree) {
 TEST(CsvImportTest, HeaderCellMayHaveLineBreaks) {
   const std::string row = "R17,2027-01-08T06:00Z,42,5\n";
   const std::string header = "route,\"Scanned\r\nat\",parcel,\"Weight\n\n(g)\"\n";
+  const std::string table = header + row + header;
   for (const std::string title : {"", "Parcels over 12\"\n", "\"Two\nlines\"\n"}) {
-    const Preview preview = PreviewText(title + header + row + header,
-                                        {.format = ImportFormat::kCsv, .mapping = kParcelMapping});
+    const Preview preview =
+        PreviewText(title + table, {.format = ImportFormat::kCsv, .mapping = kParcelMapping});
     EXPECT_EQ(preview.error, "") << title;
     EXPECT_THAT(preview.records, ElementsAre(Pair("R17/2027-01-08T06:00:00.000000Z/42",
                                                   HasSubstr(R"json("Weight\n\n(g)":"5")json"))));
