@@ -121,7 +121,8 @@ class BucketGroup {
   // Returns approximate uncompressed key and value bytes, those of open handoffs included.
   virtual std::uint64_t EstimateBytes(const KeyRange& range) const = 0;
   // See RecordStore::EstimateOlderRecords. `done` is dropped if the replica goes away.
-  virtual void EstimateOlderRecords(Timestamp time, Callback<Result<std::uint64_t>> done) const = 0;
+  virtual void EstimateOlderRecords(Timestamp time, TimePoint deadline,
+                                    Callback<Result<std::uint64_t>> done) const = 0;
   virtual RetentionState GetRetention() const = 0;
   virtual GroupCounters GetCounters() const = 0;
   virtual std::uint64_t GetDiskBytes() const = 0;

@@ -64,8 +64,9 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   std::uint64_t EstimateBytes(const KeyRange& range) const override {
     return state_.store->EstimateBytes(range);
   }
-  void EstimateOlderRecords(Timestamp time, Callback<Result<std::uint64_t>> done) const override {
-    state_.store->EstimateOlderRecords(time, std::move(done));
+  void EstimateOlderRecords(Timestamp time, TimePoint deadline,
+                            Callback<Result<std::uint64_t>> done) const override {
+    state_.store->EstimateOlderRecords(time, deadline, std::move(done));
   }
   RetentionState GetRetention() const override { return state_.retention; }
   GroupCounters GetCounters() const override { return state_.counters; }

@@ -149,10 +149,11 @@ void PartitionedStore::FindMedian(const KeyRange& range,
   StoreSnapshot(context_, partitions_, arena_, range).FindMedian(range, std::move(done));
 }
 
-void PartitionedStore::EstimateOlderRecords(Timestamp time, Callback<Result<std::uint64_t>> done) {
+void PartitionedStore::EstimateOlderRecords(Timestamp time, TimePoint deadline,
+                                            Callback<Result<std::uint64_t>> done) {
   if (time <= context_->filter().min_time) return done(0);
   StoreSnapshot(context_, partitions_, arena_, KeyRange::All())
-      .EstimateOlderRecords(time, std::move(done));
+      .EstimateOlderRecords(time, deadline, std::move(done));
 }
 
 void PartitionedStore::CreateCheckpoint(Callback<Result<Checkpoint>> done) {

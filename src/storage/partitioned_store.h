@@ -43,7 +43,8 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
     return partitions_.EstimateBytes(range);
   }
   void FindMedian(const KeyRange& range, Callback<std::optional<std::string>> done) override;
-  void EstimateOlderRecords(Timestamp time, Callback<Result<std::uint64_t>> done) override;
+  void EstimateOlderRecords(Timestamp time, TimePoint deadline,
+                            Callback<Result<std::uint64_t>> done) override;
   std::uint64_t GetDiskBytes() const override { return segments_.disk_bytes(); }
   std::uint64_t GetObsoleteBytes() const override { return segments_.obsolete_bytes(); }
   void DeleteUnreferencedFiles() override { segments_.DeleteUnreferencedFiles(); }

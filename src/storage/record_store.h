@@ -117,8 +117,10 @@ class RecordStore {
   // Finds a key strictly inside `range` that halves its bytes, or nullopt for under two records.
   virtual void FindMedian(const KeyRange& range, Callback<std::optional<std::string>> done) = 0;
   // Counts the codec keys whose time is before `time`, from a sample if there are many. The result
-  // is 0 only if there is none.
-  virtual void EstimateOlderRecords(Timestamp time, Callback<Result<std::uint64_t>> done) = 0;
+  // is 0 exactly if there is none. If that is undecided at `deadline`, the result is the estimate
+  // from the sample, or an error if that is 0.
+  virtual void EstimateOlderRecords(Timestamp time, TimePoint deadline,
+                                    Callback<Result<std::uint64_t>> done) = 0;
   virtual std::uint64_t GetDiskBytes() const = 0;
   // Returns the part of GetDiskBytes in files that only earlier checkpoints and snapshots still
   // pin, as of about a second ago. Replacing the pinned checkpoint with a new one frees it.

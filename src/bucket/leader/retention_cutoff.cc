@@ -14,7 +14,7 @@ constexpr std::uint64_t kMaxCutoffRate = 2;
 // A longer time between two proposals may be a jump of the monotonic clock.
 constexpr Duration kMaxCreditedInterval = 3 * kMaxProposalInterval;
 constexpr Duration kMaxAgreeingClockOffset = std::chrono::seconds(10);
-// A check decodes up to 32 MiB.
+// From the end of one check to the start of the next. A check may read the whole store.
 constexpr Duration kCheckInterval = std::chrono::seconds(10);
 
 std::uint64_t SubtractOrZero(std::uint64_t time_us, std::uint64_t period_us) {
@@ -63,10 +63,13 @@ void RetentionCutoff::CheckStoredRecords() {
     return;
   }
   started_check_version_ = version;
-  next_check_time_ = now + kCheckInterval;
+  next_check_time_ = TimePoint::max();
   context_.state.store->EstimateOlderRecords(
       Timestamp(std::chrono::microseconds(current.unchecked_cutoff_us)),
+      /*deadline=*/TimePoint::max(),
       guard_.Wrap([this, version](const Result<std::uint64_t>& count) {
+        if (version != started_check_version_) return;
+        next_check_time_ = context_.host.runtime.Now() + kCheckInterval;
         if (!count || *count > 0) return;
         passed_check_version_ = version;
         clock_.Read([this](const GroupClock::Reading& reading) { ProposeCutoff(reading); });

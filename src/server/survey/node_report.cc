@@ -19,6 +19,8 @@ constexpr std::size_t kMaxKeyBytesPerGroup = std::size_t{512} << 10;
 constexpr int kMaxWithheldRanges = 64;
 // Below the timeout of a report.
 constexpr Duration kBarrierTimeout = std::chrono::seconds(1);
+// The caller waits 2 s for a report.
+constexpr Duration kEstimateTimeout = std::chrono::milliseconds(1500);
 
 void DescribeReplica(const Replica& replica, NodeId self, wire::ReplicaReport& report) {
   const ReplicaStatus status = replica.GetStatus();
@@ -234,9 +236,10 @@ void ConfirmLeadership(Replica& replica, Term term, Callback<bool> done) {
 // A leader that was paused or cut off reports a quorum for a while, but may lack records.
 void ReplyWithExpiryEstimates(const NodeContext& context, Timestamp cutoff, wire::NodeReport report,
                               ReplyToken token) {
-  const auto estimate = [cutoff](BucketGroup& group, wire::ReplicaReport& replica, auto done) {
+  const auto estimate = [cutoff, deadline = context.runtime.Now() + kEstimateTimeout](
+                            BucketGroup& group, wire::ReplicaReport& replica, auto done) {
     group.EstimateOlderRecords(
-        cutoff, [&group, &replica, done](const Result<std::uint64_t>& count) {
+        cutoff, deadline, [&group, &replica, done](const Result<std::uint64_t>& count) {
           if (!count) return done();
           ConfirmLeadership(group.replica(), Term{replica.route().term()},
                             [&replica, count = *count, done](bool is_confirmed) {

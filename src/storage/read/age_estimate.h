@@ -1,16 +1,21 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "storage/store_context.h"
 
 namespace rpstore::storage {
 
-// Counts the records of `tables` (newest first) that match `filter` and whose key has a time before
-// `time`. It reads a bounded sample of the tables. The result is 0 only if there is no such record.
-void EstimateOlderRecords(StoreContext& context, std::vector<const TableRef*> tables,
-                          const KeyFilter& filter, Timestamp time,
+// Returns the tables that overlap `range`, newest first. Beyond `max_count` tables, it may shorten
+// `range` to a non-empty prefix. The tables stay valid while the function exists.
+using TableSelector =
+    std::function<std::vector<const TableRef*>(KeyRange& range, std::size_t max_count)>;
+
+// Implements RecordStore::EstimateOlderRecords for the records that match `filter`.
+void EstimateOlderRecords(StoreContext& context, TableSelector select_tables,
+                          const KeyFilter& filter, Timestamp time, TimePoint deadline,
                           Callback<Result<std::uint64_t>> done);
 
 }  // namespace rpstore::storage

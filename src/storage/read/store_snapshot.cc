@@ -47,12 +47,15 @@ void StoreSnapshot::FindMedian(const KeyRange& range, Callback<std::optional<std
   if (context != nullptr) FindMedianKey(*context, tables, range, filter_, std::move(done));
 }
 
-void StoreSnapshot::EstimateOlderRecords(Timestamp time, Callback<Result<std::uint64_t>> done) {
-  KeyRange range = KeyRange::All();
+void StoreSnapshot::EstimateOlderRecords(Timestamp time, TimePoint deadline,
+                                         Callback<Result<std::uint64_t>> done) {
   StoreContext* const context = context_.lock().get();
   if (context == nullptr) return;
-  storage::EstimateOlderRecords(*context, SelectTables(range, /*reverse=*/false, SIZE_MAX), filter_,
-                                time, std::move(done));
+  const auto select_tables = [snapshot = std::make_shared<const StoreSnapshot>(*this)](
+                                 KeyRange& range, std::size_t max_count) {
+    return snapshot->SelectTables(range, /*reverse=*/false, max_count);
+  };
+  storage::EstimateOlderRecords(*context, select_tables, filter_, time, deadline, std::move(done));
 }
 
 std::vector<const TableRef*> StoreSnapshot::SelectTables(KeyRange& range, bool reverse,

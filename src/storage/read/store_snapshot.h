@@ -23,7 +23,8 @@ class StoreSnapshot final : public RangeSnapshot {
   // Implements RecordStore::FindMedian. After a read error the result is nullopt.
   void FindMedian(const KeyRange& range, Callback<std::optional<std::string>> done);
   // Implements RecordStore::EstimateOlderRecords for the pinned range.
-  void EstimateOlderRecords(Timestamp time, Callback<Result<std::uint64_t>> done);
+  void EstimateOlderRecords(Timestamp time, TimePoint deadline,
+                            Callback<Result<std::uint64_t>> done);
 
  private:
   struct PinnedPartition {

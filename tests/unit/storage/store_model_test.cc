@@ -158,7 +158,8 @@ class ModelRun {
       return decoded && decoded->time < time;
     };
     std::optional<Result<std::uint64_t>> estimate;
-    store().EstimateOlderRecords(time, [&](Result<std::uint64_t> count) { estimate = count; });
+    store().EstimateOlderRecords(time, TimePoint::max(),
+                                 [&](Result<std::uint64_t> count) { estimate = count; });
     ASSERT_TRUE(harness_.world().RunUntil([&] { return estimate.has_value(); }));
     EXPECT_EQ(estimate->value(),
               std::count_if(model_.records.begin(), model_.records.end(), is_older));
