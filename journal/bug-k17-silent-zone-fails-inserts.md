@@ -12,13 +12,16 @@ silent relay by the next untried contact.
 **Fix:** A page's holders are never all in one zone, and a retry prefers a contact that has just answered. Replies that name silent nodes, the earlier plan,
 would not help: gossip knows none in the first seconds.
 
-**Partly open:** In 200 simulated outages no insert failed, and the slowest took 2.5 s. But 90 had one over 1.5 s, as many as before. Such a write meets several silent
-relays in a row, or waits for the failover of a relay, a handoff and a leader in turn.
+Later traces showed the rest: of 600 clients, one or two find five or six contacts in a row in the silent zone, and their look-ups were then suspended for 500 ms.
+The suspension now begins after the third failed look-up instead of the second.
 
-**Failed attempt:** Pinging six contacts after a failed look-up cut those runs to 29 of 400. But look-ups also fail in an overload, where the pings of 2,000 clients
-deposed a leader (`ClientBurstTest`).
+**Partly open:** That cut the simulated outages with an insert over 1.5 s from 21 of 48 to 4, and the slowest insert from 1.95 s to 1.56 s. A client does not know the zones of
+its seeds, so it can still try many silent ones in a row.
 
-**Cost:** A zone with few nodes holds more than its share of the pages.
+**Failed attempts:** Pinging six contacts after a failed look-up cut those runs to 29 of 400. But look-ups also fail in an overload, where the pings of 2,000 clients
+deposed a leader (`ClientBurstTest`). Preferring contacts that have just accepted a connection, and suspecting those that a look-up has overtaken, gained nothing.
+
+**Cost:** A zone with few nodes holds more than its share of the pages. A client of a silent or overloaded cluster sends three more look-ups before it backs off.
 
 **Test:** `ClientReachabilityTest.NoIndexPageHasAllItsHoldersInOneZone`. `SilentZoneDelaysInsertsOnlyBriefly` requires that no insert comes near its
 timeout, and is an expected failure for the bound of 1.5 s.

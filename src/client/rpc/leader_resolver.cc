@@ -8,6 +8,8 @@ namespace rpstore::client {
 namespace {
 
 constexpr int kMaxRounds = 3;
+// If one of three zones is silent, one client in 729 finds its first six contacts there.
+constexpr int kMaxUnsuspendedFailures = 2;
 constexpr Duration kLookupTimeout = std::chrono::milliseconds(500);
 
 }  // namespace
@@ -41,8 +43,10 @@ void LeaderResolver::AskNextNode(std::uint64_t id) {
   if (lookup.round_count == kMaxRounds) {
     for (const Peer& node : lookup.silent_nodes)
       context_.health.SuspectNode(node, Suspicion::kSilent);
-    suspended_until_ = context_.runtime.Now() + suspension_;
-    suspension_ = std::max(std::min(2 * suspension_, context_.timeout), kLookupTimeout);
+    if (++failed_lookup_count_ > kMaxUnsuspendedFailures) {
+      suspension_ = std::max(std::min(2 * suspension_, context_.timeout), kLookupTimeout);
+      suspended_until_ = context_.runtime.Now() + suspension_;
+    }
     return lookups_.extract(id).mapped().done(
         MakeError(StatusCode::kUnavailable, "{} look-ups got no answer", kMaxRounds));
   }
@@ -60,7 +64,10 @@ void LeaderResolver::AskNextNode(std::uint64_t id) {
                              GroupAnswer answer{node};
                              const Status status =
                                  context_.ReceiveReply(node, result, answer.reply);
-                             if (status.code() != StatusCode::kOutcomeUnknown) suspension_ = {};
+                             if (status.code() != StatusCode::kOutcomeUnknown) {
+                               failed_lookup_count_ = 0;
+                               suspension_ = {};
+                             }
                              const auto entry = lookups_.find(id);
                              if (entry == lookups_.end()) return;
                              std::erase(entry->second.silent_nodes, node);

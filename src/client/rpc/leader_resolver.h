@@ -53,7 +53,8 @@ class LeaderResolver {
   std::uint64_t lookup_count_ = 0;
   // A look-up that several nodes ignore shows that the whole cluster is overloaded or unreachable.
   TimePoint suspended_until_;
-  Duration suspension_{};  // After the next such look-up.
+  Duration suspension_{};
+  int failed_lookup_count_ = 0;  // Since the last answer.
 };
 
 }  // namespace rpstore::client
