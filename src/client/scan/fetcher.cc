@@ -52,7 +52,8 @@ void ScanFetcher::SwitchToLargeBudget() {
 
 bool ScanFetcher::HasRoomForRequest() const {
   const TransferWindow& window = context_.reads.stream_transfers;
-  return requests_.size() + planner_.planned_count() < kMaxRequests &&
+  const std::size_t max_count = std::min(kMaxRequests, budget_->capacity_bytes() / kMinReplyBytes);
+  return requests_.size() + planner_.planned_count() < max_count &&
          (!options_.is_stream ||
           (planner_.planned_count() + 1) * window.min_reply_bytes() <= window.GetAvailableBytes());
 }
@@ -81,20 +82,19 @@ bool ScanFetcher::SendRound(std::uint64_t record_limit, TimePoint deadline) {
   const std::size_t share_bytes =
       !IsLarge() ? budget_->GetAvailableBytes() / kMaxRequestsOfSmallScan
                  : budget_->capacity_bytes() / (1 + requests_.size() + round.size());
-  const std::size_t max_stripe_bytes =
+  const std::size_t link_share_bytes =
       options_.is_stream && !round.empty()
-          ? std::clamp(context_.reads.stream_transfers.GetAvailableBytes() / round.size(),
-                       kMinReplyBytes, kMaxReplyBytes)
+          ? context_.reads.stream_transfers.GetAvailableBytes() / round.size()
           : kMaxReplyBytes;
-  const std::size_t max_bytes = std::clamp(share_bytes, kMinReplyBytes, max_stripe_bytes);
+  const std::size_t max_bytes =
+      std::clamp(std::min(share_bytes, link_share_bytes), kMinReplyBytes, kMaxReplyBytes);
   const bool is_narrow = requests_.size() + round.size() <= kMaxRequestsOfSmallScan;
   absl::flat_hash_set<NodeId> recipients;
   for (const PlannedRequest& plan : round) recipients.insert(plan.target.id);
   for (PlannedRequest& plan : round) {
     if (has_room || plan.is_repeated) {
-      wire::ScanRequest message = plan.is_stripe
-                                      ? BuildMessage(plan, record_limit, max_stripe_bytes, false)
-                                      : BuildMessage(plan, record_limit, max_bytes, is_narrow);
+      wire::ScanRequest message =
+          BuildMessage(plan, record_limit, max_bytes, is_narrow && !plan.is_stripe);
       SendRequest(std::move(plan), std::move(message), recipients);
       continue;
     }

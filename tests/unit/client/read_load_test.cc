@@ -113,6 +113,21 @@ TEST_F(ReadBudgetTest, ScansOfAnUnreachableRangeLeaveTheBudgetToOthers) {
   EXPECT_LT(cluster.Scan({.to = MakeKey(3)}).value().stats.elapsed, milliseconds(10));
 }
 
+TEST(SmallReadBudgetTest, OneRoundOfAWideScanStaysWithinTheBudget) {
+  constexpr std::size_t kBudgetBytes = 1 << 20;
+  MockCluster cluster(1, {.read_budget_bytes = kBudgetBytes});
+  cluster.AddRecords(1200, 10'000);
+  cluster.SpreadRecords(/*bucket_records=*/200);
+  std::map<std::int64_t, std::size_t> requested_bytes;  // By the 5 ms in which they arrive.
+  cluster.scan_hook = [&](Exchange& exchange) {
+    exchange.delay = milliseconds(5);
+    requested_bytes[cluster.world.Now().time_since_epoch() / milliseconds(5)] +=
+        exchange.request.max_bytes();
+  };
+  for (int count = 0; count < 2; ++count) ExpectExactScan(cluster);
+  for (const auto& [time, size_bytes] : requested_bytes) EXPECT_LE(size_bytes, kBudgetBytes);
+}
+
 TEST(HedgeBudgetTest, HedgesOfRequestsThatAreNeverAnsweredCostNothing) {
   MockCluster cluster;
   cluster.AddRecords(10);
