@@ -1,12 +1,12 @@
-# k31-late-relief: placement moves one more range although the load only alternates between two spread routes
+# k31-late-relief: placement moved one more range although the load only alternated between two spread routes
 
-**Found by** `SpreadPolicyTest.HotRouteThatChangesEvery20SecondsIsSpreadOnlyOnItsFirstTurn` on other schedules: 2 of offsets 700 to 723.
+**Found by** `SpreadPolicyTest.HotRouteThatChangesEvery20SecondsIsSpreadOnlyOnItsFirstTurn` on other schedules: 2 of 24, and later 1 of 32.
 
 **How it showed.** After both routes were spread, the next three cycles had one further move by load. No request failed.
 
-**Cause.** Not known. On a later build, none of 15 schedules with a log of every move showed it.
+**Cause.** A log of every move showed a tail that had had no write for 4 s. The key sample divides by the time since its oldest key, so the rate of a load that has ended
+fades for 8 s. At 5,000 writes/s no target could take that tail; at an apparent 946 one could.
 
-**Open.** No fix was tried. Any change of a message's size changes the schedule, and the committed one now shows the bug. One further move is therefore
-an intermittent expected failure, and two still fail the test. Its workload, seed and other assertions are unchanged.
+**Fix.** A full sample is empty once it has been idle for longer than it spans, and for at least a second. A tail can still move in the first second after its load ends.
 
-**Test.** The same.
+**Tests.** `KeySamplerTest`, and the test above, which again allows no further move.

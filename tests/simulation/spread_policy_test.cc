@@ -6,7 +6,6 @@
 #include <nlohmann/json.hpp>
 
 #include "simulation/harness/route_load.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -150,8 +149,7 @@ TEST_F(SpreadPolicyTest, HotRouteThatChangesEvery20SecondsIsSpreadOnlyOnItsFirst
   EXPECT_EQ(get_count("placement.spread"), spread_count);
   EXPECT_EQ(get_count("lifecycle.leader_transfer"), transfer_count);
   for (const RouteLoad& load : loads_) EXPECT_EQ(load.failed_count(), 0);
-  EXPECT_LE(get_count("placement.relieve"), relief_count + 1);
-  EXPECT_INTERMITTENT_KNOWN_BUG("k31-late-relief", get_count("placement.relieve") == relief_count);
+  EXPECT_EQ(get_count("placement.relieve"), relief_count);
 }
 
 }  // namespace

@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kSampleSize = 1024;
 constexpr Duration kMaxSampleAge = 8s;
+constexpr Duration kMinIdleTime = 1s;
 // Keeps one batch from looking like an enormous rate.
 constexpr Duration kMinWindow = 250ms;
 
@@ -41,6 +42,11 @@ std::vector<SampledKey> KeySampler::ListKeys() const {
     if (keys.empty()) window = std::max(now - sample.time, kMinWindow);
     keys.push_back({sample.key, sample.write_count / window.count()});
   }
+  if (keys.size() < kSampleSize) return keys;
+  // The load has ended. Its fading rate would make placement move a range that has no writes.
+  const TimePoint newest_time = samples_[(next_index_ + kSampleSize - 1) % kSampleSize].time;
+  const Duration span = newest_time - samples_[next_index_].time;
+  if (now - newest_time > std::max(span, kMinIdleTime)) keys.clear();
   return keys;
 }
 
