@@ -16,5 +16,5 @@ prefer the node with the fewest memberships.
 **Cost.** Two wire fields. A slow node stays empty while the others have room, and syncs an empty batch every 3 s when idle, which can delay a write by one sync.
 A disk that becomes slow only after the start's sync can still become a voter of a new group or a repair, like any voter that slows down later.
 
-**Tests.** `StalledMemberTest.HealthyMemberIsNotReplacedByASlowNode`, `BalancingMovesNoIdleGroupToASlowNodeUntilItsDiskRecovers`, `RepairsPreferHealthyNodesToASlowSpare` and
+**Tests.** `StalledMemberTest.HealthyMemberIsNotReplacedByASlowNode`, `SlowJoinerTest` and
 `MemberSelectionTest.SlowNodeIsChosenOnlyIfNoOtherIsBetter`.

@@ -162,42 +162,45 @@ TEST_F(StalledMemberTest, HealthyMemberIsNotReplacedByASlowNode) {
   load.Stop();
 }
 
-TEST_F(StalledMemberTest, BalancingMovesNoIdleGroupToASlowNodeUntilItsDiskRecovers) {
-  ASSERT_NO_FATAL_FAILURE(StartCluster(3));
-  const auto initial_groups = cluster_->node(members_[0])->context().membership.groups();
-  const std::size_t slow_node = cluster_->AddNode();
-  GetDisk(slow_node).SetLatency(900ms, 1s);
-  const auto is_voter = [&] {
-    return std::ranges::any_of(
-        cluster_->node(members_[0])->context().membership.groups(), [&](const auto& entry) {
-          const GroupRoute& route = entry.second;
-          return initial_groups.contains(route.group) &&
-                 std::ranges::count(route.members, cluster_->node_id(slow_node), &Peer::id) > 0;
-        });
-  };
+class SlowJoinerTest : public StalledMemberTest {
+ protected:
+  void StartWithSlowNode(std::size_t healthy_node_count) {
+    ASSERT_NO_FATAL_FAILURE(StartCluster(healthy_node_count));
+    initial_groups_ = GetGroups();
+    slow_node_ = cluster_->AddNode();
+    GetDisk(slow_node_).SetLatency(900ms, 1s);
+  }
+
+  const std::map<GroupId, GroupRoute>& GetGroups() const {
+    return cluster_->node(members_[0])->context().membership.groups();
+  }
+
+  bool IsVoterOfInitialGroup(NodeId node) const {
+    return std::ranges::any_of(GetGroups(), [&](const auto& entry) {
+      return initial_groups_.contains(entry.first) &&
+             std::ranges::count(entry.second.members, node, &Peer::id) > 0;
+    });
+  }
+
+  std::map<GroupId, GroupRoute> initial_groups_;
+  std::size_t slow_node_ = 0;
+};
+
+TEST_F(SlowJoinerTest, BalancingMovesNoIdleGroupToItUntilItsDiskRecovers) {
+  ASSERT_NO_FATAL_FAILURE(StartWithSlowNode(3));
+  const auto is_voter = [this] { return IsVoterOfInitialGroup(cluster_->node_id(slow_node_)); };
   EXPECT_FALSE(cluster_->world().RunUntil(is_voter, 3min));
-  GetDisk(slow_node).SetLatency(1ms, 2ms);
+  GetDisk(slow_node_).SetLatency(1ms, 2ms);
   EXPECT_TRUE(cluster_->world().RunUntil(is_voter, 3min));
 }
 
-TEST_F(StalledMemberTest, RepairsPreferHealthyNodesToASlowSpare) {
-  ASSERT_NO_FATAL_FAILURE(StartCluster(4));
-  const std::size_t slow_node = cluster_->AddNode();
-  GetDisk(slow_node).SetLatency(900ms, 1s);
+TEST_F(SlowJoinerTest, RepairsPreferTheHealthyNodes) {
+  ASSERT_NO_FATAL_FAILURE(StartWithSlowNode(4));
   cluster_->world().RunFor(2min);
-  const auto& groups = cluster_->node(members_[0])->context().membership.groups();
-  const auto list_groups = [&groups](NodeId node) {
-    std::set<GroupId> ids;
-    for (const auto& [group, route] : groups) {
-      if (std::ranges::count(route.members, node, &Peer::id) > 0) ids.insert(group);
-    }
-    return ids;
-  };
-  const std::set<GroupId> initial_groups = list_groups(cluster_->node_id(slow_node));
   const NodeId lost_node = cluster_->node_id(members_[2]);
   cluster_->DestroyNode(members_[2]);
-  ASSERT_TRUE(cluster_->world().RunUntil([&] { return list_groups(lost_node).empty(); }, 90s));
-  EXPECT_THAT(list_groups(cluster_->node_id(slow_node)), testing::IsSubsetOf(initial_groups));
+  ASSERT_TRUE(cluster_->world().RunUntil([&] { return !IsVoterOfInitialGroup(lost_node); }, 90s));
+  EXPECT_FALSE(IsVoterOfInitialGroup(cluster_->node_id(slow_node_)));
 }
 
 TEST_F(StalledMemberTest, VoterThatStaysBehindIsNamed) {
