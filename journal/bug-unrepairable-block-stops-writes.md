@@ -8,8 +8,16 @@
 
 **Fix:** Such a replica stays open. Only the read or the compaction fails, and the attempts to repair it continue.
 
-**Remainder:** The partitions that are compacted together with the block keep their runs. An `insert` whose existence check needs the block cannot be
-applied by any replica, and blocks the group's writes until an intact copy returns. Either takes damage to every reachable replica.
+A logged `insert` whose existence check needs the block cannot be applied by any replica, and blocks all later entries. A leader that knows of its damage therefore
+logs an insert only once the key's block is in its cache, and refuses it as `unavailable` meanwhile.
 
-**Test:** `DegradedDiskTest.WritesSucceedIfCompactionNeedsABlockThatNoReplicaCanRepair`. `InsertThatNeedsABlockThatNoReplicaCanRepairBlocksNoOtherWrite`
-is the expected failure.
+**Cost:** On such a leader, an insert that needs a disk read takes a retry.
+
+**Remainder:** The partitions that are compacted together with the block keep their runs. An insert that is logged before the leader knows of the damage still blocks the
+group's writes until an intact copy returns. Either takes damage to every reachable replica.
+
+**Rejected:** Failing that insert when it is applied. An unreachable intact replica may have applied it already, and answered the client, so the replicas would diverge.
+Reading before the log on every leader would put a disk read and a retry before each insert into a cold block.
+
+**Tests:** `DegradedDiskTest.WritesSucceedIfCompactionNeedsABlockThatNoReplicaCanRepair` and `InsertIntoABlockThatIsKnownToBeDamagedFailsAlone`.
+`InsertThatNeedsABlockThatNoReplicaCanRepairBlocksNoOtherWrite` is the expected failure.

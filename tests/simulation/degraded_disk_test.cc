@@ -177,6 +177,19 @@ TEST(DegradedDiskTest, InsertThatNeedsABlockThatNoReplicaCanRepairBlocksNoOtherW
   EXPECT_KNOWN_BUG("unrepairable-block-stops-writes", status.ok()) << status.ToString();
 }
 
+TEST(DegradedDiskTest, InsertIntoABlockThatIsKnownToBeDamagedFailsAlone) {
+  SimCluster cluster({.settings = {}});
+  SimClient& client = cluster.AddClient();
+  ASSERT_NO_FATAL_FAILURE(StoreDamagedRecords(cluster, client));
+  ASSERT_TRUE(client.Put("stored", "value").ok());
+  cluster.world().RunFor(3min);  // The scrubber finds the damage.
+  ASSERT_EQ(cluster.world().GetProbeCount("group.damaged_state_reopened"), 3);
+  EXPECT_EQ(client.Insert("key000000", "value").code(), StatusCode::kUnavailable);
+  EXPECT_EQ(client.Insert("other", "value").ToString(), "ok");
+  EXPECT_EQ(client.Insert("stored", "other value").code(), StatusCode::kAlreadyExists);
+  EXPECT_EQ(client.Get("other"), "value");
+}
+
 TEST(DegradedDiskTest, WritesSucceedIfCompactionNeedsABlockThatNoReplicaCanRepair) {
   SimCluster cluster({.settings = {}});
   SimClient& client = cluster.AddClient();

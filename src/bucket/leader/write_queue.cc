@@ -10,6 +10,7 @@ namespace {
 // An entry is proposed early at this size, so that replication is pipelined.
 constexpr std::size_t kTargetEntryBytes = std::size_t{256} << 10;
 constexpr std::size_t kMaxHeldBytes = std::size_t{16} << 20;
+constexpr int kMaxPendingLoads = 256;
 constexpr Duration kHoldTimeout = std::chrono::milliseconds(200);
 constexpr Duration kHoldReviewInterval = std::chrono::milliseconds(50);
 
@@ -94,6 +95,7 @@ void WriteQueue::Write(const wire::WriteRequest& request, Callback<wire::WriteRe
     SendReply(write);
     return;
   }
+  is_replica_damaged_ = is_replica_damaged_ && context_.replica.GetStatus().damaged;
   // The stamp is logged even if every mutation is refused: its low-water mark is what shrinks a
   // full deduplication table.
   BeginRequest(stamp);
@@ -121,7 +123,7 @@ std::optional<WriteQueue::MutationStatus> WriteQueue::AdmitRequest(const Request
 
 std::optional<WriteQueue::MutationStatus> WriteQueue::AdmitMutation(std::uint64_t client_id,
                                                                     const MutationView& mutation,
-                                                                    bool is_routing_key) const {
+                                                                    bool is_routing_key) {
   // Apply checks ownership too. This check only keeps a stale batch out of the log.
   if (!is_routing_key && context_.state.GetWriteAccess(mutation) == WriteAccess::kMisdirected) {
     return GetMutationStatus(MutationOutcome::kMisdirected);
@@ -137,7 +139,23 @@ std::optional<WriteQueue::MutationStatus> WriteQueue::AdmitMutation(std::uint64_
     return MutationStatus{StatusCode::kOverloaded,
                           "the client's share of the deduplication table is full"};
   }
+  // A logged insert whose block no replica can read would block every later entry.
+  if (is_replica_damaged_ && mutation.kind == wire::Mutation::INSERT && !TryLoadKey(mutation.key)) {
+    context_.host.runtime.HitProbe("bucket.insert_needs_unread_block");
+    return MutationStatus{StatusCode::kUnavailable,
+                          "the leader's replica is damaged, and has not read the key's block"};
+  }
   return std::nullopt;
+}
+
+bool WriteQueue::TryLoadKey(std::string_view key) {
+  RecordStore& store = *context_.state.store;
+  const Lookup lookup = store.FindCached(key);
+  if (lookup.state != Lookup::State::kNotCached) return true;
+  if (lookup.is_cache_full || pending_load_count_ == kMaxPendingLoads) return false;
+  ++pending_load_count_;
+  store.LoadKey(key, guard_.Wrap([this](const Status& /*status*/) { --pending_load_count_; }));
+  return store.FindCached(key).state != Lookup::State::kNotCached;
 }
 
 void WriteQueue::BeginRequest(const RequestStamp& stamp) {

@@ -72,7 +72,9 @@ class WriteQueue {
 
   std::optional<MutationStatus> AdmitRequest(const RequestStamp& stamp);
   std::optional<MutationStatus> AdmitMutation(std::uint64_t client_id, const MutationView& mutation,
-                                              bool is_routing_key) const;
+                                              bool is_routing_key);
+  // Returns whether the stored value of `key` is known without a disk read. Otherwise starts one.
+  bool TryLoadKey(std::string_view key);
   // The mutations appended between BeginRequest and EndRequest are the undecided ones of `write`.
   void BeginRequest(const RequestStamp& stamp);
   void AppendToOpenEntry(MutationView mutation);
@@ -89,6 +91,9 @@ class WriteQueue {
 
   LeaderContext& context_;
   DeduplicationFloor& floor_;
+  // New damage closes the state, and thereby destroys this queue.
+  bool is_replica_damaged_ = context_.replica.GetStatus().damaged;
+  int pending_load_count_ = 0;
   std::string open_entry_;
   std::size_t request_offset_ = 0;  // Of the last request in `open_entry_`.
   std::vector<std::size_t> open_mutation_offsets_;
