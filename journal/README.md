@@ -139,7 +139,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 
 ### Open, wholly or in part
 
-- [blocked-port-keeps-leader](bug-blocked-port-keeps-leader.md): A node whose port is blocked keeps its leaderships, and nobody can write to them.
+- [existing-buckets-exceed-memory](bug-existing-buckets-exceed-memory.md): A node keeps more buckets than its memory allows if they exist already (open).
 - [expired-write-lands-after-pause](bug-expired-write-lands-after-pause.md): A resumed node executed expired writes over later acknowledged ones (partly fixed).
 - [former-member-deletes-intact-copy](bug-former-member-deletes-intact-copy.md): A returning former member deleted the only intact copy of a block (partly fixed).
 - [k1-dead-nodes-revive-group](bug-k1-dead-nodes-revive-group.md): Nodes that were declared dead serve again behind a partition (partly fixed).
@@ -148,29 +148,21 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [k2-dead-nodes-keep-acknowledging](bug-k2-dead-nodes-keep-acknowledging.md): Two nodes that were only cut off keep acknowledging writes after a forced recovery (partly fixed).
 - [k20-saturated-client-returns-late](bug-k20-saturated-client-returns-late.md): Calls return over 100 ms after their timeout if the I/O thread or asyncio loop is saturated.
 - [k26-silent-node-postpones-recovery](bug-k26-silent-node-postpones-recovery.md): Any silent node postpones every forced recovery (open).
-- [k29-simultaneous-start-recovers-slowly](bug-k29-simultaneous-start-recovers-slowly.md): Writes stay slow for seconds after thousands of idle clients resume at once.
 - [k30-interrupted-snapshot](bug-k30-interrupted-snapshot.md): A cleanly stopped node of 0.4.0 did not start after an upgrade if it was receiving a replica (partly fixed).
-- [k31-late-relief](bug-k31-late-relief.md): Placement moves one more range although the load only alternates between two spread routes.
 - [k5-missing-wal-at-upgrade](bug-k5-missing-wal-at-upgrade.md): The first start after an upgrade and a reboot can miss that the newest log file is absent (partly fixed).
 - [k6-clock-errors-expire-records](bug-k6-clock-errors-expire-records.md): One wrong clock at `config set retention` lifted the rate limit of the cutoff (partly fixed).
-- [k7-restored-witness](bug-k7-restored-witness.md): A node whose disk and witness are rolled back together counts as verified (open).
+- [k7-restored-witness](bug-k7-restored-witness.md): A node whose disk and witness are rolled back together counts as verified (partly fixed).
 - [k9-second-init-on-wiped-seeds](bug-k9-second-init-on-wiped-seeds.md): A second `init` on wiped, isolated seeds creates another cluster (open).
-- [large-lost-writes-block-others](bug-large-lost-writes-block-others.md): Large writes to a lost range made the same client's healthy writes fail as `overloaded` (partly fixed).
+- [large-batch-delays-others](bug-large-batch-delays-others.md): A large HTTP batch for an unavailable range delays other large requests (open).
+- [lost-founder-leaves-stuck-group](bug-lost-founder-leaves-stuck-group.md): A node that was lost while it founded a group left it without a quorum.
 - [one-down-node-withholds-ranges](bug-one-down-node-withholds-ranges.md): One down node keeps every recovered range withheld (partly fixed).
-- [one-way-cut-fails-write](bug-one-way-cut-fails-write.md): A write can spend its timeout while one node's links are cut in one direction.
 - [plain-dead-needs-flag-after-restart](bug-plain-dead-needs-flag-after-restart.md): `node remove --dead` asks for `--accept-data-loss` although nothing is at risk (partly fixed).
 - [recovery-misses-unknown-node](bug-recovery-misses-unknown-node.md): A forced recovery ignores a node that its seed has never heard of (partly fixed).
 - [removed-nodes-block-reboot](bug-removed-nodes-block-reboot.md): Two earlier removals kept all ranges withheld after a survivor's reboot (open).
 - [retention-unconfirmed-in-outage](bug-retention-unconfirmed-in-outage.md): `config set retention` exits with 4 while a range is unavailable (partly fixed).
 - [route-order](bug-route-order.md): Keys do not sort by route if a route contains `-`, `.` or a space (open).
-- [slow-joiner-evicts-healthy-voters](bug-slow-joiner-evicts-healthy-voters.md): Balancing replaces a healthy voter by a node with a slow disk (partly fixed).
-- [slow-link-streams-fail](bug-slow-link-streams-fail.md): A large stream or a backup times out on links of a few Mbit/s.
 - [truncated-pipe](bug-truncated-pipe.md): Input that is cut inside a CSV row's last cell stores a wrong record (partly fixed).
-- [unconfirmed-retention-is-overridden](bug-unconfirmed-retention-is-overridden.md): After a restart on full disks, a shorter period passes for a longer one (open).
 - [unrepairable-block-stops-writes](bug-unrepairable-block-stops-writes.md): A block that no replica could repair closed the group again and again (partly fixed).
-- [untimed-keys-in-time-queries](bug-untimed-keys-in-time-queries.md): A query by time can select a key that has no time (partly fixed).
-- [upgrade-full-disk](bug-upgrade-full-disk.md): The first start after an upgrade from 0.4.0 failed on a full disk (partly fixed).
-- [write-during-retention-check](bug-write-during-retention-check.md): The check of a shorter retention misses concurrent writes.
 
 ### Closed
 
@@ -183,14 +175,19 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [async-cancel-descriptors](bug-async-cancel-descriptors.md): Each cancelled asyncio call keeps a file descriptor until its timeout.
 - [async-locate](bug-async-locate.md): `AsyncClient.locate` overruns its timeout, and makes `close` skip pending writes.
 - [b11-reboot-needs-flag](bug-b11-reboot-needs-flag.md): Two pages disagreed on the command after a reboot with one member lost.
+- [b5-round-exceeds-read-budget](bug-b5-round-exceeds-read-budget.md): One round of a scan requested many times `read_budget_bytes`.
+- [b6-retries-end-before-timeout](bug-b6-retries-end-before-timeout.md): An unanswered write is not repeated until a long `timeout` ends.
+- [backup-counts-other-files](bug-backup-counts-other-files.md): A backup that was copied with macOS could not be restored.
 - [backup-resumes-other-cluster](bug-backup-resumes-other-cluster.md): `backup` continued the incomplete backup of another cluster.
 - [bad-disk-condemns-peers](bug-bad-disk-condemns-peers.md): One disk that returned wrong bytes made both intact replicas count as damaged.
 - [bare-year-bound](bug-bare-year-bound.md): `erase-range --until 2026` meant 20:26 today.
 - [base64-plus-wrong-key](bug-base64-plus-wrong-key.md): A `+` in a base64 URL parameter named another key.
+- [blocked-port-keeps-leader](bug-blocked-port-keeps-leader.md): A node whose port was blocked kept its leaderships, and nobody could write to them.
 - [boot-clock-stops-service](bug-boot-clock-stops-service.md): A TLS node that boots before its clock is set is never restarted.
 - [broadcast-client-keeps-only-seeds](bug-broadcast-client-keeps-only-seeds.md): With `addressing broadcast`, a client fails once its seeds are down.
 - [broadcast-import-no-retry](bug-broadcast-import-no-retry.md): With `addressing broadcast`, import did not retry an unreachable range.
 - [burst-deposes-leader](bug-burst-deposes-leader.md): A burst of client packets that outlasted the election timeout deposed a working leader.
+- [busy-client-keeps-removed-contacts](bug-busy-client-keeps-removed-contacts.md): After all machines were replaced, an open client had one live contact.
 - [closed-loop-keeps-read-budget](bug-closed-loop-keeps-read-budget.md): An `AsyncClient` refused all reads after an event loop closed with an unfinished one.
 - [closed-nominee-stalls-recovery](bug-closed-nominee-stalls-recovery.md): A forced recovery exited with 0 although its closed nominee could not bring the other survivor up to date.
 - [closed-replica-loses-recovery](bug-closed-replica-loses-recovery.md): A forced recovery ignored a replica whose state was closed, and deleted its newer log.
@@ -204,13 +201,17 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [corruption-report-ignored](bug-corruption-report-ignored.md): Nodes ignored a client's report of a damaged block.
 - [create-ca-overwrites-certificate](bug-create-ca-overwrites-certificate.md): `cert create-ca` overwrote the `ca.crt` of a TLS directory.
 - [cross-origin-get-executes](bug-cross-origin-get-executes.md): Without TLS, a page of another origin could start a GET.
+- [csv-base64-is-not-decoded](bug-csv-base64-is-not-decoded.md): A CSV column `value_base64` was stored undecoded.
 - [csv-formula-after-semicolon](bug-csv-formula-after-semicolon.md): The CSV formula guard missed a formula after `;` or a line break.
 - [cut-leader-delays-every-write](bug-cut-leader-delays-every-write.md): A leader that one client could not reach delayed each of its sparse writes.
+- [cut-off-relay-hides-new-leader](bug-cut-off-relay-hides-new-leader.md): Some writes of a hot route took seconds after the leader's zone had lost power.
+- [damaged-checkpoint-is-never-deleted](bug-damaged-checkpoint-is-never-deleted.md): A node kept the files of a group that it had left if their checkpoint was damaged.
 - [damaged-membership-not-recovered](bug-damaged-membership-not-recovered.md): A node without `--join` did not recover a damaged `membership` file.
 - [damaged-nominee-deletes-intact-learner](bug-damaged-nominee-deletes-intact-learner.md): A forced recovery replaced a learner's intact copy with the nominee's damaged one.
 - [damaged-snapshot-evicts-intact-replica](bug-damaged-snapshot-evicts-intact-replica.md): One flipped bit was copied to all replicas, and the intact replica was deleted.
 - [damaged-state-file-sets-no-metric](bug-damaged-state-file-sets-no-metric.md): A damaged `membership` or `init_ballot` file raised no alert.
 - [damaged-tombstones-count-again](bug-damaged-tombstones-count-again.md): A damaged `tombstones` file counted as a new corruption at every start.
+- [dead-address-kills-starting-node](bug-dead-address-kills-starting-node.md): `node remove --dead ADDRESS` declared dead the node that started at that address meanwhile.
 - [dead-learner-is-no-substitute](bug-dead-learner-is-no-substitute.md): A forced recovery exited with 0 and recovered nothing if the survivor had stopped during a drain.
 - [delayed-retention-deletes](bug-delayed-retention-deletes.md): A paused node applied an expired `config set retention` over a later one.
 - [deleted-lock-corrupts-wal](bug-deleted-lock-corrupts-wal.md): After `lock` was deleted, a second process overwrote the live log.
@@ -221,9 +222,11 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [drain-cancel-is-lost](bug-drain-cancel-is-lost.md): `node drain --cancel` exited with 0, but the node stayed draining.
 - [early-year-is-misprinted](bug-early-year-is-misprinted.md): A time before the year 1000 was printed in a form that did not parse.
 - [election-loop-unsplittable-buckets](bug-election-loop-unsplittable-buckets.md): A new leader decoded every unsplittable bucket in one loop iteration.
+- [erase-by-time-erases-twice](bug-erase-by-time-erases-twice.md): `erase-range` by time erased a record that was inserted after its key's erasure.
 - [erase-range-dry-run-erases](bug-erase-range-dry-run-erases.md): `erase-range --from= --dry-run` erased the range.
 - [erase-range-loops-at-relay](bug-erase-range-loops-at-relay.md): `EraseRange` spends its timeout if its bucket moves while the client uses a relay.
 - [erase-range-skips-confirmation](bug-erase-range-skips-confirmation.md): `erase-range` did not ask on a terminal if its output was logged.
+- [erased-records-keep-expiry-suspended](bug-erased-records-keep-expiry-suspended.md): Expiry stayed suspended after the older records were erased.
 - [expired-authority-issues](bug-expired-authority-issues.md): `cert issue` succeeded with an expired authority.
 - [expired-client-keeps-writing](bug-expired-client-keeps-writing.md): An expired certificate kept its rights on open connections.
 - [expired-client-outcome-unknown](bug-expired-client-outcome-unknown.md): The first write after a client's certificate had expired ended as `outcome_unknown`.
@@ -243,7 +246,9 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [half-joined-node-blocks-recovery](bug-half-joined-node-blocks-recovery.md): A node that refused to join kept recovered ranges withheld.
 - [handoff-exceeds-frame](bug-handoff-exceeds-frame.md): A range of many buckets with long keys could not be handed off.
 - [handoff-with-dead-node](bug-handoff-with-dead-node.md): A group handed its range to nodes that it knew to be dead.
+- [header-line-break](bug-header-line-break.md): A CSV header with a line break in a cell was refused.
 - [healthy-while-disks-full](bug-healthy-while-disks-full.md): `status` and the dashboard showed no problem while full disks refused writes.
+- [hot-route-recovers-late](bug-hot-route-recovers-late.md): A hot route's inserts still took over 250 ms in the fourth second after a failure.
 - [http-batch-timeout-multiplied](bug-http-batch-timeout-multiplied.md): An HTTP batch went on after a slice had timed out, and could reorder a key.
 - [http-continued-read-as-false](bug-http-continued-read-as-false.md): `continued=True` was read as false.
 - [http-ignores-conditions](bug-http-ignores-conditions.md): `PUT` with `If-None-Match: *` overwrote a record.
@@ -252,9 +257,13 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [hung-disk-never-replaced](bug-hung-disk-never-replaced.md): A replica whose disk hung was never replaced.
 - [hung-syncs-look-healthy](bug-hung-syncs-look-healthy.md): With two hung disks, `status`, the alerts and `safe-to-stop` reported health.
 - [import-encodings](bug-import-encodings.md): Import dropped a last letter, and stopped at a repeated byte order mark or an undecodable line.
+- [inbound-loss-delays-resignation](bug-inbound-loss-delays-resignation.md): A leader that received no packets kept its followers for 2.5 s.
 - [insert-batch-memory](bug-insert-batch-memory.md): Inserts of existing keys took unbounded memory on all three replicas.
 - [intact-replica-installs-damaged-snapshot](bug-intact-replica-installs-damaged-snapshot.md): A returning intact replica overwrote its files with a damaged snapshot.
+- [interrupted-drain-overrides-cancel](bug-interrupted-drain-overrides-cancel.md): An interrupted `node drain` undid a later `node drain --cancel`.
 - [interrupted-first-starts-block-node](bug-interrupted-first-starts-block-node.md): Two crashes during a node's first starts left a directory that it refused.
+- [interrupted-recovery-lists-no-range](bug-interrupted-recovery-lists-no-range.md): An interrupted forced recovery and its repetition printed no range.
+- [interrupted-repair-lists-no-range](bug-interrupted-repair-lists-no-range.md): An interrupted `repair` lost its list of changes.
 - [interrupted-retention-overrides-later](bug-interrupted-retention-overrides-later.md): An interrupted `config set retention` overrode a later one.
 - [interrupted-verifies-livelock](bug-interrupted-verifies-livelock.md): Interrupted `verify` runs continue on the servers and livelock later ones.
 - [isolated-founder-strands-group](bug-isolated-founder-strands-group.md): A 35 s partition of a joining node left its new group without a quorum for good.
@@ -269,9 +278,11 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [k24-detach-crash-untested](bug-k24-detach-crash-untested.md): The fix of a crash in `pthread_detach` had no test.
 - [k25-paused-stream-memory](bug-k25-paused-stream-memory.md): A paused stream of small records holds ten times its page size.
 - [k27-small-disk-cycles-replicas](bug-k27-small-disk-cycles-replicas.md): A node with a small disk lost and regained replicas in a cycle.
+- [k29-simultaneous-start-recovers-slowly](bug-k29-simultaneous-start-recovers-slowly.md): Writes stay slow for seconds after thousands of idle clients resume at once.
 - [k29-weakened-tests](bug-k29-weakened-tests.md): Two tests had lost their strict case.
 - [k3-empty-volumes-lose-writes](bug-k3-empty-volumes-lose-writes.md): Nodes that booted without their volumes took over, and the returning volumes lost writes.
 - [k30-library-soname](bug-k30-library-soname.md): A program built for an earlier librpstore loaded a later one and crashed.
+- [k31-late-relief](bug-k31-late-relief.md): Placement moved one more range although the load only alternated between two spread routes.
 - [k31-old-checkpoint-probe](bug-k31-old-checkpoint-probe.md): The audit's `old-checkpoint` scenario sometimes missed its probe.
 - [k31-unconfirmed-relay](bug-k31-unconfirmed-relay.md): A leader assigned a stopped node as a relay although others had answered.
 - [k32-blind-checker](bug-k32-blind-checker.md): After a quorum loss, the simulator and the audit accepted the loss of any write.
@@ -280,20 +291,27 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [k5-missing-group-at-upgrade](bug-k5-missing-group-at-upgrade.md): A stale replica served a range whose directory was absent on the two others.
 - [k8-evicted-node-tombstone](bug-k8-evicted-node-tombstone.md): Gossip forgot a departed node, whose disk could then return as a second owner.
 - [key-column-value](bug-key-column-value.md): `--key-column value` dropped the other of two columns.
+- [killed-start-unverifies-node](bug-killed-start-unverifies-node.md): A kill during the first sync of a start made every replica unverified.
+- [large-lost-writes-block-others](bug-large-lost-writes-block-others.md): Large writes to a lost range made the same client's healthy writes fail as `overloaded`.
 - [large-part-empty-backup](bug-large-part-empty-backup.md): `backup` with a large `--part-size` wrote empty parts and exited 0.
 - [large-value-scans-memory](bug-large-value-scans-memory.md): Concurrent scans of 1 MiB records exceeded `--memory-limit`.
 - [late-scan-blames-cluster](bug-late-scan-blames-cluster.md): A scan that the read budget admitted late ended as `unavailable` in a healthy cluster.
 - [latency-table-stops](bug-latency-table-stops.md): The dashboard's latency table stopped after a restart of its node.
 - [link-changes-its-day](bug-link-changes-its-day.md): A dashboard link to 06:00-09:00 showed another day after midnight.
+- [list-only-removes-node](bug-list-only-removes-node.md): `node-remove` with `list_only` drained and removed the node.
+- [load-fails-retention-check](bug-load-fails-retention-check.md): Under write load, a retention that expired nothing was refused.
 - [local-start-joins-other-cluster](bug-local-start-joins-other-cluster.md): A failed `local start` joined the cluster that held its ports.
 - [local-stop-counts-logs](bug-local-stop-counts-logs.md): `local stop` left nodes running if a log file had been deleted.
 - [logged-retention-overrides-later](bug-logged-retention-overrides-later.md): A change that only the logs had overrode a later, acknowledged retention.
 - [longer-retention-refused-in-outage](bug-longer-retention-refused-in-outage.md): While a range was unavailable, a longer retention was refused.
-- [lost-founder-leaves-stuck-group](bug-lost-founder-leaves-stuck-group.md): A node that was lost while it founded a group left it without a quorum.
+- [lost-key-fails-shared-lookup](bug-lost-key-fails-shared-lookup.md): The look-up of a lost key failed the writes that shared it.
+- [lost-range-blocks-former-owner](bug-lost-range-blocks-former-owner.md): Writes to a lost range failed the same client's writes to the range's former owner.
 - [lost-range-blocks-healthy-writes](bug-lost-range-blocks-healthy-writes.md): A write to a lost range blocked the same client's writes to healthy ranges.
 - [lost-thread-blocks-recovery](bug-lost-thread-blocks-recovery.md): The lost event loop of a running node could not be declared dead.
+- [many-versions-exceed-frame](bug-many-versions-exceed-frame.md): The reply for a key with many large stored versions exceeded a frame.
 - [missing-state-directory](bug-missing-state-directory.md): A replica without its empty state directory was neither repaired nor replaced.
 - [missing-thread-directory](bug-missing-thread-directory.md): A node started without its `thread-N` directory.
+- [moved-seed-blocks-new-clients](bug-moved-seed-blocks-new-clients.md): A new client with two seeds failed after one of them had changed its address.
 - [new-threads-join-other-cluster](bug-new-threads-join-other-cluster.md): New event loops joined another cluster at outdated `--join` addresses.
 - [newest-first-sorts-by-key](bug-newest-first-sorts-by-key.md): "Newest first" gave the last keys of several routes.
 - [night-after-clock-change](bug-night-after-clock-change.md): A night from 22:00 to 02:00 was refused on the day of a clock change.
@@ -305,6 +323,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [old-write-blocks-group](bug-old-write-blocks-group.md): One old write blocked all of a client's later writes to its group.
 - [one-node-tls-fails-scans](bug-one-node-tls-fails-scans.md): With TLS, one node with the wrong authority or clock fails every large scan.
 - [one-process-counts-as-mass-failure](bug-one-process-counts-as-mass-failure.md): With several threads, one lost node of four counted as a mass failure.
+- [one-way-cut-fails-write](bug-one-way-cut-fails-write.md): A write without an image spent its timeout at one node that could not reach the leader.
 - [only-seed-answers-no-read](bug-only-seed-answers-no-read.md): A new client failed its reads if its only seed had a hung disk.
 - [opening-leader-blocks-group](bug-opening-leader-blocks-group.md): A replica whose state never opened won an election and kept the leadership.
 - [oversized-body-reset](bug-oversized-body-reset.md): An HTTP body over 8 MiB gets a connection reset instead of status 400.
@@ -318,6 +337,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [paused-upload-lands-late](bug-paused-upload-lands-late.md): A node that was paused during an HTTP upload executed the expired write.
 - [pending-migration-blocks-reboot](bug-pending-migration-blocks-reboot.md): A node that was upgraded on a full disk refused to start after a reboot.
 - [plain-dead-removal-discards-intact-copy](bug-plain-dead-removal-discards-intact-copy.md): Plain `node remove --dead` discarded the last intact copy.
+- [python-huge-arguments](bug-python-huge-arguments.md): `timeout=inf` and `limit=2**64` raised errors that are no `rpstore.Error`.
 - [queued-upload-lands-late](bug-queued-upload-lands-late.md): A write that waited for HTTP memory ran long after its caller had closed.
 - [range-alert-silent-after-restart](bug-range-alert-silent-after-restart.md): `RpstoreRangeUnavailable` stayed silent after a restart of all nodes.
 - [reads-exceed-memory-limit](bug-reads-exceed-memory-limit.md): HTTP reads of values that expand in JSON exceeded `--memory-limit`.
@@ -336,10 +356,12 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [removed-node-rejoins-with-threads](bug-removed-node-rejoins-with-threads.md): A removed node took replicas again after a restart with more threads.
 - [removed-nominee-is-not-awaited](bug-removed-nominee-is-not-awaited.md): A stale group took the ranges of a removed node that a forced recovery had nominated.
 - [reopened-leader-overwrites-insert](bug-reopened-leader-overwrites-insert.md): A leader that reopened its store let an insert overwrite an acknowledged one.
+- [repair-needs-surviving-group](bug-repair-needs-surviving-group.md): `repair` never succeeded if no group had a replica left.
 - [repair-onto-full-disk](bug-repair-onto-full-disk.md): A rebuild or a drain moved replicas onto a full disk, and every write was then refused.
 - [repeated-hour-is-ambiguous](bug-repeated-hour-is-ambiguous.md): The dashboard showed the repeated hour of a clock change twice.
 - [repeated-retention-outranks-logged](bug-repeated-retention-outranks-logged.md): A repeated `config set retention` deleted records without `--accept-data-loss`.
 - [repeated-retention-outranks-stalled-longer](bug-repeated-retention-outranks-stalled-longer.md): A paused change overrode a longer period that had succeeded.
+- [replaced-leader-hides-stall](bug-replaced-leader-hides-stall.md): A write was resent to one paused node if the cached leader's address had a new node.
 - [restart-hides-learner-from-recovery](bug-restart-hides-learner-from-recovery.md): After a restart of all nodes, the runbook missed a learner's only copy.
 - [restarted-seed-misses-successor](bug-restarted-seed-misses-successor.md): A survivor that had just restarted recovered its groups without asking a node that joined in its absence.
 - [restore-needs-write-access](bug-restore-needs-write-access.md): A backup could not be restored or verified from read-only storage.
@@ -355,7 +377,9 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [rotated-addresses-fail-requests](bug-rotated-addresses-fail-requests.md): Open clients timed out after all nodes had restarted at each other's addresses.
 - [route-check-skips-groups](bug-route-check-skips-groups.md): A writer of several groups checked the members of only some.
 - [route-trim-selects-other-route](bug-route-trim-selects-other-route.md): A route that ends in a no-break space selected another route.
+- [safe-to-stop-ignores-cut-link](bug-safe-to-stop-ignores-cut-link.md): `safe-to-stop` approved a leader whose followers could not reach each other.
 - [scrubber-rate-divided](bug-scrubber-rate-divided.md): The scrubber ran at a sixth of its rate if one group had a node's data.
+- [scrubber-skips-unreferenced-bytes](bug-scrubber-skips-unreferenced-bytes.md): The scrubber missed damage that makes a snapshot fail.
 - [search-limit-hides-ownerless-keys](bug-search-limit-hides-ownerless-keys.md): Keys without an owner raised no alert in a large file.
 - [searches-are-not-cancelled](bug-searches-are-not-cancelled.md): Abandoned dashboard searches delayed later requests.
 - [second-recovery-reuses-generation](bug-second-recovery-reuses-generation.md): A second forced recovery reused a generation, and `repair` then created a second owner.
@@ -366,7 +390,9 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [slow-client-clock-no-failover](bug-slow-client-clock-no-failover.md): A client's wrong clock disabled the failover of its first write.
 - [slow-clock-at-init-delays-expiry](bug-slow-clock-at-init-delays-expiry.md): One clock that is behind during `init --retention` delayed expiry.
 - [slow-group-takes-credits](bug-slow-group-takes-credits.md): Batches for a slow group starved another group of the same leader.
+- [slow-joiner-evicts-healthy-voters](bug-slow-joiner-evicts-healthy-voters.md): Balancing replaced a healthy voter by a node with a slow disk.
 - [slow-link-reads-fail](bug-slow-link-reads-fail.md): On a slow client link, duplicate requests made reads fail.
+- [slow-link-streams-fail](bug-slow-link-streams-fail.md): A large stream or a backup timed out on links of a few Mbit/s.
 - [slow-name-never-connects](bug-slow-name-never-connects.md): A name with several addresses never connected if a connection took over 900 ms.
 - [slow-spare-blocks-rebuilds](bug-slow-spare-blocks-rebuilds.md): One spare node with slow log syncs, or without room, blocked the rebuilds of a lost node.
 - [slow-syncs-depose-leader](bug-slow-syncs-depose-leader.md): With three equally slow disks the leader resigned again and again.
@@ -393,14 +419,18 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [unavailable-range-blocks-others](bug-unavailable-range-blocks-others.md): HTTP requests for an unavailable range stalled and failed those for healthy ranges.
 - [unbound-client-ignores-write-bound](bug-unbound-client-ignores-write-bound.md): A client that had not reached its cluster held any amount of pending writes.
 - [unconfirmed-mark-stays-with-address](bug-unconfirmed-mark-stays-with-address.md): A node that started without its volume counted as confirmed at another address.
+- [unconfirmed-retention-is-overridden](bug-unconfirmed-retention-is-overridden.md): After a restart on full disks, a shorter period passed for a longer one.
 - [unequal-threads-no-rebuild](bug-unequal-threads-no-rebuild.md): With very unequal `--threads`, a lost node's replicas are never rebuilt.
 - [unknown-column-in-large-result](bug-unknown-column-in-large-result.md): A misspelled `--columns` name gave an empty column in a result over 64 MiB.
 - [unknown-kind-erases-range](bug-unknown-kind-erases-range.md): A mutation of kind 3 in a batch erased a range.
 - [unreadable-disk-never-replaced](bug-unreadable-disk-never-replaced.md): A replica that its own disk could not repair never moved to a spare node.
+- [untimed-keys-in-time-queries](bug-untimed-keys-in-time-queries.md): A query by time selected keys that have no time.
+- [upgrade-full-disk](bug-upgrade-full-disk.md): The first start after an upgrade from 0.4.0 failed on a full disk.
 - [uppercase-month-is-minutes](bug-uppercase-month-is-minutes.md): `erase-range --until "6M ago"` meant six minutes.
 - [verify-missing-report](bug-verify-missing-report.md): `verify` crashed its node when a replica outside the route stood in for a silent member.
 - [wal-damage-no-alert](bug-wal-damage-no-alert.md): Damage in the log was counted by no metric.
 - [wal-keeps-disk-full](bug-wal-keeps-disk-full.md): Free log files kept a small disk full.
 - [wide-text-is-cut](bug-wide-text-is-cut.md): The dashboard cut or collapsed cells without a sign.
 - [withheld-range-skips-retention-check](bug-withheld-range-skips-retention-check.md): A retention deleted the records of a withheld range without `--accept-data-loss`.
+- [write-during-retention-check](bug-write-during-retention-check.md): The check of a shorter retention missed concurrent writes.
 - [writer-misses-new-addresses](bug-writer-misses-new-addresses.md): A busy writer never learns its followers' new addresses.
