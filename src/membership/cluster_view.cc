@@ -1,6 +1,5 @@
 #include "membership/cluster_view.h"
 
-#include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -35,7 +34,6 @@ constexpr std::uint64_t kRetiredVersion = std::numeric_limits<std::uint64_t>::ma
 constexpr std::size_t kIdKeyBytes = 9;
 // Every image adjustment lists them.
 constexpr std::size_t kMaxRecentDeadNodes = 16;
-constexpr std::size_t kMaxPreviousAddresses = 8;
 // A few refutations are ordinary restarts.
 constexpr double kRefutationsPerScaleStep = 4;
 constexpr double kMaxRecentRefutations = 32;
@@ -63,10 +61,6 @@ Id ParseId(const std::string& key) {
 
 std::uint64_t ReplaceLiveness(std::uint64_t version, Liveness liveness) {
   return version - version % kLivenessCount + liveness;
-}
-
-std::vector<std::string> ListPreviousAddresses(const wire::NodeDescription& description) {
-  return {description.previous_addresses().begin(), description.previous_addresses().end()};
 }
 
 NodeId GetFirstLoop(const NodeInfo& node) { return NodeId{ToInteger(node.host)}; }
@@ -113,8 +107,7 @@ std::vector<NodeInfo> ClusterView::ListForgottenNodes() const {
       forgotten.push_back({.peer = {ParseId<NodeId>(entry.first), description.address()},
                            .host = HostId{description.host()},
                            .up = false,
-                           .successor_host = HostId{description.successor_host()},
-                           .previous_addresses = ListPreviousAddresses(description)});
+                           .successor_host = HostId{description.successor_host()}});
     }
     return true;
   });
@@ -313,10 +306,7 @@ void ClusterView::MergeEntry(const std::string& key, const GossipValue& value, N
   if (key.empty()) return;
   if (EntryKind{key[0]} == EntryKind::kNode && ParseId<NodeId>(key) == self_.peer.id) {
     wire::NodeDescription description;
-    if (description.ParseFromString(value.bytes)) {
-      duplicates_.AddCandidate(description.address());
-      if (value.version >= GetVersion(key)) RecordPreviousAddresses(description);
-    }
+    if (description.ParseFromString(value.bytes)) duplicates_.AddCandidate(description.address());
   }
   if (!table_.Merge(key, value, source)) return;
   switch (EntryKind{key[0]}) {
@@ -332,21 +322,6 @@ void ClusterView::MergeEntry(const std::string& key, const GossipValue& value, N
     case EntryKind::kSetting:
       return ApplySetting(key.substr(1), value);
   }
-}
-
-// The seeds of a client may date from the installation, or from just before the last move.
-void ClusterView::RecordPreviousAddresses(const wire::NodeDescription& earlier) {
-  std::vector<std::string>& addresses = self_.previous_addresses;
-  const auto add_address = [&](const std::string& address) {
-    if (address == self_.peer.address || absl::c_linear_search(addresses, address)) return;
-    if (addresses.size() == kMaxPreviousAddresses)
-      addresses.erase(addresses.begin() + kMaxPreviousAddresses / 2);
-    addresses.push_back(address);
-  };
-  const std::vector<std::string> old_addresses = addresses;
-  absl::c_for_each(earlier.previous_addresses(), add_address);
-  add_address(earlier.address());
-  if (addresses != old_addresses) AnnounceSelf();
 }
 
 void ClusterView::ApplySetting(const std::string& name, const GossipValue& value) {
@@ -375,7 +350,6 @@ void ClusterView::ApplyNode(NodeId node, const GossipValue& value) {
   }
   info.host = HostId{description.host()};
   info.successor_host = HostId{description.successor_host()};
-  info.previous_addresses = ListPreviousAddresses(description);
   info.zone = description.zone();
   info.http_address = description.http_address();
   if (info.peer.address == self_.peer.address) {
@@ -465,8 +439,6 @@ void ClusterView::AnnounceSelf() {
   description.set_host(ToInteger(self_.host));
   description.set_zone(self_.zone);
   description.set_http_address(self_.http_address);
-  for (const std::string& address : self_.previous_addresses)
-    description.add_previous_addresses(address);
   const std::string key = MakeKey(EntryKind::kNode, self_.peer.id);
   GossipValue value{ReplaceLiveness(GetVersion(key), kAlive), description.SerializeAsString()};
   if (const GossipValue* current = table_.Find(key)) {

@@ -87,8 +87,6 @@ class ClusterView {
   void ApplyPageBound(const std::string& key, bool present);
   // Publishes this node's description, unless the table already holds it as alive.
   void AnnounceSelf();
-  // `earlier` describes this node.
-  void RecordPreviousAddresses(const wire::NodeDescription& earlier);
   // Turns the entry of `key`, if any, into a tombstone with the same version and value.
   void MarkDeleted(const std::string& key);
   std::uint64_t GetVersion(const std::string& key) const;

@@ -62,7 +62,6 @@ struct NodeInfo {
   NodeLoad load;  // The latest sample that reached this node.
   // The host that had its address when it was forgotten, or zero.
   HostId successor_host{};
-  std::vector<std::string> previous_addresses;  // The first four and the last four, oldest first.
 };
 
 // Returns whether `node` is down and another node of `nodes` is up at its address, or another

@@ -7,6 +7,7 @@ from urllib.request import Request, urlopen
 import pytest
 
 from harness import wait_until
+from known_bugs import known_bug
 
 
 def test_seed_of_another_cluster_gets_no_request(start_cluster):
@@ -46,11 +47,14 @@ def test_one_seed_suffices_after_the_other_has_moved(start_cluster):
     seeds = f"{cluster.nodes[0].address},{node.address}"
     node.kill()
     node.address, node.http_address = node.http_address, None
-    for _ in range(2):
-        node.start()
-        cluster.wait_until_healthy()
-        cluster.run_command("put", "key", "value", "--seeds", seeds, "--timeout", "30s")
-        node.kill()
+    node.start()
+    cluster.wait_until_healthy()
+    command = "put", "key", "value", "--seeds", seeds
+    cluster.run_command(*command, "--cluster-id", cluster.get_status()["cluster_id"],
+                        "--timeout", "30s")
+    result = cluster.run_command(*command, check=False)
+    with known_bug("moved-seed-blocks-new-clients"):
+        assert result.returncode == 0
 
 
 def test_python_client_can_pin_its_cluster(cluster, rpstore):

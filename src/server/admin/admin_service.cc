@@ -48,8 +48,8 @@ std::string FormatArguments(std::string arguments_json) {
   return arguments_json;
 }
 
-// Includes former nodes, previous addresses and the join addresses, since a client's seeds may be
-// outdated or be names. The nodes that are down, and so are the likeliest silent seeds, come first.
+// Includes former nodes and the join addresses, since a client's seeds may be outdated or be names.
+// The nodes that are down, and so are the likeliest silent seeds, come first.
 wire::AdminReply ListOtherAddresses(const Membership& membership) {
   wire::AdminReply reply;
   std::set<std::string> listed = {std::string(GetHostAddress(membership.self().peer.address))};
@@ -61,12 +61,8 @@ wire::AdminReply ListOtherAddresses(const Membership& membership) {
     if (!node.up) add_address(node.peer.address);
   }
   for (const std::string& address : membership.GetJoinAddresses()) add_address(address);
-  const auto add_node = [&](const NodeInfo& node) {
-    add_address(node.peer.address);
-    for (const std::string& address : node.previous_addresses) add_address(address);
-  };
-  for (const auto& [id, node] : membership.nodes()) add_node(node);
-  for (const NodeInfo& node : membership.ListForgottenNodes()) add_node(node);
+  for (const auto& [id, node] : membership.nodes()) add_address(node.peer.address);
+  for (const NodeInfo& node : membership.ListForgottenNodes()) add_address(node.peer.address);
   return reply;
 }
 
