@@ -8,4 +8,4 @@
 
 **Fix.** `FindColumns` takes them for an absent `key` or `value`, and `CsvRowMapper` decodes them. Naming such a column in an option keeps its text.
 
-**Test.** `CsvImportTest.Base64ColumnsAreDecoded`.
+**Test.** `CsvImportTest.Base64ColumnsAreDecoded` and `Base64ColumnIsDecodedAsAnId`.

@@ -69,6 +69,7 @@ CsvRowMapper::CsvRowMapper(CsvRow names, const ColumnMapping& mapping,
     return NormalizeName(names_[index]) != NormalizeName(name);
   };
   is_key_base64_ = is_base64(key_or_route_, mapping.route_column.value_or(mapping.key_column));
+  is_id_base64_ = id_ && is_base64(*id_, *mapping.id_column);
   is_value_base64_ = value_ && is_base64(*value_, mapping.value_column.value_or("value"));
   std::set<std::string> used_names;
   for (const std::string& column_name : names_) {
@@ -106,10 +107,11 @@ Result<InputRecord> CsvRowMapper::MapRow(CsvRow row) {
   std::string value = value_ ? row[*value_] : FormatAsJson(row);
   Status status = is_value_base64_ ? DecodeCell("value", value) : Status::Ok();
   if (status.ok() && is_key_base64_) status = DecodeCell("key", row[key_or_route_]);
+  if (status.ok() && is_id_base64_) status = DecodeCell("id", row[*id_]);
   if (!status.ok()) return MakeError(std::move(status));
   if (!time_) return InputRecord{std::move(row[key_or_route_]), std::move(value)};
   CodecKeyCells cells{TrimCell(row[key_or_route_]), row[*time_]};
-  if (id_) cells.id = TrimCell(row[*id_]);
+  if (id_) cells.id = is_id_base64_ ? row[*id_] : TrimCell(row[*id_]);
   if (date_) cells.date = row[*date_];
   return MakeCodecRecord(cells, std::move(value), time_options_);
 }

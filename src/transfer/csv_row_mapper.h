@@ -51,6 +51,7 @@ class CsvRowMapper {
   const std::optional<std::size_t> id_;
   std::optional<std::size_t> value_;
   bool is_key_base64_ = false;
+  bool is_id_base64_ = false;
   bool is_value_base64_ = false;
   CsvRow normalized_names_;
   std::vector<std::string> member_prefixes_;  // The JSON text before each cell.

@@ -104,6 +104,14 @@ TEST(CsvImportTest, Base64ColumnsAreDecoded) {
               ElementsAre(Pair("a", "/w==")));
 }
 
+TEST(CsvImportTest, Base64ColumnIsDecodedAsAnId) {
+  const ImportOptions options{
+      .format = ImportFormat::kCsv,
+      .mapping = {.route_column = "route", .time_column = "time", .id_column = "key"}};
+  EXPECT_THAT(PreviewText("route,time,key_base64\nR17,2027-01-08T06:00Z,UDE=\n", options).records,
+              ElementsAre(testing::Key("R17/2027-01-08T06:00:00.000000Z/P1")));
+}
+
 TEST(CsvImportTest, FurtherColumnsAreNotDropped) {
   EXPECT_THAT(PreviewText("key,value,note\na,1,x\n", kCsv).records,
               ElementsAre(Pair("a", R"({"key":"a","value":"1","note":"x"})")));
