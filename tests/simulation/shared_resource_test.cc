@@ -1,7 +1,9 @@
 // One client, group or task must not use up a resource that others share with it.
 #include <gtest/gtest.h>
 
+#include <absl/algorithm/container.h>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "simulation/harness/scenario_steps.h"
 #include "support/known_bug.h"
@@ -180,6 +182,40 @@ TEST_P(SmallNodeTest, ExistingBucketsFitItsMemory) {
 }
 
 INSTANTIATE_TEST_SUITE_P(EachNode, SmallNodeTest, testing::Values(0, 1, 2));
+
+TEST(SharedResourceTest, ScansThatAlsoWaitForALostRangeFailNoHealthyRead) {
+  SimCluster cluster(
+      {.node_count = 5, .settings = {{"placement", "scatter"}, {"replace-after", "1h"}}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(30s);
+  std::optional<std::pair<GroupRoute, GroupRoute>> owners;
+  const auto& groups = cluster.node(0)->context().membership.groups();
+  for (const GroupRoute& first : std::views::values(groups)) {
+    for (const GroupRoute& second : std::views::values(groups)) {
+      if (CountCommonMembers(first, second) == 1) owners.emplace(first, second);
+    }
+  }
+  ASSERT_TRUE(owners);
+  const auto& [healthy, lost] = *owners;
+  ASSERT_TRUE(DivideKeySpace(cluster, "m", healthy, lost).ok());
+  std::string common_address;
+  for (const Peer& member : lost.members) {
+    if (absl::c_linear_search(healthy.members, member)) {
+      common_address = member.address;
+    } else {
+      GetMemberMachine(cluster, member).Crash();
+    }
+  }
+  cluster.world().RunFor(5s);
+  // A client without an image sends the whole range to its seed, which holds both groups.
+  const ClientOptions options{.seeds = {common_address}, .timeout = 1min};
+  for (int count = 0; count < 2200; ++count)
+    cluster.AddClient(options).StartScan({}, [](const auto&) {});
+  cluster.world().RunFor(50ms);
+  const Result<ScanResult> result = cluster.AddClient(options).Scan({.to = "b"});
+  ASSERT_TRUE(result) << result.error().ToString();
+  EXPECT_EQ(result->stats.retries, 0);
+}
 
 TEST(SharedResourceTest, VerifySucceedsAfterEarlierRunsWereInterrupted) {
   SimCluster cluster({.settings = {{"bucket-capacity", "256MiB"}}});

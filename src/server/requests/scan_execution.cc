@@ -58,8 +58,8 @@ ScanExecution::ScanExecution(const NodeContext& context, Locator& locator, ReadA
   if (stale_image_) reply_.mutable_header()->set_forwards(request.header().forwards());
 }
 
-void ScanExecution::Start(std::vector<BucketGroup*> groups, ReplyToken reply_token,
-                          TimePoint deadline) {
+void ScanExecution::Start(std::vector<BucketGroup*> groups, ExecutionTokens tokens,
+                          ReplyToken reply_token, TimePoint deadline) {
   reply_token_ = reply_token;
   deadline_ = deadline;
   const Duration timeout = std::max(Duration{}, deadline - context_.runtime.Now());
@@ -70,6 +70,13 @@ void ScanExecution::Start(std::vector<BucketGroup*> groups, ReplyToken reply_tok
       RefuseAsMisdirected({*scattered, regions_.front().slots});
       groups = context_.buckets.FindOwners(regions_.front().range);
     }
+  }
+  for (ExecutionToken& token : tokens) {
+    const auto has_token = [&](BucketGroup* group) {
+      return group->replica().group() == token.group;
+    };
+    if (token.group == GroupId{} || absl::c_any_of(groups, has_token))
+      tokens_.push_back(std::move(token));
   }
   std::vector<KeyRange> intervals;
   intervals.reserve(regions_.size());
@@ -104,7 +111,13 @@ void ScanExecution::OnPinned(GroupId group, Result<std::vector<PinnedInterval>> 
       }
     }
   }
-  if (--pending_barrier_count_ > 0) return;
+  if (--pending_barrier_count_ > 0) {
+    // The wait for another group, which may have no quorum, must not count against this one.
+    for (ExecutionToken& token : tokens_) {
+      if (token.group == group) token.reference = nullptr;
+    }
+    return;
+  }
   reply_.set_barrier_time_us(EndPhase());
   absl::c_stable_sort(parts_, [](const Part& left, const Part& right) {
     return left.interval.range.low < right.interval.range.low;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <memory>
 #include <vector>
@@ -14,6 +15,13 @@ namespace rpstore {
 // Adds a piece that reports `status`, which is not ok, for `region`.
 void AddFailedPiece(const KeyRegion& region, const Status& status, wire::ScanReply& reply);
 
+// Counts an execution against the limit of `group`, or against the node's if that is zero.
+struct ExecutionToken {
+  GroupId group{};
+  std::shared_ptr<char> reference;
+};
+using ExecutionTokens = absl::InlinedVector<ExecutionToken, 1>;
+
 // One scan request on the node that owns some of it: passes the read barriers of the local groups
 // in parallel, then reads their regions in scan order until the request's budget is spent.
 class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
@@ -24,7 +32,8 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
                 const wire::ScanRequest& request, std::vector<KeyRegion> regions, Completion done);
 
   // `groups` is not empty.
-  void Start(std::vector<BucketGroup*> groups, ReplyToken reply_token, TimePoint deadline);
+  void Start(std::vector<BucketGroup*> groups, ExecutionTokens tokens, ReplyToken reply_token,
+             TimePoint deadline);
 
  private:
   // A part of the request. Without a snapshot, `status` tells why it cannot be read.
@@ -56,6 +65,7 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   const NodeContext& context_;
   Locator& locator_;
   ReadAdmission& admission_;
+  ExecutionTokens tokens_;
   ReplyToken reply_token_;
   TimePoint deadline_;
   ReadAdmission::Reservation reservation_;

@@ -192,9 +192,8 @@ void ScanService::HandleScan(const Incoming& incoming) {
   const TimePoint start_time = context_.runtime.Now();
   const Duration queue_time = start_time - incoming.arrival_time;
   queue_delay_.Observe(std::chrono::duration<double>(queue_time).count());
-  auto send_reply = [this, token, start_time, queue_time,
-                     execution_tokens = std::move(execution_tokens)](
-                        wire::ScanReply& reply, const std::vector<Slice>& attachment) {
+  auto send_reply = [this, token, start_time, queue_time](wire::ScanReply& reply,
+                                                          const std::vector<Slice>& attachment) {
     admission_.RecordReadDelay(queue_time + std::chrono::microseconds(reply.barrier_time_us()));
     reply.set_queue_time_us(queue_time / std::chrono::microseconds(1));
     SetLoadSignal(context_.runtime.GetLoad(), *reply.mutable_header());
@@ -206,20 +205,19 @@ void ScanService::HandleScan(const Incoming& incoming) {
   };
   std::make_shared<ScanExecution>(context_, locator_, admission_, request, std::move(*regions),
                                   std::move(send_reply))
-      ->Start(std::move(groups), token,
+      ->Start(std::move(groups), std::move(execution_tokens), token,
               incoming.arrival_time + GetRequestTimeout(request.header()));
 }
 
-ScanService::ExecutionTokens ScanService::AcquireExecutionTokens(
-    std::span<BucketGroup* const> groups) {
-  if (execution_token_.use_count() <= kMaxExecutions) return {execution_token_};
+ExecutionTokens ScanService::AcquireExecutionTokens(std::span<BucketGroup* const> groups) {
+  if (execution_token_.use_count() <= kMaxExecutions) return {{GroupId{}, execution_token_}};
   absl::erase_if(extra_tokens_, [](const auto& entry) { return entry.second.use_count() == 1; });
   ExecutionTokens tokens;
   for (BucketGroup* group : groups) {
     std::shared_ptr<char>& token = extra_tokens_[group->replica().group()];
     if (!token) token = std::make_shared<char>();
     if (token.use_count() > kMaxExtraExecutionsPerGroup) return {};
-    tokens.push_back(token);
+    tokens.push_back({group->replica().group(), token});
   }
   return tokens;
 }

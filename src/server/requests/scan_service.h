@@ -1,11 +1,11 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
 
 #include "server/admission/read_admission.h"
 #include "server/requests/forwarder.h"
 #include "server/requests/recent_readers.h"
+#include "server/requests/scan_execution.h"
 #include "server/requests/scan_report_service.h"
 
 namespace rpstore {
@@ -18,8 +18,6 @@ class ScanService {
               ReadAdmission& admission);
 
  private:
-  using ExecutionTokens = absl::InlinedVector<std::shared_ptr<char>, 1>;
-
   void HandleScan(const Incoming& incoming);
   void HandleTermCheck(const Incoming& incoming);
   // Returns none if the node, and one of `groups`, are both at their limit of executions.
