@@ -3,7 +3,6 @@
 
 #include <absl/algorithm/container.h>
 #include <nlohmann/json.hpp>
-#include <ranges>
 
 #include "simulation/harness/scenario_steps.h"
 #include "support/known_bug.h"
@@ -190,8 +189,8 @@ TEST(SharedResourceTest, ScansThatAlsoWaitForALostRangeFailNoHealthyRead) {
   cluster.world().RunFor(30s);
   std::optional<std::pair<GroupRoute, GroupRoute>> owners;
   const auto& groups = cluster.node(0)->context().membership.groups();
-  for (const GroupRoute& first : std::views::values(groups)) {
-    for (const GroupRoute& second : std::views::values(groups)) {
+  for (const auto& [first_id, first] : groups) {
+    for (const auto& [second_id, second] : groups) {
       if (CountCommonMembers(first, second) == 1) owners.emplace(first, second);
     }
   }
