@@ -11,7 +11,8 @@ snapshot. With A cut off, B and the lagging C serve the old value.
 existing file keeps both. The ctime is stable only if no start allocates the file again and no store faults, so the pages are mapped and locked at once.
 
 An independent model-run test then showed that a witness left in an earlier `--runtime-dir` also matches a restored disk. The data directory now names its runtime
-directory, and a start with another one deletes the previous witness.
+directory, and a start with another one deletes the previous witness. Comparing the paths as strings deleted the current witness after a trailing slash was added, so the
+directories themselves are compared.
 
 **Failed attempt:** Distrusting the witness of an earlier release, which has no ctime. An upgrade with one node down then left its groups without a quorum.
 
@@ -24,7 +25,7 @@ Clocks do not help. The monotonic clocks are part of the restored state. The wal
 first vote. And a step of the wall clock, or a pause of a virtual machine, shows the same jump, so dropping the flag would make a group wait in cases
 where it must serve. A sound signal must come from outside the machine's state, such as a hypervisor's generation id; none is read.
 
-Two restores of files also stay undetected: a copy of an earlier release's witness, and a runtime directory that was renamed away and back, which changes no file's
+Two restores of files also stay undetected: an earlier release's witness, whether copied or left in a previous `--runtime-dir`, and a runtime directory that was renamed away and back, which changes no file's
 ctime. The directory's own ctime cannot serve, since nodes share the directory.
 
-**Tests:** `WitnessTest.StartWithAnotherRuntimeDirectoryDeletesThePreviousWitness`, `WitnessCopyTest` and `RestoredWitnessTest`, whose `MachineThatResumesFromAMemorySnapshotIsNotTrusted` is the expected failure.
+**Tests:** `test_witness_is_deleted_only_if_the_runtime_directory_changes`, `WitnessTest.StartWithAnotherRuntimeDirectoryDeletesThePreviousWitness`, `WitnessCopyTest` and `RestoredWitnessTest`, whose `MachineThatResumesFromAMemorySnapshotIsNotTrusted` is the expected failure.

@@ -1,5 +1,6 @@
 """A node with a missing or unreadable file stops, and loses nothing once the file is back."""
 
+import os
 import shutil
 import subprocess
 from collections.abc import Callable
@@ -35,6 +36,26 @@ def test_start_without_a_file_loses_no_write(cluster: Cluster, tmp_path: Path, p
     first.start()
     lagging.start()
     assert scan_records(cluster, "--timeout", "60s") == records
+
+
+def test_witness_is_deleted_only_if_the_runtime_directory_changes(cluster: Cluster,
+                                                                  tmp_path: Path) -> None:
+    node = cluster.nodes[0]
+    node.kill()
+    first_directory = node.runtime_directory
+    [witness_path] = first_directory.iterdir()
+    node.runtime_directory = tmp_path / "link"
+    node.runtime_directory.symlink_to(first_directory)
+    with witness_path.open("rb") as witness:
+        node.start()
+        cluster.wait_until_healthy()
+        assert os.fstat(witness.fileno()).st_nlink == 1
+
+    node.kill()
+    node.runtime_directory = tmp_path / "other"
+    node.start()
+    cluster.wait_until_healthy()
+    assert not witness_path.exists()
 
 
 def test_node_stops_when_its_data_directory_is_deleted(cluster: Cluster, tmp_path: Path) -> None:

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <filesystem>
 
 #include "base/checksum.h"
 #include "base/error.h"
@@ -82,7 +83,9 @@ Status Witness::RecordDirectory(FileSystem& file_system, const std::string& data
   const Result<std::string> previous =
       ReadCheckedFile(file_system, record_path, kRecordFormatVersion);
   if (previous == directory) return Status::Ok();
-  if (previous) {
+  // A symbolic link, a bind mount or a trailing slash gives one directory several paths.
+  std::error_code error;
+  if (previous && !std::filesystem::equivalent(*previous, directory, error)) {
     // The node's user may have lost access to that directory, and then cannot use it again either.
     const Status status = file_system.Remove(GetPath(*previous, node));
     if (!status.ok()) spdlog::warn("cannot delete the previous witness: {}", status.ToString());

@@ -26,7 +26,8 @@ class Witness {
   static Result<std::unique_ptr<Witness>> Open(FileSystem& file_system,
                                                const std::string& directory, NodeId node);
   // Stores `directory` in `data_directory`, and deletes the witness in the one that was stored
-  // before, if that differs: it would stay valid for an old copy of the disk. Call it before Open.
+  // before, if that is another one: it would stay valid for an old copy of the disk. Call it before
+  // Open.
   static Status RecordDirectory(FileSystem& file_system, const std::string& data_directory,
                                 const std::string& directory, NodeId node);
   explicit Witness(std::unique_ptr<MappedFile> file) : file_(std::move(file)) {}
