@@ -135,7 +135,6 @@ Failures of later builds, none of them a wrong answer, and none with an expected
 
 | Test | Schedules | Observation |
 |---|---|---|
-| `MassFailureTest/1` | 1 of 20 at f68c5cd, 0 of 60 at 9d755bd, and the committed one at f78c83e | Inserts still fail 6 s after the healing. In the traced run the returning nodes fetched snapshots, and leaders at 80% load received up to 900 repeated writes a second |
-| `FailoverTest.LeaderThatOnlyClientsReach...` | Offsets 1 to 3 at c4f4079 | 617 ms against a limit of 600, since a leader postpones its resignation by its input delay |
+| `FailoverTest.LeaderThatOnlyClientsReach...` | One world seed, which offsets 1 to 3 share, at c4f4079; none of 300 at b6033b4 | 638 ms against a limit of 600. A client with a stale image met two leaderless groups in turn, and its fifth retry went to a non-member, which did not answer before the stall threshold |
 | `LostGroupTest.StatusDoesNotBlameStoppedFormerNodes...` | Offset 7 at f78c83e | The handoff of its set-up never commits; not traced |
-| The simulator's `data-loss` seed 2600000890 | At 35ed008 | After groups were lost, `repair` discards two staged copies, which the checker does not expect. Probably their source was lost and the checker is too narrow; not confirmed |
+| The simulator's seed 50000889 | At 40d7b59 | 130 CPU seconds against a limit of 120. With `broadcast` addressing, 36 nodes and buckets of 4 KiB, its 865 scans cause 104,000 broadcasts, spread over the whole run. It passes |

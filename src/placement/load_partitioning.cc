@@ -135,7 +135,12 @@ class LoadPartitioner {
     const double load = spot.rates.GetLeaderLoad();
     KeyRange range{span_has_part ? parts_.back().range.high : span.low,
                    std::min(spot.range.high, span.high)};
-    const double allowed_bytes = allowance_.GetBytes({spot.rates.writes_per_second});
+    double allowed_bytes = allowance_.GetBytes({spot.rates.writes_per_second});
+    // A route that fills a part shares it with no other, so copying its history gains nothing.
+    if (spot.kind == HotSpot::Kind::kFixed && load >= part_load_) {
+      allowed_bytes =
+          std::min(allowed_bytes, kHistoryAllowance.GetBytes({spot.rates.writes_per_second}));
+    }
     if (spot.kind == HotSpot::Kind::kSweep)
       range.high = FindHighBound({spot.cut_key, range.high}, allowed_bytes);
     const bool is_diffuse = spot.kind == HotSpot::Kind::kDiffuse;

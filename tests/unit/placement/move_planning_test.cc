@@ -88,6 +88,15 @@ TEST_F(LoadPlanningTest, TailCutLeavesHistoryBehind) {
             10000 * kRecordBytes);
 }
 
+TEST_F(LoadPlanningTest, UrgentReliefCopiesHistoryOnlyToCombineRoutes) {
+  AddRoute("R1", 300, 200);
+  const auto get_moved_bytes = [this](double part_load) {
+    return ListParts({.part_load = part_load, .urgent = true}).at(0).size_bytes;
+  };
+  EXPECT_EQ(get_moved_bytes(400), 300 * kRecordBytes);
+  EXPECT_LT(get_moved_bytes(100), 100 * kRecordBytes);
+}
+
 TEST_F(LoadPlanningTest, TailCutIgnoresAClockInTheFuture) {
   AddRoute("R1", 5000, 100);
   AddKey(MakeKey("R1", 999999));
