@@ -21,8 +21,11 @@ constexpr int kMaxBackoffExponent = 4;
 }  // namespace
 
 void Raft::ResetElectionDeadline() {
+  // A voter waits as long as its candidate, or it would start a new term before a slow vote
+  // arrives.
+  const bool is_in_election = role_ == ReplicaRole::kCandidate || pending_vote_reply_;
   const int exponent =
-      role_ == ReplicaRole::kCandidate ? std::min(failed_election_count_, kMaxBackoffExponent) : 0;
+      is_in_election ? std::clamp(leaderless_term_count_ - 1, 0, kMaxBackoffExponent) : 0;
   election_deadline_tick_ = tick_count_ + (options_.election_ticks << exponent) +
                             static_cast<int>(random_() % kElectionJitterTicks);
 }

@@ -30,7 +30,7 @@ void Raft::HandleAppend(Message request) {
   const int extension_ticks = request.idle ? options_.idle_extension_ticks : 0;
   leader_contact_tick_ = tick_count_ + extension_ticks;
   election_deadline_tick_ += extension_ticks;
-  failed_election_count_ = 0;
+  leaderless_term_count_ = 0;
   if (request.position.index > commit_index_ && !log_.Contains(request.position)) {
     return RejectAppend(request);
   }

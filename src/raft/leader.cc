@@ -35,7 +35,7 @@ std::set<NodeId> CollectIds(const std::vector<Peer>& peers) {
 void Raft::BecomeLeader() {
   role_ = ReplicaRole::kLeader;
   leader_ = self();
-  failed_election_count_ = 0;
+  leaderless_term_count_ = 0;
   quorum_contact_tick_ = tick_count_;
   uncommitted_bytes_ = 0;
   for (const Entry& entry : log_.CopyEntries(commit_index_ + 1)) {

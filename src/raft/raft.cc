@@ -54,10 +54,7 @@ void Raft::Tick(const InputDelay& delay) {
                        (queue_delay_ticks_ > 0 || delay.newest_input_age >= kTickPeriod);
   // A candidate cannot win before its own vote is durable, nor campaign again.
   if (role_ == ReplicaRole::kCandidate && !IsHardStateDurable()) return;
-  if (tick_count_ >= election_deadline_tick_ + queue_delay_ticks_) {
-    if (role_ == ReplicaRole::kCandidate) ++failed_election_count_;
-    StartCampaign();
-  }
+  if (tick_count_ >= election_deadline_tick_ + queue_delay_ticks_) StartCampaign();
 }
 
 void Raft::OnLocalStall() {
@@ -107,6 +104,7 @@ void Raft::BecomeFollower(Term new_term, NodeId leader) {
   if (new_term > term()) {
     hard_state_.term = new_term;
     hard_state_.vote = {};
+    ++leaderless_term_count_;
     MarkHardStateChanged();
     matched_index_ = acknowledged_index_ = LogIndex{};
     append_reply_due_ = false;

@@ -286,7 +286,7 @@ class Raft {
   std::int64_t leader_contact_tick_ = 0;
   std::int64_t campaign_start_tick_ = 0;
   std::int64_t election_deadline_tick_ = 0;
-  int failed_election_count_ = 0;
+  int leaderless_term_count_ = 0;  // Entered since this replica last knew a leader.
   std::map<NodeId, Support> votes_;
   // A grant that waits for the vote to become durable.
   std::optional<Message> pending_vote_reply_;

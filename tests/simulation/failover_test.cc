@@ -77,6 +77,20 @@ TEST(FailoverTest, LeaderThatOnlyClientsReachCostsOneElectionTimeout) {
   });
 }
 
+// The rebooted replicas are unverified, so an election needs the vote of the slow disk.
+TEST(FailoverTest, SlowVoterDoesNotPreventAnElectionAfterTwoReboots) {
+  for (const milliseconds sync_time : {milliseconds(400), milliseconds(1500)}) {
+    SimCluster cluster({.settings = {}});
+    ASSERT_TRUE(cluster.Initialize().ok());
+    cluster.world().RunFor(seconds(10));
+    cluster.machine(0).disk().SetLatency(sync_time, sync_time);
+    for (const std::size_t index : {1, 2}) cluster.machine(index).CutPower();
+    for (const std::size_t index : {1, 2}) ASSERT_TRUE(cluster.StartNode(index).ok());
+    EXPECT_EQ(cluster.AddClient({.timeout = seconds(20)}).Put("key", "value").ToString(), "ok")
+        << sync_time.count() << " ms";
+  }
+}
+
 // Twelve nodes and several hot groups with many buckets each. The failed node is then also a relay
 // and a holder of the index page, and the clients' congestion windows fill during the election.
 class RelayedFailoverTest : public testing::TestWithParam<std::uint64_t> {
