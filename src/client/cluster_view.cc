@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <limits>
-#include <map>
 
 #include "base/error.h"
 #include "routing/wire_conversion.h"
@@ -16,6 +15,7 @@ namespace {
 constexpr std::size_t kMaxLearnedContacts = 16;
 // Once the list is full, its last slots hold the members of the latest route.
 constexpr std::ptrdiff_t kRecentContacts = 3;
+constexpr std::size_t kMaxFormerContacts = 256;
 constexpr std::size_t kPackedEntriesPerImageEntry = 8;
 constexpr std::size_t kMaxInvalidatedEntries = 1024;
 constexpr std::size_t kExpiryChecksPerBucket = 4;
@@ -226,16 +226,27 @@ void ClusterView::AddContact(const Peer& peer) {
 void ClusterView::ReplaceUnreachableContacts() {
   const auto is_unreachable = [this](const Peer& peer) { return health_.NeedsProbe(peer); };
   if (!std::all_of(contacts_.begin() + seed_count_, contacts_.end(), is_unreachable)) return;
-  std::map<std::string, Peer>
-      candidates;  // Sorted, since the order of `routes_` varies by process.
+  // In an outage the running nodes are unreachable too, so none may be forgotten.
+  for (const Peer& contact : std::span(contacts_).subspan(seed_count_)) {
+    if (former_contacts_.size() == kMaxFormerContacts)
+      former_contacts_.erase(former_contacts_.begin());
+    former_contacts_[contact.address] = contact;
+  }
+  std::map<std::string, Peer> known_nodes = former_contacts_;
   for (const auto& [group, route] : routes_) {
     for (const Peer& member : route->members) {
-      if (!is_unreachable(member)) candidates.emplace(member.address, member);
+      Peer& known = known_nodes.emplace(member.address, member).first->second;
+      // The order of `routes_` varies by process, and must not choose among the ids of an address.
+      if (!former_contacts_.contains(member.address)) known.id = std::max(known.id, member.id);
     }
   }
-  if (candidates.empty()) return;
+  if (known_nodes.size() <= contacts_.size() - seed_count_) return;
   contacts_.resize(seed_count_);
-  for (const auto& [address, member] : candidates) AddContact(member);
+  for (const auto& [address, node] : known_nodes) contacts_.push_back(node);
+  std::ranges::stable_sort(std::span(contacts_).subspan(seed_count_), {},
+                           [this](const Peer& node) { return health_.GetNextProbeTime(node); });
+  contacts_.resize(std::min(contacts_.size(), seed_count_ + kMaxLearnedContacts));
+  home_index_ = seed_count_;
 }
 
 bool ClusterView::IsUnconfirmedSeed(const Peer& peer) const {

@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <memory>
 #include <span>
 #include <vector>
@@ -36,7 +37,8 @@ class ClusterView {
   void AddFencedNode(NodeId node);
   // Replaces the id of a learned contact with the same address.
   void AddContact(const Peer& peer);
-  // If all learned contacts have been unreachable, replaces them with members of the known routes.
+  // If all learned contacts have been unreachable, replaces them with the known nodes that have
+  // not been, and then with those that failed longest ago.
   void ReplaceUnreachableContacts();
   void InsertPage(wire::PackedPage page);
   void InsertBucket(const BucketDescriptor& bucket) {
@@ -95,8 +97,9 @@ class ClusterView {
   PackedIndex packed_index_;
   std::uint64_t route_change_count_ = 0;
   absl::flat_hash_map<GroupId, std::unique_ptr<GroupRoute>> routes_;
-  std::vector<Peer> contacts_;          // The seeds, then a sample of the learned members.
-  mutable std::size_t home_index_ = 0;  // Into `contacts_`, modulo its size.
+  std::vector<Peer> contacts_;                   // The seeds, then a sample of the learned members.
+  mutable std::size_t home_index_ = 0;           // Into `contacts_`, modulo its size.
+  std::map<std::string, Peer> former_contacts_;  // By address.
   absl::btree_set<NodeId> fenced_nodes_;
   bool has_route_table_ = false;
   bool is_transient_ = false;

@@ -36,6 +36,11 @@ bool NodeHealth::IsWrongNode(const Peer& peer) const {
   return entry != wrong_node_expiry_times_.end() && runtime_.Now() < entry->second;
 }
 
+TimePoint NodeHealth::GetNextProbeTime(const Peer& peer) const {
+  const auto entry = next_probe_times_.find(peer.address);
+  return entry == next_probe_times_.end() ? TimePoint::min() : entry->second;
+}
+
 bool NodeHealth::TryStartProbe(const Peer& peer) {
   if (!NeedsProbe(peer)) return false;
   TimePoint& next_probe_time = next_probe_times_.at(peer.address);

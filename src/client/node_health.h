@@ -35,6 +35,8 @@ class NodeHealth {
   Suspicion GetSuspicion(const Peer& peer) const;
   // Returns whether `peer` has not answered since it was unreachable, however long ago that was.
   bool NeedsProbe(const Peer& peer) const { return next_probe_times_.contains(peer.address); }
+  // Returns TimePoint::min() unless `peer` needs a probe.
+  TimePoint GetNextProbeTime(const Peer& peer) const;
   // Returns true if `peer` needs a probe and has neither failed nor been probed recently. The
   // caller must then send it a request.
   [[nodiscard]] bool TryStartProbe(const Peer& peer);

@@ -43,8 +43,8 @@ class ContactTest : public testing::Test {
   }
 
   // Fails each chosen contact that is not `node`, after which the suspicion expires.
-  bool TryReachNode(NodeId node) {
-    for (int count = 0; count < 25; ++count) {
+  bool TryReachNode(NodeId node, int max_attempts = 25) {
+    for (int count = 0; count < max_attempts; ++count) {
       const Peer contact = context.view.ChooseNode(GroupId{}, {}, 0);
       if (contact.id == node) return true;
       wire::ReplyHeader reply;
@@ -68,6 +68,13 @@ TEST_F(ContactTest, FullListTakesAllMembersOfTheLatestRoute) {
 TEST_F(ContactTest, MembersOfOtherRoutesReplaceUnreachableContacts) {
   AddRoute(/*group=*/8, /*first_node=*/16);
   EXPECT_TRUE(TryReachNode(NodeId{19}));
+}
+
+TEST_F(ContactTest, NoNodeIsForgottenInAnOutage) {
+  for (std::uint64_t node = 1; node <= 21; ++node) {
+    ASSERT_FALSE(TryReachNode(NodeId{99}, /*max_attempts=*/50));
+    EXPECT_TRUE(TryReachNode(NodeId{node}, /*max_attempts=*/200)) << node;
+  }
 }
 
 }  // namespace
