@@ -7,11 +7,12 @@
 **Cause:** A stream requested up to 32 MiB at once, whatever the link's rate. The replies share the link, so the one that it needed next did not arrive within a timeout.
 
 **Fix:** A client's streams share a `TransferWindow`, which limits their requested bytes to what has arrived in a quarter of the timeout. It starts at 256 KiB.
+A test of that fix found that rare values of 500 kB still failed streams. A request now counts as the largest recent reply that exceeded its request, at first 512 KiB, and keeps counting after a hedge.
 
 On real processes with 1 Mbit/s per node, a backup of 9 MB failed in both layouts before, and now completes. The first report's link was itself broken: its queue of 37 KB
 dropped the kernel's 64 KB segments, and plain TCP took 9 s for 220 KB. A backup still fails on that link.
 
-**Cost:** A client's first stream needs about four more round trips to reach its full rate. A stream over many nearly empty buckets may stay at four requests at a time if a
+**Cost:** A client's first stream needs about four more round trips to reach its full rate. A stream over many nearly empty buckets may stay at one to four requests at a time if a
 round trip is slow. A link that slows down abruptly can still fail a stream, which `ScanEnd::resume` continues.
 
-**Test:** `SlowStreamTest`.
+**Test:** `SlowStreamTest`, `SlowLinkTest.StreamOfSmallAndLargeValuesSucceeds`.

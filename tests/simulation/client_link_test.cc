@@ -105,6 +105,22 @@ INSTANTIATE_TEST_SUITE_P(Layouts, SlowStreamTest,
                                          SlowStreamCase{"256KiB", 2000, 1},
                                          SlowStreamCase{"2MiB", 500'000, 5}));
 
+TEST_F(SlowLinkTest, StreamOfSmallAndLargeValuesSucceeds) {
+  for (int index = 10; index < 40; ++index) {
+    ASSERT_TRUE(PutRecords(*client, {fmt::format("m{}-", index), 100, 0, 200}).ok());
+    ASSERT_TRUE(PutRecords(*client, {fmt::format("m{}.", index), 1, 0, 500'000}).ok());
+  }
+  cluster.world().RunFor(1min);
+  for (const bool reverse : {false, true}) {
+    SimClient& reader = cluster.AddClient();
+    reader.machine().network_interface().SetBandwidth(3);
+    const auto end = AwaitResult<ScanEnd>(cluster.world(), [&](auto done) {
+      reader.StartScanStream({.from = "m", .reverse = reverse}, {}, std::move(done));
+    });
+    EXPECT_EQ(end.status.ToString(), "ok");
+  }
+}
+
 TEST(ForgottenConnectionTest, FirstRequestSucceedsOverNewConnections) {
   SimCluster cluster(
       {.node_count = 12, .settings = {{"placement", "scatter"}, {"bucket-capacity", "4KiB"}}});

@@ -189,12 +189,15 @@ void ScanFetcher::HandleOutcome(const ScanCall& call, const Status& status,
   const TimePoint now = context_.runtime.Now();
   const ScanTimeline::RequestTimes& times = call.times();
   RecordNodeTime(plan.target.address, times.reply_time - times.send_time, stats_.counters());
+  TransferWindow::Reservation transfer = entry ? std::move(entry.mapped().transfer) : nullptr;
+  for (HedgedCall& hedged : hedged_calls_) {
+    if (hedged.call.get() == &call) transfer = std::move(hedged.transfer);
+  }
   if (status.ok()) {
     stats_.timeline().AttributeReply(times, reply, now);
-    if (entry && options_.is_stream) {
-      context_.reads.stream_transfers.RecordReply(entry.mapped().transfer, attachment.size(),
-                                                  times.reply_time - times.send_time,
-                                                  options_.timeout);
+    if (transfer) {
+      context_.reads.stream_transfers.RecordReply(
+          transfer, attachment.size(), times.reply_time - times.send_time, options_.timeout);
     }
     if (plan.id == 1 && plan.is_miss && !options_.is_point_read && !reply.header().broadcast() &&
         (reply.has_redirect() || reply.header().forwards() > 0)) {
@@ -280,7 +283,7 @@ bool ScanFetcher::TryAbandonRequest(PendingRequest& request, TimePoint now, Time
     ++stats_.counters().hedges;
     std::erase_if(hedged_calls_,
                   [](const HedgedCall& hedged) { return hedged.call->is_answered(); });
-    hedged_calls_.push_back({request.call, slow_peer.address});
+    hedged_calls_.push_back({request.call, slow_peer.address, std::move(request.transfer)});
     replies_.RequeueOverdue(request.call->plan(), slow_peer);
   } else if (const TimePoint failure_time = GetFailureTime(request); now < failure_time) {
     request.hedge_time = std::min(now + age, failure_time);
@@ -308,7 +311,7 @@ void ScanFetcher::RecordSuccess() {
 
 void ScanFetcher::RecordSilentNodes(ScanStats& stats) const {
   const TimePoint now = context_.runtime.Now();
-  for (const auto& [call, awaited_address] : hedged_calls_) {
+  for (const auto& [call, awaited_address, transfer] : hedged_calls_) {
     if (!call->is_answered()) RecordNodeTime(awaited_address, now - call->times().send_time, stats);
   }
   for (const auto& [id, request] : requests_)

@@ -54,6 +54,7 @@ class ScanFetcher {
   struct HedgedCall {
     std::shared_ptr<ScanCall> call;
     std::string awaited_address;
+    TransferWindow::Reservation transfer;  // Its reply may still be on the link.
   };
 
   bool IsLarge() const { return budget_ == &context_.reads.large_scan_budget; }

@@ -8,6 +8,8 @@ namespace {
 constexpr int kTimeoutPerTargetLatency = 4;
 // A rate limiter passes the first replies as one burst, so no single sample is trusted.
 constexpr std::size_t kGrowthFactor = 2;
+// Large records may be rare among small ones.
+constexpr std::size_t kDecayDivisor = 32;
 constexpr double kMaxCapacityBytes = 1 << 30;
 
 }  // namespace
@@ -26,8 +28,9 @@ void TransferWindow::RecordReply(const Reservation& reservation, std::size_t siz
                                  Duration latency, Duration timeout) {
   const Releaser& request = reservation.get_deleter();
   received_bytes_ += size_bytes;
-  if (size_bytes > request.size_bytes) min_reply_bytes_ = size_bytes;
-  min_reply_bytes_ = std::clamp(size_bytes, kMinBytes, min_reply_bytes_);
+  min_reply_bytes_ = size_bytes > request.size_bytes
+                         ? std::max(size_bytes, min_reply_bytes_)
+                         : std::max(kMinBytes, min_reply_bytes_ - min_reply_bytes_ / kDecayDivisor);
   const Duration target_latency = timeout / kTimeoutPerTargetLatency;
   const double latency_ratio =
       std::chrono::duration<double>(target_latency) / std::max(latency, Duration(1));

@@ -23,7 +23,7 @@ class TransferWindow {
   using Reservation = std::unique_ptr<TransferWindow, Releaser>;
 
   std::size_t GetAvailableBytes() const;
-  // Returns the size of a reply to a request for kMinBytes, which has at least one whole record.
+  // Returns how large a reply to a request for kMinBytes may be, since it has a whole record.
   std::size_t min_reply_bytes() const { return min_reply_bytes_; }
   [[nodiscard]] Reservation Reserve(std::size_t max_bytes);
   // `timeout` is that of the stream.
@@ -34,7 +34,7 @@ class TransferWindow {
   std::size_t capacity_bytes_ = kInitialBytes;
   std::size_t requested_bytes_ = 0;
   std::uint64_t received_bytes_ = 0;
-  std::size_t min_reply_bytes_ = kMinBytes;
+  std::size_t min_reply_bytes_ = 2 * kInitialBytes;
 };
 
 }  // namespace rpstore::client
