@@ -155,9 +155,11 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [k9-second-init-on-wiped-seeds](bug-k9-second-init-on-wiped-seeds.md): A second `init` on wiped, isolated seeds creates another cluster (open).
 - [large-batch-delays-others](bug-large-batch-delays-others.md): A large HTTP batch for an unavailable range delays other large requests (open).
 - [lost-founder-leaves-stuck-group](bug-lost-founder-leaves-stuck-group.md): A node that was lost while it founded a group left it without a quorum.
+- [moved-seed-blocks-new-clients](bug-moved-seed-blocks-new-clients.md): A new client with two seeds fails after one of them has changed its address (open).
 - [one-down-node-withholds-ranges](bug-one-down-node-withholds-ranges.md): One down node keeps every recovered range withheld (partly fixed).
 - [plain-dead-needs-flag-after-restart](bug-plain-dead-needs-flag-after-restart.md): `node remove --dead` asks for `--accept-data-loss` although nothing is at risk (partly fixed).
 - [recovery-misses-unknown-node](bug-recovery-misses-unknown-node.md): A forced recovery ignores a node that its seed has never heard of (partly fixed).
+- [released-address-binds-foreign-cluster](bug-released-address-binds-foreign-cluster.md): One foreign seed wins if another seed has the address of its stopped node (open).
 - [removed-nodes-block-reboot](bug-removed-nodes-block-reboot.md): Two earlier removals kept all ranges withheld after a survivor's reboot (open).
 - [retention-unconfirmed-in-outage](bug-retention-unconfirmed-in-outage.md): `config set retention` exits with 4 while a range is unavailable (partly fixed).
 - [route-order](bug-route-order.md): Keys do not sort by route if a route contains `-`, `.` or a space (open).
@@ -311,7 +313,6 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [many-versions-exceed-frame](bug-many-versions-exceed-frame.md): The reply for a key with many large stored versions exceeded a frame.
 - [missing-state-directory](bug-missing-state-directory.md): A replica without its empty state directory was neither repaired nor replaced.
 - [missing-thread-directory](bug-missing-thread-directory.md): A node started without its `thread-N` directory.
-- [moved-seed-blocks-new-clients](bug-moved-seed-blocks-new-clients.md): A new client with two seeds failed after one of them had changed its address.
 - [new-threads-join-other-cluster](bug-new-threads-join-other-cluster.md): New event loops joined another cluster at outdated `--join` addresses.
 - [newest-first-sorts-by-key](bug-newest-first-sorts-by-key.md): "Newest first" gave the last keys of several routes.
 - [night-after-clock-change](bug-night-after-clock-change.md): A night from 22:00 to 02:00 was refused on the day of a clock change.
@@ -337,6 +338,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [paused-upload-lands-late](bug-paused-upload-lands-late.md): A node that was paused during an HTTP upload executed the expired write.
 - [pending-migration-blocks-reboot](bug-pending-migration-blocks-reboot.md): A node that was upgraded on a full disk refused to start after a reboot.
 - [plain-dead-removal-discards-intact-copy](bug-plain-dead-removal-discards-intact-copy.md): Plain `node remove --dead` discarded the last intact copy.
+- [previous-address-binds-foreign-cluster](bug-previous-address-binds-foreign-cluster.md): One foreign seed won if its cluster had once had another seed's address.
 - [python-huge-arguments](bug-python-huge-arguments.md): `timeout=inf` and `limit=2**64` raised errors that are no `rpstore.Error`.
 - [queued-upload-lands-late](bug-queued-upload-lands-late.md): A write that waited for HTTP memory ran long after its caller had closed.
 - [range-alert-silent-after-restart](bug-range-alert-silent-after-restart.md): `RpstoreRangeUnavailable` stayed silent after a restart of all nodes.
@@ -430,6 +432,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [verify-missing-report](bug-verify-missing-report.md): `verify` crashed its node when a replica outside the route stood in for a silent member.
 - [wal-damage-no-alert](bug-wal-damage-no-alert.md): Damage in the log was counted by no metric.
 - [wal-keeps-disk-full](bug-wal-keeps-disk-full.md): Free log files kept a small disk full.
+- [wide-scans-fail-healthy-reads](bug-wide-scans-fail-healthy-reads.md): Scans that span a lost and a healthy range made reads of the healthy one fail.
 - [wide-text-is-cut](bug-wide-text-is-cut.md): The dashboard cut or collapsed cells without a sign.
 - [withheld-range-skips-retention-check](bug-withheld-range-skips-retention-check.md): A retention deleted the records of a withheld range without `--accept-data-loss`.
 - [write-during-retention-check](bug-write-during-retention-check.md): The check of a shorter retention missed concurrent writes.

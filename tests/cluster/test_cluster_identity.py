@@ -57,6 +57,27 @@ def test_one_seed_suffices_after_the_other_has_moved(start_cluster):
         assert result.returncode == 0
 
 
+def test_foreign_seed_is_not_confirmed_by_an_address_that_its_cluster_has_released(start_cluster):
+    cluster, other = start_cluster(), start_cluster()
+    cluster.run_command("put", "key", "own")
+    other.run_command("put", "key", "other")
+    moved = cluster.nodes[2]
+    for node in (other.nodes[2], moved):
+        node.kill()
+    moved.address = other.nodes[2].address
+    moved.start()
+    cluster.wait_until_healthy()
+    own_seeds = [cluster.nodes[0], moved]
+    seeds = ",".join(node.address for node in [other.nodes[0], *own_seeds])
+    for node in own_seeds:
+        node.pause()
+    result = cluster.run_command("get", "key", "--seeds", seeds, check=False)
+    for node in own_seeds:
+        node.resume()
+    with known_bug("released-address-binds-foreign-cluster", intermittent=True):
+        assert result.stdout.strip() != "other"
+
+
 def test_python_client_can_pin_its_cluster(cluster, rpstore):
     cluster_id = cluster.get_status()["cluster_id"]
     rpstore.Client(cluster.seeds, cluster_id=cluster_id).put("key", "value")

@@ -36,10 +36,11 @@ class RetentionTest : public BucketFixture {
   }
 
   // Sets `period` without accepting a loss. Only the members of `group` learn of it.
-  void PublishCheckedRetention(GroupId group, const std::string& period) {
+  void PublishCheckedRetention(GroupId group, const std::string& period,
+                               std::uint64_t version = 100) {
     for (BucketNode* node : nodes_) node->transport->SetHandler(MessageType::kGossip, nullptr);
     const WallTime now = world_.machine(0).GetWallTime();
-    const SettingEntry entry = SettingEntry::Create(100, period, now, /*check_time=*/now);
+    const SettingEntry entry = SettingEntry::Create(version, period, now, /*check_time=*/now);
     for (const std::size_t index : ListMembers(group)) {
       nodes_[index]->membership->MergeSettings({{"retention", entry}}, nullptr);
     }
@@ -307,6 +308,14 @@ TEST_F(RetentionTest, TargetThatChecksAPeriodDuringAHandoffRefusesTheRemainingCh
   world_.network().SetFrameFilter(nullptr);
   EXPECT_THAT(Await(handoff).message(), testing::HasSubstr("older retention setting"));
   WaitUntilHandoffsSettle();
+  EXPECT_EQ(VerifyFile(), expected);
+}
+
+TEST_F(RetentionTest, LongerCheckedPeriodKeepsExpirySuspended) {
+  const Records expected = InsertRecords(kSource, MakeKey("R1", 2h), 10);
+  PublishCheckedRetention(kSource, "1h");
+  PublishCheckedRetention(kSource, "90m", /*version=*/101);
+  world_.RunFor(2min);
   EXPECT_EQ(VerifyFile(), expected);
 }
 
