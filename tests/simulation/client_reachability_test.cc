@@ -49,6 +49,17 @@ TEST(ClientReachabilityTest, BusyWriterLearnsTheNewAddressesOfFollowers) {
   EXPECT_TRUE(status->ok()) << status->ToString();
 }
 
+TEST(ClientReachabilityTest, WriteToAnUnreachableSeedIsUnavailable) {
+  SimCluster cluster({.settings = {}});
+  cluster.machine(0).Crash();
+  for (std::chrono::milliseconds timeout = 10ms; timeout < 10s; timeout *= 2) {
+    SimClient& client =
+        cluster.AddClient({.seeds = {cluster.machine(0).address()}, .timeout = timeout});
+    const Status status = client.Put("key", "value");
+    EXPECT_EQ(status.code(), StatusCode::kUnavailable) << status.ToString();
+  }
+}
+
 TEST(ClientReachabilityTest, BroadcastClientOutlivesItsSeed) {
   SimCluster cluster({.node_count = 5, .settings = {{"addressing", "broadcast"}}});
   ASSERT_TRUE(cluster.Initialize().ok());

@@ -230,10 +230,12 @@ bool GroupWriter::RefuseParts(TimePoint limit, TimePoint now) {
   while (is_due()) {
     context_.runtime.HitProbe("client.waiting_write_refused");
     WritePart part = queue_.TakeFront();
-    // A part that has spent its time on misdirections says nothing of a group that it could be sent
-    // to.
+    // A part that has spent its time on misdirections or misses says nothing of a group that it
+    // could be sent to.
     const StatusCode code = part.history.last_error.code();
-    const bool lacks_owner = code == StatusCode::kMisdirected && IsIdle() && !requests_.is_paced();
+    const bool lacks_owner =
+        (code == StatusCode::kMisdirected || part.history.miss_failures.failure_count > 0) &&
+        IsIdle() && !requests_.is_paced();
     if (code != reason.code() && !lacks_owner) part.history.last_error = reason;
     dispatcher_.FailPart(part);
   }
