@@ -90,8 +90,9 @@ Result<RetentionCheck> CheckEstimates(const ClusterSurvey& survey, const Status&
     return MakeError(
         StatusCode::kInvalidArgument,
         "cannot check whether a retention of {} would permanently delete records with times before "
-        "{}, because {}; nothing was changed. Repeat the command when every range is available, or "
-        "add --accept-data-loss. A longer period needs only one available range, and none needs no "
+        "{}, because {}; nothing was changed. Repeat the command, or add --accept-data-loss. "
+        "A shorter period needs every range to be available and to finish its search in time. A "
+        "longer period needs only one available range, and none needs no "
         "check",
         DescribePeriod(period), FormatTime(cutoff_us), coverage.message());
   }
