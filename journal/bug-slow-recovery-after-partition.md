@@ -12,7 +12,7 @@
 | A snapshot chunk that took over a second was discarded and requested again | Its timeout is 3 s | `ReplicaRebuildTest.ChunkThatTakesOverASecondIsTransferredOnce` |
 | An urgent relief copied the hottest route's whole history, about 400 KB, from the saturated leader | A route that fills a part moves without it | `LoadPlanningTest.UrgentReliefCopiesHistoryOnlyToCombineRoutes` |
 
-**Result.** With the first two fixes, 4 of 300 schedules still failed, three of them from the third cause. With all three, none of offsets 1 to 200 did.
+**Result.** With the first two fixes, 4 of 300 schedules still failed, three of them from the third cause. With all three, none of offsets 1 to 400 did.
 
 **Cost.** A snapshot's lost chunk is repeated after 3 s instead of 1 s. A tail that moves without its history adds a bucket.
 

@@ -165,8 +165,9 @@ class PooledTransport final : public Transport {
   bool IsPortBlockedSince(const Peer& peer, TimePoint time) const override {
     return std::ranges::any_of(std::array{Lane::kControl, Lane::kBulk}, [&](Lane lane) {
       const Channel* channel = channels_.FindOutbound(peer, lane);
-      return channel != nullptr && channel->connect_time <= time &&
-             channel->IsUnacknowledgedSince(time);
+      if (channel == nullptr) return false;
+      if (!channel->connection) return channel->last_used_time >= time;  // The failure's time.
+      return channel->connect_time <= time && channel->IsUnacknowledgedSince(time);
     });
   }
 

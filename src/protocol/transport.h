@@ -126,7 +126,8 @@ class Transport {
   virtual bool IsSendingBacklog(const Peer& peer) const = 0;
   virtual bool IsReceivingFrame(const Peer& peer) const = 0;
   virtual bool IsUnacknowledgedSince(const Peer& peer, TimePoint time) const = 0;
-  // Like IsUnacknowledgedSince, for either lane's connection if it was opened by `time`.
+  // Like IsUnacknowledgedSince, for either lane's connection if it was opened by `time`. Also true
+  // if the latest attempt to connect failed after `time`.
   virtual bool IsPortBlockedSince(const Peer& peer, TimePoint time) const = 0;
   // Visits every connection.
   virtual bool IsReceivingAnyFrame() const = 0;

@@ -1,7 +1,9 @@
 // Writes find the one working path to a leader whose other links are broken.
 #include <gtest/gtest.h>
 
+#include "protocol/frame.h"
 #include "simulation/harness/scenario_steps.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -81,6 +83,36 @@ TEST(PartialPartitionTest, LeaderThatNobodyCanCallIsReplaced) {
       cluster.world().RunFor(200ms);
     }
   }
+}
+
+// A cluster whose leader of "key" keeps exchanging Raft messages after a fault.
+class UncallableLeaderTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster_.Initialize().ok());
+    ASSERT_TRUE(cluster_.AddClient().Put("key", "old").ok());
+    cluster_.world().RunFor(2min);
+    leader_ = cluster_.FindReplicaNodes("key").at(0);
+  }
+
+  SimCluster cluster_{{.settings = {}}};
+  std::size_t leader_ = 0;
+};
+
+TEST_F(UncallableLeaderTest, IsReplacedIfItRefusesConnections) {
+  cluster_.node(leader_)->context().runtime.network().StopListening();
+  EXPECT_EQ(cluster_.AddClient().Put("key", "new").ToString(), "ok");
+}
+
+TEST_F(UncallableLeaderTest, IsReplacedIfOnlyItsRequestsAreDropped) {
+  cluster_.world().network().SetFrameFilter([this](auto& from, auto& to, const Slice& bytes) {
+    const Result<Frame> frame = DecodeFrame(bytes);
+    return FrameFault{.drop = &to == &cluster_.machine(leader_) && &from != &to && frame &&
+                              frame->header.kind == FrameKind::kRequest};
+  });
+  const Status status = cluster_.AddClient().Put("key", "new");
+  cluster_.world().network().SetFrameFilter(nullptr);
+  EXPECT_KNOWN_BUG("blocked-port-keeps-leader", status.ok()) << status.ToString();
 }
 
 // Its followers keep hearing it, so only its resignation starts an election.
