@@ -131,6 +131,9 @@ at stake, that was not enough to keep it. In eight seeds of `busiest-route-small
 
 The aim was 18 constants on a node. A strict count gave 44 rather than the 38 that were documented, and 39 remain. The aim is missed: most of the others are bounds on memory, or have a gain below.
 
+The last count, during the work on 0.6.0, gave 97 tuned constants: 44 on a node, 30 for a client's writes and 23 for its reads. Write relays had 29 more, and shared
+look-ups 10. It left out size limits, striping, connection warming, the streams' transfer window and the suspension of look-ups.
+
 | Deleted rule | Result | Decision |
 |---|---|---|
 | A second of overload before the busy target applies | No loss (the table above) | Deleted |
