@@ -139,9 +139,16 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 
 ### Open, wholly or in part
 
+- [aborted-handoff-stays-open](bug-aborted-handoff-stays-open.md): An aborted handoff to a group that never started hid ownerless keys from two checks (partly fixed).
+- [b5-round-exceeds-read-budget](bug-b5-round-exceeds-read-budget.md): One round of a scan requested many times `read_budget_bytes` (partly fixed).
+- [b6-retries-end-before-timeout](bug-b6-retries-end-before-timeout.md): An unanswered write is not repeated until a long `timeout` ends (open).
+- [concurrent-drains-leave-two-nodes](bug-concurrent-drains-leave-two-nodes.md): Two simultaneous drains left two active nodes (partly fixed).
 - [existing-buckets-exceed-memory](bug-existing-buckets-exceed-memory.md): A node keeps more buckets than its memory allows if they exist already (open).
 - [expired-write-lands-after-pause](bug-expired-write-lands-after-pause.md): A resumed node executed expired writes over later acknowledged ones (partly fixed).
 - [former-member-deletes-intact-copy](bug-former-member-deletes-intact-copy.md): A returning former member deleted the only intact copy of a block (partly fixed).
+- [interrupted-recovery-lists-no-range](bug-interrupted-recovery-lists-no-range.md): An interrupted forced recovery and its repetition printed no range (partly fixed).
+- [interrupted-repair-lists-no-range](bug-interrupted-repair-lists-no-range.md): An interrupted `repair` lost its list of changes (partly fixed).
+- [interrupted-retention-overrides-later](bug-interrupted-retention-overrides-later.md): An interrupted `config set retention` overrode a later one (partly fixed).
 - [k1-dead-nodes-revive-group](bug-k1-dead-nodes-revive-group.md): Nodes that were declared dead serve again behind a partition (partly fixed).
 - [k11-cloned-node-splits-group](bug-k11-cloned-node-splits-group.md): Two processes with one node id both voted (partly fixed).
 - [k17-silent-zone-fails-inserts](bug-k17-silent-zone-fails-inserts.md): A few inserts spent their timeout when a zone went silent under a fast-moving tail.
@@ -161,9 +168,11 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [recovery-misses-unknown-node](bug-recovery-misses-unknown-node.md): A forced recovery ignores a node that its seed has never heard of (partly fixed).
 - [released-address-binds-foreign-cluster](bug-released-address-binds-foreign-cluster.md): One foreign seed wins if another seed has the address of its stopped node (open).
 - [removed-nodes-block-reboot](bug-removed-nodes-block-reboot.md): Two earlier removals kept all ranges withheld after a survivor's reboot (open).
+- [repair-onto-full-disk](bug-repair-onto-full-disk.md): A rebuild or a drain moved replicas onto a full disk, and every write was then refused (partly fixed).
 - [retention-unconfirmed-in-outage](bug-retention-unconfirmed-in-outage.md): `config set retention` exits with 4 while a range is unavailable (partly fixed).
 - [route-order](bug-route-order.md): Keys do not sort by route if a route contains `-`, `.` or a space (open).
 - [truncated-pipe](bug-truncated-pipe.md): Input that is cut inside a CSV row's last cell stores a wrong record (partly fixed).
+- [unconfirmed-mark-stays-with-address](bug-unconfirmed-mark-stays-with-address.md): A node that started without its volume counted as confirmed at another address (partly fixed).
 - [unrepairable-block-stops-writes](bug-unrepairable-block-stops-writes.md): A block that no replica could repair closed the group again and again (partly fixed).
 
 ### Closed
@@ -171,14 +180,11 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [abandoned-reads-refuse-others](bug-abandoned-reads-refuse-others.md): 4,096 abandoned scans refused every HTTP request.
 - [abandoned-scans-block-healthz](bug-abandoned-scans-block-healthz.md): Requests of disconnected clients keep their connection slots.
 - [abandoned-writes-block-healthz](bug-abandoned-writes-block-healthz.md): Writes whose callers had disconnected kept their HTTP connection slots.
-- [aborted-handoff-stays-open](bug-aborted-handoff-stays-open.md): An aborted handoff to a group that never started hid ownerless keys from two checks.
 - [adopted-learner-shares-process](bug-adopted-learner-shares-process.md): A sole survivor promoted a learner in its own process, which then acknowledged writes alone.
 - [announced-frames-close-others](bug-announced-frames-close-others.md): Four bytes from one client closed the connections of others.
 - [async-cancel-descriptors](bug-async-cancel-descriptors.md): Each cancelled asyncio call keeps a file descriptor until its timeout.
 - [async-locate](bug-async-locate.md): `AsyncClient.locate` overruns its timeout, and makes `close` skip pending writes.
 - [b11-reboot-needs-flag](bug-b11-reboot-needs-flag.md): Two pages disagreed on the command after a reboot with one member lost.
-- [b5-round-exceeds-read-budget](bug-b5-round-exceeds-read-budget.md): One round of a scan requested many times `read_budget_bytes`.
-- [b6-retries-end-before-timeout](bug-b6-retries-end-before-timeout.md): An unanswered write is not repeated until a long `timeout` ends.
 - [backup-counts-other-files](bug-backup-counts-other-files.md): A backup that was copied with macOS could not be restored.
 - [backup-resumes-other-cluster](bug-backup-resumes-other-cluster.md): `backup` continued the incomplete backup of another cluster.
 - [bad-disk-condemns-peers](bug-bad-disk-condemns-peers.md): One disk that returned wrong bytes made both intact replicas count as damaged.
@@ -197,7 +203,6 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [closed-standard-input](bug-closed-standard-input.md): `import -` hung if standard input was closed.
 - [columns-blank-after-whitespace](bug-columns-blank-after-whitespace.md): Columns are empty for a JSON value that starts with whitespace.
 - [columns-id-is-blank](bug-columns-id-is-blank.md): `--columns id,name` exported an empty `id` column.
-- [concurrent-drains-leave-two-nodes](bug-concurrent-drains-leave-two-nodes.md): Two simultaneous drains left two active nodes.
 - [config-set-waits-for-silent-node](bug-config-set-waits-for-silent-node.md): With one of three nodes silent, `config set` took 9 to 12 s.
 - [confirmer-ignores-hidden-groups](bug-confirmer-ignores-hidden-groups.md): A recovered group confirmed a stale range while a learner held the newer copy.
 - [corruption-report-ignored](bug-corruption-report-ignored.md): Nodes ignored a client's report of a damaged block.
@@ -264,9 +269,6 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [intact-replica-installs-damaged-snapshot](bug-intact-replica-installs-damaged-snapshot.md): A returning intact replica overwrote its files with a damaged snapshot.
 - [interrupted-drain-overrides-cancel](bug-interrupted-drain-overrides-cancel.md): An interrupted `node drain` undid a later `node drain --cancel`.
 - [interrupted-first-starts-block-node](bug-interrupted-first-starts-block-node.md): Two crashes during a node's first starts left a directory that it refused.
-- [interrupted-recovery-lists-no-range](bug-interrupted-recovery-lists-no-range.md): An interrupted forced recovery and its repetition printed no range.
-- [interrupted-repair-lists-no-range](bug-interrupted-repair-lists-no-range.md): An interrupted `repair` lost its list of changes.
-- [interrupted-retention-overrides-later](bug-interrupted-retention-overrides-later.md): An interrupted `config set retention` overrode a later one.
 - [interrupted-verifies-livelock](bug-interrupted-verifies-livelock.md): Interrupted `verify` runs continue on the servers and livelock later ones.
 - [isolated-founder-strands-group](bug-isolated-founder-strands-group.md): A 35 s partition of a joining node left its new group without a quorum for good.
 - [isolated-node-approves-stop-and-dead](bug-isolated-node-approves-stop-and-dead.md): A restarted, cut-off node approved `safe-to-stop` and `remove --dead` for a whole group.
@@ -359,7 +361,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [removed-nominee-is-not-awaited](bug-removed-nominee-is-not-awaited.md): A stale group took the ranges of a removed node that a forced recovery had nominated.
 - [reopened-leader-overwrites-insert](bug-reopened-leader-overwrites-insert.md): A leader that reopened its store let an insert overwrite an acknowledged one.
 - [repair-needs-surviving-group](bug-repair-needs-surviving-group.md): `repair` never succeeded if no group had a replica left.
-- [repair-onto-full-disk](bug-repair-onto-full-disk.md): A rebuild or a drain moved replicas onto a full disk, and every write was then refused.
+- [repair-omits-lost-source](bug-repair-omits-lost-source.md): `repair` did not say that the source of a staged copy was lost.
 - [repeated-hour-is-ambiguous](bug-repeated-hour-is-ambiguous.md): The dashboard showed the repeated hour of a clock change twice.
 - [repeated-retention-outranks-logged](bug-repeated-retention-outranks-logged.md): A repeated `config set retention` deleted records without `--accept-data-loss`.
 - [repeated-retention-outranks-stalled-longer](bug-repeated-retention-outranks-stalled-longer.md): A paused change overrode a longer period that had succeeded.
@@ -396,14 +398,17 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [slow-link-reads-fail](bug-slow-link-reads-fail.md): On a slow client link, duplicate requests made reads fail.
 - [slow-link-streams-fail](bug-slow-link-streams-fail.md): A large stream or a backup timed out on links of a few Mbit/s.
 - [slow-name-never-connects](bug-slow-name-never-connects.md): A name with several addresses never connected if a connection took over 900 ms.
+- [slow-recovery-after-partition](bug-slow-recovery-after-partition.md): A busy cluster failed writes for over 6 s after a partition had healed.
 - [slow-spare-blocks-rebuilds](bug-slow-spare-blocks-rebuilds.md): One spare node with slow log syncs, or without room, blocked the rebuilds of a lost node.
 - [slow-syncs-depose-leader](bug-slow-syncs-depose-leader.md): With three equally slow disks the leader resigned again and again.
+- [slow-voter-blocks-reboot](bug-slow-voter-blocks-reboot.md): After a reboot of two machines, one slow disk prevented every election.
 - [small-buckets-memory](bug-small-buckets-memory.md): Bucket metadata was outside the memory budget.
 - [snapshot-exceeds-frame](bug-snapshot-exceeds-frame.md): A group whose checkpoint exceeded 32 MiB could never rebuild a replica.
 - [snapshot-open-timeout-slow-link](bug-snapshot-open-timeout-slow-link.md): A replica was never rebuilt if its manifest took over a second to transfer.
 - [snapshot-waits-for-paused-source](bug-snapshot-waits-for-paused-source.md): A group was unavailable for 8 s if its leader hung while it sent a snapshot.
 - [stale-download-error](bug-stale-download-error.md): "The download failed" stayed on the dashboard.
 - [stale-replica-revives-group](bug-stale-replica-revives-group.md): A long-replaced node revived its groups on two former members.
+- [stale-routes-replace-contacts](bug-stale-routes-replace-contacts.md): In an outage, a client replaced its live contacts with departed nodes.
 - [status-hides-ownerless-ranges](bug-status-hides-ownerless-ranges.md): `status` reported a healthy cluster while ranges had no owner.
 - [stopped-loop-keeps-read-budget](bug-stopped-loop-keeps-read-budget.md): An event loop that was stopped but not closed held an `AsyncClient`'s read budget.
 - [stream-memory-dead-values](bug-stream-memory-dead-values.md): `scan_stream` holds the blocks of overwritten values.
@@ -420,11 +425,11 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [tls-zone-fails-scans](bug-tls-zone-fails-scans.md): Two nodes of one zone with a wrong authority failed large scans.
 - [unavailable-range-blocks-others](bug-unavailable-range-blocks-others.md): HTTP requests for an unavailable range stalled and failed those for healthy ranges.
 - [unbound-client-ignores-write-bound](bug-unbound-client-ignores-write-bound.md): A client that had not reached its cluster held any amount of pending writes.
-- [unconfirmed-mark-stays-with-address](bug-unconfirmed-mark-stays-with-address.md): A node that started without its volume counted as confirmed at another address.
 - [unconfirmed-retention-is-overridden](bug-unconfirmed-retention-is-overridden.md): After a restart on full disks, a shorter period passed for a longer one.
 - [unequal-threads-no-rebuild](bug-unequal-threads-no-rebuild.md): With very unequal `--threads`, a lost node's replicas are never rebuilt.
 - [unknown-column-in-large-result](bug-unknown-column-in-large-result.md): A misspelled `--columns` name gave an empty column in a result over 64 MiB.
 - [unknown-kind-erases-range](bug-unknown-kind-erases-range.md): A mutation of kind 3 in a batch erased a range.
+- [unreachable-seed-reads-as-overload](bug-unreachable-seed-reads-as-overload.md): A write to an unreachable seed ended as `overloaded`.
 - [unreadable-disk-never-replaced](bug-unreadable-disk-never-replaced.md): A replica that its own disk could not repair never moved to a spare node.
 - [untimed-keys-in-time-queries](bug-untimed-keys-in-time-queries.md): A query by time selected keys that have no time.
 - [upgrade-full-disk](bug-upgrade-full-disk.md): The first start after an upgrade from 0.4.0 failed on a full disk.

@@ -1,4 +1,4 @@
-# aborted-handoff-stays-open: an aborted handoff to a group that never started hid ownerless keys from two checks
+# aborted-handoff-stays-open: an aborted handoff to a group that never started hid ownerless keys from two checks (partly fixed)
 
 **Found by:** a model-run reading of `DeliverDecision`; reproduced in the simulator.
 
@@ -10,3 +10,4 @@ explanation of a gap in the key space, so `status` and `node remove --dead` woul
 **Cost of that:** a few messages per second, and the source cannot retire.
 
 **Tests:** `OwnerlessKeysTest.AreNotExplainedByAnAbortedHandoff`, `OrphanedRouteTest.AbortedHandoffToAGroupThatNeverStartedLosesNothing`.
+`AbortedHandoffToAGroupThatNeverStartedEndsWithNoOperator` is the expected failure.

@@ -1,4 +1,4 @@
-# b5-round-exceeds-read-budget: one round of a scan requested many times `read_budget_bytes`
+# b5-round-exceeds-read-budget: one round of a scan requested many times `read_budget_bytes` (partly fixed)
 
 **Found by:** an independent model-run reading of the documents, which disagreed on whether the option is a bound.
 
@@ -15,3 +15,4 @@ only from the reply. A scan of a spread range must hold a reply of each of up to
 so if streams, or the retries of an unreachable range, counted against the same budget, they would block all other reads. docs/client.md lists these terms.
 
 **Test:** `SmallReadBudgetTest.OneRoundOfAWideScanStaysWithinTheBudget`.
+`RepliesWithLargeRecordsStayWithinTheBudget` is the expected failure: with a budget of 1 MiB, one scan of 12 buckets with a value of 500 kB each has 6 MB in flight.

@@ -1,4 +1,4 @@
-# b6-retries-end-before-timeout: an unanswered write is not repeated until a long `timeout` ends
+# b6-retries-end-before-timeout: an unanswered write is not repeated until a long `timeout` ends (open)
 
 **Found by:** an independent model-run reading of the documents, which disagreed on how long a write is retried.
 
@@ -12,3 +12,5 @@ writes of new clients, which is an outage that exited clients cause, or forget e
 **Not built:** A longer period while the table is small would only move the limit, and would change the replicated rule that prevents duplicates.
 
 **What callers can do:** The status is truthful, and repeating an `Insert` is safe. With the default `timeout` of 5 s, neither limit applies.
+
+**Test:** `LongWriteTimeoutTest.UnansweredWriteIsRepeatedUntilItsTimeout` is the expected failure.

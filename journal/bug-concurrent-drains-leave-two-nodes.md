@@ -1,4 +1,4 @@
-# concurrent-drains-leave-two-nodes: two simultaneous drains left two active nodes
+# concurrent-drains-leave-two-nodes: two simultaneous drains left two active nodes (partly fixed)
 
 **Found by:** an independent model-run test of the operator's cluster commands.
 
@@ -10,3 +10,4 @@
 remain. Both may fail. Two seeds that cannot reach each other can still both succeed, so `status` warns with `few_active_nodes`.
 
 **Test:** `NodeCommandsTest.ConcurrentDrainsLeaveThreeActiveNodes` and `StatusSummaryTest.DrainThatLeavesTwoActiveNodesIsReported`.
+`NodeCommandsTest.DrainsOnBothSidesOfAPartitionLeaveThreeActiveNodes` is the expected failure. The partition must begin after both surveys, since an earlier one makes the command refuse.

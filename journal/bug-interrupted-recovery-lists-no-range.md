@@ -1,4 +1,4 @@
-# interrupted-recovery-lists-no-range: An interrupted forced recovery and its repetition printed no range
+# interrupted-recovery-lists-no-range: An interrupted forced recovery and its repetition printed no range (partly fixed)
 
 **Found by** an independent model-run test of the operator's commands.
 
@@ -14,3 +14,5 @@ Refusing until two listings agree was rejected, because a slow listing ends at a
 **Cost.** A second survey and listing.
 
 **Tests.** `test_lost_quorum_is_recovered_only_on_request`, `NodeCommandsTest.ListOnlyPreviewsAForcedRecovery`.
+`LostGroupTest.InterruptedRecoveryListsAGroupThatCameAtRiskAfterThePreview` is the expected failure. One member is lost and one lags, and the third returns with an old disk
+between the calls. An acknowledged write is lost, and neither the preview nor the repetition lists a range.

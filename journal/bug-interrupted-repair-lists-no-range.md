@@ -1,4 +1,4 @@
-# interrupted-repair-lists-no-range: An interrupted `repair` lost its list of changes
+# interrupted-repair-lists-no-range: An interrupted `repair` lost its list of changes (partly fixed)
 
 **Found by** an independent model-run test of the operator's commands.
 
@@ -12,4 +12,6 @@
 
 **Cost.** The plan takes four more listings, and at least 1.5 s.
 
-**Test.** `LostGroupTest.ListOnlyPreviewsARepair`. No test of the project interrupts the command line.
+**Tests.** `LostGroupTest.ListOnlyPreviewsARepair`. No test of the project interrupts the command line.
+`InterruptedRepairListsTheRangeThatALaterRoundRecreates` is the expected failure. A group is lost while it hands off some of its keys. The plan only discards their staged copy,
+and the second round recreates the group's whole range.

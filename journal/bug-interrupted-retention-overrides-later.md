@@ -1,4 +1,4 @@
-# interrupted-retention-overrides-later: An interrupted `config set retention` overrode a later one
+# interrupted-retention-overrides-later: An interrupted `config set retention` overrode a later one (partly fixed)
 
 **Found by** an independent model-run test of the fixes to retention.
 
@@ -12,4 +12,5 @@ When the partition healed, the period became 24 h, and all 100 records were dele
 **Limit.** If the node cannot see the disconnection, as when the caller is cut off too, the command still runs until its timeout. It then overlaps any command that starts
 before that, like [a write whose outcome is unknown](bug-expired-write-lands-after-pause.md).
 
-**Test.** `RetentionChangeTest.ChangeWhoseCallerHasDisconnectedIsDropped`.
+**Tests.** `RetentionChangeTest.ChangeWhoseCallerHasDisconnectedIsDropped`.
+`ChangeWhoseCallerHasDisconnectedUnnoticedIsDropped` is the expected failure: the caller loses power, and its period of one day erases 20 records after `2y` has succeeded.

@@ -29,3 +29,4 @@ Two restores of files also stay undetected: an earlier release's witness, whethe
 ctime. The directory's own ctime cannot serve, since nodes share the directory.
 
 **Tests:** `test_witness_is_deleted_only_if_the_runtime_directory_changes`, `WitnessTest.StartWithAnotherRuntimeDirectoryDeletesThePreviousWitness`, `WitnessCopyTest` and `RestoredWitnessTest`, whose `MachineThatResumesFromAMemorySnapshotIsNotTrusted` is the expected failure.
+`OutdatedWitnessTest` and `OutdatedReleaseWitnessTest` have the expected failures of the renamed directory and of the earlier release's witness.

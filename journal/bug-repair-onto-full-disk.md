@@ -1,4 +1,4 @@
-# repair-onto-full-disk: a rebuild or a drain moved replicas onto a full disk, and every write was then refused
+# repair-onto-full-disk: a rebuild or a drain moved replicas onto a full disk, and every write was then refused (partly fixed)
 
 **Found by:** an independent model-run test of the operator's tools.
 
@@ -12,3 +12,4 @@ reserve can still fall below it with the replica.
 **Cost:** Such groups stay at two replicas until a node has space.
 
 **Test:** `ElasticityTest.NodeWithAFullDiskDoesNotReplaceALostOne`.
+`DrainMovesNoReplicaThatFillsTheTargetDisk` is the expected failure: a drain moves 3 MiB to a node with about 2 MiB above its reserve, and a put then ends as `disk_full`.

@@ -1,4 +1,4 @@
-# unconfirmed-mark-stays-with-address: A node that started without its volume counted as confirmed at another address
+# unconfirmed-mark-stays-with-address: A node that started without its volume counted as confirmed at another address (partly fixed)
 
 **Found by** a model-run reading of the code, and then reproduced in the simulator.
 
@@ -12,3 +12,4 @@ unconfirmed too, since gossip cannot tell it from a second empty directory. One 
 gossip has forgotten the predecessor is not covered.
 
 **Test.** `UnconfirmedNodeTest.StaysUnconfirmedAtAnotherAddress`.
+`NodeIdentityTest.EmptyNodeThatSwapsItsAddressAtOnceStaysUnconfirmed` is the expected failure, with a swap after one second.

@@ -8,6 +8,7 @@
 #include "server/lifecycle.pb.h"
 #include "server/survey/cluster_survey.h"
 #include "simulation/forced_recovery_fixture.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -96,6 +97,18 @@ class LostGroupTest : public ForcedRecoveryTest {
   }
 
   json Repair() { return client_.Administer("repair", {{"accept_data_loss", true}}).value(); }
+
+  // Starts `command`, and kills its caller once `has_begun` holds, which must precede the reply.
+  void InterruptCommand(const char* command, const json& arguments,
+                        const std::function<bool()>& has_begun) {
+    SimClient& caller =
+        cluster_.AddClient({.seeds = {target_.members[0].address}, .timeout = 120s});
+    caller.core().Administer(command, arguments.dump(), [](const auto& /*result*/) {
+      ADD_FAILURE() << "the reply preceded the interruption";
+    });
+    ASSERT_TRUE(world_.RunUntil(has_begun, 60s));
+    caller.machine().Crash();
+  }
 
   Replica* FindSourceReplica(const Peer& peer) {
     const Node& node = *cluster_.node(*cluster_.FindNodeIndex(peer.id));
@@ -279,6 +292,77 @@ TEST_F(LostGroupTest, RepairWaitsForOneSilentNodeWithTheOnlyCopy) {
   ASSERT_TRUE(client_.Administer("node-remove", removal));
   world_.RunFor(30s);
   EXPECT_EQ(client_.Get("key").value_or("failed"), "value");
+}
+
+// The first round discards the staged copy of the keys from "m". Only the second recreates the gap.
+TEST_F(LostGroupTest, InterruptedRepairListsTheRangeThatALaterRoundRecreates) {
+  ASSERT_TRUE(AwaitResult<Status>(world_, [&](auto done) {
+                cluster_.FindLeader("key")->SplitAt("m", done);
+              }).ok());
+  ASSERT_TRUE(client_.Put("staged", "value").ok());
+  world_.network().SetFrameFilter([&](auto& /*from*/, auto& /*to*/, const Slice& bytes) {
+    const Result<Frame> frame = DecodeFrame(bytes);
+    return FrameFault{.drop = frame && frame->header.type == MessageType::kHandoff &&
+                              world_.GetProbeCount("handoff.offer_applied") > 0};
+  });
+  cluster_.FindLeader("staged")->HandOff({"m", GetEndKey()}, target_,
+                                         [](const Status& /*status*/) {});
+  WaitForProbe("handoff.offer_applied");
+  world_.RunFor(100ms);
+  CrashAllNodes();
+  world_.network().SetFrameFilter(nullptr);
+  DetachDisks(source_);
+
+  const json preview =
+      client_.Administer("repair", {{"accept_data_loss", true}, {"list_only", true}}).value();
+  ASSERT_EQ(preview["error"], "");
+  ASSERT_NO_FATAL_FAILURE(
+      InterruptCommand("repair", {{"accept_data_loss", true}}, [&] { return CountOwners() == 1; }));
+  const json repetition = Repair();
+  ASSERT_EQ(repetition["error"], "");
+  ASSERT_EQ(client_.Get("key").error().code(), StatusCode::kNotFound);
+  const std::string changes = preview["changes"].dump() + repetition["changes"].dump();
+  EXPECT_KNOWN_BUG("interrupted-repair-lists-no-range",
+                   changes.find("created an empty bucket") != std::string::npos)
+      << changes;
+}
+
+// The group has two current disks during the preview, and loses one before the removal.
+TEST_F(LostGroupTest, InterruptedRecoveryListsAGroupThatCameAtRiskAfterThePreview) {
+  const std::vector<std::size_t> members = cluster_.FindReplicaNodes("key");
+  SimulatedMachine& current = cluster_.machine(members.at(1));
+  SimulatedMachine& lagging = cluster_.machine(members.at(2));
+  const DiskImage old_image = current.disk().CopyImage();
+  world_.network().CutLink(lagging, cluster_.machine(members[0]));
+  world_.network().CutLink(lagging, current);
+  ASSERT_TRUE(client_.Put("key", "new").ok());
+  cluster_.DestroyNode(members[0]);
+  world_.RunFor(10s);
+
+  json removal = {{"nodes", {cluster_.machine(members[0]).address()}},
+                  {"dead", true},
+                  {"accept_data_loss", true},
+                  {"list_only", true}};
+  SimClient& client = cluster_.AddClient({.seeds = {target_.members[0].address}, .timeout = 120s});
+  const json preview = client.Administer("node-remove", removal).value();
+  current.CutPower();
+  current.disk().RestoreImage(old_image);
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  world_.RunFor(10s);
+  ASSERT_EQ(CountOwners(), 0);
+
+  removal["list_only"] = false;
+  const Membership& membership =
+      cluster_.node(*cluster_.FindNodeIndex(target_.members[0].id))->context().membership;
+  ASSERT_NO_FATAL_FAILURE(InterruptCommand("node-remove", removal, [&] {
+    return membership.GetNodeMode(cluster_.node_id(members[0])) == NodeMode::kDead;
+  }));
+  world_.RunFor(60s);
+  const json repetition = client.Administer("node-remove", removal).value();
+  ASSERT_EQ(client_.Get("key"), "value");
+  EXPECT_KNOWN_BUG(
+      "interrupted-recovery-lists-no-range",
+      !preview.at("affected_ranges").empty() || !repetition.at("affected_ranges").empty());
 }
 
 TEST_F(LostGroupTest, ListOnlyPreviewsARepair) {

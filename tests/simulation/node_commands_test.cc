@@ -8,6 +8,7 @@
 #include "protocol/frame.h"
 #include "server/survey/cluster_survey.h"
 #include "simulation/harness/sim_cluster.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -332,6 +333,28 @@ TEST_F(NodeCommandsTest, ConcurrentDrainsLeaveThreeActiveNodes) {
   world().network().SetFrameFilter(nullptr);
   world().RunFor(10s);
   EXPECT_TRUE(GetOwnMode(2) == NodeMode::kActive || GetOwnMode(3) == NodeMode::kActive);
+}
+
+// Only the surveys pass between the nodes {0, 2} and {1, 3}, as if the partition began after them.
+TEST_F(NodeCommandsTest, DrainsOnBothSidesOfAPartitionLeaveThreeActiveNodes) {
+  StartCluster(4);
+  const std::map<const SimulatedMachine*, int> sides = {{&cluster_->machine(0), 0},
+                                                        {&cluster_->machine(1), 1},
+                                                        {&cluster_->machine(2), 0},
+                                                        {&cluster_->machine(3), 1}};
+  world().network().SetFrameFilter([&](auto& from, auto& to, const Slice& bytes) {
+    const Result<Frame> frame = DecodeFrame(bytes);
+    return FrameFault{.drop = frame && frame->header.type != MessageType::kNodeReport &&
+                              sides.contains(&from) && sides.contains(&to) &&
+                              sides.at(&from) != sides.at(&to)};
+  });
+  GetClient(1).core().Administer("node-drain", NameNodes({3}).dump(), [](const auto&) {}, {});
+  RunCommand(0, "node-drain", NameNodes({2}));
+  world().RunFor(15s);
+  world().network().SetFrameFilter(nullptr);
+  world().RunFor(30s);
+  EXPECT_KNOWN_BUG("concurrent-drains-leave-two-nodes",
+                   GetOwnMode(2) == NodeMode::kActive || GetOwnMode(3) == NodeMode::kActive);
 }
 
 }  // namespace

@@ -76,6 +76,25 @@ TEST_F(NodeIdentityTest, SecondReplacedDiskJoinsOnceTheOperatorConfirmsOne) {
   EXPECT_EQ(client_.Get("key"), "old");
 }
 
+TEST_F(NodeIdentityTest, EmptyNodeThatSwapsItsAddressAtOnceStaysUnconfirmed) {
+  cluster_.machine(0).CutPower();
+  cluster_.machine(0).disk().Wipe();
+  ASSERT_TRUE(cluster_.StartNode(0).ok());
+  cluster_.world().RunFor(1s);
+  const NodeId empty_node = cluster_.node_id(0);
+  for (const std::size_t index : {0, 1}) cluster_.machine(index).CutPower();
+  const DiskImage empty_node_image = cluster_.machine(0).disk().CopyImage();
+  cluster_.machine(0).disk().RestoreImage(cluster_.machine(1).disk().CopyImage());
+  cluster_.machine(1).disk().RestoreImage(empty_node_image);
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  cluster_.world().RunFor(60s);
+  ASSERT_EQ(cluster_.node_id(1), empty_node);
+  const std::string unconfirmed_nodes =
+      client_.Administer("status").value().at("unconfirmed_nodes").dump();
+  EXPECT_KNOWN_BUG("unconfirmed-mark-stays-with-address",
+                   unconfirmed_nodes.find(cluster_.machine(1).address()) != std::string::npos);
+}
+
 TEST_F(NodeIdentityTest, TwoProcessesWithOneIdFormNoQuorumUntilOneIsRestartedAlone) {
   const std::size_t copy_index = StartCopy();
   ASSERT_TRUE(cluster_.StartNode(0).ok());

@@ -6,6 +6,7 @@
 
 #include "server/survey/recovery_node.h"
 #include "simulation/harness/sim_cluster.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -47,6 +48,15 @@ class OrphanedRouteTest : public testing::TestWithParam<std::uint64_t> {
         world_.RunUntil([&] { return world_.GetProbeCount("group.never_started") == 2; }, 60s));
     world_.network().HealLink(*followers[0], *followers[1]);
     return founder;
+  }
+
+  void AbortHandoffToGroupThatNeverStarted() {
+    cluster_.machine(InterruptFounding()).disk().Wipe();
+    cluster_.FindLeader("key")->HandOff(KeyRange::All(), route_, [](const Status& /*status*/) {});
+    ASSERT_TRUE(cluster_.HealAll().ok());
+    world_.RunFor(2min);
+    ASSERT_GT(world_.GetProbeCount("handoff.abort_applied"), 0);
+    ASSERT_NE(cluster_.FindLeader("key"), nullptr);
   }
 
   std::size_t CountNodesWithRoute() const {
@@ -111,10 +121,7 @@ TEST_P(OrphanedRouteTest, RouteOfAWipedFounderIsWithdrawnWithNoOperator) {
 }
 
 TEST_P(OrphanedRouteTest, AbortedHandoffToAGroupThatNeverStartedLosesNothing) {
-  cluster_.machine(InterruptFounding()).disk().Wipe();
-  cluster_.FindLeader("key")->HandOff(KeyRange::All(), route_, [](const Status& /*status*/) {});
-  ASSERT_TRUE(cluster_.HealAll().ok());
-  world_.RunFor(2min);
+  ASSERT_NO_FATAL_FAILURE(AbortHandoffToGroupThatNeverStarted());
   ASSERT_EQ(cluster_.FindLeader("key")->ListOpenHandoffs().size(), 1);
   EXPECT_EQ(client_.Get("key"), "value");
   EXPECT_TRUE(client_.Put("key", "new").ok());
@@ -122,6 +129,13 @@ TEST_P(OrphanedRouteTest, AbortedHandoffToAGroupThatNeverStartedLosesNothing) {
   EXPECT_TRUE(cluster_.FindLeader("key")->ListOpenHandoffs().empty());
   EXPECT_EQ(client_.Get("key"), "new");
   ExpectHealthyCluster();
+}
+
+TEST_P(OrphanedRouteTest, AbortedHandoffToAGroupThatNeverStartedEndsWithNoOperator) {
+  ASSERT_NO_FATAL_FAILURE(AbortHandoffToGroupThatNeverStarted());
+  ASSERT_EQ(CountNodesWithRoute(), 0);
+  EXPECT_KNOWN_BUG("aborted-handoff-stays-open",
+                   cluster_.FindLeader("key")->ListOpenHandoffs().empty());
 }
 
 TEST_P(OrphanedRouteTest, RouteStaysWhileTheFounderMayReturn) {

@@ -53,6 +53,17 @@ class RetentionChangeTest : public testing::Test {
     }
   }
 
+  // Returns the machine of the caller, whose command is still pending.
+  SimulatedMachine& StartShorteningAtCutOffNode() {
+    const std::size_t node = AddDrainedNode();
+    CutOffNode(node);
+    SimClient& caller = AddClientOf(node);
+    caller.core().Administer("config-set", R"({"retention":"1d","accept_data_loss":true})",
+                             [](auto /*result*/) {});
+    cluster_.world().RunFor(200ms);
+    return caller.machine();
+  }
+
   void CutPowerOfAllNodes() {
     for (std::size_t node = 0; node < cluster_.node_count(); ++node)
       cluster_.machine(node).CutPower();
@@ -270,15 +281,19 @@ TEST_F(RetentionChangeTest, NodeThatIsPausedInItsSurveyDropsTheChange) {
 }
 
 TEST_F(RetentionChangeTest, ChangeWhoseCallerHasDisconnectedIsDropped) {
-  const std::size_t node = AddDrainedNode();
-  CutOffNode(node);
-  SimClient& caller = AddClientOf(node);
-  caller.core().Administer("config-set", R"({"retention":"1d","accept_data_loss":true})",
-                           [](auto /*result*/) {});
-  cluster_.world().RunFor(200ms);
-  caller.machine().Crash();
+  StartShorteningAtCutOffNode().Crash();
   ASSERT_EQ(SetSettingAt(1, "retention", "2y"), StatusCode::kOk);
   HealAndExpectRetention(17520h);
+}
+
+TEST_F(RetentionChangeTest, ChangeWhoseCallerHasDisconnectedUnnoticedIsDropped) {
+  StartShorteningAtCutOffNode().CutPower();  // Closes no connection.
+  ASSERT_EQ(SetSettingAt(1, "retention", "2y"), StatusCode::kOk);
+  InsertRecords(48h, 20);
+  ASSERT_EQ(CountRecords(), 20);
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  cluster_.world().RunFor(2min);
+  EXPECT_KNOWN_BUG("interrupted-retention-overrides-later", CountRecords() == 20);
 }
 
 // The period changes from none to 30d without the flag. Records that are 40 days old are inserted

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "routing/wire_conversion.h"
+#include "support/known_bug.h"
 #include "unit/client/scan_checks.h"
 
 namespace rpstore {
@@ -126,6 +127,31 @@ TEST(SmallReadBudgetTest, OneRoundOfAWideScanStaysWithinTheBudget) {
   };
   for (int count = 0; count < 2; ++count) ExpectExactScan(cluster);
   for (const auto& [time, size_bytes] : requested_bytes) EXPECT_LE(size_bytes, kBudgetBytes);
+}
+
+// Each reply has one whole record, whatever its request's `max_bytes`.
+TEST(SmallReadBudgetTest, RepliesWithLargeRecordsStayWithinTheBudget) {
+  constexpr std::size_t kBudgetBytes = 1 << 20;
+  MockCluster cluster(1, {.read_budget_bytes = kBudgetBytes});
+  cluster.AddRecords(12, 500'000);
+  cluster.SpreadRecords(/*bucket_records=*/1);
+  ExpectExactScan(cluster);
+  std::size_t pending_bytes = 0;  // Of the replies that are in flight.
+  std::size_t max_pending_bytes = 0;
+  cluster.scan_hook = [&](Exchange& exchange) {
+    exchange.delay = milliseconds(5);
+    std::size_t reply_bytes = 0;
+    for (const std::vector<Slice>& blocks : exchange.blocks) {
+      for (const Slice& block : blocks) reply_bytes += block.size();
+    }
+    pending_bytes += reply_bytes;
+    max_pending_bytes = std::max(max_pending_bytes, pending_bytes);
+    cluster.world.ScheduleAction(exchange.delay,
+                                 [&, reply_bytes] { pending_bytes -= reply_bytes; });
+  };
+  ASSERT_EQ(cluster.Scan().value().stats.records, 12);
+  EXPECT_KNOWN_BUG("b5-round-exceeds-read-budget", max_pending_bytes <= kBudgetBytes)
+      << max_pending_bytes;
 }
 
 TEST(HedgeBudgetTest, HedgesOfRequestsThatAreNeverAnsweredCostNothing) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "rpstore/limits.h"
+#include "support/known_bug.h"
 #include "unit/client/mock_cluster.h"
 
 namespace rpstore {
@@ -338,6 +339,20 @@ TEST(ClientEraseRangeTest, PartialErasureIsOutcomeUnknownAndNamesTheRest) {
   EXPECT_EQ(status.code(), StatusCode::kOutcomeUnknown);
   EXPECT_THAT(status.message(), HasSubstr(R"(["key000010", end))"));
   EXPECT_EQ(cluster.records.size(), 10);
+}
+
+TEST(LongWriteTimeoutTest, UnansweredWriteIsRepeatedUntilItsTimeout) {
+  MockCluster cluster(1, {.timeout = std::chrono::minutes(10)});
+  const TimePoint recovery_time = cluster.world.Now() + std::chrono::minutes(3);
+  cluster.write_hook = [&](std::size_t, const wire::WriteRequest&) {
+    return Script{.drop_reply = cluster.world.Now() < recovery_time};
+  };
+  std::vector<Status> statuses;
+  cluster.client->Write({{Mutation::Kind::kPut, "a", "1"}},
+                        [&](std::vector<Status> result) { statuses = std::move(result); });
+  ASSERT_TRUE(cluster.world.RunUntil([&] { return !statuses.empty(); }, std::chrono::minutes(11)));
+  ASSERT_EQ(cluster.execution_count, 1);
+  EXPECT_KNOWN_BUG("b6-retries-end-before-timeout", statuses.front().ok());
 }
 
 }  // namespace

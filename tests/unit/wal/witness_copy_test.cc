@@ -7,6 +7,7 @@
 
 #include "runtime/posix_file_system.h"
 #include "storage/wal/witness.h"
+#include "support/known_bug.h"
 #include "support/local_resources.h"
 
 namespace rpstore {
@@ -14,6 +15,7 @@ namespace {
 
 constexpr NodeId kNode{7};
 constexpr Incarnation kIncarnation{5};
+constexpr std::size_t kReleaseWitnessBytes = 24 + 16 * Witness::kMaxGroups;  // In version 0.5.0.
 
 class WitnessCopyTest : public testing::Test {
  protected:
@@ -45,7 +47,7 @@ TEST_F(WitnessCopyTest, UntouchedFileStaysValid) {
 
 TEST_F(WitnessCopyTest, FileOfAnEarlierReleaseIsValid) {
   RestartNode();
-  std::filesystem::resize_file(path_, 24 + 16 * Witness::kMaxGroups);
+  std::filesystem::resize_file(path_, kReleaseWitnessBytes);
   EXPECT_TRUE(RestartNode());
   EXPECT_TRUE(RestartNode());
 }
@@ -65,6 +67,77 @@ TEST_F(WitnessCopyTest, FileThatIsOverwrittenWithItsContentsAndMtimeIsInvalid) {
   std::filesystem::copy_file(copy_path_, path_, std::filesystem::copy_options::overwrite_existing);
   std::filesystem::last_write_time(path_, write_time);
   EXPECT_FALSE(RestartNode());
+}
+
+// A node runs with `first_directory_` and later with `second_directory_`. Then its disk returns to
+// the state after the first run, and the witness of that run must not match it.
+class OutdatedWitnessTest : public testing::Test {
+ protected:
+  std::unique_ptr<Witness> OpenWitness(const std::string& runtime_directory, bool records_path) {
+    FileSystem& file_system = GetPosixFileSystem();
+    EXPECT_TRUE(file_system.CreateDirectories(runtime_directory).ok());
+    if (records_path) {
+      EXPECT_TRUE(
+          Witness::RecordDirectory(file_system, root_.path(), runtime_directory, kNode).ok());
+    }
+    return Witness::Open(file_system, runtime_directory, kNode).value();
+  }
+
+  void RunNode(const std::string& runtime_directory, WalSequence sequence,
+               bool records_path = true) {
+    const auto witness = OpenWitness(runtime_directory, records_path);
+    witness->SetIncarnation(Incarnation{sequence});
+    witness->SetSequence(sequence);
+  }
+
+  // Starts with `first_directory_` and the disk of the run with sequence 1.
+  bool IsFirstDiskCurrent() {
+    std::filesystem::remove(root_.path() + "/runtime_directory");
+    return OpenWitness(first_directory_, /*records_path=*/true)->IsDiskCurrent(Incarnation{1}, 1);
+  }
+
+  const TemporaryDirectory root_{"/dev/shm"};  // Also the data directory.
+  const std::string first_directory_ = root_.path() + "/first";
+  const std::string second_directory_ = root_.path() + "/second";
+};
+
+TEST_F(OutdatedWitnessTest, WitnessInAPreviousRuntimeDirectoryIsInvalid) {
+  RunNode(first_directory_, 1);
+  ASSERT_TRUE(IsFirstDiskCurrent());
+  RunNode(second_directory_, 2);
+  EXPECT_FALSE(IsFirstDiskCurrent());
+}
+
+TEST_F(OutdatedWitnessTest, WitnessInADirectoryThatIsRenamedAwayAndBackIsInvalid) {
+  RunNode(first_directory_, 1);
+  std::filesystem::rename(first_directory_, second_directory_);
+  RunNode(first_directory_, 2);
+  std::filesystem::remove_all(first_directory_);
+  std::filesystem::rename(second_directory_, first_directory_);
+  EXPECT_KNOWN_BUG("k7-restored-witness", !IsFirstDiskCurrent());
+}
+
+// Version 0.5.0 stores no ctime in the witness, and no runtime directory in the data directory.
+class OutdatedReleaseWitnessTest : public OutdatedWitnessTest {
+ protected:
+  OutdatedReleaseWitnessTest() {
+    RunNode(first_directory_, 1, /*records_path=*/false);
+    std::filesystem::resize_file(path_, kReleaseWitnessBytes);
+  }
+
+  const std::string path_ = Witness::GetPath(first_directory_, kNode);
+};
+
+TEST_F(OutdatedReleaseWitnessTest, WitnessInAPreviousRuntimeDirectoryIsInvalid) {
+  RunNode(second_directory_, 2);
+  EXPECT_KNOWN_BUG("k7-restored-witness", !IsFirstDiskCurrent());
+}
+
+TEST_F(OutdatedReleaseWitnessTest, RestoredCopyIsInvalid) {
+  std::filesystem::copy_file(path_, path_ + ".copy");
+  RunNode(first_directory_, 2);
+  std::filesystem::rename(path_ + ".copy", path_);
+  EXPECT_KNOWN_BUG("k7-restored-witness", !IsFirstDiskCurrent());
 }
 
 }  // namespace
