@@ -142,6 +142,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [aborted-handoff-stays-open](bug-aborted-handoff-stays-open.md): An aborted handoff to a group that never started hid ownerless keys from two checks (partly fixed).
 - [b5-round-exceeds-read-budget](bug-b5-round-exceeds-read-budget.md): One round of a scan requested many times `read_budget_bytes` (partly fixed).
 - [b6-retries-end-before-timeout](bug-b6-retries-end-before-timeout.md): An unanswered write is not repeated until a long `timeout` ends (open).
+- [blocked-port-keeps-leader](bug-blocked-port-keeps-leader.md): A node whose port was blocked kept its leaderships, and nobody could write to them.
 - [concurrent-drains-leave-two-nodes](bug-concurrent-drains-leave-two-nodes.md): Two simultaneous drains left two active nodes (partly fixed).
 - [existing-buckets-exceed-memory](bug-existing-buckets-exceed-memory.md): A node keeps more buckets than its memory allows if they exist already (open).
 - [expired-write-lands-after-pause](bug-expired-write-lands-after-pause.md): A resumed node executed expired writes over later acknowledged ones (partly fixed).
@@ -190,7 +191,6 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [bad-disk-condemns-peers](bug-bad-disk-condemns-peers.md): One disk that returned wrong bytes made both intact replicas count as damaged.
 - [bare-year-bound](bug-bare-year-bound.md): `erase-range --until 2026` meant 20:26 today.
 - [base64-plus-wrong-key](bug-base64-plus-wrong-key.md): A `+` in a base64 URL parameter named another key.
-- [blocked-port-keeps-leader](bug-blocked-port-keeps-leader.md): A node whose port was blocked kept its leaderships, and nobody could write to them.
 - [boot-clock-stops-service](bug-boot-clock-stops-service.md): A TLS node that boots before its clock is set is never restarted.
 - [broadcast-client-keeps-only-seeds](bug-broadcast-client-keeps-only-seeds.md): With `addressing broadcast`, a client fails once its seeds are down.
 - [broadcast-import-no-retry](bug-broadcast-import-no-retry.md): With `addressing broadcast`, import did not retry an unreachable range.

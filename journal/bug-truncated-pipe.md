@@ -7,12 +7,14 @@ it.
 
 **Cause:** RFC 4180 lets the last row end without a line end, so a cut row is a valid one.
 
-**Fix:** A pipe that ends without a line end stops the import before that row, even with `--skip-invalid`. Input of up to 4 KiB was at first
-exempt, as one atomic write, but a killed writer often leaves exactly one buffer of 4 KiB, and `zcat` of a cut archive leaves any size. Cost: a complete file without a final line end must be
-imported by its name, or through `| awk 1`.
+**Fix:** A pipe of 4 KiB or more that ends without a line end stops the import before that row, even with `--skip-invalid`. A killed writer often
+leaves exactly one buffer of 4 KiB. Cost: a complete file without a final line end must be imported by its name, or through `| awk 1`.
+
+Refusing shorter pipes too was tried and undone. It refused `printf 'key,value\na,1' | rpstore import -`, which works in 0.5.0, and the inputs of
+[import-encodings](bug-import-encodings.md).
 
 No complete fix exists. The bytes of a cut file are also a complete file, with other contents, so any rule that refuses one refuses the
 other. Refusing every file without a final line end would refuse what several spreadsheet programs export, and still miss a cut at a line
-end. A cut regular file therefore remains.
+end. A cut regular file and a cut pipe of less than 4 KiB therefore remain.
 
 **Test:** `CsvImportTest.PipeThatEndsInsideARowStoresNoPartOfIt`. `FileThatIsCutInsideARowStoresNoPartOfIt` is the expected failure.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <climits>
 #include <cstring>
 #include <utility>
 
@@ -64,7 +65,8 @@ Result<std::string_view> LineReader::ReadLine() {
       if (line.empty()) return line;
       ++line_number_;
       offset_ += line.size();
-      if (line_size == 0 && !line.ends_with('\r') && requires_final_line_end_) {
+      if (line_size == 0 && !line.ends_with('\r') && requires_final_line_end_ &&
+          read_bytes_ >= PIPE_BUF) {
         return MakeError(StatusCode::kInvalidArgument,
                          "line {}: the pipe ended without a line end, so this row may be cut off. "
                          "If it is complete, import the file by its name, or add `| awk 1`",
@@ -124,6 +126,7 @@ Status LineReader::DecodeNextChunk() {
 
   char* input = undecoded_.data();
   std::size_t input_size = undecoded_.size();
+  read_bytes_ += read_size;
   is_exhausted_ = read_size == 0;
   while (input_size > 0) {
     const int error = Convert(&input, &input_size);

@@ -28,8 +28,8 @@ class LineReader {
   // Returns kInvalidArgument if `line`, a result of ReadLine, is too long or has bytes that could
   // not be decoded. Such a line must not be stored. Thread-safe.
   Status ValidateLine(std::string_view line) const;
-  // Makes a last line without a terminator an error. That is how the output of a program that
-  // failed ends.
+  // Makes a last line without a terminator an error, if the input has at least PIPE_BUF bytes.
+  // That is how the buffered output of a program that failed ends.
   void RequireFinalLineEnd() { requires_final_line_end_ = true; }
   // Whether the line returned last is only the start of a line that is too long.
   bool is_inside_line() const { return is_inside_line_; }
@@ -59,6 +59,7 @@ class LineReader {
   std::string decoded_;
   std::size_t offset_ = 0;  // Of the next line in `decoded_`.
   std::uint64_t line_number_ = 0;
+  std::uint64_t read_bytes_ = 0;
   bool is_exhausted_ = false;
   bool is_inside_line_ = false;
   bool requires_final_line_end_ = false;

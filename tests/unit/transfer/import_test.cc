@@ -314,8 +314,9 @@ TEST(CsvImportTest, PipeThatEndsInsideARowStoresNoPartOfIt) {
   EXPECT_THAT(preview.error, testing::StartsWith("line 3: the pipe ended"));
   EXPECT_THAT(preview.records, ElementsAre(testing::Key("a")));
   EXPECT_EQ(PreviewText(MakeLongTable("b,12500\r"), options).records.size(), 2);
-  EXPECT_THAT(PreviewText("key,value\na,1", options).error,
+  EXPECT_THAT(PreviewText(MakeLongTable("").substr(0, 4096), options).error,
               testing::StartsWith("line 2: the pipe ended"));
+  EXPECT_EQ(PreviewText("key,value\na,1", options).records.size(), 1);
 }
 
 TEST(CsvImportTest, FileThatIsCutInsideARowStoresNoPartOfIt) {
