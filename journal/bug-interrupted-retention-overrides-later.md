@@ -1,4 +1,4 @@
-# interrupted-retention-overrides-later: An interrupted `config set retention` overrode a later one (partly fixed)
+# interrupted-retention-overrides-later: An interrupted `config set retention` overrode a later one
 
 **Found by** an independent model-run test of the fixes to retention.
 
@@ -9,8 +9,11 @@ When the partition healed, the period became 24 h, and all 100 records were dele
 
 **Fix.** A command that has changed nothing yet is dropped once its caller has disconnected. One that has begun finishes until its deadline.
 
-**Limit.** If the node cannot see the disconnection, as when the caller is cut off too, the command still runs until its timeout. It then overlaps any command that starts
-before that, like [a write whose outcome is unknown](bug-expired-write-lands-after-pause.md).
+That missed a node that cannot see the disconnection, as when the caller is cut off too. So no period, with or without the flag, overrides a longer one that its node
+did not know when the command arrived. Before, the rule applied only without the flag, and only from the read of the versions on.
 
-**Tests.** `RetentionChangeTest.ChangeWhoseCallerHasDisconnectedIsDropped`.
-`ChangeWhoseCallerHasDisconnectedUnnoticedIsDropped` is the expected failure: the caller loses power, and its period of one day erases 20 records after `2y` has succeeded.
+**Cost.** A shorter period is refused once if its node has missed the previous change.
+
+**Limit.** A command that is delayed before its node handles it equals a new one, like [a write whose outcome is unknown](bug-expired-write-lands-after-pause.md).
+
+**Tests.** `RetentionChangeTest.ChangeWhoseCallerHasDisconnectedIsDropped`, and `ChangeWhoseCallerHasDisconnectedUnnoticedIsDropped`, in which the caller loses power.

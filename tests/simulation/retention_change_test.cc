@@ -293,7 +293,7 @@ TEST_F(RetentionChangeTest, ChangeWhoseCallerHasDisconnectedUnnoticedIsDropped) 
   ASSERT_EQ(CountRecords(), 20);
   ASSERT_TRUE(cluster_.HealAll().ok());
   cluster_.world().RunFor(2min);
-  EXPECT_KNOWN_BUG("interrupted-retention-overrides-later", CountRecords() == 20);
+  EXPECT_EQ(CountRecords(), 20);
 }
 
 // The period changes from none to 30d without the flag. Records that are 40 days old are inserted

@@ -62,7 +62,6 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
   }
 
   void ChooseVersions(const ExchangeResult& result) {
-    read_retention_version_ = GetCurrentSettings().GetEntry("retention").version;
     for (const auto& [name, value] : values_) {
       std::uint64_t version =
           std::max(GetCurrentSettings().GetEntry(name).version,
@@ -108,10 +107,10 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
   // A concurrent change is published on a majority, and this one is reserved on a majority. So
   // either this function finds that change, or CheckNoHigherReservation fails for that change.
   bool WouldOverrideUncheckedPeriod() const {
-    if (accepts_data_loss_ || !proposed_.retention) return false;
+    if (!proposed_.retention) return false;
     const ClusterSettings& current = GetCurrentSettings();
     const std::uint64_t version = current.GetEntry("retention").version;
-    return version > read_retention_version_ && version <= entries_.at("retention").version &&
+    return version > initial_retention_version_ && version <= entries_.at("retention").version &&
            current.retention.value_or(Duration::max()) > *proposed_.retention;
   }
 
@@ -177,7 +176,9 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
   Callback<Result<std::string>> done_;
   ClusterSettings proposed_;  // The defaults, with `values_`.
   SettingEntries entries_;
-  std::uint64_t read_retention_version_ = 0;  // The published one, before the check.
+  // The published one when the command arrived. Its caller may not have seen a later change.
+  const std::uint64_t initial_retention_version_ =
+      GetCurrentSettings().GetEntry("retention").version;
 };
 
 }  // namespace
