@@ -149,7 +149,6 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [former-member-deletes-intact-copy](bug-former-member-deletes-intact-copy.md): A returning former member deleted the only intact copy of a block (partly fixed).
 - [interrupted-recovery-lists-no-range](bug-interrupted-recovery-lists-no-range.md): An interrupted forced recovery and its repetition printed no range (partly fixed).
 - [interrupted-repair-lists-no-range](bug-interrupted-repair-lists-no-range.md): An interrupted `repair` lost its list of changes (partly fixed).
-- [interrupted-retention-overrides-later](bug-interrupted-retention-overrides-later.md): An interrupted `config set retention` overrode a later one (partly fixed).
 - [k1-dead-nodes-revive-group](bug-k1-dead-nodes-revive-group.md): Nodes that were declared dead serve again behind a partition (partly fixed).
 - [k11-cloned-node-splits-group](bug-k11-cloned-node-splits-group.md): Two processes with one node id both voted (partly fixed).
 - [k17-silent-zone-fails-inserts](bug-k17-silent-zone-fails-inserts.md): A few inserts spent their timeout when a zone went silent under a fast-moving tail.
@@ -269,6 +268,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [intact-replica-installs-damaged-snapshot](bug-intact-replica-installs-damaged-snapshot.md): A returning intact replica overwrote its files with a damaged snapshot.
 - [interrupted-drain-overrides-cancel](bug-interrupted-drain-overrides-cancel.md): An interrupted `node drain` undid a later `node drain --cancel`.
 - [interrupted-first-starts-block-node](bug-interrupted-first-starts-block-node.md): Two crashes during a node's first starts left a directory that it refused.
+- [interrupted-retention-overrides-later](bug-interrupted-retention-overrides-later.md): An interrupted `config set retention` overrode a later one.
 - [interrupted-verifies-livelock](bug-interrupted-verifies-livelock.md): Interrupted `verify` runs continue on the servers and livelock later ones.
 - [isolated-founder-strands-group](bug-isolated-founder-strands-group.md): A 35 s partition of a joining node left its new group without a quorum for good.
 - [isolated-node-approves-stop-and-dead](bug-isolated-node-approves-stop-and-dead.md): A restarted, cut-off node approved `safe-to-stop` and `remove --dead` for a whole group.
