@@ -14,6 +14,6 @@ did not know when the command arrived. Before, the rule applied only without the
 
 **Cost.** A shorter period is refused once if its node has missed the previous change.
 
-**Limit.** A command that is delayed before its node handles it equals a new one, like [a write whose outcome is unknown](bug-expired-write-lands-after-pause.md).
+**Limit.** An interrupted longer period can still override a later, shorter one until its timeout, which erases nothing. A command that is delayed before its node handles it equals a new one, like [a write whose outcome is unknown](bug-expired-write-lands-after-pause.md).
 
 **Tests.** `RetentionChangeTest.ChangeWhoseCallerHasDisconnectedIsDropped`, and `ChangeWhoseCallerHasDisconnectedUnnoticedIsDropped`, in which the caller loses power.

@@ -296,6 +296,30 @@ TEST_F(RetentionChangeTest, ChangeWhoseCallerHasDisconnectedUnnoticedIsDropped) 
   EXPECT_EQ(CountRecords(), 20);
 }
 
+TEST_F(RetentionChangeTest, InterruptedChangeDoesNotOverrideAPeriodThatOnlyTheLogsHave) {
+  InsertRecords(48h, 20);
+  StartShorteningAtCutOffNode().CutPower();
+  const std::size_t seed = cluster_.node_count() - 1;
+  cluster_.world().RunFor(3s);  // The command is between two attempts to read the versions.
+  cluster_.machine(seed).Pause();
+  FillAllDisks();
+  ASSERT_EQ(SetSettingAt(1, "retention", "20d"), StatusCode::kOk);
+  for (std::size_t node = 0; node < seed; ++node) cluster_.machine(node).Crash();
+  for (std::size_t node = 0; node < cluster_.node_count(); ++node)
+    cluster_.machine(node).disk().SetFull(false);
+  for (std::size_t node = 0; node < seed; ++node) ASSERT_TRUE(cluster_.StartNode(node).ok());
+  // It continues before a leader has published the period again.
+  ASSERT_TRUE(cluster_.world().RunUntil([&] {
+    return absl::c_any_of(cluster_.node(0)->context().buckets.groups(), [](const auto* group) {
+      return group->GetRetention().setting_text.starts_with("20d");
+    });
+  }));
+  cluster_.world().network().HealAllLinks();
+  cluster_.machine(seed).Resume();
+  HealAndExpectRetention(480h);
+  EXPECT_EQ(CountRecords(), 20);
+}
+
 // The period changes from none to 30d without the flag. Records that are 40 days old are inserted
 // after its check.
 class WriteDuringRetentionCheckTest : public RetentionChangeTest {

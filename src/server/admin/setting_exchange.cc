@@ -148,13 +148,21 @@ void SendReply(const NodeContext& context, ReplyToken token, const Status& save_
   if (!save_status.ok() && save_status.code() != StatusCode::kDiskFull) {
     return context.transport.ReplyError(token, save_status);
   }
-  wire::SettingExchange reply = EncodeEntries(context.membership.settings().entries);
+  SettingEntry logged;
+  for (const BucketGroup* group : context.buckets.groups()) {
+    const RetentionState& retention = group->GetRetention();
+    if (retention.setting_version > logged.version)
+      logged = {retention.setting_version, retention.setting_text};
+  }
+  // After a restart on full disks, only the logs may have the current retention.
+  const ClusterSettings& settings = context.membership.settings();
+  SettingEntries entries = settings.entries;
+  if (logged.version > settings.GetEntry("retention").version && !logged.text.empty())
+    entries["retention"] = logged;
+  wire::SettingExchange reply = EncodeEntries(entries);
   reply.set_wall_time_ms(context.runtime.GetWallTime().time_since_epoch() / 1ms);
   reply.set_is_disk_full(!save_status.ok());
-  for (const BucketGroup* group : context.buckets.groups()) {
-    reply.set_logged_retention_version(
-        std::max(reply.logged_retention_version(), group->GetRetention().setting_version));
-  }
+  reply.set_logged_retention_version(logged.version);
   context.transport.Reply(token, reply, {});
 }
 
