@@ -384,6 +384,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [route-check-skips-groups](bug-route-check-skips-groups.md): A writer of several groups checked the members of only some.
 - [route-trim-selects-other-route](bug-route-trim-selects-other-route.md): A route that ends in a no-break space selected another route.
 - [safe-to-stop-ignores-cut-link](bug-safe-to-stop-ignores-cut-link.md): `safe-to-stop` approved a leader whose followers could not reach each other.
+- [scan-parts-exceed-frame](bug-scan-parts-exceed-frame.md): A scan's reply exceeded a frame if several of its parts had large versions.
 - [scrubber-rate-divided](bug-scrubber-rate-divided.md): The scrubber ran at a sixth of its rate if one group had a node's data.
 - [scrubber-skips-unreferenced-bytes](bug-scrubber-skips-unreferenced-bytes.md): The scrubber missed damage that makes a snapshot fail.
 - [search-limit-hides-ownerless-keys](bug-search-limit-hides-ownerless-keys.md): Keys without an owner raised no alert in a large file.

@@ -29,6 +29,14 @@ struct BlockRun {
   std::vector<Slice> blocks;
 };
 
+inline std::uint64_t CountBlockBytes(const std::vector<BlockRun>& runs) {
+  std::uint64_t size_bytes = 0;
+  for (const BlockRun& run : runs) {
+    for (const Slice& block : run.blocks) size_bytes += block.size();
+  }
+  return size_bytes;
+}
+
 // Entries in ascending key order, and the buffers that they point into.
 struct DecodedEntries {
   std::vector<Entry> entries;

@@ -10,6 +10,9 @@ namespace rpstore {
 namespace {
 
 constexpr std::uint64_t kMaxReplyBytes = std::uint64_t{8} << 20;
+// Each pending read may exceed its share of the budget by the older versions of a large value.
+constexpr std::uint64_t kMaxAttachmentBytes = 3 * kMaxReplyBytes;
+static_assert(kMaxAttachmentBytes < kMaxFrameBytes);
 constexpr std::size_t kMaxPartsPerReply = 4096;
 // Parts that wait for the disk overlap, so a scan of many small buckets pays for few disk
 // latencies.
@@ -239,18 +242,20 @@ void ScanExecution::SendReply() {
 void ScanExecution::OnRead(const Part& part, Result<ReadResult> result) {
   if (!result)
     return AddFailedPiece({part.interval.range, part.requested_slots}, result.error(), reply_);
+  const std::uint64_t size_bytes = CountBlockBytes(result->runs);
+  if (attachment_bytes_ > 0 && attachment_bytes_ + size_bytes > kMaxAttachmentBytes) {
+    finished_slots_ = SlotMask::All();  // The client asks again for what a reply omits.
+    return;
+  }
+  attachment_bytes_ += size_bytes;
   has_read_part_ = true;
   wire::ScanPiece& piece = *reply_.add_pieces();
   ToWire(KeyRegion{result->covered, part.interval.slots}, *piece.mutable_range());
   piece.set_group(ToInteger(part.group));
   if (!term_claims_.empty()) piece.set_applied_index(ToInteger(applied_indexes_[part.group]));
-  std::uint64_t size_bytes = 0;
   for (BlockRun& run : result->runs) {
     ToWire(run, *piece.add_runs());
-    for (Slice& block : run.blocks) {
-      size_bytes += block.size();
-      attachment_.push_back(std::move(block));
-    }
+    for (Slice& block : run.blocks) attachment_.push_back(std::move(block));
   }
   for (std::string& key : result->cut_keys) reply_.add_cut_keys(std::move(key));
   DescribeBuckets(part, result->covered, &piece);

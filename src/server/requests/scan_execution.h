@@ -91,6 +91,7 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   bool has_read_part_ = false;
   wire::ScanReply reply_;
   std::vector<Slice> attachment_;
+  std::uint64_t attachment_bytes_ = 0;
 };
 
 }  // namespace rpstore

@@ -55,10 +55,7 @@ std::size_t CountRequestedEntries(std::span<const Entry> entries, const ReadOpti
 }
 
 bool IsOversized(const std::vector<BlockRun>& runs, const ReadOptions& options) {
-  std::uint64_t size_bytes = 0;
-  for (const BlockRun& run : runs) {
-    for (const Slice& block : run.blocks) size_bytes += block.size();
-  }
+  const std::uint64_t size_bytes = CountBlockBytes(runs);
   return size_bytes > kMaxExcessBytes && size_bytes - kMaxExcessBytes > options.max_bytes;
 }
 

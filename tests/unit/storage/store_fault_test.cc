@@ -208,11 +208,7 @@ TEST(StoreFaultTest, ReadOfAKeyWithManyLargeVersionsFitsAFrame) {
   for (const KeyRange& range : {KeyRange::ForKey(key), KeyRange{key, GetEndKey()}}) {
     const auto result = harness.ReadOnce(*harness.store().PinRange(range), range, {});
     ASSERT_TRUE(result);
-    std::size_t result_bytes = 0;
-    for (const BlockRun& run : result->runs) {
-      for (const Slice& block : run.blocks) result_bytes += block.size();
-    }
-    EXPECT_LT(result_bytes, kMaxFrameBytes / 2);
+    EXPECT_LT(CountBlockBytes(result->runs), kMaxFrameBytes / 2);
     EXPECT_TRUE(harness.ScanRange(range).value() == records);
   }
 }
