@@ -678,3 +678,23 @@ For d29d20a, 120 scans by new clients, in both directions over 63 index pages an
 
 The same nine runs were repeated on the source of c94d3cf, with each seed 100 higher. Their 3,017,007 operations had no violation, and no run missed a probe.
 None of 12,162 requests succeeded without a quorum, and none of 84,330 failed with one node down. The only later change is [a check in `verify`](simulator.md#runs-with-one-balancer).
+
+## The history check of 0.6.0
+
+An independent model-run test recorded and checked 27 runs of bad76b2, of about three minutes each, on one shared 32-core machine. Its harness is not part of the project.
+Its checker caught all 11 planted errors, and with syncs disabled one power loss broke the cluster in both attempts.
+
+| Measure | Count |
+|---|---|
+| Operations, of which 8,634,574 in the overload run, mostly refused | 20,704,132 |
+| Faults | 650 |
+| Power losses that drop unsynced data | 259 |
+| Forced recoveries | 24 |
+| Retention commands | 78 |
+| Clock steps of up to 400 days | 77 |
+| Lost writes, wrong answers, failures of `verify`, clusters that did not heal | 0 |
+
+The checker can miss an absent record where erasures overlap, and skips the reads in the window in which a forced recovery may lose writes. Gathers and the two-minute deduplication floor were barely reached.
+
+Three observations were not traced, at load averages of 50 to 123. In three runs with a spread tail, 96 inserts exceeded guarantee 24 by up to 40 ms. One forced recovery of a spread tail took 101 s
+instead of about 30. One idle client's insert ended as `outcome_unknown` across a power loss of all nodes.
