@@ -170,6 +170,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [released-address-binds-foreign-cluster](bug-released-address-binds-foreign-cluster.md): One foreign seed wins if another seed has the address of its stopped node (open).
 - [removed-nodes-block-reboot](bug-removed-nodes-block-reboot.md): Two earlier removals kept all ranges withheld after a survivor's reboot (open).
 - [repair-onto-full-disk](bug-repair-onto-full-disk.md): A rebuild or a drain moved replicas onto a full disk, and every write was then refused (partly fixed).
+- [repeated-retention-outranks-later](bug-repeated-retention-outranks-later.md): A repeated, unconfirmed retention overrides a later, longer one (open).
 - [retention-unconfirmed-in-outage](bug-retention-unconfirmed-in-outage.md): `config set retention` exits with 4 while a range is unavailable (partly fixed).
 - [retirement-deletes-last-copy](bug-retirement-deletes-last-copy.md): A returning node deletes the last copy of a range whose former group has retired (open).
 - [route-order](bug-route-order.md): Keys do not sort by route if a route contains `-`, `.` or a space (open).

@@ -670,6 +670,43 @@ TEST_F(AlternatingOutageTest, UnflaggedPeriodsDoNotOverrideAnUnconfirmedOneThatF
   EXPECT_EQ(client_.Scan().value().records.size(), 2);
 }
 
+TEST(SettingChangeTest, RepeatedUnconfirmedPeriodDoesNotOutrankALaterOne) {
+  SimCluster cluster({.node_count = 5, .settings = {{"retention", "30d"}}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(30s);
+  SimClient& client = cluster.AddClient({.timeout = 20s});
+  const auto time = std::chrono::floor<Timestamp::duration>(client.machine().GetWallTime() - 192h);
+  const std::string key = EncodeKey("R1", time, "id").value();
+  ASSERT_TRUE(client.Insert(key, "value").ok());
+  const std::vector<std::size_t> replicas = cluster.FindReplicaNodes(key);
+  const auto set_retention = [&](std::size_t node, const nlohmann::json& arguments) {
+    const auto result =
+        cluster.AddClient({.seeds = {cluster.machine(node).address()}, .timeout = 20s})
+            .Administer("config-set", arguments);
+    return result ? StatusCode::kOk : result.error().code();
+  };
+  // Only the third replica saves the reservations, and no group logs the period.
+  for (std::size_t node = 0; node < 5; ++node)
+    cluster.machine(node).disk().SetFull(!absl::c_linear_search(replicas, node));
+  for (const std::size_t index : {0, 1}) cluster.machine(replicas[index]).Crash();
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    ASSERT_EQ(set_retention(replicas[2], {{"retention", "7d"}, {"accept_data_loss", true}}),
+              StatusCode::kOutcomeUnknown);
+  }
+  for (std::size_t node = 0; node < 5; ++node) cluster.machine(node).Crash();
+  for (std::size_t node = 0; node < 5; ++node) {
+    cluster.machine(node).disk().SetFull(false);
+    if (node == replicas[2]) continue;
+    ASSERT_TRUE(cluster.StartNode(node).ok());
+  }
+  cluster.world().RunFor(20s);
+  ASSERT_EQ(set_retention(replicas[0], {{"retention", "10d"}}), StatusCode::kOk);
+  ASSERT_EQ(client.Get(key).value_or("failed"), "value");
+  ASSERT_TRUE(cluster.HealAll().ok());
+  cluster.world().RunFor(2min);
+  EXPECT_KNOWN_BUG("repeated-retention-outranks-later", client.Scan().value().records.size() == 1);
+}
+
 TEST(SettingChangeTest, OneSlowClockDuringInitDelaysNoExpiry) {
   for (std::size_t slow_node = 0; slow_node < 3; ++slow_node) {
     SimCluster cluster({.settings = {{"retention", "1h"}}});
