@@ -1,8 +1,10 @@
-// Scan replies whose parts each have several versions of a large value.
+// Scan replies whose parts have several versions of a large value, or long bounds.
 
+#include <absl/algorithm/container.h>
 #include <gtest/gtest.h>
 
 #include "protocol/frame.h"
+#include "routing/wire_conversion.h"
 #include "rpstore/limits.h"
 #include "simulation/harness/sim_cluster.h"
 
@@ -52,6 +54,45 @@ TEST_P(LargeReplyTest, ConcurrentPartsOfAScanFitAFrame) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LargeReplyTest, testing::Values(5, 6, 7));
+
+TEST(LongKeyReplyTest, BoundsOfManyPartsAndGapsFitAFrame) {
+  constexpr int kKeyCount = 8192;
+  SimCluster cluster({.node_count = 5,
+                      .settings = {{"bucket-capacity", "256KiB"}, {"placement", "scatter"}},
+                      .configure_node = UseDefaultLimits});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  SimClient& client = cluster.AddClient({.timeout = 60s});
+  wire::ScanRequest request;
+  request.mutable_header()->set_epoch(1);
+  std::vector<Mutation> batch;
+  for (int index = 0; index < kKeyCount; ++index) {
+    const std::string key = fmt::format("{:0{}}", index, kMaxKeyBytes);
+    ToWire(KeyRange::ForKey(key), *request.add_intervals());
+    batch.push_back({Mutation::Kind::kPut, key, "value"});
+    if (batch.size() < 128) continue;
+    for (const Status& status : client.Write(std::exchange(batch, {})))
+      ASSERT_EQ(status.ToString(), "ok");
+    cluster.world().RunFor(500ms);
+  }
+  cluster.world().RunFor(20s);
+
+  Transport& transport = cluster.node(0)->context().transport;
+  int refusal_count = 0;
+  for (std::size_t index = 1; index < cluster.node_count(); ++index) {
+    const auto incoming = AwaitResult<Result<Incoming>>(cluster.world(), [&](auto done) {
+      transport.Call(cluster.node(index)->context().membership.self().peer, MessageType::kScan,
+                     request, {}, 30s, done);
+    });
+    ASSERT_TRUE(incoming) << incoming.error().ToString();
+    wire::ScanReply reply;
+    ASSERT_TRUE(incoming->ParseBody(reply));
+    const auto read_count = absl::c_count_if(
+        reply.pieces(), [](const wire::ScanPiece& piece) { return piece.code() == 0; });
+    EXPECT_GT(read_count, 0);
+    refusal_count += reply.pieces_size() - static_cast<int>(read_count);
+  }
+  EXPECT_GT(refusal_count, 0);
+}
 
 }  // namespace
 }  // namespace rpstore

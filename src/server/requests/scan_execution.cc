@@ -10,9 +10,12 @@ namespace rpstore {
 namespace {
 
 constexpr std::uint64_t kMaxReplyBytes = std::uint64_t{8} << 20;
-// Each pending read may exceed its share of the budget by the older versions of a large value.
-constexpr std::uint64_t kMaxAttachmentBytes = 3 * kMaxReplyBytes;
-static_assert(kMaxAttachmentBytes < kMaxFrameBytes);
+// Bounds the blocks and the metadata together, since each pending read may exceed its share of the
+// budget by the older versions of a large value. The rest of a frame is for the IAM.
+constexpr std::uint64_t kMaxContentBytes = kMaxFrameBytes / 2;
+// With long keys, the bounds of pieces and runs can be larger than their blocks. No read starts
+// beyond this size. The refusals of unowned regions come first, and may take half of it.
+constexpr std::uint64_t kMaxMetadataBytes = std::uint64_t{4} << 20;
 constexpr std::size_t kMaxPartsPerReply = 4096;
 // Parts that wait for the disk overlap, so a scan of many small buckets pays for few disk
 // latencies.
@@ -30,6 +33,18 @@ std::optional<TermClaim> FindTermClaim(
     found = {NodeId{claim.follower()}, Term{claim.term()}, found ? found->follower : NodeId{}};
   }
   return found;
+}
+
+std::uint64_t EstimateMetadataBytes(const KeyRange& range) {
+  constexpr std::uint64_t kOtherFieldBytes = 64;
+  return range.low.size() + range.high.size() + kOtherFieldBytes;
+}
+
+std::uint64_t EstimateMetadataBytes(const ReadResult& result) {
+  std::uint64_t size_bytes = EstimateMetadataBytes(result.covered);
+  for (const BlockRun& run : result.runs) size_bytes += EstimateMetadataBytes(run.clip);
+  for (const std::string& key : result.cut_keys) size_bytes += key.size();
+  return size_bytes;
 }
 
 }  // namespace
@@ -153,10 +168,16 @@ void ScanExecution::AddPart(PinnedInterval interval, GroupId group, const Status
     parts_.push_back({std::move(interval), requested_slots, group, status});
 }
 
+void ScanExecution::RefuseRegion(const KeyRegion& region, const Status& status) {
+  metadata_bytes_ += EstimateMetadataBytes(region.range);
+  AddFailedPiece(region, status, reply_);
+}
+
 void ScanExecution::RefuseAsMisdirected(const KeyRegion& region) {
+  if (metadata_bytes_ >= kMaxMetadataBytes / 2) return;
   context_.runtime.HitProbe("scan.interval_not_owned");
   stale_image_ = true;
-  AddFailedPiece(region, {StatusCode::kMisdirected, "the node does not own the range"}, reply_);
+  RefuseRegion(region, {StatusCode::kMisdirected, "the node does not own the range"});
   if (std::cmp_less(reply_.header().adjustment().buckets_size(), kMaxDescriptorsPerMessage)) {
     AddAdjustment(locator_.ListHints({region.range, budget_.reverse}));
   }
@@ -176,10 +197,11 @@ void ScanExecution::ReadParts() {
   const std::size_t max_pending_count = budget_.limit == 0 ? kMaxPendingReads : 1;
   while (pending_read_count_ < max_pending_count && next_part_index_ < parts_.size()) {
     Part& part = parts_[next_part_index_++];
-    if (finished_slots_.Covers(part.requested_slots) || next_part_index_ > kMaxPartsPerReply) {
+    if (finished_slots_.Covers(part.requested_slots) || next_part_index_ > kMaxPartsPerReply ||
+        metadata_bytes_ >= kMaxMetadataBytes) {
       if (stale_image_) DescribeBuckets(part, {}, nullptr);
     } else if (!part.status.ok()) {
-      AddFailedPiece({part.interval.range, part.requested_slots}, part.status, reply_);
+      RefuseRegion({part.interval.range, part.requested_slots}, part.status);
       DescribeBuckets(part, {}, nullptr);
     } else {
       ReadOptions options = budget_;
@@ -240,14 +262,15 @@ void ScanExecution::SendReply() {
 }
 
 void ScanExecution::OnRead(const Part& part, Result<ReadResult> result) {
-  if (!result)
-    return AddFailedPiece({part.interval.range, part.requested_slots}, result.error(), reply_);
+  if (!result) return RefuseRegion({part.interval.range, part.requested_slots}, result.error());
   const std::uint64_t size_bytes = CountBlockBytes(result->runs);
-  if (attachment_bytes_ > 0 && attachment_bytes_ + size_bytes > kMaxAttachmentBytes) {
+  const std::uint64_t metadata_bytes = metadata_bytes_ + EstimateMetadataBytes(*result);
+  if (attachment_bytes_ > 0 && attachment_bytes_ + size_bytes + metadata_bytes > kMaxContentBytes) {
     finished_slots_ = SlotMask::All();  // The client asks again for what a reply omits.
     return;
   }
   attachment_bytes_ += size_bytes;
+  metadata_bytes_ = metadata_bytes;
   has_read_part_ = true;
   wire::ScanPiece& piece = *reply_.add_pieces();
   ToWire(KeyRegion{result->covered, part.interval.slots}, *piece.mutable_range());

@@ -50,6 +50,7 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   void OnPinned(GroupId group, Result<std::vector<PinnedInterval>> pinned);
   // Ignores `interval` if it has none of the requested slots.
   void AddPart(PinnedInterval interval, GroupId group, const Status& status);
+  void RefuseRegion(const KeyRegion& region, const Status& status);
   void RefuseAsMisdirected(const KeyRegion& region);
   void ReportUnownedRegions();
   void OnAdmitted(const Result<ReadAdmission::Reservation>& reservation);
@@ -92,6 +93,7 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   wire::ScanReply reply_;
   std::vector<Slice> attachment_;
   std::uint64_t attachment_bytes_ = 0;
+  std::uint64_t metadata_bytes_ = 0;  // Of the pieces and cut keys of `reply_`.
 };
 
 }  // namespace rpstore
