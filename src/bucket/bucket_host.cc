@@ -34,6 +34,12 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
         MessageType::kReadClock, context_.guard.Wrap([this](const Incoming& incoming) {
           context_.transport.Reply(incoming.reply_token, GroupClock::ReadLocal(context_), {});
         }));
+    membership.AddListener(context_.guard.Wrap([this](MembershipChange change) {
+      if (change != MembershipChange::kSettings) return;
+      for (BucketStateMachine* state_machine : state_machines_) {
+        if (state_machine->leader() != nullptr) state_machine->leader()->OnSettingsChanged();
+      }
+    }));
     context_.disk_space.StartMeasurement();
   }
 

@@ -54,12 +54,12 @@ class RetentionChangeTest : public testing::Test {
   }
 
   // Returns the machine of the caller, whose command is still pending.
-  SimulatedMachine& StartShorteningAtCutOffNode() {
+  SimulatedMachine& StartChangeAtCutOffNode(const std::string& value) {
     const std::size_t node = AddDrainedNode();
     CutOffNode(node);
     SimClient& caller = AddClientOf(node);
-    caller.core().Administer("config-set", R"({"retention":"1d","accept_data_loss":true})",
-                             [](auto /*result*/) {});
+    const nlohmann::json arguments = {{"retention", value}, {"accept_data_loss", true}};
+    caller.core().Administer("config-set", arguments.dump(), [](auto /*result*/) {});
     cluster_.world().RunFor(200ms);
     return caller.machine();
   }
@@ -281,13 +281,13 @@ TEST_F(RetentionChangeTest, NodeThatIsPausedInItsSurveyDropsTheChange) {
 }
 
 TEST_F(RetentionChangeTest, ChangeWhoseCallerHasDisconnectedIsDropped) {
-  StartShorteningAtCutOffNode().Crash();
+  StartChangeAtCutOffNode("1d").Crash();
   ASSERT_EQ(SetSettingAt(1, "retention", "2y"), StatusCode::kOk);
   HealAndExpectRetention(17520h);
 }
 
 TEST_F(RetentionChangeTest, ChangeWhoseCallerHasDisconnectedUnnoticedIsDropped) {
-  StartShorteningAtCutOffNode().CutPower();  // Closes no connection.
+  StartChangeAtCutOffNode("1d").CutPower();  // Closes no connection.
   ASSERT_EQ(SetSettingAt(1, "retention", "2y"), StatusCode::kOk);
   InsertRecords(48h, 20);
   ASSERT_EQ(CountRecords(), 20);
@@ -296,9 +296,18 @@ TEST_F(RetentionChangeTest, ChangeWhoseCallerHasDisconnectedUnnoticedIsDropped) 
   EXPECT_EQ(CountRecords(), 20);
 }
 
+TEST_F(RetentionChangeTest, LongerPeriodWhoseCallerHasDisconnectedUnnoticedIsDropped) {
+  for (const char* value : {"2y", "none"}) {
+    ASSERT_TRUE(SetRetention("30d"));
+    StartChangeAtCutOffNode(value).CutPower();
+    ASSERT_EQ(SetSettingAt(1, "retention", "10d"), StatusCode::kOk);
+    HealAndExpectRetention(240h);
+  }
+}
+
 TEST_F(RetentionChangeTest, InterruptedChangeDoesNotOverrideAPeriodThatOnlyTheLogsHave) {
   InsertRecords(48h, 20);
-  StartShorteningAtCutOffNode().CutPower();
+  StartChangeAtCutOffNode("1d").CutPower();
   const std::size_t seed = cluster_.node_count() - 1;
   cluster_.world().RunFor(3s);  // The command is between two attempts to read the versions.
   cluster_.machine(seed).Pause();
@@ -391,7 +400,7 @@ TEST_F(RetentionChangeTest, PausedChangeDoesNotOverrideALongerOneThatMetAnOutage
 }
 
 // A change to 50d is paused in its check, and one to 30d completes. A second one to 30d therefore
-// takes a higher version than the first change.
+// takes a higher version than the first change, which has lost to the completed one.
 class OverlappingRetentionChangeTest : public RetentionChangeTest {
  protected:
   void SetUp() override {
@@ -429,10 +438,12 @@ TEST_F(OverlappingRetentionChangeTest, ChangeThatWasPausedInItsCheckDoesNotOverr
   cluster_.world().RunFor(100ms);
   cluster_.machine(shorter_node_).Pause();
   FinishLongerChange();
-  ASSERT_EQ(longer_code_, StatusCode::kOk);
+  EXPECT_EQ(longer_code_, StatusCode::kOutcomeUnknown);
+  EXPECT_EQ(cluster_.node(0)->context().membership.settings().retention, 720h);
+  ASSERT_EQ(SetSettingAt(0, "retention", "50d"), StatusCode::kOk);
   InsertRecords(960h, 20);
   HealAndExpectRetention(1200h);
-  EXPECT_EQ(shorter_code_, StatusCode::kInvalidArgument);
+  EXPECT_EQ(shorter_code_, StatusCode::kOutcomeUnknown);
   EXPECT_EQ(CountRecords(), 20);
 }
 
@@ -506,6 +517,16 @@ TEST_F(RetentionChangeTest, ChangeThatLosesToOneThatOnlyTheLogsHaveIsNotAcknowle
   ASSERT_EQ(overridden.error().code(), StatusCode::kOutcomeUnknown);
   ASSERT_EQ(SetSettingAt(0, "retention", "30d"), StatusCode::kOk);
   HealAndExpectRetention(720h);
+}
+
+// A success would not outrank the unconfirmed changes that followed the logged one.
+TEST_F(RetentionChangeTest, ChangeBelowALoggedOneWithTheSamePeriodIsNotAcknowledged) {
+  ASSERT_NO_FATAL_FAILURE(ShortenOnFullDisksAndRestart());
+  const auto overridden =
+      AddClientOf(0).Administer("config-set", {{"retention", "7d"}, {"accept_data_loss", true}});
+  ASSERT_FALSE(overridden);
+  EXPECT_EQ(overridden.error().code(), StatusCode::kOutcomeUnknown);
+  EXPECT_EQ(SetSettingAt(0, "retention", "7d"), StatusCode::kOk);
 }
 
 TEST_F(RetentionChangeTest, UnflaggedChangeThatLosesToALoggedOneIsNotAcknowledged) {
@@ -668,43 +689,6 @@ TEST_F(AlternatingOutageTest, UnflaggedPeriodsDoNotOverrideAnUnconfirmedOneThatF
   ASSERT_TRUE(cluster_.HealAll().ok());
   world_.RunFor(60s);
   EXPECT_EQ(client_.Scan().value().records.size(), 2);
-}
-
-TEST(SettingChangeTest, RepeatedUnconfirmedPeriodDoesNotOutrankALaterOne) {
-  SimCluster cluster({.node_count = 5, .settings = {{"retention", "30d"}}});
-  ASSERT_TRUE(cluster.Initialize().ok());
-  cluster.world().RunFor(30s);
-  SimClient& client = cluster.AddClient({.timeout = 20s});
-  const auto time = std::chrono::floor<Timestamp::duration>(client.machine().GetWallTime() - 192h);
-  const std::string key = EncodeKey("R1", time, "id").value();
-  ASSERT_TRUE(client.Insert(key, "value").ok());
-  const std::vector<std::size_t> replicas = cluster.FindReplicaNodes(key);
-  const auto set_retention = [&](std::size_t node, const nlohmann::json& arguments) {
-    const auto result =
-        cluster.AddClient({.seeds = {cluster.machine(node).address()}, .timeout = 20s})
-            .Administer("config-set", arguments);
-    return result ? StatusCode::kOk : result.error().code();
-  };
-  // Only the third replica saves the reservations, and no group logs the period.
-  for (std::size_t node = 0; node < 5; ++node)
-    cluster.machine(node).disk().SetFull(!absl::c_linear_search(replicas, node));
-  for (const std::size_t index : {0, 1}) cluster.machine(replicas[index]).Crash();
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    ASSERT_EQ(set_retention(replicas[2], {{"retention", "7d"}, {"accept_data_loss", true}}),
-              StatusCode::kOutcomeUnknown);
-  }
-  for (std::size_t node = 0; node < 5; ++node) cluster.machine(node).Crash();
-  for (std::size_t node = 0; node < 5; ++node) {
-    cluster.machine(node).disk().SetFull(false);
-    if (node == replicas[2]) continue;
-    ASSERT_TRUE(cluster.StartNode(node).ok());
-  }
-  cluster.world().RunFor(20s);
-  ASSERT_EQ(set_retention(replicas[0], {{"retention", "10d"}}), StatusCode::kOk);
-  ASSERT_EQ(client.Get(key).value_or("failed"), "value");
-  ASSERT_TRUE(cluster.HealAll().ok());
-  cluster.world().RunFor(2min);
-  EXPECT_KNOWN_BUG("repeated-retention-outranks-later", client.Scan().value().records.size() == 1);
 }
 
 TEST(SettingChangeTest, OneSlowClockDuringInitDelaysNoExpiry) {

@@ -34,6 +34,7 @@ class Leader {
 
   void OnRecordsChanged(OwnedBucket& bucket, const MutationView& mutation);
   void OnBucketsChanged(const BucketEvent& event);
+  void OnSettingsChanged() { retention_cutoff_.ScheduleSettingProposal(); }
   // Called about once a second.
   void Tick();
 

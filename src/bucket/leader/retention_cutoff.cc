@@ -16,6 +16,8 @@ constexpr Duration kMaxCreditedInterval = 3 * kMaxProposalInterval;
 constexpr Duration kMaxAgreeingClockOffset = std::chrono::seconds(10);
 // From the end of one check to the start of the next. A check may read the whole store.
 constexpr Duration kCheckInterval = std::chrono::seconds(10);
+// Lets a new setting reach the member whose clock is read.
+constexpr Duration kSettingProposalDelay = std::chrono::milliseconds(50);
 
 std::uint64_t SubtractOrZero(std::uint64_t time_us, std::uint64_t period_us) {
   return std::max(time_us, period_us) - period_us;
@@ -51,6 +53,16 @@ void RetentionCutoff::Tick() {
   } else if (is_due) {
     clock_.Read([this](const GroupClock::Reading& reading) { ProposeCutoff(reading); });
   }
+}
+
+void RetentionCutoff::ScheduleSettingProposal(int attempt_count) {
+  if (attempt_count == 0) return;
+  setting_timer_ = context_.host.runtime.Schedule(kSettingProposalDelay, [this, attempt_count] {
+    const SettingEntry entry = context_.host.membership.settings().GetEntry("retention");
+    if (entry.version <= context_.state.retention.setting_version) return;
+    Tick();
+    ScheduleSettingProposal(attempt_count - 1);
+  });
 }
 
 // The applied state refuses keys below the unchecked cutoff, so a count of 0 stays true.

@@ -19,6 +19,8 @@ class RetentionCutoff {
 
   // Called about once a second.
   void Tick();
+  // Logs a newer retention setting before the next tick. Each attempt asks another member.
+  void ScheduleSettingProposal(int attempt_count = 2);
 
  private:
   void CheckStoredRecords();
@@ -34,6 +36,7 @@ class RetentionCutoff {
   std::uint64_t started_check_version_ = 0;
   std::uint64_t passed_check_version_ = 0;
   TimePoint next_check_time_;
+  std::unique_ptr<Timer> setting_timer_;
   GroupClock clock_{context_};
   CallbackGuard guard_;
 };

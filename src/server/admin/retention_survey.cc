@@ -236,7 +236,10 @@ void CheckRetentionIsLossless(const InvocationPointer& invocation, Duration peri
 
 void WaitUntilRetentionIsLogged(const InvocationPointer& invocation, const RetentionState& expected,
                                 Callback<Result<std::string>> done) {
-  PollRetention(invocation, expected, std::nullopt, std::move(done));
+  // A survey that starts before the groups can have logged it may wait seconds for a silent node.
+  invocation->ScheduleStep(kPollInterval, [=, done = std::move(done)]() mutable {
+    PollRetention(invocation, expected, std::nullopt, std::move(done));
+  });
 }
 
 }  // namespace rpstore::admin

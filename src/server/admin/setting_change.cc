@@ -11,8 +11,11 @@
 namespace rpstore::admin {
 namespace {
 
-// Of two retention changes that read the same version, the longer period gets the higher one. That
-// also holds if a restart on full disks has lost a reservation.
+// Exceeds the sum of the offsets of 900 consecutive unconfirmed changes. See setting_change.h.
+constexpr std::uint64_t kRetentionVersionStep = std::uint64_t{1} << 43;
+constexpr int kRetentionVersionStepCount = 2;
+
+// Of two retention changes that read the same version, the longer period gets the higher one.
 std::uint64_t GetRetentionVersionOffset(std::optional<Duration> period) {
   return period.value_or(Duration::max()) / std::chrono::seconds(1);
 }
@@ -57,15 +60,19 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
     return invocation_->context.membership.settings();
   }
 
+  std::uint64_t GetHighestVersion(const std::string& name) const {
+    return std::max(GetCurrentSettings().GetEntry(name).version,
+                    GetCurrentSettings().GetEntry(GetReservationName(name)).version);
+  }
+
   void Refuse(const Status& status) {
+    if (invocation_->has_mutated) return Finish(MakeError(status));
     done_(MakeError(status.code(), "{}; nothing was changed", status.message()));
   }
 
   void ChooseVersions(const ExchangeResult& result) {
     for (const auto& [name, value] : values_) {
-      std::uint64_t version =
-          std::max(GetCurrentSettings().GetEntry(name).version,
-                   GetCurrentSettings().GetEntry(GetReservationName(name)).version);
+      std::uint64_t version = GetHighestVersion(name);
       if (name == "retention") {
         version = std::max(version, result.logged_retention_version) +
                   GetRetentionVersionOffset(proposed_.retention);
@@ -105,31 +112,33 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
   }
 
   // A concurrent change is published on a majority, and this one is reserved on a majority. So
-  // either this function finds that change, or CheckNoHigherReservation fails for that change.
-  bool WouldOverrideUncheckedPeriod() const {
-    if (!proposed_.retention) return false;
+  // either this function finds that change, or CheckNoHigherVersion fails for that change.
+  bool WouldOverrideUnknownPeriod() const {
+    if (!values_.contains("retention")) return false;
     const ClusterSettings& current = GetCurrentSettings();
     const std::uint64_t version = current.GetEntry("retention").version;
     return version > initial_retention_version_ && version <= entries_.at("retention").version &&
-           current.retention.value_or(Duration::max()) > *proposed_.retention;
+           current.retention != proposed_.retention;
   }
 
-  // The command that holds a higher reservation may still publish a shorter period.
-  Status CheckNoHigherReservation() const {
-    const SettingEntry reservation = GetCurrentSettings().GetEntry(GetReservationName("retention"));
-    if (reservation.version <= entries_.at("retention").version) return Status::Ok();
+  // The command that holds a higher reservation may still publish another period.
+  Status CheckNoHigherVersion() const {
+    if (GetHighestVersion("retention") <= entries_.at("retention").version) return Status::Ok();
     return {StatusCode::kUnavailable, "a concurrent change of retention may override it"};
   }
 
   void PublishEntries() {
-    if (WouldOverrideUncheckedPeriod()) {
-      return Refuse({StatusCode::kInvalidArgument,
-                     "a concurrent change has set a longer retention, so repeat the command"});
+    if (WouldOverrideUnknownPeriod()) {
+      return Refuse(MakeStatus(StatusCode::kInvalidArgument,
+                               "a concurrent change has set retention to {}, so repeat the command",
+                               GetCurrentSettings().ListValues().at("retention")));
     }
     if (const Status status = invocation_->BeginMutation(); !status.ok())
       return done_(MakeError(status));
     invocation_->context.membership.MergeSettings(entries_, nullptr);
-    for (const auto& [name, value] : values_) spdlog::info("an operator set {} to {}", name, value);
+    for (const auto& [name, value] : values_) {
+      if (step_count_ == 0) spdlog::info("an operator set {} to {}", name, value);
+    }
     // The groups' logs make a retention durable.
     const bool has_retention = values_.contains("retention");
     ExchangeSettings(
@@ -146,12 +155,23 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
   void WaitForGroups() {
     const SettingEntry& entry = entries_.at("retention");
     RP_CHECK(proposed_.ApplyEntry("retention", entry).ok());
-    WaitUntilRetentionIsLogged(invocation_, {entry.version, proposed_.GetConfirmedCutoffUs()},
-                               [self = shared_from_this(), status = CheckNoHigherReservation()](
-                                   const Result<std::string>& cutoff) {
-                                 status.ok() ? self->Finish(cutoff)
-                                             : self->Finish(MakeError(status));
-                               });
+    const bool is_final = step_count_ == kRetentionVersionStepCount;
+    WaitUntilRetentionIsLogged(
+        invocation_, {entry.version, is_final ? proposed_.GetConfirmedCutoffUs() : 0},
+        [self = shared_from_this(), is_final](const Result<std::string>& cutoff) {
+          const Status status = self->CheckNoHigherVersion();
+          if (!status.ok()) return self->Finish(MakeError(status));
+          is_final || !cutoff ? self->Finish(cutoff) : self->RaiseRetentionVersion();
+        });
+  }
+
+  // Requires that every range has logged the current version of the entry.
+  void RaiseRetentionVersion() {
+    if (invocation_->IsAbandoned())
+      return Refuse({StatusCode::kUnavailable, "the command timed out"});
+    ++step_count_;
+    entries_.at("retention").version += kRetentionVersionStep;
+    ReserveVersions();
   }
 
   void Finish(const Result<std::string>& cutoff) {
@@ -176,6 +196,7 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
   Callback<Result<std::string>> done_;
   ClusterSettings proposed_;  // The defaults, with `values_`.
   SettingEntries entries_;
+  int step_count_ = 0;  // Of RaiseRetentionVersion.
   // The published one when the command arrived. Its caller may not have seen a later change.
   const std::uint64_t initial_retention_version_ =
       GetCurrentSettings().GetEntry("retention").version;

@@ -1,3 +1,5 @@
+#include "bucket/bucket_state_machine.h"
+#include "bucket/state/state_codec.h"
 #include "protocol/frame.h"
 #include "rpstore/key_codec.h"
 #include "support/publish_setting.h"
@@ -316,6 +318,22 @@ TEST_F(RetentionTest, LongerCheckedPeriodKeepsExpirySuspended) {
   PublishCheckedRetention(kSource, "1h");
   PublishCheckedRetention(kSource, "90m", /*version=*/101);
   world_.RunFor(2min);
+  EXPECT_EQ(VerifyFile(), expected);
+}
+
+// A leader proposes the result of a check before it has applied a newer setting in its log.
+TEST_F(RetentionTest, CheckOfAnEarlierSettingDoesNotResumeExpiry) {
+  const Records expected = InsertRecords(kSource, MakeKey("R1", 2h), 10);
+  PublishCheckedRetention(kSource, "3h");
+  wire::BucketCommand command;
+  *command.mutable_checked_retention() = EncodeRetention(GetLeader(kSource).GetRetention());
+  PublishCheckedRetention(kSource, "1h", /*version=*/101);
+  ASSERT_TRUE(GetLeader(kSource).GetRetention().IsExpirySuspended());
+  Leader* leader = dynamic_cast<BucketStateMachine&>(GetLeader(kSource)).leader();
+  bool is_applied = false;
+  leader->proposer().Propose(command, [&](const Status& status) { is_applied = status.ok(); });
+  world_.RunFor(30s);
+  ASSERT_TRUE(is_applied);
   EXPECT_EQ(VerifyFile(), expected);
 }
 
