@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "routing/wire_conversion.h"
+#include "runtime/address.h"
 
 namespace rpstore {
 namespace {
@@ -65,6 +66,13 @@ std::uint64_t ReplaceLiveness(std::uint64_t version, Liveness liveness) {
 
 NodeId GetFirstLoop(const NodeInfo& node) { return NodeId{ToInteger(node.host)}; }
 
+// Returns whether `node` has changed.
+bool UpdatePredecessors(const wire::NodeDescription& description, NodeInfo& node) {
+  std::vector<NodeId> predecessors;
+  for (const auto& entry : description.predecessors()) predecessors.push_back(NodeId{entry.node()});
+  return std::exchange(node.predecessors, predecessors) != predecessors;
+}
+
 // Allows for a suspicion to reach the suspect, and for its refutation to return.
 Duration GetSuspicionTimeout(std::size_t node_count) {
   return milliseconds(300) * static_cast<int>(std::bit_width(node_count));
@@ -106,8 +114,7 @@ std::vector<NodeInfo> ClusterView::ListForgottenNodes() const {
         description.ParseFromString(value.bytes)) {
       forgotten.push_back({.peer = {ParseId<NodeId>(entry.first), description.address()},
                            .host = HostId{description.host()},
-                           .up = false,
-                           .successor_host = HostId{description.successor_host()}});
+                           .up = false});
     }
     return true;
   });
@@ -140,6 +147,18 @@ void ClusterView::AddNodeEntry(NodeId node, wire::GossipMessage& message) const 
   if (info != nodes_.end()) AddModeEntry(GetFirstLoop(info->second), message);
 }
 
+void ClusterView::AddNodeEntriesAt(std::string_view address, wire::GossipMessage& message) const {
+  table_.VisitChanges(0, [&](const GossipTable::Entry& entry) {
+    wire::NodeDescription description;
+    if (EntryKind{entry.first[0]} == EntryKind::kNode &&
+        description.ParseFromString(entry.second.value.bytes) &&
+        GetHostAddress(description.address()) == GetHostAddress(address)) {
+      ToWire(entry, *message.add_entries());
+    }
+    return true;
+  });
+}
+
 wire::SavedView ClusterView::Save() const {
   wire::SavedView saved;
   saved.set_cluster_id(ToInteger(cluster_id_));
@@ -156,6 +175,11 @@ wire::SavedView ClusterView::Save() const {
 
 void ClusterView::Restore(const wire::SavedView& saved) {
   AdoptClusterId(ClusterId{saved.cluster_id()});
+  // The other entries depend on `has_moved_`.
+  const std::string own_key = MakeKey(EntryKind::kNode, self_.peer.id);
+  for (const wire::GossipEntry& entry : saved.entries()) {
+    if (entry.key() == own_key) MergeOwnDescription(FromWire(entry));
+  }
   for (const wire::GossipEntry& entry : saved.entries()) MergeEntry(entry.key(), FromWire(entry));
 }
 
@@ -270,16 +294,8 @@ void ClusterView::SuspectNode(NodeId node) {
 void ClusterView::ForgetNode(NodeId node) {
   const std::string key = MakeKey(EntryKind::kNode, node);
   const GossipValue* value = table_.Find(key);
-  wire::NodeDescription description;
-  if (value == nullptr || !description.ParseFromString(value->bytes)) return;
-  for (const auto& [id, other] : nodes_) {
-    // A node that RestoreForgottenNode has listed again keeps its first successor.
-    if (description.successor_host() == 0 && other.up &&
-        other.peer.address == description.address())
-      description.set_successor_host(ToInteger(other.host));
-  }
-  MergeEntry(key, {ReplaceLiveness(value->version, kForgotten), description.SerializeAsString(),
-                   GetDeletionTime()});
+  if (value == nullptr) return;
+  MergeEntry(key, {ReplaceLiveness(value->version, kForgotten), value->bytes, GetDeletionTime()});
 }
 
 int ClusterView::GetTimeoutScale() const {
@@ -305,8 +321,9 @@ void ClusterView::AdvanceTime() {
 void ClusterView::MergeEntry(const std::string& key, const GossipValue& value, NodeId source) {
   if (key.empty()) return;
   if (EntryKind{key[0]} == EntryKind::kNode && ParseId<NodeId>(key) == self_.peer.id) {
-    wire::NodeDescription description;
-    if (description.ParseFromString(value.bytes)) duplicates_.AddCandidate(description.address());
+    MergeOwnDescription(value);
+    table_.Merge(key, value, source);
+    return AnnounceSelf();
   }
   if (!table_.Merge(key, value, source)) return;
   switch (EntryKind{key[0]}) {
@@ -333,9 +350,9 @@ void ClusterView::ApplySetting(const std::string& name, const GossipValue& value
 }
 
 void ClusterView::ApplyNode(NodeId node, const GossipValue& value) {
-  if (node == self_.peer.id) return AnnounceSelf();
   wire::NodeDescription description;
   if (node == NodeId{} || !description.ParseFromString(value.bytes)) return;
+  if (RecordPredecessor(node, value.version, description)) AnnounceSelf();
   if (value.IsTombstone()) {
     suspects_.erase(node);
     load_samples_.ForgetNode(node);
@@ -349,7 +366,7 @@ void ClusterView::ApplyNode(NodeId node, const GossipValue& value) {
     for (auto& [group, route] : groups_) UpdateMemberAddress(route, info.peer);
   }
   info.host = HostId{description.host()};
-  info.successor_host = HostId{description.successor_host()};
+  changed |= UpdatePredecessors(description, info);
   info.zone = description.zone();
   info.http_address = description.http_address();
   if (info.peer.address == self_.peer.address) {
@@ -433,8 +450,44 @@ void ClusterView::ApplyPageBound(const std::string& key, bool present) {
   if (changed) on_change_(MembershipChange::kPageBounds);
 }
 
-void ClusterView::AnnounceSelf() {
+void ClusterView::MergeOwnDescription(const GossipValue& value) {
   wire::NodeDescription description;
+  if (!description.ParseFromString(value.bytes)) return;
+  duplicates_.AddCandidate(description.address());
+  has_moved_ |= description.has_moved() || description.address() != self_.peer.address;
+  for (const auto& predecessor : description.predecessors()) {
+    std::uint64_t& version = predecessor_versions_[NodeId{predecessor.node()}];
+    version = std::max(version, predecessor.version());
+  }
+}
+
+// A directory that has moved was not created in place of the nodes at its later addresses.
+bool ClusterView::RecordPredecessor(NodeId node, std::uint64_t version,
+                                    const wire::NodeDescription& description) {
+  if (!has_moved_ && ToInteger(node) == description.host() && node != GetFirstLoop(self_) &&
+      GetHostAddress(description.address()) == GetHostAddress(self_.peer.address)) {
+    predecessor_versions_[node] = version;
+  }
+  return predecessor_versions_.contains(node);
+}
+
+bool ClusterView::HasRunSince(NodeId node, std::uint64_t version) const {
+  const std::uint64_t latest_version = GetVersion(MakeKey(EntryKind::kNode, node));
+  return latest_version > version && latest_version % kLivenessCount == kAlive;
+}
+
+void ClusterView::AnnounceSelf() {
+  std::erase_if(predecessor_versions_, [this](const auto& entry) {
+    return GetNodeMode(entry.first) >= NodeMode::kRemoved || HasRunSince(entry.first, entry.second);
+  });
+  wire::NodeDescription description;
+  for (const auto& [node, version] : predecessor_versions_) {
+    wire::NodeDescription::Predecessor& predecessor = *description.add_predecessors();
+    predecessor.set_node(ToInteger(node));
+    predecessor.set_version(version);
+  }
+  description.set_has_moved(has_moved_);
+  if (UpdatePredecessors(description, self_)) on_change_(MembershipChange::kNodes);
   description.set_address(self_.peer.address);
   description.set_host(ToInteger(self_.host));
   description.set_zone(self_.zone);

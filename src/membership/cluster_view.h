@@ -50,6 +50,8 @@ class ClusterView {
   void AddModeEntry(NodeId node, wire::GossipMessage& message) const;
   // Adds the entry that describes `node`, and the mode of its host.
   void AddNodeEntry(NodeId node, wire::GossipMessage& message) const;
+  // Adds the entries, including tombstones, of the nodes in the process at `address`.
+  void AddNodeEntriesAt(std::string_view address, wire::GossipMessage& message) const;
   // The saved view omits routes and page bounds, which their owners publish again.
   wire::SavedView Save() const;
   void Restore(const wire::SavedView& saved);
@@ -85,6 +87,12 @@ class ClusterView {
   // A route's entry has the addresses of its publication, and the node entries have current ones.
   void UpdateMemberAddresses(GroupRoute& route) const;
   void ApplyPageBound(const std::string& key, bool present);
+  // Takes over what an earlier run of this node has published.
+  void MergeOwnDescription(const GossipValue& value);
+  // Returns whether the entry of `node` adds, updates or ends a predecessor.
+  bool RecordPredecessor(NodeId node, std::uint64_t version,
+                         const wire::NodeDescription& description);
+  bool HasRunSince(NodeId node, std::uint64_t version) const;
   // Publishes this node's description, unless the table already holds it as alive.
   void AnnounceSelf();
   // Turns the entry of `key`, if any, into a tombstone with the same version and value.
@@ -108,6 +116,9 @@ class ClusterView {
   // mode.
   std::bitset<1024> mode_filter_;
   std::deque<NodeId> recent_dead_nodes_;
+  // See wire::NodeDescription.
+  std::map<NodeId, std::uint64_t> predecessor_versions_;
+  bool has_moved_ = false;
   // Decaying counts, over the whole cluster.
   double recent_refutations_ = 0;
   double recent_leader_changes_ = 0;

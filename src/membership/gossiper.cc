@@ -129,6 +129,10 @@ void Gossiper::HandleRequest(const Incoming& incoming) {
   if (request.probe()) {
     DescribeSelf(reply);
     view_.AddNodeEntry(incoming.sender, reply);
+    // A new node thus saves its predecessors together with the cluster id.
+    if (request.cluster_id() == 0 && view_.cluster_id() != ClusterId{}) {
+      view_.AddNodeEntriesAt(request.address(), reply);
+    }
   }
   if (!request.loads().empty()) {
     view_.load_samples().AddSamples(

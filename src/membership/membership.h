@@ -60,8 +60,9 @@ struct NodeInfo {
   NodeMode mode = NodeMode::kActive;
   bool up = true;
   NodeLoad load;  // The latest sample that reached this node.
-  // The host that had its address when it was forgotten, or zero.
-  HostId successor_host{};
+  // The first loops of the hosts that it found at the first address of its data directory, and
+  // that have not run since. Not set for a forgotten node.
+  std::vector<NodeId> predecessors;
 };
 
 // Returns whether `node` is down and another node of `nodes` is up at its address, or another

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <set>
 #include <string_view>
 
 #include "runtime/address.h"
@@ -11,11 +12,13 @@ namespace rpstore::placement {
 std::vector<UnconfirmedNode> ListUnconfirmedNodes(const Membership& membership) {
   const std::vector<NodeInfo> forgotten_nodes = membership.ListForgottenNodes();
   absl::flat_hash_map<std::string_view, std::vector<const NodeInfo*>> nodes_by_address;
-  absl::flat_hash_map<HostId, std::vector<const NodeInfo*>> nodes_by_successor;
+  absl::flat_hash_map<NodeId, const NodeInfo*> nodes_by_id;
+  absl::flat_hash_map<HostId, std::set<NodeId>> predecessors_by_host;
   const auto add_node = [&](const NodeInfo& node) {
     if (membership.GetNodeMode(node.peer.id) >= NodeMode::kRemoved) return;
     nodes_by_address[GetHostAddress(node.peer.address)].push_back(&node);
-    if (node.successor_host != HostId{}) nodes_by_successor[node.successor_host].push_back(&node);
+    nodes_by_id[node.peer.id] = &node;
+    for (const NodeId id : node.predecessors) predecessors_by_host[node.host].insert(id);
   };
   for (const NodeInfo& node : forgotten_nodes) add_node(node);
   for (const auto& [id, node] : membership.nodes()) add_node(node);
@@ -29,8 +32,9 @@ std::vector<UnconfirmedNode> ListUnconfirmedNodes(const Membership& membership) 
         unconfirmed_nodes.push_back({node, *other});
       }
     }
-    for (const NodeInfo* other : nodes_by_successor[node.host]) {
-      if (other->host != node.host &&
+    for (const NodeId predecessor : predecessors_by_host[node.host]) {
+      const NodeInfo* other = nodes_by_id[predecessor];
+      if (other != nullptr &&
           GetHostAddress(other->peer.address) != GetHostAddress(node.peer.address)) {
         unconfirmed_nodes.push_back({node, *other});
       }

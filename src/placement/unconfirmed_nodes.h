@@ -6,9 +6,9 @@
 
 namespace rpstore::placement {
 
-// A node that has, or once took, the address of another that is neither removed nor dead. It may
-// have started without its volume, and its data directory would then be discarded when the volume
-// returns.
+// A node that has, or first started at, the address of another that is neither removed nor dead. It
+// may have started without its volume, and its data directory would then be discarded when the
+// volume returns.
 struct UnconfirmedNode {
   NodeInfo node;
   NodeInfo predecessor;

@@ -11,6 +11,9 @@ namespace rpstore {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::Not;
 
 class NodeIdentityTest : public testing::Test {
  protected:
@@ -29,6 +32,35 @@ class NodeIdentityTest : public testing::Test {
     EXPECT_TRUE(cluster_.StartNode(node_index).ok());
     cluster_.world().RunFor(20s);
     return previous_image;
+  }
+
+  // Returns the new id, as soon as the node can have saved the cluster id.
+  NodeId JoinWithEmptyDisk(std::size_t node_index) {
+    cluster_.machine(node_index).CutPower();
+    cluster_.machine(node_index).disk().Wipe();
+    EXPECT_TRUE(cluster_.StartNode(node_index).ok());
+    cluster_.world().RunFor(100ms);
+    EXPECT_NE(cluster_.node(node_index)->context().membership.cluster_id(), ClusterId{});
+    return cluster_.node_id(node_index);
+  }
+
+  void SwapAddresses(std::size_t first_index, std::size_t second_index) {
+    SimulatedMachine& first = cluster_.machine(first_index);
+    SimulatedMachine& second = cluster_.machine(second_index);
+    first.CutPower();
+    second.CutPower();
+    const DiskImage first_image = first.disk().CopyImage();
+    first.disk().RestoreImage(second.disk().CopyImage());
+    second.disk().RestoreImage(first_image);
+    EXPECT_TRUE(cluster_.HealAll().ok());
+    cluster_.world().RunFor(60s);
+  }
+
+  std::set<std::string> ListUnconfirmedAddresses() {
+    const nlohmann::json status = client_.Administer("status").value();
+    std::set<std::string> addresses;
+    for (const auto& node : status.at("unconfirmed_nodes")) addresses.insert(node.at("address"));
+    return addresses;
   }
 
   std::string FormatNodeId(std::size_t node_index) const {
@@ -77,22 +109,30 @@ TEST_F(NodeIdentityTest, SecondReplacedDiskJoinsOnceTheOperatorConfirmsOne) {
 }
 
 TEST_F(NodeIdentityTest, EmptyNodeThatSwapsItsAddressAtOnceStaysUnconfirmed) {
-  cluster_.machine(0).CutPower();
-  cluster_.machine(0).disk().Wipe();
-  ASSERT_TRUE(cluster_.StartNode(0).ok());
-  cluster_.world().RunFor(1s);
-  const NodeId empty_node = cluster_.node_id(0);
-  for (const std::size_t index : {0, 1}) cluster_.machine(index).CutPower();
-  const DiskImage empty_node_image = cluster_.machine(0).disk().CopyImage();
-  cluster_.machine(0).disk().RestoreImage(cluster_.machine(1).disk().CopyImage());
-  cluster_.machine(1).disk().RestoreImage(empty_node_image);
-  ASSERT_TRUE(cluster_.HealAll().ok());
-  cluster_.world().RunFor(60s);
+  const NodeId empty_node = JoinWithEmptyDisk(0);
+  SwapAddresses(0, 1);
   ASSERT_EQ(cluster_.node_id(1), empty_node);
-  const std::string unconfirmed_nodes =
-      client_.Administer("status").value().at("unconfirmed_nodes").dump();
-  EXPECT_KNOWN_BUG("unconfirmed-mark-stays-with-address",
-                   unconfirmed_nodes.find(cluster_.machine(1).address()) != std::string::npos);
+  EXPECT_THAT(ListUnconfirmedAddresses(), Contains(cluster_.machine(1).address()));
+}
+
+// The other two nodes have had the address of the lost directory too.
+TEST_F(NodeIdentityTest, OnlyTheEmptyNodeStaysUnconfirmedThroughSeveralAddressChanges) {
+  JoinWithEmptyDisk(0);
+  SwapAddresses(0, 1);
+  SwapAddresses(0, 2);
+  SwapAddresses(0, 1);
+  EXPECT_THAT(ListUnconfirmedAddresses(), ElementsAre(cluster_.machine(0).address()));
+}
+
+TEST_F(NodeIdentityTest, NewNodeAtAFormerAddressIsConfirmedOnceItsPredecessorRunsElsewhere) {
+  cluster_.machine(0).CutPower();
+  const DiskImage volume = cluster_.machine(0).disk().CopyImage();
+  JoinWithEmptyDisk(0);
+  const std::size_t moved_index = cluster_.AddNode();
+  RebootWithDisk(moved_index, volume);
+  cluster_.machine(moved_index).Crash();
+  cluster_.world().RunFor(10s);
+  EXPECT_THAT(ListUnconfirmedAddresses(), Not(Contains(cluster_.machine(0).address())));
 }
 
 TEST_F(NodeIdentityTest, TwoProcessesWithOneIdFormNoQuorumUntilOneIsRestartedAlone) {
