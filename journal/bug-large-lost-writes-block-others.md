@@ -13,4 +13,4 @@ A node releases the credit of every large write that it does not execute.
 
 **Cost:** At the memory bound, a write whose range has just moved can be evicted although its new owner is only slow.
 
-**Test:** `LostRangeWriteTest.LargeValuesFailNoHealthyWrite`, `WriteFlowTest.WritesWithAnOutdatedOwnerMakeRoomForAnotherGroup`.
+**Test:** `LostRangeWriteTest.LargeValuesFailNoHealthyWrite`, `WriteFlowTest.WritesWithAnOutdatedOwnerMakeRoomForAnotherGroup`, `CreditReleaseTest`.
