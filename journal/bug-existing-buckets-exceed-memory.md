@@ -7,5 +7,6 @@
 **Cause.** The budget only stops further splits. Merges follow `bucket-capacity`.
 
 **State.** Open, and no fix was built. A replica needs every bucket of its group, and must open them before any merge can apply. Raising `bucket-capacity` first avoids it.
+Merging for a small member was considered and not attempted: it comes after the peak at start-up, and one small node would then change the buckets of all its groups.
 
 **Test.** `SmallNodeTest.ExistingBucketsFitItsMemory` is the expected failure.

@@ -8,5 +8,6 @@
 
 **State.** Open, and no fix was built. The reservation could shrink only by what the client has freed, and the client reports that for no single call. Shrinking it
 by an estimate would let slow healthy batches exceed the memory limit, which is worse than the delay.
+A smaller reservation after parsing was considered too. It would let the test's 3 MB pass, but not a second batch of 8 MB, and tiny mutations need the whole factor.
 
 **Test.** `test_large_batch_for_an_unavailable_range_delays_no_healthy_one` is the expected failure.

@@ -17,7 +17,7 @@ logs an insert only once the key's block is in its cache, and refuses it as `una
 group's writes until an intact copy returns. Either takes damage to every reachable replica.
 
 **Rejected:** Failing that insert when it is applied. An unreachable intact replica may have applied it already, and answered the client, so the replicas would diverge.
-Reading before the log on every leader would put a disk read and a retry before each insert into a cold block.
+Reading before the log on every leader would put a disk read and a retry before each insert into a cold block. Both were rejected by argument; neither was built.
 
 **Tests:** `DegradedDiskTest.WritesSucceedIfCompactionNeedsABlockThatNoReplicaCanRepair` and `InsertIntoABlockThatIsKnownToBeDamagedFailsAlone`.
 `InsertThatNeedsABlockThatNoReplicaCanRepairBlocksNoOtherWrite` is the expected failure.
