@@ -1,4 +1,4 @@
-# slow-link-streams-fail: a large stream or a backup timed out on links of a few Mbit/s
+# slow-link-streams-fail: a large stream or a backup timed out on links of a few Mbit/s (partly fixed)
 
 **Found by:** an independent model-run test of backups. It remained after the fix of [slow-link-reads-fail](bug-slow-link-reads-fail.md).
 
@@ -13,6 +13,15 @@ On real processes with 1 Mbit/s per node, a backup of 9 MB failed in both layout
 dropped the kernel's 64 KB segments, and plain TCP took 9 s for 220 KB. A backup still fails on that link.
 
 **Cost:** A client's first stream needs about four more round trips to reach its full rate. A stream over many nearly empty buckets may stay at one to four requests at a time if a
-round trip is slow. A link that slows down abruptly can still fail a stream, which `ScanEnd::resume` continues.
+round trip is slow.
 
-**Test:** `SlowStreamTest`, `SlowLinkTest.StreamOfSmallAndLargeValuesSucceeds`.
+**An abrupt slowdown.** This file once said that `ScanEnd::resume` continues such a stream. Writing the expected failure showed otherwise: after a drop to 1 or 2 Mbit/s, 150 resumed streams in a row
+delivered nothing. Only a reply to a running stream shrank the window, so each new stream requested more than the link carried in its timeout. A timeout now resets the window to 64 KiB.
+A reset to the initial 256 KiB was tried first and did not help, since four requests with their retries still exceed that link. Other streams of the client regain their rate in a few round trips:
+one of 24 MB took 29 ms of simulated time beside 23 streams that timed out.
+
+**Remainder:** The replies that were requested before the slowdown, up to 32 MiB, cannot be withdrawn and precede all later ones on their connections. For 24 MB, about 30 attempts in a row failed at 1 Mbit/s,
+1 to 6 at 3 Mbit/s, and none at 10 Mbit/s. Closing the connections would discard those replies, but would also break the client's unanswered writes, so that was not built.
+
+**Test:** `SlowStreamTest`, `SlowLinkTest.StreamOfSmallAndLargeValuesSucceeds`, `LinkSlowdownTest.ResumedStreamSucceedsOnceTheEarlierRepliesHaveArrived`.
+`LinkSlowdownTest.StreamSucceeds` is the expected failure.

@@ -5,6 +5,7 @@
 
 #include "rpstore/limits.h"
 #include "simulation/harness/scenario_steps.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -119,6 +120,41 @@ TEST_F(SlowLinkTest, StreamOfSmallAndLargeValuesSucceeds) {
     });
     EXPECT_EQ(end.status.ToString(), "ok");
   }
+}
+
+// The client has streamed all records over a fast link.
+class LinkSlowdownTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster_.Initialize().ok());
+    ASSERT_TRUE(PutRecords(cluster_.AddClient({.timeout = 1min}), {"key", 2400, 0, 10'000}).ok());
+    cluster_.world().RunFor(1min);
+    ASSERT_EQ(RunStream({}).status.ToString(), "ok");
+  }
+
+  ScanEnd RunStream(const ScanOptions& options) {
+    return AwaitResult<ScanEnd>(cluster_.world(), [&](auto done) {
+      client_.StartScanStream(options, {}, std::move(done));
+    });
+  }
+
+  SimCluster cluster_{{.node_count = 5,
+                       .settings = {{"bucket-capacity", "256KiB"}, {"placement", "scatter"}},
+                       .configure_node = UseDefaultLimits}};
+  SimClient& client_ = cluster_.AddClient();
+};
+
+TEST_F(LinkSlowdownTest, StreamSucceeds) {
+  client_.machine().network_interface().SetBandwidth(1);
+  const Status status = RunStream({}).status;
+  EXPECT_KNOWN_BUG("slow-link-streams-fail", status.ok()) << status.ToString();
+}
+
+TEST_F(LinkSlowdownTest, ResumedStreamSucceedsOnceTheEarlierRepliesHaveArrived) {
+  client_.machine().network_interface().SetBandwidth(1);
+  ScanEnd end = RunStream({});
+  for (int count = 0; count < 100 && !end.status.ok(); ++count) end = RunStream(end.resume.value());
+  EXPECT_EQ(end.status.ToString(), "ok");
 }
 
 TEST(ForgottenConnectionTest, FirstRequestSucceedsOverNewConnections) {

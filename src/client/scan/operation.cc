@@ -146,7 +146,10 @@ class ScanOperation final : public Operation {
       if (!replies_.fatal_error().ok()) return EndScan(replies_.fatal_error());
       if (stop_token_.stop_requested())
         return EndScan({StatusCode::kUnavailable, "the read was stopped"});
-      if (now >= GetFailureTime()) return EndScan(MakeTimeoutError());
+      if (now >= GetFailureTime()) {
+        if (consume_) context_.reads.stream_transfers.ResetCapacity();
+        return EndScan(MakeTimeoutError());
+      }
       wake_time_ = std::min(wake_time_, GetFailureTime());
     }
     timer_ = wake_time_ == TimePoint::max()

@@ -29,6 +29,9 @@ class TransferWindow {
   // `timeout` is that of the stream.
   void RecordReply(const Reservation& reservation, std::size_t size_bytes, Duration latency,
                    Duration timeout);
+  // Call it when a stream times out. Its late replies are never recorded, so nothing else would
+  // show that the link has become slower.
+  void ResetCapacity() { capacity_bytes_ = kMinBytes; }
 
  private:
   std::size_t capacity_bytes_ = kInitialBytes;
