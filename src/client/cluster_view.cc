@@ -25,6 +25,9 @@ constexpr std::size_t kMaxFencedNodes = 4096;
 // N is odd because every second attempt of a write goes to the presumed leader. After N attempts,
 // if all members are suspected, only every Nth attempt goes to one of them.
 constexpr std::uint32_t kContactRetryPeriod = 5;
+// Members that refuse for less than this are probably in an election. Another node would forward
+// the request to their silent former leader.
+constexpr Duration kMaxElectionTime = std::chrono::milliseconds(300);
 
 }  // namespace
 
@@ -138,11 +141,16 @@ const Peer* ClusterView::FindLeader(GroupId group) const {
 const Peer& ClusterView::ChooseNode(GroupId group, const RetryState& retry, std::uint64_t rotation,
                                     NodeId avoided) const {
   const GroupRoute* route = FindRoute(group);
-  const bool is_route_suspected = route != nullptr && retry.failure_count >= kContactRetryPeriod &&
-                                  absl::c_none_of(route->members, [this](const Peer& member) {
-                                    return health_.GetSuspicion(member) == Suspicion::kNone;
-                                  });
-  const bool is_nth_attempt = (retry.failure_count + 1) % kContactRetryPeriod == 0;
+  const auto has_unsuspected_member = [&] {
+    return route != nullptr && absl::c_any_of(route->members, [this](const Peer& member) {
+             return health_.GetSuspicion(member) == Suspicion::kNone;
+           });
+  };
+  const bool is_route_suspected =
+      retry.failure_count >= kContactRetryPeriod && !has_unsuspected_member();
+  const bool is_nth_attempt =
+      (retry.failure_count + 1) % kContactRetryPeriod == 0 &&
+      (runtime_.Now() >= retry.first_failure_time + kMaxElectionTime || !has_unsuspected_member());
   const bool asks_member = route != nullptr && is_nth_attempt == is_route_suspected;
   // Not the home node, which would serialize the parallel look-ups of a scan.
   if (!asks_member) rotation = runtime_.random()();

@@ -175,6 +175,14 @@ Duration GroupCaller::GetAttemptTimeout() const {
   return kStallThresholdsPerTimeout * GetStallThreshold();
 }
 
+// A failed node leads several groups, and a write with an outdated image can meet two of them.
+TimePoint GroupCaller::GetFirstLookupTime(const Attempt& attempt) const {
+  const bool is_leader_silent = !attempt.is_relayed && attempt.target.id == attempt.leader &&
+                                context_.health.GetSuspicion(attempt.target) == Suspicion::kSilent;
+  return is_leader_silent ? attempt.send_time + LeaderResolver::kLookupInterval
+                          : GetStallTime(attempt);
+}
+
 bool GroupCaller::TryAdmitResend(TimePoint now) {
   if (now < shared_.next_free_resend_time) return context_.retry_budget.TryWithdraw();
   shared_.next_free_resend_time = now + GetAttemptTimeout();

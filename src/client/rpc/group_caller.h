@@ -71,6 +71,8 @@ class GroupCaller {
   TimePoint GetStallTime(const Attempt& attempt) const {
     return attempt.send_time + GetStallThreshold();
   }
+  // Returns the time of the first look-up for an unanswered `attempt`.
+  TimePoint GetFirstLookupTime(const Attempt& attempt) const;
   // Returns whether `attempt` has timed out. Its timeout is extended while no resend is admitted.
   bool CheckTimeout(Attempt& attempt, TimePoint now);
   // For a stalled `attempt`: asks who owns `key` and leads the group, if a look-up is due. Returns

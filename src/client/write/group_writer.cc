@@ -264,7 +264,7 @@ TimePoint GroupWriter::WatchForStall(TimePoint now) {
   const GroupCaller::Attempt& attempt =
       has_request ? requests_.GetOldestAttempt() : *credit_attempt_;
   const TimePoint stall_time =
-      caller_.GetStallTime(attempt) + (has_request ? Duration{} : last_credit_wait_);
+      caller_.GetFirstLookupTime(attempt) + (has_request ? Duration{} : last_credit_wait_);
   if (now < stall_time) return stall_time;
   const std::string& key = has_request ? requests_.GetOldestKey() : queue_.front().GetFirstKey();
   const auto handle_answer = [this] {
