@@ -62,6 +62,17 @@ TEST_P(SiblingAddressingTest, NewClientsReachTheOwnerOfTheirSlotInTwoForwards) {
 using SiblingPageTest = SiblingAddressingTest;
 INSTANTIATE_TEST_SUITE_P(, SiblingPageTest, testing::Values("index"));
 
+TEST_P(SiblingPageTest, OwnerListsTheSiblingsToWhichItHandedSlots) {
+  int index = 0;
+  while (GetKeySlot(MakeKey(index)) != kSlotCount - 1) ++index;  // The source has kept this slot.
+  const std::size_t leader = cluster_.FindReplicaNodes(MakeKey(index)).at(0);
+  SimClient& writer = cluster_.AddClient({.seeds = {cluster_.machine(leader).address()}});
+  ASSERT_TRUE(writer.Insert(MakeKey(index), "v").ok());
+  for (int count = 0; count < 40; ++count) ASSERT_TRUE(writer.Insert(MakeKey(++index), "v").ok());
+  EXPECT_EQ(writer.core().GetStats().forwards, 0);
+  EXPECT_EQ(world_.GetProbeCount("client.routes_fetched"), 0);
+}
+
 TEST_P(SiblingPageTest, PageSplitsKeepTheSiblingsThatCrossTheNewBound) {
   SimClient& writer = cluster_.AddClient();
   const std::uint64_t broadcast_count = world_.GetProbeCount("index.broadcast");

@@ -255,7 +255,10 @@ void WriteService::AddAdjustment(const KeyRange& range, wire::ReplyHeader& heade
     locator_.adjustments().Append(group->ListBuckets(range, kMaxAdjustmentBuckets, false),
                                   *header.mutable_adjustment());
   }
-  if (context_.buckets.FindOwner(range.low) != nullptr) return;
+  // A client that learns only one sibling misses on the other slots, possibly much later.
+  const BucketGroup* owner = context_.buckets.FindOwner(range.low);
+  const BucketDescriptor* bucket = owner == nullptr ? nullptr : owner->FindBucket(range.low);
+  if (bucket != nullptr && bucket->slots.IsAll()) return;
   locator_.adjustments().Append(locator_.ListHints({range}), *header.mutable_adjustment());
 }
 
