@@ -202,8 +202,9 @@ void ClusterBinding::ConfirmSingleVote(const Vote& vote) {
   if (votes_.size() == 1 && ListOtherSeeds(vote).empty()) return Bind(vote.cluster_id);
   unconfirmed_error_ = MakeStatus(
       StatusCode::kUnavailable,
-      "only {} answers, and its cluster {:016x} has none of the other seeds; if that is the right "
-      "cluster, correct the seeds or give its id. The others failed with",
+      "only {} answers, and its cluster {:016x} has none of the other seeds: either their nodes "
+      "have new addresses, or this seed belongs to another cluster. Correct the seeds, or give the "
+      "cluster id (--cluster-id, RPSTORE_CLUSTER_ID or cluster_id). The others failed with",
       vote.seed.address, ToInteger(vote.cluster_id));
   wire::AdminRequest request;
   request.set_command("list-addresses");

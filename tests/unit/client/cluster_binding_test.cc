@@ -108,7 +108,8 @@ TEST_F(ClusterBindingTest, SingleAnswerThatKnowsNoOtherSeedIsRefused) {
   world_.machine(1).Crash();
   const Status status = BindNewClient();
   EXPECT_EQ(status.code(), StatusCode::kUnavailable);
-  EXPECT_THAT(status.message(), AllOf(HasSubstr(kClusterB), HasSubstr("none of the other seeds")));
+  EXPECT_THAT(status.message(), AllOf(HasSubstr(kClusterB), HasSubstr("none of the other seeds"),
+                                      HasSubstr("new addresses"), HasSubstr("--cluster-id")));
 }
 
 TEST_F(ClusterBindingTest, SeedsThatAreAllOneNodeNeedNoConfirmation) {
