@@ -113,6 +113,13 @@ No assertion or limit of these tests changed. The causes in rows 4 to 7 are infe
 | `ConstantMovesWithCrashes...` | None of 30 crashes met an undecided handoff | A 31st follows a freeze |
 | `MassFailureTest/1` | CPU samples of 2 s vary by as much as the calibration's tolerance | The same 16 s end with two samples of 6 s |
 
+Two more tests assumed what the product does not promise, and were changed:
+
+| Test | Schedules | Why it failed | Now |
+|---|---|---|---|
+| `HotRouteThatChangesEvery20Seconds...` | 2 of 40 | The second route started in a group that already had relays. Its leader was 65% to 70% busy, and a spread needs more than 70% | CPU costs are 15% higher; the assertions are the same |
+| `TlsClientRelaysWritesUntil...` | 2 of 61 | A group whose last reply had kept the relay got its next write more than 5 s later. Such an entry lasts 10 s | After the same 8 s, no connection is postponed, at most 5 writes are relayed in 10 s, and none after that |
+
 Our first longer calibration took 28 s. On 1 of 40 schedules, the slowed CPUs then could not return the larger file within the final scan's 5 s.
 
 The retention test had failed on 2 of 16 schedules with growing deduplication bytes. We could not reproduce that. Their
@@ -135,6 +142,5 @@ Failures of later builds, none of them a wrong answer, and none with an expected
 
 | Test | Schedules | Observation |
 |---|---|---|
-| `FailoverTest.LeaderThatOnlyClientsReach...` | One world seed, which offsets 1 to 3 share, at c4f4079; none of 300 at b6033b4 | 638 ms against a limit of 600. A client with a stale image met two leaderless groups in turn, and its fifth retry went to a non-member, which did not answer before the stall threshold |
 | `LostGroupTest.StatusDoesNotBlameStoppedFormerNodes...` | Offset 7 at f78c83e | The handoff of its set-up never commits; not traced |
 | The simulator's seed 50000889 | At 40d7b59 | 130 CPU seconds against a limit of 120. With `broadcast` addressing, 36 nodes and buckets of 4 KiB, its 865 scans cause 104,000 broadcasts, spread over the whole run. It passes |

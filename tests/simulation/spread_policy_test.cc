@@ -19,10 +19,11 @@ class SpreadPolicyTest : public testing::Test {
     cluster_.world().RunFor(10s);
   }
 
-  // Alone, the route would take about all of a leader's CPU time.
-  void LimitCpus() {
+  // By default, the route takes about all of a leader's CPU time, or 67% once it has relays.
+  void LimitCpus(int cost_percent = 100) {
     for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
-      cluster_.machine(index).cpu().SetCosts({.per_frame = 30us, .per_byte = 200ns});
+      cluster_.machine(index).cpu().SetCosts(
+          {.per_frame = cost_percent * 300ns, .per_byte = cost_percent * 2ns});
     }
   }
 
@@ -128,7 +129,8 @@ TEST_F(SpreadPolicyTest, PopularityThatChangesEvery20SecondsCausesNoOscillation)
 
 TEST_F(SpreadPolicyTest, HotRouteThatChangesEvery20SecondsIsSpreadOnlyOnItsFirstTurn) {
   constexpr int kRouteCount = 2;
-  LimitCpus();
+  // The second route can start in a group that has relays, and must exceed kMaxUtilization there.
+  LimitCpus(/*cost_percent=*/115);
   StartHotRoute();
   const auto run_cycle = [this] {
     for (int route = 0; route < kRouteCount; ++route) {

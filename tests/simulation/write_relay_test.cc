@@ -112,10 +112,16 @@ TEST_F(WriteRelayTest, TlsClientRelaysWritesUntilItHasConnectedToEachLeader) {
       {.extra_connect_delay = std::chrono::milliseconds(50), .uses_tls = true});
   loads_.emplace_back(*cluster_, 300, /*route_count=*/500);
   cluster_->world().RunFor(seconds(8));
-  EXPECT_GT(CountProbes("client.connection_postponed"), 0);
+  const std::uint64_t postponed_count = CountProbes("client.connection_postponed");
+  EXPECT_GT(postponed_count, 0);
+  // A group whose last reply kept the relay still uses it for its next write within 10 s.
+  const std::uint64_t early_relayed_count = CountProbes("client.write_relayed");
+  cluster_->world().RunFor(seconds(10));
   const std::uint64_t relayed_count = CountProbes("client.write_relayed");
+  EXPECT_LE(relayed_count - early_relayed_count, 5);  // Of 6,000 writes.
   ExpectEveryInsertStored();
   EXPECT_EQ(CountProbes("client.write_relayed"), relayed_count);
+  EXPECT_EQ(CountProbes("client.connection_postponed"), postponed_count);
 }
 
 TEST_F(WriteRelayTest, RelayingEndsWithTheLoad) {
