@@ -9,4 +9,4 @@ successor. The client then left that working relay, often for a dead one, and fi
 
 **Fix.** If the relay knows another leader, its refusal carries that route and does not claim to be cut off.
 
-**Test.** That test, which now passes on all 24 schedules. On a later build it also passed on nine schedules without the fix, so only a wide sweep guards it.
+**Tests.** `RelayFormerLeaderTest.RefusalHasTheRouteFromGossip` fails without the fix. The test above passed on all 24 schedules.

@@ -16,4 +16,4 @@
 
 **Remainder:** A client does not know the zones of its contacts, and may try several dead ones in a row.
 
-**Tests:** `HotRouteTest`, and `DecisionTest.GroupWithRelaysKeepsItsLeaderUnlessThatDrains`. On the default schedule, the former also passes without the fix.
+**Tests:** `RelayFormerLeaderTest.LookupPrecedesTheRefusal`, `DecisionTest.GroupWithRelaysKeepsItsLeaderUnlessThatDrains` and `HotRouteTest`.

@@ -10,4 +10,4 @@
 
 **Cost:** For 250 ms, that node forwards the page's misses one by one.
 
-**Test:** The same test, which now passes on offsets 0 to 48. Without the fix it fails on offsets 11 and 16, but not on the default schedule.
+**Tests:** The same test, which now passes on offsets 0 to 48, and `LostRangeLookupTest`. In the latter, on six schedules, 41 to 47 look-ups fail without the fix and at most one with it.

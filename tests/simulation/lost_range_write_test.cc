@@ -107,5 +107,25 @@ TEST_P(LostRangeWriteTest, OutdatedImageEntryFailsNoWriteToTheFormerOwner) {
 INSTANTIATE_TEST_SUITE_P(Addressing, LostRangeWriteTest,
                          testing::Values("index", "image", "broadcast"));
 
+using LostRangeLookupTest = LostRangeWriteTest;
+INSTANTIATE_TEST_SUITE_P(Addressing, LostRangeLookupTest, testing::Values("index"));
+
+TEST_P(LostRangeLookupTest, SharedLookupOfALostKeyEndsWithTheBroadcast) {
+  for (const Node* node : cluster.ListRunningNodes()) {
+    const ClientOptions options{.seeds = {node->context().membership.self().peer.address}};
+    client = &cluster.AddClient(options);
+    StartLostWrite(1, 10);
+    for (int count = 0; count < 20; ++count) {
+      cluster.world().RunFor(50ms);
+      client = &cluster.AddClient(options);
+      ExpectHealthyWriteWithin(1s);
+    }
+    cluster.world().RunFor(5s);
+  }
+  EXPECT_GT(cluster.world().GetProbeCount("lookup.shared"), 0);
+  // A node that ignores the broadcast's empty result fails about seven look-ups.
+  EXPECT_LT(cluster.world().GetProbeCount("lookup.failed"), cluster.ListRunningNodes().size());
+}
+
 }  // namespace
 }  // namespace rpstore
