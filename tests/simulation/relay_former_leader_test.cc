@@ -1,8 +1,6 @@
 // A relay's answer to a write that is addressed to a leader which has been replaced.
 #include <gtest/gtest.h>
 
-#include <set>
-
 #include "protocol/frame.h"
 #include "simulation/harness/scenario_steps.h"
 
@@ -26,12 +24,12 @@ class RelayFormerLeaderTest : public testing::Test {
     ASSERT_EQ(SendRelayedPut().codes(0), ToInteger(StatusCode::kOk));
   }
 
-  void DropRelayFrames(std::set<MessageType> types) {
+  void DropRelayFrames(bool (*should_drop)(MessageType)) {
     world_.network().SetFrameFilter(
-        [relay = &cluster_.machine(relay_index_), types = std::move(types)](
+        [relay = &cluster_.machine(relay_index_), should_drop](
             const SimulatedMachine& from, const SimulatedMachine& to, const Slice& frame) {
           return FrameFault{.drop = (&from == relay || &to == relay) &&
-                                    types.contains(DecodeFrame(frame).value().header.type)};
+                                    should_drop(DecodeFrame(frame).value().header.type)};
         });
   }
 
@@ -98,7 +96,7 @@ class RelayFormerLeaderTest : public testing::Test {
 };
 
 TEST_F(RelayFormerLeaderTest, RefusalHasTheRouteFromGossip) {
-  DropRelayFrames({MessageType::kLocate});
+  DropRelayFrames([](MessageType type) { return type == MessageType::kLocate; });
   ReplaceLeader();
   ASSERT_TRUE(
       world_.RunUntil([&] { return GetLeaderKnownToRelay() != former_route_.leader; }, 10s));
@@ -107,7 +105,10 @@ TEST_F(RelayFormerLeaderTest, RefusalHasTheRouteFromGossip) {
 }
 
 TEST_F(RelayFormerLeaderTest, LookupPrecedesTheRefusal) {
-  DropRelayFrames({MessageType::kGossip});
+  DropRelayFrames([](MessageType type) {
+    return type != MessageType::kLocate && type != MessageType::kWrite &&
+           type != MessageType::kPing;
+  });
   ReplaceLeader();
   ASSERT_EQ(GetLeaderKnownToRelay(), former_route_.leader);
   // A client that knows the new leader makes the relay look up the former one's successor at once.
