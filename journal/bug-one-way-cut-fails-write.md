@@ -1,4 +1,4 @@
-# one-way-cut-fails-write: a write without an image spent its timeout at one node that could not reach the leader (partly fixed)
+# one-way-cut-fails-write: a write without an image spent its timeout at one node that could not reach the leader
 
 **Found by** the simulator's `one-failure` profile: seeds 2600001109 and 2600001665, of 2,000 new ones.
 
@@ -11,8 +11,11 @@ From its third attempt on, the write therefore always went to the client's home 
 
 **Cost.** Retries for an unavailable range that the image lacks reach more contacts.
 
-**What remains.** Seed 2800030910, one of 2,600 new ones, still ends a put as `outcome_unknown` under one-way cuts with `broadcast` addressing. It was not traced.
-During that put the nodes apply thousands of duplicate handoff decisions.
+**Second cause** (seed 2800030910). A node that cannot reach the leader reports the timeout of each forward after 5 s, and the client took those replies for latency samples.
+They raised its attempt timeout from 750 ms to 4.3 s, so a put's second attempt, at another such node, was its last. A forwarded `outcome_unknown` is no longer a sample.
 
-**Tests.** `PartialPartitionTest.WriteWithoutAnImageTriesEveryNode`, and `simulator_one_way_cut`, which replays the second seed.
-`simulator_one_way_cut_during_handoffs` is the expected failure.
+The seed's thousands of duplicate handoff decisions are unrelated. A source that cannot reach the target's leader repeats its decision at the followers, with a
+short backoff. They forward it but cannot confirm it, so each repetition is one log entry without effect until the link returns.
+
+**Tests.** `PartialPartitionTest.WriteWithoutAnImageTriesEveryNode` and `WriteFlowTest.TimeoutsOfForwardsDoNotDelayAResend`.
+`simulator_one_way_cut` and `simulator_one_way_cut_during_handoffs` replay two of the seeds.

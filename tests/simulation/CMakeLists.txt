@@ -21,11 +21,8 @@ foreach(profile data-loss quorum-loss hot-group one-failure)
 endforeach()
 add_test(NAME simulator_one_way_cut COMMAND rpstore_simulator --profile one-failure --seed
                                             2600001665)
-# An intermittent expected failure: known_bug("one-way-cut-fails-write").
 add_test(NAME simulator_one_way_cut_during_handoffs COMMAND rpstore_simulator --profile one-failure
                                                             --seed 2800030910)
-set_tests_properties(simulator_one_way_cut_during_handoffs
-                     PROPERTIES SKIP_REGULAR_EXPRESSION "FAILED: put of .* ended as outcome_unknown")
 
 file(GLOB fleet_model_sources CONFIGURE_DEPENDS fleet_model/*.cc)
 add_executable(rpstore_fleet_model ${fleet_model_sources})

@@ -241,7 +241,12 @@ void PendingRequests::ParseAnswer(const Request& request, const Result<Incoming>
                         target.address, reply.codes_size(), request.mutation_count);
   }
   if (status.ok()) {
-    caller_.RecordLatency(request.attempt, std::chrono::milliseconds(reply.retry_after_ms()));
+    // A forward that got no reply is reported after its timeout, which is no latency. As a sample,
+    // it would raise the attempt timeout until a call has no time left for another path.
+    if (reply.header().forwards() == 0 ||
+        reply.codes(0) != ToInteger(StatusCode::kOutcomeUnknown)) {
+      caller_.RecordLatency(request.attempt, std::chrono::milliseconds(reply.retry_after_ms()));
+    }
     // No node knows the owner, so no IAM will correct an entry that names a former one. The key
     // would then fail every request to that group.
     if (reply.header().broadcast() && reply.codes(0) == ToInteger(StatusCode::kUnavailable) &&

@@ -81,6 +81,7 @@ void MockCluster::StartNode(std::size_t node_index) {
     const WriteScript script = write_hook(node_index, request);
     wire::WriteReply reply = ExecuteWrite(node_index, request, script.refusal);
     reply.set_retry_after_ms(script.retry_after.count());
+    if (script.is_forwarded) reply.mutable_header()->set_forwards(1);
     if (!script.drop_reply) send_reply(incoming.reply_token, script.delay, reply, {});
   });
   transport.SetHandler(MessageType::kRequestCredit, [this, send_reply](Incoming incoming) {

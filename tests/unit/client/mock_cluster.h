@@ -43,6 +43,7 @@ class MockCluster {
     bool drop_reply = false;
     Duration delay{};
     std::chrono::milliseconds retry_after{};
+    bool is_forwarded = false;  // Even if the recipient is a member of the owner.
   };
 
   explicit MockCluster(std::uint64_t seed = 1, ClientOptions options = {});

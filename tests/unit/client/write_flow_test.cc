@@ -239,6 +239,23 @@ TEST_F(WriteFlowTest, SlowRepliesOfThePastLeaveTimeForAResend) {
   ExpectOutcome(call, StatusCode::kOk);
 }
 
+TEST_F(WriteFlowTest, TimeoutsOfForwardsDoNotDelayAResend) {
+  const auto write_with_resend = [this](const Script& first_attempt) {
+    script = first_attempt;
+    const Call& call = StartWrite(1);
+    cluster.world.RunFor(100ms);
+    script = {};
+    ExpectOutcome(call, StatusCode::kOk);
+    return call.latency;
+  };
+  // The replies to these first attempts all arrive after the last resend.
+  for (Duration delay = 5s; delay > 2s; delay -= 700ms)
+    write_with_resend(
+        {.refusal = StatusCode::kOutcomeUnknown, .delay = delay, .is_forwarded = true});
+  cluster.world.RunFor(3s);
+  EXPECT_LT(write_with_resend({.drop_reply = true}), 1s);
+}
+
 TEST_F(WriteFlowTest, BusyGroupDoesNotTakeTheRouteChecksOfAnother) {
   cluster.AssignRange({"x", GetEndKey()}, 4);
   for (const char* key : {"z", "a", "z"}) ASSERT_TRUE(cluster.Put(key, "").ok());
