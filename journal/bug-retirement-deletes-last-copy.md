@@ -1,4 +1,4 @@
-# retirement-deletes-last-copy: A returning node deletes the last copy of a range whose former group has retired (open)
+# retirement-deletes-last-copy: A returning node deleted the last copy of a range whose former group has retired (partly fixed)
 
 **Found by** an independent model-run test of forced recovery.
 
@@ -10,7 +10,19 @@ silent node. A second after its start, it deletes its replicas of the retired gr
 **Scope.** All three replicas of the current owner are lost, and the ranges are listed. The deleted copy is that of a source which missed its handoffs, and a member that had
 applied them would have deleted it too.
 
-**Why it stays open.** No fix was tried. To recover from that copy, a retired group would have to run again, although retirement is permanent in gossip and lets the other
-members drop their tombstones.
+**Invariant.** A retired replica that may store records loses its files only after a survey has found an available owner for every key, and none that `repair` has created.
 
-**Test.** `LostGroupTest.ReturningReplicaOfARetiredGroupKeepsTheLastCopy` is the expected failure.
+**Fix.** The replica becomes a tombstone as before, but retains its files like a [former member](bug-former-member-deletes-intact-copy.md). `RetiredStateCollector` frees them.
+`repair` registers with every node before any change, which exempts that node's files. A retained checkpoint, also a former member's, now includes the log:
+the tombstone releases the WAL, which had the only copy of recent records.
+
+**Rejected.**
+
+- Keeping the replica running, so that `repair` refuses. It misdirects requests for its other ranges, and the only way past the refusal is to discard the whole node.
+- Postponing retirement while a node is down. Groups are surplus because nodes are down, and a surplus group is not rebuilt on a full node, so it would keep two replicas.
+
+**Open.** No command recovers the retained copy. The retired group would have to run again, although retirement is permanent in gossip and its other members have tombstones.
+
+**Cost.** Such files are freed up to 5 s later, and not during an outage. After a restart of the node or a `repair` in that time, an operator must delete them.
+
+**Tests.** `RetiredStateTest`, whose `IsRecoveredByTheRunbook` is the expected failure.

@@ -46,12 +46,7 @@ void Checkpointer::StartIfDue(const raft::Raft& raft, const Applier& applier) {
 
   const bool is_requested = std::exchange(requested_, false);
   const raft::LogBase base = has_state ? raft.log().GetBaseAt(applier.applied().index) : base_;
-  StoredReplica stored{.wal_sequence = context_.wal->GetLastSequence(),
-                       .raft_state = raft.GetDurableState(base),
-                       .state_directory = state_directory_,
-                       .join_position = join_position_,
-                       .damaged = flags_.damaged,
-                       .recreated = flags_.recreated};
+  StoredReplica stored = MakeStoredReplica(raft, base);
   phase_ = Phase::kCapturing;
   auto on_captured = [this, &applier, is_requested,
                       stored = std::move(stored)](Result<Checkpoint> captured) mutable {
@@ -64,6 +59,22 @@ void Checkpointer::StartIfDue(const raft::Raft& raft, const Applier& applier) {
   if (!has_state) return on_captured(checkpoint_);
   context_.runtime.HitProbe("group.checkpoint_started");
   applier.state_machine()->CreateCheckpoint(guard_.Wrap(std::move(on_captured)));
+}
+
+StoredReplica Checkpointer::GetStoredReplica(const raft::Raft& raft) const {
+  StoredReplica stored = MakeStoredReplica(raft, base_);
+  stored.manifest = checkpoint_.manifest;
+  return stored;
+}
+
+StoredReplica Checkpointer::MakeStoredReplica(const raft::Raft& raft,
+                                              const raft::LogBase& base) const {
+  return {.wal_sequence = context_.wal->GetLastSequence(),
+          .raft_state = raft.GetDurableState(base),
+          .state_directory = state_directory_,
+          .join_position = join_position_,
+          .damaged = flags_.damaged,
+          .recreated = flags_.recreated};
 }
 
 void Checkpointer::OnStateClosed() {

@@ -21,6 +21,8 @@ class Checkpointer {
   void Request() { requested_ |= IsIdle(); }
   // Starts a checkpoint if one is due. Without a state machine only the log is saved.
   void StartIfDue(const raft::Raft& raft, const Applier& applier);
+  // Returns the durable checkpoint with every entry that `raft` has logged since.
+  StoredReplica GetStoredReplica(const raft::Raft& raft) const;
   void OnStateOpened(Checkpoint checkpoint) { checkpoint_ = std::move(checkpoint); }
   void OnStateClosed();
   // Each sets a flag of StoredReplica, and makes a checkpoint due until the file has that value.
@@ -49,6 +51,8 @@ class Checkpointer {
     bool operator==(const Flags&) const = default;
   };
 
+  // The result has no manifest.
+  StoredReplica MakeStoredReplica(const raft::Raft& raft, const raft::LogBase& base) const;
   void WriteFile(StoredReplica stored, Checkpoint checkpoint, const Applier& applier);
   void Finish(const Status& status);
 

@@ -159,6 +159,10 @@ void GroupDirectory::RemoveState(const std::string& state_directory) {
               nullptr);
 }
 
+void GroupDirectory::RemoveRetainedCheckpoint(const std::string& state_directory) {
+  RemoveState(fmt::format("{}{}", kRetainedPrefix, state_directory));
+}
+
 void GroupDirectory::RemoveAll() {
   EnqueueWork(
       [inventory = inventory_, path = GetCheckpointPath()](FileSystem& file_system) {

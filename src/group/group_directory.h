@@ -61,6 +61,8 @@ class GroupDirectory {
   void WriteCheckpoint(StoredReplica stored, Callback<Status> done);
   void RemoveUnusedStates(std::string used_state_directory);
   void RemoveState(const std::string& state_directory);
+  // Ends the exemption of `state_directory` from RemoveUnusedStates.
+  void RemoveRetainedCheckpoint(const std::string& state_directory);
   void RemoveAll();
   // Runs `work` after every earlier operation. `done` may be null.
   using Work = absl::AnyInvocable<Status(FileSystem&)>;

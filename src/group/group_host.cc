@@ -79,6 +79,18 @@ class RaftGroupHost final : public GroupHost {
     if (slots_.contains(group)) ActivateSlot(group).Retire();
   }
 
+  bool HasDiscardableState() const override {
+    return !ListGroups(&ReplicaSlot::HasDiscardableState).empty();
+  }
+
+  void DiscardRetiredState() override {
+    for (auto& entry : slots_) entry.second.DiscardRetiredState();
+  }
+
+  void KeepRetiredState() override {
+    for (auto& entry : slots_) entry.second.KeepRetiredState();
+  }
+
   std::vector<GroupId> ListRetiredGroups() const override {
     return ListGroups(&ReplicaSlot::IsRetired);
   }

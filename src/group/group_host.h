@@ -52,6 +52,8 @@ struct GroupHostOptions {
   // Optional. Returns whether `inventory` is not stored yet. The node then creates no replica,
   // whose unfinished directory the next start could not tell from one that has lost its checkpoint.
   absl::AnyInvocable<bool()> is_migration_pending;
+  // Optional. Returns whether the state or the log of a retired group's replica may have records.
+  absl::AnyInvocable<bool(const Replica&)> may_store_records;
   // Optional. Checks a file of a received snapshot, on a worker thread, so that damage in the
   // source's copy does not spread. Returns kCorruption if the file is damaged.
   Status (*verify_state_file)(FileSystem& file_system, const std::string& path) = nullptr;
@@ -71,8 +73,14 @@ class GroupHost {
   // other members are contacted from here. `group` is a new random id that is never passed again.
   // After an error the group may or may not exist; one that can never start is deleted.
   virtual void FoundGroup(GroupId group, std::vector<Peer> members, Callback<Status> done) = 0;
-  // Deletes this node's replica of a retired group.
+  // Deletes this node's replica of a retired group. If it may store records, it has missed their
+  // handoffs and may be their last copy, so its files are retained.
   virtual void DeleteReplica(GroupId group) = 0;
+  // Returns whether this process has retained such files, and DiscardRetiredState would delete any.
+  virtual bool HasDiscardableState() const = 0;
+  virtual void DiscardRetiredState() = 0;
+  // Exempts the files of this node's current and deleted replicas from DiscardRetiredState.
+  virtual void KeepRetiredState() = 0;
   // Returns the groups whose replicas this node deleted because they retired.
   virtual std::vector<GroupId> ListRetiredGroups() const = 0;
   // Returns whether this node deleted its replica, for any reason.

@@ -80,6 +80,7 @@ class RaftReplica final : public Replica {
   // Records whether `peer` refused the latest fetch because its files have wrong contents.
   void RecordPeerDamage(NodeId peer, bool is_damaged);
   const std::string& GetStateDirectory() const { return checkpointer_.state_directory(); }
+  StoredReplica GetStoredReplica() const { return checkpointer_.GetStoredReplica(raft_); }
 
   const raft::Raft& raft() const { return raft_; }
   std::size_t GetUnappliedBytes() const { return applier_.GetUnappliedBytes(); }

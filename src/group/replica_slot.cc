@@ -260,6 +260,18 @@ void ReplicaSlot::Delete(Removal removal) {
     spdlog::error("group {:016x} has fewer than two intact copies, so its files in {} are retained",
                   ToInteger(group_), directory_.GetStatePath(tombstone.retained_state_directory));
     context_.runtime.HitProbe("group.removed_state_retained");
+  } else if (removal.position == kRetiredPosition && replica_ &&
+             context_.options.may_store_records && context_.options.may_store_records(*replica_)) {
+    tombstone.retained_state_directory = retired_state_directory_ = replica_->GetStateDirectory();
+    spdlog::info("retired group {:016x} retains its files in {} until every key has an owner",
+                 ToInteger(group_), directory_.GetStatePath(retired_state_directory_));
+    context_.runtime.HitProbe("group.retired_state_retained");
+    if (keeps_state_) ReportKeptState();
+  }
+  // The tombstone releases the WAL, so the retained checkpoint needs the entries. On a full disk it
+  // is the previous one.
+  if (!tombstone.retained_state_directory.empty()) {
+    directory_.WriteCheckpoint(replica_->GetStoredReplica(), [](const Status& /*status*/) {});
   }
   spdlog::info("deleting the replica of group {:016x}", ToInteger(group_));
   context_.runtime.HitProbe("group.replica_deleted");
@@ -268,6 +280,27 @@ void ReplicaSlot::Delete(Removal removal) {
   StopReplica();
   context_.witness->SetVerified(group_, false);
   Commit(std::move(tombstone));
+}
+
+void ReplicaSlot::DiscardRetiredState() {
+  if (!HasDiscardableState()) return;
+  spdlog::info("deleting the retained files of retired group {:016x}", ToInteger(group_));
+  context_.runtime.HitProbe("group.retired_state_discarded");
+  directory_.RemoveRetainedCheckpoint(std::exchange(retired_state_directory_, {}));
+  // The files are in use until the tombstone is durable, which then removes them.
+  if (pending_) return pending_->retained_state_directory.clear();
+  directory_.RemoveUnusedStates(/*used_state_directory=*/"");
+}
+
+void ReplicaSlot::KeepRetiredState() {
+  if (HasDiscardableState()) ReportKeptState();
+  keeps_state_ = true;
+}
+
+void ReplicaSlot::ReportKeptState() const {
+  spdlog::error("retired group {:016x} may have the last copy of a lost range in {}, which is kept",
+                ToInteger(group_), directory_.GetStatePath(retired_state_directory_));
+  context_.runtime.HitProbe("group.retired_state_kept");
 }
 
 void ReplicaSlot::StopReplica() {

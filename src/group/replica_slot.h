@@ -24,6 +24,10 @@ class ReplicaSlot {
   void Found(std::vector<Peer> members, Callback<Status> done);
   // Deletes the replica at the next tick and never accepts the group again.
   void Retire() { retirement_pending_ = !IsRetired(); }
+  // See the methods of GroupHost with these names.
+  bool HasDiscardableState() const { return !retired_state_directory_.empty() && !keeps_state_; }
+  void DiscardRetiredState();
+  void KeepRetiredState();
 
   void HandleRaftMessage(const Peer& sender, raft::Message message, SenderState sender_state);
   void HandleControlMessage(const Peer& sender, const wire::GroupControlMessage& message);
@@ -57,6 +61,7 @@ class ReplicaSlot {
   void InstallSnapshot(StoredReplica snapshot);
   void TickDamagedCheckpoint();
   void Delete(Removal removal);
+  void ReportKeptState() const;
   void StopReplica();
   // Makes `stored` the durable checkpoint and, unless it is a tombstone, starts a replica from it.
   void Commit(StoredReplica stored);
@@ -69,6 +74,8 @@ class ReplicaSlot {
   LogPosition removal_position_;
   WalSequence tombstone_sequence_ = 0;
   bool retirement_pending_ = false;
+  std::string retired_state_directory_;  // Set if this process has retained it at a retirement.
+  bool keeps_state_ = false;
   bool purged_ = false;
   bool has_suspended_replica_ = false;
   // The checkpoint being committed. There is no replica meanwhile.

@@ -6,6 +6,7 @@
 #include "server/admin/admin_service.h"
 #include "server/admission/read_admission.h"
 #include "server/data_directory.h"
+#include "server/lifecycle/retired_state_collector.h"
 #include "server/requests/corruption_report_service.h"
 #include "server/requests/locate_service.h"
 #include "server/requests/scan_service.h"
@@ -142,6 +143,9 @@ class AssembledNode : public Node {
     options.is_disk_full = [this] { return buckets_->GetDiskPressure() == DiskPressure::kFull; };
     options.is_migration_pending = [this] { return data_directory_.is_migration_pending(); };
     options.has_duplicate = [this] { return !membership_->ListDuplicateAddresses().empty(); };
+    options.may_store_records = [this](const Replica& replica) {
+      return MayStoreRecords(*buckets_, replica);
+    };
     options.on_route_changed = [this](GroupId group) {
       services_->lifecycle->OnRouteChanged(group);
     };

@@ -188,35 +188,6 @@ TEST_F(LostGroupTest, AbortedHandoffEndsAfterItsTargetRetiredAndAllNodesRestarte
   WaitForProbe("handoff.finish_applied");
 }
 
-TEST_F(LostGroupTest, ReturningReplicaOfARetiredGroupKeepsTheLastCopy) {
-  world_.RunFor(1s);
-  const std::size_t survivor = cluster_.FindReplicaNodes("key").at(1);
-  const Replica* replica = cluster_.node(survivor)->context().groups.FindReplica(source_.group);
-  ASSERT_EQ(replica->GetAppliedIndex(), cluster_.FindLeader("key")->replica().GetAppliedIndex());
-  cluster_.machine(survivor).Crash();
-  BucketGroup& source = *cluster_.FindLeader("key");
-  StartHandoff(target_);
-  WaitForProbe("handoff.finish_applied");
-  source.Retire([](const Status& /*status*/) {});
-  world_.RunFor(5s);
-  ASSERT_FALSE(IsRouteKnown(source_));
-  lost_nodes_ = target_.members;
-  for (const Peer& member : source_.members) {
-    if (member.id != cluster_.node_id(survivor)) lost_nodes_.push_back(member);
-  }
-  DestroyLostNodes();
-
-  ASSERT_TRUE(cluster_.StartNode(survivor).ok());
-  world_.RunFor(15s);
-  ASSERT_NO_FATAL_FAILURE(RemoveLostNodes());
-  world_.RunFor(60s);
-  const json repair = Repair();
-  const Result<std::string> value = cluster_.AddClient().Get("key");
-  EXPECT_KNOWN_BUG("retirement-deletes-last-copy",
-                   value || value.error().code() != StatusCode::kNotFound)
-      << repair;
-}
-
 TEST_F(LostGroupTest, StatusNamesTheRangeOfAForgottenGroupUntilRepair) {
   CrashAllNodes();
   DetachDisks(source_);

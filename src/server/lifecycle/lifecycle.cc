@@ -14,6 +14,7 @@
 #include "server/lifecycle/member_manager.h"
 #include "server/lifecycle/ownership_confirmer.h"
 #include "server/lifecycle/restart_confirmer.h"
+#include "server/lifecycle/retired_state_collector.h"
 #include "server/lifecycle/route_collector.h"
 
 namespace rpstore {
@@ -79,6 +80,7 @@ class NodeLifecycle final : public Lifecycle {
     load_reporter_.ReportLoad();
     follower_reads_.SendReports();
     if (context_.membership.cluster_id() == ClusterId{}) return;
+    retired_state_collector_.RunRound();
     initializer_.CreateFirstBucket([](const Status& /*status*/) {});
     founder_.FoundMissingGroups();
     member_manager_.RunRound();
@@ -130,6 +132,7 @@ class NodeLifecycle final : public Lifecycle {
   OwnershipConfirmer confirmer_{context_};
   RestartConfirmer restart_confirmer_{context_};
   RouteCollector route_collector_{context_};
+  RetiredStateCollector retired_state_collector_{context_};
   LeadershipReleaser releaser_{context_};
   FollowerReads follower_reads_{context_};
   RangeMover mover_{context_, follower_reads_};

@@ -309,6 +309,8 @@ void RegisterNodeReportHandler(const NodeContext& context) {
     }
     if (request.start_hash()) return StartHash(context, request, incoming.reply_token);
     if (request.registers_repair()) {
+      // The owner of a key may from now on be an empty bucket that `repair` has created.
+      context.groups.KeepRetiredState();
       return ReplyWithRepairIds(context, BuildReport(context, request), incoming.reply_token);
     }
     if (request.has_proposed_cutoff_us()) {

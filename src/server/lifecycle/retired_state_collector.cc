@@ -1,0 +1,45 @@
+#include "server/lifecycle/retired_state_collector.h"
+
+#include <absl/algorithm/container.h>
+
+#include <functional>
+
+#include "server/survey/cluster_survey.h"
+
+namespace rpstore {
+namespace {
+
+constexpr Duration kSurveyInterval = std::chrono::seconds(5);
+
+bool HasDamagedReplica(const ClusterSurvey& survey) {
+  return absl::c_any_of(survey.groups, [](const auto& entry) {
+    return absl::c_any_of(entry.second.replicas, std::mem_fn(&wire::ReplicaReport::damaged));
+  });
+}
+
+}  // namespace
+
+bool MayStoreRecords(BucketHost& buckets, const Replica& replica) {
+  const BucketGroup* group = buckets.FindGroup(replica.group());
+  if (group == nullptr) return true;
+  if (group->IsRetired()) return false;
+  return group->GetBucketCount() > 0 || !group->ListWithheldBuckets().empty() ||
+         !group->ListOpenHandoffs().empty() ||
+         replica.GetAppliedIndex() < replica.GetStatus().last_entry.index;
+}
+
+void RetiredStateCollector::RunRound() {
+  const TimePoint now = context_.runtime.Now();
+  if (now < next_survey_time_ || !context_.groups.HasDiscardableState()) return;
+  next_survey_time_ = now + kSurveyInterval;
+  wire::NodeReportRequest request;
+  request.set_computes_bounds_digest(true);
+  SurveyCluster(context_, context_.Guard([this](const ClusterSurvey& survey) {
+    if (DoBoundsDigestsCoverKeySpace(survey) && !HasDamagedReplica(survey)) {
+      context_.groups.DiscardRetiredState();
+    }
+  }),
+                request);
+}
+
+}  // namespace rpstore

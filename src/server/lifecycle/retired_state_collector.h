@@ -1,0 +1,23 @@
+#pragma once
+
+#include "server/lifecycle/lifecycle_context.h"
+
+namespace rpstore {
+
+// Returns whether the state or the unapplied entries of `replica` may have records.
+bool MayStoreRecords(BucketHost& buckets, const Replica& replica);
+
+// Frees the files that replicas of retired groups have retained (see GroupHost::DeleteReplica),
+// once every key has an available owner and no replica is damaged.
+class RetiredStateCollector {
+ public:
+  explicit RetiredStateCollector(LifecycleContext& context) : context_(context) {}
+
+  void RunRound();
+
+ private:
+  LifecycleContext& context_;
+  TimePoint next_survey_time_ = context_.runtime.Now();
+};
+
+}  // namespace rpstore

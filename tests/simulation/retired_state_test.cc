@@ -1,0 +1,112 @@
+// A node that was down while its group handed off every key and retired.
+
+#include <gmock/gmock.h>
+
+#include "simulation/forced_recovery_fixture.h"
+#include "support/known_bug.h"
+
+namespace rpstore {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr char kLastValue[] = "the last value";
+
+class RetiredStateTest : public ForcedRecoveryTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(ForcedRecoveryTest::SetUp());
+    ASSERT_TRUE(client_.Put("key", kLastValue).ok());
+    world_.RunFor(1s);
+    survivor_ = cluster_.FindReplicaNodes("key").at(1);
+    BucketGroup& source = *cluster_.FindLeader("key");
+    ASSERT_EQ(FindSourceReplica()->GetAppliedIndex(), source.replica().GetAppliedIndex());
+    cluster_.machine(survivor_).Crash();
+    StartHandoff(target_);
+    WaitForProbe("handoff.finish_applied");
+    source.Retire([](const Status& /*status*/) {});
+    world_.RunFor(5s);
+  }
+
+  const Replica* FindSourceReplica() {
+    return cluster_.node(survivor_)->context().groups.FindReplica(source_.group);
+  }
+
+  // Returns the survivor's files of `source_` whose names start with `prefix`.
+  std::vector<std::string> ListSourceFiles(std::string_view prefix) {
+    return cluster_.machine(survivor_).disk().ListFiles(
+        fmt::format("/{:016x}/{}", ToInteger(source_.group), prefix));
+  }
+
+  void StartSurvivor() {
+    ASSERT_TRUE(cluster_.StartNode(survivor_).ok());
+    world_.RunFor(15s);
+    ASSERT_EQ(FindSourceReplica(), nullptr);
+  }
+
+  void LoseOtherCopies() {
+    lost_nodes_ = target_.members;
+    for (const Peer& member : source_.members) {
+      if (member.id != cluster_.node_id(survivor_)) lost_nodes_.push_back(member);
+    }
+    DestroyLostNodes();
+    ASSERT_NO_FATAL_FAILURE(StartSurvivor());
+    ASSERT_NO_FATAL_FAILURE(RemoveLostNodes());
+    world_.RunFor(60s);
+  }
+
+  nlohmann::json Repair() {
+    return client_.Administer("repair", {{"accept_data_loss", true}}).value();
+  }
+
+  std::size_t survivor_ = 0;
+};
+
+TEST_F(RetiredStateTest, IsDeletedIfTheNewOwnerIsAvailable) {
+  ASSERT_NO_FATAL_FAILURE(StartSurvivor());
+  EXPECT_THAT(ListSourceFiles(""), SizeIs(1));  // The tombstone.
+}
+
+TEST_F(RetiredStateTest, IsDeletedOnlyOnceTheNewOwnerHasReturned) {
+  for (const Peer& member : target_.members) GetMachine(member).Crash();
+  ASSERT_NO_FATAL_FAILURE(StartSurvivor());
+  EXPECT_THAT(ListSourceFiles("retained-state-"), SizeIs(1));
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  world_.RunFor(30s);
+  EXPECT_THAT(ListSourceFiles("retained-state-"), IsEmpty());
+  EXPECT_THAT(ListSourceFiles("state-"), IsEmpty());
+}
+
+TEST_F(RetiredStateTest, OutlivesTheRepairOfItsRangeAndARestart) {
+  ASSERT_NO_FATAL_FAILURE(LoseOtherCopies());
+  ASSERT_EQ(Repair()["ok"], true);
+  world_.RunFor(15s);
+  cluster_.machine(survivor_).CutPower();
+  ASSERT_NO_FATAL_FAILURE(StartSurvivor());
+  EXPECT_THAT(ListSourceFiles("retained-state-"), SizeIs(1));
+  EXPECT_EQ(CountOwners(), 1);
+}
+
+TEST_F(RetiredStateTest, HasTheRecordsThatWereOnlyInTheLog) {
+  ASSERT_NO_FATAL_FAILURE(LoseOtherCopies());
+  FileSystem& file_system = cluster_.machine(survivor_).runtime().file_system();
+  std::string contents;
+  for (const std::string& path : ListSourceFiles("")) {
+    const std::shared_ptr<File> file = file_system.OpenFile(path, OpenMode::kReadOnly).value();
+    contents += file->Read(0, file->GetSize().value()).value().view();
+  }
+  EXPECT_THAT(contents, testing::HasSubstr(kLastValue));
+}
+
+TEST_F(RetiredStateTest, IsRecoveredByTheRunbook) {
+  ASSERT_NO_FATAL_FAILURE(LoseOtherCopies());
+  const nlohmann::json repair = Repair();
+  const Result<std::string> value = cluster_.AddClient().Get("key");
+  EXPECT_KNOWN_BUG("retirement-deletes-last-copy",
+                   value || value.error().code() != StatusCode::kNotFound)
+      << repair;
+}
+
+}  // namespace
+}  // namespace rpstore
