@@ -1,4 +1,4 @@
-# concurrent-drains-leave-two-nodes: two simultaneous drains left two active nodes (partly fixed)
+# concurrent-drains-leave-two-nodes: two simultaneous drains left two active nodes
 
 **Found by:** an independent model-run test of the operator's cluster commands.
 
@@ -6,8 +6,11 @@
 
 **Cause:** Each checked its own gossip view before the other mode arrived.
 
-**Fix:** A command counts the active nodes again once its mode is replicated, when at least one of the two knows of the other, and cancels its own drain if too few
-remain. Both may fail. Two seeds that cannot reach each other can still both succeed, so `status` warns with `few_active_nodes`.
+**Fix:** A command counts the active nodes again once its mode is replicated, and cancels its own drain if too few remain. Both may fail.
 
-**Test:** `NodeCommandsTest.ConcurrentDrainsLeaveThreeActiveNodes` and `StatusSummaryTest.DrainThatLeavesTwoActiveNodesIsReported`.
-`NodeCommandsTest.DrainsOnBothSidesOfAPartitionLeaveThreeActiveNodes` is the expected failure. The partition must begin after both surveys, since an earlier one makes the command refuse.
+That first fix missed seeds that could not reach each other. Now a remaining host counts only if it has saved the mode, and its reply lists every drain that it knows.
+Two sides of a partition could still drain each other. So if a named host has not saved the mode, more hosts must have saved it than not.
+
+**Cost:** While half of the active hosts are silent, a drain of a silent node that still has replicas waits.
+
+**Tests:** `NodeCommandsTest.ConcurrentDrainsLeaveThreeActiveNodes`, the three tests `NodeCommandsTest.Drains*LeaveThreeActiveNodes`, and `StatusSummaryTest.DrainThatLeavesTwoActiveNodesIsReported`.

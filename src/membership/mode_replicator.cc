@@ -62,6 +62,9 @@ void ModeReplicator::HandleRequest(const Incoming& incoming) {
   view_.MergeMessage(request, incoming.sender);
   wire::GossipMessage reply;
   for (const wire::GossipEntry& entry : request.entries()) view_.AddEntry(entry.key(), reply);
+  for (const auto& [id, node] : view_.nodes()) {
+    if (node.mode == NodeMode::kDraining) view_.AddModeEntry(id, reply);
+  }
   save_view_(guard_.Wrap([this, token, reply](const Status& status) {
     if (!status.ok()) return transport_.ReplyError(token, status);
     transport_.Reply(token, reply, {});

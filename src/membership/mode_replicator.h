@@ -7,7 +7,8 @@
 namespace rpstore {
 
 // Both sides of kSaveNodeModes, which makes gossiped mode entries durable on other nodes. The reply
-// carries the recipient's entries, so the caller learns of a change that supersedes its own.
+// carries the recipient's entries, so the caller learns of a change that supersedes its own,
+// and of every concurrent drain that the recipient knows.
 class ModeReplicator {
  public:
   // `save_view` runs its callback once the view is durable.

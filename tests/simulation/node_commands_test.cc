@@ -8,7 +8,6 @@
 #include "protocol/frame.h"
 #include "server/survey/cluster_survey.h"
 #include "simulation/harness/sim_cluster.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -353,8 +352,43 @@ TEST_F(NodeCommandsTest, DrainsOnBothSidesOfAPartitionLeaveThreeActiveNodes) {
   world().RunFor(15s);
   world().network().SetFrameFilter(nullptr);
   world().RunFor(30s);
-  EXPECT_KNOWN_BUG("concurrent-drains-leave-two-nodes",
-                   GetOwnMode(2) == NodeMode::kActive || GetOwnMode(3) == NodeMode::kActive);
+  EXPECT_TRUE(GetOwnMode(2) == NodeMode::kActive || GetOwnMode(3) == NodeMode::kActive);
+}
+
+// Each seed drains the other, and the nodes 0 and 1 have only the two commands' messages.
+TEST_F(NodeCommandsTest, DrainsOfSeedsThatCannotReachEachOtherLeaveThreeActiveNodes) {
+  StartCluster(4);
+  world().network().SetFrameFilter([&](auto& from, auto& to, const Slice& bytes) {
+    const Result<Frame> frame = DecodeFrame(bytes);
+    const auto is_seed = [&](const auto& machine) {
+      return &machine == &cluster_->machine(2) || &machine == &cluster_->machine(3);
+    };
+    return FrameFault{.drop = frame && (frame->header.type == MessageType::kGossip ||
+                                        (frame->header.type == MessageType::kSaveNodeModes &&
+                                         is_seed(from) && is_seed(to)))};
+  });
+  GetClient(2).core().Administer("node-drain", NameNodes({3}).dump(), [](const auto&) {}, {});
+  RunCommand(3, "node-drain", NameNodes({2}));
+  world().RunFor(15s);
+  world().network().SetFrameFilter(nullptr);
+  world().RunFor(30s);
+  EXPECT_TRUE(GetOwnMode(2) == NodeMode::kActive || GetOwnMode(3) == NodeMode::kActive);
+}
+
+TEST_F(NodeCommandsTest, DrainsOfTheOtherSideOfAPartitionLeaveThreeActiveNodes) {
+  StartCluster(6);
+  for (const std::size_t first : {0, 1, 2}) {
+    for (const std::size_t second : {3, 4, 5})
+      world().network().CutLink(cluster_->machine(first), cluster_->machine(second));
+  }
+  RunCommand(0, "node-drain", NameNodes({3, 4, 5}));
+  RunCommand(3, "node-drain", NameNodes({0, 1, 2}));
+  world().network().HealAllLinks();
+  world().RunFor(30s);
+  std::size_t active_count = 0;
+  for (std::size_t node = 0; node < 6; ++node)
+    active_count += GetOwnMode(node) == NodeMode::kActive;
+  EXPECT_GE(active_count, 3);
 }
 
 }  // namespace

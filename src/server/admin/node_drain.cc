@@ -55,11 +55,12 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
   }
 
  private:
-  // Of two concurrent drains, at least one knows of the other once its own mode is replicated.
+  // Of two concurrent drains, at least one knows of the other once a common host has saved both.
   void StartDrain(bool needs_spare_hosts, Task done) {
     PublishMode(nodes_, NodeMode::kDraining,
                 [this, needs_spare_hosts, done = std::move(done)]() mutable {
-                  const Status spare = CheckRemainingHosts();
+                  Status spare = CheckRemainingHosts();
+                  if (spare.ok()) spare = CheckConcurrentDrainsAreKnown();
                   if (!needs_spare_hosts || spare.ok()) return done();
                   invocation_->context.runtime.HitProbe("admin.drain_reverted");
                   PublishMode(active_nodes_, NodeMode::kActive, [this, spare] { Fail(spare); });
@@ -83,6 +84,30 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
         active_nodes_.size() == nodes_.size() ? "" : ". An earlier drain stays in effect");
   }
 
+  // Three remaining hosts must have saved the mode. If a named host has not, a drain beyond a
+  // partition may count on it, so only the side with most hosts may proceed.
+  Status CheckConcurrentDrainsAreKnown() const {
+    std::set<HostId> remaining_hosts;
+    std::set<HostId> silent_hosts;
+    bool is_named_host_silent = false;
+    for (const auto& [id, node] : membership_.nodes()) {
+      if (node.load.disk_pressure >= DiskPressure::kFull) continue;
+      const bool has_saved = saving_hosts_.contains(node.host);
+      const bool remains = node.mode == NodeMode::kActive;
+      if (has_saved && remains) remaining_hosts.insert(node.host);
+      if (has_saved || IsNodeSuperseded(membership_.nodes(), node)) continue;
+      if (remains || nodes_.contains(id)) silent_hosts.insert(node.host);
+      is_named_host_silent |= nodes_.contains(id);
+    }
+    if (remaining_hosts.size() >= placement::kReplicasPerGroup &&
+        (!is_named_host_silent || saving_hosts_.size() > silent_hosts.size())) {
+      return Status::Ok();
+    }
+    return MakeStatus(StatusCode::kUnavailable,
+                      "{} nodes have not saved the new mode, and may know of another drain",
+                      silent_hosts.size());
+  }
+
   // Runs `done`, while this object exists, once `mode` is durable and no node that answered the
   // survey has a later change. Otherwise replies with an error.
   void PublishMode(const NodeSet& nodes, NodeMode mode, Task done) {
@@ -104,6 +129,7 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
             // The next version is above that of the change which this node had missed.
             return PublishMode(nodes, mode, std::move(done));
           }
+          saving_hosts_ = saving_hosts;
           const Status status = CheckModeIsInEffect(nodes, mode, saving_hosts);
           status.ok() ? done() : Fail(status);
         });
@@ -137,6 +163,7 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
   NodeSet active_nodes_;  // Those of `nodes_` that were active at the survey.
   NodeSet up_nodes_;      // All that answered the survey.
   std::set<HostId> named_hosts_;
+  std::set<HostId> saving_hosts_;  // Of the last mode that was published.
   bool may_accept_replicas_ = false;
 };
 
