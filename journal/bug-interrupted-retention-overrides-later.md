@@ -12,8 +12,10 @@ When the partition healed, the period became 24 h, and all 100 records were dele
 That missed a node that cannot see the disconnection, as when the caller is cut off too. So no period, with or without the flag, overrides a longer one that its node
 did not know when the command arrived. Before, the rule applied only without the flag, and only from the read of the versions on.
 
+[A later fix](bug-repeated-retention-outranks-later.md) extended the rule to every other period.
+
 **Cost.** A shorter period is refused once if its node has missed the previous change.
 
-**Limit.** An interrupted longer period can still override a later, shorter one until its timeout, which erases nothing. A command that is delayed before its node handles it equals a new one, like [a write whose outcome is unknown](bug-expired-write-lands-after-pause.md).
+**Limit.** A command that is delayed before its node handles it equals a new one, like [a write whose outcome is unknown](bug-expired-write-lands-after-pause.md).
 
 **Tests.** `RetentionChangeTest.ChangeWhoseCallerHasDisconnectedIsDropped`, and `ChangeWhoseCallerHasDisconnectedUnnoticedIsDropped`, in which the caller loses power.

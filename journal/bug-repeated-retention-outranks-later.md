@@ -1,14 +1,33 @@
-# repeated-retention-outranks-later: A repeated, unconfirmed retention overrides a later, longer one (open)
+# repeated-retention-outranks-later: A repeated, unconfirmed retention overrode a later, longer one
 
 **Found by** an independent model-run test of the fixes to retention.
 
-**Symptom.** On five nodes, two replicas of the only bucket are down, and the disks of the two nodes outside its group are full. `7d --accept-data-loss` exits with 4,
-and so does its repetition. The third replica stops, the other four nodes restart, and `10d` exits with 0. When the third replica returns, the period becomes 7 days,
-and all 100 records are deleted. Two emptied data directories do the same as the full disks.
+**Symptom.** On five nodes, two replicas of the only bucket were down, and the disks of the two nodes outside its group were full. `7d --accept-data-loss` exited with 4,
+and so did its repetition. The third replica stopped, the other four nodes restarted, and `10d` exited with 0. When the third replica returned, the period became 7 days,
+and all 100 records were deleted. Two emptied data directories did the same as the full disks.
 
-**Cause.** The restart loses the reservation on the full disks, so the later majority does not have it. Adding the period to the version orders only changes that read the same version:
-the repetition has the offset of 14 days, and the later change that of 10.
+**Cause.** The order of changes relied on a reservation that a majority can lose. Adding the period to the version orders only changes that read the same version:
+the repetition had the offset of 14 days, and the later change that of 10.
 
-**No fix has been tried.** Reusing the version for a repeated value would not cover two different periods. Saving the reservation in preallocated space would not cover emptied directories.
+**Fix.** The order of a successful change now relies on the ranges' logs. Once every range has logged its version, the command adds 2^43 to it, and reserves, publishes and confirms it again.
+It does that twice. Let L be the highest version that every range had logged before. No earlier command can have taken more than one step from L, and this one starts at L or above.
+So it outranks every earlier change, of any period, wherever that is stored. One step would not do, since an earlier command's step may be unconfirmed, and further changes build on it.
 
-**Test.** `SettingChangeTest.RepeatedUnconfirmedPeriodDoesNotOutrankALaterOne` is the expected failure.
+The rule against overriding a period that the command's node did not know on arrival now covers shorter ones too, so an interrupted longer period is dropped as well.
+
+| Rejected | Objection |
+|---|---|
+| Reuse the version for a repeated value | Two different periods still add up |
+| Require the reservation on a majority of disks, or preallocate its space | Emptied or restored directories lose it |
+| Take the version from the clocks | With two answers, one wrong clock decides |
+| Take the steps only if some host is silent | A replaced disk may return, and the rare path would be the untested one |
+
+**Cost.** A change takes three log entries per group instead of one, and aborts undecided handoffs three times. Leaders therefore log a new setting 50 ms after it arrives, not at their next tick.
+A longer period is refused once if its node has missed the previous change. Of two concurrent commands with the same period, one may exit with 4.
+
+**Limits.** A step exceeds the offsets of 950 consecutive unconfirmed changes to `none`, or 279,000 to a year. The 64-bit version allows a million successful changes.
+
+A forced recovery needs no rule. A stale replica's leader takes the period from gossip, and logs or republishes only a higher version.
+If a restart on full disks has erased the period from gossip too, only the recovered ranges, whose loss was accepted, can expire records under the earlier one.
+
+**Tests.** `LostReservationTest`, whose last case fails with one step. `RetentionChangeTest.LongerPeriodWhoseCallerHasDisconnectedUnnoticedIsDropped` and `ChangeBelowALoggedOneWithTheSamePeriodIsNotAcknowledged`.
