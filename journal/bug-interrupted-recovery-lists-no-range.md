@@ -1,4 +1,4 @@
-# interrupted-recovery-lists-no-range: An interrupted forced recovery and its repetition printed no range (partly fixed)
+# interrupted-recovery-lists-no-range: An interrupted forced recovery and its repetition printed no range
 
 **Found by** an independent model-run test of the operator's commands.
 
@@ -6,13 +6,11 @@
 
 **Cause.** The ranges were only in the final reply.
 
-**Fix.** The command line first asks for them with `list_only`, and prints and flushes them. It prints them again if the final reply has others.
+**Fix.** The command line first asks for them with `list_only`, and prints and flushes them. That alone missed a group that came to be at risk between the two calls.
+So the list has an id, a hash of the groups to recover. The seed changes nothing unless that id is still current, and otherwise returns the new list, which is printed in turn.
 
-**Limit.** If a further group comes to be at risk between the two calls, and the second is interrupted, only the seed's log has its ranges. The runbook names that line.
-Refusing until two listings agree was rejected, because a slow listing ends at another key each time and would block the recovery.
+Comparing the ranges was rejected, because a slow listing ends at another key each time and would block the recovery.
 
-**Cost.** A second survey and listing.
+**Cost.** A second survey and listing, and one more whenever the groups at risk have changed.
 
-**Tests.** `test_lost_quorum_is_recovered_only_on_request`, `NodeCommandsTest.ListOnlyPreviewsAForcedRecovery`.
-`LostGroupTest.InterruptedRecoveryListsAGroupThatCameAtRiskAfterThePreview` is the expected failure. One member is lost and one lags, and the third returns with an old disk
-between the calls. An acknowledged write is lost, and neither the preview nor the repetition lists a range.
+**Tests.** `test_lost_quorum_is_recovered_only_on_request`, `NodeCommandsTest.ListOnlyPreviewsAForcedRecovery` and `LostGroupTest.InterruptedRecoveryListsAGroupThatCameAtRiskAfterThePreview`.

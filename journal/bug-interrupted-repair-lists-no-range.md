@@ -1,4 +1,4 @@
-# interrupted-repair-lists-no-range: An interrupted `repair` lost its list of changes (partly fixed)
+# interrupted-repair-lists-no-range: An interrupted `repair` lost its list of changes
 
 **Found by** an independent model-run test of the operator's commands.
 
@@ -6,12 +6,12 @@
 
 **Cause.** Standard output was not flushed. An interruption between the changes and the reply had the same effect.
 
-**Fix.** The list is flushed before `verify`. As [in step 4](bug-interrupted-recovery-lists-no-range.md), the command line prints the plan before any change, and the seed logs each change.
+**Fix.** The list is flushed before `verify`, and the seed logs each change. The command line prints the plan first, and passes the ids of those changes. The seed makes no others:
+it replies with the next plan, and the command line repeats.
 
-**Limit.** If the command is interrupted before the reply, a change that only a later round has planned is in that log alone.
+The first fix only printed a preview. If a group was lost while it handed off some of its keys, the preview discarded their staged copy, and only the second round recreated the group's range.
+One digest of the whole plan was rejected, because splits under load can change a part of the plan in every call.
 
-**Cost.** The plan takes four more listings, and at least 1.5 s.
+**Cost.** Each plan of up to 500 changes takes four more listings, and at least 1.5 s.
 
-**Tests.** `LostGroupTest.ListOnlyPreviewsARepair`. No test of the project interrupts the command line.
-`InterruptedRepairListsTheRangeThatALaterRoundRecreates` is the expected failure. A group is lost while it hands off some of its keys. The plan only discards their staged copy,
-and the second round recreates the group's whole range.
+**Tests.** `LostGroupTest.InterruptedRepairListsTheRangeThatALaterRoundRecreates`. The audit's `lose-group` runs the command line.

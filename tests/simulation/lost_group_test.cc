@@ -8,7 +8,6 @@
 #include "server/lifecycle.pb.h"
 #include "server/survey/cluster_survey.h"
 #include "simulation/forced_recovery_fixture.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -313,18 +312,19 @@ TEST_F(LostGroupTest, InterruptedRepairListsTheRangeThatALaterRoundRecreates) {
   world_.network().SetFrameFilter(nullptr);
   DetachDisks(source_);
 
-  const json preview =
-      client_.Administer("repair", {{"accept_data_loss", true}, {"list_only", true}}).value();
-  ASSERT_EQ(preview["error"], "");
+  json arguments = {{"accept_data_loss", true}, {"listed_changes", json::array()}};
+  for (const char* action : {"discarded the staged copy", "created an empty bucket"}) {
+    const json plan = client_.Administer("repair", arguments).value().at("planned_changes");
+    ASSERT_EQ(plan.size(), 1);
+    ASSERT_NE(plan.dump().find(action), std::string::npos) << plan;
+    world_.RunFor(10s);
+    ASSERT_EQ(CountOwners(), 0);
+    arguments["listed_changes"] = {plan[0]["id"]};
+  }
   ASSERT_NO_FATAL_FAILURE(
-      InterruptCommand("repair", {{"accept_data_loss", true}}, [&] { return CountOwners() == 1; }));
-  const json repetition = Repair();
-  ASSERT_EQ(repetition["error"], "");
-  ASSERT_EQ(client_.Get("key").error().code(), StatusCode::kNotFound);
-  const std::string changes = preview["changes"].dump() + repetition["changes"].dump();
-  EXPECT_KNOWN_BUG("interrupted-repair-lists-no-range",
-                   changes.find("created an empty bucket") != std::string::npos)
-      << changes;
+      InterruptCommand("repair", arguments, [&] { return CountOwners() == 1; }));
+  EXPECT_EQ(Repair()["error"], "");
+  EXPECT_EQ(client_.Get("key").error().code(), StatusCode::kNotFound);
 }
 
 // The group has two current disks during the preview, and loses one before the removal.
@@ -352,17 +352,25 @@ TEST_F(LostGroupTest, InterruptedRecoveryListsAGroupThatCameAtRiskAfterThePrevie
   ASSERT_EQ(CountOwners(), 0);
 
   removal["list_only"] = false;
+  removal["list_id"] = preview.at("list_id");
+  const json refusal = client.Administer("node-remove", removal).value();
+  EXPECT_TRUE(preview.at("affected_ranges").empty());
+  EXPECT_FALSE(refusal.at("affected_ranges").empty());
+  ASSERT_EQ(refusal.at("done"), false);
+  world_.RunFor(30s);
   const Membership& membership =
       cluster_.node(*cluster_.FindNodeIndex(target_.members[0].id))->context().membership;
+  ASSERT_NE(membership.GetNodeMode(cluster_.node_id(members[0])), NodeMode::kDead);
+  ASSERT_EQ(CountOwners(), 0);
+
+  removal["list_id"] = refusal.at("list_id");
   ASSERT_NO_FATAL_FAILURE(InterruptCommand("node-remove", removal, [&] {
     return membership.GetNodeMode(cluster_.node_id(members[0])) == NodeMode::kDead;
   }));
   world_.RunFor(60s);
-  const json repetition = client.Administer("node-remove", removal).value();
-  ASSERT_EQ(client_.Get("key"), "value");
-  EXPECT_KNOWN_BUG(
-      "interrupted-recovery-lists-no-range",
-      !preview.at("affected_ranges").empty() || !repetition.at("affected_ranges").empty());
+  ASSERT_TRUE(client.Administer(
+      "node-remove", {{"nodes", removal["nodes"]}, {"dead", true}, {"accept_data_loss", true}}));
+  EXPECT_EQ(client_.Get("key"), "value");
 }
 
 TEST_F(LostGroupTest, ListOnlyPreviewsARepair) {

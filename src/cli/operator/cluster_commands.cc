@@ -99,25 +99,39 @@ Status VerifyCluster(Client& client) {
   return Status::Ok();
 }
 
-Status RepairOwnership(Client& client, bool accept_data_loss) {
-  // After an interruption, a repetition finds nothing to list.
-  json result;
-  RP_RETURN_IF_ERROR(CallAdmin(
-      client, "repair", {{"accept_data_loss", accept_data_loss}, {"list_only", true}}, result));
-  for (const std::string& change : result.value("changes", std::vector<std::string>())) {
-    PrintDiagnostic("planned: " + change);
+// Prints the `planned_changes` that the next call may make, and returns their ids.
+json PrintPlannedChanges(const json& planned_changes) {
+  constexpr std::size_t kMaxChangeCount = 500;  // A command's arguments are limited to 16 KiB.
+  json ids = json::array();
+  for (const json& change : planned_changes) {
+    if (ids.size() == kMaxChangeCount) break;
+    PrintDiagnostic("planned: " + change.value("description", ""));
+    ids.push_back(change.value("id", ""));
   }
-  if (result["ok"] == true) {
-    RP_RETURN_IF_ERROR(CallAdmin(client, "repair", {{"accept_data_loss", true}}, result));
+  return ids;
+}
+
+// After an interruption, a repetition finds nothing to list. So each call may make only the changes
+// that are already printed.
+Status RepairOwnership(Client& client, bool accept_data_loss, std::chrono::nanoseconds timeout) {
+  const auto start_time = std::chrono::steady_clock::now();
+  json arguments = {{"accept_data_loss", accept_data_loss}, {"listed_changes", json::array()}};
+  while (true) {
+    json result;
+    RP_RETURN_IF_ERROR(CallAdmin(client, "repair", arguments, result));
+    std::string summary;
+    for (const std::string& change : result.value("changes", std::vector<std::string>())) {
+      summary += change + '\n';
+    }
+    RP_RETURN_IF_ERROR(WriteChangeSummary(summary));  // Flushes, since `verify` can take hours.
+    PrintRemovalNotes(result);
+    if (result["ok"] == true) return VerifyCluster(client);
+    if (!result.contains("planned_changes"))
+      return MakeStatus(StatusCode::kUnavailable, "repair stopped: {}", result.value("error", ""));
+    if (std::chrono::steady_clock::now() - start_time >= timeout)
+      return {StatusCode::kUnavailable, "repair stopped: the timeout expired"};
+    arguments["listed_changes"] = PrintPlannedChanges(result["planned_changes"]);
   }
-  std::string summary;
-  for (const std::string& change : result.value("changes", std::vector<std::string>())) {
-    summary += change + '\n';
-  }
-  RP_RETURN_IF_ERROR(WriteChangeSummary(summary));  // Flushes, since `verify` can take hours.
-  PrintRemovalNotes(result);
-  if (result["ok"] == true) return VerifyCluster(client);
-  return MakeStatus(StatusCode::kUnavailable, "repair stopped: {}", result.value("error", ""));
 }
 
 Status PrintSettings(Client& client, const std::string& name) {
@@ -174,10 +188,14 @@ const CommandRegistration kRegistration([](Command& root) {
   auto accept_data_loss = std::make_shared<bool>();
   repair.AddFlag("--accept-data-loss", accept_data_loss.get(),
                  "Required: allows deleting one of two copies of a range");
-  SetClientAction(
-      repair,
-      [accept_data_loss](Client& client) { return RepairOwnership(client, *accept_data_loss); },
-      std::chrono::hours(1));
+  auto connection = std::make_shared<ConnectionFlags>();
+  connection->timeout = std::chrono::hours(1);
+  connection->AddTo(repair);
+  repair.SetAction([connection, accept_data_loss] {
+    auto client = connection->OpenClient();
+    return client ? RepairOwnership(**client, *accept_data_loss, connection->timeout)
+                  : client.error();
+  });
   AddConfigCommands(root);
 });
 

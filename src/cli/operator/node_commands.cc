@@ -76,14 +76,25 @@ json GetAffectedRegions(const json& result) {
 }
 
 // If the command is interrupted after the recovery has begun, a repetition finds nothing to list.
-Status PreviewAffectedRanges(Client& client, const NodeFlags& flags, json& preview) {
+// So the node changes nothing until `preview`, which is printed, has the current groups at risk.
+Status RecoverListedRanges(Client& client, const NodeFlags& flags, json& preview, json& result) {
   json arguments = flags.GetArguments();
   arguments["list_only"] = true;
   RP_RETURN_IF_ERROR(RetryWhileUnavailable(flags.connection.timeout, kPollInterval, [&] {
     return CallAdmin(client, "node-remove", arguments, preview);
   }));
-  PrintAffectedRanges(preview);
-  return WriteStandardOutput("");  // Flushes.
+  arguments.erase("list_only");
+  return RetryWhileUnavailable(flags.connection.timeout, kPollInterval, [&] {
+    if (arguments["list_id"] != preview["list_id"]) {
+      PrintAffectedRanges(preview);
+      RP_RETURN_IF_ERROR(WriteStandardOutput(""));  // Flushes.
+      arguments["list_id"] = preview["list_id"];
+    }
+    RP_RETURN_IF_ERROR(CallAdmin(client, "node-remove", arguments, result));
+    if (result["done"] == true) return Status::Ok();
+    preview = result;
+    return Status(StatusCode::kUnavailable, "the groups at risk have changed; repeat the command");
+  });
 }
 
 Status RemoveNodes(Client& client, const NodeFlags& parsed_flags) {
@@ -93,9 +104,9 @@ Status RemoveNodes(Client& client, const NodeFlags& parsed_flags) {
                                              [&] { return ProbeNodes(client, flags); }));
   }
   json preview = json::object();
-  if (flags.accept_data_loss) RP_RETURN_IF_ERROR(PreviewAffectedRanges(client, flags, preview));
   json result;
-  RP_RETURN_IF_ERROR(WaitUntilDone(client, "node-remove", flags, result));
+  RP_RETURN_IF_ERROR(flags.accept_data_loss ? RecoverListedRanges(client, flags, preview, result)
+                                            : WaitUntilDone(client, "node-remove", flags, result));
   fmt::print("{}: {}\n", fmt::join(flags.nodes, ", "),
              flags.dead ? "declared dead; `rpstore status` shows the rebuild" : "removed");
   if (flags.dead) {

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/checksum.h"
 #include "server/admin/node_removal.h"
 #include "server/admin/recovery_plan.h"
 #include "server/admin/unavailable_ranges.h"
@@ -76,6 +77,18 @@ ClusterSurvey MarkGroupsAtRiskUnavailable(const Membership& membership, ClusterS
   return survey;
 }
 
+// Identifies the groups to recover whose ranges are listed. The ranges themselves would not do: a
+// slow listing ends at another key each time.
+std::string ComputeListId(const Membership& membership, const ClusterSurvey& survey,
+                          const ClusterSurvey& marked_survey, const NodeSet& nodes) {
+  std::string group_ids;
+  for (const GroupSurvey* group : ListGroupsToRecover(membership, survey, nodes)) {
+    if (!marked_survey.groups.at(group->route.group).IsAvailable())
+      group_ids += FormatHexId(group->route.group);
+  }
+  return fmt::format("{:016x}", ComputeChecksum(group_ids));
+}
+
 // The nominations follow the removal, so that no node handles a dead node's messages any more.
 void ExecuteRemoval(const InvocationPointer& invocation, const wire::SaveRemovalRequest& request,
                     RecoveryPlan plan, nlohmann::json result) {
@@ -110,7 +123,7 @@ nlohmann::json ListNodeAddresses(const Membership& membership, const ClusterSurv
 
 void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& survey,
                       const Status& completeness, const NodeSet& nodes, bool accept_data_loss,
-                      bool list_only) {
+                      bool list_only, const std::string& expected_list_id) {
   for (const NodeId node : nodes) {
     if (!survey.reports.contains(node)) continue;
     return invocation->reply(MakeError(StatusCode::kInvalidArgument,
@@ -143,6 +156,8 @@ void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& 
   for (const NodeId node : nodes) request.add_nodes()->set_node(ToInteger(node));
   for (const NodeInfo& node : departed_nodes)
     request.add_nodes()->set_node(ToInteger(node.peer.id));
+  ClusterSurvey marked_survey = MarkGroupsAtRiskUnavailable(membership, survey, nodes);
+  const std::string list_id = ComputeListId(membership, survey, marked_survey, nodes);
   const auto execute = [=](UnavailableRanges affected) {
     // Any unavailable group may still list a range that it has handed off to a group at risk.
     if (!risks_data_loss) affected.ranges.clear();
@@ -152,7 +167,9 @@ void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& 
     }
     nlohmann::json result = {{"affected_ranges", affected.ranges},
                              {"affected_ranges_complete", affected.complete}};
-    if (list_only) {
+    if (list_only || (!expected_list_id.empty() && expected_list_id != list_id)) {
+      result["done"] = false;
+      result["list_id"] = list_id;
       result["nodes"] = addresses;
       return invocation->reply(FormatJson(result));
     }
@@ -164,8 +181,7 @@ void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& 
     if (risks_data_loss) result["precondition"] = kForcedRecoveryPrecondition;
     ExecuteRemoval(invocation, request, plan, std::move(result));
   };
-  FindUnavailableRanges(invocation, MarkGroupsAtRiskUnavailable(membership, survey, nodes),
-                        execute);
+  FindUnavailableRanges(invocation, std::move(marked_survey), execute);
 }
 
 }  // namespace rpstore::admin

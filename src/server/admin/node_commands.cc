@@ -161,6 +161,7 @@ void RunNodeRemove(const InvocationPointer& invocation) {
   const bool dead = invocation->arguments.value("dead", false);
   const bool accept_data_loss = invocation->arguments.value("accept_data_loss", false);
   const bool list_only = invocation->arguments.value("list_only", false);
+  const std::string list_id = invocation->arguments.value("list_id", "");
   const auto running_nodes =
       invocation->arguments.value("running_nodes", std::map<std::string, std::string>());
   SurveyNodes(
@@ -171,7 +172,7 @@ void RunNodeRemove(const InvocationPointer& invocation) {
         if (!status.ok()) return invocation->reply(MakeError(status));
         if (dead) {
           return DeclareNodesDead(invocation, survey, completeness, nodes, accept_data_loss,
-                                  list_only);
+                                  list_only, list_id);
         }
         if (list_only) {
           return invocation->reply(FormatJson(

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/checksum.h"
 #include "bucket/bucket.pb.h"
 #include "routing/coverage_set.h"
 #include "routing/wire_conversion.h"
@@ -28,6 +29,10 @@ constexpr Duration kCallTimeout = std::chrono::seconds(5);
 // Longer than any call of a pass or a change.
 constexpr Duration kMaxStepInterval = 2 * kCallTimeout;
 
+std::string GetChangeId(const OwnershipChange& change) {
+  return fmt::format("{:016x}", ComputeChecksum(change.description));
+}
+
 // Runs rounds of confirming passes and changes, until a round changes nothing and every key has
 // been listed with an owner.
 //
@@ -35,6 +40,9 @@ constexpr Duration kMaxStepInterval = 2 * kCallTimeout;
 // pass but one obtains an id from every leader, and a leader logs only the changes that carry
 // the id that it has issued last. Of two rounds, one thus lists the changes of the other, or
 // finds its id in the last pass.
+//
+// A caller that is interrupted gets no reply. With the argument `listed_changes`, the command
+// therefore makes only the changes that the caller knows of, and replies if others are planned.
 class Repair : public std::enable_shared_from_this<Repair> {
  public:
   explicit Repair(InvocationPointer invocation) : invocation_(std::move(invocation)) {}
@@ -204,7 +212,7 @@ class Repair : public std::enable_shared_from_this<Repair> {
     }
     if (++pass_count_ < kConfirmingPasses) return SchedulePass();
     if (list_only_) return ReplyWithPlan();
-    if (!is_superseded) return DeclareDepartedNodesDead();
+    if (!is_superseded) return SelectListedChanges();
     invocation_->context.runtime.HitProbe("admin.repair_superseded");
     pass_count_ = 0;
     SchedulePass();
@@ -225,6 +233,23 @@ class Repair : public std::enable_shared_from_this<Repair> {
   void ReplyWithPlan() {
     for (const OwnershipChange& change : changes_) executed_.push_back(change.description);
     Reply("");
+  }
+
+  void SelectListedChanges() {
+    const auto is_unlisted = [this](const OwnershipChange& change) {
+      return listed_ids_ && !listed_ids_->contains(GetChangeId(change));
+    };
+    // A listed change may fail in every round, so it postpones the unlisted ones only once.
+    if (absl::c_all_of(changes_, is_unlisted) ||
+        (has_omitted_changes_ && absl::c_any_of(changes_, is_unlisted))) {
+      for (const OwnershipChange& change : changes_) {
+        planned_changes_.push_back(
+            {{"id", GetChangeId(change)}, {"description", change.description}});
+      }
+      return Reply("the plan has changes that listed_changes lacks");
+    }
+    has_omitted_changes_ = std::erase_if(changes_, is_unlisted) > 0;
+    DeclareDepartedNodesDead();
   }
 
   void DeclareDepartedNodesDead() {
@@ -274,12 +299,19 @@ class Repair : public std::enable_shared_from_this<Repair> {
                              {"error", error},
                              {"changes", executed_},
                              {"departed_nodes", departed_nodes_}};
+    if (!planned_changes_.empty()) result["planned_changes"] = planned_changes_;
     if (!departed_nodes_.empty()) result["precondition"] = kForcedRecoveryPrecondition;
     invocation_->reply(FormatJson(result));
   }
 
   const InvocationPointer invocation_;
   const bool list_only_ = invocation_->arguments.value("list_only", false);
+  const std::optional<std::set<std::string>> listed_ids_ =
+      invocation_->arguments.contains("listed_changes")
+          ? std::optional(invocation_->arguments.at("listed_changes").get<std::set<std::string>>())
+          : std::nullopt;
+  bool has_omitted_changes_ = false;  // In the previous round.
+  nlohmann::json planned_changes_;
   ClusterSurvey survey_;
   std::vector<GroupRoute> orphaned_routes_;  // Withdrawn once every key has an owner.
   BucketPage listing_;
