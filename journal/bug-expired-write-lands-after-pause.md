@@ -29,4 +29,5 @@ refuse one and accept the other. A deadline in wall time would make one wrong cl
 so a write that has started goes on for up to 5 s. `outcome_unknown` therefore still means that the write may take effect later.
 
 **Tests.** `LateWriteTest`, of which `WriteThatTheNetworkDelaysIsNotRecognized` is the expected failure; `TcpConnectionTest`;
-`tests/cluster/test_late_requests.py`.
+`tests/cluster/test_late_requests.py`. `RetentionChangeTest.OtherSettingWhoseCallerHasDisconnectedUnnoticedIsDropped` is the expected failure for a command whose node cannot see
+that its caller has gone.

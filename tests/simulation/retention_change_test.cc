@@ -54,11 +54,12 @@ class RetentionChangeTest : public testing::Test {
   }
 
   // Returns the machine of the caller, whose command is still pending.
-  SimulatedMachine& StartChangeAtCutOffNode(const std::string& value) {
+  SimulatedMachine& StartChangeAtCutOffNode(const std::string& value,
+                                            const std::string& name = "retention") {
     const std::size_t node = AddDrainedNode();
     CutOffNode(node);
     SimClient& caller = AddClientOf(node);
-    const nlohmann::json arguments = {{"retention", value}, {"accept_data_loss", true}};
+    const nlohmann::json arguments = {{name, value}, {"accept_data_loss", true}};
     caller.core().Administer("config-set", arguments.dump(), [](auto /*result*/) {});
     cluster_.world().RunFor(200ms);
     return caller.machine();
@@ -303,6 +304,14 @@ TEST_F(RetentionChangeTest, LongerPeriodWhoseCallerHasDisconnectedUnnoticedIsDro
     ASSERT_EQ(SetSettingAt(1, "retention", "10d"), StatusCode::kOk);
     HealAndExpectRetention(240h);
   }
+}
+
+TEST_F(RetentionChangeTest, OtherSettingWhoseCallerHasDisconnectedUnnoticedIsDropped) {
+  StartChangeAtCutOffNode("1h", "replace-after").CutPower();
+  ASSERT_EQ(SetSettingAt(1, "replace-after", "2h"), StatusCode::kOk);
+  HealAndExpectRetention(720h);
+  EXPECT_KNOWN_BUG("expired-write-lands-after-pause",
+                   cluster_.node(1)->context().membership.settings().replace_after == 2h);
 }
 
 TEST_F(RetentionChangeTest, InterruptedChangeDoesNotOverrideAPeriodThatOnlyTheLogsHave) {
