@@ -104,6 +104,25 @@ TEST_F(UncallableLeaderTest, IsReplacedIfItRefusesConnections) {
   EXPECT_EQ(cluster_.AddClient().Put("key", "new").ToString(), "ok");
 }
 
+// Without requests, no call to the node is failing when the balancer considers it.
+TEST(PartialPartitionTest, BalancerGivesNoLeadershipToANodeThatRefusesConnections) {
+  for (std::size_t blocked = 0; blocked < 3; ++blocked) {
+    SimCluster cluster({.settings = {}});
+    ASSERT_TRUE(cluster.Initialize().ok());
+    cluster.world().RunFor(2min);
+    // The restart closes the connections to its port, and moves its leaderships away.
+    cluster.machine(blocked).Crash();
+    cluster.world().RunFor(5s);
+    ASSERT_TRUE(cluster.StartNode(blocked).ok());
+    const NodeContext& context = cluster.node(blocked)->context();
+    context.runtime.network().StopListening();
+    const auto is_leader = [&context] {
+      return std::ranges::any_of(context.groups.ListReplicas(), &Replica::IsLeader);
+    };
+    EXPECT_FALSE(cluster.world().RunUntil(is_leader, 2min)) << "node" << blocked;
+  }
+}
+
 TEST_F(UncallableLeaderTest, IsReplacedIfOnlyItsRequestsAreDropped) {
   cluster_.world().network().SetFrameFilter([this](auto& from, auto& to, const Slice& bytes) {
     const Result<Frame> frame = DecodeFrame(bytes);

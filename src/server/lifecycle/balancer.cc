@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kBusyRoundInterval = std::chrono::milliseconds(250);
 constexpr double kBusyWritesPerSecond = 100;
+constexpr Duration kPingRetryDelay = 2 * LifecycleContext::kCallTimeout;
 
 // Indexed by MoveReason.
 constexpr std::array<std::string_view, 7> kReasonNames = {
@@ -27,6 +28,9 @@ Balancer::Balancer(LifecycleContext& context, RangeMover& mover)
 
 void Balancer::RunRound() {
   busy_timer_.reset();
+  std::erase_if(unanswered_ping_times_, [this](const auto& entry) {
+    return context_.runtime.Now() - entry.second >= kPingRetryDelay;
+  });
   const Membership& membership = context_.membership;
   placement::NodeSnapshot snapshot{context_.runtime.Now(),  context_.GetSelfId(),
                                    mover_.BuildLoadModel(), context_.GetTopology(),
@@ -58,7 +62,8 @@ placement::GroupSnapshot Balancer::MeasureGroup(BucketGroup& group) const {
   for (const MemberStatus& member : status.members) {
     // A new leader would abandon a change of members.
     if (!status.changing_members && member.caught_up && !member.learner &&
-        member.peer.id != context_.GetSelfId()) {
+        member.peer.id != context_.GetSelfId() &&
+        !unanswered_ping_times_.contains(member.peer.id)) {
       snapshot.successors.push_back(member.peer.id);
     }
   }
@@ -67,8 +72,7 @@ placement::GroupSnapshot Balancer::MeasureGroup(BucketGroup& group) const {
 
 void Balancer::ExecuteActions(placement::Actions actions) {
   for (const placement::LeaderTransfer& transfer : actions.transfers) {
-    context_.runtime.HitProbe("lifecycle.leader_transfer");
-    context_.groups.FindReplica(transfer.group)->TransferLeadership(transfer.target);
+    StartTransfer(transfer.group, transfer.target);
   }
   for (placement::PlannedMove& planned : actions.moves) {
     auto finish = [this, offer = planned.offers.front(),
@@ -83,6 +87,21 @@ void Balancer::ExecuteActions(placement::Actions actions) {
   for (const GroupId group : actions.retirements) {
     context_.buckets.FindGroup(group)->Retire([](const Status& /*status*/) {});
   }
+}
+
+void Balancer::StartTransfer(GroupId group, NodeId target) {
+  unanswered_ping_times_[target] = context_.runtime.Now();
+  context_.CallForStatus(
+      context_.membership.nodes().at(target).peer, MessageType::kPing, wire::EmptyBody(),
+      [this, group, target](const Status& status) {
+        if (!status.ok()) return context_.runtime.HitProbe("lifecycle.successor_uncallable");
+        unanswered_ping_times_.erase(target);
+        Replica* replica = context_.groups.FindReplica(group);
+        if (replica == nullptr || !replica->IsLeader() || replica->GetStatus().changing_members)
+          return;
+        context_.runtime.HitProbe("lifecycle.leader_transfer");
+        replica->TransferLeadership(target);
+      });
 }
 
 void Balancer::FinishMove(const placement::RangeOffer& offer, const placement::RangeMove& move,

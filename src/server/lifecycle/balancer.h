@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "placement/decision.h"
@@ -20,12 +21,16 @@ class Balancer {
   void ScheduleBusyRound();
   placement::GroupSnapshot MeasureGroup(BucketGroup& group) const;
   void ExecuteActions(placement::Actions actions);
+  // Calls the target first, since Raft messages may reach a node whose port is blocked.
+  void StartTransfer(GroupId group, NodeId target);
   void FinishMove(const placement::RangeOffer& offer, const placement::RangeMove& move,
                   const Status& status);
 
   LifecycleContext& context_;
   RangeMover& mover_;
   placement::NodeHistory history_;
+  // When each call of StartTransfer began that has not succeeded. These nodes are no successors.
+  std::map<NodeId, TimePoint> unanswered_ping_times_;
   std::unique_ptr<Timer> busy_timer_;
 };
 
