@@ -126,6 +126,7 @@ class BucketGroup {
   virtual RetentionState GetRetention() const = 0;
   virtual GroupCounters GetCounters() const = 0;
   virtual std::uint64_t GetDiskBytes() const = 0;
+  virtual std::uint64_t GetUnflushedBytes() const = 0;  // See RecordStore.
   virtual bool IsRetired() const = 0;
   // Whether a forced recovery has left something for ResolveOwnership to decide.
   virtual bool NeedsConfirmation() const = 0;

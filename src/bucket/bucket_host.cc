@@ -91,6 +91,7 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
   const BucketMemory& GetBucketMemory() const override { return context_.bucket_memory; }
   DiskPressure GetDiskPressure() const override { return context_.disk_space.pressure(); }
   std::uint64_t GetDiskHeadroom() const override { return context_.disk_space.headroom_bytes(); }
+  std::uint64_t GetUsableDiskBytes() const override { return context_.disk_space.usable_bytes(); }
 
   void AddListener(Callback<const BucketEvent&> listener) override {
     listeners_.push_back(std::move(listener));

@@ -51,6 +51,8 @@ class BucketHost {
   virtual DiskPressure GetDiskPressure() const = 0;
   // Returns how many bytes can be written before there is disk pressure.
   virtual std::uint64_t GetDiskHeadroom() const = 0;
+  // Returns how many bytes can be written before the pressure is kFull.
+  virtual std::uint64_t GetUsableDiskBytes() const = 0;
   virtual const bucket::BucketMemory& GetBucketMemory() const = 0;
 
   // `listener` runs outside Apply.

@@ -71,6 +71,7 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   RetentionState GetRetention() const override { return state_.retention; }
   GroupCounters GetCounters() const override { return state_.counters; }
   std::uint64_t GetDiskBytes() const override { return state_.store->GetDiskBytes(); }
+  std::uint64_t GetUnflushedBytes() const override { return state_.store->GetUnflushedBytes(); }
   bool IsRetired() const override { return state_.retired; }
   bool NeedsConfirmation() const override { return state_.NeedsConfirmation(); }
   std::vector<BucketDescriptor> ListWithheldBuckets() const override {

@@ -33,6 +33,7 @@ void DiskSpaceMonitor::UpdatePressure(const DiskSpace& space) {
   bytes_until_measurement_ = static_cast<std::int64_t>(reserve_bytes / 16);
   const std::uint64_t pressure_bytes = reserve_bytes + space.capacity_bytes / kHighPressureDivisor;
   headroom_bytes_ = space.available_bytes - std::min(space.available_bytes, pressure_bytes);
+  usable_bytes_ = space.available_bytes - std::min(space.available_bytes, reserve_bytes);
   const DiskPressure previous = std::exchange(pressure_, DiskPressure::kNone);
   if (space.available_bytes < reserve_bytes) {
     pressure_ = DiskPressure::kFull;

@@ -22,6 +22,8 @@ class DiskSpaceMonitor {
   DiskPressure pressure() const { return pressure_; }
   // Returns how many bytes can be written before there is pressure, as of the last measurement.
   std::uint64_t headroom_bytes() const { return headroom_bytes_; }
+  // Likewise before the disk is full.
+  std::uint64_t usable_bytes() const { return usable_bytes_; }
   // Measures the free space on a worker thread.
   void StartMeasurement();
   // Starts a measurement if the writes since the last one may have consumed much of the reserve.
@@ -38,6 +40,7 @@ class DiskSpaceMonitor {
   const std::string directory_;
   DiskPressure pressure_ = DiskPressure::kNone;
   std::uint64_t headroom_bytes_ = 0;
+  std::uint64_t usable_bytes_ = 0;
   bool measuring_ = false;
   std::int64_t bytes_until_measurement_ = 0;
   CallbackGuard guard_;

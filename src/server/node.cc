@@ -87,7 +87,8 @@ class AssembledNode : public Node {
         GroupHost::Open(runtime_, *transport_, metrics_, MakeGroupHostOptions(self)), groups_));
     services_ = std::make_unique<NodeServices>(
         NodeContext{runtime_, metrics_, *transport_, *membership_, *groups_, *buckets_, directory,
-                    [this](GroupId group) { return services_->writes.HasRelays(group); }},
+                    [this](GroupId group) { return services_->writes.HasRelays(group); },
+                    options_.disk_reservations},
         *storage_, options_);
     RP_RETURN_IF_ERROR(data_directory_.StartMonitoring());
     RP_RETURN_IF_ERROR(transport_->Listen(options_.listen_address));

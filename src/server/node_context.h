@@ -1,11 +1,13 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "bucket/bucket_host.h"
 #include "group/group_host.h"
 #include "membership/membership.h"
+#include "server/disk_reservations.h"
 
 namespace rpstore {
 
@@ -19,6 +21,7 @@ struct NodeContext {
   BucketHost& buckets;
   std::string data_directory;
   std::function<bool(GroupId)> has_relays;  // See RelaySelector::HasRelays.
+  std::shared_ptr<DiskReservations> disk_reservations;
 };
 
 }  // namespace rpstore

@@ -46,6 +46,7 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
   void EstimateOlderRecords(Timestamp time, TimePoint deadline,
                             Callback<Result<std::uint64_t>> done) override;
   std::uint64_t GetDiskBytes() const override { return segments_.disk_bytes(); }
+  std::uint64_t GetUnflushedBytes() const override { return flushable_bytes_ + flushing_bytes_; }
   std::uint64_t GetObsoleteBytes() const override { return segments_.obsolete_bytes(); }
   void DeleteUnreferencedFiles() override { segments_.DeleteUnreferencedFiles(); }
 

@@ -122,6 +122,8 @@ class RecordStore {
   virtual void EstimateOlderRecords(Timestamp time, TimePoint deadline,
                                     Callback<Result<std::uint64_t>> done) = 0;
   virtual std::uint64_t GetDiskBytes() const = 0;
+  // Returns the memory of the records that are in no segment file yet.
+  virtual std::uint64_t GetUnflushedBytes() const = 0;
   // Returns the part of GetDiskBytes in files that only earlier checkpoints and snapshots still
   // pin, as of about a second ago. Replacing the pinned checkpoint with a new one frees it.
   virtual std::uint64_t GetObsoleteBytes() const = 0;

@@ -7,7 +7,6 @@
 
 #include "placement/topology.h"
 #include "simulation/harness/route_load.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -324,35 +323,6 @@ TEST(ElasticityTest, NodeWithAFullDiskDoesNotReplaceALostOne) {
   cluster.DestroyNode(2);
   cluster.world().RunFor(60s);
   EXPECT_EQ(cluster.AddClient().Put("key", "value").ToString(), "ok");
-}
-
-TEST(ElasticityTest, DrainMovesNoReplicaThatFillsTheTargetDisk) {
-  SimCluster cluster({.node_count = 3, .settings = {}});
-  ASSERT_TRUE(cluster.Initialize().ok());
-  SimClient& client = cluster.AddClient({.timeout = 30s});
-  std::mt19937 generator(1);
-  std::string value(64 << 10, 0);
-  for (int index = 0; index < 48; ++index) {
-    std::ranges::generate(value, [&] { return static_cast<char>(generator()); });
-    ASSERT_TRUE(client.Put(fmt::format("key{}", index), value).ok());
-  }
-  // The reserve is 12.8 MiB, and the 3 MiB of records exceed the free space above it.
-  const std::size_t target = cluster.AddNode();
-  SimulatedMachine& machine = cluster.machine(target);
-  machine.disk().SetCapacity(64 << 20);
-  ASSERT_TRUE(
-      WriteCheckedFile(machine.runtime().file_system(), "/filler", 1, std::string(49 << 20, 'x'))
-          .ok());
-  cluster.world().RunFor(60s);
-  const Membership& membership = cluster.node(target)->context().membership;
-  ASSERT_EQ(membership.self().load.disk_pressure, DiskPressure::kHigh);
-  ASSERT_TRUE(client.Put("key0", "before").ok());
-
-  std::ignore = client.Administer("node-drain", {{"nodes", {cluster.machine(2).address()}}});
-  cluster.world().RunFor(2min);
-  const Status status = client.Put("key0", "after");
-  ASSERT_THAT(status.code(), testing::AnyOf(StatusCode::kOk, StatusCode::kDiskFull));
-  EXPECT_KNOWN_BUG("repair-onto-full-disk", status.ok());
 }
 
 TEST(ElasticityTest, RollingRestartHandsLeadershipsOverAndBack) {

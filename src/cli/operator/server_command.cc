@@ -172,7 +172,9 @@ class ServerProcess {
     HostId host{};
     for (std::size_t index = 0; index < loops_.size(); ++index) {
       if (index > 0) RecordIfAbsent(GetLoopDirectory(flags, index));
-      auto node = Node::Start(*loops_[index], MakeNodeOptions(flags, index, host));
+      NodeOptions options = MakeNodeOptions(flags, index, host);
+      if (index > 0) options.disk_reservations = nodes_.front()->context().disk_reservations;
+      auto node = Node::Start(*loops_[index], std::move(options));
       if (!node) return node.error();
       const NodeContext& context = nodes_.emplace_back(std::move(*node))->context();
       host = context.membership.self().host;

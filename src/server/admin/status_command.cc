@@ -107,6 +107,8 @@ void AddEventLoop(const wire::NodeReport& report, std::size_t membership_count, 
              absl::c_count_if(report.replicas(), is_damaged) +
                  absl::c_count_if(report.closed_replicas(), is_damaged));
   host["disk_full"] = host.value("disk_full", false) || report.is_disk_full();
+  host["lacks_replica_space"] = host.value("lacks_replica_space", false) || report.is_disk_full() ||
+                                report.has_refused_replica();
   if (host.value("disk_fault", "").empty()) host["disk_fault"] = report.disk_fault();
   host["joined"] = host.value("joined", true) && !report.has_no_cluster_id();
   host["version"] = report.version();

@@ -135,6 +135,25 @@ void AddCapacityWarnings(const json& status, json& problems) {
   }
 }
 
+void AddReplicaSpaceWarning(const json& status, json& problems) {
+  const json& nodes = status.at("nodes");
+  const auto awaits_drain = [](const json& node) {
+    return node.at("mode") != "active" && node.at("groups") > 0;
+  };
+  const auto lacks_space = [](const json& node) {
+    return node.at("mode") == "active" && node.value("lacks_replica_space", false);
+  };
+  if ((status.at("groups_under_replicated") == 0 && absl::c_none_of(nodes, awaits_drain)) ||
+      absl::c_none_of(nodes, lacks_space)) {
+    return;
+  }
+  problems += MakeProblem(
+      "warning", "no_replica_space",
+      fmt::format("These nodes lack the disk space for a replica: {}. A drain or a rebuild "
+                  "waits unless another node has it. Add a node, or free space.",
+                  ListNames(nodes, "address", lacks_space)));
+}
+
 void AddNodeWarnings(const json& status, json& problems) {
   for (const json& duplicate : status.at("duplicate_nodes")) {
     problems += MakeProblem(
@@ -219,6 +238,7 @@ json ListProblems(const json& status) {
   AddNodeWarnings(status, problems);
   AddProgressWarnings(status, problems);
   AddCapacityWarnings(status, problems);
+  AddReplicaSpaceWarning(status, problems);
   AddZoneWarnings(status, problems);
   return problems;
 }

@@ -78,6 +78,7 @@ MemberManager::MemberManager(LifecycleContext& context)
 }
 
 void MemberManager::RunRound() {
+  RenewDiskReservations();
   std::erase_if(down_times_, [this](const auto& entry) {
     return !IsNodeDown(context_.membership, entry.first);
   });
@@ -266,8 +267,10 @@ void MemberManager::StartRepair(const Repair& repair, DiskPressure max_pressure)
   // In a mass drain, surplus groups would otherwise take every membership that the remaining nodes
   // have, and no retained group could move there to receive their buckets.
   const bool is_optional = is_surplus && !IsNodeDown(context_.membership, repair.leaving);
+  const DiskPressure max_resulting_pressure =
+      requires_headroom ? DiskPressure::kNone : std::max(max_pressure, DiskPressure::kHigh);
   OfferReplica(route.group, *replacement, membership_limit / (is_optional ? 2 : 1),
-               requires_headroom, [this, repair, replacement] {
+               max_resulting_pressure, [this, repair, replacement] {
                  ReplaceMember(
                      repair.route.group, repair.route.version, repair.leaving, *replacement,
                      repair.is_stalled ? &Replica::ReplaceStalledMember : &Replica::ReplaceMember);
@@ -305,7 +308,7 @@ void MemberManager::LeaveOneGroup() {
     const std::size_t membership_limit =
         std::max(topology.GetMembershipCount(replacement->id) + 1,
                  static_cast<std::size_t>(topology.mean_membership_count));
-    return OfferReplica(route.group, *replacement, membership_limit, /*requires_headroom=*/true,
+    return OfferReplica(route.group, *replacement, membership_limit, DiskPressure::kNone,
                         [this, request, leader = nodes.at(route.leader).peer] {
                           context_.runtime.HitProbe("lifecycle.leave_requested");
                           context_.transport.Send(leader, MessageType::kLeaveGroup, request, {});
@@ -319,11 +322,15 @@ std::uint64_t MemberManager::GetReplicaBytes(GroupId group) const {
 }
 
 void MemberManager::OfferReplica(GroupId group, const Peer& node, std::size_t membership_limit,
-                                 bool requires_headroom, Task on_accepted) {
+                                 DiskPressure max_pressure, Task on_accepted) {
   wire::ReplicaOffer offer;
   offer.set_group(ToInteger(group));
   offer.set_disk_bytes(GetReplicaBytes(group));
-  offer.set_requires_headroom(requires_headroom);
+  if (const BucketGroup* buckets = context_.buckets.FindGroup(group)) {
+    offer.set_unflushed_bytes(buckets->GetUnflushedBytes());
+  }
+  offer.set_requires_headroom(max_pressure == DiskPressure::kNone);
+  offer.set_may_use_reserve(max_pressure == DiskPressure::kFull);
   offer.set_membership_limit(membership_limit);
   offering_groups_.insert(group);
   context_.CallForStatus(node, MessageType::kOfferReplica, offer,
@@ -339,10 +346,6 @@ void MemberManager::OfferReplica(GroupId group, const Peer& node, std::size_t me
 Status MemberManager::AdmitReplica(const wire::ReplicaOffer& offer) {
   const NodeInfo& self = context_.membership.self();
   if (!placement::IsEligible(self)) return {StatusCode::kUnavailable, "the node is not active"};
-  if (self.load.disk_available_bytes < 2 * offer.disk_bytes()) {
-    return MakeStatus(StatusCode::kDiskFull, "{} bytes are free for a replica of {} bytes",
-                      self.load.disk_available_bytes, offer.disk_bytes());
-  }
   const TimePoint now = context_.runtime.Now();
   std::erase_if(reservations_, [&](const auto& entry) {
     return entry.second <= now || context_.groups.FindReplica(entry.first) != nullptr;
@@ -369,8 +372,24 @@ Status MemberManager::AdmitReplica(const wire::ReplicaOffer& offer) {
                       "a replica of {} bytes may exceed the {} bytes until disk pressure",
                       offer.disk_bytes(), headroom_bytes);
   }
-  reservations_[GroupId{offer.group()}] = now + LifecycleContext::kCallTimeout;
+  const GroupId group{offer.group()};
+  // A sole survivor's first copy is made on any disk that its segment files fit.
+  RP_RETURN_IF_ERROR(offer.may_use_reserve()
+                         ? context_.disk_reservations->ReserveSpace(
+                               group, offer.disk_bytes(), self.load.disk_available_bytes, now)
+                         : context_.disk_reservations->ReserveSpace(
+                               group, offer.disk_bytes() + offer.unflushed_bytes(),
+                               context_.buckets.GetUsableDiskBytes(), now));
+  reservations_[group] = now + LifecycleContext::kCallTimeout;
   return Status::Ok();
+}
+
+void MemberManager::RenewDiskReservations() {
+  for (const GroupId group : context_.groups.ListHeldGroups()) {
+    if (context_.groups.FindReplica(group) == nullptr && !context_.groups.IsReplicaAbsent(group)) {
+      context_.disk_reservations->RenewReservation(group, context_.runtime.Now());
+    }
+  }
 }
 
 void MemberManager::ReplaceMember(GroupId group, std::uint64_t route_version, NodeId leaving,

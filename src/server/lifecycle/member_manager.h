@@ -43,11 +43,13 @@ class MemberManager {
   // Does nothing unless a replacement has at most `max_pressure`.
   void StartRepair(const Repair& repair, DiskPressure max_pressure);
   void LeaveOneGroup();
-  // Runs `on_accepted` if `node` agrees to take a replica of `group`.
+  // Runs `on_accepted` if `node` agrees to take a replica of `group`, which may raise its disk
+  // pressure to `max_pressure`.
   void OfferReplica(GroupId group, const Peer& node, std::size_t membership_limit,
-                    bool requires_headroom, Task on_accepted);
+                    DiskPressure max_pressure, Task on_accepted);
   std::uint64_t GetReplicaBytes(GroupId group) const;
   Status AdmitReplica(const wire::ReplicaOffer& offer);
+  void RenewDiskReservations();
   // Does nothing if the group's members are no longer those of `route_version`.
   void ReplaceMember(GroupId group, std::uint64_t route_version, NodeId leaving,
                      const Peer& replacement, ReplaceMethod replace);

@@ -152,6 +152,8 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
     report.add_foreign_addresses(address);
   }
   report.set_is_disk_full(context.buckets.GetDiskPressure() == DiskPressure::kFull);
+  report.set_has_refused_replica(
+      context.disk_reservations->HasRefusedReplica(context.runtime.Now()));
   report.set_disk_fault(context.groups.DescribeDiskFault());
   const auto& selection = request.groups();
   for (const Replica* replica : context.groups.ListReplicas()) {

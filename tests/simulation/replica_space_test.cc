@@ -1,0 +1,99 @@
+// Drains and rebuilds whose only target has little disk space.
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "simulation/harness/sim_cluster.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::Not;
+
+// Three nodes store 3 MiB of records. A fourth has about 2 MiB above its reserve of 12.8 MiB.
+class ReplicaSpaceTest : public testing::TestWithParam</*has_large_memtables=*/bool> {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster_.Initialize().ok());
+    SimulatedMachine& machine = cluster_.machine(cluster_.AddNode());
+    machine.disk().SetCapacity(64 << 20);
+    ASSERT_TRUE(
+        WriteCheckedFile(machine.runtime().file_system(), "/filler", 1, std::string(49 << 20, 'x'))
+            .ok());
+    cluster_.world().RunFor(60s);
+    ASSERT_EQ(GetTargetPressure(), DiskPressure::kHigh);
+    std::mt19937 generator(1);
+    std::string value(64 << 10, 0);
+    for (int index = 0; index < 48; ++index) {
+      std::ranges::generate(value, [&] { return static_cast<char>(generator()); });
+      ASSERT_TRUE(client_.Put(fmt::format("key{}", index), value).ok());
+    }
+  }
+
+  DiskPressure GetTargetPressure() {
+    return cluster_.node(kTarget)->context().membership.self().load.disk_pressure;
+  }
+
+  std::string ListProblems() { return client_.Administer("status").value().at("problems").dump(); }
+
+  // Checks that the replica of node 2 moves only once the target has space.
+  void ExpectReplacementWaitsForSpace() {
+    const NodeId leaving = cluster_.node_id(2);
+    cluster_.world().RunFor(2min);
+    EXPECT_EQ(GetTargetPressure(), DiskPressure::kHigh);
+    EXPECT_EQ(client_.Put("key0", "after").ToString(), "ok");
+    EXPECT_THAT(ListProblems(), HasSubstr("lack the disk space for a replica: " +
+                                          cluster_.machine(kTarget).address()));
+
+    cluster_.machine(kTarget).disk().SetCapacity(256 << 20);
+    cluster_.world().RunFor(60s);
+    for (const Peer& member : cluster_.FindLeader("key0")->replica().GetRoute().members) {
+      EXPECT_NE(member.id, leaving);
+    }
+    EXPECT_THAT(ListProblems(), Not(HasSubstr("no_replica_space")));
+  }
+
+  static constexpr std::size_t kTarget = 3;
+  SimCluster cluster_{
+      {.settings = {{"replace-after", "5s"}}, .configure_node = [](NodeOptions& options) {
+         if (GetParam()) options.storage = {};
+       }}};
+  SimClient& client_ = cluster_.AddClient({.timeout = 30s});
+};
+
+TEST_P(ReplicaSpaceTest, DrainMovesNoReplicaThatFillsTheTargetDisk) {
+  ASSERT_TRUE(client_.Administer("node-drain", {{"nodes", {cluster_.machine(2).address()}}}));
+  ExpectReplacementWaitsForSpace();
+}
+
+TEST_P(ReplicaSpaceTest, RebuildCreatesNoReplicaThatFillsTheTargetDisk) {
+  cluster_.machine(2).Crash();
+  ExpectReplacementWaitsForSpace();
+}
+
+INSTANTIATE_TEST_SUITE_P(MemtableSizes, ReplicaSpaceTest, testing::Bool());
+
+TEST(DiskReservationsTest, ConcurrentCopiesShareTheUsableSpace) {
+  DiskReservations reservations;
+  const auto reserve_space = [&](std::uint64_t group, std::uint64_t replica_bytes, Duration time) {
+    return reservations.ReserveSpace(GroupId{group}, replica_bytes, 100, TimePoint{} + time).code();
+  };
+  EXPECT_EQ(reserve_space(1, 30, 0s), StatusCode::kOk);
+  EXPECT_EQ(reserve_space(1, 30, 0s), StatusCode::kOk);
+  EXPECT_EQ(reserve_space(2, 30, 0s), StatusCode::kOverloaded);
+  reservations.RenewReservation(GroupId{1}, TimePoint{} + 4s);
+  EXPECT_EQ(reserve_space(2, 30, 8s), StatusCode::kOverloaded);
+  EXPECT_EQ(reserve_space(2, 30, 10s), StatusCode::kOk);
+  EXPECT_FALSE(reservations.HasRefusedReplica(TimePoint{} + 10s));
+
+  EXPECT_EQ(reserve_space(3, 60, 20s), StatusCode::kDiskFull);
+  EXPECT_TRUE(reservations.HasRefusedReplica(TimePoint{} + 21s));
+  EXPECT_FALSE(reservations.HasRefusedReplica(TimePoint{} + 60s));
+}
+
+}  // namespace
+}  // namespace rpstore
