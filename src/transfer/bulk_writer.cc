@@ -12,6 +12,9 @@ namespace {
 constexpr std::size_t kBatchBytes = std::size_t{512} << 10;
 constexpr std::size_t kBatchRecords = 2048;
 constexpr std::size_t kMaxSentBatches = 16;
+// An unanswered erasure cannot be repeated, so all sent batches must cross even a slow link within
+// one timeout. These take about 1.3 s at 1 Mbit/s.
+constexpr std::size_t kErasureBatchBytes = (std::size_t{128} << 10) / kMaxSentBatches;
 constexpr std::chrono::milliseconds kFirstRetryDelay{50};
 constexpr std::chrono::milliseconds kMaxRetryDelay{2000};
 
@@ -48,8 +51,9 @@ Status BulkWriter::Add(std::string key, std::string value, std::uint64_t tag) {
   open_batch_.size_bytes += key.size() + value.size();
   open_batch_.mutations.push_back({kind_, std::move(key), std::move(value)});
   open_batch_.tags.push_back(tag);
+  const std::size_t max_bytes = kind_ == Mutation::Kind::kErase ? kErasureBatchBytes : kBatchBytes;
   const bool is_full =
-      open_batch_.size_bytes >= kBatchBytes || open_batch_.mutations.size() == kBatchRecords;
+      open_batch_.size_bytes >= max_bytes || open_batch_.mutations.size() == kBatchRecords;
   return is_full ? SendOpenBatch() : Status::Ok();
 }
 

@@ -147,6 +147,8 @@ class ScriptedNode {
     thread_.join();
   }
 
+  const std::string& address() const { return address_; }
+
   ImportSummary ImportText(std::string text) const {
     const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(
         fmemopen(text.data(), text.size(), "r"), std::fclose);
@@ -175,6 +177,25 @@ class ScriptedNode {
   const std::unique_ptr<Transport> transport_ = Transport::Create(*loop_, {.self = NodeId{1}});
   std::thread thread_;
 };
+
+// The first refusal is returned once Add has to wait for the oldest batch.
+TEST(BulkWriterTest, PendingErasuresFitOneTimeoutOfASlowLink) {
+  constexpr std::size_t kBytesPerSecond = 125'000;  // 1 Mbit/s.
+  const ScriptedNode node({StatusCode::kDiskFull});
+  const auto client =
+      Client::Open({.seeds = {node.address()}, .timeout = std::chrono::minutes(1)}).value();
+  BulkWriter writer(*client, Mutation::Kind::kErase,
+                    [](auto /*key*/, auto /*tag*/, const Status& error) { return error; });
+  Status status;
+  std::size_t added_bytes = 0;
+  while (status.ok()) {
+    const std::string key = fmt::format("{:0500}", added_bytes);
+    status = writer.Add(key, "");
+    added_bytes += key.size();
+  }
+  EXPECT_EQ(status.code(), StatusCode::kDiskFull);
+  EXPECT_LT(std::chrono::seconds(added_bytes / kBytesPerSecond), ClientOptions().timeout / 2);
+}
 
 TEST(BulkWriterTest, ExpiredKeyIsSkippedAfterAnUnansweredAttempt) {
   const ScriptedNode node(
