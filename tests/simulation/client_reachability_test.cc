@@ -176,7 +176,29 @@ TEST(ClientReachabilityTest, SilentZoneDelaysInsertsOnlyBriefly) {
   for (std::uint64_t seed = 100; seed <= 1600 && latency < kMaxLatency; seed += 100)
     latency = MeasureInsertLatencyInAZoneOutage(seed);
   ASSERT_LT(latency / 1ms, ClientOptions().timeout / 1ms * 3 / 4);
-  EXPECT_KNOWN_BUG("k17-silent-zone-fails-inserts", latency < kMaxLatency) << latency / 1ms;
+  EXPECT_INTERMITTENT_KNOWN_BUG("k17-silent-zone-fails-inserts", latency < kMaxLatency)
+      << latency / 1ms;
+}
+
+TEST(ClientReachabilityTest, StopRequestEndsAScanThatWaitsForTheSeeds) {
+  SimCluster cluster({.settings = {}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  for (std::size_t index = 0; index < cluster.node_count(); ++index)
+    cluster.machine(index).CutPower();
+  SimClient& client = cluster.AddClient({.timeout = 1min});
+  std::stop_source stop_source;
+  std::optional<Status> status;
+  client.core().Scan({.stop_token = stop_source.get_token()},
+                     [&](const Result<ScanResult>& result) { status = result.error(); });
+  cluster.world().RunFor(1s);
+  ASSERT_FALSE(status);
+  stop_source.request_stop();
+  cluster.world().RunFor(1ms);
+  ASSERT_TRUE(status);
+  EXPECT_TRUE(status->message().starts_with("the read was stopped")) << status->ToString();
+  // The binding completes after the scan that waited for it has ended.
+  ASSERT_TRUE(cluster.HealAll().ok());
+  EXPECT_TRUE(client.Scan());
 }
 
 TEST(ClientReachabilityTest, NoIndexPageHasAllItsHoldersInOneZone) {

@@ -40,6 +40,8 @@ constexpr std::size_t kMaxPendingOperations = 16384;
 // A scan that still waits for the budget with this fraction of its timeout left is refused.
 constexpr int kTimeoutPerMinRunTime = 16;
 
+Status MakeStoppedStatus() { return {StatusCode::kUnavailable, "the read was stopped"}; }
+
 struct ScanOutcome {
   ScanEnd end;
   ScanResult result;  // Empty for a streamed scan.
@@ -80,18 +82,20 @@ class ScanOperation final : public Operation {
     stats_.timeline().AttributeUntil(context_.runtime.Now(), &ScanPhases::client_wait);
     if (IsComplete()) return Advance();
     if (!context_.binding.is_bound()) local_phase_ = &ScanPhases::connection;
+    if (stop_token_.stop_possible()) WatchStopToken();
     context_.binding.AwaitBinding(deadline_, guard_.Wrap([this](const Status& status) {
       if (!status.ok()) return EndScan(status);
-      if (stop_token_.stop_possible()) WatchStopToken();
       Advance();
     }));
   }
 
   // The callback runs on the thread that requests the stop.
   void WatchStopToken() {
-    stop_callback_.emplace(stop_token_, [&runtime = context_.runtime, advance = guard_.Wrap([this] {
+    stop_callback_.emplace(stop_token_, [&runtime = context_.runtime, stop = guard_.Wrap([this] {
+                             // Advance would send requests to an unconfirmed cluster.
+                             if (!context_.binding.is_bound()) return EndScan(MakeStoppedStatus());
                              ScheduleAdvance();
-                           })] { runtime.Post(advance); });
+                           })] { runtime.Post(stop); });
   }
 
   ScanCoverage MakeCoverage() const {
@@ -144,8 +148,7 @@ class ScanOperation final : public Operation {
     if (!is_consumer_busy_) {
       if (IsComplete()) return EndScan(Status::Ok());
       if (!replies_.fatal_error().ok()) return EndScan(replies_.fatal_error());
-      if (stop_token_.stop_requested())
-        return EndScan({StatusCode::kUnavailable, "the read was stopped"});
+      if (stop_token_.stop_requested()) return EndScan(MakeStoppedStatus());
       if (now >= GetFailureTime()) {
         if (consume_) context_.reads.stream_transfers.ResetCapacity();
         return EndScan(MakeTimeoutError());
