@@ -122,6 +122,21 @@ TEST_F(SlowLinkTest, StreamOfSmallAndLargeValuesSucceeds) {
   }
 }
 
+TEST_F(SlowLinkTest, ManyConcurrentStreamsSucceed) {
+  constexpr int kStreamCount = 30;
+  SetClientBandwidth(2);
+  int ended_count = 0;
+  int failed_count = 0;
+  for (int count = 0; count < kStreamCount; ++count) {
+    client->StartScanStream({}, {}, [&](const ScanEnd& end) {
+      ++ended_count;
+      if (!end.status.ok()) ++failed_count;
+    });
+  }
+  ASSERT_TRUE(cluster.world().RunUntil([&] { return ended_count == kStreamCount; }, 10min));
+  EXPECT_KNOWN_BUG("concurrent-streams-fail-on-slow-link", failed_count == 0);
+}
+
 // The client has streamed all records over a fast link.
 class LinkSlowdownTest : public testing::Test {
  protected:
