@@ -11,6 +11,8 @@ twelfth was a miss, and its fetch of the route table went to two dead contacts.
 
 **Cost:** Larger IAMs for spread ranges.
 
-**Remainder:** A group that has received slots may not know the other siblings. A client's first request to a dead node always costs a hedge delay, however late it comes.
+**Remainder:** A group that has received slots does not know the source's remaining ones. On 1 of 201 later schedules, a client that had reached that group missed 2 s after the loss of the zone,
+and tried dead nodes for 1.4 s, as in [k17](bug-k17-silent-zone-fails-inserts.md). A fix would add the source's descriptors to the handoff's messages, and was not built. The two zone tests of `HotRouteTest`
+mark one slow client of 2,000 as that known bug, and fail on a second.
 
 **Test:** `SiblingPageTest.OwnerListsTheSiblingsToWhichItHandedSlots`.
