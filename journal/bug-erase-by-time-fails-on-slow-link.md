@@ -10,4 +10,6 @@
 
 **Cost.** A million records took 2.4 s instead of 1.4 s on three local nodes (one run each), and a round trip carries at most about 2,500 keys of 50 bytes. An uplink on which 128 KiB take longer than `--timeout` needs a longer one.
 
+`import` and `restore` repeat an unanswered write, and are unchanged. With 5 MB on that link, they succeeded in 44 s and 191 s.
+
 **Test.** `BulkWriterTest.PendingErasuresFitOneTimeoutOfASlowLink`. On real processes at 1 Mbit/s, 3 of 3 erasures failed before, and 15 of 15 succeed.
