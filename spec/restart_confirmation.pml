@@ -8,6 +8,9 @@
  * a removed majority, which the precondition of the command excludes. For the same reason, the model
  * has five nodes: three restarted hosts also confirm each other if at most one other is missing.
  *
+ * Every host is asked, as in the code after 4 s. A majority of one fixed sample of 15 confirms too,
+ * which the precondition covers as well: it excludes three or more removed nodes that restart.
+ *
  * Checked: no two removed nodes are confirmed, which they need to be a quorum.
  *
  * mutant: THREE_RESTARTED_HOSTS_CONFIRM

@@ -14,6 +14,8 @@ constexpr std::size_t kMaxSampleSize = 15;
 constexpr std::size_t kMinConfirmingHosts = 3;
 // A server that is being started together with this one has this many rounds to begin listening.
 constexpr int kStartupRounds = 10;
+// Most of the sample may be down although most hosts run, so the other hosts are then asked too.
+constexpr int kSampleOnlyRounds = 2 * kStartupRounds;
 constexpr int kRoundsPerWarning = 150;
 
 }  // namespace
@@ -63,12 +65,16 @@ void RestartConfirmer::RunRound() {
     return round_timer_.reset();
   }
   ++round_count_;
-  const std::set<std::string> hosts = SelectHosts();
-  if (IsConfirmed(hosts)) {
+  const std::set<std::string> hosts = SelectHosts(kMaxSampleSize);
+  const bool asks_all_hosts = round_count_ > kSampleOnlyRounds;
+  // A dead node must not get further chances from other small samples.
+  const std::set<std::string> all_hosts = asks_all_hosts ? SelectHosts(SIZE_MAX) : hosts;
+  if (IsConfirmed(hosts) || IsConfirmed(all_hosts)) {
     context_.runtime.HitProbe("lifecycle.restart_confirmed");
     return context_.groups.ConfirmRestart();
   }
   for (const std::string& address : hosts) PollHost(address);
+  if (asks_all_hosts) PollNextHosts(all_hosts);
   if (round_count_ % kRoundsPerWarning != 2 * kStartupRounds) return;
   context_.runtime.HitProbe("lifecycle.restart_unconfirmed");
   spdlog::warn("some replicas wait until more of {} confirm that this node was not removed",
@@ -76,12 +82,12 @@ void RestartConfirmer::RunRound() {
 }
 
 // Node ids are random, so the successors of this node are a sample that differs for every node.
-std::set<std::string> RestartConfirmer::SelectHosts() const {
+std::set<std::string> RestartConfirmer::SelectHosts(std::size_t max_count) const {
   const Membership& membership = context_.membership;
   const std::string own_address(GetHostAddress(membership.self().peer.address));
   std::set<std::string> hosts = {own_address};
   auto next = known_addresses_.find(context_.GetSelfId());
-  for (std::size_t count = 1; count < known_addresses_.size() && hosts.size() < kMaxSampleSize;
+  for (std::size_t count = 1; count < known_addresses_.size() && hosts.size() < max_count;
        ++count) {
     if (++next == known_addresses_.end()) next = known_addresses_.begin();
     if (membership.GetNodeMode(next->first) >= NodeMode::kRemoved) continue;
@@ -91,6 +97,20 @@ std::set<std::string> RestartConfirmer::SelectHosts() const {
   }
   hosts.erase(own_address);
   return hosts;
+}
+
+// The first call starts after this node's own address, so that nodes do not all ask the same hosts.
+void RestartConfirmer::PollNextHosts(const std::set<std::string>& hosts) {
+  auto next = hosts.upper_bound(last_polled_address_);
+  std::size_t call_count = 0;
+  for (std::size_t count = 0; count < hosts.size() && call_count < kMaxSampleSize;
+       ++count, ++next) {
+    if (next == hosts.end()) next = hosts.begin();
+    const Poll& poll = polls_[*next];
+    if (poll.call_pending || poll.answer >= Answer::kUnknownNode) continue;
+    PollHost(last_polled_address_ = *next);
+    ++call_count;
+  }
 }
 
 void RestartConfirmer::PollHost(const std::string& address) {
