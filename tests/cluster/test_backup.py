@@ -147,6 +147,24 @@ def test_restore_overwrites_only_on_request(cluster: Cluster, tmp_path: Path) ->
     assert scan_records(cluster) == records
 
 
+def test_one_range_is_restored_through_a_second_cluster(start_cluster: Callable[..., Cluster],
+                                                        tmp_path: Path) -> None:
+    """Step 7 of docs/forced-recovery.md."""
+    cluster, second_cluster = start_cluster(), start_cluster()
+    records, _ = create_backup(cluster, tmp_path / "backup")
+    bounds = ("--from", records[10]["key"], "--to", records[20]["key"])
+    for record in records[9], records[10], records[19], records[20]:
+        cluster.run_command("erase", record["key"])
+    cluster.run_command("put", records[15]["key"], "newer")
+    second_cluster.run_command("restore", tmp_path / "backup")
+    range_path = tmp_path / "range.jsonl"
+    range_path.write_text(second_cluster.run_command("scan", *bounds, "--format", "jsonl").stdout)
+    assert cluster.run_command("import", range_path, check=False).returncode == 1
+    assert cluster.run_command("get", records[15]["key"]).stdout == "newer\n"
+    cluster.run_command("import", range_path, "--overwrite")
+    assert scan_records(cluster) == records[:9] + records[10:20] + records[21:]
+
+
 def test_empty_cluster_has_a_complete_backup(cluster: Cluster, tmp_path: Path) -> None:
     cluster.run_command("backup", tmp_path / "backup")
     assert cluster.run_command("restore", tmp_path / "backup").stdout == "Restored 0 records\n"
