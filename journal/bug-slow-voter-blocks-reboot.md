@@ -1,4 +1,4 @@
-# slow-voter-blocks-reboot: after a reboot of two machines, one slow disk prevented every election
+# slow-voter-blocks-reboot: after a reboot of two machines, one slow disk prevented every election (partly fixed)
 
 **Found by:** an independent model-run test of disk faults.
 
@@ -10,4 +10,7 @@
 
 **Cost:** If a candidate fails after several terms without a leader, its voters wait up to 4.8 s instead of 0.3 s. A vote that takes longer than that still elects nobody.
 
-**Test:** `FailoverTest.SlowVoterDoesNotPreventAnElectionAfterTwoReboots`.
+**Open:** If the leader fails beside a slow follower, every quorum needs that follower. The election and the write then wait for about four of its syncs in sequence. With syncs of 900 ms, a simulated
+failover takes 3.8 s, and real ones took 4.3 to 7.4 s, beyond the default timeout. No change of elections was tried.
+
+**Tests:** `FailoverTest.SlowVoterDoesNotPreventAnElectionAfterTwoReboots`. `FailoverTest.WriteFailsOverInTimeBesideASlowFollower` is the expected failure.

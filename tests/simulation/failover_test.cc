@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "simulation/harness/route_load.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -89,6 +90,25 @@ TEST(FailoverTest, SlowVoterDoesNotPreventAnElectionAfterTwoReboots) {
     EXPECT_EQ(cluster.AddClient({.timeout = seconds(20)}).Put("key", "value").ToString(), "ok")
         << sync_time.count() << " ms";
   }
+}
+
+// The election and the write together need about four of the follower's syncs in sequence.
+TEST(FailoverTest, WriteFailsOverInTimeBesideASlowFollower) {
+  SimCluster cluster({.settings = {}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(seconds(60));
+  SimClient& client = cluster.AddClient();
+  cluster.machine(cluster.FindReplicaNodes("key").at(1))
+      .disk()
+      .SetLatency(milliseconds(1300), milliseconds(1300));
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_TRUE(client.Put("key", "old").ok());
+    cluster.world().RunFor(milliseconds(50));
+  }
+  cluster.machine(cluster.FindReplicaNodes("key").at(0)).Crash();
+  const Status status = client.Put("key", "new");
+  ASSERT_EQ(cluster.AddClient({.timeout = seconds(60)}).Put("key", "later").ToString(), "ok");
+  EXPECT_KNOWN_BUG("slow-voter-blocks-reboot", status.ok());
 }
 
 // Twelve nodes and several hot groups with many buckets each. The failed node is then also a relay
