@@ -1,4 +1,4 @@
-# snapshot-waits-for-paused-source: a group was unavailable for 8 s if its leader hung while it sent a snapshot
+# snapshot-waits-for-paused-source: a group was unavailable for 8 s if its leader hung while it sent a snapshot (partly fixed)
 
 **Found by:** an independent model-run test of stress and resource limits.
 
@@ -9,6 +9,7 @@ and more.
 
 **Fix:** The offer of a new leader replaces a fetch from another member whose latest call has timed out.
 
-**Cost:** The transfer starts again, and the group accepts no write until it ends. That still exceeds a client's timeout if the snapshot is large.
+**Open:** The transfer starts again, and the group accepts no write until it ends, which exceeds a client's timeout if the snapshot is large.
+Only one running replica is current, and a write needs two. A follower that acknowledged entries without the state before them would not be a second copy.
 
-**Test:** `SnapshotCatchUpTest.WriteSucceedsIfTheLeaderHangsDuringTheTransfer`.
+**Tests:** `SnapshotCatchUpTest.WriteSucceedsIfTheLeaderHangsDuringTheTransfer`. The test of that name in `LargeSnapshotCatchUpTest` is the expected failure.

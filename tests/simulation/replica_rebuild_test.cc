@@ -2,9 +2,12 @@
 #include <absl/strings/match.h>
 #include <gtest/gtest.h>
 
+#include <nlohmann/json.hpp>
+
 #include "http/node_monitor.h"
 #include "server/survey/cluster_survey.h"
 #include "simulation/harness/scenario_steps.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -153,6 +156,28 @@ TEST(ReplicaRebuildTest, GroupsAreRebuiltIfOneProcessHasMostEventLoops) {
   EXPECT_TRUE(status.ok()) << status.ToString();
 }
 
+TEST(ReplicaRebuildTest, SurplusGroupsOfASoleSurvivorAreRebuiltOnOneEventLoop) {
+  // Nodes 0 to 23 are the event loops of three processes.
+  const auto assign_host = [](NodeOptions& options) {
+    options.host = HostId{1 + std::stoul(options.listen_address.substr(4)) / 8};
+  };
+  SimCluster cluster({.node_count = 24, .settings = {}, .configure_node = assign_host});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(30s);
+  SimClient& client = cluster.AddClient({.seeds = {cluster.machine(0).address()}, .timeout = 3min});
+  ASSERT_TRUE(client.Put("key", "value").ok());
+  cluster.world().RunFor(1s);
+  nlohmann::json removal = {{"dead", true}, {"accept_data_loss", true}};
+  for (std::size_t index = 8; index < 24; ++index) {
+    cluster.DestroyNode(index);
+    removal["nodes"] += cluster.machine(index).address();
+  }
+  cluster.world().RunFor(10s);
+  ASSERT_TRUE(client.Administer("node-remove", removal));
+  cluster.AddNode();
+  EXPECT_EQ(client.Get("key"), "value");
+}
+
 TEST(ReplicaRebuildTest, ReplicaWithoutItsEmptyStateDirectoryRecovers) {
   SimCluster cluster({.node_count = 4, .settings = {{"replace-after", "5s"}}});
   ASSERT_TRUE(cluster.Initialize().ok());
@@ -172,19 +197,32 @@ TEST(ReplicaRebuildTest, ReplicaWithoutItsEmptyStateDirectoryRecovers) {
   EXPECT_TRUE(status.ok()) << status.ToString();
 }
 
-// A restarted follower needs a snapshot of 2 MB, which takes about two seconds.
+// A restarted follower needs a snapshot, which takes about a second for 100 records.
 class SnapshotCatchUpTest : public testing::Test {
  protected:
+  explicit SnapshotCatchUpTest(std::size_t record_count = 200) : record_count_(record_count) {}
+
   void SetUp() override {
     ASSERT_TRUE(cluster_.Initialize().ok());
     cluster_.world().RunFor(30s);
     follower_ = cluster_.FindReplicaNodes("key").at(2);
     cluster_.machine(follower_).Crash();
-    ASSERT_EQ(PutRecords(client_, {.record_count = 200, .value_bytes = 10'000}).ToString(), "ok");
+    ASSERT_EQ(
+        PutRecords(client_, {.record_count = record_count_, .value_bytes = 10'000}).ToString(),
+        "ok");
     cluster_.world().RunFor(70s);  // A checkpoint truncates the log.
     ASSERT_TRUE(cluster_.StartNode(follower_).ok());
   }
 
+  void PauseLeaderDuringTransfer() {
+    SimulatedWorld& world = cluster_.world();
+    const std::uint64_t chunk_count = world.GetProbeCount("group.snapshot_chunk_received");
+    ASSERT_TRUE(world.RunUntil(
+        [&] { return world.GetProbeCount("group.snapshot_chunk_received") > chunk_count; }));
+    cluster_.machine(cluster_.FindReplicaNodes("key").at(0)).Pause();
+  }
+
+  const std::size_t record_count_;
   SimCluster cluster_{{.settings = {{"replace-after", "1h"}, {"placement", "scatter"}},
                        .configure_node = [](NodeOptions& options) {
                          options.group_limits.snapshot_bytes_per_second = 1 << 20;
@@ -242,13 +280,22 @@ TEST_F(SnapshotCatchUpTest, NodeIsNotReadyBetweenFailedFetches) {
 }
 
 TEST_F(SnapshotCatchUpTest, WriteSucceedsIfTheLeaderHangsDuringTheTransfer) {
-  SimulatedWorld& world = cluster_.world();
-  const std::uint64_t chunk_count = world.GetProbeCount("group.snapshot_chunk_received");
-  ASSERT_TRUE(world.RunUntil(
-      [&] { return world.GetProbeCount("group.snapshot_chunk_received") > chunk_count; }));
-  cluster_.machine(cluster_.FindReplicaNodes("key").at(0)).Pause();
+  ASSERT_NO_FATAL_FAILURE(PauseLeaderDuringTransfer());
   const Status status = client_.Put("key", "value");
   EXPECT_TRUE(status.ok()) << status.ToString();
+}
+
+// The transfer takes longer than the default timeout.
+class LargeSnapshotCatchUpTest : public SnapshotCatchUpTest {
+ protected:
+  LargeSnapshotCatchUpTest() : SnapshotCatchUpTest(/*record_count=*/1000) {}
+};
+
+TEST_F(LargeSnapshotCatchUpTest, WriteSucceedsIfTheLeaderHangsDuringTheTransfer) {
+  ASSERT_NO_FATAL_FAILURE(PauseLeaderDuringTransfer());
+  const Status status = client_.Put("key", "value");
+  ASSERT_EQ(cluster_.AddClient({.timeout = 60s}).Put("key", "later").ToString(), "ok");
+  EXPECT_KNOWN_BUG("snapshot-waits-for-paused-source", status.ok());
 }
 
 }  // namespace

@@ -32,13 +32,17 @@ bool IsNodeDown(const Membership& membership, NodeId node) {
   return entry != membership.nodes().end() && !entry->second.up;
 }
 
-// A voter with a full disk makes its group refuse writes. Only the sole survivor of a forced
-// recovery gains from one, since it serves nothing without a second voter.
-DiskPressure GetMaxRepairPressure(const GroupRoute& route) {
+bool HasSoleSurvivor(const GroupRoute& route) {
   const auto unfenced_count = std::ranges::count_if(route.members, [&route](const Peer& member) {
     return std::ranges::find(route.fenced, member.id) == route.fenced.end();
   });
-  return unfenced_count < 2 ? DiskPressure::kFull : DiskPressure::kHigh;
+  return unfenced_count < 2;
+}
+
+// A voter with a full disk makes its group refuse writes. Only the sole survivor of a forced
+// recovery gains from one, since it serves nothing without a second voter.
+DiskPressure GetMaxRepairPressure(const GroupRoute& route) {
+  return HasSoleSurvivor(route) ? DiskPressure::kFull : DiskPressure::kHigh;
 }
 
 // A forced recovery may promote a learner beside the voter on its own host that it was to replace.
@@ -241,7 +245,9 @@ NodeId MemberManager::FindMemberWithDiskPressure(const ReplicaStatus& status) co
 
 void MemberManager::StartRepair(const Repair& repair, DiskPressure max_pressure) {
   const GroupRoute& route = repair.route;
-  const bool is_surplus = context_.GetTopology().surplus_groups.contains(route.group);
+  // A sole survivor cannot hand off its buckets, and so cannot retire, without a second replica.
+  const bool is_surplus =
+      context_.GetTopology().surplus_groups.contains(route.group) && !HasSoleSurvivor(route);
   // A member with a full disk makes its group refuse writes, so any node without pressure is
   // better.
   const bool requires_headroom =
