@@ -1,5 +1,6 @@
 """With TLS, one node with the wrong files and the life cycle of a client process harm nobody."""
 
+import contextlib
 import re
 import shutil
 import subprocess
@@ -91,6 +92,24 @@ def test_renewed_key_with_a_passphrase_does_not_stop_the_node(cluster, certifica
             assert is_node_answering()
         finally:
             process.kill()
+
+
+def test_client_reloads_a_relative_tls_dir_after_the_working_directory_changes(
+        rpstore, cluster, certificates, tmp_path, monkeypatch):
+    tls_directory = issue_certificates(tmp_path / "foreign", ["admin"])["admin"]
+    monkeypatch.chdir(tls_directory.parent)
+    with rpstore.Client(cluster.seeds, tls_dir=tls_directory.name) as client:
+        monkeypatch.chdir(tmp_path)
+        shutil.copytree(certificates["admin"], tls_directory, dirs_exist_ok=True,
+                        copy_function=shutil.copyfile)
+
+        def try_put():
+            with contextlib.suppress(rpstore.Error):
+                client.put("key", "value")
+                return True
+            return False
+
+        wait_until(try_put, "the client uses the certificate of the cluster's authority")
 
 
 def test_service_is_restarted_if_its_certificate_is_outside_its_validity(certificates, tmp_path):

@@ -73,6 +73,8 @@ class SimulatedDisk {
   void SetLatency(Duration minimum, Duration maximum);
   // While the disk is hung, no RunBlocking job starts.
   void SetHung(bool hung) { hung_ = hung; }
+  // The same for only the jobs of WorkClass::kBackground.
+  void SetBackgroundHung(bool hung) { background_hung_ = hung; }
   // Extending a file beyond the capacity fails with kDiskFull. Overwriting still works.
   void SetCapacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   // While the disk is full, no space is available, whatever is removed.
@@ -91,10 +93,11 @@ class SimulatedDisk {
   void RestoreHiddenFiles();
   // The next SyncDirectory fails with kDiskFull, as it can on a copy-on-write file system.
   void FailNextDirectorySync() { fail_next_directory_sync_ = true; }
-  // Undoes SetLatency, SetHung, SetFull, FailNextSync, InjectErrors and HideFiles.
+  // Undoes SetLatency, SetHung, SetBackgroundHung, SetFull, FailNextSync, InjectErrors and
+  // HideFiles.
   void ClearFaults() {
     SetLatency(kDefaultMinLatency, kDefaultMaxLatency);
-    hung_ = full_ = fail_next_sync_ = false;
+    hung_ = background_hung_ = full_ = fail_next_sync_ = false;
     ClearErrors();
     RestoreHiddenFiles();
   }
@@ -106,6 +109,7 @@ class SimulatedDisk {
   std::uint64_t GetUsedBytes() const;
   DiskSpace GetSpace() const;
   bool IsHung() const { return hung_; }
+  bool IsBackgroundHung() const { return background_hung_; }
   bool IsCopyOnWrite() const { return copy_on_write_; }
   std::uint64_t boot_id() const { return boot_id_; }
   std::uint64_t read_bytes() const { return read_bytes_; }
@@ -162,6 +166,7 @@ class SimulatedDisk {
   std::uint64_t read_bytes_ = 0;
   bool copy_on_write_ = false;
   bool hung_ = false;
+  bool background_hung_ = false;
   bool full_ = false;
   bool fail_next_sync_ = false;
   bool fail_next_directory_sync_ = false;

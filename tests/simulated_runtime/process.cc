@@ -142,7 +142,7 @@ void SimulatedProcess::RunBlocking(WorkClass work_class, Task work, Task done) {
   // ended keeps its jobs until DestroyObjects, because the caller may still use what they own.
   const auto jobs =
       work_class == WorkClass::kLog || !running_ ? log_jobs_ : std::make_shared<JobQueue>();
-  jobs->push_back({std::move(work), std::move(done)});
+  jobs->push_back({std::move(work), std::move(done), work_class});
   if (jobs->size() == 1) ScheduleNextJob(jobs, machine_.disk().DrawLatency());
 }
 
@@ -153,7 +153,11 @@ void SimulatedProcess::ScheduleNextJob(const std::shared_ptr<JobQueue>& jobs, Du
 }
 
 void SimulatedProcess::RunNextJob(const std::shared_ptr<JobQueue>& jobs) {
-  if (machine_.disk().IsHung()) return ScheduleNextJob(jobs, kPollInterval);
+  const SimulatedDisk& disk = machine_.disk();
+  if (disk.IsHung() ||
+      (disk.IsBackgroundHung() && jobs->front().work_class == WorkClass::kBackground)) {
+    return ScheduleNextJob(jobs, kPollInterval);
+  }
   Job job = std::move(jobs->front());
   jobs->pop_front();
   if (!jobs->empty()) ScheduleNextJob(jobs, machine_.disk().DrawLatency());

@@ -52,6 +52,7 @@ class SimulatedProcess final : public Runtime, private Network {
   struct Job {
     Task work;
     Task done;
+    WorkClass work_class{};
   };
   using JobQueue = std::deque<Job>;
 

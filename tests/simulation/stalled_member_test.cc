@@ -5,6 +5,7 @@
 
 #include "simulation/harness/route_load.h"
 #include "simulation/harness/scenario_steps.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -82,6 +83,23 @@ TEST_F(StalledMemberTest, LeaderThatCannotFlushFailsNoWriteWithoutASpareNode) {
   ExpectNamed("disk_failing", members_[0]);
   GetDisk(members_[0]).ClearErrors();
   EXPECT_EQ(cluster_->WaitUntilFullyReplicated().ToString(), "ok");
+}
+
+TEST(HungFlushTest, LeaderFailsNoWrite) {
+  // The log needs no further file, whose creation would hang too.
+  SimCluster cluster(
+      {.settings = {}, .configure_node = [](NodeOptions& options) { options.group_limits = {}; }});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(2min);  // The balancer has finished and moves no leadership.
+  SimClient& client = cluster.AddClient();
+  cluster.machine(cluster.FindReplicaNodes("key").at(0)).disk().SetBackgroundHung(true);
+  std::vector<Status> statuses;
+  for (int count = 0; count < 40; ++count) {
+    statuses.push_back(PutRecords(client, {.value_bytes = 20'000}));
+    cluster.world().RunFor(100ms);
+  }
+  ASSERT_EQ(statuses.back().ToString(), "ok");
+  EXPECT_KNOWN_BUG("failing-leader-blocks-group", FindFirstError(statuses).ok());
 }
 
 TEST_F(StalledMemberTest, NodeThatCannotReadIsStillNamedAfterItsReplacement) {
@@ -175,11 +193,17 @@ class SlowJoinerTest : public StalledMemberTest {
     return cluster_->node(members_[0])->context().membership.groups();
   }
 
+  std::set<GroupId> ListGroupsOf(NodeId node) const {
+    std::set<GroupId> groups;
+    for (const auto& [group, route] : GetGroups()) {
+      if (std::ranges::count(route.members, node, &Peer::id) > 0) groups.insert(group);
+    }
+    return groups;
+  }
+
   bool IsVoterOfInitialGroup(NodeId node) const {
-    return std::ranges::any_of(GetGroups(), [&](const auto& entry) {
-      return initial_groups_.contains(entry.first) &&
-             std::ranges::count(entry.second.members, node, &Peer::id) > 0;
-    });
+    return std::ranges::any_of(ListGroupsOf(node),
+                               [this](GroupId group) { return initial_groups_.contains(group); });
   }
 
   std::map<GroupId, GroupRoute> initial_groups_;
@@ -198,9 +222,20 @@ TEST_F(SlowJoinerTest, RepairsPreferTheHealthyNodes) {
   ASSERT_NO_FATAL_FAILURE(StartWithSlowNode(4));
   cluster_->world().RunFor(2min);
   const NodeId lost_node = cluster_->node_id(members_[2]);
+  const std::set<GroupId> repaired_groups = ListGroupsOf(lost_node);
+  ASSERT_GE(repaired_groups.size(), 4);
+  const SimulatedWorld& world = cluster_->world();
+  const auto initial_attempt_count = world.GetProbeCount("group.learner_proposed");
+  // The first sync of a simulated node takes no time, so the slow node may have founded groups.
+  const std::set<GroupId> founded_groups = ListGroupsOf(cluster_->node_id(slow_node_));
+
   cluster_->DestroyNode(members_[2]);
-  ASSERT_TRUE(cluster_->world().RunUntil([&] { return !IsVoterOfInitialGroup(lost_node); }, 90s));
-  EXPECT_FALSE(IsVoterOfInitialGroup(cluster_->node_id(slow_node_)));
+  ASSERT_TRUE(cluster_->world().RunUntil([&] { return ListGroupsOf(lost_node).empty(); }, 90s));
+  EXPECT_EQ(ListGroupsOf(cluster_->node_id(slow_node_)), founded_groups);
+  for (const GroupId group : repaired_groups) EXPECT_EQ(GetGroups().at(group).members.size(), 3);
+  // An attempt on the slow node that was abandoned would count too.
+  EXPECT_EQ(world.GetProbeCount("group.learner_proposed") - initial_attempt_count,
+            repaired_groups.size());
 }
 
 TEST_F(StalledMemberTest, VoterThatStaysBehindIsNamed) {

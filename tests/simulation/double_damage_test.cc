@@ -1,0 +1,74 @@
+// The leader and a follower have different damaged blocks while the third member is down.
+
+#include <gtest/gtest.h>
+
+#include "simulation/harness/scenario_steps.h"
+#include "support/known_bug.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+class DoubleDamageTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster_.Initialize().ok());
+    ASSERT_TRUE(PutRecords(client_, {.record_count = kRecordCount, .value_bytes = 200}).ok());
+    cluster_.world().RunFor(2min);  // The records are in segment files.
+    members_ = cluster_.FindReplicaNodes("key");
+    cluster_.machine(members_.at(2)).Crash();
+  }
+
+  // Flips a bit at `percent` of the size of the node's largest segment file.
+  void DamageBlock(std::size_t node, std::uint64_t percent) {
+    SimulatedDisk& disk = cluster_.machine(node).disk();
+    const DiskImage image = disk.CopyImage();
+    const std::vector<std::string> paths = disk.ListFiles(".seg");
+    ASSERT_FALSE(paths.empty());
+    const auto get_size = [&image](const std::string& path) { return image.at(path)->size(); };
+    const std::string path = std::ranges::max(paths, {}, get_size);
+    disk.FlipBit(path, get_size(path) * percent / 100);
+  }
+
+  // Damages both running members, and restarts the third once they have noticed.
+  void DamageRunningMembers() {
+    ASSERT_NO_FATAL_FAILURE(DamageBlock(members_[0], 25));
+    ASSERT_NO_FATAL_FAILURE(DamageBlock(members_[1], 75));
+    const auto are_both_damaged = [this] {
+      return std::ranges::all_of(std::span(members_).first(2), [this](std::size_t node) {
+        return std::ranges::any_of(
+            cluster_.node(node)->context().groups.ListReplicas(),
+            [](const Replica* replica) { return replica->GetStatus().damaged; });
+      });
+    };
+    ASSERT_TRUE(cluster_.world().RunUntil(are_both_damaged, 5min));
+    cluster_.world().RunFor(10s);
+    ASSERT_TRUE(cluster_.StartNode(members_[2]).ok());
+    cluster_.world().RunFor(2min);
+  }
+
+  static constexpr std::size_t kRecordCount = 100;
+  SimCluster cluster_{{.settings = {}}};
+  SimClient& client_ = cluster_.AddClient({.timeout = 30s});
+  std::vector<std::size_t> members_;
+};
+
+TEST_F(DoubleDamageTest, CurrentThirdMemberRepairsBoth) {
+  ASSERT_NO_FATAL_FAILURE(DamageRunningMembers());
+  EXPECT_EQ(cluster_.CheckReplicasAgree().ToString(), "ok");
+}
+
+TEST_F(DoubleDamageTest, ThirdMemberThatNeedsASnapshotRepairsBoth) {
+  // These overwrites exceed the log, and leave one small record.
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_TRUE(client_.Put("other", std::string(10'000, 'x')).ok());
+    cluster_.world().RunFor(100ms);
+  }
+  cluster_.world().RunFor(2min);
+  ASSERT_NO_FATAL_FAILURE(DamageRunningMembers());
+  EXPECT_KNOWN_BUG("two-damaged-blocks-never-heal", cluster_.CheckReplicasAgree().ok());
+}
+
+}  // namespace
+}  // namespace rpstore
