@@ -102,7 +102,7 @@ Status ClusterSettings::ApplyEntry(const std::string& name, SettingEntry entry) 
   const SettingEntry& stored = entries[name] = std::move(entry);
   if (name.ends_with(kReservationSuffix)) return Status::Ok();
   std::vector<std::string> lines = absl::StrSplit(stored.text, '\n');
-  lines.resize(3);
+  lines.resize(4);
   RP_RETURN_IF_ERROR(SetValue(name, lines[0]));
   if (name == "retention") {
     std::uint64_t time_ms = 0;
@@ -110,6 +110,7 @@ Status ClusterSettings::ApplyEntry(const std::string& name, SettingEntry entry) 
     retention_change_time = WallTime(std::chrono::milliseconds(time_ms));
     if (!absl::SimpleAtoi(lines[2], &time_ms)) time_ms = 0;
     retention_check_time = WallTime(std::chrono::milliseconds(time_ms));
+    suspended_retention = lines[3];
   }
   return Status::Ok();
 }
@@ -117,6 +118,17 @@ Status ClusterSettings::ApplyEntry(const std::string& name, SettingEntry entry) 
 SettingEntry ClusterSettings::GetEntry(const std::string& name) const {
   const auto entry = entries.find(name);
   return entry == entries.end() ? SettingEntry() : entry->second;
+}
+
+std::uint64_t ClusterSettings::GetHighestVersion(const std::string& name) const {
+  return std::max(GetEntry(name).version, GetEntry(GetReservationName(name)).version);
+}
+
+SettingEntry ClusterSettings::CreateRetentionSuspension() const {
+  SettingEntry entry = SettingEntry::Create(GetHighestVersion("retention") + 1, "none",
+                                            retention_change_time, /*check_time=*/WallTime());
+  entry.text += '\n' + ListValues().at("retention");
+  return entry;
 }
 
 std::uint64_t ClusterSettings::GetConfirmedCutoffUs() const {

@@ -33,7 +33,8 @@ struct SettingEntry {
                              std::optional<WallTime> check_time = std::nullopt);
 
   std::uint64_t version = 0;
-  // Lines with the value, the wall time of the change in ms and, optionally, that of its check.
+  // Lines with the value, the wall time of the change in ms and, optionally, that of its check
+  // and the suspended retention.
   std::string text;
 };
 using SettingEntries = std::map<std::string, SettingEntry>;  // By name.
@@ -51,6 +52,8 @@ struct ClusterSettings {
   WallTime retention_change_time;
   // At this time, `retention` must expire no stored record. The epoch, if a loss was accepted.
   WallTime retention_check_time;
+  // Unless empty, the period that a forced recovery has replaced with `none`.
+  std::string suspended_retention;
   SettingEntries entries;  // Of the settings that were ever set, and of their reservations.
 
   // Sets "bucket-capacity", "placement", "addressing", "load-split", "replace-after" or "retention"
@@ -60,6 +63,10 @@ struct ClusterSettings {
   Status ApplyEntry(const std::string& name, SettingEntry entry);
   // Returns version 0 if `name` has no entry.
   SettingEntry GetEntry(const std::string& name) const;
+  // Returns the highest version of `name` that is published or reserved.
+  std::uint64_t GetHighestVersion(const std::string& name) const;
+  // Returns the entry that replaces `retention` with `none`, and sets `suspended_retention`.
+  SettingEntry CreateRetentionSuspension() const;
   std::map<std::string, std::string> ListValues() const;
   // Returns the cutoff that `retention` implied when it was set, or 0 if there is none.
   std::uint64_t GetConfirmedCutoffUs() const;

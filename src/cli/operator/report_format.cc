@@ -73,6 +73,12 @@ void PrintRemovalNotes(const nlohmann::json& result) {
         "copies: {}\n",
         fmt::join(departed, ", "));
   }
+  if (result.contains("suspended_retention")) {
+    fmt::print(
+        "`retention` was {} and is now none, because the lost nodes may have had a later period. "
+        "Set it again once all ranges are available.\n",
+        result.value("suspended_retention", ""));
+  }
   if (result.contains("precondition")) fmt::print("{}\n", result.value("precondition", ""));
 }
 

@@ -17,7 +17,8 @@ void PrintJsonTable(const nlohmann::json& rows, const std::vector<std::string>& 
 void PrintRangeList(const nlohmann::json& result, const std::string& name,
                     const std::string& heading, std::size_t max_count = SIZE_MAX);
 
-// Prints the "departed_nodes" and the "precondition" of `result`, if it has them.
+// Prints the "departed_nodes", "suspended_retention" and "precondition" of `result`, if it has
+// them.
 void PrintRemovalNotes(const nlohmann::json& result);
 
 }  // namespace rpstore

@@ -10,6 +10,7 @@
 #include "base/checksum.h"
 #include "server/admin/node_removal.h"
 #include "server/admin/recovery_plan.h"
+#include "server/admin/retention_suspension.h"
 #include "server/admin/unavailable_ranges.h"
 #include "server/survey/recovery_node.h"
 
@@ -91,10 +92,12 @@ std::string ComputeListId(const Membership& membership, const ClusterSurvey& sur
 
 // The nominations follow the removal, so that no node handles a dead node's messages any more.
 void ExecuteRemoval(const InvocationPointer& invocation, const wire::SaveRemovalRequest& request,
-                    RecoveryPlan plan, nlohmann::json result) {
+                    RecoveryPlan plan, bool suspends_retention, nlohmann::json result) {
   if (Status status = invocation->BeginMutation(); !status.ok()) {
     return invocation->reply(MakeError(std::move(status)));
   }
+  if (suspends_retention) SuspendRetention(invocation->context.membership);
+  AddSuspendedRetention(invocation->context.membership, result);
   SaveRemoval(
       invocation->context, request,
       [invocation, plan = std::move(plan), result = std::move(result)](const auto& failed) mutable {
@@ -158,6 +161,8 @@ void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& 
     request.add_nodes()->set_node(ToInteger(node.peer.id));
   ClusterSurvey marked_survey = MarkGroupsAtRiskUnavailable(membership, survey, nodes);
   const std::string list_id = ComputeListId(membership, survey, marked_survey, nodes);
+  const bool suspends_retention =
+      risks_data_loss && silent_hosts.empty() && MayRetentionBeOutdated(marked_survey);
   const auto execute = [=](UnavailableRanges affected) {
     // Any unavailable group may still list a range that it has handed off to a group at risk.
     if (!risks_data_loss) affected.ranges.clear();
@@ -179,7 +184,7 @@ void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& 
     result["done"] = true;
     result["departed_nodes"] = DescribeNodes(departed_nodes);
     if (risks_data_loss) result["precondition"] = kForcedRecoveryPrecondition;
-    ExecuteRemoval(invocation, request, plan, std::move(result));
+    ExecuteRemoval(invocation, request, plan, suspends_retention, std::move(result));
   };
   FindUnavailableRanges(invocation, std::move(marked_survey), execute);
 }

@@ -16,6 +16,7 @@
 #include "server/admin/commands.h"
 #include "server/admin/node_removal.h"
 #include "server/admin/repair_obstacles.h"
+#include "server/admin/retention_suspension.h"
 
 namespace rpstore::admin {
 namespace {
@@ -255,6 +256,7 @@ class Repair : public std::enable_shared_from_this<Repair> {
   void DeclareDepartedNodesDead() {
     invocation_->context.runtime.HitProbe("admin.repair_confirmed");
     if (!BeginChange()) return;
+    if (MayRetentionBeOutdated(survey_)) SuspendRetention(invocation_->context.membership);
     wire::SaveRemovalRequest request;
     const Membership& membership = invocation_->context.membership;
     // The dead ones too, since an earlier run may have failed to save their removal.
@@ -301,6 +303,7 @@ class Repair : public std::enable_shared_from_this<Repair> {
                              {"departed_nodes", departed_nodes_}};
     if (!planned_changes_.empty()) result["planned_changes"] = planned_changes_;
     if (!departed_nodes_.empty()) result["precondition"] = kForcedRecoveryPrecondition;
+    if (error.empty()) AddSuspendedRetention(invocation_->context.membership, result);
     invocation_->reply(FormatJson(result));
   }
 

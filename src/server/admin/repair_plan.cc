@@ -106,8 +106,10 @@ class RepairPlanner {
       ToWire(bucket,
              *AddChange(group, "created an empty bucket for", bucket.GetRegion()).mutable_adopt());
     };
-    // A group holds one mask per key, so a new bucket needs a group without a sibling.
+    // A group holds one mask per key, so a new bucket needs a group without a sibling. A group
+    // without buckets has no current retention cutoff.
     for (const auto& entry : survey_.groups) {
+      if (entry.second.GetBestReplica().bucket_count() == 0 && !listing_.buckets.empty()) continue;
       if (absl::c_none_of(siblings,
                           [&](const auto* other) { return other->group == entry.first; })) {
         return add_adoption(entry.first, gap.range);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "server/admin/retention_survey.h"
@@ -11,13 +12,17 @@
 namespace rpstore::admin {
 namespace {
 
-// Exceeds the sum of the offsets of 900 consecutive unconfirmed changes. See setting_change.h.
-constexpr std::uint64_t kRetentionVersionStep = std::uint64_t{1} << 43;
+// Exceeds the sum of the offsets of 31,000 consecutive unconfirmed changes. See setting_change.h.
+constexpr std::uint64_t kRetentionVersionStep = std::uint64_t{1} << 35;
 constexpr int kRetentionVersionStepCount = 2;
+// Reached after 134 million successful changes, and far from an overflow.
+constexpr std::uint64_t kMaxRetentionVersion = std::uint64_t{1} << 63;
 
 // Of two retention changes that read the same version, the longer period gets the higher one.
+// The offset is at most 1.1 million, and differs for periods that differ by 0.003% or more.
 std::uint64_t GetRetentionVersionOffset(std::optional<Duration> period) {
-  return period.value_or(Duration::max()) / std::chrono::seconds(1);
+  const double seconds = std::chrono::duration<double>(period.value_or(Duration::max())).count();
+  return static_cast<std::uint64_t>(std::ldexp(std::log2(seconds), 15));
 }
 
 // Returns the version of the published retention, or nullopt if `period` is shorter than that one
@@ -60,11 +65,6 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
     return invocation_->context.membership.settings();
   }
 
-  std::uint64_t GetHighestVersion(const std::string& name) const {
-    return std::max(GetCurrentSettings().GetEntry(name).version,
-                    GetCurrentSettings().GetEntry(GetReservationName(name)).version);
-  }
-
   void Refuse(const Status& status) {
     if (invocation_->has_mutated) return Finish(MakeError(status));
     done_(MakeError(status.code(), "{}; nothing was changed", status.message()));
@@ -72,7 +72,7 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
 
   void ChooseVersions(const ExchangeResult& result) {
     for (const auto& [name, value] : values_) {
-      std::uint64_t version = GetHighestVersion(name);
+      std::uint64_t version = GetCurrentSettings().GetHighestVersion(name);
       if (name == "retention") {
         version = std::max(version, result.logged_retention_version) +
                   GetRetentionVersionOffset(proposed_.retention);
@@ -102,6 +102,8 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
   }
 
   void ReserveVersions() {
+    if (entries_.contains("retention") && entries_.at("retention").version > kMaxRetentionVersion)
+      return Refuse({StatusCode::kInvalidArgument, "the version of retention has reached 2^63"});
     SettingEntries reservations;
     for (const auto& [name, entry] : entries_) reservations[GetReservationName(name)] = entry;
     // A shorter retention is a remedy for full disks.
@@ -123,7 +125,8 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
 
   // The command that holds a higher reservation may still publish another period.
   Status CheckNoHigherVersion() const {
-    if (GetHighestVersion("retention") <= entries_.at("retention").version) return Status::Ok();
+    if (GetCurrentSettings().GetHighestVersion("retention") <= entries_.at("retention").version)
+      return Status::Ok();
     return {StatusCode::kUnavailable, "a concurrent change of retention may override it"};
   }
 

@@ -12,6 +12,7 @@
 #include "runtime/address.h"
 #include "server/admin/commands.h"
 #include "server/admin/retention_survey.h"
+#include "server/admin/retention_suspension.h"
 #include "server/admin/status_problems.h"
 #include "server/admin/unavailable_ranges.h"
 #include "server/survey/busiest_keys.h"
@@ -221,6 +222,7 @@ json DescribeCluster(const Membership& membership, const ClusterSurvey& survey) 
                  {"index_page_holders", PageDirectory(membership).GetHolderCount()},
                  {"settings", membership.settings().ListValues()},
                  {"retention_cutoff", FormatRetentionCutoff(survey)}};
+  AddSuspendedRetention(membership, status);
   AddNodes(survey, status);
   status["duplicate_nodes"] = ListDuplicateNodes(survey);
   status["unconfirmed_nodes"] = ListUnconfirmedNodes(membership, survey);

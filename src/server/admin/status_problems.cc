@@ -128,6 +128,13 @@ void AddCapacityWarnings(const json& status, json& problems) {
                     "loss was not accepted: {}. Run `rpstore config set retention` again.",
                     ListNames(status.at("group_details"), "id", is_suspended)));
   }
+  if (status.contains("suspended_retention")) {
+    problems += MakeProblem(
+        "warning", "retention_suspended",
+        fmt::format("A forced recovery has changed `retention` from {} to none, because the lost "
+                    "nodes may have had a later period. Run `rpstore config set retention` again.",
+                    status.value("suspended_retention", "")));
+  }
   if (status.at("unavailable_ranges").empty() && status.at("unavailable_ranges_complete") != true) {
     problems += MakeProblem("warning", "ownership_unchecked",
                             "The search for keys with no owner did not finish. `rpstore verify` "
