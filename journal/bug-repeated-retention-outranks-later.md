@@ -9,7 +9,7 @@ and all 100 records were deleted. Two emptied data directories did the same as t
 **Cause.** The order of changes relied on a reservation that a majority can lose. Adding the period to the version orders only changes that read the same version:
 the repetition had the offset of 14 days, and the later change that of 10.
 
-**Fix.** The order of a successful change now relies on the ranges' logs. Once every range has logged its version, the command adds 2^43 to it, and reserves, publishes and confirms it again.
+**Fix.** The order of a successful change now relies on the ranges' logs. Once every range has logged its version, the command adds 2^35 to it, and reserves, publishes and confirms it again.
 It does that twice. Let L be the highest version that every range had logged before. No earlier command can have taken more than one step from L, and this one starts at L or above.
 So it outranks every earlier change, of any period, wherever that is stored. One step would not do, since an earlier command's step may be unconfirmed, and further changes build on it.
 
@@ -25,9 +25,9 @@ The rule against overriding a period that the command's node did not know on arr
 **Cost.** A change takes three log entries per group instead of one, and aborts undecided handoffs three times. Leaders therefore log a new setting 50 ms after it arrives, not at their next tick.
 A longer period is refused once if its node has missed the previous change. Of two concurrent commands with the same period, one may exit with 4.
 
-**Limits.** A step exceeds the offsets of 950 consecutive unconfirmed changes to `none`, or 279,000 to a year. The 64-bit version allows a million successful changes.
+**Limits.** A step exceeds the offsets of 31,000 consecutive unconfirmed changes. The command refuses a version above 2^63, after 134 million successful changes.
+The first step was 2^43, which a review found that configuration management on 600 machines could exhaust in weeks. The period's offset is now logarithmic, so a smaller step suffices.
 
-A forced recovery needs no rule. A stale replica's leader takes the period from gossip, and logs or republishes only a higher version.
-If a restart on full disks has erased the period from gossip too, only the recovered ranges, whose loss was accepted, can expire records under the earlier one.
+A forced recovery can still [lose the successful change itself](bug-recovery-reverts-retention.md).
 
 **Tests.** `LostReservationTest`, whose last case fails with one step. `RetentionChangeTest.LongerPeriodWhoseCallerHasDisconnectedUnnoticedIsDropped` and `ChangeBelowALoggedOneWithTheSamePeriodIsNotAcknowledged`.
