@@ -23,6 +23,9 @@ the tombstone releases the WAL, which had the only copy of recent records.
 
 **Open.** No command recovers the retained copy. The retired group would have to run again, although retirement is permanent in gossip and its other members have tombstones.
 
+The files suffice, though. In one run with real processes, all 26 missing sampled keys were read from that node's directory, with the rest of the cluster gone: `retained-state-<id>` renamed to
+`checkpoint`, `membership` emptied, two new nodes, `init` (which times out), and steps 4 to 6. This is no runbook step, because such a copy declares the real nodes dead, and must never reach them.
+
 **Cost.** Such files are freed up to 5 s later, and not during an outage. After a restart of the node or a `repair` in that time, an operator must delete them.
 
 **Tests.** `RetiredStateTest`, whose `IsRecoveredByTheRunbook` is the expected failure.
