@@ -8,10 +8,11 @@
 free space, but ignored its reserve, the source's unflushed records and the other copies that it was receiving.
 
 **Fix:** A full node replaces no member, and a drain does not count it. Any other node accepts a replica only if twice its size, with the unflushed records, fits
-above the reserve. It reserves that space until the copy ends, in one table for all its event loops. `status` names a node that refuses as `no_replica_space`.
+above 9/8 of the reserve. It reserves that space until the copy ends, in one table for all its event loops. `status` names a node that refuses as `no_replica_space`.
 The sole survivor of a forced recovery serves nothing without a copy, so that may use the reserve.
 
-**Failed attempt:** The first fix only excluded nodes that were already full. One with 2 MiB above its reserve still took a replica of 3 MiB.
+**Failed attempts:** The first fix only excluded nodes that were already full. One with 2 MiB above its reserve still took a replica of 3 MiB.
+Without the eighth, a drain of 32 small replicas filled its target to within 2 MiB of the reserve.
 
 **Cost:** Such groups stay at two replicas, and such drains wait, until a node has space. That includes a replica that would just fit. Later writes can still fill the disk.
 

@@ -51,7 +51,7 @@ class BucketHost {
   virtual DiskPressure GetDiskPressure() const = 0;
   // Returns how many bytes can be written before there is disk pressure.
   virtual std::uint64_t GetDiskHeadroom() const = 0;
-  // Returns how many bytes can be written before the pressure is kFull.
+  // Returns how many bytes new replicas may take. That leaves a margin above the reserve.
   virtual std::uint64_t GetUsableDiskBytes() const = 0;
   virtual const bucket::BucketMemory& GetBucketMemory() const = 0;
 

@@ -11,6 +11,8 @@ constexpr std::uint64_t kMaxReserveBytes = std::uint64_t{1} << 30;
 // Replicas start to leave while this part of the capacity is still free above the reserve, so that
 // they have usually left before any write is refused.
 constexpr std::uint64_t kHighPressureDivisor = 20;
+// New replicas leave this part of the reserve free above it, for the next writes and log files.
+constexpr std::uint64_t kWriteMarginDivisor = 8;
 
 }  // namespace
 
@@ -33,7 +35,8 @@ void DiskSpaceMonitor::UpdatePressure(const DiskSpace& space) {
   bytes_until_measurement_ = static_cast<std::int64_t>(reserve_bytes / 16);
   const std::uint64_t pressure_bytes = reserve_bytes + space.capacity_bytes / kHighPressureDivisor;
   headroom_bytes_ = space.available_bytes - std::min(space.available_bytes, pressure_bytes);
-  usable_bytes_ = space.available_bytes - std::min(space.available_bytes, reserve_bytes);
+  const std::uint64_t unusable_bytes = reserve_bytes + reserve_bytes / kWriteMarginDivisor;
+  usable_bytes_ = space.available_bytes - std::min(space.available_bytes, unusable_bytes);
   const DiskPressure previous = std::exchange(pressure_, DiskPressure::kNone);
   if (space.available_bytes < reserve_bytes) {
     pressure_ = DiskPressure::kFull;

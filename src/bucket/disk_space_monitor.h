@@ -22,7 +22,7 @@ class DiskSpaceMonitor {
   DiskPressure pressure() const { return pressure_; }
   // Returns how many bytes can be written before there is pressure, as of the last measurement.
   std::uint64_t headroom_bytes() const { return headroom_bytes_; }
-  // Likewise before the disk is full.
+  // Likewise before the disk is nearly full.
   std::uint64_t usable_bytes() const { return usable_bytes_; }
   // Measures the free space on a worker thread.
   void StartMeasurement();

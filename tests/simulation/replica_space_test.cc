@@ -49,6 +49,11 @@ class ReplicaSpaceTest : public testing::TestWithParam</*has_large_memtables=*/b
     EXPECT_THAT(ListProblems(), HasSubstr("lack the disk space for a replica: " +
                                           cluster_.machine(kTarget).address()));
 
+    // Twice the replica now fits above the reserve, but without a margin for further writes.
+    cluster_.machine(kTarget).disk().SetCapacity(70 << 20);
+    cluster_.world().RunFor(60s);
+    EXPECT_THAT(ListProblems(), HasSubstr("no_replica_space"));
+
     cluster_.machine(kTarget).disk().SetCapacity(256 << 20);
     cluster_.world().RunFor(60s);
     for (const Peer& member : cluster_.FindLeader("key0")->replica().GetRoute().members) {
