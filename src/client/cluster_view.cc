@@ -217,7 +217,21 @@ void ClusterView::SampleContacts(std::span<const Peer> nodes) {
                                  get_rank);
 }
 
+void ClusterView::RecordFormerContact(const Peer& contact) {
+  if (former_contacts_.size() == kMaxFormerContacts)
+    former_contacts_.erase(former_contacts_.begin());
+  former_contacts_[contact.address] = contact;
+}
+
 void ClusterView::AddContact(const Peer& peer) {
+  for (auto contact = contacts_.begin() + seed_count_; contact != contacts_.end();) {
+    if (contact->id != peer.id || contact->address == peer.address) {
+      ++contact;
+      continue;
+    }
+    RecordFormerContact(*contact);  // `peer` may come from an outdated route.
+    contact = contacts_.erase(contact);
+  }
   const auto known = std::find_if(contacts_.begin() + seed_count_, contacts_.end(),
                                   [&](const Peer& other) { return other.address == peer.address; });
   const bool is_full = contacts_.size() == seed_count_ + kMaxLearnedContacts;
@@ -235,11 +249,8 @@ void ClusterView::ReplaceUnreachableContacts() {
   const auto is_unreachable = [this](const Peer& peer) { return health_.NeedsProbe(peer); };
   if (!std::all_of(contacts_.begin() + seed_count_, contacts_.end(), is_unreachable)) return;
   // In an outage the running nodes are unreachable too, so none may be forgotten.
-  for (const Peer& contact : std::span(contacts_).subspan(seed_count_)) {
-    if (former_contacts_.size() == kMaxFormerContacts)
-      former_contacts_.erase(former_contacts_.begin());
-    former_contacts_[contact.address] = contact;
-  }
+  for (const Peer& contact : std::span(contacts_).subspan(seed_count_))
+    RecordFormerContact(contact);
   std::map<std::string, Peer> known_nodes = former_contacts_;
   for (const auto& [group, route] : routes_) {
     for (const Peer& member : route->members) {

@@ -35,7 +35,7 @@ class ClusterView {
   void ApplyAdjustment(const wire::ImageAdjustment& adjustment);
   void MergeRoute(const GroupRoute& update);
   void AddFencedNode(NodeId node);
-  // Replaces the id of a learned contact with the same address.
+  // Replaces the id of a learned contact with the same address, and the node's other addresses.
   void AddContact(const Peer& peer);
   // If all learned contacts have been unreachable, replaces them with the known nodes that have
   // not been, and then with those that failed longest ago.
@@ -81,6 +81,7 @@ class ClusterView {
   std::uint64_t route_change_count() const { return route_change_count_; }
 
  private:
+  void RecordFormerContact(const Peer& contact);
   bool IsUnconfirmedSeed(const Peer& peer) const;
   // The node with the lowest penalty is chosen.
   std::size_t ComputePenalty(const Peer& peer, const RetryState& retry, bool is_avoided) const;

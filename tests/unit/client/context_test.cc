@@ -70,6 +70,26 @@ TEST_F(ContactTest, MembersOfOtherRoutesReplaceUnreachableContacts) {
   EXPECT_TRUE(TryReachNode(NodeId{19}));
 }
 
+TEST_F(ContactTest, NewAddressOfANodeReplacesItsOldOne) {
+  for (int port = 2; port <= 5; ++port)
+    context.view.AddContact({NodeId{1}, fmt::format("node1:{}", port)});
+  std::vector<Peer> contacts = context.view.contacts();
+  std::erase_if(contacts, [](const Peer& contact) { return contact.id != NodeId{1}; });
+  EXPECT_EQ(contacts, (std::vector<Peer>{{NodeId{1}, "node1:5"}}));
+}
+
+TEST(ClientContextTest, ReplacedAddressReturnsIfAllContactsFail) {
+  SimulatedWorld world(/*seed=*/1);
+  Context context(world.AddMachine().StartProcess(), {.seeds = {"seed:1"}});
+  const Peer current{NodeId{1}, "current:1"};
+  const Peer outdated{NodeId{1}, "outdated:1"};
+  context.view.AddContact(current);
+  context.view.AddContact(outdated);
+  wire::ReplyHeader reply;
+  std::ignore = context.ParseReply(outdated, MakeError(StatusCode::kUnavailable, "refused"), reply);
+  EXPECT_EQ(context.view.ChooseNode(GroupId{}, {}, 0), current);
+}
+
 TEST_F(ContactTest, NoNodeIsForgottenInAnOutage) {
   for (std::uint64_t node = 1; node <= 21; ++node) {
     ASSERT_FALSE(TryReachNode(NodeId{99}, /*max_attempts=*/50));
