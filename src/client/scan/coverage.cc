@@ -101,7 +101,11 @@ ScanCoverage::SegmentList ScanCoverage::JoinSegments(const SegmentList& parts,
 
 void ScanCoverage::FitToOwner(const ScanSegment& segment, const KeyRegion& owned) {
   RP_CHECK(owned.slots.Overlaps(segment.region.slots.GetLowest(1)));
-  SplitAt(SplitSlots(segment, owned.slots), order_.GetEnd(owned.range));
+  const ScanSegment& remainder =
+      SplitAt(SplitSlots(segment, owned.slots), order_.GetEnd(owned.range));
+  // Nothing shows that the ranges of later owners are large. As stripes, thousands of small ones
+  // would each take a request of their own.
+  if (&remainder != &segment) GetMutable(remainder).history.is_stripe = false;
   if (segment.region.slots == owned.slots) return;
   const std::string& start = order_.GetStart(segment.region.range);
   for (auto entry = segments_.upper_bound(&segment);
