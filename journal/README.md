@@ -142,13 +142,12 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [aborted-handoff-stays-open](bug-aborted-handoff-stays-open.md): An aborted handoff to a group that never started hid ownerless keys from two checks (partly fixed).
 - [b5-round-exceeds-read-budget](bug-b5-round-exceeds-read-budget.md): One round of a scan requested many times `read_budget_bytes` (partly fixed).
 - [b6-retries-end-before-timeout](bug-b6-retries-end-before-timeout.md): An unanswered write is not repeated until a long `timeout` ends (open).
-- [blocked-port-keeps-leader](bug-blocked-port-keeps-leader.md): A node whose port was blocked kept its leaderships, and nobody could write to them.
-- [concurrent-drains-leave-two-nodes](bug-concurrent-drains-leave-two-nodes.md): Two simultaneous drains left two active nodes (partly fixed).
+- [blocked-port-keeps-leader](bug-blocked-port-keeps-leader.md): A node whose port was blocked kept its leaderships, and nobody could write to them (partly fixed).
+- [concurrent-streams-fail-on-slow-link](bug-concurrent-streams-fail-on-slow-link.md): Many streams of one client time out together on a slow link (open).
 - [existing-buckets-exceed-memory](bug-existing-buckets-exceed-memory.md): A node keeps more buckets than its memory allows if they exist already (open).
 - [expired-write-lands-after-pause](bug-expired-write-lands-after-pause.md): A resumed node executed expired writes over later acknowledged ones (partly fixed).
+- [failing-leader-blocks-group](bug-failing-leader-blocks-group.md): A leader that could not write its segment files blocked its group (partly fixed).
 - [former-member-deletes-intact-copy](bug-former-member-deletes-intact-copy.md): A returning former member deleted the only intact copy of a block (partly fixed).
-- [interrupted-recovery-lists-no-range](bug-interrupted-recovery-lists-no-range.md): An interrupted forced recovery and its repetition printed no range (partly fixed).
-- [interrupted-repair-lists-no-range](bug-interrupted-repair-lists-no-range.md): An interrupted `repair` lost its list of changes (partly fixed).
 - [k1-dead-nodes-revive-group](bug-k1-dead-nodes-revive-group.md): Nodes that were declared dead serve again behind a partition (partly fixed).
 - [k11-cloned-node-splits-group](bug-k11-cloned-node-splits-group.md): Two processes with one node id both voted (partly fixed).
 - [k17-silent-zone-fails-inserts](bug-k17-silent-zone-fails-inserts.md): A few inserts spent their timeout when a zone went silent under a fast-moving tail.
@@ -164,18 +163,19 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [lost-founder-leaves-stuck-group](bug-lost-founder-leaves-stuck-group.md): A node that was lost while it founded a group left it without a quorum.
 - [moved-seed-blocks-new-clients](bug-moved-seed-blocks-new-clients.md): A new client with two seeds fails after one of them has changed its address (open).
 - [one-down-node-withholds-ranges](bug-one-down-node-withholds-ranges.md): One down node keeps every recovered range withheld (partly fixed).
-- [one-way-cut-fails-write](bug-one-way-cut-fails-write.md): A write without an image spent its timeout at one node that could not reach the leader (partly fixed).
 - [plain-dead-needs-flag-after-restart](bug-plain-dead-needs-flag-after-restart.md): `node remove --dead` asks for `--accept-data-loss` although nothing is at risk (partly fixed).
 - [recovery-misses-unknown-node](bug-recovery-misses-unknown-node.md): A forced recovery ignores a node that its seed has never heard of (partly fixed).
 - [released-address-binds-foreign-cluster](bug-released-address-binds-foreign-cluster.md): One foreign seed wins if another seed has the address of its stopped node (open).
 - [removed-nodes-block-reboot](bug-removed-nodes-block-reboot.md): Two earlier removals kept all ranges withheld after a survivor's reboot (open).
-- [repair-onto-full-disk](bug-repair-onto-full-disk.md): A rebuild or a drain moved replicas onto a full disk, and every write was then refused (partly fixed).
-- [repeated-retention-outranks-later](bug-repeated-retention-outranks-later.md): A repeated, unconfirmed retention overrides a later, longer one (open).
+- [replay-exceeds-memory-limit](bug-replay-exceeds-memory-limit.md): The first start with a lower memory limit loads the whole log of the previous run (open).
 - [retention-unconfirmed-in-outage](bug-retention-unconfirmed-in-outage.md): `config set retention` exits with 4 while a range is unavailable (partly fixed).
-- [retirement-deletes-last-copy](bug-retirement-deletes-last-copy.md): A returning node deletes the last copy of a range whose former group has retired (open).
+- [retirement-deletes-last-copy](bug-retirement-deletes-last-copy.md): A returning node deleted the last copy of a range whose former group has retired (partly fixed).
 - [route-order](bug-route-order.md): Keys do not sort by route if a route contains `-`, `.` or a space (open).
+- [slow-link-streams-fail](bug-slow-link-streams-fail.md): A large stream or a backup timed out on links of a few Mbit/s (partly fixed).
+- [slow-voter-blocks-reboot](bug-slow-voter-blocks-reboot.md): After a reboot of two machines, one slow disk prevented every election (partly fixed).
+- [snapshot-waits-for-paused-source](bug-snapshot-waits-for-paused-source.md): A group was unavailable for 8 s if its leader hung while it sent a snapshot (partly fixed).
 - [truncated-pipe](bug-truncated-pipe.md): Input that is cut inside a CSV row's last cell stores a wrong record (partly fixed).
-- [unconfirmed-mark-stays-with-address](bug-unconfirmed-mark-stays-with-address.md): A node that started without its volume counted as confirmed at another address (partly fixed).
+- [two-damaged-blocks-never-heal](bug-two-damaged-blocks-never-heal.md): Damage on two replicas stays if the intact third one needs a snapshot (open).
 - [unrepairable-block-stops-writes](bug-unrepairable-block-stops-writes.md): A block that no replica could repair closed the group again and again (partly fixed).
 
 ### Closed
@@ -205,6 +205,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [closed-standard-input](bug-closed-standard-input.md): `import -` hung if standard input was closed.
 - [columns-blank-after-whitespace](bug-columns-blank-after-whitespace.md): Columns are empty for a JSON value that starts with whitespace.
 - [columns-id-is-blank](bug-columns-id-is-blank.md): `--columns id,name` exported an empty `id` column.
+- [concurrent-drains-leave-two-nodes](bug-concurrent-drains-leave-two-nodes.md): Two simultaneous drains left two active nodes.
 - [config-set-waits-for-silent-node](bug-config-set-waits-for-silent-node.md): With one of three nodes silent, `config set` took 9 to 12 s.
 - [confirmer-ignores-hidden-groups](bug-confirmer-ignores-hidden-groups.md): A recovered group confirmed a stale range while a learner held the newer copy.
 - [corruption-report-ignored](bug-corruption-report-ignored.md): Nodes ignored a client's report of a damaged block.
@@ -232,6 +233,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [early-year-is-misprinted](bug-early-year-is-misprinted.md): A time before the year 1000 was printed in a form that did not parse.
 - [election-loop-unsplittable-buckets](bug-election-loop-unsplittable-buckets.md): A new leader decoded every unsplittable bucket in one loop iteration.
 - [erase-by-time-erases-twice](bug-erase-by-time-erases-twice.md): `erase-range` by time erased a record that was inserted after its key's erasure.
+- [erase-by-time-fails-on-slow-link](bug-erase-by-time-fails-on-slow-link.md): `erase-range` by time stopped midway on a slow uplink.
 - [erase-range-dry-run-erases](bug-erase-range-dry-run-erases.md): `erase-range --from= --dry-run` erased the range.
 - [erase-range-loops-at-relay](bug-erase-range-loops-at-relay.md): `EraseRange` spends its timeout if its bucket moves while the client uses a relay.
 - [erase-range-skips-confirmation](bug-erase-range-skips-confirmation.md): `erase-range` did not ask on a terminal if its output was logged.
@@ -241,8 +243,8 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [expired-client-outcome-unknown](bug-expired-client-outcome-unknown.md): The first write after a client's certificate had expired ended as `outcome_unknown`.
 - [expired-retry-never-ends](bug-expired-retry-never-ends.md): One node's crash failed a restore that had expired records.
 - [failed-start-pins-threads](bug-failed-start-pins-threads.md): After a failed start with more threads, a node refused its previous `--threads`.
-- [failing-leader-blocks-group](bug-failing-leader-blocks-group.md): A leader that could not write its segment files blocked its group.
 - [failing-spare-blocks-rebuilds](bug-failing-spare-blocks-rebuilds.md): One spare node with a failing disk blocked every rebuild.
+- [failover-stalls-write-twice](bug-failover-stalls-write-twice.md): A write with an outdated image waited twice for one silent leader.
 - [finished-batches-block-writes](bug-finished-batches-block-writes.md): Completed batches of other clients made an idle group refuse writes.
 - [forgotten-connections-fail-requests](bug-forgotten-connections-fail-requests.md): The first request failed after a firewall had forgotten a client's connections.
 - [forked-child-hangs-at-exit](bug-forked-child-hangs-at-exit.md): A forked C++ child hung in the destructor of an inherited client.
@@ -271,6 +273,8 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [intact-replica-installs-damaged-snapshot](bug-intact-replica-installs-damaged-snapshot.md): A returning intact replica overwrote its files with a damaged snapshot.
 - [interrupted-drain-overrides-cancel](bug-interrupted-drain-overrides-cancel.md): An interrupted `node drain` undid a later `node drain --cancel`.
 - [interrupted-first-starts-block-node](bug-interrupted-first-starts-block-node.md): Two crashes during a node's first starts left a directory that it refused.
+- [interrupted-recovery-lists-no-range](bug-interrupted-recovery-lists-no-range.md): An interrupted forced recovery and its repetition printed no range.
+- [interrupted-repair-lists-no-range](bug-interrupted-repair-lists-no-range.md): An interrupted `repair` lost its list of changes.
 - [interrupted-retention-outranks-logged](bug-interrupted-retention-outranks-logged.md): An interrupted `config set retention` overrode a later period that only the logs had.
 - [interrupted-retention-overrides-later](bug-interrupted-retention-overrides-later.md): An interrupted `config set retention` overrode a later one.
 - [interrupted-verifies-livelock](bug-interrupted-verifies-livelock.md): Interrupted `verify` runs continue on the servers and livelock later ones.
@@ -322,6 +326,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [new-threads-join-other-cluster](bug-new-threads-join-other-cluster.md): New event loops joined another cluster at outdated `--join` addresses.
 - [newest-first-sorts-by-key](bug-newest-first-sorts-by-key.md): "Newest first" gave the last keys of several routes.
 - [night-after-clock-change](bug-night-after-clock-change.md): A night from 22:00 to 02:00 was refused on the day of a clock change.
+- [old-addresses-exhaust-timeout](bug-old-addresses-exhaust-timeout.md): A client spent its timeout on the old addresses of running nodes.
 - [old-disk-confirms-resumed-leader](bug-old-disk-confirms-resumed-leader.md): A forced recovery listed no range if a rolled-back voter answered beside a resumed leader.
 - [old-disk-repeats-forced-recovery](bug-old-disk-repeats-forced-recovery.md): One old disk repeated an earlier forced recovery, and replaced the healthy group.
 - [old-loop-id-kills-moved-node](bug-old-loop-id-kills-moved-node.md): The id of a replaced event loop named its whole node after a change of address.
@@ -330,9 +335,11 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [old-write-blocks-group](bug-old-write-blocks-group.md): One old write blocked all of a client's later writes to its group.
 - [one-node-tls-fails-scans](bug-one-node-tls-fails-scans.md): With TLS, one node with the wrong authority or clock fails every large scan.
 - [one-process-counts-as-mass-failure](bug-one-process-counts-as-mass-failure.md): With several threads, one lost node of four counted as a mass failure.
+- [one-way-cut-fails-write](bug-one-way-cut-fails-write.md): A write without an image spent its timeout at one node that could not reach the leader.
 - [only-seed-answers-no-read](bug-only-seed-answers-no-read.md): A new client failed its reads if its only seed had a hung disk.
 - [opening-leader-blocks-group](bug-opening-leader-blocks-group.md): A replica whose state never opened won an election and kept the leadership.
 - [oversized-body-reset](bug-oversized-body-reset.md): An HTTP body over 8 MiB gets a connection reset instead of status 400.
+- [owner-omits-siblings](bug-owner-omits-siblings.md): A client learned one half of a spread tail, and missed on the other seconds later.
 - [passphrase-key-hangs-node](bug-passphrase-key-hangs-node.md): A renewed `tls.key` with a passphrase hangs a running node.
 - [paused-dead-removal](bug-paused-dead-removal.md): `node remove --dead` declared nodes dead after its caller had given up.
 - [paused-learner-deletes-intact-copy](bug-paused-learner-deletes-intact-copy.md): A learner that stalled during a forced recovery deleted the only intact copy.
@@ -356,6 +363,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [recovery-discards-newer-learner](bug-recovery-discards-newer-learner.md): A forced recovery preferred a stale voter to a learner that held every write.
 - [recovery-doubles-a-host](bug-recovery-doubles-a-host.md): A recovered group acknowledged writes with two replicas in one process.
 - [recovery-list-is-cut](bug-recovery-list-is-cut.md): A forced recovery lost writes outside the ranges that it listed.
+- [recovery-reverts-retention](bug-recovery-reverts-retention.md): A forced recovery brought back an earlier retention, which erased the recovered records.
 - [recovery-skips-group-with-departed-voters](bug-recovery-skips-group-with-departed-voters.md): A forced recovery exited with 0 and skipped a group whose survivor knew only former members.
 - [remove-ignores-kept-replica](bug-remove-ignores-kept-replica.md): `node remove` succeeded for the node with the only other copy of a sole survivor.
 - [remove-unknown-groups](bug-remove-unknown-groups.md): `node remove` returned 0 while its nodes held every replica of a group.
@@ -365,13 +373,18 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [reopened-leader-overwrites-insert](bug-reopened-leader-overwrites-insert.md): A leader that reopened its store let an insert overwrite an acknowledged one.
 - [repair-needs-surviving-group](bug-repair-needs-surviving-group.md): `repair` never succeeded if no group had a replica left.
 - [repair-omits-lost-source](bug-repair-omits-lost-source.md): `repair` did not say that the source of a staged copy was lost.
+- [repair-onto-full-disk](bug-repair-onto-full-disk.md): A rebuild or a drain moved replicas onto a full disk, and every write was then refused.
+- [repair-restarts-retention-cutoff](bug-repair-restarts-retention-cutoff.md): A recreated range kept and accepted expired records.
 - [repeated-hour-is-ambiguous](bug-repeated-hour-is-ambiguous.md): The dashboard showed the repeated hour of a clock change twice.
+- [repeated-retention-outranks-later](bug-repeated-retention-outranks-later.md): A repeated, unconfirmed retention overrode a later, longer one.
 - [repeated-retention-outranks-logged](bug-repeated-retention-outranks-logged.md): A repeated `config set retention` deleted records without `--accept-data-loss`.
 - [repeated-retention-outranks-stalled-longer](bug-repeated-retention-outranks-stalled-longer.md): A paused change overrode a longer period that had succeeded.
 - [replaced-leader-hides-stall](bug-replaced-leader-hides-stall.md): A write was resent to one paused node if the cached leader's address had a new node.
 - [restart-hides-learner-from-recovery](bug-restart-hides-learner-from-recovery.md): After a restart of all nodes, the runbook missed a learner's only copy.
+- [restart-sample-misses-majority](bug-restart-sample-misses-majority.md): After a restart with one zone down, some groups waited indefinitely although most hosts ran.
 - [restarted-seed-misses-successor](bug-restarted-seed-misses-successor.md): A survivor that had just restarted recovered its groups without asking a node that joined in its absence.
 - [restore-needs-write-access](bug-restore-needs-write-access.md): A backup could not be restored or verified from read-only storage.
+- [restore-step-changes-healthy-ranges](bug-restore-step-changes-healthy-ranges.md): The last step of the forced recovery's runbook changed healthy ranges.
 - [resumed-leader-approves-retention](bug-resumed-leader-approves-retention.md): A shorter retention deleted records without `--accept-data-loss`.
 - [resumed-leader-hides-lost-range](bug-resumed-leader-hides-lost-range.md): A forced recovery from a leader that had just resumed listed no range.
 - [resumed-leader-wins-recovery](bug-resumed-leader-wins-recovery.md): A forced recovery nominated a stale leader that had just resumed.
@@ -385,7 +398,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [route-check-skips-groups](bug-route-check-skips-groups.md): A writer of several groups checked the members of only some.
 - [route-trim-selects-other-route](bug-route-trim-selects-other-route.md): A route that ends in a no-break space selected another route.
 - [safe-to-stop-ignores-cut-link](bug-safe-to-stop-ignores-cut-link.md): `safe-to-stop` approved a leader whose followers could not reach each other.
-- [scan-parts-exceed-frame](bug-scan-parts-exceed-frame.md): A scan's reply exceeded a frame if several of its parts had large versions.
+- [scan-parts-exceed-frame](bug-scan-parts-exceed-frame.md): A scan's reply exceeded a frame if its parts had large versions or long bounds.
 - [scrubber-rate-divided](bug-scrubber-rate-divided.md): The scrubber ran at a sixth of its rate if one group had a node's data.
 - [scrubber-skips-unreferenced-bytes](bug-scrubber-skips-unreferenced-bytes.md): The scrubber missed damage that makes a snapshot fail.
 - [search-limit-hides-ownerless-keys](bug-search-limit-hides-ownerless-keys.md): Keys without an owner raised no alert in a large file.
@@ -400,25 +413,25 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [slow-group-takes-credits](bug-slow-group-takes-credits.md): Batches for a slow group starved another group of the same leader.
 - [slow-joiner-evicts-healthy-voters](bug-slow-joiner-evicts-healthy-voters.md): Balancing replaced a healthy voter by a node with a slow disk.
 - [slow-link-reads-fail](bug-slow-link-reads-fail.md): On a slow client link, duplicate requests made reads fail.
-- [slow-link-streams-fail](bug-slow-link-streams-fail.md): A large stream or a backup timed out on links of a few Mbit/s.
 - [slow-name-never-connects](bug-slow-name-never-connects.md): A name with several addresses never connected if a connection took over 900 ms.
 - [slow-recovery-after-partition](bug-slow-recovery-after-partition.md): A busy cluster failed writes for over 6 s after a partition had healed.
 - [slow-spare-blocks-rebuilds](bug-slow-spare-blocks-rebuilds.md): One spare node with slow log syncs, or without room, blocked the rebuilds of a lost node.
 - [slow-syncs-depose-leader](bug-slow-syncs-depose-leader.md): With three equally slow disks the leader resigned again and again.
-- [slow-voter-blocks-reboot](bug-slow-voter-blocks-reboot.md): After a reboot of two machines, one slow disk prevented every election.
 - [small-buckets-memory](bug-small-buckets-memory.md): Bucket metadata was outside the memory budget.
+- [small-node-stalls-recovery](bug-small-node-stalls-recovery.md): A forced recovery never finished if the added node had fewer threads than the survivor.
 - [snapshot-exceeds-frame](bug-snapshot-exceeds-frame.md): A group whose checkpoint exceeded 32 MiB could never rebuild a replica.
 - [snapshot-open-timeout-slow-link](bug-snapshot-open-timeout-slow-link.md): A replica was never rebuilt if its manifest took over a second to transfer.
-- [snapshot-waits-for-paused-source](bug-snapshot-waits-for-paused-source.md): A group was unavailable for 8 s if its leader hung while it sent a snapshot.
 - [stale-download-error](bug-stale-download-error.md): "The download failed" stayed on the dashboard.
 - [stale-replica-revives-group](bug-stale-replica-revives-group.md): A long-replaced node revived its groups on two former members.
 - [stale-routes-replace-contacts](bug-stale-routes-replace-contacts.md): In an outage, a client replaced its live contacts with departed nodes.
 - [status-hides-ownerless-ranges](bug-status-hides-ownerless-ranges.md): `status` reported a healthy cluster while ranges had no owner.
+- [stop-token-ignored-before-binding](bug-stop-token-ignored-before-binding.md): A stopped scan of a new client waited for its timeout.
 - [stopped-loop-keeps-read-budget](bug-stopped-loop-keeps-read-budget.md): An event loop that was stopped but not closed held an `AsyncClient`'s read budget.
 - [stream-memory-dead-values](bug-stream-memory-dead-values.md): `scan_stream` holds the blocks of overwritten values.
 - [suspended-node-looks-healthy](bug-suspended-node-looks-healthy.md): A node that had stopped its replicas passed for healthy, and blocked later rebuilds.
 - [test-ports-collide](bug-test-ports-collide.md): Parallel tests could take each other's ports.
 - [thread-limit-abort](bug-thread-limit-abort.md): A large scan aborts the application if a decode thread cannot start.
+- [three-nodes-scan-serially](bug-three-nodes-scan-serially.md): On three nodes, a new client's scan of thousands of buckets timed out.
 - [three-of-four-wait-after-restart](bug-three-of-four-wait-after-restart.md): With one machine of four off, a restart of the other three stopped all service.
 - [time-of-day-bound](bug-time-of-day-bound.md): `--since 06:00` with a future `--until` started today.
 - [time-zone-memory-leak](bug-time-zone-memory-leak.md): Each distinct `time_zone` of an HTTP scan stayed in memory.
@@ -429,6 +442,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [tls-zone-fails-scans](bug-tls-zone-fails-scans.md): Two nodes of one zone with a wrong authority failed large scans.
 - [unavailable-range-blocks-others](bug-unavailable-range-blocks-others.md): HTTP requests for an unavailable range stalled and failed those for healthy ranges.
 - [unbound-client-ignores-write-bound](bug-unbound-client-ignores-write-bound.md): A client that had not reached its cluster held any amount of pending writes.
+- [unconfirmed-mark-stays-with-address](bug-unconfirmed-mark-stays-with-address.md): A node that started without its volume counted as confirmed at another address.
 - [unconfirmed-retention-is-overridden](bug-unconfirmed-retention-is-overridden.md): After a restart on full disks, a shorter period passed for a longer one.
 - [unequal-threads-no-rebuild](bug-unequal-threads-no-rebuild.md): With very unequal `--threads`, a lost node's replicas are never rebuilt.
 - [unknown-column-in-large-result](bug-unknown-column-in-large-result.md): A misspelled `--columns` name gave an empty column in a result over 64 MiB.
