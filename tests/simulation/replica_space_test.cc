@@ -5,7 +5,8 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
-#include "simulation/harness/sim_cluster.h"
+#include "placement/topology.h"
+#include "simulation/harness/scenario_steps.h"
 
 namespace rpstore {
 namespace {
@@ -81,6 +82,25 @@ TEST_P(ReplicaSpaceTest, RebuildCreatesNoReplicaThatFillsTheTargetDisk) {
 }
 
 INSTANTIATE_TEST_SUITE_P(MemtableSizes, ReplicaSpaceTest, testing::Bool());
+
+// A leader offers its group once a second, and remembers a refusal for ten.
+TEST(SmallSpareTest, ManyNodesWithoutSpaceBlockNoRebuildOnALargeOne) {
+  SimCluster cluster({.node_count = 4, .settings = {{"replace-after", "5s"}}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  ASSERT_TRUE(PutRecords(client, {.record_count = 48, .value_bytes = 64 << 10}).ok());
+  cluster.world().RunFor(2min);
+  for (int count = 0; count < 16; ++count) {
+    cluster.machine(cluster.AddNode()).disk().SetCapacity(4 << 20);
+  }
+  cluster.world().RunFor(2min);
+  const std::size_t lost_node = cluster.FindReplicaNodes("key").at(1);
+  cluster.DestroyNode(lost_node);
+  cluster.world().RunFor(12s);
+  EXPECT_EQ(placement::FindMember(cluster.FindLeader("key")->replica().GetRoute().members,
+                                  cluster.node_id(lost_node)),
+            nullptr);
+}
 
 TEST(DiskReservationsTest, ConcurrentCopiesShareTheUsableSpace) {
   DiskReservations reservations;

@@ -243,6 +243,36 @@ NodeId MemberManager::FindMemberWithDiskPressure(const ReplicaStatus& status) co
   return {};
 }
 
+std::optional<MemberManager::Replacement> MemberManager::FindReplacement(const Repair& repair,
+                                                                         bool is_surplus,
+                                                                         bool requires_headroom) {
+  const placement::NodeMap& nodes = context_.membership.nodes();
+  std::set<NodeId> stalled_nodes = context_.groups.ListStalledLearners();
+  for (const auto& entry : refusal_times_) stalled_nodes.insert(entry.first);
+  const std::uint64_t replica_bytes = GetReplicaBytes(repair.route.group);
+  std::optional<Replacement> fallback;
+  for (const bool skips_small_disks : {true, false}) {
+    if (requires_headroom && !skips_small_disks) break;
+    fallback.reset();
+    for (const std::size_t limit :
+         {placement::kMaxMembershipsPerNode, placement::kMaxRepairMembershipsPerNode}) {
+      const std::optional<Peer> peer = placement::SelectReplacement(
+          nodes, context_.GetTopology(), repair.route.members, repair.leaving,
+          context_.runtime.random(), limit, stalled_nodes, skips_small_disks ? replica_bytes : 0);
+      if (peer) {
+        fallback = Replacement{*peer, limit};
+        const NodeLoad& load = nodes.at(peer->id).load;
+        if (!stalled_nodes.contains(peer->id) && !load.has_disk_fault &&
+            load.disk_pressure != DiskPressure::kFull) {
+          return fallback;
+        }
+      }
+      if (is_surplus) break;
+    }
+  }
+  return fallback;
+}
+
 void MemberManager::StartRepair(const Repair& repair, DiskPressure max_pressure) {
   const GroupRoute& route = repair.route;
   // A sole survivor cannot hand off its buckets, and so cannot retire, without a second replica.
@@ -253,34 +283,22 @@ void MemberManager::StartRepair(const Repair& repair, DiskPressure max_pressure)
   const bool requires_headroom =
       max_pressure == DiskPressure::kNone &&
       context_.membership.nodes().at(repair.leaving).load.disk_pressure != DiskPressure::kFull;
-  std::set<NodeId> stalled_nodes = context_.groups.ListStalledLearners();
-  for (const auto& entry : refusal_times_) stalled_nodes.insert(entry.first);
-  const auto select_replacement = [&](std::size_t membership_limit) {
-    return placement::SelectReplacement(context_.membership.nodes(), context_.GetTopology(),
-                                        route.members, repair.leaving, context_.runtime.random(),
-                                        membership_limit, stalled_nodes,
-                                        requires_headroom ? GetReplicaBytes(route.group) : 0);
-  };
-  std::size_t membership_limit = placement::kMaxMembershipsPerNode;
-  std::optional<Peer> replacement = select_replacement(membership_limit);
-  if (!replacement && !is_surplus) {
-    membership_limit = placement::kMaxRepairMembershipsPerNode;
-    replacement = select_replacement(membership_limit);
-  }
+  const std::optional<Replacement> replacement =
+      FindReplacement(repair, is_surplus, requires_headroom);
   if (!replacement) return;
-  const NodeLoad& load = context_.membership.nodes().at(replacement->id).load;
+  const NodeLoad& load = context_.membership.nodes().at(replacement->peer.id).load;
   if (load.disk_pressure > max_pressure || (repair.is_stalled && load.has_disk_fault)) return;
   // In a mass drain, surplus groups would otherwise take every membership that the remaining nodes
   // have, and no retained group could move there to receive their buckets.
   const bool is_optional = is_surplus && !IsNodeDown(context_.membership, repair.leaving);
   const DiskPressure max_resulting_pressure =
       requires_headroom ? DiskPressure::kNone : std::max(max_pressure, DiskPressure::kHigh);
-  OfferReplica(route.group, *replacement, membership_limit / (is_optional ? 2 : 1),
-               max_resulting_pressure, [this, repair, replacement] {
-                 ReplaceMember(
-                     repair.route.group, repair.route.version, repair.leaving, *replacement,
-                     repair.is_stalled ? &Replica::ReplaceStalledMember : &Replica::ReplaceMember);
-               });
+  OfferReplica(
+      route.group, replacement->peer, replacement->membership_limit / (is_optional ? 2 : 1),
+      max_resulting_pressure, [this, repair, replacement] {
+        ReplaceMember(repair.route.group, repair.route.version, repair.leaving, replacement->peer,
+                      repair.is_stalled ? &Replica::ReplaceStalledMember : &Replica::ReplaceMember);
+      });
 }
 
 void MemberManager::LeaveOneGroup() {
@@ -344,9 +362,20 @@ void MemberManager::OfferReplica(GroupId group, const Peer& node, std::size_t me
                           on_accepted = std::move(on_accepted)](const Status& status) mutable {
                            offering_groups_.erase(group);
                            if (status.ok()) return on_accepted();
-                           if (status.code() != StatusCode::kOverloaded)
-                             refusal_times_[id] = context_.runtime.Now();
+                           RecordRefusal(id, status);
                          });
+}
+
+// The event loops of a host share its disk.
+void MemberManager::RecordRefusal(NodeId node, const Status& status) {
+  if (status.code() == StatusCode::kOverloaded) return;
+  refusal_times_[node] = context_.runtime.Now();
+  const placement::NodeMap& nodes = context_.membership.nodes();
+  if (status.code() != StatusCode::kDiskFull || !nodes.contains(node)) return;
+  const HostId host = nodes.at(node).host;
+  for (const auto& [id, other] : nodes) {
+    if (other.host == host) refusal_times_[id] = context_.runtime.Now();
+  }
 }
 
 Status MemberManager::AdmitReplica(const wire::ReplicaOffer& offer) {

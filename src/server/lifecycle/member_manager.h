@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "server/lifecycle/lifecycle_context.h"
@@ -29,6 +30,11 @@ class MemberManager {
     bool is_stalled = false;  // See Replica::ReplaceStalledMember.
   };
 
+  struct Replacement {
+    Peer peer;
+    std::size_t membership_limit = 0;
+  };
+
   void FenceDeadMembers(Replica& replica, const ReplicaStatus& status);
   Status NominateReplica(const wire::NominationRequest& request);
   void RecordDownMembers(const ReplicaStatus& status);
@@ -40,6 +46,10 @@ class MemberManager {
   NodeId FindStalledMember(const ReplicaStatus& status) const;
   // Returns a running follower whose disk is filling up, or zero.
   NodeId FindMemberWithDiskPressure(const ReplicaStatus& status) const;
+  // Prefers a node that has room for the replica, and no fault or recent refusal, even one with
+  // more than kMaxMembershipsPerNode memberships unless the group `is_surplus`.
+  std::optional<Replacement> FindReplacement(const Repair& repair, bool is_surplus,
+                                             bool requires_headroom);
   // Does nothing unless a replacement has at most `max_pressure`.
   void StartRepair(const Repair& repair, DiskPressure max_pressure);
   void LeaveOneGroup();
@@ -47,6 +57,7 @@ class MemberManager {
   // pressure to `max_pressure`.
   void OfferReplica(GroupId group, const Peer& node, std::size_t membership_limit,
                     DiskPressure max_pressure, Task on_accepted);
+  void RecordRefusal(NodeId node, const Status& status);
   std::uint64_t GetReplicaBytes(GroupId group) const;
   Status AdmitReplica(const wire::ReplicaOffer& offer);
   void RenewDiskReservations();
