@@ -9,6 +9,10 @@
 **Fix.** A period that was set successfully is in every range's log, so one available range proves that it is known. If there is none, a forced recovery or a `repair` first changes a finite period to `none`.
 The command says so, and `status` reports `retention_suspended` until the operator sets a period, which is then checked like any shorter one.
 
+The first version of the fix lost to a period that a survivor on a full disk had logged but not saved, as an independent test showed. The change to `none` now adds 2^48 to the version,
+and is published even if the saved period is `none`. In that case nothing is reported, since a period in a log that is not applied yet is unknown.
+If its node is cut off at that moment and returns later, it can override a later period, which erases nothing.
+
 | Rejected | Objection |
 |---|---|
 | A warning | The records expire while the operator reads it |

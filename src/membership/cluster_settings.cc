@@ -125,9 +125,12 @@ std::uint64_t ClusterSettings::GetHighestVersion(const std::string& name) const 
 }
 
 SettingEntry ClusterSettings::CreateRetentionSuspension() const {
-  SettingEntry entry = SettingEntry::Create(GetHighestVersion("retention") + 1, "none",
+  // Outranks 4,000 successful changes that a full disk has left only in a log that is not applied
+  // yet.
+  constexpr std::uint64_t kVersionStep = std::uint64_t{1} << 48;
+  SettingEntry entry = SettingEntry::Create(GetHighestVersion("retention") + kVersionStep, "none",
                                             retention_change_time, /*check_time=*/WallTime());
-  entry.text += '\n' + ListValues().at("retention");
+  entry.text += '\n' + (retention ? FormatDuration(*retention) : suspended_retention);
   return entry;
 }
 

@@ -18,36 +18,71 @@ std::string MakeKey(SimClient& client, const char* route, Duration age) {
   return EncodeKey(route, std::chrono::floor<Timestamp::duration>(time), "id").value();
 }
 
-TEST(StaleSurvivorRetentionTest, ReplacedPeriodExpiresNoRecoveredRecord) {
-  SimCluster cluster({.settings = {{"retention", "3m"}}});
-  ASSERT_TRUE(cluster.Initialize().ok());
-  SimClient& client = cluster.AddClient({.timeout = 30s});
-  ASSERT_TRUE(client.Put(MakeKey(client, "R1", 0s), "value").ok());
-  cluster.world().RunFor(5s);
-  cluster.machine(0).Crash();
-  ASSERT_TRUE(client.Administer("config-set", {{"retention", "1d"}}));
-  const json lost_addresses = {cluster.machine(1).address(), cluster.machine(2).address()};
-  for (const std::size_t node : {1, 2}) cluster.DestroyNode(node);
-  ASSERT_TRUE(cluster.StartNode(0).ok());
-  cluster.world().RunFor(15s);
-  const auto removal = client.Administer(
-      "node-remove", {{"nodes", lost_addresses}, {"dead", true}, {"accept_data_loss", true}});
-  EXPECT_EQ(removal.value().value("suspended_retention", ""), "3m");
-  cluster.machine(0).Crash();
-  ASSERT_TRUE(cluster.StartNode(0).ok());
-  cluster.world().RunFor(15s);
-  ASSERT_TRUE(client.Administer(
-      "node-remove", {{"nodes", lost_addresses}, {"dead", true}, {"accept_data_loss", true}}));
-  cluster.AddNode();
-  cluster.AddNode();
-  cluster.world().RunFor(5min);
-  EXPECT_EQ(client.Scan().value().records.size(), 1);
-  const auto list_problems = [&] { return client.Administer("status").value()["problems"].dump(); };
-  EXPECT_THAT(list_problems(), HasSubstr("retention_suspended"));
+// Node 0 stores a record, misses the change of its period from 3m to 1d, and is the sole survivor.
+class StaleSurvivorRetentionTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster_.Initialize().ok());
+    ASSERT_TRUE(client_.Put(MakeKey(client_, "R1", 0s), "value").ok());
+    cluster_.world().RunFor(5s);
+  }
 
-  ASSERT_TRUE(client.Administer("config-set", {{"retention", "1d"}}));
-  EXPECT_THAT(list_problems(), testing::Not(HasSubstr("retention_suspended")));
-  EXPECT_TRUE(client.Put(MakeKey(client, "R1", 25h), "value").IsKeyExpired());
+  void SetRetention(const char* value) {
+    ASSERT_TRUE(client_.Administer("config-set", {{"retention", value}}));
+  }
+
+  void LoseNodesWithLaterPeriod() {
+    cluster_.world().RunFor(1s);
+    cluster_.machine(0).Crash();
+    cluster_.machine(0).disk().SetFull(false);
+    SetRetention("1d");
+    for (const std::size_t node : {1, 2}) cluster_.DestroyNode(node);
+  }
+
+  // Starts node 0, and returns the result of the forced recovery.
+  json RecoverSurvivor() {
+    EXPECT_TRUE(cluster_.StartNode(0).ok());
+    cluster_.world().RunFor(15s);
+    const json addresses = {cluster_.machine(1).address(), cluster_.machine(2).address()};
+    return client_
+        .Administer("node-remove",
+                    {{"nodes", addresses}, {"dead", true}, {"accept_data_loss", true}})
+        .value();
+  }
+
+  void AddNodesAndExpectRecord() {
+    cluster_.AddNode();
+    cluster_.AddNode();
+    cluster_.world().RunFor(5min);
+    EXPECT_EQ(client_.Scan().value().records.size(), 1);
+  }
+
+  std::string ListProblems() { return client_.Administer("status").value()["problems"].dump(); }
+
+  SimCluster cluster_{{}};
+  SimClient& client_ = cluster_.AddClient({.timeout = 30s});
+};
+
+TEST_F(StaleSurvivorRetentionTest, ReplacedPeriodExpiresNoRecoveredRecord) {
+  SetRetention("3m");
+  LoseNodesWithLaterPeriod();
+  EXPECT_EQ(RecoverSurvivor().value("suspended_retention", ""), "3m");
+  cluster_.machine(0).Crash();
+  RecoverSurvivor();
+  AddNodesAndExpectRecord();
+  EXPECT_THAT(ListProblems(), HasSubstr("retention_suspended"));
+
+  SetRetention("1d");
+  EXPECT_THAT(ListProblems(), testing::Not(HasSubstr("retention_suspended")));
+  EXPECT_TRUE(client_.Put(MakeKey(client_, "R1", 25h), "value").IsKeyExpired());
+}
+
+TEST_F(StaleSurvivorRetentionTest, ReplacedPeriodThatOnlyTheLogHasExpiresNoRecoveredRecord) {
+  cluster_.machine(0).disk().SetFull(true);
+  SetRetention("3m");
+  LoseNodesWithLaterPeriod();
+  RecoverSurvivor();
+  AddNodesAndExpectRecord();
 }
 
 class LostRangeRetentionTest : public ForcedRecoveryTest {

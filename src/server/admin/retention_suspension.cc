@@ -13,8 +13,8 @@ bool MayRetentionBeOutdated(const ClusterSurvey& survey) {
 
 void SuspendRetention(Membership& membership) {
   const ClusterSettings& settings = membership.settings();
-  if (!settings.retention) return;
-  spdlog::warn("retention is set to none, because the lost nodes may have had a later period");
+  if (settings.retention)
+    spdlog::warn("retention is set to none, because the lost nodes may have had a later period");
   membership.MergeSettings({{"retention", settings.CreateRetentionSuspension()}}, nullptr);
 }
 

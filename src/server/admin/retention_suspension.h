@@ -12,8 +12,8 @@ namespace rpstore::admin {
 // only the lost nodes may have had it.
 bool MayRetentionBeOutdated(const ClusterSurvey& survey);
 
-// Replaces a finite retention period with `none`, until the operator sets one again. See
-// ClusterSettings::suspended_retention.
+// Replaces the retention period with `none`, until the operator sets one again. That includes a
+// period that only a replica's log has. See ClusterSettings::suspended_retention.
 void SuspendRetention(Membership& membership);
 
 // Sets "suspended_retention" in `result` if `membership` has one.
