@@ -159,7 +159,7 @@ def test_one_range_is_restored_through_a_second_cluster(start_cluster: Callable[
     second_cluster.run_command("restore", tmp_path / "backup")
     range_path = tmp_path / "range.jsonl"
     range_path.write_text(second_cluster.run_command("scan", *bounds, "--format", "jsonl").stdout)
-    assert cluster.run_command("import", range_path, check=False).returncode == 1
+    assert cluster.run_command("import", "--skip-invalid", range_path, check=False).returncode == 1
     assert cluster.run_command("get", records[15]["key"]).stdout == "newer\n"
     cluster.run_command("import", range_path, "--overwrite")
     assert scan_records(cluster) == records[:9] + records[10:20] + records[21:]
