@@ -11,8 +11,7 @@ twelfth was a miss, and its fetch of the route table went to two dead contacts.
 
 **Cost:** Larger IAMs for spread ranges.
 
-**Remainder:** A group that has received slots does not know the source's remaining ones. On 1 of 201 later schedules, a client that had reached that group missed 2 s after the loss of the zone,
-and tried dead nodes for 1.4 s, as in [k17](bug-k17-silent-zone-fails-inserts.md). A fix would add the source's descriptors to the handoff's messages, and was not built. The two zone tests of `HotRouteTest`
-mark one slow client of 2,000 as that known bug, and fail on a second.
+**Remainder:** A group that has received slots does not know the source's remaining ones. On 1 of 201 later schedules (offset 1037), a client that had reached that group missed 2 s after the loss of the zone,
+and tried dead nodes for 1.4 s, as in [k17](bug-k17-silent-zone-fails-inserts.md). That still fails the test above. A fix would add the source's descriptors to the handoff's messages, and was not built.
 
-**Test:** `SiblingPageTest.OwnerListsTheSiblingsToWhichItHandedSlots`.
+**Test:** `SiblingPageTest.OwnerListsTheSiblingsToWhichItHandedSlots`. `OwnerThatReceivedSlotsListsTheOtherSiblings` is the expected failure.

@@ -113,12 +113,13 @@ No assertion or limit of these tests changed. The causes in rows 4 to 7 are infe
 | `ConstantMovesWithCrashes...` | None of 30 crashes met an undecided handoff | A 31st follows a freeze |
 | `MassFailureTest/1` | CPU samples of 2 s vary by as much as the calibration's tolerance | The same 16 s end with two samples of 6 s |
 
-Two more tests assumed what the product does not promise, and were changed:
+Three more tests assumed what the product does not promise, and were changed:
 
 | Test | Schedules | Why it failed | Now |
 |---|---|---|---|
 | `HotRouteThatChangesEvery20Seconds...` | 2 of 40 | The second route started in a group that already had relays. Its leader was 65% to 70% busy, and a spread needs more than 70% | CPU costs are 15% higher; the assertions are the same |
 | `TlsClientRelaysWritesUntil...` | 2 of 61 | A group whose last reply had kept the relay got its next write more than 5 s later. Such an entry lasts 10 s | After the same 8 s, no connection is postponed, at most 5 writes are relayed in 10 s, and none after that |
+| `ClientsThatKnowTheLeaderStartAtOnce` | 1 of about 40 | A range moved 12 s before the end of the set-up, and its new owner renewed a relay entry | The set-up has up to three seconds, instead of one, to see a second without a relayed write |
 
 Our first longer calibration took 28 s. On 1 of 40 schedules, the slowed CPUs then could not return the larger file within the final scan's 5 s.
 

@@ -1,6 +1,8 @@
 // An open client keeps working while the nodes that it knows move, leave or are hard to reach.
 #include <gtest/gtest.h>
 
+#include <nlohmann/json.hpp>
+
 #include "index/page_directory.h"
 #include "protocol/frame.h"
 #include "simulation/harness/route_load.h"
@@ -199,6 +201,41 @@ TEST(ClientReachabilityTest, StopRequestEndsAScanThatWaitsForTheSeeds) {
   // The binding completes after the scan that waited for it has ended.
   ASSERT_TRUE(cluster.HealAll().ok());
   EXPECT_TRUE(client.Scan());
+}
+
+TEST(ClientReachabilityTest, IdleClientsReadAfterMostNodesWereRemovedAndPoweredOff) {
+  constexpr std::size_t kRemainingNodeCount = 3;
+  SimCluster cluster(
+      {.node_count = 15, .settings = {{"placement", "scatter"}, {"bucket-capacity", "4KiB"}}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(20s);
+  ASSERT_TRUE(PutRecords(cluster.AddClient(), {.record_count = 500, .value_bytes = 300}).ok());
+  cluster.world().RunFor(1min);
+  std::vector<SimClient*> clients;
+  for (int count = 0; count < 100; ++count) {
+    clients.push_back(&cluster.AddClient({.seeds = {cluster.machine(0).address()}}));
+    ASSERT_TRUE(clients.back()->Scan());
+  }
+  nlohmann::json arguments;
+  for (std::size_t index = kRemainingNodeCount; index < cluster.node_count(); ++index)
+    arguments["nodes"].push_back(cluster.machine(index).address());
+  SimClient& admin = cluster.AddClient({.seeds = {cluster.machine(0).address()}});
+  bool is_removed = false;
+  for (int count = 0; count < 300 && !is_removed; ++count) {
+    cluster.world().RunFor(1s);
+    const Result<nlohmann::json> result = admin.Administer("node-remove", arguments);
+    is_removed = result && result->value("done", false);
+  }
+  ASSERT_TRUE(is_removed);
+  for (std::size_t index = kRemainingNodeCount; index < cluster.node_count(); ++index)
+    cluster.DestroyNode(index);
+  cluster.world().RunFor(10s);
+  int failed_count = 0;
+  for (std::size_t index = 0; index < clients.size(); ++index) {
+    if (!clients[index]->Get(fmt::format("key{:06}", 5 * index))) ++failed_count;
+  }
+  ASSERT_TRUE(cluster.AddClient({.seeds = {cluster.machine(0).address()}}).Scan());
+  EXPECT_INTERMITTENT_KNOWN_BUG("shrink-fails-idle-clients", failed_count == 0);
 }
 
 TEST(ClientReachabilityTest, NoIndexPageHasAllItsHoldersInOneZone) {

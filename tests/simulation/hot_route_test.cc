@@ -8,7 +8,6 @@
 #include <deque>
 
 #include "simulation/harness/route_load.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -20,7 +19,6 @@ using std::chrono::seconds;
 constexpr int kInsertsPerSecondPerClient = 5;
 constexpr std::size_t kSeedsPerClient = 10;
 constexpr std::size_t kZoneCount = 3;
-constexpr Duration kMaxNormalLatency = milliseconds(250);
 
 struct FleetSize {
   std::size_t node_count;
@@ -33,7 +31,6 @@ struct Period {
   std::uint64_t acknowledged_count = 0;
   std::uint64_t failed_count = 0;
   Duration max_latency{};
-  int slow_client_count = 0;  // With an insert of kMaxNormalLatency or more, summed per second.
 };
 
 class HotRouteTest : public testing::TestWithParam<FleetSize> {
@@ -80,12 +77,11 @@ class HotRouteTest : public testing::TestWithParam<FleetSize> {
       total.acknowledged_count += load.acknowledged_count();
       total.failed_count += load.failed_count();
       total.max_latency = std::max(total.max_latency, load.max_latency());
-      if (load.max_latency() >= kMaxNormalLatency) ++total.slow_client_count;
       load.ResetMaxLatency();
     }
     const Period previous = std::exchange(total_, total);
     return {total.acknowledged_count - previous.acknowledged_count,
-            total.failed_count - previous.failed_count, total.max_latency, total.slow_client_count};
+            total.failed_count - previous.failed_count, total.max_latency};
   }
 
   Period RunSeconds(int count) {
@@ -99,7 +95,6 @@ class HotRouteTest : public testing::TestWithParam<FleetSize> {
                  cluster_.world().network().sent_frame_count() - frame_count, FormatBacklogs());
       period.acknowledged_count += second.acknowledged_count;
       period.failed_count += second.failed_count;
-      period.slow_client_count += second.slow_client_count;
       period.max_latency = std::max(period.max_latency, second.max_latency);
     }
     return period;
@@ -120,18 +115,12 @@ class HotRouteTest : public testing::TestWithParam<FleetSize> {
   }
 
   // No insert fails, and the second after `recovery_seconds` is normal.
-  void ExpectRecovery(int recovery_seconds, int max_slow_client_count = 0) {
+  void ExpectRecovery(int recovery_seconds) {
     EXPECT_EQ(RunSeconds(recovery_seconds).failed_count, 0);
     const Period last = RunSeconds(1);
     EXPECT_EQ(last.failed_count, 0);
     EXPECT_GT(last.acknowledged_count, loads_.size() * kInsertsPerSecondPerClient * 9 / 10);
-    EXPECT_LE(last.slow_client_count, max_slow_client_count);
-  }
-
-  // On about one schedule in 200, a client first misses on a sibling seconds after the failure, and
-  // then tries contacts in the lost zone. It must be a test's last step.
-  void ExpectNoSlowClient() {
-    EXPECT_INTERMITTENT_KNOWN_BUG("k17-silent-zone-fails-inserts", total_.slow_client_count == 0);
+    EXPECT_LT(last.max_latency, milliseconds(250));
   }
 
   // The leader comes first.
@@ -181,16 +170,14 @@ TEST_P(HotRouteTest, LeaderIsPaused) {
 TEST_P(HotRouteTest, ZoneOfTheLeaderLosesPower) {
   ASSERT_NO_FATAL_FAILURE(StartSteadyLoad(GetParam().client_count));
   CutZonePower(FindReplicas().at(0) % kZoneCount);
-  ExpectRecovery(3, /*max_slow_client_count=*/1);
-  ExpectNoSlowClient();
+  ExpectRecovery(3);
 }
 
 TEST_P(HotRouteTest, ZoneOfAFollowerLosesPower) {
   ASSERT_NO_FATAL_FAILURE(StartSteadyLoad(GetParam().client_count));
   CutZonePower(FindReplicas().at(1) % kZoneCount);
-  ExpectRecovery(3, /*max_slow_client_count=*/1);
+  ExpectRecovery(3);
   EXPECT_GT(cluster_.world().GetProbeCount("relay.ping_failed"), 0);
-  ExpectNoSlowClient();
 }
 
 TEST_P(HotRouteTest, ClientsThatKnowTheLeaderStartAtOnce) {
@@ -203,9 +190,14 @@ TEST_P(HotRouteTest, ClientsThatKnowTheLeaderStartAtOnce) {
     loads_[(index + kActiveCount) % loads_.size()].SetSuspended(false);
     cluster_.world().RunFor(milliseconds(5));
   }
-  const std::uint64_t relayed_count = cluster_.world().GetProbeCount("client.write_relayed");
-  ASSERT_EQ(RunSeconds(1).failed_count, 0);
-  ASSERT_EQ(cluster_.world().GetProbeCount("client.write_relayed"), relayed_count);
+  // If a range has moved meanwhile, its new owner has renewed some relays for another 10 s.
+  std::uint64_t relayed_count = 0;
+  const auto count_relayed = [&] { return cluster_.world().GetProbeCount("client.write_relayed"); };
+  for (int second = 0; second < 3 && count_relayed() != relayed_count; ++second) {
+    relayed_count = count_relayed();
+    ASSERT_EQ(RunSeconds(1).failed_count, 0);
+  }
+  ASSERT_EQ(count_relayed(), relayed_count);
   for (RouteLoad& load : loads_) load.SetSuspended(false);
   ExpectRecovery(3);
   ExpectRecovery(3);

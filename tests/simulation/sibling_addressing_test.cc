@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/harness/sim_cluster.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -34,6 +35,18 @@ class SiblingAddressingTest : public testing::TestWithParam<std::string> {
     world_.RunFor(3s);
   }
 
+  // A new client writes to the leader of `first_slot`, and then to random slots.
+  bool HasMissAfterFirstWrite(int first_slot) {
+    int index = 0;
+    while (GetKeySlot(MakeKey(index)) != first_slot) ++index;
+    const std::size_t leader = cluster_.FindReplicaNodes(MakeKey(index)).at(0);
+    SimClient& writer = cluster_.AddClient({.seeds = {cluster_.machine(leader).address()}});
+    const std::uint64_t fetch_count = world_.GetProbeCount("client.routes_fetched");
+    for (int count = 0; count < 40; ++count) EXPECT_TRUE(writer.Put(MakeKey(index++), "v").ok());
+    return writer.core().GetStats().forwards > 0 ||
+           world_.GetProbeCount("client.routes_fetched") > fetch_count;
+  }
+
   SimCluster cluster_{
       {.node_count = 24, .settings = {{"bucket-capacity", "4KiB"}, {"addressing", GetParam()}}}};
   SimulatedWorld& world_ = cluster_.world();
@@ -63,14 +76,15 @@ using SiblingPageTest = SiblingAddressingTest;
 INSTANTIATE_TEST_SUITE_P(, SiblingPageTest, testing::Values("index"));
 
 TEST_P(SiblingPageTest, OwnerListsTheSiblingsToWhichItHandedSlots) {
-  int index = 0;
-  while (GetKeySlot(MakeKey(index)) != kSlotCount - 1) ++index;  // The source has kept this slot.
-  const std::size_t leader = cluster_.FindReplicaNodes(MakeKey(index)).at(0);
-  SimClient& writer = cluster_.AddClient({.seeds = {cluster_.machine(leader).address()}});
-  ASSERT_TRUE(writer.Insert(MakeKey(index), "v").ok());
-  for (int count = 0; count < 40; ++count) ASSERT_TRUE(writer.Insert(MakeKey(++index), "v").ok());
-  EXPECT_EQ(writer.core().GetStats().forwards, 0);
-  EXPECT_EQ(world_.GetProbeCount("client.routes_fetched"), 0);
+  EXPECT_FALSE(HasMissAfterFirstWrite(kSlotCount - 1));  // The source has kept this slot.
+}
+
+// After the loss of a zone, such a miss can wait for several dead nodes.
+TEST_P(SiblingPageTest, OwnerThatReceivedSlotsListsTheOtherSiblings) {
+  bool has_miss = false;
+  for (int slot = 0; slot < kSlotCount; slot += kSlotCount / kSiblingCount)
+    has_miss |= HasMissAfterFirstWrite(slot);
+  EXPECT_KNOWN_BUG("k17-silent-zone-fails-inserts", !has_miss);
 }
 
 TEST_P(SiblingPageTest, PageSplitsKeepTheSiblingsThatCrossTheNewBound) {
