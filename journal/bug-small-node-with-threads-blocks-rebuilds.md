@@ -7,9 +7,12 @@
 **Cause.** A leader makes one offer a second and remembered a refusal for 10 s, for each event loop. One of 16 empty loops thus always ranked first. Besides, a node that
 had just refused still counted as a replacement, so the limit of 24 memberships was never raised for the others.
 
-**Fix.** A repair first considers only the nodes whose gossiped headroom fits the replica. A refusal for lack of space applies to the whole process. The
+**Fix.** After a refusal for lack of space, a repair first considers only the nodes whose gossiped headroom fits the replica. That refusal applies to the whole process. The
 limit is raised if the best node under it has stalled, refused, a fault or a full disk.
+
+**Failed attempt.** Applying that filter to every repair. A new node has no gossiped headroom at first, so after a disk replacement an independent model-run test
+found up to 8 of 10 groups rebuilt in the wrong zone.
 
 **Cost.** A node can exceed 24 memberships because another failed briefly.
 
-**Test.** `SmallSpareTest.ManyNodesWithoutSpaceBlockNoRebuildOnALargeOne`.
+**Test.** `SmallSpareTest.ManyNodesWithoutSpaceBlockNoRebuildOnALargeOne` and `ReplacedDiskTakesEveryReplicaOfItsZone`.

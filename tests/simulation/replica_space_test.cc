@@ -102,6 +102,29 @@ TEST(SmallSpareTest, ManyNodesWithoutSpaceBlockNoRebuildOnALargeOne) {
             nullptr);
 }
 
+// Gossip has no free space of the new node yet when the repairs begin.
+TEST(SmallSpareTest, ReplacedDiskTakesEveryReplicaOfItsZone) {
+  SimCluster cluster({.node_count = 5,
+                      .zone_count = 3,
+                      .settings = {{"placement", "scatter"}, {"bucket-capacity", "4KiB"}}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(30s);
+  ASSERT_TRUE(PutRecords(cluster.AddClient(), {.record_count = 400, .value_bytes = 1000}).ok());
+  cluster.world().RunFor(2min);
+  SimClient& client = cluster.AddClient();
+  const auto count_zone_majorities = [&client] {
+    return client.Administer("status").value().at("groups_with_zone_majority").get<int>();
+  };
+  ASSERT_EQ(count_zone_majorities(), 0);
+  cluster.machine(2).CutPower();  // The only node of its zone.
+  cluster.machine(2).disk().Wipe();
+  ASSERT_TRUE(cluster.StartNode(2).ok());
+  for (int count = 0; count < 30; ++count) {
+    cluster.world().RunFor(500ms);
+    ASSERT_EQ(count_zone_majorities(), 0);
+  }
+}
+
 TEST(DiskReservationsTest, ConcurrentCopiesShareTheUsableSpace) {
   DiskReservations reservations;
   const auto reserve_space = [&](std::uint64_t group, std::uint64_t replica_bytes, Duration time) {

@@ -86,9 +86,11 @@ void MemberManager::RunRound() {
   std::erase_if(down_times_, [this](const auto& entry) {
     return !IsNodeDown(context_.membership, entry.first);
   });
-  std::erase_if(refusal_times_, [this](const auto& entry) {
+  const auto has_expired = [this](const auto& entry) {
     return context_.runtime.Now() - entry.second >= kRefusalLifetime;
-  });
+  };
+  std::erase_if(refusal_times_, has_expired);
+  std::erase_if(space_refusal_times_, has_expired);
   std::size_t rebuild_count = offering_groups_.size();
   std::vector<Repair> repairs;
   std::vector<Repair> evacuations;
@@ -253,6 +255,10 @@ std::optional<MemberManager::Replacement> MemberManager::FindReplacement(const R
   std::optional<Replacement> fallback;
   for (const bool skips_small_disks : {true, false}) {
     if (requires_headroom && !skips_small_disks) break;
+    // The headroom of a new node is zero at first, and its zone may be the right one.
+    if (skips_small_disks && !requires_headroom &&
+        !space_refusal_times_.contains(repair.route.group))
+      continue;
     fallback.reset();
     for (const std::size_t limit :
          {placement::kMaxMembershipsPerNode, placement::kMaxRepairMembershipsPerNode}) {
@@ -362,16 +368,17 @@ void MemberManager::OfferReplica(GroupId group, const Peer& node, std::size_t me
                           on_accepted = std::move(on_accepted)](const Status& status) mutable {
                            offering_groups_.erase(group);
                            if (status.ok()) return on_accepted();
-                           RecordRefusal(id, status);
+                           RecordRefusal(group, id, status);
                          });
 }
 
 // The event loops of a host share its disk.
-void MemberManager::RecordRefusal(NodeId node, const Status& status) {
+void MemberManager::RecordRefusal(GroupId group, NodeId node, const Status& status) {
   if (status.code() == StatusCode::kOverloaded) return;
   refusal_times_[node] = context_.runtime.Now();
   const placement::NodeMap& nodes = context_.membership.nodes();
   if (status.code() != StatusCode::kDiskFull || !nodes.contains(node)) return;
+  space_refusal_times_[group] = context_.runtime.Now();
   const HostId host = nodes.at(node).host;
   for (const auto& [id, other] : nodes) {
     if (other.host == host) refusal_times_[id] = context_.runtime.Now();

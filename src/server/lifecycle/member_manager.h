@@ -46,8 +46,9 @@ class MemberManager {
   NodeId FindStalledMember(const ReplicaStatus& status) const;
   // Returns a running follower whose disk is filling up, or zero.
   NodeId FindMemberWithDiskPressure(const ReplicaStatus& status) const;
-  // Prefers a node that has room for the replica, and no fault or recent refusal, even one with
-  // more than kMaxMembershipsPerNode memberships unless the group `is_surplus`.
+  // Prefers a node without a fault or a recent refusal, even one with kMaxMembershipsPerNode
+  // memberships unless the group `is_surplus`. After a refusal of the group for lack of space, it
+  // first tries the nodes whose gossiped headroom suffices.
   std::optional<Replacement> FindReplacement(const Repair& repair, bool is_surplus,
                                              bool requires_headroom);
   // Does nothing unless a replacement has at most `max_pressure`.
@@ -57,7 +58,7 @@ class MemberManager {
   // pressure to `max_pressure`.
   void OfferReplica(GroupId group, const Peer& node, std::size_t membership_limit,
                     DiskPressure max_pressure, Task on_accepted);
-  void RecordRefusal(NodeId node, const Status& status);
+  void RecordRefusal(GroupId group, NodeId node, const Status& status);
   std::uint64_t GetReplicaBytes(GroupId group) const;
   Status AdmitReplica(const wire::ReplicaOffer& offer);
   void RenewDiskReservations();
@@ -72,6 +73,8 @@ class MemberManager {
   std::map<GroupId, TimePoint> reservations_;
   // When each node last refused a replica, other than for being busy, or did not answer the offer.
   std::map<NodeId, TimePoint> refusal_times_;
+  // When a replica of each group was last refused for lack of space.
+  std::map<GroupId, TimePoint> space_refusal_times_;
   // When gossip first reported each member down that it still reports so.
   std::map<NodeId, TimePoint> down_times_;
   TimePoint next_balancing_time_;
