@@ -13,7 +13,7 @@ applied them would have deleted it too.
 **Invariant.** A retired replica that may store records loses its files only after a survey has found an available owner for every key, and none that `repair` has created.
 
 **Fix.** The replica becomes a tombstone as before, but retains its files like a [former member](bug-former-member-deletes-intact-copy.md). `RetiredStateCollector` frees them.
-`repair` registers with every node before any change, which exempts that node's files. A retained checkpoint, also a former member's, now includes the log:
+`repair` registers with every node before any change, which exempts that node's files. So does the removal of a dead node, since a forced recovery may give the keys an owner with an older copy. A retained checkpoint, also a former member's, now includes the log:
 the tombstone releases the WAL, which had the only copy of recent records.
 
 **Rejected.**
@@ -26,6 +26,7 @@ the tombstone releases the WAL, which had the only copy of recent records.
 The files suffice, though. In one run with real processes, all 26 missing sampled keys were read from that node's directory, with the rest of the cluster gone: `retained-state-<id>` renamed to
 `checkpoint`, `membership` emptied, two new nodes, `init` (which times out), and steps 4 to 6. This is no runbook step, because such a copy declares the real nodes dead, and must never reach them.
 
-**Cost.** Such files are freed up to 5 s later, and not during an outage. After a restart of the node or a `repair` in that time, an operator must delete them.
+**Cost.** Such files are freed up to 5 s later, and not during an outage. After a restart of the node or either command in that time, an operator must delete them.
+The exemption covers replicas that have not heard of their retirement yet, and lasts until a restart, so a much later retirement that a replica misses can leave files too.
 
 **Tests.** `RetiredStateTest`, whose `IsRecoveredByTheRunbook` is the expected failure.

@@ -88,6 +88,16 @@ TEST_F(RetiredStateTest, OutlivesTheRepairOfItsRangeAndARestart) {
   EXPECT_EQ(CountOwners(), 1);
 }
 
+TEST_F(RetiredStateTest, OutlivesAForcedRecoveryThatGivesEveryKeyAnOwner) {
+  lost_nodes_ = {target_.members.at(0), target_.members.at(1)};
+  DestroyLostNodes();
+  ASSERT_NO_FATAL_FAILURE(StartSurvivor());
+  ASSERT_NO_FATAL_FAILURE(RemoveLostNodes());
+  ASSERT_EQ(client_.Get("key"), kLastValue);
+  world_.RunFor(30s);
+  EXPECT_THAT(ListSourceFiles("retained-state-"), SizeIs(1));
+}
+
 TEST_F(RetiredStateTest, HasTheRecordsThatWereOnlyInTheLog) {
   ASSERT_NO_FATAL_FAILURE(LoseOtherCopies());
   FileSystem& file_system = cluster_.machine(survivor_).runtime().file_system();

@@ -46,6 +46,8 @@ RestartConfirmer::RestartConfirmer(LifecycleContext& context)
 }
 
 void RestartConfirmer::SaveRemoval(const wire::SaveRemovalRequest& request, ReplyToken token) {
+  // A forced recovery may follow, and give a range an owner with an older copy than a retained one.
+  if (context_.groups.HasDiscardableState()) context_.groups.KeepRetiredState();
   std::set<NodeId> dead_nodes;
   for (const auto& dead : request.nodes()) {
     dead_nodes.insert(NodeId{dead.node()});
