@@ -171,6 +171,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [retention-unconfirmed-in-outage](bug-retention-unconfirmed-in-outage.md): `config set retention` exits with 4 while a range is unavailable (partly fixed).
 - [retirement-deletes-last-copy](bug-retirement-deletes-last-copy.md): A returning node deleted the last copy of a range whose former group has retired (partly fixed).
 - [route-order](bug-route-order.md): Keys do not sort by route if a route contains `-`, `.` or a space (open).
+- [shrink-fails-idle-clients](bug-shrink-fails-idle-clients.md): After a large shrink, an idle client's first read can spend its timeout on powered-off machines (open).
 - [slow-link-streams-fail](bug-slow-link-streams-fail.md): A large stream or a backup timed out on links of a few Mbit/s (partly fixed).
 - [slow-voter-blocks-reboot](bug-slow-voter-blocks-reboot.md): After a reboot of two machines, one slow disk prevented every election (partly fixed).
 - [snapshot-waits-for-paused-source](bug-snapshot-waits-for-paused-source.md): A group was unavailable for 8 s if its leader hung while it sent a snapshot (partly fixed).
@@ -419,6 +420,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [slow-syncs-depose-leader](bug-slow-syncs-depose-leader.md): With three equally slow disks the leader resigned again and again.
 - [small-buckets-memory](bug-small-buckets-memory.md): Bucket metadata was outside the memory budget.
 - [small-node-stalls-recovery](bug-small-node-stalls-recovery.md): A forced recovery never finished if the added node had fewer threads than the survivor.
+- [small-node-with-threads-blocks-rebuilds](bug-small-node-with-threads-blocks-rebuilds.md): A node with many event loops and little space blocked rebuilds that others had room for.
 - [snapshot-exceeds-frame](bug-snapshot-exceeds-frame.md): A group whose checkpoint exceeded 32 MiB could never rebuild a replica.
 - [snapshot-open-timeout-slow-link](bug-snapshot-open-timeout-slow-link.md): A replica was never rebuilt if its manifest took over a second to transfer.
 - [stale-download-error](bug-stale-download-error.md): "The download failed" stayed on the dashboard.
