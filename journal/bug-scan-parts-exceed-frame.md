@@ -16,3 +16,4 @@ unless that has its first blocks. The client asks again for what a reply omits.
 
 **Tests.** `LargeReplyTest.ConcurrentPartsOfAScanFitAFrame` failed on three seeds of eight, which it now uses. `LongKeyReplyTest.BoundsOfManyPartsAndGapsFitAFrame` fails without the second fix.
 With the metadata limit lowered to 400 bytes, so that the omissions are frequent, 60 simulator seeds passed.
+No test isolates the metadata's share in the limit of 16 MiB, which needs about 4 MiB of it and several concurrent reads of large versions in one reply.

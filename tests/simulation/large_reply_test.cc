@@ -89,6 +89,9 @@ TEST(LongKeyReplyTest, BoundsOfManyPartsAndGapsFitAFrame) {
     const auto read_count = absl::c_count_if(
         reply.pieces(), [](const wire::ScanPiece& piece) { return piece.code() == 0; });
     EXPECT_GT(read_count, 0);
+    // No read starts beyond 4 MiB of metadata, although most of the requested parts remain.
+    reply.clear_header();
+    EXPECT_LT(reply.ByteSizeLong(), 5 << 20);
     refusal_count += reply.pieces_size() - static_cast<int>(read_count);
   }
   EXPECT_GT(refusal_count, 0);
