@@ -39,8 +39,10 @@ class NodeIdentityTest : public testing::Test {
     cluster_.machine(node_index).CutPower();
     cluster_.machine(node_index).disk().Wipe();
     EXPECT_TRUE(cluster_.StartNode(node_index).ok());
+    const Membership& membership = cluster_.node(node_index)->context().membership;
+    EXPECT_TRUE(cluster_.world().RunUntil([&] { return membership.cluster_id() != ClusterId{}; }));
+    EXPECT_EQ(membership.self().predecessors.size(), 1);
     cluster_.world().RunFor(100ms);
-    EXPECT_NE(cluster_.node(node_index)->context().membership.cluster_id(), ClusterId{});
     return cluster_.node_id(node_index);
   }
 

@@ -66,7 +66,7 @@ class ReplicaSpaceTest : public testing::TestWithParam</*has_large_memtables=*/b
   static constexpr std::size_t kTarget = 3;
   SimCluster cluster_{
       {.settings = {{"replace-after", "5s"}}, .configure_node = [](NodeOptions& options) {
-         if (GetParam()) options.storage = {};
+         if (GetParam() && options.listen_address != "node3:7000") UseDefaultLimits(options);
        }}};
   SimClient& client_ = cluster_.AddClient({.timeout = 30s});
 };
@@ -79,6 +79,19 @@ TEST_P(ReplicaSpaceTest, DrainMovesNoReplicaThatFillsTheTargetDisk) {
 TEST_P(ReplicaSpaceTest, RebuildCreatesNoReplicaThatFillsTheTargetDisk) {
   cluster_.machine(2).Crash();
   ExpectReplacementWaitsForSpace();
+}
+
+TEST_P(ReplicaSpaceTest, SoleSurvivorRebuildsIntoTheReserve) {
+  for (const std::size_t node : {1, 2}) cluster_.DestroyNode(node);
+  cluster_.world().RunFor(15s);
+  ASSERT_TRUE(client_.Administer(
+      "node-remove", {{"nodes", {cluster_.machine(1).address(), cluster_.machine(2).address()}},
+                      {"dead", true},
+                      {"accept_data_loss", true}}));
+  cluster_.world().RunFor(60s);
+  const BucketGroup* leader = cluster_.FindLeader("key0");
+  ASSERT_NE(leader, nullptr);
+  EXPECT_THAT(cluster_.FindReplicaNodes("key0"), testing::Contains(kTarget));
 }
 
 INSTANTIATE_TEST_SUITE_P(MemtableSizes, ReplicaSpaceTest, testing::Bool());
@@ -100,6 +113,28 @@ TEST(SmallSpareTest, ManyNodesWithoutSpaceBlockNoRebuildOnALargeOne) {
   EXPECT_EQ(placement::FindMember(cluster.FindLeader("key")->replica().GetRoute().members,
                                   cluster.node_id(lost_node)),
             nullptr);
+}
+
+TEST(SmallSpareTest, SpaceStaysReservedDuringALongCopy) {
+  SimCluster cluster(
+      {.settings = {{"replace-after", "5s"}}, .configure_node = [](NodeOptions& options) {
+         options.group_limits.snapshot_bytes_per_second = 64 << 10;
+       }});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  ASSERT_TRUE(
+      PutRecords(cluster.AddClient({.timeout = 30s}), {.record_count = 48, .value_bytes = 64 << 10})
+          .ok());
+  cluster.world().RunFor(2min);
+  cluster.DestroyNode(cluster.FindReplicaNodes("key").at(1));
+  const NodeContext& spare = cluster.node(cluster.AddNode())->context();
+  const auto reserve_space = [&spare] {
+    return spare.disk_reservations->ReserveSpace(GroupId{2}, 1 << 20, 4 << 20, spare.runtime.Now())
+        .code();
+  };
+  cluster.world().RunFor(35s);
+  EXPECT_EQ(reserve_space(), StatusCode::kOverloaded);
+  cluster.world().RunFor(2min);
+  EXPECT_EQ(reserve_space(), StatusCode::kOk);
 }
 
 // Gossip has no free space of the new node yet when the repairs begin.
