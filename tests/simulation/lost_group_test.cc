@@ -373,6 +373,36 @@ TEST_F(LostGroupTest, InterruptedRecoveryListsAGroupThatCameAtRiskAfterThePrevie
   EXPECT_EQ(client_.Get("key"), "value");
 }
 
+TEST_F(LostGroupTest, RepairMakesOnlyTheListedChangesOfAPlan) {
+  for (const char* key : {"m", "t"}) {
+    ASSERT_TRUE(AwaitResult<Status>(world_, [&](auto done) {
+                  cluster_.FindLeader(key)->SplitAt(key, done);
+                }).ok());
+  }
+  cluster_.FindLeader("m")->HandOff({"m", "t"}, target_, [](const Status& /*status*/) {});
+  WaitForProbe("handoff.finish_applied");
+  world_.RunFor(1s);
+  CrashAllNodes();
+  DetachDisks(source_);
+  json arguments = {{"accept_data_loss", true}, {"listed_changes", json::array()}};
+  const json plan = client_.Administer("repair", arguments).value().at("planned_changes");
+  ASSERT_EQ(plan.size(), 2);
+  arguments["listed_changes"] = {plan[0]["id"]};
+  const json result = client_.Administer("repair", arguments).value();
+  EXPECT_EQ(result["changes"], json::array({plan[0]["description"]}));
+  EXPECT_EQ(result.value("planned_changes", json::array()).size(), 1);
+  EXPECT_EQ(cluster_.FindLeader("t"), nullptr);
+}
+
+TEST_F(LostGroupTest, RepairWithoutAnAvailableRangeSuspendsRetention) {
+  ASSERT_TRUE(client_.Administer("config-set", {{"retention", "10s"}}));
+  CrashAllNodes();
+  DetachDisks(source_);
+  EXPECT_EQ(Repair().value("suspended_retention", ""), "10s");
+  world_.RunFor(3s);  // The other nodes learn of it by gossip.
+  EXPECT_EQ(client_.Administer("config-get").value()["retention"], "none");
+}
+
 TEST_F(LostGroupTest, ListOnlyPreviewsARepair) {
   CrashAllNodes();
   DetachDisks(source_);

@@ -375,6 +375,21 @@ TEST_F(NodeCommandsTest, DrainsOfSeedsThatCannotReachEachOtherLeaveThreeActiveNo
   EXPECT_TRUE(GetOwnMode(2) == NodeMode::kActive || GetOwnMode(3) == NodeMode::kActive);
 }
 
+TEST_F(NodeCommandsTest, HostThatSavesAModeReportsOtherDrains) {
+  StartCluster(5);
+  world().network().SetFrameFilter([](auto& /*from*/, auto& /*to*/, const Slice& bytes) {
+    const Result<Frame> frame = DecodeFrame(bytes);
+    return FrameFault{.drop = frame && frame->header.type != MessageType::kSaveNodeModes};
+  });
+  GetContext(1).membership.PublishNodeMode(cluster_->node_id(3), NodeMode::kDraining);
+  Membership& membership = GetContext(0).membership;
+  membership.PublishNodeMode(cluster_->node_id(2), NodeMode::kDraining);
+  membership.ReplicateNodeModes({cluster_->node_id(2)}, {cluster_->node_id(1)},
+                                [](const auto& /*hosts*/) {});
+  world().RunFor(1s);
+  EXPECT_EQ(membership.GetNodeMode(cluster_->node_id(3)), NodeMode::kDraining);
+}
+
 TEST_F(NodeCommandsTest, DrainsOfTheOtherSideOfAPartitionLeaveThreeActiveNodes) {
   StartCluster(6);
   for (const std::size_t first : {0, 1, 2}) {

@@ -254,6 +254,22 @@ TEST_F(RetentionChangeTest, NodeThatIsCutOffChangesNoSetting) {
   HealAndExpectRetention(720h);
 }
 
+TEST_F(RetentionChangeTest, FailedReservationOfAVersionStepReportsThePublishedChange) {
+  const ClusterSettings& settings = cluster_.node(0)->context().membership.settings();
+  cluster_.world().RunFor(5s);
+  std::optional<TimePoint> publication_time;
+  cluster_.world().network().SetFrameFilter([&](auto& from, auto& /*to*/, const Slice& bytes) {
+    if (&from != &cluster_.machine(0)) return FrameFault();
+    if (!settings.retention && !publication_time) publication_time = from.Now();
+    const Result<Frame> frame = DecodeFrame(bytes);
+    return FrameFault{.drop = frame && frame->header.type == MessageType::kExchangeSettings &&
+                              publication_time && from.Now() > *publication_time + 200ms};
+  });
+  EXPECT_EQ(SetSettingAt(0, "retention", "none"), StatusCode::kOutcomeUnknown);
+  cluster_.world().network().SetFrameFilter(nullptr);
+  HealAndExpectRetention(std::nullopt);
+}
+
 TEST_F(RetentionChangeTest, ShortTimeoutDoesNotSkipTheWaitForTheGroups) {
   cluster_.world().RunFor(5s);
   SimClient& client = cluster_.AddClient({.timeout = 3s});
@@ -301,6 +317,9 @@ TEST_F(RetentionChangeTest, LongerPeriodWhoseCallerHasDisconnectedUnnoticedIsDro
   for (const char* value : {"2y", "none"}) {
     ASSERT_TRUE(SetRetention("30d"));
     StartChangeAtCutOffNode(value).CutPower();
+    const std::size_t seed = cluster_.node_count() - 1;
+    cluster_.world().RunFor(3s);  // The command is between two attempts to read the versions.
+    cluster_.machine(seed).Pause();
     ASSERT_EQ(SetSettingAt(1, "retention", "10d"), StatusCode::kOk);
     HealAndExpectRetention(240h);
   }
