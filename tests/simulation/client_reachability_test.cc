@@ -212,7 +212,7 @@ TEST(ClientReachabilityTest, IdleClientsReadAfterMostNodesWereRemovedAndPoweredO
   ASSERT_TRUE(PutRecords(cluster.AddClient(), {.record_count = 500, .value_bytes = 300}).ok());
   cluster.world().RunFor(1min);
   std::vector<SimClient*> clients;
-  for (int count = 0; count < 100; ++count) {
+  for (int count = 0; count < 500; ++count) {
     clients.push_back(&cluster.AddClient({.seeds = {cluster.machine(0).address()}}));
     ASSERT_TRUE(clients.back()->Scan());
   }
@@ -232,7 +232,7 @@ TEST(ClientReachabilityTest, IdleClientsReadAfterMostNodesWereRemovedAndPoweredO
   cluster.world().RunFor(10s);
   int failed_count = 0;
   for (std::size_t index = 0; index < clients.size(); ++index) {
-    if (!clients[index]->Get(fmt::format("key{:06}", 5 * index))) ++failed_count;
+    if (!clients[index]->Get(fmt::format("key{:06}", index))) ++failed_count;
   }
   ASSERT_TRUE(cluster.AddClient({.seeds = {cluster.machine(0).address()}}).Scan());
   EXPECT_INTERMITTENT_KNOWN_BUG("shrink-fails-idle-clients", failed_count == 0);
