@@ -16,6 +16,8 @@ applied them would have deleted it too.
 `repair` registers with every node before any change, which exempts that node's files. So does the removal of a dead node, since a forced recovery may give the keys an owner with an older copy. A retained checkpoint, also a former member's, now includes the log:
 the tombstone releases the WAL, which had the only copy of recent records.
 
+The files also stay while any replica is damaged. That check first missed replicas whose state was closed, which a test written for a surviving mutant showed.
+
 **Rejected.**
 
 - Keeping the replica running, so that `repair` refuses. It misdirects requests for its other ranges, and the only way past the refusal is to discard the whole node.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/frame.h"
 #include "simulation/forced_recovery_fixture.h"
 #include "support/known_bug.h"
 
@@ -76,6 +77,22 @@ TEST_F(RetiredStateTest, IsDeletedOnlyOnceTheNewOwnerHasReturned) {
   world_.RunFor(30s);
   EXPECT_THAT(ListSourceFiles("retained-state-"), IsEmpty());
   EXPECT_THAT(ListSourceFiles("state-"), IsEmpty());
+}
+
+TEST_F(RetiredStateTest, IsDeletedOnlyOnceTheNewOwnerHasNoDamage) {
+  world_.network().SetFrameFilter([](auto& /*from*/, auto& /*to*/, const Slice& bytes) {
+    const Result<Frame> frame = DecodeFrame(bytes);
+    return FrameFault{.drop = frame && frame->header.type == MessageType::kOpenSnapshot};
+  });
+  const Node& follower = *cluster_.node(cluster_.FindReplicaNodes("key").at(1));
+  Replica& replica = *follower.context().groups.FindReplica(target_.group);
+  replica.ReportCorruption({StatusCode::kCorruption, "a block has a wrong checksum"});
+  ASSERT_NO_FATAL_FAILURE(StartSurvivor());
+  ASSERT_EQ(client_.Get("key"), kLastValue);
+  EXPECT_THAT(ListSourceFiles("retained-state-"), SizeIs(1));
+  world_.network().SetFrameFilter(nullptr);
+  world_.RunFor(30s);
+  EXPECT_THAT(ListSourceFiles("retained-state-"), IsEmpty());
 }
 
 TEST_F(RetiredStateTest, OutlivesTheRepairOfItsRangeAndARestart) {

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "server/survey/cluster_survey.h"
+#include "server/survey/recovery_node.h"
 
 namespace rpstore {
 namespace {
@@ -13,7 +14,8 @@ constexpr Duration kSurveyInterval = std::chrono::seconds(5);
 
 bool HasDamagedReplica(const ClusterSurvey& survey) {
   return absl::c_any_of(survey.groups, [](const auto& entry) {
-    return absl::c_any_of(entry.second.replicas, std::mem_fn(&wire::ReplicaReport::damaged));
+    return absl::c_any_of(ListAllReplicas(entry.second),
+                          std::mem_fn(&wire::ReplicaReport::damaged));
   });
 }
 
