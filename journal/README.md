@@ -175,6 +175,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [slow-link-streams-fail](bug-slow-link-streams-fail.md): A large stream or a backup timed out on links of a few Mbit/s (partly fixed).
 - [slow-voter-blocks-reboot](bug-slow-voter-blocks-reboot.md): After a reboot of two machines, one slow disk prevented every election (partly fixed).
 - [snapshot-waits-for-paused-source](bug-snapshot-waits-for-paused-source.md): A group was unavailable for 8 s if its leader hung while it sent a snapshot (partly fixed).
+- [suspended-expiry-blocks-shrink](bug-suspended-expiry-blocks-shrink.md): A drain of many nodes does not finish while groups have suspended their expiry (open).
 - [truncated-pipe](bug-truncated-pipe.md): Input that is cut inside a CSV row's last cell stores a wrong record (partly fixed).
 - [two-damaged-blocks-never-heal](bug-two-damaged-blocks-never-heal.md): Damage on two replicas stays if the intact third one needs a snapshot (open).
 - [unrepairable-block-stops-writes](bug-unrepairable-block-stops-writes.md): A block that no replica could repair closed the group again and again (partly fixed).

@@ -1,6 +1,6 @@
 # erase-range-loops-at-relay: `EraseRange` spends its timeout if its bucket moves while the client uses a relay
 
-**Found by:** an independent model-run test of the known bugs and leads.
+**Found by:** an independent model-run test of suspected bugs.
 
 **Symptom:** In a healthy cluster with a hot, moving tail, 8 of 8,178 range erasures ended as `unavailable: the key has a new owner`.
 

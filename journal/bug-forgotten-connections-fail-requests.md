@@ -1,6 +1,6 @@
 # forgotten-connections-fail-requests: the first request failed after a firewall had forgotten a client's connections
 
-**Found by:** an independent model-run test of the known bugs and leads.
+**Found by:** an independent model-run test of suspected bugs.
 
 **Symptom:** With its existing connections silently dropped and every node reachable, a client's next get, scan or insert failed after 5 s.
 

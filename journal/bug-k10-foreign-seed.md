@@ -1,6 +1,6 @@
 # k10-foreign-seed: A new client bound itself to a foreign cluster if the correct seeds were late
 
-**Found by** an independent model-run test of the known bugs and leads.
+**Found by** an independent model-run test of suspected bugs.
 
 **Symptom.** One of three seeds belonged to another cluster, and the other two were paused for 0.5 s. A scan returned 0 of 100 records, and
 50 acknowledged inserts went to the foreign cluster.

@@ -1,6 +1,6 @@
 # k17-silent-zone-fails-inserts: a few inserts spent their timeout when a zone went silent under a fast-moving tail
 
-**Found by:** an independent model-run test of the known bugs and leads.
+**Found by:** an independent model-run test of suspected bugs.
 
 **Symptom:** With `scatter`, 4 KiB buckets and one of three zones paused, 1 to 4 of 123,000 inserts ended as `outcome_unknown`, although
 every group kept its quorum.

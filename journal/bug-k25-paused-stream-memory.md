@@ -1,6 +1,6 @@
 # k25-paused-stream-memory: a paused stream of small records holds ten times its page size
 
-**Found by:** an independent model-run test of the known bugs and leads.
+**Found by:** an independent model-run test of suspected bugs.
 
 **Symptom:** Each paused `AsyncClient.scan_stream` over records of 20 bytes held 155 MiB instead of 16.
 

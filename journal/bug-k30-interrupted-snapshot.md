@@ -1,6 +1,6 @@
 # k30-interrupted-snapshot: a cleanly stopped node of 0.4.0 did not start after an upgrade if it was receiving a replica (partly fixed)
 
-**Found by:** known from the design; shown by an independent model-run test of the known bugs and leads.
+**Found by:** known from the design; shown by an independent model-run test of suspected bugs.
 
 **Symptom:** The node exited with `checkpoint is missing`, and each start named one more group.
 

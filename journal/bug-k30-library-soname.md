@@ -1,6 +1,6 @@
 # k30-library-soname: A program built for an earlier librpstore loaded a later one and crashed
 
-**Found by** an independent model-run test of the known bugs and leads.
+**Found by** an independent model-run test of suspected bugs.
 
 **Symptom.** A program built for 0.4.0 ended with SIGSEGV after the package was upgraded to 0.5.0.
 

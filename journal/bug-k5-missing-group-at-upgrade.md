@@ -1,6 +1,6 @@
 # k5-missing-group-at-upgrade: a stale replica served a range whose directory was absent on the two others
 
-**Found by:** known from the design; shown by an independent model-run test of the known bugs and leads.
+**Found by:** known from the design; shown by an independent model-run test of suspected bugs.
 
 **Symptom:** At the first start after an upgrade and a power loss, scans exited with 0 and lacked up to 42 of 2,200 acknowledged records.
 

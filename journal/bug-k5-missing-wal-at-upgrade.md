@@ -1,6 +1,6 @@
 # k5-missing-wal-at-upgrade: the first start after an upgrade and a reboot can miss that the newest log file is absent (partly fixed)
 
-**Found by:** known from the design; shown by an independent model-run test of the known bugs and leads.
+**Found by:** known from the design; shown by an independent model-run test of suspected bugs.
 
 **Symptom:** Three nodes of 0.4.0 rebooted, and started with the new release without their newest log files. Scans lacked 4,976 of 27,000 acknowledged
 records.

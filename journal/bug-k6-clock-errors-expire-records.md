@@ -1,6 +1,6 @@
 # k6-clock-errors-expire-records: One wrong clock at `config set retention` lifted the rate limit of the cutoff (partly fixed)
 
-**Found by** an independent model-run test of the known bugs and leads.
+**Found by** an independent model-run test of suspected bugs.
 
 **Symptom.** The node that answered `config set retention 1h` was a day ahead. Later, two clocks were a day ahead for 25 s, and about
 800 of 1,000 current records were erased. A jump of the monotonic clocks did the same.

@@ -1,6 +1,6 @@
 # retention-setting-lost-on-full-disks: A retention that was set on full disks reverted at the restart
 
-**Found by** an independent model-run test of the known bugs and leads.
+**Found by** an independent model-run test of suspected bugs.
 
 **Symptom.** `retention 30d` was acknowledged on three full disks. After a restart the period was `2m` again, and 1,000 records were
 deleted. If the groups had logged the newer version, nothing expired any more instead.

@@ -8,8 +8,8 @@
 Each piece that the image then cut off remained a stripe: a request of its own, at most two per replica.
 
 **Fix.** When a stripe is cut at the end of its owner's range, the rest is an ordinary segment, and joins the other ranges of its node in one request.
-Sending the index pages' bounds, as the report suggested, was not tried: the client already knew these owners.
+Sending the index pages' bounds was not tried: the client already knew these owners.
 
 **Cost.** A later owner's large range first takes one request that returns its cut keys, as it does for a client with an image.
 
-**Test.** `AlternatingOwnersTest`: 6 requests instead of 700. The reported scan now takes 0.7 s and 72 requests.
+**Test.** `AlternatingOwnersTest`: 6 requests instead of 700. The scan above now takes 0.7 s and 72 requests.

@@ -6,6 +6,6 @@
 
 **Cause:** Only damaged checkpoints and segments were counted. The alert also needed an earlier sample, which damage at a start may lack.
 
-**Fix:** Recovery counts it, and the alert uses the new gauge `last_corruption_timestamp_seconds`. A damaged `membership` file is still only logged.
+**Fix:** Recovery counts it, and the alert uses the new gauge `last_corruption_timestamp_seconds`. A damaged `membership` file [counts too](bug-damaged-state-file-sets-no-metric.md).
 
 **Test:** `DegradedDiskTest.DamagedWalRecordCountsAsACorruption`.
