@@ -35,3 +35,8 @@ Three nodes with TLS, on a machine that was also compiling; medians of 41 scans,
 | 10 records | 0.38, 0.45 ms | 0.52, 0.46 ms |
 | 50,000 records of 200 bytes | 29, 28 ms | 28, 26 ms |
 | 10,000 single inserts, gathered | | 0.23, 0.21 s |
+
+## Exceptions outside `rpstore.Error`
+
+An argument of a wrong type raises `TypeError` or `AttributeError`, as it did in 0.5.0, whose manual said otherwise. That is a programming error, which `except rpstore.Error` should not hide.
+A `str` with a lone surrogate is data, for example from `os.fsdecode`, so it now raises `InvalidArgumentError`. pybind11 reports both as `TypeError`, and the client inspects the arguments only after that error.

@@ -7,6 +7,7 @@ from datetime import datetime
 from typing import Any, NamedTuple, cast
 
 from rpstore import _native
+from rpstore._arguments import call_native
 from rpstore._native import CallQueue, RecordBatch
 from rpstore.client import (
     BaseClient, Data, Location, Mutation, Record, build_route_options, build_scan_options,
@@ -140,7 +141,7 @@ class AsyncClient(BaseClient):
         call_id = next(calls.call_ids)
         call = calls.by_id[call_id] = _Call(loop.create_future(), add_batch)
         try:
-            start_call(calls.queue, call_id, self._get_handle(), *arguments)
+            call_native(start_call, calls.queue, call_id, self._get_handle(), *arguments)
             return await call.future
         finally:
             calls.queue.discard_call(call_id)

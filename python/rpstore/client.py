@@ -8,6 +8,7 @@ from datetime import datetime, timedelta
 from typing import NamedTuple
 
 from rpstore import _native
+from rpstore._arguments import call_native
 from rpstore.errors import Error, InvalidArgumentError
 from rpstore.key_codec import encode_route_bounds
 
@@ -72,8 +73,8 @@ class BaseClient:
         timeout = max(-_MAX_TIMEOUT_S, min(timeout, _MAX_TIMEOUT_S))
         self._timeout = timeout
         self._process_id = os.getpid()
-        self._handle: _native.Client | None = _native.Client(
-            [seed.strip() for seed in seeds], timedelta(seconds=timeout),
+        self._handle: _native.Client | None = call_native(
+            _native.Client, [seed.strip() for seed in seeds], timedelta(seconds=timeout),
             os.path.abspath(tls_dir) if tls_dir else "", cluster_id,
         )
 
@@ -111,27 +112,27 @@ class Client(BaseClient):
 
     def insert(self, key: Data, value: Data) -> None:
         """Stores a new record. Raises AlreadyExistsError if `key` has another value."""
-        self._get_handle().insert(key, value)
+        call_native(self._get_handle().insert, key, value)
 
     def put(self, key: Data, value: Data) -> None:
         """Stores a record, replacing any previous value."""
-        self._get_handle().put(key, value)
+        call_native(self._get_handle().put, key, value)
 
     def erase(self, key: Data) -> None:
         """Erases the record of `key`, if there is one."""
-        self._get_handle().erase(key)
+        call_native(self._get_handle().erase, key)
 
     def erase_range(self, start: Data, end: Data) -> None:
         """Erases [start, end). Raises InvalidArgumentError if a bound is empty."""
-        self._get_handle().erase_range(start, end)
+        call_native(self._get_handle().erase_range, start, end)
 
     def write(self, mutations: Iterable[Mutation]) -> list[Error | None]:
         """Applies a batch, not atomically. Returns None or an error for each mutation."""
-        return self._get_handle().write(list(mutations))
+        return call_native(self._get_handle().write, list(mutations))
 
     def get(self, key: Data) -> bytes:
         """Returns the value of `key`, or raises NotFoundError."""
-        return self._get_handle().get(key)
+        return call_native(self._get_handle().get, key)
 
     def scan(
         self, start: Data = b"", end: Data | None = None, *,
@@ -159,7 +160,7 @@ class Client(BaseClient):
 
     def locate(self, key: Data) -> Location:
         """Returns the bucket that contains `key`."""
-        return Location(*self._get_handle().locate(key))
+        return Location(*call_native(self._get_handle().locate, key))
 
 
 def build_scan_options(
@@ -168,11 +169,11 @@ def build_scan_options(
     if limit is not None and limit < 0:
         raise InvalidArgumentError(f"limit {limit} is negative")
     if prefix is None:
-        options = _native.ScanOptions(start, end)
+        options = call_native(_native.ScanOptions, start, end)
     elif start or end is not None:
         raise InvalidArgumentError("prefix cannot be combined with start or end")
     else:
-        options = _native.ScanOptions.for_prefix(prefix)
+        options = call_native(_native.ScanOptions.for_prefix, prefix)
     options.limit = None if limit is None else min(limit, sys.maxsize)
     options.reverse = reverse
     return options

@@ -8,6 +8,7 @@ from datetime import datetime, timedelta, timezone
 from typing import NamedTuple
 
 from rpstore import _native
+from rpstore._arguments import call_native
 from rpstore.errors import InvalidArgumentError
 
 _UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
@@ -26,7 +27,7 @@ def encode_key(route: str, time: datetime, record_id: str) -> bytes:
         raise InvalidArgumentError(
             f"time {time.isoformat()} has no time zone; set tzinfo or call astimezone()"
         )
-    return _native.encode_key(route, (time - _UNIX_EPOCH) // _MICROSECOND, record_id)
+    return call_native(_native.encode_key, route, (time - _UNIX_EPOCH) // _MICROSECOND, record_id)
 
 
 def encode_route_bounds(
@@ -46,13 +47,13 @@ def encode_route_bounds(
 
 def compute_default_id(value: bytes | str) -> str:
     """Returns the id of a record that has none: a hash of `value`."""
-    return _native.compute_default_id(value)
+    return call_native(_native.compute_default_id, value)
 
 
 def decode_key(key: bytes | str) -> DecodedKey:
     """Returns the parts of a key from `encode_key`, with the time in UTC."""
     try:
-        if parts := _native.decode_key(key):
+        if parts := call_native(_native.decode_key, key):
             route, time_us, record_id = parts
             return DecodedKey(route, _UNIX_EPOCH + time_us * _MICROSECOND, record_id)
     except (OverflowError, UnicodeDecodeError) as error:

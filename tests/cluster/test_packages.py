@@ -182,6 +182,31 @@ def test_python_accepts_an_infinite_timeout_and_a_huge_limit(rpstore, cluster):
             rpstore.Client(cluster.seeds, timeout=float(timeout))
 
 
+def test_python_refuses_a_lone_surrogate_as_an_invalid_argument(rpstore, client, shared_cluster):
+    text = os.fsdecode(b"surrogate/\xff")
+
+    async def put_async():
+        async with rpstore.AsyncClient(shared_cluster.seeds) as async_client:
+            await async_client.put("surrogate/key", text)
+
+    for call in (
+        lambda: client.put(text, "value"),
+        lambda: client.get(text),
+        lambda: client.write([rpstore.Mutation.put("surrogate/key", text)]),
+        lambda: client.scan(prefix=text),
+        lambda: client.scan("a", text),
+        lambda: client.scan_route(text),
+        lambda: rpstore.decode_key(text),
+        lambda: rpstore.Client([text]),
+        lambda: asyncio.run(put_async()),
+    ):
+        with pytest.raises(rpstore.InvalidArgumentError, match="surrogates not allowed"):
+            call()
+    assert client.scan(prefix="surrogate/") == []
+    with pytest.raises(TypeError):
+        client.put("surrogate/key", 1)
+
+
 def test_asyncio_cancelled_scans_and_suspended_streams_hold_no_read_budget(rpstore, cluster):
     import_records(cluster, make_records("held/", 50_000, value_bytes=200))
 
