@@ -1,4 +1,4 @@
-# lost-range-blocks-healthy-writes: a write to a lost range blocked the same client's writes to healthy ranges
+# lost-range-blocks-healthy-writes: a write to a lost range blocked the same client's writes to healthy ranges (partly fixed)
 
 **Found by:** an independent model-run test of the C++ and Python clients.
 
@@ -14,5 +14,6 @@ request at a time. A back-off per part alone would let 10,000 such writes start 
 
 **Cost:** Up to four broadcasts for each write to a lost range. Only an attempt tells a lost key from a healthy one, and that takes a node
 250 ms. So the first write of a healthy key that the image lacks still waits 2 ms for each such write that is queued before it on its route.
+With `image` or `broadcast` addressing, 4,000 of them spent its timeout on each of six schedules; with `index`, on none. Sending them all at once would start that many broadcasts, so this stays open.
 
-**Test:** `LostRangeWriteTest`, with all three kinds of addressing.
+**Test:** `LostRangeWriteTest`, with all three kinds of addressing. `LargeBurstFailsNoHealthyWrite` is the expected failure.

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/harness/scenario_steps.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -79,6 +80,12 @@ TEST_P(LostRangeWriteTest, SteadyWritesDelayNoHealthyWrite) {
 TEST_P(LostRangeWriteTest, BurstFailsNoHealthyWrite) {
   for (int count = 0; count < 500; ++count) StartLostWrite(1, 10);
   ExpectHealthyWriteWithin(2500ms);
+}
+
+TEST_P(LostRangeWriteTest, LargeBurstFailsNoHealthyWrite) {
+  for (int count = 0; count < 4000; ++count) StartLostWrite(1, 10);
+  const Status status = client->Put("R17/1", "value");
+  EXPECT_INTERMITTENT_KNOWN_BUG("lost-range-blocks-healthy-writes", status.ok());
 }
 
 TEST_P(LostRangeWriteTest, BatchesThatFillTheClientFailNoHealthyWrite) {
