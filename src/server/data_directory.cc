@@ -13,10 +13,12 @@ namespace {
 
 // All versions hold the node id in hexadecimal. The second also states that the directory has an
 // inventory, and keeps out the releases that would not maintain it. The third only keeps them out,
-// while a full disk delays the migration.
+// while a full disk delays the migration. The fourth is like the second, but also keeps out 0.5.0,
+// which would lose the records of newer checkpoints.
 constexpr std::uint32_t kVersionWithoutInventory = 1;
 constexpr std::uint32_t kVersionWithInventory = 2;
 constexpr std::uint32_t kVersionAwaitingInventory = 3;
+constexpr std::uint32_t kCurrentVersion = 4;
 constexpr std::array<std::string_view, 2> kStateFileNames = {"membership", "init_ballot"};
 constexpr Duration kCheckPeriod = std::chrono::seconds(1);
 
@@ -43,7 +45,7 @@ std::string EncodeIdentity(NodeId node) { return fmt::format("{:016x}", ToIntege
 Status FinishMigration(FileSystem& file_system, FileInventory& inventory,
                        const std::string& identity_path, NodeId node) {
   RP_RETURN_IF_ERROR(inventory.FinishRebuild());
-  return WriteCheckedFile(file_system, identity_path, kVersionWithInventory, EncodeIdentity(node));
+  return WriteCheckedFile(file_system, identity_path, kCurrentVersion, EncodeIdentity(node));
 }
 
 }  // namespace
@@ -62,12 +64,15 @@ Status DataDirectory::Open() {
 
 Status DataDirectory::LoadOrCreateIdentity() {
   FileSystem& file_system = runtime_.file_system();
-  Result<std::string> stored = ReadCheckedFile(file_system, identity_path_, kVersionWithInventory);
-  const bool requires_inventory = stored.has_value();
-  for (const std::uint32_t version : {kVersionWithoutInventory, kVersionAwaitingInventory}) {
+  Result<std::string> stored = ReadCheckedFile(file_system, identity_path_, kCurrentVersion);
+  bool requires_inventory = stored.has_value();
+  has_earlier_identity_ = !stored && stored.error().code() == StatusCode::kInvalidArgument;
+  for (const std::uint32_t version :
+       {kVersionWithInventory, kVersionWithoutInventory, kVersionAwaitingInventory}) {
     if (stored || stored.error().code() != StatusCode::kInvalidArgument) break;
     auto other = ReadCheckedFile(file_system, identity_path_, version);
     if (other || other.error().code() != StatusCode::kInvalidArgument) stored = other;
+    requires_inventory = version == kVersionWithInventory;
   }
   if (!stored) {
     return stored.error().code() == StatusCode::kNotFound ? CreateIdentity() : stored.error();
@@ -88,7 +93,7 @@ Status DataDirectory::CreateIdentity() {
   RP_RETURN_IF_ERROR(WriteIdentity(kVersionWithoutInventory));
   inventory_ = std::make_shared<FileInventory>(runtime_.file_system(), path_);
   RP_RETURN_IF_ERROR(inventory_->Add(identity_path_));
-  return WriteIdentity(kVersionWithInventory);
+  return WriteIdentity(kCurrentVersion);
 }
 
 Status DataDirectory::LoadInventory() {
@@ -137,12 +142,14 @@ Status DataDirectory::StartMonitoring() {
   check_timer_ = runtime_.ScheduleRepeating(kCheckPeriod, [this] { StartCheck(); });
   RP_RETURN_IF_ERROR(runtime_.file_system().SyncDirectory(path_));
   RP_RETURN_IF_ERROR(inventory_->AddRecovered(paths));
-  if (!inventory_->IsRebuilding()) return Status::Ok();
-  runtime_.HitProbe("server.inventory_rebuilt");
+  const bool is_rebuilding = inventory_->IsRebuilding();
+  if (!is_rebuilding && !has_earlier_identity_) return Status::Ok();
+  if (is_rebuilding) runtime_.HitProbe("server.inventory_rebuilt");
   Status status = FinishMigration(runtime_.file_system(), *inventory_, identity_path_, node_id_);
   if (status.code() != StatusCode::kDiskFull) return status;
   is_migration_pending_ = true;
-  status = OverwriteCheckedFile(runtime_.file_system(), identity_path_, kVersionAwaitingInventory,
+  status = OverwriteCheckedFile(runtime_.file_system(), identity_path_,
+                                is_rebuilding ? kVersionAwaitingInventory : kCurrentVersion,
                                 EncodeIdentity(node_id_));
   // A disk that refuses an overwrite stores no file in a newer format either.
   return status.code() == StatusCode::kDiskFull ? Status::Ok() : status;

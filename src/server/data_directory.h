@@ -24,7 +24,7 @@ class DataDirectory {
   // Lists the identity of the initialized data directory `path`, which is inside this one. Blocks.
   Status AddLoopDirectory(const std::string& path);
 
-  // Whether a full disk has kept the inventory from being written since the start.
+  // Whether a full disk has kept the inventory or the identity from being written since the start.
   bool is_migration_pending() const { return is_migration_pending_; }
   NodeId node_id() const { return node_id_; }
   const std::shared_ptr<FileInventory>& inventory() const { return inventory_; }
@@ -45,6 +45,7 @@ class DataDirectory {
   std::shared_ptr<FileInventory> inventory_;
   NodeId node_id_{};
   std::unique_ptr<Timer> check_timer_;
+  bool has_earlier_identity_ = false;  // Its format version, as Open found it.
   bool is_checking_ = false;
   bool is_migration_pending_ = false;  // Each check retries it.
   CallbackGuard guard_;
