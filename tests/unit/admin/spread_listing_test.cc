@@ -82,16 +82,19 @@ TEST_F(SpreadListingTest, OnlyTheSharedSlotsOfTheOlderOwnerAreReleased) {
               ElementsAre(MakeBucket(shared.range, shared.slots, 1)));
 }
 
-TEST_F(SpreadListingTest, LostSlotsGoToAGroupWithoutASiblingIfThereIsOne) {
+TEST_F(SpreadListingTest, LostSlotsGoToAGroupWithoutASiblingIfOneHasBuckets) {
   constexpr std::uint64_t kEpoch = 1 + kRecoveryEpochStep;
   buckets_.erase(buckets_.begin() + 1);
   survey_.groups.erase(GroupId{2});
-  EXPECT_THAT(ListPlannedBuckets(/*expects_releases=*/false),
-              ElementsAre(MakeBucket({"c", GetEndKey()}, kUpper, 3, kEpoch)));
-  survey_.groups.erase(GroupId{3});
+  survey_.groups[GroupId{1}].replicas[0].set_bucket_count(3);
   EXPECT_THAT(ListPlannedBuckets(/*expects_releases=*/false),
               ElementsAre(MakeBucket({"c", "m"}, kUpper, 1, kEpoch),
                           MakeBucket({"m", GetEndKey()}, kUpper, 1, kEpoch)));
+  buckets_.front().group = GroupId{3};
+  survey_.groups[GroupId{1}].replicas[0].set_bucket_count(2);
+  survey_.groups[GroupId{3}].replicas[0].set_bucket_count(1);
+  EXPECT_THAT(ListPlannedBuckets(/*expects_releases=*/false),
+              ElementsAre(MakeBucket({"c", GetEndKey()}, kUpper, 3, kEpoch)));
 }
 
 TEST_F(SpreadListingTest, StagedCopyIsActivatedOnlyForAGapInItsOwnSlots) {
