@@ -90,3 +90,28 @@ def test_bucket_listing_escapes_binary_keys(start_cluster: Callable[..., Cluster
     buckets = json.loads(cluster.run_command("buckets", "--json").stdout)
     assert buckets[0]["high_base64"] == buckets[1]["low_base64"]
     assert (buckets[0]["low"], buckets[-1]["high"]) == ("", None)
+
+
+def test_repair_prints_a_change_before_making_it(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(6)
+    cluster.run_command("put", "key", "value")
+    cluster.wait_until_healthy()
+    lost_nodes = cluster.find_replicas("key")
+    for node in lost_nodes:
+        node.kill()
+    cluster.run_command("node", "remove", "--dead", "--accept-data-loss",
+                        *(node.address for node in lost_nodes))
+    diagnostics: list[str] = []
+
+    def run_repair() -> bool:
+        result = cluster.run_command("repair", "--accept-data-loss", check=False)
+        diagnostics.extend(result.stderr.splitlines())
+        return result.returncode == 0
+
+    wait_until(run_repair, "repair succeeds")
+    is_listed = any(line.startswith("planned:") and "created an empty bucket" in line
+                    for line in diagnostics)
+    # The record survives if the balancer moved a replica just before the nodes were killed.
+    is_lost = cluster.run_command("get", "key", check=False).stdout.strip() != "value"
+    assert is_listed == is_lost
+    cluster.run_command("put", "key", "new")
