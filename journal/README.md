@@ -161,6 +161,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [k9-second-init-on-wiped-seeds](bug-k9-second-init-on-wiped-seeds.md): A second `init` on wiped, isolated seeds creates another cluster (open).
 - [large-batch-delays-others](bug-large-batch-delays-others.md): A large HTTP batch for an unavailable range delays other large requests (open).
 - [lost-founder-leaves-stuck-group](bug-lost-founder-leaves-stuck-group.md): A node that was lost while it founded a group left it without a quorum.
+- [lost-range-blocks-healthy-writes](bug-lost-range-blocks-healthy-writes.md): A write to a lost range blocked the same client's writes to healthy ranges (partly fixed).
 - [moved-seed-blocks-new-clients](bug-moved-seed-blocks-new-clients.md): A new client with two seeds fails after one of them has changed its address (open).
 - [one-down-node-withholds-ranges](bug-one-down-node-withholds-ranges.md): One down node keeps every recovered range withheld (partly fixed).
 - [plain-dead-needs-flag-after-restart](bug-plain-dead-needs-flag-after-restart.md): `node remove --dead` asks for `--accept-data-loss` although nothing is at risk (partly fixed).
@@ -320,7 +321,6 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [longer-retention-refused-in-outage](bug-longer-retention-refused-in-outage.md): While a range was unavailable, a longer retention was refused.
 - [lost-key-fails-shared-lookup](bug-lost-key-fails-shared-lookup.md): The look-up of a lost key failed the writes that shared it.
 - [lost-range-blocks-former-owner](bug-lost-range-blocks-former-owner.md): Writes to a lost range failed the same client's writes to the range's former owner.
-- [lost-range-blocks-healthy-writes](bug-lost-range-blocks-healthy-writes.md): A write to a lost range blocked the same client's writes to healthy ranges.
 - [lost-thread-blocks-recovery](bug-lost-thread-blocks-recovery.md): The lost event loop of a running node could not be declared dead.
 - [many-versions-exceed-frame](bug-many-versions-exceed-frame.md): The reply for a key with many large stored versions exceeded a frame.
 - [missing-state-directory](bug-missing-state-directory.md): A replica without its empty state directory was neither repaired nor replaced.
@@ -334,6 +334,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [old-loop-id-kills-moved-node](bug-old-loop-id-kills-moved-node.md): The id of a replaced event loop named its whole node after a change of address.
 - [old-loop-id-kills-stopped-node](bug-old-loop-id-kills-stopped-node.md): The id of a replaced event loop declared its whole stopped node dead.
 - [old-pause-disables-failover](bug-old-pause-disables-failover.md): After one node's pause had ended, a client's write timed out in the next fault.
+- [old-release-destroys-upgraded-directory](bug-old-release-destroys-upgraded-directory.md): 0.5.0 started on a directory of 0.6.0 and deleted its segment files.
 - [old-write-blocks-group](bug-old-write-blocks-group.md): One old write blocked all of a client's later writes to its group.
 - [one-node-tls-fails-scans](bug-one-node-tls-fails-scans.md): With TLS, one node with the wrong authority or clock fails every large scan.
 - [one-process-counts-as-mass-failure](bug-one-process-counts-as-mass-failure.md): With several threads, one lost node of four counted as a mass failure.
