@@ -224,18 +224,22 @@ TEST_F(SlowJoinerTest, RepairsPreferTheHealthyNodes) {
   const NodeId lost_node = cluster_->node_id(members_[2]);
   const std::set<GroupId> repaired_groups = ListGroupsOf(lost_node);
   ASSERT_GE(repaired_groups.size(), 4);
-  const SimulatedWorld& world = cluster_->world();
-  const auto initial_attempt_count = world.GetProbeCount("group.learner_proposed");
   // The first sync of a simulated node takes no time, so the slow node may have founded groups.
   const std::set<GroupId> founded_groups = ListGroupsOf(cluster_->node_id(slow_node_));
 
   cluster_->DestroyNode(members_[2]);
-  ASSERT_TRUE(cluster_->world().RunUntil([&] { return ListGroupsOf(lost_node).empty(); }, 90s));
+  // The held groups include those of learners, so an abandoned attempt counts too.
+  std::set<GroupId> attempted_groups;
+  const auto is_repaired = [&] {
+    for (const GroupId group : cluster_->node(slow_node_)->context().groups.ListHeldGroups()) {
+      if (!founded_groups.contains(group)) attempted_groups.insert(group);
+    }
+    return ListGroupsOf(lost_node).empty();
+  };
+  ASSERT_TRUE(cluster_->world().RunUntil(is_repaired, 90s));
+  EXPECT_EQ(attempted_groups, std::set<GroupId>{});
   EXPECT_EQ(ListGroupsOf(cluster_->node_id(slow_node_)), founded_groups);
   for (const GroupId group : repaired_groups) EXPECT_EQ(GetGroups().at(group).members.size(), 3);
-  // An attempt on the slow node that was abandoned would count too.
-  EXPECT_EQ(world.GetProbeCount("group.learner_proposed") - initial_attempt_count,
-            repaired_groups.size());
 }
 
 TEST_F(StalledMemberTest, VoterThatStaysBehindIsNamed) {
