@@ -224,6 +224,7 @@ TEST_F(SlowJoinerTest, RepairsPreferTheHealthyNodes) {
   const NodeId lost_node = cluster_->node_id(members_[2]);
   const std::set<GroupId> repaired_groups = ListGroupsOf(lost_node);
   ASSERT_GE(repaired_groups.size(), 4);
+  const auto abandoned_count = cluster_->world().GetProbeCount("group.learner_abandoned");
   // The first sync of a simulated node takes no time, so the slow node may have founded groups.
   const std::set<GroupId> founded_groups = ListGroupsOf(cluster_->node_id(slow_node_));
 
@@ -238,6 +239,7 @@ TEST_F(SlowJoinerTest, RepairsPreferTheHealthyNodes) {
   };
   ASSERT_TRUE(cluster_->world().RunUntil(is_repaired, 90s));
   EXPECT_EQ(attempted_groups, std::set<GroupId>{});
+  EXPECT_EQ(cluster_->world().GetProbeCount("group.learner_abandoned"), abandoned_count);
   EXPECT_EQ(ListGroupsOf(cluster_->node_id(slow_node_)), founded_groups);
   for (const GroupId group : repaired_groups) EXPECT_EQ(GetGroups().at(group).members.size(), 3);
 }
