@@ -143,6 +143,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [b5-round-exceeds-read-budget](bug-b5-round-exceeds-read-budget.md): One round of a scan requested many times `read_budget_bytes` (partly fixed).
 - [b6-retries-end-before-timeout](bug-b6-retries-end-before-timeout.md): An unanswered write is not repeated until a long `timeout` ends (open).
 - [blocked-port-keeps-leader](bug-blocked-port-keeps-leader.md): A node whose port was blocked kept its leaderships, and nobody could write to them (partly fixed).
+- [concurrent-drains-leave-two-nodes](bug-concurrent-drains-leave-two-nodes.md): Two simultaneous drains left two active nodes (partly fixed).
 - [concurrent-streams-fail-on-slow-link](bug-concurrent-streams-fail-on-slow-link.md): Many streams of one client time out together on a slow link (open).
 - [existing-buckets-exceed-memory](bug-existing-buckets-exceed-memory.md): A node keeps more buckets than its memory allows if they exist already (open).
 - [expired-write-lands-after-pause](bug-expired-write-lands-after-pause.md): A resumed node executed expired writes over later acknowledged ones (partly fixed).
@@ -208,7 +209,6 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [closed-standard-input](bug-closed-standard-input.md): `import -` hung if standard input was closed.
 - [columns-blank-after-whitespace](bug-columns-blank-after-whitespace.md): Columns are empty for a JSON value that starts with whitespace.
 - [columns-id-is-blank](bug-columns-id-is-blank.md): `--columns id,name` exported an empty `id` column.
-- [concurrent-drains-leave-two-nodes](bug-concurrent-drains-leave-two-nodes.md): Two simultaneous drains left two active nodes.
 - [config-set-waits-for-silent-node](bug-config-set-waits-for-silent-node.md): With one of three nodes silent, `config set` took 9 to 12 s.
 - [confirmer-ignores-hidden-groups](bug-confirmer-ignores-hidden-groups.md): A recovered group confirmed a stale range while a learner held the newer copy.
 - [corruption-report-ignored](bug-corruption-report-ignored.md): Nodes ignored a client's report of a damaged block.

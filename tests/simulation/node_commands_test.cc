@@ -8,6 +8,7 @@
 #include "protocol/frame.h"
 #include "server/survey/cluster_survey.h"
 #include "simulation/harness/sim_cluster.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -332,6 +333,16 @@ TEST_F(NodeCommandsTest, ConcurrentDrainsLeaveThreeActiveNodes) {
   world().network().SetFrameFilter(nullptr);
   world().RunFor(10s);
   EXPECT_TRUE(GetOwnMode(2) == NodeMode::kActive || GetOwnMode(3) == NodeMode::kActive);
+}
+
+TEST_F(NodeCommandsTest, DrainOfAnEmptyNodeDuringAnotherDrainLeavesThreeActiveNodes) {
+  StartCluster(4);
+  ASSERT_TRUE(RepeatUntilDone(0, "node-drain", NameNodes({3})));
+  ASSERT_TRUE(RepeatUntilDone(0, "node-drain", NameNodes({3}, {{"cancel", true}})));
+  RunCommand(0, "node-drain", NameNodes({2}));
+  ASSERT_EQ(GetOwnMode(2), NodeMode::kDraining);
+  RunCommand(0, "node-drain", NameNodes({3}));
+  EXPECT_KNOWN_BUG("concurrent-drains-leave-two-nodes", GetOwnMode(3) == NodeMode::kActive);
 }
 
 // Only the surveys pass between the nodes {0, 2} and {1, 3}, as if the partition began after them.
