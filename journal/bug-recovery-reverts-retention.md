@@ -12,6 +12,7 @@ The command says so, and `status` reports `retention_suspended` until the operat
 The first version of the fix lost to a period that a survivor on a full disk had logged but not saved, as an independent test showed. The change to `none` now adds 2^48 to the version,
 and is published even if the saved period is `none`. In that case nothing is reported, since a period in a log that is not applied yet is unknown.
 If its node is cut off at that moment and returns later, it can override a later period, which erases nothing.
+The nomination does not carry that change, which reaches the survivor by gossip. Five runs with a seed other than the survivor lost nothing; delayed gossip was not tried.
 
 | Rejected | Objection |
 |---|---|

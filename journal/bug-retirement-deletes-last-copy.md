@@ -25,8 +25,8 @@ The files also stay while any replica is damaged. That check first missed replic
 
 **Open.** No command recovers the retained copy. The retired group would have to run again, although retirement is permanent in gossip and its other members have tombstones.
 
-The files suffice, though. In one run with real processes, all 26 missing sampled keys were read from that node's directory, with the rest of the cluster gone: `retained-state-<id>` renamed to
-`checkpoint`, `membership` emptied, two new nodes, `init` (which times out), and steps 4 to 6. This is no runbook step, because such a copy declares the real nodes dead, and must never reach them.
+The files hold that older copy. In one run with real processes, all 26 missing sampled keys were read from that node's directory, with the rest of the cluster gone: `retained-state-<id>` renamed to
+`checkpoint`, `membership` emptied, two new nodes, `init` (which times out), and steps 4 to 6. A second run returned 20 of 22, and was not traced. This is no runbook step, because such a copy declares the real nodes dead, and must never reach them.
 
 **Cost.** Such files are freed up to 5 s later, and not during an outage. After a restart of the node or either command in that time, an operator must delete them.
 The exemption covers replicas that have not heard of their retirement yet, and lasts until a restart, so a much later retirement that a replica misses can leave files too.

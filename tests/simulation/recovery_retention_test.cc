@@ -5,6 +5,7 @@
 
 #include "rpstore/key_codec.h"
 #include "simulation/forced_recovery_fixture.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -83,6 +84,19 @@ TEST_F(StaleSurvivorRetentionTest, ReplacedPeriodThatOnlyTheLogHasExpiresNoRecov
   LoseNodesWithLaterPeriod();
   RecoverSurvivor();
   AddNodesAndExpectRecord();
+}
+
+TEST_F(StaleSurvivorRetentionTest, FirstWriteAfterTheSuspensionIsNotRefusedAsExpired) {
+  SetRetention("3m");
+  LoseNodesWithLaterPeriod();
+  ASSERT_EQ(RecoverSurvivor().value("suspended_retention", ""), "3m");
+  cluster_.AddNode();
+  cluster_.AddNode();
+  const Status status = client_.Put(MakeKey(client_, "R1", 1h), "value");
+  ASSERT_TRUE(status.ok() || status.IsKeyExpired()) << status.ToString();
+  cluster_.world().RunFor(5s);
+  EXPECT_TRUE(client_.Put(MakeKey(client_, "R1", 1h), "value").ok());
+  EXPECT_INTERMITTENT_KNOWN_BUG("recovered-group-keeps-old-cutoff", status.ok());
 }
 
 class LostRangeRetentionTest : public ForcedRecoveryTest {
