@@ -3,6 +3,7 @@
 import argparse
 import gc
 import random
+import subprocess
 import sys
 import time
 import zipfile
@@ -63,6 +64,12 @@ def parse_options(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     return parser.parse_args(arguments)
 
 
+def _has_buffer_memory_option(binary_path: Path) -> bool:
+    """0.4.0 derives its buffers from --memory-limit instead."""
+    help_text = subprocess.check_output([binary_path.resolve(), "server", "--help"])
+    return b"--buffer-memory" in help_text
+
+
 def run_audit(options: argparse.Namespace, directory: Path,
               network: NamespaceNetwork | None) -> AuditResult:
     """Raises an error if a node exits or the cluster does not heal. Partitions need `network`."""
@@ -74,7 +81,7 @@ def run_audit(options: argparse.Namespace, directory: Path,
     buffer_mib = options.buffer_mib * options.threads
     config = f'buffer-memory = "{buffer_mib}MiB"'
     (directory / "upgraded_server.toml").write_text(config)
-    if options.old_binary:  # It has no buffer-memory.
+    if options.old_binary and not _has_buffer_memory_option(options.old_binary):
         config = f'memory-limit = "{2 * buffer_mib}MiB"'
     (directory / "server.toml").write_text(config)
     server_options = ["--threads", options.threads, "--config", directory / "server.toml"]
