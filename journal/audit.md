@@ -698,3 +698,39 @@ The checker can miss an absent record where erasures overlap, and skips the read
 
 Three observations were not traced, at load averages of 50 to 123. In three runs with a spread tail, 96 inserts exceeded guarantee 24 by up to 40 ms. One forced recovery of a spread tail took 101 s
 instead of about 30. One idle client's insert ended as `outcome_unknown` across a power loss of all nodes.
+
+## The final audit of 0.6.0
+
+Everything here ran on the programs of c388787; later commits change only tests and text. The machine had 32 cores and, unless called idle, a load of 45 to 240.
+
+**History.** [The guarantees](../docs/guarantees.md#audit) have the totals. The independent model-run check used an extension of the harness above, whose checker caught its 11 planted errors.
+Its 673 faults included 85 retention commands, 77 address changes, 38 damaged or missing files, 29 rolled-back or wiped disks, and 19 failing or full disks. It found
+[recovered-group-keeps-old-cutoff](bug-recovered-group-keeps-old-cutoff.md). It cannot see late expiry, or erasure by an outdated period during a recovery.
+
+| Run of `tests/audit/run.sh` | Seed | Operations | Violations |
+|---|---|---|---|
+| 45 default scenarios, `scatter` | 1101 | 1,122,588 | 9 of `timeout_exceeded` |
+| `replace-disks`, `lose-group`, `force-stale`, seven nodes | 1107 | 112,937 | 2 of `timeout_exceeded` |
+| `--spread`, six nodes, four scenarios | 1104 | 1,132,983 | 0 |
+| Upgrade from 0.4.0 | 1106 | 204,225 | 0 |
+| Upgrade from 0.5.0 | 1105 | 270,848 | 0 |
+
+The first attempt at the last run did not start, because the runner gave 0.5.0 the memory option of 0.4.0.
+
+The late calls had timeouts of 50 to 300 ms, and exceeded them by 104 to 246 ms beyond the recorder's stalls. In the independent check, 179 of 180 were batches in recoveries of a spread tail, where the I/O thread waited
+69 ms on average for a core. To test that explanation, the recovery run, seed 1101 with `corrupt-wal`, `full-disk`, `kill-pair` and `overload`, and the spread recovery were repeated on the idle machine.
+Their 2.6 million operations had no late call, and the longest excess in the first two was 31 ms. The failed runs stand.
+
+**Simulator.** 30,000 new seeds passed: 6,000 of each of the five profiles, from 3500000000 in steps of 10,000.
+
+**Other schedules.** On offsets 4001 to 4008, two scenario tests failed, once each.
+
+| Test | Cause |
+|---|---|
+| `SlowJoinerTest.RepairsPreferTheHealthyNodes`, 4002 | The test counted a move by the balancer as an attempt on the slow node. It now watches that node's replicas and the abandoned learners; an independent review saw it fail without the ranking |
+| `ElasticityTest.NodesThatFailTogetherWithTheirGossipNeighborsAreSoonDown`, 4003 | A leadership changed 7 s after the failure, which restarts the 5 s of silence, so one node was marked down after 14 s instead of 11. `down` only steers placement. It fails on 3 of 40 schedules, and on 1 of 40 with an earlier build. Neither the test nor the system was changed |
+
+**Two cores.** `make test-unit test-cluster` passed when confined to two cores, in about 40 minutes. The sanitizers, fuzzers and models were not run that way.
+
+**The scripts of the 114 bugs that independent tests had reproduced on 0.5.0.** 103 passed unchanged: 45 of 53 losses, all 30 outages, and 28 of 31 promises.
+Six more losses and one promise passed with a set-up that follows the new rules or does not depend on timing. `k9-second-init-on-wiped-seeds`, `route-order`, `k17-silent-zone-fails-inserts` and `concurrent-drains-leave-two-nodes` failed, and are known issues.
