@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "base/metrics.h"
 #include "group/replica.h"
 #include "protocol/transport.h"
@@ -30,6 +31,7 @@ struct GroupHostOptions {
   std::string runtime_directory;  // On tmpfs; holds the witness.
   GroupLimits limits;
   std::shared_ptr<FileInventory> inventory;  // Of data_directory.
+  std::shared_ptr<const VersionGate> version_gate = std::make_shared<VersionGate>();
   absl::AnyInvocable<std::unique_ptr<StateMachine>(Replica&)> create_state_machine;
   // Returns a node's current address, or nullptr to use the one in the group's configuration.
   absl::AnyInvocable<const Peer*(NodeId)> find_peer;

@@ -34,6 +34,7 @@ class GossipMembership final : public Membership {
                    MembershipOptions options)
       : runtime_(runtime),
         transport_(transport),
+        version_gate_(options.version_gate),
         join_policy_(std::move(options.join_addresses)),
         file_(runtime, metrics, options.directory + "/membership", kViewFormatVersion),
         view_(runtime, options.self, [this](MembershipChange change) { RecordChange(change); }),
@@ -52,6 +53,7 @@ class GossipMembership final : public Membership {
   const NodeInfo& self() const override { return view_.self(); }
   ClusterId cluster_id() const override { return view_.cluster_id(); }
   const ClusterSettings& settings() const override { return view_.settings(); }
+  const VersionGate& version_gate() const override { return *version_gate_; }
   const std::map<NodeId, NodeInfo>& nodes() const override { return view_.nodes(); }
   const std::map<GroupId, GroupRoute>& groups() const override { return view_.groups(); }
   const std::set<std::string, std::less<>>& page_bounds() const override {
@@ -202,6 +204,7 @@ class GossipMembership final : public Membership {
 
   Runtime& runtime_;
   Transport& transport_;
+  const std::shared_ptr<VersionGate> version_gate_;
   JoinPolicy join_policy_;
   std::deque<Callback<MembershipChange>> listeners_;
   std::set<MembershipChange> pending_changes_;

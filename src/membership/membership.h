@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "base/metrics.h"
 #include "membership/cluster_settings.h"
 #include "protocol/transport.h"
@@ -82,6 +83,7 @@ struct MembershipOptions {
   std::vector<std::string> join_addresses;
   // Holds the cluster id, settings and peers, so that a restart needs no seed node.
   std::string directory;
+  std::shared_ptr<VersionGate> version_gate = std::make_shared<VersionGate>();
 };
 
 // This node's gossiped view of the cluster. All of it is a hint, except that a node's
@@ -97,6 +99,7 @@ class Membership {
   virtual const NodeInfo& self() const = 0;
   virtual ClusterId cluster_id() const = 0;  // Zero before `rpstore init`.
   virtual const ClusterSettings& settings() const = 0;
+  virtual const VersionGate& version_gate() const = 0;
   virtual const std::map<NodeId, NodeInfo>& nodes() const = 0;      // Includes this node.
   virtual const std::map<GroupId, GroupRoute>& groups() const = 0;  // Excludes retired groups.
   // Also answers for a node that is missing from nodes(). An event loop that is neither removed nor

@@ -80,7 +80,9 @@ class AssembledNode : public Node {
     RP_RETURN_IF_ERROR(AssignResult(
         Membership::Start(runtime_, *transport_, metrics_, MakeMembershipOptions(self)),
         membership_));
-    storage_ = StorageEngine::Create(runtime_, metrics_, options_.storage);
+    StorageOptions storage_options = options_.storage;
+    storage_options.version_gate = version_gate_;
+    storage_ = StorageEngine::Create(runtime_, metrics_, storage_options);
     buckets_ = BucketHost::Create(runtime_, *transport_, *membership_, *storage_, metrics_,
                                   directory, options_.max_bucket_bytes);
     RP_RETURN_IF_ERROR(AssignResult(
@@ -112,13 +114,15 @@ class AssembledNode : public Node {
                      .zone = options_.zone,
                      .http_address = options_.http_address},
             .join_addresses = options_.join_addresses,
-            .directory = options_.data_directory};
+            .directory = options_.data_directory,
+            .version_gate = version_gate_};
   }
 
   GroupHostOptions MakeGroupHostOptions(const Peer& self) {
     GroupHostOptions options{self, options_.data_directory, options_.runtime_directory,
                              options_.group_limits};
     options.inventory = data_directory_.inventory();
+    options.version_gate = version_gate_;
     options.create_state_machine = [this](Replica& replica) {
       return buckets_->CreateStateMachine(replica);
     };
@@ -157,6 +161,7 @@ class AssembledNode : public Node {
   const NodeOptions options_;
   Metrics metrics_;
   DataDirectory data_directory_{runtime_, options_.data_directory};
+  const std::shared_ptr<VersionGate> version_gate_ = std::make_shared<VersionGate>();
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<Membership> membership_;
   std::unique_ptr<StorageEngine> storage_;

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "base/key_region.h"
 #include "base/metrics.h"
 #include "format/block.h"
@@ -145,6 +146,7 @@ struct StorageOptions {
   std::uint64_t scrub_bytes_per_second = std::uint64_t{2} << 20;
   Duration scrub_interval = std::chrono::minutes(1);  // The pause before each pass over a store.
   std::size_t max_open_files = 512;
+  std::shared_ptr<const VersionGate> version_gate = std::make_shared<VersionGate>();
 };
 
 struct OpenedStore {
