@@ -1,5 +1,8 @@
 // The commands backup and restore.
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
+
 #include "base/error.h"
 #include "cli/connection_flags.h"
 #include "cli/console.h"
@@ -7,6 +10,8 @@
 #include "membership/cluster_settings.h"
 #include "transfer/backup.h"
 #include "transfer/bulk_writer.h"
+#include "transfer/restore.h"
+#include "transfer/salvage_merge.h"
 #include "transfer/time_parsing.h"
 
 namespace rpstore {
@@ -37,6 +42,9 @@ Status RunBackup(Client& client, const BackupArguments& arguments) {
 
 struct RestoreArguments {
   std::string directory;
+  std::optional<std::string> base_directory;
+  std::optional<std::string> from;
+  std::optional<std::string> to;
   bool verify_only = false;
   RestoreOptions options;
 };
@@ -75,16 +83,77 @@ Status ReportRestore(Client& client, const RestoreSummary& summary) {
                   FindResumePart(summary, is_expiry_explained)));
 }
 
+Status ReportMerge(Client& client, const MergeSummary& summary) {
+  const RestoreSummary& writes = summary.writes;
+  if (!writes.error.ok()) {
+    return writes.may_have_stored
+               ? writes.error.AddContext("the merge is incomplete; repeat the command")
+               : writes.error;
+  }
+  RP_RETURN_IF_ERROR(WriteChangeSummary(fmt::format("Restored {} records and erased {}\n",
+                                                    writes.stored_count, summary.erased_count)));
+  RP_RETURN_IF_ERROR(ReportExpiredRecords(client, writes));
+  std::vector<std::string> remainders;
+  if (writes.conflict_count > 0) {
+    remainders.push_back(fmt::format(
+        "{} keys were changed on both sides, and kept their live state", writes.conflict_count));
+  }
+  if (summary.deferred_count > 0) {
+    remainders.push_back(
+        fmt::format("{} keys were overwritten or erased in the salvaged copy; stop their writers, "
+                    "and repeat the command with --overwrite",
+                    summary.deferred_count));
+  }
+  if (remainders.empty()) return Status::Ok();
+  return {StatusCode::kAlreadyExists, absl::StrJoin(remainders, ". ")};
+}
+
+Result<VerifiedBackup> OpenBackup(const std::string& directory, const KeyRange& range) {
+  Result<BackupSummary> summary = VerifyBackup(directory);
+  if (!summary) return MakeError(summary.error());
+  if (const std::optional<SalvageOrigin>& origin = summary->salvage_origin) {
+    for (const KeyRegion& region : origin->unreadable_regions) {
+      if (!region.range.Overlaps(range)) continue;
+      PrintDiagnostic(fmt::format("{} lacks the unreadable keys {}", directory, region.ToString()));
+    }
+  }
+  return VerifiedBackup{directory, std::move(*summary)};
+}
+
+Status RunMerge(Client& client, const VerifiedBackup& backup, const std::string& base_directory,
+                const RestoreOptions& options) {
+  if (options.first_part > 0) {
+    return {StatusCode::kInvalidArgument,
+            "--from-part does not apply to --base; repeat a failed merge whole"};
+  }
+  const Result<VerifiedBackup> base = OpenBackup(base_directory, options.range);
+  if (!base) return base.error();
+  const MergeSummary summary =
+      MergeSalvagedBackup(client, backup, *base, options, [](std::string_view key) {
+        PrintDiagnostic(fmt::format("Conflict: \"{}\"", absl::CHexEscape(std::string(key))));
+      });
+  const Status status = ReportMerge(client, summary);
+  return summary.writes.may_have_stored ? MakePartialWriteStatus(status) : status;
+}
+
 Status RunRestore(Client& client, RestoreArguments arguments) {
+  RestoreOptions& options = arguments.options;
+  options.range = {arguments.from.value_or(""), arguments.to.value_or(GetEndKey())};
+  if (options.range.empty()) {
+    return MakeStatus(StatusCode::kInvalidArgument, "--from must precede --to, but the range is {}",
+                      options.range.ToString());
+  }
+  const Result<VerifiedBackup> backup = OpenBackup(arguments.directory, options.range);
+  if (!backup) return backup.error();
   if (arguments.verify_only) {
-    const Result<BackupSummary> backup = VerifyBackup(arguments.directory);
-    if (!backup) return backup.error();
-    fmt::print("Backup intact: {}\n", DescribeBackup(*backup));
+    fmt::print("Backup intact: {}\n", DescribeBackup(backup->summary));
     return Status::Ok();
   }
-  arguments.options.report_progress = ProgressPrinter("restored");
+  options.report_progress = ProgressPrinter("restored");
+  if (arguments.base_directory)
+    return RunMerge(client, *backup, *arguments.base_directory, options);
   const Result<RestoreSummary> summary =
-      RestoreBackup(client, arguments.directory, arguments.options);
+      RestoreBackup(client, backup->directory, backup->summary.part_count, options);
   if (!summary) return summary.error();
   const Status status = ReportRestore(client, *summary);
   return summary->may_have_stored ? MakePartialWriteStatus(status) : status;
@@ -102,6 +171,10 @@ void AddBackupCommand(Command command) {
 void AddRestoreCommand(Command command) {
   const auto arguments = std::make_shared<RestoreArguments>();
   command.AddRequiredOption("DIR", &arguments->directory, "The directory of a complete backup");
+  command.AddOption("--from", &arguments->from, "First key to restore");
+  command.AddOption("--to", &arguments->to, "First key after those to restore");
+  command.AddOption("--base", &arguments->base_directory,
+                    "Restore only how DIR differs from this salvaged base of a forced recovery");
   command.AddOption("--from-part", &arguments->options.first_part, "Resume at this part");
   command.AddFlag("--overwrite", &arguments->options.overwrite,
                   "Replace the values of existing keys");

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "transfer/backup.h"
+#include "transfer/restore.h"
 
 namespace rpstore {
 namespace {

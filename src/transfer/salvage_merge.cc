@@ -1,0 +1,213 @@
+#include "transfer/salvage_merge.h"
+
+#include <algorithm>
+#include <deque>
+#include <future>
+#include <memory>
+#include <vector>
+
+#include "base/error.h"
+#include "transfer/bulk_writer.h"
+
+namespace rpstore {
+namespace {
+
+// With values of 1 MiB, each pending read holds up to three of them.
+constexpr std::size_t kMaxPendingReads = 64;
+
+// Tests keys in ascending order against a list of regions, in amortized constant time.
+class RegionSweep {
+ public:
+  explicit RegionSweep(std::vector<KeyRegion> regions) : later_regions_(std::move(regions)) {
+    std::sort(later_regions_.begin(), later_regions_.end(),
+              [](const KeyRegion& left, const KeyRegion& right) {
+                return left.range.low > right.range.low;
+              });
+  }
+
+  bool Contains(std::string_view key) {
+    for (; !later_regions_.empty() && later_regions_.back().range.low <= key;
+         later_regions_.pop_back()) {
+      open_regions_.push_back(std::move(later_regions_.back()));
+    }
+    std::erase_if(open_regions_,
+                  [key](const KeyRegion& region) { return region.range.high <= key; });
+    return std::any_of(open_regions_.begin(), open_regions_.end(),
+                       [key](const KeyRegion& region) { return region.slots.Contains(key); });
+  }
+
+ private:
+  std::vector<KeyRegion> later_regions_;  // By descending low bound.
+  std::vector<KeyRegion> open_regions_;
+};
+
+// Decides whether a key that a salvaged backup lacks was erased. Keys come in ascending order.
+class ErasureFilter {
+ public:
+  explicit ErasureFilter(const SalvageOrigin& origin)
+      : owned_(origin.regions), unreadable_(origin.unreadable_regions), cutoff_(origin.cutoff) {}
+
+  bool IsErased(std::string_view key) {
+    if (!owned_.Contains(key) || unreadable_.Contains(key)) return false;
+    const std::optional<DecodedKey> decoded = DecodeKey(key);
+    return !cutoff_ || !decoded || decoded->time >= *cutoff_;
+  }
+
+ private:
+  RegionSweep owned_;
+  RegionSweep unreadable_;
+  const std::optional<Timestamp> cutoff_;
+};
+
+// Returns the origin of `salvaged` if it may be merged against `base`.
+Result<const SalvageOrigin*> CheckBase(const VerifiedBackup& salvaged, const VerifiedBackup& base) {
+  const std::optional<SalvageOrigin>& origin = salvaged.summary.salvage_origin;
+  const std::optional<SalvageOrigin>& base_origin = base.summary.salvage_origin;
+  if (!origin || !base_origin) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "--base needs two backups that `rpstore salvage` wrote, and {} is none",
+                     origin ? base.directory : salvaged.directory);
+  }
+  if (origin->group != base_origin->group) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{} is a copy of group {:016x}, but the base {} is one of group {:016x}",
+                     salvaged.directory, ToInteger(origin->group), base.directory,
+                     ToInteger(base_origin->group));
+  }
+  if (origin->position < base_origin->position) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{} (term {}, index {}) is older than the base {} (term {}, index {}), so a "
+                     "merge would undo later writes",
+                     salvaged.directory, ToInteger(origin->position.term),
+                     ToInteger(origin->position.index), base.directory,
+                     ToInteger(base_origin->position.term), ToInteger(base_origin->position.index));
+  }
+  return &*origin;
+}
+
+// Applies changes to the cluster.
+class ChangeWriter {
+ public:
+  ChangeWriter(Client& client, const RestoreOptions& options,
+               const std::function<void(std::string_view)>& report_conflict)
+      : client_(client), options_(options), report_conflict_(report_conflict) {}
+
+  Status AddChange(SalvagedChange change) {
+    options_.report_progress(inserts_.stored_count() + puts_.stored_count());
+    if (!change.base_value) {
+      return inserts_.Add(std::move(change.key), std::move(change.salvaged_value).value_or(""));
+    }
+    const auto promise = std::make_shared<std::promise<Result<std::string>>>();
+    pending_reads_.push_back({change, promise->get_future()});
+    client_.GetAsync(std::move(change.key), [promise](Result<std::string> value) {
+      promise->set_value(std::move(value));
+    });
+    return pending_reads_.size() < kMaxPendingReads ? Status::Ok() : ResolveOldestRead();
+  }
+
+  // Waits for the writes that were added, also after `error`.
+  MergeSummary Finish(Status error) {
+    while (error.ok() && !pending_reads_.empty()) error = ResolveOldestRead();
+    for (BulkWriter* writer : {&inserts_, &puts_, &erasures_}) {
+      if (Status status = writer->Flush(); error.ok()) error = std::move(status);
+      if (writer->may_have_stored()) summary_.writes.may_have_stored = true;
+    }
+    summary_.writes.error = std::move(error);
+    summary_.writes.stored_count = inserts_.stored_count() + puts_.stored_count();
+    summary_.erased_count = erasures_.stored_count();
+    return summary_;
+  }
+
+ private:
+  struct PendingRead {
+    SalvagedChange change;
+    std::future<Result<std::string>> live_value;
+  };
+
+  Status ResolveOldestRead() {
+    PendingRead read = std::move(pending_reads_.front());
+    pending_reads_.pop_front();
+    SalvagedChange& change = read.change;
+    Result<std::string> reply = read.live_value.get();
+    if (!reply && reply.error().code() != StatusCode::kNotFound) return reply.error();
+    const auto live_value = reply ? std::optional(std::move(*reply)) : std::nullopt;
+    if (live_value == change.salvaged_value) return Status::Ok();
+    if (live_value != change.base_value) {
+      return CountRefusal(change.key, {StatusCode::kAlreadyExists, ""});
+    }
+    if (!options_.overwrite) {
+      ++summary_.deferred_count;
+      return Status::Ok();
+    }
+    if (!change.salvaged_value) return erasures_.Add(std::move(change.key), "");
+    return puts_.Add(std::move(change.key), std::move(*change.salvaged_value));
+  }
+
+  Status CountRefusal(std::string_view key, const Status& error) {
+    if (error.code() == StatusCode::kAlreadyExists) report_conflict_(key);
+    return summary_.writes.CountRefusal(key, error);
+  }
+
+  BulkWriter MakeWriter(Mutation::Kind kind) {
+    return {client_, kind,
+            [this](std::string_view key, std::uint64_t /*tag*/, const Status& error) {
+              return CountRefusal(key, error);
+            }};
+  }
+
+  Client& client_;
+  const RestoreOptions& options_;
+  const std::function<void(std::string_view)>& report_conflict_;
+  MergeSummary summary_;
+  BulkWriter inserts_ = MakeWriter(Mutation::Kind::kInsert);
+  BulkWriter puts_ = MakeWriter(Mutation::Kind::kPut);
+  BulkWriter erasures_ = MakeWriter(Mutation::Kind::kErase);
+  std::deque<PendingRead> pending_reads_;
+};
+
+std::optional<std::string> CopyValue(const Entry* entry) {
+  return entry == nullptr ? std::nullopt : std::optional<std::string>(entry->value);
+}
+
+}  // namespace
+
+Status ListSalvagedChanges(const VerifiedBackup& salvaged, const VerifiedBackup& base,
+                           const KeyRange& range,
+                           const std::function<Status(SalvagedChange)>& consume) {
+  const Result<const SalvageOrigin*> origin = CheckBase(salvaged, base);
+  if (!origin) return origin.error();
+  ErasureFilter erasures(**origin);
+  BackupReader salvaged_reader(salvaged.directory, 0, salvaged.summary.part_count, range);
+  BackupReader base_reader(base.directory, 0, base.summary.part_count, range);
+  Result<const Entry*> next_salvaged = salvaged_reader.ReadRecord();
+  Result<const Entry*> next_base = base_reader.ReadRecord();
+  while (next_salvaged && next_base) {
+    const Entry* new_entry = *next_salvaged;
+    const Entry* old_entry = *next_base;
+    if (new_entry == nullptr && old_entry == nullptr) return Status::Ok();
+    if (new_entry != nullptr && old_entry != nullptr && new_entry->key != old_entry->key) {
+      (new_entry->key < old_entry->key ? old_entry : new_entry) = nullptr;
+    }
+    const std::string_view key = (new_entry != nullptr ? new_entry : old_entry)->key;
+    const bool is_changed = new_entry == nullptr
+                                ? erasures.IsErased(key)
+                                : old_entry == nullptr || old_entry->value != new_entry->value;
+    if (is_changed) {
+      RP_RETURN_IF_ERROR(consume({std::string(key), CopyValue(old_entry), CopyValue(new_entry)}));
+    }
+    if (new_entry != nullptr) next_salvaged = salvaged_reader.ReadRecord();
+    if (old_entry != nullptr) next_base = base_reader.ReadRecord();
+  }
+  return next_salvaged ? next_base.error() : next_salvaged.error();
+}
+
+MergeSummary MergeSalvagedBackup(Client& client, const VerifiedBackup& salvaged,
+                                 const VerifiedBackup& base, const RestoreOptions& options,
+                                 const std::function<void(std::string_view key)>& report_conflict) {
+  ChangeWriter writer(client, options, report_conflict);
+  return writer.Finish(ListSalvagedChanges(
+      salvaged, base, options.range,
+      [&writer](SalvagedChange change) { return writer.AddChange(std::move(change)); }));
+}
+
+}  // namespace rpstore

@@ -1,0 +1,49 @@
+// The three-way merge of a salvaged backup, its base and a running cluster. See
+// docs/forced-recovery.md.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "transfer/backup_format.h"
+#include "transfer/restore.h"
+
+namespace rpstore {
+
+// A backup that VerifyBackup has accepted.
+struct VerifiedBackup {
+  std::string directory;
+  BackupSummary summary;
+};
+
+// A key whose state in the salvaged copy differs from that in the base. No value means absent.
+struct SalvagedChange {
+  std::string key;
+  std::optional<std::string> base_value;  // Also unset if the base does not cover the key.
+  std::optional<std::string> salvaged_value;
+
+  bool operator==(const SalvagedChange&) const = default;
+};
+
+// Passes the changes in `range` to `consume` in key order, until it returns an error. Fails with
+// kInvalidArgument, before any change, unless both backups were salvaged from one group and
+// `salvaged` is at least as new as `base`.
+Status ListSalvagedChanges(const VerifiedBackup& salvaged, const VerifiedBackup& base,
+                           const KeyRange& range,
+                           const std::function<Status(SalvagedChange)>& consume);
+
+struct MergeSummary {
+  RestoreSummary writes;  // Without part numbers: a failed merge is repeated whole.
+  std::uint64_t erased_count = 0;
+  std::uint64_t deferred_count = 0;  // Puts and erasures that need `overwrite`.
+};
+
+// Applies each change to a key that still has its base value, and passes every key that both sides
+// have changed to `report_conflict`. Only inserts are atomic, so puts and erasures need
+// `options.overwrite`. Ignores `options.first_part`.
+MergeSummary MergeSalvagedBackup(Client& client, const VerifiedBackup& salvaged,
+                                 const VerifiedBackup& base, const RestoreOptions& options,
+                                 const std::function<void(std::string_view key)>& report_conflict);
+
+}  // namespace rpstore
