@@ -25,6 +25,7 @@ if(RPSTORE_PLANTED_BUGS)
 endif()
 
 include(cmake/Dependencies.cmake)
+include(cmake/PrecompiledHeaders.cmake)
 include(cmake/Modules.cmake)
 
 # Each module depends only on modules earlier in this list.

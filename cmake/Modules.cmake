@@ -24,6 +24,7 @@ function(rpstore_add_module name)
                                                     ${PROJECT_SOURCE_DIR}/src)
   target_include_directories(rpstore_${name} SYSTEM PUBLIC ${generated})
   target_link_libraries(rpstore_${name} PUBLIC ${ARGN})
+  rpstore_use_precompiled_header(rpstore_${name} library)
 endfunction()
 
 # Defines the GoogleTest executable <name>_test from every .cc file in the current directory.
@@ -33,6 +34,7 @@ function(rpstore_add_test name)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} rpstore_test_main rapidcheck)
+  rpstore_use_precompiled_header(${name}_test test)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                        PROPERTIES LABELS ${name})
 endfunction()

@@ -14,8 +14,8 @@ list_files '\.(cc|h)$' "$@" | xargs -r clang-format --dry-run --Werror
 list_files '\.pyi?$' "$@" | xargs -r /usr/bin/python3 -m flake8
 list_files '^(?!tests/).*\.pyi?$' "$@" | xargs -r /usr/bin/python3 -m mypy
 
-cmake --preset release -DRPSTORE_PEERS=ON --log-level=WARNING >/dev/null
-cmake --build build/release --target rpstore_generated_headers
+cmake --preset lint --log-level=WARNING >/dev/null
+cmake --build build/lint --target rpstore_generated_headers
 list_files '\.cc$' "$@" |
-  xargs -r -n 1 -P "$(nproc)" clang-tidy --quiet -p build/release 2>&1 |
+  xargs -r -n 1 -P "$(nproc)" clang-tidy --quiet -p build/lint 2>&1 |
   { grep -v ' warnings\? generated\.$' || true; }

@@ -2,10 +2,12 @@ file(GLOB harness_sources CONFIGURE_DEPENDS harness/*.cc)
 add_library(rpstore_sim_cluster STATIC ${harness_sources})
 target_link_libraries(rpstore_sim_cluster PUBLIC rpstore_server rpstore_client rpstore_workload
                                                  rpstore_simulated_runtime)
+rpstore_use_precompiled_header(rpstore_sim_cluster library)
 
 file(GLOB simulator_sources CONFIGURE_DEPENDS simulator/*.cc)
 add_executable(rpstore_simulator ${simulator_sources})
 target_link_libraries(rpstore_simulator PRIVATE rpstore_sim_cluster rpstore_allocator)
+rpstore_use_precompiled_header(rpstore_simulator library)
 # Seeds 1 to 100, and 101 to 110 twice, as separate tests so that CTest runs them in parallel.
 foreach(seed RANGE 1 96 5)
   add_test(NAME simulator_seeds_${seed} COMMAND rpstore_simulator --first-seed ${seed}
@@ -27,6 +29,7 @@ add_test(NAME simulator_one_way_cut_during_handoffs COMMAND rpstore_simulator --
 file(GLOB fleet_model_sources CONFIGURE_DEPENDS fleet_model/*.cc)
 add_executable(rpstore_fleet_model ${fleet_model_sources})
 target_link_libraries(rpstore_fleet_model PRIVATE rpstore_sim_cluster rpstore_allocator)
+rpstore_use_precompiled_header(rpstore_fleet_model library)
 add_test(NAME fleet_model_light_load COMMAND rpstore_fleet_model light-load)
 # The first batch exceeds the client's limit of pending bytes, so the client refuses the next ones.
 add_test(NAME fleet_model_refused_batches
