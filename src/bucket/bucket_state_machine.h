@@ -79,6 +79,9 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   }
   std::uint64_t GetHandoffCursor() const override { return state_.GetHandoffCursor(); }
   void Write(const wire::WriteRequest& request, Callback<wire::WriteReply&> done) override;
+  void WriteClockSample(wire::CreditReply& reply) override {
+    if (leader_) leader_->writes().deadline_clock().WriteSample(reply);
+  }
   void PinIntervals(std::vector<KeyRange> intervals, const BarrierOptions& options,
                     Callback<Result<std::vector<PinnedInterval>>> done) override;
   void ScrubRange(const KeyRange& range) override { state_.store->ScrubRange(range); }

@@ -35,7 +35,7 @@ struct NodeServices {
         read_admission(context.runtime, context.transport, credits, options.max_scan_reply_bytes),
         write_admission(context.runtime, context.metrics, credits, pacer,
                         options.max_pending_write_bytes) {
-    RegisterCreditHandler(context.transport, credits);
+    RegisterCreditHandler(context.transport, credits, context.buckets);
     if (!options.is_memory_short) return;
     memory_timer =
         context.runtime.ScheduleRepeating(2 * StandingDelayMeter::kWindow, [this, &options] {

@@ -46,6 +46,7 @@ void WriteQueue::PendingWrite::FillReply(wire::WriteReply& reply) const {
   for (const std::optional<StatusCode>& code : codes) reply.add_codes(ToInteger(*code));
   if (message != nullptr) reply.set_message(message);
   reply.set_has_expired_keys(has_expired_keys);
+  reply.set_is_deadline_refused(is_deadline_refused);
 }
 
 WriteQueue::MutationStatus WriteQueue::GetMutationStatus(MutationOutcome outcome) {
@@ -89,6 +90,12 @@ WriteQueue::~WriteQueue() {
 void WriteQueue::Write(const wire::WriteRequest& request, Callback<wire::WriteReply&> done) {
   PendingWrite write{std::move(done)};
   write.codes.resize(request.mutations_size());
+  write.reports_clock = request.deadline_mode() != wire::WriteRequest::DEADLINE_NONE;
+  write.expiry_time = deadline_clock_.GetExpiryTime(request);
+  if (RefuseIfExpired(write)) {
+    write.is_deadline_refused = true;
+    return SendReply(write);
+  }
   const RequestStamp stamp = RequestStamp::FromWire(request);
   if (const std::optional<MutationStatus> refusal = AdmitRequest(stamp)) {
     write.DecideRemaining(*refusal);
@@ -119,6 +126,19 @@ std::optional<WriteQueue::MutationStatus> WriteQueue::AdmitRequest(const Request
                           true};
   }
   return std::nullopt;
+}
+
+bool WriteQueue::RefuseIfExpired(PendingWrite& write) {
+  Runtime& runtime = context_.host.runtime;
+  if (write.expiry_time == TimePoint::max() || runtime.Now() < write.expiry_time) return false;
+  if (write.expiry_time == TimePoint::min()) {
+    runtime.HitProbe("bucket.write_lacks_clock");
+    write.DecideRemaining({StatusCode::kUnavailable, "the deadline is not in the leader's clock"});
+    return true;
+  }
+  runtime.HitProbe("bucket.write_past_deadline");
+  write.DecideRemaining({StatusCode::kUnavailable, "the deadline has passed at the leader"});
+  return true;
 }
 
 std::optional<WriteQueue::MutationStatus> WriteQueue::AdmitMutation(std::uint64_t client_id,
@@ -310,6 +330,7 @@ void WriteQueue::ReviewHeldWrites() {
 }
 
 void WriteQueue::ReviewHeldWrite(HeldWrite held) {
+  if (RefuseIfExpired(held.write)) return SendReply(held.write);
   const std::string mutations = std::exchange(held.mutations, {});
   format::ByteReader reader(mutations);
   bool is_any_allowed = false;
@@ -338,8 +359,10 @@ void WriteQueue::ReviewHeldWrite(HeldWrite held) {
 
 void WriteQueue::SendReply(PendingWrite& write) {
   BucketMetrics& metrics = context_.host.metrics;
-  metrics.mutations.Increment(static_cast<double>(write.codes.size()));
-  if (write.message != nullptr) {
+  // A request that only fetches the clock is repeated at once, and is no sign of trouble.
+  const bool is_counted = write.expiry_time != TimePoint::min();
+  if (is_counted) metrics.mutations.Increment(static_cast<double>(write.codes.size()));
+  if (is_counted && write.message != nullptr) {
     for (const std::optional<StatusCode>& code : write.codes) {
       if (IsRefusal(*code)) metrics.refused_mutations.Increment();
     }
@@ -352,6 +375,7 @@ void WriteQueue::SendReply(PendingWrite& write) {
   reply.Clear();
   write.FillReply(reply);
   if (write.reports_time) reply.set_server_time_us(floor_.GetGroupTimeUs());
+  if (write.reports_clock) deadline_clock_.WriteSample(reply);
   write.done(reply);
   reply_ = std::move(reply);
 }

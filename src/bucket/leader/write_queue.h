@@ -8,6 +8,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "bucket/leader/deadline_clock.h"
 #include "bucket/leader/deduplication_floor.h"
 #include "bucket/leader/unapplied_keys.h"
 #include "bucket/state/write_applier.h"
@@ -17,6 +18,8 @@ namespace rpstore::bucket {
 // A leader's write requests, from admission to the reply. The requests of one ProposalPacer round
 // share a log entry. Mutations that Apply reports as held are kept here, and proposed again after
 // the handoff's decision; the other mutations of their request do not wait for them.
+//
+// Invariant: a mutation gets its position in the order of the log only before its request expires.
 class WriteQueue {
  public:
   WriteQueue(LeaderContext& context, DeduplicationFloor& floor)
@@ -29,6 +32,7 @@ class WriteQueue {
                       std::span<const MutationOutcome> outcomes);
   // A handoff was decided, so held mutations may be able to continue.
   void OnHandoffDecided();
+  const DeadlineClock& deadline_clock() const { return deadline_clock_; }
 
  private:
   // A mutation's code, with the static text that explains it.
@@ -47,6 +51,9 @@ class WriteQueue {
     std::size_t message_index = 0;
     bool reports_time = false;
     bool has_expired_keys = false;
+    bool reports_clock = false;
+    bool is_deadline_refused = false;
+    TimePoint expiry_time = TimePoint::max();  // See DeadlineClock::GetExpiryTime.
     std::optional<TimePoint> held_since;
 
     // Returns the first undecided mutation at or after `index`.
@@ -71,6 +78,8 @@ class WriteQueue {
   static MutationStatus GetMutationStatus(MutationOutcome outcome);
 
   std::optional<MutationStatus> AdmitRequest(const RequestStamp& stamp);
+  // Refuses the undecided mutations of `write` if it has expired, and returns whether it did.
+  bool RefuseIfExpired(PendingWrite& write);
   std::optional<MutationStatus> AdmitMutation(std::uint64_t client_id, const MutationView& mutation,
                                               bool is_routing_key);
   // Returns whether the stored value of `key` is known without a disk read. Otherwise starts one.
@@ -91,6 +100,8 @@ class WriteQueue {
 
   LeaderContext& context_;
   DeduplicationFloor& floor_;
+  const DeadlineClock deadline_clock_{context_.host.runtime, context_.replica.group(),
+                                      context_.replica.GetRoute().term};
   // New damage closes the state, and thereby destroys this queue.
   bool is_replica_damaged_ = context_.replica.GetStatus().damaged;
   int pending_load_count_ = 0;

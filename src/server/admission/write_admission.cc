@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "bucket/bucket_host.h"
+
 namespace rpstore {
 namespace {
 
@@ -110,7 +112,7 @@ void WriteAdmission::SetRetryAfter(Duration max_delay, wire::WriteReply& reply) 
       static_cast<std::uint32_t>(max_ms - runtime_.random()() % (max_ms / 2 + 1)));
 }
 
-void RegisterCreditHandler(Transport& transport, GroupCreditPools& credits) {
+void RegisterCreditHandler(Transport& transport, GroupCreditPools& credits, BucketHost& buckets) {
   transport.SetHandler(MessageType::kRequestCredit, [&](const Incoming& incoming) {
     constexpr std::uint32_t kMaxWaitMs = 2000;
     wire::CreditRequest request;
@@ -122,10 +124,13 @@ void RegisterCreditHandler(Transport& transport, GroupCreditPools& credits) {
     credits.GetPool(GroupId{request.group()})
         .RequestCredit({request.client_id(), request.min_bytes(), request.requested_bytes(),
                         incoming.arrival_time + max_wait,
-                        [&transport, token = incoming.reply_token](std::uint64_t size_bytes) {
+                        [&transport, &buckets, group = GroupId{request.group()},
+                         token = incoming.reply_token](std::uint64_t size_bytes) {
                           wire::CreditReply reply;
                           reply.set_credit_bytes(size_bytes);
                           reply.set_lifetime_ms(CreditPool::kLifetime.count());
+                          if (BucketGroup* owner = buckets.FindGroup(group))
+                            owner->WriteClockSample(reply);
                           transport.Reply(token, reply, {});
                         },
                         incoming.arrival_time - std::chrono::milliseconds(request.age_ms())});

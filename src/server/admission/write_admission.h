@@ -10,6 +10,8 @@
 
 namespace rpstore {
 
+class BucketHost;
+
 // Decides which writes the leaders of one node execute, and tells their clients when and how much
 // to send next. See docs/load-control.md.
 class WriteAdmission {
@@ -54,6 +56,6 @@ class WriteAdmission {
 };
 
 // Answers kRequestCredit from `credits`.
-void RegisterCreditHandler(Transport& transport, GroupCreditPools& credits);
+void RegisterCreditHandler(Transport& transport, GroupCreditPools& credits, BucketHost& buckets);
 
 }  // namespace rpstore
