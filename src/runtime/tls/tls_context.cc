@@ -23,6 +23,8 @@ void ConfigurePolicy(SSL_CTX* context) {
                                     "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:"
                                     "TLS_CHACHA20_POLY1305_SHA256") == 1);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  // An intermediate authority is a trust anchor by itself. Its root would also admit its siblings.
+  X509_STORE_set_flags(SSL_CTX_get_cert_store(context), X509_V_FLAG_PARTIAL_CHAIN);
   // Both sides already have the authority's certificate, so it is not sent.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
@@ -60,7 +62,7 @@ std::chrono::sys_seconds FindChainExpiryTime(const STACK_OF(X509) * chain) {
   return expiry_time;
 }
 
-// Returns the earliest notAfter of the chain from the certificate of `context` to its root.
+// Returns the earliest notAfter of the chain from the certificate of `context` to its trust anchor.
 std::chrono::sys_seconds FindExpiryTime(SSL_CTX* context) {
   STACK_OF(X509)* intermediates = nullptr;
   SSL_CTX_get0_chain_certs(context, &intermediates);
