@@ -1,5 +1,7 @@
 #include "http/http_connection.h"
 
+#include <netinet/tcp.h>
+
 #include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core.hpp>
@@ -27,8 +29,9 @@ constexpr std::uint32_t kMaxHeaderBytes = 16 << 10;
 constexpr std::size_t kMemoryPerBodyByte = 6;
 // A running write or status request outlasts its closed connection. For reads and for writes.
 constexpr std::size_t kMaxAbandonedRequests = 4096;
-// For each transfer, and for the wait for memory.
+// For a header, for each kTransferStepBytes of a body, and for the wait for memory.
 constexpr std::chrono::seconds kTimeout{30};
+constexpr std::size_t kTransferStepBytes = 256 << 10;
 // How long a write may have waited in the kernel: half of the timeout of the node's client.
 constexpr std::chrono::milliseconds kMaxWriteWait{2500};
 // The same if its connection is closed. A caller that only half-closes still awaits the response.
@@ -220,8 +223,23 @@ class HttpConnection final : public IdleConnection,
   }
 
   void ReadWholeBody() {
+    StartTransferStep(parser_->get().body().size());
+    ContinueBody({});
+  }
+
+  void ContinueBody(beast::error_code error) {
+    if (error || parser_->is_done()) return OnRequest(error);
+    RecordTransferProgress(parser_->get().body().size());
+    http::async_read_some(stream_, buffer_, *parser_, BindHandler(&HttpConnection::ContinueBody));
+  }
+
+  void StartTransferStep(std::size_t transferred_bytes) {
+    step_end_bytes_ = transferred_bytes + kTransferStepBytes;
     beast::get_lowest_layer(stream_).expires_after(kTimeout);
-    http::async_read(stream_, buffer_, *parser_, BindHandler(&HttpConnection::OnRequest));
+  }
+
+  void RecordTransferProgress(std::size_t transferred_bytes) {
+    if (transferred_bytes >= step_end_bytes_) StartTransferStep(transferred_bytes);
   }
 
   // Calls `proceed` once the reservation has the size of `demand`, or refuses the request.
@@ -368,7 +386,10 @@ class HttpConnection final : public IdleConnection,
     for (const std::string& part : body_parts_) body_bytes += part.size();
     response_.content_length(body_bytes);
     if (parser_->get().method() == http::verb::head) ReleaseBody();
-    beast::get_lowest_layer(stream_).expires_after(kTimeout);
+    if (response_.body().size() > kTransferStepBytes) {
+      body_parts_.insert(body_parts_.begin(), std::exchange(response_.body(), {}));
+    }
+    StartTransferStep(0);
     http::async_write(stream_, response_, BindHandler(&HttpConnection::SendBodyParts));
   }
 
@@ -377,7 +398,14 @@ class HttpConnection final : public IdleConnection,
     std::vector<asio::const_buffer> buffers;
     buffers.reserve(body_parts_.size());
     for (const std::string& part : body_parts_) buffers.push_back(asio::buffer(part));
-    asio::async_write(stream_, buffers, BindHandler(&HttpConnection::OnResponseSent));
+    StartTransferStep(0);
+    const auto get_next_write_bytes = [this](beast::error_code failure, std::size_t sent_bytes) {
+      if (failure) return std::size_t{0};
+      RecordTransferProgress(sent_bytes);
+      return kTransferStepBytes;
+    };
+    asio::async_write(stream_, buffers, get_next_write_bytes,
+                      BindHandler(&HttpConnection::OnResponseSent));
   }
 
   void ReleaseBody() {
@@ -419,6 +447,7 @@ class HttpConnection final : public IdleConnection,
   Clock::time_point arrival_time_;
   Duration header_wait_{};  // Of a write: how long before `arrival_time_` the kernel had it.
   Duration memory_wait_{};
+  std::size_t step_end_bytes_ = 0;  // The timeout restarts once this much of a body is transferred.
   asio::steady_timer abandonment_timer_{stream_.get_executor()};
   std::shared_ptr<MemoryReservation> memory_;
   std::unique_ptr<http::request_parser<http::string_body>> parser_;
@@ -431,6 +460,11 @@ class HttpConnection final : public IdleConnection,
 void StartHttpConnection(ConnectionContext& context, Tcp::socket socket) {
   beast::error_code ignored;
   socket.set_option(Tcp::no_delay(true), ignored);
+  // Otherwise the socket is writable only after a third of its buffer, of megabytes, has drained,
+  // which hides a slow reader's progress.
+  const int max_unsent_bytes = kTransferStepBytes;
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &max_unsent_bytes,
+             sizeof(max_unsent_bytes));
   if (context.tls) {
     const std::shared_ptr<SSL_CTX> handle = context.tls->AcquireNativeHandle();
     SSL_CTX_up_ref(handle.get());
