@@ -106,6 +106,9 @@ void CallCommand(Context& context, const Peer& peer, wire::AdminRequest request,
   const bool is_read_only =
       command == "ping" || command == "status" || command == "buckets" || command == "config-get";
   request.set_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
+  // Not the corrected time, which follows the cluster's clocks.
+  request.set_caller_time_us(context.runtime.GetWallTime().time_since_epoch() /
+                             std::chrono::microseconds(1));
   context.transport->Call(
       peer, is_read_only ? MessageType::kInspect : MessageType::kAdminister, request, {}, timeout,
       [&context, peer, is_read_only, done = std::move(done)](Result<Incoming> answer) mutable {

@@ -123,7 +123,7 @@ class CommandDispatcher final : public AdminService {
           context_.transport.GetCurrentCaller(),
           fmt::format("{} {}", command->name, FormatArguments(request.arguments_json())));
     }
-    RunCommand(*command, std::move(*arguments), deadline, incoming.reply_token);
+    RunCommand(*command, std::move(*arguments), deadline, incoming, request.caller_time_us());
     return Status::Ok();
   }
 
@@ -139,16 +139,23 @@ class CommandDispatcher final : public AdminService {
   }
 
   void RunCommand(const CommandDefinition& command, nlohmann::json arguments, TimePoint deadline,
-                  ReplyToken token) {
+                  const Incoming& incoming, std::int64_t caller_time_us) {
+    const ReplyToken token = incoming.reply_token;
+    std::optional<WallTime> caller_time;
+    if (caller_time_us != 0) {
+      constexpr std::int64_t kMaxTimeUs = Duration::max() / std::chrono::microseconds(2);
+      caller_time.emplace(
+          std::chrono::microseconds(std::clamp<std::int64_t>(caller_time_us, 0, kMaxTimeUs)));
+    }
     const auto step_timer = step_timers_.emplace(step_timers_.end());
     const auto send_reply = [this, step_timer, token](Result<std::string> result) {
       step_timers_.erase(step_timer);
       SendResult(token, std::move(result));
     };
     try {
-      command.run(std::make_shared<admin::Invocation>(
-          admin::Invocation{context_, lifecycle_, *step_timer, std::move(arguments), deadline,
-                            guard_.Wrap(send_reply), token}));
+      command.run(std::make_shared<admin::Invocation>(admin::Invocation{
+          context_, lifecycle_, *step_timer, std::move(arguments), deadline,
+          guard_.Wrap(send_reply), token, caller_time, incoming.GetEarliestArrivalTime()}));
     } catch (const nlohmann::json::exception& error) {
       send_reply(MakeError(StatusCode::kInvalidArgument, "invalid arguments for {}: {}",
                            command.name, error.what()));

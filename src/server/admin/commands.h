@@ -43,6 +43,9 @@ struct Invocation {
   TimePoint deadline;                   // For the reply. Counts from the kernel's receipt.
   Callback<Result<std::string>> reply;  // Called exactly once, with JSON text.
   ReplyToken reply_token;
+  // The caller's wall time when it sent the command. Not set for a client of 0.6.0.
+  std::optional<WallTime> caller_time;
+  TimePoint arrival_time;  // The earliest possible one.
   bool has_mutated = false;
 };
 using InvocationPointer = std::shared_ptr<Invocation>;

@@ -17,6 +17,7 @@ constexpr std::uint64_t kRetentionVersionStep = std::uint64_t{1} << 35;
 constexpr int kRetentionVersionStepCount = 2;
 // Reached after 134 million successful changes, and far from an overflow.
 constexpr std::uint64_t kMaxRetentionVersion = std::uint64_t{1} << 63;
+constexpr Duration kMaxCallerClockOffset = std::chrono::minutes(1);
 
 // Of two retention changes that read the same version, the longer period gets the higher one.
 // The offset is at most 1.1 million, and differs for periods that differ by 0.003% or more.
@@ -55,6 +56,8 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
     ExchangeSettings(invocation_, {}, SaveRequirement::kUnlessDiskFull,
                      [self = shared_from_this()](const Result<ExchangeResult>& result) {
                        if (!result) return self->Refuse(result.error());
+                       const Status status = self->CheckCallerClock(*result);
+                       if (!status.ok()) return self->Refuse(status);
                        self->ChooseVersions(*result);
                        self->CheckRetention(*result);
                      });
@@ -68,6 +71,22 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
   void Refuse(const Status& status) {
     if (invocation_->has_mutated) return Finish(MakeError(status));
     done_(MakeError(status.code(), "{}; nothing was changed", status.message()));
+  }
+
+  // The cutoff jumps to the cluster's time minus the period. If most clocks of the cluster are
+  // wrong, only the caller's can reveal that.
+  Status CheckCallerClock(const ExchangeResult& result) const {
+    if (!proposed_.retention || !invocation_->caller_time) return Status::Ok();
+    const Duration elapsed = invocation_->context.runtime.Now() - invocation_->arrival_time;
+    const Duration lead = result.earlier_time - (*invocation_->caller_time + elapsed);
+    const Duration lag = *invocation_->caller_time - result.later_time;
+    if (std::max(lead, lag) <= kMaxCallerClockOffset) return Status::Ok();
+    return MakeStatus(StatusCode::kInvalidArgument,
+                      "the clocks of most nodes are {} s {} the caller's, and retention needs them "
+                      "to agree within {} s; correct the wrong clocks",
+                      std::max(lead, lag) / std::chrono::seconds(1),
+                      lead > lag ? "ahead of" : "behind",
+                      kMaxCallerClockOffset / std::chrono::seconds(1));
   }
 
   void ChooseVersions(const ExchangeResult& result) {
@@ -115,12 +134,20 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
 
   // A concurrent change is published on a majority, and this one is reserved on a majority. So
   // either this function finds that change, or CheckNoHigherVersion fails for that change.
-  bool WouldOverrideUnknownPeriod() const {
-    if (!values_.contains("retention")) return false;
-    const ClusterSettings& current = GetCurrentSettings();
-    const std::uint64_t version = current.GetEntry("retention").version;
-    return version > initial_retention_version_ && version <= entries_.at("retention").version &&
-           current.retention != proposed_.retention;
+  Status CheckNoUnknownChangeIsOverridden() const {
+    const SettingValues current_values = GetCurrentSettings().ListValues();
+    const SettingValues proposed_values = proposed_.ListValues();
+    for (const auto& [name, entry] : entries_) {
+      const std::uint64_t version = GetCurrentSettings().GetEntry(name).version;
+      if (version <= initial_settings_.GetEntry(name).version || version > entry.version ||
+          current_values.at(name) == proposed_values.at(name)) {
+        continue;
+      }
+      return MakeStatus(StatusCode::kInvalidArgument,
+                        "a concurrent change has set {} to {}, so repeat the command", name,
+                        current_values.at(name));
+    }
+    return Status::Ok();
   }
 
   // The command that holds a higher reservation may still publish another period.
@@ -131,11 +158,8 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
   }
 
   void PublishEntries() {
-    if (WouldOverrideUnknownPeriod()) {
-      return Refuse(MakeStatus(StatusCode::kInvalidArgument,
-                               "a concurrent change has set retention to {}, so repeat the command",
-                               GetCurrentSettings().ListValues().at("retention")));
-    }
+    if (const Status status = CheckNoUnknownChangeIsOverridden(); !status.ok())
+      return Refuse(status);
     if (const Status status = invocation_->BeginMutation(); !status.ok())
       return done_(MakeError(status));
     invocation_->context.membership.MergeSettings(entries_, nullptr);
@@ -200,9 +224,8 @@ class SettingChange : public std::enable_shared_from_this<SettingChange> {
   ClusterSettings proposed_;  // The defaults, with `values_`.
   SettingEntries entries_;
   int step_count_ = 0;  // Of RaiseRetentionVersion.
-  // The published one when the command arrived. Its caller may not have seen a later change.
-  const std::uint64_t initial_retention_version_ =
-      GetCurrentSettings().GetEntry("retention").version;
+  // As the command found them. Its caller may not have seen a later change.
+  const ClusterSettings initial_settings_ = GetCurrentSettings();
 };
 
 }  // namespace

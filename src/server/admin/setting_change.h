@@ -11,7 +11,8 @@ using SettingValues = std::map<std::string, std::string>;
 
 // Changes the valid settings `values`, in these steps:
 //
-// 1. Read the highest versions, and the time, from a majority of the hosts.
+// 1. Read the highest versions, and the time, from a majority of the hosts. A retention period is
+//    refused if that time differs from the caller's.
 // 2. Unless `accepts_data_loss`, check that a new retention period expires no record. Unavailable
 //    ranges are exempt if the period is not shorter than the current one.
 // 3. Reserve higher versions on a majority.
