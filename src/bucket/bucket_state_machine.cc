@@ -224,6 +224,10 @@ void BucketStateMachine::Propose(const wire::BucketCommand& command, Callback<St
 }
 
 void BucketStateMachine::CreateFirstBucket(Callback<Status> done) {
+  // Without a cutoff, the bucket would acknowledge expired keys and then erase them.
+  if (leader_ && !state_.has_owned_keys && !leader_->retention_cutoff().EnsureSettingIsLogged()) {
+    return done({StatusCode::kUnavailable, "the first group has not logged `retention` yet"});
+  }
   wire::BucketCommand command;
   command.set_create_first_bucket(true);
   Propose(command, std::move(done));

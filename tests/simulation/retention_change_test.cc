@@ -329,8 +329,7 @@ TEST_F(RetentionChangeTest, OtherSettingWhoseCallerHasDisconnectedUnnoticedIsDro
   StartChangeAtCutOffNode("1h", "replace-after").CutPower();
   ASSERT_EQ(SetSettingAt(1, "replace-after", "2h"), StatusCode::kOk);
   HealAndExpectRetention(720h);
-  EXPECT_KNOWN_BUG("expired-write-lands-after-pause",
-                   cluster_.node(1)->context().membership.settings().replace_after == 2h);
+  EXPECT_EQ(cluster_.node(1)->context().membership.settings().replace_after, 2h);
 }
 
 TEST_F(RetentionChangeTest, InterruptedChangeDoesNotOverrideAPeriodThatOnlyTheLogsHave) {
@@ -602,8 +601,35 @@ TEST_F(RetentionChangeTest, TwoClocksThatAreAYearAheadDeleteNothing) {
   EXPECT_EQ(CountRecords(), 600);
 }
 
-TEST_F(RetentionChangeTest, CutoffStaysAheadIfAllClocksWereAheadDuringTheChange) {
+TEST_F(RetentionChangeTest, PeriodIsRefusedIfAllClocksDifferFromTheCallers) {
+  InsertRecords(0s, 20);
+  for (const Duration offset : {Duration(2h), Duration(-2h)}) {
+    for (std::size_t node = 0; node < cluster_.node_count(); ++node)
+      cluster_.machine(node).JumpWallClock(offset);
+    const auto refused = SetRetention("1h", /*accepts_data_loss=*/true);
+    ASSERT_FALSE(refused);
+    EXPECT_THAT(refused.error().ToString(),
+                AllOf(HasSubstr(offset > 0s ? "ahead of the caller's" : "behind the caller's"),
+                      HasSubstr("nothing was changed")));
+    EXPECT_TRUE(SetRetention("none"));
+    for (std::size_t node = 0; node < cluster_.node_count(); ++node)
+      cluster_.machine(node).JumpWallClock(-offset);
+  }
+  cluster_.world().RunFor(30s);
+  EXPECT_EQ(CountRecords(), 20);
+}
+
+TEST(InitialRetentionTest, ExpiredKeyIsRefusedFromTheStart) {
+  SimCluster cluster({.node_count = 3, .settings = {{"retention", "1h"}}});
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  const auto time = std::chrono::floor<Timestamp::duration>(client.machine().GetWallTime() - 2h);
+  ASSERT_TRUE(cluster.Initialize().ok());
+  EXPECT_TRUE(client.Insert(EncodeKey("R1", time, "id").value(), "value").IsKeyExpired());
+}
+
+TEST_F(RetentionChangeTest, CutoffStaysAheadIfTheCallersClockWasAheadToo) {
   const auto jump_clocks = [this](Duration offset) {
+    client_.machine().JumpWallClock(offset);
     for (std::size_t node = 0; node < cluster_.node_count(); ++node)
       cluster_.machine(node).JumpWallClock(offset);
   };

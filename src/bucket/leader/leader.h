@@ -20,6 +20,7 @@ class Leader {
 
   Proposer& proposer() { return context_.proposer; }
   WriteQueue& writes() { return writes_; }
+  RetentionCutoff& retention_cutoff() { return retention_cutoff_; }
   const KeySampler& key_sampler() const { return key_sampler_; }
   // See BucketGroup::RegisterRepair.
   std::uint64_t repair_id() const { return repair_id_; }

@@ -65,6 +65,16 @@ void RetentionCutoff::ScheduleSettingProposal(int attempt_count) {
   });
 }
 
+bool RetentionCutoff::EnsureSettingIsLogged() {
+  const ClusterSettings& settings = context_.host.membership.settings();
+  if (!settings.retention ||
+      settings.GetEntry("retention").version <= context_.state.retention.setting_version) {
+    return true;
+  }
+  clock_.Read([this](const GroupClock::Reading& reading) { ProposeCutoff(reading); });
+  return false;
+}
+
 // The applied state refuses keys below the unchecked cutoff, so a count of 0 stays true.
 void RetentionCutoff::CheckStoredRecords() {
   const RetentionState& current = context_.state.retention;

@@ -21,6 +21,9 @@ class RetentionCutoff {
   void Tick();
   // Logs a newer retention setting before the next tick. Each attempt asks another member.
   void ScheduleSettingProposal(int attempt_count = 2);
+  // Returns whether the group has logged this node's retention period, if there is one. Otherwise
+  // starts an attempt to log it, even if the group has no bucket.
+  bool EnsureSettingIsLogged();
 
  private:
   void CheckStoredRecords();
