@@ -136,8 +136,8 @@ class RaftGroupHost final : public GroupHost {
   }
 
   Status RemoveWitness(NodeId node) override {
-    return context_.runtime.file_system().Remove(
-        Witness::GetPath(context_.options.runtime_directory, node));
+    return Witness::Remove(context_.runtime.file_system(), context_.options.runtime_directory,
+                           node);
   }
 
   RaftReplica* FindReplica(GroupId group) override {

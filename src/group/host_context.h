@@ -81,6 +81,14 @@ struct HostContext {
     batcher.SuggestAddress(recipient);
     return AddControlMessage(group, recipient.id);
   }
+  // For a message that the recipient must drop if the replica `sender` is superseded.
+  template <typename Recipient>
+  wire::GroupControlMessage& AddControlMessage(GroupId group, const Recipient& recipient,
+                                               const raft::Raft& sender) {
+    wire::GroupControlMessage& message = AddControlMessage(group, recipient);
+    EncodeVerification(sender.verification(), message);
+    return message;
+  }
 };
 
 }  // namespace rpstore::replication

@@ -117,7 +117,7 @@ bool MemberTracker::IsCommittedMember(NodeId node) const {
 void MemberTracker::SendProbes(const std::vector<Peer>& peers) {
   for (const Peer& peer : peers) {
     if (peer.id == context_.self()) continue;
-    wire::MemberProbe& probe = *context_.AddControlMessage(group_, peer).mutable_probe();
+    wire::MemberProbe& probe = *context_.AddControlMessage(group_, peer, raft_).mutable_probe();
     probe.set_incarnation(ToInteger(raft_.incarnation()));
     EncodePosition(raft_.GetCommitPosition(), *probe.mutable_commit());
   }
@@ -142,7 +142,7 @@ void MemberTracker::HandleProbe(const Peer& sender, const wire::MemberProbe& pro
     former_members_[sender.id] = {sender, context_.tick_count};
   }
   wire::MemberProbeReply& reply =
-      *context_.AddControlMessage(group_, sender.id).mutable_probe_reply();
+      *context_.AddControlMessage(group_, sender.id, raft_).mutable_probe_reply();
   EncodePosition(raft_.GetCommitPosition(), *reply.mutable_commit());
   reply.set_is_member(IsCommittedMember(sender.id));
   reply.set_sender_is_voter(log.GetConfigurationAt(raft_.commit_index()).IsVoter(context_.self()));

@@ -21,6 +21,20 @@ constexpr Duration kMaxPortSilence = std::chrono::milliseconds(700);
 
 Status MakeNotLeaderError() { return {StatusCode::kNotLeader, "the replica is not the leader"}; }
 
+raft::Options MakeRaftOptions(HostContext& context, GroupId group, bool is_founding) {
+  const bool has_witness_bit = context.witness->IsVerified(group);
+  raft::Options options{
+      .self = {context.self(), Incarnation{context.runtime.random()()}},
+      .verified = (is_founding || has_witness_bit) && !context.unconfirmed_groups.contains(group),
+      .verification = context.witness->GetVerification(group),
+      .records_verifications = context.options.version_gate->IsFinalized()};
+  // Version 0.6.0 has set the bit, or the witness has lost its second file.
+  if (has_witness_bit && options.verification.IsEmpty()) {
+    options.verification = {raft::kFoundingPosition, options.self.incarnation};
+  }
+  return options;
+}
+
 }  // namespace
 
 RaftReplica::RaftReplica(HostContext& context, GroupId group, GroupDirectory& directory,
@@ -30,15 +44,12 @@ RaftReplica::RaftReplica(HostContext& context, GroupId group, GroupDirectory& di
       start_tick_(context.tick_count),
       checkpointer_(context, group, directory, stored),
       snapshots_(context, checkpointer_),
-      raft_({.self = {context.self(), Incarnation{context.runtime.random()()}},
-             .verified = (stored.founding || context.witness->IsVerified(group)) &&
-                         !context.unconfirmed_groups.contains(group)},
-            std::move(stored.raft_state)),
+      raft_(MakeRaftOptions(context, group, stored.founding), std::move(stored.raft_state)),
       applier_(raft_),
       barriers_(context, group, raft_, applier_, [this] { StartLogExchange(); }),
       members_(context, group, raft_, checkpointer_.join_position()),
       replacer_(context, group, raft_),
-      witness_verified_(context.witness->IsVerified(group)) {
+      witness_verification_(context.witness->GetVerification(group)) {
   // All replicas together are a quorum even if unverified, and all may have been declared dead.
   raft_.SetCampaignSuspended(context.unconfirmed_groups.contains(group));
   context_.runtime.Post(guard_.Wrap([this] {
@@ -239,8 +250,20 @@ Status RaftReplica::Nominate(Incarnation incarnation, raft::Nomination nominatio
   return Status::Ok();
 }
 
+bool RaftReplica::AdmitSender(NodeId sender, const Verification& verification, bool is_verified) {
+  if (raft_.AdmitSender(sender, verification, is_verified)) return true;
+  if (!verification.IsEmpty()) context_.runtime.HitProbe("group.superseded_message_dropped");
+  MarkChanged();
+  return false;
+}
+
 void RaftReplica::HandleRaftMessage(raft::Message message, SenderState sender_state) {
   if (removal()) return;  // It must acknowledge nothing that its deletion would then lose.
+  if (message.kind == raft::MessageKind::kSuperseded) {
+    raft_.Step(std::move(message));
+    return MarkChanged();
+  }
+  if (!AdmitSender(message.from.node, message.verification, message.verified)) return;
   members_.RecordContact(message.from.node, message.verified, sender_state.apply_lagging,
                          message.idle);
   members_.RecordSenderState(message.from.node, sender_state);
@@ -262,6 +285,10 @@ void RaftReplica::HandleRaftMessage(raft::Message message, SenderState sender_st
 
 void RaftReplica::HandleControlMessage(const Peer& sender,
                                        const wire::GroupControlMessage& message) {
+  // A reader counts its own answer, so its request is a claim to be verified.
+  const bool is_verified = message.has_barrier_request() || message.barrier_reply().verified() ||
+                           message.probe_reply().verified();
+  if (!AdmitSender(sender.id, DecodeVerification(message), is_verified)) return;
   if (message.has_probe()) return members_.HandleProbe(sender, message.probe(), IsDamaged());
   if (raft_.IsFenced(sender.id)) return;
   if (message.has_probe_reply()) HandleProbeReply(sender.id, message.probe_reply());
@@ -322,6 +349,7 @@ void RaftReplica::Tick() {
     raft_.Tick({runtime.GetQueueDelay(), runtime.Now() - runtime.network().GetArrivalTime(),
                 runtime.network().HasUnreadInput()});
   }
+  if (context_.options.version_gate->IsFinalized()) raft_.EnableVerificationRecords();
   if (on_founded_) TickFounding();
   TickClosedState();
   TickImpairedState();
@@ -354,12 +382,18 @@ void RaftReplica::Process() {
     context_.unconfirmed_groups.erase(group_);
     checkpointer_.ClearRecreated();
   }
-  if (raft_.verified() && !std::exchange(witness_verified_, true)) {
-    context_.witness->SetVerified(group_, true, checkpointer_.wal_sequence());
-    context_.runtime.HitProbe("group.verified");
-  }
+  UpdateWitness();
   ExecuteEffects();
   PublishRouteChange();
+}
+
+void RaftReplica::UpdateWitness() {
+  const Verification& verification = raft_.verification();
+  if (verification == witness_verification_) return;
+  witness_verification_ = verification;
+  context_.witness->SetVerified(group_, !verification.IsEmpty(), checkpointer_.wal_sequence());
+  context_.witness->SetVerification(group_, verification);
+  if (raft_.verified()) context_.runtime.HitProbe("group.verified");
 }
 
 void RaftReplica::ApplyCommittedEntries() {
@@ -404,9 +438,19 @@ void RaftReplica::ExecuteEffects() {
     auto& offer = *context_.AddControlMessage(group_, follower).mutable_snapshot_offer();
     EncodePosition(raft_.log().compaction_point(), *offer.mutable_min_position());
   }
+  if (effects.superseded) {
+    spdlog::warn(
+        "group {:016x} has seen another run of this node, such as a copy of its directory; "
+        "the replica counts in no majority until it has caught up",
+        ToInteger(group_));
+    context_.runtime.HitProbe("group.verification_revoked");
+    context_.witness->SetVerified(group_, false);
+    witness_verification_ = {};
+  }
   if (effects.diverged && !std::exchange(diverged_, true)) {
     needs_repair_ = has_wrong_contents_ = true;  // Also if the state is already closed.
-    ReportCorruption({StatusCode::kCorruption, "a forced recovery discarded committed entries"});
+    ReportCorruption(
+        {StatusCode::kCorruption, "the leader lacks entries that this replica has committed"});
   }
 }
 

@@ -33,6 +33,10 @@ class RaftReplica final : public Replica {
                         Callback<Status> done) override;
   bool ConfirmTerm(NodeId leader, Term term) const override;
   LogPosition GetExchangedPosition() const override { return raft_.exchanged_position(); }
+  Verification GetVerification() const override { return raft_.verification(); }
+  Verification GetVerificationRecord(NodeId member) const override {
+    return raft_.log().GetVerificationRecord(member);
+  }
   LogIndex GetAppliedIndex() const override { return applier_.applied().index; }
   void ReportCorruption(const Status& cause) override;
   void ReportDamagedFile(const Status& cause) override;
@@ -70,7 +74,7 @@ class RaftReplica final : public Replica {
   bool needs_repair() const { return needs_repair_; }
   bool has_wrong_contents() const { return has_wrong_contents_; }
   bool IsRecreated() const { return checkpointer_.recreated(); }
-  // Whether a forced recovery discarded entries that this replica had committed.
+  // Whether the group discarded entries that this replica had committed.
   bool diverged() const { return diverged_; }
   // Returns each of the other members, and of the former ones that still have a replica, in turn.
   std::optional<Peer> SelectRepairSource();
@@ -88,11 +92,13 @@ class RaftReplica final : public Replica {
   const std::optional<Removal>& removal() const { return members_.removal(); }
 
  private:
-  bool AwaitsConfirmation() const { return witness_verified_ && !raft_.verified(); }
+  bool AwaitsConfirmation() const { return !raft_.verification().IsEmpty() && !raft_.verified(); }
   bool IsDamaged() const { return needs_repair_ || checkpointer_.damaged(); }
   bool IsImpaired() const;
   bool IsPortBlocked(NodeId node) const;
   SenderState GetSenderState() const;
+  bool AdmitSender(NodeId sender, const Verification& verification, bool is_verified);
+  void UpdateWitness();
   void RequestConfirmation();
   void HandleProbeReply(NodeId sender, const wire::MemberProbeReply& reply);
   void MarkChanged();
@@ -126,7 +132,7 @@ class RaftReplica final : public Replica {
 
   bool changed_ = false;
   bool destroying_ = false;
-  bool witness_verified_;
+  Verification witness_verification_;
   // The leader, term and committed configuration index of the latest route change.
   std::tuple<NodeId, Term, LogIndex> published_route_;
   Term transfer_term_{};  // The last term that a leader asked this replica to start.

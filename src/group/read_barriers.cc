@@ -139,7 +139,7 @@ void ReadBarriers::SendRequests(std::uint64_t id, Barrier& barrier) {
       if (barrier.FindAnswer(voter.id) != nullptr || raft_.IsFenced(voter.id)) continue;
       if (asks_one_peer && !raft_.IsLeader() && voter.id != raft_.leader()) continue;
       wire::BarrierRequest& request =
-          *context_.AddControlMessage(group_, voter).mutable_barrier_request();
+          *context_.AddControlMessage(group_, voter, raft_).mutable_barrier_request();
       request.set_incarnation(incarnation_);
       request.set_id(id);
       request.set_applied_index(ToInteger(applier_.applied().index));
@@ -165,7 +165,8 @@ void ReadBarriers::HandleRequest(NodeId sender, const wire::BarrierRequest& requ
     context_.runtime.HitProbe("group.read_needs_unsent_entry");
   }
   raft_.ExpediteEntries(sender, answer.required.index);
-  wire::BarrierReply& reply = *context_.AddControlMessage(group_, sender).mutable_barrier_reply();
+  wire::BarrierReply& reply =
+      *context_.AddControlMessage(group_, sender, raft_).mutable_barrier_reply();
   reply.set_incarnation(request.incarnation());
   reply.set_id(request.id());
   EncodePosition(answer.required, *reply.mutable_required());

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/verification.h"
 #include "group/state_machine.h"
 #include "raft/nomination.h"
 #include "raft/urgency.h"
@@ -83,6 +84,10 @@ class Replica {
   virtual bool ConfirmTerm(NodeId leader, Term term) const = 0;
   // A confirmed claim of this position's term holds only if the leader had applied the position.
   virtual LogPosition GetExchangedPosition() const = 0;
+  // It also holds only if the leader's record of the follower does not supersede the follower's
+  // Verification.
+  virtual Verification GetVerification() const = 0;
+  virtual Verification GetVerificationRecord(NodeId member) const = 0;
   virtual LogIndex GetAppliedIndex() const = 0;
   // The state machine cannot read its files. The replica stops serving until it is repaired from
   // peers (for kCorruption) or reopened. An entry whose Apply calls this counts as not applied.

@@ -38,6 +38,17 @@ std::vector<NodeId> DecodeNodeIds(const EncodedIds& encoded) {
   return nodes;
 }
 
+wire::RaftPosition ToWire(LogPosition position) {
+  wire::RaftPosition encoded;
+  encoded.set_term(ToInteger(position.term));
+  encoded.set_index(ToInteger(position.index));
+  return encoded;
+}
+
+LogPosition FromWire(const wire::RaftPosition& encoded) {
+  return {Term{encoded.term()}, LogIndex{encoded.index()}};
+}
+
 wire::RaftConfiguration ToWire(const Configuration& configuration) {
   wire::RaftConfiguration encoded;
   EncodePeers(configuration.voters, *encoded.mutable_voters());
@@ -109,6 +120,9 @@ Result<std::vector<Entry>> DecodeEntries(const wire::RaftEntries& encoded,
     if (entry.type == EntryType::kConfiguration && !DecodeConfiguration(entry.payload.view())) {
       return MakeMalformedError("configuration entry");
     }
+    if (entry.type == EntryType::kVerification && !DecodeVerificationEntry(entry.payload.view())) {
+      return MakeMalformedError("verification entry");
+    }
     entries.push_back(std::move(entry));
   }
   return entries;
@@ -154,6 +168,7 @@ void EncodeMessage(const Message& message, wire::RaftMessage& encoded,
   encoded.set_to(ToInteger(message.to));
   encoded.set_term(ToInteger(message.term));
   encoded.set_verified(message.verified);
+  EncodeVerification(message.verification, encoded);
   encoded.set_position_term(ToInteger(message.position.term));
   encoded.set_position_index(ToInteger(message.position.index));
   encoded.set_commit_term(ToInteger(message.commit.term));
@@ -174,7 +189,7 @@ Result<Message> DecodeMessage(const wire::RaftMessage& encoded, std::string_view
   Result<std::vector<Entry>> entries = DecodeEntries(encoded.entries(), attachment);
   if (!entries) return MakeError(entries.error());
   const LogPosition position{Term{encoded.position_term()}, LogIndex{encoded.position_index()}};
-  if (encoded.kind() > ToInteger(MessageKind::kExchangeReply) || !StartsAfter(*entries, position)) {
+  if (encoded.kind() > ToInteger(MessageKind::kSuperseded) || !StartsAfter(*entries, position)) {
     return MakeMalformedError("message");
   }
   return Message{
@@ -183,6 +198,7 @@ Result<Message> DecodeMessage(const wire::RaftMessage& encoded, std::string_view
       .to = NodeId{encoded.to()},
       .term = Term{encoded.term()},
       .verified = encoded.verified(),
+      .verification = DecodeVerification(encoded),
       .position = position,
       .commit = {Term{encoded.commit_term()}, LogIndex{encoded.commit_index()}},
       .entries = std::move(*entries),
@@ -233,19 +249,25 @@ Result<DurableState> DecodeDurableState(std::string_view bytes) {
 
 wire::RaftLogBase EncodeLogBase(const LogBase& base) {
   wire::RaftLogBase encoded;
-  encoded.mutable_position()->set_term(ToInteger(base.position.term));
-  encoded.mutable_position()->set_index(ToInteger(base.position.index));
+  *encoded.mutable_position() = ToWire(base.position);
   *encoded.mutable_configuration() = ToWire(base.configuration);
   encoded.set_configuration_index(ToInteger(base.configuration_index));
+  for (const auto& [node, verification] : base.verification_records) {
+    wire::RaftVerificationRecord& record = *encoded.add_verification_records();
+    record.set_node(ToInteger(node));
+    EncodeVerification(verification, record);
+  }
   return encoded;
 }
 
 Result<LogBase> DecodeLogBase(const wire::RaftLogBase& encoded) {
-  const wire::RaftPosition& position = encoded.position();
-  if (encoded.configuration_index() > position.index()) return MakeMalformedError("log base");
-  return LogBase{{Term{position.term()}, LogIndex{position.index()}},
-                 FromWire(encoded.configuration()),
-                 LogIndex{encoded.configuration_index()}};
+  LogBase base{FromWire(encoded.position()), FromWire(encoded.configuration()),
+               LogIndex{encoded.configuration_index()}};
+  if (base.configuration_index > base.position.index) return MakeMalformedError("log base");
+  for (const wire::RaftVerificationRecord& record : encoded.verification_records()) {
+    base.verification_records[NodeId{record.node()}] = DecodeVerification(record);
+  }
+  return base;
 }
 
 Slice EncodeConfiguration(const Configuration& configuration) {
@@ -260,8 +282,26 @@ Result<Configuration> DecodeConfiguration(std::string_view payload) {
   return FromWire(encoded);
 }
 
-Slice EncodeReplicaId(const ReplicaId& replica) {
-  return Slice(ToWire(replica).SerializeAsString());
+// Compatibility with 0.6.0: it compares the payload of an entry that is not recorded, byte for
+// byte, with its own RaftReplicaId.
+Slice EncodeVerificationEntry(const VerificationEntry& entry) {
+  wire::RaftVerificationEntry encoded;
+  encoded.set_node(ToInteger(entry.replica.node));
+  encoded.set_incarnation(ToInteger(entry.replica.incarnation));
+  encoded.set_is_recorded(entry.is_recorded);
+  if (entry.earlier_position) *encoded.mutable_earlier_position() = ToWire(*entry.earlier_position);
+  return Slice(encoded.SerializeAsString());
+}
+
+Result<VerificationEntry> DecodeVerificationEntry(std::string_view payload) {
+  wire::RaftVerificationEntry encoded;
+  if (!encoded.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+    return MakeMalformedError("verification entry");
+  }
+  VerificationEntry entry{{NodeId{encoded.node()}, Incarnation{encoded.incarnation()}},
+                          encoded.is_recorded()};
+  if (encoded.has_earlier_position()) entry.earlier_position = FromWire(encoded.earlier_position());
+  return entry;
 }
 
 }  // namespace rpstore::raft

@@ -31,6 +31,7 @@ Result<LogBase> DecodeLogBase(const wire::RaftLogBase& encoded);
 // The payloads of kConfiguration and kVerification entries.
 Slice EncodeConfiguration(const Configuration& configuration);
 Result<Configuration> DecodeConfiguration(std::string_view payload);
-Slice EncodeReplicaId(const ReplicaId& replica);
+Slice EncodeVerificationEntry(const VerificationEntry& entry);
+Result<VerificationEntry> DecodeVerificationEntry(std::string_view payload);
 
 }  // namespace rpstore::raft

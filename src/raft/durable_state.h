@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/slice.h"
+#include "base/verification.h"
 #include "raft/configuration.h"
 #include "rpstore/status.h"
 
@@ -26,8 +28,21 @@ enum class EntryType : std::uint8_t {
   kCommand = 0,        // The payload belongs to the state machine.
   kNoOp = 1,           // The first entry of a term.
   kConfiguration = 2,  // Takes effect in Raft when appended. See Log::GetConfigurationAt.
-  kVerification = 3,   // Verifies the ReplicaId in the payload when that replica applies it.
+  kVerification = 3,   // The payload is a VerificationEntry.
 };
+
+struct VerificationEntry {
+  // It becomes verified when it has synced and applied the entry.
+  ReplicaId replica;
+  // Whether the entry updates the member's record, which takes effect when it is appended.
+  bool is_recorded = false;
+  // If set, the entry verifies no replica. It only records a Verification with this position.
+  std::optional<LogPosition> earlier_position;
+  bool operator==(const VerificationEntry&) const = default;
+};
+
+// The latest Verification of each member.
+using VerificationRecords = std::map<NodeId, Verification>;
 
 struct Entry {
   LogPosition position;
@@ -54,6 +69,7 @@ struct LogBase {
   Configuration configuration;
   // The entry that introduced `configuration`. It increases with every membership change.
   LogIndex configuration_index{};
+  VerificationRecords verification_records;  // Of the members of `configuration`.
 };
 
 // One WAL record. `entries` replace every stored entry at or after the index of their first.

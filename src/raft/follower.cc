@@ -2,8 +2,6 @@
 #include <algorithm>
 #include <utility>
 
-#include <absl/algorithm/container.h>
-
 #include "raft/raft.h"
 
 namespace rpstore::raft {
@@ -14,14 +12,19 @@ bool Raft::ContradictsCommittedPrefix(LogPosition position) const {
   return position.index <= commit_index_ && !log_.Contains(position);
 }
 
+std::optional<LogPosition> Raft::FindCommitConflict(const Message& request) const {
+  if (ContradictsCommittedPrefix(request.position)) return request.position;
+  for (const Entry& entry : request.entries) {
+    if (ContradictsCommittedPrefix(entry.position)) return entry.position;
+  }
+  return std::nullopt;
+}
+
 void Raft::HandleAppend(Message request) {
-  if (ContradictsCommittedPrefix(request.position) ||
-      absl::c_any_of(request.entries, [&](const Entry& entry) {
-        return ContradictsCommittedPrefix(entry.position);
-      })) {
-    // Without a fence the sender is a deposed leader: AdvanceCommit conveys a later term's commit
-    // but not the term.
-    effects_.diverged |= !request.fenced.empty();
+  if (const std::optional<LogPosition> conflict = FindCommitConflict(request)) {
+    // Without a fence the sender may be a deposed leader: AdvanceCommit conveys a later term's
+    // commit but not the term. Such a leader cannot have committed its own entry at that index.
+    effects_.diverged |= !request.fenced.empty() || conflict->index <= request.commit.index;
     return;
   }
   CancelNomination();

@@ -53,7 +53,7 @@ void Raft::BecomeLeader() {
   if (elected && *elected != log_.configuration()) {
     AppendAsLeader(EntryType::kConfiguration, EncodeConfiguration(*elected));
   }
-  if (!verified_) AppendAsLeader(EntryType::kVerification, EncodeReplicaId(options_.self));
+  if (!verified_) AppendVerification(options_.self, verification_);
 }
 
 // Acknowledged entries replace heartbeats. Unacknowledged ones do not: they may be lost, or wait

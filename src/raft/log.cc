@@ -6,9 +6,19 @@
 #include "raft/codec.h"
 
 namespace rpstore::raft {
+namespace {
+
+// `history` maps the index of an entry to the value that it introduces.
+template <typename History>
+auto FindValueAt(History& history, LogIndex index) {
+  return std::prev(history.upper_bound(index));
+}
+
+}  // namespace
 
 Log::Log(const LogBase& base, std::vector<Entry> entries) : compaction_point_(base.position) {
   configurations_[base.configuration_index] = base.configuration;
+  verification_records_[base.position.index] = base.verification_records;
   for (Entry& entry : entries) Append(std::move(entry));
 }
 
@@ -23,13 +33,45 @@ LogPosition Log::GetPosition(LogIndex index) const {
 
 const Configuration& Log::GetConfigurationAt(LogIndex index) const {
   RP_CHECK(index >= compaction_point_.index);
-  return std::prev(configurations_.upper_bound(index))->second;
+  return FindValueAt(configurations_, index)->second;
 }
 
 LogBase Log::GetBaseAt(LogIndex index) const {
   const LogPosition position = GetPosition(index);
-  const auto current = std::prev(configurations_.upper_bound(index));
-  return {position, current->second, current->first};
+  const auto current = FindValueAt(configurations_, index);
+  LogBase base{position, current->second, current->first,
+               FindValueAt(verification_records_, index)->second};
+  std::erase_if(base.verification_records, [&base](const auto& record) {
+    return base.configuration.FindMember(record.first) == nullptr;
+  });
+  return base;
+}
+
+Verification Log::GetVerificationRecord(NodeId node) const {
+  const VerificationRecords& records = verification_records_.rbegin()->second;
+  const auto found = records.find(node);
+  return found == records.end() ? Verification{} : found->second;
+}
+
+void Log::UpdateVerificationRecords(const Entry& entry) {
+  const VerificationEntry decoded = DecodeVerificationEntry(entry.payload.view()).value();
+  const Verification verification{decoded.earlier_position.value_or(entry.position),
+                                  decoded.replica.incarnation};
+  const Verification previous = GetVerificationRecord(decoded.replica.node);
+  // Successive leaders can repeat the entry for one incarnation, which the first one verifies.
+  if (!decoded.is_recorded || verification.incarnation == previous.incarnation ||
+      verification.position <= previous.position) {
+    return;
+  }
+  VerificationRecords records = verification_records_.rbegin()->second;
+  // A read barrier uses the applied configuration, which may not be the latest.
+  std::erase_if(records, [this](const auto& record) {
+    return std::ranges::none_of(configurations_, [&record](const auto& configuration) {
+      return configuration.second.FindMember(record.first) != nullptr;
+    });
+  });
+  records[decoded.replica.node] = verification;
+  verification_records_[entry.position.index] = std::move(records);
 }
 
 bool Log::Contains(LogPosition position) const {
@@ -62,6 +104,7 @@ void Log::Append(Entry entry) {
     RP_CHECK(configuration.has_value());  // The codec validates entries from a network or a disk.
     configurations_[entry.position.index] = std::move(*configuration);
   }
+  if (entry.type == EntryType::kVerification) UpdateVerificationRecords(entry);
   size_bytes_ += GetEntryBytes(entry);
   entries_.push_back(std::move(entry));
 }
@@ -73,6 +116,8 @@ void Log::TruncateFrom(LogIndex first) {
     entries_.pop_back();
   }
   configurations_.erase(configurations_.lower_bound(first), configurations_.end());
+  verification_records_.erase(verification_records_.lower_bound(first),
+                              verification_records_.end());
 }
 
 void Log::CompactThrough(LogIndex last) {
@@ -83,7 +128,9 @@ void Log::CompactThrough(LogIndex last) {
     entries_.pop_front();
   }
   configurations_.erase(configurations_.begin(),
-                        std::prev(configurations_.upper_bound(compaction_point_.index)));
+                        FindValueAt(configurations_, compaction_point_.index));
+  verification_records_.erase(verification_records_.begin(),
+                              FindValueAt(verification_records_, compaction_point_.index));
 }
 
 }  // namespace rpstore::raft

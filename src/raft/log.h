@@ -9,7 +9,8 @@
 
 namespace rpstore::raft {
 
-// Every entry after the compaction point, in memory, and the configurations that they introduce.
+// Every entry after the compaction point, in memory, and the configurations and verification
+// records that they introduce.
 class Log {
  public:
   Log(const LogBase& base, std::vector<Entry> entries);
@@ -40,6 +41,10 @@ class Log {
   const Configuration& configuration() const { return configurations_.rbegin()->second; }
   LogIndex configuration_index() const { return configurations_.rbegin()->first; }
 
+  // The latest record of `node`, which may be uncommitted, or an empty value.
+  Verification GetVerificationRecord(NodeId node) const;
+  bool HasVerificationRecords() const { return !verification_records_.rbegin()->second.empty(); }
+
   void Append(Entry entry);
   // Removes the entries at and after `first`.
   void TruncateFrom(LogIndex first);
@@ -47,10 +52,13 @@ class Log {
   void CompactThrough(LogIndex last);
 
  private:
+  void UpdateVerificationRecords(const Entry& entry);
+
   LogPosition compaction_point_;
   std::deque<Entry> entries_;
   // Never empty. The first key is at most compaction_point_.index.
   std::map<LogIndex, Configuration> configurations_;
+  std::map<LogIndex, VerificationRecords> verification_records_;  // Likewise.
   std::size_t size_bytes_ = 0;
 };
 

@@ -19,6 +19,8 @@ enum class MessageKind : std::uint8_t {
   // Between followers: the sender has synced its log up to `position`, and `entries` after it.
   kExchange = 7,
   kExchangeReply = 8,
+  // The sender has dropped a message, because it has a record that supersedes `verification`.
+  kSuperseded = 9,
 };
 
 struct Message {
@@ -31,6 +33,8 @@ struct Message {
   Term term{};
   // Whether the sender was verified when it produced this message.
   bool verified = false;
+  // Raft::verification of the sender. kSuperseded: that of the dropped message.
+  Verification verification;
   // kAppend: the entry before `entries`. kPreVote and kVote: the candidate's last entry.
   // kAppendReply: the last durable entry that matches the leader's log or, if rejected, the last
   // entry that may match.

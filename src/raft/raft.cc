@@ -1,4 +1,4 @@
-// Terms, persistence, verification and fencing: the state that every role shares.
+// Terms, persistence and fencing: the state that every role shares.
 #include "raft/raft.h"
 
 #include <algorithm>
@@ -8,7 +8,6 @@
 
 #include "base/error.h"
 #include "base/planted_bug.h"
-#include "raft/codec.h"
 
 namespace rpstore::raft {
 namespace {
@@ -34,8 +33,11 @@ Raft::Raft(const Options& options, DurableState state)
       commit_index_(state.base.position.index),
       applied_index_(commit_index_),
       verified_(options.verified || IsBugPlanted("trust_old_disk")),
+      verification_(options.verification),
       persisted_index_(log_.GetLastIndex()),
       written_index_(persisted_index_) {
+  if (verified_ && verification_.IsEmpty()) verification_ = {kFoundingPosition, incarnation()};
+  RevokeVerificationIfSuperseded();
   ResetElectionDeadline();
 }
 
@@ -63,6 +65,11 @@ void Raft::OnLocalStall() {
 
 void Raft::Step(Message message) {
   if (message.to != self() || message.from.node == self() || IsFenced(message.from.node)) return;
+  if (message.kind == MessageKind::kSuperseded) {
+    if (!verification_.IsEmpty() && message.verification == verification_) RevokeVerification();
+    return;
+  }
+  if (!AdmitSender(message.from.node, message.verification, message.verified)) return;
   for (const NodeId node : message.fenced) {
     const bool is_provisional = absl::c_linear_search(message.provisionally_fenced, node);
     FenceNode(node, is_provisional ? FenceKind::kProvisional : FenceKind::kFinal);
@@ -85,6 +92,8 @@ void Raft::Step(Message message) {
       return HandleVoteReply(message);
     case MessageKind::kTimeoutNow:
       if (CanCampaign()) BecomeCandidate();
+      return;
+    case MessageKind::kSuperseded:
       return;
   }
 }
@@ -130,8 +139,12 @@ void Raft::OnPeerDisconnected(NodeId node) {
 }
 
 Message Raft::MakeMessage(MessageKind kind, NodeId to) const {
-  Message message{
-      .kind = kind, .from = options_.self, .to = to, .term = term(), .verified = verified_};
+  Message message{.kind = kind,
+                  .from = options_.self,
+                  .to = to,
+                  .term = term(),
+                  .verified = verified_,
+                  .verification = verification_};
   for (const NodeId node : fenced()) {
     if (log_.configuration().FindMember(node) == nullptr) continue;
     message.fenced.push_back(node);
@@ -186,11 +199,10 @@ std::int64_t Raft::GetSyncDelayTicks() const {
 }
 
 void Raft::AppendToLog(Entry entry) {
-  if (entry.type == EntryType::kVerification && verification_index_ == LogIndex{} &&
-      entry.payload.view() == EncodeReplicaId(options_.self).view()) {
-    verification_index_ = entry.position.index;
-  }
+  const EntryType type = entry.type;
   log_.Append(std::move(entry));
+  if (type == EntryType::kVerification)
+    ObserveVerificationEntry(log_.GetEntry(log_.GetLastIndex()));
 }
 
 void Raft::TruncateLogFrom(LogIndex first) {
@@ -220,23 +232,6 @@ void Raft::OnApplied(LogIndex index) {
   RP_CHECK(index <= commit_index_);
   applied_index_ = std::max(applied_index_, index);
   UpdateVerified();
-}
-
-void Raft::UpdateVerified() {
-  // The entry must be durable too, or a disk that lacks its prefix would restart verified.
-  if (verified_ || verification_index_ == LogIndex{} ||
-      verification_index_ > std::min(applied_index_, persisted_index_)) {
-    return;
-  }
-  MarkVerified();
-}
-
-void Raft::MarkVerified() {
-  verified_ = true;
-  // A lost disk may have held exchanged entries. They precede the verification entry.
-  exchanged_position_ = std::max(exchanged_position_, log_.GetLastPosition());
-  append_reply_due_ = true;
-  UpdateLeaderCommit();
 }
 
 bool Raft::IsFenced(NodeId node, FenceKind kind) const {

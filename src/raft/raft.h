@@ -26,6 +26,10 @@ struct Options {
   ReplicaId self;
   // Whether the witness proves the durable state current. False for a new or reset replica.
   bool verified = false;
+  // From the witness, also if the replica starts unverified and awaits MarkVerified.
+  Verification verification;
+  // Compatibility with 0.6.0: false until the cluster is finalized.
+  bool records_verifications = true;
   int heartbeat_ticks = 2;
   int election_ticks = 6;
   // After this long without a new entry, the heartbeat period and every timeout that depends on it
@@ -68,14 +72,16 @@ struct Effects {
   // Members that need entries from before the compaction point. Each is named again after every
   // heartbeat until it has a snapshot.
   std::vector<Peer> snapshots_needed;
-  // A recovery with data loss discarded entries that this replica has committed. Reset it to empty.
+  // The group has discarded entries that this replica has committed. Reset it to empty.
   bool diverged = false;
+  // Another run under this node's id has started its verification, so this one is unverified again.
+  bool superseded = false;
 };
 
 // One replica's consensus state machine. Performs no I/O and is confined to one event loop.
 //
 // After any batch of inputs the driver calls TakeEffects, applies the entries up to commit_index()
-// from log(), calls OnApplied, and copies verified() to the witness.
+// from log(), calls OnApplied, and copies verification() to the witness.
 class Raft {
  public:
   // The state machine must be at state.base.position.
@@ -87,6 +93,9 @@ class Raft {
   // timeout advances, and a leader sends its overdue heartbeats.
   void OnLocalStall();
   void Step(Message message);
+  // Returns whether a message with these values may be used. If the record of `node` supersedes
+  // them, the sender is told so. Step calls it; the driver calls it for every other message.
+  bool AdmitSender(NodeId node, const Verification& verification, bool is_verified);
   // Reports a reset or refused connection. If `node` is the leader, a pre-vote starts at once.
   void OnPeerDisconnected(NodeId node);
   // Reports whether this node's calls fail to reach the current leader's port. A leader hands over
@@ -144,8 +153,9 @@ class Raft {
   bool IsNominated() const { return is_nominated_; }
   // Returns the configuration whose quorum elects this replica, and which it then leads.
   const Configuration& GetCampaignConfiguration() const;
-  // Makes the replica verified, like Options::verified.
+  // Makes the replica verified, like Options::verified, unless its own log supersedes it.
   void MarkVerified();
+  void EnableVerificationRecords() { options_.records_verifications = true; }
 
   // Returns what a checkpoint of the state machine at `base` must store. It supersedes every
   // LogWrite taken so far. `base` is log().GetBaseAt(applied index), or that of a received
@@ -162,6 +172,8 @@ class Raft {
   Incarnation incarnation() const { return options_.self.incarnation; }
   Term term() const { return hard_state_.term; }
   bool verified() const { return verified_; }
+  // Not empty if the replica is verified, or awaits MarkVerified with Options::verification.
+  const Verification& verification() const { return verification_; }
   const std::vector<NodeId>& fenced() const { return hard_state_.fenced; }
   const HardState& hard_state() const { return hard_state_; }
   // Returns whether `node` has a fence of at least `kind`.
@@ -192,7 +204,7 @@ class Raft {
     std::optional<MessageKind> due_kind;  // Sent once the local log is synced.
   };
 
-  // raft.cc: terms, persistence and verification.
+  // raft.cc: terms and persistence.
   NodeId self() const { return options_.self.node; }
   Message MakeMessage(MessageKind kind, NodeId to) const;
   bool ObserveTerm(const Message& message);
@@ -201,8 +213,17 @@ class Raft {
   bool IsHardStateDurable() const { return hard_state_write_id_ <= persisted_write_id_; }
   void AppendToLog(Entry entry);
   void TruncateLogFrom(LogIndex first);
-  void UpdateVerified();
   std::optional<LogWrite> TakeWrite();
+
+  // verification.cc
+  bool IsSuperseded(NodeId node, const Verification& verification) const;
+  void RevokeVerificationIfSuperseded();
+  void RevokeVerification();
+  void ObserveVerificationEntry(const Entry& entry);
+  void UpdateVerified();
+  bool CanRecordVerifications() const;
+  LogIndex AppendVerification(const ReplicaId& replica, const Verification& from_witness);
+  void RecordVerificationIfMissing(NodeId node, const Verification& verification);
 
   // election.cc
   void ResetElectionDeadline();
@@ -220,6 +241,7 @@ class Raft {
 
   // follower.cc
   bool ContradictsCommittedPrefix(LogPosition position) const;
+  std::optional<LogPosition> FindCommitConflict(const Message& request) const;
   void HandleAppend(Message request);
   void RejectAppend(const Message& request);
   void FlushAppendReply();
@@ -266,12 +288,14 @@ class Raft {
   LogIndex commit_index_{};
   LogIndex applied_index_{};
   bool verified_ = false;
+  Verification verification_;
   bool is_campaign_suspended_ = false;
   bool is_nominated_ = false;
   // Set from the nomination until the election.
   std::optional<Configuration> recovery_configuration_;
   // The first entry in the log that carries options_.self, or zero.
   LogIndex verification_index_{};
+  Verification pending_verification_;  // What that entry grants.
 
   // persisted_index_ <= written_index_, the last entry handed to the driver.
   LogIndex persisted_index_{};

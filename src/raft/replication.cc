@@ -2,7 +2,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "raft/codec.h"
 #include "raft/raft.h"
 
 namespace rpstore::raft {
@@ -36,9 +35,10 @@ void Raft::HandleAppendReply(const Message& reply) {
   }
   // An earlier verification entry is ineffective if the follower received it inside a snapshot.
   if (reply.needs_verification && index >= follower->verification_index) {
-    follower->verification_index =
-        AppendAsLeader(EntryType::kVerification, EncodeReplicaId(reply.from)).index;
+    follower->verification_index = AppendVerification(reply.from, reply.verification);
   }
+  if (reply.verified) RecordVerificationIfMissing(follower->node, reply.verification);
+  if (verified_) RecordVerificationIfMissing(self(), verification_);
   UpdateLeaderCommit();
 }
 

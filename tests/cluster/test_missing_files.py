@@ -43,7 +43,7 @@ def test_witness_is_deleted_only_if_the_runtime_directory_changes(cluster: Clust
     node = cluster.nodes[0]
     node.kill()
     first_directory = node.runtime_directory
-    [witness_path] = first_directory.iterdir()
+    [witness_path] = first_directory.glob("*.witness")
     node.runtime_directory = tmp_path / "link"
     node.runtime_directory.symlink_to(first_directory)
     with witness_path.open("rb") as witness:

@@ -5,7 +5,6 @@
 #include <nlohmann/json.hpp>
 
 #include "simulation/harness/sim_cluster.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -158,17 +157,33 @@ TEST_F(NodeIdentityTest, TwoProcessesWithOneIdFormNoQuorumUntilOneIsRestartedAlo
   EXPECT_EQ(client_.Get("key"), "new");
 }
 
-TEST_F(NodeIdentityTest, OriginalKnowsTheWritesOfACopyThatRanWhileItWasStopped) {
+class CopiedDirectoryTest : public NodeIdentityTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(CopiedDirectoryTest, OriginalKnowsTheWritesOfACopyThatRanWhileItWasStopped) {
   const std::size_t copy_index = StartCopy();
   cluster_.world().network().IsolateMachine(cluster_.machine(2));
   ASSERT_TRUE(client_.Put("key", "new").ok());
+  if (const bool restarts_copy = GetParam(); restarts_copy) {
+    cluster_.machine(copy_index).Crash();
+    ASSERT_TRUE(cluster_.StartNode(copy_index).ok());
+    cluster_.world().RunFor(5s);
+    ASSERT_TRUE(client_.Put("key", "new").ok());
+  }
   cluster_.DestroyNode(copy_index);
   cluster_.machine(1).Crash();
   cluster_.world().network().HealAllLinks();
   ASSERT_TRUE(cluster_.StartNode(0).ok());
   cluster_.world().RunFor(10s);
-  EXPECT_KNOWN_BUG("k11-cloned-node-splits-group", client_.Get("key") != "old");
+  EXPECT_NE(client_.Get("key"), "old");
+  EXPECT_GT(cluster_.world().GetProbeCount("group.verification_revoked"), 0);
+
+  ASSERT_TRUE(cluster_.StartNode(1).ok());
+  cluster_.world().RunFor(10s);
+  cluster_.machine(1).Crash();
+  EXPECT_EQ(client_.Get("key"), "new");
 }
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutARestart, CopiedDirectoryTest, testing::Bool());
 
 }  // namespace
 }  // namespace rpstore

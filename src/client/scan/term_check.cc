@@ -23,6 +23,7 @@ void TermCheck::AddClaims(const Context& context, GroupId group, bool asks_both_
     message.set_group(ToInteger(group));
     message.set_follower(ToInteger(follower.id));
     message.set_term(ToInteger(route.term));
+    message.set_compares_verification(true);
     claim.request.set_leader(ToInteger(route.leader));
     claim.request.set_route_version(route.version);
     *request.add_term_claims() = message;
@@ -65,9 +66,19 @@ void TermCheck::AwaitResult(Callback<Status> done) {
   ReportResultIfKnown();
 }
 
-Status TermCheck::CheckAppliedIndexes(const wire::ScanReply& reply) const {
+Status TermCheck::CheckLeaderReply(const wire::ScanReply& reply) const {
   if (reply.header().forwards() > 0) return Status::Ok();  // A forward drops the claims.
   for (const Claim& claim : claims_) {
+    for (const wire::FollowerRecord& record : reply.follower_records()) {
+      if (record.group() == claim.request.claim().group() &&
+          NodeId{record.follower()} == claim.follower.id && claim.verification &&
+          claim.verification->IsSupersededBy(DecodeVerification(record))) {
+        return MakeStatus(
+            StatusCode::kUnavailable,
+            "{} confirmed the leader's term, but another run of that node was verified later",
+            claim.follower.address);
+      }
+    }
     for (const wire::ScanPiece& piece : reply.pieces()) {
       if (piece.group() == claim.request.claim().group() &&
           piece.applied_index() < claim.min_applied_index) {
@@ -104,6 +115,7 @@ Status TermCheck::ParseResult(Context& context, Claim& claim,
   if (status.ok() && reply.has_route()) context.view.MergeRoute(FromWire(reply.route()));
   if (status.ok() && reply.confirmed()) {
     claim.min_applied_index = reply.min_applied_index();
+    claim.verification = DecodeVerification(reply);
     context.reads.replicas.RecordLoad(follower.id, reply.header());
     // A read that waited for this result may have been hedged, but the follower's stall has ended.
     if (on_result_) context.health.ClearSuspicion(follower, Suspicion::kSlow);

@@ -4,7 +4,9 @@
 #include <absl/container/inlined_vector.h>
 
 #include <memory>
+#include <optional>
 
+#include "base/verification.h"
 #include "client/context.h"
 
 namespace rpstore::client {
@@ -33,8 +35,9 @@ class TermCheck : public std::enable_shared_from_this<TermCheck> {
   // once.
   void AwaitResult(Callback<Status> done);
   // Returns an error if `reply` may lack entries that the followers have committed without the
-  // leader. Call it once the result is ok.
-  Status CheckAppliedIndexes(const wire::ScanReply& reply) const;
+  // leader, or shows that a confirmation came from a superseded copy of a follower. Call it once
+  // the result is ok.
+  Status CheckLeaderReply(const wire::ScanReply& reply) const;
   // Returns a follower that AwaitResult is waiting for, or nullptr.
   const Peer* FindAwaitedFollower() const;
 
@@ -43,6 +46,7 @@ class TermCheck : public std::enable_shared_from_this<TermCheck> {
     Peer follower;
     wire::CheckTermRequest request;
     std::uint64_t min_applied_index = 0;
+    std::optional<Verification> verification;  // Set by a confirmation.
     bool is_awaited = true;  // Until it is answered, or another claim of its group is confirmed.
   };
 

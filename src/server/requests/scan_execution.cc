@@ -21,18 +21,34 @@ constexpr std::size_t kMaxPartsPerReply = 4096;
 // latencies.
 constexpr std::size_t kMaxPendingReads = 8;
 
-// The client may rely on any one of its claims for `group`, so the result includes all, or is
-// empty.
+// The client may rely on any one of its claims for the group of `replica`, so the result includes
+// all, or is empty.
 std::optional<TermClaim> FindTermClaim(
-    const google::protobuf::RepeatedPtrField<wire::TermClaim>& claims, GroupId group) {
+    const google::protobuf::RepeatedPtrField<wire::TermClaim>& claims, const Replica& replica) {
   std::optional<TermClaim> found;
   for (const wire::TermClaim& claim : claims) {
-    if (GroupId{claim.group()} != group) continue;
+    if (GroupId{claim.group()} != replica.group()) continue;
+    // Compatibility with 0.6.0: its clients would accept the confirmation of a superseded follower.
+    if (!claim.compares_verification() &&
+        !replica.GetVerificationRecord(NodeId{claim.follower()}).IsEmpty()) {
+      return std::nullopt;
+    }
     if (found && (found->alternate != NodeId{} || found->term != Term{claim.term()}))
       return std::nullopt;
     found = {NodeId{claim.follower()}, Term{claim.term()}, found ? found->follower : NodeId{}};
   }
   return found;
+}
+
+void AddFollowerRecords(const Replica& replica, const TermClaim& claim, wire::ScanReply& reply) {
+  for (const NodeId follower : {claim.follower, claim.alternate}) {
+    const Verification verification = replica.GetVerificationRecord(follower);
+    if (verification.IsEmpty()) continue;
+    wire::FollowerRecord& record = *reply.add_follower_records();
+    record.set_group(ToInteger(replica.group()));
+    record.set_follower(ToInteger(follower));
+    EncodeVerification(verification, record);
+  }
 }
 
 std::uint64_t EstimateMetadataBytes(const KeyRange& range) {
@@ -101,8 +117,9 @@ void ScanExecution::Start(std::vector<BucketGroup*> groups, ExecutionTokens toke
   for (const KeyRegion& region : regions_) intervals.push_back(region.range);
   pending_barrier_count_ = groups.size();
   for (BucketGroup* group : groups) {
-    const BarrierOptions options{timeout, FindTermClaim(term_claims_, group->replica().group()),
+    const BarrierOptions options{timeout, FindTermClaim(term_claims_, group->replica()),
                                  is_from_new_client_};
+    if (options.claim) AddFollowerRecords(group->replica(), *options.claim, reply_);
     if (!term_claims_.empty())
       applied_indexes_[group->replica().group()] = group->replica().GetAppliedIndex();
     group->PinIntervals(intervals, options,

@@ -143,6 +143,7 @@ void ScanService::HandleTermCheck(const Incoming& incoming) {
   if (BucketGroup* group = context_.buckets.FindGroup(GroupId{request.claim().group()})) {
     const Term term{request.claim().term()};
     reply.set_confirmed(group->replica().ConfirmTerm(NodeId{request.leader()}, term));
+    EncodeVerification(group->replica().GetVerification(), reply);
     const LogPosition exchanged = group->replica().GetExchangedPosition();
     if (exchanged.term == term) reply.set_min_applied_index(ToInteger(exchanged.index));
     const GroupRoute route = group->replica().GetRoute();

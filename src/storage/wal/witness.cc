@@ -31,6 +31,18 @@ struct WitnessLayout {
   std::atomic<Incarnation> next_incarnation;
 };
 
+// A separate file, because growing the first one would change its ctime.
+struct VerificationLayout {
+  struct Slot {
+    std::atomic<Term> term;
+    std::atomic<LogIndex> index;
+    std::atomic<Incarnation> incarnation;  // Zero while the other fields are not valid.
+  };
+
+  std::atomic<std::uint64_t> change_time_ns;
+  std::array<Slot, Witness::kMaxGroups> slots;  // Parallel to WitnessLayout::verified_groups.
+};
+
 WitnessLayout& GetLayout(MappedFile& file) {
   return *reinterpret_cast<WitnessLayout*>(file.bytes().data());
 }
@@ -47,10 +59,41 @@ std::atomic<WalSequence>& GetCheckpointSlot(MappedFile& file, const std::atomic<
   return layout.checkpoint_sequences[slot - layout.verified_groups.data()];
 }
 
+VerificationLayout& GetVerificationLayout(MappedFile& verification_file) {
+  return *reinterpret_cast<VerificationLayout*>(verification_file.bytes().data());
+}
+
+VerificationLayout::Slot& GetVerificationSlot(MappedFile& file, MappedFile& verification_file,
+                                              const std::atomic<GroupId>* slot) {
+  return GetVerificationLayout(verification_file)
+      .slots[slot - GetLayout(file).verified_groups.data()];
+}
+
+std::string GetVerificationPath(const std::string& directory, NodeId node) {
+  return fmt::format("{}/{:016x}.verifications", directory, ToInteger(node));
+}
+
+Result<std::unique_ptr<MappedFile>> OpenVerificationFile(FileSystem& file_system,
+                                                         const std::string& path) {
+  auto file = file_system.MapFile(path, sizeof(VerificationLayout));
+  if (!file) return file;
+  VerificationLayout& layout = GetVerificationLayout(**file);
+  if (layout.change_time_ns != (*file)->change_time_ns()) {
+    for (VerificationLayout::Slot& slot : layout.slots) slot.incarnation = Incarnation{};
+    layout.change_time_ns = (*file)->change_time_ns();
+  }
+  return file;
+}
+
 }  // namespace
 
 std::string Witness::GetPath(const std::string& directory, NodeId node) {
   return fmt::format("{}/{:016x}.witness", directory, ToInteger(node));
+}
+
+Status Witness::Remove(FileSystem& file_system, const std::string& directory, NodeId node) {
+  RP_RETURN_IF_ERROR(file_system.Remove(GetPath(directory, node)));
+  return file_system.Remove(GetVerificationPath(directory, node));
 }
 
 Result<std::unique_ptr<Witness>> Witness::Open(FileSystem& file_system,
@@ -60,15 +103,17 @@ Result<std::unique_ptr<Witness>> Witness::Open(FileSystem& file_system,
   }
   auto file = file_system.MapFile(GetPath(directory, node), sizeof(WitnessLayout));
   if (!file) return MakeError(file.error());
+  auto verification_file = OpenVerificationFile(file_system, GetVerificationPath(directory, node));
+  if (!verification_file) return MakeError(verification_file.error());
   WitnessLayout& layout = GetLayout(**file);
   // A restored file would match the disk that was restored with it. Its other fields still show
   // which files that disk must have.
-  if (layout.change_time_ns != 0 && layout.change_time_ns != (*file)->change_time_ns()) {
+  if (layout.change_time_ns != (*file)->change_time_ns()) {
     layout.incarnation = Incarnation{};
     layout.next_incarnation = Incarnation{};
   }
   layout.change_time_ns = (*file)->change_time_ns();
-  auto witness = std::make_unique<Witness>(std::move(*file));
+  auto witness = std::make_unique<Witness>(std::move(*file), std::move(*verification_file));
   const std::uint64_t boot_hash = ComputeChecksum(file_system.GetBootId(), kWitnessFormatVersion);
   if (layout.boot_hash != boot_hash) {
     witness->ClearVerifiedBits();
@@ -87,7 +132,7 @@ Status Witness::RecordDirectory(FileSystem& file_system, const std::string& data
   std::error_code error;
   if (previous && !std::filesystem::equivalent(*previous, directory, error)) {
     // The node's user may have lost access to that directory, and then cannot use it again either.
-    const Status status = file_system.Remove(GetPath(*previous, node));
+    const Status status = Remove(file_system, *previous, node);
     if (!status.ok()) spdlog::warn("cannot delete the previous witness: {}", status.ToString());
   }
   const Status status = WriteCheckedFile(file_system, record_path, kRecordFormatVersion, directory);
@@ -108,8 +153,29 @@ void Witness::SetVerified(GroupId group, bool verified, WalSequence checkpoint_s
   if ((slot != nullptr) == verified) return;
   if (verified) slot = FindSlot(*file_, GroupId{});
   if (slot == nullptr) return;
-  if (verified) GetCheckpointSlot(*file_, slot) = checkpoint_sequence;
+  if (verified) {
+    GetCheckpointSlot(*file_, slot) = checkpoint_sequence;
+    GetVerificationSlot(*file_, *verification_file_, slot).incarnation = Incarnation{};
+  }
   *slot = verified ? group : GroupId{};
+}
+
+void Witness::SetVerification(GroupId group, const Verification& verification) {
+  const auto* slot = FindSlot(*file_, group);
+  if (slot == nullptr) return;
+  VerificationLayout::Slot& stored = GetVerificationSlot(*file_, *verification_file_, slot);
+  stored.incarnation = Incarnation{};
+  stored.term = verification.position.term;
+  stored.index = verification.position.index;
+  stored.incarnation = verification.incarnation;
+}
+
+Verification Witness::GetVerification(GroupId group) const {
+  const auto* slot = FindSlot(*file_, group);
+  if (slot == nullptr) return {};
+  const VerificationLayout::Slot& stored = GetVerificationSlot(*file_, *verification_file_, slot);
+  if (stored.incarnation == Incarnation{}) return {};
+  return {{stored.term, stored.index}, stored.incarnation};
 }
 
 void Witness::SetCheckpointSequence(GroupId group, WalSequence sequence) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/verification.h"
 #include "runtime/file_system.h"
 
 namespace rpstore {
@@ -13,7 +14,7 @@ namespace rpstore {
 // Numbers a node's WAL records. It increases, also across restarts.
 using WalSequence = std::uint64_t;
 
-// A memory-mapped file on tmpfs that survives a process crash but not a reboot, and so can prove
+// Two memory-mapped files on tmpfs that survive a process crash but not a reboot, and so can prove
 // that the disk is not an old copy. Confined to one event loop. Every store takes effect at once.
 class Witness {
  public:
@@ -21,7 +22,8 @@ class Witness {
   static constexpr std::size_t kMaxGroups = 500;
 
   static std::string GetPath(const std::string& directory, NodeId node);
-  // Creates `directory` and the file of `node` in it if they are missing. No disk is current for a
+  static Status Remove(FileSystem& file_system, const std::string& directory, NodeId node);
+  // Creates `directory` and the files of `node` in it if they are missing. No disk is current for a
   // file that was copied or overwritten since its last use.
   static Result<std::unique_ptr<Witness>> Open(FileSystem& file_system,
                                                const std::string& directory, NodeId node);
@@ -30,13 +32,17 @@ class Witness {
   // Open.
   static Status RecordDirectory(FileSystem& file_system, const std::string& data_directory,
                                 const std::string& directory, NodeId node);
-  explicit Witness(std::unique_ptr<MappedFile> file) : file_(std::move(file)) {}
+  Witness(std::unique_ptr<MappedFile> file, std::unique_ptr<MappedFile> verification_file)
+      : file_(std::move(file)), verification_file_(std::move(verification_file)) {}
 
   // Meaningful only after Wal::Open, which clears every bit unless the disk is current.
   bool IsVerified(GroupId group) const;
   std::vector<GroupId> ListVerifiedGroups() const;
   // Clear the bit before resetting or deleting a replica.
   void SetVerified(GroupId group, bool verified, WalSequence checkpoint_sequence = 0);
+  // The value lasts only while the group's bit is set. It is empty if none has been stored since.
+  void SetVerification(GroupId group, const Verification& verification);
+  Verification GetVerification(GroupId group) const;
   // Records the sequence in the durable checkpoint of `group`. Call it before releasing the records
   // that the checkpoint covers. It lasts only while the group's bit is set.
   void SetCheckpointSequence(GroupId group, WalSequence sequence);
@@ -57,6 +63,7 @@ class Witness {
 
  private:
   std::unique_ptr<MappedFile> file_;
+  std::unique_ptr<MappedFile> verification_file_;
 };
 
 }  // namespace rpstore

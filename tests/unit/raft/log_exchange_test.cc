@@ -144,6 +144,7 @@ TEST_F(LogExchangeTest, FollowerThatVotedInANewerTermIgnoresADelayedRelay) {
                     .to = kC,
                     .term = position_.term + 1,
                     .verified = true,
+                    .verification = GetRaft(kA).verification(),
                     .position = GetRaft(kC).log().GetLastPosition()});
   RunUntilIdle();
   ASSERT_EQ(GetRaft(kC).hard_state().vote.node, kA);

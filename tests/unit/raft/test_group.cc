@@ -47,22 +47,23 @@ TestGroup::TestGroup(std::uint64_t seed, const Options& options)
   }
 }
 
-void TestGroup::Start(NodeId node, bool verified) {
+void TestGroup::Start(NodeId node, const Verification& witness) {
   TestReplica& replica = replicas_.at(node);
   options_.self = {node, Incarnation{random_()}};
-  options_.verified = verified;
+  options_.verified = !witness.IsEmpty();
+  options_.verification = witness;
   replica.raft.emplace(options_, CopyThroughCodec(replica.disk));
   replica.unsynced_writes.clear();
   replica.applied_index = replica.disk.base.position.index;
 }
 
 void TestGroup::Restart(NodeId node, bool witness_survives) {
-  Start(node, witness_survives && GetRaft(node).verified());
+  Start(node, witness_survives ? GetRaft(node).verification() : Verification{});
 }
 
-void TestGroup::RestartWithDisk(NodeId node, DurableState disk) {
+void TestGroup::RestartWithDisk(NodeId node, DurableState disk, const Verification& witness) {
   replicas_[node].disk = std::move(disk);
-  Start(node, false);
+  Start(node, witness);
 }
 
 void TestGroup::Isolate(NodeId node) {

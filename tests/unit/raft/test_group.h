@@ -42,7 +42,8 @@ class TestGroup {
 
   // Loses the unsynced writes. With `witness_survives`, a verified replica stays verified.
   void Restart(NodeId node, bool witness_survives);
-  void RestartWithDisk(NodeId node, DurableState disk);
+  // The replica starts verified unless `witness` is empty.
+  void RestartWithDisk(NodeId node, DurableState disk, const Verification& witness = {});
   void CutOneWayLink(NodeId from, NodeId to) { cut_links_.emplace(from, to); }
   void Isolate(NodeId node);
   void HealLinks() { cut_links_.clear(); }
@@ -73,7 +74,7 @@ class TestGroup {
     std::deque<LogBase> offered_snapshots;
   };
 
-  void Start(NodeId node, bool verified);
+  void Start(NodeId node, const Verification& witness);
   void ApplyCommittedEntries(TestReplica& replica);
   bool HasPendingWork() const;
 

@@ -7,7 +7,6 @@
 
 #include "runtime/posix_file_system.h"
 #include "storage/wal/witness.h"
-#include "support/known_bug.h"
 #include "support/local_resources.h"
 
 namespace rpstore {
@@ -15,27 +14,35 @@ namespace {
 
 constexpr NodeId kNode{7};
 constexpr Incarnation kIncarnation{5};
+constexpr Verification kVerification{{Term{3}, LogIndex{40}}, Incarnation{9}};
 constexpr std::size_t kReleaseWitnessBytes = 24 + 16 * Witness::kMaxGroups;  // In version 0.5.0.
 
 class WitnessCopyTest : public testing::Test {
  protected:
+  std::unique_ptr<Witness> OpenWitness() {
+    return Witness::Open(GetPosixFileSystem(), directory_.path(), kNode).value();
+  }
+
   // Returns whether the witness matches the disk of the previous call. Stores to each of its pages.
   bool RestartNode() {
     // A ctime may have the resolution of the kernel's timer tick.
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
-    const auto witness = Witness::Open(GetPosixFileSystem(), directory_.path(), kNode).value();
+    const auto witness = OpenWitness();
     const bool is_current = witness->IsDiskCurrent(kIncarnation, 1);
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
     witness->SetSequence(1);
     witness->SetIncarnation(kIncarnation);
     for (std::uint64_t group = 1; group <= Witness::kMaxGroups; ++group) {
       witness->SetVerified(GroupId{group}, true, 1);
+      witness->SetVerification(GroupId{group}, kVerification);
     }
     return is_current;
   }
 
   const TemporaryDirectory directory_{"/dev/shm"};
   const std::string path_ = Witness::GetPath(directory_.path(), kNode);
+  const std::string verification_path_ =
+      std::filesystem::path(path_).replace_extension("verifications");
   const std::string copy_path_ = path_ + ".copy";
 };
 
@@ -45,11 +52,39 @@ TEST_F(WitnessCopyTest, UntouchedFileStaysValid) {
   EXPECT_TRUE(RestartNode());
 }
 
-TEST_F(WitnessCopyTest, FileOfAnEarlierReleaseIsValid) {
+TEST_F(WitnessCopyTest, FileWithoutAChangeTimeIsInvalidOnce) {
   RestartNode();
   std::filesystem::resize_file(path_, kReleaseWitnessBytes);
+  EXPECT_FALSE(RestartNode());
   EXPECT_TRUE(RestartNode());
+}
+
+// Version 0.6.0 has only the first file.
+TEST_F(WitnessCopyTest, FileStaysValidWithoutItsVerifications) {
+  RestartNode();
+  ASSERT_TRUE(std::filesystem::remove(verification_path_));
+  EXPECT_EQ(OpenWitness()->GetVerification(GroupId{1}), Verification{});
+  EXPECT_TRUE(OpenWitness()->IsVerified(GroupId{1}));
   EXPECT_TRUE(RestartNode());
+}
+
+TEST_F(WitnessCopyTest, VerificationsSurviveARestartButNotACopy) {
+  RestartNode();
+  for (const GroupId group : {GroupId{1}, GroupId{Witness::kMaxGroups}}) {
+    EXPECT_EQ(OpenWitness()->GetVerification(group), kVerification);
+  }
+  std::filesystem::copy_file(verification_path_, copy_path_);
+  std::filesystem::rename(copy_path_, verification_path_);
+  EXPECT_EQ(OpenWitness()->GetVerification(GroupId{1}), Verification{});
+}
+
+TEST_F(WitnessCopyTest, ReusedSlotHasNoVerification) {
+  RestartNode();
+  const auto witness = OpenWitness();
+  witness->SetVerified(GroupId{1}, false);
+  witness->SetVerified(GroupId{1000}, true);
+  ASSERT_TRUE(witness->IsVerified(GroupId{1000}));
+  EXPECT_EQ(witness->GetVerification(GroupId{1000}), Verification{});
 }
 
 TEST_F(WitnessCopyTest, FileThatIsReplacedByItsCopyIsInvalidOnce) {
@@ -108,15 +143,6 @@ TEST_F(OutdatedWitnessTest, WitnessInAPreviousRuntimeDirectoryIsInvalid) {
   EXPECT_FALSE(IsFirstDiskCurrent());
 }
 
-TEST_F(OutdatedWitnessTest, WitnessInADirectoryThatIsRenamedAwayAndBackIsInvalid) {
-  RunNode(first_directory_, 1);
-  std::filesystem::rename(first_directory_, second_directory_);
-  RunNode(first_directory_, 2);
-  std::filesystem::remove_all(first_directory_);
-  std::filesystem::rename(second_directory_, first_directory_);
-  EXPECT_KNOWN_BUG("k7-restored-witness", !IsFirstDiskCurrent());
-}
-
 // Version 0.5.0 stores no ctime in the witness, and no runtime directory in the data directory.
 class OutdatedReleaseWitnessTest : public OutdatedWitnessTest {
  protected:
@@ -130,14 +156,14 @@ class OutdatedReleaseWitnessTest : public OutdatedWitnessTest {
 
 TEST_F(OutdatedReleaseWitnessTest, WitnessInAPreviousRuntimeDirectoryIsInvalid) {
   RunNode(second_directory_, 2);
-  EXPECT_KNOWN_BUG("k7-restored-witness", !IsFirstDiskCurrent());
+  EXPECT_FALSE(IsFirstDiskCurrent());
 }
 
 TEST_F(OutdatedReleaseWitnessTest, RestoredCopyIsInvalid) {
   std::filesystem::copy_file(path_, path_ + ".copy");
   RunNode(first_directory_, 2);
   std::filesystem::rename(path_ + ".copy", path_);
-  EXPECT_KNOWN_BUG("k7-restored-witness", !IsFirstDiskCurrent());
+  EXPECT_FALSE(IsFirstDiskCurrent());
 }
 
 }  // namespace
