@@ -26,6 +26,7 @@ void AddLoadSample(const NodeInfo& node, Duration age, wire::GossipMessage& mess
   sample.set_busy_percent(node.load.busy_percent);
   sample.set_has_disk_fault(node.load.has_disk_fault);
   sample.set_has_slow_syncs(node.load.has_slow_syncs);
+  sample.set_lacks_lease(node.load.lacks_lease);
   sample.set_disk_headroom_bytes(node.load.disk_headroom_bytes);
   sample.set_data_bytes(node.load.data_bytes);
   sample.set_bucket_budget_bytes(node.load.bucket_budget_bytes);
@@ -61,7 +62,8 @@ void LoadSamples::MergeSample(const wire::LoadSample& sample, TimePoint now) {
                          .disk_headroom_bytes = sample.disk_headroom_bytes(),
                          .bucket_budget_bytes = sample.bucket_budget_bytes(),
                          .bucket_memory_bytes = sample.bucket_memory_bytes(),
-                         .has_slow_syncs = sample.has_slow_syncs()});
+                         .has_slow_syncs = sample.has_slow_syncs(),
+                         .lacks_lease = sample.lacks_lease()});
 }
 
 void LoadSamples::SetLoad(NodeInfo& node, const NodeLoad& load) {

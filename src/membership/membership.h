@@ -50,6 +50,7 @@ struct NodeLoad {
   std::uint64_t bucket_budget_bytes = 0;    // These two: see BucketMemory.
   std::uint64_t bucket_memory_bytes = 0;
   bool has_slow_syncs = false;  // See Wal::HasSlowSyncs.
+  bool lacks_lease = false;     // See MembershipLease.
   bool operator==(const NodeLoad&) const = default;
 };
 

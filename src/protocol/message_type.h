@@ -52,6 +52,7 @@ enum class MessageType : std::uint8_t {
   kLeaveGroup = 83,
   kOfferRange = 84,
   kSaveClusterId = 85,
+  kRenewLease = 86,
   kReportReads = 90,
   kNominateReplica = 93,
   kSaveRemoval = 94,

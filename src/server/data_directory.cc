@@ -90,6 +90,7 @@ Status DataDirectory::LoadOrCreateIdentity() {
 Status DataDirectory::CreateIdentity() {
   RP_RETURN_IF_ERROR(CheckHasNoNodeData(runtime_.file_system(), path_, "identity"));
   node_id_ = NodeId{runtime_.random()() | 1};
+  is_new_ = true;
   RP_RETURN_IF_ERROR(WriteIdentity(kVersionWithoutInventory));
   inventory_ = std::make_shared<FileInventory>(runtime_.file_system(), path_);
   RP_RETURN_IF_ERROR(inventory_->Add(identity_path_));

@@ -26,6 +26,8 @@ class DataDirectory {
 
   // Whether a full disk has kept the inventory or the identity from being written since the start.
   bool is_migration_pending() const { return is_migration_pending_; }
+  // Whether Open has created the node id.
+  bool is_new() const { return is_new_; }
   NodeId node_id() const { return node_id_; }
   const std::shared_ptr<FileInventory>& inventory() const { return inventory_; }
 
@@ -46,6 +48,7 @@ class DataDirectory {
   NodeId node_id_{};
   std::unique_ptr<Timer> check_timer_;
   bool has_earlier_identity_ = false;  // Its format version, as Open found it.
+  bool is_new_ = false;
   bool is_checking_ = false;
   bool is_migration_pending_ = false;  // Each check retries it.
   CallbackGuard guard_;

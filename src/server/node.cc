@@ -6,6 +6,7 @@
 #include "server/admin/admin_service.h"
 #include "server/admission/read_admission.h"
 #include "server/data_directory.h"
+#include "server/lease/membership_lease.h"
 #include "server/lifecycle/retired_state_collector.h"
 #include "server/requests/corruption_report_service.h"
 #include "server/requests/locate_service.h"
@@ -87,9 +88,14 @@ class AssembledNode : public Node {
                                   directory, options_.max_bucket_bytes);
     RP_RETURN_IF_ERROR(AssignResult(
         GroupHost::Open(runtime_, *transport_, metrics_, MakeGroupHostOptions(self)), groups_));
+    lease_ = std::make_unique<MembershipLease>(
+        runtime_, *transport_, metrics_, *membership_,
+        MembershipLeaseOptions{.directory = directory,
+                               .is_enabled = options_.uses_membership_lease,
+                               .is_new_node = data_directory_.is_new()});
     services_ = std::make_unique<NodeServices>(
-        NodeContext{runtime_, metrics_, *transport_, *membership_, *groups_, *buckets_, directory,
-                    [this](GroupId group) { return services_->writes.HasRelays(group); },
+        NodeContext{runtime_, metrics_, *transport_, *membership_, *lease_, *groups_, *buckets_,
+                    directory, [this](GroupId group) { return services_->writes.HasRelays(group); },
                     options_.disk_reservations},
         *storage_, options_);
     RP_RETURN_IF_ERROR(data_directory_.StartMonitoring());
@@ -167,6 +173,7 @@ class AssembledNode : public Node {
   std::unique_ptr<StorageEngine> storage_;
   std::unique_ptr<BucketHost> buckets_;
   std::unique_ptr<GroupHost> groups_;
+  std::unique_ptr<MembershipLease> lease_;
   std::unique_ptr<NodeServices> services_;
 };
 

@@ -21,6 +21,7 @@ struct NodeOptions {
   HostId host{};  // Defaults to the node id. Further event loops pass the host of the first.
   // Further event loops pass that of the first.
   std::shared_ptr<DiskReservations> disk_reservations = std::make_shared<DiskReservations>();
+  bool uses_membership_lease = true;  // See MembershipLeaseOptions::is_enabled.
   StorageOptions storage;
   GroupLimits group_limits;
   std::uint64_t max_pending_write_bytes = std::uint64_t{32} << 20;

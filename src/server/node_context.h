@@ -11,12 +11,15 @@
 
 namespace rpstore {
 
+class MembershipLease;
+
 // The layers of one node. They outlive the services that receive this context.
 struct NodeContext {
   Runtime& runtime;
   Metrics& metrics;
   Transport& transport;
   Membership& membership;
+  const MembershipLease& lease;
   GroupHost& groups;
   BucketHost& buckets;
   std::string data_directory;

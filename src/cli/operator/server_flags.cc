@@ -91,6 +91,7 @@ struct TomlAssigner {
 
 Status AssignOption(ServerFlags& flags, const std::string& name, const toml::node& value) {
   if (name == "--insecure") return TomlAssigner{value}(&flags.insecure);
+  if (name == "--no-membership-lease") return TomlAssigner{value}(&flags.no_membership_lease);
   for (const OptionDefinition& option : ListOptions(flags)) {
     if (option.name == name) return std::visit(TomlAssigner{value}, option.target);
   }
@@ -191,6 +192,9 @@ void ServerFlags::AddTo(Command& command) {
     command.AllowEmptyValue(name);
   }
   command.AddFlag("--insecure", &insecure, "Allow plain TCP on an address other than loopback");
+  command.AddFlag(
+      "--no-membership-lease", &no_membership_lease,
+      "Keep serving in a small minority of hosts, even after a forced recovery elsewhere");
   command.AddOption("--config", &config_path, "TOML file of these options; flags take precedence");
 }
 

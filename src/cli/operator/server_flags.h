@@ -30,6 +30,7 @@ struct ServerFlags {
   std::uint64_t thread_count = 1;
   std::string tls_directory;
   bool insecure = false;
+  bool no_membership_lease = false;
   std::string pid_path;
 };
 

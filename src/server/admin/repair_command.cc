@@ -17,6 +17,7 @@
 #include "server/admin/node_removal.h"
 #include "server/admin/repair_obstacles.h"
 #include "server/admin/retention_suspension.h"
+#include "server/survey/dead_leases.h"
 
 namespace rpstore::admin {
 namespace {
@@ -49,11 +50,12 @@ class Repair : public std::enable_shared_from_this<Repair> {
   explicit Repair(InvocationPointer invocation) : invocation_(std::move(invocation)) {}
 
   void StartPass() {
-    if (invocation_->IsAbandoned()) return Reply("the timeout expired");
+    if (invocation_->IsAbandoned()) return ReplyWithTimeout();
     step_time_ = invocation_->context.runtime.Now();
     was_paused_ = false;
     wire::NodeReportRequest request;
     request.set_lists_handoffs(true);
+    request.set_computes_dead_nodes_digest(true);
     for (const OwnershipChange& change : changes_) {
       ToWire(change.region, *request.add_probed_regions());
     }
@@ -99,7 +101,7 @@ class Repair : public std::enable_shared_from_this<Repair> {
   // change. During a pause, an operator may have restored the nodes that it found missing.
   bool BeginChange() {
     if (invocation_->IsAbandoned()) {
-      Reply("the timeout expired");
+      ReplyWithTimeout();
       return false;
     }
     RecordStep();
@@ -265,12 +267,20 @@ class Repair : public std::enable_shared_from_this<Repair> {
     }
     absl::c_move(DescribeNodes(ListRevivableNodes(membership, survey_)),
                  std::back_inserter(departed_nodes_));
-    if (request.nodes().empty()) return ExecuteNextChange();
+    if (request.nodes().empty()) return ExecuteChangesAfterDeadLeases();
     SaveRemoval(invocation_->context, request, [self = shared_from_this()](const auto& failed) {
-      if (failed.size() <= 1) return self->ExecuteNextChange();
+      if (failed.size() <= 1) return self->ExecuteChangesAfterDeadLeases();
       self->Reply(fmt::format("{} nodes did not save a removal, among them {}", failed.size(),
                               *failed.begin()));
     });
+  }
+
+  // The check also fails if this round has declared a node dead, since the survey preceded that.
+  void ExecuteChangesAfterDeadLeases() {
+    lease_status_ = CheckDeadLeasesHaveExpired(invocation_->context.membership, survey_);
+    if (lease_status_.ok()) return ExecuteNextChange();
+    invocation_->context.runtime.HitProbe("admin.repair_awaits_lease");
+    StartRound();
   }
 
   void ExecuteNextChange() {
@@ -294,6 +304,11 @@ class Repair : public std::enable_shared_from_this<Repair> {
           self->changes_.pop_front();
           self->ExecuteNextChange();
         });
+  }
+
+  void ReplyWithTimeout() const {
+    Reply(lease_status_.ok() ? "the timeout expired"
+                             : "the timeout expired, and " + lease_status_.message());
   }
 
   void Reply(const std::string& error) const {
@@ -322,6 +337,7 @@ class Repair : public std::enable_shared_from_this<Repair> {
   int pass_count_ = 0;
   int obstructed_pass_count_ = 0;
   bool has_founded_group_ = false;
+  Status lease_status_;  // Of the last round that had changes.
   TimePoint step_time_;
   bool was_paused_ = false;                      // Since the last pass began.
   std::map<GroupId, std::uint64_t> repair_ids_;  // Of this round. Not zero for a planned target.

@@ -26,6 +26,9 @@ using nlohmann::json;
 // Indexed by NodeMode.
 constexpr std::array kModeNames = {"active", "draining", "removed", "dead", "dead"};
 
+// Indexed by NodeReport::LeaseState.
+constexpr std::array kLeaseStateNames = {"not_required", "held", "disabled", "expired"};
+
 void AddToField(json& object, const char* name, std::uint64_t amount) {
   object[name] = object.value(name, std::uint64_t{0}) + amount;
 }
@@ -112,6 +115,10 @@ void AddEventLoop(const wire::NodeReport& report, std::size_t membership_count, 
                                 report.has_refused_replica();
   if (host.value("disk_fault", "").empty()) host["disk_fault"] = report.disk_fault();
   host["joined"] = host.value("joined", true) && !report.has_no_cluster_id();
+  if (host.value("lease", "") != "expired" &&
+      wire::NodeReport::LeaseState_IsValid(report.lease_state())) {
+    host["lease"] = kLeaseStateNames.at(report.lease_state());
+  }
   host["version"] = report.version();
   host["disk_available_bytes"] = report.disk_available_bytes();
 }

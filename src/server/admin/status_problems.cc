@@ -80,6 +80,28 @@ void AddNodeOutages(const json& status, json& problems) {
   }
 }
 
+void AddLeaseProblems(const json& status, json& problems) {
+  const json& nodes = status.at("nodes");
+  const auto has_state = [](const char* state) {
+    return [state](const json& node) { return node.value("lease", "") == state; };
+  };
+  if (absl::c_any_of(nodes, has_state("expired"))) {
+    problems += MakeProblem(
+        "critical", "lease_expired",
+        fmt::format("These nodes reach too few hosts for a membership lease, and refuse reads and "
+                    "writes: {}. Start or reconnect the other nodes, or run `rpstore node remove "
+                    "--dead` with the lost ones.",
+                    ListNames(nodes, "address", has_state("expired"))));
+  }
+  if (absl::c_any_of(nodes, has_state("disabled")) && absl::c_any_of(nodes, has_state("held"))) {
+    problems += MakeProblem(
+        "warning", "lease_disabled",
+        fmt::format("Only some nodes run with --no-membership-lease, and would keep serving behind "
+                    "a partition after a forced recovery: {}.",
+                    ListNames(nodes, "address", has_state("disabled"))));
+  }
+}
+
 void AddProgressWarnings(const json& status, json& problems) {
   const json& nodes = status.at("nodes");
   const auto has_disk_fault = [](const json& node) {
@@ -242,6 +264,7 @@ json ListProblems(const json& status) {
   json problems = json::array();
   AddOutages(status, problems);
   AddNodeOutages(status, problems);
+  AddLeaseProblems(status, problems);
   AddNodeWarnings(status, problems);
   AddProgressWarnings(status, problems);
   AddCapacityWarnings(status, problems);

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "routing/wire_conversion.h"
+#include "server/survey/dead_leases.h"
 
 namespace rpstore::admin {
 namespace {
@@ -21,8 +22,9 @@ std::string DescribeRevivableNodes(const Membership& membership, const ClusterSu
 
 std::string DescribeConfirmationWait(const Membership& membership, const ClusterSurvey& survey) {
   std::string wait = "every group and the other nodes, to confirm its ownership";
-  const Status listed = CheckEveryGroupIsListed(membership, survey);
-  if (!listed.ok()) wait += ": " + listed.message();
+  Status obstacle = CheckEveryGroupIsListed(membership, survey);
+  if (obstacle.ok()) obstacle = CheckDeadLeasesHaveExpired(membership, survey);
+  if (!obstacle.ok()) wait += ": " + obstacle.message();
   const std::string departed = DescribeRevivableNodes(membership, survey);
   if (departed.empty() || ListHostsThatMayReturn(membership, survey).size() <= 1) return wait;
   return fmt::format(

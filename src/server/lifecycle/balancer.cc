@@ -62,7 +62,7 @@ placement::GroupSnapshot Balancer::MeasureGroup(BucketGroup& group) const {
   for (const MemberStatus& member : status.members) {
     // A new leader would abandon a change of members.
     if (!status.changing_members && member.caught_up && !member.learner &&
-        member.peer.id != context_.GetSelfId() &&
+        member.peer.id != context_.GetSelfId() && !context_.LacksLease(member.peer.id) &&
         !unanswered_ping_times_.contains(member.peer.id)) {
       snapshot.successors.push_back(member.peer.id);
     }

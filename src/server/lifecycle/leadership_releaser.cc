@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "server/lease/membership_lease.h"
+
 namespace rpstore {
 namespace {
 
@@ -20,6 +22,23 @@ void LeadershipReleaser::ReleaseLeaderships(Task done) {
   release_deadline_ = next_transfer_time_ + kReleaseTimeout - kReleasePollInterval;
   release_timer_ =
       context_.runtime.ScheduleRepeating(kReleasePollInterval, [this] { ContinueRelease(); });
+}
+
+void LeadershipReleaser::ReleaseLeadershipsWithoutLease() {
+  if (context_.lease.IsHeld()) return;
+  for (Replica* replica : context_.groups.ListReplicas()) {
+    if (!replica->IsLeader()) continue;
+    std::vector<NodeId> successors;
+    for (const MemberStatus& member : replica->GetStatus().members) {
+      if (member.caught_up && !member.learner && member.peer.id != context_.GetSelfId() &&
+          !context_.LacksLease(member.peer.id)) {
+        successors.push_back(member.peer.id);
+      }
+    }
+    if (successors.empty()) continue;
+    context_.runtime.HitProbe("lease.leadership_released");
+    replica->TransferLeadership(successors[context_.runtime.random()() % successors.size()]);
+  }
 }
 
 // A group without a leader is waited for too, since its election may need this node's vote.

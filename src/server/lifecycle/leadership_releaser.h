@@ -7,12 +7,15 @@
 
 namespace rpstore {
 
-// Implements Lifecycle::PrepareShutdown.
+// Hands over the leaderships of a node that is about to stop, or has no membership lease.
 class LeadershipReleaser {
  public:
   explicit LeadershipReleaser(LifecycleContext& context) : context_(context) {}
 
+  // Implements Lifecycle::PrepareShutdown.
   void ReleaseLeaderships(Task done);
+  // Keeps a leadership if no other voter has a lease, since operator commands need stable leaders.
+  void ReleaseLeadershipsWithoutLease();
 
  private:
   void ContinueRelease();

@@ -83,6 +83,7 @@ class NodeLifecycle final : public Lifecycle {
     retired_state_collector_.RunRound();
     initializer_.CreateFirstBucket([](const Status& /*status*/) {});
     founder_.FoundMissingGroups();
+    releaser_.ReleaseLeadershipsWithoutLease();
     member_manager_.RunRound();
     confirmer_.RunRound();
     balancer_.RunRound();

@@ -58,6 +58,11 @@ BucketGroup* LifecycleContext::FindLedGroup(GroupId group) const {
   return found != nullptr && found->replica().IsLeader() ? found : nullptr;
 }
 
+bool LifecycleContext::LacksLease(NodeId node) const {
+  const auto entry = membership.nodes().find(node);
+  return entry != membership.nodes().end() && entry->second.load.lacks_lease;
+}
+
 void LifecycleContext::CallForStatus(const Peer& peer, MessageType type, const MessageBody& request,
                                      Callback<Status> done) {
   transport.Call(peer, type, request, {}, kCallTimeout,

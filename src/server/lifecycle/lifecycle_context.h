@@ -28,6 +28,9 @@ class LifecycleContext : public NodeContext {
   // Returns nullptr unless this node leads `group`.
   BucketGroup* FindLedGroup(GroupId group) const;
 
+  // Whether the last load sample of `node` says that it has no membership lease.
+  bool LacksLease(NodeId node) const;
+
   // Makes a call whose reply has no content.
   void CallForStatus(const Peer& peer, MessageType type, const MessageBody& request,
                      Callback<Status> done);

@@ -3,6 +3,8 @@
 #include <set>
 #include <utility>
 
+#include "server/lease/membership_lease.h"
+
 namespace rpstore {
 namespace {
 
@@ -16,6 +18,7 @@ void LoadReporter::ReportLoad() {
   load.disk_available_bytes = disk_available_bytes_;
   load.disk_pressure = context_.buckets.GetDiskPressure();
   load.has_slow_syncs = context_.groups.HasSlowSyncs();
+  load.lacks_lease = !context_.lease.IsHeld();
   load.has_disk_fault = !context_.groups.DescribeDiskFault().empty();
   load.bucket_budget_bytes = context_.buckets.GetBucketMemory().budget_bytes();
   load.bucket_memory_bytes = context_.buckets.GetBucketMemory().used_bytes();

@@ -8,6 +8,7 @@
 
 #include "placement/member_selection.h"
 #include "routing/wire_conversion.h"
+#include "server/lease/membership_lease.h"
 
 namespace rpstore {
 namespace {
@@ -440,6 +441,8 @@ void MemberManager::ReplaceMember(GroupId group, std::uint64_t route_version, No
   if (replica == nullptr || !replica->IsLeader() || replica->GetRoute().version != route_version) {
     return;
   }
+  // A host that joined dead nodes behind their partition would otherwise serve their records.
+  if (!context_.lease.IsHeld()) return;
   const Status status = (replica->*replace)(leaving, replacement);
   if (status.ok()) context_.runtime.HitProbe("lifecycle.replacement_started");
 }

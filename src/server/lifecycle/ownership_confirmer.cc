@@ -10,6 +10,7 @@
 #include "routing/coverage_set.h"
 #include "routing/wire_conversion.h"
 #include "server/survey/cluster_survey.h"
+#include "server/survey/dead_leases.h"
 
 namespace rpstore {
 namespace {
@@ -61,11 +62,15 @@ class OwnershipConfirmer::Attempt {
 
  private:
   void SurveyGroups(void (Attempt::*next)(const ClusterSurvey&)) {
-    SurveyCluster(context_, guard_.Wrap([this, next](ClusterSurvey survey) {
-      const Status status = SelectLiveGroups(context_.membership, survey);
+    wire::NodeReportRequest request;
+    request.set_computes_dead_nodes_digest(true);
+    auto check_survey = [this, next](ClusterSurvey survey) {
+      Status status = SelectLiveGroups(context_.membership, survey);
+      if (status.ok()) status = CheckDeadLeasesHaveExpired(context_.membership, survey);
       survey.groups.erase(route_.group);
       status.ok() ? (this->*next)(survey) : Finish(status);
-    }));
+    };
+    SurveyCluster(context_, guard_.Wrap(check_survey), request);
   }
 
   void RecordCursors(const ClusterSurvey& survey) {

@@ -10,7 +10,7 @@ namespace rpstore {
 // Decides the withheld ranges of the groups that this node leads (see
 // bucket/state/recovery_commands.h). One attempt has four steps:
 //
-//   1. Survey all nodes for each group's handoff cursor.
+//   1. Survey all nodes for each group's handoff cursor. No dead node may have a lease left.
 //   2. Survey them again, to find every group that existed when step 1 ended.
 //   3. Ask each group, behind a read barrier, which of the ranges it stores or has handed off since
 //      its cursor. Whichever group held a range when step 1 ended reports it, even if the range

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "routing/wire_conversion.h"
+#include "server/lease/membership_lease.h"
 
 namespace rpstore {
 namespace {
@@ -122,6 +123,8 @@ void RangeMover::MoveRange(GroupId source, const KeyRegion& region, GroupId targ
     if (!status.ok()) return done(status);
     BucketGroup* group = context_.FindLedGroup(source);
     if (group == nullptr) return done(MakeNotLeaderStatus(source));
+    // The target may consist of hosts that joined dead nodes behind their partition.
+    if (!context_.lease.IsHeld()) return done(context_.lease.MakeRefusal());
     const auto route = context_.membership.groups().find(target);
     if (route == context_.membership.groups().end()) {
       return done(MakeStatus(StatusCode::kNotFound, "group {:016x} is unknown", ToInteger(target)));

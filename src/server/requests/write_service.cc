@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "routing/members_digest.h"
+#include "server/lease/membership_lease.h"
 #include "server/requests/write_authorization.h"
 
 namespace rpstore {
@@ -24,6 +25,12 @@ struct RelayedBatch {
   int unanswered_count = 0;
   wire::RelayedReplies message;
 };
+
+// A forced recovery may have replaced the group in which the mutations took effect.
+void HideResults(const Status& reason, wire::WriteReply& reply) {
+  absl::c_fill(*reply.mutable_codes(), ToInteger(StatusCode::kOutcomeUnknown));
+  reply.set_message(reason.message());
+}
 
 Status ValidateWrite(const wire::WriteRequest& request) {
   if (request.mutations().empty())
@@ -85,6 +92,13 @@ template <typename ReplySender>
 void WriteService::ExecuteWrite(BucketGroup& group, std::size_t size_bytes, TimePoint arrival_time,
                                 TimePoint start_time, RequestOrigin origin,
                                 ReplySender send_reply) {
+  if (!context_.lease.IsHeld()) {
+    if (size_bytes > kMaxUncreditedWriteBytes)
+      admission_.DeclineWrite(request_.client_id(), size_bytes);
+    wire::WriteReply refusal;
+    SetRefusal(request_, context_.lease.MakeRefusal(), refusal);
+    return send_reply(refusal);
+  }
   const WriteAdmission::AdmittedWrite write{group.replica().group(),
                                             request_.client_id(),
                                             size_bytes,
@@ -123,6 +137,7 @@ void WriteService::ExecuteWrite(BucketGroup& group, std::size_t size_bytes, Time
           AddAdjustment({first_key, std::max(first_key, last_key) + '\0'}, *reply.mutable_header());
         }
         admission_.FinishWrite(write, reply);
+        if (!context_.lease.IsHeld()) HideResults(context_.lease.MakeRefusal(), reply);
         finish_request(reply);
       });
 }

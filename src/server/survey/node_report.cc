@@ -9,6 +9,7 @@
 #include "routing/coverage_set.h"
 #include "routing/wire_conversion.h"
 #include "server/survey/busiest_keys.h"
+#include "server/survey/dead_leases.h"
 #include "server/survey/report_collection.h"
 
 namespace rpstore {
@@ -155,6 +156,7 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
   report.set_has_refused_replica(
       context.disk_reservations->HasRefusedReplica(context.runtime.Now()));
   report.set_disk_fault(context.groups.DescribeDiskFault());
+  DescribeLease(context, request, report);
   const auto& selection = request.groups();
   for (const Replica* replica : context.groups.ListReplicas()) {
     if (!selection.empty() &&

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "base/ids.h"
+#include "runtime/runtime.h"
+
+namespace rpstore {
+
+// Counts from the time at which the holder sent its request.
+inline constexpr Duration kLeaseDuration = std::chrono::seconds(30);
+
+// Decides whether a node holds its membership lease, and which hosts it asks for a renewal.
+// Performs no I/O. spec/membership_lease.pml is the model.
+//
+// The node *counts* a set of other hosts. A renewal needs grants from kMaxGrantCount of them, or
+// from enough to form a majority with the node's own host. Unless the dead hosts are that many, one
+// of the grants therefore comes from a host that reports it to a forced recovery.
+class LeaseHolder {
+ public:
+  // A majority of 600 hosts would need 120,000 connections.
+  static constexpr std::size_t kMaxGrantCount = 14;
+  static constexpr Duration kRoundInterval = std::chrono::seconds(5);
+
+  // An enforced lease starts expired. Otherwise it is held until StartEnforcing.
+  LeaseHolder(const std::set<HostId>& hosts, bool is_enforced);
+
+  // False among three hosts: two of them must serve without the third, and are a majority anyway.
+  bool IsRequired() const { return is_enforced_ && hosts_.size() >= 3; }
+  bool IsHeld(TimePoint now) const { return !IsRequired() || now < expiry_time_; }
+  std::size_t GetRequiredGrantCount() const;
+  std::set<HostId> ListHosts() const;
+
+  // Gives the node kLeaseDuration for its first renewal. Does nothing if the lease is enforced.
+  void StartEnforcing(TimePoint now);
+  // Stops counting the selected hosts without a renewal. Only an operator's decision justifies it.
+  void RemoveHosts(absl::FunctionRef<bool(HostId)> is_selected);
+
+  bool IsRoundDue(TimePoint now) const { return now >= round_start_time_ + kRoundInterval; }
+  // The node counts `next_hosts` once the hosts that it counts now have completed this round. So a
+  // minority cannot become a majority by adding hosts, or by dropping those that it cannot reach.
+  void StartRound(TimePoint now, std::set<HostId> next_hosts);
+  // Whether the round needs more grants than the recent requests can bring.
+  bool NeedsRequests(TimePoint now) const { return CountMissingRequests(now) > 0; }
+  // Returns the hosts that the caller must ask now. It prefers those that answered their last
+  // request, in the order of `candidates`, and then those that were asked longest ago.
+  std::vector<HostId> StartRequests(TimePoint now, std::span<const HostId> candidates);
+  // `request_time` is the `now` of StartRequests.
+  void RecordGrant(HostId host, TimePoint request_time);
+  void RecordFailure(HostId host, TimePoint request_time);
+
+ private:
+  struct HostState {
+    bool IsUnanswered() const { return request_time > granted_request_time; }
+
+    TimePoint request_time = TimePoint::min();
+    TimePoint granted_request_time = TimePoint::min();
+    bool has_failed = false;  // The request of `request_time`.
+  };
+
+  // Whether the host has granted a request of this round, or will probably do so.
+  bool IsGrantExpected(const HostState& state, TimePoint now) const;
+  std::size_t CountMissingRequests(TimePoint now) const;
+  void RecordRenewal(TimePoint request_time);
+
+  std::map<HostId, HostState> hosts_;
+  std::optional<std::set<HostId>> next_hosts_;  // Until the round is complete.
+  bool is_enforced_;
+  TimePoint expiry_time_ = TimePoint::min();
+  TimePoint round_start_time_ = TimePoint::min();
+  bool has_round_sent_requests_ = false;
+};
+
+}  // namespace rpstore

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "server/survey/cluster_survey.h"
+
+namespace rpstore {
+
+// Sets the fields of `report` that describe the node's membership lease and its grants.
+void DescribeLease(const NodeContext& context, const wire::NodeReportRequest& request,
+                   wire::NodeReport& report);
+
+// Returns ok if no dead node can rely on a grant of a node that answered. If `survey` has
+// `computes_dead_nodes_digest`, those nodes also know of every removal, so that this stays true.
+//
+// A lease needs at least two grants, so one silent host cannot sustain that of one dead host. With
+// more dead hosts, the caller must require an answer from all others.
+Status CheckDeadLeasesHaveExpired(const Membership& membership, const ClusterSurvey& survey);
+
+}  // namespace rpstore
