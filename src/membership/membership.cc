@@ -10,6 +10,7 @@
 #include "membership/cluster_view.h"
 #include "membership/gossiper.h"
 #include "membership/mode_replicator.h"
+#include "membership/saved_view_file.h"
 #include "membership/state_file.h"
 #include "runtime/address.h"
 
@@ -18,7 +19,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::uint32_t kViewFormatVersion = 1;
 // Node changes are saved at most this often. A small view is saved soonest, since a few missing
 // nodes change its majority for restart confirmation. The cluster id and settings are saved at
 // once.
@@ -36,7 +36,7 @@ class GossipMembership final : public Membership {
         transport_(transport),
         version_gate_(options.version_gate),
         join_policy_(std::move(options.join_addresses)),
-        file_(runtime, metrics, options.directory + "/membership", kViewFormatVersion),
+        file_(runtime, metrics, GetSavedViewPath(options.directory), kViewFormatVersion),
         view_(runtime, options.self, [this](MembershipChange change) { RecordChange(change); }),
         gossiper_(runtime, transport, metrics, view_, join_policy_),
         next_save_time_(runtime.Now()),

@@ -41,12 +41,20 @@ Result<std::shared_ptr<FileInventory>> FileInventory::Open(FileSystem& file_syst
   return inventory;
 }
 
+Result<std::set<std::string>> FileInventory::ReadListedPaths(FileSystem& file_system,
+                                                             const std::string& directory) {
+  return ReadCheckedFile(file_system, directory + "/inventory", kInventoryFormatVersion,
+                         OpenMode::kReadOnly)
+      .map([](const std::string& payload) -> std::set<std::string> {
+        return absl::StrSplit(payload, '\n', absl::SkipEmpty());
+      });
+}
+
 Status FileInventory::Load() {
-  const Result<std::string> payload = ReadCheckedFile(file_system_, path_, kInventoryFormatVersion);
-  if (!payload && payload.error().code() == StatusCode::kNotFound) return Status::Ok();
-  if (!payload) return payload.error();
+  auto paths = ReadListedPaths(file_system_, GetParentDirectory(path_));
+  if (!paths) return paths.error().code() == StatusCode::kNotFound ? Status::Ok() : paths.error();
   is_stored_ = true;
-  relative_paths_ = absl::StrSplit(*payload, '\n', absl::SkipEmpty());
+  relative_paths_ = std::move(*paths);
   // After a process crash the last rename may be visible but not yet durable.
   RP_RETURN_IF_ERROR(file_system_.SyncDirectory(GetParentDirectory(path_)));
   for (const std::string& relative_path : relative_paths_) {

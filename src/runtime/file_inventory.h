@@ -27,6 +27,9 @@ class FileInventory {
   // listed file is missing, and kCorruption if the list is damaged. Modifies nothing.
   static Result<std::shared_ptr<FileInventory>> Open(FileSystem& file_system,
                                                      const std::string& directory);
+  // Returns the listed paths, relative to `directory`. It needs only read access.
+  static Result<std::set<std::string>> ReadListedPaths(FileSystem& file_system,
+                                                       const std::string& directory);
   FileInventory(FileSystem& file_system, const std::string& directory)
       : file_system_(file_system), prefix_(directory + "/"), path_(prefix_ + "inventory") {}
 

@@ -69,6 +69,9 @@ class FileSystem {
   // Returns the entries' names, sorted.
   virtual Result<std::vector<std::string>> ListDirectory(const std::string& path) = 0;
   virtual Status Rename(const std::string& from, const std::string& to) = 0;
+  // Makes the new name `path` a hard link to the immutable file `target`, or a synced copy of it if
+  // the file system cannot link them.
+  virtual Status CreateLink(const std::string& target, const std::string& path) = 0;
   // Removes a file or a directory tree. A missing `path` is not an error.
   virtual Status Remove(const std::string& path) = 0;
   virtual Status SyncDirectory(const std::string& path) = 0;

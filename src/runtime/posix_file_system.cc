@@ -217,6 +217,18 @@ class PosixFileSystem final : public FileSystem {
     return rename(from.c_str(), to.c_str()) == 0 ? Status::Ok() : MakeErrnoStatus("rename", from);
   }
 
+  Status CreateLink(const std::string& target, const std::string& path) override {
+    if (link(target.c_str(), path.c_str()) == 0) return Status::Ok();
+    if (errno != EXDEV && errno != EPERM && errno != EOPNOTSUPP) {
+      return MakeErrnoStatus("link", target);
+    }
+    std::error_code error;
+    std::filesystem::copy_file(target, path, error);
+    RP_RETURN_IF_ERROR(MakeFileStatus("copy", target, error));
+    const auto file = PosixFile::Open(path, O_RDONLY);
+    return file ? (*file)->Sync() : file.error();
+  }
+
   Status Remove(const std::string& path) override {
     std::error_code error;
     std::filesystem::remove_all(path, error);

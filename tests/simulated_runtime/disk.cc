@@ -143,7 +143,12 @@ std::vector<std::string> SimulatedDisk::ListFiles(std::string_view path_substrin
 
 std::uint64_t SimulatedDisk::GetUsedBytes() const {
   std::uint64_t used_bytes = 0;
-  for (const auto& [path, inode] : entries_) used_bytes += inode ? inode->size() : 0;
+  std::set<const SimulatedInode*> counted_inodes;
+  for (const auto& [path, inode] : entries_) {
+    if (inode && (!has_links_ || counted_inodes.insert(inode.get()).second)) {
+      used_bytes += inode->size();
+    }
+  }
   return used_bytes;
 }
 
@@ -243,6 +248,19 @@ Status SimulatedDisk::Rename(const std::string& from, const std::string& to) {
   }
   // Moving a directory, or a file between directories, is modelled as a journal commit.
   if (!is_simple) CommitOperations([](const std::string&) { return true; });
+  return Status::Ok();
+}
+
+Status SimulatedDisk::CreateLink(const std::string& target, const std::string& path) {
+  const std::string directory = GetParentDirectory(path);
+  const auto source = entries_.find(target);
+  if (source == entries_.end()) return MakeNotFoundStatus(target);
+  if (!IsDirectory(directory)) return MakeNotFoundStatus(path);
+  if (!source->second || entries_.contains(path)) {
+    return MakeStatus(StatusCode::kIoError, "cannot link {} to {}", path, target);
+  }
+  has_links_ = true;
+  Execute({.directory = directory, .added_path = path, .inode = source->second});
   return Status::Ok();
 }
 

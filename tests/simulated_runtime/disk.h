@@ -28,7 +28,7 @@ enum class FileOperation : std::uint8_t {
   kGetSize,
   kCreateDirectories,
   kListDirectory,
-  kRename,
+  kRename,  // Also CreateLink.
   kRemove,
   kSyncDirectory,
   kGetDiskSpace,
@@ -106,6 +106,7 @@ class SimulatedDisk {
 
   // Returns the sorted paths of the files whose path contains `path_substring`.
   std::vector<std::string> ListFiles(std::string_view path_substring = "") const;
+  // Counts a file with several links once.
   std::uint64_t GetUsedBytes() const;
   DiskSpace GetSpace() const;
   bool IsHung() const { return hung_; }
@@ -130,6 +131,7 @@ class SimulatedDisk {
   void CreateDirectories(const std::string& path);
   Result<std::vector<std::string>> ListDirectory(const std::string& path) const;
   Status Rename(const std::string& from, const std::string& to);
+  Status CreateLink(const std::string& target, const std::string& path);
   void Remove(const std::string& path);
   Status SyncDirectory(const std::string& path);
 
@@ -164,6 +166,7 @@ class SimulatedDisk {
   Duration max_latency_ = kDefaultMaxLatency;
   std::uint64_t capacity_bytes_ = std::uint64_t{100} << 30;
   std::uint64_t read_bytes_ = 0;
+  bool has_links_ = false;  // Whether CreateLink was ever called.
   bool copy_on_write_ = false;
   bool hung_ = false;
   bool background_hung_ = false;

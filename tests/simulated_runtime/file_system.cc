@@ -174,6 +174,11 @@ class SimulatedFileSystem final : public FileSystem {
                       [&] { return disk_.Rename(NormalizePath(from), NormalizePath(to)); });
   }
 
+  Status CreateLink(const std::string& target, const std::string& path) override {
+    return ModifyDisk(process_, FileOperation::kRename, path,
+                      [&] { return disk_.CreateLink(NormalizePath(target), NormalizePath(path)); });
+  }
+
   Status Remove(const std::string& path) override {
     return ModifyDisk(process_, FileOperation::kRemove, path, [&] {
       disk_.Remove(NormalizePath(path));

@@ -13,14 +13,6 @@
 namespace rpstore {
 namespace {
 
-std::string FormatRoundedSize(double size) {
-  if (size < 1024) return fmt::format("{} B", size);
-  for (const char* unit : {"KiB", "MiB", "GiB"}) {
-    if ((size /= 1024) < 1024) return fmt::format("{:.1f} {}", size, unit);
-  }
-  return fmt::format("{:.1f} TiB", size / 1024);
-}
-
 std::string FormatCell(const nlohmann::json& row, const std::string& column) {
   const auto bytes = GetBytesField(row, column);
   if (bytes) return bytes->value_or("").empty() ? "-" : absl::CHexEscape(**bytes);
@@ -28,6 +20,14 @@ std::string FormatCell(const nlohmann::json& row, const std::string& column) {
 }
 
 }  // namespace
+
+std::string FormatRoundedSize(double size) {
+  if (size < 1024) return fmt::format("{} B", size);
+  for (const char* unit : {"KiB", "MiB", "GiB"}) {
+    if ((size /= 1024) < 1024) return fmt::format("{:.1f} {}", size, unit);
+  }
+  return fmt::format("{:.1f} TiB", size / 1024);
+}
 
 void PrintJsonTable(const nlohmann::json& rows, const std::vector<std::string>& columns) {
   std::vector<std::string> lines(rows.size() + 1);

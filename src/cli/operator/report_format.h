@@ -8,6 +8,9 @@
 
 namespace rpstore {
 
+// Returns a number of bytes with a unit, such as "1.5 MiB".
+std::string FormatRoundedSize(double size);
+
 // Prints the fields `columns` of the objects `rows` as an aligned table. Sizes (fields ending in
 // "_bytes") get a unit, and control characters are escaped.
 void PrintJsonTable(const nlohmann::json& rows, const std::vector<std::string>& columns);

@@ -55,7 +55,8 @@ Result<WalFile> CreateWalFile(FileSystem& file_system, FileInventory& inventory,
   return MakeError(std::move(status));
 }
 
-Result<std::vector<WalFile>> OpenWalFiles(FileSystem& file_system, const std::string& directory) {
+Result<std::vector<WalFile>> OpenWalFiles(FileSystem& file_system, const std::string& directory,
+                                          OpenMode mode) {
   const Result<std::vector<std::string>> names = file_system.ListDirectory(directory);
   if (!names) return MakeError(names.error());
   std::vector<WalFile> files;
@@ -63,7 +64,7 @@ Result<std::vector<WalFile>> OpenWalFiles(FileSystem& file_system, const std::st
     std::uint64_t id = 0;
     std::from_chars(name.data(), name.data() + name.size(), id, 16);
     if (name != FormatFileName(id)) continue;
-    Result<WalFile> file = OpenWalFile(file_system, directory, id, OpenMode::kExisting);
+    Result<WalFile> file = OpenWalFile(file_system, directory, id, mode);
     if (!file) return MakeError(file.error());
     const Result<std::uint64_t> size = file->handle->GetSize();
     if (!size) return MakeError(size.error());

@@ -31,6 +31,7 @@ Result<WalFile> CreateWalFile(FileSystem& file_system, FileInventory& inventory,
                               const std::string& directory, std::uint64_t id,
                               std::uint64_t size_bytes);
 // Opens every WAL file in `directory` without reading it.
-Result<std::vector<WalFile>> OpenWalFiles(FileSystem& file_system, const std::string& directory);
+Result<std::vector<WalFile>> OpenWalFiles(FileSystem& file_system, const std::string& directory,
+                                          OpenMode mode);
 
 }  // namespace rpstore

@@ -44,8 +44,8 @@ WalSequence FindGroupTail(const WalBatch& batch, GroupId group) {
 }  // namespace
 
 Result<WalContents> ReadWal(FileSystem& file_system, const std::string& directory,
-                            const std::map<GroupId, WalSequence>& checkpoints) {
-  Result<std::vector<WalFile>> files = OpenWalFiles(file_system, directory);
+                            const std::map<GroupId, WalSequence>& checkpoints, OpenMode mode) {
+  Result<std::vector<WalFile>> files = OpenWalFiles(file_system, directory, mode);
   if (!files) return MakeError(files.error());
   WalContents contents;
   std::vector<StoredWalBatch> batches;

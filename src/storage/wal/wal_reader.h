@@ -34,6 +34,7 @@ struct WalContents {
 // Reads the WAL in `directory` and returns a chain for each group in `checkpoints`. Blocks, and
 // modifies nothing.
 Result<WalContents> ReadWal(FileSystem& file_system, const std::string& directory,
-                            const std::map<GroupId, WalSequence>& checkpoints);
+                            const std::map<GroupId, WalSequence>& checkpoints,
+                            OpenMode mode = OpenMode::kExisting);
 
 }  // namespace rpstore
