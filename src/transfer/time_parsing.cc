@@ -13,6 +13,7 @@
 
 #include "base/error.h"
 #include "base/units.h"
+#include "transfer/record_input.h"
 
 namespace rpstore {
 namespace {
@@ -29,6 +30,8 @@ constexpr int kFirstTwoDigitYear = 1969;  // As in POSIX strptime.
 // A number that is outside these years in one unit, and inside them in another, has the wrong unit.
 constexpr int kFirstPlausibleYear = 1980;
 constexpr int kLastPlausibleYear = 2199;
+// In a bound, "8 Jan 2000" is more likely 20:00 than a year that is older than this, or to come.
+constexpr int kMaxBoundAgeYears = 5;
 constexpr absl::CivilDay kSpreadsheetEpoch(1899, 12, 30);
 constexpr std::string_view kRelativeSuffix = " ago";
 
@@ -85,6 +88,9 @@ int ParseDigits(std::string_view digits) {
   return value;
 }
 
+// Returns whether four digits are a year even if nothing else shows that.
+bool IsCalendarYear(int year) { return year >= 1900 && year <= kLastPlausibleYear; }
+
 struct DateField {
   int value = 0;
   std::size_t digit_count = 0;  // 0 for the name of a month.
@@ -111,22 +117,9 @@ Result<absl::CivilDay> MakeDate(DateField year, DateField month, DateField day) 
       fmt::format("has day {} of month {}, which does not exist", day.value, month.value));
 }
 
-Result<absl::CivilDay> ConsumeDate(Scanner& scanner, const TimeParsingOptions& options) {
-  if (scanner.ConsumeName(kWeekdayNames) != 0) scanner.ConsumeAnyOf("., ");
-  // YYYYMMDD, which HHMM or HHMMSS may follow without a separator.
-  if (const std::string_view digits = Scanner(scanner).ConsumeDigits();
-      digits.size() == 8 || digits.size() == 12 || digits.size() == 14) {
-    scanner.text.remove_prefix(8);
-    return MakeDate({ParseDigits(digits.substr(0, 4)), 4}, {ParseDigits(digits.substr(4, 2)), 2},
-                    {ParseDigits(digits.substr(6, 2)), 2});
-  }
-  std::array<DateField, 3> fields;
-  for (DateField& field : fields) {
-    if (&field != fields.data()) scanner.ConsumeAnyOf("-/., ");
-    const std::optional<DateField> consumed = ConsumeDateField(scanner);
-    if (!consumed) return MakeSyntaxError();
-    field = *consumed;
-  }
+// Returns the date of three fields in the order of the text.
+Result<absl::CivilDay> ResolveDateFields(const std::array<DateField, 3>& fields,
+                                         const TimeParsingOptions& options) {
   const auto [first, second, third] = fields;
   if (first.digit_count == 4) return MakeDate(first, second, third);
   if (first.digit_count == 0) return MakeDate(third, first, second);
@@ -235,6 +228,79 @@ bool IsTimeOfDay(std::string_view text) {
          (scanner.text.empty() || ParseUtcOffset(scanner.text));
 }
 
+// Returns whether the field that `fields` and `separators` have as their year may instead be the
+// time of day of a date without a year, as in "8 Jan 0630", "Jan 8 06" or "0630 Jan 8".
+bool MayYearBeTimeOfDay(const std::array<DateField, 3>& fields,
+                        const std::array<std::string_view, 2>& separators,
+                        const TimeParsingOptions& options) {
+  const bool is_year_first = fields[0].digit_count == 4;
+  const DateField year = fields[is_year_first ? 0 : 2];
+  const bool is_set_apart =
+      separators[0] != separators[1] || separators[0].find(' ') != std::string_view::npos;
+  if (year.digit_count == 2) {
+    const bool has_month_name = fields[0].digit_count == 0 || fields[1].digit_count == 0;
+    const bool is_declared = options.format != TimeFormat::kAuto && has_month_name && !options.now;
+    return is_set_apart && year.value <= 24 && !is_declared;
+  }
+  if (year.value > 2400 || year.value % 100 >= 60) return false;
+  if (!is_set_apart) return !is_year_first && !IsCalendarYear(year.value);
+  if (!options.now) return year.value < kFirstPlausibleYear || year.value > kLastPlausibleYear;
+  const absl::civil_year_t age =
+      absl::ToCivilYear(ToAbslTime(*options.now), absl::UTCTimeZone()).year() - year.value;
+  return age < -1 || age > kMaxBoundAgeYears;
+}
+
+void ConsumeTimeSeparator(Scanner& scanner) {
+  if (!scanner.ConsumePrefix("t") && !scanner.ConsumePrefix(" at ")) scanner.ConsumeAnyOf(", ");
+}
+
+// Consumes YYYYMMDD, which HHMM or HHMMSS may follow without a separator.
+Result<absl::CivilDay> ConsumeCompactDate(Scanner& scanner) {
+  const std::string_view digits = scanner.text.substr(0, 8);
+  scanner.text.remove_prefix(digits.size());
+  const int year = ParseDigits(digits.substr(0, 4));
+  if (!IsCalendarYear(year)) return MakeSyntaxError();  // It may be MMDDHHMM or YYMMDDHH.
+  return MakeDate({year, 4}, {ParseDigits(digits.substr(4, 2)), 2},
+                  {ParseDigits(digits.substr(6, 2)), 2});
+}
+
+Result<absl::CivilDay> ConsumeSeparatedDate(Scanner& scanner, const TimeParsingOptions& options) {
+  std::array<DateField, 3> fields;
+  std::array<std::string_view, 2> separators;
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    if (index > 0) separators[index - 1] = scanner.ConsumeAnyOf("-/., ");
+    const std::optional<DateField> field = ConsumeDateField(scanner);
+    if (!field) return MakeSyntaxError();
+    fields[index] = *field;
+  }
+  Result<absl::CivilDay> date = ResolveDateFields(fields, options);
+  if (!date || !MayYearBeTimeOfDay(fields, separators, options)) return date;
+  Scanner rest = scanner;
+  ConsumeTimeSeparator(rest);
+  if (IsTimeOfDay(rest.text)) return date;
+  // Skipping the line would store the similar ones whose time of day is a plausible year.
+  return MakeError(
+      {StatusCode::kInvalidArgument,
+       fmt::format("has no year, or the year {} that may be a time of day; write it as "
+                   "YYYY-MM-DD HH:MM",
+                   date->year()),
+       kAmbiguousInputCause});
+}
+
+Result<absl::CivilDay> ConsumeDate(Scanner& scanner, const TimeParsingOptions& options) {
+  const int weekday = scanner.ConsumeName(kWeekdayNames);
+  if (weekday != 0) scanner.ConsumeAnyOf("., ");
+  const std::size_t digit_count = Scanner(scanner).ConsumeDigits().size();
+  Result<absl::CivilDay> date = digit_count == 8 || digit_count == 12 || digit_count == 14
+                                    ? ConsumeCompactDate(scanner)
+                                    : ConsumeSeparatedDate(scanner, options);
+  if (!date || weekday == 0) return date;
+  const int actual_index = static_cast<int>(absl::GetWeekday(*date));  // Monday is 0.
+  if (actual_index == weekday - 1) return date;
+  return MakeTimeError(fmt::format("names a {}, but {} is a {}", kWeekdayNames[weekday - 1],
+                                   absl::FormatCivilTime(*date), kWeekdayNames[actual_index]));
+}
+
 // Consumes "today", "yesterday" or "tomorrow", or nothing if only a time of day follows.
 std::optional<absl::CivilDay> ConsumeRelativeDate(Scanner& scanner,
                                                   const TimeParsingOptions& options) {
@@ -256,10 +322,6 @@ Result<absl::Time> ResolveTimeOfDay(absl::CivilDay date, std::string_view text,
   const std::optional<absl::Duration> offset = ParseUtcOffset(scanner.text);
   if (!offset) return MakeTimeError("ends in text that is not Z, UTC or an offset such as +01:00");
   return absl::FromCivil(date, absl::UTCTimeZone()) + *time_of_day - *offset;
-}
-
-void ConsumeTimeSeparator(Scanner& scanner) {
-  if (!scanner.ConsumePrefix("t") && !scanner.ConsumePrefix(" at ")) scanner.ConsumeAnyOf(", ");
 }
 
 Result<absl::Time> ParseCalendarTime(std::string_view text, const TimeParsingOptions& options) {
@@ -384,11 +446,16 @@ std::string NormalizeText(std::string_view text) {
   return normalized;
 }
 
+tl::unexpected<Status> AddInputText(const Status& error, std::string_view name,
+                                    std::string_view text) {
+  return MakeError(
+      {error.code(), fmt::format("{} \"{:.80}\" {}", name, text, error.message()), error.cause()});
+}
+
 // Adds `text`, from which `time` was parsed, to an error.
 Result<Timestamp> ToTimestamp(const Result<absl::Time>& time, std::string_view text) {
   if (time) return Timestamp(std::chrono::microseconds(absl::ToUnixMicros(*time)));
-  return MakeError(StatusCode::kInvalidArgument, "time \"{:.80}\" {}", text,
-                   time.error().message());
+  return AddInputText(time.error(), "time", text);
 }
 
 absl::TimeZone MakeFixedZone(absl::Duration offset) {
@@ -468,8 +535,7 @@ Result<Timestamp> ParseDateAndTime(std::string_view date_text, std::string_view 
                                    const TimeParsingOptions& options) {
   const Result<absl::CivilDay> date = ParseDateCell(NormalizeText(date_text), options);
   if (date) return ParseTimeOnDate(*date, time_text, options);
-  return MakeError(StatusCode::kInvalidArgument, "date \"{:.80}\" {}", date_text,
-                   date.error().message());
+  return AddInputText(date.error(), "date", date_text);
 }
 
 TimeKind ClassifyTime(std::string_view text) {
