@@ -61,6 +61,20 @@ py::dict GetStats(Client& client) {
                   "image_entries"_a = stats.image_entries, "connections"_a = stats.connections);
 }
 
+using OptionalMicroseconds = std::optional<std::int64_t>;  // Since 1970.
+
+std::optional<Timestamp> ToTimestamp(OptionalMicroseconds time_us) {
+  if (!time_us) return std::nullopt;
+  return Timestamp(std::chrono::microseconds(*time_us));
+}
+
+template <typename Routes>
+ScanOptions MakeRouteOptions(Routes routes, OptionalMicroseconds since,
+                             OptionalMicroseconds until) {
+  return {.require_time = true,
+          .routes = RouteSelection{std::move(routes), ToTimestamp(since), ToTimestamp(until)}};
+}
+
 void BindClient(py::module_& module) {
   py::enum_<Mutation::Kind>(module, "MutationKind")
       .value("INSERT", Mutation::Kind::kInsert)
@@ -70,9 +84,15 @@ void BindClient(py::module_& module) {
       .def(py::init<std::string, std::optional<std::string>>())
       .def_static("for_prefix",
                   [](const std::string& prefix) { return ScanOptions::ForPrefix(prefix); })
+      .def_static("for_routes", &MakeRouteOptions<std::vector<std::string>>)
+      .def_static(
+          "for_route_interval",
+          [](std::string from, std::optional<std::string> to, OptionalMicroseconds since,
+             OptionalMicroseconds until) {
+            return MakeRouteOptions(RouteInterval{std::move(from), std::move(to)}, since, until);
+          })
       .def_readwrite("limit", &ScanOptions::limit)
-      .def_readwrite("reverse", &ScanOptions::reverse)
-      .def_readwrite("require_time", &ScanOptions::require_time);
+      .def_readwrite("reverse", &ScanOptions::reverse);
   py::class_<Client, ClientHandle>(module, "Client")
       .def(py::init(&OpenClient))
       .def("insert", BindCall(&Client::Insert))

@@ -1,7 +1,7 @@
 """Client for rpstore, a distributed record store that keeps records sorted by key."""
 
 from rpstore.async_client import AsyncClient
-from rpstore.client import Client, Location, Mutation, Record
+from rpstore.client import Client, Location, Mutation, Record, RouteInterval
 from rpstore.errors import (
     AlreadyExistsError, DiskFullError, Error, InvalidArgumentError, NotFoundError,
     OutcomeUnknownError, OverloadedError, PermissionDeniedError, RefusedError, UnavailableError,
@@ -11,6 +11,6 @@ from rpstore.key_codec import DecodedKey, compute_default_id, decode_key, encode
 __all__ = [
     "AlreadyExistsError", "AsyncClient", "Client", "DecodedKey", "DiskFullError", "Error",
     "InvalidArgumentError", "Location", "Mutation", "NotFoundError", "OutcomeUnknownError",
-    "OverloadedError", "PermissionDeniedError", "Record", "RefusedError", "UnavailableError",
-    "compute_default_id", "decode_key", "encode_key",
+    "OverloadedError", "PermissionDeniedError", "Record", "RefusedError", "RouteInterval",
+    "UnavailableError", "compute_default_id", "decode_key", "encode_key",
 ]

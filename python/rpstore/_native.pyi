@@ -20,10 +20,17 @@ class MutationKind:
 class ScanOptions:
     limit: int | None
     reverse: bool
-    require_time: bool
     def __init__(self, start: _Data, end: _Data | None, /) -> None: ...
     @staticmethod
     def for_prefix(prefix: _Data, /) -> ScanOptions: ...
+
+    @staticmethod
+    def for_routes(routes: list[str], since_us: int | None,
+                   until_us: int | None, /) -> ScanOptions: ...
+
+    @staticmethod
+    def for_route_interval(start: str, end: str | None, since_us: int | None,
+                           until_us: int | None, /) -> ScanOptions: ...
 
 
 class Client:

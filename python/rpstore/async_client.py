@@ -10,7 +10,7 @@ from rpstore import _native
 from rpstore._arguments import call_native
 from rpstore._native import CallQueue, RecordBatch
 from rpstore.client import (
-    BaseClient, Data, Location, Mutation, Record, build_route_options, build_scan_options,
+    BaseClient, Data, Location, Mutation, Record, Routes, build_route_options, build_scan_options,
 )
 from rpstore.errors import Error
 
@@ -102,11 +102,40 @@ class AsyncClient(BaseClient):
         options = build_scan_options(start, end, prefix, limit, reverse)
         return cast(list[Record], await self._run_call(CallQueue.scan, options, self._timeout))
 
-    async def scan_stream(
+    def scan_stream(
         self, start: Data = b"", end: Data | None = None, *,
         prefix: Data | None = None, limit: int | None = None, reverse: bool = False,
     ) -> AsyncIterator[Record]:
-        options: _native.ScanOptions | None = build_scan_options(start, end, prefix, limit, reverse)
+        return self._stream_records(lambda: build_scan_options(start, end, prefix, limit, reverse))
+
+    async def scan_route(
+        self, route: str, since: datetime | None = None, until: datetime | None = None, *,
+        limit: int | None = None, reverse: bool = False,
+    ) -> list[Record]:
+        return await self.scan_routes([route], since, until, limit=limit, reverse=reverse)
+
+    async def scan_routes(
+        self, routes: Routes, since: datetime | None = None, until: datetime | None = None, *,
+        limit: int | None = None, reverse: bool = False,
+    ) -> list[Record]:
+        options = build_route_options(routes, since, until, limit, reverse)
+        return cast(list[Record], await self._run_call(CallQueue.scan, options, self._timeout))
+
+    def scan_routes_stream(
+        self, routes: Routes, since: datetime | None = None, until: datetime | None = None, *,
+        limit: int | None = None, reverse: bool = False,
+    ) -> AsyncIterator[Record]:
+        return self._stream_records(
+            lambda: build_route_options(routes, since, until, limit, reverse))
+
+    async def locate(self, key: Data) -> Location:
+        return Location(*await self._run_call(CallQueue.locate, key))
+
+    async def _stream_records(
+        self, build_options: Callable[[], _native.ScanOptions]
+    ) -> AsyncIterator[Record]:
+        """Like every other error, an invalid argument is raised by the iterator."""
+        options: _native.ScanOptions | None = build_options()
         while options is not None:
             batches: asyncio.Queue[RecordBatch | None] = asyncio.Queue()
             page = asyncio.create_task(
@@ -120,16 +149,6 @@ class AsyncClient(BaseClient):
                 options = page.result()
             finally:
                 page.cancel()
-
-    async def scan_route(
-        self, route: str, since: datetime | None = None, until: datetime | None = None, *,
-        limit: int | None = None, reverse: bool = False,
-    ) -> list[Record]:
-        options = build_route_options(route, since, until, limit, reverse)
-        return cast(list[Record], await self._run_call(CallQueue.scan, options, self._timeout))
-
-    async def locate(self, key: Data) -> Location:
-        return Location(*await self._run_call(CallQueue.locate, key))
 
     async def _run_call(
         self, start_call: Callable[..., None], *arguments: object,

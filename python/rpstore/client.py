@@ -4,13 +4,14 @@ import math
 import os
 import sys
 from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
 from datetime import datetime, timedelta
 from typing import NamedTuple
 
 from rpstore import _native
 from rpstore._arguments import call_native
 from rpstore.errors import Error, InvalidArgumentError
-from rpstore.key_codec import encode_route_bounds
+from rpstore.key_codec import convert_to_microseconds
 
 Data = bytes | str
 Record = tuple[bytes, bytes]
@@ -47,6 +48,17 @@ class Location(NamedTuple):
     epoch: int
     group: int
     replicas: list[str]
+
+
+@dataclass(frozen=True)
+class RouteInterval:
+    """The routes whose names lie in [start, end), compared as bytes. None is unbounded."""
+
+    start: str = ""
+    end: str | None = None
+
+
+Routes = Iterable[str] | RouteInterval
 
 
 class BaseClient:
@@ -146,42 +158,70 @@ class Client(BaseClient):
         prefix: Data | None = None, limit: int | None = None, reverse: bool = False,
     ) -> Iterator[Record]:
         """Like `scan`, in bounded memory. The iterator raises if the scan is incomplete."""
-        options: _native.ScanOptions | None = build_scan_options(start, end, prefix, limit, reverse)
-        while options is not None:
-            records, options = self._get_handle().scan_page(options)
-            yield from records
+        yield from self._stream_records(build_scan_options(start, end, prefix, limit, reverse))
 
     def scan_route(
         self, route: str, since: datetime | None = None, until: datetime | None = None, *,
         limit: int | None = None, reverse: bool = False,
     ) -> list[Record]:
         """Returns the records of `route` with a time in [since, until). None is unbounded."""
-        return self._get_handle().scan(build_route_options(route, since, until, limit, reverse))
+        return self.scan_routes([route], since, until, limit=limit, reverse=reverse)
+
+    def scan_routes(
+        self, routes: Routes, since: datetime | None = None, until: datetime | None = None, *,
+        limit: int | None = None, reverse: bool = False,
+    ) -> list[Record]:
+        """Like `scan_route`, for a list or an interval of routes. The result is in key order."""
+        return self._get_handle().scan(build_route_options(routes, since, until, limit, reverse))
+
+    def scan_routes_stream(
+        self, routes: Routes, since: datetime | None = None, until: datetime | None = None, *,
+        limit: int | None = None, reverse: bool = False,
+    ) -> Iterator[Record]:
+        """Like `scan_routes`, in bounded memory. The iterator raises if the scan is incomplete."""
+        yield from self._stream_records(build_route_options(routes, since, until, limit, reverse))
 
     def locate(self, key: Data) -> Location:
         """Returns the bucket that contains `key`."""
         return Location(*call_native(self._get_handle().locate, key))
 
+    def _stream_records(self, options: _native.ScanOptions | None) -> Iterator[Record]:
+        while options is not None:
+            records, options = self._get_handle().scan_page(options)
+            yield from records
+
 
 def build_scan_options(
     start: Data, end: Data | None, prefix: Data | None, limit: int | None, reverse: bool
 ) -> _native.ScanOptions:
-    if limit is not None and limit < 0:
-        raise InvalidArgumentError(f"limit {limit} is negative")
     if prefix is None:
         options = call_native(_native.ScanOptions, start, end)
     elif start or end is not None:
         raise InvalidArgumentError("prefix cannot be combined with start or end")
     else:
         options = call_native(_native.ScanOptions.for_prefix, prefix)
-    options.limit = None if limit is None else min(limit, sys.maxsize)
-    options.reverse = reverse
-    return options
+    return _set_limit_and_order(options, limit, reverse)
 
 
 def build_route_options(
-    route: str, since: datetime | None, until: datetime | None, limit: int | None, reverse: bool
+    routes: Routes, since: datetime | None, until: datetime | None, limit: int | None, reverse: bool
 ) -> _native.ScanOptions:
-    options = build_scan_options(*encode_route_bounds(route, since, until), None, limit, reverse)
-    options.require_time = True
+    times_us = [None if time is None else convert_to_microseconds(time) for time in (since, until)]
+    if isinstance(routes, RouteInterval):
+        options = call_native(_native.ScanOptions.for_route_interval, routes.start, routes.end,
+                              *times_us)
+    elif isinstance(routes, (str, bytes)):  # Each character would be taken for a route.
+        raise TypeError(f"routes is the single string {routes!r}; pass a list or a RouteInterval")
+    else:
+        options = call_native(_native.ScanOptions.for_routes, list(routes), *times_us)
+    return _set_limit_and_order(options, limit, reverse)
+
+
+def _set_limit_and_order(
+    options: _native.ScanOptions, limit: int | None, reverse: bool
+) -> _native.ScanOptions:
+    if limit is not None and limit < 0:
+        raise InvalidArgumentError(f"limit {limit} is negative")
+    options.limit = None if limit is None else min(limit, sys.maxsize)
+    options.reverse = reverse
     return options

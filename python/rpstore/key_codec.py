@@ -1,7 +1,7 @@
 """Keys of the form R17/2027-01-08T06:00:00.000000Z/ID.
 
 Those of one route are contiguous and sort by time and id. Routes sort as their name followed by
-"/", so "R17-B" precedes "R17".
+"/", so "R17-B" precedes "R17". Select several routes with `scan_routes`, not with key bounds.
 """
 
 from datetime import datetime, timedelta, timezone
@@ -21,28 +21,18 @@ class DecodedKey(NamedTuple):
     record_id: str
 
 
-def encode_key(route: str, time: datetime, record_id: str) -> bytes:
-    """Returns a record's key. An empty `record_id` gives the scan bound for `time`."""
+def convert_to_microseconds(time: datetime) -> int:
+    """Returns the microseconds from 1970 to `time`, which must have a time zone."""
     if time.utcoffset() is None:
         raise InvalidArgumentError(
             f"time {time.isoformat()} has no time zone; set tzinfo or call astimezone()"
         )
-    return call_native(_native.encode_key, route, (time - _UNIX_EPOCH) // _MICROSECOND, record_id)
+    return (time - _UNIX_EPOCH) // _MICROSECOND
 
 
-def encode_route_bounds(
-    route: str, since: datetime | None, until: datetime | None
-) -> tuple[bytes, bytes]:
-    """Returns the scan bounds of the times [since, until) on `route`. None is unbounded."""
-    route_bytes = encode_key(route, _UNIX_EPOCH, "").partition(b"/")[0]
-    if since is None and until is None:
-        return route_bytes + b"/", route_bytes + b"0"  # "0" follows "/".
-    # A time starts with a digit, so an open bound excludes keys such as "R17/description".
-    start = route_bytes + b"/0" if since is None else encode_key(route, since, "")
-    end = route_bytes + b"/:" if until is None else encode_key(route, until, "")
-    if start > end:
-        raise InvalidArgumentError(f"since ({since}) is after until ({until})")
-    return start, end
+def encode_key(route: str, time: datetime, record_id: str) -> bytes:
+    """Returns a record's key. An empty `record_id` gives the scan bound for `time`."""
+    return call_native(_native.encode_key, route, convert_to_microseconds(time), record_id)
 
 
 def compute_default_id(value: bytes | str) -> str:

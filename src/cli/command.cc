@@ -181,6 +181,12 @@ void Command::AddRequiredOption(const std::string& name, Target target, const st
   app_->get_option(name)->required();
 }
 
+void Command::AddRepeatedOption(const std::string& name, std::vector<std::string>* target,
+                                const std::string& help) {
+  AddOption(name, target, help);
+  app_->get_option(name)->delimiter('\0');
+}
+
 void Command::AddChoice(const std::string& name, std::string* target,
                         const std::vector<std::string>& choices, const std::string& help) {
   AddOption(name, target, help);

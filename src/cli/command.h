@@ -38,6 +38,9 @@ class Command {
   // A `name` without leading dashes is positional. An empty value is a usage error.
   void AddOption(const std::string& name, Target target, const std::string& help);
   void AddRequiredOption(const std::string& name, Target target, const std::string& help);
+  // Each occurrence adds one element, which may contain commas.
+  void AddRepeatedOption(const std::string& name, std::vector<std::string>* target,
+                         const std::string& help);
   void AddChoice(const std::string& name, std::string* target,
                  const std::vector<std::string>& choices, const std::string& help);
   void AddFlag(const std::string& name, bool* target, const std::string& help);

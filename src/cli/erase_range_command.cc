@@ -13,6 +13,7 @@
 #include "cli/connection_flags.h"
 #include "cli/console.h"
 #include "cli/range_flags.h"
+#include "client/scan/route_filter.h"
 #include "transfer/bulk_writer.h"
 #include "transfer/record_output.h"
 
@@ -30,8 +31,13 @@ struct EraseRangeArguments {
 };
 
 Status ValidateBounds(const ScanQuery& query) {
-  if (query.route || query.prefix || (query.from && query.to)) return Status::Ok();
-  return {StatusCode::kInvalidArgument, "--route, --prefix, or both --from and --to are required"};
+  if (query.from_route.has_value() != query.to_route.has_value()) {
+    return {StatusCode::kInvalidArgument, "--from-route and --to-route require each other"};
+  }
+  if (!query.routes.empty() || query.from_route || query.prefix || (query.from && query.to))
+    return Status::Ok();
+  return {StatusCode::kInvalidArgument,
+          "--route, --from-route and --to-route, --prefix, or both --from and --to are required"};
 }
 
 std::string QuoteText(std::string_view text) {
@@ -82,6 +88,11 @@ Status ConfirmErasure(const std::string& description) {
   return {StatusCode::kInvalidArgument, "nothing was erased: the erasure was not confirmed"};
 }
 
+Status MakePartialErasureStatus(const Status& error) {
+  return MakeStatus(StatusCode::kOutcomeUnknown, "only some of the records are erased: {}",
+                    error.ToString());
+}
+
 // Erases key by key: any range between two times can contain a key without a time, which may be
 // written after the scan.
 Status EraseScannedRecords(Client& client, const ScanOptions& options) {
@@ -102,9 +113,43 @@ Status EraseScannedRecords(Client& client, const ScanOptions& options) {
   });
   if (status.ok()) status = writer.Flush();
   if (status.ok()) status = end.status;
-  if (status.ok() || !has_erased) return status;
-  return MakeStatus(StatusCode::kOutcomeUnknown, "only some of the records are erased: {}",
-                    status.ToString());
+  return status.ok() || !has_erased ? status : MakePartialErasureStatus(status);
+}
+
+// Returns ranges that hold the keys that `options` selects, and no other. Requires that it has no
+// times.
+Result<std::vector<KeyRange>> ListSelectedRanges(Client& client, ScanOptions options) {
+  const KeyRange bounds{options.from, options.to.value_or(GetEndKey())};
+  if (!options.routes) return std::vector{bounds};
+  const Result<client::RouteFilter> filter = client::RouteFilter::Create(*options.routes);
+  if (!filter) return MakeError(filter.error());
+  std::vector<KeyRange> ranges;
+  if (filter->AreRangesExact()) {
+    for (const KeyRange& range : filter->ranges()) ranges.push_back(range.Intersect(bounds));
+    return ranges;
+  }
+  // Keys without a route can lie between those of an interval, so each route is looked up.
+  options.limit = 1;
+  while (true) {
+    const Result<ScanResult> result = client.Scan(options);
+    if (!result) return MakeError(result.error().AddContext("nothing was erased"));
+    if (result->records.empty()) return ranges;
+    const KeyRange route_range = client::GetRouteRange(client::GetRoute(result->records[0].key));
+    ranges.push_back(route_range.Intersect(bounds));
+    options.from = route_range.high;
+  }
+}
+
+Status EraseSelectedRanges(Client& client, const ScanOptions& options) {
+  const Result<std::vector<KeyRange>> ranges = ListSelectedRanges(client, options);
+  if (!ranges) return ranges.error();
+  bool has_erased = false;
+  for (const KeyRange& range : *ranges) {
+    const Status status = client.EraseRange(range.low, range.high);
+    if (!status.ok()) return has_erased ? MakePartialErasureStatus(status) : status;
+    has_erased |= !range.empty();
+  }
+  return Status::Ok();
 }
 
 Status RunEraseRange(Client& client, const EraseRangeArguments& arguments) {
@@ -124,9 +169,8 @@ Status RunEraseRange(Client& client, const EraseRangeArguments& arguments) {
   if (!arguments.yes && isatty(STDIN_FILENO) == 1) {
     RP_RETURN_IF_ERROR(ConfirmErasure(*description));
   }
-  RP_RETURN_IF_ERROR(options.require_time
-                         ? EraseScannedRecords(client, options)
-                         : client.EraseRange(options.from, options.to.value_or(GetEndKey())));
+  RP_RETURN_IF_ERROR(options.require_time ? EraseScannedRecords(client, options)
+                                          : EraseSelectedRanges(client, options));
   return WriteChangeSummary(fmt::format("Erased {}\n", *description));
 }
 

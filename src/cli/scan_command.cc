@@ -16,6 +16,7 @@
 #include "transfer/record_columns.h"
 #include "transfer/record_output.h"
 #include "transfer/scan_query.h"
+#include "transfer/time_parsing.h"
 
 namespace rpstore {
 namespace {
@@ -133,10 +134,24 @@ std::string FormatKeyOption(std::string_view name, const std::string& key) {
              : fmt::format("{}-base64 {}", name, absl::Base64Escape(key));
 }
 
+bool HasSeveralRoutes(const ScanOptions& options) {
+  if (!options.routes) return false;
+  const auto* routes = std::get_if<std::vector<std::string>>(&options.routes->routes);
+  return routes == nullptr || routes->size() > 1;
+}
+
+std::string FormatTimeOption(std::string_view name, std::optional<Timestamp> time) {
+  return time ? fmt::format(" {} {}", name, FormatTimestamp(*time, absl::UTCTimeZone())) : "";
+}
+
 // States both bounds, because times such as "2h ago" resolve differently in the next run.
 std::string FormatResumeOptions(const ScanOptions& resume) {
   std::string text = FormatKeyOption("--from", resume.from);
   if (resume.to) text += " " + FormatKeyOption("--to", *resume.to);
+  if (HasSeveralRoutes(resume)) {
+    text += FormatTimeOption("--since", resume.routes->since) +
+            FormatTimeOption("--until", resume.routes->until);
+  }
   if (resume.reverse) text += " --reverse";
   if (resume.require_time) text += " --require-time";
   if (resume.limit) text += fmt::format(" --limit {}", *resume.limit);
@@ -215,9 +230,11 @@ Status RunScan(Client& client, const ScanArguments& arguments) {
   RP_RETURN_IF_ERROR(output_status);
   if (!end.status.ok() && arguments.stats) PrintStats(end.stats, output_duration);
   if (!end.status.ok() && printer.has_printed() && end.resume) {
-    return MakeStatus(end.status.code(),
-                      "{}. The output is incomplete; to resume, replace the range options with {}",
-                      end.status.message(), FormatResumeOptions(*end.resume));
+    return MakeStatus(
+        end.status.code(), "{}. The output is incomplete; to resume, {} range options with {}",
+        end.status.message(),
+        HasSeveralRoutes(*end.resume) ? "keep the routes and replace the other" : "replace the",
+        FormatResumeOptions(*end.resume));
   }
   RP_RETURN_IF_ERROR(end.status);
   RP_RETURN_IF_ERROR(arguments.count ? WriteStandardOutput(fmt::format("{}\n", end.stats.records))

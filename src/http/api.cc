@@ -34,19 +34,20 @@ struct Endpoint {
   Role required_role;
   std::vector<std::string> parameter_names;
   Status (*handle)(ApiCall&);
+  std::string list_parameter_name;  // The one that may be repeated, if any.
 };
 
 const std::vector<Endpoint>& GetEndpoints() {
   static const std::vector<std::string> kKeyNames = {"key", "route", "time", "id"};
   static const std::vector<std::string> kScanNames = {
-      "from",  "to",      "prefix", "route",   "since", "until",   "time_zone",
-      "limit", "reverse", "format", "columns", "count", "timeout", "require_time"};
+      "from",    "to",     "prefix",  "route", "since",   "until",        "time_zone",  "limit",
+      "reverse", "format", "columns", "count", "timeout", "require_time", "from_route", "to_route"};
   static const std::vector<Endpoint> kEndpoints = {
       {"GET", "/v1/record", Role::kReader, kKeyNames, GetRecord},
       {"POST", "/v1/record", Role::kInserter, kKeyNames, WriteRecord},
       {"PUT", "/v1/record", Role::kWriter, kKeyNames, WriteRecord},
       {"DELETE", "/v1/record", Role::kWriter, kKeyNames, WriteRecord},
-      {"GET", "/v1/records", Role::kReader, kScanNames, ScanRecords},
+      {"GET", "/v1/records", Role::kReader, kScanNames, ScanRecords, "route"},
       {"POST", "/v1/records", Role::kInserter, {}, WriteRecords},
       {"DELETE", "/v1/records", Role::kAdmin, {"from", "to"}, EraseRecords},
       {"GET", "/v1/status", Role::kReader, {}, InspectCluster},
@@ -68,7 +69,8 @@ Result<const Endpoint*> ResolveEndpoint(HttpRequest& request) {
   if (request.caller.role < endpoint->required_role) {
     return MakeError(MakeRoleError(request.caller.role, endpoint->required_role));
   }
-  const Status status = NormalizeFields(request.parameters, endpoint->parameter_names);
+  Status status = ExtractListParameter(request, endpoint->list_parameter_name);
+  if (status.ok()) status = NormalizeFields(request.parameters, endpoint->parameter_names);
   if (!status.ok()) return MakeError(status);
   return &*endpoint;
 }

@@ -373,6 +373,7 @@ class HttpConnection final : public IdleConnection,
     if (parser_->is_header_done()) response_.version(parser_->get().version());
     response_.keep_alive(parser_->is_done() && parser_->get().keep_alive());
     response_.set(http::field::content_type, response.content_type);
+    if (!response.link.empty()) response_.set(http::field::link, response.link);
     response_.set(http::field::cache_control, "no-store");
     response_.set("X-Content-Type-Options", "nosniff");
     response_.set("Cross-Origin-Resource-Policy", "same-origin");

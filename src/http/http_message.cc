@@ -90,12 +90,40 @@ Status ParseTarget(const std::string& target, HttpRequest& request) {
   form_encoding.space_as_plus = true;
   for (const auto& parameter : url->encoded_params()) {
     const std::string name = parameter.key.decode(form_encoding);
-    if (!name.empty() &&
-        !request.parameters.emplace(name, parameter.value.decode(form_encoding)).second) {
-      return MakeStatus(StatusCode::kInvalidArgument, "parameter \"{}\" is repeated", name);
+    const std::string value = parameter.value.decode(form_encoding);
+    if (!name.empty() && !request.parameters.emplace(name, value).second) {
+      request.repeated_parameters.emplace_back(name, value);
     }
   }
   return Status::Ok();
+}
+
+Status ExtractListParameter(HttpRequest& request, const std::string& list_name) {
+  const auto is_list = [&](const std::string& name) {
+    return !list_name.empty() && absl::StripSuffix(name, kBase64Suffix) == list_name;
+  };
+  std::vector<std::pair<std::string, std::string>> elements;
+  absl::c_copy_if(request.parameters, std::back_inserter(elements),
+                  [&](const auto& parameter) { return is_list(parameter.first); });
+  absl::c_move(request.repeated_parameters, std::back_inserter(elements));
+  request.repeated_parameters.clear();
+  for (const auto& [name, text] : elements) {
+    if (!is_list(name)) {
+      return MakeStatus(StatusCode::kInvalidArgument, "parameter \"{}\" is repeated", name);
+    }
+    Result<std::string> value = name == list_name ? text : DecodeBase64Field(list_name, text);
+    if (!value) return value.error();
+    request.list_values.push_back(std::move(*value));
+    request.parameters.erase(name);
+  }
+  return Status::Ok();
+}
+
+void AppendQueryParameter(std::string_view name, std::string_view value, std::string& query) {
+  constexpr auto kLiteralCharacters = boost::urls::unreserved_chars + "/:,";
+  if (!query.empty()) query += '&';
+  query.append(name).append("=").append(
+      boost::urls::encode({value.data(), value.size()}, kLiteralCharacters));
 }
 
 Status CheckSameOrigin(const std::string& host, const std::string& origin,

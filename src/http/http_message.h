@@ -25,6 +25,9 @@ struct HttpRequest {
   std::string method;  // "GET" for HEAD too.
   std::string path;
   Fields parameters;
+  // The second and later occurrences of a parameter, which few endpoints accept.
+  std::vector<std::pair<std::string, std::string>> repeated_parameters;
+  std::vector<std::string> list_values;  // Of the endpoint's list parameter, if it has one.
   std::string body;
   Caller caller;
   // Covers `body` and its parsed forms. A handler must grow it before it builds a large response.
@@ -48,6 +51,7 @@ struct HttpResponse {
   std::string body;
   // Continues `body`. The allocator reuses small parts, but maps a large string anew each time.
   std::vector<std::string> further_body_parts;
+  std::string link;                           // The Link header, unless empty.
   std::optional<MemoryDemand> memory_demand;  // If set, the other fields are ignored.
 };
 
@@ -68,6 +72,11 @@ HttpResponse MakeErrorResponse(const Status& status);
 
 // Fills the path and parameters of `request` from a request target.
 Status ParseTarget(const std::string& target, HttpRequest& request);
+// Moves each value of the parameters `list_name` and `list_name`_base64 to `list_values`, unless
+// `list_name` is empty. Refuses every other repeated parameter.
+Status ExtractListParameter(HttpRequest& request, const std::string& list_name);
+// Appends "name=value" with percent-encoding, after a '&' unless `query` is empty.
+void AppendQueryParameter(std::string_view name, std::string_view value, std::string& query);
 
 // Refuses a request that a web page of another origin may have caused. `host`, `origin` and
 // `fetch_site` are the Host, Origin and Sec-Fetch-Site headers. If `server_name` is not empty,

@@ -27,13 +27,17 @@ struct ScanParameters {
   ResolvedScanQuery query;
   ScanFormat format = ScanFormat::kJson;
   std::unique_ptr<RecordColumns> columns;
+  std::optional<ScanPager> pager;
 };
 
-Status ParseQuery(const Fields& fields, ScanParameters& parameters) {
+Status ParseQuery(const HttpRequest& request, ScanParameters& parameters) {
+  const Fields& fields = request.parameters;
   ScanQuery query{.from = FindField(fields, "from"),
                   .to = FindField(fields, "to"),
                   .prefix = FindField(fields, "prefix"),
-                  .route = FindField(fields, "route"),
+                  .routes = request.list_values,
+                  .from_route = FindField(fields, "from_route"),
+                  .to_route = FindField(fields, "to_route"),
                   .since = FindField(fields, "since"),
                   .until = FindField(fields, "until"),
                   .time_zone = fields.at("time_zone"),
@@ -87,7 +91,8 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
         timeout_(parameters.query.options.timeout),
         counts_only_(parameters.format == ScanFormat::kCount),
         builder_(std::make_unique<ScanResponseBuilder>(parameters.query, parameters.format,
-                                                       std::move(parameters.columns), *memory_)) {}
+                                                       std::move(parameters.columns),
+                                                       std::move(parameters.pager), *memory_)) {}
 
   // These two run on the client's I/O thread. Each batch is formatted while the next is fetched.
   bool OnBatch(ScanResult batch) {
@@ -215,9 +220,11 @@ Status ScanRecords(ApiCall& call) {
   Fields& fields = call.request.parameters;
   fields.emplace("time_zone", "UTC");
   ScanParameters parameters;
-  RP_RETURN_IF_ERROR(ParseQuery(fields, parameters));
+  RP_RETURN_IF_ERROR(ParseQuery(call.request, parameters));
   RP_RETURN_IF_ERROR(ParseOutputOptions(fields, parameters));
   ScanOptions options = parameters.query.options;
+  if (options.limit && parameters.format != ScanFormat::kCount)
+    parameters.pager.emplace(call.request, options);
   options.stop_token = call.request.stop_token;
   const auto scan = std::make_shared<ScanCall>(call, std::move(parameters));
   call.request.memory->SetReclaimer([weak_scan = std::weak_ptr(scan)] {

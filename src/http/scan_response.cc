@@ -14,8 +14,8 @@ constexpr std::size_t kBodyPartCapacityBytes = kBodyPartBytes + kBodyPartBytes /
 
 ScanResponseBuilder::ScanResponseBuilder(const ResolvedScanQuery& query, ScanFormat format,
                                          std::unique_ptr<RecordColumns> columns,
-                                         MemoryReservation& memory)
-    : format_(format), columns_(std::move(columns)), memory_(memory) {
+                                         std::optional<ScanPager> pager, MemoryReservation& memory)
+    : format_(format), columns_(std::move(columns)), pager_(std::move(pager)), memory_(memory) {
   if (format_ == ScanFormat::kCsv) {
     response_.content_type = "text/csv; charset=utf-8";
   } else {
@@ -31,6 +31,7 @@ ScanResponseBuilder::ScanResponseBuilder(const ResolvedScanQuery& query, ScanFor
 }
 
 Status ScanResponseBuilder::AddBatch(ScanResult batch) {
+  if (pager_) pager_->AddBatch(batch);
   if (!columns_) return AppendRecords(batch);
   for (const Record& record : batch.records) columns_->DiscoverColumns(record);
   withheld_batches_.push_back(std::move(batch));
@@ -50,6 +51,13 @@ Result<HttpResponse> ScanResponseBuilder::Finish() {
   if (!binary_cells_.empty()) {
     for (std::string& part : binary_cells_) response_.further_body_parts.push_back(std::move(part));
     output_ = &response_.further_body_parts.emplace_back("]");
+  }
+  if (const auto next_query = pager_ ? pager_->FormatNextQuery() : std::nullopt) {
+    if (format_ == ScanFormat::kCsv) {
+      response_.link = fmt::format("<?{}>; rel=\"next\"", *next_query);
+    } else {
+      AppendJsonMember("next", *next_query, *output_ += ',');
+    }
   }
   if (format_ != ScanFormat::kCsv) *output_ += fmt::format(",\"count\":{}}}\n", record_count_);
   return std::move(response_);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "http/http_message.h"
+#include "http/scan_pager.h"
 #include "transfer/record_columns.h"
 #include "transfer/scan_query.h"
 
@@ -18,7 +19,8 @@ class ScanResponseBuilder {
  public:
   // Without `columns`, a record is a key and a value. `memory` must outlive the builder.
   ScanResponseBuilder(const ResolvedScanQuery& query, ScanFormat format,
-                      std::unique_ptr<RecordColumns> columns, MemoryReservation& memory);
+                      std::unique_ptr<RecordColumns> columns, std::optional<ScanPager> pager,
+                      MemoryReservation& memory);
 
   // Both return kOverloaded if `memory` cannot grow to required_bytes().
   Status AddBatch(ScanResult batch);
@@ -35,6 +37,7 @@ class ScanResponseBuilder {
 
   const ScanFormat format_;
   const std::unique_ptr<RecordColumns> columns_;
+  std::optional<ScanPager> pager_;
   MemoryReservation& memory_;
   std::vector<ScanResult> withheld_batches_;  // Until all columns are known.
   HttpResponse response_;

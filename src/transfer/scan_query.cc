@@ -1,19 +1,17 @@
 #include "transfer/scan_query.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 
 #include "base/error.h"
+#include "client/scan/route_filter.h"
 #include "transfer/record_input.h"
 #include "transfer/time_parsing.h"
 
 namespace rpstore {
 namespace {
-
-struct TimeBound {
-  std::string key;
-  std::string description;
-};
 
 // Returns whether `time_of_day` on `date`, which a clock change skips or repeats, lies beyond
 // `anchor` in `direction` under the UTC offset from before or after the change.
@@ -59,51 +57,90 @@ Result<Timestamp> ParseTimeBound(const std::string& text,
   return ParseTimestamp(text, options);
 }
 
-Result<TimeBound> EncodeTimeBound(const std::string& route, const Result<Timestamp>& time,
-                                  absl::TimeZone zone) {
-  if (!time) return MakeError(time.error());
-  return EncodeKey(route, *time, "").map([&](std::string key) {
-    return TimeBound{std::move(key), FormatTimestamp(*time, zone)};
-  });
+// Returns nullopt unless `query` has routes.
+Result<std::optional<RouteSelection>> ParseRoutes(const ScanQuery& query) {
+  std::vector<std::string> routes = query.routes;
+  RouteInterval interval{query.from_route.value_or(""), query.to_route};
+  std::vector<std::string*> texts = {&interval.from};
+  if (interval.to) texts.push_back(&*interval.to);
+  for (std::string& route : routes) texts.push_back(&route);
+  for (std::string* text : texts) {
+    Result<std::string> route = ParseRoute(*text);
+    if (!route) return MakeError(route.error());
+    *text = std::move(*route);
+  }
+  if (!query.from_route && !query.to_route) {
+    if (routes.empty()) return std::nullopt;
+    return RouteSelection{std::move(routes)};
+  }
+  if (!routes.empty()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "a list of routes and a route interval cannot be combined");
+  }
+  if ((query.from_route && interval.from.empty()) || interval.to == "") {
+    return MakeError(StatusCode::kInvalidArgument, "a bound of the route interval is empty");
+  }
+  return RouteSelection{std::move(interval)};
 }
 
-Result<ResolvedScanQuery> ResolveRouteQuery(const ScanQuery& query,
-                                            const TimeParsingOptions& options) {
-  const Result<std::string> parsed_route = ParseRoute(*query.route);
-  if (!parsed_route) return MakeError(parsed_route.error());
-  const std::string& route = *parsed_route;
-  if (const auto key = EncodeKey(route, Timestamp{}, ""); !key) return MakeError(key.error());
-  if (!query.since && !query.until) return ResolvedScanQuery{ScanOptions::ForPrefix(route + '/')};
+std::string DescribeRoutes(const std::vector<std::string>& routes) {
+  return fmt::format("route{} {}", routes.size() == 1 ? "" : "s", fmt::join(routes, ", "));
+}
 
-  // A time starts with a digit.
-  const Result<TimeBound> since =
-      query.since ? EncodeTimeBound(route, ParseTimeBound(*query.since, query.until, -1, options),
-                                    *options.zone)
-                  : TimeBound{route + "/0", "its first record"};
-  if (!since) return MakeError(since.error().AddContext("since"));
-  const Result<TimeBound> until =
-      query.until ? EncodeTimeBound(route, ParseTimeBound(*query.until, query.since, 1, options),
-                                    *options.zone)
-                  : TimeBound{route + "/:", "its end"};
-  if (!until) return MakeError(until.error().AddContext("until"));
-  if (since->key > until->key) {
+std::string DescribeRoutes(const RouteInterval& interval) {
+  return fmt::format("routes [{}, {})", interval.from, interval.to.value_or(""));
+}
+
+// Sets the times of `selection`, and returns their description.
+Result<std::string> ResolveTimes(const ScanQuery& query, const TimeParsingOptions& options,
+                                 RouteSelection& selection) {
+  if (!query.since && !query.until) return "";
+  if (query.since) {
+    const Result<Timestamp> since = ParseTimeBound(*query.since, query.until, -1, options);
+    if (!since) return MakeError(since.error().AddContext("since"));
+    selection.since = *since;
+  }
+  if (query.until) {
+    const Result<Timestamp> until = ParseTimeBound(*query.until, query.since, 1, options);
+    if (!until) return MakeError(until.error().AddContext("until"));
+    selection.until = *until;
+  }
+  const auto& [routes, since, until] = selection;
+  const std::string since_text =
+      since ? FormatTimestamp(*since, *options.zone) : "its first record";
+  const std::string until_text = until ? FormatTimestamp(*until, *options.zone) : "its end";
+  if (since && until && *since > *until) {
     return MakeError(StatusCode::kInvalidArgument,
                      "since ({}) is after until ({}); to cross midnight, give a date or "
                      "\"yesterday 22:00\"",
-                     since->description, until->description);
+                     since_text, until_text);
   }
-  return ResolvedScanQuery{
-      {since->key, until->key},
-      fmt::format("route {} from {} until {}", route, since->description, until->description)};
+  return fmt::format("{} from {} until {}",
+                     std::visit([](const auto& value) { return DescribeRoutes(value); }, routes),
+                     since_text, until_text);
+}
+
+Result<ResolvedScanQuery> ResolveRouteQuery(const ScanQuery& query, RouteSelection selection,
+                                            const TimeParsingOptions& options) {
+  Result<std::string> description = ResolveTimes(query, options, selection);
+  if (!description) return MakeError(description.error());
+  const Result<client::RouteFilter> filter = client::RouteFilter::Create(selection);
+  if (!filter) return MakeError(filter.error());
+  KeyRange bounds = filter->GetBounds();
+  ScanOptions scan{.from = std::move(bounds.low), .routes = std::move(selection)};
+  if (bounds.high != GetEndKey()) scan.to = std::move(bounds.high);
+  return ResolvedScanQuery{std::move(scan), std::move(*description)};
 }
 
 }  // namespace
 
 Result<ResolvedScanQuery> ResolveScanQuery(const ScanQuery& query, Timestamp now) {
-  if (query.route && query.prefix) {
+  Result<std::optional<RouteSelection>> routes = ParseRoutes(query);
+  if (!routes) return MakeError(routes.error());
+  if (*routes && query.prefix) {
     return MakeError(StatusCode::kInvalidArgument, "route and prefix cannot be combined");
   }
-  if (!query.route && (query.since || query.until)) {
+  if (!*routes && (query.since || query.until)) {
     return MakeError(StatusCode::kInvalidArgument, "since and until require a route");
   }
   // A query without times does not depend on the environment variable TZ.
@@ -113,11 +150,12 @@ Result<ResolvedScanQuery> ResolveScanQuery(const ScanQuery& query, Timestamp now
   const Result<TimeFormat> format = ParseTimeFormat(query.time_format);
   if (!format) return MakeError(format.error());
   Result<ResolvedScanQuery> resolved =
-      query.route ? ResolveRouteQuery(query, {.format = *format,
-                                              .zone = *zone,
-                                              .now = now,
-                                              .suggests_flags = query.suggests_flags})
-                  : ResolvedScanQuery{ScanOptions::ForPrefix(query.prefix.value_or(""))};
+      *routes ? ResolveRouteQuery(query, std::move(**routes),
+                                  {.format = *format,
+                                   .zone = *zone,
+                                   .now = now,
+                                   .suggests_flags = query.suggests_flags})
+              : ResolvedScanQuery{ScanOptions::ForPrefix(query.prefix.value_or(""))};
   if (!resolved) return resolved;
   ScanOptions& options = resolved->options;
   if (query.from && *query.from > options.from) options.from = *query.from;

@@ -2,19 +2,22 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "rpstore/key_codec.h"
 #include "rpstore/types.h"
 
 namespace rpstore {
 
-// A scan as a user states it: by keys, by prefix, or by route and time. `from` and `to` narrow a
-// prefix or a route, which is how a failed scan is resumed.
+// A scan as a user states it: by keys, by prefix, or by routes and time. `from` and `to` narrow a
+// prefix or the routes, which is how a scan is resumed.
 struct ScanQuery {
   std::optional<std::string> from;
   std::optional<std::string> to;
   std::optional<std::string> prefix;
-  std::optional<std::string> route;
+  std::vector<std::string> routes;
+  std::optional<std::string> from_route;
+  std::optional<std::string> to_route;  // Exclusive.
   std::optional<std::string> since;
   std::optional<std::string> until;
   std::string time_zone = "local";
@@ -26,6 +29,7 @@ struct ScanQuery {
 };
 
 struct ResolvedScanQuery {
+  // With several routes, `from` and `to` also enclose keys that `routes` does not select.
   ScanOptions options;
   // States the full times that `since` and `until` resolved to. Empty if neither is set.
   std::string time_range_description;

@@ -64,7 +64,6 @@ def test_python_key_codec_requires_a_time_zone(rpstore):
     for undecodable_key in key + b"\xff", key.replace(b"2027", b"0000"):
         with pytest.raises(rpstore.InvalidArgumentError, match="DecodedKey"):
             rpstore.decode_key(undecodable_key)
-    assert rpstore.key_codec.encode_route_bounds("R17", time, None)[1] < b"R17/description"
     with pytest.raises(rpstore.InvalidArgumentError, match="time zone"):
         rpstore.encode_key("R17", datetime(2027, 1, 8), "42")
 

@@ -20,6 +20,10 @@ ScanSegment& GetMutable(const ScanSegment& segment) { return const_cast<ScanSegm
 
 ScanCoverage::ScanCoverage(const KeyRegion& region, ScanOrder order)
     : order_(order), segments_(SegmentOrder{order}) {
+  AddRegion(region);
+}
+
+void ScanCoverage::AddRegion(const KeyRegion& region) {
   if (!region.empty()) AddSegment({region});
 }
 

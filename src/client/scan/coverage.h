@@ -9,10 +9,10 @@
 
 namespace rpstore::client {
 
-// The undelivered part of a scan's range x hash slots, and the only code that changes a segment.
+// The undelivered part of a scan's ranges x hash slots, and the only code that changes a segment.
 //
 // Invariant: the segments tile that part, and one leaves only from the front, once decoded. So in
-// all slots, each key before the first segment has been covered exactly once.
+// all slots, each key of the ranges before the first segment has been covered exactly once.
 class ScanCoverage {
  public:
   using SegmentList = absl::InlinedVector<const ScanSegment*, 4>;
@@ -25,6 +25,9 @@ class ScanCoverage {
   };
 
   ScanCoverage(const KeyRegion& region, ScanOrder order);
+
+  // Requires that `region` overlaps no segment, and that none has left yet.
+  void AddRegion(const KeyRegion& region);
 
   // Iterates over (position, segment), by start bound in scan order and then by lowest slot.
   auto begin() const { return segments_.begin(); }

@@ -17,6 +17,11 @@ void ScanMerger::AddSegment(DecodedEntries entries, std::size_t raw_bytes,
   if (requires_time_) {
     std::erase_if(entries.entries, [](const Entry& entry) { return !DecodeKey(entry.key); });
   }
+  if (route_filter_ != nullptr && !route_filter_->AreRangesExact()) {
+    std::erase_if(entries.entries, [this](const Entry& entry) {
+      return !route_filter_->MatchesKeyInRanges(entry.key);
+    });
+  }
   if (order_.reverse) absl::c_reverse(entries.entries);
   if (!entries.entries.empty()) sources_.push_back({std::move(entries)});
   DecodedEntries merged = MergeSources(frontier);

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/scan/route_filter.h"
 #include "client/scan/scan_order.h"
 #include "format/block.h"
 #include "rpstore/types.h"
@@ -14,8 +15,13 @@ namespace rpstore::client {
 // covered up to its key.
 class ScanMerger {
  public:
-  ScanMerger(ScanOrder order, std::optional<std::uint64_t> limit, bool requires_time)
-      : order_(order), limit_(limit.value_or(UINT64_MAX)), requires_time_(requires_time) {}
+  // `route_filter` is optional, and must outlive the merger.
+  ScanMerger(ScanOrder order, std::optional<std::uint64_t> limit, bool requires_time,
+             const RouteFilter* route_filter)
+      : order_(order),
+        limit_(limit.value_or(UINT64_MAX)),
+        requires_time_(requires_time),
+        route_filter_(route_filter) {}
 
   // `entries` ascend. No later segment has a key before the bound `frontier`, which is null if this
   // segment is the last.
@@ -25,7 +31,7 @@ class ScanMerger {
   void AssembleRecords(std::size_t extra_count);
   // Returns the records that were released since the last call.
   ScanResult TakeRecords();
-  void Reset() { *this = ScanMerger(order_, limit_, requires_time_); }
+  void Reset() { *this = ScanMerger(order_, limit_, requires_time_, route_filter_); }
 
   // Counts the records that lie beyond the frontier.
   std::size_t CountHeldRecords() const;
@@ -48,6 +54,7 @@ class ScanMerger {
   ScanOrder order_;
   std::uint64_t limit_;
   bool requires_time_;
+  const RouteFilter* route_filter_;
   std::vector<Source> sources_;  // Those that reach beyond the frontier: at most one per slot.
   std::vector<DecodedEntries> released_;
   ScanResult result_;  // Precedes `released_`.

@@ -42,6 +42,11 @@ constexpr int kTimeoutPerMinRunTime = 16;
 
 Status MakeStoppedStatus() { return {StatusCode::kUnavailable, "the read was stopped"}; }
 
+Result<std::optional<RouteFilter>> CreateRouteFilter(const std::optional<RouteSelection>& routes) {
+  if (!routes) return std::nullopt;
+  return RouteFilter::Create(*routes);
+}
+
 struct ScanOutcome {
   ScanEnd end;
   ScanResult result;  // Empty for a streamed scan.
@@ -61,12 +66,14 @@ class ScanOperation final : public Operation {
         stop_token_(std::move(options.stop_token)),
         timeout_option_(options.timeout),
         timeout_(options.timeout ? ClampTimeout(*options.timeout) : context.timeout),
-        range_(NormalizeRange(std::move(options.from), std::move(options.to))),
+        routes_(std::move(options.routes)),
+        route_filter_(CreateRouteFilter(routes_)),
+        range_(NarrowToRoutes(NormalizeRange(std::move(options.from), std::move(options.to)))),
         is_point_read_(range_ == KeyRange::ForKey(range_.low)),
         consume_(std::move(consume)),
         done_(std::move(done)),
         coverage_(MakeCoverage()),
-        merger_(order_, options.limit, options.require_time) {}
+        merger_(order_, options.limit, options.require_time, GetRouteFilter()) {}
 
  private:
   void Start() override {
@@ -74,6 +81,7 @@ class ScanOperation final : public Operation {
       return EndScan(MakeStatus(StatusCode::kInvalidArgument,
                                 "timeout is {} ms; it must be positive", timeout_option_->count()));
     }
+    if (!route_filter_) return Finish(done_, ScanOutcome{.end = {.status = route_filter_.error()}});
     if (context_.operations.size() > kMaxPendingOperations) {
       return EndScan(MakeStatus(StatusCode::kOverloaded, "the client has over {} pending reads",
                                 kMaxPendingOperations));
@@ -98,8 +106,39 @@ class ScanOperation final : public Operation {
                            })] { runtime.Post(stop); });
   }
 
+  // Returns null unless the scan has a valid selection of routes.
+  const RouteFilter* GetRouteFilter() const {
+    return route_filter_ && *route_filter_ ? &**route_filter_ : nullptr;
+  }
+
+  KeyRange NarrowToRoutes(KeyRange range) const {
+    const RouteFilter* filter = GetRouteFilter();
+    return filter == nullptr ? std::move(range) : range.Intersect(filter->GetBounds());
+  }
+
   ScanCoverage MakeCoverage() const {
-    return {is_point_read_ ? KeyRegion::ForKey(range_.low) : KeyRegion{range_}, order_};
+    const RouteFilter* filter = GetRouteFilter();
+    if (filter == nullptr) {
+      return {is_point_read_ ? KeyRegion::ForKey(range_.low) : KeyRegion{range_}, order_};
+    }
+    ScanCoverage coverage({}, order_);
+    for (const KeyRange& range : filter->ranges()) coverage.AddRegion({range.Intersect(range_)});
+    return coverage;
+  }
+
+  // A scan of a route interval learns its routes from the bounds of buckets and stripes. Cuts the
+  // queued `segment` at the next time bound, and returns whether it then needs no request.
+  bool SkipUnselectedTimes(const ScanSegment& segment) {
+    const RouteFilter* filter = GetRouteFilter();
+    if (filter == nullptr) return false;
+    const auto span = filter->FindTimeSpan(order_.GetStart(segment.region.range), order_);
+    if (!span) return false;
+    coverage_.SplitAt(segment, span->end);
+    if (span->is_selected) return false;
+    context_.runtime.HitProbe("client.unselected_times_skipped");
+    coverage_.MarkDecoded(segment, {});
+    ScheduleAdvance();
+    return true;
   }
 
   void ResetDeadline() { deadline_ = context_.runtime.Now() + timeout_; }
@@ -195,7 +234,7 @@ class ScanOperation final : public Operation {
       if (segment->state == State::kReceived) {
         received.push_back(segment);
       } else if (buffered_bytes < kMaxBufferedWindows * window_bytes || IsAtFrontier(*segment)) {
-        fetcher_.PlanSegment(*segment, deadline_);
+        if (!SkipUnselectedTimes(*segment)) fetcher_.PlanSegment(*segment, deadline_);
       }
     }
     if (consume_) {
@@ -359,7 +398,8 @@ class ScanOperation final : public Operation {
     ScanOptions resume{.from = std::move(range.low),
                        .reverse = order_.reverse,
                        .timeout = timeout_option_,
-                       .require_time = merger_.requires_time()};
+                       .require_time = merger_.requires_time(),
+                       .routes = routes_};
     if (range.high != GetEndKey()) resume.to = std::move(range.high);
     if (has_limit_) resume.limit = merger_.GetRemainingLimit();
     return resume;
@@ -389,6 +429,8 @@ class ScanOperation final : public Operation {
   const std::stop_token stop_token_;
   const std::optional<std::chrono::milliseconds> timeout_option_;
   const Duration timeout_;
+  const std::optional<RouteSelection> routes_;
+  const Result<std::optional<RouteFilter>> route_filter_;
   const KeyRange range_;
   const bool is_point_read_;
   ClientCore::BatchConsumer consume_;

@@ -42,12 +42,22 @@ paths:
       operationId: scan
       description: >
         Returns every record of the range, in key order, or an error. A result over 32 MiB is
-        refused. To read in pages, set limit, and set from to the last key followed by %00.
+        refused. To read in pages, set limit, and request the query string in next until a page
+        has none.
       parameters:
         - {name: from, in: query, schema: {type: string}, description: Inclusive.}
         - {name: to, in: query, schema: {type: string}, description: Exclusive.}
         - {name: prefix, in: query, schema: {type: string}}
-        - {name: route, in: query, schema: {type: string}}
+        - name: route
+          in: query
+          schema: {type: array, items: {type: string}}
+          explode: true
+          description: The keys that start with one of these routes and a slash.
+        - name: from_route
+          in: query
+          schema: {type: string}
+          description: Instead of route, the first of an interval of routes, which compare as bytes.
+        - {name: to_route, in: query, schema: {type: string}, description: The first route after the interval.}
         - {name: since, in: query, schema: {type: string}, example: "06:00"}
         - {name: until, in: query, schema: {type: string}, example: "2027-01-08T09:00:00Z"}
         - {name: time_zone, in: query, schema: {type: string, default: UTC}}
@@ -72,6 +82,10 @@ paths:
       responses:
         "200":
           description: The complete result, and the keys that the range resolved to.
+          headers:
+            Link:
+              schema: {type: string}
+              description: With format=csv, holds next as <?QUERY>; rel="next".
           content:
             application/json:
               schema:
@@ -91,6 +105,11 @@ paths:
                       properties: {row: {type: integer}, column: {type: integer}, value_base64: {type: string}}
                   description: {type: string, description: The times that since and until resolved to.}
                   count: {type: integer}
+                  next:
+                    type: string
+                    description: >
+                      The query string of the next page, forward or reverse, with the resolved times.
+                      Present if this page has limit records, so the last page may be empty.
             text/csv: {schema: {type: string}}
         default: {$ref: "#/components/responses/Error"}
     post:

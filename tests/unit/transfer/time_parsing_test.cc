@@ -129,6 +129,37 @@ TEST(TimeParsingTest, RefusesInvalidTimesAndZones) {
   }
 }
 
+TEST(TimeParsingTest, TimeOfDayIsNotTakenForTheMissingYear) {
+  for (const char* text :
+       {"8 Jan 0630", "Jan 8, 1730", "8-Jan 0630", "28/1 0630", "28.1. 2330", "28/1/0630",
+        "8Jan0630", "0630 Jan 8", "0630 8/1", "Jan 8 06", "Jan 8 12 2027", "8 Jan 0630 2027"}) {
+    EXPECT_THAT(ParseInBerlin(text), HasSubstr("has no year")) << text;
+  }
+  EXPECT_THAT(ParseInBerlin("8/1 06", TimeFormat::kDayFirst), HasSubstr("has no year"));
+}
+
+TEST(TimeParsingTest, YearThatCannotBeATimeOfDayIsAccepted) {
+  const std::map<std::string, std::string> dates = {
+      {"8 Jan 2027 0630", "2027"},   {"8 Jan 2005", "2005"}, {"8 Jan 1975", "1975"},
+      {"8 Jan 1950 06:00", "1950"},  {"28/1/1950", "1950"},  {"8 Jan 27", "2027"},
+      {"8 Jan 24 06:30", "2024"},    {"8-Jan-24", "2024"},   {"2027 Jan 8", "2027"},
+      {"0630-01-08T12:00Z", "0630"}, {"31/12/9999", "9999"}};
+  for (const auto& [text, year] : dates)
+    EXPECT_THAT(ParseInBerlin(text), testing::StartsWith(year)) << text;
+  EXPECT_THAT(ParseInBerlin("8 Jan 24", TimeFormat::kDayFirst), testing::StartsWith("2024"));
+}
+
+TEST(TimeParsingTest, CompactDateNeedsItsWholeYear) {
+  for (const char* text : {"01080630", "27010806", "270108061500Z", "01080630 06:00"})
+    EXPECT_THAT(ParseInBerlin(text), HasSubstr("is not a valid time")) << text;
+}
+
+TEST(TimeParsingTest, WeekdayMustMatchTheDate) {
+  EXPECT_THAT(ParseInBerlin("Mon, 8 Jan 2027 06:00"), HasSubstr("2027-01-08 is a friday"));
+  EXPECT_THAT(ParseInBerlin("Sunday 10.01.2027", TimeFormat::kMonthFirst),
+              HasSubstr("is a friday"));
+}
+
 // At this time it is already 8 January in Berlin.
 Result<ResolvedScanQuery> ResolveInBerlin(ScanQuery query) {
   query.time_zone = "Europe/Berlin";
@@ -137,7 +168,7 @@ Result<ResolvedScanQuery> ResolveInBerlin(ScanQuery query) {
 
 TEST(ScanQueryTest, TimeWithoutADateMeansTodayInTheZone) {
   const ResolvedScanQuery query =
-      ResolveInBerlin({.route = "R17", .since = "06:00", .until = "9am"}).value();
+      ResolveInBerlin({.routes = {"R17"}, .since = "06:00", .until = "9am"}).value();
   EXPECT_EQ(query.options.from, "R17/2027-01-08T05:00:00.000000Z/");
   EXPECT_EQ(query.options.to, "R17/2027-01-08T08:00:00.000000Z/");
   EXPECT_EQ(query.time_range_description,
@@ -149,7 +180,7 @@ TEST(ScanQueryTest, TimeOfDayTakesTheDateOfTheOtherBound) {
                                const std::string& expected_since,
                                const std::string& expected_until) {
     EXPECT_EQ(
-        ResolveInBerlin({.route = "R1", .since = since, .until = until})
+        ResolveInBerlin({.routes = {"R1"}, .since = since, .until = until})
             .value()
             .time_range_description,
         "route R1 from " + expected_since + ":00+01:00 until " + expected_until + ":00+01:00");
@@ -167,7 +198,7 @@ TEST(ScanQueryTest, TimeOfDayTakesTheDateOfTheOtherBound) {
 
 TEST(ScanQueryTest, ClockChangeMattersOnlyOnTheChosenDate) {
   const auto describe_range = [](const char* since, const char* until) {
-    const auto query = ResolveInBerlin({.route = "R1", .since = since, .until = until});
+    const auto query = ResolveInBerlin({.routes = {"R1"}, .since = since, .until = until});
     return query ? query->time_range_description : query.error().message();
   };
   EXPECT_THAT(describe_range("2026-03-29 22:00", "02:00"), HasSubstr("until 2026-03-30T02:00"));
@@ -179,59 +210,74 @@ TEST(ScanQueryTest, ClockChangeMattersOnlyOnTheChosenDate) {
 
 TEST(ScanQueryTest, DigitsThatMayBeADateAreNoTimeOfDay) {
   for (const char* text : {"2026", "10.12", "1.10", "0600", "2026 +01:00", "2026z"}) {
-    EXPECT_FALSE(ResolveInBerlin({.route = "R1", .until = text})) << text;
-    EXPECT_FALSE(ResolveInBerlin({.route = "R1", .since = "2020-01-01", .until = text})) << text;
+    EXPECT_FALSE(ResolveInBerlin({.routes = {"R1"}, .until = text})) << text;
+    EXPECT_FALSE(ResolveInBerlin({.routes = {"R1"}, .since = "2020-01-01", .until = text})) << text;
   }
   for (const char* text : {"6:00", "6am", "6.00 a.m.", "today 0600", "today 6.00"}) {
-    EXPECT_EQ(ResolveInBerlin({.route = "R1", .until = text}).value().options.to,
+    EXPECT_EQ(ResolveInBerlin({.routes = {"R1"}, .until = text}).value().options.to,
               "R1/2027-01-08T05:00:00.000000Z/");
   }
 }
 
+TEST(ScanQueryTest, YearThatMayBeAnEveningTimeMustBeRecent) {
+  for (const char* text : {"8 Jan 0630", "8 Jan 2000", "8 Jan 2015", "8 Jan 2030", "Jan 8 2100"}) {
+    const auto query = ResolveInBerlin({.routes = {"R1"}, .until = text});
+    ASSERT_FALSE(query) << text;
+    EXPECT_THAT(query.error().message(), HasSubstr("has no year"));
+  }
+  for (const char* text :
+       {"8 Jan 2022", "8 Jan 2028", "8 Jan 2000 00:00", "2000-01-08", "28/1/2100"})
+    EXPECT_TRUE(ResolveInBerlin({.routes = {"R1"}, .until = text})) << text;
+}
+
 TEST(ScanQueryTest, OpenTimeBoundExcludesKeysWithoutATime) {
-  const std::string to = ResolveInBerlin({.route = "R1", .since = "06:00"})->options.to.value();
+  const std::string to = ResolveInBerlin({.routes = {"R1"}, .since = "06:00"})->options.to.value();
   EXPECT_GT(to, "R1/9999-12-31T23:59:59.999999Z/id");
   EXPECT_LT(to, "R1/Description");
-  const std::string from = ResolveInBerlin({.route = "R1", .until = "06:00"})->options.from;
+  const std::string from = ResolveInBerlin({.routes = {"R1"}, .until = "06:00"})->options.from;
   EXPECT_LT(from, "R1/0000-01-01T00:00:00.000000Z/");
   EXPECT_GT(from, "R1/.settings");
 }
 
 TEST(ScanQueryTest, RouteIsTrimmedOnlyOfCharactersThatNoKeyHas) {
-  EXPECT_EQ(ResolveInBerlin({.route = " R17\t"}).value().options.from, "R17/");
-  EXPECT_FALSE(ResolveInBerlin({.route = " R17\u00a0"}).has_value());
+  EXPECT_EQ(ResolveInBerlin({.routes = {" R17\t"}}).value().options.from, "R17/");
+  EXPECT_FALSE(ResolveInBerlin({.routes = {" R17\u00a0"}}).has_value());
 }
 
 TEST(ScanQueryTest, AcceptsRelativeTimes) {
   const ScanOptions options =
-      ResolveInBerlin({.route = "R1", .since = "yesterday 22:00", .until = "1h ago"})->options;
+      ResolveInBerlin({.routes = {"R1"}, .since = "yesterday 22:00", .until = "1h ago"})->options;
   EXPECT_EQ(options.from, "R1/2027-01-07T21:00:00.000000Z/");
   EXPECT_EQ(options.to, "R1/2027-01-07T22:30:00.000000Z/");
 }
 
 TEST(ScanQueryTest, UpperCaseMIsNeitherMinutesNorMonths) {
   for (const char* text : {"6M ago", "1Y6M AGO"}) {
-    const auto query = ResolveInBerlin({.route = "R1", .until = text});
+    const auto query = ResolveInBerlin({.routes = {"R1"}, .until = text});
     ASSERT_FALSE(query) << text;
     EXPECT_THAT(query.error().message(), HasSubstr("ambiguous unit M"));
   }
-  EXPECT_EQ(ResolveInBerlin({.route = "R1", .until = "1H30m AGO"}).value().options.to,
+  EXPECT_EQ(ResolveInBerlin({.routes = {"R1"}, .until = "1H30m AGO"}).value().options.to,
             "R1/2027-01-07T22:00:00.000000Z/");
 }
 
 TEST(ScanQueryTest, KeyBoundsOnlyNarrowARoute) {
-  const ScanOptions options = ResolveInBerlin({.from = "R1/5", .to = "Z", .route = "R1"})->options;
+  const ScanOptions options =
+      ResolveInBerlin({.from = "R1/5", .to = "Z", .routes = {"R1"}})->options;
   EXPECT_EQ(options.from, "R1/5");
   EXPECT_EQ(options.to, "R10");
 }
 
 TEST(ScanQueryTest, RefusesContradictions) {
   EXPECT_FALSE(ResolveInBerlin({.since = "06:00"}));
-  EXPECT_FALSE(ResolveInBerlin({.prefix = "R", .route = "R1"}));
-  EXPECT_FALSE(ResolveInBerlin({.route = "R1/2027"}));
-  EXPECT_FALSE(ResolveInBerlin({.route = "R1", .since = "22:00", .until = "02:00"}));
+  EXPECT_FALSE(ResolveInBerlin({.routes = {"R1"}, .from_route = "R0"}));
+  EXPECT_FALSE(ResolveInBerlin({.prefix = "R", .to_route = "R2"}));
+  EXPECT_FALSE(ResolveInBerlin({.from_route = " ", .to_route = "R2"}));
+  EXPECT_FALSE(ResolveInBerlin({.prefix = "R", .routes = {"R1"}}));
+  EXPECT_FALSE(ResolveInBerlin({.routes = {"R1/2027"}}));
+  EXPECT_FALSE(ResolveInBerlin({.routes = {"R1"}, .since = "22:00", .until = "02:00"}));
   // This is a date as much as a time of day.
-  EXPECT_FALSE(ResolveInBerlin({.route = "R1", .since = "08.01.27"}));
+  EXPECT_FALSE(ResolveInBerlin({.routes = {"R1"}, .since = "08.01.27"}));
 }
 
 }  // namespace
