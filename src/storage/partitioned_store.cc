@@ -38,7 +38,7 @@ PartitionedStore::PartitionedStore(std::shared_ptr<StoreScheduler> scheduler,
       lookup_(*context_, partitions_),
       flusher_(*context_, segments_, [this](std::uint64_t bytes) { HandleFlushed(bytes); }),
       compactor_(*context_, partitions_, segments_, [this] { scheduler_->RequestCompaction(); }),
-      scrubber_(*context_, partitions_, segments_) {
+      scrubber_(*context_, partitions_, segments_, compactor_) {
   scheduler_->AddStore(this);
 }
 
@@ -122,8 +122,7 @@ void PartitionedStore::FindAbsentKeys(std::span<AbsenceQuery> queries) {
     Partition*& partition = prefetched_partitions[index % kPrefetchDistance];
     if (index >= kPrefetchDistance) {
       AbsenceQuery& query = queries[index - kPrefetchDistance];
-      query.is_absent =
-          FindInPartition(*partition, query.key, query.key_hash).state == Lookup::State::kAbsent;
+      query.state = FindInPartition(*partition, query.key, query.key_hash).state;
     }
     if (index >= queries.size()) continue;
     const AbsenceQuery& query = queries[index];

@@ -57,6 +57,7 @@ class PartitionedStore final : public RecordStore, private ScheduledStore {
  private:
   std::uint64_t GetFlushableBytes() const override { return flushable_bytes_; }
   void StartFlush() override;
+  std::uint64_t GetBytesWithoutParity() const override { return segments_.bytes_without_parity(); }
   bool IsCompacting() const override { return compactor_.is_running(); }
   bool RunCompactionStep() override { return compactor_.RunStep(); }
   void RunMaintenance(std::uint64_t scrub_bytes) override;

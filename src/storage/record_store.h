@@ -67,7 +67,7 @@ struct Lookup {
 struct AbsenceQuery {
   std::string_view key;
   std::uint64_t key_hash = storage::HashFilterKey(key);
-  bool is_absent = false;  // The result.
+  Lookup::State state = Lookup::State::kNotCached;  // The result.
 };
 
 // One replica's records. The key space is tiled by partitions, each a memtable plus sorted runs;
@@ -103,7 +103,7 @@ class RecordStore {
   virtual void SetExpiryCutoff(Timestamp cutoff) = 0;
 
   virtual Lookup FindCached(std::string_view key) = 0;
-  // Tests for each key whether FindCached would return kAbsent, and overlaps their cache misses.
+  // Finds the state that FindCached would return for each key, and overlaps their cache misses.
   virtual void FindAbsentKeys(std::span<AbsenceQuery> queries) = 0;
   // After an ok status, FindCached(key) inside `done` does not return kNotCached.
   virtual void LoadKey(std::string_view key, Callback<Status> done) = 0;

@@ -12,6 +12,8 @@ StoreScheduler::StoreScheduler(Runtime& runtime, Metrics& metrics, const Storage
                                              "Memory of records that are not flushed yet.")),
       cache_bytes_gauge_(metrics.GetGauge(
           "storage_cache_bytes", "Memory of cached table indexes, filters and decoded blocks.")),
+      bytes_without_parity_gauge_(metrics.GetGauge("storage_without_parity_bytes",
+                                                   "Bytes of segment files that have no parity.")),
       maintenance_timer_(
           runtime.ScheduleRepeating(std::chrono::seconds(1), [this] { RunMaintenance(); })) {}
 
@@ -77,7 +79,12 @@ void StoreScheduler::StartNextCompaction() {
 void StoreScheduler::RunMaintenance() {
   // Shares by size make the passes of all stores take equally long.
   double total_bytes = 0;
-  for (const ScheduledStore* store : stores_) total_bytes += store->GetDiskBytes();
+  double bytes_without_parity = 0;
+  for (const ScheduledStore* store : stores_) {
+    total_bytes += store->GetDiskBytes();
+    bytes_without_parity += store->GetBytesWithoutParity();
+  }
+  bytes_without_parity_gauge_.Set(bytes_without_parity);
   for (ScheduledStore* store : stores_) {
     const double share = store->GetDiskBytes() / std::max(total_bytes, 1.0);
     store->RunMaintenance(

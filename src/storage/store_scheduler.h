@@ -16,6 +16,7 @@ class ScheduledStore {
   virtual std::uint64_t GetFlushableBytes() const = 0;
   virtual void StartFlush() = 0;
   virtual std::uint64_t GetDiskBytes() const = 0;
+  virtual std::uint64_t GetBytesWithoutParity() const = 0;
   virtual bool IsCompacting() const = 0;
   // Returns false if the store has no compaction work.
   virtual bool RunCompactionStep() = 0;
@@ -59,6 +60,7 @@ class StoreScheduler {
   std::size_t next_compaction_index_ = 0;
   prometheus::Gauge& memtable_bytes_gauge_;
   prometheus::Gauge& cache_bytes_gauge_;
+  prometheus::Gauge& bytes_without_parity_gauge_;
   std::unique_ptr<Timer> compaction_timer_;
   std::unique_ptr<Timer> maintenance_timer_;
   CallbackGuard guard_;

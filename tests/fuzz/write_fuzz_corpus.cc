@@ -10,6 +10,7 @@
 #include "storage/bloom_filter.h"
 #include "storage/table/table_index.h"
 #include "storage/wal/wal_batch.h"
+#include "support/segment_bytes.h"
 
 namespace rpstore {
 namespace {
@@ -65,6 +66,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   rpstore::AddBlocks(corpus);
   rpstore::AddFrame(corpus);
   rpstore::AddWalBatch(corpus);
+  corpus.emplace("segment_parity", rpstore::storage::EncodeSegmentBytes(std::string(2000, 'x')));
   int file_number = 0;
   for (const auto& [fuzzer, bytes] : corpus) {
     const std::filesystem::path directory = std::filesystem::path(argv[1]) / fuzzer;

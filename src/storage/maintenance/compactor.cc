@@ -77,6 +77,11 @@ void Compactor::NotifyErased(const Erasure& erasure) {
   }
 }
 
+void Compactor::RequestRewrite(std::uint64_t file_id) {
+  requested_rewrites_.insert(file_id);
+  NotifyChanged();
+}
+
 const CompactionLimits* Compactor::ChooseLimits() const {
   if (reclaiming_space_) return &kDiskFullLimits;
   return context_.runtime().Now() - last_busy_time_ < kSettleDelay ? &kBusyLimits : &kSettledLimits;
@@ -96,6 +101,9 @@ void Compactor::FinishStep() {
   // Each step's job writes a file of its own, so a lower limit might never be reached.
   rewrites_ = sweep.usage.SelectRewrites(sweep.limits->max_garbage_percent,
                                          kMaxSmallFiles + 2 * sweep.step_count, sweep.job_bytes);
+  absl::erase_if(requested_rewrites_,
+                 [&](std::uint64_t id) { return !sweep.usage.IsFileUsed(id); });
+  if (!reclaiming_space_ && rewrites_.files.empty()) rewrites_.files = requested_rewrites_;
   if (sweep.started_job || !rewrites_.files.empty()) {
     NotifyChanged();
   } else if (sweep.limits == &kDiskFullLimits) {
@@ -136,6 +144,7 @@ void Compactor::FinishJob(Result<SegmentSet::JobOutput> output) {
   } else {
     spdlog::warn("compaction failed and will be retried: {}", output.error().ToString());
     context_.runtime().HitProbe("storage.compaction_failed");
+    for (const std::uint64_t id : std::exchange(requested_rewrites_, {})) rewrites_.files.erase(id);
     reclaiming_space_ = output.error().code() == StatusCode::kDiskFull;
     if (reclaiming_space_ && sweep_->limits != &kDiskFullLimits) {
       sweep_->limits = &kDiskFullLimits;

@@ -30,6 +30,8 @@ class Compactor {
   void NotifyBusy() { last_busy_time_ = context_.runtime().Now(); }
   // Also applies `erasure` to the output of the running job.
   void NotifyErased(const Erasure& erasure);
+  // Relocates the tables of a file after the merges that are due. A failed job drops the request.
+  void RequestRewrite(std::uint64_t file_id);
 
   bool is_running() const { return !running_tasks_.empty(); }
 
@@ -61,6 +63,7 @@ class Compactor {
   std::vector<RunningTask> running_tasks_;
   std::optional<Sweep> sweep_;
   FileRewrites rewrites_;  // As selected by the last sweep.
+  FileIdSet requested_rewrites_;
   // The limits that the store is within once the current sweep ends, if any.
   const CompactionLimits* satisfied_limits_ = nullptr;
   bool reclaiming_space_ = false;  // From a job that found the disk full until none frees space.

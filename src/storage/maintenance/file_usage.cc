@@ -15,7 +15,9 @@ constexpr std::uint64_t kUrgentGarbagePercent = 50;
 }  // namespace
 
 FileUsage::FileUsage(const SegmentFiles& files) {
-  for (const auto& file : files) files_[file->id()] = {file->id(), file->size_bytes()};
+  for (const auto& file : files) {
+    files_[file->id()] = {file->id(), file->size_bytes() - file->parity_section_bytes()};
+  }
 }
 
 void FileUsage::AddTable(const TableRef& table) {
@@ -27,6 +29,11 @@ void FileUsage::AddTable(const TableRef& table) {
   const std::uint64_t table_bytes = table.ScaleToClip(location.data_bytes + location.index_bytes);
   usage.live_bytes =
       std::min(usage.size_bytes, std::max(usage.live_bytes, kSegmentTrailerBytes) + table_bytes);
+}
+
+bool FileUsage::IsFileUsed(std::uint64_t id) const {
+  const auto position = files_.find(id);
+  return position != files_.end() && position->second.live_bytes > 0;
 }
 
 FileIdSet FileUsage::ListUnusedFiles() const {

@@ -29,6 +29,7 @@ class FileUsage {
   // Ignores a table in any other file than those given.
   void AddTable(const TableRef& table);
 
+  bool IsFileUsed(std::uint64_t id) const;
   FileIdSet ListUnusedFiles() const;
   // Selects the used files with the most garbage if their total exceeds `max_garbage_percent`, or
   // else small files if there are more than `max_small_files`. `step_bytes`, if set, limits both
@@ -39,7 +40,7 @@ class FileUsage {
  private:
   struct Usage {
     std::uint64_t id = 0;
-    std::uint64_t size_bytes = 0;
+    std::uint64_t size_bytes = 0;  // Without the parity section, which is no garbage.
     std::uint64_t live_bytes = 0;
 
     bool HasGarbageAbove(std::uint64_t percent) const {

@@ -37,10 +37,12 @@ struct FileStep {
 
 }  // namespace
 
-Scrubber::Scrubber(StoreContext& context, PartitionMap& partitions, const SegmentSet& segments)
+Scrubber::Scrubber(StoreContext& context, PartitionMap& partitions, const SegmentSet& segments,
+                   Compactor& compactor)
     : context_(context),
       partitions_(partitions),
       segments_(segments),
+      compactor_(compactor),
       next_pass_time_(context.runtime().Now() + context.engine().options.scrub_interval) {}
 
 void Scrubber::ContinuePass(std::uint64_t budget_bytes) {
@@ -52,6 +54,7 @@ void Scrubber::ContinuePass(std::uint64_t budget_bytes) {
   }
   next_pass_time_ = now + context_.engine().options.scrub_interval;
   std::vector<FileStep> steps;
+  std::vector<std::uint64_t> rewritten_file_ids;
   for (const auto& file : segments_.files()) {
     if (budget_bytes == 0) break;
     if (!pending_file_ids_.contains(file->id())) continue;
@@ -66,14 +69,19 @@ void Scrubber::ContinuePass(std::uint64_t budget_bytes) {
     if (progress_.offset < file->size_bytes()) break;
     pending_file_ids_.erase(file->id());
     progress_ = {};
+    if (file->parity_section_bytes() == 0 && segments_.WritesParity()) {
+      rewritten_file_ids.push_back(file->id());
+    }
   }
   if (budget_bytes > 0) pending_file_ids_.clear();  // The remaining files were deleted.
   if (steps.empty()) return;
   // After an error, the file's next step continues from the offset that its verifier has reached.
-  StartJob([steps = std::move(steps)] {
-    for (const FileStep& step : steps) RP_RETURN_IF_ERROR(step.Execute());
-    return Status::Ok();
-  });
+  StartJob(
+      [steps = std::move(steps)] {
+        for (const FileStep& step : steps) RP_RETURN_IF_ERROR(step.Execute());
+        return Status::Ok();
+      },
+      std::move(rewritten_file_ids));
 }
 
 void Scrubber::ScrubRange(const KeyRange& range) {
@@ -102,15 +110,21 @@ void Scrubber::StartUrgentJob() {
   });
 }
 
-void Scrubber::StartJob(absl::AnyInvocable<Status()> verify) {
+void Scrubber::StartJob(absl::AnyInvocable<Status()> verify,
+                        std::vector<std::uint64_t> rewritten_file_ids) {
   running_ = true;
   job_start_time_ = context_.runtime().Now();
-  context_.RunJob(WorkClass::kBackground, std::move(verify), [this](const Status& status) {
-    running_ = false;
-    context_.ReportIfCorrupt(status);
-    context_.runtime().HitProbe(status.ok() ? "storage.scrub_passed" : "storage.scrub_failed");
-    StartUrgentJob();
-  });
+  context_.RunJob(
+      WorkClass::kBackground, std::move(verify),
+      [this, file_ids = std::move(rewritten_file_ids)](const Status& status) {
+        running_ = false;
+        if (status.ok()) {
+          for (const std::uint64_t id : file_ids) compactor_.RequestRewrite(id);
+        }
+        context_.ReportIfCorrupt(status);
+        context_.runtime().HitProbe(status.ok() ? "storage.scrub_passed" : "storage.scrub_failed");
+        StartUrgentJob();
+      });
 }
 
 }  // namespace rpstore::storage

@@ -5,7 +5,9 @@
 #include <memory>
 #include <set>
 #include <utility>
+#include <vector>
 
+#include "storage/maintenance/compactor.h"
 #include "storage/partition/partition_map.h"
 #include "storage/segment/segment_checksum.h"
 #include "storage/segment/segment_set.h"
@@ -14,10 +16,12 @@
 namespace rpstore::storage {
 
 // Verifies the checksums of one store's files in the background, and reports damage to the
-// context, so that a replica is repaired before a second one fails.
+// context, so that a replica is repaired before a second one fails. An intact file without parity
+// is passed to the compactor, so the scrub rate also bounds that of those rewrites.
 class Scrubber {
  public:
-  Scrubber(StoreContext& context, PartitionMap& partitions, const SegmentSet& segments);
+  Scrubber(StoreContext& context, PartitionMap& partitions, const SegmentSet& segments,
+           Compactor& compactor);
 
   // Continues the periodic pass by `budget_bytes`. It verifies whole files, as the recipient of a
   // snapshot does, since damage in their unreferenced bytes also blocks a rebuild.
@@ -41,11 +45,14 @@ class Scrubber {
   };
 
   void StartUrgentJob();
-  void StartJob(absl::AnyInvocable<Status()> verify);
+  // If `verify` succeeds, the files `rewritten_file_ids` are rewritten.
+  void StartJob(absl::AnyInvocable<Status()> verify,
+                std::vector<std::uint64_t> rewritten_file_ids = {});
 
   StoreContext& context_;
   PartitionMap& partitions_;
   const SegmentSet& segments_;
+  Compactor& compactor_;
   std::set<std::uint64_t> pending_file_ids_;  // Of the periodic pass; empty between passes.
   FileProgress progress_;
   TableQueue urgent_queue_;

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "format/byte_coding.h"
 #include "storage/partition/manifest.pb.h"
@@ -12,7 +14,9 @@ namespace {
 using Manifest = wire::StoreManifest;
 
 // Also covers the layout of segment files and table indexes. Version 1 has no key filters.
-constexpr std::uint32_t kManifestFormatVersion = 2;
+constexpr std::uint32_t kManifestFormatVersion = 3;
+// Compatibility with 0.6.0: a manifest has this version unless one of its files has parity.
+constexpr std::uint32_t kVersionWithoutParity = 2;
 
 Timestamp DecodeTime(std::int64_t time_us) { return Timestamp(Timestamp::duration(time_us)); }
 
@@ -43,7 +47,9 @@ class ManifestEncoder {
   }
 
   Checkpoint Finish() {
-    manifest_.set_format_version(kManifestFormatVersion);
+    const bool has_parity = std::ranges::any_of(
+        files_, [](const auto& file) { return file->parity_section_bytes() > 0; });
+    manifest_.set_format_version(has_parity ? kManifestFormatVersion : kVersionWithoutParity);
     return MakeCheckpoint(manifest_.SerializeAsString(), std::move(files_));
   }
 
@@ -79,6 +85,7 @@ class ManifestEncoder {
       Manifest::Segment& encoded = *manifest_.add_segments();
       encoded.set_id(file->id());
       encoded.set_size_bytes(file->size_bytes());
+      encoded.set_parity_section_bytes(file->parity_section_bytes());
     }
     return position->second;
   }
@@ -157,7 +164,11 @@ Result<StoredState> DecodeManifest(const std::string& bytes, const std::string& 
   StoredState state;
   for (const Manifest::Segment& segment : manifest.segments()) {
     auto file = std::make_shared<SegmentFile>(open_files, directory, segment.id());
+    if (segment.parity_section_bytes() > segment.size_bytes()) {
+      return MakeManifestError("a parity section is larger than its file");
+    }
     file->set_size_bytes(segment.size_bytes());
+    file->set_parity_section_bytes(segment.parity_section_bytes());
     state.files.push_back(std::move(file));
   }
   const auto tables = DecodeTables(manifest, state.files);

@@ -40,9 +40,13 @@ Status VerifySegmentFile(FileSystem& file_system, const std::string& path) {
   const auto file = file_system.OpenFile(path, OpenMode::kExisting);
   const auto size = file.and_then([](const auto& opened) { return opened->GetSize(); });
   if (!size) return size.error();
-  return SegmentVerifier(path, *size)
-      .VerifyUpTo(*size, [&file](std::uint64_t offset, std::size_t length) {
-        return (*file)->Read(offset, length);
+  return VerifySegmentFile(**file, path, *size);
+}
+
+Status VerifySegmentFile(File& file, const std::string& path, std::uint64_t size_bytes) {
+  return SegmentVerifier(path, size_bytes)
+      .VerifyUpTo(size_bytes, [&file](std::uint64_t offset, std::size_t length) {
+        return file.Read(offset, length);
       });
 }
 

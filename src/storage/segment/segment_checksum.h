@@ -50,5 +50,6 @@ class SegmentVerifier {
 // Verifies a copy of a segment file without its manifest. Returns kCorruption if it is damaged. It
 // blocks.
 Status VerifySegmentFile(FileSystem& file_system, const std::string& path);
+Status VerifySegmentFile(File& file, const std::string& path, std::uint64_t size_bytes);
 
 }  // namespace rpstore::storage

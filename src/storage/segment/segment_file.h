@@ -69,6 +69,9 @@ class SegmentFile {
   const std::string& path() const { return path_; }
   std::uint64_t size_bytes() const { return size_bytes_; }
   void set_size_bytes(std::uint64_t size_bytes) { size_bytes_ = size_bytes; }
+  // The part of size_bytes() that is the parity section, or 0 if the file has none.
+  std::uint64_t parity_section_bytes() const { return parity_section_bytes_; }
+  void set_parity_section_bytes(std::uint64_t size_bytes) { parity_section_bytes_ = size_bytes; }
 
  private:
   Result<std::shared_ptr<File>> Open(IoMode mode) const;
@@ -77,6 +80,7 @@ class SegmentFile {
   const std::uint64_t id_;
   const std::string path_;
   std::uint64_t size_bytes_ = 0;
+  std::uint64_t parity_section_bytes_ = 0;
 };
 
 using SegmentFiles = std::vector<std::shared_ptr<const SegmentFile>>;

@@ -43,7 +43,8 @@ void SegmentSet::WriteTables(std::vector<WriteTask> tasks, bool may_yield,
                                  .cancelled = closed_,
                                  .urgent = may_yield ? context_.engine().flushes_lag
                                                      : std::make_shared<std::atomic<bool>>(true),
-                                 .max_file_bytes = GetStepBytes()};
+                                 .max_file_bytes = GetStepBytes(),
+                                 .writes_parity = WritesParity()};
   context_.RunJob(
       WorkClass::kBackground,
       [tasks = std::move(tasks), options = std::move(options)]() mutable {
@@ -76,7 +77,10 @@ void SegmentSet::DeleteUnreferencedFiles() {
   if (first_unreferenced == files_.end()) return;
   SegmentFiles unreferenced(first_unreferenced, files_.end());
   files_.erase(first_unreferenced, files_.end());
-  for (const auto& file : unreferenced) disk_bytes_ -= file->size_bytes();
+  for (const auto& file : unreferenced) {
+    disk_bytes_ -= file->size_bytes();
+    if (file->parity_section_bytes() == 0) bytes_without_parity_ -= file->size_bytes();
+  }
   UpdateObsoleteBytes();
   context_.runtime().HitProbe("storage.segments_deleted");
   // The directory is not synced: OpenStore deletes a file that reappears after a power loss.
@@ -105,6 +109,7 @@ void SegmentSet::UpdateObsoleteBytes() {
 void SegmentSet::AddFiles(const SegmentFiles& files) {
   for (const auto& file : files) {
     disk_bytes_ += file->size_bytes();
+    if (file->parity_section_bytes() == 0) bytes_without_parity_ += file->size_bytes();
     files_.push_back(file);
   }
 }

@@ -35,6 +35,9 @@ class SegmentSet {
 
   const SegmentFiles& files() const { return files_; }
   std::uint64_t disk_bytes() const { return disk_bytes_; }
+  // Compatibility with 0.6.0: it would count a parity section as garbage.
+  bool WritesParity() const { return context_.engine().options.version_gate->IsFinalized(); }
+  std::uint64_t bytes_without_parity() const { return bytes_without_parity_; }
   // One job could rewrite a small store whole, and so double its size until the next checkpoint.
   // Returns the size of each file and compaction job of such a store, or nullopt for a larger one.
   std::optional<std::uint64_t> GetStepBytes() const;
@@ -48,6 +51,7 @@ class SegmentSet {
   FileIdSet obsolete_ids_;
   std::uint64_t obsolete_bytes_ = 0;
   std::uint64_t disk_bytes_ = 0;
+  std::uint64_t bytes_without_parity_ = 0;
   const std::shared_ptr<std::atomic<bool>> closed_ = std::make_shared<std::atomic<bool>>(false);
 };
 

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "format/block_builder.h"
 #include "storage/bloom_filter.h"
+#include "storage/segment/segment_parity.h"
 #include "storage/table/key_filter.h"
 
 namespace rpstore::storage {
@@ -114,7 +115,7 @@ Result<WrittenTable> SegmentWriter::FinishTable() {
   if (segment.size_bytes() + buffer_.size() >= max_file_bytes) {
     status = SyncAndCloseFile();
   } else if (buffer_.size() >= kWriteBufferBytes) {
-    status = WriteBuffer(/*ends_file=*/false);
+    status = WriteWholePages();
   }
   if (!status.ok()) return MakeError(std::move(status));
   return WrittenTable{
@@ -154,20 +155,44 @@ Status SegmentWriter::CreateFile() {
   return {};
 }
 
-Status SegmentWriter::WriteBuffer(bool ends_file) {
+Status SegmentWriter::WriteBytes(std::string_view bytes) {
   SegmentFile& segment = *segments_.back();
-  checksum_.AddBytes(buffer_);
-  if (ends_file) buffer_.append(std::exchange(checksum_, {}).GetTrailer());
-  RP_RETURN_IF_ERROR(file_->Write(segment.size_bytes(), buffer_));
-  segment.set_size_bytes(segment.size_bytes() + buffer_.size());
-  buffer_.clear();
+  RP_RETURN_IF_ERROR(file_->Write(segment.size_bytes(), bytes));
+  segment.set_size_bytes(segment.size_bytes() + bytes.size());
   return {};
+}
+
+Status SegmentWriter::WriteWholePages() {
+  const std::string_view pages(buffer_.data(),
+                               buffer_.size() - buffer_.size() % ParityBuilder::kPartAlignment);
+  checksum_.AddBytes(pages);
+  RP_RETURN_IF_ERROR(WriteBytes(pages));
+  if (options_.writes_parity) written_parts_.emplace_back(pages);
+  buffer_.erase(0, pages.size());
+  return {};
+}
+
+void SegmentWriter::AppendParitySection() {
+  SegmentFile& segment = *segments_.back();
+  const auto layout = ParityLayout::ForBody(segment.size_bytes() + buffer_.size());
+  ParityBuilder builder(layout);
+  for (const std::string& part : std::exchange(written_parts_, {})) {
+    builder.AddPart(part);
+    if (!*options_.urgent) std::this_thread::yield();
+  }
+  builder.AddPart(buffer_);
+  buffer_.append(builder.BuildSection());
+  segment.set_parity_section_bytes(layout.GetSectionBytes());
 }
 
 // A failed sync is safe to survive here: the file is discarded, and its entries are written again
 // from memory or from the compaction's inputs.
 Status SegmentWriter::SyncAndCloseFile() {
-  RP_RETURN_IF_ERROR(WriteBuffer(/*ends_file=*/true));
+  if (options_.writes_parity) AppendParitySection();
+  checksum_.AddBytes(buffer_);
+  buffer_.append(std::exchange(checksum_, {}).GetTrailer());
+  RP_RETURN_IF_ERROR(WriteBytes(buffer_));
+  buffer_.clear();
   RP_RETURN_IF_ERROR(file_->Sync());
   options_.open_files->Insert(segments_.back().get(), std::exchange(file_, nullptr));
   return {};

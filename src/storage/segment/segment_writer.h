@@ -26,6 +26,7 @@ class SegmentWriter {
     std::shared_ptr<const std::atomic<bool>> urgent;
     // If set, a file ends with the table that takes it to this size.
     std::optional<std::uint64_t> max_file_bytes;
+    bool writes_parity = true;
   };
 
   explicit SegmentWriter(Options options) : options_(std::move(options)) {}
@@ -61,7 +62,9 @@ class SegmentWriter {
   void EncodeEntries(bool keeps_last_block);
   void AppendBlock(const Slice& block, std::span<const Entry> entries);
   Status CreateFile();
-  Status WriteBuffer(bool ends_file);
+  Status WriteBytes(std::string_view bytes);
+  Status WriteWholePages();
+  void AppendParitySection();
   Status SyncAndCloseFile();
 
   const Options options_;
@@ -69,6 +72,8 @@ class SegmentWriter {
   std::shared_ptr<File> file_;  // The open file of segments_.back(), or null.
   std::string buffer_;          // The bytes that follow those written to `file_`.
   SegmentChecksum checksum_;    // Of the bytes written to `file_`.
+  // Those bytes, if the file gets parity: its stripes depend on the file's final size.
+  std::vector<std::string> written_parts_;
   PendingTable table_;
   std::uint64_t partition_bytes_ = 0;  // Of the blocks since the last EndPartition.
   std::vector<Entry> unencoded_entries_;

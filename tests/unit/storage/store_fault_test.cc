@@ -2,6 +2,7 @@
 
 #include "rpstore/limits.h"
 #include "storage/segment/segment_checksum.h"
+#include "storage/segment/segment_parity.h"
 #include "unit/storage/store_harness.h"
 
 namespace rpstore {
@@ -102,7 +103,9 @@ TEST(StoreFaultTest, CorruptIndexIsAnErrorForEveryKey) {
   harness.PutRecords(0, 100, /*step=*/2);
   ASSERT_TRUE(harness.CreateAndCommitCheckpoint().ok());
   SimulatedDisk& disk = harness.machine().disk();
-  disk.FlipBit(disk.ListFiles(".seg").at(0), harness.store().GetDiskBytes() - 80);
+  const auto layout = storage::ParityLayout::ForFile(harness.store().GetDiskBytes());
+  ASSERT_TRUE(layout);
+  disk.FlipBit(disk.ListFiles(".seg").at(0), layout->body_bytes - 72);
   ASSERT_TRUE(harness.Restart().ok());
   EXPECT_EQ(harness.GetValue(MakeNumberedKey(51)).error().code(), StatusCode::kCorruption);
   EXPECT_EQ(harness.ScanRange().error().code(), StatusCode::kCorruption);
