@@ -5,7 +5,7 @@
 
 #include "simulation/harness/route_load.h"
 #include "simulation/harness/scenario_steps.h"
-#include "support/known_bug.h"
+#include "simulation/harness/segment_damage.h"
 
 namespace rpstore {
 namespace {
@@ -156,14 +156,14 @@ bool DamageValue(SimulatedDisk& disk, std::string_view path_substring, std::stri
   return false;
 }
 
-// Stores the keys of PutRecords, and damages their first block on all three nodes.
+// Stores the keys of PutRecords, and damages their first block and its parity on all three nodes.
 void StoreDamagedRecords(SimCluster& cluster, SimClient& client) {
   ASSERT_TRUE(cluster.Initialize().ok());
   ASSERT_TRUE(PutRecords(client, {.record_count = 20, .value_bytes = 1000}).ok());
   cluster.world().RunFor(2min);  // A checkpoint moves the records into segment files.
   for (const std::size_t index : {0, 1, 2}) {
     SimulatedDisk& disk = cluster.machine(index).disk();
-    for (const std::string& path : disk.ListFiles(".seg")) disk.FlipBit(path, 500);
+    for (const std::string& path : disk.ListFiles(".seg")) FlipBitAndItsParity(disk, path, 500);
   }
 }
 
@@ -174,7 +174,7 @@ TEST(DegradedDiskTest, InsertThatNeedsABlockThatNoReplicaCanRepairBlocksNoOtherW
   ASSERT_FALSE(client.Insert("key000000", "value").ok());
   cluster.world().RunFor(30s);
   const Status status = client.Put("other", "value");
-  EXPECT_KNOWN_BUG("unrepairable-block-stops-writes", status.ok()) << status.ToString();
+  EXPECT_TRUE(status.ok()) << status.ToString();
 }
 
 TEST(DegradedDiskTest, InsertIntoABlockThatIsKnownToBeDamagedFailsAlone) {

@@ -2,17 +2,17 @@
 
 #include <absl/algorithm/container.h>
 
-#include "base/planted_bug.h"
-
 namespace rpstore::bucket {
 namespace {
 
 // An entry is proposed early at this size, so that replication is pipelined.
 constexpr std::size_t kTargetEntryBytes = std::size_t{256} << 10;
 constexpr std::size_t kMaxHeldBytes = std::size_t{16} << 20;
-constexpr int kMaxPendingLoads = 256;
+constexpr std::size_t kMaxSealedBytes = std::size_t{64} << 20;
 constexpr Duration kHoldTimeout = std::chrono::milliseconds(200);
 constexpr Duration kHoldReviewInterval = std::chrono::milliseconds(50);
+constexpr MutationStatus kUnreadableKeyStatus{
+    StatusCode::kUnavailable, "the leader cannot read the block that may hold the key"};
 
 bool IsRefusal(StatusCode code) {
   return code >= StatusCode::kUnavailable && code <= StatusCode::kDiskFull;
@@ -20,36 +20,7 @@ bool IsRefusal(StatusCode code) {
 
 }  // namespace
 
-std::size_t WriteQueue::PendingWrite::FindUndecided(std::size_t index) const {
-  while (index < codes.size() && codes[index]) ++index;
-  return index;
-}
-
-void WriteQueue::PendingWrite::Decide(std::size_t index, const MutationStatus& status) {
-  codes[index] = status.code;
-  if (status.code == StatusCode::kOk) return;
-  reports_time |= status.reports_time;
-  has_expired_keys |= status.is_key_expired;
-  if (message == nullptr || index < message_index) {
-    message = status.message;
-    message_index = index;
-  }
-}
-
-void WriteQueue::PendingWrite::DecideRemaining(const MutationStatus& status) {
-  for (std::size_t index = 0; (index = FindUndecided(index)) < codes.size();) {
-    Decide(index, status);
-  }
-}
-
-void WriteQueue::PendingWrite::FillReply(wire::WriteReply& reply) const {
-  for (const std::optional<StatusCode>& code : codes) reply.add_codes(ToInteger(*code));
-  if (message != nullptr) reply.set_message(message);
-  reply.set_has_expired_keys(has_expired_keys);
-  reply.set_is_deadline_refused(is_deadline_refused);
-}
-
-WriteQueue::MutationStatus WriteQueue::GetMutationStatus(MutationOutcome outcome) {
+MutationStatus WriteQueue::GetMutationStatus(MutationOutcome outcome) {
   switch (outcome) {
     case MutationOutcome::kOk:
       break;
@@ -83,7 +54,10 @@ WriteQueue::~WriteQueue() {
   for (ProposedEntry& entry : proposed_) {
     for (PendingWrite& write : entry.writes) abandon(write, StatusCode::kOutcomeUnknown);
   }
-  for (PendingWrite& write : open_writes_) abandon(write, StatusCode::kNotLeader);
+  for (SealedEntry& sealed : sealed_) {
+    for (PendingWrite& write : sealed.entry.writes()) abandon(write, StatusCode::kNotLeader);
+  }
+  for (PendingWrite& write : open_entry_.writes()) abandon(write, StatusCode::kNotLeader);
   for (HeldWrite& held : held_) abandon(held.write, StatusCode::kNotLeader);
 }
 
@@ -102,7 +76,6 @@ void WriteQueue::Write(const wire::WriteRequest& request, Callback<wire::WriteRe
     SendReply(write);
     return;
   }
-  is_replica_damaged_ = is_replica_damaged_ && context_.replica.GetStatus().damaged;
   // The stamp is logged even if every mutation is refused: its low-water mark is what shrinks a
   // full deduplication table.
   BeginRequest(stamp);
@@ -112,13 +85,13 @@ void WriteQueue::Write(const wire::WriteRequest& request, Callback<wire::WriteRe
             AdmitMutation(stamp.client_id, mutation, index == 0)) {
       write.Decide(index, *refusal);
     } else {
-      AppendToOpenEntry(mutation);
+      open_entry_.AddMutation(mutation);
     }
   }
   EndRequest(std::move(write), request.is_closed_loop());
 }
 
-std::optional<WriteQueue::MutationStatus> WriteQueue::AdmitRequest(const RequestStamp& stamp) {
+std::optional<MutationStatus> WriteQueue::AdmitRequest(const RequestStamp& stamp) {
   if (stamp.newest_send_time_us < stamp.oldest_send_time_us ||
       floor_.IsTooFarInFuture(stamp.newest_send_time_us)) {
     context_.host.runtime.HitProbe("bucket.write_from_future");
@@ -141,9 +114,9 @@ bool WriteQueue::RefuseIfExpired(PendingWrite& write) {
   return true;
 }
 
-std::optional<WriteQueue::MutationStatus> WriteQueue::AdmitMutation(std::uint64_t client_id,
-                                                                    const MutationView& mutation,
-                                                                    bool is_routing_key) {
+std::optional<MutationStatus> WriteQueue::AdmitMutation(std::uint64_t client_id,
+                                                        const MutationView& mutation,
+                                                        bool is_routing_key) {
   // Apply checks ownership too. This check only keeps a stale batch out of the log.
   if (!is_routing_key && context_.state.GetWriteAccess(mutation) == WriteAccess::kMisdirected) {
     return GetMutationStatus(MutationOutcome::kMisdirected);
@@ -159,92 +132,90 @@ std::optional<WriteQueue::MutationStatus> WriteQueue::AdmitMutation(std::uint64_
     return MutationStatus{StatusCode::kOverloaded,
                           "the client's share of the deduplication table is full"};
   }
-  // A logged insert whose block no replica can read would block every later entry.
-  if (is_replica_damaged_ && mutation.kind == wire::Mutation::INSERT && !TryLoadKey(mutation.key)) {
-    context_.host.runtime.HitProbe("bucket.insert_needs_unread_block");
-    return MutationStatus{StatusCode::kUnavailable,
-                          "the leader's replica is damaged, and has not read the key's block"};
+  if (sealed_bytes_ > kMaxSealedBytes) {
+    return MutationStatus{StatusCode::kOverloaded,
+                          "the disk reads of inserts lag behind the writes"};
   }
   return std::nullopt;
 }
 
-bool WriteQueue::TryLoadKey(std::string_view key) {
-  RecordStore& store = *context_.state.store;
-  const Lookup lookup = store.FindCached(key);
-  if (lookup.state != Lookup::State::kNotCached) return true;
-  if (lookup.is_cache_full || pending_load_count_ == kMaxPendingLoads) return false;
-  ++pending_load_count_;
-  store.LoadKey(key, guard_.Wrap([this](const Status& /*status*/) { --pending_load_count_; }));
-  return store.FindCached(key).state != Lookup::State::kNotCached;
-}
-
 void WriteQueue::BeginRequest(const RequestStamp& stamp) {
-  if (open_entry_.empty()) {
-    open_entry_.push_back(static_cast<char>(EntryKind::kWrites));
-    context_.host.pacer.ScheduleProposal(
-        /*is_concurrent=*/!proposed_.empty(), guard_.Wrap([this] { ProposeOpenEntry(); }));
+  if (open_entry_.bytes().empty()) {
+    context_.host.pacer.ScheduleProposal(/*is_concurrent=*/!proposed_.empty() || !sealed_.empty(),
+                                         guard_.Wrap([this] { ProposeOpenEntry(); }));
   }
-  request_offset_ = open_entry_.size();
-  AppendStamp(open_entry_, stamp);
-}
-
-void WriteQueue::AppendToOpenEntry(MutationView mutation) {
-  open_mutation_offsets_.push_back(open_entry_.size());
-  mutation.is_key_absent = false;
-  AppendMutation(open_entry_, mutation);
-}
-
-// One lookup here replaces one on each replica. Its result holds at the mutation's log position if
-// no unapplied entry has the key. A bucket cannot leave and return in unapplied entries, because
-// its return starts only after its departure was applied.
-void WriteQueue::FlagAbsentKeys() {
-  const GroupState& state = context_.state;
-  std::vector<AbsenceQuery> queries;
-  queries.reserve(open_mutation_offsets_.size());
-  unapplied_keys_.StartEntry(proposed_.size());
-  for (const std::size_t offset : open_mutation_offsets_) {
-    format::ByteReader reader(std::string_view(open_entry_).substr(offset));
-    MutationView mutation;
-    ReadMutation(reader, mutation);
-    queries.push_back({mutation.key});
-    unapplied_keys_.Prefetch(queries.back().key_hash);
-  }
-  std::size_t insert_count = 0;
-  for (std::size_t index = 0; index < queries.size(); ++index) {
-    const bool may_change = unapplied_keys_.TestAndAdd(queries[index].key_hash) &&
-                            !IsBugPlanted("insert_ignores_unapplied_writes");
-    const bool is_insert = open_entry_[open_mutation_offsets_[index]] == wire::Mutation::INSERT;
-    if (!is_insert || may_change || state.buckets.FindBucket(queries[index].key) == nullptr)
-      continue;
-    open_mutation_offsets_[insert_count] = open_mutation_offsets_[index];
-    queries[insert_count++] = queries[index];
-  }
-  queries.erase(queries.begin() + static_cast<std::ptrdiff_t>(insert_count), queries.end());
-  state.store->FindAbsentKeys(queries);
-  for (std::size_t index = 0; index < queries.size(); ++index) {
-    if (queries[index].is_absent) open_entry_[open_mutation_offsets_[index]] |= kKeyAbsentFlag;
-  }
-  open_mutation_offsets_.clear();
+  open_entry_.BeginRequest(stamp);
 }
 
 void WriteQueue::EndRequest(PendingWrite write, bool is_closed_loop) {
-  open_entry_.push_back(static_cast<char>(kEndOfRequest));
-  context_.host.pacer.CountRequest(open_entry_.size() - request_offset_, is_closed_loop);
-  open_writes_.push_back(std::move(write));
-  if (open_entry_.size() >= kTargetEntryBytes) ProposeOpenEntry();
+  context_.host.pacer.CountRequest(open_entry_.EndRequest(std::move(write)), is_closed_loop);
+  if (open_entry_.bytes().size() >= kTargetEntryBytes) ProposeOpenEntry();
 }
 
 void WriteQueue::ProposeOpenEntry() {
-  if (open_entry_.empty()) return;
-  FlagAbsentKeys();
-  const std::size_t size_bytes = open_entry_.size();
+  if (open_entry_.bytes().empty()) return;
+  const std::vector<std::size_t> uncached_indexes =
+      open_entry_.LookUpInserts(*context_.state.store);
+  if (uncached_indexes.empty() && sealed_.empty()) return ProposeEntry(open_entry_);
+  SealOpenEntry(uncached_indexes);
+}
+
+void WriteQueue::SealOpenEntry(std::span<const std::size_t> uncached_indexes) {
+  context_.host.runtime.HitProbe("bucket.entry_sealed");
+  // The additional count keeps reads that complete inline from releasing the entry.
+  SealedEntry& sealed = sealed_.emplace_back(
+      SealedEntry{std::exchange(open_entry_, {}), uncached_indexes.size() + 1});
+  sealed_bytes_ += sealed.entry.bytes().size();
+  const auto finish_read = [this, &sealed] {
+    if (--sealed.pending_read_count == 0) ProposeSealedEntries();
+  };
+  for (const std::size_t index : uncached_indexes) {
+    key_loader_.LoadKey(std::string(sealed.entry.GetMutation(index).key),
+                        [this, &sealed, index, finish_read](const Result<bool>& is_stored) {
+                          if (!is_stored) {
+                            context_.host.runtime.HitProbe("bucket.unreadable_insert_refused");
+                            sealed.entry.RefuseMutation(index, kUnreadableKeyStatus);
+                          } else if (*is_stored) {
+                            sealed.entry.MarkKeyStored(index);
+                          }
+                          finish_read();
+                        });
+  }
+  finish_read();
+}
+
+// Their bucket could return before they are proposed, and they would then follow writes that its
+// other owner accepted after their deadline.
+void WriteQueue::RefuseMisdirectedSealedMutations() {
+  for (SealedEntry& sealed : sealed_) {
+    for (std::size_t index = 0; index < sealed.entry.mutation_count(); ++index) {
+      const WriteAccess access = context_.state.GetWriteAccess(sealed.entry.GetMutation(index));
+      if (access != WriteAccess::kMisdirected) continue;
+      sealed.entry.RefuseMutation(index, GetMutationStatus(MutationOutcome::kMisdirected));
+    }
+  }
+}
+
+void WriteQueue::ProposeSealedEntries() {
+  while (!sealed_.empty() && sealed_.front().pending_read_count == 0) {
+    WriteEntry entry = std::move(sealed_.front().entry);
+    sealed_.pop_front();
+    sealed_bytes_ -= entry.bytes().size();
+    entry.RemoveRefusedMutations();
+    // An entry that was applied meanwhile may have stored a key that was absent. A key whose block
+    // was evicted since its read only gets no flag.
+    entry.LookUpInserts(*context_.state.store);
+    ProposeEntry(entry);
+  }
+}
+
+void WriteQueue::ProposeEntry(WriteEntry& entry) {
+  unapplied_keys_.StartEntry(proposed_.size());
+  entry.FlagAbsentKeys(context_.state, unapplied_keys_);
   // The log retains the entry, so it gets a copy of the exact size and the buffer is reused.
   const Result<LogPosition> position =
-      context_.replica.Propose(Slice(open_entry_), Urgency::kNormal);
-  open_entry_.clear();
-  if (size_bytes > 2 * kTargetEntryBytes) open_entry_.shrink_to_fit();
-  std::vector<PendingWrite> writes = std::exchange(open_writes_, {});
-  open_writes_.reserve(writes.size());
+      context_.replica.Propose(Slice(entry.bytes()), Urgency::kNormal);
+  std::vector<PendingWrite> writes = entry.Reset(2 * kTargetEntryBytes);
   if (position) {
     unapplied_keys_.FinishEntry();
     proposed_.push_back({*position, std::move(writes), context_.host.runtime.Now()});
@@ -320,6 +291,7 @@ void WriteQueue::OnHandoffDecided() {
   context_.host.runtime.Defer(guard_.Wrap([this] {
     ReviewHeldWrites();
     ProposeOpenEntry();
+    RefuseMisdirectedSealedMutations();
   }));
 }
 
@@ -350,7 +322,8 @@ void WriteQueue::ReviewHeldWrite(HeldWrite held) {
   } else if (is_any_allowed) {
     BeginRequest(held.stamp);
     format::ByteReader held_reader(held.mutations);
-    for (MutationView mutation; ReadMutation(held_reader, mutation);) AppendToOpenEntry(mutation);
+    for (MutationView mutation; ReadMutation(held_reader, mutation);)
+      open_entry_.AddMutation(mutation);
     EndRequest(std::move(held.write), /*is_closed_loop=*/false);
   } else {
     HoldWrite(std::move(held));

@@ -6,11 +6,10 @@
 #include <string>
 #include <vector>
 
-#include <absl/container/inlined_vector.h>
-
 #include "bucket/leader/deadline_clock.h"
 #include "bucket/leader/deduplication_floor.h"
-#include "bucket/leader/unapplied_keys.h"
+#include "bucket/leader/key_loader.h"
+#include "bucket/leader/write_entry.h"
 #include "bucket/state/write_applier.h"
 
 namespace rpstore::bucket {
@@ -19,7 +18,10 @@ namespace rpstore::bucket {
 // share a log entry. Mutations that Apply reports as held are kept here, and proposed again after
 // the handoff's decision; the other mutations of their request do not wait for them.
 //
-// Invariant: a mutation gets its position in the order of the log only before its request expires.
+// Invariants:
+// - A mutation gets its position in the order of the log only before its request expires.
+// - No insert is proposed until this replica has read the stored version of its key. If no replica
+//   could read it, the insert would block every later entry.
 class WriteQueue {
  public:
   WriteQueue(LeaderContext& context, DeduplicationFloor& floor)
@@ -32,35 +34,14 @@ class WriteQueue {
                       std::span<const MutationOutcome> outcomes);
   // A handoff was decided, so held mutations may be able to continue.
   void OnHandoffDecided();
+  Status CheckDisk() const { return key_loader_.CheckDisk(); }
   const DeadlineClock& deadline_clock() const { return deadline_clock_; }
 
  private:
-  // A mutation's code, with the static text that explains it.
-  struct MutationStatus {
-    StatusCode code = StatusCode::kOk;
-    const char* message = nullptr;
-    bool reports_time = false;
-    bool is_key_expired = false;
-  };
-
-  struct PendingWrite {
-    Callback<wire::WriteReply&> done;
-    // One for each mutation of the client's request; nullopt while it is undecided.
-    absl::InlinedVector<std::optional<StatusCode>, 8> codes;
-    const char* message = nullptr;
-    std::size_t message_index = 0;
-    bool reports_time = false;
-    bool has_expired_keys = false;
-    bool reports_clock = false;
-    bool is_deadline_refused = false;
-    TimePoint expiry_time = TimePoint::max();  // See DeadlineClock::GetExpiryTime.
-    std::optional<TimePoint> held_since;
-
-    // Returns the first undecided mutation at or after `index`.
-    std::size_t FindUndecided(std::size_t index) const;
-    void Decide(std::size_t index, const MutationStatus& status);
-    void DecideRemaining(const MutationStatus& status);
-    void FillReply(wire::WriteReply& reply) const;
+  // An entry that accepts no more requests. It waits for its own reads and for earlier entries.
+  struct SealedEntry {
+    WriteEntry entry;
+    std::size_t pending_read_count = 0;
   };
 
   struct ProposedEntry {
@@ -82,14 +63,14 @@ class WriteQueue {
   bool RefuseIfExpired(PendingWrite& write);
   std::optional<MutationStatus> AdmitMutation(std::uint64_t client_id, const MutationView& mutation,
                                               bool is_routing_key);
-  // Returns whether the stored value of `key` is known without a disk read. Otherwise starts one.
-  bool TryLoadKey(std::string_view key);
-  // The mutations appended between BeginRequest and EndRequest are the undecided ones of `write`.
+  // Both call the methods of `open_entry_` with these names.
   void BeginRequest(const RequestStamp& stamp);
-  void AppendToOpenEntry(MutationView mutation);
   void EndRequest(PendingWrite write, bool is_closed_loop);
-  void FlagAbsentKeys();
   void ProposeOpenEntry();
+  void SealOpenEntry(std::span<const std::size_t> uncached_indexes);
+  void RefuseMisdirectedSealedMutations();
+  void ProposeSealedEntries();
+  void ProposeEntry(WriteEntry& entry);
 
   void AnswerOrHoldWrites(std::span<PendingWrite> writes, const Slice& entry,
                           std::span<const MutationOutcome> outcomes);
@@ -102,13 +83,10 @@ class WriteQueue {
   DeduplicationFloor& floor_;
   const DeadlineClock deadline_clock_{context_.host.runtime, context_.replica.group(),
                                       context_.replica.GetRoute().term};
-  // New damage closes the state, and thereby destroys this queue.
-  bool is_replica_damaged_ = context_.replica.GetStatus().damaged;
-  int pending_load_count_ = 0;
-  std::string open_entry_;
-  std::size_t request_offset_ = 0;  // Of the last request in `open_entry_`.
-  std::vector<std::size_t> open_mutation_offsets_;
-  std::vector<PendingWrite> open_writes_;
+  WriteEntry open_entry_;
+  std::deque<SealedEntry> sealed_;
+  std::size_t sealed_bytes_ = 0;
+  KeyLoader key_loader_{context_};
   std::deque<ProposedEntry> proposed_;
   UnappliedKeys unapplied_keys_;
   std::vector<HeldWrite> held_;

@@ -34,8 +34,10 @@ TEST_F(BucketDiskFaultTest, InsertDoesNotTakeACorruptBlockForAnAbsentKey) {
   std::vector<MutationView> inserts;
   for (const auto& [key, value] : expected_) inserts.push_back(MakeInsert(key, "other"));
   const wire::WriteRequest request = MakeRequest(inserts);
-  EXPECT_THAT(ListCodes(Await(StartWrite(kSource, request))), testing::Each(kOutcomeUnknown));
-  EXPECT_TRUE(WasProbeHit("bucket.insert_suspended"));
+  EXPECT_THAT(ListCodes(Await(StartWrite(kSource, request))),
+              testing::Each(testing::AnyOf(kNotLeader, kUnavailable)));
+  EXPECT_TRUE(WasProbeHit("bucket.unreadable_insert_refused"));
+  EXPECT_FALSE(WasProbeHit("bucket.insert_suspended"));
   world_.RunFor(20s);
   EXPECT_THAT(ListCodes(Await(StartWrite(kSource, request))), testing::Each(kAlreadyExists));
   EXPECT_EQ(VerifyFile(), expected_);

@@ -1,0 +1,106 @@
+#include "bucket/leader/write_entry.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/planted_bug.h"
+
+namespace rpstore::bucket {
+
+void WriteEntry::BeginRequest(const RequestStamp& stamp) {
+  if (bytes_.empty()) bytes_.push_back(static_cast<char>(EntryKind::kWrites));
+  request_offset_ = bytes_.size();
+  AppendStamp(bytes_, stamp);
+}
+
+void WriteEntry::AddMutation(MutationView mutation) {
+  const bool is_insert = mutation.kind == wire::Mutation::INSERT;
+  mutations_.push_back({storage::HashFilterKey(mutation.key), bytes_.size(),
+                        is_insert ? Lookup::State::kNotCached : Lookup::State::kFound});
+  mutation.is_key_absent = false;
+  AppendMutation(bytes_, mutation);
+}
+
+std::size_t WriteEntry::EndRequest(PendingWrite write) {
+  bytes_.push_back(static_cast<char>(kEndOfRequest));
+  writes_.push_back(std::move(write));
+  return bytes_.size() - request_offset_;
+}
+
+MutationView WriteEntry::GetMutation(std::size_t index) const {
+  format::ByteReader reader(std::string_view(bytes_).substr(mutations_[index].offset));
+  MutationView mutation;
+  ReadMutation(reader, mutation);
+  return mutation;
+}
+
+std::vector<std::size_t> WriteEntry::LookUpInserts(RecordStore& store) {
+  std::vector<AbsenceQuery> queries;
+  queries.reserve(mutations_.size());
+  for (std::size_t index = 0; index < mutations_.size(); ++index) {
+    if (mutations_[index].state == Lookup::State::kFound) continue;
+    queries.push_back({GetMutation(index).key, mutations_[index].key_hash});
+  }
+  store.FindAbsentKeys(queries);
+  std::vector<std::size_t> uncached_indexes;
+  auto query = queries.begin();
+  for (std::size_t index = 0; index < mutations_.size(); ++index) {
+    Lookup::State& state = mutations_[index].state;
+    if (state == Lookup::State::kFound) continue;
+    state = (query++)->state;
+    if (state == Lookup::State::kNotCached) uncached_indexes.push_back(index);
+  }
+  std::ranges::stable_sort(uncached_indexes, {},
+                           [this](std::size_t index) { return mutations_[index].key_hash; });
+  return uncached_indexes;
+}
+
+// One lookup here replaces one on each replica. Its result holds at the mutation's log position if
+// no unapplied entry has the key. A bucket cannot leave and return in unapplied entries, because
+// its return starts only after its departure was applied.
+void WriteEntry::FlagAbsentKeys(const GroupState& state, UnappliedKeys& unapplied_keys) {
+  for (const EncodedMutation& mutation : mutations_) unapplied_keys.Prefetch(mutation.key_hash);
+  for (std::size_t index = 0; index < mutations_.size(); ++index) {
+    const EncodedMutation& mutation = mutations_[index];
+    const bool may_change = unapplied_keys.TestAndAdd(mutation.key_hash) &&
+                            !IsBugPlanted("insert_ignores_unapplied_writes");
+    if (mutation.state == Lookup::State::kAbsent && !may_change &&
+        state.buckets.FindBucket(GetMutation(index).key) != nullptr) {
+      bytes_[mutation.offset] |= kKeyAbsentFlag;
+    }
+  }
+}
+
+void WriteEntry::RemoveRefusedMutations() {
+  if (refusals_.empty()) return;
+  WriteEntry original = std::exchange(*this, {});
+  format::ByteReader reader(std::string_view(original.bytes_).substr(1));
+  std::size_t index = 0;
+  for (PendingWrite& write : original.writes_) {
+    BeginRequest(ReadStamp(reader));
+    std::size_t code_index = 0;
+    for (MutationView mutation; ReadMutation(reader, mutation); ++index, ++code_index) {
+      code_index = write.FindUndecided(code_index);
+      if (const auto refusal = original.refusals_.find(index);
+          refusal != original.refusals_.end()) {
+        write.Decide(code_index, refusal->second);
+      } else {
+        AddMutation(mutation);
+        mutations_.back().state = original.mutations_[index].state;
+      }
+    }
+    EndRequest(std::move(write));
+  }
+}
+
+std::vector<PendingWrite> WriteEntry::Reset(std::size_t max_capacity_bytes) {
+  const bool is_large = bytes_.size() > max_capacity_bytes;
+  bytes_.clear();
+  if (is_large) bytes_.shrink_to_fit();
+  mutations_.clear();
+  std::vector<PendingWrite> writes = std::exchange(writes_, {});
+  writes_.reserve(writes.size());
+  return writes;
+}
+
+}  // namespace rpstore::bucket
