@@ -18,42 +18,14 @@ constexpr std::string_view kRetainedPrefix = "retained-";
 
 std::string GetGroupsPath(const std::string& data_directory) { return data_directory + "/groups"; }
 
-Status RetainCheckpointFile(FileSystem& file_system, const std::string& path,
-                            const std::string& state_directory) {
-  const auto payload = ReadCheckedFile(file_system, path, kCheckpointFormatVersion);
-  // Without its checkpoint, the state directory is unusable.
-  if (!payload) {
-    return payload.error().code() == StatusCode::kCorruption ? Status::Ok() : payload.error();
-  }
-  return WriteCheckedFile(
-      file_system,
-      fmt::format("{}/{}{}", GetParentDirectory(path), kRetainedPrefix, state_directory),
-      kCheckpointFormatVersion, *payload);
-}
-
 Status WriteCheckpointFile(FileSystem& file_system, FileInventory& inventory,
                            const std::string& path, const StoredReplica& stored) {
   // A checkpoint that was moved away needs the WAL records and files that this one would release.
   RP_RETURN_IF_ERROR(inventory.CheckFile(path));
-  if (!stored.retained_state_directory.empty()) {
-    RP_RETURN_IF_ERROR(RetainCheckpointFile(file_system, path, stored.retained_state_directory));
-  }
-  wire::GroupCheckpointFile file;
-  file.set_wal_sequence(stored.wal_sequence);
-  EncodePosition(stored.removal_position, *file.mutable_removal_position());
   std::string directory = GetParentDirectory(path);
-  if (!stored.IsTombstone()) {
-    file.set_raft_state(raft::EncodeDurableState(stored.raft_state));
-    file.set_state_directory(stored.state_directory);
-    file.set_manifest(stored.manifest);
-    EncodePosition(stored.join_position, *file.mutable_join_position());
-    file.set_damaged(stored.damaged);
-    file.set_recreated(stored.recreated);
-    directory += "/" + stored.state_directory;
-  }
+  if (!stored.IsTombstone()) directory += "/" + stored.state_directory;
   RP_RETURN_IF_ERROR(file_system.CreateDirectories(directory));
-  RP_RETURN_IF_ERROR(
-      WriteCheckedFile(file_system, path, kCheckpointFormatVersion, file.SerializeAsString()));
+  RP_RETURN_IF_ERROR(WriteStoredReplica(file_system, path, stored));
   return inventory.Add(path);
 }
 
@@ -73,19 +45,15 @@ Status RemoveOtherStates(FileSystem& file_system, const std::string& group_path,
 
 }  // namespace
 
-GroupDirectory::GroupDirectory(Runtime& runtime, std::shared_ptr<FileInventory> inventory,
-                               const std::string& data_directory, GroupId group)
-    : runtime_(runtime),
-      inventory_(std::move(inventory)),
-      path_(fmt::format("{}/{:016x}", GetGroupsPath(data_directory), ToInteger(group))) {}
+std::string GetGroupPath(const std::string& data_directory, GroupId group) {
+  return fmt::format("{}/{:016x}", GetGroupsPath(data_directory), ToInteger(group));
+}
 
-Result<std::vector<GroupId>> GroupDirectory::ListGroups(FileSystem& file_system,
-                                                        const std::string& data_directory) {
-  const std::string path = GetGroupsPath(data_directory);
-  if (Status status = file_system.CreateDirectories(path); !status.ok()) return MakeError(status);
-  // After a process crash a group's directory may be visible but not yet durable.
-  if (Status status = file_system.SyncDirectory(path); !status.ok()) return MakeError(status);
-  const auto names = file_system.ListDirectory(path);
+std::string GetCheckpointPath(const std::string& group_path) { return group_path + "/checkpoint"; }
+
+Result<std::vector<GroupId>> ListGroups(FileSystem& file_system,
+                                        const std::string& data_directory) {
+  const auto names = file_system.ListDirectory(GetGroupsPath(data_directory));
   if (!names) return MakeError(names.error());
   std::vector<GroupId> groups;
   for (const std::string& name : *names) {
@@ -95,12 +63,38 @@ Result<std::vector<GroupId>> GroupDirectory::ListGroups(FileSystem& file_system,
   return groups;
 }
 
-Result<StoredReplica> GroupDirectory::ReadCheckpoint() const {
-  // After a process crash the last rename may be visible but not yet durable.
-  FileSystem& file_system = runtime_.file_system();
-  if (Status status = file_system.SyncDirectory(path_); !status.ok()) return MakeError(status);
-  const std::string path = GetCheckpointPath();
-  const auto bytes = ReadCheckedFile(file_system, path, kCheckpointFormatVersion);
+Result<std::vector<std::string>> ListRetainedCheckpoints(FileSystem& file_system,
+                                                         const std::string& group_path) {
+  return file_system.ListDirectory(group_path).map([&group_path](const auto& names) {
+    std::vector<std::string> paths;
+    for (const std::string& name : names) {
+      if (name.starts_with(kRetainedPrefix) && !name.ends_with(".tmp")) {
+        paths.push_back(fmt::format("{}/{}", group_path, name));
+      }
+    }
+    return paths;
+  });
+}
+
+Status WriteStoredReplica(FileSystem& file_system, const std::string& path,
+                          const StoredReplica& stored) {
+  wire::GroupCheckpointFile file;
+  file.set_wal_sequence(stored.wal_sequence);
+  EncodePosition(stored.removal_position, *file.mutable_removal_position());
+  if (!stored.IsTombstone()) {
+    file.set_raft_state(raft::EncodeDurableState(stored.raft_state));
+    file.set_state_directory(stored.state_directory);
+    file.set_manifest(stored.manifest);
+    EncodePosition(stored.join_position, *file.mutable_join_position());
+    file.set_damaged(stored.damaged);
+    file.set_recreated(stored.recreated);
+  }
+  return WriteCheckedFile(file_system, path, kCheckpointFormatVersion, file.SerializeAsString());
+}
+
+Result<StoredReplica> ReadStoredReplica(FileSystem& file_system, const std::string& path,
+                                        OpenMode mode) {
+  const auto bytes = ReadCheckedFile(file_system, path, kCheckpointFormatVersion, mode);
   if (!bytes) return MakeError(bytes.error());
   wire::GroupCheckpointFile file;
   if (!file.ParseFromString(*bytes)) {
@@ -118,6 +112,28 @@ Result<StoredReplica> GroupDirectory::ReadCheckpoint() const {
   if (!raft_state) return MakeError(raft_state.error().AddContext(path));
   stored.raft_state = std::move(*raft_state);
   return stored;
+}
+
+GroupDirectory::GroupDirectory(Runtime& runtime, std::shared_ptr<FileInventory> inventory,
+                               const std::string& data_directory, GroupId group)
+    : runtime_(runtime),
+      inventory_(std::move(inventory)),
+      path_(GetGroupPath(data_directory, group)) {}
+
+Result<std::vector<GroupId>> GroupDirectory::ListGroups(FileSystem& file_system,
+                                                        const std::string& data_directory) {
+  const std::string path = GetGroupsPath(data_directory);
+  if (Status status = file_system.CreateDirectories(path); !status.ok()) return MakeError(status);
+  // After a process crash a group's directory may be visible but not yet durable.
+  if (Status status = file_system.SyncDirectory(path); !status.ok()) return MakeError(status);
+  return replication::ListGroups(file_system, data_directory);
+}
+
+Result<StoredReplica> GroupDirectory::ReadCheckpoint() const {
+  // After a process crash the last rename may be visible but not yet durable.
+  FileSystem& file_system = runtime_.file_system();
+  if (Status status = file_system.SyncDirectory(path_); !status.ok()) return MakeError(status);
+  return ReadStoredReplica(file_system, GetCheckpointPath(), OpenMode::kExisting);
 }
 
 Result<bool> GroupDirectory::HasStateDirectory() const {
@@ -159,10 +175,6 @@ void GroupDirectory::RemoveState(const std::string& state_directory) {
               nullptr);
 }
 
-void GroupDirectory::RemoveRetainedCheckpoint(const std::string& state_directory) {
-  RemoveState(fmt::format("{}{}", kRetainedPrefix, state_directory));
-}
-
 void GroupDirectory::RemoveAll() {
   EnqueueWork(
       [inventory = inventory_, path = GetCheckpointPath()](FileSystem& file_system) {
@@ -172,7 +184,9 @@ void GroupDirectory::RemoveAll() {
       nullptr);
 }
 
-std::string GroupDirectory::GetCheckpointPath() const { return path_ + "/checkpoint"; }
+std::string GroupDirectory::GetCheckpointPath() const {
+  return replication::GetCheckpointPath(path_);
+}
 
 std::string GroupDirectory::GenerateStateName() const {
   return fmt::format("{}{:016x}", kStatePrefix, runtime_.random()());

@@ -33,12 +33,27 @@ struct StoredReplica {
   bool founding = false;
   // Not a field of the file. The replica must not start before this checkpoint is written.
   bool is_unwritten = false;
-  // Not a field of the file. If set, writing this checkpoint keeps the previous one as
-  // `retained-<name>`, which exempts the state directory of that name from removal.
-  std::string retained_state_directory;
 
   bool IsTombstone() const { return removal_position != LogPosition{}; }
+  LogPosition GetLastPosition() const {
+    return raft_state.entries.empty() ? raft_state.base.position
+                                      : raft_state.entries.back().position;
+  }
 };
+
+std::string GetGroupPath(const std::string& data_directory, GroupId group);
+std::string GetCheckpointPath(const std::string& group_path);
+// Like GroupDirectory::ListGroups, but modifies nothing.
+Result<std::vector<GroupId>> ListGroups(FileSystem& file_system, const std::string& data_directory);
+// Releases up to 0.6.0 retained a copy as a second checkpoint file in the group's directory, which
+// exempts a state directory from removal. Returns the paths of those files. Blocks.
+Result<std::vector<std::string>> ListRetainedCheckpoints(FileSystem& file_system,
+                                                         const std::string& group_path);
+// Both block. Reading returns kCorruption only if the file was read and is damaged.
+Status WriteStoredReplica(FileSystem& file_system, const std::string& path,
+                          const StoredReplica& stored);
+Result<StoredReplica> ReadStoredReplica(FileSystem& file_system, const std::string& path,
+                                        OpenMode mode);
 
 // The directory groups/<id>: a checkpoint file, and the state directories of the replica and of a
 // snapshot being fetched. Replacing the checkpoint file is the commit point of every change. The
@@ -61,8 +76,6 @@ class GroupDirectory {
   void WriteCheckpoint(StoredReplica stored, Callback<Status> done);
   void RemoveUnusedStates(std::string used_state_directory);
   void RemoveState(const std::string& state_directory);
-  // Ends the exemption of `state_directory` from RemoveUnusedStates.
-  void RemoveRetainedCheckpoint(const std::string& state_directory);
   void RemoveAll();
   // Runs `work` after every earlier operation. `done` may be null.
   using Work = absl::AnyInvocable<Status(FileSystem&)>;

@@ -35,6 +35,7 @@ class RaftGroupHost final : public GroupHost {
 
   Status Start() {
     RP_RETURN_IF_ERROR(archive_.Load());
+    RP_RETURN_IF_ERROR(context_.retained_copies.Load());
     Result<RecoveredGroups> groups = RecoverGroups(context_);
     if (!groups) return groups.error();
     for (auto& [group, stored] : *groups) {
@@ -89,6 +90,14 @@ class RaftGroupHost final : public GroupHost {
 
   void KeepRetiredState() override {
     for (auto& entry : slots_) entry.second.KeepRetiredState();
+  }
+
+  std::vector<RetainedCopy> ListRetainedCopies() const override {
+    return context_.retained_copies.ListCopies();
+  }
+
+  void DeleteRetainedCopy(const std::string& name) override {
+    context_.retained_copies.DeleteCopy(name);
   }
 
   std::vector<GroupId> ListRetiredGroups() const override {
@@ -246,6 +255,8 @@ class RaftGroupHost final : public GroupHost {
     std::erase_if(context_.stalled_learner_ticks, [this](const auto& entry) {
       return context_.tick_count - entry.second >= kStalledLearnerTicks;
     });
+    auto& has_disk_pressure = context_.options.has_disk_pressure;
+    context_.retained_copies.DeleteExpiredCopies(has_disk_pressure && has_disk_pressure());
     LimitLogMemory();
     DeactivateDormantSlots();
   }

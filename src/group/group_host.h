@@ -51,6 +51,8 @@ struct GroupHostOptions {
   absl::AnyInvocable<bool()> has_duplicate;
   // Optional. Returns whether records are refused for lack of disk space. Polled at every tick.
   absl::AnyInvocable<bool()> is_disk_full;
+  // Optional. Returns whether the disk is full or nearly so. Polled at every tick.
+  absl::AnyInvocable<bool()> has_disk_pressure;
   // Optional. Returns whether `inventory` is not stored yet. The node then creates no replica,
   // whose unfinished directory the next start could not tell from one that has lost its checkpoint.
   absl::AnyInvocable<bool()> is_migration_pending;
@@ -76,13 +78,16 @@ class GroupHost {
   // After an error the group may or may not exist; one that can never start is deleted.
   virtual void FoundGroup(GroupId group, std::vector<Peer> members, Callback<Status> done) = 0;
   // Deletes this node's replica of a retired group. If it may store records, it has missed their
-  // handoffs and may be their last copy, so its files are retained.
+  // handoffs and may be their last copy, so a copy is retained.
   virtual void DeleteReplica(GroupId group) = 0;
-  // Returns whether this process has retained such files, and DiscardRetiredState would delete any.
+  // Returns whether this process has retained such a copy, and DiscardRetiredState may delete it.
   virtual bool HasDiscardableState() const = 0;
   virtual void DiscardRetiredState() = 0;
-  // Exempts the files of this node's current and deleted replicas from DiscardRetiredState.
+  // Exempts the copies of this node's current and deleted replicas from DiscardRetiredState.
   virtual void KeepRetiredState() = 0;
+  virtual std::vector<RetainedCopy> ListRetainedCopies() const = 0;
+  // Starts deleting the copy, if this node has it. It is listed again if that fails.
+  virtual void DeleteRetainedCopy(const std::string& name) = 0;
   // Returns the groups whose replicas this node deleted because they retired.
   virtual std::vector<GroupId> ListRetiredGroups() const = 0;
   // Returns whether this node deleted its replica, for any reason.

@@ -8,6 +8,7 @@
 #include "group/disk_health.h"
 #include "group/group_host.h"
 #include "group/peer_batcher.h"
+#include "group/retained_copy_set.h"
 #include "raft/raft.h"
 #include "storage/wal/wal.h"
 
@@ -46,6 +47,7 @@ struct HostContext {
   // Makes the host process its changed replicas and flush `batcher` in this loop iteration.
   Task schedule_flush;
   PeerBatcher batcher{transport, options};
+  RetainedCopySet retained_copies{runtime, metrics.registry, options.data_directory};
   std::unique_ptr<Witness> witness;
   std::unique_ptr<Wal> wal;
   // The recovered groups in which this node may have been replaced by force while it was down.

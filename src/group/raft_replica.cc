@@ -41,6 +41,7 @@ RaftReplica::RaftReplica(HostContext& context, GroupId group, GroupDirectory& di
                          StoredReplica stored)
     : context_(context),
       group_(group),
+      directory_(directory),
       start_tick_(context.tick_count),
       checkpointer_(context, group, directory, stored),
       snapshots_(context, checkpointer_),
@@ -235,6 +236,8 @@ Status RaftReplica::Nominate(Incarnation incarnation, raft::Nomination nominatio
   // A snapshot may predate the generation of its source.
   nomination.highest_term = std::max(nomination.highest_term, checkpointer_.join_position().term);
   spdlog::warn("group {:016x} starts a forced recovery from this replica", ToInteger(group_));
+  // Nothing waits for this copy: the recovery discards none of its entries.
+  if (!raft_.IsNominated()) RetainCopy(CopyReason::kBase);
   raft_.Nominate(context_.options.self, nomination);
   context_.runtime.HitProbe("group.replica_nominated");
   if (!raft_.fenced().empty()) context_.runtime.HitProbe("group.member_fenced");
@@ -274,6 +277,9 @@ void RaftReplica::HandleRaftMessage(raft::Message message, SenderState sender_st
                              applier_.applied().index < raft_.commit_index();
   if (!message.entries.empty() && (is_backlogged || context_.log_memory_exhausted)) {
     return context_.runtime.HitProbe("group.append_dropped");  // The leader repeats it.
+  }
+  if (IsTruncatedByRecovery(message) && !RetainCopy(CopyReason::kSuperseded)) {
+    return context_.runtime.HitProbe("group.truncation_awaits_copy");
   }
   if (message.kind == raft::MessageKind::kTimeoutNow) transfer_term_ = message.term + 1;
   const NodeId appender = message.kind == raft::MessageKind::kAppend ? message.from.node : NodeId{};

@@ -40,6 +40,7 @@ class RaftReplica final : public Replica {
   LogIndex GetAppliedIndex() const override { return applier_.applied().index; }
   void ReportCorruption(const Status& cause) override;
   void ReportDamagedFile(const Status& cause) override;
+  void RetainAppliedState(CopyReason reason) override;
   Status ReplaceMember(NodeId member, const Peer& replacement) override;
   Status ReplaceStalledMember(NodeId member, const Peer& replacement) override;
   Status ReplaceHealthyMember(NodeId member, const Peer& replacement) override;
@@ -83,8 +84,14 @@ class RaftReplica final : public Replica {
   void OnRepairFailed();
   // Records whether `peer` refused the latest fetch because its files have wrong contents.
   void RecordPeerDamage(NodeId peer, bool is_damaged);
-  const std::string& GetStateDirectory() const { return checkpointer_.state_directory(); }
-  StoredReplica GetStoredReplica() const { return checkpointer_.GetStoredReplica(raft_); }
+
+  // Returns whether a copy of this replica with its whole log is durable. If not, it starts writing
+  // one: discard nothing, and call again later.
+  bool RetainCopy(CopyReason reason);
+  // Returns the durable checkpoint and the log up to `last_index`, for RetainedCopySet::AddCopy.
+  CopySource CaptureCopy(CopyReason reason, LogIndex last_index) const;
+  // Returns whether `term` belongs to a forced recovery of which the log has no entry.
+  bool PredatesRecovery(Term term) const;
 
   const raft::Raft& raft() const { return raft_; }
   std::size_t GetUnappliedBytes() const { return applier_.GetUnappliedBytes(); }
@@ -117,9 +124,13 @@ class RaftReplica final : public Replica {
   void VerifyDamagedState();
   Status CheckCanServeDamagedSnapshot(NodeId requester, bool has_replica);
   Status CheckCanServeSnapshot(NodeId requester, const wire::OpenSnapshotRequest& request);
+  void StartCopy(CopyReason reason, LogIndex last_index);
+  std::vector<KeyRange> ListCopyRanges(LogIndex last_index) const;
+  bool IsTruncatedByRecovery(const raft::Message& message) const;
 
   HostContext& context_;
   const GroupId group_;
+  GroupDirectory& directory_;
   const std::int64_t start_tick_;
   Checkpointer checkpointer_;
   SnapshotSource snapshots_;
@@ -152,6 +163,8 @@ class RaftReplica final : public Replica {
   std::int64_t apply_wait_ticks_ = 0;
   std::int64_t open_wait_ticks_ = 0;
   std::uint64_t fetched_bytes_ = 0;
+  std::set<std::pair<CopyReason, LogIndex>> pending_copies_;
+  std::int64_t next_copy_tick_ = 0;  // Delays the retry of a failed copy.
   CallbackGuard guard_;
 };
 

@@ -141,6 +141,29 @@ Status CheckWalReferences(HostContext& context, const RecoveredGroups& groups,
                     wal_directory);
 }
 
+// Compatibility with 0.6.0: converts the copies that it retained. One that cannot be converted
+// stays where it is, and `rpstore salvage` reads it there.
+void ConvertRetainedCheckpoints(HostContext& context, GroupId group,
+                                const GroupDirectory& directory) {
+  FileSystem& file_system = context.runtime.file_system();
+  const std::string group_path = GetGroupPath(context.options.data_directory, group);
+  for (const std::string& path :
+       ListRetainedCheckpoints(file_system, group_path).value_or(std::vector<std::string>())) {
+    Result<StoredReplica> stored = ReadStoredReplica(file_system, path, OpenMode::kReadOnly);
+    if (!stored) continue;
+    const Status status = context.retained_copies.AddCopyNow(
+        {.copy = {.group = group,
+                  .position = stored->GetLastPosition(),
+                  .ranges = {KeyRange::All()}},
+         .stored = *stored,
+         .state_path = directory.GetStatePath(stored->state_directory)});
+    // The removal must be durable before that of the state directory.
+    if (status.ok() && file_system.Remove(path).ok()) {
+      std::ignore = file_system.SyncDirectory(group_path);
+    }
+  }
+}
+
 Status ReadCheckpoints(HostContext& context, RecoveredGroups& groups) {
   const auto ids =
       GroupDirectory::ListGroups(context.runtime.file_system(), context.options.data_directory);
@@ -150,6 +173,7 @@ Status ReadCheckpoints(HostContext& context, RecoveredGroups& groups) {
     const GroupDirectory directory = MakeGroupDirectory(context, group);
     Result<StoredReplica> stored = directory.ReadCheckpoint();
     if (stored) {
+      ConvertRetainedCheckpoints(context, group, directory);
       RP_RETURN_IF_ERROR(directory.RemoveUnusedStatesNow(stored->state_directory));
       groups[group] = std::move(*stored);
     } else if (stored.error().code() == StatusCode::kNotFound) {
@@ -192,15 +216,6 @@ Status OpenWal(HostContext& context, const RecoveredGroups& groups, WalRecovery&
   return Status::Ok();
 }
 
-Status ReplayRecords(const std::vector<Slice>& records, raft::DurableState& state) {
-  for (const Slice& record : records) {
-    Result<raft::LogWrite> write = raft::DecodeLogWrite(record.view());
-    if (!write) return write.error();
-    RP_RETURN_IF_ERROR(state.Replay(std::move(*write)));
-  }
-  return Status::Ok();
-}
-
 Status RecoverInto(HostContext& context, RecoveredGroups& groups) {
   auto witness = Witness::Open(context.runtime.file_system(), context.options.runtime_directory,
                                context.self());
@@ -235,6 +250,15 @@ Status RecoverInto(HostContext& context, RecoveredGroups& groups) {
 }
 
 }  // namespace
+
+Status ReplayRecords(const std::vector<Slice>& records, raft::DurableState& state) {
+  for (const Slice& record : records) {
+    Result<raft::LogWrite> write = raft::DecodeLogWrite(record.view());
+    if (!write) return write.error();
+    RP_RETURN_IF_ERROR(state.Replay(std::move(*write)));
+  }
+  return Status::Ok();
+}
 
 Result<RecoveredGroups> RecoverGroups(HostContext& context) {
   RecoveredGroups groups;

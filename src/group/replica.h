@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/verification.h"
+#include "group/retained_copy.h"
 #include "group/state_machine.h"
 #include "raft/nomination.h"
 #include "raft/urgency.h"
@@ -95,6 +96,9 @@ class Replica {
   // Like ReportCorruption, for damage that failed only a read or background work. A replica that
   // already serves its damaged copy continues to.
   virtual void ReportDamagedFile(const Status& cause) = 0;
+  // Called inside Apply, for an entry that discards records. Retains a copy of the state before the
+  // entry. It is written before any checkpoint that covers the entry, and a failure is only logged.
+  virtual void RetainAppliedState(CopyReason reason) = 0;
 
   // Leader only. Adds `replacement` as a learner, then swaps it for `member` by joint consensus.
   // An attempt that stalls or loses its leader is abandoned, and the learner removed.

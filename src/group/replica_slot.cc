@@ -13,6 +13,7 @@ namespace rpstore::replication {
 namespace {
 
 constexpr Duration kDiskFullRetryDelay = std::chrono::milliseconds(500);
+constexpr Duration kCopyRetryDelay = std::chrono::seconds(2);
 constexpr std::int64_t kMaxFetchBackoffTicks = ToTicks(std::chrono::seconds(1));
 // A group that still needs this node invites it again within this time.
 constexpr std::int64_t kInvitationTimeoutTicks = ToTicks(std::chrono::seconds(5));
@@ -211,8 +212,7 @@ void ReplicaSlot::HandleFetchResult(Result<StoredReplica> fetched) {
 }
 
 // A snapshot is committed state, so it is valid whichever member supplied it. A replica keeps its
-// vote, its verified flag and the entries that follow the snapshot. If the snapshot is damaged, the
-// replica's own files may be the last readable copy of some records, so they stay on the disk.
+// vote, its verified flag and the entries that follow the snapshot.
 void ReplicaSlot::InstallSnapshot(StoredReplica snapshot) {
   const raft::LogBase base = snapshot.raft_state.base;
   // A replica that was deleted because its group had not started stored no entry.
@@ -224,20 +224,9 @@ void ReplicaSlot::InstallSnapshot(StoredReplica snapshot) {
       return directory_.RemoveState(snapshot.state_directory);
     }
     snapshot.raft_state = replica_->raft().GetDurableState(base);
-    if (snapshot.damaged && !replica_->has_wrong_contents()) {
-      snapshot.retained_state_directory = replica_->GetStateDirectory();
-      spdlog::error(
-          "group {:016x} must catch up from a damaged snapshot, and retains its older files in {}",
-          ToInteger(group_), directory_.GetStatePath(snapshot.retained_state_directory));
-      context_.runtime.HitProbe("group.intact_state_retained");
-    }
   } else {
-    if (replica_) {
+    if (replica_)
       snapshot.raft_state.hard_state = replica_->raft().GetDurableState(base).hard_state;
-      snapshot.retained_state_directory = replica_->GetStateDirectory();
-      spdlog::error("group {:016x} has writes that a forced recovery discarded, and retains {}",
-                    ToInteger(group_), directory_.GetStatePath(snapshot.retained_state_directory));
-    }
     context_.witness->SetVerified(group_, false);
   }
   raft::HardState& hard_state = snapshot.raft_state.hard_state;
@@ -249,29 +238,19 @@ void ReplicaSlot::InstallSnapshot(StoredReplica snapshot) {
                ToInteger(base.position.index));
   context_.runtime.HitProbe(replica_ ? "group.snapshot_replaces_replica" : "group.replica_created");
   context_.metrics.snapshots_installed.Increment();
+  if (const auto reason = FindReasonToRetain(snapshot)) CapturePendingCopy(*reason);
   StopReplica();
   Commit(std::move(snapshot));
 }
 
 void ReplicaSlot::Delete(Removal removal) {
   StoredReplica tombstone{.removal_position = removal.position};
-  if (removal.retains_state) {
-    tombstone.retained_state_directory = replica_->GetStateDirectory();
-    spdlog::error("group {:016x} has fewer than two intact copies, so its files in {} are retained",
-                  ToInteger(group_), directory_.GetStatePath(tombstone.retained_state_directory));
-    context_.runtime.HitProbe("group.removed_state_retained");
-  } else if (removal.position == kRetiredPosition && replica_ &&
-             context_.options.may_store_records && context_.options.may_store_records(*replica_)) {
-    tombstone.retained_state_directory = retired_state_directory_ = replica_->GetStateDirectory();
-    spdlog::info("retired group {:016x} retains its files in {} until every key has an owner",
-                 ToInteger(group_), directory_.GetStatePath(retired_state_directory_));
-    context_.runtime.HitProbe("group.retired_state_retained");
-    if (keeps_state_) ReportKeptState();
-  }
-  // The tombstone releases the WAL, so the retained checkpoint needs the entries. On a full disk it
-  // is the previous one.
-  if (!tombstone.retained_state_directory.empty()) {
-    directory_.WriteCheckpoint(replica_->GetStoredReplica(), [](const Status& /*status*/) {});
+  if (const auto reason = FindReasonToRetain(removal)) {
+    CapturePendingCopy(*reason);
+    if (*reason == CopyReason::kRetired && !keeps_state_) {
+      const raft::Log& log = replica_->raft().log();
+      retired_copy_ = {log.GetLastPosition(), log.configuration().GetMembers()};
+    }
   }
   spdlog::info("deleting the replica of group {:016x}", ToInteger(group_));
   context_.runtime.HitProbe("group.replica_deleted");
@@ -282,25 +261,49 @@ void ReplicaSlot::Delete(Removal removal) {
   Commit(std::move(tombstone));
 }
 
+std::optional<CopyReason> ReplicaSlot::FindReasonToRetain(const StoredReplica& snapshot) const {
+  if (!replica_) return std::nullopt;
+  if (replica_->diverged()) return CopyReason::kDiverged;
+  // A snapshot may predate the generation of its source.
+  const LogPosition position = snapshot.raft_state.base.position;
+  if (replica_->PredatesRecovery(std::max(position.term, replica_->raft().term())) &&
+      !replica_->raft().log().Contains(position)) {
+    return CopyReason::kSuperseded;
+  }
+  // The replica's own files may be the last readable copy of some records.
+  if (snapshot.damaged && !replica_->has_wrong_contents()) return CopyReason::kDamage;
+  return std::nullopt;
+}
+
+std::optional<CopyReason> ReplicaSlot::FindReasonToRetain(const Removal& removal) const {
+  if (!replica_) return std::nullopt;
+  if (replica_->diverged()) return CopyReason::kDiverged;
+  if (removal.position == kRetiredPosition) {
+    auto& may_store_records = context_.options.may_store_records;
+    if (may_store_records && may_store_records(*replica_)) return CopyReason::kRetired;
+    return std::nullopt;
+  }
+  // The position of a later generation is higher than this log's end, whichever has more entries.
+  if (replica_->PredatesRecovery(removal.position.term)) return CopyReason::kSuperseded;
+  if (removal.retains_state) return CopyReason::kDamage;
+  return std::nullopt;
+}
+
+void ReplicaSlot::CapturePendingCopy(CopyReason reason) {
+  pending_copy_ = replica_->CaptureCopy(reason, replica_->raft().log().GetLastIndex());
+}
+
 void ReplicaSlot::DiscardRetiredState() {
-  if (!HasDiscardableState()) return;
-  spdlog::info("deleting the retained files of retired group {:016x}", ToInteger(group_));
-  context_.runtime.HitProbe("group.retired_state_discarded");
-  directory_.RemoveRetainedCheckpoint(std::exchange(retired_state_directory_, {}));
-  // The files are in use until the tombstone is durable, which then removes them.
-  if (pending_) return pending_->retained_state_directory.clear();
-  directory_.RemoveUnusedStates(/*used_state_directory=*/"");
-}
-
-void ReplicaSlot::KeepRetiredState() {
-  if (HasDiscardableState()) ReportKeptState();
-  keeps_state_ = true;
-}
-
-void ReplicaSlot::ReportKeptState() const {
-  spdlog::error("retired group {:016x} may have the last copy of a lost range in {}, which is kept",
-                ToInteger(group_), directory_.GetStatePath(retired_state_directory_));
-  context_.runtime.HitProbe("group.retired_state_kept");
+  if (!retired_copy_ || pending_copy_) return;
+  const RetiredCopy retired = *std::exchange(retired_copy_, std::nullopt);
+  // The group may have retired after a forced recovery that missed this replica's writes.
+  auto& is_dead = context_.options.is_node_dead;
+  if (is_dead && std::ranges::any_of(retired.members, std::ref(is_dead), &Peer::id)) return;
+  RetainedCopySet& copies = context_.retained_copies;
+  if (const RetainedCopy* copy = copies.FindCopy(group_, CopyReason::kRetired, retired.position)) {
+    context_.runtime.HitProbe("group.retired_state_discarded");
+    copies.DeleteCopy(copy->name);
+  }
 }
 
 void ReplicaSlot::StopReplica() {
@@ -315,7 +318,19 @@ void ReplicaSlot::Commit(StoredReplica stored) {
   removal_position_ = stored.removal_position;
   pending_ = std::move(stored);
   commit_start_tick_ = context_.tick_count;
-  WritePendingCheckpoint();
+  pending_copy_ ? WritePendingCopy() : WritePendingCheckpoint();
+}
+
+void ReplicaSlot::WritePendingCopy() {
+  context_.retained_copies.AddCopy(directory_, *pending_copy_, [this](const Status& status) {
+    if (status.ok()) {
+      pending_copy_.reset();
+      return WritePendingCheckpoint();
+    }
+    spdlog::error("group {:016x} keeps its files until it can retain a copy: {}", ToInteger(group_),
+                  status.ToString());
+    retry_timer_ = context_.runtime.Schedule(kCopyRetryDelay, [this] { WritePendingCopy(); });
+  });
 }
 
 void ReplicaSlot::WritePendingCheckpoint() {

@@ -25,9 +25,12 @@ class ReplicaSlot {
   // Deletes the replica at the next tick and never accepts the group again.
   void Retire() { retirement_pending_ = !IsRetired(); }
   // See the methods of GroupHost with these names.
-  bool HasDiscardableState() const { return !retired_state_directory_.empty() && !keeps_state_; }
+  bool HasDiscardableState() const { return retired_copy_.has_value(); }
   void DiscardRetiredState();
-  void KeepRetiredState();
+  void KeepRetiredState() {
+    keeps_state_ = true;
+    retired_copy_.reset();
+  }
 
   void HandleRaftMessage(const Peer& sender, raft::Message message, SenderState sender_state);
   void HandleControlMessage(const Peer& sender, const wire::GroupControlMessage& message);
@@ -56,15 +59,25 @@ class ReplicaSlot {
   bool purged() const { return purged_; }
 
  private:
+  // The copy that this process has retained at a retirement.
+  struct RetiredCopy {
+    LogPosition position;
+    std::vector<Peer> members;
+  };
+
   void FetchSnapshot(const Peer& source, LogPosition min_position);
   void HandleFetchResult(Result<StoredReplica> fetched);
   void InstallSnapshot(StoredReplica snapshot);
   void TickDamagedCheckpoint();
   void Delete(Removal removal);
-  void ReportKeptState() const;
+  std::optional<CopyReason> FindReasonToRetain(const StoredReplica& snapshot) const;
+  std::optional<CopyReason> FindReasonToRetain(const Removal& removal) const;
+  // Makes the next Commit wait for a copy of the replica.
+  void CapturePendingCopy(CopyReason reason);
   void StopReplica();
   // Makes `stored` the durable checkpoint and, unless it is a tombstone, starts a replica from it.
   void Commit(StoredReplica stored);
+  void WritePendingCopy();
   void WritePendingCheckpoint();
   void StartPendingReplica();
 
@@ -74,12 +87,13 @@ class ReplicaSlot {
   LogPosition removal_position_;
   WalSequence tombstone_sequence_ = 0;
   bool retirement_pending_ = false;
-  std::string retired_state_directory_;  // Set if this process has retained it at a retirement.
+  std::optional<RetiredCopy> retired_copy_;  // Unset if the copy must stay.
   bool keeps_state_ = false;
   bool purged_ = false;
   bool has_suspended_replica_ = false;
   // The checkpoint being committed. There is no replica meanwhile.
   std::optional<StoredReplica> pending_;
+  std::optional<CopySource> pending_copy_;  // Written before `pending_`.
   std::int64_t commit_start_tick_ = 0;
   Callback<Status> on_founded_;
   std::unique_ptr<Timer> retry_timer_;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/callback.h"
 #include "base/ids.h"
@@ -37,6 +38,8 @@ class StateMachine {
   // Returns an error while background work on the state's files fails or hangs. Polled at every
   // tick.
   virtual Status CheckDisk() const { return Status::Ok(); }
+  // Returns ascending, disjoint ranges that contain every stored record.
+  virtual std::vector<KeyRange> ListStoredRanges() const { return {KeyRange::All()}; }
 
   // Applies a committed command. After kSuspended the state machine calls Replica::ResumeApply, and
   // receives the same entry again.

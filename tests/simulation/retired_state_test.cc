@@ -40,6 +40,14 @@ class RetiredStateTest : public ForcedRecoveryTest {
         fmt::format("/{:016x}/{}", ToInteger(source_.group), prefix));
   }
 
+  // Returns the files of its retained copies of `source_` whose names end with `suffix`.
+  std::vector<std::string> ListCopyFiles(std::string_view suffix) {
+    std::vector<std::string> paths = cluster_.machine(survivor_).disk().ListFiles(
+        fmt::format("/retained/{:016x}-", ToInteger(source_.group)));
+    std::erase_if(paths, [&](const std::string& path) { return !path.ends_with(suffix); });
+    return paths;
+  }
+
   void StartSurvivor() {
     ASSERT_TRUE(cluster_.StartNode(survivor_).ok());
     world_.RunFor(15s);
@@ -67,15 +75,16 @@ class RetiredStateTest : public ForcedRecoveryTest {
 TEST_F(RetiredStateTest, IsDeletedIfTheNewOwnerIsAvailable) {
   ASSERT_NO_FATAL_FAILURE(StartSurvivor());
   EXPECT_THAT(ListSourceFiles(""), SizeIs(1));  // The tombstone.
+  EXPECT_THAT(ListCopyFiles(""), IsEmpty());
 }
 
 TEST_F(RetiredStateTest, IsDeletedOnlyOnceTheNewOwnerHasReturned) {
   for (const Peer& member : target_.members) GetMachine(member).Crash();
   ASSERT_NO_FATAL_FAILURE(StartSurvivor());
-  EXPECT_THAT(ListSourceFiles("retained-state-"), SizeIs(1));
+  EXPECT_THAT(ListCopyFiles("description"), SizeIs(1));
   ASSERT_TRUE(cluster_.HealAll().ok());
   world_.RunFor(30s);
-  EXPECT_THAT(ListSourceFiles("retained-state-"), IsEmpty());
+  EXPECT_THAT(ListCopyFiles(""), IsEmpty());
   EXPECT_THAT(ListSourceFiles("state-"), IsEmpty());
 }
 
@@ -89,10 +98,10 @@ TEST_F(RetiredStateTest, IsDeletedOnlyOnceTheNewOwnerHasNoDamage) {
   replica.ReportCorruption({StatusCode::kCorruption, "a block has a wrong checksum"});
   ASSERT_NO_FATAL_FAILURE(StartSurvivor());
   ASSERT_EQ(client_.Get("key"), kLastValue);
-  EXPECT_THAT(ListSourceFiles("retained-state-"), SizeIs(1));
+  EXPECT_THAT(ListCopyFiles("description"), SizeIs(1));
   world_.network().SetFrameFilter(nullptr);
   world_.RunFor(30s);
-  EXPECT_THAT(ListSourceFiles("retained-state-"), IsEmpty());
+  EXPECT_THAT(ListCopyFiles(""), IsEmpty());
 }
 
 TEST_F(RetiredStateTest, OutlivesTheRepairOfItsRangeAndARestart) {
@@ -101,7 +110,7 @@ TEST_F(RetiredStateTest, OutlivesTheRepairOfItsRangeAndARestart) {
   world_.RunFor(15s);
   cluster_.machine(survivor_).CutPower();
   ASSERT_NO_FATAL_FAILURE(StartSurvivor());
-  EXPECT_THAT(ListSourceFiles("retained-state-"), SizeIs(1));
+  EXPECT_THAT(ListCopyFiles("description"), SizeIs(1));
   EXPECT_EQ(CountOwners(), 1);
 }
 
@@ -112,14 +121,14 @@ TEST_F(RetiredStateTest, OutlivesAForcedRecoveryThatGivesEveryKeyAnOwner) {
   ASSERT_NO_FATAL_FAILURE(RemoveLostNodes());
   ASSERT_EQ(client_.Get("key"), kLastValue);
   world_.RunFor(30s);
-  EXPECT_THAT(ListSourceFiles("retained-state-"), SizeIs(1));
+  EXPECT_THAT(ListCopyFiles("description"), SizeIs(1));
 }
 
 TEST_F(RetiredStateTest, HasTheRecordsThatWereOnlyInTheLog) {
   ASSERT_NO_FATAL_FAILURE(LoseOtherCopies());
   FileSystem& file_system = cluster_.machine(survivor_).runtime().file_system();
   std::string contents;
-  for (const std::string& path : ListSourceFiles("")) {
+  for (const std::string& path : ListCopyFiles("")) {
     const std::shared_ptr<File> file = file_system.OpenFile(path, OpenMode::kReadOnly).value();
     contents += file->Read(0, file->GetSize().value()).value().view();
   }

@@ -98,7 +98,7 @@ TEST_F(DamagedSnapshotTest, LastCopyIsSentOnceTheIntactNodeIsFencedAndOlderFiles
   RebootNode(c);
   world.RunFor(1s);
   EXPECT_THAT(ListKeyFiles(c, "old"), testing::SizeIs(1));
-  EXPECT_THAT(c.machine->disk().ListFiles("/retained-state-"), testing::SizeIs(1));
+  EXPECT_THAT(c.machine->disk().ListFiles("/description"), testing::SizeIs(1));
 }
 
 TEST_F(DamagedSnapshotTest, FormerMemberKeepsItsReplicaUntilTwoVotersAnswer) {
