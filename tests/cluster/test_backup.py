@@ -203,3 +203,16 @@ def test_restore_into_a_cluster_that_has_just_grown(start_cluster: Callable[...,
     assert scan_records(target) == records
     wait_until(lambda: any(new_nodes.intersection(target.find_replicas(record["key"]))
                            for record in records[::10_000]), "a new node stores restored records")
+
+
+def test_restore_of_a_range_leaves_other_keys_alone(cluster: Cluster, tmp_path: Path) -> None:
+    records, _ = create_backup(cluster, tmp_path / "backup")
+    cluster.run_command("erase-range", "--from", "\x01", "--to", "z")
+    bounds = records[1234]["key"], records[3456]["key"]
+    swapped = cluster.run_command("restore", tmp_path / "backup", "--from", bounds[1],
+                                  "--to", bounds[0], check=False)
+    assert swapped.returncode == 2 and scan_records(cluster) == []
+    result = cluster.run_command("restore", tmp_path / "backup", "--from", bounds[0],
+                                 "--to", bounds[1])
+    assert "Restored 2222 records" in result.stdout
+    assert scan_records(cluster) == records[1234:3456]

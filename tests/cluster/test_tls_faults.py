@@ -164,3 +164,34 @@ def test_child_that_is_forked_during_handshakes_can_open_a_client(cluster, certi
         """, cluster.seeds, certificates["admin"])
     assert result.returncode == 0, result.stderr
     assert int(result.stdout) == 0
+
+
+def test_intermediate_authority_is_trusted_without_its_siblings(start_cluster, tmp_path):
+    def create_certificate(name, subject, issuer=None):
+        directory = tmp_path / name
+        directory.mkdir()
+        issuer_options = ["-CA", issuer / "tls.crt", "-CAkey", issuer / "tls.key"] if issuer else []
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", subject,
+                        "-addext", f"basicConstraints=CA:{str('OU' not in subject).upper()}",
+                        "-keyout", directory / "tls.key", "-out", directory / "tls.crt",
+                        *issuer_options], check=True, capture_output=True)
+        if issuer:
+            shutil.copy(issuer / "tls.crt", directory / "ca.crt")
+        return directory
+
+    root = create_certificate("root", "/CN=root")
+    dedicated = create_certificate("dedicated", "/CN=dedicated", root)
+    sibling = create_certificate("sibling", "/CN=sibling", root)
+    cluster = start_cluster(
+        server_options=["--tls-dir", create_certificate("node", "/OU=node/CN=node", dedicated)],
+        client_options=["--tls-dir", create_certificate("own", "/OU=admin/CN=own", dedicated)])
+    cluster.run_command("put", "key", "value")
+
+    foreign = create_certificate("foreign", "/OU=admin/CN=foreign", sibling)
+    shutil.copy(root / "tls.crt", foreign / "ca.crt")
+    with (foreign / "ca.crt").open("a") as file:
+        file.write((dedicated / "tls.crt").read_text())
+    with (foreign / "tls.crt").open("a") as file:
+        file.write((sibling / "tls.crt").read_text())
+    result = run_rpstore("get", "key", "--seeds", cluster.nodes[0].address, "--tls-dir", foreign)
+    assert result.returncode == 3 and "unknown ca" in result.stderr, result.stderr

@@ -1,0 +1,134 @@
+// The backup format and the comparison of a salvaged backup with its base, against a simple model.
+
+#include "transfer/salvage_merge.h"
+
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <map>
+#include <random>
+
+#include "base/error.h"
+#include "support/local_resources.h"
+
+namespace rpstore {
+namespace {
+
+using Records = std::map<std::string, std::string>;
+using testing::HasSubstr;
+
+constexpr int kKeyCount = 200;
+
+Timestamp GetTime(int index) { return Timestamp(std::chrono::seconds(1'000'000 + index % 50)); }
+
+std::string MakeKey(int index) {
+  return EncodeKey(fmt::format("R{}", index / 50), GetTime(index), "id").value();
+}
+
+class SalvageMergeTest : public testing::Test {
+ protected:
+  VerifiedBackup WriteBackup(const Records& records, std::optional<SalvageOrigin> origin) {
+    const std::string path = fmt::format("{}/{}", directory_.path(), backup_count_++);
+    std::filesystem::create_directory(path);
+    BackupWriter writer(path, {}, /*part_bytes=*/1000 + random_() % 8000);
+    for (const auto& [key, value] : records) RP_CHECK(writer.AddRecord(key, value).ok());
+    RP_CHECK((origin ? writer.FinishSalvage(*origin) : writer.Flush(GetEndKey())).ok());
+    return {path, VerifyBackup(path).value()};
+  }
+
+  int DrawIndex() { return static_cast<int>(random_() % kKeyCount); }
+
+  Records DrawRecords() {
+    Records records;
+    for (int count = DrawIndex(); count > 0; --count) {
+      records[MakeKey(DrawIndex())] = std::string(random_() % 3, 'v');
+    }
+    return records;
+  }
+
+  KeyRange DrawRange() {
+    const int low = DrawIndex();
+    return {MakeKey(low), MakeKey(low + 1 + DrawIndex())};
+  }
+
+  std::vector<KeyRegion> DrawRegions(std::size_t max_count) {
+    std::vector<KeyRegion> regions(random_() % (max_count + 1));
+    for (KeyRegion& region : regions) {
+      region = {DrawRange(), random_() % 2 == 0 ? SlotMask::All() : SlotMask(random_())};
+    }
+    return regions;
+  }
+
+  static Status CompareBackups(const VerifiedBackup& salvaged, const VerifiedBackup& base) {
+    return ListSalvagedChanges(salvaged, base, KeyRange::All(), [](const SalvagedChange& change) {
+      ADD_FAILURE() << change.key;
+      return Status::Ok();
+    });
+  }
+
+  TemporaryDirectory directory_;
+  std::mt19937_64 random_{1};
+  int backup_count_ = 0;
+};
+
+std::optional<std::string> FindValue(const Records& records, const std::string& key) {
+  const auto entry = records.find(key);
+  return entry == records.end() ? std::nullopt : std::optional(entry->second);
+}
+
+bool IsInAnyRegion(const std::vector<KeyRegion>& regions, const std::string& key) {
+  return std::ranges::any_of(regions,
+                             [&](const KeyRegion& region) { return region.Contains(key); });
+}
+
+TEST_F(SalvageMergeTest, ListsTheChangesOfTheModel) {
+  int erasure_count = 0;
+  for (int round = 0; round < 100; ++round) {
+    const Records base = DrawRecords();
+    const Records salvaged = DrawRecords();
+    SalvageOrigin origin{GroupId{7}, {Term{2}, LogIndex{9}}, DrawRegions(6), DrawRegions(1)};
+    if (round % 3 == 0) origin.cutoff = GetTime(DrawIndex());
+    const KeyRange range = round % 2 == 0 ? KeyRange::All() : DrawRange();
+
+    std::vector<SalvagedChange> expected;
+    for (int index = 0; index < kKeyCount; ++index) {
+      const std::string key = MakeKey(index);
+      const SalvagedChange change{key, FindValue(base, key), FindValue(salvaged, key)};
+      const bool is_known = IsInAnyRegion(origin.regions, key) &&
+                            !IsInAnyRegion(origin.unreadable_regions, key) &&
+                            GetTime(index) >= origin.cutoff.value_or(Timestamp::min());
+      if (!range.Contains(key) || change.base_value == change.salvaged_value ||
+          (!change.salvaged_value && !is_known)) {
+        continue;
+      }
+      expected.push_back(change);
+      if (!change.salvaged_value) ++erasure_count;
+    }
+
+    std::vector<SalvagedChange> actual;
+    const Status status = ListSalvagedChanges(WriteBackup(salvaged, origin),
+                                              WriteBackup(base, SalvageOrigin{GroupId{7}}), range,
+                                              [&actual](SalvagedChange change) {
+                                                actual.push_back(std::move(change));
+                                                return Status::Ok();
+                                              });
+    ASSERT_EQ(status.ToString(), "ok");
+    ASSERT_EQ(actual, expected) << "round " << round;
+  }
+  EXPECT_GT(erasure_count, 100);
+}
+
+TEST_F(SalvageMergeTest, RefusesACopyThatDoesNotDescendFromTheBase) {
+  const Records records{{"key", "value"}};
+  const VerifiedBackup base = WriteBackup({}, SalvageOrigin{GroupId{7}, {Term{2}, LogIndex{9}}});
+  const auto compare = [&](std::optional<SalvageOrigin> origin) {
+    return CompareBackups(WriteBackup(records, std::move(origin)), base).ToString();
+  };
+  EXPECT_THAT(compare(SalvageOrigin{GroupId{7}, {Term{2}, LogIndex{8}}}), HasSubstr("is older"));
+  EXPECT_THAT(compare(SalvageOrigin{GroupId{7}, {Term{1}, LogIndex{99}}}), HasSubstr("is older"));
+  EXPECT_THAT(compare(SalvageOrigin{GroupId{8}, {Term{3}, LogIndex{9}}}), HasSubstr("of group"));
+  EXPECT_THAT(compare(std::nullopt), HasSubstr("rpstore salvage"));
+}
+
+}  // namespace
+}  // namespace rpstore
