@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from harness import Cluster, get_binary_path, wait_until
+from harness import Cluster, get_binary_path, run_rpstore, wait_until
 from record_files import Records, import_records, make_records, scan_records
 
 
@@ -216,3 +216,21 @@ def test_restore_of_a_range_leaves_other_keys_alone(cluster: Cluster, tmp_path: 
                                  "--to", bounds[1])
     assert "Restored 2222 records" in result.stdout
     assert scan_records(cluster) == records[1234:3456]
+
+
+def test_url_is_not_taken_for_a_path(cluster: Cluster, tmp_path: Path, monkeypatch) -> None:
+    directory = tmp_path / "working_directory"
+    directory.mkdir()
+    monkeypatch.chdir(directory)
+    (tmp_path / "server.toml").write_text('data-dir = "nfs://host/data"\n')
+    results = [cluster.run_command(*arguments, check=False) for arguments in (
+        ["backup", "s3://bucket/nightly"], ["backup", "gs:/bucket"], ["restore", "file:///backup"],
+        ["import", "https://host/scans.csv"])]
+    results += [run_rpstore("cert", "create-ca", "--ca-dir", "s3://bucket/ca"),
+                run_rpstore("server", "--config", tmp_path / "server.toml")]
+    assert all(result.returncode == 2 and "is a URL" in result.stderr for result in results)
+    assert not list(directory.iterdir())
+    cluster.run_command("put", "s3://key", "s3://value")
+    cluster.run_command("backup", "./s3:/bucket")
+    cluster.run_command("backup", "2027-01-08T06:30/full")
+    assert {path.name for path in directory.iterdir()} == {"s3:", "2027-01-08T06:30"}

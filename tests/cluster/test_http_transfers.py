@@ -45,7 +45,8 @@ def upload_value(node, value):
         return response.status, response.read()
 
 
-def test_slow_transfers_finish_and_a_stalled_one_is_closed(cluster):
+def test_slow_transfers_finish_and_a_stalled_one_is_closed(start_cluster):
+    cluster = start_cluster(http=True)
     import_records(cluster, make_records("down/", 30_000, value_bytes=1000))
     value = json.dumps("v" * 999_998)
     with ThreadPoolExecutor() as pool:

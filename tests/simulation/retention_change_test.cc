@@ -216,6 +216,7 @@ TEST_F(RetentionOutageTest, NoneStopsExpiryInTheAvailableRanges) {
 }
 
 TEST_F(RetentionOutageTest, LongerPeriodIsStillCheckedInTheAvailableRanges) {
+  client_.machine().JumpWallClock(8760h);
   for (std::size_t node = 0; node < cluster_.node_count(); ++node)
     cluster_.machine(node).JumpWallClock(8760h);
   const Result<nlohmann::json> refused = SetRetention("60d");

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "cli/connection_flags.h"
+#include "cli/local_path.h"
 #include "runtime/address.h"
 #include "runtime/tls/tls_context.h"
 
@@ -90,6 +91,7 @@ struct TomlAssigner {
 };
 
 Status AssignOption(ServerFlags& flags, const std::string& name, const toml::node& value) {
+  RP_RETURN_IF_ERROR(RefuseUrlAsPath(name, value.value_or(std::string())));
   if (name == "--insecure") return TomlAssigner{value}(&flags.insecure);
   if (name == "--no-membership-lease") return TomlAssigner{value}(&flags.no_membership_lease);
   for (const OptionDefinition& option : ListOptions(flags)) {
