@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "cli/console.h"
+#include "cli/local_path.h"
 
 namespace rpstore {
 namespace {
@@ -170,6 +171,9 @@ void Command::AddOption(const std::string& name, Target target, const std::strin
   app_->get_option(name)->check(
       [](const std::string& text) { return std::string(text.empty() ? "the value is empty" : ""); },
       "", kEmptyValueValidator);
+  app_->get_option(name)->check([name](const std::string& text) {
+    return std::string(RefuseUrlAsPath(name, text).message());
+  });
 }
 
 void Command::AllowEmptyValue(const std::string& name) {
