@@ -108,6 +108,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [python-client](python-client.md): Interpreter exit and asyncio.
 - [operator-commands](operator-commands.md): `status` and `node remove` without a master.
 - [spread-operator-commands](spread-operator-commands.md): `verify`, `repair` and `status` on spread ranges.
+- [salvage-merge](salvage-merge.md): Merging a salvaged copy without record versions.
 
 ## Testing
 
@@ -195,6 +196,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [b11-reboot-needs-flag](bug-b11-reboot-needs-flag.md): Two pages disagreed on the command after a reboot with one member lost.
 - [backup-counts-other-files](bug-backup-counts-other-files.md): A backup that was copied with macOS could not be restored.
 - [backup-resumes-other-cluster](bug-backup-resumes-other-cluster.md): `backup` continued the incomplete backup of another cluster.
+- [backup-url-is-local-path](bug-backup-url-is-local-path.md): A backup to a URL went to a local directory (fixed).
 - [bad-disk-condemns-peers](bug-bad-disk-condemns-peers.md): One disk that returned wrong bytes made both intact replicas count as damaged.
 - [bare-year-bound](bug-bare-year-bound.md): `erase-range --until 2026` meant 20:26 today.
 - [base64-plus-wrong-key](bug-base64-plus-wrong-key.md): A `+` in a base64 URL parameter named another key.
@@ -273,8 +275,10 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [hung-syncs-look-healthy](bug-hung-syncs-look-healthy.md): With two hung disks, `status`, the alerts and `safe-to-stop` reported health.
 - [import-encodings](bug-import-encodings.md): Import dropped a last letter, and stopped at a repeated byte order mark or an undecodable line.
 - [inbound-loss-delays-resignation](bug-inbound-loss-delays-resignation.md): A leader that received no packets kept its followers for 2.5 s.
+- [initial-retention-acknowledges-expired](bug-initial-retention-acknowledges-expired.md): After `init --retention`, an expired key was acknowledged and then vanished (fixed).
 - [insert-batch-memory](bug-insert-batch-memory.md): Inserts of existing keys took unbounded memory on all three replicas.
 - [intact-replica-installs-damaged-snapshot](bug-intact-replica-installs-damaged-snapshot.md): A returning intact replica overwrote its files with a damaged snapshot.
+- [intermediate-authority-refused](bug-intermediate-authority-refused.md): A dedicated intermediate authority could not be trusted alone (fixed).
 - [interrupted-drain-overrides-cancel](bug-interrupted-drain-overrides-cancel.md): An interrupted `node drain` undid a later `node drain --cancel`.
 - [interrupted-first-starts-block-node](bug-interrupted-first-starts-block-node.md): Two crashes during a node's first starts left a directory that it refused.
 - [interrupted-recovery-lists-no-range](bug-interrupted-recovery-lists-no-range.md): An interrupted forced recovery and its repetition printed no range.
@@ -415,6 +419,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [slow-client-clock-no-failover](bug-slow-client-clock-no-failover.md): A client's wrong clock disabled the failover of its first write.
 - [slow-clock-at-init-delays-expiry](bug-slow-clock-at-init-delays-expiry.md): One clock that is behind during `init --retention` delayed expiry.
 - [slow-group-takes-credits](bug-slow-group-takes-credits.md): Batches for a slow group starved another group of the same leader.
+- [slow-http-download-truncated](bug-slow-http-download-truncated.md): An HTTP response that was making progress was cut off after status 200 (fixed).
 - [slow-joiner-evicts-healthy-voters](bug-slow-joiner-evicts-healthy-voters.md): Balancing replaced a healthy voter by a node with a slow disk.
 - [slow-link-reads-fail](bug-slow-link-reads-fail.md): On a slow client link, duplicate requests made reads fail.
 - [slow-name-never-connects](bug-slow-name-never-connects.md): A name with several addresses never connected if a connection took over 900 ms.

@@ -15,8 +15,10 @@ The rate limit trusted any monotonic interval.
 - A group logs the bound of the jump, and lowers it as soon as two members' clocks agree within 10 s. That also covers `init` and
   settings of 0.5.0. Allowing the jump only in the first proposal was rejected: one slow member would then leave the cutoff far behind.
 - One proposal is credited with at most 30 s. A lagging cutoff is logged every second, which also fixes `retention-lags-after-leader-change`.
+- A command carries its caller's wall time, and a period is refused if the median of the nodes' clocks differs from it by over a minute. The client's
+  corrected time would not do, since it follows the cluster. A client of 0.6.0 sends no time, and is not checked.
 
-**Not covered.** If most clocks are ahead during the command itself, the cutoff jumps too far, and stays there until the period is set
+**Not covered.** If most clocks and the caller's are ahead during the command itself, the cutoff jumps too far, and stays there until the period is set
 again. No node can tell that from a correct time. Lowering the cutoff whenever two clocks disagree with it was rejected: two clocks
 that are a year behind for a moment would suspend expiry for a year, because the cutoff returns at a limited rate. Logging the highest
 cutoff as a bound for that return would avoid it, but a handoff relies on a cutoff that only increases under one version, and it would bring back no record.
@@ -24,4 +26,5 @@ Without `--accept-data-loss` the command itself deletes nothing, since its check
 
 **Tests.** `RetentionChangeTest.FastClockOfTheContactedNodeDoesNotLiftTheRateLimit` and `SlowClockOfTheContactedNodeHidesNoExpiringRecord`;
 `RetentionTest.SettingWithAFutureTimeDoesNotLiftTheRateLimit` and `JumpOfAllMonotonicClocksDoesNotLiftTheRateLimit`.
-`RetentionChangeTest.CutoffStaysAheadIfAllClocksWereAheadDuringTheChange` is the expected failure.
+`RetentionChangeTest.PeriodIsRefusedIfAllClocksDifferFromTheCallers`;
+`CutoffStaysAheadIfTheCallersClockWasAheadToo` is the expected failure.
