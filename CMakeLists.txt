@@ -9,8 +9,9 @@ set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
 option(RPSTORE_TESTS "Define the test and benchmark targets" ON)
-option(RPSTORE_PLANTED_BUGS "Compile the deliberate bugs that validate the simulator" OFF)
+option(RPSTORE_PLANTED_BUGS "Compile the deliberate bugs into every target, for the audit" OFF)
 option(RPSTORE_PEERS "Define peer_bench, which needs the client libraries of other databases" OFF)
+option(RPSTORE_LINT "Define the clang-tidy plugin, which needs the headers of Clang" OFF)
 set(RPSTORE_SANITIZE "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition)
@@ -46,4 +47,8 @@ endif()
 
 if(RPSTORE_PEERS)
   add_subdirectory(bench/peers)
+endif()
+
+if(RPSTORE_LINT)
+  add_subdirectory(scripts/clang_tidy)
 endif()

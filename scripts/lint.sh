@@ -10,12 +10,18 @@ list_files() {
   git ls-files --cached --others --exclude-standard -- "$@" | { grep -P "$pattern" || true; }
 }
 
-list_files '\.(cc|h)$' "$@" | xargs -r clang-format --dry-run --Werror
-list_files '\.pyi?$' "$@" | xargs -r /usr/bin/python3 -m flake8
-list_files '^(?!tests/).*\.pyi?$' "$@" | xargs -r /usr/bin/python3 -m mypy
+run_clang_tidy() {
+  scripts/build.sh lint rpstore_generated_headers rpstore_clang_tidy_plugin || return
+  list_files '\.cc$' "$@" |
+    xargs -r -n 1 -P "${JOBS:-$(nproc)}" clang-tidy --quiet -p build/lint \
+      --load=build/lint/scripts/clang_tidy/librpstore_clang_tidy_plugin.so \
+      --checks=rpstore-project-scope 2>&1 |
+    { grep -v ' warnings\? generated\.$' || true; }
+}
 
-cmake --preset lint --log-level=WARNING >/dev/null
-cmake --build build/lint --target rpstore_generated_headers
-list_files '\.cc$' "$@" |
-  xargs -r -n 1 -P "$(nproc)" clang-tidy --quiet -p build/lint 2>&1 |
-  { grep -v ' warnings\? generated\.$' || true; }
+status=0
+list_files '\.(cc|h)$' "$@" | xargs -r clang-format --dry-run --Werror || status=1
+list_files '\.pyi?$' "$@" | xargs -r /usr/bin/python3 -m flake8 || status=1
+list_files '^(?!tests/).*\.pyi?$' "$@" | xargs -r /usr/bin/python3 -m mypy || status=1
+run_clang_tidy "$@" || status=1
+exit "$status"
