@@ -1,10 +1,20 @@
 # Entry points. Each installs the Debian packages that it needs.
 
 PYTHON := /usr/bin/python3
-JOBS := $(shell nproc)
 
-.PHONY: all demo test test-unit test-cluster test-sanitizers test-fuzzers lint format clean \
-        deb wheel test-models test-planted-bugs build-packages test-packages
+# The stages of scripts/stages.py that each check needs.
+STAGES_test-unit := unit unit-threads
+STAGES_test-cluster := cluster
+STAGES_test-sanitizers := asan asan-threads tsan
+STAGES_test-fuzzers := fuzzers
+STAGES_test-models := models
+STAGES_test-planted-bugs := planted-bugs
+TESTS := test-unit test-cluster test-sanitizers test-fuzzers test-models test-planted-bugs
+STAGES_test := $(foreach goal,$(TESTS),$(STAGES_$(goal)))
+STAGES_lint := lint
+
+.PHONY: all demo test $(TESTS) lint run-stages format clean deb deb-contents wheel \
+        build-packages test-packages
 .NOTPARALLEL:
 
 all: build-packages
@@ -14,8 +24,10 @@ all: build-packages
 demo: all
 	scripts/demo.sh
 
-deb: all test-packages
+deb-contents: all
 	cmake --build build/release --target rpstore_shared
+
+deb: deb-contents test-packages
 	rm -f dist/rpstore_*.deb
 	cpack --config build/release/CPackConfig.cmake
 
@@ -23,34 +35,15 @@ wheel: test-packages
 	rm -f dist/rpstore-*.whl
 	$(PYTHON) -m pip wheel --quiet --no-build-isolation --no-deps --wheel-dir dist .
 
-test: test-unit test-cluster test-sanitizers test-fuzzers test-models test-planted-bugs
-
-test-unit: test-packages
-	scripts/run_ctest.sh release
-
 build/promtool:
 	scripts/fetch_promtool.sh $@
 
-test-cluster: deb wheel build/promtool
-	cmake --build build/release --target client_benchmark faulty_scan_node tcp_floor
-	$(PYTHON) -m pytest -q -n $$(( ($(JOBS) + 7) / 8 )) tests
+# All checks of one command line, such as `make test lint`, share one run, so their stages overlap.
+test $(TESTS) lint: run-stages
+	@:
 
-# TSan covers the suites whose code uses threads; the others run on the simulated runtime.
-test-sanitizers: test-packages
-	scripts/run_ctest.sh asan
-	scripts/run_ctest.sh tsan runtime client transfer workload
-
-test-fuzzers: test-packages
-	scripts/run_fuzzers.sh
-
-test-models: test-packages
-	spec/run.sh
-
-test-planted-bugs: test-packages
-	scripts/check_planted_bugs.sh
-
-lint: test-packages
-	scripts/lint.sh
+run-stages: test-packages
+	scripts/run_stages.py $(foreach goal,$(MAKECMDGOALS),$(STAGES_$(goal)))
 
 format: test-packages
 	git ls-files '*.cc' '*.h' | xargs clang-format -i

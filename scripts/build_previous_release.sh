@@ -21,8 +21,10 @@ fi
 rm -rf "$directory"
 mkdir -p "$directory/source"
 git archive "$commit" | tar --extract --directory "$directory/source"
-cmake -S "$directory/source" --preset release -DRPSTORE_TESTS=OFF --log-level=WARNING >/dev/null
-cmake --build "$directory/source/build/release" --target rpstore
+cmake -S "$directory/source" --preset release -DRPSTORE_TESTS=OFF --log-level=WARNING \
+  -DCMAKE_PROJECT_INCLUDE="$PWD/cmake/PreviousRelease.cmake" >/dev/null
+cmake --build "$directory/source/build/release" --parallel "${JOBS:-$(nproc)}" --target rpstore \
+  -- --quiet
 mv "$directory/source/build/release/rpstore" "$directory/rpstore"
 rm -rf "$directory/source"
 echo "$commit" >"$stamp_path"

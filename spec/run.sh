@@ -34,4 +34,4 @@ export -f list_mutants check_variant
 (($# > 0)) || set -- "$(dirname "$0")"/*.pml
 for model in "$@"; do
   for mutant in none $(list_mutants "$model"); do printf '%s\0' "$(realpath "$model")" "$mutant"; done
-done | xargs -0 -n 2 -P "$(nproc)" bash -c 'check_variant "$@"' check_variant
+done | xargs -0 -n 2 -P "${JOBS:-$(nproc)}" bash -c 'check_variant "$@"' check_variant

@@ -5,9 +5,23 @@ target_link_libraries(rpstore_sim_cluster PUBLIC rpstore_server rpstore_client r
 rpstore_use_precompiled_header(rpstore_sim_cluster library)
 
 file(GLOB simulator_sources CONFIGURE_DEPENDS simulator/*.cc)
-add_executable(rpstore_simulator ${simulator_sources})
-target_link_libraries(rpstore_simulator PRIVATE rpstore_sim_cluster rpstore_allocator)
-rpstore_use_precompiled_header(rpstore_simulator library)
+add_library(rpstore_simulator_objects OBJECT ${simulator_sources})
+target_link_libraries(rpstore_simulator_objects PUBLIC rpstore_sim_cluster rpstore_allocator)
+rpstore_use_precompiled_header(rpstore_simulator_objects library)
+add_executable(rpstore_simulator)
+target_link_libraries(rpstore_simulator PRIVATE rpstore_simulator_objects)
+
+# The simulator with the planted bugs. Only the files that have one are compiled again. They define
+# the same symbols as their copies in the static libraries, so the linker takes none of those.
+execute_process(COMMAND grep -rlF --include=*.cc "IsBugPlanted(" ${PROJECT_SOURCE_DIR}/src
+                OUTPUT_VARIABLE planted_sources OUTPUT_STRIP_TRAILING_WHITESPACE)
+string(REPLACE "\n" ";" planted_sources "${planted_sources}")
+add_executable(rpstore_planted_simulator EXCLUDE_FROM_ALL ${planted_sources})
+target_compile_definitions(rpstore_planted_simulator PRIVATE RPSTORE_PLANTED_BUGS)
+target_link_libraries(rpstore_planted_simulator PRIVATE rpstore_simulator_objects)
+set_target_properties(rpstore_planted_simulator PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+rpstore_use_precompiled_header(rpstore_planted_simulator library)
+
 # Seeds 1 to 100, and 101 to 110 twice, as separate tests so that CTest runs them in parallel.
 foreach(seed RANGE 1 96 5)
   add_test(NAME simulator_seeds_${seed} COMMAND rpstore_simulator --first-seed ${seed}
@@ -38,3 +52,6 @@ set_tests_properties(fleet_model_refused_batches
                      PROPERTIES PASS_REGULAR_EXPRESSION "bytes of pending writes" TIMEOUT 300)
 
 rpstore_add_test(simulation rpstore_sim_cluster rpstore_http)
+get_property(simulator_tests DIRECTORY PROPERTY TESTS)
+set_tests_properties(${simulator_tests} PROPERTIES COST 2)
+set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_LIST_DIR}/test_costs.cmake)

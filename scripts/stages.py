@@ -1,0 +1,52 @@
+"""The stages of `make test` and `make lint`. run_stages.py schedules them."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Stage:
+    name: str
+    command: str  # For a shell in the repository's root. JOBS is the number of CPUs to use.
+    dependencies: tuple[str, ...] = ()
+    # The result depends on real time, so no other stage may use the CPUs of this one.
+    is_timed: bool = False
+    # A long chain of stages waits for this one, so it gets the CPU before the others.
+    is_critical: bool = False
+
+
+# These suites use threads and real clocks. The others run on the simulated runtime.
+_THREADED_SUITES = ("runtime", "client", "transfer", "workload")
+_THREADED_LABELS = f"'^({'|'.join(_THREADED_SUITES)})$'"
+
+# Of the stages whose dependencies have passed, the first in this list starts first.
+STAGES = (
+    Stage("programs",
+          "scripts/build.sh release rpstore rpstore_shared _native client_benchmark"
+          " faulty_scan_node tcp_floor", is_critical=True),
+    Stage("packages", "make --silent --assume-old=deb-contents deb wheel build/promtool",
+          ("programs",), is_critical=True),
+    Stage("previous-release", "scripts/build_previous_release.sh", is_critical=True),
+    Stage("cluster",
+          "/usr/bin/python3 -m pytest -q -n $((JOBS < 3 ? 1 : JOBS * 2 / 3)) --dist loadgroup"
+          " --durations 10 tests",
+          ("packages", "previous-release"), is_timed=True),
+    Stage("asan-build", "scripts/build.sh asan", is_critical=True),
+    Stage("asan", f"scripts/run_ctest.sh asan --label-exclude {_THREADED_LABELS}",
+          ("asan-build",), is_critical=True),
+    Stage("unit-build", "scripts/build.sh release all rpstore_planted_simulator", ("programs",)),
+    Stage("unit", f"scripts/run_ctest.sh release --label-exclude {_THREADED_LABELS}",
+          ("unit-build",)),
+    Stage("planted-bugs", "scripts/check_planted_bugs.sh", ("unit-build",)),
+    Stage("tsan-build",
+          "scripts/build.sh tsan " + " ".join(f"{suite}_test" for suite in _THREADED_SUITES)),
+    Stage("fuzzers-build", "scripts/build.sh fuzz fuzzers"),
+    Stage("models", "spec/run.sh"),
+    Stage("lint", "scripts/lint.sh"),
+    Stage("unit-threads", f"scripts/run_ctest.sh release --label-regex {_THREADED_LABELS}",
+          ("unit-build",), is_timed=True),
+    Stage("asan-threads", f"scripts/run_ctest.sh asan --label-regex {_THREADED_LABELS}",
+          ("asan-build",), is_timed=True),
+    Stage("tsan", f"scripts/run_ctest.sh tsan --label-regex {_THREADED_LABELS}",
+          ("tsan-build",), is_timed=True),
+    Stage("fuzzers", "scripts/run_fuzzers.sh", ("fuzzers-build",), is_timed=True),
+)
