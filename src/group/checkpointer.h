@@ -33,6 +33,7 @@ class Checkpointer {
   const Status& last_status() const { return last_status_; }
   bool damaged() const { return flags_.damaged; }
   bool recreated() const { return flags_.recreated; }
+  GroupDirectory& directory() const { return directory_; }
   const std::string& state_directory() const { return state_directory_; }
   const raft::LogBase& base() const { return base_; }
   WalSequence wal_sequence() const { return wal_sequence_; }

@@ -7,6 +7,7 @@
 #include "group/member_replacer.h"
 #include "group/read_barriers.h"
 #include "group/snapshot_source.h"
+#include "group/state_rebuilder.h"
 #include "group/state_verifier.h"
 
 namespace rpstore::replication {
@@ -111,6 +112,7 @@ class RaftReplica final : public Replica {
   void MarkChanged();
   void OpenStateMachine();
   void CloseStateMachine();
+  void ScheduleStateClose();
   void StartLogExchange();
   void ApplyCommittedEntries();
   void ServeEntryBoundary();
@@ -122,6 +124,7 @@ class RaftReplica final : public Replica {
   void TickImpairedState();
   bool CanReopenState(std::int64_t delay_ticks) const;
   void VerifyDamagedState();
+  void HandleRebuildOutcome(const StateRebuilder::Outcome& outcome);
   Status CheckCanServeDamagedSnapshot(NodeId requester, bool has_replica);
   Status CheckCanServeSnapshot(NodeId requester, const wire::OpenSnapshotRequest& request);
   void StartCopy(CopyReason reason, LogIndex last_index);
@@ -135,6 +138,7 @@ class RaftReplica final : public Replica {
   Checkpointer checkpointer_;
   SnapshotSource snapshots_;
   StateVerifier verifier_{context_, checkpointer_};
+  StateRebuilder rebuilder_{context_, checkpointer_};
   raft::Raft raft_;
   Applier applier_;
   ReadBarriers barriers_;
@@ -153,6 +157,8 @@ class RaftReplica final : public Replica {
   bool needs_repair_ = false;
   // Reopening the state does not end the need for a repair.
   bool has_wrong_contents_ = false;
+  // The last rebuild ended `has_wrong_contents_` although it had found no damaged file.
+  bool has_unlocated_damage_ = false;
   bool diverged_ = false;
   bool closing_ = false;
   std::set<NodeId> damaged_peers_;

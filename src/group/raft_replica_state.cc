@@ -159,7 +159,7 @@ void RaftReplica::HandleRequest(const Incoming& call, const wire::ReadSnapshotRe
 }
 
 void RaftReplica::ReportCorruption(const Status& cause) {
-  if (applier_.state_machine() == nullptr || std::exchange(closing_, true)) return;
+  if (applier_.state_machine() == nullptr || closing_) return;
   if (cause.code() == StatusCode::kCorruption) {
     spdlog::error("group {:016x} is damaged and will be repaired from a peer: {}",
                   ToInteger(group_), cause.ToString());
@@ -174,6 +174,11 @@ void RaftReplica::ReportCorruption(const Status& cause) {
     context_.runtime.HitProbe("group.state_unreadable");
   }
   repair_attempt_count_ = 0;
+  ScheduleStateClose();
+}
+
+void RaftReplica::ScheduleStateClose() {
+  if (std::exchange(closing_, true)) return;
   read_failure_tick_ = context_.tick_count;
   applier_.Disable();
   context_.runtime.Post(guard_.Wrap([this] {
@@ -286,16 +291,33 @@ LogPosition RaftReplica::GetMinRepairPosition(NodeId source) const {
   return is_member ? GetCheckpointPosition() : raft_.log().compaction_point();
 }
 
-// If no member can supply a copy, the local one may be the last, and most of it is still readable.
-// Checksums keep the damaged part from being served, and the attempts to repair it continue.
+// If no member can supply a copy, the local one may be the last. Its parity may restore it, and
+// most of it is readable meanwhile. Checksums keep the damaged part from being served, and the
+// attempts to repair it continue.
 void RaftReplica::OnRepairFailed() {
-  if (++repair_attempt_count_ < raft_.log().configuration().GetMembers().size() ||
-      !CanReopenState(kReopenDelayTicks)) {
-    return;
+  if (++repair_attempt_count_ < raft_.log().configuration().GetMembers().size()) return;
+  if (!diverged_ && rebuilder_.CanStart()) {
+    rebuilder_.Start([this](const auto& outcome) { HandleRebuildOutcome(outcome); });
   }
+  if (!needs_repair_ || !CanReopenState(kReopenDelayTicks)) return;
   spdlog::warn("group {:016x} has no intact peer and reopens its damaged copy", ToInteger(group_));
   context_.runtime.HitProbe("group.damaged_state_reopened");
   OpenStateMachine();
+}
+
+// Reopening discards the descriptors of the replaced files, and the files that are newer than the
+// checkpoint. The replica then counts as damaged until VerifyDamagedState passes.
+void RaftReplica::HandleRebuildOutcome(const StateRebuilder::Outcome& outcome) {
+  if (diverged_) return;
+  const bool is_rebuilt = outcome.rebuilt_file_count > 0;
+  // Damage that the checkpoint's files do not show was in a newer file, unless it recurs.
+  const bool is_unlocated = outcome.status.ok() && !is_rebuilt;
+  if (is_unlocated && (!has_wrong_contents_ || has_unlocated_damage_)) return;
+  has_unlocated_damage_ = is_unlocated;
+  if (outcome.status.ok()) needs_repair_ = has_wrong_contents_ = false;
+  if (!is_rebuilt && !is_unlocated) return;
+  context_.runtime.HitProbe("group.rebuilt_state_closed");
+  if (applier_.state_machine() != nullptr) ScheduleStateClose();
 }
 
 }  // namespace rpstore::replication
