@@ -124,6 +124,7 @@ class BucketGroup {
   virtual void EstimateOlderRecords(Timestamp time, TimePoint deadline,
                                     Callback<Result<std::uint64_t>> done) const = 0;
   virtual RetentionState GetRetention() const = 0;
+  virtual ClusterVersion GetClusterVersion() const = 0;  // The logged one.
   virtual GroupCounters GetCounters() const = 0;
   virtual std::uint64_t GetDiskBytes() const = 0;
   virtual std::uint64_t GetUnflushedBytes() const = 0;  // See RecordStore.

@@ -35,9 +35,11 @@ class BucketHostImpl final : public BucketHost, private StateMachineRegistry {
           context_.transport.Reply(incoming.reply_token, GroupClock::ReadLocal(context_), {});
         }));
     membership.AddListener(context_.guard.Wrap([this](MembershipChange change) {
-      if (change != MembershipChange::kSettings) return;
       for (BucketStateMachine* state_machine : state_machines_) {
-        if (state_machine->leader() != nullptr) state_machine->leader()->OnSettingsChanged();
+        Leader* leader = state_machine->leader();
+        if (leader == nullptr) continue;
+        if (change == MembershipChange::kSettings) leader->OnSettingsChanged();
+        if (change == MembershipChange::kClusterVersion) leader->OnClusterVersionChanged();
       }
     }));
     context_.disk_space.StartMeasurement();

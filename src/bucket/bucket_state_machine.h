@@ -69,6 +69,7 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
     state_.store->EstimateOlderRecords(time, deadline, std::move(done));
   }
   RetentionState GetRetention() const override { return state_.retention; }
+  ClusterVersion GetClusterVersion() const override { return state_.cluster_version; }
   GroupCounters GetCounters() const override { return state_.counters; }
   std::uint64_t GetDiskBytes() const override { return state_.store->GetDiskBytes(); }
   std::uint64_t GetUnflushedBytes() const override { return state_.store->GetUnflushedBytes(); }

@@ -21,7 +21,8 @@ Result<std::uint64_t> HashRecords(const ReadResult& read, std::uint64_t hash) {
 StateHasher::StateHasher(Runtime& runtime, const GroupState& state)
     : runtime_(runtime),
       store_(*state.store),
-      hash_(state.deduplication.ComputeHash() + state.retention.cutoff_us) {
+      hash_(state.deduplication.ComputeHash() + state.retention.cutoff_us +
+            ToInteger(state.cluster_version)) {
   for (const OwnedBucket& bucket : state.buckets.GetAll()) {
     hash_ = ComputeRegionChecksum(bucket.descriptor.GetRegion(),
                                   hash_ + ToInteger(bucket.descriptor.epoch));

@@ -91,9 +91,10 @@ GossipValue FromWire(const wire::GossipEntry& message) {
   return {message.version(), message.value(), message.deletion_time_s()};
 }
 
-ClusterView::ClusterView(Runtime& runtime, const NodeInfo& self,
+ClusterView::ClusterView(Runtime& runtime, const NodeInfo& self, VersionGate& version_gate,
                          Callback<MembershipChange> on_change)
     : runtime_(runtime),
+      version_gate_(version_gate),
       on_change_(std::move(on_change)),
       // The disk of a departed node may return at any time, with a group that no other node knows.
       table_(GossipTable::kDefaultMaxTombstones, {ToInteger(EntryKind::kNode)}),
@@ -122,6 +123,8 @@ std::vector<NodeInfo> ClusterView::ListForgottenNodes() const {
 }
 
 void ClusterView::MergeMessage(const wire::GossipMessage& message, NodeId sender) {
+  // A new node thus has the version before it can get a replica.
+  if (message.cluster_id() != 0) AdoptClusterVersion(ClusterVersion{message.cluster_version()});
   AdoptClusterId(ClusterId{message.cluster_id()});
   // Until it learns of its removal, a dead node publishes groups that can never serve again.
   const bool ignores_routes = GetNodeMode(sender) >= NodeMode::kDead;
@@ -162,6 +165,7 @@ void ClusterView::AddNodeEntriesAt(std::string_view address, wire::GossipMessage
 wire::SavedView ClusterView::Save() const {
   wire::SavedView saved;
   saved.set_cluster_id(ToInteger(cluster_id_));
+  saved.set_cluster_version(ToInteger(cluster_version()));
   table_.VisitChanges(0, [&saved](const GossipTable::Entry& entry) {
     const EntryKind kind{entry.first[0]};
     if (kind == EntryKind::kNode || kind == EntryKind::kNodeMode || kind == EntryKind::kSetting ||
@@ -174,6 +178,7 @@ wire::SavedView ClusterView::Save() const {
 }
 
 void ClusterView::Restore(const wire::SavedView& saved) {
+  AdoptClusterVersion(ClusterVersion{saved.cluster_version()});
   AdoptClusterId(ClusterId{saved.cluster_id()});
   // The other entries depend on `has_moved_`.
   const std::string own_key = MakeKey(EntryKind::kNode, self_.peer.id);
@@ -187,6 +192,13 @@ void ClusterView::AdoptClusterId(ClusterId cluster_id) {
   if (cluster_id_ != ClusterId{} || cluster_id == ClusterId{}) return;
   cluster_id_ = cluster_id;
   on_change_(MembershipChange::kClusterId);
+}
+
+void ClusterView::AdoptClusterVersion(ClusterVersion version) {
+  if (version <= cluster_version() || version > self_.supported_version) return;
+  version_gate_.RaiseVersion(version);
+  runtime_.HitProbe("upgrade.gate_raised");
+  on_change_(MembershipChange::kClusterVersion);
 }
 
 void ClusterView::MergeSetting(const std::string& name, const SettingEntry& entry) {
@@ -367,6 +379,7 @@ void ClusterView::ApplyNode(NodeId node, const GossipValue& value) {
   }
   info.host = HostId{description.host()};
   changed |= UpdatePredecessors(description, info);
+  info.supported_version = ClusterVersion{description.supported_cluster_version()};
   info.zone = description.zone();
   info.http_address = description.http_address();
   if (info.peer.address == self_.peer.address) {
@@ -490,6 +503,7 @@ void ClusterView::AnnounceSelf() {
   if (UpdatePredecessors(description, self_)) on_change_(MembershipChange::kNodes);
   description.set_address(self_.peer.address);
   description.set_host(ToInteger(self_.host));
+  description.set_supported_cluster_version(ToInteger(self_.supported_version));
   description.set_zone(self_.zone);
   description.set_http_address(self_.http_address);
   const std::string key = MakeKey(EntryKind::kNode, self_.peer.id);

@@ -24,11 +24,13 @@ GossipValue FromWire(const wire::GossipEntry& message);
 class ClusterView {
  public:
   // `on_change` runs inline and must not modify the view.
-  ClusterView(Runtime& runtime, const NodeInfo& self, Callback<MembershipChange> on_change);
+  ClusterView(Runtime& runtime, const NodeInfo& self, VersionGate& version_gate,
+              Callback<MembershipChange> on_change);
 
   const GossipTable& table() const { return table_; }
   const NodeInfo& self() const { return self_; }
   ClusterId cluster_id() const { return cluster_id_; }
+  ClusterVersion cluster_version() const { return version_gate_.version(); }
   const ClusterSettings& settings() const { return settings_; }
   const std::map<NodeId, NodeInfo>& nodes() const { return nodes_; }
   const std::map<GroupId, GroupRoute>& groups() const { return groups_; }
@@ -43,7 +45,7 @@ class ClusterView {
   const std::deque<NodeId>& recent_dead_nodes() const { return recent_dead_nodes_; }
   NodeMode GetNodeMode(NodeId node) const;
 
-  // Merges the cluster id, entries and load samples of `message`.
+  // Merges the cluster id and version, entries and load samples of `message`.
   void MergeMessage(const wire::GossipMessage& message, NodeId sender);
   // These add an entry only if there is one.
   void AddEntry(const std::string& key, wire::GossipMessage& message) const;
@@ -57,6 +59,8 @@ class ClusterView {
   void Restore(const wire::SavedView& saved);
 
   void AdoptClusterId(ClusterId cluster_id);
+  // Ignores a version that this node does not support.
+  void AdoptClusterVersion(ClusterVersion version);
   void MergeSetting(const std::string& name, const SettingEntry& entry);
   void SetNodeMode(NodeId node, NodeMode mode);
   void SetGroup(const GroupRoute& route);
@@ -101,6 +105,7 @@ class ClusterView {
   std::uint64_t GetDeletionTime() const;
 
   Runtime& runtime_;
+  VersionGate& version_gate_;
   Callback<MembershipChange> on_change_;
   GossipTable table_;
   ClusterId cluster_id_{};

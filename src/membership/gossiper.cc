@@ -448,6 +448,7 @@ void Gossiper::AddShardDigests(wire::GossipMessage& request) const {
 
 void Gossiper::FinishMessage(wire::GossipMessage& message) {
   message.set_cluster_id(ToInteger(view_.cluster_id()));
+  message.set_cluster_version(ToInteger(view_.cluster_version()));
   sent_messages_.Increment();
   sent_bytes_.Increment(static_cast<double>(message.ByteSizeLong()));
 }

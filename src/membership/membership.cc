@@ -20,8 +20,8 @@ namespace {
 using namespace std::chrono_literals;
 
 // Node changes are saved at most this often. A small view is saved soonest, since a few missing
-// nodes change its majority for restart confirmation. The cluster id and settings are saved at
-// once.
+// nodes change its majority for restart confirmation. The cluster id, its version and the
+// settings are saved at once.
 constexpr Duration kSaveIntervalPerNode = 10ms;
 constexpr Duration kMaxSaveInterval = 5s;
 constexpr Duration kForgetInterval = 2s;
@@ -37,7 +37,8 @@ class GossipMembership final : public Membership {
         version_gate_(options.version_gate),
         join_policy_(std::move(options.join_addresses)),
         file_(runtime, metrics, GetSavedViewPath(options.directory), kViewFormatVersion),
-        view_(runtime, options.self, [this](MembershipChange change) { RecordChange(change); }),
+        view_(runtime, options.self, *version_gate_,
+              [this](MembershipChange change) { RecordChange(change); }),
         gossiper_(runtime, transport, metrics, view_, join_policy_),
         next_save_time_(runtime.Now()),
         forget_timer_(
@@ -83,6 +84,10 @@ class GossipMembership final : public Membership {
   void PublishClusterId(ClusterId cluster_id, Callback<Status> done) override {
     view_.AdoptClusterId(cluster_id);
     file_.Write(view_.Save(), std::move(done));
+  }
+
+  void PublishClusterVersion(ClusterVersion version) override {
+    view_.AdoptClusterVersion(version);
   }
 
   void MergeSettings(const SettingEntries& entries, Callback<Status> done) override {
@@ -150,7 +155,8 @@ class GossipMembership final : public Membership {
     if (!pending_changes_.insert(change).second) return;
     runtime_.Post(guard_.Wrap([this, change] {
       pending_changes_.erase(change);
-      if (change == MembershipChange::kClusterId || change == MembershipChange::kSettings) {
+      if (change == MembershipChange::kClusterId || change == MembershipChange::kSettings ||
+          change == MembershipChange::kClusterVersion) {
         SaveView();
       } else if (change == MembershipChange::kNodes) {
         ScheduleSave();

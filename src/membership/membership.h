@@ -65,6 +65,7 @@ struct NodeInfo {
   // The first loops of the hosts that it found at the first address of its data directory, and
   // that have not run since. Not set for a forgotten node.
   std::vector<NodeId> predecessors;
+  ClusterVersion supported_version = kLatestClusterVersion;  // By the program that it last ran.
 };
 
 // Returns whether `node` is down and another node of `nodes` is up at its address, or another
@@ -77,6 +78,7 @@ enum class MembershipChange : std::uint8_t {
   kGroups,
   kSettings,
   kPageBounds,
+  kClusterVersion,  // The version gate has risen.
 };
 
 struct MembershipOptions {
@@ -135,6 +137,9 @@ class Membership {
   // Sets the cluster id, which init has decided, unless one is known. `done` runs once the view is
   // saved.
   virtual void PublishClusterId(ClusterId cluster_id, Callback<Status> done) = 0;
+  // Raises the version gate, and spreads `version` with every gossip message. Requires that no node
+  // of the cluster can go back to a release without it.
+  virtual void PublishClusterVersion(ClusterVersion version) = 0;
   // Adopts and spreads each of `entries` that is newer than this node's. Unless `done` is null, it
   // runs once the view is saved.
   virtual void MergeSettings(const SettingEntries& entries, Callback<Status> done) = 0;

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/logger.h"
+#include "base/upgrade.h"
 
 namespace rpstore {
 namespace {
@@ -14,7 +15,9 @@ Result<std::size_t> Channel::SendFrame(const TransportIdentity& self, FrameHeade
                                        const OutgoingBody& body) const {
   header.version = version;
   header.cluster_id = self.cluster;
-  if (!peer_has_hello) header.hello = {self.node, destination.id};
+  if (!peer_has_hello) {
+    header.hello = {self.node, destination.id, GetHelloVersion(self.supported_version)};
+  }
   const std::size_t body_offset = header.GetEncodedSize();
   const std::size_t head_bytes =
       body_offset + (body.message ? body.message->ByteSizeLong() : body.raw_bytes.size());
@@ -52,7 +55,7 @@ Status Channel::AcceptHeader(const TransportIdentity& self, const FrameHeader& h
     return MakeStatus(StatusCode::kUnavailable,
                       "the node has wire version {} and its caller has version {}; all nodes and "
                       "clients must be upgraded together",
-                      kWireVersion, header.hello ? header.hello->sender_version : header.version);
+                      kWireVersion, header.version);
   }
   if (AreDifferentClusters(self.cluster, header.cluster_id)) {
     return MakeStatus(StatusCode::kUnavailable,
@@ -66,12 +69,22 @@ Status Channel::AcceptHeader(const TransportIdentity& self, const FrameHeader& h
                         ToInteger(self.node), ToInteger(hello.recipient));
     }
     received_hello = true;
+    peer_hello_version = hello.sender_version;
     if (connection->GetPeerRole() == Role::kNode) peer_id = hello.sender;
   }
   // The accepting side sends only in answer to a hello. The other side stops sending its hello
   // once it has received one.
   peer_has_hello |= outbound || !header.hello;
   return Status::Ok();
+}
+
+Status Channel::CheckPeerSupports(ClusterVersion cluster_version) const {
+  if (peer_id == NodeId{} || peer_hello_version >= GetHelloVersion(cluster_version)) {
+    return Status::Ok();
+  }
+  return MakeStatus(StatusCode::kUnavailable,
+                    "the cluster's upgrade is finalized, so node {:016x} needs release {} or later",
+                    ToInteger(peer_id), GetClusterVersionName(cluster_version));
 }
 
 }  // namespace rpstore

@@ -15,6 +15,7 @@ namespace rpstore {
 struct TransportIdentity {
   NodeId node{};        // Zero for a client.
   ClusterId cluster{};  // Zero while unknown.
+  ClusterVersion supported_version = kLatestClusterVersion;
 };
 
 inline bool AreDifferentClusters(ClusterId left, ClusterId right) {
@@ -35,6 +36,8 @@ struct Channel {
                                 const OutgoingBody& body) const;
   // Checks the identities in a received `header` and, if they match, completes the handshake.
   Status AcceptHeader(const TransportIdentity& self, const FrameHeader& header);
+  // Returns kUnavailable if the peer is a node whose hello does not support `cluster_version`.
+  Status CheckPeerSupports(ClusterVersion cluster_version) const;
   bool IsReceivingFrame() const { return connection && connection->IsReceivingFrame(); }
   // Returns whether a call has waited since `time`, and the peer's host acknowledges nothing.
   bool IsUnacknowledgedSince(TimePoint time) const {
@@ -56,6 +59,7 @@ struct Channel {
   TimePoint handshake_time;  // When the hello was received. Outbound only.
   bool peer_has_hello = false;
   NodeId peer_id{};
+  std::uint8_t peer_hello_version = 0;
   std::uint8_t version =
       kWireVersion;  // Differs only for the goodbye to a peer of another version.
 

@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 
+#include "base/cluster_version.h"
 #include "base/ids.h"
 #include "base/slice.h"
 #include "protocol/message_type.h"
@@ -17,6 +18,12 @@ namespace rpstore {
 // Peers must have the same version. The header, the hello and the goodbye are the same in all
 // versions, so that a refused peer can read the reason.
 inline constexpr std::uint8_t kWireVersion = 4;
+
+// Returns the `sender_version` in the hello of a program that supports `version`. It may exceed the
+// version of the frame.
+constexpr std::uint8_t GetHelloVersion(ClusterVersion version) {
+  return kWireVersion + ToInteger(version);
+}
 
 enum class FrameKind : std::uint8_t {
   // From the side that opened the connection.

@@ -373,6 +373,12 @@ class PooledTransport final : public Transport {
     return Status::Ok();
   }
 
+  // Applies to every frame, since the gate may rise while a connection is open.
+  Status CheckPeerVersion(const Channel& channel) const {
+    if (!options_.version_gate) return Status::Ok();
+    return channel.CheckPeerSupports(options_.version_gate->version());
+  }
+
   void ReceiveGoodbye(Channel& channel, const Frame& frame) {
     const Status reason = DecodeStatus(frame.body.view()).AddContext(channel.destination.address);
     const bool is_foreign = AreDifferentClusters(self_.cluster, frame.header.cluster_id);
@@ -401,6 +407,12 @@ class PooledTransport final : public Transport {
     if (const Status status = AcceptHeader(channel, frame.header); !status.ok()) {
       return AbortChannel(channel, status.message());
     }
+    if (const Status status = CheckPeerVersion(channel); !status.ok()) {
+      // The peer may have handled the calls. Without a handshake, the reconnect delay applies.
+      FailCalls(channel, channel.last_call_id, {StatusCode::kOutcomeUnknown, status.message()});
+      channel.received_hello = channel.peer_has_hello = false;
+      return FailChannel(channel, status, CloseCause::kFailure);
+    }
     if (frame.header.kind == FrameKind::kWelcome) return ReceiveWelcome(channel, frame);
     if (frame.header.kind == FrameKind::kMessage) {
       channel.connection->SetTrafficClass(GetTrafficClass(channel, frame));
@@ -422,9 +434,9 @@ class PooledTransport final : public Transport {
     const FrameHeader& header = frame.header;
     if (CloseIfBacklogged(channel)) return;
     if (channel.failure.ok()) {
-      if (Status status = AcceptHeader(channel, header); !status.ok()) {
-        channel.failure = std::move(status);
-      }
+      Status status = AcceptHeader(channel, header);
+      if (status.ok()) status = CheckPeerVersion(channel);
+      if (!status.ok()) channel.failure = std::move(status);
     }
     // The goodbye proves that the request reached no handler. The next handshake is then rejected.
     if (channel.connection->HasClientExpired()) {
@@ -483,7 +495,7 @@ class PooledTransport final : public Transport {
 
   Runtime& runtime_;
   const TransportOptions options_;
-  TransportIdentity self_{options_.self};
+  TransportIdentity self_{.node = options_.self, .supported_version = options_.supported_version};
   bool listening_ = false;
   std::uint64_t current_channel_id_ = 0;  // Of the last frame that was passed to a handler.
   std::map<MessageType, Callback<Incoming>> handlers_;

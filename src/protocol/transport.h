@@ -6,6 +6,7 @@
 #include <memory>
 #include <span>
 
+#include "base/cluster_version.h"
 #include "base/ids.h"
 #include "base/peer.h"
 #include "protocol/message_type.h"
@@ -64,6 +65,9 @@ struct TransportOptions {
   std::size_t max_queued_bytes = std::size_t{64} << 20;
   // A client takes the cluster id of the first initialized node that it reaches.
   bool adopts_cluster_id = true;
+  ClusterVersion supported_version = kLatestClusterVersion;  // Stated in each hello.
+  // If set, nodes that do not support its version are refused. Clients never are.
+  std::shared_ptr<const VersionGate> version_gate;
 };
 
 struct TransportStats {

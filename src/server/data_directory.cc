@@ -14,11 +14,14 @@ namespace {
 // All versions hold the node id in hexadecimal. The second also states that the directory has an
 // inventory, and keeps out the releases that would not maintain it. The third only keeps them out,
 // while a full disk delays the migration. The fourth is like the second, but also keeps out 0.5.0,
-// which would lose the records of newer checkpoints.
+// which would lose the records of newer checkpoints. The fifth and sixth are like the fourth, but
+// keep out 0.6.0, and stand for the later values of UpgradeStage.
 constexpr std::uint32_t kVersionWithoutInventory = 1;
 constexpr std::uint32_t kVersionWithInventory = 2;
 constexpr std::uint32_t kVersionAwaitingInventory = 3;
-constexpr std::uint32_t kCurrentVersion = 4;
+constexpr std::uint32_t kReversibleVersion = 4;
+constexpr std::uint32_t kPreparedVersion = 5;
+constexpr std::uint32_t kFinalizedVersion = 6;
 constexpr std::array<std::string_view, 2> kStateFileNames = {"membership", "init_ballot"};
 constexpr Duration kCheckPeriod = std::chrono::seconds(1);
 
@@ -43,9 +46,10 @@ Status CheckHasNoNodeData(FileSystem& file_system, const std::string& directory,
 std::string EncodeIdentity(NodeId node) { return fmt::format("{:016x}", ToInteger(node)); }
 
 Status FinishMigration(FileSystem& file_system, FileInventory& inventory,
-                       const std::string& identity_path, NodeId node) {
+                       const std::string& identity_path, NodeId node, UpgradeStage stage) {
   RP_RETURN_IF_ERROR(inventory.FinishRebuild());
-  return WriteCheckedFile(file_system, identity_path, kCurrentVersion, EncodeIdentity(node));
+  return WriteCheckedFile(file_system, identity_path, kReversibleVersion + ToInteger(stage),
+                          EncodeIdentity(node));
 }
 
 }  // namespace
@@ -64,15 +68,14 @@ Status DataDirectory::Open() {
 
 Status DataDirectory::LoadOrCreateIdentity() {
   FileSystem& file_system = runtime_.file_system();
-  Result<std::string> stored = ReadCheckedFile(file_system, identity_path_, kCurrentVersion);
-  bool requires_inventory = stored.has_value();
-  has_earlier_identity_ = !stored && stored.error().code() == StatusCode::kInvalidArgument;
-  for (const std::uint32_t version :
-       {kVersionWithInventory, kVersionWithoutInventory, kVersionAwaitingInventory}) {
+  Result<std::string> stored = ReadCheckedFile(file_system, identity_path_, kFinalizedVersion);
+  std::uint32_t stored_version = kFinalizedVersion;
+  for (const std::uint32_t version : {kPreparedVersion, kReversibleVersion, kVersionWithInventory,
+                                      kVersionWithoutInventory, kVersionAwaitingInventory}) {
     if (stored || stored.error().code() != StatusCode::kInvalidArgument) break;
     auto other = ReadCheckedFile(file_system, identity_path_, version);
     if (other || other.error().code() != StatusCode::kInvalidArgument) stored = other;
-    requires_inventory = version == kVersionWithInventory;
+    stored_version = version;
   }
   if (!stored) {
     return stored.error().code() == StatusCode::kNotFound ? CreateIdentity() : stored.error();
@@ -82,6 +85,12 @@ Status DataDirectory::LoadOrCreateIdentity() {
     return MakeStatus(StatusCode::kCorruption, "{} holds no node id", identity_path_);
   }
   node_id_ = NodeId{id};
+  has_earlier_identity_ = stored_version < kReversibleVersion;
+  if (!has_earlier_identity_) {
+    upgrade_stage_ = requested_stage_ =
+        static_cast<UpgradeStage>(stored_version - kReversibleVersion);
+  }
+  const bool requires_inventory = !has_earlier_identity_ || stored_version == kVersionWithInventory;
   return requires_inventory ? LoadInventory() : StartInventoryRebuild();
 }
 
@@ -94,7 +103,7 @@ Status DataDirectory::CreateIdentity() {
   RP_RETURN_IF_ERROR(WriteIdentity(kVersionWithoutInventory));
   inventory_ = std::make_shared<FileInventory>(runtime_.file_system(), path_);
   RP_RETURN_IF_ERROR(inventory_->Add(identity_path_));
-  return WriteIdentity(kCurrentVersion);
+  return WriteIdentity(kReversibleVersion);
 }
 
 Status DataDirectory::LoadInventory() {
@@ -146,11 +155,14 @@ Status DataDirectory::StartMonitoring() {
   const bool is_rebuilding = inventory_->IsRebuilding();
   if (!is_rebuilding && !has_earlier_identity_) return Status::Ok();
   if (is_rebuilding) runtime_.HitProbe("server.inventory_rebuilt");
-  Status status = FinishMigration(runtime_.file_system(), *inventory_, identity_path_, node_id_);
+  Status status = FinishMigration(runtime_.file_system(), *inventory_, identity_path_, node_id_,
+                                  upgrade_stage_);
   if (status.code() != StatusCode::kDiskFull) return status;
   is_migration_pending_ = true;
+  // 0.6.0 would accept the versions below.
+  if (upgrade_stage_ > UpgradeStage::kReversible) return Status::Ok();
   status = OverwriteCheckedFile(runtime_.file_system(), identity_path_,
-                                is_rebuilding ? kVersionAwaitingInventory : kCurrentVersion,
+                                is_rebuilding ? kVersionAwaitingInventory : kReversibleVersion,
                                 EncodeIdentity(node_id_));
   // A disk that refuses an overwrite stores no file in a newer format either.
   return status.code() == StatusCode::kDiskFull ? Status::Ok() : status;
@@ -160,22 +172,40 @@ Status DataDirectory::AddLoopDirectory(const std::string& path) {
   return inventory_->AddRecovered({path + "/identity"});
 }
 
+void DataDirectory::RaiseUpgradeStage(UpgradeStage stage) {
+  if (stage <= requested_stage_) return;
+  requested_stage_ = stage;
+  StartCheck();
+}
+
+// Checks never overlap, so neither do the writes of the identity.
 void DataDirectory::StartCheck() {
   if (std::exchange(is_checking_, true)) return;
   RunOnWorker(
       runtime_, WorkClass::kBackground,
       [&file_system = runtime_.file_system(), inventory = inventory_, path = identity_path_,
-       node = node_id_, is_migration_pending = is_migration_pending_] {
+       node = node_id_, stage = requested_stage_,
+       needs_write = is_migration_pending_ || requested_stage_ > upgrade_stage_] {
         const Status status = inventory->CheckAllFiles();
-        return status.ok() && is_migration_pending
-                   ? FinishMigration(file_system, *inventory, path, node)
+        return status.ok() && needs_write
+                   ? FinishMigration(file_system, *inventory, path, node, stage)
                    : status;
       },
-      guard_.Wrap([this](const Status& status) {
-        is_checking_ = false;
-        is_migration_pending_ &= !status.ok();
-        if (status.code() == StatusCode::kNotFound) runtime_.StopProcess(status);
-      }));
+      guard_.Wrap(
+          [this, stage = requested_stage_](const Status& status) { FinishCheck(status, stage); }));
+}
+
+void DataDirectory::FinishCheck(const Status& status, UpgradeStage stage) {
+  is_checking_ = false;
+  is_migration_pending_ &= !status.ok();
+  if (status.code() == StatusCode::kNotFound) return runtime_.StopProcess(status);
+  if (stage > upgrade_stage_) upgrade_status_ = status;
+  if (!status.ok()) return;
+  if (std::exchange(upgrade_stage_, stage) < stage) {
+    runtime_.HitProbe(stage == UpgradeStage::kPrepared ? "upgrade.preparation_saved"
+                                                       : "upgrade.finalization_saved");
+  }
+  if (requested_stage_ > stage) StartCheck();
 }
 
 }  // namespace rpstore

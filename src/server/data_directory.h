@@ -4,13 +4,14 @@
 #include <string>
 
 #include "base/ids.h"
+#include "base/upgrade.h"
 #include "runtime/file_inventory.h"
 #include "runtime/runtime.h"
 
 namespace rpstore {
 
-// The lock, the node id and the file inventory of a data directory. While the object exists, the
-// process stops if a listed file disappears. Confined to one event loop.
+// The lock, the node id, the upgrade stage and the file inventory of a data directory. While the
+// object exists, the process stops if a listed file disappears. Confined to one event loop.
 class DataDirectory {
  public:
   DataDirectory(Runtime& runtime, std::string path) : runtime_(runtime), path_(std::move(path)) {}
@@ -23,7 +24,12 @@ class DataDirectory {
   Status StartMonitoring();
   // Lists the identity of the initialized data directory `path`, which is inside this one. Blocks.
   Status AddLoopDirectory(const std::string& path);
+  // Saves `stage` in the background, unless it is lower than an earlier one. Retries after errors.
+  void RaiseUpgradeStage(UpgradeStage stage);
 
+  UpgradeStage upgrade_stage() const { return upgrade_stage_; }  // The saved one.
+  // The error of the last attempt to save a later stage, or ok.
+  const Status& upgrade_status() const { return upgrade_status_; }
   // Whether a full disk has kept the inventory or the identity from being written since the start.
   bool is_migration_pending() const { return is_migration_pending_; }
   // Whether Open has created the node id.
@@ -38,6 +44,7 @@ class DataDirectory {
   Status StartInventoryRebuild();
   Status WriteIdentity(std::uint32_t format_version);
   void StartCheck();
+  void FinishCheck(const Status& status, UpgradeStage stage);
 
   Runtime& runtime_;
   const std::string path_;
@@ -46,6 +53,9 @@ class DataDirectory {
   std::shared_ptr<File> file_lock_;  // Releases up to 0.5.0 take only this one.
   std::shared_ptr<FileInventory> inventory_;
   NodeId node_id_{};
+  UpgradeStage upgrade_stage_ = UpgradeStage::kReversible;
+  UpgradeStage requested_stage_ = UpgradeStage::kReversible;
+  Status upgrade_status_;
   std::unique_ptr<Timer> check_timer_;
   bool has_earlier_identity_ = false;  // Its format version, as Open found it.
   bool is_new_ = false;

@@ -71,16 +71,24 @@ class AssembledNode : public Node {
     const std::string& directory = options_.data_directory;
     RP_RETURN_IF_ERROR(runtime_.file_system().CreateDirectories(options_.runtime_directory));
     RP_RETURN_IF_ERROR(data_directory_.Open());
+    RP_RETURN_IF_ERROR(RestoreClusterVersion());
     RP_RETURN_IF_ERROR(Witness::RecordDirectory(
         runtime_.file_system(), directory, options_.runtime_directory, data_directory_.node_id()));
     Peer self{.address = options_.advertise_address.empty() ? options_.listen_address
                                                             : options_.advertise_address};
     self.id = data_directory_.node_id();
 
-    transport_ = Transport::Create(runtime_, {.self = self.id});
+    transport_ = Transport::Create(runtime_, {.self = self.id,
+                                              .supported_version = options_.supported_version,
+                                              .version_gate = version_gate_});
     RP_RETURN_IF_ERROR(AssignResult(
         Membership::Start(runtime_, *transport_, metrics_, MakeMembershipOptions(self)),
         membership_));
+    membership_->AddListener([this](MembershipChange change) {
+      if (change != MembershipChange::kClusterVersion) return;
+      spdlog::info("the cluster version is {}", GetClusterVersionName(version_gate_->version()));
+      data_directory_.RaiseUpgradeStage(UpgradeStage::kFinalized);
+    });
     StorageOptions storage_options = options_.storage;
     storage_options.version_gate = version_gate_;
     storage_ = StorageEngine::Create(runtime_, metrics_, storage_options);
@@ -95,7 +103,8 @@ class AssembledNode : public Node {
                                .is_new_node = data_directory_.is_new()});
     services_ = std::make_unique<NodeServices>(
         NodeContext{runtime_, metrics_, *transport_, *membership_, *lease_, *groups_, *buckets_,
-                    directory, [this](GroupId group) { return services_->writes.HasRelays(group); },
+                    data_directory_, directory,
+                    [this](GroupId group) { return services_->writes.HasRelays(group); },
                     options_.disk_reservations},
         *storage_, options_);
     RP_RETURN_IF_ERROR(data_directory_.StartMonitoring());
@@ -113,12 +122,24 @@ class AssembledNode : public Node {
   Lifecycle& lifecycle() override { return *services_->lifecycle; }
 
  private:
+  // The gate of a node that has not joined is low, since its cluster may be unfinalized.
+  Status RestoreClusterVersion() {
+    const UpgradeStage stage = data_directory_.upgrade_stage();
+    if (stage > UpgradeStage::kReversible && options_.supported_version < kLatestClusterVersion) {
+      return MakeStatus(StatusCode::kInvalidArgument, "{} needs release {}",
+                        options_.data_directory, GetClusterVersionName(kLatestClusterVersion));
+    }
+    if (stage == UpgradeStage::kFinalized) version_gate_->RaiseVersion(kLatestClusterVersion);
+    return Status::Ok();
+  }
+
   MembershipOptions MakeMembershipOptions(const Peer& self) const {
     const HostId host = options_.host == HostId{} ? HostId{ToInteger(self.id)} : options_.host;
     return {.self = {.peer = self,
                      .host = host,
                      .zone = options_.zone,
-                     .http_address = options_.http_address},
+                     .http_address = options_.http_address,
+                     .supported_version = options_.supported_version},
             .join_addresses = options_.join_addresses,
             .directory = options_.data_directory,
             .version_gate = version_gate_};
@@ -167,7 +188,8 @@ class AssembledNode : public Node {
   const NodeOptions options_;
   Metrics metrics_;
   DataDirectory data_directory_{runtime_, options_.data_directory};
-  const std::shared_ptr<VersionGate> version_gate_ = std::make_shared<VersionGate>();
+  const std::shared_ptr<VersionGate> version_gate_ =
+      std::make_shared<VersionGate>(ClusterVersion::kRelease06);
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<Membership> membership_;
   std::unique_ptr<StorageEngine> storage_;

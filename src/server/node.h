@@ -22,6 +22,9 @@ struct NodeOptions {
   // Further event loops pass that of the first.
   std::shared_ptr<DiskReservations> disk_reservations = std::make_shared<DiskReservations>();
   bool uses_membership_lease = true;  // See MembershipLeaseOptions::is_enabled.
+  // With an earlier one, the node negotiates as that release does. The simulator runs one build,
+  // and forms mixed clusters this way.
+  ClusterVersion supported_version = kLatestClusterVersion;
   StorageOptions storage;
   GroupLimits group_limits;
   std::uint64_t max_pending_write_bytes = std::uint64_t{32} << 20;

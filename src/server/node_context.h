@@ -11,6 +11,7 @@
 
 namespace rpstore {
 
+class DataDirectory;
 class MembershipLease;
 
 // The layers of one node. They outlive the services that receive this context.
@@ -22,7 +23,8 @@ struct NodeContext {
   const MembershipLease& lease;
   GroupHost& groups;
   BucketHost& buckets;
-  std::string data_directory;
+  DataDirectory& directory;
+  std::string data_directory;               // The path of `directory`.
   std::function<bool(GroupId)> has_relays;  // See RelaySelector::HasRelays.
   std::shared_ptr<DiskReservations> disk_reservations;
 };

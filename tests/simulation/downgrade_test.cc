@@ -40,7 +40,9 @@ class DowngradeTest : public testing::Test {
   }
 
   static constexpr const char* kPath = "/data/identity";
-  SimCluster cluster_{{}};
+  SimCluster cluster_{{.configure_node = [](NodeOptions& options) {
+    options.supported_version = ClusterVersion::kRelease06;
+  }}};
   SimulatedMachine& machine_ = cluster_.machine(0);
 };
 

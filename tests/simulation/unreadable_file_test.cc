@@ -11,6 +11,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr std::uint32_t kFinalizedVersion = 6;  // Of the file `identity`.
+
 class UnreadableFileTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -29,7 +31,8 @@ class UnreadableFileTest : public testing::Test {
 
   static void RevertToFirstFormat(SimulatedMachine& machine) {
     FileSystem& file_system = machine.StartProcess().file_system();
-    const std::string identity = ReadCheckedFile(file_system, "/data/identity", 4).value();
+    const std::string identity =
+        ReadCheckedFile(file_system, "/data/identity", kFinalizedVersion).value();
     ASSERT_TRUE(WriteCheckedFile(file_system, "/data/identity", 1, identity).ok());
     ASSERT_TRUE(file_system.Remove("/data/inventory").ok());
     machine.Crash();
@@ -278,7 +281,7 @@ TEST_F(UnreadableFileTest, FirstStartAfterAnUpgradeSucceedsOnAFullDisk) {
   }
   machine.disk().SetFull(false);
   cluster_.world().RunFor(3s);
-  EXPECT_TRUE(has_identity_version(4));
+  EXPECT_TRUE(has_identity_version(kFinalizedVersion));
 
   machine.CutPower();
   machine.disk().HideFiles("/membership");
@@ -297,7 +300,8 @@ TEST_F(UnreadableFileTest, FirstStartAfterAnUpgradeSucceedsOnAFullCopyOnWriteDis
   EXPECT_EQ(client_.Get("key"), "old");
   machine.disk().SetFull(false);
   cluster_.world().RunFor(2s);
-  EXPECT_TRUE(ReadCheckedFile(machine.runtime().file_system(), "/data/identity", 4));
+  EXPECT_TRUE(
+      ReadCheckedFile(machine.runtime().file_system(), "/data/identity", kFinalizedVersion));
   machine.CutPower();
   ExpectIntactAfterHealing("old");
 }

@@ -248,14 +248,15 @@ std::string HandoffDriver::TakeDeltaChunk() {
 
 void HandoffDriver::SendChunk(wire::HandoffChunk chunk, std::string payload, Step next) {
   if (GetHandoff().IsDecided()) {
-    return Abort(
-        {StatusCode::kUnavailable, "the slots of the range or the retention setting changed"});
+    return Abort({StatusCode::kUnavailable,
+                  "the slots of the range, the retention setting or the cluster version changed"});
   }
   checksum_ = ComputeChecksum(payload, checksum_);
   FillId(*chunk.mutable_id());
   chunk.mutable_retention()->set_setting_version(context_.state.retention.setting_version);
   if (chunk_count_ == 0) {
     ToWire(region_, *chunk.mutable_range());
+    chunk.set_cluster_version(ToInteger(context_.state.cluster_version));
     *chunk.mutable_retention() = EncodeRetention(context_.state.retention);
   }
   chunk.set_index(chunk_count_++);

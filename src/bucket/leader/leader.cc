@@ -47,6 +47,7 @@ Leader::Leader(HostContext& host, Replica& replica, const GroupState& state)
     AddDriver(attempt, nullptr).Abort({StatusCode::kUnavailable, "the source's leader changed"});
   }
   context_.is_follower_disk_full = IsFollowerDiskFull(context_);
+  version_logger_.LogVersion();
   splitter_.Tick();
 }
 
@@ -113,6 +114,10 @@ void Leader::ReceiveHandoffCommand(const wire::BucketCommand& command, const Sli
       !command.has_release()) {
     return done({StatusCode::kInvalidArgument, "the command is not allowed in a handoff request"});
   }
+  if (const ClusterVersion version{command.chunk().cluster_version()};
+      version > context_.state.cluster_version && !version_logger_.IsSupportedByMembers(version)) {
+    return done({StatusCode::kUnavailable, "a member of the target runs an earlier release"});
+  }
   if (command.has_chunk() && !payload.empty()) {
     if (context_.IsAnyDiskFull()) {
       return done({StatusCode::kDiskFull, "the disk of a member of the target is nearly full"});
@@ -153,6 +158,7 @@ void Leader::OnBucketsChanged(const BucketEvent& event) {
 
 void Leader::Tick() {
   context_.is_follower_disk_full = IsFollowerDiskFull(context_);
+  version_logger_.LogVersion();
   key_sampler_.Tick();
   splitter_.Tick();
   floor_.Tick();

@@ -7,6 +7,7 @@
 #include "bucket/leader/key_sampler.h"
 #include "bucket/leader/retention_cutoff.h"
 #include "bucket/leader/splitter.h"
+#include "bucket/leader/version_logger.h"
 #include "bucket/leader/write_queue.h"
 
 namespace rpstore::bucket {
@@ -36,6 +37,7 @@ class Leader {
   void OnRecordsChanged(OwnedBucket& bucket, const MutationView& mutation);
   void OnBucketsChanged(const BucketEvent& event);
   void OnSettingsChanged() { retention_cutoff_.ScheduleSettingProposal(); }
+  void OnClusterVersionChanged() { version_logger_.LogVersion(); }
   // Called about once a second.
   void Tick();
 
@@ -48,6 +50,7 @@ class Leader {
   WriteQueue writes_{context_, floor_};
   Splitter splitter_{context_};
   RetentionCutoff retention_cutoff_{context_};
+  VersionLogger version_logger_{context_};
   KeySampler key_sampler_{context_.host.runtime};
   std::map<AttemptNumber, HandoffDriver> drivers_;
   AttemptNumber last_proposed_attempt_;

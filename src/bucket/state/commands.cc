@@ -10,6 +10,7 @@
 #include "bucket/state/source_commands.h"
 #include "bucket/state/state_codec.h"
 #include "bucket/state/target_commands.h"
+#include "bucket/state/version_commands.h"
 #include "routing/wire_conversion.h"
 
 namespace rpstore::bucket {
@@ -148,6 +149,9 @@ Status ApplyCommand(ApplyContext& context, const wire::BucketCommand& command,
       break;
     case wire::BucketCommand::kCheckedRetention:
       ApplyCheckedRetention(context, DecodeRetention(command.checked_retention()));
+      break;
+    case wire::BucketCommand::kClusterVersion:
+      ApplyClusterVersion(context, ClusterVersion{command.cluster_version()});
       break;
     case wire::BucketCommand::kHashId:  // These change no state.
     case wire::BucketCommand::kRepairId:

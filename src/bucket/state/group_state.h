@@ -74,6 +74,8 @@ struct GroupState {
   std::map<GroupId, SourceHistory> sources;
   AttemptNumber last_attempt = 0;
   RetentionState retention;
+  // Entries may use the formats of this version. See leader/version_logger.h.
+  ClusterVersion cluster_version = ClusterVersion::kRelease06;
   bool has_owned_keys = false;
   bool retired = false;
   // From a forced recovery until `lost_below` is set for every source. No offer is accepted.

@@ -8,7 +8,9 @@ namespace rpstore::bucket {
 namespace {
 
 // Version 2 only adds fields. Version 3 adds pages of point results to the deduplication table.
-constexpr std::uint32_t kCheckpointFormatVersion = 3;
+// Version 4 keeps out 0.6.0, which would drop the cluster version.
+constexpr std::uint32_t kRelease06FormatVersion = 3;
+constexpr std::uint32_t kCheckpointFormatVersion = 4;
 
 void EncodeHandoffs(const GroupState& state, wire::BucketCheckpoint& checkpoint) {
   checkpoint.set_last_attempt(state.last_attempt);
@@ -93,7 +95,11 @@ RetentionState DecodeRetention(const wire::Retention& message) {
 
 wire::BucketCheckpoint EncodeState(const GroupState& state) {
   wire::BucketCheckpoint checkpoint;
-  checkpoint.set_format_version(kCheckpointFormatVersion);
+  // Compatibility with 0.6.0: it must read the checkpoint until the group logs a later version.
+  checkpoint.set_format_version(state.cluster_version == ClusterVersion::kRelease06
+                                    ? kRelease06FormatVersion
+                                    : kCheckpointFormatVersion);
+  checkpoint.set_cluster_version(ToInteger(state.cluster_version));
   for (const OwnedBucket& bucket : state.buckets.GetAll()) {
     ToWire(bucket.descriptor, *checkpoint.add_buckets());
   }
@@ -137,6 +143,7 @@ Result<std::string> DecodeState(const std::string& manifest, GroupState& state) 
   for (const wire::Bucket& message : checkpoint.withheld()) {
     state.withheld.AddBucket(FromWire(message));
   }
+  state.cluster_version = ClusterVersion{checkpoint.cluster_version()};
   state.recovering = checkpoint.recovering();
   state.recovery_count = checkpoint.recovery_count();
   DecodeHandoffs(checkpoint, state);

@@ -7,6 +7,7 @@
 #include "bucket/state/retention_commands.h"
 #include "bucket/state/state_codec.h"
 #include "bucket/state/stored_regions.h"
+#include "bucket/state/version_commands.h"
 #include "routing/wire_conversion.h"
 
 namespace rpstore::bucket {
@@ -52,6 +53,7 @@ Status AcceptOffer(ApplyContext& context, const wire::HandoffChunk& chunk) {
     return MakeStatus(StatusCode::kOverloaded, "the limit is {} incoming handoffs",
                       kMaxIncomingHandoffs);
   }
+  ApplyClusterVersion(context, ClusterVersion{chunk.cluster_version()});
   AdoptSourceRetention(context, DecodeRetention(chunk.retention()));
   state.store->AddBoundary(region.range.low);
   state.store->AddBoundary(region.range.high);

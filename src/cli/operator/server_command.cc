@@ -38,16 +38,18 @@ std::string GetLoopDirectory(const ServerFlags& flags, std::size_t index) {
 Status JoinClusterOfFirstLoop(const NodeContext& first, const NodeContext& loop) {
   const ClusterId expected = first.membership.cluster_id();
   const ClusterId saved = loop.membership.cluster_id();
-  if (expected == ClusterId{} || saved == expected) return Status::Ok();
-  if (saved != ClusterId{}) {
+  if (expected == ClusterId{}) return Status::Ok();
+  if (saved != ClusterId{} && saved != expected) {
     return MakeStatus(StatusCode::kInvalidArgument,
                       "{} belongs to cluster {:016x}, but {} to cluster {:016x}: remove the node "
                       "from both with --dead, then start it with an empty directory",
                       loop.data_directory, ToInteger(saved), first.data_directory,
                       ToInteger(expected));
   }
+  loop.membership.PublishClusterVersion(first.membership.version_gate().version());
   // Every start repeats this until the view is saved.
-  loop.membership.PublishClusterId(expected, [](const Status& /*status*/) {});
+  if (saved != expected)
+    loop.membership.PublishClusterId(expected, [](const Status& /*status*/) {});
   return Status::Ok();
 }
 

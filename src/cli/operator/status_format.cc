@@ -35,7 +35,9 @@ void PrintTotals(const json& status) {
     versions.push_back(
         fmt::format("{} on {}", absl::CHexEscape(entry.key()), entry.value().dump()));
   }
-  fmt::print("Versions {}\n", fmt::join(versions, ", "));
+  // Compatibility with 0.6.0: such a node reports no cluster version.
+  fmt::print("Versions {}; cluster version {}\n", fmt::join(versions, ", "),
+             absl::CHexEscape(status.value("cluster_version", "0.6")));
   fmt::print("Groups   {} ({} under-replicated, {} unavailable)\n", get_count("groups"),
              get_count("groups_under_replicated"), get_count("groups_unavailable"));
   fmt::print("Buckets  {} (splits {}, merges {}, handoffs {}, index pages {})\n",

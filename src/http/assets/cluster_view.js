@@ -15,6 +15,8 @@ function renderSummary(status) {
   const formatTotal = (name) => (isComplete ? formatCount(status[name]) : UNKNOWN);
   getElement("summary").replaceChildren(...Object.entries({
     "Nodes up": `${status.nodes_up} / ${status.nodes.length}`,
+    // Compatibility with 0.6.0: such a node reports no cluster version.
+    "Cluster version": status.cluster_version ?? "0.6",
     "Groups": formatTotal("groups"),
     "Buckets": formatTotal("buckets"),
     "Index pages": formatCount(status.index_pages),

@@ -29,7 +29,7 @@ struct CommandDefinition {
   bool allowed_before_init = false;
 };
 
-constexpr std::array<CommandDefinition, 10> kCommands = {{
+constexpr std::array<CommandDefinition, 11> kCommands = {{
     {.name = "status", .run = admin::RunStatus, .read_only = true, .allowed_before_init = true},
     {.name = "buckets", .run = admin::RunBuckets, .read_only = true},
     {.name = "config-get", .run = admin::RunConfigGet, .read_only = true},
@@ -40,6 +40,7 @@ constexpr std::array<CommandDefinition, 10> kCommands = {{
     {.name = "node-drain", .run = admin::RunNodeDrain},
     {.name = "node-remove", .run = admin::RunNodeRemove},
     {.name = "node-safe-to-stop", .run = admin::RunNodeSafeToStop},
+    {.name = "upgrade-finalize", .run = admin::RunUpgradeFinalize},
 }};
 
 // In valid JSON, a line break can occur only between tokens.

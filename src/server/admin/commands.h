@@ -67,5 +67,6 @@ void RunRepair(const InvocationPointer& invocation);
 void RunNodeDrain(const InvocationPointer& invocation);
 void RunNodeRemove(const InvocationPointer& invocation);
 void RunNodeSafeToStop(const InvocationPointer& invocation);
+void RunUpgradeFinalize(const InvocationPointer& invocation);
 
 }  // namespace rpstore::admin

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <utility>
 
+#include "base/upgrade.h"
 #include "index/page_directory.h"
 #include "placement/unconfirmed_nodes.h"
 #include "protocol/json_bytes.h"
@@ -120,6 +121,8 @@ void AddEventLoop(const wire::NodeReport& report, std::size_t membership_count, 
     host["lease"] = kLeaseStateNames.at(report.lease_state());
   }
   host["version"] = report.version();
+  host["can_roll_back"] = host.value("can_roll_back", true) &&
+                          report.upgrade_stage() == ToInteger(UpgradeStage::kReversible);
   host["disk_available_bytes"] = report.disk_available_bytes();
 }
 
@@ -162,6 +165,7 @@ void AddNodes(const ClusterSurvey& survey, json& status) {
   for (auto& [key, host] : hosts) {
     AddToField(status, host["up"] == true ? "nodes_up" : "nodes_down", 1);
     AddToField(status, "disk_bytes", host["disk_bytes"]);
+    if (host["up"] != true) host["can_roll_back"] = nullptr;
     entries.push_back(std::move(host));
   }
 }
@@ -225,6 +229,8 @@ std::set<std::string> ListForeignAddresses(const ClusterSurvey& survey) {
 json DescribeCluster(const Membership& membership, const ClusterSurvey& survey) {
   json status = {{"initialized", membership.cluster_id() != ClusterId{}},
                  {"cluster_id", FormatHexId(membership.cluster_id())},
+                 {"cluster_version", GetClusterVersionName(membership.version_gate().version())},
+                 {"upgrade_finalized", membership.version_gate().IsFinalized()},
                  {"index_pages", membership.page_bounds().size()},
                  {"index_page_holders", PageDirectory(membership).GetHolderCount()},
                  {"settings", membership.settings().ListValues()},

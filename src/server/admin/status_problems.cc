@@ -224,6 +224,23 @@ void AddNodeWarnings(const json& status, json& problems) {
         FormatCount(count, "group has", "groups have") + " fewer than three healthy replicas." +
             (names.empty() ? "" : fmt::format(" Running, but behind or damaged: {}.", names)));
   }
+}
+
+void AddUpgradeWarnings(const json& status, json& problems) {
+  if (status.at("initialized") == true && status.at("upgrade_finalized") != true) {
+    const auto is_prepared = [](const json& node) { return node.at("can_roll_back") == false; };
+    problems +=
+        absl::c_any_of(status.at("nodes"), is_prepared)
+            ? MakeProblem(
+                  "warning", "upgrade_interrupted",
+                  fmt::format("These nodes can no longer go back to the previous release: {}. "
+                              "Repeat `rpstore upgrade finalize`.",
+                              ListNames(status.at("nodes"), "address", is_prepared)))
+            : MakeProblem(
+                  "warning", "upgrade_not_finalized",
+                  "The cluster uses the formats of the previous release. Once every node is "
+                  "upgraded, run `rpstore upgrade finalize`.");
+  }
   if (status.at("versions").size() > 1) {
     const auto is_up = [](const json& node) { return node.at("up") == true; };
     problems += MakeProblem("warning", "mixed_versions",
@@ -266,6 +283,7 @@ json ListProblems(const json& status) {
   AddNodeOutages(status, problems);
   AddLeaseProblems(status, problems);
   AddNodeWarnings(status, problems);
+  AddUpgradeWarnings(status, problems);
   AddProgressWarnings(status, problems);
   AddCapacityWarnings(status, problems);
   AddReplicaSpaceWarning(status, problems);

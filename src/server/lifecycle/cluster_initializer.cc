@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace rpstore {
@@ -15,6 +16,14 @@ constexpr Duration kRejoinGracePeriod = 2s;
 constexpr Duration kMinRetryDelay = 50ms;
 constexpr std::size_t kMaxRequests = 64;
 constexpr char kSlowNodeCause[] = "the node was paused or slow; repeat the command to finish it";
+
+ClusterVersion GetCommonVersion(const Membership& membership) {
+  ClusterVersion version = kLatestClusterVersion;
+  for (const auto& [id, node] : membership.nodes()) {
+    version = std::min(version, node.supported_version);
+  }
+  return version;
+}
 
 }  // namespace
 
@@ -123,6 +132,7 @@ void ClusterInitializer::FoundCandidateGroup() {
 void ClusterInitializer::ProposeCluster() {
   wire::ClusterProposal& proposal = requests_.front().proposal;
   proposal.set_first_group(ToInteger(candidate_group_));
+  proposal.set_cluster_version(ToInteger(GetCommonVersion(context_.membership)));
   agreement_.Propose(proposal, [this](Result<ClusterAgreement::Decision> decided) {
     if (!decided) return FinishStep(decided.error());
     context_.runtime.HitProbe("init.decided");
@@ -142,6 +152,7 @@ void ClusterInitializer::PublishDecision(const ClusterAgreement::Decision& decis
         {{setting.name(), SettingEntry::Create(1, setting.value(), decision.time)}}, nullptr);
   }
   spdlog::info("initialized cluster {:016x}", decided.first_group());
+  context_.membership.PublishClusterVersion(ClusterVersion{decided.cluster_version()});
   context_.membership.PublishClusterId(ClusterId{decided.first_group()},
                                        context_.Guard([this](const Status& status) {
                                          context_.runtime.HitProbe("init.published");

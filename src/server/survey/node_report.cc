@@ -8,6 +8,7 @@
 #include "protocol/frame.h"
 #include "routing/coverage_set.h"
 #include "routing/wire_conversion.h"
+#include "server/data_directory.h"
 #include "server/survey/busiest_keys.h"
 #include "server/survey/dead_leases.h"
 #include "server/survey/report_collection.h"
@@ -55,6 +56,7 @@ void DescribeReplica(const Replica& replica, NodeId self, wire::ReplicaReport& r
 void DescribeData(const BucketGroup& group, wire::ReplicaReport& report) {
   const GroupCounters counters = group.GetCounters();
   report.set_retired(group.IsRetired());
+  report.set_cluster_version(ToInteger(group.GetClusterVersion()));
   report.set_bucket_count(group.GetBucketCount());
   report.set_disk_bytes(group.GetDiskBytes());
   report.set_writes_per_second(group.GetWritesPerSecond());
@@ -135,6 +137,9 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
   const NodeInfo& self = context.membership.self();
   wire::NodeReport report;
   report.set_version(RPSTORE_VERSION);
+  report.set_supported_cluster_version(ToInteger(self.supported_version));
+  report.set_upgrade_stage(ToInteger(context.directory.upgrade_stage()));
+  report.set_upgrade_error(context.directory.upgrade_status().message());
   report.set_has_no_cluster_id(context.membership.cluster_id() == ClusterId{});
   report.set_active(self.mode == NodeMode::kActive);
   report.set_connections(context.transport.GetStats().open_connections);
@@ -204,6 +209,20 @@ void StartHash(const NodeContext& context, const wire::NodeReportRequest& reques
       request.groups().empty() ? nullptr : context.buckets.FindGroup(GroupId{request.groups(0)});
   if (group == nullptr) return reply({StatusCode::kNotLeader, "the node has no such replica"});
   group->StartHash(request.hash_id(), reply);
+}
+
+// A node that has not joined may be meant for another cluster.
+void RaiseUpgradeStage(const NodeContext& context, std::uint32_t stage) {
+  Membership& membership = context.membership;
+  if (membership.cluster_id() == ClusterId{} ||
+      membership.self().supported_version < kLatestClusterVersion) {
+    return;
+  }
+  if (stage == ToInteger(UpgradeStage::kPrepared)) {
+    context.directory.RaiseUpgradeStage(UpgradeStage::kPrepared);
+  } else if (stage == ToInteger(UpgradeStage::kFinalized)) {
+    membership.PublishClusterVersion(kLatestClusterVersion);
+  }
 }
 
 // Starts `update(group, replica_report, done)` for each group that this node leads, and sends
@@ -311,6 +330,7 @@ void RegisterNodeReportHandler(const NodeContext& context) {
     if (request.relay_to() != 0) {
       return RelayReportRequest(context, std::move(request), incoming.reply_token);
     }
+    RaiseUpgradeStage(context, request.upgrade_stage());
     if (request.start_hash()) return StartHash(context, request, incoming.reply_token);
     if (request.registers_repair()) {
       // The owner of a key may from now on be an empty bucket that `repair` has created.
