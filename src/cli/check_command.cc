@@ -11,13 +11,15 @@ struct CheckFlags {
   ByteSize memory_limit{history::FileCheckOptions().memory_limit_bytes};
   std::uint64_t thread_count = 2;
   std::string shard = "0/1";
+  bool allows_late_writes = false;
 };
 
 Status CheckFiles(const CheckFlags& flags) {
   const Result<workload::Shard> shard = workload::ParseShard(flags.shard);
   if (!shard) return shard.error();
   const Result<history::CheckReport> report = history::CheckHistoryFiles(
-      flags.paths, {flags.clock_error, flags.memory_limit.bytes, flags.thread_count, *shard});
+      flags.paths, {flags.clock_error, flags.memory_limit.bytes, flags.thread_count, *shard,
+                    !flags.allows_late_writes});
   if (!report) return report.error();
   fmt::print("{}\n", report->ToString());
   if (report->ok()) return Status::Ok();
@@ -38,6 +40,8 @@ void AddCheckCommand(Command& root) {
   command.AddOption("--threads", &flags->thread_count, "Key ranges to check in parallel");
   command.AddOption("--shard", &flags->shard,
                     "I/N: check only part I of N of the keys, counting from 0");
+  command.AddFlag("--allow-late-writes", &flags->allows_late_writes,
+                  "Let a write that timed out overwrite later ones, as with 0.6.0");
   command.SetAction([flags] { return CheckFiles(*flags); });
 }
 

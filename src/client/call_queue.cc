@@ -22,7 +22,8 @@ std::vector<Mutation> ConvertToBatch(CallQueue::Mutations&& mutations) {
 
 }  // namespace
 
-void CallQueue::PushCall(Receiver& receiver, Mutations mutations, Done done, Duration max_delay) {
+void CallQueue::PushCall(Receiver& receiver, Mutations mutations, Done done, Duration max_delay,
+                         TimePoint caller_deadline) {
   const auto* batch = std::get_if<std::vector<Mutation>>(&mutations);
   Completion completion{&receiver, batch != nullptr ? batch->size() : 1, std::move(done)};
   const TimePoint now = runtime_.Now();
@@ -39,7 +40,8 @@ void CallQueue::PushCall(Receiver& receiver, Mutations mutations, Done done, Dur
     const std::size_t mutation_count = ClampMutationCount(completion.mutation_count);
     last_iteration_mutation_count_ += mutation_count;
     pending_mutation_count_ += mutation_count;
-    iterations_.back().push_back({std::move(completion), std::move(mutations), now});
+    iterations_.back().push_back(
+        {std::move(completion), std::move(mutations), now, caller_deadline});
   }
   if (std::exchange(is_posted_, true)) return;
   post_time_ = now;
@@ -70,8 +72,8 @@ void CallQueue::RunIteration() {
   lock.unlock();
   if (has_backlog && !is_paced) runtime_.Post([this] { RunIteration(); });
   started_call_count_ += running_calls_.size();
-  for (auto& [completion, mutations, call_time] : running_calls_) {
-    completion.receiver->StartCall(ConvertToBatch(std::move(mutations)), call_time,
+  for (auto& [completion, mutations, call_time, caller_deadline] : running_calls_) {
+    completion.receiver->StartCall(ConvertToBatch(std::move(mutations)), call_time, caller_deadline,
                                    std::move(completion.done));
   }
   running_calls_.clear();

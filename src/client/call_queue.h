@@ -38,7 +38,8 @@ class CallQueue {
   class Receiver {
    public:
     virtual ~Receiver() = default;
-    virtual void StartCall(std::vector<Mutation> mutations, TimePoint call_time, Done done) = 0;
+    virtual void StartCall(std::vector<Mutation> mutations, TimePoint call_time,
+                           TimePoint caller_deadline, Done done) = 0;
     virtual void RefuseCall(std::size_t mutation_count, Done done) = 0;
   };
 
@@ -48,7 +49,8 @@ class CallQueue {
   // Calls start in submission order. One is refused in the next iteration instead if, at the loop's
   // current rate, the calls before it take over `max_delay`, or if kMaxPendingMutations are
   // pending.
-  void PushCall(Receiver& receiver, Mutations mutations, Done done, Duration max_delay);
+  void PushCall(Receiver& receiver, Mutations mutations, Done done, Duration max_delay,
+                TimePoint caller_deadline = TimePoint::max());
   // Ends a call that Receiver::StartCall has received. Must run on the loop.
   void FinishCall(std::size_t mutation_count);
   bool IsNearlyFull() const { return pending_mutation_count_ >= kMaxPendingMutations / 8 * 7; }
@@ -65,6 +67,7 @@ class CallQueue {
     Completion completion;
     Mutations mutations;
     TimePoint call_time;
+    TimePoint caller_deadline;
   };
 
   void RunIteration();

@@ -13,6 +13,7 @@
 #include "client/client_core.h"
 #include "client/client_memory_control.h"
 #include "client/context.h"
+#include "client/deadline_writes.h"
 #include "client/held_results.h"
 #include "client/rpc/cluster_binding.h"
 #include "runtime/address.h"
@@ -126,10 +127,11 @@ class Client::Implementation final : private client::CallQueue::Receiver {
            });
   }
 
-  void SubmitWrite(client::CallQueue::Mutations mutations, client::CallQueue::Done done) {
+  void SubmitWrite(client::CallQueue::Mutations mutations, client::CallQueue::Done done,
+                   TimePoint caller_deadline = TimePoint::max()) {
     ++reference_count_;
     io_thread_->write_calls().PushCall(*this, std::move(mutations), std::move(done),
-                                       max_call_delay_);
+                                       max_call_delay_, caller_deadline);
   }
 
   std::shared_ptr<const void> ReserveReadBudget(std::size_t size_bytes) {
@@ -168,7 +170,7 @@ class Client::Implementation final : private client::CallQueue::Receiver {
                       std::move(statuses));
   }
 
-  void StartCall(std::vector<Mutation> mutations, TimePoint call_time,
+  void StartCall(std::vector<Mutation> mutations, TimePoint call_time, TimePoint caller_deadline,
                  client::CallQueue::Done done) override {
     MakeRoomForCalls();
     GetCore().Write(
@@ -177,7 +179,7 @@ class Client::Implementation final : private client::CallQueue::Receiver {
           io_thread_->write_calls().FinishCall(statuses.size());
           CompleteWrite(done, std::move(statuses));
         },
-        call_time);
+        call_time, caller_deadline);
   }
 
   void RefuseCall(std::size_t mutation_count, client::CallQueue::Done done) override {
@@ -301,8 +303,23 @@ void Client::EraseRangeAsync(std::string from, std::optional<std::string> to,
           completion(status);
         });
   }
-  implementation_->SubmitCall(std::move(done), &ClientCore::EraseRange,
-                              KeyRange{std::move(from), std::move(*to)});
+  DeadlineWrites::EraseRangeAsync(*this, {std::move(from), std::move(*to)}, TimePoint::max(),
+                                  std::move(done));
+}
+
+void DeadlineWrites::EraseRangeAsync(Client& client, KeyRange range, TimePoint deadline,
+                                     std::function<void(Status)> done) {
+  Client::Implementation& implementation = *client.implementation_;
+  implementation.Submit(
+      std::move(done), [range = std::move(range), call_time = implementation.loop().Now(),
+                        deadline](ClientCore& core, auto completion) mutable {
+        core.EraseRange(std::move(range), std::move(completion), call_time, deadline);
+      });
+}
+
+void DeadlineWrites::WriteAsync(Client& client, client::CallQueue::Mutations mutations,
+                                TimePoint deadline, client::CallQueue::Done done) {
+  client.implementation_->SubmitWrite(std::move(mutations), std::move(done), deadline);
 }
 
 void Client::WriteAsync(std::vector<Mutation> mutations,

@@ -18,18 +18,22 @@ class RoutingClientCore final : public ClientCore {
       : context_(runtime, options), writer_(context_) {}
 
   void Write(std::vector<Mutation> mutations, Callback<std::vector<Status>> done,
-             CallTime call_time) override {
+             CallTime call_time, TimePoint caller_deadline) override {
     ++context_.stats.operations;
-    writer_.Write(std::move(mutations), ComputeDeadline(call_time), std::move(done));
+    writer_.Write(std::move(mutations), ComputeDeadline(call_time), caller_deadline,
+                  std::move(done));
   }
 
-  void EraseRange(KeyRange range, Callback<Status> done, CallTime call_time) override {
+  void EraseRange(KeyRange range, Callback<Status> done, CallTime call_time,
+                  TimePoint caller_deadline) override {
     ++context_.stats.operations;
-    AwaitBinding(call_time, [this, range = std::move(range), done = std::move(done)](
-                                const Status& status, TimePoint deadline) mutable {
-      if (!status.ok()) return context_.DeferCompletion(std::move(done), status);
-      client::StartEraseRange(context_, writer_, std::move(range), deadline, std::move(done));
-    });
+    AwaitBinding(call_time,
+                 [this, range = std::move(range), caller_deadline, done = std::move(done)](
+                     const Status& status, TimePoint deadline) mutable {
+                   if (!status.ok()) return context_.DeferCompletion(std::move(done), status);
+                   client::StartEraseRange(context_, writer_, std::move(range), deadline,
+                                           caller_deadline, std::move(done));
+                 });
   }
 
   void Get(std::string key, Callback<Result<std::string>> done, CallTime call_time,

@@ -80,6 +80,7 @@ WallTime SimulatedMachine::GetWallTime() const {
 }
 
 void SimulatedMachine::FreezeClocks() {
+  has_ever_frozen_clocks_ = true;
   if (!frozen_since_) frozen_since_ = world_.Now();
 }
 

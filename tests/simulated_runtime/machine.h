@@ -74,6 +74,7 @@ class SimulatedMachine {
   // Both clocks, and with them all timers, stop until UnfreezeClocks and then lag behind.
   void FreezeClocks();
   void UnfreezeClocks();
+  bool has_ever_frozen_clocks() const { return has_ever_frozen_clocks_; }
 
  private:
   void AddOwnedObject(std::shared_ptr<void> object);
@@ -92,6 +93,7 @@ class SimulatedMachine {
   Duration monotonic_offset_{};
   Duration wall_offset_{};
   std::optional<TimePoint> frozen_since_;
+  bool has_ever_frozen_clocks_ = false;
 };
 
 }  // namespace rpstore

@@ -1,10 +1,10 @@
-// Writes that are delayed until their caller has given up and a later write was acknowledged.
+// Writes that are delayed until their caller has given up and a later write was acknowledged. They
+// have no deadline, like those of a 0.6.0 client. write_deadline_test.cc covers the others.
 
 #include <gtest/gtest.h>
 
 #include "protocol/client.pb.h"
 #include "simulation/harness/sim_cluster.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -83,14 +83,6 @@ TEST_F(LateWriteTest, WaitAtAPausedRelayCountsTowardTheTimeout) {
                                     [&] { cluster_.machine(follower).Pause(); }),
             "new");
   EXPECT_GE(world_.GetProbeCount("relay.batch_sent"), 2);
-}
-
-TEST_F(LateWriteTest, WriteThatTheNetworkDelaysIsNotRecognized) {
-  const std::size_t leader = replicas_.at(0);
-  const std::string value = GetValueAfterDelayedPut(leader, /*is_relayed=*/false, [&] {
-    world_.network().CutLink(sender_, cluster_.machine(leader), LinkCutMode::kHold);
-  });
-  EXPECT_KNOWN_BUG("expired-write-lands-after-pause", value == "new");
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "client/rpc/leader_clocks.h"
 #include "protocol/transport.h"
 
 namespace rpstore::client {
@@ -17,8 +18,9 @@ class Throttle {
     TimePoint call_time = TimePoint::max();  // Of the oldest waiting write.
   };
 
-  Throttle(Runtime& runtime, Transport& transport, std::uint64_t client_id)
-      : runtime_(runtime), transport_(transport), client_id_(client_id) {}
+  // `clocks` receives the samples that come with the credits.
+  Throttle(Runtime& runtime, Transport& transport, std::uint64_t client_id, LeaderClocks& clocks)
+      : runtime_(runtime), transport_(transport), client_id_(client_id), clocks_(clocks) {}
 
   std::size_t GetCreditBytes(NodeId node, GroupId group) const;
   void AddCredit(NodeId node, GroupId group, std::size_t size_bytes, Duration lifetime);
@@ -45,6 +47,7 @@ class Throttle {
   Runtime& runtime_;
   Transport& transport_;
   const std::uint64_t client_id_;
+  LeaderClocks& clocks_;
   std::map<std::pair<NodeId, GroupId>, Credit> credits_;
   std::map<std::pair<NodeId, GroupId>, CreditRequest> requests_;
   CallbackGuard guard_;

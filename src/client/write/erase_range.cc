@@ -13,11 +13,12 @@ namespace {
 class EraseRangeOperation final : public Operation {
  public:
   EraseRangeOperation(Context& context, Writer& writer, KeyRange range, TimePoint deadline,
-                      Callback<Status> done)
+                      TimePoint caller_deadline, Callback<Status> done)
       : Operation(context),
         writer_(writer),
         range_(std::move(range)),
         deadline_(deadline),
+        caller_deadline_(caller_deadline),
         done_(std::move(done)) {}
 
  private:
@@ -43,7 +44,7 @@ class EraseRangeOperation final : public Operation {
     if (retry_.failure_count == 0) JoinAdjacentBuckets(region, gap.range.high);
     if (!erasure_.history.unanswered) scope_ = region;
     writer_.EraseRegion(
-        region.range, erasure_, deadline_,
+        region.range, erasure_, deadline_, caller_deadline_,
         guard_.Wrap([this, region](const Status& status) { HandleStatus(status, region); }));
   }
 
@@ -84,6 +85,12 @@ class EraseRangeOperation final : public Operation {
   }
 
   void Fail(const Status& error) {
+    // An attempt for a region that has since been divided may still be on its way.
+    const Duration delay = erasure_.history.attempt_expiry_time - context_.runtime.Now();
+    if (erasure_.history.unanswered && delay > Duration{}) {
+      backoff_timer_ = context_.runtime.Schedule(delay, [this, error] { Fail(Status(error)); });
+      return;
+    }
     if (!may_have_erased_) return Finish(done_, error);
     const KeyRange remaining{erased_.ListGaps(range_).front().low, range_.high};
     Finish(done_, MakeStatus(StatusCode::kOutcomeUnknown, "the range is erased except for {}: {}",
@@ -93,6 +100,7 @@ class EraseRangeOperation final : public Operation {
   Writer& writer_;
   const KeyRange range_;
   TimePoint deadline_;
+  const TimePoint caller_deadline_;
   Callback<Status> done_;
   CoverageSet erased_;
   RangeErasure erasure_;
@@ -108,7 +116,7 @@ class EraseRangeOperation final : public Operation {
 }  // namespace
 
 void StartEraseRange(Context& context, Writer& writer, KeyRange range, TimePoint deadline,
-                     Callback<Status> done) {
+                     TimePoint caller_deadline, Callback<Status> done) {
   if (range.low > range.high) {
     return context.DeferCompletion(
         std::move(done), MakeStatus(StatusCode::kInvalidArgument, "from \"{}\" is after to \"{}\"",
@@ -118,7 +126,7 @@ void StartEraseRange(Context& context, Writer& writer, KeyRange range, TimePoint
   if (range.low.empty()) range.low.push_back('\0');
   context.StartOperation(std::make_unique<EraseRangeOperation>(
       context, writer, NormalizeRange(std::move(range.low), std::move(range.high)), deadline,
-      std::move(done)));
+      caller_deadline, std::move(done)));
 }
 
 }  // namespace rpstore::client

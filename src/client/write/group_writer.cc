@@ -103,6 +103,10 @@ bool GroupWriter::SendNextRequest(TimePoint now) {
     dispatcher_.FailPart(queue_.TakeFront());  // Only frees it, since its call has returned.
     return true;
   }
+  if (first.batch->caller_deadline <= now) {
+    dispatcher_.FailPart(queue_.TakeFront());
+    return true;
+  }
   OwnerHint owner = first.FindFirstOwner(context_.view);
   if (owner.group != group_) {
     WritePart part = queue_.TakeFront();
@@ -152,6 +156,7 @@ PendingRequests::Parts GroupWriter::TakeParts(std::size_t max_bytes, OwnerHint& 
     const std::size_t taken_bytes = queued_bytes - queue_.wire_bytes();
     const OwnerHint next_owner = next.FindFirstOwner(context_.view);
     if (next_owner.group != group_ || !next.batch->done ||
+        next.batch->GetExpiryTime() < parts.front().batch->GetExpiryTime() ||
         taken_bytes + next.batch->GetWireBytes(next.indexes.front()) > max_bytes) {
       break;
     }

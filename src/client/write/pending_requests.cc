@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "base/error.h"
+#include "client/write/write_deadline.h"
 #include "protocol/stack_message.h"
 #include "routing/members_digest.h"
 
@@ -76,6 +77,7 @@ void PendingRequests::SendRequest(Parts parts, const OwnerHint& owner, RequestSl
     const GroupRoute* route = context_.view.FindRoute(owner.group);
     if (route != nullptr) message.set_members_digest(ComputeMembersDigest(*route));
   }
+  SetWriteDeadline(request->parts, shared_.clocks.GetSample(owner.group), now, message);
   shared_.builder.MoveMutations(request->parts, message);
   request->mutation_count = message.mutations_size();
   if (is_credited) {
@@ -198,6 +200,7 @@ void PendingRequests::HandleAnswer(RequestList::iterator position, const Result<
   StackMessage<wire::WriteReply> reply_storage;
   wire::WriteReply& reply = reply_storage.get();
   ParseAnswer(request, answer, reply);
+  if (reply.is_deadline_refused()) return ResendWithNewSample(request, reply);
   if (!is_abandoned || !caller_.HasNewLeader(request.attempt)) {
     is_paced_ = reply.retry_after_ms() > 0;
     paced_until_ = now + std::chrono::milliseconds(reply.retry_after_ms());
@@ -255,6 +258,7 @@ void PendingRequests::ParseAnswer(const Request& request, const Result<Incoming>
                                     request.owner);
     }
     const GroupId owner = reply.header().has_adjustment() ? FindCurrentOwner(request) : group;
+    shared_.clocks.RecordSample(owner, ClockSample::FromReply(reply, context_.runtime.Now()));
     shared_.callers.relays.ApplyReply(group, owner, request.attempt.is_relayed ? &target : nullptr,
                                       reply);
     return;
@@ -263,6 +267,17 @@ void PendingRequests::ParseAnswer(const Request& request, const Result<Incoming>
   reply.Clear();
   reply.mutable_codes()->Resize(request.mutation_count, ToInteger(status.code()));
   reply.set_message(status.message());
+}
+
+// The leader is reachable, so this is no failure. No backoff is needed either: with the new sample,
+// a refusal takes another election, or a delay of most of the remaining time.
+void PendingRequests::ResendWithNewSample(Request& request, const wire::WriteReply& reply) {
+  context_.runtime.HitProbe("client.deadline_refused");
+  for (WritePart& part : request.parts) {
+    part.history.refusing_clock = ClockSample::FromReply(reply, context_.runtime.Now());
+    if (!part.history.unanswered) part.history.lease = nullptr;
+    dispatcher_.RoutePart(std::move(part));
+  }
 }
 
 void PendingRequests::RecordResult(const Request& request, const wire::WriteReply& reply) {

@@ -19,8 +19,8 @@ class PendingRequests {
   PendingRequests(Context& context, SharedWriteState& shared, WriteDispatcher& dispatcher,
                   GroupCaller& caller, Task on_answer);
 
-  // `owner` is that of the first key. A request without a `slot` spends a credit of the reachable
-  // leader.
+  // The first of `parts` expires first, and `owner` is that of its first key. A request without a
+  // `slot` spends a credit of the reachable leader.
   void SendRequest(Parts parts, const OwnerHint& owner, RequestSlots::Slot slot, TimePoint now);
   // Fails the parts whose deadline has passed, and returns those of expired and superseded attempts
   // to the dispatcher.
@@ -66,6 +66,7 @@ class PendingRequests {
   void HandleAnswer(RequestList::iterator position, const Result<Incoming>& answer);
   // If the call failed, `reply` gets its error for each mutation.
   void ParseAnswer(const Request& request, const Result<Incoming>& answer, wire::WriteReply& reply);
+  void ResendWithNewSample(Request& request, const wire::WriteReply& reply);
   void RecordResult(const Request& request, const wire::WriteReply& reply);
 
   Context& context_;

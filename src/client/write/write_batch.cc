@@ -23,9 +23,11 @@ MutationIndexes WriteBatch::Prepare() {
   MutationIndexes indexes;
   sequences.resize(mutations.size());
   statuses.reserve(mutations.size());
+  needs_deadline = caller_deadline != TimePoint::max();
   for (std::uint32_t index = 0; index < mutations.size(); ++index) {
     statuses.push_back(ValidateMutation(mutations[index], max_kind));
     if (statuses.back().ok()) indexes.push_back(index);
+    needs_deadline |= mutations[index].kind != Mutation::Kind::kInsert;
   }
   unfinished_count = indexes.size();
   if (indexes.size() <= 1) return indexes;

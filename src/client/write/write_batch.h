@@ -2,11 +2,13 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <vector>
 
 #include "client/cluster_view.h"
+#include "client/rpc/leader_clocks.h"
 #include "client/write/sequence_tracker.h"
 
 namespace rpstore::client {
@@ -29,6 +31,9 @@ struct WriteHistory {
   bool needs_own_request = false;
   bool is_bulk_miss = false;  // Was cut from a large part without a known owner.
   std::uint64_t first_send_time_us = 0;
+  TimePoint attempt_expiry_time;  // From then on, no leader admits any of the attempts.
+  // Of the leader that last refused the deadline. The image may not name its group.
+  ClockSample refusing_clock;
   std::shared_ptr<const SequenceLease> lease;  // Set while in flight or `unanswered`.
   Status last_error;
   RetryState misdirections;
@@ -52,12 +57,18 @@ struct WriteBatch {
   void FinishMutation(std::uint32_t index, Status status, MutationIndexes& released);
   // Returns at least the size of a mutation in a request.
   std::size_t GetWireBytes(std::uint32_t index) const;
+  // Returns the time from which no leader may admit a mutation.
+  TimePoint GetExpiryTime() const { return std::min(deadline, caller_deadline); }
 
   std::vector<Mutation> mutations;
   Callback<std::vector<Status>> done;  // Null once the call has returned.
   TimePoint deadline;
-  RangeErasure* erasure = nullptr;  // Set if the only mutation is of kEraseRangeKind.
+  TimePoint caller_deadline = TimePoint::max();  // See ClientCore::Write.
+  RangeErasure* erasure = nullptr;               // Set if the only mutation is of kEraseRangeKind.
   std::size_t memory_bytes = 0;
+  // No mutation may be ordered after a write that begins once the call has returned.
+  bool needs_deadline = false;
+  TimePoint earliest_return_time;  // An unanswered attempt can be admitted until then.
 
   std::vector<Status> statuses;
   absl::InlinedVector<std::uint64_t, 1> sequences;  // Valid while the mutation's part has a lease.

@@ -14,11 +14,12 @@ namespace rpstore::client {
 struct SharedWriteState {
   explicit SharedWriteState(Context& context)
       : builder(context.runtime, *context.transport),
-        throttle(context.runtime, *context.transport, builder.client_id()),
+        throttle(context.runtime, *context.transport, builder.client_id(), clocks),
         slots(context.runtime),
         callers(context) {}
 
   RequestBuilder builder;
+  LeaderClocks clocks;
   Throttle throttle;
   RequestSlots slots;
   SharedCallerState callers;

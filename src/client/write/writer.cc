@@ -40,7 +40,7 @@ std::size_t ChooseMissQueue(std::string_view key, MissClass miss_class) {
 
 }  // namespace
 
-void Writer::Write(std::vector<Mutation> mutations, TimePoint deadline,
+void Writer::Write(std::vector<Mutation> mutations, TimePoint deadline, TimePoint caller_deadline,
                    Callback<std::vector<Status>> done) {
   EvictBlockedParts(kMaxPendingBytes);
   if (pending_bytes_ >= kMaxPendingBytes) {
@@ -49,7 +49,7 @@ void Writer::Write(std::vector<Mutation> mutations, TimePoint deadline,
                    kMaxPendingBytes);
     return context_.DeferCompletion(std::move(done), std::vector(mutations.size(), refusal));
   }
-  const auto batch = AddBatch({std::move(mutations), std::move(done), deadline});
+  const auto batch = AddBatch({std::move(mutations), std::move(done), deadline, caller_deadline});
   context_.binding.AwaitBinding(deadline, [this, batch](const Status& status) {
     if (status.ok()) return ContinueBatch(batch, batch->Prepare());
     batch->statuses.assign(batch->mutations.size(), status);
@@ -58,12 +58,15 @@ void Writer::Write(std::vector<Mutation> mutations, TimePoint deadline,
 }
 
 void Writer::EraseRegion(const KeyRange& range, RangeErasure& erasure, TimePoint deadline,
-                         Callback<Status> done) {
+                         TimePoint caller_deadline, Callback<Status> done) {
   auto complete = [done = std::move(done)](const std::vector<Status>& statuses) mutable {
     done(statuses.front());
   };
-  const auto batch = AddBatch(
-      {{{kEraseRangeKind, range.low, range.high}}, std::move(complete), deadline, &erasure});
+  const auto batch = AddBatch({{{kEraseRangeKind, range.low, range.high}},
+                               std::move(complete),
+                               deadline,
+                               caller_deadline,
+                               &erasure});
   ContinueBatch(batch, batch->Prepare(), erasure.history);
 }
 
@@ -95,8 +98,13 @@ void Writer::EvictPart(WritePart part) {
   FailPart(part);
 }
 
-void Writer::FinishMutation(WriteBatch& batch, std::uint32_t index, Status status,
+void Writer::FinishMutation(const WritePart& part, std::uint32_t index, Status status,
                             MutationIndexes& released) {
+  WriteBatch& batch = *part.batch;
+  if (batch.needs_deadline && status.code() == StatusCode::kOutcomeUnknown) {
+    batch.earliest_return_time =
+        std::max(batch.earliest_return_time, part.history.attempt_expiry_time);
+  }
   pending_bytes_ -= batch.memory_bytes;
   batch.FinishMutation(index, std::move(status), released);
   pending_bytes_ += batch.memory_bytes;
@@ -116,6 +124,12 @@ void Writer::ContinueBatch(const std::shared_ptr<WriteBatch>& batch, MutationInd
                            const WriteHistory& history) {
   if (!released.empty()) return RoutePart({batch, std::move(released), history});
   if (batch->unfinished_count > 0) return;
+  if (batch->earliest_return_time != TimePoint() &&
+      context_.runtime.Now() < batch->earliest_return_time) {
+    context_.runtime.HitProbe("client.unknown_outcome_awaits_deadline");
+    finished_batches_.emplace(batch->earliest_return_time, batch);
+    return ScheduleTimer(batch->earliest_return_time);
+  }
   pending_bytes_ -= batch->memory_bytes;
   if (!batch->done) return;
   context_.DeferCompletion(std::exchange(batch->done, nullptr), std::move(batch->statuses));
@@ -131,8 +145,7 @@ void Writer::AcknowledgeBatch(WriteBatch& batch) {
 void Writer::FailPart(const WritePart& part) {
   const Status status = DetermineTimeoutOutcome(part.history, context_.runtime);
   MutationIndexes released;
-  for (const std::uint32_t index : part.indexes)
-    FinishMutation(*part.batch, index, status, released);
+  for (const std::uint32_t index : part.indexes) FinishMutation(part, index, status, released);
   ContinueBatch(part.batch, std::move(released));
 }
 
@@ -148,7 +161,7 @@ void Writer::ApplyStatuses(WritePart part, ReplyStatuses& statuses,
     if (IsFinalWriteCode(status.code(), mutation.kind) ||
         (history.is_below_floor && status.code() == StatusCode::kUnavailable)) {
       history.misdirections = {};  // After progress, the rest only needs another owner.
-      FinishMutation(batch, index, DetermineOutcome(std::move(status), history, context_.runtime),
+      FinishMutation(part, index, DetermineOutcome(std::move(status), history, context_.runtime),
                      released);
       continue;
     }
@@ -313,6 +326,9 @@ void Writer::HandleTimer() {
       FailPart(part);
     }
   }
+  while (!finished_batches_.empty() && finished_batches_.begin()->first <= now) {
+    ContinueBatch(finished_batches_.extract(finished_batches_.begin()).mapped(), {});
+  }
   std::vector<QueueId> due_ids;
   for (const auto& [id, queue] : queues_) {
     if (queue.due_time <= now) due_ids.push_back(id);
@@ -322,6 +338,7 @@ void Writer::HandleTimer() {
   timer_time_ = TimePoint::max();
   TimePoint next_time = held_parts_.empty() ? TimePoint::max() : held_parts_.begin()->first.first;
   for (const auto& [id, queue] : queues_) next_time = std::min(next_time, queue.due_time);
+  if (!finished_batches_.empty()) next_time = std::min(next_time, finished_batches_.begin()->first);
   ScheduleTimer(next_time);
 }
 

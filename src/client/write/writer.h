@@ -14,14 +14,15 @@ class Writer final : private WriteDispatcher {
  public:
   explicit Writer(Context& context) : context_(context) {}
 
-  // First waits until the client is bound to its cluster.
-  void Write(std::vector<Mutation> mutations, TimePoint deadline,
+  // First waits until the client is bound to its cluster. See ClientCore::Write for
+  // `caller_deadline`.
+  void Write(std::vector<Mutation> mutations, TimePoint deadline, TimePoint caller_deadline,
              Callback<std::vector<Status>> done);
   // Erases `erasure.slots` of `range` at `erasure.owner`, or reports kMisdirected if no one group
   // owns them. `erasure` must outlive the call. If an attempt goes unanswered, `erasure.history`
   // then says so, and all regions that are sent with that history erase each key at most once.
   void EraseRegion(const KeyRange& range, RangeErasure& erasure, TimePoint deadline,
-                   Callback<Status> done);
+                   TimePoint caller_deadline, Callback<Status> done);
   // See ClientCore::EvictBlockedWrites.
   void EvictBlockedWrites();
   // Refuses parts that wait for failing groups or their owners, until `pending_bytes_` is below
@@ -40,11 +41,12 @@ class Writer final : private WriteDispatcher {
 
   // Counts the batch in `pending_bytes_`.
   std::shared_ptr<WriteBatch> AddBatch(WriteBatch contents);
-  // Routes the `released` mutations, and completes `batch` if it is finished.
+  // Routes the `released` mutations. If `batch` is finished, completes it at its
+  // `earliest_return_time`.
   void ContinueBatch(const std::shared_ptr<WriteBatch>& batch, MutationIndexes released,
                      const WriteHistory& history = {});
 
-  void FinishMutation(WriteBatch& batch, std::uint32_t index, Status status,
+  void FinishMutation(const WritePart& part, std::uint32_t index, Status status,
                       MutationIndexes& released);
   Duration ComputePartBackoff(WritePart& part);
 
@@ -77,6 +79,7 @@ class Writer final : private WriteDispatcher {
   std::map<QueueId, Queue> queues_;  // Only those that are in use.
   std::map<HeldPartId, WritePart> held_parts_;
   std::uint64_t held_part_count_ = 0;
+  std::multimap<TimePoint, std::shared_ptr<WriteBatch>> finished_batches_;  // By return time.
   bool has_pinged_seed_ = false;
   std::vector<HeldPartId> parts_awaiting_handshake_;
   // One timer serves all queues. It is not postponed when a request ends, which would cost more

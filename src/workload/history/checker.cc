@@ -42,8 +42,11 @@ std::string CheckReport::ToString() const {
 }
 
 void Checker::AddOperation(const Operation& operation) {
-  const KeyEvent event{operation.start_ns, operation.end_ns, operation.value, operation.client,
-                       operation.clock,    operation.kind,   operation.status};
+  KeyEvent event{operation.start_ns, operation.end_ns, operation.value, operation.client,
+                 operation.clock,    operation.kind,   operation.status};
+  event.has_deadline = options_.enforces_deadlines && !event.IsRead() &&
+                       event.kind != OperationKind::kInsert &&
+                       event.status == StatusCode::kOutcomeUnknown;
   const bool is_in_shard = options_.shard.Contains(operation.key);
   if (is_in_shard) CountOperation(event);
   if (operation.kind == OperationKind::kScan) {

@@ -20,6 +20,9 @@ struct CheckOptions {
   // Only these keys are retained and checked. Shards that tile the key space add up to a full
   // check.
   KeyRange shard = KeyRange::All();
+  // A put or an erasure with an unknown outcome must not be ordered after a write that started
+  // after its call had returned. Clients and nodes of 0.6.0 do not promise that.
+  bool enforces_deadlines = false;
 };
 
 struct CheckReport {

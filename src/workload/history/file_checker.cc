@@ -91,7 +91,8 @@ Result<CheckReport> CheckHistoryFiles(const std::vector<std::string>& paths,
     threads.emplace_back([&] {
       for (std::size_t index = next_index++; index < ranges.size(); index = next_index++) {
         if (!options.shard.Owns(index)) continue;
-        reports[index] = CheckRange(paths, {options.clock_error, ranges[index]});
+        reports[index] =
+            CheckRange(paths, {options.clock_error, ranges[index], options.enforces_deadlines});
       }
     });
   }

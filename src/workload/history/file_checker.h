@@ -11,6 +11,7 @@ struct FileCheckOptions {
   std::uint64_t thread_count = 1;
   // Processes that are given the same files and options check disjoint key ranges.
   workload::Shard shard;
+  bool enforces_deadlines = false;  // See CheckOptions.
 };
 
 // Checks the union of the history files. A first pass samples the keys and cuts the key space into

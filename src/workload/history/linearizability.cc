@@ -30,6 +30,7 @@ struct Effect {
 struct OptionalWrites {
   Effect effect;
   std::uint32_t count = 0;
+  std::vector<std::int64_t> deadline_ends_ns;  // Of those with `has_deadline`, ascending.
 };
 
 // The result of one linearization of the events so far.
@@ -149,7 +150,7 @@ class Search {
         }
         effect.value = ValueHash::kUnobserved;
       }
-      AddOptionalWrite(effect);
+      AddOptionalWrite(effect, event);
     }
   }
 
@@ -161,25 +162,41 @@ class Search {
     }
   }
 
-  void AddOptionalWrite(Effect effect) {
-    for (OptionalWrites& writes : optional_writes_) {
-      if (writes.effect == effect) {
-        ++writes.count;
-        return;
-      }
+  void AddOptionalWrite(Effect effect, const KeyEvent& event) {
+    auto writes = std::ranges::find(optional_writes_, effect, &OptionalWrites::effect);
+    if (writes == optional_writes_.end()) {
+      writes = optional_writes_.insert(writes, {effect});
+      for (Configuration& configuration : configurations_) configuration.used_counts.push_back(0);
     }
-    optional_writes_.push_back({effect, 1});
-    for (Configuration& configuration : configurations_) configuration.used_counts.push_back(0);
+    ++writes->count;
+    std::vector<std::int64_t>& ends_ns = writes->deadline_ends_ns;
+    if (event.has_deadline)
+      ends_ns.insert(std::ranges::upper_bound(ends_ns, event.end_ns), event.end_ns);
   }
 
-  // Returns whether an event of the same clock that precedes event `index` is still pending.
+  // Counts as used the optional writes that cannot follow `write`. Those that were used are taken
+  // to be the first to end, which may miss a violation but never invents one.
+  void ExpireOptionalWrites(Configuration& configuration, const KeyEvent& write) const {
+    for (std::size_t position = 0; position < optional_writes_.size(); ++position) {
+      const std::vector<std::int64_t>& ends_ns = optional_writes_[position].deadline_ends_ns;
+      const auto expired_count = static_cast<std::uint32_t>(
+          std::ranges::lower_bound(ends_ns, write.start_ns - clock_error_ns_) - ends_ns.begin());
+      std::uint32_t& used_count = configuration.used_counts[position];
+      used_count = std::max(used_count, expired_count);
+    }
+  }
+
+  // Returns whether an event that must precede event `index` is still pending.
   bool HasPendingPredecessor(const Configuration& configuration, std::uint32_t index) const {
     const KeyEvent& event = events_[index];
     return std::any_of(configuration.pending.begin(), configuration.pending.end(),
                        [&](std::uint32_t other_index) {
                          const KeyEvent& other = events_[other_index];
-                         return other.clock == event.clock && other.end_ns < event.start_ns &&
-                                other.status != StatusCode::kOutcomeUnknown;
+                         if (other.status == StatusCode::kOutcomeUnknown) {
+                           return other.has_deadline && !IsObservation(event) &&
+                                  other.end_ns + clock_error_ns_ < event.start_ns;
+                         }
+                         return other.clock == event.clock && other.end_ns < event.start_ns;
                        });
   }
 
@@ -206,9 +223,10 @@ class Search {
       Configuration& successor = successors.emplace_back(current);
       successor.pending.erase(successor.pending.begin() + position);
       successor.state = event.value;
+      ExpireOptionalWrites(successor, event);
     }
     for (std::size_t position = 0; position < optional_writes_.size(); ++position) {
-      const auto& [effect, count] = optional_writes_[position];
+      const auto& [effect, count, deadline_ends_ns] = optional_writes_[position];
       if (current.used_counts[position] == count || !effect.IsApplicable(current.state)) continue;
       Configuration& successor = successors.emplace_back(current);
       ++successor.used_counts[position];

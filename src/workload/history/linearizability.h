@@ -17,6 +17,8 @@ struct KeyEvent {
   std::uint32_t clock = 0;
   OperationKind kind{};
   StatusCode status{};
+  // A write with an unknown outcome that is not ordered after a write that starts after `end_ns`.
+  bool has_deadline = false;
 
   bool IsRead() const { return kind == OperationKind::kGet || kind == OperationKind::kScan; }
 };
@@ -28,7 +30,7 @@ struct LinearizationFailure {
 
 // Searches for a linearization of one initially absent key. `events` is sorted by start time and
 // contains no failed reads. A write with an unknown outcome takes effect at most once, at any time
-// after its start. Two clocks differ by at most `clock_error_ns`.
+// after its start that `has_deadline` allows. Two clocks differ by at most `clock_error_ns`.
 //
 // This is Lowe's just-in-time linearization. The cost is linear in the number of events, and
 // exponential only in the number of concurrent acknowledged or observed writes.

@@ -190,8 +190,14 @@ std::vector<Node*> SimCluster::ListRunningNodes() const {
   return running;
 }
 
+history::CheckOptions SimCluster::GetCheckOptions() const {
+  // Deadlines assume that a leader's clock keeps running.
+  return {.enforces_deadlines = std::ranges::none_of(
+              nodes_, [](const NodeSlot& slot) { return slot.machine->has_ever_frozen_clocks(); })};
+}
+
 history::CheckReport SimCluster::CheckHistory() const {
-  history::Checker checker;
+  history::Checker checker(GetCheckOptions());
   for (const history::Operation& operation : history_) checker.AddOperation(operation);
   return checker.Finish();
 }

@@ -95,6 +95,7 @@ class SimCluster {
   Status CheckReplicasAgree();
 
   const std::deque<history::Operation>& history() const { return history_; }
+  history::CheckOptions GetCheckOptions() const;
   history::CheckReport CheckHistory() const;
 
  private:

@@ -63,7 +63,7 @@ history::CheckReport CheckSeedHistory(const SimCluster& cluster, const ExpiryTra
   history::CheckReport report;
   for (std::size_t generation = 0; generation <= quorum_loss_times.size() && report.ok();
        ++generation) {
-    history::Checker checker;
+    history::Checker checker(cluster.GetCheckOptions());
     const auto add_operation = [&](Operation operation) {
       if ((generation == 0 || RestrictToAfterLoss(operation, get_loss_time_ns(generation - 1),
                                                   static_cast<int>(generation))) &&

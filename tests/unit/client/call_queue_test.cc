@@ -26,7 +26,7 @@ class CallQueueTest : public testing::Test, private CallQueue::Receiver {
   }
 
   void StartCall(std::vector<Mutation> mutations, TimePoint /*call_time*/,
-                 CallQueue::Done /*done*/) override {
+                 TimePoint /*caller_deadline*/, CallQueue::Done /*done*/) override {
     started_count += mutations.size();
   }
   void RefuseCall(std::size_t mutation_count, CallQueue::Done /*done*/) override {
@@ -130,7 +130,7 @@ class CallQueuePacingTest : public testing::Test, private CallQueue::Receiver {
   }
 
   void StartCall(std::vector<Mutation> mutations, TimePoint /*call_time*/,
-                 CallQueue::Done /*done*/) override {
+                 TimePoint /*caller_deadline*/, CallQueue::Done /*done*/) override {
     if (mutations.front().key == "slow") {
       std::this_thread::sleep_for(kSlowStartTime);
       has_task_run_ = false;

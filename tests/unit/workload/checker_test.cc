@@ -114,6 +114,39 @@ TEST_F(CheckerTest, UnknownWriteAppliesLateButAtMostOnce) {
   EXPECT_THAT(FindViolations(), ElementsAre(kNotLinearizable));
 }
 
+TEST_F(CheckerTest, UnknownPutWithADeadlineMayFollowAReadButNoWrite) {
+  Add(kPut, "a", "1", kUnknown);
+  AddScan("");
+  AddScan("a");
+  Add(kPut, "b", "1", kUnknown);
+  Add(kPut, "b", "2");
+  EXPECT_THAT(FindViolations({.enforces_deadlines = true}), IsEmpty());
+  Add(kGet, "b", "1");
+  EXPECT_THAT(FindViolations(), IsEmpty());
+  EXPECT_THAT(FindViolations({.enforces_deadlines = true}), testing::SizeIs(1));
+}
+
+TEST_F(CheckerTest, UnknownErasureWithADeadlineErasesNoLaterWrite) {
+  for (const OperationKind kind : {kErase, kEraseRange}) {
+    operations_.clear();
+    Add(kind, "a", "", kUnknown);
+    Add(kPut, "a", "1");
+    Add(kGet, "a", "", StatusCode::kNotFound);
+    EXPECT_THAT(FindViolations(), IsEmpty());
+    EXPECT_THAT(FindViolations({.enforces_deadlines = true}), testing::SizeIs(1));
+    operations_[0].end_ns = operations_[1].start_ns;
+    EXPECT_THAT(FindViolations({.enforces_deadlines = true}), IsEmpty());
+  }
+}
+
+TEST_F(CheckerTest, InsertsAndCallsThatNeverReturnedHaveNoDeadline) {
+  Add(kInsert, "a", "1", kUnknown);
+  Add(kPut, "b", "1", kUnknown).end_ns = kNeverNs;
+  Add(kEraseRange, "a");
+  AddScan("ab");
+  EXPECT_THAT(FindViolations({.enforces_deadlines = true}), IsEmpty());
+}
+
 TEST_F(CheckerTest, DetectsInsertThatOverwrites) {
   Add(kInsert, "a", "1");
   Add(kInsert, "a", "2");
@@ -144,7 +177,8 @@ TEST_F(CheckerTest, HandlesThousandsOfUnknownOutcomes) {
 }
 
 // The reference model: tries every order of `remaining`.
-bool IsLinearizable(const std::vector<Operation>& remaining, ValueHash state, int clock_error_ns) {
+bool IsLinearizable(const std::vector<Operation>& remaining, ValueHash state, int clock_error_ns,
+                    bool enforces_deadlines = false) {
   const auto is_unknown = [](const Operation& operation) { return operation.status == kUnknown; };
   if (std::all_of(remaining.begin(), remaining.end(), is_unknown)) return true;
   for (const Operation& next : remaining) {
@@ -161,7 +195,13 @@ bool IsLinearizable(const std::vector<Operation>& remaining, ValueHash state, in
     }
     std::vector<Operation> rest = remaining;
     std::erase(rest, next);
-    if (IsLinearizable(rest, is_rejected ? state : next.value, clock_error_ns)) return true;
+    if (enforces_deadlines && next.kind != kGet && !is_rejected) {
+      std::erase_if(rest, [&](const Operation& other) {
+        return is_unknown(other) && other.kind != kInsert && other.end_ns < next.start_ns;
+      });
+    }
+    if (IsLinearizable(rest, is_rejected ? state : next.value, clock_error_ns, enforces_deadlines))
+      return true;
   }
   return false;
 }
@@ -192,6 +232,32 @@ TEST_F(CheckerTest, AgreesWithExhaustiveSearch) {
   }
   EXPECT_GT(valid_count, kHistoryCount / 10);
   EXPECT_LT(valid_count, kHistoryCount * 9 / 10);
+}
+
+TEST_F(CheckerTest, DeadlinesInventNoViolationAndMissFew) {
+  std::mt19937 random(2);
+  int late_count = 0;
+  int detected_count = 0;
+  for (int round = 0; round < 60000; ++round) {
+    operations_.clear();
+    for (int index = 0; index < 7; ++index) {
+      const OperationKind kind = std::array{kInsert, kPut, kErase, kGet, kGet}[random() % 5];
+      const bool is_absent = kind == kErase || (kind == kGet && random() % 3 == 0);
+      Operation& operation = Add(kind, "a", is_absent ? "" : std::to_string(random() % 3));
+      operation.end_ns += static_cast<std::int64_t>(random() % 20);
+      if (kind != kGet && random() % 2 == 0) operation.status = kUnknown;
+    }
+    const bool is_accepted = FindViolations({.enforces_deadlines = true}).empty();
+    if (IsLinearizable(operations_, ValueHash::kAbsent, 0, /*enforces_deadlines=*/true)) {
+      ASSERT_TRUE(is_accepted) << "round " << round;
+    } else if (IsLinearizable(operations_, ValueHash::kAbsent, 0)) {
+      ++late_count;
+      detected_count += is_accepted ? 0 : 1;
+    }
+  }
+  EXPECT_GT(late_count, 1000);
+  // The checker misses a late write only if the write that it follows has an unknown outcome too.
+  EXPECT_GT(detected_count, late_count / 2);
 }
 
 }  // namespace

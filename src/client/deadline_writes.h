@@ -1,0 +1,21 @@
+#pragma once
+
+#include "base/key_range.h"
+#include "client/call_queue.h"
+#include "rpstore/client.h"
+
+namespace rpstore {
+
+// The writes of Client, for a server whose own caller gives up at `deadline`. That is the
+// `caller_deadline` of ClientCore::Write, or TimePoint::max() for none. Not a public interface.
+class DeadlineWrites {
+ public:
+  // `done` takes one status if `mutations` is a single Mutation, and otherwise a vector.
+  static void WriteAsync(Client& client, client::CallQueue::Mutations mutations, TimePoint deadline,
+                         client::CallQueue::Done done);
+  // Requires that neither bound is empty.
+  static void EraseRangeAsync(Client& client, KeyRange range, TimePoint deadline,
+                              std::function<void(Status)> done);
+};
+
+}  // namespace rpstore
