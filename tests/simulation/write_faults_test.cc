@@ -37,17 +37,20 @@ class WriteFaultTest : public testing::Test {
   }
 
   void IsolateAtNextWriteReply(SimClient& client) {
-    world_.network().SetFrameFilter(
-        [this, &client](SimulatedMachine&, SimulatedMachine& to, const Slice& frame) {
-          if (&to != &client.machine()) return FrameFault{};
-          const FrameHeader header = DecodeFrame(frame)->header;
-          if (header.kind != FrameKind::kReply || header.type != MessageType::kWrite) {
-            return FrameFault{};
-          }
-          world_.network().IsolateMachine(to);
-          world_.network().SetFrameFilter(nullptr);
-          return FrameFault{.drop = true};
-        });
+    world_.network().SetFrameFilter([this, &client](SimulatedMachine&, SimulatedMachine& to,
+                                                    const Slice& frame) {
+      if (&to != &client.machine()) return FrameFault{};
+      const Frame decoded = DecodeFrame(frame).value();
+      // A first put only fetches the leader's clock, and stores nothing.
+      if (wire::WriteReply reply;
+          decoded.header.kind != FrameKind::kReply || decoded.header.type != MessageType::kWrite ||
+          !Incoming{.body = decoded.body}.ParseBody(reply) || reply.is_deadline_refused()) {
+        return FrameFault{};
+      }
+      world_.network().IsolateMachine(to);
+      world_.network().SetFrameFilter(nullptr);
+      return FrameFault{.drop = true};
+    });
   }
 
   std::size_t CountRecords() { return cluster_.AddClient().Scan().value().records.size(); }
