@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::uint32_t kDescriptionFormatVersion = 1;
 constexpr std::size_t kGroupIdLength = 16;
+constexpr const char* kTemporarySuffix = ".tmp";
 
 std::string GetCopiesPath(const std::string& data_directory) {
   return data_directory + "/retained";
@@ -99,18 +100,18 @@ Result<std::vector<std::string>> ListCopyNames(FileSystem& file_system,
   auto names = file_system.ListDirectory(GetCopiesPath(data_directory));
   if (!names && names.error().code() == StatusCode::kNotFound) return std::vector<std::string>();
   if (names) {
-    std::erase_if(*names,
-                  [](const std::string& name) { return ParseCopyGroup(name) == GroupId{}; });
+    std::erase_if(*names, [](const std::string& name) {
+      return ParseCopyGroup(name) == GroupId{} || name.ends_with(kTemporarySuffix);
+    });
   }
   return names;
 }
 
-Result<RetainedCopy> ReadCopyDescription(FileSystem& file_system, const std::string& data_directory,
-                                         const std::string& name) {
+RetainedCopy ReadCopyDescription(FileSystem& file_system, const std::string& data_directory,
+                                 const std::string& name) {
   const auto bytes =
       ReadCheckedFile(file_system, GetDescriptionPath(GetCopyPath(data_directory, name)),
                       kDescriptionFormatVersion, OpenMode::kReadOnly);
-  if (!bytes && bytes.error().code() != StatusCode::kCorruption) return MakeError(bytes.error());
   wire::RetainedCopy message;
   if (!bytes || !message.ParseFromString(*bytes)) {
     return RetainedCopy{.name = name, .group = ParseCopyGroup(name), .ranges = {KeyRange::All()}};
@@ -128,9 +129,13 @@ Result<StoredReplica> ReadCopyCheckpoint(FileSystem& file_system, const std::str
 Result<std::uint64_t> WriteCopy(FileSystem& file_system, const std::string& data_directory,
                                 const CopySource& source) {
   wire::RetainedCopy description = EncodeCopy(source.copy);
-  const Status status = WriteCopyFiles(file_system, source,
-                                       GetCopyPath(data_directory, source.copy.name), description);
+  const std::string path = GetCopyPath(data_directory, source.copy.name);
+  const std::string temporary_path = path + kTemporarySuffix;
+  Status status = WriteCopyFiles(file_system, source, temporary_path, description);
+  if (status.ok()) status = file_system.Rename(temporary_path, path);
+  if (status.ok()) status = file_system.SyncDirectory(GetCopiesPath(data_directory));
   if (status.ok()) return description.size_bytes();
+  std::ignore = file_system.Remove(temporary_path);
   std::ignore = RemoveCopy(file_system, data_directory, source.copy.name);
   return MakeError(status);
 }
@@ -138,10 +143,23 @@ Result<std::uint64_t> WriteCopy(FileSystem& file_system, const std::string& data
 Status RemoveCopy(FileSystem& file_system, const std::string& data_directory,
                   const std::string& name) {
   const std::string path = GetCopyPath(data_directory, name);
-  RP_RETURN_IF_ERROR(file_system.Remove(GetDescriptionPath(path)));
-  // A full disk may fail this sync, and needs the space all the more.
-  std::ignore = file_system.SyncDirectory(path);
-  return file_system.Remove(path);
+  const std::string temporary_path = path + kTemporarySuffix;
+  // A full disk may fail the rename and the sync, and needs the space all the more.
+  if (file_system.Rename(path, temporary_path).ok()) {
+    std::ignore = file_system.SyncDirectory(GetCopiesPath(data_directory));
+  }
+  RP_RETURN_IF_ERROR(file_system.Remove(path));
+  return file_system.Remove(temporary_path);
+}
+
+Status RecoverCopies(FileSystem& file_system, const std::string& data_directory) {
+  const auto names = file_system.ListDirectory(GetCopiesPath(data_directory));
+  if (!names) return names.error().code() == StatusCode::kNotFound ? Status::Ok() : names.error();
+  for (const std::string& name : *names) {
+    if (ParseCopyGroup(name) == GroupId{} || !name.ends_with(kTemporarySuffix)) continue;
+    RP_RETURN_IF_ERROR(file_system.Remove(GetCopyPath(data_directory, name)));
+  }
+  return file_system.SyncDirectory(GetCopiesPath(data_directory));
 }
 
 }  // namespace rpstore::replication

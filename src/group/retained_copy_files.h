@@ -13,8 +13,8 @@ class RetainedCopy;
 }  // namespace rpstore::wire
 
 // The directory retained/<name> of a copy: hard links to the state files, a checkpoint file with
-// the whole log, and a description. The description is written last, and deleted first. All
-// functions but the conversions block.
+// the whole log, and a description. It has a temporary name while it is written or deleted, so a
+// copy that merely lacks a file is never removed. The functions that take a file system block.
 namespace rpstore::replication {
 
 // What a copy is written from.
@@ -32,13 +32,12 @@ RetainedCopy DecodeCopy(const wire::RetainedCopy& message);
 std::string GetCopyPath(const std::string& data_directory, std::string_view name);
 // A copy's name starts with its group's id. Returns zero for any other name.
 GroupId ParseCopyGroup(const std::string& name);
-// Returns the names of the directories of all copies, complete or not.
+// Returns the names of the complete copies.
 Result<std::vector<std::string>> ListCopyNames(FileSystem& file_system,
                                                const std::string& data_directory);
-// kNotFound if the copy is incomplete. If its description is damaged, the result has only what the
-// name tells. Both modify nothing.
-Result<RetainedCopy> ReadCopyDescription(FileSystem& file_system, const std::string& data_directory,
-                                         const std::string& name);
+// If the description is unreadable, the result has only what the name tells. Both modify nothing.
+RetainedCopy ReadCopyDescription(FileSystem& file_system, const std::string& data_directory,
+                                 const std::string& name);
 Result<StoredReplica> ReadCopyCheckpoint(FileSystem& file_system, const std::string& data_directory,
                                          const std::string& name);
 
@@ -47,5 +46,7 @@ Result<std::uint64_t> WriteCopy(FileSystem& file_system, const std::string& data
                                 const CopySource& source);
 Status RemoveCopy(FileSystem& file_system, const std::string& data_directory,
                   const std::string& name);
+// Removes what a crash has left of WriteCopy and RemoveCopy, and makes the other copies durable.
+Status RecoverCopies(FileSystem& file_system, const std::string& data_directory);
 
 }  // namespace rpstore::replication

@@ -24,19 +24,11 @@ RetainedCopySet::RetainedCopySet(Runtime& runtime, Metrics& metrics, std::string
 
 Status RetainedCopySet::Load() {
   FileSystem& file_system = runtime_.file_system();
+  RP_RETURN_IF_ERROR(RecoverCopies(file_system, data_directory_));
   const auto names = ListCopyNames(file_system, data_directory_);
   if (!names) return names.error();
   for (const std::string& name : *names) {
-    Result<RetainedCopy> copy = ReadCopyDescription(file_system, data_directory_, name);
-    if (copy) {
-      // After a process crash the description may be visible but not yet durable.
-      RP_RETURN_IF_ERROR(file_system.SyncDirectory(GetCopyPath(data_directory_, name)));
-      InsertEntry(std::move(*copy));
-    } else if (copy.error().code() == StatusCode::kNotFound) {
-      RP_RETURN_IF_ERROR(RemoveCopy(file_system, data_directory_, name));
-    } else {
-      spdlog::error("ignoring the retained copy {}: {}", name, copy.error().ToString());
-    }
+    InsertEntry(ReadCopyDescription(file_system, data_directory_, name));
   }
   return Status::Ok();
 }

@@ -147,6 +147,40 @@ Result<PartitionRuns> DecodePartition(const Manifest::Partition& partition, cons
   return PartitionRuns{range, std::move(runs)};
 }
 
+Status ReconcileDirectory(FileSystem& file_system, const std::string& directory,
+                          const SegmentFiles& files) {
+  absl::flat_hash_set<std::string> expected_names;
+  for (const auto& file : files) {
+    RP_RETURN_IF_ERROR(file->VerifySize());
+    expected_names.insert(file->GetName());
+  }
+  // A copy of the data directory may omit an empty directory.
+  if (files.empty()) RP_RETURN_IF_ERROR(file_system.CreateDirectories(directory));
+  const auto names = file_system.ListDirectory(directory);
+  if (!names) return names.error();
+  for (const std::string& name : *names) {
+    if (name.ends_with(kSegmentSuffix) && !expected_names.contains(name)) {
+      RP_RETURN_IF_ERROR(file_system.Remove(fmt::format("{}/{}", directory, name)));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Checkpoint EncodeCheckpoint(const std::vector<PartitionRuns>& partitions) {
+  ManifestEncoder encoder;
+  for (const PartitionRuns& partition : partitions) encoder.AddPartition(partition);
+  return encoder.Finish();
+}
+
+Checkpoint MakeCheckpoint(std::string manifest, SegmentFiles files) {
+  Checkpoint checkpoint{.manifest = std::move(manifest)};
+  for (const auto& file : files) checkpoint.file_names.push_back(file->GetName());
+  checkpoint.pin = std::make_shared<const SegmentFiles>(std::move(files));
+  return checkpoint;
+}
+
 Result<StoredState> DecodeManifest(const std::string& bytes, const std::string& directory,
                                    const std::shared_ptr<OpenFileCache>& open_files) {
   if (bytes.empty()) return StoredState{{{KeyRange::All(), std::make_shared<RunList>()}}};
@@ -182,40 +216,6 @@ Result<StoredState> DecodeManifest(const std::string& bytes, const std::string& 
     state.partitions.push_back(std::move(*partition));
   }
   return state;
-}
-
-Status ReconcileDirectory(FileSystem& file_system, const std::string& directory,
-                          const SegmentFiles& files) {
-  absl::flat_hash_set<std::string> expected_names;
-  for (const auto& file : files) {
-    RP_RETURN_IF_ERROR(file->VerifySize());
-    expected_names.insert(file->GetName());
-  }
-  // A copy of the data directory may omit an empty directory.
-  if (files.empty()) RP_RETURN_IF_ERROR(file_system.CreateDirectories(directory));
-  const auto names = file_system.ListDirectory(directory);
-  if (!names) return names.error();
-  for (const std::string& name : *names) {
-    if (name.ends_with(kSegmentSuffix) && !expected_names.contains(name)) {
-      RP_RETURN_IF_ERROR(file_system.Remove(fmt::format("{}/{}", directory, name)));
-    }
-  }
-  return {};
-}
-
-}  // namespace
-
-Checkpoint EncodeCheckpoint(const std::vector<PartitionRuns>& partitions) {
-  ManifestEncoder encoder;
-  for (const PartitionRuns& partition : partitions) encoder.AddPartition(partition);
-  return encoder.Finish();
-}
-
-Checkpoint MakeCheckpoint(std::string manifest, SegmentFiles files) {
-  Checkpoint checkpoint{.manifest = std::move(manifest)};
-  for (const auto& file : files) checkpoint.file_names.push_back(file->GetName());
-  checkpoint.pin = std::make_shared<const SegmentFiles>(std::move(files));
-  return checkpoint;
 }
 
 Result<StoredState> RecoverStoredState(const std::string& manifest, const std::string& directory,

@@ -21,7 +21,12 @@ Checkpoint EncodeCheckpoint(const std::vector<PartitionRuns>& partitions);
 // Returns a checkpoint that pins `files`.
 Checkpoint MakeCheckpoint(std::string manifest, SegmentFiles files);
 
-// Parses `manifest` (empty for a new store), checks that its files are in `directory` with the
+// Parses the manifest `bytes` (empty for a new store) of the store in `directory`. It opens no
+// file.
+Result<StoredState> DecodeManifest(const std::string& bytes, const std::string& directory,
+                                   const std::shared_ptr<OpenFileCache>& open_files);
+
+// Parses `manifest`, checks that its files are in `directory` with the
 // right sizes, and deletes all other segment files there. It reads no table. It blocks.
 Result<StoredState> RecoverStoredState(const std::string& manifest, const std::string& directory,
                                        const std::shared_ptr<OpenFileCache>& open_files);

@@ -74,7 +74,7 @@ void SegmentFile::Remove() const {
 Result<std::shared_ptr<File>> SegmentFile::Open(IoMode mode) const {
   if (std::shared_ptr<File> file = open_files_->Find(this)) return file;
   if (mode == IoMode::kCachedOnly) return MakeError(StatusCode::kUnavailable, "not open");
-  auto file = open_files_->file_system().OpenFile(path_, OpenMode::kExisting);
+  auto file = open_files_->file_system().OpenFile(path_, OpenMode::kReadOnly);
   if (file) {
     open_files_->Insert(this, *file);
   } else if (file.error().code() == StatusCode::kNotFound) {
