@@ -35,7 +35,7 @@ void ProgressPrinter::operator()(std::uint64_t record_count) {
   if (now - print_time_ < kPrintInterval) return;
   print_time_ = now;
   const std::chrono::duration<double> elapsed = now - start_time_;
-  PrintDiagnostic(fmt::format("{} {} records so far ({:.0f} per second)", verb_, record_count,
+  PrintDiagnostic(fmt::format("{} {} {} so far ({:.0f} per second)", verb_, record_count, unit_,
                               record_count / elapsed.count()));
 }
 

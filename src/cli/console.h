@@ -22,7 +22,8 @@ void PrintDiagnostic(const std::string& line);
 class ProgressPrinter {
  public:
   // `verb` is a past participle, such as "imported".
-  explicit ProgressPrinter(std::string verb) : verb_(std::move(verb)) {}
+  explicit ProgressPrinter(std::string verb, std::string unit = "records")
+      : verb_(std::move(verb)), unit_(std::move(unit)) {}
 
   void operator()(std::uint64_t record_count);
 
@@ -30,6 +31,7 @@ class ProgressPrinter {
   using Clock = std::chrono::steady_clock;
 
   std::string verb_;
+  std::string unit_;
   Clock::time_point start_time_ = Clock::now();
   Clock::time_point print_time_ = start_time_;
 };

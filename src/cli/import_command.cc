@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "cli/connection_flags.h"
 #include "cli/console.h"
+#include "cli/termination_signals.h"
 #include "transfer/import.h"
 #include "transfer/record_output.h"
 
@@ -48,7 +49,7 @@ Result<ImportOptions> ResolveOptions(const ImportArguments& arguments) {
   options.report_line = [](const Status& error) {
     PrintDiagnostic(fmt::format("skipped {}", error.message()));
   };
-  options.report_progress = ProgressPrinter("imported");
+  options.report_progress = ProgressPrinter("imported", "rows");
   return options;
 }
 
@@ -56,6 +57,46 @@ Status PrintRecord(const InputRecord& record) {
   std::string line;
   AppendJsonRecord({record.key, record.value}, line);
   return WriteStandardOutput(line + '\n');
+}
+
+// Names records only if it has their exact number.
+std::string FormatCounts(const ImportSummary& summary) {
+  std::string text =
+      summary.is_merged_count_exact
+          ? fmt::format("{} records", summary.stored_count - summary.merged_count)
+          : fmt::format("{} rows, too many to count their distinct keys", summary.stored_count);
+  if (summary.merged_count > 0) {
+    text += fmt::format(", merged {}{} rows that repeat a key",
+                        summary.is_merged_count_exact ? "" : "at least ", summary.merged_count);
+  }
+  const std::uint64_t skipped_count = summary.skipped_count + summary.conflict_count;
+  return skipped_count > 0 ? fmt::format("{}, skipped {}", text, skipped_count) : text;
+}
+
+std::string DescribeUnterminatedLine(std::uint64_t line_number) {
+  return fmt::format("The last row, on line {}, has no line end. Check that it is not cut off.",
+                     line_number);
+}
+
+Status PreviewRecords(int descriptor, const ImportOptions& options) {
+  const ImportSummary summary = PreviewImport(InputStream(descriptor), options, PrintRecord);
+  if (summary.merged_count > 0) PrintDiagnostic("Would import " + FormatCounts(summary));
+  if (summary.unterminated_line_number)
+    PrintDiagnostic(DescribeUnterminatedLine(*summary.unterminated_line_number));
+  return summary.status;
+}
+
+Status ReportSummary(const ImportSummary& summary) {
+  if (!summary.status.ok() && summary.status.code() != StatusCode::kAlreadyExists) {
+    PrintDiagnostic(
+        fmt::format("Stopped after {}. Importing them again is harmless.", FormatCounts(summary)));
+    return summary.status;
+  }
+  std::string text = fmt::format("Imported {}\n", FormatCounts(summary));
+  if (summary.unterminated_line_number)
+    text += DescribeUnterminatedLine(*summary.unterminated_line_number) + '\n';
+  RP_RETURN_IF_ERROR(WriteChangeSummary(text));
+  return summary.status;
 }
 
 Status RunImport(Client& client, const ImportArguments& arguments) {
@@ -67,21 +108,17 @@ Status RunImport(Client& client, const ImportArguments& arguments) {
     return MakeStatus(StatusCode::kInvalidArgument, "cannot open {}: {}", arguments.path,
                       std::strerror(errno));
   }
+  const int descriptor = fileno(file.get());
   struct stat information {};
-  options->is_pipe = fstat(fileno(file.get()), &information) != 0 || !S_ISREG(information.st_mode);
-  if (arguments.dry_run) return PreviewImport(file.get(), *options, PrintRecord).status;
+  options->is_pipe = fstat(descriptor, &information) != 0 || !S_ISREG(information.st_mode);
+  if (arguments.dry_run) return PreviewRecords(descriptor, *options);
 
-  const ImportSummary summary = ImportFile(client, file.get(), *options);
-  if (!summary.status.ok() && summary.status.code() != StatusCode::kAlreadyExists) {
-    PrintDiagnostic(fmt::format("Stopped after {} records. Importing them again is harmless.",
-                                summary.stored_count));
-    return summary.status;
-  }
-  const std::uint64_t skipped_count = summary.skipped_count + summary.conflict_count;
-  RP_RETURN_IF_ERROR(WriteChangeSummary(
-      fmt::format("Imported {} records{}\n", summary.stored_count,
-                  skipped_count > 0 ? fmt::format(", skipped {}", skipped_count) : "")));
-  return summary.status;
+  const TerminationSignals signals;
+  Status status =
+      ReportSummary(ImportFile(client, InputStream(descriptor, signals.descriptor()), *options));
+  if (!signals.has_signal()) return status;
+  if (!status.ok()) PrintDiagnostic("rpstore: " + status.message());
+  signals.RaiseSignal();
 }
 
 void AddImportCommand(Command& root) {
@@ -97,7 +134,7 @@ void AddImportCommand(Command& root) {
   command.AddOption("--date-column", &mapping.date_column,
                     "Column with the date, if --time-column has only the time of day");
   command.AddOption("--id-column", &mapping.id_column,
-                    "Column with the key's id; the default id is a hash of the value");
+                    "Column with the key's id; the default id is a hash of the row");
   command.AddOption("--key-column", &mapping.key_column, "Column with the whole key");
   command.AddOption("--value-column", &mapping.value_column,
                     "Store only this column instead of the whole row as JSON");

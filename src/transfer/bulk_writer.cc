@@ -88,22 +88,24 @@ Status BulkWriter::AwaitOldestBatch() {
   for (const std::size_t hash : batch.key_hashes) sent_key_hashes_.erase(hash);
   std::vector<Status> statuses = batch.statuses.get();
   RetryRefusedMutations(batch, statuses);
-  CountOutcomes(statuses);
+  CountOutcomes(batch, statuses);
   Status error;
   for (std::size_t index = 0; index < statuses.size() && error.ok(); ++index) {
     if (statuses[index].ok()) continue;
     error = on_failure_(batch.mutations[index].key, batch.tags[index], statuses[index]);
   }
   if (error.ok()) return Status::Ok();
-  for (Batch& sent : std::exchange(sent_batches_, {})) CountOutcomes(sent.statuses.get());
+  for (Batch& sent : std::exchange(sent_batches_, {})) CountOutcomes(sent, sent.statuses.get());
   sent_key_hashes_.clear();
   return error;
 }
 
-void BulkWriter::CountOutcomes(const std::vector<Status>& statuses) {
-  for (const Status& status : statuses) {
-    if (status.ok()) ++stored_count_;
-    if (MayBeStored(status)) may_have_stored_ = true;
+void BulkWriter::CountOutcomes(const Batch& batch, const std::vector<Status>& statuses) {
+  for (std::size_t index = 0; index < statuses.size(); ++index) {
+    if (MayBeStored(statuses[index])) may_have_stored_ = true;
+    if (!statuses[index].ok()) continue;
+    ++stored_count_;
+    if (on_stored_) on_stored_(batch.mutations[index].key);
   }
 }
 

@@ -24,6 +24,11 @@ class BulkWriter {
   BulkWriter(Client& client, Mutation::Kind kind, FailureHandler on_failure)
       : client_(client), kind_(kind), on_failure_(std::move(on_failure)) {}
 
+  // `on_stored` receives the key of each record that stored_count() counts.
+  void SetStoredHandler(std::function<void(std::string_view key)> on_stored) {
+    on_stored_ = std::move(on_stored);
+  }
+
   Status Add(std::string key, std::string value, std::uint64_t tag = 0);
   // Waits for the outcome of every record added so far.
   Status Flush();
@@ -44,12 +49,13 @@ class BulkWriter {
   bool MustOpenBatchWait() const;
   Status SendOpenBatch();
   Status AwaitOldestBatch();
-  void CountOutcomes(const std::vector<Status>& statuses);
+  void CountOutcomes(const Batch& batch, const std::vector<Status>& statuses);
   void RetryRefusedMutations(const Batch& batch, std::vector<Status>& statuses);
 
   Client& client_;
   const Mutation::Kind kind_;
   const FailureHandler on_failure_;
+  std::function<void(std::string_view key)> on_stored_;
   Batch open_batch_;
   std::deque<Batch> sent_batches_;
   absl::flat_hash_set<std::size_t> sent_key_hashes_;  // The union over `sent_batches_`.

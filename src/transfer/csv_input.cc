@@ -228,7 +228,7 @@ class CsvRecordParser final : public RecordParser {
 }  // namespace
 
 Status ReadCsvRecords(LineReader& lines, const ColumnMapping& mapping, const CsvOptions& options,
-                      const RecordSink& sink,
+                      const RecordSink& sink, const IdleHandler& on_idle,
                       const std::function<void(std::uint64_t line_number)>& on_header) {
   const Result<std::optional<CsvHeader>> header = FindHeader(lines, mapping, options);
   if (!header) return header.error();
@@ -239,7 +239,7 @@ Status ReadCsvRecords(LineReader& lines, const ColumnMapping& mapping, const Csv
   on_header((*header)->line_number);
   return ParseLinesInParallel(
       lines, [&] { return std::make_unique<CsvRecordParser>(lines, **header, mapping, options); },
-      sink);
+      sink, on_idle);
 }
 
 }  // namespace rpstore

@@ -71,6 +71,8 @@ CsvRowMapper::CsvRowMapper(CsvRow names, const ColumnMapping& mapping,
   is_key_base64_ = is_base64(key_or_route_, mapping.route_column.value_or(mapping.key_column));
   is_id_base64_ = id_ && is_base64(*id_, *mapping.id_column);
   is_value_base64_ = value_ && is_base64(*value_, mapping.value_column.value_or("value"));
+  for (std::size_t index = 0; index < names_.size(); ++index)
+    has_unmapped_column_ |= !IsMappedColumn(index);
   std::set<std::string> used_names;
   for (const std::string& column_name : names_) {
     const std::string suffix = fmt::format("_{}", member_prefixes_.size() + 1);
@@ -113,6 +115,7 @@ Result<InputRecord> CsvRowMapper::MapRow(CsvRow row) {
   CodecKeyCells cells{TrimCell(row[key_or_route_]), row[*time_]};
   if (id_) cells.id = is_id_base64_ ? row[*id_] : TrimCell(row[*id_]);
   if (date_) cells.date = row[*date_];
+  if (!id_ && has_unmapped_column_) cells.row = FormatAsJson(row);
   return MakeCodecRecord(cells, std::move(value), time_options_);
 }
 
@@ -167,12 +170,15 @@ Status CsvRowMapper::CheckIsNoHeader(const CsvRow& row) const {
       "rows from here on separately");
 }
 
+bool CsvRowMapper::IsMappedColumn(std::size_t index) const {
+  return !value_ || index == value_ || index == key_or_route_ || index == id_ || index == time_ ||
+         index == date_;
+}
+
 Status CsvRowMapper::ResolveFormulaEscapes(CsvRow& row) const {
   if (formula_escapes_ == FormulaEscapes::kKeep) return Status::Ok();
   for (std::size_t index = 0; index < row.size(); ++index) {
-    const bool is_stored = !value_ || index == value_ || index == key_or_route_ || index == id_ ||
-                           index == time_ || index == date_;
-    if (!is_stored) continue;
+    if (!IsMappedColumn(index)) continue;
     std::optional<std::string> unescaped = UnescapeFormulas(row[index]);
     if (!unescaped) continue;
     if (formula_escapes_ == FormulaEscapes::kRefuse) {

@@ -37,6 +37,7 @@ class CsvRowMapper {
   bool HasAllCells(const CsvRow& row) const { return row.size() >= names_.size(); }
   // Concatenated files may spell or order their columns differently.
   Status CheckIsNoHeader(const CsvRow& row) const;
+  bool IsMappedColumn(std::size_t index) const;
   Status ResolveFormulaEscapes(CsvRow& row) const;
   std::optional<std::size_t> FindColumn(const std::optional<std::string>& name) const;
   const std::string& FormatAsJson(const CsvRow& row);
@@ -50,6 +51,7 @@ class CsvRowMapper {
   const std::optional<std::size_t> time_;
   const std::optional<std::size_t> id_;
   std::optional<std::size_t> value_;
+  bool has_unmapped_column_ = false;  // One that is in neither the key nor the value.
   bool is_key_base64_ = false;
   bool is_id_base64_ = false;
   bool is_value_base64_ = false;

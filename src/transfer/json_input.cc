@@ -1,3 +1,6 @@
+#include <algorithm>
+#include <array>
+
 #include "base/error.h"
 #include "protocol/json_bytes.h"
 #include "transfer/json_object_parser.h"
@@ -36,6 +39,23 @@ Result<std::string> GetValue(const JsonObjectParser& object, std::string_view li
   return GetMember(object, mapping.value_column.value_or("value"), MemberRole::kValue);
 }
 
+const JsonMember* FindMemberOrBase64(const JsonObjectParser& object, const std::string& name) {
+  const JsonMember* member = object.FindMember(name);
+  return member != nullptr ? member : object.FindMember(name + kBase64Suffix);
+}
+
+// Returns whether `object` has a member that is in neither the codec key nor the value.
+bool HasUnmappedMember(const JsonObjectParser& object, const ColumnMapping& mapping) {
+  if (!mapping.value_column) return false;
+  const std::array names = {&mapping.route_column, &mapping.time_column, &mapping.date_column,
+                            &mapping.value_column};
+  return std::ranges::any_of(object.GetMembers(), [&](const JsonMember& member) {
+    return std::ranges::none_of(names, [&](const std::optional<std::string>* name) {
+      return *name && &member == FindMemberOrBase64(object, **name);
+    });
+  });
+}
+
 Result<InputRecord> ParseRecord(JsonObjectParser& object, std::string_view line,
                                 const ColumnMapping& mapping) {
   if (Status status = object.ParseObject(line); !status.ok()) return MakeError(std::move(status));
@@ -62,6 +82,7 @@ Result<InputRecord> ParseRecord(JsonObjectParser& object, std::string_view line,
     if (!date) return MakeError(date.error());
     cells.date = *date;
   }
+  if (!cells.id && HasUnmappedMember(object, mapping)) cells.row = line;
   return MakeCodecRecord(cells, std::move(*value), mapping.time);
 }
 
@@ -87,9 +108,10 @@ class JsonRecordParser final : public RecordParser {
 
 }  // namespace
 
-Status ReadJsonRecords(LineReader& lines, const ColumnMapping& mapping, const RecordSink& sink) {
+Status ReadJsonRecords(LineReader& lines, const ColumnMapping& mapping, const RecordSink& sink,
+                       const IdleHandler& on_idle) {
   return ParseLinesInParallel(
-      lines, [&] { return std::make_unique<JsonRecordParser>(lines, mapping); }, sink);
+      lines, [&] { return std::make_unique<JsonRecordParser>(lines, mapping); }, sink, on_idle);
 }
 
 }  // namespace rpstore

@@ -12,7 +12,7 @@
 namespace rpstore {
 namespace {
 
-constexpr std::size_t kChunkBytes = std::size_t{256} << 10;
+constexpr std::size_t kConversionBytes = std::size_t{64} << 10;
 // Stands for a code unit that could not be decoded. It never occurs in UTF-8.
 constexpr char kInvalidUnitMarker = '\xff';
 
@@ -46,44 +46,82 @@ std::size_t MeasureCodeUnit(const std::string& encoding) {
 
 }  // namespace
 
-Result<LineReader> LineReader::Create(std::FILE* file, const std::string& encoding) {
+Result<LineReader> LineReader::Create(InputStream input, const std::string& encoding) {
   iconv_t converter = iconv_open("UTF-8", encoding.c_str());
   if (reinterpret_cast<std::intptr_t>(converter) == -1) {
     return MakeError(StatusCode::kInvalidArgument,
                      "unknown --encoding \"{}\"; `iconv --list` shows the valid names", encoding);
   }
-  return LineReader(file, encoding, Converter(converter, iconv_close), MeasureCodeUnit(encoding));
+  return LineReader(std::move(input), encoding, Converter(converter, iconv_close),
+                    MeasureCodeUnit(encoding));
 }
 
 Result<std::string_view> LineReader::ReadLine() {
-  if (Status status = SkipRestOfLine(); !status.ok()) return MakeError(std::move(status));
-  while (true) {
-    std::string_view line = std::string_view(decoded_).substr(offset_);
-    const std::size_t line_size = FindLineEnd(line);
-    if (line_size > 0 || is_exhausted_) {
-      if (line_size > 0) line = line.substr(0, line_size);
-      if (line.empty()) return line;
-      ++line_number_;
-      offset_ += line.size();
-      if (line_size == 0 && !line.ends_with('\r') && requires_final_line_end_ &&
-          read_bytes_ >= PIPE_BUF) {
-        return MakeError(StatusCode::kInvalidArgument,
-                         "line {}: the pipe ended without a line end, so this row may be cut off. "
-                         "If it is complete, import the file by its name, or add `| awk 1`",
-                         line_number_);
-      }
-      if (line_number_ == 1 && line.starts_with(kByteOrderMark)) {
-        line.remove_prefix(kByteOrderMark.size());
-      }
-      return line;
+  const Result<bool> has_line = WaitForLine(InputStream::Deadline::max());
+  if (!has_line) return MakeError(has_line.error());
+  std::string_view line = std::string_view(decoded_).substr(offset_);
+  if (line_size_ == 0 && !input_.is_exhausted()) {
+    ++line_number_;
+    is_inside_line_ = true;
+    return line;
+  }
+  if (line_size_ > 0) line = line.substr(0, line_size_);
+  if (line.empty()) return line;
+  offset_ += line.size();
+  searched_size_ = line_size_ = 0;
+  // Inside a quoted cell that LF is data, so it is returned, as a part of the previous line.
+  if (!may_continue_line_end_ || line != "\n") ++line_number_;
+  may_continue_line_end_ = line.ends_with('\r');
+  if (!line.ends_with('\n') && !line.ends_with('\r')) {
+    if (requires_final_line_end_ && read_bytes_ >= PIPE_BUF) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "line {}: the pipe ended without a line end, so this row may be cut off. "
+                       "If it is complete, import the file by its name, or add `| awk 1`",
+                       line_number_);
     }
-    if (line.size() > kMaxImportLineBytes) {
-      ++line_number_;
-      is_inside_line_ = true;
-      return line;
+    lacks_final_line_end_ = line.find_first_not_of(" \t") != std::string_view::npos;
+  }
+  if (line_number_ == 1 && line.starts_with(kByteOrderMark)) {
+    line.remove_prefix(kByteOrderMark.size());
+  }
+  return line;
+}
+
+Result<bool> LineReader::WaitForLine(InputStream::Deadline deadline) {
+  while (!FindNextLine() && !input_.is_exhausted()) {
+    if (input_.is_interrupted()) {
+      if (EndLineAtCarriageReturn()) return true;
+      return MakeError(StatusCode::kUnavailable, "interrupted after line {}", line_number_);
     }
+    if (!input_.WaitForBytes(deadline)) return EndLineAtCarriageReturn();
     if (Status status = DecodeNextChunk(); !status.ok()) return MakeError(std::move(status));
   }
+  return true;
+}
+
+bool LineReader::FindNextLine() {
+  while (line_size_ == 0) {
+    const std::string_view text = std::string_view(decoded_).substr(offset_);
+    const std::size_t size = FindLineEnd(text.substr(searched_size_));
+    if (size > 0) {
+      line_size_ = searched_size_ + size;
+    } else {
+      searched_size_ = text.size() - (text.ends_with('\r') && !input_.is_exhausted() ? 1 : 0);
+    }
+    if (!is_inside_line_) return size > 0 || text.size() > kMaxImportLineBytes;
+    // The rest of a line that is too long is skipped.
+    offset_ += size > 0 ? line_size_ : searched_size_;
+    searched_size_ = line_size_ = 0;
+    is_inside_line_ = size == 0 && !input_.is_exhausted();
+    if (size == 0) return false;
+  }
+  return true;
+}
+
+bool LineReader::EndLineAtCarriageReturn() {
+  if (is_inside_line_ || offset_ == decoded_.size() || !decoded_.ends_with('\r')) return false;
+  line_size_ = decoded_.size() - offset_;
+  return true;
 }
 
 Status LineReader::ValidateLine(std::string_view line) const {
@@ -98,39 +136,18 @@ Status LineReader::ValidateLine(std::string_view line) const {
                     kMaxImportLineBytes);
 }
 
-Status LineReader::SkipRestOfLine() {
-  while (is_inside_line_) {
-    const std::string_view rest = std::string_view(decoded_).substr(offset_);
-    const std::size_t line_size = FindLineEnd(rest);
-    if (line_size > 0 || is_exhausted_) {
-      offset_ += line_size > 0 ? line_size : rest.size();
-      is_inside_line_ = false;
-    } else {
-      offset_ += rest.size() - (rest.ends_with('\r') ? 1 : 0);
-      RP_RETURN_IF_ERROR(DecodeNextChunk());
-    }
-  }
-  return Status::Ok();
-}
-
 Status LineReader::DecodeNextChunk() {
-  const std::size_t kept_size = undecoded_.size();
-  undecoded_.resize(kept_size + kChunkBytes);
-  const std::size_t read_size = std::fread(undecoded_.data() + kept_size, 1, kChunkBytes, file_);
-  if (std::ferror(file_) != 0) {
-    return MakeStatus(StatusCode::kInvalidArgument, "cannot read line {}: {}", line_number_ + 1,
-                      std::strerror(errno));
-  }
-  undecoded_.resize(kept_size + read_size);
+  const Result<std::string_view> bytes = input_.ReadBytes();
+  if (!bytes) return bytes.error().AddContext(fmt::format("cannot read line {}", line_number_ + 1));
+  undecoded_ += *bytes;
+  read_bytes_ += bytes->size();
   decoded_.erase(0, std::exchange(offset_, 0));
 
   char* input = undecoded_.data();
   std::size_t input_size = undecoded_.size();
-  read_bytes_ += read_size;
-  is_exhausted_ = read_size == 0;
   while (input_size > 0) {
     const int error = Convert(&input, &input_size);
-    if (error == EINVAL && !is_exhausted_) break;  // The chunk ends inside a character.
+    if (error == EINVAL && !input_.is_exhausted()) break;  // The chunk ends inside a character.
     if (error == 0 || error == E2BIG) continue;
     decoded_ += kInvalidUnitMarker;
     const std::size_t skipped_size = std::min(code_unit_bytes_, input_size);
@@ -138,13 +155,13 @@ Status LineReader::DecodeNextChunk() {
     input_size -= skipped_size;
   }
   // A converter may hold back a letter until it knows that no combining mark follows.
-  if (is_exhausted_) Convert(nullptr, nullptr);
+  if (input_.is_exhausted()) Convert(nullptr, nullptr);
   undecoded_.erase(0, undecoded_.size() - input_size);
   return Status::Ok();
 }
 
 int LineReader::Convert(char** input, std::size_t* input_size) {
-  std::array<char, kChunkBytes / 4> buffer;
+  std::array<char, kConversionBytes> buffer;
   char* output = buffer.data();
   std::size_t free_size = buffer.size();
   const bool has_failed = iconv(converter_.get(), input, input_size, &output, &free_size) ==

@@ -22,22 +22,30 @@ constexpr std::size_t kChunkBytes = std::size_t{256} << 10;
 constexpr std::size_t kMaxChunkLines = 4096;
 // A record can be far larger than its line, since it may repeat the names of the CSV header.
 constexpr std::size_t kMaxChunkRecordBytes = 16 * kChunkBytes;
+// An input that fills no chunk in this time counts as idle, so that its rows wait no longer.
+constexpr std::chrono::milliseconds kMaxChunkDelay{100};
+
+enum class InputState : std::uint8_t { kActive, kIdle, kExhausted };
 
 // Consecutive lines, which a worker thread parses on the assumption that the first begins a record.
 class Chunk {
  public:
   explicit Chunk(std::unique_ptr<RecordParser> parser) : parser_(std::move(parser)) {}
 
-  // Returns whether `lines` may have more. The lines before an error are kept.
-  Result<bool> ReadLines(LineReader& lines) {
+  // The lines before an error are kept.
+  Result<InputState> ReadLines(LineReader& lines) {
+    const InputStream::Deadline deadline = InputStream::Deadline::clock::now() + kMaxChunkDelay;
     lines_.ReserveBytes(2 * kChunkBytes);
     while (lines_.size_bytes() < kChunkBytes && lines_.line_count() < kMaxChunkLines) {
+      const Result<bool> has_line = lines.WaitForLine(deadline);
+      if (!has_line) return MakeError(has_line.error());
+      if (!*has_line) return InputState::kIdle;
       const Result<std::string_view> line = lines.ReadLine();
       if (!line) return MakeError(line.error());
-      if (line->empty()) return false;
+      if (line->empty()) return InputState::kExhausted;
       lines_.AppendLine(lines.line_number(), *line);
     }
-    return true;
+    return InputState::kActive;
   }
 
   void StartParsing(boost::asio::thread_pool& pool) {
@@ -91,22 +99,30 @@ class Chunk {
 
 Status ParseLinesInParallel(LineReader& lines,
                             const std::function<std::unique_ptr<RecordParser>()>& create_parser,
-                            const RecordSink& sink) {
+                            const RecordSink& sink, const IdleHandler& on_idle) {
   std::deque<Chunk> chunks;
   boost::asio::thread_pool pool(kThreadCount);  // Joined before `chunks` is destroyed.
   std::unique_ptr<RecordParser> parser = create_parser();
-  Result<bool> has_more = true;
+  Result<InputState> state = InputState::kActive;
   do {
     // A line that is too long may never end, so it is reported before the rest is read.
-    while (has_more.value_or(false) &&
+    while (state == InputState::kActive &&
            chunks.size() < (lines.is_inside_line() ? 1 : kMaxPendingChunks)) {
-      has_more = chunks.emplace_back(create_parser()).ReadLines(lines);
+      state = chunks.emplace_back(create_parser()).ReadLines(lines);
       chunks.back().StartParsing(pool);
     }
     RP_RETURN_IF_ERROR(chunks.front().DeliverRecords(parser, sink));
     chunks.pop_front();
-  } while (!chunks.empty() || has_more.value_or(false));
-  if (!has_more) return has_more.error();
+    if (chunks.empty() && state == InputState::kIdle) {
+      RP_RETURN_IF_ERROR(on_idle());
+      lines.WaitForInput();
+      state = InputState::kActive;
+    }
+  } while (!chunks.empty() || state == InputState::kActive);
+  if (!state && parser->HasOpenRecord()) {
+    return state.error().AddContext("inside a quoted cell, whose row is not stored");
+  }
+  if (!state) return state.error();
   return parser->HasOpenRecord() ? parser->ReportOpenRecord(sink) : Status::Ok();
 }
 

@@ -24,10 +24,10 @@ class RecordParser {
 };
 
 // Parses the remaining `lines` on several threads, in bounded memory, with the same result as one
-// parser. `create_parser` and `sink` run on the calling thread. Returns the first error of `sink`
+// parser. The callbacks run on the calling thread. Returns the first error of `sink`, `on_idle`
 // or `lines`, in the order of the input.
 Status ParseLinesInParallel(LineReader& lines,
                             const std::function<std::unique_ptr<RecordParser>()>& create_parser,
-                            const RecordSink& sink);
+                            const RecordSink& sink, const IdleHandler& on_idle);
 
 }  // namespace rpstore

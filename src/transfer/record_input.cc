@@ -65,7 +65,8 @@ Result<InputRecord> MakeCodecRecord(const CodecKeyCells& cells, std::string valu
                                     const TimeParsingOptions& options) {
   const Result<Timestamp> time = ParseTimeCells(cells, options);
   if (!time) return MakeError(time.error());
-  const std::string id = cells.id ? std::string(*cells.id) : ComputeDefaultId(value);
+  const std::string id =
+      cells.id ? std::string(*cells.id) : ComputeDefaultId(cells.row.value_or(value));
   if (id.empty()) return MakeError(StatusCode::kInvalidArgument, "the id is empty");
   const Result<std::string> route = ParseRoute(cells.route);
   if (!route) return MakeError(route.error());

@@ -16,7 +16,7 @@ struct ColumnMapping {
   std::optional<std::string> route_column;
   std::optional<std::string> time_column;
   std::optional<std::string> date_column;  // If set, `time_column` holds only the time of day.
-  std::optional<std::string> id_column;    // If not set, the id is a hash of the value.
+  std::optional<std::string> id_column;    // If not set, the id is a hash of the row.
   std::string key_column = "key";
   // If not set, the value is the whole row as a JSON object, unless the row has only the key
   // column and "value".
@@ -52,12 +52,17 @@ Status ValidateRecord(const Result<InputRecord>& record);
 // it returns stops the reader.
 using RecordSink = std::function<Status(std::uint64_t line_number, Result<InputRecord> record)>;
 
-// These return the error of `sink`, or kInvalidArgument if the rest of the input is unreadable.
-// The lines above a CSV header do not reach `sink`.
+// Runs when the input pauses and all its records so far have reached the sink. An error that it
+// returns stops the reader.
+using IdleHandler = std::function<Status()>;
+
+// These return the error of `sink` or `on_idle`, or kInvalidArgument if the rest of the input is
+// unreadable. The lines above a CSV header do not reach `sink`.
 Status ReadCsvRecords(LineReader& lines, const ColumnMapping& mapping, const CsvOptions& options,
-                      const RecordSink& sink,
+                      const RecordSink& sink, const IdleHandler& on_idle,
                       const std::function<void(std::uint64_t line_number)>& on_header);
-Status ReadJsonRecords(LineReader& lines, const ColumnMapping& mapping, const RecordSink& sink);
+Status ReadJsonRecords(LineReader& lines, const ColumnMapping& mapping, const RecordSink& sink,
+                       const IdleHandler& on_idle);
 
 // Removes the surrounding whitespace, including no-break and zero-width spaces.
 std::string_view TrimCell(std::string_view cell);
@@ -71,6 +76,9 @@ struct CodecKeyCells {
   std::string_view time;
   std::optional<std::string_view> id;    // Not trimmed, since it may be any bytes.
   std::optional<std::string_view> date;  // If set, `time` is a time of day.
+  // The whole row, if it has cells that are in neither the key nor the value. The default id is
+  // then its hash, since rows that differ only there would otherwise become one record.
+  std::optional<std::string_view> row;
 };
 Result<Timestamp> ParseTimeCells(const CodecKeyCells& cells, const TimeParsingOptions& options);
 // Returns the record with `value` whose codec key consists of `cells`, which it trims.

@@ -13,6 +13,7 @@
 #include "runtime/event_loop.h"
 #include "support/local_resources.h"
 #include "transfer/import.h"
+#include "unit/transfer/text_file.h"
 
 namespace rpstore {
 namespace {
@@ -149,12 +150,12 @@ class ScriptedNode {
 
   const std::string& address() const { return address_; }
 
-  ImportSummary ImportText(std::string text) const {
-    const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(
-        fmemopen(text.data(), text.size(), "r"), std::fclose);
+  ImportSummary ImportText(std::string_view text) const {
+    const TextFile file(text);
     const auto client =
         Client::Open({.seeds = {address_}, .timeout = std::chrono::minutes(1)}).value();
-    return ImportFile(*client, file.get(), {.format = ImportFormat::kCsv, .skip_invalid = true});
+    return ImportFile(*client, file.OpenStream(),
+                      {.format = ImportFormat::kCsv, .skip_invalid = true});
   }
 
  private:

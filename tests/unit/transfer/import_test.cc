@@ -7,8 +7,8 @@
 #include <random>
 #include <set>
 
-#include "support/known_bug.h"
 #include "transfer/record_output.h"
+#include "unit/transfer/text_file.h"
 
 namespace rpstore {
 namespace {
@@ -21,17 +21,19 @@ using testing::Pair;
 struct Preview {
   std::vector<std::pair<std::string, std::string>> records;
   std::string error;
+  ImportSummary summary;
 };
 
-Preview PreviewText(std::string text, const ImportOptions& options) {
-  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(
-      fmemopen(text.data(), text.size(), "r"), std::fclose);
+Preview PreviewText(std::string_view text, const ImportOptions& options) {
+  const TextFile file(text);
   Preview preview;
-  const ImportSummary summary = PreviewImport(file.get(), options, [&](const InputRecord& record) {
-    preview.records.emplace_back(record.key, record.value);
-    return Status::Ok();
-  });
+  const ImportSummary summary =
+      PreviewImport(file.OpenStream(), options, [&](const InputRecord& record) {
+        preview.records.emplace_back(record.key, record.value);
+        return Status::Ok();
+      });
   preview.error = summary.status.message();
+  preview.summary = summary;
   return preview;
 }
 
@@ -262,7 +264,7 @@ TEST(CsvImportTest, DecodingResumesAtTheNextCodeUnit) {
 TEST(CsvImportTest, EndlessLineIsRefused) {
   const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen("/dev/zero", "r"),
                                                              std::fclose);
-  EXPECT_THAT(PreviewImport(file.get(), kJsonLines, {}).status.message(),
+  EXPECT_THAT(PreviewImport(InputStream(fileno(file.get())), kJsonLines, {}).status.message(),
               HasSubstr("line 1: longer"));
 }
 
@@ -319,12 +321,69 @@ TEST(CsvImportTest, PipeThatEndsInsideARowStoresNoPartOfIt) {
   EXPECT_EQ(PreviewText("key,value\na,1", options).records.size(), 1);
 }
 
-TEST(CsvImportTest, FileThatIsCutInsideARowStoresNoPartOfIt) {
-  std::string text = MakeLongTable("b,12500\n");
-  text.resize(text.size() - 3);
-  const Preview preview = PreviewText(text, kCsv);
-  ASSERT_FALSE(preview.records.empty());
-  EXPECT_KNOWN_BUG("truncated-pipe", preview.records.back().second != "125");
+TEST(CsvImportTest, SummaryNamesALastRowWithoutALineEnd) {
+  EXPECT_EQ(PreviewText(MakeLongTable("b,125"), kCsv).summary.unterminated_line_number, 3);
+  EXPECT_EQ(PreviewText("key,value\nb,125", {.format = ImportFormat::kCsv, .is_pipe = true})
+                .summary.unterminated_line_number,
+            2);
+  for (const char* last_row : {"b,12500\n", "b,12500\r", "b,12500\n "})
+    EXPECT_EQ(PreviewText(MakeLongTable(last_row), kCsv).summary.unterminated_line_number,
+              std::nullopt);
+}
+
+const ColumnMapping kEventMapping{
+    .route_column = "route", .time_column = "time", .value_column = "event"};
+
+TEST(DefaultIdTest, RowsThatDifferOnlyInAnUnstoredColumnGetDifferentKeys) {
+  const Preview csv = PreviewText(
+      "route,time,parcel,event\nR1,2027-01-08T06:30Z,P1,loaded\nR1,2027-01-08T06:30Z,P2,loaded\n",
+      {.format = ImportFormat::kCsv, .mapping = kEventMapping});
+  const std::string start =
+      R"({"route":"R1","time":"2027-01-08T06:30Z","event":"loaded","parcel":)";
+  const Preview json = PreviewText(start + "1}\n" + start + "2}\n", {.mapping = kEventMapping});
+  for (const Preview& preview : {csv, json}) {
+    ASSERT_THAT(preview.records,
+                ElementsAre(Pair(testing::_, "loaded"), Pair(testing::_, "loaded")));
+    EXPECT_NE(preview.records[0].first, preview.records[1].first);
+    EXPECT_EQ(preview.summary.merged_count, 0);
+  }
+}
+
+// Earlier releases and the HTTP API give such a row the same key.
+TEST(DefaultIdTest, RowWithoutOtherColumnsGetsTheHashOfItsValue) {
+  const auto expected =
+      ElementsAre(Pair("R1/2027-01-08T06:30:00.000000Z/" + ComputeDefaultId("loaded"), "loaded"));
+  EXPECT_THAT(PreviewText("route,time,event\nR1,2027-01-08T06:30Z,loaded\n",
+                          {.format = ImportFormat::kCsv, .mapping = kEventMapping})
+                  .records,
+              expected);
+  EXPECT_THAT(PreviewText(R"({"route":"R1","time":"2027-01-08T06:30Z","event_base64":"bG9hZGVk"})",
+                          {.mapping = kEventMapping})
+                  .records,
+              expected);
+}
+
+TEST(ImportSummaryTest, RepeatedKeysAreCountedExactlyUpToTheLimit) {
+  const std::string text = "key,value\na,1\nb,2\na,1\nc,3\nc,3\na,1\n";
+  const ImportSummary exact =
+      PreviewText(text, {.format = ImportFormat::kCsv, .max_compared_keys = 3}).summary;
+  EXPECT_EQ(exact.stored_count, 6);
+  EXPECT_EQ(exact.merged_count, 3);
+  EXPECT_TRUE(exact.is_merged_count_exact);
+  const ImportSummary bounded =
+      PreviewText(text, {.format = ImportFormat::kCsv, .max_compared_keys = 2}).summary;
+  EXPECT_EQ(bounded.merged_count, 2);
+  EXPECT_FALSE(bounded.is_merged_count_exact);
+}
+
+TEST(CsvImportTest, DateWithoutAYearStopsTheImportEvenWithSkipInvalid) {
+  ImportOptions options{
+      .format = ImportFormat::kCsv, .mapping = kParcelMapping, .skip_invalid = true};
+  options.mapping.time.zone = absl::UTCTimeZone();
+  const Preview preview =
+      PreviewText("route,scanned_at,parcel\nR1,8 Jan 0630,P1\nR1,8 Jan 2030,P2\n", options);
+  EXPECT_THAT(preview.error, HasSubstr("line 2: time \"8 Jan 0630\" has no year"));
+  EXPECT_THAT(preview.records, testing::IsEmpty());
 }
 
 TEST(CsvImportTest, EscapedFormulaIsAmbiguousWithoutAnOption) {
