@@ -86,6 +86,18 @@ void SimulatedDisk::RestoreImage(const DiskImage& image) {
   hidden_entries_.clear();
 }
 
+MappedImage SimulatedDisk::TakeMappedFiles() {
+  MappedImage image{mapped_files_, mapped_change_time_ns_, boot_id_};
+  RemoveMappedFiles();
+  return image;
+}
+
+void SimulatedDisk::RestoreMappedFiles(MappedImage image) {
+  mapped_files_ = std::move(image.files);
+  mapped_change_time_ns_ = image.change_time_ns;
+  boot_id_ = image.boot_id;
+}
+
 // As in Rename, a move between directories is a journal commit.
 void SimulatedDisk::HideFiles(std::string_view path_substring) {
   std::erase_if(entries_, [&](const auto& entry) {

@@ -19,6 +19,13 @@ namespace rpstore {
 // Maps each path to its file, or to null for a directory.
 using DiskImage = std::map<std::string, std::shared_ptr<SimulatedInode>>;
 
+// A machine's tmpfs, with what makes its witness valid.
+struct MappedImage {
+  std::map<std::string, std::shared_ptr<std::string>> files;
+  std::uint64_t change_time_ns = 0;
+  std::uint64_t boot_id = 0;
+};
+
 enum class FileOperation : std::uint8_t {
   kOpen,
   kMap,
@@ -64,6 +71,9 @@ class SimulatedDisk {
     mapped_files_.clear();
     ++mapped_change_time_ns_;
   }
+  // Like RemoveMappedFiles, but returns the files.
+  MappedImage TakeMappedFiles();
+  void RestoreMappedFiles(MappedImage image);
   // Requires a file at `path` that is longer than `offset`.
   void FlipBit(const std::string& path, std::uint64_t offset);
   // Flips a bit before the trailing zeros of a random file whose path contains `path_substring`.

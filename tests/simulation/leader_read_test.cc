@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "routing/wire_conversion.h"
 #include "simulation/harness/sim_cluster.h"
 
 namespace rpstore {
@@ -86,6 +87,61 @@ TEST_F(LeaderReadTest, ClaimOfTwoFollowersCountsOnlyIfEachFormsAQuorum) {
   EXPECT_TRUE(is_accepted(first, second));
   EXPECT_FALSE(is_accepted(first, NodeId{1}));
   EXPECT_FALSE(is_accepted(NodeId{1}, second));
+}
+
+TEST_F(LeaderReadTest, ClaimOfAClientThatComparesNoVerificationGetsABarrier) {
+  const Replica& leader = cluster.FindLeader("key")->replica();
+  wire::ScanRequest request;
+  request.mutable_header()->set_epoch(1);
+  ToWire(KeyRange::ForKey("key"), *request.add_intervals());
+  wire::TermClaim& claim = *request.add_term_claims();
+  claim.set_group(ToInteger(leader.group()));
+  claim.set_follower(ToInteger(cluster.node_id(replicas[1])));
+  claim.set_term(ToInteger(leader.GetRoute().term));
+  for (const bool compares_verification : {false, true}) {
+    claim.set_compares_verification(compares_verification);
+    const std::uint64_t claim_count = world.GetProbeCount("group.term_claim_accepted");
+    const auto incoming = AwaitResult<Result<Incoming>>(world, [&](auto done) {
+      cluster.node(replicas[1])
+          ->context()
+          .transport.Call(cluster.node(replicas[0])->context().membership.self().peer,
+                          MessageType::kScan, request, {}, seconds(1), done);
+    });
+    wire::ScanReply reply;
+    ASSERT_TRUE(incoming && incoming->ParseBody(reply));
+    EXPECT_EQ(reply.pieces().at(0).code(), 0);
+    EXPECT_EQ(world.GetProbeCount("group.term_claim_accepted") > claim_count,
+              compares_verification);
+  }
+}
+
+// A follower keeps running, cut off from the nodes, while a copy of it deposes the leader. The
+// reader still reaches that follower and the deposed leader, which agree on the term.
+TEST(LeaderReadCopyTest, ConfirmationOfASupersededFollowerIsDiscarded) {
+  std::uint64_t superseded_count = 0;
+  for (const std::size_t follower_rank : {1, 2}) {
+    LeaderReadScenario scenario;
+    SimCluster& cluster = scenario.cluster;
+    SimulatedNetwork& network = scenario.world.network();
+    SimulatedMachine& leader = cluster.machine(scenario.replicas[0]);
+    SimulatedMachine& original = cluster.machine(scenario.replicas[follower_rank]);
+    SimulatedMachine& other = cluster.machine(scenario.replicas[3 - follower_rank]);
+    const std::size_t copy_index = cluster.AddNode();
+    SimulatedMachine& copy = cluster.machine(copy_index);
+    copy.CutPower();
+    copy.disk().RestoreImage(original.disk().CopyImage());
+    for (const auto* peer : {&leader, &other, &copy}) network.CutLink(original, *peer);
+    ASSERT_TRUE(cluster.StartNode(copy_index).ok());
+    scenario.world.RunFor(seconds(5));
+
+    leader.Pause();
+    for (const auto* peer : {&other, &copy}) network.CutLink(leader, *peer);
+    ASSERT_TRUE(scenario.writer.Put("key", "new").ok());
+    leader.Resume();
+    EXPECT_EQ(scenario.reader.Get("key"), "new");
+    superseded_count += scenario.world.GetProbeCount("client.confirmation_superseded");
+  }
+  EXPECT_GT(superseded_count, 0);
 }
 
 // Placement soon moves a bucket that is being read, so each pause starts from the same state.

@@ -41,7 +41,8 @@ void ScanCall::HandleAnswer(const Result<Incoming>& answer, Completion done) {
       ->AwaitResult([self = shared_from_this(), reply = std::move(reply),
                      attachment = answer->attachment,
                      done = std::move(done)](Status result) mutable {
-        if (result.ok()) result = self->awaited_check_.lock()->CheckLeaderReply(reply);
+        if (result.ok())
+          result = self->awaited_check_.lock()->CheckLeaderReply(self->context_, reply);
         if (result.ok()) self->is_answered_ = true;
         done(*self, result, reply, attachment);
       });

@@ -66,13 +66,14 @@ void TermCheck::AwaitResult(Callback<Status> done) {
   ReportResultIfKnown();
 }
 
-Status TermCheck::CheckLeaderReply(const wire::ScanReply& reply) const {
+Status TermCheck::CheckLeaderReply(Context& context, const wire::ScanReply& reply) const {
   if (reply.header().forwards() > 0) return Status::Ok();  // A forward drops the claims.
   for (const Claim& claim : claims_) {
     for (const wire::FollowerRecord& record : reply.follower_records()) {
       if (record.group() == claim.request.claim().group() &&
           NodeId{record.follower()} == claim.follower.id && claim.verification &&
           claim.verification->IsSupersededBy(DecodeVerification(record))) {
+        context.runtime.HitProbe("client.confirmation_superseded");
         return MakeStatus(
             StatusCode::kUnavailable,
             "{} confirmed the leader's term, but another run of that node was verified later",

@@ -37,7 +37,7 @@ class TermCheck : public std::enable_shared_from_this<TermCheck> {
   // Returns an error if `reply` may lack entries that the followers have committed without the
   // leader, or shows that a confirmation came from a superseded copy of a follower. Call it once
   // the result is ok.
-  Status CheckLeaderReply(const wire::ScanReply& reply) const;
+  Status CheckLeaderReply(Context& context, const wire::ScanReply& reply) const;
   // Returns a follower that AwaitResult is waiting for, or nullptr.
   const Peer* FindAwaitedFollower() const;
 

@@ -3,6 +3,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <regex>
 
 namespace rpstore {
@@ -30,6 +31,10 @@ FaultInjector::FaultInjector(SimCluster& cluster, RandomWorkload& workload, std:
     const bool is_preferred =
         profile == SimulatorProfile::kDataLoss && (kind.loses_data || kind.changes_members);
     if (random_.DrawBoolean(is_preferred ? 0.7 : enabled_fraction)) enabled_kinds_.push_back(kind);
+  }
+  // A variant of that kind, so it needs no draw of its own.
+  if (std::ranges::count(enabled_kinds_, "old_disk", &FaultKind::name) > 0) {
+    enabled_kinds_.push_back({"copied_directory", &FaultInjector::RunCopiedDirectory, true});
   }
 }
 

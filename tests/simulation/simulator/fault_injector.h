@@ -92,6 +92,7 @@ class FaultInjector {
   void DrainNode(std::size_t node_index);
   void RemoveDeadNodes(std::size_t node_index);
   void RollBackDisk(std::size_t node_index);
+  void RunCopiedDirectory(std::size_t node_index);
   void CorruptDisk(std::size_t node_index);
   void CorruptSegmentDuringOutages(std::size_t node_index);
   void WipeDisk(std::size_t node_index);
@@ -130,6 +131,7 @@ class FaultInjector {
 
   std::optional<std::size_t> damaged_node_;
   std::optional<DiskImage> old_disk_image_;
+  std::optional<MappedImage> old_witness_;  // It returns with old_disk_image_.
   TimePoint last_data_loss_time_;
   // A flipped bit may stay undetected, so the damaged node never changes after one.
   bool has_corrupted_disk_ = false;

@@ -1,6 +1,7 @@
 // What each kind of fault does.
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <array>
 
 #include "simulation/simulator/fault_injector.h"
@@ -311,11 +312,34 @@ void FaultInjector::RollBackDisk(std::size_t node_index) {
     SimulatedMachine& machine = cluster_.machine(*damaged_node_);
     random_.DrawBoolean() ? machine.Crash() : machine.CutPower();
     machine.disk().RestoreImage(*std::exchange(old_disk_image_, {}));
+    if (old_witness_) machine.disk().RestoreMappedFiles(*std::exchange(old_witness_, {}));
     last_data_loss_time_ = cluster_.world().Now();
     if (random_.DrawBoolean()) return;
     cluster_.world().network().HealAllLinks();
     IsolateNode(random_.DrawIndex(cluster_.node_count()));
   });
+}
+
+// The node stops, and a copy of its directory runs without its witness. Later the original returns.
+void FaultInjector::RunCopiedDirectory(std::size_t node_index) {
+  const auto is_finalized = [](const Node* node) {
+    return node->context().membership.version_gate().IsFinalized();
+  };
+  if (old_disk_image_ || cluster_.HasStoppedNode() ||
+      !std::ranges::all_of(cluster_.ListRunningNodes(), is_finalized)) {
+    return;
+  }
+  const std::size_t damaged_index = SelectDamagedNode(node_index);
+  SimulatedMachine& machine = cluster_.machine(damaged_index);
+  machine.Crash();
+  old_disk_image_ = machine.disk().CopyImage();
+  old_witness_ = machine.disk().TakeMappedFiles();
+  std::ignore = cluster_.StartNode(damaged_index);
+  // The copy needs every member to become verified, and can do harm only afterwards.
+  cluster_.world().ScheduleAction(random_.DrawDuration(10ms, 3s),
+                                  guard_.Wrap([this, damaged_index] {
+                                    if (old_witness_) RollBackDisk(damaged_index);
+                                  }));
 }
 
 void FaultInjector::CorruptDisk(std::size_t node_index) {

@@ -21,7 +21,8 @@ std::string ToyNode::GetLocalValue(const std::string& key) const {
   return state != nullptr && state->records().contains(key) ? state->records().at(key) : "";
 }
 
-ToyCluster::ToyCluster(std::uint64_t seed) : world(seed) {
+ToyCluster::ToyCluster(std::uint64_t seed, ClusterVersion version)
+    : version_gate(std::make_shared<VersionGate>(version)), world(seed) {
   spdlog::set_level(spdlog::level::off);
   spdlog::cfg::load_env_levels();
   for (ToyNode& node : nodes) {
@@ -36,7 +37,9 @@ void ToyCluster::StartNode(ToyNode& node) {
   Metrics& metrics = node.machine->Own(std::make_unique<Metrics>());
   Transport& transport = node.machine->Own(Transport::Create(runtime, {.self = node.peer.id}));
   ASSERT_TRUE(transport.Listen(node.peer.address).ok());
-  GroupHostOptions options{node.peer, "/data", "/run", limits};
+  GroupHostOptions options{node.peer, "/data", node.runtime_directory, limits};
+  options.version_gate = version_gate;
+  if (awaits_restart_confirmation) options.is_node_dead = [](NodeId) { return false; };
   options.inventory = FileInventory::Open(runtime.file_system(), "/data").value();
   options.create_state_machine = [this, &runtime, &node](Replica& replica) {
     auto state = std::make_unique<ToyStateMachine>(runtime, replica, applied_commands, &node.state);

@@ -18,6 +18,7 @@ using namespace std::chrono_literals;  // NOLINT(google-build-using-namespace)
 struct ToyNode {
   SimulatedMachine* machine = nullptr;
   Peer peer;
+  std::string runtime_directory = "/run";
   GroupHost* host = nullptr;
   ToyStateMachine* state = nullptr;
   bool open_hangs = false;  // Applies to the state machines that are created later.
@@ -41,7 +42,7 @@ class ToyCluster {
   template <typename T>
   using Future = std::shared_ptr<std::optional<T>>;
 
-  explicit ToyCluster(std::uint64_t seed = 1);
+  explicit ToyCluster(std::uint64_t seed = 1, ClusterVersion version = kLatestClusterVersion);
 
   void StartNode(ToyNode& node);
   void RebootNode(ToyNode& node);
@@ -74,6 +75,8 @@ class ToyCluster {
 
   // Options of the nodes that start later.
   GroupLimits limits = kLimits;
+  bool awaits_restart_confirmation = false;
+  const std::shared_ptr<VersionGate> version_gate;  // Of all nodes.
   std::map<NodeId, HostId> hosts;  // Any other node has a host of its own. Applies at once.
   Status (*verify_state_file)(FileSystem&, const std::string&) = ToyStateMachine::VerifyFile;
 

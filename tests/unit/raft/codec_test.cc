@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "unit/raft/test_group.h"
 
 namespace rpstore::raft {
@@ -21,6 +23,71 @@ TEST(RaftCodecTest, EveryTruncationOfARecordIsCorruption) {
 
 TEST(RaftCodecTest, MalformedConfigurationEntryIsCorruption) {
   EXPECT_FALSE(DecodeLogWrite(JoinSlices(EncodeLogWrite(MakeWrite(7, EntryType::kConfiguration)))));
+}
+
+TEST(RaftCodecTest, MalformedVerificationEntryIsCorruption) {
+  EXPECT_FALSE(DecodeLogWrite(JoinSlices(EncodeLogWrite(MakeWrite(7, EntryType::kVerification)))));
+}
+
+class VerificationCodecTest : public testing::Test {
+ protected:
+  static constexpr int kCaseCount = 2000;
+
+  // Every encoded length is equally likely.
+  std::uint64_t DrawNumber() {
+    const std::uint64_t shift = random_() % 64;
+    return random_() >> shift;
+  }
+  LogPosition DrawPosition() { return {Term{DrawNumber()}, LogIndex{DrawNumber()}}; }
+  Verification DrawVerification() { return {DrawPosition(), Incarnation{DrawNumber()}}; }
+  VerificationEntry DrawEntry() {
+    VerificationEntry entry{{NodeId{1 + random_() % 3}, Incarnation{random_() % 4}},
+                            random_() % 4 != 0};
+    if (random_() % 4 == 0) entry.earlier_position = DrawPosition();
+    return entry;
+  }
+
+  std::mt19937_64 random_{1};
+};
+
+TEST_F(VerificationCodecTest, EntriesAndMessagesRoundTrip) {
+  for (int count = 0; count < kCaseCount; ++count) {
+    const VerificationEntry entry = DrawEntry();
+    ASSERT_EQ(DecodeVerificationEntry(EncodeVerificationEntry(entry).view()).value(), entry);
+
+    const Message message{.kind = MessageKind::kSuperseded, .verification = DrawVerification()};
+    wire::RaftMessage encoded;
+    std::vector<Slice> payloads;
+    EncodeMessage(message, encoded, payloads);
+    ASSERT_TRUE(encoded.ParseFromString(encoded.SerializeAsString()));
+    std::string_view attachment;
+    ASSERT_EQ(DecodeMessage(encoded, attachment).value().verification, message.verification);
+  }
+}
+
+TEST_F(VerificationCodecTest, CheckpointAtAnyIndexRestoresTheRecordsOfTheLog) {
+  Log log(DurableState::ForNewGroup({.voters = MakePeers({kA, kB, kC})}).base, {});
+  const auto draw_index = [&] {
+    const LogIndex first = log.compaction_point().index;
+    return first + random_() % (log.GetLastIndex() - first + 1);
+  };
+  for (int count = 0; count < kCaseCount; ++count) {
+    log.Append({{Term{DrawNumber()}, log.GetLastIndex() + 1},
+                EntryType::kVerification,
+                EncodeVerificationEntry(DrawEntry())});
+    if (random_() % 8 == 0) log.TruncateFrom(draw_index() + 1);
+    if (random_() % 8 == 0) log.CompactThrough(draw_index());
+    const LogIndex index = draw_index();
+    const DurableState state =
+        DecodeDurableState(
+            EncodeDurableState({{}, log.GetBaseAt(index), log.CopyEntries(index + 1)}))
+            .value();
+    const Log restored(state.base, state.entries);
+    for (const NodeId node : {kA, kB, kC}) {
+      ASSERT_EQ(restored.GetVerificationRecord(node), log.GetVerificationRecord(node)) << count;
+    }
+  }
+  EXPECT_TRUE(log.HasVerificationRecords());
 }
 
 TEST(RaftCodecTest, EntriesMustFollowTheMessagePosition) {

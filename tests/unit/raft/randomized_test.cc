@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <tuple>
 
@@ -21,6 +22,23 @@ class RandomSchedule : public TestGroup {
     AddFaults();
   }
 
+  // Lets any number of copies of one replica take turns, each with its own disk and witness.
+  void AddCopyFaults() {
+    AddAction(5, [this](NodeId node) {
+      if (!SelectRolledBackNode(node)) return;
+      stopped_runs_[node].push_back({CopyDisk(node), GetRaft(node).verification()});
+      RestartWithDisk(node, CopyDisk(node));
+    });
+    AddAction(10, [this](NodeId node) {
+      std::vector<StoppedRun>& runs = stopped_runs_[node];
+      if (runs.empty() || !SelectRolledBackNode(node)) return;
+      const StoppedRun run =
+          std::exchange(runs[runs.size() - 1 - random_() % std::min<std::size_t>(runs.size(), 3)],
+                        {CopyDisk(node), GetRaft(node).verification()});
+      RestartWithDisk(node, run.disk, run.witness);
+    });
+  }
+
   void RunSteps(int step_count) {
     std::discrete_distribution<std::size_t> draw_action(weights_.begin(), weights_.end());
     for (int step = 0; step < step_count; ++step) {
@@ -29,6 +47,23 @@ class RandomSchedule : public TestGroup {
   }
 
  private:
+  struct StoppedRun {
+    DurableState disk;
+    Verification witness;
+  };
+
+  // The fault model allows one rolled-back replica at a time.
+  bool SelectRolledBackNode(NodeId node) {
+    const Verification& current = GetRaft(rolled_back_).verification();
+    const bool is_superseded_copy =
+        !stopped_runs_.empty() &&
+        std::ranges::any_of(std::array{kA, kB, kC, kD, kE}, [&](NodeId holder) {
+          return current.IsSupersededBy(GetRaft(holder).log().GetVerificationRecord(rolled_back_));
+        });
+    if (GetRaft(rolled_back_).verified() && !is_superseded_copy) rolled_back_ = node;
+    return node == rolled_back_;
+  }
+
   // Each seed scales each weight differently.
   void AddAction(double weight, std::function<void(NodeId)> action) {
     weights_.push_back(weight * static_cast<double>(1 + random_() % 4));
@@ -75,11 +110,8 @@ class RandomSchedule : public TestGroup {
         messages().push_back(old_messages_[random_() % old_messages_.size()]);
     });
     AddAction(3, [this](NodeId node) { old_disks_[node] = CopyDisk(node); });
-    // The fault model allows one rolled-back replica at a time.
     AddAction(2, [this](NodeId node) {
-      if (node != rolled_back_ && !GetRaft(rolled_back_).verified()) return;
-      rolled_back_ = node;
-      RestartWithDisk(node, old_disks_[node]);
+      if (SelectRolledBackNode(node)) RestartWithDisk(node, old_disks_[node]);
     });
   }
 
@@ -88,14 +120,16 @@ class RandomSchedule : public TestGroup {
   std::vector<std::function<void(NodeId)>> actions_;
   std::vector<Message> old_messages_;
   std::map<NodeId, DurableState> old_disks_;
+  std::map<NodeId, std::vector<StoppedRun>> stopped_runs_;
   NodeId rolled_back_ = kA;
 };
 
-TEST(RandomizedRaftTest, IsSafeUnderFaultsAndLiveAfterThem) {
+void RunSchedules(bool has_copies) {
   std::size_t snapshot_count = 0;
-  for (std::uint64_t seed = 1; seed <= kSeedCount && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= kSeedCount && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     RandomSchedule schedule(seed);
+    if (has_copies) schedule.AddCopyFaults();
     schedule.RunSteps(kStepsPerSeed);
     schedule.HealLinks();
     schedule.RunTicks(200);
@@ -103,6 +137,12 @@ TEST(RandomizedRaftTest, IsSafeUnderFaultsAndLiveAfterThem) {
     snapshot_count += schedule.installed_snapshot_count();
   }
   EXPECT_GT(snapshot_count, kSeedCount);
+}
+
+TEST(RandomizedRaftTest, IsSafeUnderFaultsAndLiveAfterThem) { RunSchedules(/*has_copies=*/false); }
+
+TEST(RandomizedRaftTest, IsSafeAndLiveIfCopiesOfAReplicaTakeTurns) {
+  RunSchedules(/*has_copies=*/true);
 }
 
 }  // namespace
