@@ -24,18 +24,22 @@ class RandomSchedule : public TestGroup {
 
   // Lets any number of copies of one replica take turns, each with its own disk and witness.
   void AddCopyFaults() {
-    AddAction(5, [this](NodeId node) {
-      if (!SelectRolledBackNode(node)) return;
+    AddAction(2, [this](NodeId node) {
+      if (!GetRaft(node).verified() || !SelectRolledBackNode(node)) return;
       stopped_runs_[node].push_back({CopyDisk(node), GetRaft(node).verification()});
       RestartWithDisk(node, CopyDisk(node));
+      HealLinks();
     });
     AddAction(10, [this](NodeId node) {
       std::vector<StoppedRun>& runs = stopped_runs_[node];
-      if (runs.empty() || !SelectRolledBackNode(node)) return;
-      const StoppedRun run =
-          std::exchange(runs[runs.size() - 1 - random_() % std::min<std::size_t>(runs.size(), 3)],
-                        {CopyDisk(node), GetRaft(node).verification()});
+      if (runs.empty() || GetRaft(node).verification().IsEmpty() || !SelectRolledBackNode(node))
+        return;
+      const StoppedRun run = std::exchange(runs[random_() % runs.size()],
+                                           {CopyDisk(node), GetRaft(node).verification()});
       RestartWithDisk(node, run.disk, run.witness);
+      // A loss shows only while the other replica that has the entry is cut off.
+      HealLinks();
+      if (const NodeId leader = FindLeader(); leader != NodeId{}) Isolate(leader);
     });
   }
 
