@@ -17,6 +17,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 
 - [groups](groups.md): Long-lived groups instead of a Raft group per bucket.
 - [verified-quorum](verified-quorum.md): Raft with disks that may be rolled back or damaged.
+- [verification-records](verification-records.md): Keeping an original from voting after its copy has run.
 - [read-barrier](read-barrier.md): Linearizable reads while a leader fails.
 - [replication-rounds](replication-rounds.md): How a leader batches log entries and syncs.
 - [failover](failover.md): What a write waits for when a leader fails.

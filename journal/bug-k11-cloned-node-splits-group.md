@@ -1,4 +1,4 @@
-# k11-cloned-node-splits-group: two processes with one node id both voted (partly fixed)
+# k11-cloned-node-splits-group: two processes with one node id both voted (fixed)
 
 **Found by:** known from the design; shown by an independent model-run test of the operator's cluster commands.
 
@@ -10,11 +10,16 @@
 what the first has acknowledged. They exit only
 [after 30 s](bug-suspended-node-looks-healthy.md), because the first to notice must stay until the second has.
 
-**Remainder:** Copies that never reach each other. Let the copy acknowledge a write together with B, and let both stop. The original, with its
-witness, and the lagging C then have exactly the state and the messages of a run without a copy or that write, in which they must form a quorum. So no
-rule can refuse only the first run. The same holds between the start of the second process and its detection.
+That left copies that never reach each other, or that run in turn. [Verification records](verification-records.md) close those: each member records the latest verification
+of the others, and drops the messages of an earlier run.
+
+**Wrong proof:** We had written that no rule could. Let the copy acknowledge a write together with B, and let both stop; then, we argued, the original and the lagging C have exactly the
+state of a run without a copy, in which they must form a quorum. But C's state differs. The copy starts unverified, so it acknowledges nothing with B alone until its verification entry
+is committed, and that needs C.
+
+**Limit:** Records begin when the upgrade to 0.7 is finalized. An original that returns before that is not refused.
 
 **Cost:** A copy that is started by mistake stops the original's replicas until the original is restarted.
 
-**Test:** `NodeIdentityTest.TwoProcessesWithOneIdFormNoQuorumUntilOneIsRestartedAlone`. `OriginalKnowsTheWritesOfACopyThatRanWhileItWasStopped` is the
-expected failure.
+**Tests:** `NodeIdentityTest.TwoProcessesWithOneIdFormNoQuorumUntilOneIsRestartedAlone`, `CopiedDirectoryTest`, `VerificationTest`, `LeaderReadCopyTest` and
+`tests/cluster/test_copied_directories.py`.

@@ -14,7 +14,11 @@ An independent model-run test then showed that a witness left in an earlier `--r
 directory, and a start with another one deletes the previous witness. Comparing the paths as strings deleted the current witness after a trailing slash was added, so the
 directories themselves are compared.
 
-**Failed attempt:** Distrusting the witness of an earlier release, which has no ctime. An upgrade with one node down then left its groups without a quorum.
+A runtime directory that was renamed away and back changes no file's ctime, and the directory's own cannot serve, since nodes share it. But the run in between had no witness
+and was verified anew, so its [verification record](verification-records.md) supersedes the old witness.
+
+A witness of 0.5.0 has no ctime, and is no longer trusted. 0.6.0 had kept trusting it, since an upgrade with one node down otherwise left its groups without a quorum. An upgrade from 0.5.0
+now needs all three members of a group.
 
 **Cost:** A start counts as a reboot after `chown` or `chmod` of the file, after a change of `--runtime-dir`, and with a runtime directory that is not on tmpfs.
 
@@ -25,8 +29,12 @@ Clocks do not help. The monotonic clocks are part of the restored state. The wal
 first vote. And a step of the wall clock, or a pause of a virtual machine, shows the same jump, so dropping the flag would make a group wait in cases
 where it must serve. A sound signal must come from outside the machine's state, such as a hypervisor's generation id; none is read.
 
-Two restores of files also stay undetected: an earlier release's witness, whether copied or left in a previous `--runtime-dir`, and a runtime directory that was renamed away and back, which changes no file's
-ctime. The directory's own ctime cannot serve, since nodes share the directory.
+The loss is no longer silent if A still knows that it committed the write. When the new leader commits another entry at that index, A retains its copy, `status` reports `diverged_copy`, and
+`rpstore salvage` reads the write. It stays silent if A has restarted and forgotten the commit, if A is replaced or gets a snapshot before it sees the conflict, or if B led and reuses its term.
 
-**Tests:** `test_witness_is_deleted_only_if_the_runtime_directory_changes`, `WitnessTest.StartWithAnotherRuntimeDirectoryDeletesThePreviousWitness`, `WitnessCopyTest` and `RestoredWitnessTest`, whose `MachineThatResumesFromAMemorySnapshotIsNotTrusted` is the expected failure.
-`OutdatedWitnessTest` and `OutdatedReleaseWitnessTest` have the expected failures of the renamed directory and of the earlier release's witness.
+**Peers:** CockroachDB's maintainers say that restoring one node from a backup is not safe, because its Raft state goes back
+([docs issue 269](https://github.com/cockroachdb/docs/issues/269)). An etcd member with an old data directory sometimes starts, and sometimes panics with `tocommit is out of range`
+([issue 13509](https://github.com/etcd-io/etcd/issues/13509)).
+
+**Tests:** `test_witness_is_deleted_only_if_the_runtime_directory_changes`, `WitnessTest.StartWithAnotherRuntimeDirectoryDeletesThePreviousWitness`, `WitnessCopyTest`, `OutdatedReleaseWitnessTest`,
+`SupersededReplicaTest`, `MemorySnapshotTest` and `RestoredWitnessTest`, whose `MachineThatResumesFromAMemorySnapshotIsNotTrusted` is the expected failure.
