@@ -3,7 +3,10 @@
 #include "base/error.h"
 #include "bucket/state/commands.h"
 #include "bucket/state/recovery_commands.h"
+#include "bucket/state/retention_commands.h"
 #include "bucket/state/state_codec.h"
+#include "bucket/state/stored_regions.h"
+#include "routing/coverage_set.h"
 
 namespace rpstore::bucket {
 namespace {
@@ -65,6 +68,12 @@ void BucketStateMachine::OnCheckpointReplaced() {
   obsolete_bytes_after_checkpoint_ = state_.store->GetObsoleteBytes();
 }
 
+std::vector<KeyRange> BucketStateMachine::ListStoredRanges() const {
+  CoverageSet ranges;
+  for (const KeyRegion& region : ListCompleteRegions(state_)) ranges.Add(region.range);
+  return ranges.ListCovered(KeyRange::All());
+}
+
 StateMachine::ApplyResult BucketStateMachine::Apply(LogPosition position, const Slice& command) {
   host_.disk_space.AddWrittenBytes(command.size());
   return IsWriteEntry(command) ? ApplyWrites(position, command)
@@ -92,7 +101,18 @@ StateMachine::ApplyResult BucketStateMachine::ApplyControlCommand(LogPosition po
     return ApplyResult::kSuspended;
   }
   ApplyContext context{host_.runtime, state_};
+  // One copy has the records of all buckets that a repair releases.
+  if (command.has_repair_id()) has_repair_copy_ = false;
+  if (command.has_release() && !std::exchange(has_repair_copy_, true)) {
+    replica_.RetainAppliedState(CopyReason::kSuperseded);
+  }
+  const bool has_expirable_records = (command.has_retention() || command.has_checked_retention()) &&
+                                     state_.store->EstimateBytes(KeyRange::All()) > 0;
+  const RetentionState previous_retention = state_.retention;
   Status result = ApplyCommand(context, command, *payload);
+  if (has_expirable_records && IsCutoffJump(previous_retention, state_.retention)) {
+    replica_.RetainAppliedState(CopyReason::kCutoff);
+  }
   if (command.has_hash_id()) {
     if (hashers_.size() == kMaxRetainedHashes) hashers_.pop_front();
     hashers_.emplace_back(command.hash_id(), std::make_unique<StateHasher>(host_.runtime, state_));

@@ -40,6 +40,7 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   bool NeedsCheckpoint(Duration checkpoint_age) const override;
   void OnCheckpointReplaced() override;
   Status CheckDisk() const override { return state_.store->CheckDisk(); }
+  std::vector<KeyRange> ListStoredRanges() const override;
   ApplyResult Apply(LogPosition position, const Slice& command) override;
   void ApplyForcedRecovery() override;
   bool IsAffecting(const Slice& command, std::span<const KeyRange> ranges) const override;
@@ -118,6 +119,7 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   std::deque<std::pair<std::uint64_t, std::unique_ptr<StateHasher>>> hashers_;  // By hash id.
   std::unique_ptr<Leader> leader_;
   std::uint64_t obsolete_bytes_after_checkpoint_ = 0;
+  bool has_repair_copy_ = false;
   RateMeter write_rate_;
   RateMeter sent_byte_rate_;
   TimePoint apply_time_;  // Read once for each write entry.

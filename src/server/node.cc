@@ -173,6 +173,9 @@ class AssembledNode : public Node {
       return entry == membership_->nodes().end() ? HostId{} : entry->second.host;
     };
     options.is_disk_full = [this] { return buckets_->GetDiskPressure() == DiskPressure::kFull; };
+    options.has_disk_pressure = [this] {
+      return buckets_->GetDiskPressure() != DiskPressure::kNone;
+    };
     options.is_migration_pending = [this] { return data_directory_.is_migration_pending(); };
     options.has_duplicate = [this] { return !membership_->ListDuplicateAddresses().empty(); };
     options.may_store_records = [this](const Replica& replica) {

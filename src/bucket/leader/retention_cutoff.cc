@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "bucket/state/retention_commands.h"
 #include "bucket/state/state_codec.h"
 
 namespace rpstore::bucket {
@@ -12,7 +13,7 @@ constexpr Duration kMaxProposalInterval = std::chrono::seconds(10);
 // Relative to the leader's monotonic clock. The excess lets a cutoff catch up after downtime.
 constexpr std::uint64_t kMaxCutoffRate = 2;
 // A longer time between two proposals may be a jump of the monotonic clock.
-constexpr Duration kMaxCreditedInterval = 3 * kMaxProposalInterval;
+constexpr Duration kMaxCreditedInterval = kMaxCutoffStep / kMaxCutoffRate;
 constexpr Duration kMaxAgreeingClockOffset = std::chrono::seconds(10);
 // From the end of one check to the start of the next. A check may read the whole store.
 constexpr Duration kCheckInterval = std::chrono::seconds(10);

@@ -28,6 +28,13 @@ std::uint64_t GetUncheckedCutoffUs(const GroupState& state, const RetentionState
 
 }  // namespace
 
+bool IsCutoffJump(const RetentionState& previous, const RetentionState& next) {
+  const bool has_passed_check = previous.setting_version == next.setting_version;
+  const std::uint64_t safe_cutoff_us =
+      std::max(previous.cutoff_us, has_passed_check ? previous.unchecked_cutoff_us : 0);
+  return next.cutoff_us > safe_cutoff_us + kMaxCutoffStep / std::chrono::microseconds(1);
+}
+
 void ApplyRetention(ApplyContext& context, const RetentionState& retention) {
   GroupState& state = context.state;
   if (!retention.Supersedes(state.retention)) return;

@@ -14,6 +14,13 @@ namespace rpstore::bucket {
 // checked one, and starts no handoff, until its leader has found no such record or the setting
 // changes.
 
+// The rate limit lets one entry advance the cutoff by at most this much.
+inline constexpr Duration kMaxCutoffStep = std::chrono::minutes(1);
+
+// Returns whether `next` may expire records that the rate limit would have kept, and for which the
+// group has not checked.
+bool IsCutoffJump(const RetentionState& previous, const RetentionState& next);
+
 // Does nothing unless `retention` has a newer setting, or a later cutoff under the same setting
 // while expiry is not suspended.
 void ApplyRetention(ApplyContext& context, const RetentionState& retention);

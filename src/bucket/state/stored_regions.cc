@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "base/error.h"
+#include "routing/coverage_set.h"
 
 namespace rpstore::bucket {
 namespace {
@@ -43,6 +44,22 @@ bool IsAnyKeyStored(const GroupState& state, const KeyRange& range, SlotMask slo
   return HasUnownedRegion(state, [&](const KeyRange& stored_range, SlotMask stored_slots) {
     return stored_slots.Overlaps(slots) && stored_range.Overlaps(range);
   });
+}
+
+std::vector<KeyRegion> ListCompleteRegions(const GroupState& state) {
+  CoverageSet regions;
+  const auto add_region = [&regions](const KeyRange& range, SlotMask slots) {
+    regions.Add(range, slots);
+    return false;
+  };
+  for (const OwnedBucket& bucket : state.buckets.GetAll()) {
+    add_region(bucket.descriptor.range, bucket.descriptor.slots);
+  }
+  HasUnownedRegion(state, add_region);
+  for (const auto& [id, handoff] : state.incoming) {
+    if (!handoff.IsPrepared()) regions.Remove(handoff.region.range, handoff.region.slots);
+  }
+  return regions.ListCoveredRegions({KeyRange::All()});
 }
 
 std::shared_ptr<RangeSnapshot> PinRegion(const GroupState& state, const KeyRegion& region) {

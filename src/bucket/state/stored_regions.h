@@ -9,6 +9,8 @@ namespace rpstore::bucket {
 // record outside them. So slots need filtering only where two of them overlap in range.
 
 bool IsAnyKeyStored(const GroupState& state, const KeyRange& range, SlotMask slots);
+// Returns the regions of which the store has every record, which excludes unprepared handoffs.
+std::vector<KeyRegion> ListCompleteRegions(const GroupState& state);
 
 // Returns a snapshot of the records of `region`, and of no other slot.
 std::shared_ptr<RangeSnapshot> PinRegion(const GroupState& state, const KeyRegion& region);

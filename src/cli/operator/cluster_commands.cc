@@ -6,6 +6,7 @@
 #include "cli/connection_flags.h"
 #include "cli/console.h"
 #include "cli/operator/admin_client.h"
+#include "cli/operator/copy_commands.h"
 #include "cli/operator/report_format.h"
 #include "cli/operator/status_format.h"
 #include "membership/cluster_settings.h"
@@ -125,6 +126,7 @@ Status RepairOwnership(Client& client, bool accept_data_loss, std::chrono::nanos
     }
     RP_RETURN_IF_ERROR(WriteChangeSummary(summary));  // Flushes, since `verify` can take hours.
     PrintRemovalNotes(result);
+    if (!result.contains("planned_changes")) PrintRetainedCopies(result);
     if (result["ok"] == true) return VerifyCluster(client);
     if (!result.contains("planned_changes"))
       return MakeStatus(StatusCode::kUnavailable, "repair stopped: {}", result.value("error", ""));

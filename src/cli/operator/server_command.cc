@@ -115,8 +115,11 @@ std::size_t CountUsableCores() {
 void ExitIfRemovedAsDead(const NodeContext& context) {
   const NodeId id = context.membership.self().peer.id;
   if (context.membership.GetNodeMode(id) < NodeMode::kDead) return;
-  spdlog::critical("node {:016x} was removed with --dead; empty {} to start it as a new node",
-                   ToInteger(id), context.data_directory);
+  spdlog::critical(
+      "node {:016x} was removed with --dead. {} may hold the only copy of acknowledged writes, "
+      "which "
+      "`rpstore salvage` reads; move the directory away to start this machine as a new node",
+      ToInteger(id), context.data_directory);
   std::_Exit(kInvalidArgumentExitStatus);
 }
 

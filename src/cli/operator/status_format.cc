@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "cli/operator/copy_commands.h"
 #include "cli/operator/report_format.h"
 
 namespace rpstore {
@@ -71,6 +72,8 @@ void PrintBusiest(const char* heading, json rows, const std::vector<std::string>
 void PrintStatus(json status) {
   PrintProblems(status);
   PrintTotals(status);
+  constexpr std::size_t kMaxPrintedCopies = 5;
+  PrintRetainedCopies(status, kMaxPrintedCopies);
   if (status["zones"].size() > 1) {
     PrintJsonTable(status["zones"], {"zone", "nodes_up", "nodes_down", "groups", "leaders",
                                      "data_bytes", "writes_per_second"});

@@ -29,12 +29,14 @@ struct CommandDefinition {
   bool allowed_before_init = false;
 };
 
-constexpr std::array<CommandDefinition, 11> kCommands = {{
+constexpr std::array<CommandDefinition, 13> kCommands = {{
     {.name = "status", .run = admin::RunStatus, .read_only = true, .allowed_before_init = true},
     {.name = "buckets", .run = admin::RunBuckets, .read_only = true},
     {.name = "config-get", .run = admin::RunConfigGet, .read_only = true},
     {.name = "config-set", .run = admin::RunConfigSet},
     {.name = "init", .run = admin::RunInit, .allowed_before_init = true},
+    {.name = "copies-list", .run = admin::RunCopiesList, .read_only = true},
+    {.name = "copies-delete", .run = admin::RunCopiesDelete},
     {.name = "verify", .run = admin::RunVerify},
     {.name = "repair", .run = admin::RunRepair},
     {.name = "node-drain", .run = admin::RunNodeDrain},

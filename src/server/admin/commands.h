@@ -62,6 +62,8 @@ void RunConfigGet(const InvocationPointer& invocation);
 void RunConfigSet(const InvocationPointer& invocation);
 void RunStatus(const InvocationPointer& invocation);
 void RunBuckets(const InvocationPointer& invocation);
+void RunCopiesList(const InvocationPointer& invocation);
+void RunCopiesDelete(const InvocationPointer& invocation);
 void RunVerify(const InvocationPointer& invocation);
 void RunRepair(const InvocationPointer& invocation);
 void RunNodeDrain(const InvocationPointer& invocation);

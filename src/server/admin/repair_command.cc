@@ -16,6 +16,7 @@
 #include "server/admin/commands.h"
 #include "server/admin/node_removal.h"
 #include "server/admin/repair_obstacles.h"
+#include "server/admin/retained_copies.h"
 #include "server/admin/retention_suspension.h"
 #include "server/survey/dead_leases.h"
 
@@ -55,6 +56,7 @@ class Repair : public std::enable_shared_from_this<Repair> {
     was_paused_ = false;
     wire::NodeReportRequest request;
     request.set_lists_handoffs(true);
+    request.set_lists_retained_copies(true);
     request.set_computes_dead_nodes_digest(true);
     for (const OwnershipChange& change : changes_) {
       ToWire(change.region, *request.add_probed_regions());
@@ -316,6 +318,7 @@ class Repair : public std::enable_shared_from_this<Repair> {
                              {"error", error},
                              {"changes", executed_},
                              {"departed_nodes", departed_nodes_}};
+    AddRetainedCopies(survey_, kMaxSummarizedCopies, result);
     if (!planned_changes_.empty()) result["planned_changes"] = planned_changes_;
     if (!departed_nodes_.empty()) result["precondition"] = kForcedRecoveryPrecondition;
     if (error.empty()) AddSuspendedRetention(invocation_->context.membership, result);

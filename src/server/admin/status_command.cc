@@ -12,6 +12,7 @@
 #include "protocol/json_bytes.h"
 #include "runtime/address.h"
 #include "server/admin/commands.h"
+#include "server/admin/retained_copies.h"
 #include "server/admin/retention_survey.h"
 #include "server/admin/retention_suspension.h"
 #include "server/admin/status_problems.h"
@@ -242,6 +243,7 @@ json DescribeCluster(const Membership& membership, const ClusterSurvey& survey) 
   status["foreign_addresses"] = ListForeignAddresses(survey);
   SummarizeNodes(status);
   AddGroups(survey, status);
+  AddRetainedCopies(survey, kMaxSummarizedCopies, status);
   status["busiest_routes"] = ListBusiestRoutes(survey);
   status["busiest_ranges"] = ListBusiestRanges(survey);
   return status;
@@ -274,6 +276,7 @@ void RunStatus(const InvocationPointer& invocation) {
   wire::NodeReportRequest request;
   request.set_lists_handoffs(true);
   request.set_lists_busiest(true);
+  request.set_lists_retained_copies(true);
   request.set_computes_bounds_digest(true);
   SurveyCluster(
       invocation->context,

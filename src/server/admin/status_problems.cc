@@ -275,6 +275,17 @@ void AddZoneWarnings(const json& status, json& problems) {
   }
 }
 
+void AddDivergedCopyWarning(const json& status, json& problems) {
+  const json copies = status.value("retained_copies", json::array());
+  const auto has_diverged = [](const json& copy) { return copy.at("reason") == "diverged"; };
+  if (absl::c_none_of(copies, has_diverged)) return;
+  problems += MakeProblem(
+      "warning", "diverged_copy",
+      fmt::format("Acknowledged writes may exist only in a retained copy on {}. Merge it with "
+                  "`rpstore salvage` and `rpstore restore`, then run `rpstore copies delete`.",
+                  ListNames(copies, "node", has_diverged)));
+}
+
 }  // namespace
 
 json ListProblems(const json& status) {
@@ -282,6 +293,7 @@ json ListProblems(const json& status) {
   AddOutages(status, problems);
   AddNodeOutages(status, problems);
   AddLeaseProblems(status, problems);
+  AddDivergedCopyWarning(status, problems);
   AddNodeWarnings(status, problems);
   AddUpgradeWarnings(status, problems);
   AddProgressWarnings(status, problems);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "group/retained_copy_files.h"
 #include "index/locator.h"
 #include "placement/topology.h"
 #include "protocol/frame.h"
@@ -133,6 +134,17 @@ void DescribeHash(const BucketGroup& group, std::uint64_t hash_id, wire::Replica
   if (hash && !*hash) report.set_hash_error(EncodeStatus(hash->error()));
 }
 
+void DescribeRetainedCopies(const GroupHost& groups, wire::NodeReport& report) {
+  constexpr std::size_t kMaxReportedCopies = 128;
+  std::vector<RetainedCopy> copies = groups.ListRetainedCopies();
+  report.set_retained_copy_count(copies.size());
+  std::ranges::sort(copies, IsCopyListedBefore);
+  copies.resize(std::min(copies.size(), kMaxReportedCopies));
+  for (const RetainedCopy& copy : copies) {
+    *report.add_retained_copies() = replication::EncodeCopy(copy);
+  }
+}
+
 wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportRequest& request) {
   const NodeInfo& self = context.membership.self();
   wire::NodeReport report;
@@ -188,6 +200,7 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
     if (request.hash_id() != 0) DescribeHash(*group, request.hash_id(), entry);
   }
   if (!selection.empty()) return report;
+  if (request.lists_retained_copies()) DescribeRetainedCopies(context.groups, report);
   report.set_node_list_digest(ComputeNodeListDigest(context.membership));
   for (const GroupId group : ListAbsentGroups(context)) report.add_absent_groups(ToInteger(group));
   for (const GroupId group : context.groups.ListHeldGroups()) {
@@ -331,6 +344,8 @@ void RegisterNodeReportHandler(const NodeContext& context) {
       return RelayReportRequest(context, std::move(request), incoming.reply_token);
     }
     RaiseUpgradeStage(context, request.upgrade_stage());
+    for (const std::string& name : request.deleted_copies())
+      context.groups.DeleteRetainedCopy(name);
     if (request.start_hash()) return StartHash(context, request, incoming.reply_token);
     if (request.registers_repair()) {
       // The owner of a key may from now on be an empty bucket that `repair` has created.

@@ -1,0 +1,1 @@
+rpstore_add_module(salvage rpstore_bucket rpstore_transfer)

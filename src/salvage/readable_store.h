@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+
+#include "routing/coverage_set.h"
+#include "rpstore/status.h"
+
+namespace rpstore::salvage {
+
+// A store that opens and has no damage.
+struct ReadableStore {
+  std::string manifest;
+  // The keys whose records may be missing from it. Those that it has are the newest versions.
+  CoverageSet unreadable_keys;
+};
+
+// Fills the empty `work_directory` with the readable part of the store that `manifest` describes in
+// `state_path`. Opening a store deletes and rewrites files, so intact files are symbolic links.
+// Blocks, and modifies nothing in `state_path`.
+Result<ReadableStore> PrepareReadableStore(const std::string& manifest,
+                                           const std::string& state_path,
+                                           const std::string& work_directory);
+
+}  // namespace rpstore::salvage

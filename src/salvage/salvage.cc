@@ -1,0 +1,91 @@
+#include "salvage/salvage.h"
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/error.h"
+#include "membership/saved_view_file.h"
+#include "runtime/posix_file_system.h"
+#include "salvage/copy_export.h"
+
+namespace rpstore {
+namespace {
+
+Status CheckDataDirectory(const std::string& path) {
+  const auto names = GetPosixFileSystem().ListDirectory(path);
+  if (!names) return {StatusCode::kInvalidArgument, names.error().message()};
+  if (std::ranges::any_of(*names, [](const std::string& name) {
+        return name == "groups" || name == "retained" || name.starts_with("thread-");
+      })) {
+    return Status::Ok();
+  }
+  return MakeStatus(StatusCode::kInvalidArgument,
+                    "{} is not the data directory of a node: it has neither groups/ nor retained/",
+                    path);
+}
+
+Status CreateOutputDirectory(const SalvageOptions& options) {
+  namespace fs = std::filesystem;
+  std::error_code error;
+  const fs::path relative_path =
+      fs::relative(fs::absolute(options.output_directory, error), options.data_directory, error);
+  if (!relative_path.empty() && *relative_path.begin() != "..") {
+    return MakeStatus(StatusCode::kInvalidArgument, "--output {} is inside the data directory {}",
+                      options.output_directory, options.data_directory);
+  }
+  FileSystem& file_system = GetPosixFileSystem();
+  if (const Status status = file_system.CreateDirectories(options.output_directory); !status.ok()) {
+    return {StatusCode::kInvalidArgument, status.message()};
+  }
+  const auto names = file_system.ListDirectory(options.output_directory);
+  if (!names) return names.error();
+  if (names->empty()) return Status::Ok();
+  return MakeStatus(StatusCode::kInvalidArgument,
+                    "--output {} is not empty; choose a new directory", options.output_directory);
+}
+
+Result<BackupSummary> WriteCopyBackup(const salvage::FoundCopy& copy, const BackupSummary& header,
+                                      const std::string& output_directory) {
+  if (!copy.stored) return MakeError(copy.stored.error());
+  FileSystem& file_system = GetPosixFileSystem();
+  const std::string path = fmt::format("{}/{}", output_directory, copy.name);
+  const std::string work_directory = path + "/work";
+  BackupWriter writer(path, {.summary = header});
+  Status status = file_system.CreateDirectories(work_directory);
+  if (status.ok()) status = salvage::ExportCopy(copy, work_directory, writer);
+  const bool is_kept = status.ok() && !writer.summary().salvage_origin->regions.empty();
+  const Status removal = file_system.Remove(is_kept ? work_directory : path);
+  if (!status.ok() || !removal.ok()) return MakeError(status.ok() ? removal : status);
+  return writer.summary();
+}
+
+}  // namespace
+
+Status SalvageDirectory(const SalvageOptions& options) {
+  RP_RETURN_IF_ERROR(CheckDataDirectory(options.data_directory));
+  RP_RETURN_IF_ERROR(CreateOutputDirectory(options));
+  FileSystem& file_system = GetPosixFileSystem();
+  const auto lock = file_system.LockDirectory(options.data_directory);
+  // A read-only network file system may refuse the lock, and has no running node.
+  const bool is_running = !lock && lock.error().code() == StatusCode::kUnavailable;
+  if (is_running) options.report_running_node();
+  BackupSummary header{.start_time =
+                           std::chrono::floor<Timestamp::duration>(Timestamp::clock::now())};
+  if (const ClusterId id = ReadSavedClusterId(file_system, options.data_directory);
+      id != ClusterId{}) {
+    header.cluster_id = fmt::format("{:016x}", ToInteger(id));
+  }
+  return salvage::VisitCopies(
+      options.data_directory, {options.group, /*includes_live_replicas=*/!is_running},
+      [&](const salvage::FoundCopy& copy) {
+        const SalvagedCopy result{
+            copy.name, WriteCopyBackup(copy, header, options.output_directory), copy.log_status};
+        if (!result.summary && result.summary.error().code() == StatusCode::kDiskFull) {
+          return result.summary.error();
+        }
+        options.report_copy(result);
+        return Status::Ok();
+      });
+}
+
+}  // namespace rpstore

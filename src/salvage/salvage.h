@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "transfer/backup_format.h"
+
+namespace rpstore {
+
+struct SalvagedCopy {
+  std::string name;  // Of its backup's directory.
+  // After an error there is no backup. Nor is there one if `salvage_origin` has no region.
+  Result<BackupSummary> summary;
+  Status log_status;  // An error if the copy may have had later log entries.
+
+  bool IsComplete() const {
+    return summary && log_status.ok() && summary->salvage_origin->unreadable_regions.empty();
+  }
+};
+
+struct SalvageOptions {
+  std::string data_directory;
+  std::string output_directory;  // New or empty, and outside `data_directory`.
+  GroupId group{};               // Zero selects all.
+  // Called first if a node runs on `data_directory`. Only its retained copies are then read.
+  std::function<void()> report_running_node = [] {};
+  std::function<void(const SalvagedCopy&)> report_copy;
+};
+
+// Writes one backup for each live replica and each retained copy of a data directory of any
+// release. A damaged copy is reported, and does not stop the others. Blocks, needs only read access
+// to the data directory, and keeps a node from starting on it meanwhile.
+Status SalvageDirectory(const SalvageOptions& options);
+
+}  // namespace rpstore
