@@ -39,7 +39,10 @@ class BucketStateMachine final : public StateMachine, public BucketGroup, privat
   void CreateCheckpoint(Callback<Result<Checkpoint>> done) override;
   bool NeedsCheckpoint(Duration checkpoint_age) const override;
   void OnCheckpointReplaced() override;
-  Status CheckDisk() const override { return state_.store->CheckDisk(); }
+  Status CheckDisk() const override {
+    const Status status = state_.store->CheckDisk();
+    return status.ok() && leader_ ? leader_->writes().CheckDisk() : status;
+  }
   std::vector<KeyRange> ListStoredRanges() const override;
   ApplyResult Apply(LogPosition position, const Slice& command) override;
   void ApplyForcedRecovery() override;

@@ -13,6 +13,7 @@
 #include "server/requests/scan_service.h"
 #include "server/requests/write_service.h"
 #include "storage/segment/segment_checksum.h"
+#include "storage/segment/segment_rebuild.h"
 #include "storage/wal/witness.h"
 
 namespace rpstore {
@@ -154,6 +155,7 @@ class AssembledNode : public Node {
       return buckets_->CreateStateMachine(replica);
     };
     options.verify_state_file = storage::VerifySegmentFile;
+    options.rebuild_state_file = storage::RebuildSegmentFile;
     options.find_peer = [this](NodeId node) -> const Peer* {
       const auto entry = membership_->nodes().find(node);
       return entry == membership_->nodes().end() ? nullptr : &entry->second.peer;

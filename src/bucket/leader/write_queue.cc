@@ -191,6 +191,7 @@ void WriteQueue::RefuseMisdirectedSealedMutations() {
     for (std::size_t index = 0; index < sealed.entry.mutation_count(); ++index) {
       const WriteAccess access = context_.state.GetWriteAccess(sealed.entry.GetMutation(index));
       if (access != WriteAccess::kMisdirected) continue;
+      context_.host.runtime.HitProbe("bucket.sealed_write_misdirected");
       sealed.entry.RefuseMutation(index, GetMutationStatus(MutationOutcome::kMisdirected));
     }
   }
