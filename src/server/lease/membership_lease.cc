@@ -37,7 +37,7 @@ MembershipLease::MembershipLease(Runtime& runtime, Transport& transport, Metrics
           "1 while the node refuses reads and writes because it reaches too few hosts.")),
       file_(runtime, metrics, options.directory + "/lease_hosts", kFileFormatVersion),
       holder_(LoadHosts(), IsEnforced()),
-      grantor_(TimePoint::min()),
+      grantor_(options.is_new_node ? TimePoint::min() : runtime.Now()),
       step_timer_(runtime.Schedule(Duration::zero(), [this] { RunStep(); })) {
   transport_.SetHandler(MessageType::kRenewLease,
                         [this](const Incoming& incoming) { HandleRenewal(incoming); });

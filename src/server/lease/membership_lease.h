@@ -38,8 +38,7 @@ class MembershipLease {
   Duration GetDeadLeaseTime() const;
 
  private:
-  // Not enforced until scans check the lease too.
-  bool IsEnforced() const { return false; }
+  bool IsEnforced() const { return is_enabled_ && membership_.version_gate().IsFinalized(); }
   std::set<HostId> LoadHosts();
   void SaveHosts(const std::set<HostId>& hosts);
   void HandleRenewal(const Incoming& incoming);

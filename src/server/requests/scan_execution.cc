@@ -4,6 +4,7 @@
 
 #include "routing/coverage_set.h"
 #include "routing/wire_conversion.h"
+#include "server/lease/membership_lease.h"
 #include "server/requests/scattered_range.h"
 
 namespace rpstore {
@@ -135,6 +136,8 @@ std::uint32_t ScanExecution::EndPhase() {
 }
 
 void ScanExecution::OnPinned(GroupId group, Result<std::vector<PinnedInterval>> pinned) {
+  // The barrier proves nothing if its quorum was declared dead.
+  if (pinned && !context_.lease.IsHeld()) pinned = MakeError(context_.lease.MakeRefusal());
   if (pinned) {
     for (PinnedInterval& interval : *pinned) AddPart(std::move(interval), group, Status::Ok());
   } else if (const BucketGroup* owner = context_.buckets.FindGroup(group)) {

@@ -38,7 +38,10 @@ Fleet::Fleet(const FleetOptions& options)
                 .node_count = options.server_count,
                 .zone_count = kZoneCount,
                 .settings = options.settings,
-                .configure_node = UseDefaultLimits}) {
+                .configure_node = [uses_lease = !options.no_membership_lease](NodeOptions& node) {
+                  UseDefaultLimits(node);
+                  node.uses_membership_lease = uses_lease;
+                }}) {
   if (const Status status = cluster_.Initialize(); !status.ok()) {
     throw std::runtime_error("cannot initialize the cluster: " + status.ToString());
   }

@@ -29,6 +29,7 @@ struct FleetOptions {
   double suspensions_per_second = 0;
   double server_megabits_per_second = 700;
   bool uses_tls = false;
+  bool no_membership_lease = false;
   std::map<std::string, std::string> settings;
 
   std::uint64_t route_count = 100;

@@ -35,6 +35,7 @@ void AddClusterOptions(CLI::App& command, FleetOptions& options) {
   command.add_option("--link-mbit", options.server_megabits_per_second, "Bandwidth of a server")
       ->check(CLI::PositiveNumber);
   command.add_flag("--tls", options.uses_tls, "Add a TLS handshake's CPU time to each connection");
+  command.add_flag("--no-membership-lease", options.no_membership_lease, "As for a server");
   command.add_option_function<std::map<std::string, std::string>>(
       "--set",
       [&options](const std::map<std::string, std::string>& settings) {

@@ -1,0 +1,349 @@
+// The membership lease: dead nodes stop before their ranges serve elsewhere, and others do not.
+#include "server/lease/membership_lease.h"
+
+#include <absl/algorithm/container.h>
+#include <gmock/gmock.h>
+#include <nlohmann/json.hpp>
+
+#include "protocol/frame.h"
+#include "simulation/harness/scenario_steps.h"
+#include "simulation/permanent_group_setup.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+using nlohmann::json;
+using testing::HasSubstr;
+using testing::Not;
+using NodeIndexes = std::vector<std::size_t>;
+
+constexpr char kKey[] = "key";
+
+class MembershipLeaseTest : public testing::Test {
+ protected:
+  explicit MembershipLeaseTest(std::size_t node_count = 7)
+      : cluster_({.node_count = node_count,
+                  .settings = {{"replace-after", "1h"}},
+                  .configure_node = [this](NodeOptions& options) {
+                    options.uses_membership_lease = uses_lease_;
+                  }}) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster_, client_, kKey));
+    members_ = cluster_.FindReplicaNodes(kKey);
+    pair_ = {members_.at(0), members_.at(1)};
+    ASSERT_EQ(stale_client_.Get(kKey), "old");
+  }
+
+  NodeIndexes ListOtherNodes(const NodeIndexes& nodes) const {
+    NodeIndexes others(cluster_.node_count());
+    absl::c_iota(others, 0);
+    std::erase_if(others, [&](std::size_t node) { return absl::c_linear_search(nodes, node); });
+    return others;
+  }
+
+  std::vector<std::string> ListAddresses(const NodeIndexes& nodes) {
+    std::vector<std::string> addresses;
+    for (const std::size_t node : nodes) addresses.push_back(cluster_.machine(node).address());
+    return addresses;
+  }
+
+  // Leaves `nodes` with `stale_client_`, and the other nodes with `client_`.
+  void CutOff(const NodeIndexes& nodes) {
+    SimulatedNetwork& network = world_.network();
+    for (const std::size_t other : ListOtherNodes(nodes)) {
+      network.CutLink(stale_client_.machine(), cluster_.machine(other));
+      for (const std::size_t node : nodes) {
+        network.CutLink(cluster_.machine(node), cluster_.machine(other));
+      }
+    }
+    for (const std::size_t node : nodes) network.CutLink(client_.machine(), cluster_.machine(node));
+  }
+
+  void RemoveDead(const NodeIndexes& nodes) {
+    const Result<json> result = client_.Administer(
+        "node-remove",
+        {{"nodes", ListAddresses(nodes)}, {"dead", true}, {"accept_data_loss", true}});
+    ASSERT_TRUE(result) << result.error().ToString();
+    ASSERT_FALSE(result->contains("recovery_waits_for")) << *result;
+  }
+
+  void Restart(const NodeIndexes& nodes) {
+    for (const std::size_t node : nodes) {
+      cluster_.machine(node).Crash();
+      ASSERT_TRUE(cluster_.StartNode(node).ok());
+      world_.RunFor(2s);
+    }
+  }
+
+  bool HasLease(std::size_t node) const { return cluster_.node(node)->context().lease.IsHeld(); }
+
+  // Runs until a leader outside `dead_nodes` serves kKey, which must be after their leases end.
+  void WaitForNewOwner(const NodeIndexes& dead_nodes) {
+    const auto is_owner = [this](std::size_t node) {
+      BucketGroup* group = cluster_.node(node)->context().buckets.FindOwner(kKey);
+      return group != nullptr && group->replica().IsLeader() &&
+             group->FindBucket(kKey) != nullptr &&
+             world_.GetProbeCount("recovery.range_confirmed") > 0;
+    };
+    const NodeIndexes others = ListOtherNodes(dead_nodes);
+    ASSERT_TRUE(world_.RunUntil([&] { return absl::c_any_of(others, is_owner); }, 45s));
+    for (const std::size_t node : dead_nodes) EXPECT_FALSE(HasLease(node)) << node;
+  }
+
+  void ExpectStaleClientIsRefused() {
+    EXPECT_FALSE(stale_client_.Put(kKey, "lost").ok());
+    EXPECT_EQ(stale_client_.Get(kKey).value_or("failed"), "failed");
+    EXPECT_GT(world_.GetProbeCount("lease.request_refused"), 0);
+  }
+
+  std::string GetStatusField(SimClient& client, const char* name) {
+    return client.Administer("status").value()[name].dump();
+  }
+
+  bool uses_lease_ = true;  // For the nodes that start from now on.
+  SimCluster cluster_;
+  SimulatedWorld& world_ = cluster_.world();
+  SimClient& client_ = cluster_.AddClient({.timeout = 120s});
+  SimClient& stale_client_ = cluster_.AddClient();
+  NodeIndexes members_;  // Of the group that owns kKey, the leader first.
+  NodeIndexes pair_;     // The first two of them.
+};
+
+TEST_F(MembershipLeaseTest, RecoveredRangeWaitsForThePairAndStatusSaysSo) {
+  CutOff(pair_);
+  ASSERT_NO_FATAL_FAILURE(RemoveDead(pair_));
+  world_.RunFor(10s);
+  ASSERT_EQ(stale_client_.Get(kKey), "old");
+  EXPECT_THAT(GetStatusField(client_, "unavailable_ranges"), HasSubstr("lease of a dead node"));
+  ASSERT_NO_FATAL_FAILURE(WaitForNewOwner(pair_));
+  ASSERT_TRUE(client_.Put(kKey, "new").ok());
+  ExpectStaleClientIsRefused();
+  EXPECT_TRUE(cluster_.CheckHistory().ok()) << cluster_.CheckHistory().ToString();
+}
+
+TEST_F(MembershipLeaseTest, RecoveryDoesNotWaitForNodesThatWereLostLongAgo) {
+  for (const std::size_t node : pair_) cluster_.DestroyNode(node);
+  world_.RunFor(35s);
+  ASSERT_NO_FATAL_FAILURE(RemoveDead(pair_));
+  EXPECT_EQ(cluster_.AddClient({.timeout = 10s}).Get(kKey), "old");
+}
+
+TEST_F(MembershipLeaseTest, RestartedGrantorsAssumeThatTheyHaveJustGranted) {
+  const std::size_t seed = members_[2];
+  CutOff(pair_);
+  for (const std::size_t node : ListOtherNodes(pair_)) {
+    cluster_.machine(node).Crash();
+    ASSERT_TRUE(cluster_.StartNode(node).ok());
+  }
+  world_.RunFor(11s);
+  ASSERT_LT(cluster_.node(seed)->context().lease.GetDeadLeaseTime(), 23s);
+  ASSERT_NO_FATAL_FAILURE(RemoveDead(pair_));
+  WaitForNewOwner(pair_);
+}
+
+// Its members reach the others, but hear nothing of their removal.
+TEST_F(MembershipLeaseTest, DeadPairGetsNoGrant) {
+  world_.network().SetFrameFilter([this](auto& from, auto& to, const Slice& bytes) {
+    const bool crosses =
+        absl::c_linear_search(pair_, from.index()) != absl::c_linear_search(pair_, to.index());
+    const FrameHeader header = DecodeFrame(bytes)->header;
+    return FrameFault{.drop = crosses && header.kind != FrameKind::kWelcome && header.type != MessageType::kRenewLease};
+  });
+  world_.RunFor(60s);
+  ASSERT_TRUE(HasLease(pair_[0]));
+  ASSERT_NO_FATAL_FAILURE(RemoveDead(pair_));
+  WaitForNewOwner(pair_);
+}
+
+TEST_F(MembershipLeaseTest, RepairWaitsForAWholeGroupThatKeepsRunning) {
+  CutOff(members_);
+  ASSERT_NO_FATAL_FAILURE(RemoveDead(members_));
+  const TimePoint deadline = world_.Now() + 60s;
+  // It fails while other groups confirm their ranges.
+  while (client_.Administer("repair", {{"accept_data_loss", true}}).value()["ok"] != true) {
+    ASSERT_LT(world_.Now(), deadline);
+    world_.RunFor(200ms);
+  }
+  for (const std::size_t node : members_) EXPECT_FALSE(HasLease(node));
+  EXPECT_TRUE(client_.Put(kKey, "new").ok());
+  ExpectStaleClientIsRefused();
+}
+
+TEST_F(MembershipLeaseTest, WriteThatCommitsAfterTheExpiryIsNotAcknowledged) {
+  CutOff(pair_);
+  world_.RunFor(10s);
+  ASSERT_TRUE(stale_client_.Put(kKey, "acknowledged").ok());
+  const std::size_t leader = cluster_.FindReplicaNodes(kKey).front();
+  const LogIndex applied_index = cluster_.FindLeader(kKey)->replica().GetAppliedIndex();
+  // To the pair this is a pause between the write's admission and its commit.
+  world_.network().SetFrameFilter([&](auto& from, auto& /*to*/, const Slice& bytes) {
+    if (from.index() == leader && HasLease(leader) &&
+        bytes.view().find("late value") != std::string_view::npos) {
+      for (const std::size_t node : pair_) cluster_.machine(node).JumpClocksForward(30s);
+    }
+    return FrameFault{};
+  });
+  EXPECT_EQ(stale_client_.Put(kKey, "late value").code(), StatusCode::kOutcomeUnknown);
+  EXPECT_FALSE(HasLease(leader));
+  EXPECT_GT(cluster_.FindLeader(kKey)->replica().GetAppliedIndex(), applied_index);
+}
+
+TEST_F(MembershipLeaseTest, MinorityReportsTheExpiryAndResumesAfterThePartition) {
+  CutOff(pair_);
+  world_.RunFor(24s);
+  ASSERT_TRUE(stale_client_.Put(kKey, "new").ok());
+  world_.RunFor(10s);
+  const std::uint64_t release_count = world_.GetProbeCount("lease.leadership_released");
+  ExpectStaleClientIsRefused();
+  SimClient& minority_client = cluster_.AddClient({.seeds = ListAddresses(pair_), .timeout = 30s});
+  EXPECT_THAT(GetStatusField(minority_client, "problems"), HasSubstr("lease_expired"));
+  Metrics& metrics = cluster_.node(pair_[0])->context().metrics;
+  EXPECT_EQ(metrics.GetGauge("membership_lease_expired", "").Value(), 1);
+  EXPECT_EQ(world_.GetProbeCount("lease.leadership_released"), release_count);
+
+  world_.network().HealAllLinks();
+  EXPECT_EQ(stale_client_.Get(kKey), "new");
+  world_.RunFor(5s);
+  EXPECT_THAT(GetStatusField(minority_client, "problems"), Not(HasSubstr("lease")));
+}
+
+TEST_F(MembershipLeaseTest, LeaderThatReachesOnlyItsGroupHandsOverAndIsNotRebuilt) {
+  const std::size_t leader = members_[0];
+  for (const std::size_t other : ListOtherNodes(members_)) {
+    world_.network().CutLink(cluster_.machine(leader), cluster_.machine(other));
+  }
+  for (const TimePoint end = world_.Now() + 90s; world_.Now() < end; world_.RunFor(200ms)) {
+    ASSERT_EQ(stale_client_.Put(kKey, "new").ToString(), "ok");
+    ASSERT_EQ(stale_client_.Get(kKey), "new");
+  }
+  EXPECT_FALSE(HasLease(leader));
+  EXPECT_GT(world_.GetProbeCount("lease.leadership_released"), 0);
+  EXPECT_NE(cluster_.FindReplicaNodes(kKey).front(), leader);
+  EXPECT_THAT(cluster_.FindReplicaNodes(kKey), testing::UnorderedElementsAreArray(members_));
+}
+
+TEST_F(MembershipLeaseTest, MinorityServesAgainOnceTheOthersAreDeclaredDead) {
+  const NodeIndexes lost_nodes = ListOtherNodes(members_);
+  for (const std::size_t node : lost_nodes) cluster_.DestroyNode(node);
+  world_.RunFor(35s);
+  ExpectStaleClientIsRefused();
+  ASSERT_NO_FATAL_FAILURE(RemoveDead(lost_nodes));
+  EXPECT_EQ(stale_client_.Get(kKey), "old");
+}
+
+TEST_F(MembershipLeaseTest, OptionLetsAMinorityServe) {
+  for (const std::size_t node : ListOtherNodes(members_)) cluster_.machine(node).Crash();
+  world_.RunFor(35s);
+  const Status refusal = stale_client_.Put(kKey, "refused");
+  EXPECT_EQ(refusal.code(), StatusCode::kUnavailable);
+  EXPECT_THAT(refusal.message(), HasSubstr("has no membership lease"));
+  EXPECT_THAT(stale_client_.Get(kKey).error().message(), HasSubstr("has no membership lease"));
+  uses_lease_ = false;
+  Restart(members_);
+  world_.RunFor(35s);
+  EXPECT_EQ(stale_client_.Put(kKey, "new").ToString(), "ok");
+
+  // Each of three further nodes needs a grant from one of those three.
+  uses_lease_ = true;
+  const NodeIndexes others = ListOtherNodes(members_);
+  Restart({others[0], others[1], others[2]});
+  EXPECT_TRUE(HasLease(others[0]));
+  EXPECT_THAT(GetStatusField(client_, "problems"), HasSubstr("lease_disabled"));
+}
+
+TEST_F(MembershipLeaseTest, SurvivorsOfGradualLossesKeepServingAndRestart) {
+  ASSERT_TRUE(client_.Administer("config-set", {{"replace-after", "5s"}}));
+  for (const std::size_t node : {6, 5, 4, 3}) {
+    cluster_.DestroyNode(node);
+    world_.RunFor(90s);
+    ASSERT_EQ(client_.Put(kKey, "new").ToString(), "ok");
+  }
+  Restart({0, 1, 2});
+  world_.RunFor(60s);
+  EXPECT_EQ(stale_client_.Get(kKey), "new");
+  EXPECT_EQ(world_.GetProbeCount("lease.expired"), 0);
+}
+
+TEST_F(MembershipLeaseTest, DrainedMajorityCanBeSwitchedOffAtOnce) {
+  const NodeIndexes drained = ListOtherNodes(members_);
+  const json arguments = {{"nodes", ListAddresses(drained)}};
+  const TimePoint deadline = world_.Now() + 5min;
+  while (client_.Administer("node-drain", arguments).value()["done"] != true) {
+    ASSERT_LT(world_.Now(), deadline);
+    world_.RunFor(200ms);
+  }
+  for (const std::size_t node : drained) cluster_.DestroyNode(node);
+  world_.RunFor(60s);
+  EXPECT_EQ(stale_client_.Get(kKey), "old");
+  EXPECT_EQ(world_.GetProbeCount("lease.expired"), 0);
+}
+
+class JoiningHostsTest : public MembershipLeaseTest {
+ protected:
+  JoiningHostsTest() : MembershipLeaseTest(4) {}
+};
+
+TEST_F(JoiningHostsTest, DeadPairDoesNotGrowIntoAMajority) {
+  ASSERT_TRUE(client_.Administer("config-set", {{"replace-after", "40s"}}));
+  NodeIndexes dead_side = pair_;
+  CutOff(dead_side);
+  for (int count = 0; count < 5; ++count) {
+    dead_side.push_back(cluster_.AddNode());
+    CutOff(dead_side);
+  }
+  world_.RunFor(3min);
+  ASSERT_EQ(cluster_.node(pair_[0])->context().membership.nodes().size(), 9);
+  ExpectStaleClientIsRefused();
+  Restart(pair_);
+  world_.RunFor(10s);
+  ExpectStaleClientIsRefused();
+}
+
+// Restart confirmation takes eight of a node's sample of 15 for a majority.
+TEST(AdjacentDeadNodesTest, EightAmongFortyServeNothing) {
+  SimCluster cluster({.node_count = 40, .settings = {{"replace-after", "1h"}}});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  SimulatedWorld& world = cluster.world();
+  world.RunFor(20s);
+  const Membership& membership = cluster.node(0)->context().membership;
+  std::vector<Peer> dead_nodes;
+  std::vector<std::string> addresses;
+  for (const auto& [id, node] : membership.nodes()) {
+    if (dead_nodes.size() == 8) break;
+    dead_nodes.push_back(node.peer);
+    addresses.push_back(node.peer.address);
+  }
+  Node& founder = *cluster.node(*cluster.FindNodeIndex(dead_nodes[0].id));
+  const GroupRoute route{.group = GroupId{1},
+                         .members = {dead_nodes[0], dead_nodes[1], dead_nodes[2]}};
+  ASSERT_TRUE(AwaitResult<Status>(world, [&](auto done) {
+                founder.context().groups.FoundGroup(route.group, route.members, done);
+              }).ok());
+  ASSERT_EQ(cluster.MoveBucket(kKey, route).ToString(), "ok");
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  ASSERT_TRUE(client.Put(kKey, "old").ok());
+  ASSERT_EQ(cluster.FindLeader(kKey)->replica().group(), route.group);
+
+  for (const Peer& node : dead_nodes) GetMemberMachine(cluster, node).Crash();
+  world.RunFor(10s);
+  ASSERT_TRUE(client.Administer(
+      "node-remove", {{"nodes", addresses}, {"dead", true}, {"accept_data_loss", true}}));
+  for (const Peer& node : dead_nodes) {
+    world.network().IsolateMachine(GetMemberMachine(cluster, node));
+  }
+  for (const Peer& node : dead_nodes) {
+    for (const Peer& other : dead_nodes) {
+      world.network().HealLink(GetMemberMachine(cluster, node), GetMemberMachine(cluster, other));
+    }
+    ASSERT_TRUE(cluster.StartNode(*cluster.FindNodeIndex(node.id)).ok());
+  }
+  SimClient& stale_client = cluster.AddClient({.seeds = addresses, .timeout = 30s});
+  EXPECT_EQ(stale_client.Get(kKey).value_or("failed"), "failed");
+  EXPECT_FALSE(stale_client.Put(kKey, "lost").ok());
+  EXPECT_GT(world.GetProbeCount("lease.request_refused"), 0);
+}
+
+}  // namespace
+}  // namespace rpstore
