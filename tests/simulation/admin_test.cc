@@ -128,7 +128,10 @@ TEST_F(AdminTest, StatusListsExactlyTheUnreadableKeys) {
 
 TEST_F(AdminTest, StatusCountsNodesWhoseFirstPacketIsSlowAsUp) {
   constexpr std::size_t kNodeCount = 40;
-  cluster_.emplace(SimClusterOptions{.node_count = kNodeCount});
+  // Lease renewals would use most links of so small a cluster.
+  cluster_.emplace(SimClusterOptions{
+      .node_count = kNodeCount,
+      .configure_node = [](NodeOptions& options) { options.uses_membership_lease = false; }});
   ASSERT_TRUE(cluster_->Initialize().ok());
   client_ = &cluster_->AddClient({.seeds = {cluster_->machine(kNodeCount - 1).address()}});
   std::set<std::pair<const SimulatedMachine*, const SimulatedMachine*>> used_links;

@@ -17,6 +17,13 @@ constexpr char kKey[] = "key";
 // The parameter is the number of nodes.
 class DeadNodeTest : public testing::TestWithParam<std::size_t> {
  protected:
+  explicit DeadNodeTest(bool uses_lease = true)
+      : cluster_({.node_count = GetParam(),
+                  .settings = {{"replace-after", "1h"}},
+                  .configure_node = [uses_lease](NodeOptions& options) {
+                    options.uses_membership_lease = uses_lease;
+                  }}) {}
+
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster_, client_, kKey));
     pair_ = cluster_.FindReplicaNodes(kKey);
@@ -69,7 +76,7 @@ class DeadNodeTest : public testing::TestWithParam<std::size_t> {
     EXPECT_FALSE(stale_client_.Put(kKey, "lost").ok());
   }
 
-  SimCluster cluster_{{.node_count = GetParam(), .settings = {{"replace-after", "1h"}}}};
+  SimCluster cluster_;
   SimulatedWorld& world_ = cluster_.world();
   SimClient& client_ = cluster_.AddClient({.timeout = 30s});
   SimClient& stale_client_ = cluster_.AddClient();
@@ -121,8 +128,13 @@ TEST_P(DeadNodeTest, RemovedPairThatRestartsWithinReachServesNothing) {
   EXPECT_EQ(world_.GetProbeCount("group.restart_confirmed"), confirmation_count);
 }
 
+class DeadNodeWithoutLeaseTest : public DeadNodeTest {
+ protected:
+  DeadNodeWithoutLeaseTest() : DeadNodeTest(/*uses_lease=*/false) {}
+};
+
 // The operator breaks the command's precondition here: the pair never stops.
-TEST_P(DeadNodeTest, ClientThatKnowsOfTheRecoveryRefusesTheOldGroup) {
+TEST_P(DeadNodeWithoutLeaseTest, ClientThatKnowsOfTheRecoveryRefusesTheOldGroup) {
   SimulatedNetwork& network = world_.network();
   for (const std::size_t node : pair_) network.CutLink(client_.machine(), cluster_.machine(node));
   RecoverWithoutPair();
@@ -141,7 +153,12 @@ TEST_P(DeadNodeTest, RemovedPairThatNeverStopsServesNoClient) {
     world_.network().CutLink(client_.machine(), cluster_.machine(node));
   }
   RecoverWithoutPair();
-  EXPECT_KNOWN_BUG("k2-dead-nodes-keep-acknowledging", !stale_client_.Put(kKey, "lost").ok());
+  if (GetParam() == 3) {  // The pair is a majority.
+    EXPECT_KNOWN_BUG("k2-dead-nodes-keep-acknowledging", !stale_client_.Put(kKey, "lost").ok());
+    return;
+  }
+  ExpectPairServesNothing();
+  EXPECT_GT(world_.GetProbeCount("lease.request_refused"), 0);
 }
 
 TEST_P(DeadNodeTest, PairResumesWithinTheDefaultTimeoutAfterAllThreeCrash) {
@@ -391,6 +408,7 @@ TEST_P(FormerMemberTest, ServesNothingBesideACurrentQuorumThatTheCommandCouldNot
 }
 
 INSTANTIATE_TEST_SUITE_P(ClusterSizes, DeadNodeTest, testing::Values(3, 4, 7));
+INSTANTIATE_TEST_SUITE_P(ClusterSizes, DeadNodeWithoutLeaseTest, testing::Values(3, 4, 7));
 INSTANTIATE_TEST_SUITE_P(ClusterSizes, FormerMemberTest, testing::Values(7, 9));
 
 }  // namespace

@@ -149,7 +149,8 @@ TEST_F(MembershipLeaseTest, DeadPairGetsNoGrant) {
     const bool crosses =
         absl::c_linear_search(pair_, from.index()) != absl::c_linear_search(pair_, to.index());
     const FrameHeader header = DecodeFrame(bytes)->header;
-    return FrameFault{.drop = crosses && header.kind != FrameKind::kWelcome && header.type != MessageType::kRenewLease};
+    return FrameFault{.drop = crosses && header.kind != FrameKind::kWelcome &&
+                              header.type != MessageType::kRenewLease};
   });
   world_.RunFor(60s);
   ASSERT_TRUE(HasLease(pair_[0]));
@@ -299,6 +300,25 @@ TEST_F(JoiningHostsTest, DeadPairDoesNotGrowIntoAMajority) {
   Restart(pair_);
   world_.RunFor(10s);
   ExpectStaleClientIsRefused();
+}
+
+// Every group keeps its quorum without zone0, which has two of the four hosts.
+TEST(UnequalZonesTest, StatusAndSafeToStopWarnOfAZoneWithHalfOfTheHosts) {
+  SimCluster cluster({.node_count = 4, .zone_count = 3});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  SimClient& client = cluster.AddClient();
+  const auto list_reasons = [&](const std::vector<std::string>& nodes) {
+    return client.Administer("node-safe-to-stop", {{"nodes", nodes}}).value()["reasons"].dump();
+  };
+  cluster.world().RunFor(60s);
+  EXPECT_THAT(client.Administer("status").value()["problems"].dump(),
+              HasSubstr("Zone zone0 has half"));
+  EXPECT_EQ(list_reasons({"node0:7000"}), "[]");
+  EXPECT_THAT(list_reasons({"node0:7000", "node3:7000"}), HasSubstr("membership leases"));
+  cluster.AddNode();
+  cluster.world().RunFor(60s);
+  EXPECT_EQ(client.Administer("status").value()["problems"], json::array());
+  EXPECT_EQ(list_reasons({"node0:7000", "node3:7000"}), "[]");
 }
 
 // Restart confirmation takes eight of a node's sample of 15 for a majority.

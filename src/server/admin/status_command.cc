@@ -18,6 +18,7 @@
 #include "server/admin/status_problems.h"
 #include "server/admin/unavailable_ranges.h"
 #include "server/survey/busiest_keys.h"
+#include "server/survey/lease_quorum.h"
 #include "server/survey/recovery_node.h"
 
 namespace rpstore::admin {
@@ -190,6 +191,19 @@ void SummarizeNodes(json& status) {
   for (auto& [name, zone] : zones) entries.push_back(std::move(zone));
 }
 
+// Only the largest zone can have half of the hosts.
+void MarkZoneNeededForLeases(const ClusterSurvey& survey, json& zones) {
+  const auto largest = std::ranges::max_element(zones, {}, [](const json& zone) {
+    return zone.value("nodes_up", 0) + zone.value("nodes_down", 0);
+  });
+  for (json& zone : zones) {
+    const auto is_in_zone = [name = zone.value("zone", "")](const NodeInfo& node) {
+      return node.zone == name;
+    };
+    zone["needed_for_leases"] = &zone == &*largest && WouldLeasesExpire(survey, is_in_zone);
+  }
+}
+
 json ListDuplicateNodes(const ClusterSurvey& survey) {
   json entries = json::array();
   for (const auto& [id, report] : survey.reports) {
@@ -242,6 +256,7 @@ json DescribeCluster(const Membership& membership, const ClusterSurvey& survey) 
   status["unconfirmed_nodes"] = ListUnconfirmedNodes(membership, survey);
   status["foreign_addresses"] = ListForeignAddresses(survey);
   SummarizeNodes(status);
+  MarkZoneNeededForLeases(survey, status["zones"]);
   AddGroups(survey, status);
   AddRetainedCopies(survey, kMaxSummarizedCopies, status);
   status["busiest_routes"] = ListBusiestRoutes(survey);

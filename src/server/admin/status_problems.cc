@@ -264,6 +264,13 @@ void AddZoneWarnings(const json& status, json& problems) {
   std::map<std::string, std::vector<std::string>> spellings;
   for (const json& zone : status.at("zones")) {
     const std::string name = zone.at("zone");
+    if (status.at("zones").size() > 2 && zone.value("needed_for_leases", false)) {
+      problems += MakeProblem(
+          "warning", "zone_needed_for_leases",
+          fmt::format("Zone {} has half of the nodes or more. Without it, the others would lose "
+                      "their membership leases and stop serving. Add nodes in other zones.",
+                      name));
+    }
     spellings[absl::AsciiStrToLower(name)].push_back(name);
   }
   for (const auto& [lowercase_name, names] : spellings) {

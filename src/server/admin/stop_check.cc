@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "server/survey/lease_quorum.h"
 #include "server/survey/node_groups.h"
 
 namespace rpstore::admin {
@@ -100,6 +101,12 @@ void CheckNodesCanStop(const InvocationPointer& invocation, const ClusterSurvey&
       quorum.push_back(member.id);
     }
     if (quorum.size() == 2) links.insert({{quorum[0], quorum[1]}, {quorum[1], quorum[0]}});
+  }
+  const auto is_stopped = [&](const NodeInfo& node) {
+    return nodes.contains(node.peer.id) || !survey.reports.contains(node.peer.id);
+  };
+  if (WouldLeasesExpire(survey, is_stopped)) {
+    reasons.emplace_back("the remaining hosts would be too few to renew their membership leases");
   }
   if (!reasons.empty()) return ReplyWithReasons(*invocation, reasons);
   CheckLinks(invocation, links, std::move(remaining_members));

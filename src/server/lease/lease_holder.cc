@@ -18,10 +18,6 @@ LeaseHolder::LeaseHolder(const std::set<HostId>& hosts, bool is_enforced)
   for (const HostId host : hosts) hosts_.try_emplace(host);
 }
 
-std::size_t LeaseHolder::GetRequiredGrantCount() const {
-  return IsRequired() ? std::min(kMaxGrantCount, (hosts_.size() + 1) / 2) : 0;
-}
-
 std::set<HostId> LeaseHolder::ListHosts() const {
   std::set<HostId> hosts;
   for (const auto& [host, state] : hosts_) hosts.insert(hosts.end(), host);

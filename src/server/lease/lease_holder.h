@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <set>
@@ -31,10 +32,17 @@ class LeaseHolder {
   // An enforced lease starts expired. Otherwise it is held until StartEnforcing.
   LeaseHolder(const std::set<HostId>& hosts, bool is_enforced);
 
-  // False among three hosts: two of them must serve without the third, and are a majority anyway.
-  bool IsRequired() const { return is_enforced_ && hosts_.size() >= 3; }
+  // `host_count` includes the node's own host. Three hosts need no grant: two of them must serve
+  // without the third, and are a majority anyway.
+  static std::size_t CountRequiredGrants(std::size_t host_count) {
+    return host_count <= 3 ? 0 : std::min(kMaxGrantCount, host_count / 2);
+  }
+
+  std::size_t GetRequiredGrantCount() const {
+    return is_enforced_ ? CountRequiredGrants(hosts_.size() + 1) : 0;
+  }
+  bool IsRequired() const { return GetRequiredGrantCount() > 0; }
   bool IsHeld(TimePoint now) const { return !IsRequired() || now < expiry_time_; }
-  std::size_t GetRequiredGrantCount() const;
   std::set<HostId> ListHosts() const;
 
   // Gives the node kLeaseDuration for its first renewal. Does nothing if the lease is enforced.

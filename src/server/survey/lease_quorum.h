@@ -1,0 +1,14 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "server/survey/cluster_survey.h"
+
+namespace rpstore {
+
+// Returns whether some node would lose its membership lease without the nodes for which
+// `is_stopped` is true. It counts the hosts that are in a group, as every node soon does.
+bool WouldLeasesExpire(const ClusterSurvey& survey,
+                       absl::FunctionRef<bool(const NodeInfo&)> is_stopped);
+
+}  // namespace rpstore
