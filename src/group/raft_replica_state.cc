@@ -269,7 +269,8 @@ void RaftReplica::RecordPeerDamage(NodeId peer, bool is_damaged) {
 
 bool RaftReplica::CanReopenState(std::int64_t delay_ticks) const {
   return read_failure_tick_ && context_.tick_count - *read_failure_tick_ >= delay_ticks &&
-         applier_.state_machine() == nullptr && checkpointer_.IsIdle() && !diverged_;
+         applier_.state_machine() == nullptr && checkpointer_.IsIdle() && !diverged_ &&
+         !rebuilder_.is_verifying_newer_files();
 }
 
 std::optional<Peer> RaftReplica::SelectRepairSource() {
@@ -297,7 +298,8 @@ LogPosition RaftReplica::GetMinRepairPosition(NodeId source) const {
 void RaftReplica::OnRepairFailed() {
   if (++repair_attempt_count_ < raft_.log().configuration().GetMembers().size()) return;
   if (!diverged_ && rebuilder_.CanStart()) {
-    rebuilder_.Start([this](const auto& outcome) { HandleRebuildOutcome(outcome); });
+    rebuilder_.Start(/*is_state_closed=*/applier_.state_machine() == nullptr,
+                     [this](const auto& outcome) { HandleRebuildOutcome(outcome); });
   }
   if (!needs_repair_ || !CanReopenState(kReopenDelayTicks)) return;
   spdlog::warn("group {:016x} has no intact peer and reopens its damaged copy", ToInteger(group_));
@@ -309,13 +311,8 @@ void RaftReplica::OnRepairFailed() {
 // checkpoint. The replica then counts as damaged until VerifyDamagedState passes.
 void RaftReplica::HandleRebuildOutcome(const StateRebuilder::Outcome& outcome) {
   if (diverged_) return;
-  const bool is_rebuilt = outcome.rebuilt_file_count > 0;
-  // Damage that the checkpoint's files do not show was in a newer file, unless it recurs.
-  const bool is_unlocated = outcome.status.ok() && !is_rebuilt;
-  if (is_unlocated && (!has_wrong_contents_ || has_unlocated_damage_)) return;
-  has_unlocated_damage_ = is_unlocated;
-  if (outcome.status.ok()) needs_repair_ = has_wrong_contents_ = false;
-  if (!is_rebuilt && !is_unlocated) return;
+  if (outcome.is_repaired) needs_repair_ = has_wrong_contents_ = false;
+  if (!outcome.is_repaired && !outcome.has_replaced_files) return;
   context_.runtime.HitProbe("group.rebuilt_state_closed");
   if (applier_.state_machine() != nullptr) ScheduleStateClose();
 }

@@ -4,7 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
+
+#include "storage/read_failure.h"
 
 namespace rpstore::replication {
 namespace {
@@ -20,11 +23,33 @@ bool StateRebuilder::CanStart() const {
          context_.tick_count >= next_start_tick_ && checkpointer_.checkpoint().pin != nullptr;
 }
 
-void StateRebuilder::Start(Callback<Outcome> done) {
+void StateRebuilder::Start(bool is_state_closed, Callback<Outcome> done) {
   done_ = std::move(done);
   start_tick_ = context_.tick_count;
   remaining_names_ = checkpointer_.checkpoint().file_names;
-  RebuildNextFile();
+  is_state_closed ? VerifyNewerFiles() : RebuildNextFile();
+}
+
+void StateRebuilder::VerifyNewerFiles() {
+  is_verifying_newer_files_ = true;
+  checkpointer_.directory().EnqueueWork(
+      [verify_file = context_.options.verify_state_file, path = checkpointer_.GetStatePath(),
+       older_names =
+           std::set(remaining_names_.begin(), remaining_names_.end())](FileSystem& file_system) {
+        const auto names = file_system.ListDirectory(path);
+        if (!names) return names.error();
+        for (const std::string& name : *names) {
+          if (older_names.contains(name)) continue;
+          Status status = verify_file(file_system, fmt::format("{}/{}", path, name));
+          if (HasWrongContents(status)) return status;
+        }
+        return Status::Ok();
+      },
+      guard_.Wrap([this](const Status& status) {
+        is_verifying_newer_files_ = false;
+        has_found_damage_ |= HasWrongContents(status);
+        RebuildNextFile();
+      }));
 }
 
 // The directory's queue keeps the job from overlapping with the removal of the state directory.
@@ -52,22 +77,27 @@ void StateRebuilder::RecordResult(const std::string& name, const Status& status,
                  name);
     context_.runtime.HitProbe("group.state_file_rebuilt");
     rebuilt_files_.Increment();
-    ++outcome_.rebuilt_file_count;
+    has_replaced_files_ = true;
   }
+  has_found_damage_ |= is_rebuilt || HasWrongContents(status);
   // A later checkpoint may have released the file.
   if (status.ok() || !absl::c_linear_search(checkpointer_.checkpoint().file_names, name)) return;
   spdlog::error("cannot rebuild a file from its parity: {}", status.ToString());
   context_.runtime.HitProbe("group.state_file_not_rebuilt");
-  if (outcome_.status.ok()) outcome_.status = status;
+  has_failed_ = true;
 }
 
 void StateRebuilder::Finish() {
-  if (!outcome_.status.ok() || outcome_.rebuilt_file_count == 0) {
+  const Outcome outcome{.has_replaced_files = std::exchange(has_replaced_files_, false),
+                        .is_repaired = !std::exchange(has_failed_, false) && has_found_damage_};
+  if (outcome.is_repaired) {
+    has_found_damage_ = false;
+  } else {
     const std::int64_t pass_ticks = context_.tick_count - start_tick_;
     next_start_tick_ = context_.tick_count +
                        std::max(kMinRetryDelayTicks, kRetryDelayPerPassDuration * pass_ticks);
   }
-  std::exchange(done_, nullptr)(std::exchange(outcome_, {}));
+  std::exchange(done_, nullptr)(outcome);
 }
 
 }  // namespace rpstore::replication

@@ -14,8 +14,10 @@ namespace rpstore::replication {
 class StateRebuilder {
  public:
   struct Outcome {
-    std::size_t rebuilt_file_count = 0;
-    Status status;  // The error of the first file that is still damaged.
+    bool has_replaced_files = false;
+    // Damage was found, and the checkpoint has none now. A report of damage that no file shows is
+    // never dismissed, since checksums of whole files do not detect every kind.
+    bool is_repaired = false;
   };
 
   StateRebuilder(HostContext& context, const Checkpointer& checkpointer)
@@ -24,10 +26,13 @@ class StateRebuilder {
   // False during a pass, for some time after one that did not repair the state, and until a state
   // machine has listed the checkpoint's files.
   bool CanStart() const;
-  // Requires CanStart. `done` may run inline.
-  void Start(Callback<Outcome> done);
+  // Requires CanStart. `done` may run inline. If the state is closed, the pass first looks for the
+  // damage in the files that are newer than the checkpoint, which reopening it would delete.
+  void Start(bool is_state_closed, Callback<Outcome> done);
+  bool is_verifying_newer_files() const { return is_verifying_newer_files_; }
 
  private:
+  void VerifyNewerFiles();
   void RebuildNextFile();
   void RecordResult(const std::string& name, const Status& status, bool is_rebuilt);
   void Finish();
@@ -37,7 +42,10 @@ class StateRebuilder {
   prometheus::Counter& rebuilt_files_ = context_.metrics.registry.GetCounter(
       "segment_rebuilds_total", "Damaged segment files that were rebuilt from their parity.");
   std::vector<std::string> remaining_names_;  // Not pinned.
-  Outcome outcome_;
+  bool is_verifying_newer_files_ = false;
+  bool has_replaced_files_ = false;
+  bool has_failed_ = false;
+  bool has_found_damage_ = false;  // In any pass since the last repair.
   Callback<Outcome> done_;
   std::int64_t start_tick_ = 0;
   std::int64_t next_start_tick_ = 0;
