@@ -4,6 +4,7 @@
 #include "protocol/frame.h"
 #include "server/lifecycle.pb.h"
 #include "simulation/forced_recovery_fixture.h"
+#include "simulation/harness/segment_damage.h"
 #include "simulation/permanent_group_setup.h"
 #include "support/known_bug.h"
 
@@ -25,7 +26,8 @@ TEST(DamagedSurvivorTest, RemovalOfTheLastIntactCopyNeedsTheFlag) {
   const GroupId group = cluster.FindLeader("key")->replica().group();
   for (const std::size_t node : {0, 1, 2}) cluster.machine(node).Crash();
   for (const std::size_t node : {0, 1}) {
-    ASSERT_TRUE(cluster.machine(node).disk().FlipRandomBit(".seg"));
+    SimulatedDisk& disk = cluster.machine(node).disk();
+    FlipBitAndItsParity(disk, disk.ListFiles(".seg").at(0), random() % value.size());
     ASSERT_TRUE(cluster.StartNode(node).ok());
   }
   cluster.world().RunFor(10s);

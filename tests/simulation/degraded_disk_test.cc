@@ -6,6 +6,7 @@
 #include "simulation/harness/route_load.h"
 #include "simulation/harness/scenario_steps.h"
 #include "simulation/harness/segment_damage.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -175,6 +176,28 @@ TEST(DegradedDiskTest, InsertThatNeedsABlockThatNoReplicaCanRepairBlocksNoOtherW
   cluster.world().RunFor(30s);
   const Status status = client.Put("other", "value");
   EXPECT_TRUE(status.ok()) << status.ToString();
+}
+
+TEST(DegradedDiskTest, InsertThatOnlyADamagedLeaderCanCheckBlocksNoOtherWrite) {
+  SimCluster cluster({.settings = {}});
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  ASSERT_TRUE(cluster.Initialize().ok());
+  ASSERT_TRUE(PutRecords(client, {.record_count = 20, .value_bytes = 1000}).ok());
+  cluster.world().RunFor(2min);  // A checkpoint moves the records into segment files.
+  const std::vector<std::size_t> nodes = cluster.FindReplicaNodes("key");
+  for (const std::size_t node : nodes) {
+    SimulatedDisk& disk = cluster.machine(node).disk();
+    for (const std::string& path : disk.ListFiles(".seg")) {
+      FlipBitAndItsParity(disk, path, node == nodes[0] ? 15'000 : 500);
+    }
+  }
+  cluster.world().RunFor(3min);  // The scrubber finds the damage.
+  cluster.FindLeader("key")->replica().TransferLeadership(cluster.node_id(nodes[0]));
+  cluster.world().RunFor(2s);
+  ASSERT_EQ(client.Insert("key000000", "value").code(), StatusCode::kAlreadyExists);
+  cluster.machine(nodes[0]).Crash();
+  const Status status = client.Put("other", "value");
+  EXPECT_KNOWN_BUG("unrepairable-block-stops-writes", status.ok()) << status.ToString();
 }
 
 TEST(DegradedDiskTest, InsertIntoABlockThatIsKnownToBeDamagedFailsAlone) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/harness/scenario_steps.h"
+#include "simulation/harness/segment_damage.h"
 #include "support/known_bug.h"
 
 namespace rpstore {
@@ -28,23 +29,31 @@ class DoubleDamageTest : public testing::Test {
     ASSERT_FALSE(paths.empty());
     const auto get_size = [&image](const std::string& path) { return image.at(path)->size(); };
     const std::string path = std::ranges::max(paths, {}, get_size);
-    disk.FlipBit(path, get_size(path) * percent / 100);
+    const std::uint64_t offset = get_size(path) * percent / 100;
+    exceeds_parity_ ? FlipBitAndItsParity(disk, path, offset) : disk.FlipBit(path, offset);
   }
 
   // Damages both running members, and restarts the third once they have noticed.
   void DamageRunningMembers() {
     ASSERT_NO_FATAL_FAILURE(DamageBlock(members_[0], 25));
     ASSERT_NO_FATAL_FAILURE(DamageBlock(members_[1], 75));
-    const auto are_both_damaged = [this] {
+    const auto have_both_noticed = [this] {
       return std::ranges::all_of(std::span(members_).first(2), [this](std::size_t node) {
-        return std::ranges::any_of(
-            cluster_.node(node)->context().groups.ListReplicas(),
-            [](const Replica* replica) { return replica->GetStatus().damaged; });
+        return ReadCounter(*cluster_.node(node), "replica_corruptions_total") > 0;
       });
     };
-    ASSERT_TRUE(cluster_.world().RunUntil(are_both_damaged, 5min));
+    ASSERT_TRUE(cluster_.world().RunUntil(have_both_noticed, 5min));
     cluster_.world().RunFor(10s);
     ASSERT_TRUE(cluster_.StartNode(members_[2]).ok());
+    cluster_.world().RunFor(2min);
+  }
+
+  // The overwrites exceed the log, and leave one small record.
+  void OutrunThirdMember() {
+    for (int count = 0; count < 100; ++count) {
+      ASSERT_TRUE(client_.Put("other", std::string(10'000, 'x')).ok());
+      cluster_.world().RunFor(100ms);
+    }
     cluster_.world().RunFor(2min);
   }
 
@@ -52,6 +61,7 @@ class DoubleDamageTest : public testing::Test {
   SimCluster cluster_{{.settings = {}}};
   SimClient& client_ = cluster_.AddClient({.timeout = 30s});
   std::vector<std::size_t> members_;
+  bool exceeds_parity_ = true;
 };
 
 TEST_F(DoubleDamageTest, CurrentThirdMemberRepairsBoth) {
@@ -60,12 +70,14 @@ TEST_F(DoubleDamageTest, CurrentThirdMemberRepairsBoth) {
 }
 
 TEST_F(DoubleDamageTest, ThirdMemberThatNeedsASnapshotRepairsBoth) {
-  // These overwrites exceed the log, and leave one small record.
-  for (int count = 0; count < 100; ++count) {
-    ASSERT_TRUE(client_.Put("other", std::string(10'000, 'x')).ok());
-    cluster_.world().RunFor(100ms);
-  }
-  cluster_.world().RunFor(2min);
+  exceeds_parity_ = false;
+  ASSERT_NO_FATAL_FAILURE(OutrunThirdMember());
+  ASSERT_NO_FATAL_FAILURE(DamageRunningMembers());
+  EXPECT_EQ(cluster_.CheckReplicasAgree().ToString(), "ok");
+}
+
+TEST_F(DoubleDamageTest, ThirdMemberThatNeedsASnapshotRepairsDamageBeyondTheParity) {
+  ASSERT_NO_FATAL_FAILURE(OutrunThirdMember());
   ASSERT_NO_FATAL_FAILURE(DamageRunningMembers());
   EXPECT_KNOWN_BUG("two-damaged-blocks-never-heal", cluster_.CheckReplicasAgree().ok());
 }

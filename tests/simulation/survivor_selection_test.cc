@@ -4,6 +4,7 @@
 #include "group/group.pb.h"
 #include "protocol/frame.h"
 #include "raft/generation.h"
+#include "simulation/harness/segment_damage.h"
 #include "simulation/survivor_fixture.h"
 #include "support/known_bug.h"
 
@@ -60,7 +61,7 @@ class SurvivorSelectionTest : public SurvivorFixture {
     std::size_t file_count = 0;
     for (const std::string& path : disk.ListFiles(FormatHexId(group_))) {
       if (!path.ends_with(".seg")) continue;
-      disk.FlipBit(path, 0);
+      exceeds_parity_ ? FlipBitAndItsParity(disk, path, 0) : disk.FlipBit(path, 0);
       ++file_count;
     }
     ASSERT_GT(file_count, 0);
@@ -69,6 +70,8 @@ class SurvivorSelectionTest : public SurvivorFixture {
   bool IsLeader(std::size_t node) {
     return FindReplica(node) != nullptr && FindReplica(node)->IsLeader();
   }
+
+  bool exceeds_parity_ = true;  // Applies to DamageFirstMember.
 };
 
 TEST_P(SurvivorSelectionTest, OldDiskOfTheSurvivorDoesNotRepeatTheRecovery) {
@@ -273,6 +276,14 @@ TEST_P(IntactCopyTest, RepairsTheSurvivorWhoseLogReachesBackToIt) {
 }
 
 TEST_P(IntactCopyTest, RepairsTheSurvivorThatHasCheckpointedSince) {
+  exceeds_parity_ = false;
+  ASSERT_NO_FATAL_FAILURE(LoseTheGroupAfterAReplacement(70s));
+  ASSERT_TRUE(RemoveDead({members_[1], others_[0]}));
+  world_.RunFor(60s);
+  EXPECT_EQ(cluster_.AddClient().Get(kKey).value_or("failed"), "old");
+}
+
+TEST_P(IntactCopyTest, RepairsDamageBeyondTheParityOfASurvivorThatHasCheckpointedSince) {
   ASSERT_NO_FATAL_FAILURE(LoseTheGroupAfterAReplacement(70s));
   ASSERT_TRUE(RemoveDead({members_[1], others_[0]}));
   world_.RunFor(60s);
@@ -301,7 +312,10 @@ TEST_P(IntactCopyTest, RetainsAnOlderCopyAndItsNodeCanStillBeRemoved) {
     is_removed = result && result->value("done", false);
   }
   EXPECT_TRUE(is_removed);
-  EXPECT_THAT(former.disk().ListFiles(FormatHexId(group_)), testing::IsSupersetOf(segment_paths));
+  for (const std::string& path : segment_paths) {
+    EXPECT_THAT(former.disk().ListFiles("/retained/" + FormatHexId(group_)),
+                testing::Contains(testing::EndsWith(path.substr(path.rfind('/')))));
+  }
 }
 
 TEST_P(SurvivorSelectionTest, FormerMemberWithTheNewestLogIsPreferredToAStaleVoter) {
