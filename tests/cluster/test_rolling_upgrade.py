@@ -10,7 +10,7 @@ from harness import faults, get_binary_path, wait_until
 from previous_release import (PREVIOUS_RELEASE, HistoryRecorder, ParcelLoad,
                               get_previous_binary_path, repeat_in_background, restart_with_binary,
                               use_binary)
-from record_files import import_records, make_records, scan_records
+from record_files import format_json_lines, import_records, make_records, scan_records
 
 # Every split moves a bucket, so handoffs run throughout.
 SCATTER_OPTIONS = ["--bucket-capacity", "32KiB", "--placement", "scatter"]
@@ -140,8 +140,8 @@ def test_every_node_goes_back_after_the_new_program_rewrote_its_files(start_old_
         overwritten = make_records("b", 12000, 1000)
         overwritten[0]["value"] = str(round_number)
         new.run_command("erase-range", "--prefix", "b0001")
-        import_records(new, random.Random(round_number).sample(overwritten, len(overwritten)),
-                       "--overwrite")
+        shuffled = random.Random(round_number).sample(overwritten, len(overwritten))
+        new.run_command("import", "-", "--overwrite", input_text=format_json_lines(shuffled))
     records += overwritten
     new.run_command("node", "drain", old.nodes[0].address)
     new.run_command("node", "drain", "--cancel", old.nodes[0].address)

@@ -40,9 +40,7 @@ class DowngradeTest : public testing::Test {
   }
 
   static constexpr const char* kPath = "/data/identity";
-  SimCluster cluster_{{.configure_node = [](NodeOptions& options) {
-    options.supported_version = ClusterVersion::kRelease06;
-  }}};
+  SimCluster cluster_{{.starts_finalized = false}};
   SimulatedMachine& machine_ = cluster_.machine(0);
 };
 

@@ -11,7 +11,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::uint32_t kFinalizedVersion = 6;  // Of the file `identity`.
+// The format versions of `identity`, before and after the node has joined.
+constexpr std::uint32_t kReversibleVersion = 4;
+constexpr std::uint32_t kFinalizedVersion = 6;
 
 class UnreadableFileTest : public testing::Test {
  protected:
@@ -31,8 +33,12 @@ class UnreadableFileTest : public testing::Test {
 
   static void RevertToFirstFormat(SimulatedMachine& machine) {
     FileSystem& file_system = machine.StartProcess().file_system();
+    const bool is_finalized =
+        ReadCheckedFile(file_system, "/data/identity", kFinalizedVersion).has_value();
     const std::string identity =
-        ReadCheckedFile(file_system, "/data/identity", kFinalizedVersion).value();
+        ReadCheckedFile(file_system, "/data/identity",
+                        is_finalized ? kFinalizedVersion : kReversibleVersion)
+            .value();
     ASSERT_TRUE(WriteCheckedFile(file_system, "/data/identity", 1, identity).ok());
     ASSERT_TRUE(file_system.Remove("/data/inventory").ok());
     machine.Crash();

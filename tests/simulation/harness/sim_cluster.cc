@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <nlohmann/json.hpp>
+
 #include <algorithm>
 #include <cstdlib>
 
@@ -22,14 +24,33 @@ std::uint64_t ReadSeedOffset() {
 
 SimCluster::SimCluster(SimClusterOptions options)
     : options_(std::move(options)), world_(options_.seed + ReadSeedOffset()), logger_(world_) {
-  while (nodes_.size() < options_.node_count) AddNode();
+  while (nodes_.size() < options_.node_count) {
+    AddNode(options_.starts_finalized ? kLatestClusterVersion : ClusterVersion::kRelease06);
+  }
 }
 
 Status SimCluster::Initialize() {
   const auto created = AwaitResult<Result<bool>>(world_, [&](auto done) {
     node(0)->lifecycle().InitializeCluster(options_.settings, std::chrono::seconds(30), done);
   });
-  return created ? Status::Ok() : created.error();
+  if (!created) return created.error();
+  if (options_.starts_finalized) return Status::Ok();
+  for (std::size_t index = 0; index < nodes_.size(); ++index) {
+    RP_RETURN_IF_ERROR(WaitUntilFullyReplicated());
+    RP_RETURN_IF_ERROR(RestartWithVersion(index, kLatestClusterVersion));
+  }
+  return WaitUntilFullyReplicated();
+}
+
+Status SimCluster::FinalizeUpgrade() {
+  const auto result = AddClient().Administer("upgrade-finalize");
+  return result ? Status::Ok() : result.error();
+}
+
+Status SimCluster::RestartWithVersion(std::size_t node_index, ClusterVersion version) {
+  nodes_.at(node_index).supported_version = version;
+  if (machine(node_index).IsRunning()) machine(node_index).Crash();
+  return StartNode(node_index);
 }
 
 Node* SimCluster::node(std::size_t node_index) const {
@@ -37,9 +58,10 @@ Node* SimCluster::node(std::size_t node_index) const {
   return slot.machine->IsRunning() ? slot.node : nullptr;
 }
 
-std::size_t SimCluster::AddNode() {
+std::size_t SimCluster::AddNode(ClusterVersion supported_version) {
   const std::size_t node_index = nodes_.size();
-  nodes_.push_back({&world_.AddMachine(FormatNodeName(node_index))});
+  nodes_.push_back({.machine = &world_.AddMachine(FormatNodeName(node_index)),
+                    .supported_version = supported_version});
   RP_CHECK(StartNode(node_index).ok());
   return node_index;
 }
@@ -47,7 +69,8 @@ std::size_t SimCluster::AddNode() {
 NodeOptions SimCluster::MakeNodeOptions(std::size_t node_index) const {
   NodeOptions options{.data_directory = "/data",
                       .runtime_directory = "/run",
-                      .listen_address = nodes_[node_index].machine->address()};
+                      .listen_address = nodes_[node_index].machine->address(),
+                      .supported_version = nodes_[node_index].supported_version};
   for (std::size_t seed_index = 0; seed_index < kSeedNodeCount; ++seed_index) {
     options.join_addresses.push_back(FormatNodeName(seed_index) + ":7000");
   }

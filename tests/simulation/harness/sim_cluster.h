@@ -26,6 +26,9 @@ struct SimClusterOptions {
   // Adjusts a node's options before each start. The defaults have tiny WAL files, memtables and
   // blocks, so that a few kilobytes of records exercise flushes, compactions and checkpoints.
   std::function<void(NodeOptions&)> configure_node;
+  // If false, Initialize leaves a cluster that was created by the previous release, and whose nodes
+  // have all been upgraded. See FinalizeUpgrade.
+  bool starts_finalized = true;
 };
 
 // For `configure_node`: restores the sizes of a real server.
@@ -51,6 +54,8 @@ class SimCluster {
   explicit SimCluster(SimClusterOptions options);
   // Like `rpstore init`. Returns when the file accepts writes.
   Status Initialize();
+  // Like `rpstore upgrade finalize`.
+  Status FinalizeUpgrade();
 
   SimulatedWorld& world() { return world_; }
   std::size_t node_count() const { return nodes_.size(); }
@@ -64,10 +69,12 @@ class SimCluster {
   const std::set<NodeId>& former_node_ids() const { return former_node_ids_; }
 
   // Starts a node on a new machine and returns its index.
-  std::size_t AddNode();
+  std::size_t AddNode(ClusterVersion supported_version = kLatestClusterVersion);
   // Does nothing if the node is running. Not allowed inside a probe hook or a frame filter: use
   // SimulatedWorld::ScheduleAction there.
   Status StartNode(std::size_t node_index);
+  // Crashes the node, and starts it with a program that supports `version`. So do later starts.
+  Status RestartWithVersion(std::size_t node_index, ClusterVersion version);
   // Cuts the power permanently: StartNode and HealAll leave the node stopped.
   void DestroyNode(std::size_t node_index);
   // Empty `options.seeds` stand for every node.
@@ -102,6 +109,7 @@ class SimCluster {
   struct NodeSlot {
     SimulatedMachine* machine = nullptr;
     Node* node = nullptr;
+    ClusterVersion supported_version = kLatestClusterVersion;
     NodeId id{};
     bool destroyed = false;
   };

@@ -85,7 +85,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
       {"data-loss", SimulatorProfile::kDataLoss},
       {"quorum-loss", SimulatorProfile::kQuorumLoss},
       {"hot-group", SimulatorProfile::kHotGroup},
-      {"one-failure", SimulatorProfile::kOneFailure}};
+      {"one-failure", SimulatorProfile::kOneFailure},
+      {"upgrade", SimulatorProfile::kUpgrade}};
   app.add_option_function<std::string>(
          "--profile", [&](const std::string& name) { flags.profile = profiles.at(name); },
          "The faults and workload to draw")

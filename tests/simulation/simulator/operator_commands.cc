@@ -33,4 +33,8 @@ void StartRemoval(const Node& node, const std::set<NodeId>& lost_nodes, bool acc
 
 void StartRepair(const Node& node) { StartCommand(node, "repair", {{"accept_data_loss", true}}); }
 
+void StartFinalization(const Node& node) {
+  StartCommand(node, "upgrade-finalize", nlohmann::json::object());
+}
+
 }  // namespace rpstore

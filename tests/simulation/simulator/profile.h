@@ -10,7 +10,8 @@ enum class SimulatorProfile : std::uint8_t {
   kDataLoss,    // Mostly lost disks, lost quorums and changes of members.
   kQuorumLoss,  // Every seed loses a quorum, with few other faults.
   kHotGroup,    // Adds enough writers to one route for its group to use relays.
-  kOneFailure   // One node of a healthy cluster fails once, and no request may fail.
+  kOneFailure,  // One node of a healthy cluster fails once, and no request may fail.
+  kUpgrade,  // Like kMixed, but the cluster starts unfinalized and is finalized during the faults.
 };
 
 }  // namespace rpstore

@@ -11,6 +11,7 @@
 #include "simulation/simulator/history_check.h"
 #include "simulation/simulator/random_workload.h"
 #include "simulation/simulator/recovery_check.h"
+#include "simulation/simulator/upgrade_operator.h"
 
 namespace rpstore {
 namespace {
@@ -34,6 +35,7 @@ SimClusterOptions DrawClusterOptions(RandomSource& random, SimulatorProfile prof
     options.node_count = random.DrawOneOf({3, 5, 9});
     options.settings["bucket-capacity"] = random.DrawOneOf({"64KiB", "32MiB"});
   }
+  options.starts_finalized = profile != SimulatorProfile::kUpgrade;
   const std::uint64_t memtable_bytes = random.DrawOneOf({16 << 10, 64 << 10, 4 << 20});
   const std::uint64_t cache_bytes = random.DrawOneOf({4 << 10, 1 << 20});
   const std::uint64_t block_bytes = random.DrawOneOf({256, 1 << 10, 32 << 10});
@@ -117,12 +119,16 @@ SeedResult RunSeed(std::uint64_t seed, SimulatorProfile profile) {
     workload.StartHotRoute(fault_duration + 1s);
     cluster.world().RunFor(700ms);
   }
+  UpgradeOperator upgrade(cluster, seed);
+  if (!options.starts_finalized) upgrade.ScheduleCommands(fault_duration);
   faults.Start();
   cluster.world().RunFor(fault_duration);
   Status recovery = faults.Stop().AddContext("restart");
   // Lets the workload end and its last operations time out.
   cluster.world().RunFor(6s);
   if (recovery.ok()) recovery = CheckRecovery(cluster, faults, expiry);
+  if (recovery.ok() && !options.starts_finalized)
+    recovery = upgrade.FinishUpgrade(faults.lost_nodes());
   if (recovery.ok() && profile == SimulatorProfile::kOneFailure)
     recovery = CheckNoRequestFailed(cluster);
 
