@@ -71,8 +71,6 @@ CsvRowMapper::CsvRowMapper(CsvRow names, const ColumnMapping& mapping,
   is_key_base64_ = is_base64(key_or_route_, mapping.route_column.value_or(mapping.key_column));
   is_id_base64_ = id_ && is_base64(*id_, *mapping.id_column);
   is_value_base64_ = value_ && is_base64(*value_, mapping.value_column.value_or("value"));
-  for (std::size_t index = 0; index < names_.size(); ++index)
-    has_unmapped_column_ |= !IsMappedColumn(index);
   std::set<std::string> used_names;
   for (const std::string& column_name : names_) {
     const std::string suffix = fmt::format("_{}", member_prefixes_.size() + 1);
@@ -84,6 +82,12 @@ CsvRowMapper::CsvRowMapper(CsvRow names, const ColumnMapping& mapping,
     AppendJsonString(name, prefix);
     member_prefixes_.push_back(prefix + ':');
   }
+  for (std::size_t index = 0; index < names_.size(); ++index) {
+    if (!IsMappedColumn(index)) unmapped_columns_.push_back(index);
+  }
+  std::ranges::stable_sort(unmapped_columns_, {}, [this](std::size_t index) -> std::string_view {
+    return normalized_names_[index];
+  });
 }
 
 Status CsvRowMapper::CheckHeader() const {
@@ -113,9 +117,13 @@ Result<InputRecord> CsvRowMapper::MapRow(CsvRow row) {
   if (!status.ok()) return MakeError(std::move(status));
   if (!time_) return InputRecord{std::move(row[key_or_route_]), std::move(value)};
   CodecKeyCells cells{TrimCell(row[key_or_route_]), row[*time_]};
-  if (id_) cells.id = is_id_base64_ ? row[*id_] : TrimCell(row[*id_]);
+  if (id_) {
+    cells.id = is_id_base64_ ? row[*id_] : TrimCell(row[*id_]);
+  } else {
+    for (const std::size_t index : unmapped_columns_)
+      AppendUnmappedCell(normalized_names_[index], row[index], cells);
+  }
   if (date_) cells.date = row[*date_];
-  if (!id_ && has_unmapped_column_) cells.row = FormatAsJson(row);
   return MakeCodecRecord(cells, std::move(value), time_options_);
 }
 

@@ -51,7 +51,7 @@ class CsvRowMapper {
   const std::optional<std::size_t> time_;
   const std::optional<std::size_t> id_;
   std::optional<std::size_t> value_;
-  bool has_unmapped_column_ = false;  // One that is in neither the key nor the value.
+  std::vector<std::size_t> unmapped_columns_;  // In neither the key nor the value. Sorted by name.
   bool is_key_base64_ = false;
   bool is_id_base64_ = false;
   bool is_value_base64_ = false;

@@ -1,5 +1,5 @@
 #include <algorithm>
-#include <array>
+#include <vector>
 
 #include "base/error.h"
 #include "protocol/json_bytes.h"
@@ -15,11 +15,16 @@ enum class MemberRole : std::uint8_t { kKey, kValue };
 // Returns the bytes of the member `name` or `name`_base64.
 Result<std::string> GetMember(const JsonObjectParser& object, const std::string& name,
                               MemberRole role) {
-  if (const JsonMember* member = object.FindMember(name)) {
+  const JsonMember* member = object.FindMember(name);
+  const JsonMember* encoded = member == nullptr ? object.FindMember(name + kBase64Suffix) : nullptr;
+  const std::string& used_name = encoded != nullptr ? encoded->name : name;
+  if (std::ranges::count(object.GetMembers(), used_name, &JsonMember::name) > 1) {
+    return MakeError(StatusCode::kInvalidArgument, "several members are named \"{}\"", used_name);
+  }
+  if (member != nullptr) {
     if (role == MemberRole::kValue || member->type != JsonMember::Type::kOther) return member->text;
     return MakeError(StatusCode::kInvalidArgument, "\"{}\" is not a string or a number", name);
   }
-  const JsonMember* encoded = object.FindMember(name + kBase64Suffix);
   if (encoded == nullptr) {
     return MakeError(
         StatusCode::kInvalidArgument, "the object has no member \"{}\"{}", name,
@@ -39,21 +44,19 @@ Result<std::string> GetValue(const JsonObjectParser& object, std::string_view li
   return GetMember(object, mapping.value_column.value_or("value"), MemberRole::kValue);
 }
 
-const JsonMember* FindMemberOrBase64(const JsonObjectParser& object, const std::string& name) {
-  const JsonMember* member = object.FindMember(name);
-  return member != nullptr ? member : object.FindMember(name + kBase64Suffix);
-}
-
-// Returns whether `object` has a member that is in neither the codec key nor the value.
-bool HasUnmappedMember(const JsonObjectParser& object, const ColumnMapping& mapping) {
-  if (!mapping.value_column) return false;
-  const std::array names = {&mapping.route_column, &mapping.time_column, &mapping.date_column,
-                            &mapping.value_column};
-  return std::ranges::any_of(object.GetMembers(), [&](const JsonMember& member) {
-    return std::ranges::none_of(names, [&](const std::optional<std::string>* name) {
-      return *name && &member == FindMemberOrBase64(object, **name);
-    });
-  });
+// Requires `mapping.value_column`.
+void AppendUnmappedMembers(const JsonObjectParser& object, const ColumnMapping& mapping,
+                           CodecKeyCells& cells) {
+  std::vector<const JsonMember*> members;
+  for (const JsonMember& member : object.GetMembers()) members.push_back(&member);
+  for (const auto* name :
+       {&mapping.route_column, &mapping.time_column, &mapping.date_column, &mapping.value_column}) {
+    if (!*name) continue;
+    const JsonMember* mapped = object.FindMember(**name);
+    std::erase(members, mapped != nullptr ? mapped : object.FindMember(**name + kBase64Suffix));
+  }
+  std::ranges::stable_sort(members, {}, &JsonMember::name);
+  for (const JsonMember* member : members) AppendUnmappedCell(member->name, member->text, cells);
 }
 
 Result<InputRecord> ParseRecord(JsonObjectParser& object, std::string_view line,
@@ -82,7 +85,7 @@ Result<InputRecord> ParseRecord(JsonObjectParser& object, std::string_view line,
     if (!date) return MakeError(date.error());
     cells.date = *date;
   }
-  if (!cells.id && HasUnmappedMember(object, mapping)) cells.row = line;
+  if (!cells.id && mapping.value_column) AppendUnmappedMembers(object, mapping, cells);
   return MakeCodecRecord(cells, std::move(*value), mapping.time);
 }
 

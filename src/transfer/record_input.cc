@@ -56,6 +56,12 @@ Result<std::string> ParseRoute(std::string_view text) {
                    absl::CHexEscape(route));
 }
 
+// Stored keys depend on this format.
+void AppendUnmappedCell(std::string_view name, std::string_view text, CodecKeyCells& cells) {
+  fmt::format_to(std::back_inserter(cells.unmapped_cells), "{}:{}{}:{}", name.size(), name,
+                 text.size(), text);
+}
+
 Result<Timestamp> ParseTimeCells(const CodecKeyCells& cells, const TimeParsingOptions& options) {
   return cells.date ? ParseDateAndTime(TrimCell(*cells.date), TrimCell(cells.time), options)
                     : ParseTimestamp(TrimCell(cells.time), options);
@@ -66,7 +72,7 @@ Result<InputRecord> MakeCodecRecord(const CodecKeyCells& cells, std::string valu
   const Result<Timestamp> time = ParseTimeCells(cells, options);
   if (!time) return MakeError(time.error());
   const std::string id =
-      cells.id ? std::string(*cells.id) : ComputeDefaultId(cells.row.value_or(value));
+      cells.id ? std::string(*cells.id) : ComputeDefaultId(cells.unmapped_cells + value);
   if (id.empty()) return MakeError(StatusCode::kInvalidArgument, "the id is empty");
   const Result<std::string> route = ParseRoute(cells.route);
   if (!route) return MakeError(route.error());

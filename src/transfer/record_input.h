@@ -76,10 +76,12 @@ struct CodecKeyCells {
   std::string_view time;
   std::optional<std::string_view> id;    // Not trimmed, since it may be any bytes.
   std::optional<std::string_view> date;  // If set, `time` is a time of day.
-  // The whole row, if it has cells that are in neither the key nor the value. The default id is
-  // then its hash, since rows that differ only there would otherwise become one record.
-  std::optional<std::string_view> row;
+  // The cells that are in neither the key nor the value, from AppendUnmappedCell. The default id
+  // covers them, since rows that differ only there would otherwise become one record.
+  std::string unmapped_cells;
 };
+// Call in the order of the names, so that the order of the columns does not change an id.
+void AppendUnmappedCell(std::string_view name, std::string_view text, CodecKeyCells& cells);
 Result<Timestamp> ParseTimeCells(const CodecKeyCells& cells, const TimeParsingOptions& options);
 // Returns the record with `value` whose codec key consists of `cells`, which it trims.
 Result<InputRecord> MakeCodecRecord(const CodecKeyCells& cells, std::string value,

@@ -228,13 +228,17 @@ bool IsTimeOfDay(std::string_view text) {
          (scanner.text.empty() || ParseUtcOffset(scanner.text));
 }
 
+std::size_t GetYearIndex(const std::array<DateField, 3>& fields) {
+  return fields[0].digit_count == 4 ? 0 : 2;
+}
+
 // Returns whether the field that `fields` and `separators` have as their year may instead be the
 // time of day of a date without a year, as in "8 Jan 0630", "Jan 8 06" or "0630 Jan 8".
 bool MayYearBeTimeOfDay(const std::array<DateField, 3>& fields,
                         const std::array<std::string_view, 2>& separators,
                         const TimeParsingOptions& options) {
-  const bool is_year_first = fields[0].digit_count == 4;
-  const DateField year = fields[is_year_first ? 0 : 2];
+  const bool is_year_first = GetYearIndex(fields) == 0;
+  const DateField year = fields[GetYearIndex(fields)];
   const bool is_set_apart =
       separators[0] != separators[1] || separators[0].find(' ') != std::string_view::npos;
   if (year.digit_count == 2) {
@@ -278,12 +282,12 @@ Result<absl::CivilDay> ConsumeSeparatedDate(Scanner& scanner, const TimeParsingO
   Scanner rest = scanner;
   ConsumeTimeSeparator(rest);
   if (IsTimeOfDay(rest.text)) return date;
+  const DateField year = fields[GetYearIndex(fields)];
   // Skipping the line would store the similar ones whose time of day is a plausible year.
   return MakeError(
       {StatusCode::kInvalidArgument,
-       fmt::format("has no year, or the year {} that may be a time of day; write it as "
-                   "YYYY-MM-DD HH:MM",
-                   date->year()),
+       fmt::format("has no year if {:0{}} is its time of day; write the date as YYYY-MM-DD",
+                   year.value, year.digit_count),
        kAmbiguousInputCause});
 }
 

@@ -349,6 +349,23 @@ TEST(DefaultIdTest, RowsThatDifferOnlyInAnUnstoredColumnGetDifferentKeys) {
   }
 }
 
+// A file that is imported again must find its records, so the id is part of the stored format.
+TEST(DefaultIdTest, SpellingOfTheHeaderAndTheTimeDoesNotChangeTheKey) {
+  const auto expected = ElementsAre(testing::Key(
+      "R1/2027-01-08T06:30:00.000000Z/" + ComputeDefaultId("5:depot4:Oslo6:parcel2:P1loaded")));
+  for (const char* text :
+       {"route,time,parcel,depot,event\nR1,2027-01-08T06:30Z,P1,Oslo,loaded\n",
+        "Event;DEPOT;Parcel;Time;Route\nloaded;Oslo;P1;8 Jan 2027 7:30+01;R1\n"}) {
+    EXPECT_THAT(PreviewText(text, {.format = ImportFormat::kCsv, .mapping = kEventMapping}).records,
+                expected);
+  }
+  EXPECT_THAT(PreviewText(R"({"parcel":"P1","depot":"Oslo","event":"loaded",)"
+                          R"("route":"R1","time":"2027-01-08T06:30Z"})",
+                          {.mapping = kEventMapping})
+                  .records,
+              expected);
+}
+
 // Earlier releases and the HTTP API give such a row the same key.
 TEST(DefaultIdTest, RowWithoutOtherColumnsGetsTheHashOfItsValue) {
   const auto expected =
@@ -500,6 +517,18 @@ TEST(JsonImportTest, OnlyATextIdIsTrimmed) {
                   {.mapping = kParcelMapping})
           .records,
       ElementsAre(testing::Key(testing::EndsWith("/P1")), testing::Key(testing::EndsWith("/P1 "))));
+}
+
+TEST(JsonImportTest, RepeatedMemberIsRefusedIfOnlyOneWouldBeUsed) {
+  for (const char* line :
+       {R"({"key":"a","key":"b","value":"1"})", R"({"key":"a","value":"1","value":"2"})",
+        R"({"key_base64":"YQ==","key_base64":"Yg==","value":"1"})"}) {
+    EXPECT_THAT(PreviewText(line, {.mapping = {.value_column = "value"}}).error,
+                HasSubstr("several members are named"))
+        << line;
+  }
+  const std::string line = R"({"key":"a","note":1,"note":2})";
+  EXPECT_THAT(PreviewText(line, kJsonLines).records, ElementsAre(Pair("a", line)));
 }
 
 TEST(JsonImportTest, NumbersKeepTheirDigits) {
