@@ -39,17 +39,18 @@ struct Endpoint {
 
 const std::vector<Endpoint>& GetEndpoints() {
   static const std::vector<std::string> kKeyNames = {"key", "route", "time", "id"};
+  static const std::vector<std::string> kWriteNames = {"key", "route", "time", "id", "deadline"};
   static const std::vector<std::string> kScanNames = {
       "from",    "to",     "prefix",  "route", "since",   "until",        "time_zone",  "limit",
       "reverse", "format", "columns", "count", "timeout", "require_time", "from_route", "to_route"};
   static const std::vector<Endpoint> kEndpoints = {
       {"GET", "/v1/record", Role::kReader, kKeyNames, GetRecord},
-      {"POST", "/v1/record", Role::kInserter, kKeyNames, WriteRecord},
-      {"PUT", "/v1/record", Role::kWriter, kKeyNames, WriteRecord},
-      {"DELETE", "/v1/record", Role::kWriter, kKeyNames, WriteRecord},
+      {"POST", "/v1/record", Role::kInserter, kWriteNames, WriteRecord},
+      {"PUT", "/v1/record", Role::kWriter, kWriteNames, WriteRecord},
+      {"DELETE", "/v1/record", Role::kWriter, kWriteNames, WriteRecord},
       {"GET", "/v1/records", Role::kReader, kScanNames, ScanRecords, "route"},
-      {"POST", "/v1/records", Role::kInserter, {}, WriteRecords},
-      {"DELETE", "/v1/records", Role::kAdmin, {"from", "to"}, EraseRecords},
+      {"POST", "/v1/records", Role::kInserter, {"deadline"}, WriteRecords},
+      {"DELETE", "/v1/records", Role::kAdmin, {"from", "to", "deadline"}, EraseRecords},
       {"GET", "/v1/status", Role::kReader, {}, InspectCluster},
       {"GET", "/v1/buckets", Role::kReader, {"low", "high", "continued"}, InspectCluster},
   };

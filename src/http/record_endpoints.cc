@@ -7,7 +7,9 @@
 #include "base/error.h"
 #include "base/key_range.h"
 #include "client/client_memory_control.h"
+#include "client/deadline_writes.h"
 #include "http/endpoints.h"
+#include "http/write_deadline.h"
 #include "rpstore/limits.h"
 #include "runtime/audit_log.h"
 #include "transfer/json_object_parser.h"
@@ -94,9 +96,10 @@ class BatchWrite : public std::enable_shared_from_this<BatchWrite> {
  public:
   using Slices = std::deque<std::vector<Mutation>>;
 
-  BatchWrite(const ApiCall& call, Slices slices)
+  BatchWrite(const ApiCall& call, Slices slices, TimePoint caller_deadline)
       : client_(call.client),
         slices_(std::move(slices)),
+        caller_deadline_(caller_deadline),
         respond_(call.respond),
         abandonment_flag_(call.request.abandonment_flag) {}
 
@@ -108,19 +111,20 @@ class BatchWrite : public std::enable_shared_from_this<BatchWrite> {
     }
     std::vector<Mutation> slice = std::move(slices_.front());
     slices_.pop_front();
-    client_.WriteAsync(std::move(slice), [self = shared_from_this(),
-                                          deadline = Clock::now() + ClientOptions().timeout](
-                                             const std::vector<Status>& statuses) {
-      self->AppendFailures(statuses);
-      // A later slice could overtake a mutation of its key whose outcome is
-      // unknown, or run long after the caller has given up.
-      if (Clock::now() >= deadline || absl::c_any_of(statuses, IsTimeout)) {
-        self->RefuseRemainingSlices("not sent: an earlier part of the batch timed out");
-      } else if (self->abandonment_flag_ && *self->abandonment_flag_) {
-        self->RefuseRemainingSlices("not sent: the caller has closed its connection");
-      }
-      self->WriteNextSlice();
-    });
+    DeadlineWrites::WriteAsync(
+        client_, std::move(slice), caller_deadline_,
+        [self = shared_from_this(),
+         deadline = Clock::now() + ClientOptions().timeout](const std::vector<Status>& statuses) {
+          self->AppendFailures(statuses);
+          // A later slice could overtake a mutation of its key whose outcome is
+          // unknown, or run long after the caller has given up.
+          if (Clock::now() >= deadline || absl::c_any_of(statuses, IsTimeout)) {
+            self->RefuseRemainingSlices("not sent: an earlier part of the batch timed out");
+          } else if (self->abandonment_flag_ && *self->abandonment_flag_) {
+            self->RefuseRemainingSlices("not sent: the caller has closed its connection");
+          }
+          self->WriteNextSlice();
+        });
   }
 
  private:
@@ -152,6 +156,7 @@ class BatchWrite : public std::enable_shared_from_this<BatchWrite> {
 
   Client& client_;
   Slices slices_;
+  const TimePoint caller_deadline_;
   const Responder respond_;
   const std::shared_ptr<const std::atomic<bool>> abandonment_flag_;
   HttpResponse response_{.further_body_parts = {R"({"failures":[)"}};
@@ -182,6 +187,8 @@ Status GetRecord(ApiCall& call) {
 }
 
 Status WriteRecord(ApiCall& call) {
+  const Result<TimePoint> deadline = ExtractWriteDeadline(call.request.parameters);
+  if (!deadline) return deadline.error();
   HttpRequest& request = call.request;
   const bool is_erasure = request.method == "DELETE";
   const Result<std::string> key =
@@ -194,18 +201,21 @@ Status WriteRecord(ApiCall& call) {
     AppendJsonMember("key", key, member);
     respond(MakeJsonResponse("{" + member + "}"));
   };
+  Mutation mutation{Mutation::Kind::kErase, *key};
   if (is_erasure) {
     LogKeyErasure(request.caller, {{std::string_view(*key)}});
-    call.client.EraseAsync(*key, done);
   } else {
     LimitMemoryOfBlockedWrite(call);
-    const auto store = request.method == "PUT" ? &Client::PutAsync : &Client::InsertAsync;
-    (call.client.*store)(*key, std::move(request.body), done);
+    mutation.kind = request.method == "PUT" ? Mutation::Kind::kPut : Mutation::Kind::kInsert;
+    mutation.value = std::move(request.body);
   }
+  DeadlineWrites::WriteAsync(call.client, std::move(mutation), *deadline, done);
   return Status::Ok();
 }
 
 Status WriteRecords(ApiCall& call) {
+  const Result<TimePoint> deadline = ExtractWriteDeadline(call.request.parameters);
+  if (!deadline) return deadline.error();
   const std::string body = std::move(call.request.body);
   BatchWrite::Slices slices;
   std::size_t mutation_count = 0;
@@ -221,19 +231,21 @@ Status WriteRecords(ApiCall& call) {
   for (const auto& slice : slices)
     RP_RETURN_IF_ERROR(AuthorizeMutations(call.request.caller, slice));
   LimitMemoryOfBlockedWrite(call);
-  std::make_shared<BatchWrite>(call, std::move(slices))->WriteNextSlice();
+  std::make_shared<BatchWrite>(call, std::move(slices), *deadline)->WriteNextSlice();
   return Status::Ok();
 }
 
 Status EraseRecords(ApiCall& call) {
+  const Result<TimePoint> deadline = ExtractWriteDeadline(call.request.parameters);
+  if (!deadline) return deadline.error();
   const KeyRange range{call.request.parameters["from"], call.request.parameters["to"]};
   if (range.low.empty() || range.high.empty()) {
     return {StatusCode::kInvalidArgument,
             "both from and to are required, and neither may be empty"};
   }
   LogRangeErasure(call.request.caller, range);
-  call.client.EraseRangeAsync(
-      range.low, range.high, [respond = call.respond](const Status& status) {
+  DeadlineWrites::EraseRangeAsync(
+      call.client, range, *deadline, [respond = call.respond](const Status& status) {
         respond(status.ok() ? MakeJsonResponse("{}") : MakeErrorResponse(status));
       });
   return Status::Ok();

@@ -4,6 +4,7 @@ import json
 import socket
 import threading
 import time
+from datetime import datetime, timedelta, timezone
 from http.client import HTTPConnection, HTTPResponse
 
 import pytest
@@ -37,6 +38,47 @@ def test_resumed_node_executes_no_write_that_has_timed_out(start_cluster):
     time.sleep(1)
     for key in "command", "http":
         assert cluster.run_command("get", key).stdout.strip() == "new"
+
+
+def format_deadline(remaining_seconds):
+    deadline = datetime.now(timezone.utc) + timedelta(seconds=remaining_seconds)
+    return deadline.strftime("deadline=%Y-%m-%dT%H:%M:%S.%fZ")
+
+
+@pytest.mark.parametrize("method, target, body, expected_output", [
+    ("POST", "/v1/record?key=deadline-new&", "new", "2\n"),
+    ("PUT", "/v1/record?key=deadline-new&", "new", "2\n"),
+    ("POST", "/v1/records?", '[{"key": "deadline-new", "value": "new"}]', "2\n"),
+    ("DELETE", "/v1/record?key=deadline-old&", None, "0\n"),
+    ("DELETE", "/v1/records?from=deadline-&to=deadline.&", None, "0\n")])
+def test_http_write_is_executed_only_before_its_deadline(shared_cluster, method, target, body,
+                                                         expected_output):
+    node = shared_cluster.nodes[0]
+    shared_cluster.run_command("erase", "deadline-new")
+    shared_cluster.run_command("put", "deadline-old", "old")
+    for parameter, expected_code in [
+            (format_deadline(-0.001), "unavailable"), ("deadline=", "invalid_argument"),
+            ("deadline=5s", "invalid_argument"), ("deadline=2999-01-01T00:00", "invalid_argument")]:
+        assert send_write(node, method, target + parameter, body)["code"] == expected_code
+    count_arguments = "scan", "--prefix", "deadline-", "--count"
+    assert shared_cluster.run_command(*count_arguments).stdout == "1\n"
+    assert "code" not in send_write(node, method, target + "deadline=9999-01-01T00:00:00Z", body)
+    assert shared_cluster.run_command(*count_arguments).stdout == expected_output
+
+
+def test_node_retries_no_http_write_after_its_deadline(start_cluster):
+    cluster = start_cluster(http=True)
+    *paused_nodes, node = cluster.find_replicas("key")
+    send_write(node, "PUT", f"/v1/record?key=key&{format_deadline(60)}", "initial")
+    for paused in paused_nodes:
+        paused.pause()
+    resumption = threading.Timer(2, lambda: [paused.resume() for paused in paused_nodes])
+    resumption.start()
+    response = send_write(node, "PUT", f"/v1/record?key=key&{format_deadline(0.5)}", "late")
+    resumption.join()
+    assert response.get("code") in ("unavailable", "outcome_unknown")
+    cluster.wait_until_healthy()
+    assert cluster.run_command("get", "key").stdout.strip() == "initial"
 
 
 def test_upload_that_a_pause_interrupts_is_refused(start_cluster):

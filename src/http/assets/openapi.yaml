@@ -23,6 +23,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: insert
+      parameters: [{$ref: "#/components/parameters/Deadline"}]
       description: Never overwrites. The same value again succeeds; another value is already_exists.
       requestBody: {$ref: "#/components/requestBodies/Value"}
       responses: &write_responses
@@ -32,10 +33,12 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: put
+      parameters: [{$ref: "#/components/parameters/Deadline"}]
       requestBody: {$ref: "#/components/requestBodies/Value"}
       responses: *write_responses
     delete:
       operationId: erase
+      parameters: [{$ref: "#/components/parameters/Deadline"}]
       responses: *write_responses
   /v1/records:
     get:
@@ -114,6 +117,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: write
+      parameters: [{$ref: "#/components/parameters/Deadline"}]
       description: A batch of at most 8 MiB. It is not atomic, so check failures.
       requestBody:
         required: true
@@ -151,6 +155,7 @@ paths:
       parameters:
         - {name: from, in: query, required: true, schema: {type: string, minLength: 1}}
         - {name: to, in: query, required: true, schema: {type: string, minLength: 1}}
+        - {$ref: "#/components/parameters/Deadline"}
       responses:
         "200": {description: The range is erased.}
         default: {$ref: "#/components/responses/Error"}
@@ -171,6 +176,14 @@ paths:
         "200": {description: "One page of buckets. If present, next holds the parameters of the next page."}
         default: {$ref: "#/components/responses/Error"}
 components:
+  parameters:
+    Deadline:
+      name: deadline
+      in: query
+      schema: {type: string, format: date-time}
+      description: >
+        The time at which the caller gives up, by the node's clock. The write is never ordered after
+        one that begins later. A request that arrives after it is refused as unavailable.
   requestBodies:
     Value:
       required: true

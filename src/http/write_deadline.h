@@ -1,0 +1,12 @@
+#pragma once
+
+#include "http/http_message.h"
+#include "runtime/runtime.h"
+
+namespace rpstore {
+
+// Removes the parameter `deadline`, a wall time, from `parameters`, and returns it in the monotonic
+// clock, or TimePoint::max() if it is absent. Fails with kUnavailable if it has passed.
+Result<TimePoint> ExtractWriteDeadline(Fields& parameters);
+
+}  // namespace rpstore
