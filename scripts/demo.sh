@@ -4,13 +4,15 @@
 # Environment: RPSTORE_BINARY, RPSTORE_DEMO_PORT (the first of five), RPSTORE_DEMO_RECORDS.
 set -euo pipefail
 
-binary=${RPSTORE_BINARY:-$(dirname "$0")/../build/release/rpstore}
-first_port=${RPSTORE_DEMO_PORT:-7500}
-record_count=${RPSTORE_DEMO_RECORDS:-2000000}
+binary=${RPSTORE_BINARY-$(dirname "$0")/../build/release/rpstore}
+first_port=${RPSTORE_DEMO_PORT-7500}
+record_count=${RPSTORE_DEMO_RECORDS-2000000}
+: "${binary:?RPSTORE_BINARY is empty}" "${first_port:?RPSTORE_DEMO_PORT is empty}" \
+  "${record_count:?RPSTORE_DEMO_RECORDS is empty}"
 insert_rate=5000
 directory=$(mktemp -d "${TMPDIR:-/var/tmp}/rpstore-demo.XXXXXX")
 export RPSTORE_SEEDS=127.0.0.1:$first_port,127.0.0.1:$((first_port + 1))
-unset RPSTORE_TLS_DIR
+unset RPSTORE_TLS_DIR RPSTORE_CLUSTER_ID
 
 clean_up() {
   jobs -pr | xargs -r kill

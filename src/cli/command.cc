@@ -5,6 +5,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <cstdlib>
 #include <span>
 #include <system_error>
 
@@ -143,6 +144,19 @@ std::vector<std::string> SeparateOptionValues(const CLI::App& root, std::span<ch
   return result;
 }
 
+// CLI11 ignores a variable without a value, so a failed look-up would select the default.
+void RefuseEmptyVariables(const CLI::App& command) {
+  for (const CLI::Option* option : command.get_options()) {
+    const std::string& variable = option->get_envname();
+    if (!variable.empty() && option->count() == 0 && std::getenv(variable.c_str()) != nullptr) {
+      throw CLI::ValidationError(
+          variable, fmt::format("the environment variable is empty; set it, unset it or give {}",
+                                option->get_name()));
+    }
+  }
+  for (const CLI::App* subcommand : command.get_subcommands()) RefuseEmptyVariables(*subcommand);
+}
+
 bool HasPositionalArgument(const CLI::App& command) {
   return std::ranges::any_of(command.parse_order(), &CLI::Option::get_positional) ||
          std::ranges::any_of(command.get_subcommands(), [](const CLI::App* subcommand) {
@@ -230,6 +244,7 @@ int RunCommandLine(int argument_count, char** arguments) {
         SeparateOptionValues(app, std::span(arguments, argument_count).subspan(1));
     std::ranges::reverse(separated);  // CLI11 parses from the back.
     app.parse(separated);
+    RefuseEmptyVariables(app);
   } catch (const CLI::ParseError& error) {
     // In `put KEY "$VALUE"` the value may be "--help", and then nothing is stored.
     if (app.exit(error) != 0 || HasPositionalArgument(app)) return kUsageExitStatus;

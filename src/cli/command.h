@@ -44,9 +44,11 @@ class Command {
   void AddChoice(const std::string& name, std::string* target,
                  const std::vector<std::string>& choices, const std::string& help);
   void AddFlag(const std::string& name, bool* target, const std::string& help);
-  // Lets the string option `name` be empty.
+  // Lets the string option `name` be empty. Only for data, such as a key: an empty value must never
+  // stand for a default.
   void AllowEmptyValue(const std::string& name);
-  // Reads the option `name`, when it is not given, from the environment variable `variable`.
+  // Reads the option `name`, when it is not given, from the environment variable `variable`. An
+  // empty one is then a usage error.
   void SetEnvironmentVariable(const std::string& name, const std::string& variable);
   // `action` runs if this command is selected. An error is printed and sets the exit status.
   void SetAction(std::function<Status()> action);

@@ -13,6 +13,9 @@ from record_files import format_json_lines, import_records, make_records, scan_r
     (["get", "key", "--seeds="], "--seeds"),
     (["get", "key", "--seeds", ""], "--seeds"),
     (["get", "key", "--seeds=,", "--timeout", "1s"], "--seeds"),
+    (["get", "key", "--seeds", "[]"], "[]"),
+    (["get", "key", "--seeds", "@127.0.0.1:1"], "the cluster id is"),
+    (["get", "key", "--tls-dir="], "--tls-dir: the value is empty"),
     (["scan", "--limit=", "--count"], "--limit: the value is empty"),
     (["scan", "--limit", "18446744073709551616"], "--limit"),
     (["scan", "--limit", " -1"], "--limit"),
@@ -26,6 +29,31 @@ def test_empty_or_misplaced_value_is_a_usage_error(shared_cluster: Cluster, argu
                                                    expected_text: str) -> None:
     result = shared_cluster.run_command(*arguments, check=False)
     assert result.returncode == 2 and expected_text in result.stderr
+
+
+@pytest.mark.parametrize("variable, value", [
+    ("RPSTORE_SEEDS", ""), ("RPSTORE_SEEDS", ","), ("RPSTORE_CLUSTER_ID", ""),
+    ("RPSTORE_TLS_DIR", ""), ("RPSTORE_CLUSTER_FILE", "")])
+def test_empty_variable_selects_no_default(shared_cluster: Cluster, variable: str,
+                                           value: str) -> None:
+    command = shared_cluster.make_client_command(["init", "--timeout", "5s"])
+    command.insert(command.index(str(shared_cluster.binary_path)), f"{variable}={value}")
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert result.returncode == 2 and variable in result.stderr
+    if variable == "RPSTORE_SEEDS":
+        subprocess.run([*command, "--seeds", shared_cluster.seeds], check=True, timeout=60)
+
+
+@pytest.mark.parametrize("name", ["zone", "advertise", "http", "tls-dir", "pid-file", "join",
+                                  "runtime-dir"])
+def test_empty_server_option_selects_no_default(tmp_path: Path, name: str) -> None:
+    config_path = tmp_path / "rpstore.toml"
+    config_path.write_text(name + (" = []" if name == "join" else ' = ""'))
+    for arguments in ([f"--{name}="], ["--config", str(config_path)]):
+        # Without --data-dir, a server that accepted the value would not start either.
+        result = run_rpstore("server", *arguments)
+        assert result.returncode == 2 and f"{name}: the " in result.stderr
+        assert "is empty" in result.stderr
 
 
 def test_help_succeeds() -> None:
