@@ -70,6 +70,7 @@ def main() -> None:
                   options.tls_dir)
     scenario = read_scenario(options.scenario, len(fleet.servers))
     os.environ["RPSTORE_SEEDS"] = fleet.seeds
+    os.environ["RPSTORE_CLUSTER_FILE"] = "none"  # Each run creates a new cluster.
     if options.tls_dir:
         os.environ["RPSTORE_TLS_DIR"] = str(options.tls_dir / "admin")
     builds = options.builds * options.repeats

@@ -240,5 +240,5 @@ class Cluster:
         return sum(node.measure_disk_bytes() for node in self.nodes)
 
     def make_client_command(self, arguments: Sequence[object]) -> list[str]:
-        return ["env", f"RPSTORE_SEEDS={self.seeds}",
+        return ["env", f"RPSTORE_SEEDS={self.seeds}", "RPSTORE_CLUSTER_FILE=none",
                 *map(str, [self.binary_path, *arguments, *self._client_options])]

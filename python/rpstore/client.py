@@ -61,6 +61,17 @@ class RouteInterval:
 Routes = Iterable[str] | RouteInterval
 
 
+def _resolve_option(value: str | None, name: str) -> str:
+    """Returns `value`, else the variable RPSTORE_<NAME>, else "". Neither may be given empty."""
+    variable = f"RPSTORE_{name.upper()}"
+    if value == "":
+        raise InvalidArgumentError(f"{name} is empty; pass None for the default")
+    if value is None and os.environ.get(variable) == "":
+        raise InvalidArgumentError(
+            f"the environment variable {variable} is empty; set it, unset it or pass {name}")
+    return os.environ.get(variable, "") if value is None else value
+
+
 class BaseClient:
     """The connection that `Client` and `AsyncClient` have in common."""
 
@@ -73,20 +84,18 @@ class BaseClient:
         cluster_id: str | None = None,
     ) -> None:
         if seeds is None:
-            seeds = os.environ.get("RPSTORE_SEEDS", _LOCAL_SEEDS)
+            seeds = _resolve_option(None, "seeds") or _LOCAL_SEEDS
         if isinstance(seeds, str):
-            seeds = seeds.split(",")
-        if tls_dir is None:
-            tls_dir = os.environ.get("RPSTORE_TLS_DIR", "")
-        if cluster_id is None:
-            cluster_id = os.environ.get("RPSTORE_CLUSTER_ID", "")
+            seeds = [seeds]
+        tls_dir = _resolve_option(None if tls_dir is None else os.fspath(tls_dir), "tls_dir")
+        cluster_id = _resolve_option(cluster_id, "cluster_id")
         if math.isnan(timeout):
             raise InvalidArgumentError("timeout is not a number")
         timeout = max(-_MAX_TIMEOUT_S, min(timeout, _MAX_TIMEOUT_S))
         self._timeout = timeout
         self._process_id = os.getpid()
         self._handle: _native.Client | None = call_native(
-            _native.Client, [seed.strip() for seed in seeds], timedelta(seconds=timeout),
+            _native.Client, list(seeds), timedelta(seconds=timeout),
             os.path.abspath(tls_dir) if tls_dir else "", cluster_id,
         )
 
@@ -108,8 +117,8 @@ class Client(BaseClient):
 
     Keys and values are bytes; a str argument is encoded as UTF-8. `seeds`, `tls_dir` and
     `cluster_id` default to the environment variables RPSTORE_SEEDS, RPSTORE_TLS_DIR and
-    RPSTORE_CLUSTER_ID. With `cluster_id`, the client refuses every other cluster. `timeout` is in
-    seconds.
+    RPSTORE_CLUSTER_ID. With seeds of the form "ID@HOST:PORT,...", or with `cluster_id`, the client
+    refuses every other cluster. `timeout` is in seconds.
     """
 
     def __enter__(self) -> "Client":

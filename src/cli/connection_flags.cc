@@ -1,21 +1,19 @@
 #include "cli/connection_flags.h"
 
-#include <absl/strings/ascii.h>
-
 #include "base/error.h"
 
 namespace rpstore {
 
 void ConnectionFlags::AddTo(Command& command) {
   command.AddOption("--seeds", &seeds,
-                    "HOST:PORT,... of any nodes; the default is the local cluster");
+                    "ID@HOST:PORT,... as `rpstore status` shows it, or only the addresses of any "
+                    "nodes; the default is the local cluster");
   command.SetEnvironmentVariable("--seeds", "RPSTORE_SEEDS");
   command.AddOption("--cluster-id", &cluster_id,
                     "Use only the cluster with this id, which `rpstore status` shows");
   command.SetEnvironmentVariable("--cluster-id", "RPSTORE_CLUSTER_ID");
   command.AddOption("--timeout", &timeout, "Timeout of each request");
   command.AddOption("--tls-dir", &tls_directory, "Directory with the CA, certificate and key");
-  command.AllowEmptyValue("--tls-dir");  // Overrides the environment.
   command.SetEnvironmentVariable("--tls-dir", "RPSTORE_TLS_DIR");
 }
 
@@ -24,7 +22,6 @@ ClientOptions ConnectionFlags::GetClientOptions() const {
   ClientOptions options{.seeds = seeds,
                         .timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout),
                         .cluster_id = cluster_id};
-  for (std::string& seed : options.seeds) absl::StripAsciiWhitespace(&seed);
   for (int index = 0; seeds.empty() && index < kDefaultSeedCount; ++index) {
     options.seeds.push_back(fmt::format("127.0.0.1:{}", kDefaultPort + index));
   }

@@ -16,7 +16,6 @@
 #include "client/deadline_writes.h"
 #include "client/held_results.h"
 #include "client/rpc/cluster_binding.h"
-#include "runtime/address.h"
 #include "runtime/event_loop.h"
 
 namespace rpstore {
@@ -50,15 +49,8 @@ class EventLoopThread final : public IoThread {
 };
 
 Status ValidateOptions(const ClientOptions& options) {
-  if (options.seeds.empty()) {
-    return {StatusCode::kInvalidArgument,
-            "seeds is empty; give the HOST:PORT of at least one node"};
-  }
-  for (const std::string& seed : options.seeds) {
-    if (const auto address = ParseAddress(seed); !address)
-      return address.error().AddContext("seed");
-  }
-  if (const auto id = client::ParseClusterId(options.cluster_id); !id) return id.error();
+  if (const auto normalized = client::NormalizeSeeds(options); !normalized)
+    return normalized.error();
   if (options.timeout.count() <= 0) {
     return MakeStatus(StatusCode::kInvalidArgument, "timeout is {} ms; it must be positive",
                       options.timeout.count());

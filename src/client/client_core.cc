@@ -132,7 +132,7 @@ class RoutingClientCore final : public ClientCore {
 }  // namespace
 
 std::unique_ptr<ClientCore> ClientCore::Create(Runtime& runtime, const ClientOptions& options) {
-  return std::make_unique<RoutingClientCore>(runtime, options);
+  return std::make_unique<RoutingClientCore>(runtime, client::NormalizeSeeds(options).value());
 }
 
 }  // namespace rpstore

@@ -158,6 +158,12 @@ Status Gossiper::MergeMessage(const wire::GossipMessage& message, NodeId sender,
       "the new node at {} does not join cluster {:016x}, which calls that address, until "
       "a member of that cluster answers at one of its --join addresses",
       self.address, message.cluster_id());
+  if (const ClusterId required = join_policy_.required_cluster_id(); required != ClusterId{}) {
+    refusal = MakeStatus(StatusCode::kUnavailable,
+                         "the new node at {} does not join cluster {:016x}, because its --join "
+                         "names cluster {:016x}",
+                         self.address, message.cluster_id(), ToInteger(required));
+  }
   if (runtime_.Now() >= next_refusal_warning_time_) {
     next_refusal_warning_time_ = runtime_.Now() + kWarningInterval;
     spdlog::warn("{}", refusal.message());

@@ -8,7 +8,8 @@
 
 namespace rpstore {
 
-JoinPolicy::JoinPolicy(std::vector<std::string> addresses) : addresses_(std::move(addresses)) {
+JoinPolicy::JoinPolicy(SeedList seeds)
+    : required_cluster_id_(seeds.cluster_id), addresses_(std::move(seeds.addresses)) {
   for (const std::string& address : std::set(addresses_.begin(), addresses_.end())) {
     digest_ = ComputeChecksum(address, digest_);
   }
@@ -27,8 +28,11 @@ bool JoinPolicy::IsProposed(ClusterId cluster_id) const {
 
 bool JoinPolicy::AllowsMessage(const wire::GossipMessage& message, NodeId sender,
                                const std::string& called_address) const {
-  return message.cluster_id() == 0 || IsProposed(ClusterId{message.cluster_id()}) ||
-         replica_peers_.contains(sender) || absl::c_linear_search(addresses_, called_address) ||
+  if (message.cluster_id() == 0) return true;
+  if (required_cluster_id_ != ClusterId{})
+    return ClusterId{message.cluster_id()} == required_cluster_id_;
+  return IsProposed(ClusterId{message.cluster_id()}) || replica_peers_.contains(sender) ||
+         absl::c_linear_search(addresses_, called_address) ||
          absl::c_linear_search(addresses_, message.address()) ||
          (digest_ != 0 && message.join_digest() == digest_);
 }

@@ -31,11 +31,11 @@ constexpr Duration kRemovedNodeRetention = 60s;
 class GossipMembership final : public Membership {
  public:
   GossipMembership(Runtime& runtime, Transport& transport, Metrics& metrics,
-                   MembershipOptions options)
+                   const MembershipOptions& options, SeedList seeds)
       : runtime_(runtime),
         transport_(transport),
         version_gate_(options.version_gate),
-        join_policy_(std::move(options.join_addresses)),
+        join_policy_(std::move(seeds)),
         file_(runtime, metrics, GetSavedViewPath(options.directory), kViewFormatVersion),
         view_(runtime, options.self, *version_gate_,
               [this](MembershipChange change) { RecordChange(change); }),
@@ -47,6 +47,14 @@ class GossipMembership final : public Membership {
   Status LoadView() {
     wire::SavedView saved;
     RP_RETURN_IF_ERROR(file_.Read(saved));
+    const ClusterId required = join_policy_.required_cluster_id();
+    if (required != ClusterId{} && saved.cluster_id() != 0 &&
+        ClusterId{saved.cluster_id()} != required) {
+      return MakeStatus(StatusCode::kInvalidArgument,
+                        "--join names cluster {:016x}, but the data directory belongs to cluster "
+                        "{:016x}; correct --join or --data-dir",
+                        ToInteger(required), saved.cluster_id());
+    }
     view_.Restore(saved);
     return Status::Ok();
   }
@@ -65,6 +73,12 @@ class GossipMembership final : public Membership {
   const std::deque<NodeId>& recent_dead_nodes() const override { return view_.recent_dead_nodes(); }
   bool IsGroupRetired(GroupId group) const override { return view_.IsGroupRetired(group); }
   std::vector<std::string> GetJoinAddresses() const override { return join_policy_.addresses(); }
+  Status CheckMayInitialize() const override {
+    if (join_policy_.required_cluster_id() == ClusterId{}) return Status::Ok();
+    return MakeStatus(StatusCode::kAlreadyExists,
+                      "{} waits to join cluster {:016x}, which its --join names",
+                      self().peer.address, ToInteger(join_policy_.required_cluster_id()));
+  }
   bool BelongsToCluster(ClusterId id) const override {
     return id == ClusterId{} || id == cluster_id() || join_policy_.IsProposed(id);
   }
@@ -241,10 +255,12 @@ bool IsNodeSuperseded(const std::map<NodeId, NodeInfo>& nodes, const NodeInfo& n
 
 Result<std::unique_ptr<Membership>> Membership::Start(Runtime& runtime, Transport& transport,
                                                       Metrics& metrics, MembershipOptions options) {
+  Result<SeedList> seeds = ParseSeedList(options.join_addresses);
+  if (!seeds) return MakeError(seeds.error().AddContext("--join"));
   Status status = runtime.file_system().CreateDirectories(options.directory);
   if (!status.ok()) return MakeError(std::move(status));
   auto membership =
-      std::make_unique<GossipMembership>(runtime, transport, metrics, std::move(options));
+      std::make_unique<GossipMembership>(runtime, transport, metrics, options, std::move(*seeds));
   status = membership->LoadView();
   if (!status.ok()) return MakeError(std::move(status));
   return membership;

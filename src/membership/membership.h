@@ -83,7 +83,7 @@ enum class MembershipChange : std::uint8_t {
 
 struct MembershipOptions {
   NodeInfo self;
-  std::vector<std::string> join_addresses;
+  std::vector<std::string> join_addresses;  // As ParseSeedList accepts them.
   // Holds the cluster id, settings and peers, so that a restart needs no seed node.
   std::string directory;
   std::shared_ptr<VersionGate> version_gate = std::make_shared<VersionGate>();
@@ -118,6 +118,8 @@ class Membership {
   // Retirement is permanent, but only the most recent few thousand are remembered.
   virtual bool IsGroupRetired(GroupId group) const = 0;
   virtual std::vector<std::string> GetJoinAddresses() const = 0;
+  // Fails if the join addresses name a cluster. The node then takes part in no init.
+  virtual Status CheckMayInitialize() const = 0;
   // Whether this node is in `cluster_id`, or takes part in its init. Zero stands for an init.
   virtual bool BelongsToCluster(ClusterId cluster_id) const = 0;
   // Returns the addresses at which another running node has this node's id.

@@ -7,7 +7,6 @@ from urllib.request import Request, urlopen
 import pytest
 
 from harness import wait_until
-from known_bugs import known_bug
 
 
 def test_seed_of_another_cluster_gets_no_request(start_cluster):
@@ -40,7 +39,7 @@ def test_one_seed_suffices_under_another_spelling(cluster):
     cluster.run_command("put", "key", "value", "--seeds", seeds, "--timeout", "30s")
 
 
-def test_one_seed_suffices_after_the_other_has_moved(start_cluster):
+def test_one_seed_with_the_id_suffices_after_the_other_has_moved(start_cluster):
     cluster = start_cluster(http=True)
     node = cluster.add_node()  # Its address is no --join address.
     cluster.wait_until_healthy()
@@ -49,12 +48,12 @@ def test_one_seed_suffices_after_the_other_has_moved(start_cluster):
     node.address, node.http_address = node.http_address, None
     node.start()
     cluster.wait_until_healthy()
-    command = "put", "key", "value", "--seeds", seeds
-    cluster.run_command(*command, "--cluster-id", cluster.get_status()["cluster_id"],
+    cluster_id = cluster.get_status()["cluster_id"]
+    cluster.run_command("put", "key", "value", "--seeds", f"{cluster_id}@{seeds}",
                         "--timeout", "30s")
-    result = cluster.run_command(*command, check=False)
-    with known_bug("moved-seed-blocks-new-clients"):
-        assert result.returncode == 0
+    # Without the id, a client of another cluster would receive the same answers.
+    result = cluster.run_command("put", "key", "value", "--seeds", seeds, check=False)
+    assert result.returncode == 3 and "ID@HOST:PORT" in result.stderr
 
 
 def test_foreign_seed_is_not_confirmed_by_an_address_that_its_cluster_has_released(start_cluster):
@@ -67,15 +66,63 @@ def test_foreign_seed_is_not_confirmed_by_an_address_that_its_cluster_has_releas
     moved.address = other.nodes[2].address
     moved.start()
     cluster.wait_until_healthy()
+    cluster_id = cluster.get_status()["cluster_id"]
     own_seeds = [cluster.nodes[0], moved]
     seeds = ",".join(node.address for node in [other.nodes[0], *own_seeds])
     for node in own_seeds:
         node.pause()
-    result = cluster.run_command("get", "key", "--seeds", seeds, check=False)
+    results = [cluster.run_command("get", "key", "--seeds", prefix + seeds, check=False)
+               for prefix in ("", f"{cluster_id}@")]
     for node in own_seeds:
         node.resume()
-    with known_bug("released-address-binds-foreign-cluster", intermittent=True):
-        assert result.stdout.strip() != "other"
+    assert [(result.returncode, result.stdout) for result in results] == [(3, "")] * 2
+    assert "ID@HOST:PORT" in results[0].stderr
+    cluster.wait_until_healthy()
+    assert cluster.run_command("get", "key", "--seeds", seeds).stdout.strip() == "own"
+
+
+def test_printed_seeds_name_the_cluster_for_clients_and_nodes(start_cluster):
+    cluster, other = start_cluster(), start_cluster()
+    status = cluster.get_status()
+    seeds = status["seeds"]
+    assert seeds == f"{status['cluster_id']}@{','.join(sorted(cluster.seeds.split(',')))}"
+    assert seeds in cluster.run_command("status").stdout
+    assert seeds in cluster.run_command("init").stdout
+    cluster.seeds = seeds
+    cluster.run_command("put", "key", "value")
+    cluster.add_node()
+    cluster.wait_until_healthy()
+
+    foreign_seeds = f"{status['cluster_id']}@{other.seeds}"
+    assert cluster.run_command("get", "key", "--seeds", foreign_seeds, check=False).returncode == 2
+    cluster.seeds = foreign_seeds
+    node = cluster.add_node()
+    wait_until(lambda: "its --join names cluster" in node.get_process().read_log()
+               or other.get_status()["nodes_up"] > 3, "the node has met the other cluster")
+    assert other.get_status()["nodes_up"] == 3
+
+
+def test_init_creates_no_cluster_while_its_cluster_file_exists(start_cluster, tmp_path):
+    cluster = start_cluster(initialize=False)
+    path = tmp_path / "rpstore.cluster"
+    cluster.run_command("init", "--cluster-file", path)
+    seeds = path.read_text()
+    cluster.run_command("put", "key", "value", "--seeds", seeds)
+    assert "already" in cluster.run_command("init", "--cluster-file", path).stdout
+    for node in cluster.nodes:
+        node.kill()
+    for node in cluster.nodes:
+        node.wipe_disk()
+        node.start()
+    damaged_path = tmp_path / "damaged.cluster"
+    damaged_path.write_text("")
+    for options in (["--cluster-file", path], ["--seeds", seeds], ["--cluster-file", damaged_path]):
+        result = cluster.run_command("init", *options, "--timeout", "4s", check=False)
+        assert result.returncode != 0 and not cluster.get_status()["initialized"]
+    assert path.read_text() == seeds
+    path.unlink()
+    cluster.run_command("init", "--cluster-file", path)
+    assert path.read_text() != seeds
 
 
 def test_python_client_can_pin_its_cluster(cluster, rpstore):
@@ -85,6 +132,23 @@ def test_python_client_can_pin_its_cluster(cluster, rpstore):
         rpstore.Client(cluster.seeds, cluster_id="1" * 16).get("key")
     with pytest.raises(rpstore.InvalidArgumentError, match="hexadecimal"):
         rpstore.Client(cluster.seeds, cluster_id="production")
+
+
+def test_python_client_takes_the_id_from_its_seeds_and_no_empty_default(cluster, rpstore,
+                                                                        monkeypatch):
+    seeds = cluster.get_status()["seeds"]
+    monkeypatch.setenv("RPSTORE_SEEDS", seeds)
+    rpstore.Client().put("key", "value")
+    assert rpstore.Client(seeds.split(",")).get("key") == b"value"
+    with pytest.raises(rpstore.InvalidArgumentError, match="expected cluster"):
+        rpstore.Client(f"{'1' * 16}@{cluster.seeds}").get("key")
+    for name in "seeds", "tls_dir", "cluster_id":
+        with pytest.raises(rpstore.InvalidArgumentError, match=name):
+            rpstore.Client(**{name: ""})
+        with monkeypatch.context() as context:
+            context.setenv(f"RPSTORE_{name.upper()}", "")
+            with pytest.raises(rpstore.InvalidArgumentError, match=name.upper()):
+                rpstore.Client()
 
 
 def remove_join_option(node):

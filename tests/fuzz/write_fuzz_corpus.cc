@@ -67,6 +67,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   rpstore::AddFrame(corpus);
   rpstore::AddWalBatch(corpus);
   corpus.emplace("segment_parity", rpstore::storage::EncodeSegmentBytes(std::string(2000, 'x')));
+  corpus.emplace("seed_list", "00000000000000ab@db1.example.com:7400, [::1]:7400/2");
   int file_number = 0;
   for (const auto& [fuzzer, bytes] : corpus) {
     const std::filesystem::path directory = std::filesystem::path(argv[1]) / fuzzer;

@@ -3,7 +3,6 @@
 #include <nlohmann/json.hpp>
 
 #include "simulation/harness/sim_cluster.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -156,6 +155,9 @@ class IsolatedEmptySeedsTest : public testing::Test {
     cluster_.world().RunFor(20s);
     const nlohmann::json removal = {{"nodes", seeds_}};
     SimClient& client = cluster_.AddClient();
+    printed_seeds_ = client.Administer("init").value().value("seeds", "");
+    ASSERT_EQ(printed_seeds_,
+              fmt::format("{:016x}@{}", ToInteger(cluster_id_), fmt::join(seeds_, ",")));
     for (int call = 0; client.Administer("node-remove", removal).value()["done"] != true; ++call) {
       ASSERT_LT(call, 300);
       cluster_.world().RunFor(1s);
@@ -170,13 +172,42 @@ class IsolatedEmptySeedsTest : public testing::Test {
     }
   }
 
-  SimCluster cluster_{{.node_count = 6}};
+  std::map<std::string, std::vector<std::string>> join_addresses_;  // Overrides, by node address.
+  SimCluster cluster_{{.node_count = 6, .configure_node = [this](NodeOptions& options) {
+                         const auto entry = join_addresses_.find(options.listen_address);
+                         if (entry != join_addresses_.end()) options.join_addresses = entry->second;
+                       }}};
+  std::string printed_seeds_;
   const std::vector<std::string> seeds_ = {"node0:7000", "node1:7000", "node2:7000"};
   ClusterId cluster_id_{};
 };
 
-TEST_F(IsolatedEmptySeedsTest, InitCreatesNoSecondCluster) {
-  EXPECT_KNOWN_BUG("k9-second-init-on-wiped-seeds", !RunInit(cluster_, 0).value_or(false));
+TEST_F(IsolatedEmptySeedsTest, InitWithThePrintedSeedsCreatesNoSecondCluster) {
+  EXPECT_FALSE(cluster_.AddClient({.seeds = {printed_seeds_}}).Administer("init"));
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  ExpectOneClusterWithOneBucket(cluster_);
+}
+
+TEST_F(IsolatedEmptySeedsTest, OneNodeThatJoinsThroughThePrintedSeedsPreventsASecondCluster) {
+  join_addresses_["node1:7000"] = {printed_seeds_};
+  cluster_.machine(1).Crash();
+  ASSERT_TRUE(cluster_.StartNode(1).ok());
+  for (const std::size_t seed : {0, 1, 2}) {
+    const Result<bool> created = RunInit(cluster_, seed);
+    ASSERT_FALSE(created);
+    EXPECT_THAT(created.error().message(), testing::HasSubstr("which its --join names"));
+  }
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  ExpectOneClusterWithOneBucket(cluster_);
+}
+
+TEST_F(IsolatedEmptySeedsTest, NodeDoesNotStartOnTheDirectoryOfAnotherClusterThanItsJoinNames) {
+  cluster_.machine(3).Crash();
+  join_addresses_["node3:7000"] = {"00000000000000ab@node0:7000"};
+  EXPECT_THAT(cluster_.StartNode(3).message(),
+              testing::HasSubstr("names cluster 00000000000000ab"));
+  join_addresses_["node3:7000"] = {printed_seeds_};
+  EXPECT_TRUE(cluster_.StartNode(3).ok());
 }
 
 TEST_F(IsolatedEmptySeedsTest, InitWithAPinnedClusterIdCreatesNoSecondCluster) {

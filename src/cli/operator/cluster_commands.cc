@@ -1,4 +1,4 @@
-// init, status, buckets, verify and config.
+// status, buckets, verify and config.
 
 #include <fmt/format.h>
 
@@ -16,22 +16,6 @@ namespace rpstore {
 namespace {
 
 using nlohmann::json;
-
-void AddInitCommand(Command& root) {
-  Command command = root.AddSubcommand("init", "Create the cluster, once three nodes are up");
-  auto settings = std::make_shared<SettingFlags>();
-  settings->AddTo(command);
-  const auto action = [settings](Client& client) {
-    RP_RETURN_IF_ERROR(settings->Validate());
-    json result;
-    RP_RETURN_IF_ERROR(CallAdmin(client, "init", settings->GetArguments(), result));
-    fmt::print(
-        "Cluster {} {}.\n", result.value("cluster_id", ""),
-        result["created"] == true ? "is initialized" : "was already initialized; nothing changed");
-    return Status::Ok();
-  };
-  SetClientAction(command, action, std::chrono::seconds(60));
-}
 
 void AddStatusCommand(Command& root) {
   Command command =
@@ -179,7 +163,6 @@ void AddConfigCommands(Command& root) {
 }
 
 const CommandRegistration kRegistration([](Command& root) {
-  AddInitCommand(root);
   AddStatusCommand(root);
   AddBucketsCommand(root);
   Command verify =

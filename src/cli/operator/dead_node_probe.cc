@@ -10,6 +10,7 @@
 #include "protocol/transport.h"
 #include "runtime/address.h"
 #include "runtime/event_loop.h"
+#include "runtime/seed_list.h"
 #include "server/survey/cluster_survey.h"
 
 namespace rpstore {
@@ -44,9 +45,10 @@ Result<std::map<std::string, std::string>> ListRunningSeeds(Client& client,
   nlohmann::json result;
   if (const Status status = CallAdmin(client, "ping", {}, result); !status.ok())
     return MakeError(status);
+  const Result<SeedList> seed_list = ParseSeedList(connection.GetClientOptions().seeds);
+  if (!seed_list) return MakeError(seed_list.error());
   std::vector<Peer> seeds;
-  for (const std::string& seed : connection.GetClientOptions().seeds)
-    seeds.push_back({NodeId{}, seed});
+  for (const std::string& seed : seed_list->addresses) seeds.push_back({NodeId{}, seed});
   std::map<std::string, std::string> addresses;
   const Status status =
       PingPeers(seeds, connection.tls_directory, [&](const Peer& seed, const Incoming& reply) {

@@ -122,7 +122,8 @@ Status StartNodes(const LocalFlags& flags, std::vector<LocalNode>& nodes) {
   });
 }
 
-Status InitializeAndWait(const LocalFlags& flags) {
+// Sets `seeds` to the list that the cluster suggests, if it does.
+Status InitializeAndWait(const LocalFlags& flags, std::string& seeds) {
   const auto client = ConnectionFlags{ListSeeds(flags), flags.timeout}.OpenClient();
   if (!client) return client.error();
   nlohmann::json result;
@@ -134,6 +135,7 @@ Status InitializeAndWait(const LocalFlags& flags) {
   return RetryWhileUnavailable(flags.timeout, interval, [&] {
     RP_RETURN_IF_ERROR(CallAdmin(**client, "status", {}, result));
     if (result["nodes_up"] >= flags.node_count && result["groups_unavailable"] == 0) {
+      seeds = result.value("seeds", seeds);
       return Status::Ok();
     }
     return MakeStatus(StatusCode::kUnavailable, "{} of {} nodes joined; unavailable groups: {}",
@@ -167,14 +169,15 @@ Status StartCluster(const LocalFlags& flags) {
   RP_RETURN_IF_ERROR(GetPosixFileSystem().CreateDirectories(flags.directory));
   std::vector<LocalNode> nodes;
   Status status = StartNodes(flags, nodes);
-  if (status.ok()) status = InitializeAndWait(flags);
+  std::string seeds = fmt::format("{}", fmt::join(ListSeeds(flags), ","));
+  if (status.ok()) status = InitializeAndWait(flags, seeds);
   if (!status.ok()) {
     std::erase_if(nodes, [](const LocalNode& node) { return !node.WasStartedHere(); });
     std::ignore = StopNodes(nodes);
     return status;
   }
   fmt::print("{} nodes are running, with data and logs in {}\n", flags.node_count, flags.directory);
-  fmt::print("Seeds: {}\n", fmt::join(ListSeeds(flags), ","));
+  fmt::print("Seeds: {}\n", seeds);
   if (flags.GetHttpPort() != 0) {
     fmt::print("Dashboard: http://{}/\n", MakeLoopbackAddress(flags.GetHttpPort()));
   }

@@ -10,6 +10,7 @@
 #include "cli/connection_flags.h"
 #include "cli/local_path.h"
 #include "runtime/address.h"
+#include "runtime/seed_list.h"
 #include "runtime/tls/tls_context.h"
 
 namespace rpstore {
@@ -32,7 +33,9 @@ std::vector<OptionDefinition> ListOptions(ServerFlags& flags) {
   return {
       {"--data-dir", &flags.data_directory, "Directory of this node's data (required)"},
       {"--listen", &flags.listen_address, "HOST:PORT for clients and other nodes"},
-      {"--join", &flags.join_addresses, "HOST:PORT,... of any nodes, which may include this one"},
+      {"--join", &flags.join_addresses,
+       "HOST:PORT,... of any nodes, which may include this one. Once the cluster exists, "
+       "ID@HOST:PORT,... as `rpstore status` shows it"},
       {"--advertise", &flags.advertise_address, "HOST:PORT at which others reach this node"},
       {"--zone", &flags.zone, "Failure domain; replicas are placed in different zones"},
       {"--http", &flags.http_address, "HOST:PORT for the HTTP API, metrics and dashboard"},
@@ -91,6 +94,9 @@ struct TomlAssigner {
 };
 
 Status AssignOption(ServerFlags& flags, const std::string& name, const toml::node& value) {
+  if (value.value_exact<std::string>() == "" || (value.is_array() && value.as_array()->empty())) {
+    return {StatusCode::kInvalidArgument, "the value is empty; omit the key to use its default"};
+  }
   RP_RETURN_IF_ERROR(RefuseUrlAsPath(name, value.value_or(std::string())));
   if (name == "--insecure") return TomlAssigner{value}(&flags.insecure);
   if (name == "--no-membership-lease") return TomlAssigner{value}(&flags.no_membership_lease);
@@ -134,10 +140,8 @@ Status ValidateAddresses(const ServerFlags& flags) {
   if (!flags.http_address.empty()) {
     RP_RETURN_IF_ERROR(ValidateListener(flags, "--http", flags.http_address));
   }
-  for (const std::string& text : flags.join_addresses) {
-    const Result<NetworkAddress> address = ParseAddress(text);
-    if (!address) return address.error().AddContext("--join");
-  }
+  const Result<SeedList> seeds = ParseSeedList(flags.join_addresses);
+  if (!seeds) return seeds.error().AddContext("--join");
   const Result<NetworkAddress> advertised = ParseAddress(flags.advertise_address);
   if (!advertised) return advertised.error().AddContext("--advertise");
   if (!advertised->IsWildcard() && advertised->loop_index == 0) return Status::Ok();
@@ -189,10 +193,6 @@ ServerFlags::ServerFlags()
 
 void ServerFlags::AddTo(Command& command) {
   for (const auto& [name, target, help] : ListOptions(*this)) command.AddOption(name, target, help);
-  // An empty value resets a setting of the configuration file.
-  for (const char* name : {"--advertise", "--zone", "--http", "--tls-dir", "--pid-file"}) {
-    command.AllowEmptyValue(name);
-  }
   command.AddFlag("--insecure", &insecure, "Allow plain TCP on an address other than loopback");
   command.AddFlag(
       "--no-membership-lease", &no_membership_lease,

@@ -30,6 +30,9 @@ void PrintTotals(const json& status) {
   fmt::print("Cluster  {}\n", status["initialized"] == true
                                   ? status.value("cluster_id", "")
                                   : "not initialized: run `rpstore init`");
+  if (status.contains("seeds")) {
+    fmt::print("Seeds    {}\n", absl::CHexEscape(status.value("seeds", "")));
+  }
   fmt::print("Nodes    {} up, {} down\n", get_count("nodes_up"), get_count("nodes_down"));
   std::vector<std::string> versions;
   for (const auto& entry : status["versions"].items()) {

@@ -1,9 +1,6 @@
 #include "client/rpc/cluster_binding.h"
 
 #include <absl/algorithm/container.h>
-#include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <array>
@@ -11,16 +8,19 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "runtime/address.h"
+#include "runtime/seed_list.h"
 
 namespace rpstore::client {
 namespace {
 
-constexpr std::size_t kClusterIdDigits = 16;
 constexpr int kParallelPingCount = 3;
 constexpr std::size_t kMaxResolvedAddresses = 32;  // Each name takes a thread.
 constexpr Duration kMaxConfirmationDelay = std::chrono::milliseconds(250);
 constexpr Duration kMaxPingTimeout = std::chrono::seconds(3);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+constexpr char kClusterIdAdvice[] =
+    "Correct the seeds, or give them with the cluster id, as ID@HOST:PORT,... (or use "
+    "--cluster-id, RPSTORE_CLUSTER_ID or cluster_id). The others failed with";
 
 Duration GetPingTimeout(Duration timeout) { return std::min(timeout * 3 / 4, kMaxPingTimeout); }
 
@@ -28,17 +28,26 @@ Status MakeNoReplyStatus() { return {StatusCode::kUnavailable, "no reply from an
 
 }  // namespace
 
-Result<ClusterId> ParseClusterId(const std::string& text) {
-  std::uint64_t id = 0;
-  if (text.empty() ||
-      (text.size() == kClusterIdDigits && absl::c_all_of(text, absl::ascii_isxdigit) &&
-       absl::SimpleHexAtoi(text, &id) && id != 0)) {
-    return ClusterId{id};
+Result<ClientOptions> NormalizeSeeds(ClientOptions options) {
+  if (options.seeds.empty()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "seeds is empty; give the HOST:PORT of at least one node");
   }
-  return MakeError(StatusCode::kInvalidArgument,
-                   "the cluster id is \"{}\"; expected the {} hexadecimal digits that `rpstore "
-                   "status` shows",
-                   absl::CHexEscape(text), kClusterIdDigits);
+  Result<SeedList> seeds = ParseSeedList(options.seeds);
+  if (!seeds) return MakeError(seeds.error().AddContext("seeds"));
+  options.seeds = std::move(seeds->addresses);
+  if (!options.cluster_id.empty()) {
+    const Result<ClusterId> id = ParseClusterId(options.cluster_id);
+    if (!id) return MakeError(id.error());
+    if (seeds->cluster_id != ClusterId{} && seeds->cluster_id != *id) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "the cluster id is {}, but the seeds name cluster {:016x}",
+                       options.cluster_id, ToInteger(seeds->cluster_id));
+    }
+  } else if (seeds->cluster_id != ClusterId{}) {
+    options.cluster_id = fmt::format("{:016x}", ToInteger(seeds->cluster_id));
+  }
+  return options;
 }
 
 bool ClusterBinding::NeedsVote(const ClientOptions& options) {
@@ -48,7 +57,7 @@ bool ClusterBinding::NeedsVote(const ClientOptions& options) {
 ClusterBinding::ClusterBinding(Runtime& runtime, Transport& transport, const ClientOptions& options)
     : runtime_(runtime),
       transport_(transport),
-      pinned_id_(ParseClusterId(options.cluster_id).value()),
+      pinned_id_(ParseClusterId(options.cluster_id).value_or(ClusterId{})),
       timeout_(std::min<std::chrono::milliseconds>(options.timeout, std::chrono::days(30))),
       seeds_(options.seeds),
       is_bound_(!NeedsVote(options)),
@@ -56,13 +65,12 @@ ClusterBinding::ClusterBinding(Runtime& runtime, Transport& transport, const Cli
 
 void ClusterBinding::AwaitBindingOrUninitializedSeed(TimePoint deadline,
                                                      Callback<Result<Peer>> done) {
-  if (is_bound_) return done(Peer{});
-  AddWaiter(deadline, /*accepts_uninitialized=*/true, std::move(done));
+  if (is_bound_ || is_bound_for_commands_) return done(Peer{});
+  AddWaiter(deadline, /*is_command=*/true, std::move(done));
 }
 
-void ClusterBinding::AddWaiter(TimePoint deadline, bool accepts_uninitialized,
-                               Callback<Result<Peer>> done) {
-  const auto waiter = waiters_.emplace(deadline, Waiter{accepts_uninitialized, std::move(done)});
+void ClusterBinding::AddWaiter(TimePoint deadline, bool is_command, Callback<Result<Peer>> done) {
+  const auto waiter = waiters_.emplace(deadline, Waiter{is_command, std::move(done)});
   if (waiter == waiters_.begin()) ScheduleExpiry();
   if (!round_timer_) StartRound();
 }
@@ -182,7 +190,7 @@ void ClusterBinding::ConcludeRound() {
   for (auto& [deadline, waiter] : std::exchange(waiters_, {})) {
     if (is_permanent) {
       waiter.done(MakeError(error));
-    } else if (uninitialized_seed && waiter.accepts_uninitialized) {
+    } else if (uninitialized_seed && waiter.is_command) {
       waiter.done(*uninitialized_seed);
     } else {
       waiters_.emplace(deadline, std::move(waiter));
@@ -191,7 +199,8 @@ void ClusterBinding::ConcludeRound() {
 }
 
 std::vector<std::string> ClusterBinding::ListOtherSeeds(const Vote& vote) const {
-  std::vector<std::string> seeds = seeds_;
+  const std::set<std::string> distinct_seeds(seeds_.begin(), seeds_.end());
+  std::vector<std::string> seeds(distinct_seeds.begin(), distinct_seeds.end());
   std::erase_if(seeds, [&](const std::string& seed) {
     return seed == vote.seed.address || repeated_seeds_.contains(seed);
   });
@@ -203,9 +212,8 @@ void ClusterBinding::ConfirmSingleVote(const Vote& vote) {
   unconfirmed_error_ = MakeStatus(
       StatusCode::kUnavailable,
       "only {} answers, and its cluster {:016x} has none of the other seeds: either their nodes "
-      "have new addresses, or this seed belongs to another cluster. Correct the seeds, or give the "
-      "cluster id (--cluster-id, RPSTORE_CLUSTER_ID or cluster_id). The others failed with",
-      vote.seed.address, ToInteger(vote.cluster_id));
+      "have new addresses, or this seed belongs to another cluster. {}",
+      vote.seed.address, ToInteger(vote.cluster_id), kClusterIdAdvice);
   wire::AdminRequest request;
   request.set_command("list-addresses");
   ++pending_count_;
@@ -227,8 +235,7 @@ void ClusterBinding::MatchSeeds(const Vote& vote, const wire::AdminReply& reply)
     if (is_bound_ || !(*spellings)[1 - side].contains(spelling) ||
         ListInitializedVotes().size() > 1)
       return;
-    runtime_.HitProbe("client.bound_by_one_seed");
-    Bind(vote.cluster_id);
+    AcceptSingleVote(vote);
   };
   const std::array<std::vector<std::string>, 2> addresses = {
       ListOtherSeeds(vote), {reply.addresses().begin(), reply.addresses().end()}};
@@ -250,6 +257,31 @@ void ClusterBinding::MatchSeeds(const Vote& vote, const wire::AdminReply& reply)
   }
 }
 
+// The address that matched may have passed to the client's own cluster, which is silent. Only with
+// two seeds is there no better evidence to wait for.
+void ClusterBinding::AcceptSingleVote(const Vote& vote) {
+  if (ListOtherSeeds(vote).size() == 1) {
+    runtime_.HitProbe("client.bound_by_one_seed");
+    return Bind(vote.cluster_id);
+  }
+  unconfirmed_error_ = MakeStatus(
+      StatusCode::kUnavailable,
+      "only {} of cluster {:016x} answers, and of three or more seeds two must agree. {}",
+      vote.seed.address, ToInteger(vote.cluster_id), kClusterIdAdvice);
+  // A forced recovery must be possible through the last seed.
+  if (absl::c_none_of(waiters_, [](const auto& entry) { return entry.second.is_command; })) return;
+  runtime_.HitProbe("client.commands_bound_by_one_seed");
+  is_bound_for_commands_ = true;
+  AdoptCluster(vote.cluster_id);
+  for (auto& [deadline, waiter] : std::exchange(waiters_, {})) {
+    if (waiter.is_command) {
+      waiter.done(Peer{});
+    } else {
+      waiters_.emplace(deadline, std::move(waiter));
+    }
+  }
+}
+
 void ClusterBinding::StopRound() {
   round_guard_.CancelAll();
   round_timer_ = nullptr;
@@ -259,12 +291,17 @@ void ClusterBinding::StopRound() {
   is_confirmation_started_ = false;
 }
 
-void ClusterBinding::Bind(ClusterId cluster_id) {
-  is_bound_ = true;
+void ClusterBinding::AdoptCluster(ClusterId cluster_id) {
   transport_.SetClusterId(cluster_id);
+  confirmed_seeds_.clear();
   for (const Vote& vote : votes_) {
     if (vote.cluster_id == cluster_id) confirmed_seeds_.push_back(vote.seed);
   }
+}
+
+void ClusterBinding::Bind(ClusterId cluster_id) {
+  is_bound_ = true;
+  AdoptCluster(cluster_id);
   StopRound();
   expiry_timer_ = nullptr;
   seeds_ = std::vector<std::string>();

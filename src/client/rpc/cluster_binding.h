@@ -12,21 +12,23 @@
 
 namespace rpstore::client {
 
-// Parses ClientOptions::cluster_id. The empty string is the zero id.
-Result<ClusterId> ParseClusterId(const std::string& text);
+// Returns `options` with one address in each seed, and with the seeds' id in `cluster_id`. Fails
+// with kInvalidArgument if either is malformed, or if they name different clusters.
+Result<ClientOptions> NormalizeSeeds(ClientOptions options);
 
 // Decides which cluster a client belongs to, before its first request. The transport then refuses
 // the nodes of every other cluster.
 //
 // Three random seeds are pinged, and a further one for each that fails or disagrees.
-// The client is bound once two nodes agree, or one has ClientOptions::cluster_id, or one answer
-// has stayed the only one for 250 ms and that node knows another seed as a node of its cluster.
+// The client is bound once two nodes agree, or one has ClientOptions::cluster_id. With two seeds,
+// and for operator commands, it suffices that one answer has stayed the only one for 250 ms and
+// that node knows another seed as a node of its cluster.
 class ClusterBinding {
  public:
   // A single seed needs no vote: the transport can adopt the cluster id of its first reply.
   static bool NeedsVote(const ClientOptions& options);
 
-  // Requires valid `options`.
+  // Requires `options` from NormalizeSeeds.
   ClusterBinding(Runtime& runtime, Transport& transport, const ClientOptions& options);
 
   // Calls `done(Status)` once the client is bound, inline if it already is. The status is
@@ -34,13 +36,13 @@ class ClusterBinding {
   template <typename Done>
   void AwaitBinding(TimePoint deadline, Done done) {
     if (is_bound_) return done(Status::Ok());
-    AddWaiter(deadline, /*accepts_uninitialized=*/false,
+    AddWaiter(deadline, /*is_command=*/false,
               [done = std::move(done)](const Result<Peer>& seed) mutable {
                 done(seed ? Status::Ok() : seed.error());
               });
   }
-  // Like AwaitBinding, but also succeeds if the seeds are not initialized, and then passes one of
-  // them to `done`. Otherwise the peer has no address.
+  // AwaitBinding for an operator command. Also succeeds if the seeds are not initialized, and then
+  // passes one of them to `done`. Otherwise the peer has no address.
   void AwaitBindingOrUninitializedSeed(TimePoint deadline, Callback<Result<Peer>> done);
 
   bool is_bound() const { return is_bound_; }
@@ -53,11 +55,11 @@ class ClusterBinding {
     ClusterId cluster_id{};  // Zero if the seed is not initialized.
   };
   struct Waiter {
-    bool accepts_uninitialized = false;
+    bool is_command = false;
     Callback<Result<Peer>> done;
   };
 
-  void AddWaiter(TimePoint deadline, bool accepts_uninitialized, Callback<Result<Peer>> done);
+  void AddWaiter(TimePoint deadline, bool is_command, Callback<Result<Peer>> done);
   void ScheduleExpiry();
   void StartRound();
   // Pings three more seeds now, and again periodically until one answers.
@@ -68,12 +70,14 @@ class ClusterBinding {
   // Ends a round in which no two seeds agreed.
   void ConcludeRound();
   std::vector<std::string> ListOtherSeeds(const Vote& vote) const;
-  // Binds to the cluster of the only initialized `vote` if another seed is one of its addresses.
+  // Accepts the only initialized `vote` if another seed is an address of its cluster.
   void ConfirmSingleVote(const Vote& vote);
   void MatchSeeds(const Vote& vote, const wire::AdminReply& reply);
+  void AcceptSingleVote(const Vote& vote);
   // Ends one of the pings and look-ups of `pending_count_`.
   void FinishPendingStep();
   void StopRound();
+  void AdoptCluster(ClusterId cluster_id);
   void Bind(ClusterId cluster_id);
 
   Runtime& runtime_;
@@ -82,6 +86,7 @@ class ClusterBinding {
   const Duration timeout_;
   std::vector<std::string> seeds_;
   bool is_bound_;
+  bool is_bound_for_commands_ = false;  // Reads and writes still need a second vote.
   std::vector<Peer> confirmed_seeds_;
   std::multimap<TimePoint, Waiter> waiters_;  // By deadline.
   std::unique_ptr<Timer> expiry_timer_;

@@ -1,5 +1,6 @@
 #include "server/admin/commands.h"
 #include "server/admin/retention_survey.h"
+#include "server/admin/seed_suggestion.h"
 #include "server/admin/setting_change.h"
 #include "server/survey/cluster_survey.h"
 
@@ -38,7 +39,9 @@ void RunInit(const InvocationPointer& invocation) {
   invocation->lifecycle.InitializeCluster(*values, timeout, [invocation](Result<bool> created) {
     if (!created) return invocation->reply(MakeError(created.error()));
     const ClusterId cluster_id = invocation->context.membership.cluster_id();
-    invocation->reply(FormatJson({{"created", *created}, {"cluster_id", FormatHexId(cluster_id)}}));
+    nlohmann::json result = {{"created", *created}, {"cluster_id", FormatHexId(cluster_id)}};
+    AddSuggestedSeeds(invocation->context.membership, result);
+    invocation->reply(FormatJson(result));
   });
 }
 

@@ -15,6 +15,7 @@
 #include "server/admin/retained_copies.h"
 #include "server/admin/retention_survey.h"
 #include "server/admin/retention_suspension.h"
+#include "server/admin/seed_suggestion.h"
 #include "server/admin/status_problems.h"
 #include "server/admin/unavailable_ranges.h"
 #include "server/survey/busiest_keys.h"
@@ -250,6 +251,7 @@ json DescribeCluster(const Membership& membership, const ClusterSurvey& survey) 
                  {"index_page_holders", PageDirectory(membership).GetHolderCount()},
                  {"settings", membership.settings().ListValues()},
                  {"retention_cutoff", FormatRetentionCutoff(survey)}};
+  AddSuggestedSeeds(membership, status);
   AddSuspendedRetention(membership, status);
   AddNodes(survey, status);
   status["duplicate_nodes"] = ListDuplicateNodes(survey);

@@ -80,6 +80,9 @@ void ClusterAgreement::HandleBallot(const wire::BallotRequest& request, ReplyTok
         token, MakeStatus(StatusCode::kAlreadyExists, "{} already belongs to cluster {:016x}",
                           context_.membership.self().peer.address, ToInteger(cluster)));
   }
+  if (const Status status = context_.membership.CheckMayInitialize(); !status.ok()) {
+    return context_.transport.ReplyError(token, status);
+  }
   if (!read_status_.ok()) return context_.transport.ReplyError(token, read_status_);
   if (request.has_proposal()) {
     context_.membership.AddProposedClusterId(ClusterId{request.proposal().first_group()});

@@ -111,6 +111,9 @@ void ClusterInitializer::Advance() {
   step_running_ = !requests_.empty();
   if (!step_running_) return;
   if (context_.membership.cluster_id() != ClusterId{}) return AwaitFirstBucket();
+  if (const Status status = context_.membership.CheckMayInitialize(); !status.ok()) {
+    return FinishStep(status);
+  }
   if (context_.runtime.Now() < start_time_ + kRejoinGracePeriod) {
     return FinishStep({StatusCode::kUnavailable,
                        "the node has just started and may belong to an existing cluster"});

@@ -37,15 +37,24 @@ class ClusterBindingTest : public testing::Test {
     }
   }
 
-  Status BindNewClient() {
+  Status BindNewClient(bool is_command = false) {
     SimulatedMachine& machine = world_.AddMachine();
     Runtime& runtime = machine.StartProcess();
     transport_ = &machine.Own(Transport::Create(runtime, {.adopts_cluster_id = false}));
     binding_ = &machine.Own(std::make_unique<ClusterBinding>(runtime, *transport_, options_));
+    return AwaitBinding(is_command);
+  }
+
+  Status AwaitBinding(bool is_command) {
     const TimePoint start_time = world_.Now();
+    const TimePoint deadline = start_time + options_.timeout;
     std::optional<Status> result;
-    binding_->AwaitBinding(runtime.Now() + options_.timeout,
-                           [&](const Status& status) { result = status; });
+    if (is_command) {
+      binding_->AwaitBindingOrUninitializedSeed(
+          deadline, [&](const Result<Peer>& seed) { result = seed ? Status::Ok() : seed.error(); });
+    } else {
+      binding_->AwaitBinding(deadline, [&](const Status& status) { result = status; });
+    }
     RP_CHECK(world_.RunUntil([&] { return result.has_value(); }));
     elapsed_ = world_.Now() - start_time;
     return *result;
@@ -82,13 +91,34 @@ TEST_F(ClusterBindingTest, OnlyThreeOfManySeedsArePinged) {
   EXPECT_EQ(transport_->GetStats().messages_sent, 3);
 }
 
-TEST_F(ClusterBindingTest, SingleAnswerIsAcceptedAfter250Milliseconds) {
-  StartSeeds({0xa, 0xa, 0xa});
+TEST_F(ClusterBindingTest, OneOfTwoSeedsIsAcceptedAfter250Milliseconds) {
+  StartSeeds({0xa, 0xa});
   world_.machine(0).CutPower();
-  world_.machine(1).CutPower();
+  options_.seeds.push_back(options_.seeds[0]);
   ASSERT_TRUE(BindNewClient().ok());
   EXPECT_GE(elapsed_, 250ms);
   EXPECT_LT(elapsed_, 300ms);
+}
+
+TEST_F(ClusterBindingTest, OneOfThreeSeedsIsAcceptedOnlyForCommandsOrWithTheId) {
+  StartSeeds({0xa, 0xa, 0xa});
+  world_.machine(0).CutPower();
+  world_.machine(1).Pause();
+  const Status status = BindNewClient();
+  EXPECT_EQ(status.code(), StatusCode::kUnavailable);
+  EXPECT_THAT(status.message(), AllOf(HasSubstr("two must agree"), HasSubstr("ID@HOST:PORT")));
+
+  options_.cluster_id = kClusterA;
+  ASSERT_TRUE(BindNewClient().ok());
+  EXPECT_LT(elapsed_, 50ms);
+
+  options_.cluster_id.clear();
+  ASSERT_TRUE(BindNewClient(/*is_command=*/true).ok());
+  EXPECT_GE(elapsed_, 250ms);
+  EXPECT_LT(elapsed_, 300ms);
+  EXPECT_EQ(AwaitBinding(/*is_command=*/false).code(), StatusCode::kUnavailable);
+  world_.machine(1).Resume();
+  EXPECT_TRUE(AwaitBinding(/*is_command=*/false).ok());
 }
 
 TEST_F(ClusterBindingTest, SeedOfAnotherClusterDoesNotWinByAnsweringFirst) {
@@ -144,11 +174,15 @@ TEST_F(ClusterBindingTest, UninitializedSeedsOutvoteASeedOfAnotherCluster) {
   EXPECT_THAT(BindNewClient().message(), HasSubstr("not initialized"));
 }
 
-TEST(ParseClusterIdTest, RequiresSixteenHexadecimalDigits) {
-  EXPECT_EQ(ParseClusterId("00000000000000Ff"), ClusterId{255});
-  for (const char* text : {"ff", "0x000000000000ff", "0000000000000000", "production-east1"}) {
-    EXPECT_FALSE(ParseClusterId(text)) << text;
-  }
+TEST(NormalizeSeedsTest, MovesTheIdOfTheSeedsAndRefusesAnotherOne) {
+  ClientOptions options{.seeds = {std::string(kClusterA) + "@a:1,b:2"}};
+  EXPECT_EQ(NormalizeSeeds(options)->cluster_id, kClusterA);
+  EXPECT_THAT(NormalizeSeeds(options)->seeds, testing::ElementsAre("a:1", "b:2"));
+  options.cluster_id = "000000000000000A";
+  EXPECT_TRUE(NormalizeSeeds(options));
+  options.cluster_id = kClusterB;
+  EXPECT_THAT(NormalizeSeeds(options).error().message(),
+              AllOf(HasSubstr(kClusterA), HasSubstr(kClusterB)));
 }
 
 }  // namespace
