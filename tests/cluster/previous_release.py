@@ -106,4 +106,4 @@ class HistoryRecorder:
                      for index, (view, path) in enumerate(zip(self._views, paths))]
         for recorder in recorders:
             recorder.wait_for_success()
-        self._views[-1].run_command("check", *paths)
+        self._views[-1].run_command("check", "--allow-late-writes", *paths)
