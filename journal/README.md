@@ -26,6 +26,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [missing-files](missing-files.md): Data loss after a start with a missing or unreadable file, and the file inventory.
 - [full-disks](full-disks.md): A full disk on a follower.
 - [dead-nodes](dead-nodes.md): Removed nodes that restart, and rollbacks during their removal.
+- [retained-copies](retained-copies.md): Copies that a recovery or a cutoff jump leaves, and reading them offline.
 - [forced-recovery-ownership](forced-recovery-ownership.md): One owner per key after a forced recovery and `repair`.
 - [orphaned-routes](orphaned-routes.md): Gossiped groups that have no replica left.
 
@@ -174,7 +175,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [removed-nodes-block-reboot](bug-removed-nodes-block-reboot.md): Two earlier removals kept all ranges withheld after a survivor's reboot (open).
 - [replay-exceeds-memory-limit](bug-replay-exceeds-memory-limit.md): The first start with a lower memory limit loads the whole log of the previous run (open).
 - [retention-unconfirmed-in-outage](bug-retention-unconfirmed-in-outage.md): `config set retention` exits with 4 while a range is unavailable (partly fixed).
-- [retirement-deletes-last-copy](bug-retirement-deletes-last-copy.md): A returning node deleted the last copy of a range whose former group has retired (partly fixed).
+- [retirement-deletes-last-copy](bug-retirement-deletes-last-copy.md): A returning node deleted the last copy of a range whose former group has retired (fixed).
 - [route-order](bug-route-order.md): Keys do not sort by route if a route contains `-`, `.` or a space (open).
 - [shrink-fails-idle-clients](bug-shrink-fails-idle-clients.md): After a large shrink, an idle client's first read can spend its timeout on powered-off machines (open).
 - [slow-link-streams-fail](bug-slow-link-streams-fail.md): A large stream or a backup timed out on links of a few Mbit/s (partly fixed).

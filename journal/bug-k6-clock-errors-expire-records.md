@@ -24,6 +24,9 @@ that are a year behind for a moment would suspend expiry for a year, because the
 cutoff as a bound for that return would avoid it, but a handoff relies on a cutoff that only increases under one version, and it would bring back no record.
 Without `--accept-data-loss` the command itself deletes nothing, since its check uses the same wrong time.
 
+**Recovery.** With that flag, each replica [retains a copy](retained-copies.md) before the jump, for 24 h or until its disk is nearly full. Setting the period again and restoring
+the salvaged copies brings the records back (`CutoffCopyTest`).
+
 **Tests.** `RetentionChangeTest.FastClockOfTheContactedNodeDoesNotLiftTheRateLimit` and `SlowClockOfTheContactedNodeHidesNoExpiringRecord`;
 `RetentionTest.SettingWithAFutureTimeDoesNotLiftTheRateLimit` and `JumpOfAllMonotonicClocksDoesNotLiftTheRateLimit`.
 `RetentionChangeTest.PeriodIsRefusedIfAllClocksDifferFromTheCallers`;

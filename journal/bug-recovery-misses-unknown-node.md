@@ -23,5 +23,11 @@ it receives the same frames. Any rule therefore decides both alike:
 
 The operator alone can tell the runs apart, so the runbook asks for a comparison of `status` with the machines.
 
+**Recovery.** The missed node now [retains its copy](retained-copies.md), and the survivor the state from which it recovered. A three-way merge answers the last objection above: that base
+tells an erased key from one that never arrived, and a key that both sides changed is reported. Reads are stale until the operator merges.
+
+**Peers.** TiKV's Online Unsafe Recovery is documented as lossy, and a recovered range may be stale or empty. CockroachDB's procedure has the operator decommission the failed nodes first, so that
+they cannot return and conflict with the recovered state (pull request 75489).
+
 **Tests.** `UnknownSuccessorTest.RecoveryWaitsForANodeThatOnlyTheCallerReaches`, `test_recovery_waits_for_a_seed_that_the_survivor_does_not_know`.
-`UnknownSuccessorTest.RecoveryWaitsForANodeThatNobodyReaches` is the expected failure, and `StoppedSuccessorTest` checks the argument.
+`UnknownSuccessorTest.RecoveryWaitsForANodeThatNobodyReaches` is the expected failure for the stale read, and then merges. `MissedSuccessorTest` covers each way in which the node returns, and `StoppedSuccessorTest` checks the argument.

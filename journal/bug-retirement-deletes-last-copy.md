@@ -1,4 +1,4 @@
-# retirement-deletes-last-copy: A returning node deleted the last copy of a range whose former group has retired (partly fixed)
+# retirement-deletes-last-copy: A returning node deleted the last copy of a range whose former group has retired (fixed)
 
 **Found by** an independent model-run test of forced recovery.
 
@@ -23,12 +23,10 @@ The files also stay while any replica is damaged. That check first missed replic
 - Keeping the replica running, so that `repair` refuses. It misdirects requests for its other ranges, and the only way past the refusal is to discard the whole node.
 - Postponing retirement while a node is down. Groups are surplus because nodes are down, and a surplus group is not rebuilt on a full node, so it would keep two replicas.
 
-**Open.** No command recovers the retained copy. The retired group would have to run again, although retirement is permanent in gossip and its other members have tombstones.
+**Recovery.** In 0.6.0 no command read those files, since the retired group would have had to run again. They are now a [retained copy](retained-copies.md), which `repair` lists
+and `rpstore salvage` reads without any group. It has the range as of that node's stop; later writes were only on the three lost replicas.
 
-The files hold that older copy. In one run with real processes, all 26 missing sampled keys were read from that node's directory, with the rest of the cluster gone: `retained-state-<id>` renamed to
-`checkpoint`, `membership` emptied, two new nodes, `init` (which times out), and steps 4 to 6. A second run returned 20 of 22, and was not traced. This is no runbook step, because such a copy declares the real nodes dead, and must never reach them.
-
-**Cost.** Such files are freed up to 5 s later, and not during an outage. After a restart of the node or either command in that time, an operator must delete them.
+**Cost.** Such files are freed up to 5 s later, and not during an outage. After a restart of the node or either command in that time, an operator must delete them with `rpstore copies delete`.
 The exemption covers replicas that have not heard of their retirement yet, and lasts until a restart, so a much later retirement that a replica misses can leave files too.
 
-**Tests.** `RetiredStateTest`, whose `IsRecoveredByTheRunbook` is the expected failure.
+**Tests.** `RetiredStateTest`, whose `IsRecoveredByTheRunbook` restores the record from the copy.
