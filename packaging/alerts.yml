@@ -8,6 +8,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A group has no quorum. `rpstore status` names its ranges and the nodes it waits for.
+      - alert: RpstoreLeaseExpired
+        expr: max by (instance) (rpstore_membership_lease_expired) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reaches too few hosts, and refuses reads and writes. Start or reconnect the others."
       - alert: RpstoreNodeDown
         expr: up{job="rpstore"} == 0
         for: 5m
