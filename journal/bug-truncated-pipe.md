@@ -1,4 +1,4 @@
-# truncated-pipe: input that is cut inside a CSV row's last cell stores a wrong record (partly fixed)
+# truncated-pipe: Input that is cut inside a CSV row's last cell silently stored a wrong record (fixed)
 
 **Found by:** an independent model-run test of import, backup, retention and upgrade.
 
@@ -13,8 +13,9 @@ leaves exactly one buffer of 4 KiB. Cost: a complete file without a final line e
 Refusing shorter pipes too was tried and undone. It refused `printf 'key,value\na,1' | rpstore import -`, which works in 0.5.0, and the inputs of
 [import-encodings](bug-import-encodings.md).
 
-No complete fix exists. The bytes of a cut file are also a complete file, with other contents, so any rule that refuses one refuses the
+The cut cannot always be detected. The bytes of a cut file are also a complete file, with other contents, so any rule that refuses one refuses the
 other. Refusing every file without a final line end would refuse what several spreadsheet programs export, and still miss a cut at a line
-end. A cut regular file and a cut pipe of less than 4 KiB therefore remain.
+end. A cut regular file and a cut pipe of less than 4 KiB are therefore stored, but not silently: the summary names the line of a last row without a line end,
+and the manual states this limit of the format.
 
-**Test:** `CsvImportTest.PipeThatEndsInsideARowStoresNoPartOfIt`. `FileThatIsCutInsideARowStoresNoPartOfIt` is the expected failure.
+**Test:** `CsvImportTest.PipeThatEndsInsideARowStoresNoPartOfIt`. `SummaryNamesALastRowWithoutALineEnd` covers the rest.

@@ -68,6 +68,9 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   rpstore::AddWalBatch(corpus);
   corpus.emplace("segment_parity", rpstore::storage::EncodeSegmentBytes(std::string(2000, 'x')));
   corpus.emplace("seed_list", "00000000000000ab@db1.example.com:7400, [::1]:7400/2");
+  for (const char* time :
+       {"2027-01-08T06:30:00.5+01:00", "Fri, 8 Jan 2027 6:30 PM", "2h ago", "46395.25"})
+    corpus.emplace("time", time);
   int file_number = 0;
   for (const auto& [fuzzer, bytes] : corpus) {
     const std::filesystem::path directory = std::filesystem::path(argv[1]) / fuzzer;
