@@ -11,6 +11,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [transport](transport.md): The transport and the event loop: cost per message, priorities, TLS handshakes.
 - [threads](threads.md): Several event loops in one process.
 - [allocator](allocator.md): The allocator, link options and the memory of idle nodes.
+- [rolling-upgrade](rolling-upgrade.md): Upgrading without a stop, the way back, and the cluster version.
 - [server-deletions](server-deletions.md): Why there is one wire version and no child process.
 
 ## Replication and recovery
