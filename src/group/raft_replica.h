@@ -86,8 +86,8 @@ class RaftReplica final : public Replica {
   // Records whether `peer` refused the latest fetch because its files have wrong contents.
   void RecordPeerDamage(NodeId peer, bool is_damaged);
 
-  // Returns whether a copy of this replica with its whole log is durable. If not, it starts writing
-  // one: discard nothing, and call again later.
+  // Returns whether a copy with the whole log is durable, or would have no record. Otherwise it
+  // starts writing one: discard nothing, and call again later.
   bool RetainCopy(CopyReason reason);
   // Returns the durable checkpoint and the log up to `last_index`, for RetainedCopySet::AddCopy.
   CopySource CaptureCopy(CopyReason reason, LogIndex last_index) const;

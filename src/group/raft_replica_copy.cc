@@ -45,7 +45,10 @@ std::vector<KeyRange> RaftReplica::ListCopyRanges(LogIndex last_index) const {
 
 bool RaftReplica::RetainCopy(CopyReason reason) {
   const LogPosition last = raft_.log().GetLastPosition();
-  if (context_.retained_copies.FindCopy(group_, reason, last) != nullptr) return true;
+  if (context_.retained_copies.FindCopy(group_, reason, last) != nullptr ||
+      ListCopyRanges(last.index).empty()) {
+    return true;
+  }
   if (pending_copies_.contains({reason, last.index}) || context_.tick_count < next_copy_tick_) {
     return false;
   }

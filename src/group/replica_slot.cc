@@ -291,6 +291,7 @@ std::optional<CopyReason> ReplicaSlot::FindReasonToRetain(const Removal& removal
 
 void ReplicaSlot::CapturePendingCopy(CopyReason reason) {
   pending_copy_ = replica_->CaptureCopy(reason, replica_->raft().log().GetLastIndex());
+  if (pending_copy_->copy.ranges.empty()) pending_copy_.reset();
 }
 
 void ReplicaSlot::DiscardRetiredState() {

@@ -5,6 +5,7 @@
 #include "protocol/frame.h"
 #include "rpstore/key_codec.h"
 #include "simulation/forced_recovery_fixture.h"
+#include "simulation/salvage_helpers.h"
 #include "simulation/survivor_fixture.h"
 #include "support/known_bug.h"
 
@@ -125,6 +126,12 @@ TEST_F(UnknownSuccessorTest, RecoveryWaitsForANodeThatNobodyReaches) {
   const std::string value = HealAndReadKey();
   ASSERT_NE(value, "failed");
   EXPECT_KNOWN_BUG("recovery-misses-unknown-node", value == "new");
+  const SalvagedDisk survivor(cluster_.machine(2).disk());
+  const SalvagedDisk successor(cluster_.machine(3).disk());
+  const std::vector<RetainedCopy> copies = cluster_.node(3)->context().groups.ListRetainedCopies();
+  ASSERT_THAT(copies, testing::Not(testing::IsEmpty()));
+  MergeRecords(client_, successor.GetBackup(copies.front().name), survivor.GetBackup("-base-"));
+  EXPECT_EQ(cluster_.AddClient().Get("key"), "new");
 }
 
 // Stops node 2 of three, optionally lets a fourth node replace it, and stops the others. Returns

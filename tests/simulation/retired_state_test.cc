@@ -4,7 +4,7 @@
 
 #include "protocol/frame.h"
 #include "simulation/forced_recovery_fixture.h"
-#include "support/known_bug.h"
+#include "simulation/salvage_helpers.h"
 
 namespace rpstore {
 namespace {
@@ -93,9 +93,14 @@ TEST_F(RetiredStateTest, IsDeletedOnlyOnceTheNewOwnerHasNoDamage) {
     const Result<Frame> frame = DecodeFrame(bytes);
     return FrameFault{.drop = frame && frame->header.type == MessageType::kOpenSnapshot};
   });
-  const Node& follower = *cluster_.node(cluster_.FindReplicaNodes("key").at(1));
-  Replica& replica = *follower.context().groups.FindReplica(target_.group);
-  replica.ReportCorruption({StatusCode::kCorruption, "a block has a wrong checksum"});
+  world_.RunFor(70s);  // A checkpoint moves the record into a segment file.
+  const std::size_t follower = cluster_.FindReplicaNodes("key").at(1);
+  SimulatedDisk& disk = cluster_.machine(follower).disk();
+  const auto paths = disk.ListFiles(fmt::format("/{:016x}/state-", ToInteger(target_.group)));
+  ASSERT_THAT(paths, testing::Not(IsEmpty()));
+  for (const std::string& path : paths) disk.Remove(path);
+  Replica& replica = *cluster_.node(follower)->context().groups.FindReplica(target_.group);
+  replica.ReportCorruption({StatusCode::kCorruption, "a segment file is missing"});
   ASSERT_NO_FATAL_FAILURE(StartSurvivor());
   ASSERT_EQ(client_.Get("key"), kLastValue);
   EXPECT_THAT(ListCopyFiles("description"), SizeIs(1));
@@ -138,10 +143,11 @@ TEST_F(RetiredStateTest, HasTheRecordsThatWereOnlyInTheLog) {
 TEST_F(RetiredStateTest, IsRecoveredByTheRunbook) {
   ASSERT_NO_FATAL_FAILURE(LoseOtherCopies());
   const nlohmann::json repair = Repair();
-  const Result<std::string> value = cluster_.AddClient().Get("key");
-  EXPECT_KNOWN_BUG("retirement-deletes-last-copy",
-                   value || value.error().code() != StatusCode::kNotFound)
-      << repair;
+  ASSERT_EQ(client_.Get("key").error().code(), StatusCode::kNotFound);
+  const std::string name = fmt::format("{:016x}-retired-", ToInteger(source_.group));
+  EXPECT_THAT(repair.at("retained_copies").dump(), testing::HasSubstr(name));
+  RestoreRecords(client_, SalvagedDisk(cluster_.machine(survivor_).disk()).ReadRecords(name));
+  EXPECT_EQ(cluster_.AddClient().Get("key"), kLastValue);
 }
 
 }  // namespace
