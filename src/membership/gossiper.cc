@@ -174,12 +174,11 @@ Status Gossiper::MergeMessage(const wire::GossipMessage& message, NodeId sender,
 void Gossiper::RunRound() {
   view_.AdvanceTime();
   const TimePoint cutoff = runtime_.Now() - kRepeatedSuspicionDelay;
-  const auto has_expired = [cutoff](const auto& entry) { return entry.second < cutoff; };
-  std::erase_if(suspicion_times_, has_expired);
-  std::erase_if(silence_report_times_, has_expired);
+  std::erase_if(suspicion_times_, [cutoff](const auto& entry) { return entry.second < cutoff; });
   std::erase_if(foreign_reply_times_, [this](const auto& entry) {
     return runtime_.Now() - entry.second > kForeignReplyRetention;
   });
+  CheckSilentNodes();
   RotateNeighbors();
   std::uint64_t turn = round_count_;
   for (auto& [node, neighbor] : neighbors_) {
@@ -315,15 +314,20 @@ void Gossiper::RecordFailure(NodeId node, Neighbor& neighbor) {
 }
 
 void Gossiper::ReportSilence(NodeId node, Duration silence) {
-  if (silence < view_.GetTimeoutScale() * kFirstCallTimeout || !view_.nodes().contains(node)) {
-    return;
+  silence_monitor_.RecordSilence(node, silence, runtime_.Now());
+}
+
+void Gossiper::CheckSilentNodes() {
+  const SilenceMonitor::Round round =
+      silence_monitor_.StartRound(view_.GetTimeoutScale() * kFirstCallTimeout, runtime_.Now());
+  for (const NodeId node : round.nodes_to_probe) {
+    if (!view_.nodes().contains(node)) continue;
+    runtime_.HitProbe("membership.silent_member_probed");
+    ProbeAddress(view_.nodes().at(node).peer.address);
   }
-  // A node with a hung disk stays silent in its groups but refutes each suspicion, and repeated
-  // refutations would raise the timeouts of all nodes. So a lasting silence counts only once.
-  const bool is_new = silence_report_times_.insert_or_assign(node, runtime_.Now()).second;
-  if (!is_new || view_.suspects().contains(node)) return;
-  SuspectNode(node);
-  SchedulePush();
+  for (const NodeId node : round.nodes_to_suspect) {
+    if (view_.nodes().contains(node) && !view_.suspects().contains(node)) SuspectNode(node);
+  }
 }
 
 std::vector<std::string> Gossiper::ListForeignAddresses() const {
@@ -410,6 +414,7 @@ void Gossiper::Exchange(const Peer& peer, wire::GossipMessage& request, Duration
     wire::GossipMessage reply;
     if (incoming && incoming->ParseBody(reply) &&
         MergeMessage(reply, incoming->sender, peer.address).ok()) {
+      silence_monitor_.RecordReply(incoming->sender);
       SendMissingEntries(peer, reply);
       done(incoming->sender, reply.root_digest());
     } else {

@@ -7,6 +7,7 @@
 
 #include "membership/cluster_view.h"
 #include "membership/join_policy.h"
+#include "membership/silence_monitor.h"
 
 namespace rpstore {
 
@@ -57,6 +58,7 @@ class Gossiper {
   void CallNeighbor(NodeId node, Neighbor& neighbor);
   void CompareRootDigests(Neighbor& neighbor, std::uint64_t root_digest, bool was_idle);
   void RecordFailure(NodeId node, Neighbor& neighbor);
+  void CheckSilentNodes();
   void SuspectNode(NodeId node);
   void ProbeUnreachableAddresses();
   void ProbeAddress(const std::string& address);
@@ -82,7 +84,7 @@ class Gossiper {
   NodeId successor_{};
   // The nodes that this one has suspected recently and has not reached since.
   std::map<NodeId, TimePoint> suspicion_times_;
-  std::map<NodeId, TimePoint> silence_report_times_;  // The latest report of a long silence.
+  SilenceMonitor silence_monitor_;
   // By address: when a node of another cluster last answered there.
   std::map<std::string, TimePoint> foreign_reply_times_;
   std::uint64_t round_count_ = 0;

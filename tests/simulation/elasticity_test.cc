@@ -383,14 +383,26 @@ TEST(ElasticityTest, NodesThatFailTogetherWithTheirGossipNeighborsAreSoonDown) {
   EXPECT_GT(checked_failed_nodes.size(), failed_nodes.size() / 2);
 }
 
-TEST(ElasticityTest, HungDiskIsSuspectedOncePerLeader) {
+TEST(ElasticityTest, NodeWithAHungDiskIsNotSuspected) {
   SimCluster cluster({.node_count = 3});
   ASSERT_TRUE(cluster.Initialize().ok());
   RouteLoad load(cluster, 20, 1);
   cluster.world().RunFor(10s);
   cluster.machine(cluster.FindReplicaNodes("R0/9").at(0)).disk().SetHung(true);
-  cluster.world().RunFor(120s);
-  EXPECT_THAT(cluster.world().GetProbeCount("membership.refuted"), AllOf(Ge(1), Le(2)));
+  Duration max_silence{};
+  for (int second = 0; second < 120; ++second) {
+    cluster.world().RunFor(1s);
+    for (Node* node : cluster.ListRunningNodes()) {
+      for (const Replica* replica : node->context().groups.ListReplicas()) {
+        if (!replica->IsLeader()) continue;
+        for (const MemberStatus& member : replica->GetStatus().members) {
+          if (!member.learner) max_silence = std::max(max_silence, member.silence);
+        }
+      }
+    }
+  }
+  EXPECT_GT(max_silence, 6s);
+  EXPECT_EQ(cluster.world().GetProbeCount("membership.refuted"), 0);
 }
 
 // Slows all CPUs alike, until the current load keeps the busiest one 80% busy. Frames and bytes

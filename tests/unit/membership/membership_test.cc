@@ -109,6 +109,44 @@ TEST_F(MembershipTest, LargeClusterSpreadsChangesQuicklyAndIdlesCheaply) {
   for (const auto& [id, node] : nodes_[7]->nodes()) EXPECT_EQ(node.load.disk_bytes, 5);
 }
 
+class SilenceTest : public MembershipTest {
+ protected:
+  static constexpr std::size_t kNodeCount = 40;
+
+  // Cuts node 1 off from a node that is not its gossip neighbor, and returns that node's index.
+  std::size_t CutUnusedLink() {
+    for (std::size_t index = 2; index < kNodeCount; ++index) {
+      const std::uint64_t suspicion_count = CountSuspicions();
+      world_.network().CutLink(world_.machine(1), world_.machine(index));
+      world_.RunFor(12s);
+      if (CountSuspicions() == suspicion_count) return index;
+    }
+    return 0;
+  }
+
+  std::uint64_t CountSuspicions() const { return world_.GetProbeCount("membership.suspected"); }
+};
+
+TEST_F(SilenceTest, OneEarlyReportLeadsToASuspicionUnlessTheNodeReplies) {
+  StartCluster(kNodeCount);
+  const std::size_t silent_index = CutUnusedLink();
+  ASSERT_NE(silent_index, 0);
+  const std::uint64_t suspicion_count = CountSuspicions();
+  // The reporter then loses its leadership, so it reports nothing more.
+  nodes_[1]->ReportSilence(ids_[silent_index], 1s);
+  nodes_[1]->ReportSilence(ids_[0], 60s);
+  world_.RunFor(3900ms);
+  EXPECT_EQ(CountSuspicions(), suspicion_count);
+  world_.RunFor(1200ms);
+  EXPECT_EQ(CountSuspicions(), suspicion_count + 1);
+
+  for (int second = 0; second < 5; ++second) {
+    nodes_[1]->ReportSilence(ids_[silent_index], 10s);
+    world_.RunFor(1s);
+  }
+  EXPECT_EQ(CountSuspicions(), suspicion_count + 1);
+}
+
 TEST_F(MembershipTest, RoutesMergeByVersionAndTermUntilRetired) {
   StartCluster(3);
   const GroupId group{5};
