@@ -104,6 +104,14 @@ std::vector<BucketDescriptor> Locator::ListHints(const RoutingTarget& target) {
       kRetentionPeriodCount);
 }
 
+std::vector<BucketDescriptor> Locator::ListSiblingHints(const KeyRange& range) {
+  std::vector<BucketDescriptor> hints = ListHints({range});
+  for (BucketDescriptor& sibling : siblings_.ListSiblings(range)) {
+    if (!absl::c_linear_search(hints, sibling)) hints.push_back(std::move(sibling));
+  }
+  return hints;
+}
+
 void Locator::ReportWrongOwner(const RoutingTarget& target) {
   if (!IsIndexEnabled() || page_store_.entries().List(target.range, 1).empty()) return;
   const KeyRange page = context_.pages.FindPage(target.range, target.reverse);
@@ -144,12 +152,15 @@ NextHop Locator::SelectOwner(const RoutingTarget& target,
 
 void Locator::OnBucketEvent(const BucketEvent& event) {
   recent_handoffs_.RecordEvent(event);
+  siblings_.RecordEvent(event);
   if (IsIndexEnabled()) publisher_.PublishEvent(event);
 }
 
 void Locator::OnPublication(const Incoming& incoming) {
   wire::DescriptorPublication message;
   if (!incoming.ParseBody(message)) return;
+  if (message.has_siblings())
+    return siblings_.RecordSiblings(context_.ReceiveDescriptors(message.siblings()));
   const auto descriptors = context_.ReceiveDescriptors(message.descriptors());
   if (message.report_hops() != 0)
     return recent_handoffs_.RecordReport(descriptors, message.report_hops());

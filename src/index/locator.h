@@ -10,6 +10,7 @@
 #include "index/route_table_service.h"
 #include "index/routing_target.h"
 #include "index/section_cache.h"
+#include "index/sibling_directory.h"
 
 namespace rpstore {
 
@@ -38,6 +39,8 @@ class Locator {
                    std::span<const NodeId> unresponsive_nodes, Callback<NextHop> done);
   // Returns what this node knows of `target` without asking another, in all slots.
   std::vector<BucketDescriptor> ListHints(const RoutingTarget& target);
+  // Like ListHints, for an owner of some slots of `range`. Adds the owners of the other slots.
+  std::vector<BucketDescriptor> ListSiblingHints(const KeyRange& range);
   // The owner named for `target` was wrong or unreachable: refills its page if this node holds it.
   void ReportWrongOwner(const RoutingTarget& target);
   // `listener` runs when a range leaves a local group, and when it is reported to have moved again.
@@ -66,6 +69,7 @@ class Locator {
   SectionCache section_cache_;
   RouteTableService route_table_{context_.runtime, context_.transport, context_.membership};
   RecentHandoffs recent_handoffs_{context_};
+  SiblingDirectory siblings_{context_};
   prometheus::Counter& lookups_;
   prometheus::Gauge& entry_count_;
   std::unique_ptr<Timer> maintenance_timer_;

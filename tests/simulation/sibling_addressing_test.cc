@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "simulation/harness/sim_cluster.h"
-#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -81,10 +80,14 @@ TEST_P(SiblingPageTest, OwnerListsTheSiblingsToWhichItHandedSlots) {
 
 // After the loss of a zone, such a miss can wait for several dead nodes.
 TEST_P(SiblingPageTest, OwnerThatReceivedSlotsListsTheOtherSiblings) {
-  bool has_miss = false;
   for (int slot = 0; slot < kSlotCount; slot += kSlotCount / kSiblingCount)
-    has_miss |= HasMissAfterFirstWrite(slot);
-  EXPECT_KNOWN_BUG("k17-silent-zone-fails-inserts", !has_miss);
+    EXPECT_FALSE(HasMissAfterFirstWrite(slot)) << "slot " << slot;
+}
+
+TEST_P(SiblingPageTest, OwnersListTheSiblingsLongAfterTheHandoffs) {
+  world_.RunFor(12s);  // Longer than a former owner remembers a handoff.
+  for (int slot = 0; slot < kSlotCount; slot += kSlotCount / kSiblingCount)
+    EXPECT_FALSE(HasMissAfterFirstWrite(slot)) << "slot " << slot;
 }
 
 TEST_P(SiblingPageTest, PageSplitsKeepTheSiblingsThatCrossTheNewBound) {

@@ -274,7 +274,9 @@ void WriteService::AddAdjustment(const KeyRange& range, wire::ReplyHeader& heade
   const BucketGroup* owner = context_.buckets.FindOwner(range.low);
   const BucketDescriptor* bucket = owner == nullptr ? nullptr : owner->FindBucket(range.low);
   if (bucket != nullptr && bucket->slots.IsAll()) return;
-  locator_.adjustments().Append(locator_.ListHints({range}), *header.mutable_adjustment());
+  locator_.adjustments().Append(
+      bucket != nullptr ? locator_.ListSiblingHints(range) : locator_.ListHints({range}),
+      *header.mutable_adjustment());
 }
 
 }  // namespace rpstore

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "index/index_context.h"
+#include "routing/image.h"
+
+namespace rpstore {
+
+// The siblings of the spread ranges that this node's groups own. It lets a write's leader teach a
+// client all slots of a range in one reply. The entries are hints.
+//
+// A handoff tells its target nothing about the other slots. So after each handoff of a spread
+// range, the source's leader sends the siblings that it knows to the leaders of all of them.
+class SiblingDirectory {
+ public:
+  explicit SiblingDirectory(IndexContext& context) : context_(context) {}
+
+  void RecordEvent(const BucketEvent& event);
+  void RecordSiblings(std::span<const BucketDescriptor> siblings);
+  std::vector<BucketDescriptor> ListSiblings(const KeyRange& range) const;
+
+ private:
+  static constexpr std::size_t kMaxEntries = 1024;
+
+  void SendSiblings(const KeyRange& range);
+
+  IndexContext& context_;
+  Image entries_{kMaxEntries};
+};
+
+}  // namespace rpstore
