@@ -120,6 +120,25 @@ TEST_P(SegmentRebuildTest, WiderDamageIsReadAgainOnlyAtIntervals) {
   EXPECT_TRUE(cluster_.FindLeader("key")->replica().GetStatus().damaged);
 }
 
+TEST_P(SegmentRebuildTest, WiderDamageEndsOnceItsKeysAreErasedAndRestored) {
+  // These make the erased part too small for a rewrite of its garbage.
+  ASSERT_TRUE(
+      PutRecords(client_, {.key_prefix = "other", .record_count = 400, .value_bytes = 1000}).ok());
+  world_.RunFor(2min);
+  VisitSegmentFiles([](SimulatedDisk& disk, const std::string& path) {
+    const auto inode = disk.OpenFile(path, OpenMode::kReadOnly).value();
+    const std::size_t offset = inode->Read(0, inode->size()).find("key000000");
+    if (offset != std::string::npos) FlipBitAndItsParity(disk, path, offset);
+  });
+  world_.RunFor(3min);
+  ASSERT_FALSE(client_.Get(puts_[0].key));
+  ASSERT_TRUE(client_.EraseRange({puts_[0].key, puts_[10].key}).ok());
+  for (const Mutation& put : std::span(puts_).first(10)) {
+    ASSERT_TRUE(client_.Insert(put.key, put.value).ok());
+  }
+  ExpectRepaired(/*expects_rebuild=*/false);
+}
+
 TEST_P(SegmentRebuildTest, DamageInFilesThatNoCheckpointHasYetEndsWithTheirDeletion) {
   std::set<std::string> older_paths;
   VisitSegmentFiles(

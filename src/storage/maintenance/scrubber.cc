@@ -27,6 +27,7 @@ struct FileStep {
   std::shared_ptr<const SegmentFile> file;
   std::shared_ptr<SegmentVerifier> verifier;
   std::uint64_t end_offset = 0;
+  bool adds_parity = false;
 
   Status Execute() const {
     return verifier->VerifyUpTo(end_offset, [this](std::uint64_t offset, std::size_t length) {
@@ -54,7 +55,6 @@ void Scrubber::ContinuePass(std::uint64_t budget_bytes) {
   }
   next_pass_time_ = now + context_.engine().options.scrub_interval;
   std::vector<FileStep> steps;
-  std::vector<std::uint64_t> rewritten_file_ids;
   for (const auto& file : segments_.files()) {
     if (budget_bytes == 0) break;
     if (!pending_file_ids_.contains(file->id())) continue;
@@ -69,19 +69,22 @@ void Scrubber::ContinuePass(std::uint64_t budget_bytes) {
     if (progress_.offset < file->size_bytes()) break;
     pending_file_ids_.erase(file->id());
     progress_ = {};
-    if (file->parity_section_bytes() == 0 && segments_.WritesParity()) {
-      rewritten_file_ids.push_back(file->id());
-    }
+    steps.back().adds_parity = file->parity_section_bytes() == 0 && segments_.WritesParity();
   }
   if (budget_bytes > 0) pending_file_ids_.clear();  // The remaining files were deleted.
   if (steps.empty()) return;
   // After an error, the file's next step continues from the offset that its verifier has reached.
-  StartJob(
-      [steps = std::move(steps)] {
-        for (const FileStep& step : steps) RP_RETURN_IF_ERROR(step.Execute());
-        return Status::Ok();
-      },
-      std::move(rewritten_file_ids));
+  StartJob([steps = std::move(steps)] {
+    JobResult result;
+    for (const FileStep& step : steps) {
+      const Status status = step.Execute();
+      if (status.ok() ? step.adds_parity : status.code() == StatusCode::kCorruption) {
+        result.rewritten_file_ids.push_back(step.file->id());
+      }
+      if (result.status.ok()) result.status = status;
+    }
+    return result;
+  });
 }
 
 void Scrubber::ScrubRange(const KeyRange& range) {
@@ -105,26 +108,24 @@ void Scrubber::StartUrgentJob() {
   }
   if (locations.empty()) return;
   StartJob([locations = std::move(locations)] {
-    for (const TableLocation& location : locations) RP_RETURN_IF_ERROR(VerifyTable(location));
-    return Status::Ok();
+    for (const TableLocation& location : locations) {
+      if (Status status = VerifyTable(location); !status.ok()) return JobResult{std::move(status)};
+    }
+    return JobResult{};
   });
 }
 
-void Scrubber::StartJob(absl::AnyInvocable<Status()> verify,
-                        std::vector<std::uint64_t> rewritten_file_ids) {
+void Scrubber::StartJob(absl::AnyInvocable<JobResult()> verify) {
   running_ = true;
   job_start_time_ = context_.runtime().Now();
-  context_.RunJob(
-      WorkClass::kBackground, std::move(verify),
-      [this, file_ids = std::move(rewritten_file_ids)](const Status& status) {
-        running_ = false;
-        if (status.ok()) {
-          for (const std::uint64_t id : file_ids) compactor_.RequestRewrite(id);
-        }
-        context_.ReportIfCorrupt(status);
-        context_.runtime().HitProbe(status.ok() ? "storage.scrub_passed" : "storage.scrub_failed");
-        StartUrgentJob();
-      });
+  context_.RunJob(WorkClass::kBackground, std::move(verify), [this](const JobResult& result) {
+    running_ = false;
+    for (const std::uint64_t id : result.rewritten_file_ids) compactor_.RequestRewrite(id);
+    context_.ReportIfCorrupt(result.status);
+    context_.runtime().HitProbe(result.status.ok() ? "storage.scrub_passed"
+                                                   : "storage.scrub_failed");
+    StartUrgentJob();
+  });
 }
 
 }  // namespace rpstore::storage

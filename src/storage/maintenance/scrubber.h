@@ -16,8 +16,11 @@
 namespace rpstore::storage {
 
 // Verifies the checksums of one store's files in the background, and reports damage to the
-// context, so that a replica is repaired before a second one fails. An intact file without parity
-// is passed to the compactor, so the scrub rate also bounds that of those rewrites.
+// context, so that a replica is repaired before a second one fails.
+//
+// It has the compactor rewrite two kinds of file, which bounds those rewrites by the scrub rate:
+// one without parity, and a damaged one. The latter succeeds if no partition needs the damaged
+// bytes, as after an erasure of their range.
 class Scrubber {
  public:
   Scrubber(StoreContext& context, PartitionMap& partitions, const SegmentSet& segments,
@@ -44,10 +47,13 @@ class Scrubber {
     std::shared_ptr<SegmentVerifier> verifier;
   };
 
+  struct JobResult {
+    Status status;
+    std::vector<std::uint64_t> rewritten_file_ids;
+  };
+
   void StartUrgentJob();
-  // If `verify` succeeds, the files `rewritten_file_ids` are rewritten.
-  void StartJob(absl::AnyInvocable<Status()> verify,
-                std::vector<std::uint64_t> rewritten_file_ids = {});
+  void StartJob(absl::AnyInvocable<JobResult()> verify);
 
   StoreContext& context_;
   PartitionMap& partitions_;
