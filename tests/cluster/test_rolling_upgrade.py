@@ -1,12 +1,14 @@
 """Clusters that mix the current program with the real one of the previous release."""
 
+import json
 import random
 import time
 from collections import Counter
+from urllib.request import urlopen
 
 import pytest
 
-from harness import faults, get_binary_path, wait_until
+from harness import faults, get_binary_path, issue_certificates, wait_until
 from previous_release import (PREVIOUS_RELEASE, HistoryRecorder, ParcelLoad,
                               get_previous_binary_path, repeat_in_background, restart_with_binary,
                               use_binary)
@@ -36,7 +38,7 @@ def list_problem_kinds(cluster):
 
 
 def replace_all_binaries(cluster):
-    for node in cluster.nodes:
+    for node in cluster.get_started_nodes():
         node.command[0] = cluster.binary_path
         node.restart()
     cluster.wait_until_healthy()
@@ -297,3 +299,52 @@ def test_finalize_survives_a_crash_at_each_step(start_old_cluster):
     crash_all_nodes(new)
     require_finalized(new)
     assert scan_records(old) == records
+
+
+@pytest.mark.parametrize("coordinator_index", [0, 1], ids=["old", "new"])
+def test_operator_commands_and_a_forced_recovery_keep_the_way_back(start_old_cluster, tmp_path,
+                                                                   coordinator_index):
+    certificates = issue_certificates(tmp_path / "tls", ["node", "admin"])
+    old, new = start_old_cluster(7, server_options=["--tls-dir", certificates["node"]],
+                                 client_options=["--tls-dir", certificates["admin"]])
+    records = make_records("a", 1000)
+    import_records(old, records)
+    for node in old.nodes[1::2]:
+        restart_with_binary(old, [node], new.binary_path)
+    coordinator = old.nodes[coordinator_index]
+    views = [old, new]
+    for view, period in zip(views, ["3650d", "3000d"]):
+        view.run_command("config", "set", "retention", period, "--seeds", coordinator.address)
+    drained_node = next(node for node in old.find_replicas("a") if node is not coordinator)
+    new.run_command("node", "drain", drained_node.address, "--seeds", coordinator.address)
+    old.run_command("node", "drain", "--cancel", drained_node.address)
+    new.wait_until_healthy()
+
+    lost_nodes = [node for node in old.find_replicas("a") if node is not coordinator][-2:]
+    for node in lost_nodes:
+        node.kill()
+    for command in (["node", "remove", "--dead", *(node.address for node in lost_nodes)],
+                    ["repair"]):
+        new.run_command(*command, "--accept-data-loss", "--seeds", coordinator.address)
+        new.wait_until_healthy()
+    for index, view in enumerate(views):
+        view.run_command("backup", tmp_path / f"backup{index}")
+    replace_all_binaries(old)
+    assert scan_records(old) == records
+    old.run_command("erase-range", "--prefix", "a")
+    old.run_command("restore", tmp_path / "backup1")
+    assert scan_records(new) == records
+    old.run_command("verify")
+
+
+def test_http_api_of_either_release_serves_the_replicas_of_the_other(start_old_cluster):
+    old, new = start_old_cluster(3, http=True)
+    gateways = [new.add_node(), old.nodes[0]]
+    new.wait_until_healthy()
+    for index, (writer, reader) in enumerate([gateways, gateways[::-1]]):
+        path = f"/v1/record?key=key{index}"
+        urlopen(f"http://{writer.http_address}{path}", b"value").close()
+        with urlopen(f"http://{reader.http_address}{path}") as response:
+            assert json.load(response)["value"] == "value"
+        with urlopen(f"http://{reader.http_address}/v1/status") as response:
+            assert json.load(response)["versions"] == {PREVIOUS_RELEASE: 3, "0.7.0": 1}

@@ -285,6 +285,34 @@ TEST_F(TransportTest, PeerOfAnotherWireVersionIsRefusedInItsOwnVersion) {
   EXPECT_TRUE(delivery_counts_.empty());
 }
 
+TEST_F(TransportTest, RaisedGateRefusesAnOldNodeOnItsOpenConnectionButNoClient) {
+  constexpr ClusterVersion kOldVersion = ClusterVersion::kRelease06;
+  const auto gate = std::make_shared<VersionGate>(kOldVersion);
+  StartServer({.self = kServerId, .version_gate = gate});
+  Transport& old_node =
+      StartTransport(world_.AddMachine(), {.self = NodeId{1}, .supported_version = kOldVersion});
+  Transport& new_node = StartTransport(world_.AddMachine(), {.self = NodeId{2}});
+  Transport& old_client = StartTransport(world_.AddMachine(), {.supported_version = kOldVersion});
+  EXPECT_EQ(GetCallStatus(old_node), "ok");
+  gate->RaiseVersion(kLatestClusterVersion);
+  const Status refusal = CallServer(old_node, "refused").error();
+  EXPECT_EQ(refusal.code(), StatusCode::kUnavailable);
+  EXPECT_THAT(refusal.message(), HasSubstr("needs release 0.7"));
+  EXPECT_FALSE(delivery_counts_.contains("refused"));
+  EXPECT_EQ(GetCallStatus(new_node), "ok");
+  EXPECT_EQ(GetCallStatus(old_client), "ok");
+}
+
+TEST_F(TransportTest, RaisedGateIgnoresTheReplyOfAnOldNode) {
+  StartServer({.self = kServerId, .supported_version = ClusterVersion::kRelease06});
+  Transport& node = StartTransport(
+      world_.AddMachine(), {.self = NodeId{1}, .version_gate = std::make_shared<VersionGate>()});
+  EXPECT_THAT(GetCallStatus(node), StartsWith("outcome_unknown"));
+  StartServer({.self = kServerId});
+  world_.RunFor(seconds(1));
+  EXPECT_EQ(GetCallStatus(node), "ok");
+}
+
 TEST_F(TransportTest, MalformedFrameClosesOnlyItsConnection) {
   RecordingEndpoint endpoint;
   endpoint.Connect(client_machine_.runtime(), peer_.address);
