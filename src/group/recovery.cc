@@ -45,8 +45,8 @@ Status MakeMissingCheckpointStatus(const GroupDirectory& directory) {
 Status MakeUnprovenLossStatus(const HostContext& context, const std::string& file_description) {
   return MakeStatus(StatusCode::kNotFound,
                     "{} may be missing; put it back or, if no file was moved or left out of a "
-                    "copy, create the empty file {}/{}, and start the node again",
-                    file_description, context.options.data_directory, kRebuildConfirmationName);
+                    "copy, {}",
+                    file_description, DescribeRebuildConfirmation(context.options.data_directory));
 }
 
 Status RemoveInterruptedSnapshot(HostContext& context, const GroupDirectory& directory) {
@@ -54,7 +54,7 @@ Status RemoveInterruptedSnapshot(HostContext& context, const GroupDirectory& dir
   // The files stay until the next start, because CheckWalReferences may still fail this one. It
   // does if a witness of this boot lists the group.
   if (!context.witness->ListVerifiedGroups().empty() ||
-      IsRebuildConfirmed(context.runtime.file_system(), context.options.data_directory)) {
+      context.options.inventory->is_rebuild_confirmed()) {
     return Status::Ok();
   }
   const Result<bool> has_state = directory.HasStateDirectory();
@@ -68,34 +68,11 @@ Status RemoveInterruptedSnapshot(HostContext& context, const GroupDirectory& dir
                      : MakeUnprovenLossStatus(context, directory.GetCheckpointPath());
 }
 
-// Returns whether the log shows a sign that it continued in a file that is absent. Without a
-// witness there is no proof either way.
-bool MayLackNewestWalFile(const WalContents& contents) {
-  const WalBatch& batch = contents.newest_batch->batch;
-  const WalFile& file = contents.files.back();
-  const auto is_after_log = [&batch](const auto& entry) {
-    return entry.second.checkpoint_sequence > batch.last_sequence;
-  };
-  // The log moves to its spare file when a batch does not fit. It creates one when a quarter of the
-  // current file is used, unless it can recycle the oldest, whose records are then obsolete.
-  const WalFile& oldest_file = contents.files.front();
-  const auto needs_oldest_file = [&oldest_file](const auto& entry) {
-    const std::vector<WalSequence>& sequences = entry.second.sequences;
-    return !sequences.empty() && sequences.front() <= oldest_file.last_sequence;
-  };
-  const bool lacks_spare_file =
-      contents.files.size() == 1 || std::ranges::any_of(contents.chains, needs_oldest_file);
-  return std::ranges::any_of(contents.chains, is_after_log) ||
-         file.write_offset + batch.GetStoredBytes() > file.size_bytes ||
-         (lacks_spare_file && contents.newest_batch->offset > file.size_bytes / 2);
-}
-
-// Returns kNotFound for a sign of a missing file that an intact directory can show too, unless the
-// operator has confirmed that no file is moved away.
+// Returns kNotFound if a file may be missing although an intact directory would look the same,
+// unless the operator has confirmed that no file is moved away.
 Status CheckUnprovenLosses(HostContext& context, const RecoveredGroups& groups,
                            const std::string& wal_directory, const WalContents& contents) {
-  if (!contents.newest_batch ||
-      IsRebuildConfirmed(context.runtime.file_system(), context.options.data_directory)) {
+  if (!contents.newest_batch || context.options.inventory->is_rebuild_confirmed()) {
     return Status::Ok();
   }
   // A deleted replica leaves a tombstone, unless earlier releases purged that too.
@@ -103,7 +80,8 @@ Status CheckUnprovenLosses(HostContext& context, const RecoveredGroups& groups,
     if (groups.contains(group)) continue;
     return MakeUnprovenLossStatus(context, MakeGroupDirectory(context, group).GetCheckpointPath());
   }
-  if (context.witness->GetSequence() == 0 && MayLackNewestWalFile(contents)) {
+  // Without its newest file, a log can equal that of a node that stopped earlier.
+  if (context.witness->GetSequence() == 0 && !groups.empty()) {
     return MakeUnprovenLossStatus(context, "the newest file of " + wal_directory);
   }
   return Status::Ok();

@@ -29,9 +29,9 @@ Status CheckFileExists(FileSystem& file_system, const std::string& path) {
   return file.error().code() == StatusCode::kNotFound ? MakeMissingFileStatus(path) : file.error();
 }
 
-bool IsRebuildConfirmed(FileSystem& file_system, const std::string& directory) {
-  const std::string path = fmt::format("{}/{}", directory, kRebuildConfirmationName);
-  return file_system.OpenFile(path, OpenMode::kExisting).has_value();
+std::string DescribeRebuildConfirmation(const std::string& directory) {
+  return fmt::format("pass --{1} once, or create the empty file {0}/{1}, and start the node again",
+                     directory, kRebuildConfirmationName);
 }
 
 Result<std::shared_ptr<FileInventory>> FileInventory::Open(FileSystem& file_system,
@@ -64,9 +64,11 @@ Status FileInventory::Load() {
 }
 
 std::shared_ptr<FileInventory> FileInventory::StartRebuild(FileSystem& file_system,
-                                                           const std::string& directory) {
+                                                           const std::string& directory,
+                                                           bool is_confirmed) {
   auto inventory = std::make_shared<FileInventory>(file_system, directory);
   inventory->is_rebuilding_ = true;
+  inventory->is_rebuild_confirmed_ = is_confirmed;
   return inventory;
 }
 

@@ -15,7 +15,8 @@ Status CheckFileExists(FileSystem& file_system, const std::string& path);
 
 // The operator creates this file in a data directory to confirm that no file is moved away.
 inline constexpr std::string_view kRebuildConfirmationName = "rebuild-inventory";
-bool IsRebuildConfirmed(FileSystem& file_system, const std::string& directory);
+// Returns the end of an error message, which says how to give that confirmation.
+std::string DescribeRebuildConfirmation(const std::string& directory);
 
 // The durable list of the files that a data directory must contain. It distinguishes a missing file
 // from one that never existed. A file is listed after it is durable and before anything depends on
@@ -36,10 +37,13 @@ class FileInventory {
   // Returns an empty list for a directory with data but no usable inventory. It stays in memory
   // until FinishRebuild, so a failed start leaves no partial list that the next one would trust.
   static std::shared_ptr<FileInventory> StartRebuild(FileSystem& file_system,
-                                                     const std::string& directory);
+                                                     const std::string& directory,
+                                                     bool is_confirmed);
   Status FinishRebuild();
   // While this is true, an absent file may be a missing one although it is not listed.
   bool IsRebuilding();
+  // Whether the operator has confirmed, for this start, that no file is moved away.
+  bool is_rebuild_confirmed() const { return is_rebuild_confirmed_; }
 
   // Returns kNotFound unless the inventory file was read or written.
   Status CheckStored();
@@ -67,6 +71,7 @@ class FileInventory {
   std::set<std::string> relative_paths_;
   bool is_stored_ = false;
   bool is_rebuilding_ = false;
+  bool is_rebuild_confirmed_ = false;  // Constant after StartRebuild.
   // The file may differ from relative_paths_.
   bool is_changed_ = false;
 };

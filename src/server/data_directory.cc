@@ -54,7 +54,7 @@ Status FinishMigration(FileSystem& file_system, FileInventory& inventory,
 
 }  // namespace
 
-Status DataDirectory::Open() {
+Status DataDirectory::Open(bool confirms_rebuild) {
   FileSystem& file_system = runtime_.file_system();
   RP_RETURN_IF_ERROR(file_system.CreateDirectories(path_));
   auto lock = file_system.LockDirectory(path_).and_then([&](std::shared_ptr<File> directory_lock) {
@@ -63,6 +63,9 @@ Status DataDirectory::Open() {
   });
   if (!lock) return lock.error().AddContext("cannot lock the data directory");
   file_lock_ = std::move(*lock);
+  is_rebuild_confirmed_ =
+      confirms_rebuild ||
+      CheckFileExists(file_system, fmt::format("{}/{}", path_, kRebuildConfirmationName)).ok();
   return LoadOrCreateIdentity();
 }
 
@@ -114,19 +117,18 @@ Status DataDirectory::LoadInventory() {
   }
   if (inventory.error().code() != StatusCode::kCorruption) return inventory.error();
   // Some missing files, such as the newest of the WAL, leave no trace in the others.
-  if (IsRebuildConfirmed(runtime_.file_system(), path_) ||
-      IsBugPlanted("trust_rebuilt_inventory")) {
+  if (is_rebuild_confirmed_ || IsBugPlanted("trust_rebuilt_inventory")) {
     return StartInventoryRebuild();
   }
   return MakeStatus(StatusCode::kCorruption,
                     "{}/inventory is damaged, so a missing file could go unnoticed; put back any "
-                    "file that was moved, create the empty file {}/{} and start the node again",
-                    path_, path_, kRebuildConfirmationName);
+                    "file that was moved, then {}",
+                    path_, DescribeRebuildConfirmation(path_));
 }
 
 // A node creates groups/ before its other data. RecoverGroups checks the files below it.
 Status DataDirectory::StartInventoryRebuild() {
-  inventory_ = FileInventory::StartRebuild(runtime_.file_system(), path_);
+  inventory_ = FileInventory::StartRebuild(runtime_.file_system(), path_, is_rebuild_confirmed_);
   const auto groups = runtime_.file_system().ListDirectory(path_ + "/groups");
   if (groups) return Status::Ok();
   if (groups.error().code() != StatusCode::kNotFound) return groups.error();

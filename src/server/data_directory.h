@@ -17,8 +17,9 @@ class DataDirectory {
   DataDirectory(Runtime& runtime, std::string path) : runtime_(runtime), path_(std::move(path)) {}
 
   // Locks the directory, and initializes it if it is empty. If a file is missing or unreadable, it
-  // fails and modifies no data. Blocks.
-  Status Open();
+  // fails and modifies no data. `confirms_rebuild` equals the file kRebuildConfirmationName.
+  // Blocks.
+  Status Open(bool confirms_rebuild);
   // Lists the top-level files that the node's layers created, and starts the periodic check.
   // Blocks.
   Status StartMonitoring();
@@ -58,6 +59,7 @@ class DataDirectory {
   Status upgrade_status_;
   std::unique_ptr<Timer> check_timer_;
   bool has_earlier_identity_ = false;  // Its format version, as Open found it.
+  bool is_rebuild_confirmed_ = false;
   bool is_new_ = false;
   bool is_checking_ = false;
   bool is_migration_pending_ = false;  // Each check retries it.

@@ -71,7 +71,7 @@ class AssembledNode : public Node {
   Status Open() {
     const std::string& directory = options_.data_directory;
     RP_RETURN_IF_ERROR(runtime_.file_system().CreateDirectories(options_.runtime_directory));
-    RP_RETURN_IF_ERROR(data_directory_.Open());
+    RP_RETURN_IF_ERROR(data_directory_.Open(options_.confirms_inventory_rebuild));
     RP_RETURN_IF_ERROR(RestoreClusterVersion());
     RP_RETURN_IF_ERROR(Witness::RecordDirectory(
         runtime_.file_system(), directory, options_.runtime_directory, data_directory_.node_id()));

@@ -25,6 +25,7 @@ struct NodeOptions {
   // With an earlier one, the node negotiates as that release does. The simulator runs one build,
   // and forms mixed clusters this way.
   ClusterVersion supported_version = kLatestClusterVersion;
+  bool confirms_inventory_rebuild = false;  // See DataDirectory::Open.
   StorageOptions storage;
   GroupLimits group_limits;
   std::uint64_t max_pending_write_bytes = std::uint64_t{32} << 20;

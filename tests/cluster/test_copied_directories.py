@@ -1,9 +1,10 @@
-"""A copy of a node's data directory runs for a while, and then the original returns."""
+"""Nodes that return with an old data directory, and with the witness that matches it."""
 
+import mmap
 import shutil
 from dataclasses import replace
 
-from harness import Cluster, Node, get_binary_path
+from harness import Cluster, Node, get_binary_path, wait_until
 from previous_release import get_previous_binary_path, use_binary
 
 
@@ -61,6 +62,40 @@ def test_original_loses_no_write_of_a_copy_from_before_the_upgrade(start_cluster
     new.run_command("upgrade", "finalize")
     new.wait_until_healthy()
     require_original_loses_no_write(new, original)
+
+
+def test_write_that_a_memory_snapshot_loses_is_reported_and_salvaged(start_cluster, tmp_path):
+    cluster = start_cluster(4)
+    leader, reverted_node, lagging_node = cluster.find_replicas("key")
+    lagging_node.kill()
+    reverted_node.kill()
+    shutil.copytree(reverted_node.data_directory, tmp_path / "snapshot")
+    [witness_path] = reverted_node.runtime_directory.glob("*.witness")
+    witness_bytes = witness_path.read_bytes()
+    reverted_node.start()
+    cluster.run_command("insert", "key", "value")
+    leader.pause()
+
+    reverted_node.kill()
+    reverted_node.wipe_disk()
+    (tmp_path / "snapshot").rename(reverted_node.data_directory)
+    # Like a memory snapshot, a store to a populated mapping leaves the ctime as it is.
+    with witness_path.open("r+b") as file, \
+            mmap.mmap(file.fileno(), 0, flags=mmap.MAP_SHARED | mmap.MAP_POPULATE) as mapping:
+        mapping[:] = witness_bytes
+    reverted_node.start()
+    lagging_node.start()
+    wait_until(lambda: cluster.run_command("get", "key", check=False).returncode == 1,
+               "the other two replicas serve without the write")
+    leader.resume()
+    wait_until(lambda: any(problem["kind"] == "diverged_copy"
+                           for problem in cluster.get_status()["problems"]),
+               "status reports the retained copy")
+
+    cluster.run_command("salvage", leader.data_directory, "--output", tmp_path / "salvaged")
+    for backup_path in (tmp_path / "salvaged").glob("*diverged*"):
+        cluster.run_command("restore", backup_path)
+    assert cluster.run_command("get", "key").stdout.strip() == "value"
 
 
 def test_upgrade_and_rollback_keep_replicas_verified(start_cluster):

@@ -3,6 +3,7 @@
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -21,9 +22,30 @@ def fixture_directory(request: pytest.FixtureRequest, tmp_path: Path) -> Iterato
         shutil.rmtree(data_directory)
 
 
+def open_fixture(directory: Path, node_count: int = 3, **options: Any) -> Cluster:
+    """A fixture has no witness, so one without an inventory needs the operator's confirmation."""
+    has_inventory = (directory / "node0/inventory").exists()
+    return Cluster(directory, node_count, initialize=False,
+                   server_options=[] if has_inventory else ["--rebuild-inventory"], **options)
+
+
+def test_directory_without_inventory_or_witness_needs_a_confirmation(tmp_path: Path) -> None:
+    shutil.unpack_archive(FIXTURE_DIRECTORY / "2de3c04.tar.xz", tmp_path)
+    with Cluster(tmp_path, initialize=False) as cluster:
+        for node in cluster.nodes:
+            assert "pass --rebuild-inventory once" in node.wait_for_failure()
+            node.start()
+            assert "pass --rebuild-inventory once" in node.wait_for_failure()
+        for node in cluster.nodes:
+            (node.data_directory / "rebuild-inventory").touch()
+            node.start()
+        cluster.wait_until_healthy()
+        assert scan_records(cluster) == make_expected_records()
+
+
 def test_old_data_directories_open_with_every_record(fixture_directory: Path) -> None:
     expected_records = make_expected_records()
-    with Cluster(fixture_directory, initialize=False, http=True) as cluster:
+    with open_fixture(fixture_directory, http=True) as cluster:
         cluster.wait_until_healthy()
         assert scan_records(cluster) == expected_records
         cluster.run_command("verify")
@@ -46,7 +68,7 @@ def test_old_backup_restores_every_record(fixture_directory: Path, cluster: Clus
 
 def test_old_handoffs_and_cutoff_replay_without_uncovering_records(tmp_path: Path) -> None:
     shutil.unpack_archive(FIXTURE_DIRECTORY / "2de3c04-handoffs.tar.xz", tmp_path)
-    with Cluster(tmp_path, NODE_COUNT, initialize=False) as cluster:
+    with open_fixture(tmp_path, NODE_COUNT) as cluster:
         cluster.wait_until_healthy()
         wait_until(lambda: cluster.get_status()["retention_cutoff"] == "none",
                    "the groups follow the current setting")

@@ -213,15 +213,19 @@ class UpgradeAfterRebootTest : public UnreadableFileTest {
     }
     return {UpgradeNode(0, paths[0]), UpgradeNode(1, paths[1]), UpgradeNode(2, paths[2])};
   }
+
+  void ExpectRefusalsUntilFilesReturn(const std::string& expected_value) {
+    for (const Status& status : UpgradeWithoutNewestWalFiles()) {
+      EXPECT_THAT(status.message(), testing::HasSubstr("newest file of /data/wal may be missing"));
+    }
+    for (const std::size_t index : {0, 1, 2})
+      RestoreFilesAndConfirm(cluster_.machine(index).disk());
+    ExpectIntactAfterHealing(expected_value);
+  }
 };
 
 TEST_F(UpgradeAfterRebootTest, LogThatEndsInAFullFileIsRefused) {
-  const std::string value = WriteUntilWalFilesChange(3000);
-  for (const Status& status : UpgradeWithoutNewestWalFiles()) {
-    EXPECT_THAT(status.message(), testing::HasSubstr("newest file of /data/wal may be missing"));
-  }
-  for (const std::size_t index : {0, 1, 2}) RestoreFilesAndConfirm(cluster_.machine(index).disk());
-  ExpectIntactAfterHealing(value);
+  ExpectRefusalsUntilFilesReturn(WriteUntilWalFilesChange(3000));
 }
 
 TEST_F(UpgradeAfterRebootTest, AbsentWalFileThatBeginsWithALargeBatchIsNoticed) {
@@ -230,9 +234,7 @@ TEST_F(UpgradeAfterRebootTest, AbsentWalFileThatBeginsWithALargeBatchIsNoticed) 
   ASSERT_TRUE(client_.Put("key", "small").ok());
   cluster_.world().RunFor(1s);
   const std::string value = WriteUntilWalFilesChange(24 << 10);
-  UpgradeWithoutNewestWalFiles();
-  const Result<std::string> actual = client_.Get("key");
-  EXPECT_KNOWN_BUG("k5-missing-wal-at-upgrade", !actual || *actual == value);
+  ExpectRefusalsUntilFilesReturn(value);
 }
 
 TEST_F(UpgradeAfterRebootTest, InterruptedFirstSnapshotIsAccepted) {
@@ -267,7 +269,7 @@ TEST_F(UpgradeAfterRebootTest, AbsentGroupWithCheckpointedRecordsIsRefused) {
   cluster_.machine(0).CutPower();
   EXPECT_THAT(UpgradeNode(0, group_path).message(),
               testing::HasSubstr(group_path + "/checkpoint may be missing"));
-  cluster_.machine(0).disk().RestoreHiddenFiles();
+  RestoreFilesAndConfirm(cluster_.machine(0).disk());
   ExpectIntactAfterHealing("old");
 }
 

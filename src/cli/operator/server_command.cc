@@ -65,6 +65,7 @@ NodeOptions MakeNodeOptions(const ServerFlags& flags, std::size_t index, HostId 
                       .host = host};
   if (index > 0) options.join_addresses.push_back(flags.advertise_address);
   options.uses_membership_lease = !flags.no_membership_lease;
+  options.confirms_inventory_rebuild = flags.rebuild_inventory;
   options.SetBufferMemory(flags.buffer_memory.bytes / flags.thread_count);
   options.is_memory_short = [limit_bytes = flags.memory_limit.bytes] {
     return ReadResidentBytes() > limit_bytes / 5 * 4;

@@ -197,6 +197,9 @@ void ServerFlags::AddTo(Command& command) {
   command.AddFlag(
       "--no-membership-lease", &no_membership_lease,
       "Keep serving in a small minority of hosts, even after a forced recovery elsewhere");
+  command.AddFlag(
+      "--rebuild-inventory", &rebuild_inventory,
+      "Confirm that no file of --data-dir was moved; only for a start that asks for it");
   command.AddOption("--config", &config_path, "TOML file of these options; flags take precedence");
 }
 

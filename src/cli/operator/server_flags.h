@@ -31,6 +31,7 @@ struct ServerFlags {
   std::string tls_directory;
   bool insecure = false;
   bool no_membership_lease = false;
+  bool rebuild_inventory = false;  // Not a key of the file, where it would confirm later damage.
   std::string pid_path;
 };
 

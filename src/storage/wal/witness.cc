@@ -117,6 +117,7 @@ Result<std::unique_ptr<Witness>> Witness::Open(FileSystem& file_system,
   const std::uint64_t boot_hash = ComputeChecksum(file_system.GetBootId(), kWitnessFormatVersion);
   if (layout.boot_hash != boot_hash) {
     witness->ClearVerifiedBits();
+    witness->SetSequence(0);
     layout.boot_hash = boot_hash;
   }
   return witness;
