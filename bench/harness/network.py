@@ -86,6 +86,13 @@ class NamespaceNetwork:
         self._cut_links |= links
         self._update_neighbors(links)
 
+    def reconnect(self, sources: Iterable[int], destinations: Iterable[int]) -> None:
+        """Heals both directions between two sets of hosts, and keeps the other cuts."""
+        links = set(itertools.product(sources, destinations))
+        links |= {(destination, source) for source, destination in links}
+        self._cut_links -= links
+        self._update_neighbors(links)
+
     def heal(self) -> None:
         links, self._cut_links = self._cut_links, set()
         self._update_neighbors(links)

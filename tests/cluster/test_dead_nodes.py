@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import pytest
 
-from harness import Cluster, NamespaceNetwork, wait_until
+from harness import CLIENTS, Cluster, NamespaceNetwork, wait_until
 
 
 @pytest.mark.skipif(not NamespaceNetwork.is_permitted(), reason="requires user namespaces")
@@ -51,3 +51,40 @@ def test_recovery_waits_for_a_seed_that_the_survivor_does_not_know(
         return f"is running at {successor.address}" in result.stderr
 
     wait_until(is_refused_by_survivor, "the survivor has refused the recovery", 300)
+
+
+@pytest.mark.skipif(not NamespaceNetwork.is_permitted(), reason="requires user namespaces")
+def test_dead_pair_that_keeps_running_stops_before_its_range_is_recovered(
+        start_cluster: Callable[..., Cluster]) -> None:
+    network = NamespaceNetwork()
+    cluster = start_cluster(5, network=network, server_options=["--threads", 2])
+    cluster.wait_until_groups_are_founded()
+    cluster.run_command("put", "key", "old")
+    wait_until(lambda: all(node["lease"] == "held" for node in cluster.get_status()["nodes"]),
+               "every node has a lease")
+    pair = cluster.find_replicas("key")[:2]
+    pair_hosts = [node.index for node in pair]
+    others = [node for node in cluster.nodes if node not in pair]
+    other_hosts = [node.index for node in others]
+    other_seeds = ["--seeds", ",".join(node.address for node in others)]
+    pair_seeds = ["--seeds", ",".join(node.address for node in pair)]
+    network.partition(pair_hosts, [*other_hosts, CLIENTS])
+
+    def run_on_majority(*arguments: object) -> bool:
+        return cluster.run_command(*arguments, *other_seeds, check=False).returncode == 0
+
+    wait_until(lambda: run_on_majority("node", "remove", "--dead", "--accept-data-loss",
+                                       *(node.address for node in pair)), "the pair is dead", 120)
+    wait_until(lambda: run_on_majority("put", "key", "new"), "the range is recovered", 120)
+    network.reconnect(pair_hosts, [CLIENTS])
+    network.partition(other_hosts, [CLIENTS])
+    assert cluster.run_command("get", "key", *pair_seeds, check=False).stdout == ""
+    assert cluster.run_command("put", "key", "lost", *pair_seeds, check=False).returncode != 0
+    assert "membership lease" in cluster.run_command("status", *pair_seeds, check=False).stdout
+    for node in pair:
+        node.kill()
+
+
+def test_option_turns_the_lease_off(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(server_options=["--no-membership-lease"])
+    assert {node["lease"] for node in cluster.get_status()["nodes"]} == {"disabled"}

@@ -237,10 +237,11 @@ TEST_F(MembershipLeaseTest, MinorityServesAgainOnceTheOthersAreDeclaredDead) {
 TEST_F(MembershipLeaseTest, OptionLetsAMinorityServe) {
   for (const std::size_t node : ListOtherNodes(members_)) cluster_.machine(node).Crash();
   world_.RunFor(35s);
-  const Status refusal = stale_client_.Put(kKey, "refused");
+  SimClient& client = cluster_.AddClient({.seeds = ListAddresses(members_)});
+  const Status refusal = client.Put(kKey, "refused");
   EXPECT_EQ(refusal.code(), StatusCode::kUnavailable);
   EXPECT_THAT(refusal.message(), HasSubstr("has no membership lease"));
-  EXPECT_THAT(stale_client_.Get(kKey).error().message(), HasSubstr("has no membership lease"));
+  EXPECT_THAT(client.Get(kKey).error().message(), HasSubstr("has no membership lease"));
   uses_lease_ = false;
   Restart(members_);
   world_.RunFor(35s);
@@ -300,6 +301,27 @@ TEST_F(JoiningHostsTest, DeadPairDoesNotGrowIntoAMajority) {
   Restart(pair_);
   world_.RunFor(10s);
   ExpectStaleClientIsRefused();
+}
+
+TEST(LeaseUpgradeTest, LeaseStartsWithTheFinalizationAndRefusesNoRequest) {
+  SimCluster cluster({.node_count = 5, .starts_finalized = false});
+  SimClient& client = cluster.AddClient();
+  std::size_t renewal_frame_count = 0;
+  cluster.world().network().SetFrameFilter([&](auto& /*from*/, auto& /*to*/, const Slice& bytes) {
+    renewal_frame_count += DecodeFrame(bytes)->header.type == MessageType::kRenewLease ? 1 : 0;
+    return FrameFault{};
+  });
+  ASSERT_TRUE(cluster.Initialize().ok());
+  cluster.world().RunFor(60s);
+  EXPECT_EQ(renewal_frame_count, 0);
+  EXPECT_FALSE(cluster.node(0)->context().lease.IsRequired());
+  ASSERT_EQ(cluster.FinalizeUpgrade().ToString(), "ok");
+  for (const TimePoint end = cluster.world().Now() + 40s; cluster.world().Now() < end;) {
+    ASSERT_TRUE(client.Put(kKey, "value").ok());
+    cluster.world().RunFor(50ms);
+  }
+  EXPECT_TRUE(cluster.node(0)->context().lease.IsRequired());
+  EXPECT_EQ(cluster.world().GetProbeCount("lease.request_refused"), 0);
 }
 
 // Every group keeps its quorum without zone0, which has two of the four hosts.

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "server/lease/lease_grantor.h"
 #include "server/survey/recovery_node.h"
 #include "simulation/harness/sim_cluster.h"
 #include "support/known_bug.h"
@@ -107,6 +108,7 @@ TEST_P(OrphanedRouteTest, ForcedRecoveryFinishesAfterAFounderWasWiped) {
   std::vector<std::size_t> lost_nodes = cluster_.FindReplicaNodes("key");
   lost_nodes.resize(2);
   DestroyAndRemoveNodes(lost_nodes);
+  world_.RunFor(kGrantLifetime);
   EXPECT_EQ(client_.Get("key"), "value");
   world_.RunFor(30s);
   EXPECT_EQ(client_.Administer("repair", {{"accept_data_loss", true}}).value()["error"], "");

@@ -282,6 +282,7 @@ class Repair : public std::enable_shared_from_this<Repair> {
     lease_status_ = CheckDeadLeasesHaveExpired(invocation_->context.membership, survey_);
     if (lease_status_.ok()) return ExecuteNextChange();
     invocation_->context.runtime.HitProbe("admin.repair_awaits_lease");
+    has_omitted_changes_ = false;  // No listed change has had its turn.
     StartRound();
   }
 

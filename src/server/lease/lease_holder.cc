@@ -25,7 +25,7 @@ std::set<HostId> LeaseHolder::ListHosts() const {
 }
 
 void LeaseHolder::StartEnforcing(TimePoint now) {
-  if (!std::exchange(is_enforced_, true)) expiry_time_ = now + kLeaseDuration;
+  if (!std::exchange(is_enforced_, true) && IsRequired()) expiry_time_ = now + kLeaseDuration;
 }
 
 void LeaseHolder::RemoveHosts(absl::FunctionRef<bool(HostId)> is_selected) {
@@ -37,7 +37,11 @@ void LeaseHolder::StartRound(TimePoint now, std::set<HostId> next_hosts) {
   round_start_time_ = now;
   has_round_sent_requests_ = false;
   next_hosts_ = std::move(next_hosts);
-  if (!IsRequired()) RecordRenewal(now);
+  if (IsRequired()) return;
+  // If a fourth host is added, this is the time for the first renewal. No host reports it to a
+  // forced recovery, so it is short.
+  expiry_time_ = now + kRoundInterval;
+  CompleteRound();
 }
 
 bool LeaseHolder::IsGrantExpected(const HostState& state, TimePoint now) const {
@@ -84,7 +88,8 @@ void LeaseHolder::RecordGrant(HostId host, TimePoint request_time) {
   for (const auto& [id, state] : hosts_) times.push_back(state.granted_request_time);
   const auto oldest_needed = times.begin() + static_cast<int>(GetRequiredGrantCount()) - 1;
   std::ranges::nth_element(times, oldest_needed, std::greater());
-  if (*oldest_needed != TimePoint::min()) RecordRenewal(*oldest_needed);
+  expiry_time_ = std::max(expiry_time_, *oldest_needed + kLeaseDuration);
+  if (next_hosts_ && *oldest_needed >= round_start_time_) CompleteRound();
 }
 
 void LeaseHolder::RecordFailure(HostId host, TimePoint request_time) {
@@ -94,9 +99,7 @@ void LeaseHolder::RecordFailure(HostId host, TimePoint request_time) {
   }
 }
 
-void LeaseHolder::RecordRenewal(TimePoint request_time) {
-  expiry_time_ = std::max(expiry_time_, request_time + kLeaseDuration);
-  if (!next_hosts_ || request_time < round_start_time_) return;
+void LeaseHolder::CompleteRound() {
   std::erase_if(hosts_, [this](const auto& entry) { return !next_hosts_->contains(entry.first); });
   for (const HostId host : *next_hosts_) hosts_.try_emplace(host);
   next_hosts_.reset();

@@ -45,12 +45,15 @@ class LeaseHolder {
   bool IsHeld(TimePoint now) const { return !IsRequired() || now < expiry_time_; }
   std::set<HostId> ListHosts() const;
 
-  // Gives the node kLeaseDuration for its first renewal. Does nothing if the lease is enforced.
+  // Gives a node that counts enough hosts kLeaseDuration for its first renewal, since the whole
+  // cluster starts at once, under load. Does nothing if the lease is enforced.
   void StartEnforcing(TimePoint now);
   // Stops counting the selected hosts without a renewal. Only an operator's decision justifies it.
   void RemoveHosts(absl::FunctionRef<bool(HostId)> is_selected);
 
-  bool IsRoundDue(TimePoint now) const { return now >= round_start_time_ + kRoundInterval; }
+  bool IsRoundDue(TimePoint now) const {
+    return now >= round_start_time_ + kRoundInterval || (is_enforced_ && !IsRequired());
+  }
   // The node counts `next_hosts` once the hosts that it counts now have completed this round. So a
   // minority cannot become a majority by adding hosts, or by dropping those that it cannot reach.
   void StartRound(TimePoint now, std::set<HostId> next_hosts);
@@ -75,7 +78,7 @@ class LeaseHolder {
   // Whether the host has granted a request of this round, or will probably do so.
   bool IsGrantExpected(const HostState& state, TimePoint now) const;
   std::size_t CountMissingRequests(TimePoint now) const;
-  void RecordRenewal(TimePoint request_time);
+  void CompleteRound();
 
   std::map<HostId, HostState> hosts_;
   std::optional<std::set<HostId>> next_hosts_;  // Until the round is complete.

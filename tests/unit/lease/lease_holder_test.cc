@@ -71,6 +71,16 @@ TEST(LeaseHolderTest, EnforcementLeavesTimeForTheFirstRenewalOnlyOnce) {
   EXPECT_FALSE(holder.IsHeld(kStartTime + 30s));
 }
 
+TEST(LeaseHolderTest, FourthHostLeavesOneRoundForTheFirstRenewal) {
+  LeaseHolder holder(MakeHosts(2), /*is_enforced=*/false);
+  holder.StartEnforcing(kStartTime);
+  holder.StartRound(kStartTime, MakeHosts(2));
+  ASSERT_TRUE(holder.IsRoundDue(kStartTime + 1s));
+  holder.StartRound(kStartTime + 1s, MakeHosts(3));
+  EXPECT_TRUE(holder.IsHeld(kStartTime + 5s));
+  EXPECT_FALSE(holder.IsHeld(kStartTime + 6s));
+}
+
 TEST(LeaseHolderTest, ChangesItsHostsOnlyWithGrantsOfTheSameRound) {
   for (const std::set<HostId>& next_hosts : {MakeHosts(1), MakeHosts(9)}) {
     LeaseHolder holder = MakeRenewedHolder(MakeHosts(4));
