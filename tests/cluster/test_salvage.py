@@ -57,6 +57,14 @@ def remove_dead_nodes(cluster, nodes, seed):
         "--seeds", seed.address, check=False).returncode == 0, "the nodes are declared dead", 120)
 
 
+def recover_from_survivor(cluster, lost_nodes, survivor):
+    survivor.start()
+    remove_dead_nodes(cluster, lost_nodes, survivor)
+    new_nodes = [cluster.add_node(), cluster.add_node()]
+    cluster.seeds = ",".join(node.address for node in [survivor, *new_nodes])
+    cluster.wait_until_healthy()
+
+
 def merge_backups(cluster, backups, bases, *options):
     """Restores each backup, against its group's base if any. Returns the highest exit status."""
     base_options = {base.name[:16]: ["--base", base] for base in bases if "-base-" in base.name}
@@ -79,11 +87,7 @@ def test_runbook_merges_the_writes_of_nodes_that_were_declared_dead(cluster, tmp
     cluster.run_command("erase", "erased-before")
     for node in lost_nodes:
         node.kill()
-    survivor.start()
-    remove_dead_nodes(cluster, lost_nodes, survivor)
-    cluster.add_node()
-    cluster.add_node()
-    cluster.wait_until_healthy()
+    recover_from_survivor(cluster, lost_nodes, survivor)
     assert scan_records(cluster, "--prefix", "new/") == []
     cluster.run_command("erase", "erased-after")
     cluster.run_command("put", "conflict", "live")
@@ -123,11 +127,7 @@ def test_runbook_merges_the_writes_of_a_node_that_the_recovery_did_not_know(star
     cluster.run_command("verify")
     for node in [*lost_nodes, successor]:
         node.kill()
-    survivor.start()
-    remove_dead_nodes(cluster, lost_nodes, survivor)
-    cluster.add_node()
-    cluster.add_node()
-    cluster.wait_until_healthy()
+    recover_from_survivor(cluster, lost_nodes, survivor)
     assert scan_records(cluster) == []
     successor.start()
     wait_until(lambda: cluster.get_status()["nodes_up"] == 4, "the successor has returned")
