@@ -147,6 +147,13 @@ Status Gossiper::MergeMessage(const wire::GossipMessage& message, NodeId sender,
                               const std::string& called_address) {
   const Peer& self = view_.self().peer;
   if (sender == self.id) view_.duplicates().ConfirmDuplicate(message.address());
+  // Otherwise this cluster would count a node that never joins it.
+  if (message.required_cluster_id() != 0 && view_.cluster_id() != ClusterId{} &&
+      ClusterId{message.required_cluster_id()} != view_.cluster_id()) {
+    return MakeStatus(StatusCode::kUnavailable,
+                      "{} is in cluster {:016x}, but the caller's --join names cluster {:016x}",
+                      self.address, ToInteger(view_.cluster_id()), message.required_cluster_id());
+  }
   if (view_.cluster_id() != ClusterId{} ||
       join_policy_.AllowsMessage(message, sender, called_address)) {
     view_.MergeMessage(message, sender);
@@ -459,6 +466,9 @@ void Gossiper::AddShardDigests(wire::GossipMessage& request) const {
 
 void Gossiper::FinishMessage(wire::GossipMessage& message) {
   message.set_cluster_id(ToInteger(view_.cluster_id()));
+  if (view_.cluster_id() == ClusterId{}) {
+    message.set_required_cluster_id(ToInteger(join_policy_.required_cluster_id()));
+  }
   message.set_cluster_version(ToInteger(view_.cluster_version()));
   sent_messages_.Increment();
   sent_bytes_.Increment(static_cast<double>(message.ByteSizeLong()));

@@ -140,8 +140,9 @@ void BulkWriter::RetryRefusedMutations(const Batch& batch, std::vector<Status>& 
       return;
     }
     sent_count = indexes.size();
-    // A delayed copy of an unanswered put must not apply after a later put of its key. Only the
-    // client's low-water mark prevents that, and a pending batch would hold it back.
+    // Compatibility with 0.6.0: its leaders ignore deadlines, so only the client's low-water mark
+    // keeps a delayed put from following a later one of its key. A pending batch would hold it
+    // back.
     if (kind_ == Mutation::Kind::kPut) {
       for (const Batch& sent : sent_batches_) sent.statuses.wait();
     }

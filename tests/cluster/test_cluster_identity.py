@@ -7,6 +7,7 @@ from urllib.request import Request, urlopen
 import pytest
 
 from harness import wait_until
+from known_bugs import known_bug
 
 
 def test_seed_of_another_cluster_gets_no_request(start_cluster):
@@ -73,12 +74,16 @@ def test_foreign_seed_is_not_confirmed_by_an_address_that_its_cluster_has_releas
         node.pause()
     results = [cluster.run_command("get", "key", "--seeds", prefix + seeds, check=False)
                for prefix in ("", f"{cluster_id}@")]
+    two_seed_result = cluster.run_command("get", "key", "--seeds",
+                                          f"{other.nodes[0].address},{moved.address}", check=False)
     for node in own_seeds:
         node.resume()
     assert [(result.returncode, result.stdout) for result in results] == [(3, "")] * 2
     assert "ID@HOST:PORT" in results[0].stderr
     cluster.wait_until_healthy()
     assert cluster.run_command("get", "key", "--seeds", seeds).stdout.strip() == "own"
+    with known_bug("released-address-binds-foreign-cluster", intermittent=True):
+        assert two_seed_result.stdout.strip() != "other"
 
 
 def test_printed_seeds_name_the_cluster_for_clients_and_nodes(start_cluster):
@@ -97,9 +102,9 @@ def test_printed_seeds_name_the_cluster_for_clients_and_nodes(start_cluster):
     assert cluster.run_command("get", "key", "--seeds", foreign_seeds, check=False).returncode == 2
     cluster.seeds = foreign_seeds
     node = cluster.add_node()
-    wait_until(lambda: "its --join names cluster" in node.get_process().read_log()
+    wait_until(lambda: "--join names cluster" in node.get_process().read_log()
                or other.get_status()["nodes_up"] > 3, "the node has met the other cluster")
-    assert other.get_status()["nodes_up"] == 3
+    assert {other.get_status()["nodes_up"] for _ in range(10)} == {3}
 
 
 def test_init_creates_no_cluster_while_its_cluster_file_exists(start_cluster, tmp_path):

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "simulation/harness/sim_cluster.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -181,6 +182,10 @@ class IsolatedEmptySeedsTest : public testing::Test {
   const std::vector<std::string> seeds_ = {"node0:7000", "node1:7000", "node2:7000"};
   ClusterId cluster_id_{};
 };
+
+TEST_F(IsolatedEmptySeedsTest, InitCreatesNoSecondCluster) {
+  EXPECT_KNOWN_BUG("k9-second-init-on-wiped-seeds", !RunInit(cluster_, 0).value_or(false));
+}
 
 TEST_F(IsolatedEmptySeedsTest, InitWithThePrintedSeedsCreatesNoSecondCluster) {
   EXPECT_FALSE(cluster_.AddClient({.seeds = {printed_seeds_}}).Administer("init"));

@@ -5,6 +5,7 @@
 #include "protocol/client.pb.h"
 #include "protocol/frame.h"
 #include "simulation/harness/sim_cluster.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -157,6 +158,15 @@ TEST_F(WriteDeadlineTest, LateInsertOfAClientThatKnowsTheClockRecreatesNoErasedK
   world_.RunFor(1s);
   DeliverRequest(request, replicas_.at(0));
   EXPECT_FALSE(client_.Get(kKey));
+}
+
+TEST_F(WriteDeadlineTest, LateFirstInsertRecreatesNoErasedKey) {
+  late_client_.Restart();
+  const wire::WriteRequest request =
+      CaptureRequest([&] { return late_client_.Insert(kKey, "old"); });
+  ASSERT_TRUE(client_.Erase(kKey).ok());
+  DeliverRequest(request, replicas_.at(0));
+  EXPECT_KNOWN_BUG("expired-write-lands-after-pause", !client_.Get(kKey));
 }
 
 TEST_F(WriteDeadlineTest, OnlyTheFirstPutFetchesTheClock) {

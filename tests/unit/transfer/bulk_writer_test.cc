@@ -19,6 +19,7 @@ namespace rpstore {
 namespace {
 
 // Applies each put at most once, and none below the client's low-water mark, as a group does.
+// Like a node of 0.6.0, it ignores deadlines.
 class DelayingNode {
  public:
   // The first `delay_counts[key]` puts of a key end as outcome_unknown, and arrive again in Stop.
@@ -62,7 +63,7 @@ class DelayingNode {
   }
 
   StatusCode ReceivePut(const wire::Mutation& put) {
-    // A final refusal after an unanswered attempt makes the client report outcome_unknown at once.
+    // A final refusal after an unanswered attempt makes the client stop resending.
     if (delayed_puts_.contains(put.sequence())) return StatusCode::kDiskFull;
     if (delay_counts_[put.key()]-- > 0) {
       delayed_puts_[put.sequence()] = put;
@@ -96,7 +97,7 @@ class DelayingNode {
 TEST(BulkWriterTest, DelayedRetryDoesNotOverwriteALaterPut) {
   DelayingNode node({{"retried", 1}, {"contended", 2}}, "slow");
   const auto client =
-      Client::Open({.seeds = {node.address()}, .timeout = std::chrono::minutes(1)}).value();
+      Client::Open({.seeds = {node.address()}, .timeout = std::chrono::seconds(2)}).value();
   BulkWriter writer(*client, Mutation::Kind::kPut,
                     [](auto /*key*/, auto /*tag*/, const Status& error) { return error; });
   const std::string batch_sized_value(std::size_t{512} << 10, 'v');
@@ -126,7 +127,7 @@ TEST(BulkWriterTest, BatchIsRetriedAfterRoundsThatStoreNothing) {
 TEST(BulkWriterTest, UnansweredErasureIsNotRepeated) {
   DelayingNode node({{"key", 1}}, "");
   const auto client =
-      Client::Open({.seeds = {node.address()}, .timeout = std::chrono::minutes(1)}).value();
+      Client::Open({.seeds = {node.address()}, .timeout = std::chrono::seconds(2)}).value();
   BulkWriter writer(*client, Mutation::Kind::kErase,
                     [](auto /*key*/, auto /*tag*/, const Status& error) { return error; });
   EXPECT_TRUE(writer.Add("key", "").ok());

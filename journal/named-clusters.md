@@ -1,0 +1,31 @@
+# Seeds that name their cluster
+
+## Problem
+
+Three bugs had one cause: addresses do not identify a cluster. A client could bind to [another cluster](bug-released-address-binds-foreign-cluster.md), or
+[refuse its own](bug-moved-seed-blocks-new-clients.md), and `init` could [create a second one](bug-k9-second-init-on-wiped-seeds.md). Each has two runs with
+equal messages and opposite right answers. `--cluster-id` excluded all three, but it was a second setting that nobody had to copy, and nodes had none.
+
+## Options
+
+| Option | Objection |
+|---|---|
+| Require the id | Every existing client breaks, and the first `init` has none |
+| Let the operator choose a name | A repeated `init` creates a second cluster of that name, which clients accept |
+| Always require two answers without an id | A client with two seeds cannot start with one node down, and a forced recovery may have one seed left |
+| **Put the id into the seed list, and print only that form** | A configuration from before keeps the weaker rules |
+
+## Design
+
+One parser (`runtime/seed_list.h`) serves `--seeds`, `--join` and both libraries. `init` and `status` print the form only in a finalized cluster, since 0.6.0 cannot parse it.
+
+- **Without an id,** two of three or more seeds must agree before a read or a write. An operator command still accepts one. Such a binding does not count for the
+  same client's reads: `backup` starts with a command.
+- **A node with an id in `--join`** takes part in no `init`, joins only that cluster, and does not start on another cluster's directory. The join digest omits the id, so a list with it equals one without.
+- **The cluster file** is `rpstore.cluster` in the working directory. A file in the home directory would protect more runs, but hide why a throwaway cluster cannot be created again.
+  Its addresses are not compared with `--seeds`, because two spellings of one address would switch the protection off.
+
+## What failed
+
+At first only the joining node refused a foreign cluster. That cluster still merged its probe, and listed it as a running node. Gossip now carries the required id.
+Putting that id into the node's handshake would have been simpler, but clients would then take the empty node for a member, and send it their commands.
