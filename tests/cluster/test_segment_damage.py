@@ -31,7 +31,8 @@ def stored_cluster(start_cluster):
 def invert_first_bytes(cluster, divisor):
     """Inverts the first 1/`divisor` of each node's largest segment file, in place."""
     for node in cluster.nodes:
-        with max(list_segment_files(node), key=lambda path: path.stat().st_size).open("r+b") as file:
+        largest_path = max(list_segment_files(node), key=lambda path: path.stat().st_size)
+        with largest_path.open("r+b") as file:
             content = file.read()
             file.seek(0)
             file.write(bytes(byte ^ 0xFF for byte in content[:len(content) // divisor]))

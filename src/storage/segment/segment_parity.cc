@@ -36,11 +36,15 @@ PageChecksum ComputePageChecksum(std::string_view page, std::uint64_t offset) {
 }
 
 void XorBytes(std::string_view source, char* destination) {
-  using Vector = std::uint8_t __attribute__((vector_size(16), aligned(1), may_alias));
+  using Vector = std::uint8_t __attribute__((vector_size(16)));
   std::size_t index = 0;
   for (; index + sizeof(Vector) <= source.size(); index += sizeof(Vector)) {
-    *reinterpret_cast<Vector*>(destination + index) ^=
-        *reinterpret_cast<const Vector*>(source.data() + index);
+    Vector left;
+    Vector right;
+    std::memcpy(&left, destination + index, sizeof(Vector));
+    std::memcpy(&right, source.data() + index, sizeof(Vector));
+    left ^= right;
+    std::memcpy(destination + index, &left, sizeof(Vector));
   }
   for (; index < source.size(); ++index) {
     destination[index] = static_cast<char>(destination[index] ^ source[index]);

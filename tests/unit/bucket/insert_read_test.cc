@@ -29,7 +29,7 @@ class InsertReadTest : public HandoffFixture {
   // Starts `request`, and keeps its entry sealed until the leader's disk is healed.
   Future<wire::WriteReply> StartSealedWrite(const wire::WriteRequest& request) {
     leader_disk_->SetHung(true);
-    const auto reply = StartWrite(kSource, request);
+    auto reply = StartWrite(kSource, request);
     WaitForProbe("bucket.entry_sealed");
     return reply;
   }
