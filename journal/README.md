@@ -59,6 +59,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [gossip](gossip.md): Fixed neighbors, pushed changes and sampled load.
 - [init](init.md): Creating exactly one cluster without a coordinator.
 - [cluster-identity](cluster-identity.md): Binding clients and nodes to their cluster when addresses change.
+- [named-clusters](named-clusters.md): Seeds that carry the cluster id, and the cluster file of `init`.
 
 ## Placement and hot routes
 
@@ -78,6 +79,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [insert-cpu](insert-cpu.md): CPU time per insert, change by change.
 - [whole-load-tail](whole-load-tail.md): What the slowest inserts wait for under the full load.
 - [client-writes](client-writes.md): Retries and failover in the client, before flow control.
+- [write-deadlines](write-deadlines.md): Deadlines in the leader's clock, so that a late put overwrites nothing.
 - [write-admission](write-admission.md): The first write admission, and the cost of applying an insert.
 - [load-control](load-control.md): Pacing and credits on the server.
 - [client-flow-control](client-flow-control.md): Queues per group, credits and the retry budget in the client.

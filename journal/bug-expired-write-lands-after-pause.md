@@ -23,11 +23,13 @@ the HTTP server each restarted the clock.
 **Cost.** After a stall, a new write that shares a socket with old ones is refused once and retried. Each listening event loop polls
 ten times a second. An HTTP write makes two more system calls.
 
-**What remains.** A write that is delayed where no node can measure it: in the network, or by a pause between a node's last check and
-its send. The leader then receives the same bytes at the same time as it would for a new write, so without synchronized clocks it cannot
-refuse one and accept the other. A deadline in wall time would make one wrong clock refuse writes. An HTTP caller's timeout is unknown,
-so a write that has started goes on for up to 5 s. `outcome_unknown` therefore still means that the write may take effect later.
+**Second fix.** That left the delays that no node can measure: in the network, or in a pause between a node's last check and its send. The argument that
+only synchronized clocks could reveal them was wrong: a request can state its [deadline in the leader's clock](write-deadlines.md). That closes the bug for the
+libraries' and commands' puts and erasures, and for HTTP writes with `deadline`. A `config set` that another change has overtaken is refused too.
 
-**Tests.** `LateWriteTest`, of which `WriteThatTheNetworkDelaysIsNotRecognized` is the expected failure; `TcpConnectionTest`;
-`tests/cluster/test_late_requests.py`. `RetentionChangeTest.OtherSettingWhoseCallerHasDisconnectedUnnoticedIsDropped` is the expected failure for a command whose node cannot see
-that its caller has gone.
+**What remains.** An insert has a deadline only if its client has recently written to that leader, since the main job cannot pay a round trip for each
+client and group. A late one overwrites nothing, but can recreate an erased key. An HTTP caller without `deadline`, and clients and leaders of 0.6.0, have only the first fix.
+etcd's [API guarantees](https://etcd.io/docs/v3.3/learning/api_guarantees) leave the status of any operation that timed out uncertain.
+
+**Tests.** `WriteDeadlineTest`, of which `LateFirstInsertRecreatesNoErasedKey` is the expected failure; `HeldWriteDeadlineTest`; `LateWriteTest`; `TcpConnectionTest`;
+`tests/cluster/test_late_requests.py`; `RetentionChangeTest.OtherSettingWhoseCallerHasDisconnectedUnnoticedIsDropped`.
