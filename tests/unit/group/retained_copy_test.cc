@@ -1,0 +1,63 @@
+#include <gmock/gmock.h>
+
+#include "group/retained_copy_files.h"
+#include "unit/group/toy_cluster.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+// Node d has replaced c and logged a write. It restarts, so it does not know that the write is
+// committed, after a forced recovery has started from c.
+class RetainedCopyTest : public GroupFixture {
+ protected:
+  void SetUp() override {
+    GroupFixture::SetUp();
+    c.machine->Crash();
+    ASSERT_TRUE(ReplaceMember(c, d));
+    ASSERT_TRUE(Write("key", "new"));
+    world.RunFor(200ms);
+    last_entry = d.FindReplica()->GetStatus().last_entry;
+    for (ToyNode* node : {&a, &b, &d}) node->machine->Crash();
+    StartNode(c);
+    const Incarnation incarnation = c.FindReplica()->GetStatus().incarnation;
+    ASSERT_TRUE(c.FindReplica()->Nominate(incarnation, {.dead_nodes = {a.peer, b.peer}}).ok());
+    StartNode(d);
+  }
+
+  LogPosition last_entry;
+};
+
+TEST_F(RetainedCopyTest, IsWrittenBeforeTheLogIsTruncated) {
+  ASSERT_TRUE(ReplaceMember(a, d));
+  EXPECT_EQ(Read(d, "key"), "old");
+  EXPECT_GT(world.GetProbeCount("group.truncation_awaits_copy"), 0);
+  const std::vector<RetainedCopy> copies = d.host->ListRetainedCopies();
+  ASSERT_THAT(copies, SizeIs(1));
+  EXPECT_EQ(copies[0].reason, CopyReason::kSuperseded);
+  const auto stored =
+      replication::ReadCopyCheckpoint(d.machine->runtime().file_system(), "/data", copies[0].name);
+  EXPECT_EQ(stored.value().GetLastPosition(), last_entry);
+}
+
+TEST_F(RetainedCopyTest, LogIsNotTruncatedWhileTheCopyFails) {
+  d.machine->disk().InjectErrors({"/retained/"});
+  EXPECT_FALSE(ReplaceMember(a, d));
+  EXPECT_EQ(d.FindReplica()->GetStatus().last_entry, last_entry);
+  EXPECT_THAT(d.host->ListRetainedCopies(), IsEmpty());
+}
+
+TEST_F(RetainedCopyTest, SurvivesAStartWithoutItsDescription) {
+  world.RunFor(1s);
+  c.machine->Crash();
+  c.machine->disk().HideFiles("/description");
+  StartNode(c);
+  ASSERT_THAT(c.host->ListRetainedCopies(), SizeIs(1));
+  EXPECT_EQ(c.host->ListRetainedCopies()[0].reason, CopyReason::kUnknown);
+}
+
+}  // namespace
+}  // namespace rpstore
