@@ -7,6 +7,7 @@
 #include "cli/connection_flags.h"
 #include "cli/console.h"
 #include "cli/operator/admin_client.h"
+#include "cli/range_flags.h"
 #include "membership/cluster_settings.h"
 #include "transfer/backup.h"
 #include "transfer/bulk_writer.h"
@@ -45,6 +46,7 @@ struct RestoreArguments {
   std::optional<std::string> base_directory;
   std::optional<std::string> from;
   std::optional<std::string> to;
+  Base64Bounds base64_bounds;
   bool verify_only = false;
   RestoreOptions options;
 };
@@ -138,6 +140,7 @@ Status RunMerge(Client& client, const VerifiedBackup& backup, const std::string&
 
 Status RunRestore(Client& client, RestoreArguments arguments) {
   RestoreOptions& options = arguments.options;
+  RP_RETURN_IF_ERROR(arguments.base64_bounds.Decode(arguments.from, arguments.to));
   options.range = {arguments.from.value_or(""), arguments.to.value_or(GetEndKey())};
   if (options.range.empty()) {
     return MakeStatus(StatusCode::kInvalidArgument, "--from must precede --to, but the range is {}",
@@ -173,6 +176,7 @@ void AddRestoreCommand(Command command) {
   command.AddRequiredOption("DIR", &arguments->directory, "The directory of a complete backup");
   command.AddOption("--from", &arguments->from, "First key to restore");
   command.AddOption("--to", &arguments->to, "First key after those to restore");
+  arguments->base64_bounds.AddTo(command);
   command.AddOption("--base", &arguments->base_directory,
                     "Restore only how DIR differs from this salvaged base of a forced recovery");
   command.AddOption("--from-part", &arguments->options.first_part, "Resume at this part");

@@ -1,6 +1,34 @@
 #include "cli/range_flags.h"
 
+#include <absl/strings/escaping.h>
+
+#include "base/error.h"
+
 namespace rpstore {
+namespace {
+
+Status DecodeKeyOption(std::string_view name, const std::optional<std::string>& base64,
+                       std::optional<std::string>& key) {
+  if (!base64) return Status::Ok();
+  if (key) {
+    return MakeStatus(StatusCode::kInvalidArgument, "{0} and {0}-base64 cannot be combined", name);
+  }
+  if (absl::Base64Unescape(*base64, &key.emplace())) return Status::Ok();
+  return MakeStatus(StatusCode::kInvalidArgument, "{}-base64 \"{}\" is not base64", name, *base64);
+}
+
+}  // namespace
+
+void Base64Bounds::AddTo(Command& command) {
+  command.AddOption("--from-base64", &from_, "--from, for any bytes");
+  command.AddOption("--to-base64", &to_, "--to, for any bytes");
+}
+
+Status Base64Bounds::Decode(std::optional<std::string>& from,
+                            std::optional<std::string>& to) const {
+  RP_RETURN_IF_ERROR(DecodeKeyOption("--from", from_, from));
+  return DecodeKeyOption("--to", to_, to);
+}
 
 void AddRangeOptions(Command& command, ScanQuery& query) {
   command.AddOption("--from", &query.from, "First key of the range");

@@ -31,8 +31,7 @@ constexpr std::size_t kMaxKeyColumnWidth = 72;
 
 struct ScanArguments {
   ScanQuery query;
-  std::optional<std::string> from_base64;
-  std::optional<std::string> to_base64;
+  Base64Bounds base64_bounds;
   std::string format = "table";
   std::optional<std::string> columns;
   bool count = false;
@@ -158,16 +157,6 @@ std::string FormatResumeOptions(const ScanOptions& resume) {
   return text;
 }
 
-Status DecodeKeyOption(std::string_view name, const std::optional<std::string>& base64,
-                       std::optional<std::string>& key) {
-  if (!base64) return Status::Ok();
-  if (key) {
-    return MakeStatus(StatusCode::kInvalidArgument, "{0} and {0}-base64 cannot be combined", name);
-  }
-  if (absl::Base64Unescape(*base64, &key.emplace())) return Status::Ok();
-  return MakeStatus(StatusCode::kInvalidArgument, "{}-base64 \"{}\" is not base64", name, *base64);
-}
-
 double ToMilliseconds(Clock::duration time) {
   return static_cast<double>(time / std::chrono::microseconds(1)) / 1000;
 }
@@ -208,8 +197,7 @@ Result<std::unique_ptr<RecordColumns>> CreateColumns(const ScanArguments& argume
 
 Status RunScan(Client& client, const ScanArguments& arguments) {
   ScanQuery query = arguments.query;
-  RP_RETURN_IF_ERROR(DecodeKeyOption("--from", arguments.from_base64, query.from));
-  RP_RETURN_IF_ERROR(DecodeKeyOption("--to", arguments.to_base64, query.to));
+  RP_RETURN_IF_ERROR(arguments.base64_bounds.Decode(query.from, query.to));
   const Result<ResolvedScanQuery> resolved = ResolveScanQuery(
       query, std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now()));
   if (!resolved) return resolved.error();
@@ -256,8 +244,7 @@ void AddScanCommand(Command& root) {
   command.AddChoice("--format", &arguments->format, {"table", "jsonl", "csv"}, "Output format");
   command.AddOption("--columns", &arguments->columns,
                     "CSV columns from the key and the JSON value: all, or such as time,id,depot");
-  command.AddOption("--from-base64", &arguments->from_base64, "--from, for any bytes");
-  command.AddOption("--to-base64", &arguments->to_base64, "--to, for any bytes");
+  arguments->base64_bounds.AddTo(command);
   for (const char* name : {"--from-base64", "--to-base64"}) command.AllowEmptyValue(name);
   command.AddFlag("--count", &arguments->count, "Print only the number of records");
   command.AddFlag("--stats", &arguments->stats, "End standard error with statistics as JSON");

@@ -1,5 +1,6 @@
 """The backup and restore commands, against real nodes."""
 
+import base64
 import os
 import re
 import subprocess
@@ -213,7 +214,7 @@ def test_restore_of_a_range_leaves_other_keys_alone(cluster: Cluster, tmp_path: 
                                   "--to", bounds[0], check=False)
     assert swapped.returncode == 2 and scan_records(cluster) == []
     result = cluster.run_command("restore", tmp_path / "backup", "--from", bounds[0],
-                                 "--to", bounds[1])
+                                 "--to-base64", base64.b64encode(bounds[1].encode()).decode())
     assert "Restored 2222 records" in result.stdout
     assert scan_records(cluster) == records[1234:3456]
 

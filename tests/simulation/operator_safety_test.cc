@@ -154,6 +154,7 @@ std::vector<std::string> RecordInputsOfSurvivor(bool has_successor) {
     wire::AdminRequest request;
     const bool is_command = request.ParseFromString(std::string(frame.body.view()));
     request.clear_timeout_ms();  // It depends on the latency of the connection.
+    request.clear_caller_time_us();
     inputs.push_back(is_command ? request.SerializeAsString() : std::string(frame.body.view()));
     return FrameFault();
   });
