@@ -175,27 +175,46 @@ def test_lost_quorum_is_an_error_without_output(cluster: Cluster) -> None:
         assert (result.returncode, result.stdout) == (3, ""), result.stderr
 
 
-@pytest.mark.parametrize("options", [[], ["--reverse", "--limit", "1990"]])
-def test_streamed_scan_names_the_options_that_resume_it(cluster: Cluster,
-                                                        options: list[str]) -> None:
-    records = make_records("large/\0'" if options else "large/", 2000, value_bytes=100_000)
-    import_records(cluster, [{"key": "a", "value": ""}, *records, {"key": "z", "value": ""}])
-    command = [str(cluster.binary_path), "scan", "--format", "jsonl", "--seeds", cluster.seeds]
-    with subprocess.Popen([*command, "--prefix", "large/", *options], stdout=subprocess.PIPE,
+def scan_across_an_outage(cluster: Cluster, kept_options: list[str], range_options: list[str],
+                          expected_advice: str) -> list[dict[str, str]]:
+    """Returns the records of a streamed scan that fails, and of the one that its error advises."""
+    command = [str(cluster.binary_path), "scan", "--format", "jsonl", "--seeds", cluster.seeds,
+               *kept_options]
+    with subprocess.Popen([*command, *range_options], stdout=subprocess.PIPE,
                           stderr=subprocess.PIPE, text=True) as scan:
         assert scan.stdout and scan.stderr
         lines = [scan.stdout.readline()]  # The scan now blocks on the full pipe.
         for node in cluster.nodes:
             node.kill()
         lines += scan.stdout.readlines()
-        advice = re.search(r"replace the range options with (.*)", scan.stderr.read())
+        advice = re.search(f"{expected_advice} range options with (.*)", scan.stderr.read())
     assert scan.returncode == 3 and advice
     for node in cluster.nodes:
         node.start()
     cluster.wait_until_healthy()
     lines += subprocess.check_output(f"{shlex.join(command)} {advice[1]}", shell=True,
                                      text=True).splitlines()
-    assert [json.loads(line) for line in lines] == (records[:9:-1] if options else records)
+    return [json.loads(line) for line in lines]
+
+
+@pytest.mark.parametrize("options", [[], ["--reverse", "--limit", "1990"]])
+def test_streamed_scan_names_the_options_that_resume_it(cluster: Cluster,
+                                                        options: list[str]) -> None:
+    records = make_records("large/\0'" if options else "large/", 2000, value_bytes=100_000)
+    import_records(cluster, [{"key": "a", "value": ""}, *records, {"key": "z", "value": ""}])
+    assert scan_across_an_outage(cluster, [], ["--prefix", "large/", *options],
+                                 "replace the") == (records[:9:-1] if options else records)
+
+
+def test_streamed_scan_of_several_routes_resumes_with_its_times(cluster: Cluster) -> None:
+    records = make_records("A/2027-01-08T06:00:00.000000Z/", 2000, value_bytes=100_000)
+    later_records = [{"key": f"{route}/2027-01-08T{hour}:00:00.000000Z/P1", "value": ""}
+                     for route, hour in [("A", "09"), ("B", "06"), ("C", "05"), ("C", "06")]]
+    import_records(cluster, records + later_records)
+    times = ["--since", "2027-01-08 07:00", "--until", "10:00", "--time-zone", "Europe/Oslo"]
+    assert scan_across_an_outage(cluster, ["--route", "A", "--route", "C"], times,
+                                 "keep the routes and replace the other") == [
+        *records, later_records[-1]]
 
 
 @pytest.mark.parametrize("zone, expected_text", [
