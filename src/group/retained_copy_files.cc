@@ -38,7 +38,7 @@ Result<std::uint64_t> SumFileSizes(FileSystem& file_system, const std::string& p
     const auto size_bytes =
         file_system.OpenFile(fmt::format("{}/{}", path, name), OpenMode::kReadOnly)
             .and_then([](const std::shared_ptr<File>& file) { return file->GetSize(); });
-    if (!size_bytes) return size_bytes;
+    if (!size_bytes) return MakeError(size_bytes.error());
     total_bytes += *size_bytes;
   }
   return total_bytes;

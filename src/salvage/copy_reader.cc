@@ -11,8 +11,6 @@
 namespace rpstore::salvage {
 namespace {
 
-using replication::StoredReplica;
-
 // Reads the directory of one event loop.
 class LoopReader {
  public:
