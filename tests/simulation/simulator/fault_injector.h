@@ -92,7 +92,10 @@ class FaultInjector {
   void DrainNode(std::size_t node_index);
   void RemoveDeadNodes(std::size_t node_index);
   void RollBackDisk(std::size_t node_index);
+  // Stops the damaged node and restores old_disk_image_. Returns false if there is none.
+  bool RestoreOldDisk();
   void RunCopiedDirectory(std::size_t node_index);
+  void ReturnOriginalDirectory();
   void CorruptDisk(std::size_t node_index);
   void CorruptSegmentDuringOutages(std::size_t node_index);
   void WipeDisk(std::size_t node_index);

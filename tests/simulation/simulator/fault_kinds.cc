@@ -308,16 +308,20 @@ void FaultInjector::RollBackDisk(std::size_t node_index) {
   // Unless another member misses the same writes, the rollback cannot do harm.
   if (random_.DrawBoolean()) IsolateNode(random_.DrawIndex(cluster_.node_count()));
   ScheduleUndo([this] {
-    if (!old_disk_image_) return;
-    SimulatedMachine& machine = cluster_.machine(*damaged_node_);
-    random_.DrawBoolean() ? machine.Crash() : machine.CutPower();
-    machine.disk().RestoreImage(*std::exchange(old_disk_image_, {}));
-    if (old_witness_) machine.disk().RestoreMappedFiles(*std::exchange(old_witness_, {}));
-    last_data_loss_time_ = cluster_.world().Now();
-    if (random_.DrawBoolean()) return;
+    if (!RestoreOldDisk() || random_.DrawBoolean()) return;
     cluster_.world().network().HealAllLinks();
     IsolateNode(random_.DrawIndex(cluster_.node_count()));
   });
+}
+
+bool FaultInjector::RestoreOldDisk() {
+  if (!old_disk_image_) return false;
+  SimulatedMachine& machine = cluster_.machine(*damaged_node_);
+  random_.DrawBoolean() ? machine.Crash() : machine.CutPower();
+  machine.disk().RestoreImage(*std::exchange(old_disk_image_, {}));
+  if (old_witness_) machine.disk().RestoreMappedFiles(*std::exchange(old_witness_, {}));
+  last_data_loss_time_ = cluster_.world().Now();
+  return true;
 }
 
 // The node stops, and a copy of its directory runs without its witness. Later the original returns.
@@ -337,9 +341,23 @@ void FaultInjector::RunCopiedDirectory(std::size_t node_index) {
   std::ignore = cluster_.StartNode(damaged_index);
   // The copy needs every member to become verified, and can do harm only afterwards.
   cluster_.world().ScheduleAction(random_.DrawDuration(10ms, 3s),
-                                  guard_.Wrap([this, damaged_index] {
-                                    if (old_witness_) RollBackDisk(damaged_index);
-                                  }));
+                                  guard_.Wrap([this] { ReturnOriginalDirectory(); }));
+}
+
+// One peer misses the copy's writes. When the original returns, the other peer is cut off.
+void FaultInjector::ReturnOriginalDirectory() {
+  if (!old_witness_) return;
+  std::vector<std::size_t> peers = cluster_.FindReplicaNodes(workload_.keys().DrawUsedKey());
+  if (std::erase(peers, *damaged_node_) == 0 || peers.size() != 2) {
+    return RollBackDisk(*damaged_node_);
+  }
+  CutNodeLinks(peers.back());
+  ScheduleUndo([this, current_index = peers.front()] {
+    cluster_.world().network().HealAllLinks();
+    if (!RestoreOldDisk()) return;
+    IsolateNode(current_index);
+    std::ignore = cluster_.StartNode(*damaged_node_);
+  });
 }
 
 void FaultInjector::CorruptDisk(std::size_t node_index) {
