@@ -16,6 +16,7 @@ from pathlib import Path
 from audit.checker import Violation, check_failover, select_failover_operations
 from audit.history import ALREADY_EXISTS, HOT_ROUTE_PREFIX, OK, Operation
 from audit.injector import REPLACE_AFTER, TESTS_DIRECTORY, Injector
+from audit.late_writes import check_late_puts
 from audit.probes import TRACE_WRAPPER, ProbeCounter
 from audit.record_check import check_record, format_report, load_operations
 from audit.restoration import read_backup
@@ -110,6 +111,8 @@ def run_audit(options: argparse.Namespace, directory: Path,
     result.violations = check_record(directory, result.operations, injector.outages,
                                      injector.retention_settings)
     result.violations += check_failover(result.operations, injector.single_failures)
+    if not options.old_binary:  # Compatibility with 0.6.0: it has no write deadlines.
+        result.violations += check_late_puts(result.operations)
     return result
 
 

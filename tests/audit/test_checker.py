@@ -12,6 +12,7 @@ from audit.history import (
     ALREADY_EXISTS, DATA_LOSS, EXPIRED, OK, OUTCOME_UNKNOWN, UNAVAILABLE, KeyRange, Operation, Read,
     Write, format_route_key, format_time,
 )
+from audit.late_writes import check_late_puts
 
 
 def make_write(kind, key, value_hash, start, status=OK, duration=1.0):
@@ -48,6 +49,19 @@ def test_accepted_data_loss_passes(records):
 @pytest.mark.parametrize("records", [[A, B], [A, ("b", 2)]])
 def test_loss_of_a_write_that_no_survivor_had_passes(records):
     assert not check_history([*WRITES, LOSS_OF_B._replace(held_until=1.5), make_scan(records)])
+
+
+def test_unknown_put_must_not_follow_a_write_that_began_after_it_returned():
+    put, read = make_write("put", "a", 1, 0, OUTCOME_UNKNOWN), make_scan([A])
+    later_write = make_write("erase", "a", None, 2)
+    assert not check_history([put, later_write, read])
+    [violation] = check_late_puts([put, later_write, read])
+    assert violation.rule == "late_write"
+    for operations in ([put, later_write._replace(start=0.5), read],
+                       [put, later_write._replace(end=20.5), read],
+                       [put, later_write, LOSS_OF_B._replace(low="a"), read],
+                       [put._replace(client="http-5s-a-0"), later_write, read]):
+        assert not list(check_late_puts(operations))
 
 
 def test_batch_in_order_passes():
