@@ -34,21 +34,23 @@ MutationView WriteEntry::GetMutation(std::size_t index) const {
   return mutation;
 }
 
-std::vector<std::size_t> WriteEntry::LookUpInserts(RecordStore& store) {
+std::vector<std::size_t> WriteEntry::LookUpInserts(const GroupState& state) {
   std::vector<AbsenceQuery> queries;
   queries.reserve(mutations_.size());
   for (std::size_t index = 0; index < mutations_.size(); ++index) {
     if (mutations_[index].state == Lookup::State::kFound) continue;
     queries.push_back({GetMutation(index).key, mutations_[index].key_hash});
   }
-  store.FindAbsentKeys(queries);
+  state.store->FindAbsentKeys(queries);
   std::vector<std::size_t> uncached_indexes;
   auto query = queries.begin();
   for (std::size_t index = 0; index < mutations_.size(); ++index) {
-    Lookup::State& state = mutations_[index].state;
-    if (state == Lookup::State::kFound) continue;
-    state = (query++)->state;
-    if (state == Lookup::State::kNotCached) uncached_indexes.push_back(index);
+    EncodedMutation& mutation = mutations_[index];
+    if (mutation.state == Lookup::State::kFound) continue;
+    mutation.state = query->state;
+    mutation.is_owned = state.buckets.FindBucket(query->key) != nullptr;
+    if (mutation.state == Lookup::State::kNotCached) uncached_indexes.push_back(index);
+    ++query;
   }
   std::ranges::stable_sort(uncached_indexes, {},
                            [this](std::size_t index) { return mutations_[index].key_hash; });
@@ -58,14 +60,12 @@ std::vector<std::size_t> WriteEntry::LookUpInserts(RecordStore& store) {
 // One lookup here replaces one on each replica. Its result holds at the mutation's log position if
 // no unapplied entry has the key. A bucket cannot leave and return in unapplied entries, because
 // its return starts only after its departure was applied.
-void WriteEntry::FlagAbsentKeys(const GroupState& state, UnappliedKeys& unapplied_keys) {
+void WriteEntry::FlagAbsentKeys(UnappliedKeys& unapplied_keys) {
   for (const EncodedMutation& mutation : mutations_) unapplied_keys.Prefetch(mutation.key_hash);
-  for (std::size_t index = 0; index < mutations_.size(); ++index) {
-    const EncodedMutation& mutation = mutations_[index];
+  for (const EncodedMutation& mutation : mutations_) {
     const bool may_change = unapplied_keys.TestAndAdd(mutation.key_hash) &&
                             !IsBugPlanted("insert_ignores_unapplied_writes");
-    if (mutation.state == Lookup::State::kAbsent && !may_change &&
-        state.buckets.FindBucket(GetMutation(index).key) != nullptr) {
+    if (mutation.state == Lookup::State::kAbsent && mutation.is_owned && !may_change) {
       bytes_[mutation.offset] |= kKeyAbsentFlag;
     }
   }

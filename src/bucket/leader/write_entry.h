@@ -23,11 +23,11 @@ class WriteEntry {
 
   // Looks up each insert whose key is not known to be stored. Returns the indexes of those that
   // need a disk read, in an order that spreads the first reads over different blocks.
-  std::vector<std::size_t> LookUpInserts(RecordStore& store);
+  std::vector<std::size_t> LookUpInserts(const GroupState& state);
   void MarkKeyStored(std::size_t index) { mutations_[index].state = Lookup::State::kFound; }
   // Adds the entry's keys to `unapplied_keys`, and flags the inserts whose keys are absent at its
   // log position. Call it right after LookUpInserts, and propose the entry right after it.
-  void FlagAbsentKeys(const GroupState& state, UnappliedKeys& unapplied_keys);
+  void FlagAbsentKeys(UnappliedKeys& unapplied_keys);
 
   // Takes effect at RemoveRefusedMutations, which invalidates the indexes.
   void RefuseMutation(std::size_t index, const MutationStatus& status) {
@@ -49,6 +49,7 @@ class WriteEntry {
     std::size_t offset = 0;
     // As of the latest lookup. Any mutation but an insert needs none, and counts as kFound.
     Lookup::State state = Lookup::State::kNotCached;
+    bool is_owned = false;  // Whether the group had the key's bucket at that lookup.
   };
 
   std::string bytes_;

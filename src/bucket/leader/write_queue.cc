@@ -154,8 +154,7 @@ void WriteQueue::EndRequest(PendingWrite write, bool is_closed_loop) {
 
 void WriteQueue::ProposeOpenEntry() {
   if (open_entry_.bytes().empty()) return;
-  const std::vector<std::size_t> uncached_indexes =
-      open_entry_.LookUpInserts(*context_.state.store);
+  const std::vector<std::size_t> uncached_indexes = open_entry_.LookUpInserts(context_.state);
   if (uncached_indexes.empty() && sealed_.empty()) return ProposeEntry(open_entry_);
   SealOpenEntry(uncached_indexes);
 }
@@ -205,14 +204,14 @@ void WriteQueue::ProposeSealedEntries() {
     entry.RemoveRefusedMutations();
     // An entry that was applied meanwhile may have stored a key that was absent. A key whose block
     // was evicted since its read only gets no flag.
-    entry.LookUpInserts(*context_.state.store);
+    entry.LookUpInserts(context_.state);
     ProposeEntry(entry);
   }
 }
 
 void WriteQueue::ProposeEntry(WriteEntry& entry) {
   unapplied_keys_.StartEntry(proposed_.size());
-  entry.FlagAbsentKeys(context_.state, unapplied_keys_);
+  entry.FlagAbsentKeys(unapplied_keys_);
   // The log retains the entry, so it gets a copy of the exact size and the buffer is reused.
   const Result<LogPosition> position =
       context_.replica.Propose(Slice(entry.bytes()), Urgency::kNormal);
