@@ -37,4 +37,4 @@ The loss is no longer silent if A still knows that it committed the write. When 
 ([issue 13509](https://github.com/etcd-io/etcd/issues/13509)).
 
 **Tests:** `test_witness_is_deleted_only_if_the_runtime_directory_changes`, `WitnessTest.StartWithAnotherRuntimeDirectoryDeletesThePreviousWitness`, `WitnessCopyTest`, `OutdatedReleaseWitnessTest`,
-`SupersededReplicaTest`, `MemorySnapshotTest` and `RestoredWitnessTest`, whose `MachineThatResumesFromAMemorySnapshotIsNotTrusted` is the expected failure.
+`SupersededReplicaTest`, `test_write_that_a_memory_snapshot_loses_is_reported_and_salvaged` and `RestoredWitnessTest`, whose `MachineThatResumesFromAMemorySnapshotIsNotTrusted` is the expected failure.

@@ -49,3 +49,7 @@ once the upgrade is finalized. A run whose verification spans both a change of l
 - With the comparison disabled, six Raft tests and three group tests fail.
 - The first version of the randomized Raft test with copies passed with the comparison disabled: copies were replaced before they had been verified, and no member was cut off at
   the right time. It now waits for the verification and cuts off the leader, and the disabled build fails at seed 39.
+- The simulator's `copied_directory` fault had the same weakness: with random isolations, the disabled build passed 60 seeds. It now cuts off one member of a used group
+  while the copy runs, and the other when the original returns. The disabled build fails 2 of 108 seeds from 1000, and the real one passes 200.
+- On real processes, 0.6.0 returns the overwritten value in `test_original_loses_no_write_of_its_copy`. A first version of that test proved nothing: on one machine, the copy's start
+  deletes the witness that its directory names.
