@@ -1,5 +1,6 @@
 """Commands of `rpstore` that belong to no running Cluster."""
 
+import os
 import subprocess
 from collections.abc import Sequence
 from pathlib import Path
@@ -10,7 +11,8 @@ from harness.process import CommandError
 
 def run_rpstore(*arguments: object, check: bool = False) -> subprocess.CompletedProcess[str]:
     command = [str(argument) for argument in (get_binary_path(), *arguments)]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=300, check=False)
+    result = subprocess.run(command, capture_output=True, text=True, timeout=300, check=False,
+                            env=os.environ | {"RPSTORE_CLUSTER_FILE": "none"})
     if check and result.returncode != 0:
         raise CommandError(command, result.returncode, result.stderr)
     return result

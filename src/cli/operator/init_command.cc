@@ -51,14 +51,17 @@ Status WriteClusterFile(const std::string& path, const std::string& seeds) {
 }
 
 Status SaveSeeds(const std::string& path, const std::string& seeds) {
-  const Status status = WriteClusterFile(path, seeds)
-                            .AddContext(
-                                "the cluster is initialized, but its cluster file is not saved; "
-                                "repeat the command with "
-                                "another --cluster-file");
-  if (status.ok())
+  Status status = WriteClusterFile(path, seeds);
+  if (status.ok()) {
     fmt::print("Saved in {}. While that file exists, init creates no cluster.\n", path);
-  if (status.ok() || path != kDefaultClusterFile) return status;
+    return status;
+  }
+  status = MakeStatus(
+      StatusCode::kIoError,
+      "the cluster is initialized, but its cluster file is not saved: {}; repeat the command with "
+      "another --cluster-file",
+      status.message());
+  if (path != kDefaultClusterFile) return status;
   PrintDiagnostic(status.message());  // The working directory need not be writable.
   return Status::Ok();
 }
