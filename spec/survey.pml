@@ -1,10 +1,14 @@
 /* The rule by which a survey concludes that it lists every group: CheckEveryGroupIsListed.
  *
- * One group starts on hosts 0 to 2 of five. It replaces members through a learner, and a former
+ * One group is founded, at any time, on hosts 0 to 2 of five. It replaces members through a learner, and a former
  * member keeps its replica for any time. Hosts stop, start, are removed once they are no members,
  * and are declared dead while stopped. A forced recovery makes any replica the only living voter.
  * No host has a route from gossip, as after a restart of all nodes. The survey is one step, and
  * knows every host: the uptime check and the comparison of node lists are not modelled.
+ *
+ * A removal that all other hosts answer leaves a RemovalRecord, which lets the confirmation of
+ * ownership tolerate one silent host while the same hosts are dead. Its survey and its declaration
+ * are one step. Any earlier record may stay in use.
  *
  * Checked: if a complete survey does not list the group, no host that can return has a replica.
  *
@@ -12,6 +16,9 @@
  * mutant: DEAD_HOSTS_ARE_NOT_COUNTED
  * mutant: REMOVED_HOST_CANNOT_RETURN
  * mutant: ONLY_VOTERS_ARE_REPORTED
+ * mutant: RECORD_OUTLIVES_A_REMOVAL
+ * mutant: RECORD_IGNORES_A_SILENT_HOST
+ * mutant: RECORD_OMITS_GROUPS_WITH_A_QUORUM
  */
 
 #define HOST_COUNT 5
@@ -23,15 +30,19 @@
 #define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
 #define HAS_QUORUM (COUNT(voters & running) >= (is_recovering -> 1 : 2))
 #define MAY_RETURN (ALL & ~running & ~dead & ~(REMOVED_HOST_CANNOT_RETURN -> removed : 0))
-#define IS_COMPLETE                                                                  \
-  (COUNT(MAY_RETURN) == 0 ||                                                         \
-   (COUNT(MAY_RETURN) <= 1 + TWO_HOSTS_MAY_BE_SILENT && (COUNT(dead) < 2 || DEAD_HOSTS_ARE_NOT_COUNTED)))
+#define HAS_VALID_RECORD (has_record && (recorded_dead == dead || RECORD_OUTLIVES_A_REMOVAL))
+#define IS_COMPLETE                                        \
+  (COUNT(MAY_RETURN) == 0 ||                               \
+   (COUNT(MAY_RETURN) <= 1 + TWO_HOSTS_MAY_BE_SILENT &&    \
+    (COUNT(dead) < 2 || DEAD_HOSTS_ARE_NOT_COUNTED || (HAS_VALID_RECORD && !is_group_recorded))))
 #define REPORTING_HOSTS (running & replicas & (ONLY_VOTERS_ARE_REPORTED -> voters : ALL))
 
 byte running = ALL, removed, dead;
-byte replicas = FIRST_VOTERS; /* In any role. */
-byte voters = FIRST_VOTERS, learner;
+byte replicas; /* In any role. */
+byte voters, learner;
 bool is_recovering;
+bool has_record, is_group_recorded;
+byte recorded_dead;
 
 active [HOST_COUNT] proctype Host() {
 end:
@@ -63,9 +74,21 @@ end:
   od
 }
 
-active proctype Survey() {
+active proctype Cluster() {
 end:
   do
+  :: d_step { /* The group is founded. */
+       !voters && (running & ~removed & FIRST_VOTERS) == FIRST_VOTERS ->
+       voters = FIRST_VOTERS;
+       replicas = voters
+     }
+  :: d_step { /* A removal records the group unless it has a quorum and no dead voter. */
+       COUNT(dead) >= 2 && COUNT(MAY_RETURN) <= RECORD_IGNORES_A_SILENT_HOST ->
+       has_record = true;
+       recorded_dead = dead;
+       is_group_recorded = (running & replicas) &&
+                           (!HAS_QUORUM || ((voters & dead) && !RECORD_OMITS_GROUPS_WITH_A_QUORUM))
+     }
   :: d_step { IS_COMPLETE && !REPORTING_HOSTS -> assert((replicas & ~dead) == 0) }
   od
 }

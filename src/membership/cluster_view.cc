@@ -19,12 +19,13 @@ using std::chrono::milliseconds;
 
 // The first byte of a key. The rest is a big-endian id, a setting's name or a page's low bound.
 enum class EntryKind : char {
-  kNode = 'n',          // NodeDescription. The version is a counter and a Liveness.
-  kNodeMode = 'm',      // One byte; any that follow are ignored. See SetNodeMode.
-  kGroupMembers = 'g',  // Route. The version is the route's, or higher after a withdrawal.
-  kGroupLeader = 'l',   // Route. The version is the term.
-  kSetting = 's',       // SettingEntry::text.
-  kPageBound = 'p',     // No value.
+  kNode = 'n',           // NodeDescription. The version is a counter and a Liveness.
+  kNodeMode = 'm',       // One byte; any that follow are ignored. See SetNodeMode.
+  kGroupMembers = 'g',   // Route. The version is the route's, or higher after a withdrawal.
+  kGroupLeader = 'l',    // Route. The version is the term.
+  kSetting = 's',        // SettingEntry::text.
+  kPageBound = 'p',      // No value.
+  kRemovalRecord = 'r',  // RemovalRecordEntry::bytes. The key has no rest.
 };
 
 // A node entry's version modulo kLivenessCount.
@@ -169,7 +170,7 @@ wire::SavedView ClusterView::Save() const {
   table_.VisitChanges(0, [&saved](const GossipTable::Entry& entry) {
     const EntryKind kind{entry.first[0]};
     if (kind == EntryKind::kNode || kind == EntryKind::kNodeMode || kind == EntryKind::kSetting ||
-        entry.second.value.version == kRetiredVersion) {
+        kind == EntryKind::kRemovalRecord || entry.second.value.version == kRetiredVersion) {
       ToWire(entry, *saved.add_entries());
     }
     return true;
@@ -216,6 +217,18 @@ void ClusterView::SetNodeMode(NodeId node, NodeMode mode) {
           : std::max<std::int64_t>(0, runtime_.GetWallTime().time_since_epoch() / milliseconds(1));
   MergeEntry(key,
              {std::max(GetVersion(key) + 1, min_version), std::string(1, static_cast<char>(mode))});
+}
+
+RemovalRecordEntry ClusterView::GetRemovalRecord() const {
+  const GossipValue* value = table_.Find(MakeKey(EntryKind::kRemovalRecord, std::string()));
+  if (value == nullptr) return {};
+  return {value->bytes, runtime_.Now() - removal_record_time_};
+}
+
+void ClusterView::SetRemovalRecord(const std::string& bytes) {
+  if (bytes == GetRemovalRecord().bytes) return;
+  const std::string key = MakeKey(EntryKind::kRemovalRecord, std::string());
+  MergeEntry(key, {GetVersion(key) + 1, bytes});
 }
 
 void ClusterView::SetGroup(const GroupRoute& route) {
@@ -350,6 +363,9 @@ void ClusterView::MergeEntry(const std::string& key, const GossipValue& value, N
       return ApplyPageBound(key.substr(1), !value.IsTombstone());
     case EntryKind::kSetting:
       return ApplySetting(key.substr(1), value);
+    case EntryKind::kRemovalRecord:
+      removal_record_time_ = runtime_.Now();
+      return on_change_(MembershipChange::kNodes);  // The change makes the view be saved.
   }
 }
 

@@ -44,6 +44,7 @@ class ClusterView {
   std::vector<NodeInfo> ListForgottenNodes() const;
   const std::deque<NodeId>& recent_dead_nodes() const { return recent_dead_nodes_; }
   NodeMode GetNodeMode(NodeId node) const;
+  RemovalRecordEntry GetRemovalRecord() const;
 
   // Merges the cluster id and version, entries and load samples of `message`.
   void MergeMessage(const wire::GossipMessage& message, NodeId sender);
@@ -63,6 +64,7 @@ class ClusterView {
   void AdoptClusterVersion(ClusterVersion version);
   void MergeSetting(const std::string& name, const SettingEntry& entry);
   void SetNodeMode(NodeId node, NodeMode mode);
+  void SetRemovalRecord(const std::string& bytes);
   void SetGroup(const GroupRoute& route);
   void RetireGroup(GroupId group);
   void WithdrawGroup(const GroupRoute& route);
@@ -121,6 +123,7 @@ class ClusterView {
   // mode.
   std::bitset<1024> mode_filter_;
   std::deque<NodeId> recent_dead_nodes_;
+  TimePoint removal_record_time_;
   // See wire::NodeDescription.
   std::map<NodeId, std::uint64_t> predecessor_versions_;
   bool has_moved_ = false;

@@ -71,6 +71,7 @@ class GossipMembership final : public Membership {
   NodeMode GetNodeMode(NodeId node) const override { return view_.GetNodeMode(node); }
   std::vector<NodeInfo> ListForgottenNodes() const override { return view_.ListForgottenNodes(); }
   const std::deque<NodeId>& recent_dead_nodes() const override { return view_.recent_dead_nodes(); }
+  RemovalRecordEntry GetRemovalRecord() const override { return view_.GetRemovalRecord(); }
   bool IsGroupRetired(GroupId group) const override { return view_.IsGroupRetired(group); }
   std::vector<std::string> GetJoinAddresses() const override { return join_policy_.addresses(); }
   Status CheckMayInitialize() const override {
@@ -118,6 +119,11 @@ class GossipMembership final : public Membership {
     for (const NodeId node : nodes) view_.SetNodeMode(node, mode);
     gossiper_.SchedulePush();
     SaveView(std::move(done));
+  }
+
+  void PublishRemovalRecord(const std::string& bytes) override {
+    view_.SetRemovalRecord(bytes);
+    gossiper_.SchedulePush();
   }
 
   void ReplicateNodeModes(const std::set<NodeId>& nodes, const std::set<NodeId>& recipients,

@@ -72,6 +72,12 @@ struct NodeInfo {
 // host is up at that of its process.
 bool IsNodeSuperseded(const std::map<NodeId, NodeInfo>& nodes, const NodeInfo& node);
 
+// The latest record of a `node remove --dead`, which only the server interprets.
+struct RemovalRecordEntry {
+  std::string bytes;  // Empty if there is none.
+  Duration age{};     // Since this process learned of it.
+};
+
 enum class MembershipChange : std::uint8_t {
   kClusterId,
   kNodes,  // A node joined, or its address, `up` or `mode` changed. Not raised for load.
@@ -112,6 +118,7 @@ class Membership {
   virtual std::vector<NodeInfo> ListForgottenNodes() const = 0;
   // The last few nodes of whose declaration as dead this node has learned.
   virtual const std::deque<NodeId>& recent_dead_nodes() const = 0;
+  virtual RemovalRecordEntry GetRemovalRecord() const = 0;
   // The low bounds of the index pages. Always contains "".
   virtual const std::set<std::string, std::less<>>& page_bounds() const = 0;
 
@@ -149,6 +156,7 @@ class Membership {
   // Like PublishNodeMode for each of `nodes`. `done` runs once the view is saved.
   virtual void SaveNodeModes(const std::set<NodeId>& nodes, NodeMode mode,
                              Callback<Status> done) = 0;
+  virtual void PublishRemovalRecord(const std::string& bytes) = 0;
   // Has `recipients` save the modes of `nodes`, and passes the hosts that did so to `done`. By then
   // this node knows of any later change of these modes that they knew. `done` may run inline.
   virtual void ReplicateNodeModes(const std::set<NodeId>& nodes, const std::set<NodeId>& recipients,

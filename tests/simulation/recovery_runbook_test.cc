@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "http/node_monitor.h"
+#include "protocol/frame.h"
 #include "protocol/json_bytes.h"
 #include "simulation/forced_recovery_fixture.h"
 #include "simulation/survivor_fixture.h"
@@ -270,10 +271,16 @@ TEST_F(ForcedRecoveryTest, NodeThatKeepsARangeWithheldIsNamedAndRaisesTheAlert) 
       lost_nodes_.push_back(member);
   }
   DestroyLostNodes();
+  // It fails before it has saved the removal, so it might still grant leases to the dead nodes.
+  world_.network().SetFrameFilter([&silent](auto& /*from*/, auto& to, const Slice& bytes) {
+    if (&to == &silent && DecodeFrame(bytes)->header.type == MessageType::kSaveRemoval)
+      silent.Crash();
+    return FrameFault{};
+  });
   RemoveLostNodes();
-  silent.Crash();
+  world_.network().SetFrameFilter(nullptr);
   world_.RunFor(40s);
-  EXPECT_KNOWN_BUG("one-down-node-withholds-ranges", client_.Get("key").has_value());
+  EXPECT_FALSE(client_.Get("key"));
   EXPECT_THAT(client_.Administer("status").value()["unavailable_ranges"].dump(),
               HasSubstr(silent.address() + " does not answer"));
   const std::string alert_input = "groups_without_quorum{thread=\"0\"} 0";

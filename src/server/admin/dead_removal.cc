@@ -13,6 +13,7 @@
 #include "server/admin/retention_suspension.h"
 #include "server/admin/unavailable_ranges.h"
 #include "server/survey/recovery_node.h"
+#include "server/survey/removal_record.h"
 
 namespace rpstore::admin {
 namespace {
@@ -92,25 +93,28 @@ std::string ComputeListId(const Membership& membership, const ClusterSurvey& sur
 
 // The nominations follow the removal, so that no node handles a dead node's messages any more.
 void ExecuteRemoval(const InvocationPointer& invocation, const wire::SaveRemovalRequest& request,
-                    RecoveryPlan plan, bool suspends_retention, nlohmann::json result) {
+                    RecoveryPlan plan, const std::optional<std::string>& record,
+                    bool suspends_retention, nlohmann::json result) {
   if (Status status = invocation->BeginMutation(); !status.ok()) {
     return invocation->reply(MakeError(std::move(status)));
   }
   if (suspends_retention) SuspendRetention(invocation->context.membership);
   AddSuspendedRetention(invocation->context.membership, result);
-  SaveRemoval(
-      invocation->context, request,
-      [invocation, plan = std::move(plan), result = std::move(result)](const auto& failed) mutable {
-        if (Status status = invocation->BeginMutation(); !status.ok()) {
-          return invocation->reply(MakeError(std::move(status)));
-        }
-        result["unreached_nodes"] = failed;
-        ExecuteRecoveryPlan(invocation->context, plan,
-                            [invocation, result](const auto& awaited) mutable {
-                              if (!awaited.empty()) result["recovery_waits_for"] = awaited;
-                              invocation->reply(FormatJson(result));
-                            });
-      });
+  SaveRemoval(invocation->context, request,
+              [invocation, plan = std::move(plan), record,
+               result = std::move(result)](const auto& failed) mutable {
+                if (Status status = invocation->BeginMutation(); !status.ok()) {
+                  return invocation->reply(MakeError(std::move(status)));
+                }
+                result["unreached_nodes"] = failed;
+                if (record && failed.empty())
+                  invocation->context.membership.PublishRemovalRecord(*record);
+                ExecuteRecoveryPlan(invocation->context, plan,
+                                    [invocation, result](const auto& awaited) mutable {
+                                      if (!awaited.empty()) result["recovery_waits_for"] = awaited;
+                                      invocation->reply(FormatJson(result));
+                                    });
+              });
 }
 
 }  // namespace
@@ -155,10 +159,13 @@ void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& 
   } else if (risks_data_loss) {
     plan.awaited_nodes.insert(silent_hosts.begin(), silent_hosts.end());
   }
+  NodeSet dead_nodes = nodes;
+  for (const NodeInfo& node : departed_nodes) dead_nodes.insert(node.peer.id);
   wire::SaveRemovalRequest request;
-  for (const NodeId node : nodes) request.add_nodes()->set_node(ToInteger(node));
-  for (const NodeInfo& node : departed_nodes)
-    request.add_nodes()->set_node(ToInteger(node.peer.id));
+  for (const NodeId node : dead_nodes) request.add_nodes()->set_node(ToInteger(node));
+  const std::optional<std::string> record = CheckNodeListIsCurrent(*invocation, survey).ok()
+                                                ? MakeRemovalRecord(membership, survey, dead_nodes)
+                                                : std::nullopt;
   ClusterSurvey marked_survey = MarkGroupsAtRiskUnavailable(membership, survey, nodes);
   const std::string list_id = ComputeListId(membership, survey, marked_survey, nodes);
   const bool suspends_retention =
@@ -184,7 +191,7 @@ void DeclareNodesDead(const InvocationPointer& invocation, const ClusterSurvey& 
     result["done"] = true;
     result["departed_nodes"] = DescribeNodes(departed_nodes);
     if (risks_data_loss) result["precondition"] = kForcedRecoveryPrecondition;
-    ExecuteRemoval(invocation, request, plan, suspends_retention, std::move(result));
+    ExecuteRemoval(invocation, request, plan, record, suspends_retention, std::move(result));
   };
   FindUnavailableRanges(invocation, std::move(marked_survey), execute);
 }

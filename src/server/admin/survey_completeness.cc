@@ -44,6 +44,7 @@ void SurveyAndCheckCompleteness(const InvocationPointer& invocation,
                                 Callback<const ClusterSurvey&, const Status&> done,
                                 wire::NodeReportRequest request) {
   request.set_computes_bounds_digest(true);
+  request.set_computes_dead_nodes_digest(true);
   request.set_lists_handoffs(true);
   auto check_survey = [invocation, done = std::move(done)](ClusterSurvey survey) mutable {
     const Status listed = CheckEveryGroupIsListed(invocation->context.membership, survey);

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "routing/wire_conversion.h"
-#include "server/survey/dead_leases.h"
+#include "server/survey/removal_record.h"
 
 namespace rpstore::admin {
 namespace {
@@ -22,8 +22,7 @@ std::string DescribeRevivableNodes(const Membership& membership, const ClusterSu
 
 std::string DescribeConfirmationWait(const Membership& membership, const ClusterSurvey& survey) {
   std::string wait = "every group and the other nodes, to confirm its ownership";
-  Status obstacle = CheckEveryGroupIsListed(membership, survey);
-  if (obstacle.ok()) obstacle = CheckDeadLeasesHaveExpired(membership, survey);
+  const Status obstacle = CheckSurveyAllowsConfirmation(membership, survey);
   if (!obstacle.ok()) wait += ": " + obstacle.message();
   const std::string departed = DescribeRevivableNodes(membership, survey);
   if (departed.empty() || ListHostsThatMayReturn(membership, survey).size() <= 1) return wait;

@@ -10,7 +10,7 @@
 #include "routing/coverage_set.h"
 #include "routing/wire_conversion.h"
 #include "server/survey/cluster_survey.h"
-#include "server/survey/dead_leases.h"
+#include "server/survey/removal_record.h"
 
 namespace rpstore {
 namespace {
@@ -23,7 +23,7 @@ constexpr int kMaxRangesPerAttempt = 256;
 Status SelectLiveGroups(const Membership& membership, ClusterSurvey& survey) {
   AddUnlistedGroups(survey);
   survey.unlisted_groups.clear();  // They have never had a leader, or have no readable replica.
-  RP_RETURN_IF_ERROR(CheckEveryGroupIsListed(membership, survey));
+  RP_RETURN_IF_ERROR(CheckSurveyAllowsConfirmation(membership, survey));
   std::erase_if(survey.groups, [&](const auto& entry) {
     return entry.second.recovery_node == NodeId{} &&
            IsRouteOrphaned(membership, survey, entry.second);
@@ -65,8 +65,7 @@ class OwnershipConfirmer::Attempt {
     wire::NodeReportRequest request;
     request.set_computes_dead_nodes_digest(true);
     auto check_survey = [this, next](ClusterSurvey survey) {
-      Status status = SelectLiveGroups(context_.membership, survey);
-      if (status.ok()) status = CheckDeadLeasesHaveExpired(context_.membership, survey);
+      const Status status = SelectLiveGroups(context_.membership, survey);
       survey.groups.erase(route_.group);
       status.ok() ? (this->*next)(survey) : Finish(status);
     };

@@ -211,13 +211,14 @@ Status CheckNodeListsAgree(const Membership& membership, const ClusterSurvey& su
   return Status::Ok();
 }
 
-Status CheckEveryGroupIsListed(const Membership& membership, const ClusterSurvey& survey) {
+Status CheckEveryGroupIsListed(const Membership& membership, const ClusterSurvey& survey,
+                               bool lists_groups_of_dead_nodes) {
   const std::multiset<std::string> hosts = ListHostsThatMayReturn(membership, survey);
   std::set<HostId> dead_hosts;
   for (const NodeInfo& node : ListDepartedNodes(membership, survey)) {
     if (!MayNodeReturn(membership, survey, node.peer.id)) dead_hosts.insert(node.host);
   }
-  if (hosts.size() == 1 && dead_hosts.size() >= 2) {
+  if (hosts.size() == 1 && dead_hosts.size() >= 2 && !lists_groups_of_dead_nodes) {
     return MakeStatus(StatusCode::kUnavailable,
                       "{} does not answer, and may hold the last replica of a group of dead nodes",
                       *hosts.begin());

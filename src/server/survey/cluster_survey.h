@@ -79,8 +79,10 @@ void AddUnlistedGroups(ClusterSurvey& survey);
 // Returns ok if every member that answered lists the same nodes as this one.
 Status CheckNodeListsAgree(const Membership& membership, const ClusterSurvey& survey);
 // Returns ok if the nodes that answered prove that the cluster has no group but `survey.groups`.
-// A quorum needs two hosts, so one may be silent, unless two hosts were declared dead.
-Status CheckEveryGroupIsListed(const Membership& membership, const ClusterSurvey& survey);
+// A quorum needs two hosts, so one may be silent, unless two hosts were declared dead and the
+// caller does not know that their groups are listed.
+Status CheckEveryGroupIsListed(const Membership& membership, const ClusterSurvey& survey,
+                               bool lists_groups_of_dead_nodes = false);
 // Returns whether the buckets of the available groups tile the key space. False during some steps
 // of a handoff. Needs a survey with `computes_bounds_digest`.
 bool DoBoundsDigestsCoverKeySpace(const ClusterSurvey& survey);

@@ -5,17 +5,6 @@
 namespace rpstore {
 namespace {
 
-// Node ids are random. Returns zero if no node is dead.
-std::uint64_t ComputeDeadNodesDigest(const Membership& membership) {
-  std::uint64_t digest = 0;
-  const auto add_if_dead = [&](NodeId node) {
-    if (membership.GetNodeMode(node) >= NodeMode::kDead) digest += ToInteger(node);
-  };
-  for (const auto& [id, node] : membership.nodes()) add_if_dead(id);
-  for (const NodeInfo& node : membership.ListForgottenNodes()) add_if_dead(node.peer.id);
-  return digest;
-}
-
 wire::NodeReport::LeaseState GetLeaseState(const MembershipLease& lease) {
   if (!lease.is_enabled()) return wire::NodeReport::LEASE_DISABLED;
   if (!lease.IsRequired()) return wire::NodeReport::LEASE_NOT_REQUIRED;
@@ -23,6 +12,18 @@ wire::NodeReport::LeaseState GetLeaseState(const MembershipLease& lease) {
 }
 
 }  // namespace
+
+// Node ids are random.
+std::uint64_t ComputeDeadNodesDigest(const Membership& membership, const NodeSet& further_nodes) {
+  std::uint64_t digest = 0;
+  const auto add_if_dead = [&](NodeId node) {
+    if (membership.GetNodeMode(node) >= NodeMode::kDead || further_nodes.contains(node))
+      digest += ToInteger(node);
+  };
+  for (const auto& [id, node] : membership.nodes()) add_if_dead(id);
+  for (const NodeInfo& node : membership.ListForgottenNodes()) add_if_dead(node.peer.id);
+  return digest;
+}
 
 void DescribeLease(const NodeContext& context, const wire::NodeReportRequest& request,
                    wire::NodeReport& report) {

@@ -4,6 +4,10 @@
 
 namespace rpstore {
 
+// Identifies the known nodes that are dead or among `further_nodes`. Zero if there are none.
+std::uint64_t ComputeDeadNodesDigest(const Membership& membership,
+                                     const NodeSet& further_nodes = {});
+
 // Sets the fields of `report` that describe the node's membership lease and its grants.
 void DescribeLease(const NodeContext& context, const wire::NodeReportRequest& request,
                    wire::NodeReport& report);
@@ -12,7 +16,7 @@ void DescribeLease(const NodeContext& context, const wire::NodeReportRequest& re
 // `computes_dead_nodes_digest`, those nodes also know of every removal, so that this stays true.
 //
 // A lease needs at least two grants, so one silent host cannot sustain that of one dead host. With
-// more dead hosts, the caller must require an answer from all others.
+// more dead hosts, all others must answer, or have saved the removal a kGrantLifetime ago.
 Status CheckDeadLeasesHaveExpired(const Membership& membership, const ClusterSurvey& survey);
 
 }  // namespace rpstore
