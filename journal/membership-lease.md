@@ -49,6 +49,7 @@ The condition for turning the lease on by default was no failed request and unde
 - **Drained hosts are switched off together,** before any renewal can drop them. They stop counting at once, like removed ones.
 - **Two members without a lease would pass the leadership back and forth,** under the operator's commands. The load samples therefore say who has none, and the balancer avoids those members too.
 - **A new cluster had no lease for its first 5 s, and then 30 s that no host had granted.** The tests on real processes showed it: their recoveries did not wait. The fourth host now counts within a second, with 5 s for the first renewal.
+- **A replaced disk is a second host id at one address.** In a simulator seed, three machines counted four hosts during a rebuild, and stopped when the rebuilt one failed again. Such ids now count once.
 - **Unequal zones.** With hosts in zones of 2, 1 and 1, every group survives the first zone, but two of four hosts get no lease. No rule can avoid that, since they look like the dead pair.
   `status` warns of such a zone, and `safe-to-stop` refuses it.
 

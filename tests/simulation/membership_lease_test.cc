@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>
 
+#include "placement/topology.h"
 #include "protocol/frame.h"
 #include "simulation/harness/scenario_steps.h"
 #include "simulation/permanent_group_setup.h"
@@ -301,6 +302,26 @@ TEST_F(JoiningHostsTest, DeadPairDoesNotGrowIntoAMajority) {
   Restart(pair_);
   world_.RunFor(10s);
   ExpectStaleClientIsRefused();
+}
+
+TEST(ReplacedDiskLeaseTest, MachineThatFailsDuringItsRebuildCountsOnce) {
+  SimCluster cluster({});
+  SimClient& client = cluster.AddClient();
+  ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster, client, kKey));
+  const NodeId previous_id = cluster.node_id(2);
+  cluster.machine(2).CutPower();
+  cluster.machine(2).disk().Wipe();
+  ASSERT_TRUE(cluster.StartNode(2).ok());
+  const auto is_in_group = [&](NodeId node) {
+    return absl::c_any_of(cluster.node(0)->context().membership.groups(), [&](const auto& entry) {
+      return placement::FindMember(entry.second.members, node) != nullptr;
+    });
+  };
+  ASSERT_TRUE(cluster.world().RunUntil([&] { return is_in_group(cluster.node_id(2)); }));
+  cluster.DestroyNode(2);
+  cluster.world().RunFor(60s);
+  ASSERT_TRUE(is_in_group(previous_id));
+  EXPECT_EQ(client.Get(kKey).value_or("failed"), "old");
 }
 
 TEST(LeaseUpgradeTest, LeaseStartsWithTheFinalizationAndRefusesNoRequest) {

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "runtime/address.h"
+
 namespace rpstore {
 namespace {
 
@@ -32,6 +34,22 @@ std::set<HostId> FindHostsInGroups(const Membership& membership,
   return hosts;
 }
 
+// Keeps one of the `hosts` that share an address, if possible one that is up. A machine whose disk
+// was replaced would otherwise count as two failures when it is down.
+std::set<HostId> DropReplacedHosts(const Membership& membership, const std::set<HostId>& hosts) {
+  absl::flat_hash_map<std::string_view, const NodeInfo*> nodes_by_address;
+  nodes_by_address[GetHostAddress(membership.self().peer.address)] = &membership.self();
+  for (const auto& [id, node] : membership.nodes()) {
+    if (!hosts.contains(node.host)) continue;
+    const NodeInfo*& kept = nodes_by_address[GetHostAddress(node.peer.address)];
+    if (kept == nullptr || (node.up && !kept->up)) kept = &node;
+  }
+  std::set<HostId> kept_hosts;
+  for (const auto& [address, node] : nodes_by_address) kept_hosts.insert(node->host);
+  kept_hosts.erase(membership.self().host);
+  return kept_hosts;
+}
+
 }  // namespace
 
 std::set<HostId> ListKnownHosts(const Membership& membership) {
@@ -39,7 +57,7 @@ std::set<HostId> ListKnownHosts(const Membership& membership) {
   for (const auto& [id, node] : membership.nodes()) {
     if (IsOtherMember(membership, node)) hosts.insert(node.host);
   }
-  return hosts;
+  return DropReplacedHosts(membership, hosts);
 }
 
 std::set<HostId> SelectNextHosts(const Membership& membership, const std::set<HostId>& hosts) {
@@ -49,7 +67,7 @@ std::set<HostId> SelectNextHosts(const Membership& membership, const std::set<Ho
   }
   next_hosts.merge(FindHostsInGroups(
       membership, [&](const NodeInfo& node) { return !next_hosts.contains(node.host); }));
-  return next_hosts;
+  return DropReplacedHosts(membership, next_hosts);
 }
 
 // The id of a host is that of its first event loop, whose mode the others share.

@@ -1,21 +1,22 @@
 #include "server/survey/lease_quorum.h"
 
+#include "runtime/address.h"
 #include "server/lease/lease_holder.h"
 
 namespace rpstore {
 
 bool WouldLeasesExpire(const ClusterSurvey& survey,
                        absl::FunctionRef<bool(const NodeInfo&)> is_stopped) {
-  std::set<HostId> hosts;
-  std::set<HostId> running_hosts;
+  std::set<std::string_view> hosts;  // By address, so that a replaced disk counts once.
+  std::set<std::string_view> running_hosts;
   bool has_holder = false;
   for (const auto& [id, group] : survey.groups) {
     for (const Peer& member : group.route.members) {
       const NodeInfo& node = survey.nodes.at(member.id);
       if (node.mode >= NodeMode::kRemoved) continue;
-      hosts.insert(node.host);
+      hosts.insert(GetHostAddress(node.peer.address));
       if (is_stopped(node)) continue;
-      running_hosts.insert(node.host);
+      running_hosts.insert(GetHostAddress(node.peer.address));
       const auto report = survey.reports.find(member.id);
       has_holder |= report != survey.reports.end() &&
                     report->second.lease_state() == wire::NodeReport::LEASE_HELD;
