@@ -11,6 +11,9 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 option(RPSTORE_TESTS "Define the test and benchmark targets" ON)
 option(RPSTORE_PLANTED_BUGS "Compile the deliberate bugs into every target, for the audit" OFF)
 option(RPSTORE_PEERS "Define peer_bench, which needs the client libraries of other databases" OFF)
+# It halves a first build of the tests (journal/ci-time.md), but an edit recompiles eight files. The
+# sanitizer presets, which mostly CI builds, turn it on.
+option(RPSTORE_UNITY_TESTS "Compile several test files as one" OFF)
 option(RPSTORE_LINT "Define the clang-tidy plugin, which needs the headers of Clang" OFF)
 set(RPSTORE_SANITIZE "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
 
@@ -27,6 +30,7 @@ endif()
 
 include(cmake/Dependencies.cmake)
 include(cmake/PrecompiledHeaders.cmake)
+include(cmake/UnityTests.cmake)
 include(cmake/Modules.cmake)
 
 # Each module depends only on modules earlier in this list.

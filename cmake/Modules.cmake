@@ -1,4 +1,5 @@
 add_custom_target(rpstore_generated_headers)
+add_custom_target(rpstore_test_programs) # Everything that CTest runs.
 
 # Defines the static library rpstore_<name> from every .cc and .proto file below the current
 # directory, except main.cc. The remaining arguments are its link dependencies.
@@ -31,7 +32,11 @@ endfunction()
 # The remaining arguments are its link dependencies.
 function(rpstore_add_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  if(RPSTORE_UNITY_TESTS)
+    rpstore_merge_test_sources(sources)
+  endif()
   add_executable(${name}_test ${sources})
+  add_dependencies(rpstore_test_programs ${name}_test)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} rpstore_test_main rapidcheck)
   rpstore_use_precompiled_header(${name}_test test)

@@ -30,7 +30,7 @@ STAGES = (
           "/usr/bin/python3 -m pytest -q -n $((JOBS < 3 ? 1 : JOBS * 2 / 3)) --dist loadgroup"
           " --durations 10 tests",
           ("packages", "previous-release"), is_timed=True),
-    Stage("asan-build", "scripts/build.sh asan", is_critical=True),
+    Stage("asan-build", "scripts/build.sh asan rpstore_test_programs", is_critical=True),
     Stage("asan", f"scripts/run_ctest.sh asan --label-exclude {_THREADED_LABELS}",
           ("asan-build",), is_critical=True),
     Stage("unit-build", "scripts/build.sh release all rpstore_planted_simulator", ("programs",)),

@@ -51,6 +51,7 @@ add_test(NAME fleet_model_refused_batches
 set_tests_properties(fleet_model_refused_batches
                      PROPERTIES PASS_REGULAR_EXPRESSION "bytes of pending writes" TIMEOUT 300)
 
+add_dependencies(rpstore_test_programs rpstore_simulator rpstore_fleet_model)
 rpstore_add_test(simulation rpstore_sim_cluster rpstore_salvage rpstore_test_support rpstore_http)
 get_property(simulator_tests DIRECTORY PROPERTY TESTS)
 set_tests_properties(${simulator_tests} PROPERTIES COST 2)
