@@ -1,10 +1,9 @@
 #include "server/lease/lease_hosts.h"
 
+#include <absl/algorithm/container.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
-
-#include <algorithm>
 
 #include "runtime/address.h"
 
@@ -92,7 +91,7 @@ std::vector<const NodeInfo*> ListGrantors(const Membership& membership) {
     if (++next == nodes.end()) next = nodes.begin();
     if (IsOtherMember(membership, next->second)) loops.push_back(&next->second);
   }
-  std::ranges::stable_partition(loops, &NodeInfo::up);
+  absl::c_stable_partition(loops, [](const NodeInfo* node) { return node->up; });
   absl::flat_hash_set<HostId> hosts;
   std::erase_if(loops, [&](const NodeInfo* node) { return !hosts.insert(node->host).second; });
   return loops;
