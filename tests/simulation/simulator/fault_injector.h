@@ -98,6 +98,7 @@ class FaultInjector {
   void ReturnOriginalDirectory();
   void CorruptDisk(std::size_t node_index);
   void CorruptSegmentDuringOutages(std::size_t node_index);
+  void CorruptSegmentsOfAllNodes(std::size_t node_index);
   void WipeDisk(std::size_t node_index);
   void DestroyMachine(std::size_t node_index);
 

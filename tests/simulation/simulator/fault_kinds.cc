@@ -6,6 +6,7 @@
 
 #include "simulation/simulator/fault_injector.h"
 #include "simulation/simulator/operator_commands.h"
+#include "storage/segment/segment_parity.h"
 #include "support/publish_setting.h"
 
 namespace rpstore {
@@ -62,6 +63,7 @@ std::vector<FaultInjector::FaultKind> FaultInjector::ListFaultKinds() {
       {"old_disk", &FaultInjector::RollBackDisk, true},
       {"corrupt_disk", &FaultInjector::CorruptDisk, true},
       {"corrupt_segment_during_outages", &FaultInjector::CorruptSegmentDuringOutages, true},
+      {"corrupt_segments_of_all_nodes", &FaultInjector::CorruptSegmentsOfAllNodes, true},
       {"empty_disk", &FaultInjector::WipeDisk, true},
       {"lost_machine", &FaultInjector::DestroyMachine, true}};
 }
@@ -406,6 +408,23 @@ void FaultInjector::CorruptSegmentDuringOutages(std::size_t node_index) {
     world.ScheduleAction(random_.DrawDuration(12s, 30s),
                          guard_.Wrap([&intact_peer] { intact_peer.Resume(); }));
   }));
+}
+
+// No peer can repair another, so each file gets only damage that its parity corrects.
+void FaultInjector::CorruptSegmentsOfAllNodes(std::size_t node_index) {
+  SelectDamagedNode(node_index);
+  has_corrupted_disk_ = true;
+  for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
+    SimulatedDisk& disk = cluster_.machine(index).disk();
+    for (const std::string& path : disk.ListFiles("/state-")) {
+      const auto inode = disk.OpenFile(path, OpenMode::kReadOnly).value();
+      const std::string bytes = inode->Read(0, inode->size());
+      std::string corrected = bytes;
+      if (storage::CorrectSegmentBytes(corrected) && corrected == bytes) {
+        disk.FlipBit(path, random_.DrawIndex(bytes.size()));
+      }
+    }
+  }
 }
 
 void FaultInjector::WipeDisk(std::size_t node_index) {
