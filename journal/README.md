@@ -49,6 +49,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [deferred-sorting](deferred-sorting.md): Sorting records only when their order is needed.
 - [background-work](background-work.md): Flushes and compaction on a one-core node.
 - [large-node](large-node.md): 200 million records on a node with 4 GiB.
+- [segment-parity](segment-parity.md): Repairing a damaged file without a peer, and reading before an insert is logged.
 
 ## Addressing and membership
 

@@ -19,12 +19,17 @@ It now fetches from the leader that contradicts it, and retains its own files, w
 
 The timeout at first counted voters and not hosts. A former member then stopped beside two voters in one process, and no recovery could use it after that host was lost.
 
-**Open:** Once the voter has checkpointed past the former member's log, no repair is possible: nobody knows which records of the block have changed since, and
-serving the older ones would be a wrong answer. Reads of that block fail, and the older files stay on the disk. The block's checksum cannot prove an older copy
+**Second fix:** The voter rebuilds the block from its file's [parity](segment-parity.md), and needs no other copy.
+
+**Open:** For damage beyond the parity, once the voter has checkpointed past the former member's log, no repair is possible: nobody knows which records of the block have changed since, and
+serving the older ones would be a wrong answer. Reads of that block fail, and `rpstore salvage` reads the older copy. The block's checksum cannot prove an older copy
 current either: replicas flush and compact independently, so their blocks differ, and a stored record names no log index.
+
+**Peers:** CockroachDB stops a node that finds a damaged table; repairing single replicas is its open issue 67568. TiKV's remedy for a range whose replicas are damaged is Online Unsafe
+Recovery, which its manual calls lossy.
 
 **Cost:** A removed replica is deleted one or two ticks later. While its group has fewer than two running voters, it stays, and its node is not ready and cannot be removed.
 Retained files stay until an operator deletes them. Probes have two more fields.
 
-**Tests:** `IntactCopyTest`, whose `RepairsTheSurvivorThatHasCheckpointedSince` is the expected failure, `DamagedSnapshotTest.FormerMemberKeepsItsReplicaUntilTwoVotersAnswer`,
+**Tests:** `IntactCopyTest`, whose `RepairsDamageBeyondTheParityOfASurvivorThatHasCheckpointedSince` is the expected failure, `DamagedSnapshotTest.FormerMemberKeepsItsReplicaUntilTwoVotersAnswer`,
 `DamagedSnapshotTest.SuccessorThatARecoveryMissedRejoinsAndRetainsItsFiles`.

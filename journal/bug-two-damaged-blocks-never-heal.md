@@ -1,4 +1,4 @@
-# two-damaged-blocks-never-heal: damage on two replicas stays if the intact third one needs a snapshot (open)
+# two-damaged-blocks-never-heal: damage on two replicas stays if the intact third one needs a snapshot (partly fixed)
 
 **Found by:** an independent model-run test of damaged files.
 
@@ -12,8 +12,13 @@ the other two are each damaged. By reading, a follower that cannot apply an `ins
 is compacted before the damage appears. It might help after a short outage, which was not tested, but the returning member's own fetch races with the repair. It
 would also accept older states from members, whose history is not checked as a former member's is, so it was dropped.
 
-**What a fix needs:** A repair of single key ranges between two damaged replicas at the same log index. Blocks cannot be exchanged, since replicas flush and compact independently.
+**Fix:** Each damaged replica rebuilds its file from that file's [parity](segment-parity.md).
 
-**Remedy:** No file with an intact copy is deleted: the third member [retains its older ones](../docs/replication.md#damaged-snapshots). Restore the range from a backup.
+**Open:** Damage beyond the parity on both. That needs a repair of single key ranges between two damaged replicas at the same log index. Blocks cannot be exchanged, since replicas flush and compact independently.
 
-**Tests:** `DoubleDamageTest`, whose `ThirdMemberThatNeedsASnapshotRepairsBoth` is the expected failure.
+**Remedy:** No file with an intact copy is deleted, and `rpstore salvage` [recovers the range](../docs/operations.md#damage-that-no-replica-can-repair) from the replica that can read it.
+
+**Peers:** CockroachDB stops a node that finds a damaged table; repairing single replicas is its open issue 67568. TiKV's remedy for a range whose replicas are damaged is Online Unsafe
+Recovery, which its manual calls lossy.
+
+**Tests:** `DoubleDamageTest`, whose `ThirdMemberThatNeedsASnapshotRepairsDamageBeyondTheParity` is the expected failure.
