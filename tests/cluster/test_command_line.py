@@ -36,7 +36,9 @@ def test_empty_or_misplaced_value_is_a_usage_error(shared_cluster: Cluster, argu
     ("RPSTORE_TLS_DIR", ""), ("RPSTORE_CLUSTER_FILE", "")])
 def test_empty_variable_selects_no_default(shared_cluster: Cluster, variable: str,
                                            value: str) -> None:
-    command = shared_cluster.make_client_command(["init", "--timeout", "5s"])
+    # Read-only where a regression would select the default seeds.
+    command_name = "init" if variable == "RPSTORE_CLUSTER_FILE" else "status"
+    command = shared_cluster.make_client_command([command_name, "--timeout", "5s"])
     command.insert(command.index(str(shared_cluster.binary_path)), f"{variable}={value}")
     result = subprocess.run(command, capture_output=True, text=True, timeout=60)
     assert result.returncode == 2 and variable in result.stderr
