@@ -54,6 +54,7 @@ def test_old_data_directories_open_with_every_record(fixture_directory: Path) ->
             assert cluster.run_command("insert", key, "other", check=False).returncode == 1
         assert cluster.sum_metrics()["rpstore_storage_corruptions_total"] == 0
 
+        cluster.run_command("upgrade", "finalize")
         cluster.run_command("insert", "z", "new")
         for node in cluster.nodes:
             node.restart()

@@ -87,7 +87,8 @@ class UpgradeTest : public testing::Test {
   }
 
   // Runs `action` once, outside every process, directly after the next hit of `probe`.
-  void ScheduleAtProbe(std::string probe, std::function<void(SimulatedMachine&)> action) {
+  void ScheduleAtProbe(const std::string& probe,
+                       const std::function<void(SimulatedMachine&)>& action) {
     world_.SetProbeHook(
         [=, this, has_run = false](SimulatedMachine& machine, std::string_view name) mutable {
           if (name != probe || std::exchange(has_run, true)) return;
@@ -234,7 +235,7 @@ TEST_F(UpgradeTest, ForcedRecoveryFromAReplicaWithoutTheVersionLogsItAgain) {
   cluster_.DestroyNode(members[0]);
   cluster_.DestroyNode(members[1]);
   ASSERT_TRUE(cluster_.StartNode(survivor).ok());
-  world_.RunFor(3s);
+  world_.RunFor(15s);  // A node that has just started refuses a forced recovery.
   BucketHost& buckets = cluster_.node(survivor)->context().buckets;
   ASSERT_EQ(buckets.FindGroup(group)->GetClusterVersion(), kOldVersion);
   const Result<nlohmann::json> removal =

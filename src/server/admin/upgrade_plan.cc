@@ -30,13 +30,19 @@ std::string FormatHosts(const HostList& hosts) {
       last == hosts.end() ? "" : fmt::format(" and {} more", std::distance(last, hosts.end())));
 }
 
-// Returns why a node cannot take part, or an empty string. `report` is null if it is silent.
-std::string DescribeObstacle(const wire::NodeReport* report) {
-  if (report == nullptr) return "no answer (start the node, or remove it with --dead)";
-  if (ClusterVersion{report->supported_cluster_version()} < kLatestClusterVersion) {
-    return fmt::format("release {} (upgrade the node)", report->version());
+// Returns why `node` cannot take part, or an empty string.
+std::string DescribeObstacle(const ClusterSurvey& survey, const NodeInfo& node) {
+  const auto entry = survey.reports.find(node.peer.id);
+  if (entry == survey.reports.end()) {
+    return IsNodeSuperseded(survey.nodes, node)
+               ? "replaced by another node at its address (remove its id with --dead)"
+               : "no answer (start the node, or remove it with --dead)";
   }
-  if (report->has_no_cluster_id())
+  const wire::NodeReport& report = entry->second;
+  if (ClusterVersion{report.supported_cluster_version()} < kLatestClusterVersion) {
+    return fmt::format("release {} (upgrade the node)", report.version());
+  }
+  if (report.has_no_cluster_id())
     return "not joined (restart the node with a running member in --join)";
   return "";
 }
@@ -45,9 +51,7 @@ Status CheckNodesAreUpgraded(const ClusterSurvey& survey) {
   std::map<std::string, HostList> hosts_by_obstacle;
   for (const auto& [id, node] : survey.nodes) {
     if (node.mode >= NodeMode::kRemoved) continue;
-    const auto report = survey.reports.find(id);
-    const std::string obstacle =
-        DescribeObstacle(report == survey.reports.end() ? nullptr : &report->second);
+    const std::string obstacle = DescribeObstacle(survey, node);
     if (!obstacle.empty()) hosts_by_obstacle[obstacle].insert(DescribeHost(node));
   }
   if (hosts_by_obstacle.empty()) return Status::Ok();

@@ -64,6 +64,14 @@ TEST(UpgradePlanTest, ListsEachProcessOnceAndBoundsTheMessage) {
   EXPECT_THAT(message, testing::EndsWith("at node16:1 and 4 more"));
 }
 
+TEST(UpgradePlanTest, DistinguishesAReplacedNodeFromItsSuccessor) {
+  ClusterSurvey survey;
+  AddNode(survey, UpgradeStage::kReversible);
+  survey.nodes[NodeId{2}] = {.peer = {NodeId{2}, "node1:1"}, .host = HostId{2}, .up = false};
+  EXPECT_THAT(PlanUpgradeStep(survey, kDigest).error().message(),
+              testing::MatchesRegex("replaced by [^:]*: node 0000000000000002 at node1:1"));
+}
+
 TEST(UpgradeErrorTest, NamesTheFeatureAndTheCommand) {
   EXPECT_TRUE(CheckUpgradeFinalized(kLatestClusterVersion, "a feature").ok());
   const Status status = CheckUpgradeFinalized(ClusterVersion::kRelease06, "a feature");
