@@ -51,3 +51,9 @@ Nodes that gossip has forgotten, because another node took their address and no 
 The simulator runs one build, so its "old" nodes only negotiate as 0.6.0 does. That tests the protocol, with a power loss at each of seven steps, but cannot show
 what 0.6.0 misreads. `tests/cluster/test_rolling_upgrade.py` therefore runs the real program. To stop the command at an exact step there, it puts a directory in
 place of a node's temporary `identity` file.
+
+To check that these tests can fail, the gate was forced open for segment parity, and then for verification records. Each time the rollback and the mixed cluster under faults
+failed, because replicas on 0.6.0 never caught up. The upgrade under load passed both times, so a test without a rollback or faults would have missed them.
+
+The simulator's profile `upgrade` found one fault of the command, in 2 of the first 200 seeds. A survey adds the voters that gossip has forgotten, and gave them the mode `active`,
+so a dead one blocked the command until its group was recovered. The first guess, that the simulated operator lacked `--accept-data-loss`, was wrong. A survey now has each node's real mode.

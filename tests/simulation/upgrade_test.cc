@@ -6,7 +6,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "placement/topology.h"
 #include "server/data_directory.h"
+#include "server/survey/cluster_survey.h"
 #include "simulation/harness/route_load.h"
 #include "simulation/harness/scenario_steps.h"
 
@@ -249,6 +251,44 @@ TEST_F(UpgradeTest, ForcedRecoveryFromAReplicaWithoutTheVersionLogsItAgain) {
   ASSERT_TRUE(removal) << removal.error().ToString();
   ExpectFinalized(cluster_);
   EXPECT_GT(world_.GetProbeCount("recovery.buckets_withheld"), 0);
+}
+
+// After the power loss no gossiped route names the node, so gossip forgets it. A log still names
+// it.
+TEST_F(UpgradeTest, ForgottenDeadVoterDoesNotCount) {
+  const std::size_t lost_index = cluster_.AddNode();
+  const NodeId lost_id = cluster_.node_id(lost_index);
+  const auto has_replica_with_lost_node = [&](const Node* node) {
+    return node != cluster_.node(lost_index) &&
+           absl::c_any_of(node->context().groups.ListReplicas(), [&](const Replica* replica) {
+             return placement::FindMember(replica->GetRoute().members, lost_id) != nullptr;
+           });
+  };
+  ASSERT_TRUE(world_.RunUntil(
+      [&] { return absl::c_any_of(cluster_.ListRunningNodes(), has_replica_with_lost_node); }));
+  for (std::size_t index = 0; index < cluster_.node_count(); ++index)
+    cluster_.machine(index).CutPower();
+  cluster_.machine(lost_index).disk().Wipe();
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  ASSERT_TRUE(world_.RunUntil([&] {
+    return absl::c_none_of(cluster_.ListRunningNodes(), [&](const Node* node) {
+      return node->context().membership.nodes().contains(lost_id);
+    });
+  }));
+  ASSERT_THAT(cluster_.FinalizeUpgrade().message(), HasSubstr("replaced by another node"));
+  for (Node* node : cluster_.ListRunningNodes()) {
+    node->context().membership.PublishNodeMode(lost_id, NodeMode::kDead);
+  }
+  EXPECT_EQ(cluster_.FinalizeUpgrade().ToString(), "ok");
+
+  // The rebooted members of that group wait for the operator.
+  world_.RunFor(15s);
+  const Result<nlohmann::json> removal =
+      cluster_.AddClient({.timeout = 2min})
+          .Administer(
+              "node-remove",
+              {{"nodes", {FormatHexId(lost_id)}}, {"dead", true}, {"accept_data_loss", true}});
+  EXPECT_TRUE(removal) << removal.error().ToString();
 }
 
 // The parameters are a probe, and whether all nodes lose power there or only the one that hits it.

@@ -88,6 +88,8 @@ ClusterSurvey AssembleSurvey(const Membership& membership,
     }
     group.blocking_dead_voter = FindBlockingDeadVoter(membership, group);
   }
+  // A forgotten voter keeps its mode.
+  for (auto& [id, node] : survey.nodes) node.mode = membership.GetNodeMode(id);
   for (auto& [id, group] : std::exchange(survey.groups, {})) {
     const wire::ReplicaReport& best = group.GetBestReplica();
     if (best.retired() || membership.IsGroupRetired(id)) continue;
