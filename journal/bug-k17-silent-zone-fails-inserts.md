@@ -24,4 +24,4 @@ deposed a leader (`ClientBurstTest`). Preferring contacts that have just accepte
 **Cost:** A zone with few nodes holds more than its share of the pages. A client of a silent or overloaded cluster sends three more look-ups before it backs off.
 
 **Test:** `ClientReachabilityTest.NoIndexPageHasAllItsHoldersInOneZone`. `SilentZoneDelaysInsertsOnlyBriefly` requires that no insert comes near its
-timeout, and is an intermittent expected failure for the bound of 1.5 s. A [miss on a spread tail](bug-owner-omits-siblings.md) can meet the same delay with the default placement.
+timeout, and is an intermittent expected failure for the bound of 1.5 s. A [miss on a spread tail](bug-owner-omits-siblings.md) met the same delay with the default placement, until the owners learned their siblings.

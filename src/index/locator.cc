@@ -159,8 +159,7 @@ void Locator::OnBucketEvent(const BucketEvent& event) {
 void Locator::OnPublication(const Incoming& incoming) {
   wire::DescriptorPublication message;
   if (!incoming.ParseBody(message)) return;
-  if (message.has_siblings())
-    return siblings_.RecordSiblings(context_.ReceiveDescriptors(message.siblings()));
+  if (message.has_siblings()) return siblings_.HandlePublication(message);
   const auto descriptors = context_.ReceiveDescriptors(message.descriptors());
   if (message.report_hops() != 0)
     return recent_handoffs_.RecordReport(descriptors, message.report_hops());

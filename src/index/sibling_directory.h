@@ -1,8 +1,10 @@
 #pragma once
 
+#include <set>
 #include <span>
 #include <vector>
 
+#include "index/index.pb.h"
 #include "index/index_context.h"
 #include "routing/image.h"
 
@@ -12,19 +14,25 @@ namespace rpstore {
 // client all slots of a range in one reply. The entries are hints.
 //
 // A handoff tells its target nothing about the other slots. So after each handoff of a spread
-// range, the source's leader sends the siblings that it knows to the leaders of all of them.
+// range, the source's leader sends the siblings that it knows to the leaders of all of them, and
+// each leader relays them to its followers.
 class SiblingDirectory {
  public:
   explicit SiblingDirectory(IndexContext& context) : context_(context) {}
 
   void RecordEvent(const BucketEvent& event);
-  void RecordSiblings(std::span<const BucketDescriptor> siblings);
+  void HandlePublication(const wire::DescriptorPublication& message);
   std::vector<BucketDescriptor> ListSiblings(const KeyRange& range) const;
 
  private:
   static constexpr std::size_t kMaxEntries = 1024;
 
-  void SendSiblings(const KeyRange& range);
+  void RecordSiblings(std::span<const BucketDescriptor> siblings);
+  void SendToLeaders(std::span<const BucketDescriptor> siblings);
+  // Sends to the other members of those groups of `siblings` that this node leads.
+  void RelayToFollowers(std::span<const BucketDescriptor> siblings);
+  void SendSiblings(std::span<const BucketDescriptor> siblings, const std::set<NodeId>& recipients,
+                    bool relayed);
 
   IndexContext& context_;
   Image entries_{kMaxEntries};

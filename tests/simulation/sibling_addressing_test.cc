@@ -90,6 +90,22 @@ TEST_P(SiblingPageTest, OwnersListTheSiblingsLongAfterTheHandoffs) {
     EXPECT_FALSE(HasMissAfterFirstWrite(slot)) << "slot " << slot;
 }
 
+TEST_P(SiblingPageTest, NewLeadersListTheSiblings) {
+  for (int slot = 0; slot < kSlotCount; slot += kSlotCount / kSiblingCount) {
+    int index = 0;
+    while (GetKeySlot(MakeKey(index)) != slot) ++index;
+    // Leaderships are balanced at whole seconds, and a transfer during the writes causes a forward.
+    world_.RunFor(1100ms - world_.Now().time_since_epoch() % 1s);
+    const std::size_t leader = cluster_.FindReplicaNodes(MakeKey(index)).at(0);
+    cluster_.machine(leader).Pause();
+    world_.RunFor(2s);
+    cluster_.machine(leader).Resume();
+    world_.RunFor(500ms);
+    ASSERT_NE(cluster_.FindReplicaNodes(MakeKey(index)).at(0), leader);
+    EXPECT_FALSE(HasMissAfterFirstWrite(slot)) << "slot " << slot;
+  }
+}
+
 TEST_P(SiblingPageTest, PageSplitsKeepTheSiblingsThatCrossTheNewBound) {
   SimClient& writer = cluster_.AddClient();
   const std::uint64_t broadcast_count = world_.GetProbeCount("index.broadcast");
