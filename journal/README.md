@@ -120,6 +120,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 ## Testing
 
 - [simulator](simulator.md): The deterministic simulator, and the bugs that it found.
+- [ci-time](ci-time.md): Where CI's time went, and the stages that overlap.
 - [other-schedules](other-schedules.md): Scenario tests under other seeds.
 - [history-checker](history-checker.md): Checking client histories against the guarantees.
 - [audit](audit.md): The audit of real processes: its checker, runs and findings.

@@ -145,3 +145,24 @@ Failures of later builds, none of them a wrong answer, and none with an expected
 |---|---|---|
 | `LostGroupTest.StatusDoesNotBlameStoppedFormerNodes...` | Offset 7 at f78c83e | The handoff of its set-up never commits; not traced |
 | The simulator's seed 50000889 | At 40d7b59 | 130 CPU seconds against a limit of 120. With `broadcast` addressing, 36 nodes and buckets of 4 KiB, its 865 scans cause 104,000 broadcasts, spread over the whole run. It passes |
+
+## The last two
+
+| Test | 0.6.0 | With the fix |
+|---|---|---|
+| `NodesThatFailTogether...AreSoonDown`, offsets 1 to 200 | 16 failed | 0 |
+| `ZoneOfTheLeaderLosesPower`, offsets 1001 to 1300 | 1 failed | Not measured |
+
+The second column's build also has other changes of 0.7.0, so an offset is another schedule there. The second row is too small a sample to show a gain.
+The evidence for that fix is the deterministic tests of [its cause](bug-owner-omits-siblings.md).
+
+**A change of leader restarted the silence.** In the four failures that we traced, the balancer transferred a leadership 3 to 5 s after the failure, just before the
+leader would have suspected the failed member.
+
+| Option | Result |
+|---|---|
+| No transfer while a member is silent | Not built. Shedding after a mass failure needs exactly these transfers |
+| Pass the silence to the next leader | Not built. It needs a new field in Raft's messages, and misses an election |
+| **After a second of silence, the node probes the member by gossip until it replies** | The measurement belongs to the node and outlasts the leadership. It costs one probe a second for each silent member |
+
+A node with a hung disk answers the probes, so it is no longer suspected at all. Its test allowed one or two refutations, and now allows none.
