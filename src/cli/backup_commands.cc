@@ -106,6 +106,15 @@ Status ReportMerge(Client& client, const MergeSummary& summary) {
                     "and repeat the command with --overwrite",
                     summary.deferred_count));
   }
+  for (const KeyRegion& region : summary.skipped_regions) {
+    PrintDiagnostic(fmt::format("No base: {}", region.ToString()));
+  }
+  if (summary.skipped_count > 0) {
+    remainders.push_back(fmt::format(
+        "{} records were skipped, because the base did not own or could not read their ranges; "
+        "restore the parts that the recovery printed with --from and --to, and without --base",
+        summary.skipped_count));
+  }
   if (remainders.empty()) return Status::Ok();
   return {StatusCode::kAlreadyExists, absl::StrJoin(remainders, ". ")};
 }

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "cli/command.h"
 #include "cli/console.h"
+#include "raft/generation.h"
 #include "salvage/salvage.h"
 
 namespace rpstore {
@@ -22,7 +23,8 @@ std::string DescribeCopy(const SalvagedCopy& copy) {
   }
   const SalvageOrigin& origin = *copy.summary->salvage_origin;
   std::string text =
-      fmt::format("{}: term {}, index {}, {}\n", copy.name, ToInteger(origin.position.term),
+      fmt::format("{}: generation {}, term {}, index {}, {}\n", copy.name,
+                  raft::GetGeneration(origin.position.term), ToInteger(origin.position.term),
                   ToInteger(origin.position.index),
                   origin.regions.empty() ? "no range, so no backup"
                                          : fmt::format("{} records", copy.summary->record_count));

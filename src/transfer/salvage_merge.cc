@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "base/error.h"
+#include "raft/generation.h"
+#include "routing/coverage_set.h"
 #include "transfer/bulk_writer.h"
 
 namespace rpstore {
@@ -59,6 +61,23 @@ class ErasureFilter {
   const std::optional<Timestamp> cutoff_;
 };
 
+// Returns the regions of `salvaged` in `range` that `base` did not own or could not read.
+std::vector<KeyRegion> ListRegionsWithoutBase(const SalvageOrigin& salvaged,
+                                              const SalvageOrigin& base, const KeyRange& range) {
+  CoverageSet readable_in_base;
+  for (const KeyRegion& region : base.regions) readable_in_base.Add(region.range, region.slots);
+  for (const KeyRegion& region : base.unreadable_regions) {
+    readable_in_base.Remove(region.range, region.slots);
+  }
+  CoverageSet regions;
+  for (const KeyRegion& region : salvaged.regions) {
+    for (const KeyRegion& gap : readable_in_base.ListGapRegions(region)) {
+      regions.Add(gap.range, gap.slots);
+    }
+  }
+  return regions.ListCoveredRegions({range});
+}
+
 // Returns the origin of `salvaged` if it may be merged against `base`.
 Result<const SalvageOrigin*> CheckBase(const VerifiedBackup& salvaged, const VerifiedBackup& base) {
   const std::optional<SalvageOrigin>& origin = salvaged.summary.salvage_origin;
@@ -82,6 +101,15 @@ Result<const SalvageOrigin*> CheckBase(const VerifiedBackup& salvaged, const Ver
                      ToInteger(origin->position.index), base.directory,
                      ToInteger(base_origin->position.term), ToInteger(base_origin->position.index));
   }
+  // The cluster has the writes between the two, and may have erased their records since.
+  const std::uint64_t generation = raft::GetGeneration(origin->position.term);
+  const std::uint64_t base_generation = raft::GetGeneration(base_origin->position.term);
+  if (generation != base_generation) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{} is of generation {}, but the base {} is of generation {}, so a merge "
+                     "could undo later erasures; use a base of generation {}",
+                     salvaged.directory, generation, base.directory, base_generation, generation);
+  }
   return &*origin;
 }
 
@@ -94,6 +122,10 @@ class ChangeWriter {
 
   Status AddChange(SalvagedChange change) {
     options_.report_progress(inserts_.stored_count() + puts_.stored_count());
+    if (!change.has_base) {
+      ++summary_.skipped_count;
+      return Status::Ok();
+    }
     if (!change.base_value) {
       return inserts_.Add(std::move(change.key), std::move(change.salvaged_value).value_or(""));
     }
@@ -177,6 +209,7 @@ Status ListSalvagedChanges(const VerifiedBackup& salvaged, const VerifiedBackup&
   const Result<const SalvageOrigin*> origin = CheckBase(salvaged, base);
   if (!origin) return origin.error();
   ErasureFilter erasures(**origin);
+  RegionSweep without_base(ListRegionsWithoutBase(**origin, *base.summary.salvage_origin, range));
   BackupReader salvaged_reader(salvaged.directory, 0, salvaged.summary.part_count, range);
   BackupReader base_reader(base.directory, 0, base.summary.part_count, range);
   Result<const Entry*> next_salvaged = salvaged_reader.ReadRecord();
@@ -193,7 +226,9 @@ Status ListSalvagedChanges(const VerifiedBackup& salvaged, const VerifiedBackup&
                                 ? erasures.IsErased(key)
                                 : old_entry == nullptr || old_entry->value != new_entry->value;
     if (is_changed) {
-      RP_RETURN_IF_ERROR(consume({std::string(key), CopyValue(old_entry), CopyValue(new_entry)}));
+      const bool has_base = old_entry != nullptr || !without_base.Contains(key);
+      RP_RETURN_IF_ERROR(
+          consume({std::string(key), CopyValue(old_entry), CopyValue(new_entry), has_base}));
     }
     if (new_entry != nullptr) next_salvaged = salvaged_reader.ReadRecord();
     if (old_entry != nullptr) next_base = base_reader.ReadRecord();
@@ -205,9 +240,14 @@ MergeSummary MergeSalvagedBackup(Client& client, const VerifiedBackup& salvaged,
                                  const VerifiedBackup& base, const RestoreOptions& options,
                                  const std::function<void(std::string_view key)>& report_conflict) {
   ChangeWriter writer(client, options, report_conflict);
-  return writer.Finish(ListSalvagedChanges(
+  MergeSummary summary = writer.Finish(ListSalvagedChanges(
       salvaged, base, options.range,
       [&writer](SalvagedChange change) { return writer.AddChange(std::move(change)); }));
+  if (summary.skipped_count > 0) {
+    summary.skipped_regions = ListRegionsWithoutBase(*salvaged.summary.salvage_origin,
+                                                     *base.summary.salvage_origin, options.range);
+  }
+  return summary;
 }
 
 }  // namespace rpstore

@@ -1,10 +1,11 @@
 // The three-way merge of a salvaged backup, its base and a running cluster. See
-// docs/forced-recovery.md.
+// docs/salvage.md.
 #pragma once
 
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "transfer/backup_format.h"
 #include "transfer/restore.h"
@@ -20,15 +21,18 @@ struct VerifiedBackup {
 // A key whose state in the salvaged copy differs from that in the base. No value means absent.
 struct SalvagedChange {
   std::string key;
-  std::optional<std::string> base_value;  // Also unset if the base does not cover the key.
+  std::optional<std::string> base_value;
   std::optional<std::string> salvaged_value;
+  // False if the base did not own the key or could not read it. The cluster may then have had the
+  // record and erased it since, so the change must not be applied.
+  bool has_base = true;
 
   bool operator==(const SalvagedChange&) const = default;
 };
 
 // Passes the changes in `range` to `consume` in key order, until it returns an error. Fails with
-// kInvalidArgument, before any change, unless both backups were salvaged from one group and
-// `salvaged` is at least as new as `base`.
+// kInvalidArgument, before any change, unless both backups were salvaged from one generation of
+// one group, and `salvaged` is at least as new as `base`.
 Status ListSalvagedChanges(const VerifiedBackup& salvaged, const VerifiedBackup& base,
                            const KeyRange& range,
                            const std::function<Status(SalvagedChange)>& consume);
@@ -36,7 +40,9 @@ Status ListSalvagedChanges(const VerifiedBackup& salvaged, const VerifiedBackup&
 struct MergeSummary {
   RestoreSummary writes;  // Without part numbers: a failed merge is repeated whole.
   std::uint64_t erased_count = 0;
-  std::uint64_t deferred_count = 0;  // Puts and erasures that need `overwrite`.
+  std::uint64_t deferred_count = 0;        // Puts and erasures that need `overwrite`.
+  std::uint64_t skipped_count = 0;         // Records without SalvagedChange::has_base.
+  std::vector<KeyRegion> skipped_regions;  // Contain those records.
 };
 
 // Applies each change to a key that still has its base value, and passes every key that both sides

@@ -9,6 +9,7 @@
 #include <random>
 
 #include "base/error.h"
+#include "raft/generation.h"
 #include "support/local_resources.h"
 
 namespace rpstore {
@@ -83,17 +84,22 @@ bool IsInAnyRegion(const std::vector<KeyRegion>& regions, const std::string& key
 
 TEST_F(SalvageMergeTest, ListsTheChangesOfTheModel) {
   int erasure_count = 0;
+  int without_base_count = 0;
   for (int round = 0; round < 100; ++round) {
     const Records base = DrawRecords();
     const Records salvaged = DrawRecords();
     SalvageOrigin origin{GroupId{7}, {Term{2}, LogIndex{9}}, DrawRegions(6), DrawRegions(1)};
     if (round % 3 == 0) origin.cutoff = GetTime(DrawIndex());
+    const SalvageOrigin base_origin{GroupId{7}, {}, DrawRegions(6), DrawRegions(1)};
     const KeyRange range = round % 2 == 0 ? KeyRange::All() : DrawRange();
 
     std::vector<SalvagedChange> expected;
     for (int index = 0; index < kKeyCount; ++index) {
       const std::string key = MakeKey(index);
-      const SalvagedChange change{key, FindValue(base, key), FindValue(salvaged, key)};
+      SalvagedChange change{key, FindValue(base, key), FindValue(salvaged, key)};
+      change.has_base = change.base_value || !IsInAnyRegion(origin.regions, key) ||
+                        (IsInAnyRegion(base_origin.regions, key) &&
+                         !IsInAnyRegion(base_origin.unreadable_regions, key));
       const bool is_known = IsInAnyRegion(origin.regions, key) &&
                             !IsInAnyRegion(origin.unreadable_regions, key) &&
                             GetTime(index) >= origin.cutoff.value_or(Timestamp::min());
@@ -103,19 +109,21 @@ TEST_F(SalvageMergeTest, ListsTheChangesOfTheModel) {
       }
       expected.push_back(change);
       if (!change.salvaged_value) ++erasure_count;
+      if (!change.has_base) ++without_base_count;
     }
 
     std::vector<SalvagedChange> actual;
-    const Status status = ListSalvagedChanges(WriteBackup(salvaged, origin),
-                                              WriteBackup(base, SalvageOrigin{GroupId{7}}), range,
-                                              [&actual](SalvagedChange change) {
-                                                actual.push_back(std::move(change));
-                                                return Status::Ok();
-                                              });
+    const Status status =
+        ListSalvagedChanges(WriteBackup(salvaged, origin), WriteBackup(base, base_origin), range,
+                            [&actual](SalvagedChange change) {
+                              actual.push_back(std::move(change));
+                              return Status::Ok();
+                            });
     ASSERT_EQ(status.ToString(), "ok");
     ASSERT_EQ(actual, expected) << "round " << round;
   }
   EXPECT_GT(erasure_count, 100);
+  EXPECT_GT(without_base_count, 100);
 }
 
 TEST_F(SalvageMergeTest, RefusesACopyThatDoesNotDescendFromTheBase) {
@@ -127,6 +135,9 @@ TEST_F(SalvageMergeTest, RefusesACopyThatDoesNotDescendFromTheBase) {
   EXPECT_THAT(compare(SalvageOrigin{GroupId{7}, {Term{2}, LogIndex{8}}}), HasSubstr("is older"));
   EXPECT_THAT(compare(SalvageOrigin{GroupId{7}, {Term{1}, LogIndex{99}}}), HasSubstr("is older"));
   EXPECT_THAT(compare(SalvageOrigin{GroupId{8}, {Term{3}, LogIndex{9}}}), HasSubstr("of group"));
+  EXPECT_THAT(
+      compare(SalvageOrigin{GroupId{7}, {raft::GetNextGenerationTerm(Term{2}), LogIndex{99}}}),
+      HasSubstr("use a base of generation 1"));
   EXPECT_THAT(compare(std::nullopt), HasSubstr("rpstore salvage"));
 }
 
