@@ -236,7 +236,7 @@ Status RaftReplica::Nominate(Incarnation incarnation, raft::Nomination nominatio
   // A snapshot may predate the generation of its source.
   nomination.highest_term = std::max(nomination.highest_term, checkpointer_.join_position().term);
   spdlog::warn("group {:016x} starts a forced recovery from this replica", ToInteger(group_));
-  // Nothing waits for this copy: the recovery discards none of its entries.
+  // Nothing waits for this copy: it keeps its files and entries until it is durable.
   if (!raft_.IsNominated()) RetainCopy(CopyReason::kBase);
   raft_.Nominate(context_.options.self, nomination);
   context_.runtime.HitProbe("group.replica_nominated");

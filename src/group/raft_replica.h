@@ -91,6 +91,9 @@ class RaftReplica final : public Replica {
   bool RetainCopy(CopyReason reason);
   // Returns the durable checkpoint and the log up to `last_index`, for RetainedCopySet::AddCopy.
   CopySource CaptureCopy(CopyReason reason, LogIndex last_index) const;
+  // Returns the copies that were started and are not durable yet. The replica's files have to
+  // outlive them.
+  std::vector<CopySource> ListPendingCopies() const;
   // Returns whether `term` belongs to a forced recovery of which the log has no entry.
   bool PredatesRecovery(Term term) const;
 
@@ -100,6 +103,12 @@ class RaftReplica final : public Replica {
   const std::optional<Removal>& removal() const { return members_.removal(); }
 
  private:
+  using CopyKey = std::pair<CopyReason, LogIndex>;
+  struct PendingCopy {
+    CopySource source;  // Pins its files, so later entries may discard their records.
+    std::unique_ptr<Timer> retry_timer;
+  };
+
   bool AwaitsConfirmation() const { return !raft_.verification().IsEmpty() && !raft_.verified(); }
   bool IsDamaged() const { return needs_repair_ || checkpointer_.damaged(); }
   bool IsImpaired() const;
@@ -128,6 +137,7 @@ class RaftReplica final : public Replica {
   Status CheckCanServeDamagedSnapshot(NodeId requester, bool has_replica);
   Status CheckCanServeSnapshot(NodeId requester, const wire::OpenSnapshotRequest& request);
   void StartCopy(CopyReason reason, LogIndex last_index);
+  void WritePendingCopy(CopyKey key);
   std::vector<KeyRange> ListCopyRanges(LogIndex last_index) const;
   bool IsTruncatedByRecovery(const raft::Message& message) const;
 
@@ -169,8 +179,7 @@ class RaftReplica final : public Replica {
   std::int64_t apply_wait_ticks_ = 0;
   std::int64_t open_wait_ticks_ = 0;
   std::uint64_t fetched_bytes_ = 0;
-  std::set<std::pair<CopyReason, LogIndex>> pending_copies_;
-  std::int64_t next_copy_tick_ = 0;  // Delays the retry of a failed copy.
+  std::map<CopyKey, PendingCopy> pending_copies_;
   CallbackGuard guard_;
 };
 

@@ -1,4 +1,4 @@
-// The copies that a replica retains before its records are discarded. See docs/forced-recovery.md.
+// The copies that a replica retains before its records are discarded. See docs/salvage.md.
 #include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
@@ -10,7 +10,7 @@ namespace {
 
 // Bounds the size of a node report.
 constexpr std::size_t kMaxDescribedRanges = 8;
-constexpr std::int64_t kCopyRetryTicks = ToTicks(std::chrono::seconds(1));
+constexpr Duration kCopyRetryDelay = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -49,9 +49,6 @@ bool RaftReplica::RetainCopy(CopyReason reason) {
       ListCopyRanges(last.index).empty()) {
     return true;
   }
-  if (pending_copies_.contains({reason, last.index}) || context_.tick_count < next_copy_tick_) {
-    return false;
-  }
   StartCopy(reason, last.index);
   return false;
 }
@@ -61,16 +58,36 @@ void RaftReplica::RetainAppliedState(CopyReason reason) {
 }
 
 void RaftReplica::StartCopy(CopyReason reason, LogIndex last_index) {
-  pending_copies_.insert({reason, last_index});
-  context_.retained_copies.AddCopy(
-      directory_, CaptureCopy(reason, last_index),
-      guard_.Wrap([this, reason, last_index](const Status& status) {
-        pending_copies_.erase({reason, last_index});
-        if (status.ok()) return;
-        next_copy_tick_ = context_.tick_count + kCopyRetryTicks;
-        spdlog::error("group {:016x} cannot retain a {} copy of its replica: {}", ToInteger(group_),
-                      GetCopyReasonName(reason), status.ToString());
-      }));
+  const auto [entry, is_new] = pending_copies_.try_emplace({reason, last_index});
+  if (!is_new) return;
+  entry->second.source = CaptureCopy(reason, last_index);
+  WritePendingCopy(entry->first);
+}
+
+void RaftReplica::WritePendingCopy(CopyKey key) {
+  auto on_written = [this, key](const Status& status) {
+    if (!status.ok()) {
+      spdlog::error("group {:016x} cannot retain a {} copy of its replica: {}", ToInteger(group_),
+                    GetCopyReasonName(key.first), status.ToString());
+    }
+    // Expiry has to free the space of a full disk.
+    if (status.ok() || key.first == CopyReason::kCutoff) {
+      pending_copies_.erase(key);
+      return;
+    }
+    pending_copies_.at(key).retry_timer =
+        context_.runtime.Schedule(kCopyRetryDelay, [this, key] { WritePendingCopy(key); });
+  };
+  context_.retained_copies.AddCopy(directory_, pending_copies_.at(key).source,
+                                   guard_.Wrap(std::move(on_written)));
+}
+
+std::vector<CopySource> RaftReplica::ListPendingCopies() const {
+  std::vector<CopySource> sources;
+  for (const auto& [key, copy] : pending_copies_) {
+    if (key.first != CopyReason::kCutoff) sources.push_back(copy.source);
+  }
+  return sources;
 }
 
 bool RaftReplica::PredatesRecovery(Term term) const {

@@ -238,19 +238,17 @@ void ReplicaSlot::InstallSnapshot(StoredReplica snapshot) {
                ToInteger(base.position.index));
   context_.runtime.HitProbe(replica_ ? "group.snapshot_replaces_replica" : "group.replica_created");
   context_.metrics.snapshots_installed.Increment();
-  if (const auto reason = FindReasonToRetain(snapshot)) CapturePendingCopy(*reason);
+  CapturePendingCopies(FindReasonToRetain(snapshot));
   StopReplica();
   Commit(std::move(snapshot));
 }
 
 void ReplicaSlot::Delete(Removal removal) {
   StoredReplica tombstone{.removal_position = removal.position};
-  if (const auto reason = FindReasonToRetain(removal)) {
-    CapturePendingCopy(*reason);
-    if (*reason == CopyReason::kRetired && !keeps_state_) {
-      const raft::Log& log = replica_->raft().log();
-      retired_copy_ = {log.GetLastPosition(), log.configuration().GetMembers()};
-    }
+  const std::optional<CopyReason> reason = FindReasonToRetain(removal);
+  CapturePendingCopies(reason);
+  if (reason == CopyReason::kRetired && !keeps_state_) {
+    retired_copy_ = replica_->raft().log().GetLastPosition();
   }
   spdlog::info("deleting the replica of group {:016x}", ToInteger(group_));
   context_.runtime.HitProbe("group.replica_deleted");
@@ -289,19 +287,19 @@ std::optional<CopyReason> ReplicaSlot::FindReasonToRetain(const Removal& removal
   return std::nullopt;
 }
 
-void ReplicaSlot::CapturePendingCopy(CopyReason reason) {
-  pending_copy_ = replica_->CaptureCopy(reason, replica_->raft().log().GetLastIndex());
-  if (pending_copy_->copy.ranges.empty()) pending_copy_.reset();
+void ReplicaSlot::CapturePendingCopies(std::optional<CopyReason> reason) {
+  if (!replica_) return;
+  pending_copies_ = replica_->ListPendingCopies();
+  if (!reason) return;
+  CopySource source = replica_->CaptureCopy(*reason, replica_->raft().log().GetLastIndex());
+  if (!source.copy.ranges.empty()) pending_copies_.push_back(std::move(source));
 }
 
 void ReplicaSlot::DiscardRetiredState() {
-  if (!retired_copy_ || pending_copy_) return;
-  const RetiredCopy retired = *std::exchange(retired_copy_, std::nullopt);
-  // The group may have retired after a forced recovery that missed this replica's writes.
-  auto& is_dead = context_.options.is_node_dead;
-  if (is_dead && std::ranges::any_of(retired.members, std::ref(is_dead), &Peer::id)) return;
+  if (!retired_copy_ || !pending_copies_.empty()) return;
+  const LogPosition position = *std::exchange(retired_copy_, std::nullopt);
   RetainedCopySet& copies = context_.retained_copies;
-  if (const RetainedCopy* copy = copies.FindCopy(group_, CopyReason::kRetired, retired.position)) {
+  if (const RetainedCopy* copy = copies.FindCopy(group_, CopyReason::kRetired, position)) {
     context_.runtime.HitProbe("group.retired_state_discarded");
     copies.DeleteCopy(copy->name);
   }
@@ -319,19 +317,21 @@ void ReplicaSlot::Commit(StoredReplica stored) {
   removal_position_ = stored.removal_position;
   pending_ = std::move(stored);
   commit_start_tick_ = context_.tick_count;
-  pending_copy_ ? WritePendingCopy() : WritePendingCheckpoint();
+  WritePendingCopies();
 }
 
-void ReplicaSlot::WritePendingCopy() {
-  context_.retained_copies.AddCopy(directory_, *pending_copy_, [this](const Status& status) {
-    if (status.ok()) {
-      pending_copy_.reset();
-      return WritePendingCheckpoint();
-    }
-    spdlog::error("group {:016x} keeps its files until it can retain a copy: {}", ToInteger(group_),
-                  status.ToString());
-    retry_timer_ = context_.runtime.Schedule(kCopyRetryDelay, [this] { WritePendingCopy(); });
-  });
+void ReplicaSlot::WritePendingCopies() {
+  if (pending_copies_.empty()) return WritePendingCheckpoint();
+  context_.retained_copies.AddCopy(
+      directory_, pending_copies_.back(), [this](const Status& status) {
+        if (status.ok()) {
+          pending_copies_.pop_back();
+          return WritePendingCopies();
+        }
+        spdlog::error("group {:016x} keeps its files until it can retain a copy: {}",
+                      ToInteger(group_), status.ToString());
+        retry_timer_ = context_.runtime.Schedule(kCopyRetryDelay, [this] { WritePendingCopies(); });
+      });
 }
 
 void ReplicaSlot::WritePendingCheckpoint() {

@@ -59,12 +59,6 @@ class ReplicaSlot {
   bool purged() const { return purged_; }
 
  private:
-  // The copy that this process has retained at a retirement.
-  struct RetiredCopy {
-    LogPosition position;
-    std::vector<Peer> members;
-  };
-
   void FetchSnapshot(const Peer& source, LogPosition min_position);
   void HandleFetchResult(Result<StoredReplica> fetched);
   void InstallSnapshot(StoredReplica snapshot);
@@ -72,12 +66,13 @@ class ReplicaSlot {
   void Delete(Removal removal);
   std::optional<CopyReason> FindReasonToRetain(const StoredReplica& snapshot) const;
   std::optional<CopyReason> FindReasonToRetain(const Removal& removal) const;
-  // Makes the next Commit wait for a copy of the replica.
-  void CapturePendingCopy(CopyReason reason);
+  // Makes the next Commit wait for the copies that the replica has started, and for a new one if
+  // `reason` is set.
+  void CapturePendingCopies(std::optional<CopyReason> reason);
   void StopReplica();
   // Makes `stored` the durable checkpoint and, unless it is a tombstone, starts a replica from it.
   void Commit(StoredReplica stored);
-  void WritePendingCopy();
+  void WritePendingCopies();
   void WritePendingCheckpoint();
   void StartPendingReplica();
 
@@ -87,13 +82,14 @@ class ReplicaSlot {
   LogPosition removal_position_;
   WalSequence tombstone_sequence_ = 0;
   bool retirement_pending_ = false;
-  std::optional<RetiredCopy> retired_copy_;  // Unset if the copy must stay.
+  // The position of the copy that this process has retained at a retirement, unless it must stay.
+  std::optional<LogPosition> retired_copy_;
   bool keeps_state_ = false;
   bool purged_ = false;
   bool has_suspended_replica_ = false;
   // The checkpoint being committed. There is no replica meanwhile.
   std::optional<StoredReplica> pending_;
-  std::optional<CopySource> pending_copy_;  // Written before `pending_`.
+  std::vector<CopySource> pending_copies_;  // Written before `pending_`.
   std::int64_t commit_start_tick_ = 0;
   Callback<Status> on_founded_;
   std::unique_ptr<Timer> retry_timer_;

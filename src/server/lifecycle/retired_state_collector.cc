@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "server/survey/cluster_survey.h"
+#include "server/survey/dead_leases.h"
 #include "server/survey/recovery_node.h"
 
 namespace rpstore {
@@ -17,6 +18,12 @@ bool HasDamagedReplica(const ClusterSurvey& survey) {
     return absl::c_any_of(ListAllReplicas(entry.second),
                           std::mem_fn(&wire::ReplicaReport::damaged));
   });
+}
+
+bool HasDeadNode(const Membership& membership, const ClusterSurvey& survey) {
+  return ComputeDeadNodesDigest(membership) != 0 ||
+         absl::c_any_of(survey.reports,
+                        [](const auto& entry) { return entry.second.dead_nodes_digest() != 0; });
 }
 
 }  // namespace
@@ -36,7 +43,11 @@ void RetiredStateCollector::RunRound() {
   next_survey_time_ = now + kSurveyInterval;
   wire::NodeReportRequest request;
   request.set_computes_bounds_digest(true);
+  request.set_computes_dead_nodes_digest(true);
   SurveyCluster(context_, context_.Guard([this](const ClusterSurvey& survey) {
+    // The group may have retired after a forced recovery that missed the replica's writes. That
+    // recovery need not have known any member of the replica, and a retirement has no generation.
+    if (HasDeadNode(context_.membership, survey)) return context_.groups.KeepRetiredState();
     if (DoBoundsDigestsCoverKeySpace(survey) && !HasDamagedReplica(survey)) {
       context_.groups.DiscardRetiredState();
     }

@@ -8,7 +8,8 @@ namespace rpstore {
 bool MayStoreRecords(BucketHost& buckets, const Replica& replica);
 
 // Frees the files that replicas of retired groups have retained (see GroupHost::DeleteReplica),
-// once every key has an available owner and no replica is damaged.
+// once every key has an available owner and no replica is damaged. It frees none in a cluster with
+// a dead node.
 class RetiredStateCollector {
  public:
   explicit RetiredStateCollector(LifecycleContext& context) : context_(context) {}

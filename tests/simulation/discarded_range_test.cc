@@ -1,0 +1,150 @@
+// The copies that remain after a recovery, a repair or a retirement has discarded a range.
+
+#include <gmock/gmock.h>
+
+#include "routing/wire_conversion.h"
+#include "simulation/forced_recovery_fixture.h"
+#include "simulation/permanent_group_setup.h"
+#include "simulation/salvage_helpers.h"
+
+namespace rpstore {
+namespace {
+
+class DiscardedRangeTest : public ForcedRecoveryTest {
+ protected:
+  // Recovers `source_` from a replica that cannot write its base, and that then releases the range.
+  void ReleaseRangeWithoutBase() {
+    LoseHandoffAtSource();
+    survivor_ = *absl::c_find_if(source_.members, [this](const Peer& member) {
+      return !absl::c_linear_search(lost_nodes_, member);
+    });
+    GetMachine(survivor_).disk().InjectErrors({"/retained/"});
+    ASSERT_NO_FATAL_FAILURE(RemoveLostNodes());
+    world_.RunFor(180s);  // Checkpoints delete the files and the log of the range.
+    ASSERT_GT(world_.GetProbeCount("recovery.range_released"), 0);
+    ASSERT_THAT(GetMachine(survivor_).disk().ListFiles("/retained/"), testing::IsEmpty());
+  }
+
+  void ExpectCopyOnceTheDiskRecovers(const Peer& node, std::string_view reason) {
+    GetMachine(node).disk().ClearErrors();
+    world_.RunFor(10s);
+    const std::string name = fmt::format("{:016x}-{}-", ToInteger(source_.group), reason);
+    EXPECT_EQ(SalvagedDisk(GetMachine(node).disk()).ReadRecords(name),
+              RecordMap({{"key", "value"}}));
+  }
+
+  Peer survivor_;
+};
+
+TEST_F(DiscardedRangeTest, BaseIsWrittenOnceTheDiskRecovers) {
+  ASSERT_NO_FATAL_FAILURE(ReleaseRangeWithoutBase());
+  ExpectCopyOnceTheDiskRecovers(survivor_, "base");
+}
+
+TEST_F(DiscardedRangeTest, DeletionOfTheNomineeWaitsForItsBase) {
+  ASSERT_NO_FATAL_FAILURE(ReleaseRangeWithoutBase());
+  GroupHost& groups = cluster_.node(*cluster_.FindNodeIndex(survivor_.id))->context().groups;
+  groups.DeleteReplica(source_.group);
+  world_.RunFor(10s);
+  ASSERT_EQ(groups.FindReplica(source_.group), nullptr);
+  ExpectCopyOnceTheDiskRecovers(survivor_, "base");
+}
+
+TEST_F(DiscardedRangeTest, RepairRetainsTheRecordsOfTheSecondOwner) {
+  world_.RunFor(70s);  // A checkpoint moves the record into a segment file.
+  GetMachine(source_.members[0]).disk().InjectErrors({"/retained/"});
+  wire::BucketCommand command;
+  ToWire(BucketDescriptor{{"k", "l"}, Epoch{1000}, target_.group}, *command.mutable_adopt());
+  ApplyCommand(target_, command);
+  ASSERT_EQ(client_.Administer("repair", {{"accept_data_loss", true}}).value()["ok"], true);
+  ASSERT_EQ(client_.Get("key").error().code(), StatusCode::kNotFound);
+  world_.RunFor(180s);
+  for (const Peer& member : source_.members) ExpectCopyOnceTheDiskRecovers(member, "superseded");
+}
+
+// Nodes 3 to 5 replace all members while node 2 is down. The recovery from node 2 knows none of
+// them, and its group retires before node 3 returns.
+TEST(RetiredAfterRecoveryTest, CopyStaysAlthoughNoMemberOfTheReplicaIsDead) {
+  SimCluster cluster({.settings = {{"replace-after", "5s"}}});
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster, client, "key"));
+  const GroupId group = cluster.FindLeader("key")->replica().group();
+  cluster.machine(2).Crash();
+  for (int count = 0; count < 3; ++count) cluster.AddNode();
+  cluster.world().RunFor(60s);
+  const nlohmann::json first_nodes = {"node0:7000", "node1:7000"};
+  ASSERT_TRUE(client.Administer("node-drain", {{"nodes", first_nodes}}));
+  cluster.world().RunFor(120s);
+  ASSERT_THAT(cluster.FindReplicaNodes("key"), testing::UnorderedElementsAre(3, 4, 5));
+  ASSERT_EQ(cluster.FindLeader("key")->replica().group(), group);
+  ASSERT_TRUE(client.Put("key", "new").ok());
+  cluster.world().RunFor(1s);
+  cluster.machine(3).Crash();
+  for (const std::size_t node : {0, 1, 4, 5}) cluster.DestroyNode(node);
+
+  ASSERT_TRUE(cluster.StartNode(2).ok());
+  cluster.world().RunFor(30s);
+  SimClient& new_client =
+      cluster.AddClient({.seeds = {cluster.machine(2).address()}, .timeout = 60s});
+  ASSERT_TRUE(new_client.Administer(
+      "node-remove", {{"nodes", first_nodes}, {"dead", true}, {"accept_data_loss", true}}));
+  for (int count = 0; count < 2; ++count) cluster.AddNode();
+  cluster.world().RunFor(90s);
+  BucketGroup& source = *cluster.FindLeader("key");
+  const GroupRoute target =
+      std::next(cluster.node(2)->context().membership.groups().begin())->second;
+  ASSERT_EQ(cluster.MoveBucket("key", target).ToString(), "ok");
+  cluster.world().RunFor(1s);
+  source.Retire([](const Status& /*status*/) {});
+  cluster.world().RunFor(10s);
+  ASSERT_TRUE(cluster.node(2)->context().membership.IsGroupRetired(group));
+
+  ASSERT_TRUE(cluster.StartNode(3).ok());
+  cluster.world().RunFor(60s);
+  ASSERT_EQ(new_client.Get("key"), "old");
+  const SalvagedDisk missed(cluster.machine(3).disk());
+  const SalvagedDisk base(cluster.machine(2).disk());
+  MergeRecords(new_client, missed.GetBackup(fmt::format("{:016x}-retired-", ToInteger(group))),
+               base.GetBackup("-base-"));
+  EXPECT_EQ(new_client.Get("key"), "new");
+}
+
+// The parameter is the probe at which the disks are read, while half of the slots are handed off.
+class OpenHandoffSalvageTest : public testing::TestWithParam<const char*> {};
+INSTANTIATE_TEST_SUITE_P(, OpenHandoffSalvageTest,
+                         testing::Values("handoff.snapshot_chunk_sent", "handoff.prepare_applied",
+                                         "handoff.commit_applied", "handoff.activate_applied",
+                                         "handoff.finish_applied"));
+
+TEST_P(OpenHandoffSalvageTest, EachCopyHasExactlyTheRecordsOfItsRegions) {
+  SimCluster cluster({.settings = {}});
+  SimClient& client = cluster.AddClient({.timeout = 30s});
+  ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster, client, "key"));
+  RecordMap records = {{"key", "old"}};
+  for (int index = 0; index < 200; ++index) records[fmt::format("key{}", index)] = "value";
+  RestoreRecords(client, records);
+  SimulatedWorld& world = cluster.world();
+  world.RunFor(1s);  // Every replica has the last record.
+  const std::uint64_t probe_count = world.GetProbeCount(GetParam());
+  cluster.FindLeader("key")->HandOff(
+      KeyRange::All(), SlotMask::All().GetLowest(32),
+      cluster.node(0)->context().membership.groups().rbegin()->second,
+      [](const Status& /*status*/) {});
+  ASSERT_TRUE(world.RunUntil([&] { return world.GetProbeCount(GetParam()) > probe_count; }));
+  for (std::size_t node = 0; node < 3; ++node) {
+    const SalvagedDisk salvaged(cluster.machine(node).disk());
+    EXPECT_EQ(salvaged.ReadAllRecords(), records);
+    for (const SalvagedCopy& copy : salvaged.copies()) {
+      const std::vector<KeyRegion>& regions = copy.summary.value().salvage_origin->regions;
+      if (regions.empty()) continue;
+      RecordMap expected = records;
+      std::erase_if(expected, [&](const auto& entry) {
+        return absl::c_none_of(regions, [&](auto& region) { return region.Contains(entry.first); });
+      });
+      EXPECT_EQ(salvaged.ReadRecords(copy.name), expected) << copy.name;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace rpstore
