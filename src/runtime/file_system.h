@@ -56,7 +56,7 @@ class FileSystem {
  public:
   virtual ~FileSystem() = default;
   virtual Result<std::shared_ptr<File>> OpenFile(const std::string& path, OpenMode mode) = 0;
-  // Creates the file, filled with zeros, if it does not exist.
+  // Creates the file, filled with zeros, if it does not exist, and locks it like LockFile.
   virtual Result<std::unique_ptr<MappedFile>> MapFile(const std::string& path,
                                                       std::size_t size_bytes) = 0;
   // Holds an exclusive lock until the result is destroyed. kUnavailable if it is already held;

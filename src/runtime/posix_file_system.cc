@@ -118,8 +118,10 @@ class PosixFile final : public File {
 
 class PosixMapping final : public MappedFile {
  public:
-  PosixMapping(std::span<char> bytes, const timespec& change_time)
-      : bytes_(bytes),
+  PosixMapping(std::shared_ptr<File> locked_file, std::span<char> bytes,
+               const timespec& change_time)
+      : locked_file_(std::move(locked_file)),
+        bytes_(bytes),
         change_time_ns_(change_time.tv_sec * 1'000'000'000ULL + change_time.tv_nsec) {}
   PosixMapping(const PosixMapping&) = delete;
   PosixMapping& operator=(const PosixMapping&) = delete;
@@ -129,11 +131,12 @@ class PosixMapping final : public MappedFile {
   std::uint64_t change_time_ns() const override { return change_time_ns_; }
 
  private:
+  const std::shared_ptr<File> locked_file_;
   const std::span<char> bytes_;
   const std::uint64_t change_time_ns_;
 };
 
-Result<std::shared_ptr<File>> OpenAndLock(const std::string& path, int flags) {
+Result<std::shared_ptr<PosixFile>> OpenAndLock(const std::string& path, int flags) {
   const auto file = PosixFile::Open(path, flags);
   // A killed process keeps its locks until the kernel has freed its memory.
   constexpr int kAttemptCount = 100;
@@ -155,7 +158,7 @@ class PosixFileSystem final : public FileSystem {
 
   Result<std::unique_ptr<MappedFile>> MapFile(const std::string& path,
                                               std::size_t size_bytes) override {
-    const auto file = PosixFile::Open(path, O_RDWR | O_CREAT | O_NOFOLLOW);
+    const auto file = OpenAndLock(path, O_RDWR | O_CREAT | O_NOFOLLOW);
     if (!file) return MakeError(file.error());
     const int descriptor = (*file)->descriptor();
     struct stat attributes {};
@@ -176,7 +179,7 @@ class PosixFileSystem final : public FileSystem {
       return MakeError(MakeErrnoStatus("map", path));
     }
     mlock(start, size_bytes);
-    return std::make_unique<PosixMapping>(std::span(static_cast<char*>(start), size_bytes),
+    return std::make_unique<PosixMapping>(*file, std::span(static_cast<char*>(start), size_bytes),
                                           attributes.st_ctim);
   }
 

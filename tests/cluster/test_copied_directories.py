@@ -64,6 +64,22 @@ def test_original_loses_no_write_of_a_copy_from_before_the_upgrade(start_cluster
     require_original_loses_no_write(new, original)
 
 
+def test_copy_cannot_share_the_witness_of_its_running_original(cluster):
+    original, _, stopped_node = cluster.nodes
+    copy = replace(original, data_directory=cluster.directory / "copy", process=None,
+                   log_path=cluster.directory / "copy.log")
+    original.kill()
+    shutil.copytree(original.data_directory, copy.data_directory)
+    original.start()
+    stopped_node.kill()  # An unverified replica would need it.
+    cluster.run_command("put", "key", "old")
+    copy.start()
+    error = copy.wait_for_failure()
+    original.restart()
+    cluster.run_command("put", "key", "new")
+    assert "this node already runs on this machine" in error
+
+
 def test_write_that_a_memory_snapshot_loses_is_reported_and_salvaged(start_cluster, tmp_path):
     cluster = start_cluster(4)
     leader, reverted_node, lagging_node = cluster.find_replicas("key")

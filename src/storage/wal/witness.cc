@@ -102,6 +102,11 @@ Result<std::unique_ptr<Witness>> Witness::Open(FileSystem& file_system,
     return MakeError(std::move(status));
   }
   auto file = file_system.MapFile(GetPath(directory, node), sizeof(WitnessLayout));
+  // Two processes with one witness would have the same Verification, and both would count.
+  if (!file && file.error().code() == StatusCode::kUnavailable) {
+    return MakeError(file.error().AddContext(
+        "this node already runs on this machine, from another copy of its data directory"));
+  }
   if (!file) return MakeError(file.error());
   auto verification_file = OpenVerificationFile(file_system, GetVerificationPath(directory, node));
   if (!verification_file) return MakeError(verification_file.error());
