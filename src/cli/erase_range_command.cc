@@ -120,12 +120,14 @@ Status EraseScannedRecords(Client& client, const ScanOptions& options) {
 // times.
 Result<std::vector<KeyRange>> ListSelectedRanges(Client& client, ScanOptions options) {
   const KeyRange bounds{options.from, options.to.value_or(GetEndKey())};
-  if (!options.routes) return std::vector{bounds};
+  if (!options.routes || bounds.empty()) return std::vector{bounds};
   const Result<client::RouteFilter> filter = client::RouteFilter::Create(*options.routes);
   if (!filter) return MakeError(filter.error());
   std::vector<KeyRange> ranges;
   if (filter->AreRangesExact()) {
-    for (const KeyRange& range : filter->ranges()) ranges.push_back(range.Intersect(bounds));
+    for (const KeyRange& range : filter->ranges()) {
+      if (range.Overlaps(bounds)) ranges.push_back(range.Intersect(bounds));
+    }
     return ranges;
   }
   // Keys without a route can lie between those of an interval, so each route is looked up.
@@ -147,7 +149,7 @@ Status EraseSelectedRanges(Client& client, const ScanOptions& options) {
   for (const KeyRange& range : *ranges) {
     const Status status = client.EraseRange(range.low, range.high);
     if (!status.ok()) return has_erased ? MakePartialErasureStatus(status) : status;
-    has_erased |= !range.empty();
+    has_erased = true;
   }
   return Status::Ok();
 }

@@ -1,6 +1,7 @@
 // The import command.
 
 #include <absl/strings/ascii.h>
+#include <absl/time/clock.h>
 #include <sys/stat.h>
 
 #include <cerrno>
@@ -39,6 +40,7 @@ Result<ImportOptions> ResolveOptions(const ImportArguments& arguments) {
   const Result<TimeFormat> time_format = ParseTimeFormat(arguments.time_format);
   if (!time_format) return MakeError(time_format.error());
   options.mapping.time.format = *time_format;
+  options.mapping.time.current_year = absl::ToCivilYear(absl::Now(), absl::UTCTimeZone());
   if (arguments.time_zone) {
     const Result<absl::TimeZone> zone = ParseTimeZone(*arguments.time_zone);
     if (!zone) return MakeError(zone.error());
@@ -114,11 +116,11 @@ Status RunImport(Client& client, const ImportArguments& arguments) {
   if (arguments.dry_run) return PreviewRecords(descriptor, *options);
 
   const TerminationSignals signals;
-  Status status =
-      ReportSummary(ImportFile(client, InputStream(descriptor, signals.descriptor()), *options));
-  if (!signals.has_signal()) return status;
+  Status status = ReportSummary(
+      ImportFile(client, InputStream(descriptor, TerminationSignals::descriptor()), *options));
+  if (!TerminationSignals::has_signal()) return status;
   if (!status.ok()) PrintDiagnostic("rpstore: " + status.message());
-  signals.RaiseSignal();
+  TerminationSignals::RaiseSignal();
 }
 
 void AddImportCommand(Command& root) {

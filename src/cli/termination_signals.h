@@ -1,36 +1,32 @@
 #pragma once
 
-#include <boost/asio/signal_set.hpp>
-#include <boost/asio/thread_pool.hpp>
-
-#include <atomic>
-#include <chrono>
+#include <csignal>
+#include <map>
 
 namespace rpstore {
 
 // While it exists, SIGINT, SIGTERM and SIGHUP ask an import to finish the rows that it has read. A
 // second signal ends the process at once, and says so. A signal that is ignored stays ignored.
+// SIGPIPE is ignored, since a signal to a pipeline also ends the reader of standard error.
+//
+// At most one may exist.
 class TerminationSignals {
  public:
   // Throws std::system_error if the process has no descriptor left.
   TerminationSignals();
+  TerminationSignals(const TerminationSignals&) = delete;
+  TerminationSignals& operator=(const TerminationSignals&) = delete;
   ~TerminationSignals();
 
-  // Readable from the first signal on.
-  int descriptor() const { return descriptor_; }
-  bool has_signal() const { return signal_number_ != 0; }
+  // Readable from the first signal on. The handler itself writes to it, so the main thread finds it
+  // readable before it sees the end of a pipe whose writer got the same signal.
+  static int descriptor();
+  static bool has_signal();
   // Ends the process by the first signal, so that a calling shell stops too. Requires has_signal().
-  [[noreturn]] void RaiseSignal() const;
+  [[noreturn]] static void RaiseSignal();
 
  private:
-  void AwaitSignal();
-  void HandleSignal(int signal_number);
-
-  const int descriptor_;
-  std::atomic<int> signal_number_ = 0;
-  std::chrono::steady_clock::time_point first_signal_time_;
-  boost::asio::thread_pool thread_{1};
-  boost::asio::signal_set signals_{thread_};
+  std::map<int, struct sigaction> previous_actions_;
 };
 
 }  // namespace rpstore

@@ -41,8 +41,9 @@ const std::vector<Endpoint>& GetEndpoints() {
   static const std::vector<std::string> kKeyNames = {"key", "route", "time", "id"};
   static const std::vector<std::string> kWriteNames = {"key", "route", "time", "id", "deadline"};
   static const std::vector<std::string> kScanNames = {
-      "from",    "to",     "prefix",  "route", "since",   "until",        "time_zone",  "limit",
-      "reverse", "format", "columns", "count", "timeout", "require_time", "from_route", "to_route"};
+      "from",      "to",           "prefix",     "route",    "since",    "until",
+      "time_zone", "limit",        "reverse",    "format",   "columns",  "count",
+      "timeout",   "require_time", "from_route", "to_route", "continued"};
   static const std::vector<Endpoint> kEndpoints = {
       {"GET", "/v1/record", Role::kReader, kKeyNames, GetRecord},
       {"POST", "/v1/record", Role::kInserter, kWriteNames, WriteRecord},

@@ -72,10 +72,13 @@ Status ParseOutputOptions(const Fields& fields, ScanParameters& parameters) {
   bool counts_only = false;
   RP_RETURN_IF_ERROR(ParseBoolean(fields, "count", counts_only));
   if (counts_only) parameters.format = ScanFormat::kCount;
+  bool is_continued = false;
+  RP_RETURN_IF_ERROR(ParseBoolean(fields, "continued", is_continued));
   if (counts_only || !fields.contains("columns")) return Status::Ok();
   auto columns = RecordColumns::Create(fields.at("columns"), fields.at("time_zone"));
   if (!columns) return columns.error();
   parameters.columns = std::move(*columns);
+  if (is_continued) parameters.columns->AllowAbsentColumns();
   return Status::Ok();
 }
 

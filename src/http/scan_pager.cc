@@ -9,6 +9,8 @@ ScanPager::ScanPager(const HttpRequest& request, const ScanOptions& options)
     : reverse_(options.reverse), missing_count_(options.limit.value_or(UINT64_MAX)) {
   Fields fields = request.parameters;
   fields.erase(reverse_ ? "to" : "from");
+  // A node of 0.6.0 refuses this parameter. Its page would lack `next`, as the last one does.
+  fields["continued"] = "true";
   if (options.routes) {
     // "2h ago" and "06:00" would mean other times in a later request.
     const auto& [routes, since, until] = *options.routes;

@@ -161,7 +161,10 @@ class CsvRecordParser final : public RecordParser {
         fmt::format("a quoted cell is not closed correctly by line {}", line_number), sink);
   }
 
-  bool HasOpenRecord() const override { return open_lines_.line_count() > 0; }
+  std::optional<std::uint64_t> GetOpenRecordLineNumber() const override {
+    if (open_lines_.line_count() == 0) return std::nullopt;
+    return open_lines_.GetLineNumber(0);
+  }
 
   Status ReportOpenRecord(const RecordSink& sink) override {
     while (HasOpenRecord()) {

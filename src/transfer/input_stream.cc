@@ -38,7 +38,11 @@ Result<std::string_view> InputStream::ReadBytes() {
     if (errno == EINTR || errno == EAGAIN) return "";
     return MakeError({StatusCode::kInvalidArgument, std::strerror(errno)});
   }
-  // The signal may have ended the writer too, inside a line.
+  // A signal may have ended the writer too, inside a line, and may have arrived after the poll.
+  if (size == 0) {
+    WaitForBytes(Deadline::clock::now());
+    is_interrupted_ = is_interrupt_requested_;
+  }
   is_exhausted_ = size == 0 && !is_interrupted_;
   return std::string_view(buffer_.data(), size);
 }

@@ -119,8 +119,10 @@ Status ParseLinesInParallel(LineReader& lines,
       state = InputState::kActive;
     }
   } while (!chunks.empty() || state == InputState::kActive);
-  if (!state && parser->HasOpenRecord()) {
-    return state.error().AddContext("inside a quoted cell, whose row is not stored");
+  if (const auto line_number = parser->GetOpenRecordLineNumber(); line_number && !state) {
+    return state.error().AddContext(fmt::format(
+        "nothing from line {} on is stored, since the input stopped inside a quoted cell",
+        *line_number));
   }
   if (!state) return state.error();
   return parser->HasOpenRecord() ? parser->ReportOpenRecord(sink) : Status::Ok();

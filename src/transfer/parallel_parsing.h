@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "transfer/line_reader.h"
@@ -17,8 +18,9 @@ class RecordParser {
   // Passes the record that ends on `line`, if any, to `sink`, and returns the error of `sink`.
   virtual Status ParseLine(std::uint64_t line_number, std::string_view line,
                            const RecordSink& sink) = 0;
-  // Returns whether a record has begun and not ended.
-  virtual bool HasOpenRecord() const { return false; }
+  // Returns the first line of the record that has begun and not ended, if any.
+  virtual std::optional<std::uint64_t> GetOpenRecordLineNumber() const { return std::nullopt; }
+  bool HasOpenRecord() const { return GetOpenRecordLineNumber().has_value(); }
   // Reports to `sink` that the input ended inside the open record.
   virtual Status ReportOpenRecord(const RecordSink& /*sink*/) { return Status::Ok(); }
 };

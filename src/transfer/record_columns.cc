@@ -95,7 +95,7 @@ Status RecordColumns::FinishDiscovery(bool has_more_records) {
 }
 
 Status RecordColumns::CheckSelectedColumns() const {
-  if (!has_codec_key_ && !has_other_key_) return Status::Ok();
+  if (allows_absent_columns_ || (!has_codec_key_ && !has_other_key_)) return Status::Ok();
   for (const std::string& name : names_) {
     const bool is_discovered =
         IsKeyPartColumn(name)

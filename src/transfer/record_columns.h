@@ -23,6 +23,9 @@ class RecordColumns {
   static Result<std::unique_ptr<RecordColumns>> Create(const std::string& selection,
                                                        const std::string& time_zone);
 
+  // For a part of a result, whose other parts may have the selected columns.
+  void AllowAbsentColumns() { allows_absent_columns_ = true; }
+
   // First pass: learns which columns `record` has.
   void DiscoverColumns(const Record& record);
   // Ends the first pass. If `has_more_records`, the columns key and value are added for records
@@ -47,6 +50,7 @@ class RecordColumns {
 
   const absl::TimeZone zone_;
   bool selects_all_ = false;
+  bool allows_absent_columns_ = false;
   std::vector<std::string> names_;
   absl::flat_hash_map<std::string, std::size_t> indexes_;  // Into `names_`.
   std::vector<bool> is_filled_;                            // Whether GetCells has set the column.

@@ -45,6 +45,12 @@ Result<Timestamp> FindOccurrence(const std::string& time_of_day, Timestamp ancho
 Result<Timestamp> ParseTimeBound(const std::string& text,
                                  const std::optional<std::string>& other_text, int direction,
                                  const TimeParsingOptions& options) {
+  if (MayBeTimeRange(text)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "time \"{:.80}\" may be two times of day; give them as since and until, or "
+                     "write a time with a UTC offset as 06:00:00-05:00",
+                     text);
+  }
   const TimeKind other_kind = ClassifyTime(other_text.value_or("now"));
   // "06:00" until "tomorrow 09:00" starts today.
   const bool has_anchor =

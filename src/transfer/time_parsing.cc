@@ -30,8 +30,8 @@ constexpr int kFirstTwoDigitYear = 1969;  // As in POSIX strptime.
 // A number that is outside these years in one unit, and inside them in another, has the wrong unit.
 constexpr int kFirstPlausibleYear = 1980;
 constexpr int kLastPlausibleYear = 2199;
-// In a bound, "8 Jan 2000" is more likely 20:00 than a year that is older than this, or to come.
-constexpr int kMaxBoundAgeYears = 5;
+// "8 Jan 2000" is more likely 20:00 than a year that is older than this, or to come.
+constexpr int kMaxAgeYears = 5;
 constexpr absl::CivilDay kSpreadsheetEpoch(1899, 12, 30);
 constexpr std::string_view kRelativeSuffix = " ago";
 
@@ -232,10 +232,22 @@ std::size_t GetYearIndex(const std::array<DateField, 3>& fields) {
   return fields[0].digit_count == 4 ? 0 : 2;
 }
 
+// Returns the year near which a year must lie if it may be an evening time, and `rest` follows.
+std::optional<absl::CivilYear> GetReferenceYear(std::string_view rest,
+                                                const TimeParsingOptions& options) {
+  if (options.now) return absl::ToCivilYear(ToAbslTime(*options.now), absl::UTCTimeZone());
+  // In "8 Jan 2015 0630" the last field is no year, but in "8 Jan 2030 2027" it may be.
+  const std::string_view digits = Scanner{rest}.ConsumeDigits();
+  const bool may_be_time =
+      rest.empty() || (digits.size() == 4 && IsCalendarYear(ParseDigits(digits)));
+  return may_be_time && options.format == TimeFormat::kAuto ? options.current_year : std::nullopt;
+}
+
 // Returns whether the field that `fields` and `separators` have as their year may instead be the
-// time of day of a date without a year, as in "8 Jan 0630", "Jan 8 06" or "0630 Jan 8".
+// time of day of a date without a year, as in "8 Jan 0630", "Jan 8 06" or "0630 Jan 8". `rest` is
+// the text after the date.
 bool MayYearBeTimeOfDay(const std::array<DateField, 3>& fields,
-                        const std::array<std::string_view, 2>& separators,
+                        const std::array<std::string_view, 2>& separators, std::string_view rest,
                         const TimeParsingOptions& options) {
   const bool is_year_first = GetYearIndex(fields) == 0;
   const DateField year = fields[GetYearIndex(fields)];
@@ -246,12 +258,13 @@ bool MayYearBeTimeOfDay(const std::array<DateField, 3>& fields,
     const bool is_declared = options.format != TimeFormat::kAuto && has_month_name && !options.now;
     return is_set_apart && year.value <= 24 && !is_declared;
   }
-  if (year.value > 2400 || year.value % 100 >= 60) return false;
+  // "0675" and "2430" are mistyped or late times rather than years.
+  if (year.value >= 3000 || (year.value % 100 >= 60 && IsCalendarYear(year.value))) return false;
   if (!is_set_apart) return !is_year_first && !IsCalendarYear(year.value);
-  if (!options.now) return year.value < kFirstPlausibleYear || year.value > kLastPlausibleYear;
-  const absl::civil_year_t age =
-      absl::ToCivilYear(ToAbslTime(*options.now), absl::UTCTimeZone()).year() - year.value;
-  return age < -1 || age > kMaxBoundAgeYears;
+  const std::optional<absl::CivilYear> reference_year = GetReferenceYear(rest, options);
+  if (!reference_year) return year.value < kFirstPlausibleYear || year.value > kLastPlausibleYear;
+  const absl::civil_year_t age = reference_year->year() - year.value;
+  return age < -1 || age > kMaxAgeYears;
 }
 
 void ConsumeTimeSeparator(Scanner& scanner) {
@@ -278,16 +291,21 @@ Result<absl::CivilDay> ConsumeSeparatedDate(Scanner& scanner, const TimeParsingO
     fields[index] = *field;
   }
   Result<absl::CivilDay> date = ResolveDateFields(fields, options);
-  if (!date || !MayYearBeTimeOfDay(fields, separators, options)) return date;
   Scanner rest = scanner;
   ConsumeTimeSeparator(rest);
-  if (IsTimeOfDay(rest.text)) return date;
+  if (!date || !MayYearBeTimeOfDay(fields, separators, rest.text, options) ||
+      IsTimeOfDay(rest.text))
+    return date;
   const DateField year = fields[GetYearIndex(fields)];
+  const bool can_be_declared =
+      options.current_year &&
+      !MayYearBeTimeOfDay(fields, separators, rest.text, {.format = TimeFormat::kDayFirst});
   // Skipping the line would store the similar ones whose time of day is a plausible year.
   return MakeError(
       {StatusCode::kInvalidArgument,
-       fmt::format("has no year if {:0{}} is its time of day; write the date as YYYY-MM-DD",
-                   year.value, year.digit_count),
+       fmt::format("has no year if {:0{}} is its time of day; write the date as YYYY-MM-DD{}",
+                   year.value, year.digit_count,
+                   can_be_declared ? ", or pass --time-format dmy or --time-format mdy" : ""),
        kAmbiguousInputCause});
 }
 
@@ -547,6 +565,28 @@ TimeKind ClassifyTime(std::string_view text) {
   if (normalized == "now" || normalized.ends_with(kRelativeSuffix)) return TimeKind::kRelative;
   if (normalized.starts_with("tomorrow")) return TimeKind::kTomorrow;
   return IsTimeOfDay(normalized) ? TimeKind::kTimeOfDay : TimeKind::kDated;
+}
+
+bool MayBeTimeRange(std::string_view text) {
+  const std::string normalized = NormalizeText(text);
+  const std::size_t dash = normalized.rfind('-');
+  if (dash == std::string::npos || !ParseUtcOffset(normalized.substr(dash))) return false;
+  const std::string_view start = std::string_view(normalized).substr(0, dash);
+  const std::string_view end = std::string_view(normalized).substr(dash);
+  // The time of day may have a space before "am" or the dash, so it starts at any word.
+  for (std::size_t offset = 0; offset < start.size(); ++offset) {
+    Scanner scanner{start.substr(offset)};
+    if ((offset > 0 && start[offset - 1] != ' ') || !ConsumeTimeOfDay(scanner) ||
+        !scanner.text.empty()) {
+      continue;
+    }
+    std::array<int, 3> fields{};
+    Scanner start_clock{start.substr(offset)};
+    Scanner end_clock{end.substr(1)};
+    return ConsumeClockFields(start_clock, fields) < 3 ||
+           ConsumeClockFields(end_clock, fields) == 3;
+  }
+  return false;
 }
 
 Result<Timestamp> ParseTimeOnDate(absl::CivilDay date, std::string_view text,

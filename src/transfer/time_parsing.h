@@ -29,6 +29,9 @@ struct TimeParsingOptions {
   // accepted.
   std::optional<Timestamp> now;
   bool suggests_flags = true;  // Whether an error may name a command-line option.
+  // If set, with kAuto, a year that may be an evening time, as in "8 Jan 2030", must be near this
+  // one. `now` implies that for every format.
+  std::optional<absl::CivilYear> current_year;
 };
 
 // All functions return kInvalidArgument, naming the option that resolves an ambiguity.
@@ -51,6 +54,9 @@ enum class TimeKind : std::uint8_t {
   kDated,      // Any other text.
 };
 TimeKind ClassifyTime(std::string_view text);
+// Returns whether `text` ends in a time with a UTC offset that also reads as two times of day, as
+// "06:00-09:00" does. Seconds, or a T after the date, show that it is an offset.
+bool MayBeTimeRange(std::string_view text);
 // Parses `text`, a time of day, as a time on `date`.
 Result<Timestamp> ParseTimeOnDate(absl::CivilDay date, std::string_view text,
                                   const TimeParsingOptions& options);

@@ -62,6 +62,37 @@ def test_signal_stores_the_complete_rows_and_says_so(shared_cluster, number):
     assert scan_records(shared_cluster, "--prefix", prefix) == records
 
 
+def test_signal_that_also_ends_the_writer_stores_no_cut_row(shared_cluster):
+    for index in range(20):
+        prefix = f"pipeline{index}/"
+        with start_import(shared_cluster, "--format", "csv") as process:
+            write_text(process, f"key,value\n{prefix}a,12500\n{prefix}b,125")
+            records = [{"key": f"{prefix}a", "value": "12500"}]
+            wait_for_records(shared_cluster, prefix, records)
+            process.send_signal(signal.SIGINT)
+            process.stdin.close()
+            assert process.wait(60) == -signal.SIGINT
+        assert scan_records(shared_cluster, "--prefix", prefix) == records
+
+
+def test_signal_that_also_ends_the_reader_of_the_messages_stores_the_rows(shared_cluster):
+    records = make_records("tee/", 5000)
+    with start_import(shared_cluster) as process:
+        write_text(process, format_json_lines(records))
+        process.stderr.close()
+        process.send_signal(signal.SIGINT)
+        assert process.wait(60) == -signal.SIGINT
+    assert scan_records(shared_cluster, "--prefix", "tee/") == records
+
+
+def test_evening_time_is_not_stored_as_a_year(shared_cluster):
+    result = shared_cluster.run_command(
+        "import", "-", *EVENT_OPTIONS, "--time-zone", "UTC", check=False,
+        input_text="route,time,event\nevening,8 Jan 2130,loaded\n")
+    assert result.returncode == 2 and "has no year" in result.stderr
+    assert scan_records(shared_cluster, "--route", "evening") == []
+
+
 def test_second_signal_ends_an_import_that_cannot_store(cluster):
     records = make_records("stalled/", 2)
     with start_import(cluster) as process:

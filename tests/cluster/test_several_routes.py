@@ -140,7 +140,16 @@ def test_erase_range_erases_exactly_the_routes(shared_cluster, index, has_times)
     assert scan_keys(shared_cluster, "--prefix", prefix) == sorted(set(keys) - set(erased_keys))
 
 
+def test_erase_range_skips_listed_routes_outside_its_key_bounds(shared_cluster):
+    keys = store_routes(shared_cluster, "bounded")
+    shared_cluster.run_command("erase-range", *make_options(["R16", "R17", "R19"], "bounded"),
+                               "--from", "boundedR17/", "--to", "boundedR18")
+    assert scan_keys(shared_cluster, "--prefix", "bounded") == sorted(
+        set(keys) - set(list_all_keys(["R17"], "bounded")))
+
+
 @pytest.mark.parametrize("options", [
+    ["--route", "R17", "--since", "2027-01-08 06:00-09:00"],
     ["--from-route", "R17"],
     ["--from-route", "R9", "--to-route", "R10"],
     ["--route", "R17", "--from-route", "R1", "--to-route", "R2"],
@@ -185,6 +194,19 @@ def test_csv_page_links_to_the_next_one(filled_cluster):
             link = response.headers["Link"]
         url = link and urljoin(url, link.removeprefix("<").removesuffix('>; rel="next"'))
     assert keys == list_all_keys(["R17", "R18"])[::-1]
+
+
+def test_later_page_may_lack_a_selected_column(shared_cluster):
+    import_records(shared_cluster, [{"key": "sparse/1", "value": '{"note": "fragile"}'},
+                                    {"key": "sparse/2", "value": '{"depot": "Oslo"}'}])
+    parameters = {"prefix": "sparse/", "columns": "key,note", "limit": 1}
+    _, first = send_request(shared_cluster.nodes[0], "GET", "/v1/records", parameters)
+    status, second = send_request(shared_cluster.nodes[0], "GET", "/v1/records",
+                                  parse_qsl(first["next"]))
+    assert (status, second.get("rows")) == (200, [["sparse/2", ""]])
+    status, _ = send_request(shared_cluster.nodes[0], "GET", "/v1/records",
+                             {**parameters, "columns": "key,typo"})
+    assert status == 400
 
 
 def test_only_a_scan_accepts_several_routes(filled_cluster):

@@ -70,6 +70,10 @@ paths:
           in: query
           schema: {type: boolean, default: false}
           description: Omits keys without a time. since and until imply it.
+        - name: continued
+          in: query
+          schema: {type: boolean, default: false}
+          description: Set by next. A column that no record of the page has is empty, not an error.
         - {name: format, in: query, schema: {type: string, enum: [json, csv], default: json}}
         - name: columns
           in: query

@@ -62,7 +62,9 @@ TEST(PipedImportTest, RowDoesNotWaitForMoreInput) {
 
 TEST(PipedImportTest, InterruptionDeliversEveryCompleteRowAndNoOther) {
   for (const auto& [tail, expected_message] :
-       {std::pair("c,12", "interrupted after line 3"), {"c,\"open\n", "inside a quoted cell"}}) {
+       {std::pair("c,12", "interrupted after line 3"),
+        {"c,\"open\n", "inside a quoted cell"},
+        {"c,\"stray\nd,4\n", "nothing from line 4 on is stored"}}) {
     Pipe pipe;
     const Pipe interrupt;
     pipe.WriteText(std::string("key,value\na,1\nb,2\n") + tail);
@@ -78,6 +80,18 @@ TEST(PipedImportTest, InterruptionDeliversEveryCompleteRowAndNoOther) {
     EXPECT_THAT(keys, ElementsAre("a", "b"));
     EXPECT_THAT(summary.status.message(), HasSubstr(expected_message));
   }
+}
+
+TEST(PipedImportTest, InterruptionAfterThePollIsNotTheEndOfTheInput) {
+  Pipe pipe;
+  const Pipe interrupt;
+  InputStream input(pipe.read_descriptor(), interrupt.read_descriptor());
+  pipe.CloseWriter();
+  ASSERT_TRUE(input.WaitForBytes(InputStream::Deadline::max()));
+  interrupt.WriteText("signal");
+  EXPECT_EQ(input.ReadBytes().value(), "");
+  EXPECT_TRUE(input.is_interrupted());
+  EXPECT_FALSE(input.is_exhausted());
 }
 
 using NumberedLines = std::map<std::uint64_t, std::string>;

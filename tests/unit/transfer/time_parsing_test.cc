@@ -130,9 +130,9 @@ TEST(TimeParsingTest, RefusesInvalidTimesAndZones) {
 }
 
 TEST(TimeParsingTest, TimeOfDayIsNotTakenForTheMissingYear) {
-  for (const char* text :
-       {"8 Jan 0630", "Jan 8, 1730", "8-Jan 0630", "28/1 0630", "28.1. 2330", "28/1/0630",
-        "8Jan0630", "0630 Jan 8", "0630 8/1", "Jan 8 06", "Jan 8 12 2027", "8 Jan 0630 2027"}) {
+  for (const char* text : {"8 Jan 0630", "Jan 8, 1730", "8-Jan 0630", "28/1 0630", "28.1. 2330",
+                           "28/1/0630", "8Jan0630", "0630 Jan 8", "0630 8/1", "Jan 8 06",
+                           "Jan 8 12 2027", "8 Jan 0630 2027", "8 Jan 0675", "8 Jan 2430"}) {
     EXPECT_THAT(ParseInBerlin(text), HasSubstr("has no year")) << text;
   }
   EXPECT_THAT(ParseInBerlin("8/1 06", TimeFormat::kDayFirst), HasSubstr("has no year"));
@@ -147,6 +147,23 @@ TEST(TimeParsingTest, YearThatCannotBeATimeOfDayIsAccepted) {
   for (const auto& [text, year] : dates)
     EXPECT_THAT(ParseInBerlin(text), testing::StartsWith(year)) << text;
   EXPECT_THAT(ParseInBerlin("8 Jan 24", TimeFormat::kDayFirst), testing::StartsWith("2024"));
+}
+
+TEST(TimeParsingTest, ImportedYearThatMayBeAnEveningTimeMustBeRecentOrDeclared) {
+  const TimeParsingOptions options{.zone = absl::UTCTimeZone(),
+                                   .current_year = absl::CivilYear(2027)};
+  TimeParsingOptions declared = options;
+  declared.format = TimeFormat::kDayFirst;
+  for (const char* text : {"8 Jan 2030", "Jan 8, 2015", "28/1 2145", "8 Jan 2030 2027"}) {
+    const Result<Timestamp> time = ParseTimestamp(text, options);
+    ASSERT_FALSE(time) << text;
+    EXPECT_THAT(time.error().message(), HasSubstr("pass --time-format dmy"));
+    EXPECT_TRUE(ParseTimestamp(text, declared)) << text;
+  }
+  for (const char* text : {"8 Jan 2022", "8 Jan 2028", "8 Jan 1999", "8 Jan 2015 06:30",
+                           "8 Jan 2015 0630", "8-Jan-2015", "2015-01-08"})
+    EXPECT_TRUE(ParseTimestamp(text, options)) << text;
+  EXPECT_TRUE(ParseDateAndTime("8 Jan 2015", "06:30", options));
 }
 
 TEST(TimeParsingTest, CompactDateNeedsItsWholeYear) {
@@ -228,6 +245,22 @@ TEST(ScanQueryTest, YearThatMayBeAnEveningTimeMustBeRecent) {
   for (const char* text :
        {"8 Jan 2022", "8 Jan 2028", "8 Jan 2000 00:00", "2000-01-08", "28/1/2100"})
     EXPECT_TRUE(ResolveInBerlin({.routes = {"R1"}, .until = text})) << text;
+}
+
+TEST(ScanQueryTest, TwoTimesOfDayAreNoTimeWithAnOffset) {
+  for (const char* text : {"06:00-09:00", "22:00-06:00", "6 am-9", "today 0600-0900",
+                           "06:00 -09:00", "2027-01-08 06:00-09:00", "06:00:00-09:00:00"}) {
+    const auto query = ResolveInBerlin({.routes = {"R1"}, .since = text, .until = "2027-02-01"});
+    ASSERT_FALSE(query) << text;
+    EXPECT_THAT(query.error().message(), HasSubstr("may be two times of day"));
+  }
+  for (const char* text : {"06:00:00-09:00", "2027-01-08T06:00-09:00", "2027-01-08 06:00:00 -0900",
+                           "06:00 UTC-9", "18:00+03:00", "2027-01-08 15:00Z"}) {
+    EXPECT_EQ(ResolveInBerlin({.routes = {"R1"}, .since = text}).value().options.from,
+              "R1/2027-01-08T15:00:00.000000Z/");
+  }
+  EXPECT_TRUE(ResolveInBerlin({.routes = {"R1"}, .since = "2027-01-08"}));
+  EXPECT_TRUE(ResolveInBerlin({.routes = {"R1"}, .since = "8-Jan-08"}));
 }
 
 TEST(ScanQueryTest, OpenTimeBoundExcludesKeysWithoutATime) {
