@@ -201,7 +201,7 @@ class HttpConnection final : public IdleConnection,
     arrival_time_ = Clock::now();
     memory_wait_ = {};
     if (!error && !IsReadMethod(parser_->get())) header_wait_ = GetActivity().receive_age;
-    beast::get_lowest_layer(stream_).expires_after(kTimeout);
+    StartTransferStep(0);
     if (error || !beast::iequals(parser_->get()[http::field::expect], "100-continue"))
       return ReadBody(error);
     response_ = {http::status::continue_, parser_->get().version()};
@@ -219,6 +219,7 @@ class HttpConnection final : public IdleConnection,
           &HttpConnection::ReadWholeBody);
     }
     if (length) return ReadWholeBody();
+    RecordTransferProgress(parser_->get().body().size());
     http::async_read_some(stream_, buffer_, *parser_, BindHandler(&HttpConnection::ReadBody));
   }
 

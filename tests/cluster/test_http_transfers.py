@@ -32,15 +32,14 @@ def download_records(node, initial_delay_seconds, duration_seconds):
         return response.length
 
 
-def upload_value(node, value):
+def upload_value(node, key, value, headers):
     def generate_chunks():
         for offset in range(0, len(value), 10_000):
             time.sleep(TRANSFER_SECONDS * 10_000 / len(value))
             yield value[offset:offset + 10_000].encode()
 
     with open_connection(node) as connection:
-        connection.request("PUT", "/v1/record?key=up", generate_chunks(),
-                           {"Content-Length": str(len(value))})
+        connection.request("PUT", f"/v1/record?key={key}", generate_chunks(), headers)
         response = connection.getresponse()
         return response.status, response.read()
 
@@ -52,8 +51,12 @@ def test_slow_transfers_finish_and_a_stalled_one_is_closed(start_cluster):
     with ThreadPoolExecutor() as pool:
         slow = pool.submit(download_records, cluster.nodes[0], 0, TRANSFER_SECONDS)
         stalled = pool.submit(download_records, cluster.nodes[1], TRANSFER_SECONDS, 0)
-        upload = pool.submit(upload_value, cluster.nodes[2], value)
+        upload_headers = {"up/chunked": {}, "up/sized": {"Content-Length": str(len(value))}}
+        uploads = [pool.submit(upload_value, cluster.nodes[2], key, value, headers)
+                   for key, headers in upload_headers.items()]
     assert slow.result() == 0
     assert stalled.result() > 0
-    assert upload.result()[0] < 300, upload.result()
-    assert scan_records(cluster, "--prefix", "up") == [{"key": "up", "value": value}]
+    for upload in uploads:
+        assert upload.result()[0] < 300, upload.result()
+    assert scan_records(cluster, "--prefix", "up") == [
+        {"key": key, "value": value} for key in upload_headers]
