@@ -10,10 +10,13 @@ import stored such a row under the year 630.
 follows or the punctuation makes it a year, as in `8-Jan-24`. A compact date needs a year from 1900 to 2199, and a weekday must match.
 
 The first idea was to refuse only years outside 1980 to 2199. That misses the evening: `--since "8 Jan 2000" --until "8 Jan 2100"` would erase a century.
-Refusing every such date would refuse `8 Jan 2027`. So a bound accepts this form only from five years ago to next year. An import, whose data may be old,
-accepts 1980 to 2199, and stops at the first other value even with `--skip-invalid`, which would keep exactly the misread rows.
+Refusing every such date would refuse `8 Jan 2027`. So this form is accepted only from five years ago to next year. An import
+stops at the first other value even with `--skip-invalid`, which would keep exactly the misread rows.
 
-**Limit:** `8 Jan 2025` is a date, also if its author meant 20:25. An import stores rows such as `8 Jan 2030` until it reaches one that shows the mistake.
+Imports at first accepted 1980 to 2199, since their data may be old. That misread every time from 20:00 to 21:59, so such years now need `--time-format` or `--date-column`.
+`8 Jan 0675` and `8 Jan 2430` were years too, because they are no valid times; they are now refused.
+
+**Limit:** `8 Jan 2025` is a date, also if its author meant 20:25. That leaves 7 minutes of the day.
 
 **Tests:** `TimeParsingTest.TimeOfDayIsNotTakenForTheMissingYear` and the three after it, `ScanQueryTest.YearThatMayBeAnEveningTimeMustBeRecent`,
 `test_erase_range_refuses_a_doubtful_selection`, and `time_fuzzer`.
