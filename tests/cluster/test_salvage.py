@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import re
 import shutil
 import subprocess
 from datetime import datetime, timedelta, timezone
@@ -140,6 +141,47 @@ def test_runbook_merges_the_writes_of_a_node_that_the_recovery_did_not_know(star
     assert merge_backups(cluster, salvage_backups(successor.data_directory, tmp_path / "missed"),
                          salvage_backups(survivor.data_directory, tmp_path / "base")) == 0
     assert scan_records(cluster) == records
+
+
+def test_runbook_merges_each_generation_of_repeated_recoveries(cluster, tmp_path):
+    cluster.wait_until_groups_are_founded()
+    survivor = cluster.nodes[0]
+    backups = []
+    for generation in range(2):
+        lost_nodes = cluster.nodes[-2:]
+        cluster.run_command("put", f"erased{generation}", "value")
+        cluster.run_command("verify")
+        survivor.kill()
+        cluster.run_command("put", f"missed{generation}", "value")
+        for node in lost_nodes:
+            node.kill()
+        backups += salvage_backups(lost_nodes[0].data_directory, tmp_path / f"lost{generation}")
+        recover_from_survivor(cluster, lost_nodes, survivor)
+    for generation in range(2):
+        cluster.run_command("erase", f"erased{generation}")
+
+    listing = run_salvage(survivor.data_directory, tmp_path / "base").stdout
+    bases = {int(generation): tmp_path / "base" / name for name, generation in
+             re.findall(r"^(\S+): generation (\d+), .* records$", listing, re.MULTILINE)}
+    result = cluster.run_command("restore", backups[1], "--base", bases[0], check=False)
+    assert result.returncode == 2 and "use a base of generation 1" in result.stderr, result
+    for generation in (1, 0):
+        cluster.run_command("restore", backups[generation], "--base", bases[generation])
+    assert [record["key"] for record in scan_records(cluster)] == ["missed0", "missed1"]
+
+
+def test_merge_skips_the_records_that_the_base_could_not_read(cluster, tmp_path):
+    for name in ("intact", "damaged"):
+        shutil.unpack_archive(FIXTURE_DIRECTORY / "095b997.tar.xz", tmp_path / name)
+    max((tmp_path / "damaged/node0").rglob("*.seg"), key=lambda path: path.stat().st_size).unlink()
+    assert run_salvage(tmp_path / "damaged/node0", tmp_path / "base").returncode == 3
+    # The empty cluster is one that has erased every record since the base.
+    results = [cluster.run_command("restore", backup, "--base", tmp_path / "base" / backup.name,
+                                   "--overwrite", check=False)
+               for backup in salvage_backups(tmp_path / "intact/node0", tmp_path / "copy")]
+    assert scan_records(cluster) == []
+    [result] = [result for result in results if result.returncode != 0]
+    assert result.returncode == 1 and "No base: [" in result.stderr, result
 
 
 def test_runbook_restores_the_records_that_a_wrong_retention_period_expired(cluster, tmp_path):

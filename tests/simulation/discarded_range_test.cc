@@ -6,6 +6,7 @@
 #include "simulation/forced_recovery_fixture.h"
 #include "simulation/permanent_group_setup.h"
 #include "simulation/salvage_helpers.h"
+#include "support/known_bug.h"
 
 namespace rpstore {
 namespace {
@@ -62,51 +63,86 @@ TEST_F(DiscardedRangeTest, RepairRetainsTheRecordsOfTheSecondOwner) {
   for (const Peer& member : source_.members) ExpectCopyOnceTheDiskRecovers(member, "superseded");
 }
 
-// Nodes 3 to 5 replace all members while node 2 is down. The recovery from node 2 knows none of
-// them, and its group retires before node 3 returns.
-TEST(RetiredAfterRecoveryTest, CopyStaysAlthoughNoMemberOfTheReplicaIsDead) {
-  SimCluster cluster({.settings = {{"replace-after", "5s"}}});
-  SimClient& client = cluster.AddClient({.timeout = 30s});
-  ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster, client, "key"));
-  const GroupId group = cluster.FindLeader("key")->replica().group();
-  cluster.machine(2).Crash();
-  for (int count = 0; count < 3; ++count) cluster.AddNode();
-  cluster.world().RunFor(60s);
-  const nlohmann::json first_nodes = {"node0:7000", "node1:7000"};
-  ASSERT_TRUE(client.Administer("node-drain", {{"nodes", first_nodes}}));
-  cluster.world().RunFor(120s);
-  ASSERT_THAT(cluster.FindReplicaNodes("key"), testing::UnorderedElementsAre(3, 4, 5));
-  ASSERT_EQ(cluster.FindLeader("key")->replica().group(), group);
-  ASSERT_TRUE(client.Put("key", "new").ok());
-  cluster.world().RunFor(1s);
-  cluster.machine(3).Crash();
-  for (const std::size_t node : {0, 1, 4, 5}) cluster.DestroyNode(node);
+// Nodes 3 to 5 replace all members while node 2 is down, store "new", and retire surplus groups.
+// The recovery from node 2 knows none of that.
+class UnknownMembersTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster_, client_, "key"));
+    group_ = cluster_.FindLeader("key")->replica().group();
+    cluster_.machine(2).Crash();
+    for (int count = 0; count < 3; ++count) cluster_.AddNode();
+    world_.RunFor(60s);
+    const nlohmann::json first_nodes = {"node0:7000", "node1:7000"};
+    ASSERT_TRUE(client_.Administer("node-drain", {{"nodes", first_nodes}}));
+    world_.RunFor(120s);
+    ASSERT_THAT(cluster_.FindReplicaNodes("key"), testing::UnorderedElementsAre(3, 4, 5));
+    ASSERT_EQ(cluster_.FindLeader("key")->replica().group(), group_);
+    ASSERT_TRUE(client_.Put("key", "new").ok());
+    world_.RunFor(1s);
+    cluster_.machine(3).Crash();
+    for (const std::size_t node : {0, 1, 4, 5}) cluster_.DestroyNode(node);
 
-  ASSERT_TRUE(cluster.StartNode(2).ok());
-  cluster.world().RunFor(30s);
-  SimClient& new_client =
-      cluster.AddClient({.seeds = {cluster.machine(2).address()}, .timeout = 60s});
-  ASSERT_TRUE(new_client.Administer(
-      "node-remove", {{"nodes", first_nodes}, {"dead", true}, {"accept_data_loss", true}}));
-  for (int count = 0; count < 2; ++count) cluster.AddNode();
-  cluster.world().RunFor(90s);
-  BucketGroup& source = *cluster.FindLeader("key");
-  const GroupRoute target =
-      std::next(cluster.node(2)->context().membership.groups().begin())->second;
-  ASSERT_EQ(cluster.MoveBucket("key", target).ToString(), "ok");
-  cluster.world().RunFor(1s);
+    ASSERT_TRUE(cluster_.StartNode(2).ok());
+    world_.RunFor(30s);
+    ASSERT_TRUE(AddSurvivorClient().Administer(
+        "node-remove", {{"nodes", first_nodes}, {"dead", true}, {"accept_data_loss", true}}));
+    for (int count = 0; count < 2; ++count) cluster_.AddNode();
+    world_.RunFor(90s);
+  }
+
+  SimClient& AddSurvivorClient() {
+    return cluster_.AddClient({.seeds = {cluster_.machine(2).address()}, .timeout = 60s});
+  }
+
+  const Membership& GetMembership() { return cluster_.node(2)->context().membership; }
+
+  static std::string GetRetiredCopyPrefix(GroupId group) {
+    return fmt::format("{:016x}-retired-", ToInteger(group));
+  }
+
+  SimCluster cluster_{{.settings = {{"replace-after", "5s"}}}};
+  SimulatedWorld& world_ = cluster_.world();
+  SimClient& client_ = cluster_.AddClient({.timeout = 30s});
+  GroupId group_{};
+};
+
+TEST_F(UnknownMembersTest, CopyStaysIfTheRecoveredGroupHasRetired) {
+  BucketGroup& source = *cluster_.FindLeader("key");
+  const GroupRoute target = std::next(GetMembership().groups().begin())->second;
+  ASSERT_EQ(cluster_.MoveBucket("key", target).ToString(), "ok");
+  world_.RunFor(1s);
   source.Retire([](const Status& /*status*/) {});
-  cluster.world().RunFor(10s);
-  ASSERT_TRUE(cluster.node(2)->context().membership.IsGroupRetired(group));
+  world_.RunFor(10s);
+  ASSERT_TRUE(GetMembership().IsGroupRetired(group_));
 
-  ASSERT_TRUE(cluster.StartNode(3).ok());
-  cluster.world().RunFor(60s);
-  ASSERT_EQ(new_client.Get("key"), "old");
-  const SalvagedDisk missed(cluster.machine(3).disk());
-  const SalvagedDisk base(cluster.machine(2).disk());
-  MergeRecords(new_client, missed.GetBackup(fmt::format("{:016x}-retired-", ToInteger(group))),
-               base.GetBackup("-base-"));
-  EXPECT_EQ(new_client.Get("key"), "new");
+  ASSERT_TRUE(cluster_.StartNode(3).ok());
+  world_.RunFor(60s);
+  SimClient& client = AddSurvivorClient();
+  ASSERT_EQ(client.Get("key"), "old");
+  const SalvagedDisk missed(cluster_.machine(3).disk());
+  const SalvagedDisk base(cluster_.machine(2).disk());
+  MergeRecords(client, missed.GetBackup(GetRetiredCopyPrefix(group_)), base.GetBackup("-base-"));
+  EXPECT_EQ(client.Get("key"), "new");
+}
+
+TEST_F(UnknownMembersTest, RecoveredGroupOutlivesARetirementThatTheRecoveryMissed) {
+  const GroupRoute surplus = GetMembership().groups().rbegin()->second;
+  ASSERT_EQ(cluster_.MoveBucket("key", surplus).ToString(), "ok");
+  SimClient& client = AddSurvivorClient();
+  ASSERT_TRUE(client.Put("key", "newest").ok());
+  ASSERT_TRUE(cluster_.StartNode(3).ok());
+  world_.RunFor(60s);
+  EXPECT_KNOWN_BUG("missed-retirement-stops-recovered-group", client.Get("key") == "newest");
+
+  ASSERT_TRUE(client.Administer(
+      "node-remove",
+      {{"nodes", {"node4:7000", "node5:7000"}}, {"dead", true}, {"accept_data_loss", true}}));
+  world_.RunFor(90s);
+  ASSERT_EQ(client.Administer("repair", {{"accept_data_loss", true}}).value()["ok"], true);
+  const SalvagedDisk salvaged(cluster_.machine(2).disk());
+  RestoreRecords(client, salvaged.ReadRecords(GetRetiredCopyPrefix(surplus.group)));
+  EXPECT_EQ(client.Get("key"), "newest");
 }
 
 // The parameter is the probe at which the disks are read, while half of the slots are handed off.
