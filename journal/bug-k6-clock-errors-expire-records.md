@@ -27,6 +27,12 @@ Without `--accept-data-loss` the command itself deletes nothing, since its check
 **Recovery.** With that flag, each replica [retains a copy](retained-copies.md) before the jump, for 24 h or until its disk is nearly full. Setting the period again and restoring
 the salvaged copies brings the records back (`CutoffCopyTest`).
 
+**Peers.** None of the sources below shows a check against clocks that are all wrong.
+
+- CockroachDB stops a node whose clock differs from those of at least half of the others (cockroachdb/docs, pull request 4054). That compares the nodes only with each other.
+- TiKV's placement driver persists a timestamp from a clock that was ahead, and keeps it after the clock is corrected (tikv/pd, issues 940 and 6768).
+- etcd avoids the problem: a lease is a duration on the monotonic clock (pull requests 6888 and 12292). That does not apply to a record whose age is a wall time in its key.
+
 **Tests.** `RetentionChangeTest.FastClockOfTheContactedNodeDoesNotLiftTheRateLimit` and `SlowClockOfTheContactedNodeHidesNoExpiringRecord`;
 `RetentionTest.SettingWithAFutureTimeDoesNotLiftTheRateLimit` and `JumpOfAllMonotonicClocksDoesNotLiftTheRateLimit`.
 `RetentionChangeTest.PeriodIsRefusedIfAllClocksDifferFromTheCallers`;

@@ -26,7 +26,7 @@ The files also stay while any replica is damaged. That check first missed replic
 **Recovery.** In 0.6.0 no command read those files, since the retired group would have had to run again. They are now a [retained copy](retained-copies.md), which `repair` lists
 and `rpstore salvage` reads without any group. It has the range as of that node's stop; later writes were only on the three lost replicas.
 
-**Cost.** Such files are freed up to 5 s later, and not during an outage. After a restart of the node or either command in that time, an operator must delete them with `rpstore copies delete`.
+**Cost.** Such files are freed up to 5 s later, and not during an outage. After a restart of the node or a `repair` in that time, and in a cluster with a dead node, an operator must delete them with `rpstore copies delete`.
 The exemption covers replicas that have not heard of their retirement yet, and lasts until a restart, so a much later retirement that a replica misses can leave files too.
 
 **Tests.** `RetiredStateTest`, whose `IsRecoveredByTheRunbook` restores the record from the copy.

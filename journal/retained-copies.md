@@ -33,16 +33,16 @@ In one run on a shared 32-core machine, salvaging a killed node with 3,000,000 p
 ## Wrong guesses
 
 - The first layout took a copy without its description file for an unfinished one, and removed it at the next start. A file that an operator had moved would have cost the copy. It is now written and deleted under a temporary name.
-- A returning node's retired replica was freed once every key had an owner. That owner may be the result of a recovery that missed the replica, so the copy now stays if any of its members was declared dead.
+- A returning node's retired replica was freed once every key had an owner. That owner may be the result of a recovery that missed the replica, so the copy now stays if any node was declared dead. [Its own members](bug-recovery-drops-last-copy.md) were not enough.
 - The first run of the runbook on real processes listed 12 copies for one stored key, most of empty groups. A replica that is known to store no range now retains nothing.
 - That run also stalled: the missed node brought a group that the survivor had never known, and which needed its own recovery. `status` says so, and the runbook now does.
 
 ## What remains
 
 - Reads lack the missed writes until the merge, which is an operator's step.
-- A merge has a base only within one group. If the range changed groups on the side that was missed, erased keys can return.
+- A merge has a base only within one group. A range that changed groups on the side that was missed is restored without one, so erased keys can return, and its puts and erasures are not merged.
 - A learner that a recovery overtakes by snapshot retains a copy although it may have nothing new.
 
 MongoDB likewise saves what a rollback removes, in files that an administrator applies manually ("Rollbacks During Replica Set Failover" in its manual).
 
-**Tests.** `ReplayTest` (seeded, against a model, also with damage), `RetainedCopyTest`, `MissedSuccessorTest`, `NamedNodeTest`, `CutoffCopyTest`, `RetiredStateTest`, and `tests/cluster/test_salvage.py` on real processes.
+**Tests.** `spec/retained_copies.pml`, `DiscardedRangeTest`, `UnknownMembersTest`, `OpenHandoffSalvageTest`, `ReplayTest` (seeded, against a model, also with damage), `RetainedCopyTest`, `MissedSuccessorTest`, `NamedNodeTest`, `CutoffCopyTest`, `RetiredStateTest`, and `tests/cluster/test_salvage.py` on real processes.
