@@ -33,7 +33,7 @@ Only after its peers have failed as sources, because a snapshot also replaces fi
 - The pass is independent of the state machine. A follower that cannot apply an insert closes its state every 3 s, and a pass that restarted each time would never finish on a large replica. It runs in the group directory's queue, so it cannot race with the removal of its directory.
 - A failed pass is repeated after 15 s, or after 20 times its duration.
 - **Failed attempt:** if a pass found nothing, the replica dismissed the report once, assuming a file newer than the checkpoint. Two existing tests showed that this hides damage that file checksums cannot see. The pass now verifies the newer files before the state is reopened, and only located damage ends.
-- Writing the runbook exposed a gap: after the range of a lost block was erased and restored, its file stayed as garbage below the rewrite threshold, and kept the replica damaged. The scrubber now has every damaged file rewritten.
+- Writing the runbook exposed a gap: after the range of a lost block was erased and restored, its file stayed as garbage below the rewrite threshold, and kept the replica damaged. The scrubber now has every damaged file rewritten. `erase-range` also refused such a range, because it counts the records first, and gained `--no-count`.
 
 ## Reads before logging
 

@@ -28,6 +28,7 @@ struct EraseRangeArguments {
   ScanQuery query;
   bool dry_run = false;
   bool yes = false;
+  bool skips_count = false;
 };
 
 Status ValidateBounds(const ScanQuery& query) {
@@ -156,6 +157,9 @@ Status EraseSelectedRanges(Client& client, const ScanOptions& options) {
 
 Status RunEraseRange(Client& client, const EraseRangeArguments& arguments) {
   RP_RETURN_IF_ERROR(ValidateBounds(arguments.query));
+  if (arguments.skips_count && arguments.dry_run) {
+    return {StatusCode::kInvalidArgument, "--no-count cannot be combined with --dry-run"};
+  }
   const Result<ResolvedScanQuery> resolved = ResolveScanQuery(
       arguments.query, std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now()));
   if (!resolved) return resolved.error();
@@ -165,7 +169,9 @@ Status RunEraseRange(Client& client, const EraseRangeArguments& arguments) {
   const ScanOptions& options = resolved->options;
   ScanOptions count_options = options;
   if (!arguments.dry_run) count_options.limit = kMaxCountedRecords;
-  const Result<std::string> description = DescribeRecords(client, count_options);
+  const Result<std::string> description =
+      arguments.skips_count ? Result<std::string>("all selected records, without counting them")
+                            : DescribeRecords(client, count_options);
   if (!description) return description.error();
   if (arguments.dry_run) return WriteStandardOutput(fmt::format("Would erase {}\n", *description));
   if (!arguments.yes && isatty(STDIN_FILENO) == 1) {
@@ -182,6 +188,8 @@ const CommandRegistration kRegistration([](Command& root) {
   AddRangeOptions(command, arguments->query);
   command.AddFlag("--dry-run", &arguments->dry_run, "Describe the records, and erase nothing");
   command.AddFlag("--yes", &arguments->yes, "Do not ask for confirmation on a terminal");
+  command.AddFlag("--no-count", &arguments->skips_count,
+                  "Do not read the records first, so that a damaged range can be erased");
   SetClientAction(command,
                   [arguments](Client& client) { return RunEraseRange(client, *arguments); });
 });

@@ -61,6 +61,8 @@ def test_insert_into_a_block_beyond_the_parity_blocks_no_other_write(stored_clus
     assert cluster.run_command("get", records[-1]["key"]).stdout.strip() == records[-1]["value"]
     assert cluster.sum_metrics()["rpstore_segment_rebuilds_total"] == 0
 
-    cluster.run_command("erase-range", "--from", "R1/", "--to", records[5000]["key"], "--yes")
+    erasure = ["erase-range", "--no-count", "--from", "R1/", "--to", records[5000]["key"]]
+    assert cluster.run_command(*erasure, "--dry-run", check=False).returncode == 2
+    cluster.run_command(*erasure)
     import_records(cluster, records[:5000])
     assert scan_records(cluster, "--to", "R2/") == records
