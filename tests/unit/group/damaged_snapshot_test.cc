@@ -115,6 +115,22 @@ TEST_F(DamagedSnapshotTest, FormerMemberKeepsItsReplicaUntilTwoVotersAnswer) {
   EXPECT_THAT(c.machine->disk().ListFiles("state-"), testing::IsEmpty());
 }
 
+TEST_F(DamagedSnapshotTest, FormerMemberOfADamagedGroupRetainsACopy) {
+  ReplaceKeyFile(a, ToyStateMachine::kDamagedValue, "old");
+  ASSERT_TRUE(ReplaceMember(c, d));
+  world.RunFor(1s);
+  for (ToyNode* node : {&a, &b, &d}) {
+    ReplaceKeyFile(*node, "old", ToyStateMachine::kDamagedValue);
+    node->FindReplica()->ReportCorruption({StatusCode::kCorruption, "injected"});
+  }
+  StartNode(c);
+  world.RunFor(60s);
+  ASSERT_EQ(c.FindReplica(), nullptr);
+  ASSERT_THAT(c.host->ListRetainedCopies(), testing::SizeIs(1));
+  EXPECT_EQ(c.host->ListRetainedCopies()[0].reason, CopyReason::kDamage);
+  EXPECT_THAT(ListKeyFiles(c, "old"), testing::SizeIs(1));
+}
+
 TEST_F(DamagedSnapshotTest, FormerMemberCountsTwoVotersOnOneHostAsOneCopy) {
   ReplaceKeyFile(a, ToyStateMachine::kDamagedValue, "old");
   ASSERT_TRUE(ReplaceMember(c, d));

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "group/retained_copy_files.h"
+#include "protocol/frame.h"
 #include "unit/group/toy_cluster.h"
 
 namespace rpstore {
@@ -48,6 +49,41 @@ TEST_F(RetainedCopyTest, LogIsNotTruncatedWhileTheCopyFails) {
   EXPECT_FALSE(ReplaceMember(a, d));
   EXPECT_EQ(d.FindReplica()->GetStatus().last_entry, last_entry);
   EXPECT_THAT(d.host->ListRetainedCopies(), IsEmpty());
+}
+
+TEST_F(RetainedCopyTest, IsWrittenBeforeASnapshotReplacesTheLog) {
+  d.machine->Crash();
+  ASSERT_TRUE(ReplaceMember(a, e));
+  OverflowLog();
+  StartNode(d);
+  ASSERT_TRUE(ReplaceMember(b, d));
+  EXPECT_EQ(Read(d, "key"), "old");
+  EXPECT_EQ(world.GetProbeCount("group.truncation_awaits_copy"), 0);
+  const std::vector<RetainedCopy> copies = d.host->ListRetainedCopies();
+  ASSERT_THAT(copies, SizeIs(1));
+  EXPECT_EQ(copies[0].reason, CopyReason::kSuperseded);
+  EXPECT_EQ(copies[0].position, last_entry);
+}
+
+TEST_F(GroupFixture, DivergedReplicaRetainsACopyWhenItIsDeleted) {
+  c.machine->Crash();
+  ASSERT_TRUE(ReplaceMember(c, d));
+  ASSERT_TRUE(Write("key", "new"));
+  world.RunFor(200ms);
+  for (ToyNode* node : {&a, &b}) node->machine->Crash();
+  world.network().SetFrameFilter([](auto& /*from*/, auto& /*to*/, const Slice& bytes) {
+    const Result<Frame> frame = DecodeFrame(bytes);
+    return FrameFault{.drop = frame && frame->header.type == MessageType::kOpenSnapshot};
+  });
+  StartNode(c);
+  const Incarnation incarnation = c.FindReplica()->GetStatus().incarnation;
+  ASSERT_TRUE(c.FindReplica()->Nominate(incarnation, {.dead_nodes = {a.peer, b.peer}}).ok());
+  ASSERT_FALSE(ReplaceMember(a, d));
+  d.host->DeleteReplica(kGroup);
+  world.RunFor(1s);
+  ASSERT_EQ(d.FindReplica(), nullptr);
+  ASSERT_THAT(d.host->ListRetainedCopies(), SizeIs(1));
+  EXPECT_EQ(d.host->ListRetainedCopies()[0].reason, CopyReason::kDiverged);
 }
 
 TEST_F(RetainedCopyTest, SurvivesAStartWithoutItsDescription) {
