@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import subprocess
 from urllib.request import Request, urlopen
 
 import pytest
@@ -128,6 +129,48 @@ def test_init_creates_no_cluster_while_its_cluster_file_exists(start_cluster, tm
     path.unlink()
     cluster.run_command("init", "--cluster-file", path)
     assert path.read_text() != seeds
+
+
+def run_init(cluster, directory, seeds, timeout="60s"):
+    """Runs `init` in `directory` with the default cluster file."""
+    command = cluster.make_client_command(["init", "--seeds", seeds, "--timeout", timeout])
+    command.remove("RPSTORE_CLUSTER_FILE=none")
+    return subprocess.run(command, cwd=directory, capture_output=True, text=True, timeout=180)
+
+
+def test_default_cluster_file_guards_only_its_own_nodes(start_cluster, tmp_path):
+    staging, production = start_cluster(4, initialize=False), start_cluster(initialize=False)
+    directory = tmp_path / "operator"
+    directory.mkdir()
+    for cluster in staging, production, staging:
+        assert run_init(cluster, directory, cluster.nodes[0].address).returncode == 0
+    cluster_ids = [cluster.get_status()["cluster_id"] for cluster in (staging, production)]
+    paths = [directory / f"rpstore-{cluster_id}.cluster" for cluster_id in cluster_ids]
+    assert sorted(directory.iterdir()) == sorted(paths)
+    for cluster_id, path in zip(cluster_ids, paths):
+        assert cluster_id in staging.run_command("status", "--seeds", path.read_text()).stdout
+
+    for node in staging.nodes:
+        node.kill()
+    for node in staging.nodes:
+        node.wipe_disk()
+        node.start()
+    wait_until(lambda: staging.get_status()["nodes_up"] == 4, "the empty nodes have met")
+    # At least one of the nodes is absent from the file, or named there by another spelling.
+    for node in staging.nodes:
+        result = run_init(staging, directory, node.address.replace("127.0.0.1", "localhost"), "3s")
+        assert result.returncode != 0 and paths[0].name in result.stderr
+    assert not staging.get_status()["initialized"]
+    paths[0].unlink()
+    assert run_init(staging, directory, staging.seeds).returncode == 0
+
+
+def test_default_cluster_file_has_the_seeds_that_init_was_given(start_cluster, tmp_path):
+    cluster = start_cluster(initialize=False)
+    seed = cluster.nodes[0].address.replace("127.0.0.1", "localhost")
+    assert run_init(cluster, tmp_path, seed).returncode == 0
+    [path] = tmp_path.glob("rpstore-*.cluster")
+    assert path.read_text() == f"{cluster.get_status()['seeds']},{seed}\n"
 
 
 def test_python_client_can_pin_its_cluster(cluster, rpstore):
