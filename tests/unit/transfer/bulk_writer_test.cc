@@ -23,7 +23,8 @@ namespace {
 class DelayingNode {
  public:
   // The first `delay_counts[key]` puts of a key end as outcome_unknown, and arrive again in Stop.
-  // Requests that contain `slow_key` are answered only after kReplyDelay.
+  // Every attempt of the first put of `slow_key` ends as outcome_unknown, so that its batch holds
+  // back the low-water mark until its timeout.
   DelayingNode(std::map<std::string, int> delay_counts, std::string slow_key)
       : delay_counts_(std::move(delay_counts)), slow_key_(std::move(slow_key)) {
     RP_CHECK(transport_->Listen(address_).ok());
@@ -34,6 +35,8 @@ class DelayingNode {
 
   const std::string& address() const { return address_; }
   std::size_t delayed_put_count() const { return delayed_puts_.size(); }
+  // Counts the puts that were numbered after that of `slow_key`, and sent while it was pending.
+  std::size_t overlapping_put_count() const { return overlapping_put_count_; }
 
   // Delivers the delayed puts and returns the records. Must precede destruction.
   std::map<std::string, std::string> Stop() {
@@ -44,25 +47,23 @@ class DelayingNode {
   }
 
  private:
-  // Longer than BulkWriter's first two retry delays together.
-  static constexpr std::chrono::milliseconds kReplyDelay{500};
-
   void HandleWrite(const Incoming& incoming) {
     wire::WriteRequest request;
     RP_CHECK(incoming.ParseBody(request));
     low_water_mark_ = std::max(low_water_mark_, request.low_water_mark());
     wire::WriteReply reply;
-    Duration delay{};
     for (const wire::Mutation& put : request.mutations()) {
       reply.add_codes(ToInteger(ReceivePut(put)));
-      if (put.key() == slow_key_) delay = kReplyDelay;
+      if (put.sequence() > slow_sequence_ && request.low_water_mark() <= slow_sequence_) {
+        ++overlapping_put_count_;
+      }
     }
-    timers_.push_back(loop_->Schedule(delay, [this, token = incoming.reply_token, reply] {
-      transport_->Reply(token, reply, {});
-    }));
+    transport_->Reply(incoming.reply_token, reply, {});
   }
 
   StatusCode ReceivePut(const wire::Mutation& put) {
+    if (put.key() == slow_key_ && slow_sequence_ == 0) slow_sequence_ = put.sequence();
+    if (put.sequence() == slow_sequence_) return StatusCode::kOutcomeUnknown;
     // A final refusal after an unanswered attempt makes the client stop resending.
     if (delayed_puts_.contains(put.sequence())) return StatusCode::kDiskFull;
     if (delay_counts_[put.key()]-- > 0) {
@@ -81,6 +82,8 @@ class DelayingNode {
 
   std::map<std::string, int> delay_counts_;
   const std::string slow_key_;
+  std::uint64_t slow_sequence_ = 0;
+  std::size_t overlapping_put_count_ = 0;
   std::map<std::uint64_t, wire::Mutation> delayed_puts_;  // By sequence number.
   absl::flat_hash_set<std::uint64_t> applied_sequences_;
   std::uint64_t low_water_mark_ = 0;
@@ -88,12 +91,13 @@ class DelayingNode {
   const std::string address_ = PickFreeAddress();
   const std::unique_ptr<EventLoop> loop_ = EventLoop::Create({}).value();
   const std::unique_ptr<Transport> transport_ = Transport::Create(*loop_, {.self = NodeId{1}});
-  std::vector<std::unique_ptr<Timer>> timers_;
   std::thread thread_;
 };
 
-// The first retry of "contended" is delayed while the second batch, which has lower sequence
-// numbers, is pending.
+// The first batch fails while the second one is pending. A retry of "contended" that is sent then
+// stays above the low-water mark for as long as the second batch lasts, and its delayed copy could
+// overwrite "new". That takes a timeout above the two minutes for which a client waits for an
+// unanswered attempt, so the test requires that no retry is sent then.
 TEST(BulkWriterTest, DelayedRetryDoesNotOverwriteALaterPut) {
   DelayingNode node({{"retried", 1}, {"contended", 2}}, "slow");
   const auto client =
@@ -105,10 +109,15 @@ TEST(BulkWriterTest, DelayedRetryDoesNotOverwriteALaterPut) {
       {"stored", "value"},         {"retried", "value"},
       {"contended", "old"},        {"first batch's end", batch_sized_value},
       {"slow", batch_sized_value}, {"contended", "new"}};
-  for (const auto& [key, value] : puts) EXPECT_TRUE(writer.Add(key, value, 0).ok());
+  for (const auto& [key, value] : puts) {
+    // The second batch thus times out after the first.
+    if (key == "slow") std::this_thread::sleep_for(std::chrono::milliseconds(1500));
+    EXPECT_TRUE(writer.Add(key, value, 0).ok());
+  }
   EXPECT_TRUE(writer.Flush().ok());
 
   EXPECT_EQ(node.Stop()["contended"], "new");
+  EXPECT_EQ(node.overlapping_put_count(), 0);
   EXPECT_EQ(node.delayed_put_count(), 3);
   EXPECT_EQ(writer.stored_count(), puts.size());
 }
