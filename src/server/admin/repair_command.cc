@@ -127,7 +127,9 @@ class Repair : public std::enable_shared_from_this<Repair> {
       if (!group.GetBestReplica().withheld().empty()) {
         // An abandoned handoff withholds its range for a moment.
         if (!executed_.empty()) return SchedulePass();
-        return Reply(fmt::format("group {} is still confirming its ranges", FormatHexId(id)));
+        const Status leases = CheckDeadLeasesHaveExpired(invocation_->context.membership, survey_);
+        return Reply(fmt::format("group {} is still confirming its ranges{}", FormatHexId(id),
+                                 leases.ok() ? "" : ", and " + leases.message()));
       }
       if (group.IsAvailable()) continue;
       // The survey may have met a transfer of the leadership.
