@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "group/wire_position.h"
+#include "raft/codec.h"
 
 namespace rpstore::replication {
 namespace {
@@ -148,6 +149,10 @@ void MemberTracker::HandleProbe(const Peer& sender, const wire::MemberProbe& pro
   reply.set_sender_is_voter(log.GetConfigurationAt(raft_.commit_index()).IsVoter(context_.self()));
   reply.set_verified(raft_.verified());
   reply.set_damaged(is_damaged);
+  if (!reply.is_member()) {
+    *reply.mutable_term_history() =
+        raft::EncodeTermHistory(log.term_history().GetPrefix(raft_.commit_index()));
+  }
   if (!raft_.IsFenced(sender.id)) reply.set_unfenced_incarnation(probe.incarnation());
 }
 

@@ -68,10 +68,11 @@ RaftReplica::~RaftReplica() {
 }
 
 GroupRoute RaftReplica::GetRoute() const {
-  raft::LogBase committed = raft_.log().GetBaseAt(raft_.commit_index());
+  const raft::Log& log = raft_.log();
+  const LogPosition commit = raft_.GetCommitPosition();
   GroupRoute route{
-      group_, raft::ComputeRouteVersion(committed.position.term, committed.configuration_index),
-      std::move(committed.configuration.voters), raft_.leader(), raft_.term()};
+      group_, raft::ComputeRouteVersion(commit.term, log.GetConfigurationIndexAt(commit.index)),
+      log.GetConfigurationAt(commit.index).voters, raft_.leader(), raft_.term()};
   const std::vector<NodeId>& fenced = raft_.fenced();
   route.fenced.assign(fenced.end() - std::min(std::ssize(fenced), kMaxFencedNodesPerRoute),
                       fenced.end());
@@ -192,6 +193,9 @@ void RaftReplica::RequestConfirmation() {
 // Then it is a survivor of any removal of this node, and answers no probe once it has taken part.
 void RaftReplica::HandleProbeReply(NodeId sender, const wire::MemberProbeReply& reply) {
   members_.HandleProbeReply(sender, reply);
+  if (const auto history = raft::DecodeTermHistory(reply.term_history())) {
+    has_contradicted_commit_ |= IsContradictedBy(*history, DecodePosition(reply.commit()).index);
+  }
   if (reply.verified() && reply.is_member() && raft_.log().configuration().IsVoter(sender) &&
       Incarnation{reply.unfenced_incarnation()} == raft_.incarnation()) {
     ConfirmRestart();
@@ -278,7 +282,7 @@ void RaftReplica::HandleRaftMessage(raft::Message message, SenderState sender_st
   if (!message.entries.empty() && (is_backlogged || context_.log_memory_exhausted)) {
     return context_.runtime.HitProbe("group.append_dropped");  // The leader repeats it.
   }
-  if (IsTruncatedByRecovery(message) && !RetainCopy(CopyReason::kSuperseded)) {
+  if (const auto reason = FindReasonToRetain(message); reason && !RetainCopy(*reason)) {
     return context_.runtime.HitProbe("group.truncation_awaits_copy");
   }
   if (message.kind == raft::MessageKind::kTimeoutNow) transfer_term_ = message.term + 1;
@@ -461,11 +465,8 @@ void RaftReplica::ExecuteEffects() {
 }
 
 void RaftReplica::PublishRouteChange() {
-  const LogIndex latest_index = raft_.log().configuration_index();
   const std::tuple route(raft_.leader(), raft_.term(),
-                         latest_index <= raft_.commit_index()
-                             ? latest_index
-                             : raft_.log().GetBaseAt(raft_.commit_index()).configuration_index);
+                         raft_.log().GetConfigurationIndexAt(raft_.commit_index()));
   if (route == published_route_) return;
   const auto [previous_leader, previous_term, previous_index] =
       std::exchange(published_route_, route);

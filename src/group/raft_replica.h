@@ -96,6 +96,11 @@ class RaftReplica final : public Replica {
   std::vector<CopySource> ListPendingCopies() const;
   // Returns whether `term` belongs to a forced recovery of which the log has no entry.
   bool PredatesRecovery(Term term) const;
+  // Returns whether the committed log that `history` describes up to `last` lacks an entry that
+  // this replica knows to be committed.
+  bool IsContradictedBy(const raft::TermHistory& history, LogIndex last) const;
+  // Whether a member's probe reply has shown that.
+  bool has_contradicted_commit() const { return has_contradicted_commit_; }
 
   const raft::Raft& raft() const { return raft_; }
   std::size_t GetUnappliedBytes() const { return applier_.GetUnappliedBytes(); }
@@ -139,7 +144,7 @@ class RaftReplica final : public Replica {
   void StartCopy(CopyReason reason, LogIndex last_index);
   void WritePendingCopy(CopyKey key);
   std::vector<KeyRange> ListCopyRanges(LogIndex last_index) const;
-  bool IsTruncatedByRecovery(const raft::Message& message) const;
+  std::optional<CopyReason> FindReasonToRetain(const raft::Message& message) const;
 
   HostContext& context_;
   const GroupId group_;
@@ -170,6 +175,7 @@ class RaftReplica final : public Replica {
   // The last rebuild ended `has_wrong_contents_` although it had found no damaged file.
   bool has_unlocated_damage_ = false;
   bool diverged_ = false;
+  bool has_contradicted_commit_ = false;
   bool closing_ = false;
   std::set<NodeId> damaged_peers_;
   // When each member last asked this damaged replica for a snapshot in order to catch up.

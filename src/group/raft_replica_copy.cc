@@ -94,15 +94,27 @@ bool RaftReplica::PredatesRecovery(Term term) const {
   return raft::GetGeneration(raft_.log().GetLastPosition().term) < raft::GetGeneration(term);
 }
 
-// A restarted replica does not know which of its entries are committed, so Raft would truncate
-// acknowledged ones without reporting a divergence.
-bool RaftReplica::IsTruncatedByRecovery(const raft::Message& message) const {
-  return message.kind == raft::MessageKind::kAppend && PredatesRecovery(message.term) &&
-         absl::c_any_of(message.entries, [this](const raft::Entry& entry) {
-           const LogIndex index = entry.position.index;
-           return index > raft_.commit_index() && index <= raft_.log().GetLastIndex() &&
-                  !raft_.log().Contains(entry.position);
-         });
+bool RaftReplica::IsContradictedBy(const raft::TermHistory& history, LogIndex last) const {
+  return history.Contradicts(raft_.GetKnownCommitPosition(), last);
+}
+
+// The commit index of a restarted replica begins at its checkpoint, so Raft would truncate
+// acknowledged entries without reporting a divergence.
+std::optional<CopyReason> RaftReplica::FindReasonToRetain(const raft::Message& message) const {
+  if (message.kind != raft::MessageKind::kAppend) return std::nullopt;
+  const auto truncates_log_through = [&](LogIndex last) {
+    return absl::c_any_of(message.entries, [&](const raft::Entry& entry) {
+      const LogIndex index = entry.position.index;
+      return index > raft_.commit_index() && index <= last && !raft_.log().Contains(entry.position);
+    });
+  };
+  if (PredatesRecovery(message.term) && truncates_log_through(raft_.log().GetLastIndex())) {
+    return CopyReason::kSuperseded;
+  }
+  if (message.term >= raft_.term() && truncates_log_through(raft_.GetKnownCommitPosition().index)) {
+    return CopyReason::kDiverged;
+  }
+  return std::nullopt;
 }
 
 }  // namespace rpstore::replication

@@ -268,6 +268,9 @@ std::optional<CopyReason> ReplicaSlot::FindReasonToRetain(const StoredReplica& s
       !replica_->raft().log().Contains(position)) {
     return CopyReason::kSuperseded;
   }
+  if (replica_->IsContradictedBy(snapshot.raft_state.base.term_history, position.index)) {
+    return CopyReason::kDiverged;
+  }
   // The replica's own files may be the last readable copy of some records.
   if (snapshot.damaged && !replica_->has_wrong_contents()) return CopyReason::kDamage;
   return std::nullopt;
@@ -283,6 +286,7 @@ std::optional<CopyReason> ReplicaSlot::FindReasonToRetain(const Removal& removal
   }
   // The position of a later generation is higher than this log's end, whichever has more entries.
   if (replica_->PredatesRecovery(removal.position.term)) return CopyReason::kSuperseded;
+  if (replica_->has_contradicted_commit()) return CopyReason::kDiverged;
   if (removal.retains_state) return CopyReason::kDamage;
   return std::nullopt;
 }

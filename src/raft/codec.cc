@@ -216,13 +216,14 @@ Result<Message> DecodeMessage(const wire::RaftMessage& encoded, std::string_view
 std::vector<Slice> EncodeLogWrite(const LogWrite& write) {
   wire::RaftRecord header;
   if (write.hard_state) *header.mutable_hard_state() = ToWire(*write.hard_state);
+  header.set_commit_index(ToInteger(write.commit_index));
   return EncodeRecord(header, write.entries);
 }
 
 Result<LogWrite> DecodeLogWrite(std::string_view record) {
   wire::RaftRecord header;
   return DecodeRecord(record, header).map([&](std::vector<Entry> entries) {
-    LogWrite write{.entries = std::move(entries)};
+    LogWrite write{.entries = std::move(entries), .commit_index = LogIndex{header.commit_index()}};
     if (header.has_hard_state()) write.hard_state = FromWire(header.hard_state());
     return write;
   });
@@ -232,6 +233,7 @@ std::string EncodeDurableState(const DurableState& state) {
   wire::RaftRecord header;
   *header.mutable_hard_state() = ToWire(state.hard_state);
   *header.mutable_base() = EncodeLogBase(state.base);
+  header.set_commit_index(ToInteger(state.commit_index));
   std::string bytes;
   for (const Slice& part : EncodeRecord(header, state.entries)) bytes += part.view();
   return bytes;
@@ -244,7 +246,8 @@ Result<DurableState> DecodeDurableState(std::string_view bytes) {
   if (!entries || !base || !StartsAfter(*entries, base->position)) {
     return MakeMalformedError("checkpoint");
   }
-  return DurableState{FromWire(header.hard_state()), std::move(*base), std::move(*entries)};
+  return DurableState{FromWire(header.hard_state()), std::move(*base), std::move(*entries),
+                      LogIndex{header.commit_index()}};
 }
 
 wire::RaftLogBase EncodeLogBase(const LogBase& base) {
@@ -257,6 +260,7 @@ wire::RaftLogBase EncodeLogBase(const LogBase& base) {
     record.set_node(ToInteger(node));
     EncodeVerification(verification, record);
   }
+  *encoded.mutable_term_history() = EncodeTermHistory(base.term_history);
   return encoded;
 }
 
@@ -267,7 +271,31 @@ Result<LogBase> DecodeLogBase(const wire::RaftLogBase& encoded) {
   for (const wire::RaftVerificationRecord& record : encoded.verification_records()) {
     base.verification_records[NodeId{record.node()}] = DecodeVerification(record);
   }
+  Result<TermHistory> history = DecodeTermHistory(encoded.term_history());
+  if (!history) return MakeError(history.error());
+  if (!history->starts().empty() && (history->starts().back().term != base.position.term ||
+                                     history->starts().back().index > base.position.index)) {
+    return MakeMalformedError("log base");
+  }
+  base.term_history = std::move(*history);
   return base;
+}
+
+wire::RaftTermHistory EncodeTermHistory(const TermHistory& history) {
+  wire::RaftTermHistory encoded;
+  for (const LogPosition start : history.starts()) *encoded.add_starts() = ToWire(start);
+  return encoded;
+}
+
+Result<TermHistory> DecodeTermHistory(const wire::RaftTermHistory& encoded) {
+  std::vector<LogPosition> starts;
+  for (const wire::RaftPosition& start : encoded.starts()) {
+    if (!starts.empty() && LogIndex{start.index()} <= starts.back().index) {
+      return MakeMalformedError("term history");
+    }
+    starts.push_back(FromWire(start));
+  }
+  return TermHistory(std::move(starts));
 }
 
 Slice EncodeConfiguration(const Configuration& configuration) {

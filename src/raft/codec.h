@@ -27,6 +27,8 @@ Result<DurableState> DecodeDurableState(std::string_view bytes);
 
 wire::RaftLogBase EncodeLogBase(const LogBase& base);
 Result<LogBase> DecodeLogBase(const wire::RaftLogBase& encoded);
+wire::RaftTermHistory EncodeTermHistory(const TermHistory& history);
+Result<TermHistory> DecodeTermHistory(const wire::RaftTermHistory& encoded);
 
 // The payloads of kConfiguration and kVerification entries.
 Slice EncodeConfiguration(const Configuration& configuration);

@@ -1,5 +1,7 @@
 #include "raft/durable_state.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 
 namespace rpstore::raft {
@@ -13,7 +15,10 @@ DurableState DurableState::ForNewGroup(Configuration configuration) {
 
 Status DurableState::Replay(LogWrite write) {
   if (write.hard_state) hard_state = std::move(*write.hard_state);
-  if (write.entries.empty()) return Status::Ok();
+  if (write.entries.empty()) {
+    commit_index = std::max(commit_index, write.commit_index);
+    return Status::Ok();
+  }
   const LogIndex first = write.entries.front().position.index;
   const LogIndex last_stored = base.position.index + entries.size();
   if (first > last_stored + 1) {
@@ -21,6 +26,7 @@ Status DurableState::Replay(LogWrite write) {
                       "log record starts at index {}, but the log ends at {}", ToInteger(first),
                       ToInteger(last_stored));
   }
+  commit_index = std::max(std::min(commit_index, first - 1), write.commit_index);
   while (!entries.empty() && entries.back().position.index >= first) entries.pop_back();
   for (Entry& entry : write.entries) {
     if (entry.position.index > base.position.index) entries.push_back(std::move(entry));

@@ -9,6 +9,7 @@
 #include "base/slice.h"
 #include "base/verification.h"
 #include "raft/configuration.h"
+#include "raft/term_history.h"
 #include "rpstore/status.h"
 
 namespace rpstore::raft {
@@ -70,6 +71,7 @@ struct LogBase {
   // The entry that introduced `configuration`. It increases with every membership change.
   LogIndex configuration_index{};
   VerificationRecords verification_records;  // Of the members of `configuration`.
+  TermHistory term_history;                  // Up to `position`. Version 0.6.0 has none.
 };
 
 // One WAL record. `entries` replace every stored entry at or after the index of their first.
@@ -77,6 +79,7 @@ struct LogWrite {
   std::uint64_t id = 0;  // The argument of Raft::OnPersisted. It is not stored.
   std::optional<HardState> hard_state;
   std::vector<Entry> entries;
+  LogIndex commit_index{};  // See Raft::GetKnownCommitPosition.
 };
 
 // Everything that Raft keeps in a checkpoint. The default value is an empty replica (a new learner
@@ -85,6 +88,7 @@ struct DurableState {
   HardState hard_state;
   LogBase base;
   std::vector<Entry> entries;  // Consecutive, from base.position.index + 1.
+  LogIndex commit_index{};     // The entries up to it are committed. Later ones may be, too.
 
   // Returns the state of a founding member, with the base at (term 1, index 1). The other founding
   // members may start with the same state or empty.

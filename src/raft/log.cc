@@ -16,7 +16,9 @@ auto FindValueAt(History& history, LogIndex index) {
 
 }  // namespace
 
-Log::Log(const LogBase& base, std::vector<Entry> entries) : compaction_point_(base.position) {
+Log::Log(const LogBase& base, std::vector<Entry> entries)
+    : compaction_point_(base.position), term_history_(base.term_history) {
+  term_history_.Append(base.position);
   configurations_[base.configuration_index] = base.configuration;
   verification_records_[base.position.index] = base.verification_records;
   for (Entry& entry : entries) Append(std::move(entry));
@@ -36,11 +38,16 @@ const Configuration& Log::GetConfigurationAt(LogIndex index) const {
   return FindValueAt(configurations_, index)->second;
 }
 
+LogIndex Log::GetConfigurationIndexAt(LogIndex index) const {
+  RP_CHECK(index >= compaction_point_.index);
+  return FindValueAt(configurations_, index)->first;
+}
+
 LogBase Log::GetBaseAt(LogIndex index) const {
   const LogPosition position = GetPosition(index);
   const auto current = FindValueAt(configurations_, index);
   LogBase base{position, current->second, current->first,
-               FindValueAt(verification_records_, index)->second};
+               FindValueAt(verification_records_, index)->second, term_history_.GetPrefix(index)};
   std::erase_if(base.verification_records, [&base](const auto& record) {
     return base.configuration.FindMember(record.first) == nullptr;
   });
@@ -105,6 +112,7 @@ void Log::Append(Entry entry) {
     configurations_[entry.position.index] = std::move(*configuration);
   }
   if (entry.type == EntryType::kVerification) UpdateVerificationRecords(entry);
+  term_history_.Append(entry.position);
   size_bytes_ += GetEntryBytes(entry);
   entries_.push_back(std::move(entry));
 }
@@ -115,6 +123,7 @@ void Log::TruncateFrom(LogIndex first) {
     size_bytes_ -= GetEntryBytes(entries_.back());
     entries_.pop_back();
   }
+  term_history_.TruncateFrom(first);
   configurations_.erase(configurations_.lower_bound(first), configurations_.end());
   verification_records_.erase(verification_records_.lower_bound(first),
                               verification_records_.end());
@@ -127,6 +136,7 @@ void Log::CompactThrough(LogIndex last) {
     size_bytes_ -= GetEntryBytes(entries_.front());
     entries_.pop_front();
   }
+  term_history_.CompactThrough(compaction_point_.index);
   configurations_.erase(configurations_.begin(),
                         FindValueAt(configurations_, compaction_point_.index));
   verification_records_.erase(verification_records_.begin(),

@@ -25,9 +25,10 @@ class Log {
 
   // Requires compaction_point().index < index <= GetLastIndex().
   const Entry& GetEntry(LogIndex index) const;
-  // These three require compaction_point().index <= index <= GetLastIndex().
+  // These four require compaction_point().index <= index <= GetLastIndex().
   LogPosition GetPosition(LogIndex index) const;
   const Configuration& GetConfigurationAt(LogIndex index) const;
+  LogIndex GetConfigurationIndexAt(LogIndex index) const;
   LogBase GetBaseAt(LogIndex index) const;
   // Returns whether `position` is the compaction point or an entry.
   bool Contains(LogPosition position) const;
@@ -44,6 +45,7 @@ class Log {
   // The latest record of `node`, which may be uncommitted, or an empty value.
   Verification GetVerificationRecord(NodeId node) const;
   bool HasVerificationRecords() const { return !verification_records_.rbegin()->second.empty(); }
+  const TermHistory& term_history() const { return term_history_; }
 
   void Append(Entry entry);
   // Removes the entries at and after `first`.
@@ -59,6 +61,7 @@ class Log {
   // Never empty. The first key is at most compaction_point_.index.
   std::map<LogIndex, Configuration> configurations_;
   std::map<LogIndex, VerificationRecords> verification_records_;  // Likewise.
+  TermHistory term_history_;
   std::size_t size_bytes_ = 0;
 };
 

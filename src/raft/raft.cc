@@ -32,6 +32,7 @@ Raft::Raft(const Options& options, DurableState state)
       log_(state.base, std::move(state.entries)),
       commit_index_(state.base.position.index),
       applied_index_(commit_index_),
+      recovered_commit_index_(std::min(state.commit_index, log_.GetLastIndex())),
       verified_(options.verified || IsBugPlanted("trust_old_disk")),
       verification_(options.verification),
       persisted_index_(log_.GetLastIndex()),
@@ -169,7 +170,9 @@ void Raft::MarkHardStateChanged() { hard_state_write_id_ = next_write_id_; }
 std::optional<LogWrite> Raft::TakeWrite() {
   const bool hard_state_changed = hard_state_write_id_ == next_write_id_;
   if (!hard_state_changed && written_index_ == log_.GetLastIndex()) return std::nullopt;
-  LogWrite write{.id = next_write_id_++, .entries = log_.CopyEntries(written_index_ + 1)};
+  LogWrite write{.id = next_write_id_++,
+                 .entries = log_.CopyEntries(written_index_ + 1),
+                 .commit_index = GetKnownCommitPosition().index};
   if (hard_state_changed) write.hard_state = hard_state_;
   written_index_ = log_.GetLastIndex();
   pending_writes_.push_back({write.id, written_index_, tick_count_});
@@ -207,6 +210,7 @@ void Raft::AppendToLog(Entry entry) {
 
 void Raft::TruncateLogFrom(LogIndex first) {
   log_.TruncateFrom(first);
+  recovered_commit_index_ = std::min(recovered_commit_index_, first - 1);
   persisted_index_ = std::min(persisted_index_, first - 1);
   written_index_ = std::min(written_index_, first - 1);
   for (PendingWrite& write : pending_writes_)
@@ -257,7 +261,10 @@ void Raft::FenceNode(NodeId node, FenceKind kind) {
 
 DurableState Raft::GetDurableState(const LogBase& base) const {
   DurableState state{.hard_state = hard_state_, .base = base};
-  if (log_.Contains(base.position)) state.entries = log_.CopyEntries(base.position.index + 1);
+  if (log_.Contains(base.position)) {
+    state.entries = log_.CopyEntries(base.position.index + 1);
+    state.commit_index = GetKnownCommitPosition().index;
+  }
   return state;
 }
 

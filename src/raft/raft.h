@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 #include <deque>
@@ -181,6 +182,11 @@ class Raft {
   const Log& log() const { return log_; }
   LogIndex commit_index() const { return commit_index_; }
   LogPosition GetCommitPosition() const { return log_.GetPosition(commit_index_); }
+  // Includes the commits that an earlier run has stored with its log writes. It serves only to
+  // notice a loss: no decision of Raft depends on it.
+  LogPosition GetKnownCommitPosition() const {
+    return log_.GetPosition(std::max(commit_index_, recovered_commit_index_));
+  }
   // The other members, on a leader. A learner is ready for promotion once its verified_match_index
   // is near commit_index().
   const std::vector<Progress>& followers() const { return followers_; }
@@ -287,6 +293,7 @@ class Raft {
   NodeId leader_{};
   LogIndex commit_index_{};
   LogIndex applied_index_{};
+  LogIndex recovered_commit_index_{};  // At most the last index.
   bool verified_ = false;
   Verification verification_;
   bool is_campaign_suspended_ = false;

@@ -4,6 +4,8 @@ import mmap
 import shutil
 from dataclasses import replace
 
+import pytest
+
 from harness import Cluster, Node, get_binary_path, wait_until
 from previous_release import get_previous_binary_path, use_binary
 
@@ -80,7 +82,9 @@ def test_copy_cannot_share_the_witness_of_its_running_original(cluster):
     assert "this node already runs on this machine" in error
 
 
-def test_write_that_a_memory_snapshot_loses_is_reported_and_salvaged(start_cluster, tmp_path):
+@pytest.mark.parametrize("reboots_leader", [False, True])
+def test_write_that_a_memory_snapshot_loses_is_reported_and_salvaged(start_cluster, tmp_path,
+                                                                     reboots_leader):
     cluster = start_cluster(4)
     leader, reverted_node, lagging_node = cluster.find_replicas("key")
     lagging_node.kill()
@@ -90,7 +94,12 @@ def test_write_that_a_memory_snapshot_loses_is_reported_and_salvaged(start_clust
     witness_bytes = witness_path.read_bytes()
     reverted_node.start()
     cluster.run_command("insert", "key", "value")
-    leader.pause()
+    if reboots_leader:
+        cluster.run_command("put", "key", "value")  # Its log record stores the earlier commit.
+        leader.kill()
+        leader.delete_witness()
+    else:
+        leader.pause()
 
     reverted_node.kill()
     reverted_node.wipe_disk()
@@ -103,7 +112,10 @@ def test_write_that_a_memory_snapshot_loses_is_reported_and_salvaged(start_clust
     lagging_node.start()
     wait_until(lambda: cluster.run_command("get", "key", check=False).returncode == 1,
                "the other two replicas serve without the write")
-    leader.resume()
+    if reboots_leader:
+        leader.start()
+    else:
+        leader.resume()
     wait_until(lambda: any(problem["kind"] == "diverged_copy"
                            for problem in cluster.get_status()["problems"]),
                "status reports the retained copy")

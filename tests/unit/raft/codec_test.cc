@@ -90,6 +90,53 @@ TEST_F(VerificationCodecTest, CheckpointAtAnyIndexRestoresTheRecordsOfTheLog) {
   EXPECT_TRUE(log.HasVerificationRecords());
 }
 
+TEST_F(VerificationCodecTest, CheckpointRemembersTheLatestTermsOfCompactedEntries) {
+  Log log(DurableState::ForNewGroup({.voters = MakePeers({kA})}).base, {});
+  std::vector<LogPosition> positions{kFoundingPosition};
+  for (int count = 0; count < kCaseCount; ++count) {
+    positions.push_back({positions.back().term + random_() % 2, log.GetLastIndex() + 1});
+    log.Append({positions.back(), EntryType::kNoOp});
+    const LogIndex first = log.compaction_point().index;
+    const LogIndex index = first + random_() % (log.GetLastIndex() - first + 1);
+    if (random_() % 8 == 0) {
+      log.TruncateFrom(index + 1);
+      positions.resize(ToInteger(index));
+    }
+    const DurableState state =
+        DecodeDurableState(
+            EncodeDurableState({{}, log.GetBaseAt(index), log.CopyEntries(index + 1), index}))
+            .value();
+    ASSERT_EQ(state.commit_index, index);
+    const TermHistory& history = state.base.term_history;
+    ASSERT_LE(history.starts().size(), TermHistory::kMaxTermCount);
+    for (const LogPosition position : positions) {
+      const bool is_known = position.index <= index &&
+                            position.term + TermHistory::kMaxTermCount > state.base.position.term;
+      ASSERT_FALSE(history.Contradicts(position, index));
+      ASSERT_EQ(history.Contradicts({position.term + 1, position.index}, index), is_known);
+    }
+    ASSERT_TRUE(history.Contradicts({state.base.position.term - 1, index + 1}, index));
+    if (random_() % 8 == 0) log = Log(state.base, state.entries);
+    if (random_() % 8 == 0) log.CompactThrough(index);
+  }
+}
+
+TEST(DurableStateTest, ReplayKeepsTheCommitIndexUnlessItsEntryIsReplaced) {
+  DurableState state = DurableState::ForNewGroup({});
+  for (const std::uint64_t index : {2, 3, 4}) {
+    LogWrite write = MakeWrite(index);
+    write.commit_index = LogIndex{index - 1};
+    std::string record;
+    for (const Slice& part : EncodeLogWrite(write)) record += part.view();
+    ASSERT_TRUE(state.Replay(DecodeLogWrite(record).value()).ok());
+  }
+  ASSERT_TRUE(state.Replay({}).ok());
+  ASSERT_TRUE(state.Replay(MakeWrite(5)).ok());  // As version 0.6.0 writes it.
+  EXPECT_EQ(state.commit_index, LogIndex{3});
+  ASSERT_TRUE(state.Replay(MakeWrite(3)).ok());
+  EXPECT_EQ(state.commit_index, LogIndex{2});
+}
+
 TEST(RaftCodecTest, EntriesMustFollowTheMessagePosition) {
   wire::RaftMessage encoded;
   std::vector<Slice> payloads;
