@@ -30,11 +30,23 @@ first vote. And a step of the wall clock, or a pause of a virtual machine, shows
 where it must serve. A sound signal must come from outside the machine's state, such as a hypervisor's generation id; none is read.
 
 The loss is no longer silent if A still knows that it committed the write. When the new leader commits another entry at that index, A retains its copy, `status` reports `diverged_copy`, and
-`rpstore salvage` reads the write. It stays silent if A has restarted and forgotten the commit, if A is replaced or gets a snapshot before it sees the conflict, or if B led and reuses its term.
+`rpstore salvage` reads the write.
+
+At first it stayed silent if A had restarted, had been replaced or needed a snapshot, which are the usual ends of a long absence. Two additions close these. No decision of Raft depends on either, and 0.6.0 ignores both.
+
+- Every log record and checkpoint stores the commit index, for a few bytes and no further sync. The witness would also cover the last write, but not a reboot. One known commit suffices, since the copy has the whole log.
+  Starting Raft at that index was not needed, and would have changed what a restarted replica applies.
+- A log remembers the first index of its latest 32 compacted terms. A snapshot and a probe reply to a former member carry that list, and A compares its commit position with it.
+
+A restarted replica can retain a copy without a loss: it must have learned of a commit from a later term without that term, and then hear from a deposed leader. That costs a warning.
+
+It stays silent if A knows of no lost commit, as when it restarts right after a single write. It also does if B led and reuses its term, and then the logs differ at equal positions. We rejected two partial checks for that.
+A leader that sees an acknowledgment beyond its own log notices only until it has written as much again. A follower that compares repeated entries gets none, because the leader accepts its acknowledgment.
+A checksum chained over all entries would be complete, but changes the format of every entry.
 
 **Peers:** CockroachDB's maintainers say that restoring one node from a backup is not safe, because its Raft state goes back
 ([docs issue 269](https://github.com/cockroachdb/docs/issues/269)). An etcd member with an old data directory sometimes starts, and sometimes panics with `tocommit is out of range`
 ([issue 13509](https://github.com/etcd-io/etcd/issues/13509)).
 
 **Tests:** `test_witness_is_deleted_only_if_the_runtime_directory_changes`, `WitnessTest.StartWithAnotherRuntimeDirectoryDeletesThePreviousWitness`, `WitnessCopyTest`, `OutdatedReleaseWitnessTest`,
-`SupersededReplicaTest`, `test_write_that_a_memory_snapshot_loses_is_reported_and_salvaged` and `RestoredWitnessTest`, whose `MachineThatResumesFromAMemorySnapshotIsNotTrusted` is the expected failure.
+`SupersededReplicaTest`, `MemorySnapshotTest`, `test_write_that_a_memory_snapshot_loses_is_reported_and_salvaged` and `RestoredWitnessTest`, whose `MachineThatResumesFromAMemorySnapshotIsNotTrusted` is the expected failure.

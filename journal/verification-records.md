@@ -37,6 +37,7 @@ message. Each log keeps the latest one per member, and a receiver drops a messag
   one member would count the original and another the copy, and each could elect a leader in the same term.
 - **Divergence without a fence.** An append that contradicts a committed entry was ignored, since a deposed leader can send one. Such a leader cannot have *committed* that
   index, so an append whose commit index covers it proves a loss. The replica then retains its copy.
+- **A lock on the witness.** Two copies that [shared one](bug-shared-witness.md) had the same verification.
 
 ## Cost
 
