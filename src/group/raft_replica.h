@@ -172,8 +172,6 @@ class RaftReplica final : public Replica {
   bool needs_repair_ = false;
   // Reopening the state does not end the need for a repair.
   bool has_wrong_contents_ = false;
-  // The last rebuild ended `has_wrong_contents_` although it had found no damaged file.
-  bool has_unlocated_damage_ = false;
   bool diverged_ = false;
   bool has_contradicted_commit_ = false;
   bool closing_ = false;
