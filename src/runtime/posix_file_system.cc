@@ -137,7 +137,7 @@ class PosixMapping final : public MappedFile {
 };
 
 Result<std::shared_ptr<PosixFile>> OpenAndLock(const std::string& path, int flags) {
-  const auto file = PosixFile::Open(path, flags);
+  auto file = PosixFile::Open(path, flags);
   // A killed process keeps its locks until the kernel has freed its memory.
   constexpr int kAttemptCount = 100;
   constexpr std::chrono::milliseconds kRetryDelay{20};
