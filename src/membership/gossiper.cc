@@ -147,12 +147,17 @@ Status Gossiper::MergeMessage(const wire::GossipMessage& message, NodeId sender,
                               const std::string& called_address) {
   const Peer& self = view_.self().peer;
   if (sender == self.id) view_.duplicates().ConfirmDuplicate(message.address());
-  // Otherwise this cluster would count a node that never joins it.
-  if (message.required_cluster_id() != 0 && view_.cluster_id() != ClusterId{} &&
+  if (view_.cluster_id() == ClusterId{}) UpdateWaitingNode(message);
+  // Otherwise this node's cluster, or one that init creates later, would place replicas on a node
+  // that never joins it.
+  if (message.required_cluster_id() != 0 &&
       ClusterId{message.required_cluster_id()} != view_.cluster_id()) {
     return MakeStatus(StatusCode::kUnavailable,
-                      "{} is in cluster {:016x}, but the caller's --join names cluster {:016x}",
-                      self.address, ToInteger(view_.cluster_id()), message.required_cluster_id());
+                      "{} is in {}, but the caller's --join names cluster {:016x}", self.address,
+                      view_.cluster_id() == ClusterId{}
+                          ? "no cluster"
+                          : fmt::format("cluster {:016x}", ToInteger(view_.cluster_id())),
+                      message.required_cluster_id());
   }
   if (view_.cluster_id() != ClusterId{} ||
       join_policy_.AllowsMessage(message, sender, called_address)) {
@@ -176,6 +181,15 @@ Status Gossiper::MergeMessage(const wire::GossipMessage& message, NodeId sender,
     spdlog::warn("{}", refusal.message());
   }
   return refusal;
+}
+
+void Gossiper::UpdateWaitingNode(const wire::GossipMessage& message) {
+  if (message.address().empty()) return;  // Only probes and their replies have one.
+  if (message.required_cluster_id() != 0) {
+    waiting_node_ = {message.address(), ClusterId{message.required_cluster_id()}};
+  } else if (waiting_node_ && waiting_node_->address == message.address()) {
+    waiting_node_.reset();
+  }
 }
 
 void Gossiper::RunRound() {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,12 @@ namespace rpstore {
 // unknown seeds are probed, which heals partitions.
 class Gossiper {
  public:
+  // A node without a cluster whose --join names one.
+  struct WaitingNode {
+    std::string address;
+    ClusterId required_cluster_id{};
+  };
+
   Gossiper(Runtime& runtime, Transport& transport, Metrics& metrics, ClusterView& view,
            const JoinPolicy& join_policy);
   ~Gossiper();
@@ -30,6 +37,9 @@ class Gossiper {
   // See Membership::ReportSilence.
   void ReportSilence(NodeId node, Duration silence);
   std::vector<std::string> ListForeignAddresses() const;
+  // The last such node that this one has heard from while it had no cluster itself. Silence does
+  // not clear it; only a message without an id from the same address does.
+  const std::optional<WaitingNode>& waiting_node() const { return waiting_node_; }
 
  private:
   struct Neighbor {
@@ -48,6 +58,7 @@ class Gossiper {
   // Merges `message` unless the join policy forbids it. See JoinPolicy::AllowsMessage.
   Status MergeMessage(const wire::GossipMessage& message, NodeId sender,
                       const std::string& called_address);
+  void UpdateWaitingNode(const wire::GossipMessage& message);
   void RunRound();
   void RotateNeighbors();
   void SelectNeighbors();
@@ -87,6 +98,7 @@ class Gossiper {
   SilenceMonitor silence_monitor_;
   // By address: when a node of another cluster last answered there.
   std::map<std::string, TimePoint> foreign_reply_times_;
+  std::optional<WaitingNode> waiting_node_;
   std::uint64_t round_count_ = 0;
   TimePoint last_push_time_;
   TimePoint next_warning_time_;

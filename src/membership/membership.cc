@@ -75,10 +75,19 @@ class GossipMembership final : public Membership {
   bool IsGroupRetired(GroupId group) const override { return view_.IsGroupRetired(group); }
   std::vector<std::string> GetJoinAddresses() const override { return join_policy_.addresses(); }
   Status CheckMayInitialize() const override {
-    if (join_policy_.required_cluster_id() == ClusterId{}) return Status::Ok();
-    return MakeStatus(StatusCode::kAlreadyExists,
-                      "{} waits to join cluster {:016x}, which its --join names",
-                      self().peer.address, ToInteger(join_policy_.required_cluster_id()));
+    const auto make_refusal = [](const std::string& address, ClusterId id,
+                                 const std::string& advice) {
+      return MakeStatus(StatusCode::kAlreadyExists,
+                        "{} waits to join cluster {:016x}, which its --join names{}", address,
+                        ToInteger(id), advice);
+    };
+    if (const ClusterId id = join_policy_.required_cluster_id(); id != ClusterId{}) {
+      return make_refusal(self().peer.address, id, "");
+    }
+    const std::optional<Gossiper::WaitingNode>& node = gossiper_.waiting_node();
+    if (!node) return Status::Ok();
+    return make_refusal(node->address, node->required_cluster_id,
+                        "; if that is no longer so, restart " + self().peer.address);
   }
   bool BelongsToCluster(ClusterId id) const override {
     return id == ClusterId{} || id == cluster_id() || join_policy_.IsProposed(id);

@@ -131,6 +131,28 @@ def test_init_creates_no_cluster_while_its_cluster_file_exists(start_cluster, tm
     assert path.read_text() != seeds
 
 
+def test_paused_node_that_names_a_cluster_prevents_init(start_cluster):
+    cluster = start_cluster(initialize=False)
+    wait_until(lambda: cluster.get_status()["nodes_up"] == 3, "the seeds have met")
+    seeds = cluster.seeds
+    cluster.seeds = f"{'1' * 16}@{seeds}"
+    node = cluster.add_node()
+    cluster.seeds = seeds
+    wait_until(lambda: "is in no cluster" in node.get_process().read_log()
+               or cluster.get_status()["nodes_up"] > 3, "the node has met the others")
+    node.pause()
+    result = cluster.run_command("init", "--timeout", "8s", check=False)
+    node.resume()
+    assert result.returncode != 0 and f"{node.address} waits to join" in result.stderr
+    assert [entry["address"] for entry in cluster.get_status()["nodes"]].count(node.address) == 0
+
+    node.kill()
+    node.command[node.command.index("--join") + 1] = seeds
+    node.start()
+    cluster.run_command("init")
+    cluster.wait_until_healthy()
+
+
 def run_init(cluster, directory, seeds, timeout="60s"):
     """Runs `init` in `directory` with the default cluster file."""
     command = cluster.make_client_command(["init", "--seeds", seeds, "--timeout", timeout])
