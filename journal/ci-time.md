@@ -20,12 +20,14 @@ The figures were taken piece by piece on a saturated machine. Those marked ~ are
 | Its test files | | Eight files in one translation unit | ~125 s became 63 s for one batch |
 | The same build | | No command line, Python module or benchmarks, which no ASan test runs | ~7 minutes |
 | Planted-bug build | ~45 | Only the files with a planted bug are compiled again | ~43 minutes |
-| Planted-bug search | At least 29 | A recorded seed first; four jobs for each bug instead of 32 | Not measured |
+| Planted-bug search | At least 29 | A recorded seed first; four jobs for each bug instead of 32 | 0.9 minutes with current seeds, and 13.8 with outdated ones |
 | The wheel's build | ~10 | ccache with relative paths finds the release objects | 0.9 minutes remain for both packages |
 | C++ tests, release | 16, and the simulator's seeds | None | |
 | C++ tests, ASan | ~130: 6 to 8 times as slow, on 2 samples | The longest start first. One takes about 5 minutes | |
-| pytest | 21, in 43 minutes of a worker's time | Eight workers | |
-| The previous release's program | New: ~40 | The precompiled header is injected into its build | Not measured |
+| pytest | 21, in 43 minutes of a worker's time | Eight workers on 12 CPUs | 10:45 with four workers became 6:15 |
+| The previous release's program | New: 44 | The precompiled header is injected into its build | 33.5 minutes remain |
+
+These add up to an estimated 550 CPU-minutes, with the 12 reserved CPUs counted in full. That is 17 minutes on 32 cores if none idles.
 
 ## clang-tidy
 
@@ -62,4 +64,5 @@ so the scheduler changes the affinity of the other stages' processes when such a
 
 - ccache hashes an existing `.gch` file when it compiles that header again. A build directory whose header was rebuilt therefore shares no objects with a fresh one.
 - GCC rejects a header compiled with `-fPIC` in a file compiled with `-fPIE`, so executables use `-fPIC` too.
-- A planted bug's seed is outdated by most changes of timing.
+- A planted bug's seed is outdated by changes of timing. After a few dozen commits, 10 of 21 still caught their bug.
+- The precompiled header changes which identical functions GCC folds, which caused a false `-Warray-bounds` in one file. That file is compiled without it.

@@ -151,7 +151,7 @@ Failures of later builds, none of them a wrong answer, and none with an expected
 | Test | 0.6.0 | With the fix |
 |---|---|---|
 | `NodesThatFailTogether...AreSoonDown`, offsets 1 to 200 | 16 failed | 0 |
-| `ZoneOfTheLeaderLosesPower`, offsets 1001 to 1300 | 1 failed | Not measured |
+| `ZoneOfTheLeaderLosesPower`, offsets 1001 to 1300 | 1 failed | 0 |
 
 The second column's build also has other changes of 0.7.0, so an offset is another schedule there. The second row is too small a sample to show a gain.
 The evidence for that fix is the deterministic tests of [its cause](bug-owner-omits-siblings.md).

@@ -161,8 +161,8 @@ class Membership {
   // this node knows of any later change of these modes that they knew. `done` may run inline.
   virtual void ReplicateNodeModes(const std::set<NodeId>& nodes, const std::set<NodeId>& recipients,
                                   Callback<const std::set<HostId>&> done) = 0;
-  // Suspects `node` if a group's heartbeats to it have been unanswered for longer than gossip
-  // allows. Its gossip neighbors may have failed together with it.
+  // Reports how long a group's heartbeats to `node` have been unanswered. A silent node is probed,
+  // and suspected unless it replies, since its gossip neighbors may have failed together with it.
   virtual void ReportSilence(NodeId node, Duration silence) = 0;
   virtual void PublishLoad(const NodeLoad& load) = 0;
   // Sends the published load straight to `peer`, which needs it fresher than sampling provides.
