@@ -27,11 +27,17 @@ The [fleet model](../docs/fleet-model.md) with `--tls`, one seed each, with and 
 |---|---|---|---|---|
 | 600 servers lose a zone for 40 s, at 15,000 inserts/s | 0 of 633,441; 1 of 632,637 | 0 | 2.4% | 138,079; 123,323 |
 | 40 servers with `--slowdown 4`, overloaded for 36 s | 15.2%; 18.7% | 0 | 0.5% | 5,825; 5,220 |
+| 600 servers with `--slowdown 4`, overloaded for 36 s, with CPU queues of up to 37 s | 88%; not run | 0 | 1.2% | 214,966; not run |
 
     rpstore_fleet_model cold-start --servers 600 --tls --writers 600 --preload 200000 --scan-rate 50 --ramp-up 3 --warmup 6 \
       --insert-rate 15000 --duration 48 --fault power-loss --fault-target zone --fault-time 8 --fault-duration 60 --messages --probes
     rpstore_fleet_model overload-small --servers 40 --tls --slowdown 4 --insert-rate 4000 --scan-rate 50 --surge-factor 10 \
       --surge-time 6 --surge-duration 36 --warmup 5 --duration 48 --messages --probes
+    rpstore_fleet_model cold-start --servers 600 --tls --writers 600 --preload 200000 --scan-rate 50 --ramp-up 3 --warmup 6 --slowdown 4 \
+      --insert-rate 3000 --surge-factor 8 --surge-time 6 --surge-duration 36 --duration 42 --messages --probes
+
+No lease expired in any of them. The third takes 28 CPU-minutes, and ends soon after its worst queue has exceeded the lease's duration, so a longer overload would probably expire that node's lease.
+Its requests have timed out long before.
 
 The first takes 7 CPU-minutes at a twentieth of the [main job's](main-job.md) insert rate. The lease's traffic does not depend on the load, so its share is lower at the full rate. In a nearly idle cluster
 it is higher: 9.6% of the frames at 3,000 inserts/s, in the first 3 s of a cold start. The differences in failed requests are between two schedules, and no gain.
