@@ -31,10 +31,10 @@ constexpr Duration kRemovedNodeRetention = 60s;
 class GossipMembership final : public Membership {
  public:
   GossipMembership(Runtime& runtime, Transport& transport, Metrics& metrics,
-                   const MembershipOptions& options, SeedList seeds)
+                   MembershipOptions options, SeedList seeds)
       : runtime_(runtime),
         transport_(transport),
-        version_gate_(options.version_gate),
+        version_gate_(std::move(options.version_gate)),
         join_policy_(std::move(seeds)),
         file_(runtime, metrics, GetSavedViewPath(options.directory), kViewFormatVersion),
         view_(runtime, options.self, *version_gate_,
@@ -274,8 +274,8 @@ Result<std::unique_ptr<Membership>> Membership::Start(Runtime& runtime, Transpor
   if (!seeds) return MakeError(seeds.error().AddContext("--join"));
   Status status = runtime.file_system().CreateDirectories(options.directory);
   if (!status.ok()) return MakeError(std::move(status));
-  auto membership =
-      std::make_unique<GossipMembership>(runtime, transport, metrics, options, std::move(*seeds));
+  auto membership = std::make_unique<GossipMembership>(runtime, transport, metrics,
+                                                       std::move(options), std::move(*seeds));
   status = membership->LoadView();
   if (!status.ok()) return MakeError(std::move(status));
   return membership;

@@ -196,6 +196,15 @@ TEST_F(WriteDeadlineTest, PutSucceedsWithAnOutdatedSample) {
   EXPECT_GE(world_.GetProbeCount("client.deadline_refused"), 3);
 }
 
+TEST_F(WriteDeadlineTest, PutThatGetsTheClockTooLateReportsNoOverload) {
+  SimClient& client = cluster_.AddClient({.timeout = 200ms});
+  ASSERT_TRUE(client.Get(kKey));
+  world_.network().SetConditions({.min_latency = 90ms, .max_latency = 90ms});
+  const Status status = client.Put(kKey, "value");
+  EXPECT_EQ(status.code(), StatusCode::kUnavailable) << status.ToString();
+  EXPECT_NE(status.message().find("the leader's clock"), std::string::npos) << status.ToString();
+}
+
 TEST_F(WriteDeadlineTest, CallerDeadlineCoversAFirstInsert) {
   SimClient& inserter = cluster_.AddClient();
   const auto insert = [&](const std::string& key, Duration remaining_time) {

@@ -238,10 +238,16 @@ bool GroupWriter::RefuseParts(TimePoint limit, TimePoint now) {
     // A part that has spent its time on misdirections or misses says nothing of a group that it
     // could be sent to.
     const StatusCode code = part.history.last_error.code();
-    const bool lacks_owner =
-        (code == StatusCode::kMisdirected || part.history.miss_failures.failure_count > 0) &&
-        IsIdle() && !requests_.is_paced();
-    if (code != reason.code() && !lacks_owner) part.history.last_error = reason;
+    const bool could_send = IsIdle() && !requests_.is_paced();
+    const bool lacks_owner = could_send && (code == StatusCode::kMisdirected ||
+                                            part.history.miss_failures.failure_count > 0);
+    if (could_send && !lacks_owner && part.history.refusing_clock.clock_id != 0 &&
+        reason.code() == StatusCode::kOverloaded) {
+      part.history.last_error = {StatusCode::kUnavailable,
+                                 "the leader's clock arrived too late for a second request"};
+    } else if (code != reason.code() && !lacks_owner) {
+      part.history.last_error = reason;
+    }
     dispatcher_.FailPart(part);
   }
   return true;
