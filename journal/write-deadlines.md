@@ -49,4 +49,8 @@ One machine with a load average near 80 on 32 cores, three nodes, 200-byte value
 
 The history checker now rejects an unanswered put or erasure that is ordered after a write that began once it had returned. It agrees with an exhaustive search on every
 valid one of 60,000 random histories. It can miss a late write that follows another unanswered one. In 300 simulator seeds, leaders refused 278 requests as too late.
-A seed that freezes a node's clock is checked without the rule: a leader that is suspended and keeps its term, because no other quorum exists, admits a write late by that long.
+A leader that is suspended and keeps its term, because no other quorum exists, admits a write late by that long. The simulator therefore allows the longest total time for which
+one node's clock was frozen. It first dropped the rule for such seeds, which were nearly half of all.
+
+On real processes, behind a proxy that stalls connections for up to 3 s, with paused and killed nodes and constant handoffs: the client of 0.6.0 left 150 of 12,414 keys with a late
+write, and the new one none of 39,355, also with `addressing broadcast`, through drained nodes of 0.6.0 and over HTTP. On one hot group with relays, it was 51 and none.

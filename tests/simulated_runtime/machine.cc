@@ -80,13 +80,14 @@ WallTime SimulatedMachine::GetWallTime() const {
 }
 
 void SimulatedMachine::FreezeClocks() {
-  has_ever_frozen_clocks_ = true;
   if (!frozen_since_) frozen_since_ = world_.Now();
 }
 
 void SimulatedMachine::UnfreezeClocks() {
-  if (frozen_since_) monotonic_offset_ -= world_.Now() - *frozen_since_;
-  frozen_since_.reset();
+  if (!frozen_since_) return;
+  const Duration frozen_time = world_.Now() - *std::exchange(frozen_since_, std::nullopt);
+  monotonic_offset_ -= frozen_time;
+  total_frozen_time_ += frozen_time;
 }
 
 }  // namespace rpstore

@@ -74,7 +74,8 @@ class SimulatedMachine {
   // Both clocks, and with them all timers, stop until UnfreezeClocks and then lag behind.
   void FreezeClocks();
   void UnfreezeClocks();
-  bool has_ever_frozen_clocks() const { return has_ever_frozen_clocks_; }
+  // Of the freezes that have ended.
+  Duration total_frozen_time() const { return total_frozen_time_; }
 
  private:
   void AddOwnedObject(std::shared_ptr<void> object);
@@ -93,7 +94,7 @@ class SimulatedMachine {
   Duration monotonic_offset_{};
   Duration wall_offset_{};
   std::optional<TimePoint> frozen_since_;
-  bool has_ever_frozen_clocks_ = false;
+  Duration total_frozen_time_{};
 };
 
 }  // namespace rpstore

@@ -213,15 +213,23 @@ std::vector<Node*> SimCluster::ListRunningNodes() const {
   return running;
 }
 
-history::CheckOptions SimCluster::GetCheckOptions() const {
-  // Deadlines assume that a leader's clock keeps running.
-  return {.enforces_deadlines = std::ranges::none_of(
-              nodes_, [](const NodeSlot& slot) { return slot.machine->has_ever_frozen_clocks(); })};
+history::Operation SimCluster::AllowForFrozenClocks(history::Operation operation) const {
+  if (operation.status != StatusCode::kOutcomeUnknown || operation.end_ns == history::kNeverNs) {
+    return operation;
+  }
+  Duration max_frozen_time{};
+  for (const NodeSlot& slot : nodes_) {
+    max_frozen_time = std::max(max_frozen_time, slot.machine->total_frozen_time());
+  }
+  operation.end_ns += max_frozen_time.count();
+  return operation;
 }
 
 history::CheckReport SimCluster::CheckHistory() const {
-  history::Checker checker(GetCheckOptions());
-  for (const history::Operation& operation : history_) checker.AddOperation(operation);
+  history::Checker checker({.enforces_deadlines = true});
+  for (const history::Operation& operation : history_) {
+    checker.AddOperation(AllowForFrozenClocks(operation));
+  }
   return checker.Finish();
 }
 

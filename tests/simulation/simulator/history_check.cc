@@ -63,13 +63,13 @@ history::CheckReport CheckSeedHistory(const SimCluster& cluster, const ExpiryTra
   history::CheckReport report;
   for (std::size_t generation = 0; generation <= quorum_loss_times.size() && report.ok();
        ++generation) {
-    history::Checker checker(cluster.GetCheckOptions());
+    history::Checker checker({.enforces_deadlines = true});
     const auto add_operation = [&](Operation operation) {
       if ((generation == 0 || RestrictToAfterLoss(operation, get_loss_time_ns(generation - 1),
                                                   static_cast<int>(generation))) &&
           (generation == quorum_loss_times.size() ||
            RestrictToBeforeLoss(operation, get_loss_time_ns(generation)))) {
-        checker.AddOperation(operation);
+        checker.AddOperation(cluster.AllowForFrozenClocks(std::move(operation)));
       }
     };
     for (const Operation& operation : cluster.history()) add_operation(operation);
