@@ -51,7 +51,7 @@ The condition for turning the lease on by default was no failed request and unde
   and take the majority from the survivors of the second.
 - **`up` cannot add a host,** because every saved node seems up for a few seconds after a start. A host counts once a route names it.
 - **Hosts that join the dead side get leases from each other.** They would take over the dead pair's replicas and leaderships, and serve. So a node without a lease moves no replica and no range.
-  A host that gets a replica in the pair's last 30 s is an [unknown node](bug-recovery-misses-unknown-node.md) to the recovery.
+  That [left the pair's last 30 s](bug-joined-hosts-outlive-dead-nodes.md), so a move also needs a renewal that followed the target's joining.
 - **Drained hosts are switched off together,** before any renewal can drop them. They stop counting at once, like removed ones.
 - **Two members without a lease would pass the leadership back and forth,** under the operator's commands. The load samples therefore say who has none, and the balancer avoids those members too.
 - **A new cluster had no lease for its first 5 s, and then 30 s that no host had granted.** The tests on real processes showed it: their recoveries did not wait. The fourth host now counts within a second, with 5 s for the first renewal.
@@ -66,5 +66,6 @@ behind the partition. The node keeps granting, so the others' leases stay valid,
 
 ## Limits
 
+The first 30 s after a finalization need no grant, and start at the node's next step, within a second. No grantor reports them, so the precondition excludes nodes that are cut off or paused before that step.
 A node reports 33 s after every restart, so while any node is dead, restarts in quick succession postpone a confirmation. A grantor whose disk is rolled back forgets the removal, and counts as one more dead host until gossip reaches it.
 Most seeds of the simulator last under a minute and have no minority that outlives its lease; the named scenarios cover the expiry.

@@ -304,6 +304,42 @@ TEST_F(JoiningHostsTest, DeadPairDoesNotGrowIntoAMajority) {
   ExpectStaleClientIsRefused();
 }
 
+// The new hosts count each other, so the pair's grants give them leases that never expire.
+TEST_F(JoiningHostsTest, HostsThatJoinADeadPairBeforeItsLeasesExpireGetNoRecords) {
+  ASSERT_TRUE(client_.Administer("config-set", {{"replace-after", "5s"}}));
+  world_.RunFor(10s);
+  NodeIndexes dead_side = pair_;
+  CutOff(dead_side);
+  for (int count = 0; count < 3; ++count) {
+    dead_side.push_back(cluster_.AddNode());
+    CutOff(dead_side);
+  }
+  RemoveDead(pair_);
+  ASSERT_EQ(client_.Put(kKey, "new").ToString(), "ok");
+  ASSERT_EQ(cluster_.node(pair_[0])->context().membership.nodes().size(), 7);
+  ExpectStaleClientIsRefused();
+  EXPECT_GT(world_.GetProbeCount("lease.move_target_refused"), 0);
+}
+
+// The survivors count the lost host until their first renewal after its rebuild.
+TEST(SafeToStopLeaseTest, StopDirectlyAfterARebuildLeavesTheLeasesRenewable) {
+  SimCluster cluster({.node_count = 4, .settings = {{"replace-after", "5s"}}});
+  SimClient& client = cluster.AddClient();
+  ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster, client, kKey));
+  cluster.world().RunFor(10s);
+  cluster.DestroyNode(3);
+  const json arguments = {{"nodes", json::array({cluster.machine(2).address()})}};
+  const TimePoint deadline = cluster.world().Now() + 2min;
+  while (client.Administer("node-safe-to-stop", arguments).value()["safe"] != true) {
+    ASSERT_LT(cluster.world().Now(), deadline);
+    cluster.world().RunFor(100ms);
+  }
+  cluster.machine(2).Crash();
+  cluster.world().RunFor(60s);
+  EXPECT_EQ(client.Get(kKey).value_or("failed"), "old");
+  EXPECT_EQ(cluster.world().GetProbeCount("lease.expired"), 0);
+}
+
 TEST(ReplacedDiskLeaseTest, MachineThatFailsDuringItsRebuildCountsOnce) {
   SimCluster cluster({});
   SimClient& client = cluster.AddClient();

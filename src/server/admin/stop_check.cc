@@ -105,7 +105,7 @@ void CheckNodesCanStop(const InvocationPointer& invocation, const ClusterSurvey&
   const auto is_stopped = [&](const NodeInfo& node) {
     return nodes.contains(node.peer.id) || !survey.reports.contains(node.peer.id);
   };
-  if (WouldLeasesExpire(survey, is_stopped)) {
+  if (WouldLeasesExpire(survey, is_stopped) || WouldNextRenewalFail(survey, is_stopped)) {
     reasons.emplace_back("the remaining hosts would be too few to renew their membership leases");
   }
   if (!reasons.empty()) return ReplyWithReasons(*invocation, reasons);

@@ -54,6 +54,7 @@ class LeaseHolder {
   bool IsRoundDue(TimePoint now) const {
     return now >= round_start_time_ + kRoundInterval || (is_enforced_ && !IsRequired());
   }
+  bool IsRoundComplete() const { return !next_hosts_; }
   // The node counts `next_hosts` once the hosts that it counts now have completed this round. So a
   // minority cannot become a majority by adding hosts, or by dropping those that it cannot reach.
   void StartRound(TimePoint now, std::set<HostId> next_hosts);

@@ -1,5 +1,6 @@
 #include "server/lease/membership_lease.h"
 
+#include <absl/algorithm/container.h>
 #include <absl/container/flat_hash_map.h>
 #include <spdlog/spdlog.h>
 
@@ -52,6 +53,19 @@ Status MembershipLease::MakeRefusal() const {
                     membership_.self().peer.address, holder_.GetRequiredGrantCount());
 }
 
+Status MembershipLease::CheckMoveTarget(NodeId node) const {
+  if (!IsRequired()) return Status::Ok();
+  if (!IsHeld()) return MakeRefusal();
+  const auto entry = membership_.nodes().find(node);
+  if (entry != membership_.nodes().end() && GetAdmittedHosts().contains(entry->second.host)) {
+    return Status::Ok();
+  }
+  runtime_.HitProbe("lease.move_target_refused");
+  return MakeStatus(StatusCode::kUnavailable,
+                    "node {:016x} joined after the last renewal of the membership lease",
+                    ToInteger(node));
+}
+
 Duration MembershipLease::GetDeadLeaseTime() const {
   return grantor_.GetRemainingTime(runtime_.Now(), [this](NodeId node) {
     return membership_.GetNodeMode(node) >= NodeMode::kDead;
@@ -90,13 +104,33 @@ void MembershipLease::HandleRenewal(const Incoming& incoming) {
   transport_.Reply(incoming.reply_token, wire::EmptyBody(), {});
 }
 
+const absl::flat_hash_set<HostId>& MembershipLease::GetAdmittedHosts() const {
+  return holder_.IsRoundComplete() ? current_round_hosts_ : completed_round_hosts_;
+}
+
+bool MembershipLease::KnowsUnadmittedHost() const {
+  return absl::c_any_of(membership_.nodes(), [this](const auto& entry) {
+    return !GetAdmittedHosts().contains(entry.second.host);
+  });
+}
+
+void MembershipLease::StartRound(TimePoint now, const std::set<HostId>& hosts) {
+  if (holder_.IsRoundComplete()) completed_round_hosts_.swap(current_round_hosts_);
+  current_round_hosts_.clear();
+  for (const auto& [id, node] : membership_.nodes()) current_round_hosts_.insert(node.host);
+  holder_.StartRound(now, SelectNextHosts(membership_, hosts));
+}
+
 void MembershipLease::RunStep() {
   const TimePoint now = runtime_.Now();
   grantor_.DropExpiredGrants(now);
   if (IsEnforced()) holder_.StartEnforcing(now);
   const std::set<HostId> hosts = holder_.ListHosts();
   SaveHosts(hosts);
-  if (holder_.IsRoundDue(now)) holder_.StartRound(now, SelectNextHosts(membership_, hosts));
+  // An early round lets a new host receive replicas and ranges within a step.
+  if (holder_.IsRoundDue(now) || (holder_.IsRoundComplete() && KnowsUnadmittedHost())) {
+    StartRound(now, hosts);
+  }
   const std::set<HostId> released = ListReleasedHosts(membership_, hosts);
   holder_.RemoveHosts([&](HostId host) { return released.contains(host); });
   if (holder_.NeedsRequests(now)) SendRequests(now);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <memory>
 #include <set>
 #include <string>
@@ -34,6 +36,13 @@ class MembershipLease {
   bool IsHeld() const { return holder_.IsHeld(runtime_.Now()); }
   // Returns the kUnavailable with which the node refuses a request while IsHeld() is false.
   Status MakeRefusal() const;
+  // Returns ok if this node may move a replica or a range to `node`: it has a lease, and knew the
+  // host of `node` before it asked for a renewal that succeeded. A host that joins dead nodes
+  // behind their partition can get a lease from them and from other such hosts, and would keep
+  // serving.
+  Status CheckMoveTarget(NodeId node) const;
+  // See LeaseHolder::ListHosts.
+  std::set<HostId> ListCountedHosts() const { return holder_.ListHosts(); }
   // Returns the time until no node that this one knows to be dead can rely on a grant of this one.
   Duration GetDeadLeaseTime() const;
 
@@ -42,6 +51,9 @@ class MembershipLease {
   std::set<HostId> LoadHosts();
   void SaveHosts(const std::set<HostId>& hosts);
   void HandleRenewal(const Incoming& incoming);
+  const absl::flat_hash_set<HostId>& GetAdmittedHosts() const;
+  bool KnowsUnadmittedHost() const;
+  void StartRound(TimePoint now, const std::set<HostId>& hosts);
   void RunStep();
   void SendRequests(TimePoint now);
   void ReportState();
@@ -55,6 +67,10 @@ class MembershipLease {
   std::set<HostId> saved_hosts_;
   LeaseHolder holder_;
   LeaseGrantor grantor_;
+  // The hosts that were known at the start of the current round, and of the last earlier one that
+  // was completed.
+  absl::flat_hash_set<HostId> current_round_hosts_;
+  absl::flat_hash_set<HostId> completed_round_hosts_;
   TimePoint last_held_time_ = runtime_.Now();
   bool has_logged_expiry_ = false;
   std::unique_ptr<Timer> step_timer_;

@@ -441,8 +441,7 @@ void MemberManager::ReplaceMember(GroupId group, std::uint64_t route_version, No
   if (replica == nullptr || !replica->IsLeader() || replica->GetRoute().version != route_version) {
     return;
   }
-  // A host that joined dead nodes behind their partition would otherwise serve their records.
-  if (!context_.lease.IsHeld()) return;
+  if (!context_.lease.CheckMoveTarget(replacement.id).ok()) return;
   const Status status = (replica->*replace)(leaving, replacement);
   if (status.ok()) context_.runtime.HitProbe("lifecycle.replacement_started");
 }

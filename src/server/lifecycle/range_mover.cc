@@ -123,11 +123,13 @@ void RangeMover::MoveRange(GroupId source, const KeyRegion& region, GroupId targ
     if (!status.ok()) return done(status);
     BucketGroup* group = context_.FindLedGroup(source);
     if (group == nullptr) return done(MakeNotLeaderStatus(source));
-    // The target may consist of hosts that joined dead nodes behind their partition.
-    if (!context_.lease.IsHeld()) return done(context_.lease.MakeRefusal());
     const auto route = context_.membership.groups().find(target);
     if (route == context_.membership.groups().end()) {
       return done(MakeStatus(StatusCode::kNotFound, "group {:016x} is unknown", ToInteger(target)));
+    }
+    for (const Peer& member : route->second.members) {
+      const Status admission = context_.lease.CheckMoveTarget(member.id);
+      if (!admission.ok()) return done(admission);
     }
     group->HandOff(region.range, region.slots, route->second, std::move(done));
   };

@@ -28,6 +28,12 @@ std::uint64_t ComputeDeadNodesDigest(const Membership& membership, const NodeSet
 void DescribeLease(const NodeContext& context, const wire::NodeReportRequest& request,
                    wire::NodeReport& report) {
   report.set_lease_state(GetLeaseState(context.lease));
+  if (context.lease.IsRequired()) {
+    const std::set<HostId> hosts = context.lease.ListCountedHosts();
+    if (hosts.size() <= 2 * LeaseHolder::kMaxGrantCount) {
+      for (const HostId host : hosts) report.add_lease_hosts(ToInteger(host));
+    }
+  }
   // Compatibility with 0.6.0: no node needs a lease yet, so a recovery waits for none.
   if (!context.membership.version_gate().IsFinalized()) return;
   report.set_dead_lease_time_ms(

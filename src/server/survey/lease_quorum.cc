@@ -1,5 +1,7 @@
 #include "server/survey/lease_quorum.h"
 
+#include <absl/algorithm/container.h>
+
 #include "runtime/address.h"
 #include "server/lease/lease_holder.h"
 
@@ -23,6 +25,26 @@ bool WouldLeasesExpire(const ClusterSurvey& survey,
     }
   }
   return has_holder && running_hosts.size() <= LeaseHolder::CountRequiredGrants(hosts.size());
+}
+
+bool WouldNextRenewalFail(const ClusterSurvey& survey,
+                          absl::FunctionRef<bool(const NodeInfo&)> is_stopped) {
+  std::set<HostId> running_hosts;
+  for (const auto& [id, node] : survey.nodes) {
+    if (!is_stopped(node)) running_hosts.insert(node.host);
+  }
+  return absl::c_any_of(survey.reports, [&](const auto& entry) {
+    const auto& [id, report] = entry;
+    const NodeInfo& node = survey.nodes.at(id);
+    if (report.lease_state() != wire::NodeReport::LEASE_HELD || is_stopped(node) ||
+        node.mode >= NodeMode::kRemoved) {
+      return false;
+    }
+    const std::size_t grantor_count =
+        absl::c_count_if(report.lease_hosts(),
+                         [&](std::uint64_t host) { return running_hosts.contains(HostId{host}); });
+    return grantor_count < LeaseHolder::CountRequiredGrants(report.lease_hosts().size() + 1);
+  });
 }
 
 }  // namespace rpstore

@@ -11,4 +11,10 @@ namespace rpstore {
 bool WouldLeasesExpire(const ClusterSurvey& survey,
                        absl::FunctionRef<bool(const NodeInfo&)> is_stopped);
 
+// Returns whether a node that holds its lease could not renew it without the nodes for which
+// `is_stopped` is true, given the hosts that it counts now. Those include a lost host until the
+// renewal that follows its rebuild, and a stop that prevents this renewal would leave it counted.
+bool WouldNextRenewalFail(const ClusterSurvey& survey,
+                          absl::FunctionRef<bool(const NodeInfo&)> is_stopped);
+
 }  // namespace rpstore
