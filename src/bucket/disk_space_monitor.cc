@@ -4,13 +4,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "runtime/disk_reserve.h"
+
 namespace rpstore::bucket {
 namespace {
 
-constexpr std::uint64_t kMaxReserveBytes = std::uint64_t{1} << 30;
-// Replicas start to leave while this part of the capacity is still free above the reserve, so that
-// they have usually left before any write is refused.
-constexpr std::uint64_t kHighPressureDivisor = 20;
 // New replicas leave this part of the reserve free above it, for the next writes and log files.
 constexpr std::uint64_t kWriteMarginDivisor = 8;
 
@@ -30,10 +28,10 @@ void DiskSpaceMonitor::StartMeasurement() {
 }
 
 void DiskSpaceMonitor::UpdatePressure(const DiskSpace& space) {
-  const std::uint64_t reserve_bytes = std::min(space.capacity_bytes / 5, kMaxReserveBytes);
+  const std::uint64_t reserve_bytes = ComputeDiskReserveBytes(space);
   reserve_gauge_.Set(reserve_bytes);
   bytes_until_measurement_ = static_cast<std::int64_t>(reserve_bytes / 16);
-  const std::uint64_t pressure_bytes = reserve_bytes + space.capacity_bytes / kHighPressureDivisor;
+  const std::uint64_t pressure_bytes = ComputeDiskPressureBytes(space);
   headroom_bytes_ = space.available_bytes - std::min(space.available_bytes, pressure_bytes);
   const std::uint64_t unusable_bytes = reserve_bytes + reserve_bytes / kWriteMarginDivisor;
   usable_bytes_ = space.available_bytes - std::min(space.available_bytes, unusable_bytes);

@@ -1,6 +1,7 @@
 #include "storage/maintenance/scrubber.h"
 
 #include "base/error.h"
+#include "runtime/disk_reserve.h"
 
 namespace rpstore::storage {
 namespace {
@@ -21,6 +22,13 @@ Status VerifyTable(const TableLocation& location) {
     }
   }
   return {};
+}
+
+// Adding parity frees no space, and none at all of a file that a hard link or a snapshot of the
+// file system keeps, so it must not use the reserve.
+bool HasSpaceToAddParity(FileSystem& file_system, const SegmentFile& file) {
+  const Result<DiskSpace> space = file_system.GetDiskSpace(GetParentDirectory(file.path()));
+  return space && space->available_bytes >= ComputeDiskPressureBytes(*space) + file.size_bytes();
 }
 
 struct FileStep {
@@ -74,11 +82,12 @@ void Scrubber::ContinuePass(std::uint64_t budget_bytes) {
   if (budget_bytes > 0) pending_file_ids_.clear();  // The remaining files were deleted.
   if (steps.empty()) return;
   // After an error, the file's next step continues from the offset that its verifier has reached.
-  StartJob([steps = std::move(steps)] {
+  StartJob([steps = std::move(steps), &file_system = context_.runtime().file_system()] {
     JobResult result;
     for (const FileStep& step : steps) {
       const Status status = step.Execute();
-      if (status.ok() ? step.adds_parity : status.code() == StatusCode::kCorruption) {
+      if (status.ok() ? step.adds_parity && HasSpaceToAddParity(file_system, *step.file)
+                      : status.code() == StatusCode::kCorruption) {
         result.rewritten_file_ids.push_back(step.file->id());
       }
       if (result.status.ok()) result.status = status;

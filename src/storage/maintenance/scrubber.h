@@ -19,8 +19,8 @@ namespace rpstore::storage {
 // context, so that a replica is repaired before a second one fails.
 //
 // It has the compactor rewrite two kinds of file, which bounds those rewrites by the scrub rate:
-// one without parity, and a damaged one. The latter succeeds if no partition needs the damaged
-// bytes, as after an erasure of their range.
+// one without parity, unless the disk is nearly full, and a damaged one. The latter succeeds if no
+// partition needs the damaged bytes, as after an erasure of their range.
 class Scrubber {
  public:
   Scrubber(StoreContext& context, PartitionMap& partitions, const SegmentSet& segments,

@@ -195,6 +195,15 @@ TEST_F(ParityUpgradeTest, RewritesEachOlderFileOnceAtTheScrubRate) {
   EXPECT_EQ(harness_.ScanRange().value(), records_);
 }
 
+TEST_F(ParityUpgradeTest, RewriteDoesNotUseTheDiskReserve) {
+  SimulatedDisk& disk = harness_.machine().disk();
+  const std::vector<std::string> paths = disk.ListFiles(".seg");
+  disk.SetCapacity(disk.GetUsedBytes() * 5 / 4);
+  gate_->RaiseVersion(ClusterVersion::kRelease07);
+  RunAndCheckpoint(5min);
+  EXPECT_EQ(disk.ListFiles(".seg"), paths);
+}
+
 TEST_F(ParityUpgradeTest, RewriteWaitsForDiskSpace) {
   SimulatedDisk& disk = harness_.machine().disk();
   const std::vector<std::string> paths = disk.ListFiles(".seg");
