@@ -47,6 +47,7 @@ struct RestoreArguments {
   std::optional<std::string> from;
   std::optional<std::string> to;
   Base64Bounds base64_bounds;
+  SlotMaskOption slot_mask;
   bool verify_only = false;
   RestoreOptions options;
 };
@@ -155,6 +156,12 @@ Status RunRestore(Client& client, RestoreArguments arguments) {
     return MakeStatus(StatusCode::kInvalidArgument, "--from must precede --to, but the range is {}",
                       options.range.ToString());
   }
+  const Result<SlotMask> slots = arguments.slot_mask.Decode();
+  if (!slots) return slots.error();
+  if (!slots->IsAll() && arguments.base_directory) {
+    return {StatusCode::kInvalidArgument, "--slot-mask cannot be combined with --base"};
+  }
+  options.slots = *slots;
   const Result<VerifiedBackup> backup = OpenBackup(arguments.directory, options.range);
   if (!backup) return backup.error();
   if (arguments.verify_only) {
@@ -186,6 +193,7 @@ void AddRestoreCommand(Command command) {
   command.AddOption("--from", &arguments->from, "First key to restore");
   command.AddOption("--to", &arguments->to, "First key after those to restore");
   arguments->base64_bounds.AddTo(command);
+  arguments->slot_mask.AddTo(command);
   command.AddOption("--base", &arguments->base_directory,
                     "Restore only how DIR differs from this salvaged base of a forced recovery");
   command.AddOption("--from-part", &arguments->options.first_part, "Resume at this part");

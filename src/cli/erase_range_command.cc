@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <cstdio>
+#include <future>
 #include <iostream>
 #include <set>
 
@@ -13,6 +14,7 @@
 #include "cli/connection_flags.h"
 #include "cli/console.h"
 #include "cli/range_flags.h"
+#include "client/deadline_writes.h"
 #include "client/scan/route_filter.h"
 #include "transfer/bulk_writer.h"
 #include "transfer/record_output.h"
@@ -26,12 +28,17 @@ constexpr std::size_t kMaxListedRoutes = 10;
 
 struct EraseRangeArguments {
   ScanQuery query;
+  Base64Bounds base64_bounds;
+  SlotMaskOption slot_mask;
   bool dry_run = false;
   bool yes = false;
   bool skips_count = false;
 };
 
 Status ValidateBounds(const ScanQuery& query) {
+  if (query.from == "" || query.to == "") {
+    return {StatusCode::kInvalidArgument, "--from-base64 and --to-base64 must encode a key"};
+  }
   if (query.from_route.has_value() != query.to_route.has_value()) {
     return {StatusCode::kInvalidArgument, "--from-route and --to-route require each other"};
   }
@@ -143,19 +150,28 @@ Result<std::vector<KeyRange>> ListSelectedRanges(Client& client, ScanOptions opt
   }
 }
 
-Status EraseSelectedRanges(Client& client, const ScanOptions& options) {
+Status EraseRegion(Client& client, KeyRegion region) {
+  const auto status = std::make_shared<std::promise<Status>>();
+  DeadlineWrites::EraseRangeAsync(
+      client, std::move(region), TimePoint::max(),
+      [status](Status result) { status->set_value(std::move(result)); });
+  return status->get_future().get();
+}
+
+Status EraseSelectedRanges(Client& client, const ScanOptions& options, SlotMask slots) {
   const Result<std::vector<KeyRange>> ranges = ListSelectedRanges(client, options);
   if (!ranges) return ranges.error();
   bool has_erased = false;
   for (const KeyRange& range : *ranges) {
-    const Status status = client.EraseRange(range.low, range.high);
+    const Status status = EraseRegion(client, {range, slots});
     if (!status.ok()) return has_erased ? MakePartialErasureStatus(status) : status;
     has_erased = true;
   }
   return Status::Ok();
 }
 
-Status RunEraseRange(Client& client, const EraseRangeArguments& arguments) {
+Status RunEraseRange(Client& client, EraseRangeArguments arguments) {
+  RP_RETURN_IF_ERROR(arguments.base64_bounds.Decode(arguments.query.from, arguments.query.to));
   RP_RETURN_IF_ERROR(ValidateBounds(arguments.query));
   if (arguments.skips_count && arguments.dry_run) {
     return {StatusCode::kInvalidArgument, "--no-count cannot be combined with --dry-run"};
@@ -163,6 +179,12 @@ Status RunEraseRange(Client& client, const EraseRangeArguments& arguments) {
   const Result<ResolvedScanQuery> resolved = ResolveScanQuery(
       arguments.query, std::chrono::time_point_cast<Timestamp::duration>(Timestamp::clock::now()));
   if (!resolved) return resolved.error();
+  const Result<SlotMask> slots = arguments.slot_mask.Decode();
+  if (!slots) return slots.error();
+  if (!slots->IsAll() && (!arguments.skips_count || resolved->options.require_time)) {
+    return {StatusCode::kInvalidArgument,
+            "--slot-mask requires --no-count, and cannot be combined with --since or --until"};
+  }
   if (!resolved->time_range_description.empty()) {
     PrintDiagnostic(fmt::format("Selecting {}", resolved->time_range_description));
   }
@@ -178,7 +200,7 @@ Status RunEraseRange(Client& client, const EraseRangeArguments& arguments) {
     RP_RETURN_IF_ERROR(ConfirmErasure(*description));
   }
   RP_RETURN_IF_ERROR(options.require_time ? EraseScannedRecords(client, options)
-                                          : EraseSelectedRanges(client, options));
+                                          : EraseSelectedRanges(client, options, *slots));
   return WriteChangeSummary(fmt::format("Erased {}\n", *description));
 }
 
@@ -186,6 +208,8 @@ const CommandRegistration kRegistration([](Command& root) {
   Command command = root.AddSubcommand("erase-range", "Erase the records of a range");
   const auto arguments = std::make_shared<EraseRangeArguments>();
   AddRangeOptions(command, arguments->query);
+  arguments->base64_bounds.AddTo(command);
+  arguments->slot_mask.AddTo(command);
   command.AddFlag("--dry-run", &arguments->dry_run, "Describe the records, and erase nothing");
   command.AddFlag("--yes", &arguments->yes, "Do not ask for confirmation on a terminal");
   command.AddFlag("--no-count", &arguments->skips_count,

@@ -1,6 +1,10 @@
 #include "cli/range_flags.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
 
 #include "base/error.h"
 
@@ -28,6 +32,39 @@ Status Base64Bounds::Decode(std::optional<std::string>& from,
                             std::optional<std::string>& to) const {
   RP_RETURN_IF_ERROR(DecodeKeyOption("--from", from_, from));
   return DecodeKeyOption("--to", to_, to);
+}
+
+void SlotMaskOption::AddTo(Command& command) {
+  command.AddOption("--slot-mask", &text_,
+                    "Only keys in these hash slots, as `salvage` prints them");
+}
+
+Result<SlotMask> SlotMaskOption::Decode() const {
+  if (!text_) return SlotMask::All();
+  std::uint64_t bits = 0;
+  if (absl::SimpleHexAtoi(*text_, &bits) && bits != 0) return SlotMask(bits);
+  return MakeError(StatusCode::kInvalidArgument,
+                   "--slot-mask is \"{}\", not a hexadecimal number of 1 to 64 bits", *text_);
+}
+
+// An argument cannot contain a null byte, and only printable ASCII survives every terminal and
+// shell. A value that starts with '-' may be taken for an option.
+std::string FormatKeyOption(std::string_view name, const std::string& key) {
+  const bool is_literal = std::all_of(key.begin(), key.end(), [](char byte) {
+    return absl::ascii_isprint(byte) && byte != '\'' && byte != '\\';
+  });
+  return is_literal && !key.starts_with('-')
+             ? fmt::format("{} '{}'", name, key)
+             : fmt::format("{}-base64 {}", name, absl::Base64Escape(key));
+}
+
+std::string FormatRegionOptions(const KeyRegion& region) {
+  // The commands refuse an empty bound, and no key precedes a single null byte.
+  const std::string low = std::max(region.range.low, std::string(1, '\0'));
+  std::string text =
+      FormatKeyOption("--from", low) + " " + FormatKeyOption("--to", region.range.high);
+  if (!region.slots.IsAll()) text += fmt::format(" --slot-mask {:016x}", region.slots.bits());
+  return text;
 }
 
 void AddRangeOptions(Command& command, ScanQuery& query) {

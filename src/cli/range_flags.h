@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/key_region.h"
 #include "cli/command.h"
 #include "transfer/scan_query.h"
 
@@ -19,5 +20,21 @@ class Base64Bounds {
   std::optional<std::string> from_;
   std::optional<std::string> to_;
 };
+
+// The option --slot-mask. The object must outlive parsing.
+class SlotMaskOption {
+ public:
+  void AddTo(Command& command);
+  // Returns all slots if the option was not given.
+  Result<SlotMask> Decode() const;
+
+ private:
+  std::optional<std::string> text_;
+};
+
+// Returns the option `name`, or its base64 form, with the value `key`, as a shell reads it.
+std::string FormatKeyOption(std::string_view name, const std::string& key);
+// Returns the options with which erase-range and restore select exactly `region`.
+std::string FormatRegionOptions(const KeyRegion& region);
 
 }  // namespace rpstore

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "cli/command.h"
 #include "cli/console.h"
+#include "cli/range_flags.h"
 #include "raft/generation.h"
 #include "salvage/salvage.h"
 
@@ -30,7 +31,8 @@ std::string DescribeCopy(const SalvagedCopy& copy) {
                                          : fmt::format("{} records", copy.summary->record_count));
   for (const KeyRegion& region : origin.regions) text += fmt::format("  {}\n", region.ToString());
   for (const KeyRegion& region : origin.unreadable_regions) {
-    text += fmt::format("  UNREADABLE {}\n", region.ToString());
+    text +=
+        fmt::format("  UNREADABLE {}\n    {}\n", region.ToString(), FormatRegionOptions(region));
   }
   if (!copy.log_status.ok()) {
     text += fmt::format("  LATER WRITES MAY BE MISSING: {}\n", copy.log_status.message());

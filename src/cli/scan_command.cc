@@ -1,7 +1,5 @@
 // The scan command.
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -121,17 +119,6 @@ class ScanPrinter {
   bool has_printed_ = false;
   std::string buffer_;
 };
-
-// An argument cannot contain a null byte, and only printable ASCII survives every terminal and
-// shell. A value that starts with '-' may be taken for an option.
-std::string FormatKeyOption(std::string_view name, const std::string& key) {
-  const bool is_literal = std::all_of(key.begin(), key.end(), [](char byte) {
-    return absl::ascii_isprint(byte) && byte != '\'' && byte != '\\';
-  });
-  return is_literal && !key.starts_with('-')
-             ? fmt::format("{} '{}'", name, key)
-             : fmt::format("{}-base64 {}", name, absl::Base64Escape(key));
-}
 
 bool HasSeveralRoutes(const ScanOptions& options) {
   if (!options.routes) return false;

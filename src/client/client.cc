@@ -295,17 +295,17 @@ void Client::EraseRangeAsync(std::string from, std::optional<std::string> to,
           completion(status);
         });
   }
-  DeadlineWrites::EraseRangeAsync(*this, {std::move(from), std::move(*to)}, TimePoint::max(),
+  DeadlineWrites::EraseRangeAsync(*this, {{std::move(from), std::move(*to)}}, TimePoint::max(),
                                   std::move(done));
 }
 
-void DeadlineWrites::EraseRangeAsync(Client& client, KeyRange range, TimePoint deadline,
+void DeadlineWrites::EraseRangeAsync(Client& client, KeyRegion region, TimePoint deadline,
                                      std::function<void(Status)> done) {
   Client::Implementation& implementation = *client.implementation_;
   implementation.Submit(
-      std::move(done), [range = std::move(range), call_time = implementation.loop().Now(),
+      std::move(done), [region = std::move(region), call_time = implementation.loop().Now(),
                         deadline](ClientCore& core, auto completion) mutable {
-        core.EraseRange(std::move(range), std::move(completion), call_time, deadline);
+        core.EraseRange(std::move(region), std::move(completion), call_time, deadline);
       });
 }
 

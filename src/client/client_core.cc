@@ -24,14 +24,14 @@ class RoutingClientCore final : public ClientCore {
                   std::move(done));
   }
 
-  void EraseRange(KeyRange range, Callback<Status> done, CallTime call_time,
+  void EraseRange(KeyRegion region, Callback<Status> done, CallTime call_time,
                   TimePoint caller_deadline) override {
     ++context_.stats.operations;
     AwaitBinding(call_time,
-                 [this, range = std::move(range), caller_deadline, done = std::move(done)](
+                 [this, region = std::move(region), caller_deadline, done = std::move(done)](
                      const Status& status, TimePoint deadline) mutable {
                    if (!status.ok()) return context_.DeferCompletion(std::move(done), status);
-                   client::StartEraseRange(context_, writer_, std::move(range), deadline,
+                   client::StartEraseRange(context_, writer_, std::move(region), deadline,
                                            caller_deadline, std::move(done));
                  });
   }

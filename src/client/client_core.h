@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "base/key_range.h"
+#include "base/key_region.h"
 #include "rpstore/types.h"
 #include "runtime/runtime.h"
 
@@ -29,7 +29,7 @@ class ClientCore {
   // after that time. The call may still take its whole timeout.
   virtual void Write(std::vector<Mutation> mutations, Callback<std::vector<Status>> done,
                      CallTime call_time = {}, TimePoint caller_deadline = TimePoint::max()) = 0;
-  virtual void EraseRange(KeyRange range, Callback<Status> done, CallTime call_time = {},
+  virtual void EraseRange(KeyRegion region, Callback<Status> done, CallTime call_time = {},
                           TimePoint caller_deadline = TimePoint::max()) = 0;
   virtual void Get(std::string key, Callback<Result<std::string>> done, CallTime call_time = {},
                    std::stop_token stop_token = {}) = 0;

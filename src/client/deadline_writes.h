@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/key_range.h"
+#include "base/key_region.h"
 #include "client/call_queue.h"
 #include "rpstore/client.h"
 
@@ -14,7 +14,7 @@ class DeadlineWrites {
   static void WriteAsync(Client& client, client::CallQueue::Mutations mutations, TimePoint deadline,
                          client::CallQueue::Done done);
   // Requires that neither bound is empty.
-  static void EraseRangeAsync(Client& client, KeyRange range, TimePoint deadline,
+  static void EraseRangeAsync(Client& client, KeyRegion region, TimePoint deadline,
                               std::function<void(Status)> done);
 };
 

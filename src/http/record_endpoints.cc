@@ -245,7 +245,7 @@ Status EraseRecords(ApiCall& call) {
   }
   LogRangeErasure(call.request.caller, range);
   DeadlineWrites::EraseRangeAsync(
-      call.client, range, *deadline, [respond = call.respond](const Status& status) {
+      call.client, {range}, *deadline, [respond = call.respond](const Status& status) {
         respond(status.ok() ? MakeJsonResponse("{}") : MakeErrorResponse(status));
       });
   return Status::Ok();

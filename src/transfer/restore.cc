@@ -14,11 +14,12 @@ namespace {
 
 constexpr std::size_t kMaxRestoringParts = 4;
 
-Status WriteRecords(BackupReader reader, BulkWriter& writer) {
+Status WriteRecords(BackupReader reader, SlotMask slots, BulkWriter& writer) {
   while (true) {
     const Result<const Entry*> entry = reader.ReadRecord();
     if (!entry) return entry.error();
     if (*entry == nullptr) return writer.Flush();
+    if (!slots.Contains((*entry)->key)) continue;
     RP_RETURN_IF_ERROR(writer.Add(std::string((*entry)->key), std::string((*entry)->value)));
   }
 }
@@ -30,7 +31,7 @@ RestoreSummary RestorePart(Client& client, const std::string& directory, std::ui
                     [&summary](std::string_view key, std::uint64_t /*tag*/, const Status& error) {
                       return summary.CountRefusal(key, error);
                     });
-  summary.error = WriteRecords({directory, index, index + 1, options.range}, writer);
+  summary.error = WriteRecords({directory, index, index + 1, options.range}, options.slots, writer);
   if (summary.conflict_count > 0) summary.first_conflict_part = index;
   if (summary.expired_count > 0) summary.first_expired_part = index;
   if (!summary.error.ok()) summary.failed_part = index;

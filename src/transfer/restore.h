@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "base/key_range.h"
+#include "base/key_region.h"
 #include "rpstore/client.h"
 
 namespace rpstore {
@@ -12,6 +12,7 @@ namespace rpstore {
 struct RestoreOptions {
   std::uint64_t first_part = 0;  // Resumes an interrupted restore.
   KeyRange range = KeyRange::All();
+  SlotMask slots;  // A merge against a base requires all.
   bool overwrite = false;
   std::function<void(std::uint64_t record_count)> report_progress = [](std::uint64_t) {};
 };

@@ -1,5 +1,8 @@
 """The same block is damaged on every replica, so that no peer can repair another."""
 
+import re
+import shlex
+
 import pytest
 
 from harness import wait_until
@@ -10,11 +13,7 @@ def list_segment_files(node):
     return sorted(node.data_directory.glob("groups/*/state-*/*.seg"))
 
 
-@pytest.fixture
-def stored_cluster(start_cluster):
-    """A cluster whose records are in checkpointed segment files, and those records."""
-    cluster = start_cluster(http=True)
-    records = make_records("R1/", 20_000)
+def import_and_checkpoint(cluster, records):
     import_records(cluster, records)
 
     def is_checkpointed(node):
@@ -25,17 +24,30 @@ def stored_cluster(start_cluster):
 
     wait_until(lambda: all(map(is_checkpointed, cluster.nodes)),
                "every node has checkpointed the records", timeout_seconds=120)
+
+
+@pytest.fixture
+def stored_cluster(start_cluster):
+    """A cluster whose records are in checkpointed segment files, and those records."""
+    cluster = start_cluster(http=True)
+    records = make_records("R1/", 20_000)
+    import_and_checkpoint(cluster, records)
     return cluster, records
 
 
+def invert_bytes(node, begin_fraction, end_fraction):
+    """Inverts a part of the node's largest segment file, in place."""
+    largest_path = max(list_segment_files(node), key=lambda path: path.stat().st_size)
+    with largest_path.open("r+b") as file:
+        content = file.read()
+        begin, end = int(len(content) * begin_fraction), int(len(content) * end_fraction)
+        file.seek(begin)
+        file.write(bytes(byte ^ 0xFF for byte in content[begin:end]))
+
+
 def invert_first_bytes(cluster, divisor):
-    """Inverts the first 1/`divisor` of each node's largest segment file, in place."""
     for node in cluster.nodes:
-        largest_path = max(list_segment_files(node), key=lambda path: path.stat().st_size)
-        with largest_path.open("r+b") as file:
-            content = file.read()
-            file.seek(0)
-            file.write(bytes(byte ^ 0xFF for byte in content[:len(content) // divisor]))
+        invert_bytes(node, 0, 1 / divisor)
 
 
 def test_running_nodes_rebuild_a_block_that_all_have_lost(stored_cluster):
@@ -66,3 +78,57 @@ def test_insert_into_a_block_beyond_the_parity_blocks_no_other_write(stored_clus
     cluster.run_command(*erasure)
     import_records(cluster, records[:5000])
     assert scan_records(cluster, "--to", "R2/") == records
+
+
+def test_runbook_recovers_every_record_that_some_replica_can_read(start_cluster, tmp_path):
+    cluster = start_cluster()
+    records = make_records("Zürich/", 20_000)
+    import_and_checkpoint(cluster, records)
+    for node in cluster.nodes:
+        invert_bytes(node, 0.2 * node.index, 0.2 * node.index + 0.25)
+
+    region_options = set()
+    for node in cluster.nodes:
+        node.stop()
+        result = cluster.run_command("salvage", node.data_directory,
+                                     "--output", tmp_path / f"salvage{node.index}", check=False)
+        node.start()
+        assert result.returncode == 3, result
+        region_options.update(re.findall(r"UNREADABLE \[.*\n    (.*)", result.stdout))
+    assert region_options
+    for options in map(shlex.split, sorted(region_options)):
+        cluster.run_command("erase-range", "--no-count", *options, "--timeout", "60s")
+        for directory in tmp_path.glob("salvage*/*-live"):
+            cluster.run_command("restore", directory, *options, "--timeout", "60s")
+
+    for node in cluster.nodes:  # Any two replicas must have every record.
+        node.stop()
+        assert scan_records(cluster, "--timeout", "60s") == records
+        node.start()
+
+
+def test_slot_mask_limits_an_erasure_and_a_restore(cluster, tmp_path):
+    records = make_records("R1/", 1000)
+    import_records(cluster, records)
+    cluster.run_command("backup", tmp_path / "backup")
+    bounds = ["--from-base64", "AA==", "--to", "R2/"]
+
+    cluster.run_command("erase-range", "--no-count", *bounds, "--slot-mask", "00000000ffffffff")
+    kept_records = scan_records(cluster)
+    assert 400 < len(kept_records) < 600
+    cluster.run_command("erase-range", "--no-count", *bounds, "--slot-mask", "ffffffff00000000")
+    assert scan_records(cluster) == []
+    cluster.run_command("restore", tmp_path / "backup", *bounds, "--slot-mask", "ffffffff00000000")
+    assert scan_records(cluster) == kept_records
+
+    for arguments in (["erase-range", *bounds, "--slot-mask", "ff"],
+                      ["erase-range", "--no-count", *bounds, "--slot-mask", "0"],
+                      ["erase-range", "--no-count", *bounds, "--slot-mask", "0-15"],
+                      ["erase-range", "--no-count", "--route", "R1", "--since", "2020-01-01",
+                       "--slot-mask", "ff"],
+                      ["erase-range", "--from-base64", " ", "--to", "R2/"],
+                      ["restore", tmp_path / "backup", "--base", tmp_path / "backup",
+                       "--slot-mask", "ff"]):
+        result = cluster.run_command(*arguments, check=False)
+        assert result.returncode == 2 and re.search("--slot-mask|-base64", result.stderr), result
+    assert scan_records(cluster) == kept_records

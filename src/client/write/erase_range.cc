@@ -12,11 +12,11 @@ namespace {
 
 class EraseRangeOperation final : public Operation {
  public:
-  EraseRangeOperation(Context& context, Writer& writer, KeyRange range, TimePoint deadline,
+  EraseRangeOperation(Context& context, Writer& writer, KeyRegion region, TimePoint deadline,
                       TimePoint caller_deadline, Callback<Status> done)
       : Operation(context),
         writer_(writer),
-        range_(std::move(range)),
+        region_(std::move(region)),
         deadline_(deadline),
         caller_deadline_(caller_deadline),
         done_(std::move(done)) {}
@@ -26,7 +26,7 @@ class EraseRangeOperation final : public Operation {
 
   void LocateNextRegion() {
     if (erased_.ListGapRegions(scope_).empty()) erasure_.history = {};
-    if (!erasure_.history.unanswered) scope_ = {range_};
+    if (!erasure_.history.unanswered) scope_ = region_;
     const std::vector<KeyRegion> gaps = erased_.ListGapRegions(scope_);
     if (gaps.empty()) return Finish(done_, Status::Ok());
     const KeyRegion& gap = gaps.front();
@@ -92,13 +92,14 @@ class EraseRangeOperation final : public Operation {
       return;
     }
     if (!may_have_erased_) return Finish(done_, error);
-    const KeyRange remaining{erased_.ListGaps(range_).front().low, range_.high};
+    const KeyRegion remaining{
+        {erased_.ListGapRegions(region_).front().range.low, region_.range.high}, region_.slots};
     Finish(done_, MakeStatus(StatusCode::kOutcomeUnknown, "the range is erased except for {}: {}",
                              remaining.ToString(), error.ToString()));
   }
 
   Writer& writer_;
-  const KeyRange range_;
+  const KeyRegion region_;
   TimePoint deadline_;
   const TimePoint caller_deadline_;
   Callback<Status> done_;
@@ -115,8 +116,9 @@ class EraseRangeOperation final : public Operation {
 
 }  // namespace
 
-void StartEraseRange(Context& context, Writer& writer, KeyRange range, TimePoint deadline,
+void StartEraseRange(Context& context, Writer& writer, KeyRegion region, TimePoint deadline,
                      TimePoint caller_deadline, Callback<Status> done) {
+  KeyRange& range = region.range;
   if (range.low > range.high) {
     return context.DeferCompletion(
         std::move(done), MakeStatus(StatusCode::kInvalidArgument, "from \"{}\" is after to \"{}\"",
@@ -124,9 +126,9 @@ void StartEraseRange(Context& context, Writer& writer, KeyRange range, TimePoint
   }
   // The low bound routes the mutation, so it must be a valid key.
   if (range.low.empty()) range.low.push_back('\0');
+  range = NormalizeRange(std::move(range.low), std::move(range.high));
   context.StartOperation(std::make_unique<EraseRangeOperation>(
-      context, writer, NormalizeRange(std::move(range.low), std::move(range.high)), deadline,
-      caller_deadline, std::move(done)));
+      context, writer, std::move(region), deadline, caller_deadline, std::move(done)));
 }
 
 }  // namespace rpstore::client

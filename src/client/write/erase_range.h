@@ -4,11 +4,11 @@
 
 namespace rpstore::client {
 
-// Erases `range` in ascending order, one owner at a time. `deadline` applies to the first owner,
+// Erases `region` in ascending order, one owner at a time. `deadline` applies to the first owner,
 // and each further one has the client's whole timeout. After a partial erasure, a failure is
 // reported as kOutcomeUnknown and names the remaining range. See ClientCore::Write for
 // `caller_deadline`.
-void StartEraseRange(Context& context, Writer& writer, KeyRange range, TimePoint deadline,
+void StartEraseRange(Context& context, Writer& writer, KeyRegion region, TimePoint deadline,
                      TimePoint caller_deadline, Callback<Status> done);
 
 }  // namespace rpstore::client

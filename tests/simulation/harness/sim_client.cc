@@ -48,7 +48,7 @@ void SimClient::StartEraseRange(KeyRange range, Callback<Status> done) {
   auto complete = RecordOperation<Status>(
       Operation::BeginEraseRange(machine_.index(), GetTimeNs(), range.low, range.high),
       std::move(done));
-  core_->EraseRange(std::move(range), std::move(complete));
+  core_->EraseRange({std::move(range)}, std::move(complete));
 }
 
 void SimClient::StartGet(std::string key, Callback<Result<std::string>> done) {

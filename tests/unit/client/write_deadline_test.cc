@@ -90,7 +90,7 @@ TEST(WriteDeadlineTest, UnansweredRangeErasureThatFindsNoOwnerWaitsForItsDeadlin
   };
   const TimePoint start_time = cluster.world.Now();
   const Status status = cluster.Await<Status>([&](auto done) {
-    cluster.client->EraseRange({"a", "z"}, done);
+    cluster.client->EraseRange({{"a", "z"}}, done);
   });
   EXPECT_EQ(status.code(), StatusCode::kOutcomeUnknown);
   EXPECT_GE(cluster.world.Now() - start_time, 5s);

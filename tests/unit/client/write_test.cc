@@ -30,7 +30,7 @@ void ScriptWrites(MockCluster& cluster, const std::vector<Script>& scripts) {
 }
 
 Status EraseRange(MockCluster& cluster, const KeyRange& range) {
-  return cluster.Await<Status>([&](auto done) { cluster.client->EraseRange(range, done); });
+  return cluster.Await<Status>([&](auto done) { cluster.client->EraseRange({range}, done); });
 }
 
 TEST(ClientWriteTest, BatchHasOneStatusPerMutation) {
