@@ -80,7 +80,8 @@ Result<const Endpoint*> ResolveEndpoint(HttpRequest& request) {
 // A request that waits for the cluster holds no thread, so an unavailable range delays no other.
 class Api {
  public:
-  explicit Api(std::unique_ptr<Client> client) : client_(std::move(client)) {}
+  Api(std::unique_ptr<Client> client, UpgradeCheck check_upgrade)
+      : client_(std::move(client)), check_upgrade_(std::move(check_upgrade)) {}
   ~Api() {
     bulk_thread_.join();
     blocking_threads_.join();
@@ -89,6 +90,11 @@ class Api {
   void HandleRequest(HttpRequest request, Responder respond) {
     const Result<const Endpoint*> endpoint = ResolveEndpoint(request);
     if (!endpoint) return respond(MakeErrorResponse(endpoint.error()));
+    // Compatibility with 0.6.0: its leaders would execute the write after the deadline.
+    if (request.parameters.contains("deadline")) {
+      const Status status = check_upgrade_("the parameter `deadline`");
+      if (!status.ok()) return respond(MakeErrorResponse(status));
+    }
     const auto handle = (*endpoint)->handle;
     const bool is_large = request.body.size() > kMaxInlineBytes;
     auto run = [handle, call = ApiCall{*client_, bulk_thread_, std::move(request),
@@ -110,12 +116,14 @@ class Api {
   boost::asio::thread_pool bulk_thread_{1};
   boost::asio::thread_pool blocking_threads_{kBlockingThreadCount};
   const std::unique_ptr<Client> client_;  // Its callbacks post to `bulk_thread_`.
+  const UpgradeCheck check_upgrade_;
 };
 
 }  // namespace
 
-HttpServer::Handler CreateApiHandler(std::unique_ptr<Client> client) {
-  return std::bind_front(&Api::HandleRequest, std::make_shared<Api>(std::move(client)));
+HttpServer::Handler CreateApiHandler(std::unique_ptr<Client> client, UpgradeCheck check_upgrade) {
+  return std::bind_front(&Api::HandleRequest,
+                         std::make_shared<Api>(std::move(client), std::move(check_upgrade)));
 }
 
 }  // namespace rpstore

@@ -48,11 +48,13 @@ Result<std::unique_ptr<HttpServer>> StartHttpService(const std::string& listen_a
                                                   kMinReadBudgetBytes)},
                    *io_thread);
   if (!client) return MakeError(client.error());
+  const auto monitor = std::make_shared<NodeMonitor>(nodes);
   return HttpServer::Start(
       {listen_address, parsed_address->host, tls_directory,
        memory_limit_bytes / kMemoryLimitPerBodyByte},
-      [handle_api_request = CreateApiHandler(std::move(*client)),
-       monitor = std::make_shared<NodeMonitor>(nodes)](HttpRequest request, Responder respond) {
+      [handle_api_request = CreateApiHandler(std::move(*client),
+                                             std::bind_front(&NodeMonitor::CheckUpgrade, monitor)),
+       monitor](HttpRequest request, Responder respond) {
         if (!request.path.starts_with("/v1/")) return respond(RenderPage(*monitor, request));
         handle_api_request(std::move(request), std::move(respond));
       });

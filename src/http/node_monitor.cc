@@ -5,6 +5,7 @@
 #include <absl/algorithm/container.h>
 
 #include "base/error.h"
+#include "base/upgrade.h"
 
 namespace rpstore {
 namespace {
@@ -28,6 +29,10 @@ std::ptrdiff_t CountMissingReplicas(const NodeContext& context) {
     const auto route = membership.groups().find(group);
     return route != membership.groups().end() && absl::c_any_of(route->second.members, is_self);
   });
+}
+
+Status MakeNotJoinedError() {
+  return {StatusCode::kUnavailable, "the node has not joined an initialized cluster"};
 }
 
 }  // namespace
@@ -116,8 +121,7 @@ Status NodeMonitor::CheckHealth() const {
 
 Status NodeMonitor::CheckReadiness() const {
   for (const Sampler& sampler : samplers_) {
-    if (!sampler.initialized)
-      return {StatusCode::kUnavailable, "the node has not joined an initialized cluster"};
+    if (!sampler.initialized) return MakeNotJoinedError();
     const double unverified_count = sampler.replicas_unverified.Value();
     const double without_quorum_count = sampler.replicas_without_quorum.Value();
     if (unverified_count + without_quorum_count > 0) {
@@ -127,6 +131,14 @@ Status NodeMonitor::CheckReadiness() const {
     }
   }
   return CheckHealth();
+}
+
+Status NodeMonitor::CheckUpgrade(std::string_view feature) const {
+  const Sampler& sampler = samplers_.front();
+  const bool has_joined = sampler.initialized;  // The gate rises before this flag is set.
+  const Status status =
+      CheckUpgradeFinalized(sampler.context.membership.version_gate().version(), feature);
+  return status.ok() || has_joined ? status : MakeNotJoinedError();
 }
 
 HttpResponse NodeMonitor::RenderMetrics() const {

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <list>
+#include <string_view>
 #include <vector>
 
 #include "http/http_message.h"
@@ -21,6 +22,8 @@ class NodeMonitor {
   // Also fails until the cluster is initialized and every local replica is verified, has caught
   // up and has a leader.
   Status CheckReadiness() const;
+  // Like CheckUpgradeFinalized, but returns kUnavailable while the cluster version is unknown.
+  Status CheckUpgrade(std::string_view feature) const;
   // Returns the Prometheus text format, with a "thread" label per event loop.
   HttpResponse RenderMetrics() const;
 

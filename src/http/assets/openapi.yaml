@@ -188,6 +188,7 @@ components:
       description: >
         The time at which the caller gives up, by the node's clock. The write is never ordered after
         one that begins later. A request that arrives after it is refused as unavailable.
+        The parameter is invalid until an upgrade from 0.6.0 is finalized.
   requestBodies:
     Value:
       required: true
