@@ -50,10 +50,16 @@ def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster
 
 
 @pytest.fixture(scope="session")
-def install_root(tmp_path_factory):
+def deb_path():
+    [path] = DIST_DIRECTORY.glob("*.deb")
+    return path
+
+
+@pytest.fixture(scope="session")
+def install_root(tmp_path_factory, deb_path):
     """The contents of the packages that `make deb wheel` leaves in dist/."""
     root = tmp_path_factory.mktemp("root")
-    [deb_path], [wheel_path] = DIST_DIRECTORY.glob("*.deb"), DIST_DIRECTORY.glob("*.whl")
+    [wheel_path] = DIST_DIRECTORY.glob("*.whl")
     subprocess.run(["dpkg", "--extract", deb_path, root], check=True)
     subprocess.run([sys.executable, "-m", "pip", "install", "--no-index", "--target",
                     root / "python", wheel_path], check=True)
