@@ -4,6 +4,7 @@ import json
 import random
 import time
 from collections import Counter
+from urllib.error import HTTPError
 from urllib.request import urlopen
 
 import pytest
@@ -348,3 +349,45 @@ def test_http_api_of_either_release_serves_the_replicas_of_the_other(start_old_c
             assert json.load(response)["value"] == "value"
         with urlopen(f"http://{reader.http_address}/v1/status") as response:
             assert json.load(response)["versions"] == {PREVIOUS_RELEASE: 3, "0.7.0": 1}
+
+
+def post_with_deadline(node):
+    """Returns the HTTP status and the body of the response."""
+    url = f"http://{node.http_address}/v1/record?key=key&deadline=9999-01-01T00:00:00Z"
+    try:
+        with urlopen(url, b"value") as response:
+            return response.status, json.load(response)
+    except HTTPError as error:
+        return error.code, json.load(error)
+
+
+def test_http_deadline_is_refused_while_a_leader_could_ignore_it(start_old_cluster):
+    old, new = start_old_cluster(3, http=True)
+    gateway = new.add_node()
+    new.wait_until_healthy()
+    wait_until(lambda: post_with_deadline(gateway)[0] != 503, "the gateway has joined")
+    status_code, body = post_with_deadline(gateway)
+    assert status_code == 400 and "needs `rpstore upgrade finalize`" in body["message"]
+    assert scan_records(old) == []
+    replace_all_binaries(new)
+    new.run_command("upgrade", "finalize")
+    assert post_with_deadline(gateway) == (200, {"key": "key"})
+
+
+def test_http_deadline_can_be_retried_on_a_node_that_has_not_joined(start_cluster):
+    cluster = start_cluster(http=True, initialize=False)
+    cluster.run_command("status", "--seeds", cluster.nodes[0].address)  # Waits until it listens.
+    assert post_with_deadline(cluster.nodes[0])[0] == 503
+
+
+def test_recovery_commands_state_what_an_unfinalized_cluster_lacks(start_old_cluster):
+    old, new = start_old_cluster(3)
+    upgraded_node, *old_nodes = old.nodes
+    restart_with_binary(old, [upgraded_node], new.binary_path)
+    listing = new.run_command("copies", "list", "--seeds", upgraded_node.address)
+    assert [node for node in old.nodes if node.address in listing.stderr] == old_nodes
+    for node in old_nodes:
+        node.kill()
+    refusal = new.run_command("node", "remove", "--dead", *(node.address for node in old_nodes),
+                              "--seeds", upgraded_node.address, check=False)
+    assert refusal.returncode != 0 and "`rpstore upgrade finalize`" in refusal.stderr

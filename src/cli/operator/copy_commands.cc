@@ -21,11 +21,17 @@ Status ListCopies(Client& client, bool as_json) {
   json result;
   RP_RETURN_IF_ERROR(CallAdmin(client, "copies-list", {}, result));
   if (as_json) return WriteStandardOutput(result.dump() + "\n");
-  if (result["retained_copies"].empty()) fmt::print("No node that answers has a retained copy.\n");
+  if (result["retained_copies"].empty()) fmt::print("No node reports a retained copy.\n");
   PrintRetainedCopies(result);
   const auto silent_nodes = result.value("silent_nodes", std::vector<std::string>());
   if (!silent_nodes.empty()) {
     PrintDiagnostic(fmt::format("These nodes did not answer: {}", fmt::join(silent_nodes, ", ")));
+  }
+  // Compatibility with 0.6.0: see ListPreviousReleaseHosts.
+  const auto old_nodes = result.value("previous_release_nodes", std::vector<std::string>());
+  if (!old_nodes.empty()) {
+    PrintDiagnostic(fmt::format("These nodes report no copies until they are upgraded: {}",
+                                fmt::join(old_nodes, ", ")));
   }
   return Status::Ok();
 }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/cluster_version.h"
 #include "group/retained_copy_files.h"
 #include "protocol/json_bytes.h"
 #include "runtime/address.h"
@@ -56,6 +57,17 @@ wire::NodeReportRequest MakeListingRequest() {
   return request;
 }
 
+// Compatibility with 0.6.0: it retains copies too, but reports none.
+std::set<std::string> ListPreviousReleaseHosts(const ClusterSurvey& survey) {
+  std::set<std::string> hosts;
+  for (const auto& [node, report] : survey.reports) {
+    if (ClusterVersion{report.supported_cluster_version()} < kLatestClusterVersion) {
+      hosts.emplace(GetHostAddress(survey.nodes.at(node).peer.address));
+    }
+  }
+  return hosts;
+}
+
 void SendDeletions(const InvocationPointer& invocation, const std::vector<NodeCopy>& copies) {
   std::map<NodeId, wire::NodeReportRequest> requests;
   for (const NodeCopy& entry : copies) requests[entry.node].add_deleted_copies(entry.copy.name);
@@ -90,7 +102,8 @@ void AddRetainedCopies(const ClusterSurvey& survey, std::size_t max_count, json&
 
 void RunCopiesList(const InvocationPointer& invocation) {
   const auto reply = [invocation](const ClusterSurvey& survey) {
-    json result = {{"silent_nodes", ListSilentHosts(invocation->context.membership, survey)}};
+    json result = {{"silent_nodes", ListSilentHosts(invocation->context.membership, survey)},
+                   {"previous_release_nodes", ListPreviousReleaseHosts(survey)}};
     AddRetainedCopies(survey, kMaxListedCopies, result);
     invocation->reply(FormatJson(result));
   };
