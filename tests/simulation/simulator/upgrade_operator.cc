@@ -46,9 +46,8 @@ void UpgradeOperator::ScheduleCommands(Duration duration) {
 Status UpgradeOperator::FinishUpgrade(const std::set<NodeId>& lost_nodes) {
   Status status = cluster_.FinalizeUpgrade();
   for (int attempt = 1; attempt < kMaxFinalAttempts && !status.ok(); ++attempt) {
-    // A group with an unverified replica needs the flag. The checker still demands every write.
     for (const NodeId node : lost_nodes) {
-      StartRemoval(*cluster_.ListRunningNodes().front(), {node}, /*accept_data_loss=*/true);
+      StartRemoval(*cluster_.ListRunningNodes().front(), {node}, /*accept_data_loss=*/false);
     }
     cluster_.world().RunFor(5s);
     status = cluster_.FinalizeUpgrade();
