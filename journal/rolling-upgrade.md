@@ -56,4 +56,5 @@ To check that these tests can fail, the gate was forced open for segment parity,
 failed, because replicas on 0.6.0 never caught up. The upgrade under load passed both times, so a test without a rollback or faults would have missed them.
 
 The simulator's profile `upgrade` found one fault of the command, in 2 of the first 200 seeds. A survey adds the voters that gossip has forgotten, and gave them the mode `active`,
-so a dead one blocked the command until its group was recovered. The first guess, that the simulated operator lacked `--accept-data-loss`, was wrong. A survey now has each node's real mode.
+so a dead one blocked the command until its group was recovered. The first guess, that the simulated operator lacked `--accept-data-loss`, was wrong. A survey now has each node's real mode,
+and the operator does not pass that flag, which could hide another fault.
