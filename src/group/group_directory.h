@@ -4,14 +4,22 @@
 #include <string>
 
 #include "raft/durable_state.h"
+#include "raft/generation.h"
 #include "runtime/file_inventory.h"
 #include "runtime/runtime.h"
 #include "storage/wal/witness.h"
 
 namespace rpstore::replication {
 
-// The removal position of a retired group, which no snapshot can reach.
-inline constexpr LogPosition kRetiredPosition{Term{UINT64_MAX}, LogIndex{UINT64_MAX}};
+// Returns the removal position of a group that retired in `generation`. Only the snapshot of a
+// later generation reaches it.
+constexpr LogPosition GetRetiredPosition(std::uint64_t generation) {
+  return {raft::GetGenerationEndTerm(generation), LogIndex{UINT64_MAX}};
+}
+
+constexpr bool IsRetiredPosition(LogPosition position) {
+  return position == GetRetiredPosition(raft::GetGeneration(position.term));
+}
 
 // The contents of a group's checkpoint file: a replica, or the tombstone of a deleted one.
 struct StoredReplica {

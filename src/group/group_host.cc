@@ -76,8 +76,8 @@ class RaftGroupHost final : public GroupHost {
         guard_.Wrap([status, done = std::move(done)]() mutable { done(status); }));
   }
 
-  void DeleteReplica(GroupId group) override {
-    if (slots_.contains(group)) ActivateSlot(group).Retire();
+  void DeleteReplica(GroupId group, std::uint64_t generation) override {
+    if (slots_.contains(group)) ActivateSlot(group).Retire(GetRetiredPosition(generation));
   }
 
   bool HasDiscardableState() const override {
@@ -100,8 +100,12 @@ class RaftGroupHost final : public GroupHost {
     context_.retained_copies.DeleteCopy(name);
   }
 
-  std::vector<GroupId> ListRetiredGroups() const override {
-    return ListGroups(&ReplicaSlot::IsRetired);
+  std::map<GroupId, std::uint64_t> ListRetiredGroups() const override {
+    std::map<GroupId, std::uint64_t> generations;
+    for (const auto& [group, slot] : slots_) {
+      if (slot.IsRetired()) generations[group] = raft::GetGeneration(slot.removal_position().term);
+    }
+    return generations;
   }
 
   bool HasTombstone(GroupId group) const override {

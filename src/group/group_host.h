@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -80,9 +81,10 @@ class GroupHost {
   // other members are contacted from here. `group` is a new random id that is never passed again.
   // After an error the group may or may not exist; one that can never start is deleted.
   virtual void FoundGroup(GroupId group, std::vector<Peer> members, Callback<Status> done) = 0;
-  // Deletes this node's replica of a retired group. If it may store records, it has missed their
-  // handoffs and may be their last copy, so a copy is retained.
-  virtual void DeleteReplica(GroupId group) = 0;
+  // Deletes this node's replica of a group that retired in `generation`, unless the replica is of a
+  // later one. If it may store records, it has missed their handoffs and may be their last copy, so
+  // a copy is retained.
+  virtual void DeleteReplica(GroupId group, std::uint64_t generation) = 0;
   // Returns whether this process has retained such a copy, and DiscardRetiredState may delete it.
   virtual bool HasDiscardableState() const = 0;
   virtual void DiscardRetiredState() = 0;
@@ -91,8 +93,9 @@ class GroupHost {
   virtual std::vector<RetainedCopy> ListRetainedCopies() const = 0;
   // Starts deleting the copy, if this node has it. It is listed again if that fails.
   virtual void DeleteRetainedCopy(const std::string& name) = 0;
-  // Returns the groups whose replicas this node deleted because they retired.
-  virtual std::vector<GroupId> ListRetiredGroups() const = 0;
+  // Returns the groups whose replicas this node deleted because they retired, each with the
+  // generation of its retirement.
+  virtual std::map<GroupId, std::uint64_t> ListRetiredGroups() const = 0;
   // Returns whether this node deleted its replica, for any reason.
   virtual bool HasTombstone(GroupId group) const = 0;
   // Returns whether this node has no replica of `group`, and is not creating or fetching one.

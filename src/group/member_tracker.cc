@@ -160,7 +160,7 @@ void MemberTracker::HandleProbeReply(NodeId sender, const wire::MemberProbeReply
   RecordContact(sender, reply.verified());
   contacts_.at(sender).intact_tick =
       reply.damaged() ? std::nullopt : std::optional(context_.tick_count);
-  removal_tracker_.HandleProbeReply(sender, reply);
+  removal_tracker_.HandleProbeReply(sender, reply, GetNewestPosition().term);
 }
 
 std::vector<Peer> MemberTracker::ListFormerMembers() const {
@@ -170,9 +170,12 @@ std::vector<Peer> MemberTracker::ListFormerMembers() const {
   return peers;
 }
 
+LogPosition MemberTracker::GetNewestPosition() const {
+  return std::max(join_position_, raft_.log().GetLastPosition());
+}
+
 void MemberTracker::Tick(bool is_sending_snapshot) {
-  removal_tracker_.Tick(std::max(join_position_, raft_.log().GetLastPosition()),
-                        is_sending_snapshot);
+  removal_tracker_.Tick(GetNewestPosition(), is_sending_snapshot);
   std::erase_if(former_members_, [this](const auto& entry) {
     return context_.tick_count - entry.second.probe_tick > kRecentContactTicks;
   });
@@ -198,8 +201,7 @@ void MemberTracker::Tick(bool is_sending_snapshot) {
   leaderless_ticks_ = raft_.leader() == NodeId{} ? leaderless_ticks_ + 1 : 0;
   if (leaderless_ticks_ == 0 || leaderless_ticks_ % kProbeTicks != 0) return;
   if (!is_excluded) ProbeKnownMembers();
-  if (leaderless_ticks_ >= kNeverStartedTicks &&
-      std::max(join_position_, raft_.log().GetLastPosition()) == raft::kFoundingPosition) {
+  if (leaderless_ticks_ >= kNeverStartedTicks && GetNewestPosition() == raft::kFoundingPosition) {
     context_.runtime.HitProbe("group.never_started");
     removal_tracker_.MarkRemoved(raft::kFoundingPosition);
   }

@@ -26,6 +26,8 @@ class MemberTracker {
   void SendProbes(const std::vector<Peer>& peers);
   void HandleProbe(const Peer& sender, const wire::MemberProbe& probe, bool is_damaged);
   void HandleProbeReply(NodeId sender, const wire::MemberProbeReply& reply);
+  // See RaftReplica::GetNewestPosition.
+  LogPosition GetNewestPosition() const;
   // Asks the members whether this replica is still one of them, while it has no leader or its own
   // log excludes it.
   void Tick(bool is_sending_snapshot);

@@ -94,6 +94,7 @@ ReplicaStatus RaftReplica::GetStatus() const {
           .incarnation = raft_.incarnation(),
           .applied = applier_.applied(),
           .last_entry = raft_.log().GetLastPosition(),
+          .generation = raft::GetGeneration(GetNewestPosition().term),
           .compacted_index = raft_.log().compaction_point().index,
           .members = members_.ListMembers(),
           .waiting_for = members_.DescribeMissingQuorum()};

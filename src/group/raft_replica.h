@@ -94,6 +94,8 @@ class RaftReplica final : public Replica {
   // Returns the copies that were started and are not durable yet. The replica's files have to
   // outlive them.
   std::vector<CopySource> ListPendingCopies() const;
+  // Returns the end of the log or, if later, that of the log from which its snapshot was taken.
+  LogPosition GetNewestPosition() const { return members_.GetNewestPosition(); }
   // Returns whether `term` belongs to a forced recovery of which the log has no entry.
   bool PredatesRecovery(Term term) const;
   // Returns whether the committed log that `history` describes up to `last` lacks an entry that

@@ -17,9 +17,10 @@ constexpr std::size_t kMinCopyCount = 2;
 
 }  // namespace
 
-void RemovalTracker::HandleProbeReply(NodeId sender, const wire::MemberProbeReply& reply) {
+void RemovalTracker::HandleProbeReply(NodeId sender, const wire::MemberProbeReply& reply,
+                                      Term replica_term) {
   const LogPosition commit = DecodePosition(reply.commit());
-  if (commit == kRetiredPosition) return MarkRemoved(commit);
+  if (IsRetiredPosition(commit) && commit.term >= replica_term) return MarkRemoved(commit);
   if (reply.is_member() || !reply.sender_is_voter()) {
     exclusions_.erase(sender);
   } else {

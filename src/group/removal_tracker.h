@@ -22,7 +22,8 @@ class RemovalTracker {
  public:
   explicit RemovalTracker(HostContext& context) : context_(context) {}
 
-  void HandleProbeReply(NodeId sender, const wire::MemberProbeReply& reply);
+  // Ignores the retirement of a generation before that of `replica_term`.
+  void HandleProbeReply(NodeId sender, const wire::MemberProbeReply& reply, Term replica_term);
   // An exclusion that was committed before `min_commit` is no removal.
   void Tick(LogPosition min_commit, bool is_sending_snapshot);
 

@@ -37,6 +37,8 @@ struct ReplicaStatus {
   Incarnation incarnation{};
   LogPosition applied;
   LogPosition last_entry;
+  // The last forced recovery that its log, or the source of its snapshot, has an entry of.
+  std::uint64_t generation = 0;
   LogIndex compacted_index{};  // The log has only the entries after it.
   std::vector<MemberStatus> members;
   // Empty if this replica has a leader with a quorum; otherwise names the nodes that it waits for.

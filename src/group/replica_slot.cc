@@ -71,11 +71,14 @@ void ReplicaSlot::HandleRaftMessage(const Peer& sender, raft::Message message,
 void ReplicaSlot::HandleControlMessage(const Peer& sender,
                                        const wire::GroupControlMessage& message) {
   if (!replica_) {
-    if (removal_tracker_ && message.has_probe_reply())
-      removal_tracker_->HandleProbeReply(sender.id, message.probe_reply());
+    if (const GroupRoute* route = removal_tracker_ ? FindRoute() : nullptr;
+        route != nullptr && message.has_probe_reply()) {
+      removal_tracker_->HandleProbeReply(sender.id, message.probe_reply(),
+                                         raft::GetGenerationStartTerm(route->version));
+    }
     if (!message.has_probe() || !IsRetired()) return;
     auto& reply = *context_.AddControlMessage(group_, sender).mutable_probe_reply();
-    EncodePosition(kRetiredPosition, *reply.mutable_commit());
+    EncodePosition(removal_position_, *reply.mutable_commit());
   } else if (message.has_snapshot_offer()) {
     const LogPosition min_position = DecodePosition(message.snapshot_offer().min_position());
     const raft::Raft& raft = replica_->raft();
@@ -95,7 +98,10 @@ void ReplicaSlot::HandleControlMessage(const Peer& sender,
 
 void ReplicaSlot::Tick() {
   if (pending_) return;
-  if (std::exchange(retirement_pending_, false)) return Delete({kRetiredPosition});
+  if (const auto retirement = std::exchange(pending_retirement_, std::nullopt);
+      retirement && *retirement > (replica_ ? replica_->GetNewestPosition() : removal_position_)) {
+    return Delete({*retirement});
+  }
   if (HasDamagedCheckpoint()) return TickDamagedCheckpoint();
   if (!replica_) return;
   if (const auto& removal = replica_->removal()) return Delete(*removal);
@@ -113,11 +119,14 @@ void ReplicaSlot::Tick() {
                 replica_->GetMinRepairPosition(source->id));
 }
 
+const GroupRoute* ReplicaSlot::FindRoute() const {
+  return context_.options.find_route ? context_.options.find_route(group_) : nullptr;
+}
+
 // No snapshot replaces the files of a node that has left the group. They are deleted like a removed
 // replica, except that no log says how much the voters must have committed.
 void ReplicaSlot::TickDamagedCheckpoint() {
-  const GroupRoute* route =
-      context_.options.find_route ? context_.options.find_route(group_) : nullptr;
+  const GroupRoute* route = FindRoute();
   if (fetcher_ || route == nullptr ||
       std::ranges::count(route->members, context_.self(), &Peer::id) > 0) {
     return removal_tracker_.reset();
@@ -151,7 +160,7 @@ void ReplicaSlot::Suspend() {
 }
 
 bool ReplicaSlot::IsDormant() const {
-  return !replica_ && !has_suspended_replica_ && !pending_ && !fetcher_ && !retirement_pending_ &&
+  return !replica_ && !has_suspended_replica_ && !pending_ && !fetcher_ && !pending_retirement_ &&
          directory_.IsIdle();
 }
 
@@ -279,7 +288,7 @@ std::optional<CopyReason> ReplicaSlot::FindReasonToRetain(const StoredReplica& s
 std::optional<CopyReason> ReplicaSlot::FindReasonToRetain(const Removal& removal) const {
   if (!replica_) return std::nullopt;
   if (replica_->diverged()) return CopyReason::kDiverged;
-  if (removal.position == kRetiredPosition) {
+  if (IsRetiredPosition(removal.position)) {
     auto& may_store_records = context_.options.may_store_records;
     if (may_store_records && may_store_records(*replica_)) return CopyReason::kRetired;
     return std::nullopt;

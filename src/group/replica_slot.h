@@ -22,8 +22,8 @@ class ReplicaSlot {
   // `stored` is nullopt for a damaged checkpoint.
   void Recover(std::optional<StoredReplica> stored);
   void Found(std::vector<Peer> members, Callback<Status> done);
-  // Deletes the replica at the next tick and never accepts the group again.
-  void Retire() { retirement_pending_ = !IsRetired(); }
+  // Deletes the replica at the next tick, unless it is past `position` by then.
+  void Retire(LogPosition position) { pending_retirement_ = position; }
   // See the methods of GroupHost with these names.
   bool HasDiscardableState() const { return retired_copy_.has_value(); }
   void DiscardRetiredState();
@@ -51,7 +51,7 @@ class ReplicaSlot {
   bool HasDamagedCheckpoint() const;
   LogPosition removal_position() const { return removal_position_; }
   bool HasTombstone() const { return removal_position_ != LogPosition{}; }
-  bool IsRetired() const { return removal_position_ == kRetiredPosition; }
+  bool IsRetired() const { return IsRetiredPosition(removal_position_); }
   // Orders dormant slots by age. A slot with a damaged checkpoint is the newest.
   WalSequence tombstone_sequence() const { return tombstone_sequence_; }
   // Removes the files of a dormant slot. It can be destroyed once it is dormant again.
@@ -62,6 +62,7 @@ class ReplicaSlot {
   void FetchSnapshot(const Peer& source, LogPosition min_position);
   void HandleFetchResult(Result<StoredReplica> fetched);
   void InstallSnapshot(StoredReplica snapshot);
+  const GroupRoute* FindRoute() const;
   void TickDamagedCheckpoint();
   void Delete(Removal removal);
   std::optional<CopyReason> FindReasonToRetain(const StoredReplica& snapshot) const;
@@ -81,7 +82,7 @@ class ReplicaSlot {
   GroupDirectory directory_;
   LogPosition removal_position_;
   WalSequence tombstone_sequence_ = 0;
-  bool retirement_pending_ = false;
+  std::optional<LogPosition> pending_retirement_;
   // The position of the copy that this process has retained at a retirement, unless it must stay.
   std::optional<LogPosition> retired_copy_;
   bool keeps_state_ = false;

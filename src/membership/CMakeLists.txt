@@ -1,1 +1,1 @@
-rpstore_add_module(membership rpstore_protocol rpstore_routing)
+rpstore_add_module(membership rpstore_protocol rpstore_raft rpstore_routing)

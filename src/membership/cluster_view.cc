@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <bit>
 #include <boost/endian/conversion.hpp>
-#include <limits>
 #include <utility>
 
 #include "base/error.h"
+#include "raft/generation.h"
 #include "routing/wire_conversion.h"
 #include "runtime/address.h"
 
@@ -32,7 +32,6 @@ enum class EntryKind : char {
 enum Liveness : std::uint64_t { kAlive, kSuspected, kForgotten, kLivenessCount };
 
 constexpr std::uint64_t kFinalModeVersion = std::uint64_t{1} << 62;
-constexpr std::uint64_t kRetiredVersion = std::numeric_limits<std::uint64_t>::max();
 constexpr std::size_t kIdKeyBytes = 9;
 // Every image adjustment lists them.
 constexpr std::size_t kMaxRecentDeadNodes = 16;
@@ -63,6 +62,20 @@ Id ParseId(const std::string& key) {
 
 std::uint64_t ReplaceLiveness(std::uint64_t version, Liveness liveness) {
   return version - version % kLivenessCount + liveness;
+}
+
+// A retirement has the highest version of its generation, in both entries of the group.
+std::uint64_t GetRetirementVersion(EntryKind kind, std::uint64_t generation) {
+  return kind == EntryKind::kGroupMembers ? raft::GetGenerationEndVersion(generation)
+                                          : ToInteger(raft::GetGenerationEndTerm(generation));
+}
+
+bool IsRetirement(EntryKind kind, std::uint64_t version) {
+  if (kind != EntryKind::kGroupMembers && kind != EntryKind::kGroupLeader) return false;
+  const std::uint64_t generation = kind == EntryKind::kGroupMembers
+                                       ? raft::GetRouteGeneration(version)
+                                       : raft::GetGeneration(Term{version});
+  return version == GetRetirementVersion(kind, generation);
 }
 
 NodeId GetFirstLoop(const NodeInfo& node) { return NodeId{ToInteger(node.host)}; }
@@ -103,8 +116,10 @@ ClusterView::ClusterView(Runtime& runtime, const NodeInfo& self, VersionGate& ve
   AnnounceSelf();
 }
 
-bool ClusterView::IsGroupRetired(GroupId group) const {
-  return GetVersion(MakeKey(EntryKind::kGroupMembers, group)) == kRetiredVersion;
+std::optional<std::uint64_t> ClusterView::FindRetiredGeneration(GroupId group) const {
+  const std::uint64_t version = GetVersion(MakeKey(EntryKind::kGroupMembers, group));
+  if (!IsRetirement(EntryKind::kGroupMembers, version)) return std::nullopt;
+  return raft::GetRouteGeneration(version);
 }
 
 std::vector<NodeInfo> ClusterView::ListForgottenNodes() const {
@@ -170,7 +185,7 @@ wire::SavedView ClusterView::Save() const {
   table_.VisitChanges(0, [&saved](const GossipTable::Entry& entry) {
     const EntryKind kind{entry.first[0]};
     if (kind == EntryKind::kNode || kind == EntryKind::kNodeMode || kind == EntryKind::kSetting ||
-        kind == EntryKind::kRemovalRecord || entry.second.value.version == kRetiredVersion) {
+        kind == EntryKind::kRemovalRecord || IsRetirement(kind, entry.second.value.version)) {
       ToWire(entry, *saved.add_entries());
     }
     return true;
@@ -234,7 +249,8 @@ void ClusterView::SetRemovalRecord(const std::string& bytes) {
 void ClusterView::SetGroup(const GroupRoute& route) {
   const auto known = groups_.find(route.group);
   const bool is_new = known == groups_.end();
-  if (is_new && IsGroupRetired(route.group)) return;
+  if (is_new && FindRetiredGeneration(route.group) >= raft::GetRouteGeneration(route.version))
+    return;
   if (route.leader != NodeId{} &&
       (is_new || (route.term > known->second.term && !ShouldDeferLeaderChange()))) {
     wire::Route message;
@@ -270,10 +286,14 @@ void ClusterView::RestoreForgottenNode(NodeId node) {
   MergeEntry(key, {ReplaceLiveness(value->version + kLivenessCount, kSuspected), value->bytes});
 }
 
-void ClusterView::RetireGroup(GroupId group) {
-  if (IsGroupRetired(group)) return;
+void ClusterView::RetireGroup(GroupId group, std::uint64_t generation) {
+  if (GetVersion(MakeKey(EntryKind::kGroupMembers, group)) >=
+      GetRetirementVersion(EntryKind::kGroupMembers, generation)) {
+    return;
+  }
   for (const EntryKind kind : {EntryKind::kGroupMembers, EntryKind::kGroupLeader}) {
-    MergeEntry(MakeKey(kind, group), {kRetiredVersion, "", GetDeletionTime()});
+    MergeEntry(MakeKey(kind, group),
+               {GetRetirementVersion(kind, generation), "", GetDeletionTime()});
   }
 }
 

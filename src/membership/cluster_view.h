@@ -40,7 +40,7 @@ class ClusterView {
   LoadSamples& load_samples() { return load_samples_; }
   DuplicateDetector& duplicates() { return duplicates_; }
   const DuplicateDetector& duplicates() const { return duplicates_; }
-  bool IsGroupRetired(GroupId group) const;
+  std::optional<std::uint64_t> FindRetiredGeneration(GroupId group) const;
   std::vector<NodeInfo> ListForgottenNodes() const;
   const std::deque<NodeId>& recent_dead_nodes() const { return recent_dead_nodes_; }
   NodeMode GetNodeMode(NodeId node) const;
@@ -66,7 +66,7 @@ class ClusterView {
   void SetNodeMode(NodeId node, NodeMode mode);
   void SetRemovalRecord(const std::string& bytes);
   void SetGroup(const GroupRoute& route);
-  void RetireGroup(GroupId group);
+  void RetireGroup(GroupId group, std::uint64_t generation);
   void WithdrawGroup(const GroupRoute& route);
   void SetPageBound(const std::string& key, bool present);
   void ApplySetting(const std::string& name, const GossipValue& value);

@@ -72,7 +72,9 @@ class GossipMembership final : public Membership {
   std::vector<NodeInfo> ListForgottenNodes() const override { return view_.ListForgottenNodes(); }
   const std::deque<NodeId>& recent_dead_nodes() const override { return view_.recent_dead_nodes(); }
   RemovalRecordEntry GetRemovalRecord() const override { return view_.GetRemovalRecord(); }
-  bool IsGroupRetired(GroupId group) const override { return view_.IsGroupRetired(group); }
+  std::optional<std::uint64_t> FindRetiredGeneration(GroupId group) const override {
+    return view_.FindRetiredGeneration(group);
+  }
   std::vector<std::string> GetJoinAddresses() const override { return join_policy_.addresses(); }
   Status CheckMayInitialize() const override {
     const auto make_refusal = [](const std::string& address, ClusterId id,
@@ -163,8 +165,8 @@ class GossipMembership final : public Membership {
     gossiper_.SchedulePush();
   }
 
-  void PublishGroupRetired(GroupId group) override {
-    view_.RetireGroup(group);
+  void PublishGroupRetired(GroupId group, std::uint64_t generation) override {
+    view_.RetireGroup(group, generation);
     gossiper_.SchedulePush();
   }
 

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -122,8 +123,13 @@ class Membership {
   // The low bounds of the index pages. Always contains "".
   virtual const std::set<std::string, std::less<>>& page_bounds() const = 0;
 
-  // Retirement is permanent, but only the most recent few thousand are remembered.
-  virtual bool IsGroupRetired(GroupId group) const = 0;
+  // Returns the last generation (see raft/generation.h) that the retirement of `group` applies to.
+  // A route of a later one replaces the retirement. Only the most recent few thousand are
+  // remembered.
+  virtual std::optional<std::uint64_t> FindRetiredGeneration(GroupId group) const = 0;
+  bool IsGroupRetired(GroupId group, std::uint64_t generation = 0) const {
+    return FindRetiredGeneration(group) >= generation;
+  }
   virtual std::vector<std::string> GetJoinAddresses() const = 0;
   // Fails if the join addresses name a cluster. The node then takes part in no init.
   virtual Status CheckMayInitialize() const = 0;
@@ -171,7 +177,8 @@ class Membership {
   // elections are frequent, a new leader may be left for a later call. Ignores a route whose
   // members are all dead: a learner or a look-up reply would otherwise undo its withdrawal.
   virtual void PublishGroup(const GroupRoute& route) = 0;
-  virtual void PublishGroupRetired(GroupId group) = 0;
+  // Removes the routes up to `generation`, and has the replicas of those generations deleted.
+  virtual void PublishGroupRetired(GroupId group, std::uint64_t generation) = 0;
   // Removes `route` from gossip, unless a newer one is known. Unlike retirement, this deletes no
   // replica, and any later PublishGroup undoes it.
   virtual void WithdrawGroup(const GroupRoute& route) = 0;

@@ -16,6 +16,26 @@ constexpr std::uint64_t GetGeneration(Term term) {
   return ToInteger(term) >> kTermBitsPerGeneration;
 }
 
+// Compatibility with 0.6.0: its retirements name no generation, and apply to all. This is the
+// highest generation that a route's version can hold.
+inline constexpr std::uint64_t kAllGenerations = UINT64_MAX >> kRouteVersionIndexBits;
+
+// Returns the highest term of `generation`.
+constexpr Term GetGenerationEndTerm(std::uint64_t generation) {
+  return Term{generation >= kAllGenerations ? UINT64_MAX
+                                            : ((generation + 1) << kTermBitsPerGeneration) - 1};
+}
+
+// Returns the highest route version of `generation`.
+constexpr std::uint64_t GetGenerationEndVersion(std::uint64_t generation) {
+  return generation >= kAllGenerations ? UINT64_MAX
+                                       : ((generation + 1) << kRouteVersionIndexBits) - 1;
+}
+
+constexpr std::uint64_t GetRouteGeneration(std::uint64_t version) {
+  return version >> kRouteVersionIndexBits;
+}
+
 constexpr Term GetNextGenerationTerm(Term term) {
   return Term{(GetGeneration(term) + 1) << kTermBitsPerGeneration};
 }
@@ -27,7 +47,7 @@ constexpr std::uint64_t ComputeRouteVersion(Term term, LogIndex index) {
 
 // Returns the first term of the generation in which the route's `version` was computed.
 constexpr Term GetGenerationStartTerm(std::uint64_t version) {
-  return Term{version >> kRouteVersionIndexBits << kTermBitsPerGeneration};
+  return Term{GetRouteGeneration(version) << kTermBitsPerGeneration};
 }
 
 }  // namespace rpstore::raft

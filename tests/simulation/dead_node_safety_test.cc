@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/frame.h"
+#include "raft/generation.h"
 #include "server/lifecycle.pb.h"
 #include "simulation/forced_recovery_fixture.h"
 #include "simulation/harness/segment_damage.h"
@@ -129,7 +130,7 @@ TEST_F(RetiredGroupTest, ClientThatNeverSawTheRecoveredGroupRefusesItsDeadMember
   Membership& membership =
       cluster_.node(*cluster_.FindNodeIndex(target_.leader))->context().membership;
   for (const auto& [group, route] : std::map(membership.groups())) {
-    if (!route.fenced.empty()) membership.PublishGroupRetired(group);
+    if (!route.fenced.empty()) membership.PublishGroupRetired(group, raft::kAllGenerations);
   }
   world_.RunFor(5s);
   ASSERT_TRUE(client.Put("key", "new").ok());

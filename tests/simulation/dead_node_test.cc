@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>
 
+#include "raft/generation.h"
 #include "simulation/permanent_group_setup.h"
 #include "support/known_bug.h"
 
@@ -101,7 +102,8 @@ TEST_P(DeadNodeTest, RemovalOutlivesTombstoneEvictionAndAPowerLossOfAllNodes) {
   ASSERT_FALSE(
       cluster_.node(third_)->context().membership.nodes().contains(cluster_.node_id(pair_[0])));
   for (std::uint64_t group = 1; group <= 2100; ++group) {
-    cluster_.node(third_)->context().membership.PublishGroupRetired(GroupId{group});
+    cluster_.node(third_)->context().membership.PublishGroupRetired(GroupId{group},
+                                                                    raft::kAllGenerations);
   }
   world_.RunFor(10s);
   ASSERT_TRUE(client_.Administer("config-set", {{"replace-after", "2h"}}));  // Saves the views.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "raft/generation.h"
 #include "routing/wire_conversion.h"
 #include "simulation/forced_recovery_fixture.h"
 #include "simulation/permanent_group_setup.h"
@@ -45,7 +46,7 @@ TEST_F(DiscardedRangeTest, BaseIsWrittenOnceTheDiskRecovers) {
 TEST_F(DiscardedRangeTest, DeletionOfTheNomineeWaitsForItsBase) {
   ASSERT_NO_FATAL_FAILURE(ReleaseRangeWithoutBase());
   GroupHost& groups = cluster_.node(*cluster_.FindNodeIndex(survivor_.id))->context().groups;
-  groups.DeleteReplica(source_.group);
+  groups.DeleteReplica(source_.group, raft::kAllGenerations);
   world_.RunFor(10s);
   ASSERT_EQ(groups.FindReplica(source_.group), nullptr);
   ExpectCopyOnceTheDiskRecovers(survivor_, "base");
@@ -67,6 +68,9 @@ TEST_F(DiscardedRangeTest, RepairRetainsTheRecordsOfTheSecondOwner) {
 // The recovery from node 2 knows none of that.
 class UnknownMembersTest : public testing::Test {
  protected:
+  explicit UnknownMembersTest(bool starts_finalized = true)
+      : cluster_({.settings = {{"replace-after", "5s"}}, .starts_finalized = starts_finalized}) {}
+
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster_, client_, "key"));
     group_ = cluster_.FindLeader("key")->replica().group();
@@ -101,7 +105,7 @@ class UnknownMembersTest : public testing::Test {
     return fmt::format("{:016x}-retired-", ToInteger(group));
   }
 
-  SimCluster cluster_{{.settings = {{"replace-after", "5s"}}}};
+  SimCluster cluster_;
   SimulatedWorld& world_ = cluster_.world();
   SimClient& client_ = cluster_.AddClient({.timeout = 30s});
   GroupId group_{};
@@ -126,12 +130,93 @@ TEST_F(UnknownMembersTest, CopyStaysIfTheRecoveredGroupHasRetired) {
   EXPECT_EQ(client.Get("key"), "new");
 }
 
-TEST_F(UnknownMembersTest, RecoveredGroupOutlivesARetirementThatTheRecoveryMissed) {
-  const GroupRoute surplus = GetMembership().groups().rbegin()->second;
-  ASSERT_EQ(cluster_.MoveBucket("key", surplus).ToString(), "ok");
+// The key is in a recovered group, of which node 3 has a tombstone of the retirement.
+class MissedRetirementTest : public UnknownMembersTest {
+ protected:
+  explicit MissedRetirementTest(bool starts_finalized = true)
+      : UnknownMembersTest(starts_finalized) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(UnknownMembersTest::SetUp());
+    const GroupRoute surplus = GetMembership().groups().rbegin()->second;
+    group_ = surplus.group;
+    ASSERT_EQ(cluster_.MoveBucket("key", surplus).ToString(), "ok");
+    ASSERT_TRUE(AddSurvivorClient().Put("key", "newest").ok());
+  }
+
+  void StartMissedNode() {
+    ASSERT_TRUE(cluster_.StartNode(3).ok());
+    ASSERT_TRUE(GetGroupHost(3).ListRetiredGroups().contains(group_));
+  }
+
+  GroupHost& GetGroupHost(std::size_t node) { return cluster_.node(node)->context().groups; }
+
+  void ExpectGroupServesKey() {
+    EXPECT_EQ(AddSurvivorClient().Get("key"), "newest");
+    for (const std::size_t node : kRunningNodes) {
+      EXPECT_TRUE(cluster_.node(node)->context().membership.groups().contains(group_)) << node;
+      for (const RetainedCopy& copy : GetGroupHost(node).ListRetainedCopies()) {
+        EXPECT_FALSE(copy.name.starts_with(GetRetiredCopyPrefix(group_))) << node;
+      }
+    }
+  }
+
+  static constexpr std::array<std::size_t, 4> kRunningNodes = {2, 3, 6, 7};
+};
+
+TEST_F(MissedRetirementTest, RecoveredGroupKeepsServing) {
+  ASSERT_NO_FATAL_FAILURE(StartMissedNode());
+  world_.RunFor(60s);
+  ExpectGroupServesKey();
+}
+
+// No saved view has routes, so the retirement is at first the only entry of the group.
+TEST_F(MissedRetirementTest, RecoveredGroupKeepsServingIfItsNodesStartLater) {
+  for (const std::size_t node : {2, 6, 7}) cluster_.machine(node).CutPower();
+  ASSERT_NO_FATAL_FAILURE(StartMissedNode());
+  for (const std::size_t node : {2, 6, 7}) {
+    world_.RunFor(10s);
+    ASSERT_TRUE(cluster_.StartNode(node).ok());
+  }
+  world_.RunFor(60s);
+  ExpectGroupServesKey();
+}
+
+TEST_F(MissedRetirementTest, NodeWithTheTombstoneCanJoinTheRecoveredGroup) {
+  ASSERT_NO_FATAL_FAILURE(StartMissedNode());
+  world_.RunFor(10s);
+  cluster_.machine(7).Crash();
+  world_.RunFor(120s);
+  EXPECT_NE(GetGroupHost(3).FindReplica(group_), nullptr);
+  ASSERT_TRUE(cluster_.StartNode(7).ok());  // Three of six hosts have no membership lease.
+  EXPECT_EQ(AddSurvivorClient().Get("key"), "newest");
+}
+
+TEST_F(MissedRetirementTest, RecoveredGroupCanRetireAgain) {
+  ASSERT_NO_FATAL_FAILURE(StartMissedNode());
+  world_.RunFor(10s);
+  BucketGroup& source = *cluster_.FindLeader("key");
+  ASSERT_EQ(source.replica().group(), group_);
+  ASSERT_EQ(cluster_.MoveBucket("key", GetMembership().groups().begin()->second).ToString(), "ok");
+  world_.RunFor(1s);
+  source.Retire([](const Status& /*status*/) {});
+  world_.RunFor(10s);
+  for (const std::size_t node : kRunningNodes) {
+    EXPECT_EQ(cluster_.node(node)->context().membership.FindRetiredGeneration(group_), 1);
+    EXPECT_EQ(GetGroupHost(node).FindReplica(group_), nullptr);
+  }
+}
+
+class RetirementBeforeUpgradeTest : public MissedRetirementTest {
+ protected:
+  RetirementBeforeUpgradeTest() : MissedRetirementTest(/*starts_finalized=*/false) {}
+};
+
+TEST_F(RetirementBeforeUpgradeTest, RecoveredGroupKeepsServing) {
   SimClient& client = AddSurvivorClient();
-  ASSERT_TRUE(client.Put("key", "newest").ok());
-  ASSERT_TRUE(cluster_.StartNode(3).ok());
+  ASSERT_NO_FATAL_FAILURE(StartMissedNode());
+  // Version 0.6.0 recognizes no other retirement.
+  EXPECT_GE(GetGroupHost(3).ListRetiredGroups().at(group_), raft::kAllGenerations);
   world_.RunFor(60s);
   EXPECT_KNOWN_BUG("missed-retirement-stops-recovered-group", client.Get("key") == "newest");
 
@@ -141,7 +226,7 @@ TEST_F(UnknownMembersTest, RecoveredGroupOutlivesARetirementThatTheRecoveryMisse
   world_.RunFor(90s);
   ASSERT_EQ(client.Administer("repair", {{"accept_data_loss", true}}).value()["ok"], true);
   const SalvagedDisk salvaged(cluster_.machine(2).disk());
-  RestoreRecords(client, salvaged.ReadRecords(GetRetiredCopyPrefix(surplus.group)));
+  RestoreRecords(client, salvaged.ReadRecords(GetRetiredCopyPrefix(group_)));
   EXPECT_EQ(client.Get("key"), "newest");
 }
 

@@ -4,6 +4,7 @@
 #include "http/node_monitor.h"
 #include "placement/topology.h"
 #include "protocol/frame.h"
+#include "raft/generation.h"
 #include "routing/wire_conversion.h"
 #include "server/lifecycle.pb.h"
 #include "server/survey/cluster_survey.h"
@@ -32,7 +33,8 @@ class LostGroupTest : public ForcedRecoveryTest {
     };
     for (const auto& [group, route] : std::map(membership.groups())) {
       if (group == source_.group || group == target_.group) continue;
-      if (absl::c_count_if(route.members, is_running) < 2) membership.PublishGroupRetired(group);
+      if (absl::c_count_if(route.members, is_running) < 2)
+        membership.PublishGroupRetired(group, raft::kAllGenerations);
     }
   }
 

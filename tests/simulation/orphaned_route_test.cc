@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "raft/generation.h"
 #include "server/lease/lease_grantor.h"
 #include "server/survey/recovery_node.h"
 #include "simulation/harness/sim_cluster.h"
@@ -209,7 +210,7 @@ TEST_P(OrphanedRouteTest, RepairRecreatesNoRangeOfAStoppedGroupThatGossipForgot)
       };
       // An empty group with one running replica would make `repair` wait for that reason instead.
       if (absl::c_count_if(route.members, is_stopping) != 2) continue;
-      cluster_.node(index)->context().groups.DeleteReplica(group);
+      cluster_.node(index)->context().groups.DeleteReplica(group, raft::kAllGenerations);
     }
   }
   world_.RunFor(200ms);

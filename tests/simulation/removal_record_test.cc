@@ -1,6 +1,7 @@
 // A node that goes down between a forced recovery and the confirmation of ownership.
 #include <gmock/gmock.h>
 
+#include "raft/generation.h"
 #include "server/lease/membership_lease.h"
 #include "simulation/forced_recovery_fixture.h"
 
@@ -59,7 +60,7 @@ TEST_F(RemovalRecordTest, RangeWaitsIfTheDownNodeHasTheLastReplicaOfAnUnknownGro
   Membership& membership = cluster_.ListRunningNodes().front()->context().membership;
   for (const auto& [group, route] : std::map(membership.groups())) {
     if (group != hidden_group && absl::c_linear_search(route.members, survivor)) {
-      membership.PublishGroupRetired(group);
+      membership.PublishGroupRetired(group, raft::kAllGenerations);
     }
   }
   world_.RunFor(5s);

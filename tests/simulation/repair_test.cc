@@ -10,6 +10,7 @@
 #include "bucket/state/log_entry.h"
 #include "placement/topology.h"
 #include "protocol/frame.h"
+#include "raft/generation.h"
 #include "routing/wire_conversion.h"
 #include "simulation/forced_recovery_fixture.h"
 #include "simulation/harness/route_load.h"
@@ -122,7 +123,8 @@ TEST_F(ForcedRecoveryTest, NewerCopyWinsIfSourceAndTargetAreBothRecovered) {
   Membership& membership = cluster_.ListRunningNodes().front()->context().membership;
   const auto is_lost = [&](const Peer& peer) { return absl::c_linear_search(lost_nodes_, peer); };
   for (const auto& [group, route] : std::map(membership.groups())) {
-    if (absl::c_all_of(route.members, is_lost)) membership.PublishGroupRetired(group);
+    if (absl::c_all_of(route.members, is_lost))
+      membership.PublishGroupRetired(group, raft::kAllGenerations);
   }
   RemoveLostNodes();
   ExpectOneOwnerDuringRecovery();

@@ -420,7 +420,8 @@ TEST_P(SurvivorSelectionTest, StatusNamesTheCommandForAGroupThatGossipHasForgott
     const auto is_dead = [&](const Peer& member) {
       return membership.GetNodeMode(member.id) >= NodeMode::kDead;
     };
-    if (absl::c_count_if(route.members, is_dead) > 1) membership.PublishGroupRetired(group);
+    if (absl::c_count_if(route.members, is_dead) > 1)
+      membership.PublishGroupRetired(group, raft::kAllGenerations);
   }
   world_.RunFor(120s);  // A group that is retiring looks unavailable, and would explain the gap.
   EXPECT_THAT(client_.Administer("status").value()["problems"].dump(),

@@ -8,6 +8,7 @@
 #include "bucket/state/state_codec.h"
 #include "bucket/state/stored_regions.h"
 #include "format/block_header.h"
+#include "raft/generation.h"
 #include "routing/wire_conversion.h"
 
 namespace rpstore::bucket {
@@ -195,7 +196,7 @@ void HandoffDriver::DeliverDecision() {
                        committed ? Status::Ok() : abort_cause_);
   }
   // A group retires only with no handoff open, and accepts no offer afterwards.
-  if (host.membership.IsGroupRetired(target_.group)) {
+  if (host.membership.IsGroupRetired(target_.group, raft::GetRouteGeneration(target_.version))) {
     host.runtime.HitProbe("handoff.target_retired");
     return Finish();
   }

@@ -48,7 +48,7 @@ std::optional<std::string> FindStoredCopy(const Membership& membership, const Cl
     if (membership.GetNodeMode(node) >= NodeMode::kDead) continue;  // It is about to exit.
     for (const std::uint64_t id : report.held_groups()) {
       const GroupId group{id};
-      if (membership.IsGroupRetired(group) || IsBeingFounded(survey, group)) continue;
+      if (IsGroupRetired(membership, survey, group) || IsBeingFounded(survey, group)) continue;
       const bool is_available = survey.groups.contains(group);
       const std::string keys =
           DescribeStoredKeys(FindReplica(report, group), is_available, changes);

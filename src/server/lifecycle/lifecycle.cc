@@ -2,9 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <map>
 #include <utility>
-#include <vector>
 
+#include "raft/generation.h"
 #include "server/lifecycle/balancer.h"
 #include "server/lifecycle/bucket_merger.h"
 #include "server/lifecycle/bucket_scatterer.h"
@@ -33,8 +34,8 @@ class NodeLifecycle final : public Lifecycle {
     }));
     // If all nodes have restarted, these may be the only records of a retirement, and the source of
     // an aborted handoff may still wait for it.
-    for (const GroupId group : context_.groups.ListRetiredGroups()) {
-      context_.membership.PublishGroupRetired(group);
+    for (const auto& [group, generation] : context_.groups.ListRetiredGroups()) {
+      context_.membership.PublishGroupRetired(group, generation);
     }
     for (const Replica* replica : context_.groups.ListReplicas()) {
       for (const MemberStatus& member : replica->GetStatus().members) {
@@ -97,29 +98,48 @@ class NodeLifecycle final : public Lifecycle {
   // Gossip evicts old tombstones, and a member that had not yet deleted its replica then publishes
   // the route again.
   void RepublishRetirements() {
-    for (const GroupId group : context_.groups.ListRetiredGroups()) {
-      if (!context_.membership.groups().contains(group)) continue;
+    const std::map<GroupId, GroupRoute>& routes = context_.membership.groups();
+    for (const auto& [group, generation] : context_.groups.ListRetiredGroups()) {
+      const auto route = routes.find(group);
+      if (route == routes.end() || raft::GetRouteGeneration(route->second.version) > generation)
+        continue;
       context_.runtime.HitProbe("lifecycle.retirement_republished");
-      context_.membership.PublishGroupRetired(group);
+      context_.membership.PublishGroupRetired(group, generation);
     }
   }
 
+  // Requires that `replica` has applied the retirement of its group.
+  std::uint64_t GetRetiredGeneration(const Replica& replica) const {
+    // Compatibility with 0.6.0: it takes the retirement of one generation for an ordinary removal.
+    if (!context_.membership.version_gate().IsFinalized()) return raft::kAllGenerations;
+    return replica.GetStatus().generation;
+  }
+
   void DeleteRetiredReplicas() {
+    std::map<GroupId, std::uint64_t> retired_generations;
     for (BucketGroup* group : context_.buckets.groups()) {
-      if (group->IsRetired()) context_.membership.PublishGroupRetired(group->replica().group());
+      if (!group->IsRetired()) continue;
+      const Replica& replica = group->replica();
+      const std::uint64_t generation = GetRetiredGeneration(replica);
+      context_.membership.PublishGroupRetired(replica.group(), generation);
+      // Gossip ignores the retirement if it has the route of a later generation.
+      retired_generations[replica.group()] = generation;
     }
     RepublishRetirements();
-    std::vector<GroupId> retired;
     for (const GroupId group : context_.groups.ListHeldGroups()) {
+      const auto generation = context_.membership.FindRetiredGeneration(group);
+      if (!generation) continue;
+      const Replica* replica = context_.groups.FindReplica(group);
       // Without a replica, the files have a damaged checkpoint unless one is being created.
-      const bool is_settled =
-          context_.groups.FindReplica(group) != nullptr || context_.groups.IsReplicaAbsent(group);
-      if (is_settled && context_.membership.IsGroupRetired(group)) retired.push_back(group);
+      if (replica != nullptr ? replica->GetStatus().generation <= *generation
+                             : context_.groups.IsReplicaAbsent(group)) {
+        retired_generations[group] = *generation;
+      }
     }
-    for (const GroupId group : retired) {
+    for (const auto& [group, generation] : retired_generations) {
       spdlog::info("deleting the replica of retired group {:016x}", ToInteger(group));
       context_.runtime.HitProbe("lifecycle.group_retired");
-      context_.groups.DeleteReplica(group);
+      context_.groups.DeleteReplica(group, generation);
     }
   }
 

@@ -46,7 +46,7 @@ void RetiredStateCollector::RunRound() {
   request.set_computes_dead_nodes_digest(true);
   SurveyCluster(context_, context_.Guard([this](const ClusterSurvey& survey) {
     // The group may have retired after a forced recovery that missed the replica's writes. That
-    // recovery need not have known any member of the replica, and a retirement has no generation.
+    // recovery need not have known any member of the replica.
     if (HasDeadNode(context_.membership, survey)) return context_.groups.KeepRetiredState();
     if (DoBoundsDigestsCoverKeySpace(survey) && !HasDamagedReplica(survey)) {
       context_.groups.DiscardRetiredState();

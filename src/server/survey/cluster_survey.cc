@@ -36,6 +36,17 @@ void RankReplicas(GroupSurvey& group) {
             [&](const auto& left, const auto& right) { return get_rank(left) > get_rank(right); });
 }
 
+// A retirement does not apply to a group that a forced recovery has since continued without it.
+bool IsLastGenerationRetired(const Membership& membership, GroupId id, const GroupSurvey& group) {
+  std::uint64_t generation = raft::GetRouteGeneration(group.route.version);
+  for (const wire::ReplicaReport* replica : ListAllReplicas(group)) {
+    generation = std::max(generation, raft::GetGeneration(Term{replica->last_term()}));
+  }
+  const wire::ReplicaReport& best = group.GetBestReplica();
+  return membership.IsGroupRetired(id, generation) ||
+         (best.retired() && raft::GetGeneration(Term{best.last_term()}) == generation);
+}
+
 // Returns `voter` with its current address.
 Peer RecordVoter(const Peer& voter, ClusterSurvey& survey, GroupSurvey& group) {
   group.possible_voters.insert(voter.id);
@@ -92,7 +103,7 @@ ClusterSurvey AssembleSurvey(const Membership& membership,
   for (auto& [id, node] : survey.nodes) node.mode = membership.GetNodeMode(id);
   for (auto& [id, group] : std::exchange(survey.groups, {})) {
     const wire::ReplicaReport& best = group.GetBestReplica();
-    if (best.retired() || membership.IsGroupRetired(id)) continue;
+    if (IsLastGenerationRetired(membership, id, group)) continue;
     const bool has_started =
         membership.groups().contains(id) || best.leader() || best.bucket_count() > 0;
     (has_started ? survey.groups : survey.unlisted_groups).emplace(id, std::move(group));
@@ -110,6 +121,11 @@ std::multiset<std::string> ListHostAddresses(const std::vector<NodeInfo>& nodes)
 }
 
 }  // namespace
+
+bool IsGroupRetired(const Membership& membership, const ClusterSurvey& survey, GroupId group) {
+  return membership.IsGroupRetired(group) && !survey.groups.contains(group) &&
+         !survey.unlisted_groups.contains(group);
+}
 
 bool HasQuorum(const wire::ReplicaReport& replica) {
   return replica.leader() && replica.waiting_for().empty();

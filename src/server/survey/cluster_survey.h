@@ -68,6 +68,8 @@ struct ClusterSurvey {
 void SurveyCluster(const NodeContext& context, Callback<ClusterSurvey> done,
                    const wire::NodeReportRequest& request = {});
 
+// Returns whether gossip has a retirement of `group`, and no replica reports a later generation.
+bool IsGroupRetired(const Membership& membership, const ClusterSurvey& survey, GroupId group);
 // Returns whether `replica` leads and hears from a quorum.
 bool HasQuorum(const wire::ReplicaReport& replica);
 bool MayBeVoter(const GroupRoute& route, const wire::ReplicaReport& replica);

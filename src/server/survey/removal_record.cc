@@ -24,7 +24,7 @@ bool DoesRecordExcuseOneHost(const Membership& membership, const ClusterSurvey& 
   }
   return absl::c_all_of(record.groups(), [&](std::uint64_t id) {
     return FindAvailableGroup(survey, GroupId{id}) != nullptr ||
-           membership.IsGroupRetired(GroupId{id});
+           IsGroupRetired(membership, survey, GroupId{id});
   });
 }
 

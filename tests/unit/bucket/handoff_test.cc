@@ -1,3 +1,4 @@
+#include "raft/generation.h"
 #include "unit/bucket/handoff_fixture.h"
 
 namespace rpstore::bucket {
@@ -205,7 +206,7 @@ TEST_F(HandoffTest, AttemptAddressedToADeletedGroupSettlesByItsTombstone) {
   world_.RunFor(10s);
   ASSERT_EQ(GetLeader(kSource).state().outgoing.size(), 1);
 
-  nodes_[GetLeaderIndex(kSource)]->membership->PublishGroupRetired(kTarget);
+  nodes_[GetLeaderIndex(kSource)]->membership->PublishGroupRetired(kTarget, raft::kAllGenerations);
   WaitForProbe("handoff.finish_applied");
   EXPECT_THAT(GetLeader(kSource).state().outgoing, testing::IsEmpty());
 }

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/frame.h"
+#include "raft/generation.h"
 #include "support/known_bug.h"
 #include "unit/group/toy_cluster.h"
 
@@ -197,7 +198,7 @@ TEST_F(GroupMembershipTest, StaleLeaderCannotReviveTheGroupOnItsFormerMembers) {
 
 TEST_F(GroupMembershipTest, ReplicaThatMissedTheRetirementDeletesItself) {
   c.machine->Crash();
-  for (ToyNode* node : {&a, &b}) node->host->DeleteReplica(kGroup);
+  for (ToyNode* node : {&a, &b}) node->host->DeleteReplica(kGroup, raft::kAllGenerations);
   world.RunFor(1s);
   StartNode(c);
   world.RunFor(5s);

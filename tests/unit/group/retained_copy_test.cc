@@ -2,6 +2,7 @@
 
 #include "group/retained_copy_files.h"
 #include "protocol/frame.h"
+#include "raft/generation.h"
 #include "unit/group/toy_cluster.h"
 
 namespace rpstore {
@@ -79,11 +80,30 @@ TEST_F(GroupFixture, DivergedReplicaRetainsACopyWhenItIsDeleted) {
   const Incarnation incarnation = c.FindReplica()->GetStatus().incarnation;
   ASSERT_TRUE(c.FindReplica()->Nominate(incarnation, {.dead_nodes = {a.peer, b.peer}}).ok());
   ASSERT_FALSE(ReplaceMember(a, d));
-  d.host->DeleteReplica(kGroup);
+  d.host->DeleteReplica(kGroup, raft::kAllGenerations);
   world.RunFor(1s);
   ASSERT_EQ(d.FindReplica(), nullptr);
   ASSERT_THAT(d.host->ListRetainedCopies(), SizeIs(1));
   EXPECT_EQ(d.host->ListRetainedCopies()[0].reason, CopyReason::kDiverged);
+}
+
+TEST_F(RetainedCopyTest, RetirementOfAnEarlierGenerationDeletesNoReplica) {
+  d.host->DeleteReplica(kGroup, /*generation=*/0);
+  ASSERT_TRUE(ReplaceMember(a, e));
+  ASSERT_TRUE(d.host->ListRetiredGroups().contains(kGroup));
+  world.network().SetFrameFilter([](auto& /*from*/, auto& /*to*/, const Slice& bytes) {
+    const Result<Frame> frame = DecodeFrame(bytes);
+    return FrameFault{.drop = frame && frame->header.type == MessageType::kOpenSnapshot};
+  });
+  ASSERT_TRUE(WaitForLeader().FindReplica()->ReplaceMember(b.peer.id, d.peer).ok());
+  world.RunFor(500ms);
+  e.machine->Crash();  // Without a leader, c probes the learner d.
+  c.host->DeleteReplica(kGroup, /*generation=*/0);
+  world.RunFor(10s);
+  ASSERT_NE(c.FindReplica(), nullptr);
+  c.host->DeleteReplica(kGroup, /*generation=*/1);
+  world.RunFor(1s);
+  EXPECT_EQ(c.FindReplica(), nullptr);
 }
 
 TEST_F(RetainedCopyTest, SurvivesAStartWithoutItsDescription) {

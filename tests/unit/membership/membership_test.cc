@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "raft/generation.h"
 #include "simulated_runtime/world.h"
 #include "support/publish_setting.h"
 
@@ -158,10 +159,44 @@ TEST_F(MembershipTest, RoutesMergeByVersionAndTermUntilRetired) {
         return node.groups().contains(group) && node.groups().at(group) == expected;
       },
       1s));
-  nodes_[2]->PublishGroupRetired(group);
+  nodes_[2]->PublishGroupRetired(group, raft::kAllGenerations);
   nodes_[0]->PublishGroup({group, 9, expected.members, ids_[0], Term{5}});
   EXPECT_TRUE(WaitUntilAll(
       [&](const auto& node) { return node.groups().empty() && node.IsGroupRetired(group); }, 1s));
+}
+
+TEST_F(MembershipTest, RoutesAndRetirementsMergeByGeneration) {
+  StartCluster(3);
+  std::map<GroupId, std::uint64_t> last_events;  // Twice the generation, plus 1 for a retirement.
+  for (int count = 0; count < 300; ++count) {
+    const GroupId group{1 + world_.random()() % 100};
+    const std::uint64_t event = world_.random()() % 6;
+    Membership& node = *nodes_[world_.random()() % 3];
+    const Term term{event / 2 << raft::kTermBitsPerGeneration | 2};
+    if (event % 2 == 1) {
+      node.PublishGroupRetired(group, event / 2);
+    } else {
+      node.PublishGroup({group,
+                         raft::ComputeRouteVersion(term, LogIndex{8}),
+                         {nodes_[0]->self().peer},
+                         ids_[0],
+                         term});
+    }
+    last_events[group] = std::max(last_events[group], event);
+    world_.RunFor(10ms);
+  }
+  world_.RunFor(5s);
+  for (const auto& [group, event] : last_events) {
+    for (const auto& [index, node] : nodes_) {
+      ASSERT_EQ(node->groups().contains(group), event % 2 == 0);
+      if (event % 2 == 1) {
+        EXPECT_EQ(node->FindRetiredGeneration(group), event / 2);
+      } else {
+        EXPECT_EQ(raft::GetGeneration(node->groups().at(group).term), event / 2);
+        EXPECT_FALSE(node->IsGroupRetired(group));
+      }
+    }
+  }
 }
 
 TEST_F(MembershipTest, WithdrawalsDoNotHideALaterRoute) {
@@ -232,12 +267,14 @@ TEST_F(MembershipTest, RestartedNodeNeedsNoSeed) {
 
 TEST_F(MembershipTest, SavedViewIncludesRetirements) {
   StartCluster(3);
-  nodes_[1]->PublishGroupRetired(GroupId{5});
+  nodes_[1]->PublishGroupRetired(GroupId{5}, raft::kAllGenerations);
+  nodes_[1]->PublishGroupRetired(GroupId{6}, /*generation=*/1);
   PublishSetting(*nodes_[1], "placement", "scatter");  // Saves the view.
   world_.RunFor(1s);
   world_.machine(1).CutPower();
   StartNode(1, {}, ids_[1]);
   EXPECT_TRUE(nodes_[1]->IsGroupRetired(GroupId{5}));
+  EXPECT_EQ(nodes_[1]->FindRetiredGeneration(GroupId{6}), 1);
 }
 
 TEST_F(MembershipTest, SmallViewIsSavedSoonAfterEachJoin) {
@@ -277,7 +314,7 @@ TEST_F(MembershipTest, DepartedNodeOutlivesTheEvictionOfOtherTombstones) {
   ASSERT_TRUE(WaitUntilAll(has_forgotten, 20s));
   world_.RunFor(2s);
   for (std::uint64_t group = 2; group < 2200; ++group) {
-    nodes_[1]->PublishGroupRetired(GroupId{group});
+    nodes_[1]->PublishGroupRetired(GroupId{group}, raft::kAllGenerations);
   }
   world_.RunFor(10s);
   EXPECT_TRUE(WaitUntilAll(has_forgotten, 1s));
