@@ -172,6 +172,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [large-batch-delays-others](bug-large-batch-delays-others.md): A large HTTP batch for an unavailable range delays other large requests (open).
 - [lost-founder-leaves-stuck-group](bug-lost-founder-leaves-stuck-group.md): A node that was lost while it founded a group left it without a quorum.
 - [lost-range-blocks-healthy-writes](bug-lost-range-blocks-healthy-writes.md): A write to a lost range blocked the same client's writes to healthy ranges (partly fixed).
+- [missed-retirement-stops-recovered-group](bug-missed-retirement-stops-recovered-group.md): A node that a recovery had missed retired a group that was serving (partly fixed).
 - [moved-seed-blocks-new-clients](bug-moved-seed-blocks-new-clients.md): A new client with two seeds fails after one of them has changed its address (open).
 - [one-down-node-withholds-ranges](bug-one-down-node-withholds-ranges.md): One down node keeps every recovered range withheld (partly fixed).
 - [plain-dead-needs-flag-after-restart](bug-plain-dead-needs-flag-after-restart.md): `node remove --dead` asks for `--accept-data-loss` although nothing is at risk (partly fixed).
