@@ -17,6 +17,8 @@ A survey, `repair` and the source of a handoff compare generations too. A replic
 | Compare a replica's term | A nominee that never wins an election would stay for good |
 | Compare its commit position | After a restart that is the checkpoint's, which may predate the recovery |
 
+On real processes, five groups of the survivor had retired. After the missed node had returned, no range was unavailable, and a scan returned all 3,000 records.
+
 **What remains.** Two retirements cannot be told from one of the recovered group:
 
 - One from before `upgrade finalize`. 0.6.0 recognizes only the highest version and position, and no record of the generation is left afterwards.

@@ -96,6 +96,10 @@ class RaftGroupHost final : public GroupHost {
     return context_.retained_copies.ListCopies();
   }
 
+  std::size_t GetUnwrittenCopyCount() const override {
+    return context_.retained_copies.GetUnwrittenCount();
+  }
+
   void DeleteRetainedCopy(const std::string& name) override {
     context_.retained_copies.DeleteCopy(name);
   }

@@ -91,6 +91,8 @@ class GroupHost {
   // Exempts the copies of this node's current and deleted replicas from DiscardRetiredState.
   virtual void KeepRetiredState() = 0;
   virtual std::vector<RetainedCopy> ListRetainedCopies() const = 0;
+  // Returns the number of copies that this node has failed to write, and retries until it stops.
+  virtual std::size_t GetUnwrittenCopyCount() const = 0;
   // Starts deleting the copy, if this node has it. It is listed again if that fails.
   virtual void DeleteRetainedCopy(const std::string& name) = 0;
   // Returns the groups whose replicas this node deleted because they retired, each with the

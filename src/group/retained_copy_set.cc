@@ -52,7 +52,12 @@ void RetainedCopySet::AddCopy(GroupDirectory& directory, CopySource source, Call
   // The pin is released on the event loop.
   auto on_written = [this, copy = source.copy, pin = std::move(source.checkpoint.pin), size_bytes,
                      done = std::move(done)](const Status& status) mutable {
-    if (status.ok()) OnCopyWritten(std::move(copy), *size_bytes);
+    if (status.ok()) {
+      OnCopyWritten(std::move(copy), *size_bytes);
+    } else if (copy.reason != CopyReason::kCutoff &&
+               !FindCopy(copy.group, copy.reason, copy.position)) {
+      unwritten_copies_.emplace(copy.group, copy.reason, copy.position);
+    }
     done(status);
   };
   directory.EnqueueWork(
@@ -133,6 +138,7 @@ void RetainedCopySet::OnCopyWritten(RetainedCopy copy, std::uint64_t size_bytes)
   spdlog::warn("group {:016x} retains a copy of its replica in {}; `rpstore salvage` reads it",
                ToInteger(copy.group), GetCopyPath(data_directory_, copy.name));
   runtime_.HitProbe("group.copy_retained");
+  unwritten_copies_.erase({copy.group, copy.reason, copy.position});
   copy.size_bytes = size_bytes;
   InsertEntry(std::move(copy));
 }

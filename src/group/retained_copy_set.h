@@ -1,7 +1,9 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "base/metrics.h"
@@ -31,6 +33,9 @@ class RetainedCopySet {
   // Both return only durable copies.
   const RetainedCopy* FindCopy(GroupId group, CopyReason reason, LogPosition position) const;
   std::vector<RetainedCopy> ListCopies() const;
+  // Returns the number of copies whose last AddCopy has failed. It omits those with
+  // CopyReason::kCutoff, which are not retried.
+  std::size_t GetUnwrittenCount() const { return unwritten_copies_.size(); }
 
  private:
   struct Entry {
@@ -48,6 +53,7 @@ class RetainedCopySet {
   prometheus::Gauge& count_gauge_;
   const std::string data_directory_;
   std::map<std::string, Entry> entries_;  // By name.
+  std::set<std::tuple<GroupId, CopyReason, LogPosition>> unwritten_copies_;
   CallbackGuard guard_;
 };
 

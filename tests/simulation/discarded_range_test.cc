@@ -43,6 +43,19 @@ TEST_F(DiscardedRangeTest, BaseIsWrittenOnceTheDiskRecovers) {
   ExpectCopyOnceTheDiskRecovers(survivor_, "base");
 }
 
+TEST_F(DiscardedRangeTest, StatusWarnsUntilTheBaseIsWritten) {
+  const auto list_problems = [this] {
+    return client_.Administer("status").value()["problems"].dump();
+  };
+  ASSERT_NO_FATAL_FAILURE(ReleaseRangeWithoutBase());
+  EXPECT_THAT(
+      list_problems(),
+      testing::AllOf(testing::HasSubstr("unwritten_copy"),
+                     testing::HasSubstr("before you stop them: " + survivor_.address + ".")));
+  ExpectCopyOnceTheDiskRecovers(survivor_, "base");
+  EXPECT_THAT(list_problems(), testing::Not(testing::HasSubstr("unwritten_copy")));
+}
+
 TEST_F(DiscardedRangeTest, DeletionOfTheNomineeWaitsForItsBase) {
   ASSERT_NO_FATAL_FAILURE(ReleaseRangeWithoutBase());
   GroupHost& groups = cluster_.node(*cluster_.FindNodeIndex(survivor_.id))->context().groups;

@@ -110,6 +110,7 @@ void AddEventLoop(const wire::NodeReport& report, std::size_t membership_count, 
   AddToField(host, "connections", report.connections());
   AddToField(host, "messages_received", report.messages_received());
   AddToField(host, "index_lookups", report.index_lookups());
+  AddToField(host, "unwritten_copies", report.unwritten_copy_count());
   const auto is_damaged = [](const wire::ReplicaReport& replica) { return replica.damaged(); };
   AddToField(host, "damaged_replicas",
              absl::c_count_if(report.replicas(), is_damaged) +

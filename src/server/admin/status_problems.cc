@@ -293,6 +293,18 @@ void AddDivergedCopyWarning(const json& status, json& problems) {
                   ListNames(copies, "node", has_diverged)));
 }
 
+void AddUnwrittenCopyWarning(const json& status, json& problems) {
+  const auto has_unwritten_copy = [](const json& node) {
+    return node.value("unwritten_copies", 0) > 0;
+  };
+  if (absl::c_none_of(status.at("nodes"), has_unwritten_copy)) return;
+  problems += MakeProblem(
+      "warning", "unwritten_copy",
+      fmt::format("These nodes cannot write a retained copy, and a restart may lose its records. "
+                  "Free their disks before you stop them: {}.",
+                  ListNames(status.at("nodes"), "address", has_unwritten_copy)));
+}
+
 }  // namespace
 
 json ListProblems(const json& status) {
@@ -301,6 +313,7 @@ json ListProblems(const json& status) {
   AddNodeOutages(status, problems);
   AddLeaseProblems(status, problems);
   AddDivergedCopyWarning(status, problems);
+  AddUnwrittenCopyWarning(status, problems);
   AddNodeWarnings(status, problems);
   AddUpgradeWarnings(status, problems);
   AddProgressWarnings(status, problems);

@@ -138,6 +138,7 @@ void DescribeRetainedCopies(const GroupHost& groups, wire::NodeReport& report) {
   constexpr std::size_t kMaxReportedCopies = 128;
   std::vector<RetainedCopy> copies = groups.ListRetainedCopies();
   report.set_retained_copy_count(copies.size());
+  report.set_unwritten_copy_count(groups.GetUnwrittenCopyCount());
   std::ranges::sort(copies, IsCopyListedBefore);
   copies.resize(std::min(copies.size(), kMaxReportedCopies));
   for (const RetainedCopy& copy : copies) {
