@@ -159,38 +159,31 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [failing-leader-blocks-group](bug-failing-leader-blocks-group.md): A leader that could not write its segment files blocked its group (partly fixed).
 - [former-member-deletes-intact-copy](bug-former-member-deletes-intact-copy.md): A returning former member deleted the only intact copy of a block (partly fixed).
 - [k1-dead-nodes-revive-group](bug-k1-dead-nodes-revive-group.md): Nodes that were declared dead serve again behind a partition (partly fixed).
-- [k11-cloned-node-splits-group](bug-k11-cloned-node-splits-group.md): Two processes with one node id both voted (partly fixed).
 - [k17-silent-zone-fails-inserts](bug-k17-silent-zone-fails-inserts.md): A few inserts spent their timeout when a zone went silent under a fast-moving tail.
 - [k2-dead-nodes-keep-acknowledging](bug-k2-dead-nodes-keep-acknowledging.md): Two nodes that were only cut off keep acknowledging writes after a forced recovery (partly fixed).
 - [k20-saturated-client-returns-late](bug-k20-saturated-client-returns-late.md): Calls return over 100 ms after their timeout if the I/O thread or asyncio loop is saturated.
 - [k26-silent-node-postpones-recovery](bug-k26-silent-node-postpones-recovery.md): Any silent node postpones every forced recovery (open).
 - [k30-interrupted-snapshot](bug-k30-interrupted-snapshot.md): A cleanly stopped node of 0.4.0 did not start after an upgrade if it was receiving a replica (partly fixed).
-- [k5-missing-wal-at-upgrade](bug-k5-missing-wal-at-upgrade.md): The first start after an upgrade and a reboot can miss that the newest log file is absent (partly fixed).
 - [k6-clock-errors-expire-records](bug-k6-clock-errors-expire-records.md): One wrong clock at `config set retention` lifted the rate limit of the cutoff (partly fixed).
 - [k7-restored-witness](bug-k7-restored-witness.md): A node whose disk and witness are rolled back together counts as verified (partly fixed).
-- [k9-second-init-on-wiped-seeds](bug-k9-second-init-on-wiped-seeds.md): A second `init` on wiped, isolated seeds creates another cluster (open).
+- [k9-second-init-on-wiped-seeds](bug-k9-second-init-on-wiped-seeds.md): A second `init` on wiped, isolated seeds creates another cluster (partly fixed).
 - [large-batch-delays-others](bug-large-batch-delays-others.md): A large HTTP batch for an unavailable range delays other large requests (open).
 - [lost-founder-leaves-stuck-group](bug-lost-founder-leaves-stuck-group.md): A node that was lost while it founded a group left it without a quorum.
 - [lost-range-blocks-healthy-writes](bug-lost-range-blocks-healthy-writes.md): A write to a lost range blocked the same client's writes to healthy ranges (partly fixed).
-- [missed-retirement-stops-recovered-group](bug-missed-retirement-stops-recovered-group.md): A node that a recovery had missed retired a group that was serving (partly fixed).
-- [moved-seed-blocks-new-clients](bug-moved-seed-blocks-new-clients.md): A new client with two seeds fails after one of them has changed its address (open).
-- [one-down-node-withholds-ranges](bug-one-down-node-withholds-ranges.md): One down node keeps every recovered range withheld (partly fixed).
+- [missed-retirement-stops-recovered-group](bug-missed-retirement-stops-recovered-group.md): A node that a recovery missed retired a group that was serving (partly fixed).
 - [plain-dead-needs-flag-after-restart](bug-plain-dead-needs-flag-after-restart.md): `node remove --dead` asks for `--accept-data-loss` although nothing is at risk (partly fixed).
 - [recovered-group-keeps-old-cutoff](bug-recovered-group-keeps-old-cutoff.md): A recovered group briefly refuses old keys although retention is none (open).
 - [recovery-misses-unknown-node](bug-recovery-misses-unknown-node.md): A forced recovery ignores a node that its seed has never heard of (partly fixed).
-- [released-address-binds-foreign-cluster](bug-released-address-binds-foreign-cluster.md): One foreign seed wins if another seed has the address of its stopped node (open).
+- [released-address-binds-foreign-cluster](bug-released-address-binds-foreign-cluster.md): One foreign seed wins if another seed has the address of its stopped node (partly fixed).
 - [removed-nodes-block-reboot](bug-removed-nodes-block-reboot.md): Two earlier removals kept all ranges withheld after a survivor's reboot (open).
 - [replay-exceeds-memory-limit](bug-replay-exceeds-memory-limit.md): The first start with a lower memory limit loads the whole log of the previous run (open).
 - [retention-unconfirmed-in-outage](bug-retention-unconfirmed-in-outage.md): `config set retention` exits with 4 while a range is unavailable (partly fixed).
-- [retirement-deletes-last-copy](bug-retirement-deletes-last-copy.md): A returning node deleted the last copy of a range whose former group has retired (fixed).
-- [route-order](bug-route-order.md): Keys do not sort by route if a route contains `-`, `.` or a space (open).
 - [shrink-fails-idle-clients](bug-shrink-fails-idle-clients.md): After a large shrink, an idle client's first read can spend its timeout on powered-off machines (open).
 - [slow-link-streams-fail](bug-slow-link-streams-fail.md): A large stream or a backup timed out on links of a few Mbit/s (partly fixed).
 - [slow-voter-blocks-reboot](bug-slow-voter-blocks-reboot.md): After a reboot of two machines, one slow disk prevented every election (partly fixed).
 - [snapshot-waits-for-paused-source](bug-snapshot-waits-for-paused-source.md): A group was unavailable for 8 s if its leader hung while it sent a snapshot (partly fixed).
 - [suspended-expiry-blocks-shrink](bug-suspended-expiry-blocks-shrink.md): A drain of many nodes does not finish while groups have suspended their expiry (open).
-- [truncated-pipe](bug-truncated-pipe.md): Input that is cut inside a CSV row's last cell stores a wrong record (partly fixed).
-- [two-damaged-blocks-never-heal](bug-two-damaged-blocks-never-heal.md): Damage on two replicas stays if the intact third one needs a snapshot (open).
+- [two-damaged-blocks-never-heal](bug-two-damaged-blocks-never-heal.md): Damage on two replicas stays if the intact third one needs a snapshot (partly fixed).
 - [unrepairable-block-stops-writes](bug-unrepairable-block-stops-writes.md): A block that no replica could repair closed the group again and again (partly fixed).
 
 ### Closed
@@ -214,6 +207,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [broadcast-import-no-retry](bug-broadcast-import-no-retry.md): With `addressing broadcast`, import did not retry an unreachable range.
 - [burst-deposes-leader](bug-burst-deposes-leader.md): A burst of client packets that outlasted the election timeout deposed a working leader.
 - [busy-client-keeps-removed-contacts](bug-busy-client-keeps-removed-contacts.md): After all machines were replaced, an open client had one live contact.
+- [clock-fetch-reads-as-overload](bug-clock-fetch-reads-as-overload.md): A first put that ran out of time blamed an overload (fixed).
 - [closed-loop-keeps-read-budget](bug-closed-loop-keeps-read-budget.md): An `AsyncClient` refused all reads after an event loop closed with an unfinished one.
 - [closed-nominee-stalls-recovery](bug-closed-nominee-stalls-recovery.md): A forced recovery exited with 0 although its closed nominee could not bring the other survivor up to date.
 - [closed-replica-loses-recovery](bug-closed-replica-loses-recovery.md): A forced recovery ignored a replica whose state was closed, and deleted its newer log.
@@ -230,6 +224,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [csv-formula-after-semicolon](bug-csv-formula-after-semicolon.md): The CSV formula guard missed a formula after `;` or a line break.
 - [cut-leader-delays-every-write](bug-cut-leader-delays-every-write.md): A leader that one client could not reach delayed each of its sparse writes.
 - [cut-off-relay-hides-new-leader](bug-cut-off-relay-hides-new-leader.md): Some writes of a hot route took seconds after the leader's zone had lost power.
+- [damage-runbook-erases-siblings](bug-damage-runbook-erases-siblings.md): The runbook for damage beyond the parity erased intact records (fixed).
 - [damaged-checkpoint-is-never-deleted](bug-damaged-checkpoint-is-never-deleted.md): A node kept the files of a group that it had left if their checkpoint was damaged.
 - [damaged-membership-not-recovered](bug-damaged-membership-not-recovered.md): A node without `--join` did not recover a damaged `membership` file.
 - [damaged-nominee-deletes-intact-learner](bug-damaged-nominee-deletes-intact-learner.md): A forced recovery replaced a learner's intact copy with the nominee's damaged one.
@@ -238,6 +233,8 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [damaged-tombstones-count-again](bug-damaged-tombstones-count-again.md): A damaged `tombstones` file counted as a new corruption at every start.
 - [dead-address-kills-starting-node](bug-dead-address-kills-starting-node.md): `node remove --dead ADDRESS` declared dead the node that started at that address meanwhile.
 - [dead-learner-is-no-substitute](bug-dead-learner-is-no-substitute.md): A forced recovery exited with 0 and recovered nothing if the survivor had stopped during a drain.
+- [deadline-ignored-during-upgrade](bug-deadline-ignored-during-upgrade.md): An HTTP put overwrote a later write despite its `deadline` (fixed).
+- [default-id-merges-rows](bug-default-id-merges-rows.md): An import merged different rows, and counted each as a record (fixed).
 - [delayed-retention-deletes](bug-delayed-retention-deletes.md): A paused node applied an expired `config set retention` over a later one.
 - [deleted-lock-corrupts-wal](bug-deleted-lock-corrupts-wal.md): After `lock` was deleted, a second process overwrote the live log.
 - [denied-batch-holds-credits](bug-denied-batch-holds-credits.md): Forbidden batches held the credits of authorized clients.
@@ -247,11 +244,13 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [drain-cancel-is-lost](bug-drain-cancel-is-lost.md): `node drain --cancel` exited with 0, but the node stayed draining.
 - [early-year-is-misprinted](bug-early-year-is-misprinted.md): A time before the year 1000 was printed in a form that did not parse.
 - [election-loop-unsplittable-buckets](bug-election-loop-unsplittable-buckets.md): A new leader decoded every unsplittable bucket in one loop iteration.
+- [empty-seeds-selects-local-cluster](bug-empty-seeds-selects-local-cluster.md): An empty environment variable selected the default (fixed).
 - [erase-by-time-erases-twice](bug-erase-by-time-erases-twice.md): `erase-range` by time erased a record that was inserted after its key's erasure.
 - [erase-by-time-fails-on-slow-link](bug-erase-by-time-fails-on-slow-link.md): `erase-range` by time stopped midway on a slow uplink.
 - [erase-range-dry-run-erases](bug-erase-range-dry-run-erases.md): `erase-range --from= --dry-run` erased the range.
 - [erase-range-loops-at-relay](bug-erase-range-loops-at-relay.md): `EraseRange` spends its timeout if its bucket moves while the client uses a relay.
 - [erase-range-skips-confirmation](bug-erase-range-skips-confirmation.md): `erase-range` did not ask on a terminal if its output was logged.
+- [erase-routes-outside-bounds](bug-erase-routes-outside-bounds.md): `erase-range` failed if a listed route lay outside `--from` and `--to` (fixed).
 - [erased-records-keep-expiry-suspended](bug-erased-records-keep-expiry-suspended.md): Expiry stayed suspended after the older records were erased.
 - [expired-authority-issues](bug-expired-authority-issues.md): `cert issue` succeeded with an expired authority.
 - [expired-client-keeps-writing](bug-expired-client-keeps-writing.md): An expired certificate kept its rights on open connections.
@@ -297,7 +296,9 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [interrupted-verifies-livelock](bug-interrupted-verifies-livelock.md): Interrupted `verify` runs continue on the servers and livelock later ones.
 - [isolated-founder-strands-group](bug-isolated-founder-strands-group.md): A 35 s partition of a joining node left its new group without a quorum for good.
 - [isolated-node-approves-stop-and-dead](bug-isolated-node-approves-stop-and-dead.md): A restarted, cut-off node approved `safe-to-stop` and `remove --dead` for a whole group.
+- [joined-hosts-outlive-dead-nodes](bug-joined-hosts-outlive-dead-nodes.md): Hosts that joined a cut-off pair took its replicas, and served them after the forced recovery (fixed).
 - [k10-foreign-seed](bug-k10-foreign-seed.md): A new client bound itself to a foreign cluster if the correct seeds were late.
+- [k11-cloned-node-splits-group](bug-k11-cloned-node-splits-group.md): Two processes with one node id both voted (fixed).
 - [k12-damaged-last-batch](bug-k12-damaged-last-batch.md): Damage to the last log batch passes for a torn write, but loses no write (not a bug).
 - [k13-compact-hour](bug-k13-compact-hour.md): The error for the time `2027010806` advised an option that files it under 2034.
 - [k13-formula-round-trip](bug-k13-formula-round-trip.md): A CSV export and import changed values that resemble formulas.
@@ -318,6 +319,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [k4-repair-discards-learner-copy](bug-k4-repair-discards-learner-copy.md): `repair` recreated a range that a running learner stored.
 - [k4-survivor-names-no-dead-node](bug-k4-survivor-names-no-dead-node.md): The only replica of a group could not be recovered if its log named no dead node.
 - [k5-missing-group-at-upgrade](bug-k5-missing-group-at-upgrade.md): A stale replica served a range whose directory was absent on the two others.
+- [k5-missing-wal-at-upgrade](bug-k5-missing-wal-at-upgrade.md): The first start after an upgrade and a reboot can miss that the newest log file is absent (fixed).
 - [k8-evicted-node-tombstone](bug-k8-evicted-node-tombstone.md): Gossip forgot a departed node, whose disk could then return as a second owner.
 - [key-column-value](bug-key-column-value.md): `--key-column value` dropped the other of two columns.
 - [killed-start-unverifies-node](bug-killed-start-unverifies-node.md): A kill during the first sync of a start made every replica unverified.
@@ -337,8 +339,10 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [lost-range-blocks-former-owner](bug-lost-range-blocks-former-owner.md): Writes to a lost range failed the same client's writes to the range's former owner.
 - [lost-thread-blocks-recovery](bug-lost-thread-blocks-recovery.md): The lost event loop of a running node could not be declared dead.
 - [many-versions-exceed-frame](bug-many-versions-exceed-frame.md): The reply for a key with many large stored versions exceeded a frame.
+- [merge-undoes-later-erasures](bug-merge-undoes-later-erasures.md): `restore --base` brought back erased keys, and the runbook skipped a recovery's writes (fixed).
 - [missing-state-directory](bug-missing-state-directory.md): A replica without its empty state directory was neither repaired nor replaced.
 - [missing-thread-directory](bug-missing-thread-directory.md): A node started without its `thread-N` directory.
+- [moved-seed-blocks-new-clients](bug-moved-seed-blocks-new-clients.md): A new client with two seeds fails after one of them has changed its address (fixed).
 - [new-threads-join-other-cluster](bug-new-threads-join-other-cluster.md): New event loops joined another cluster at outdated `--join` addresses.
 - [newest-first-sorts-by-key](bug-newest-first-sorts-by-key.md): "Newest first" gave the last keys of several routes.
 - [night-after-clock-change](bug-night-after-clock-change.md): A night from 22:00 to 02:00 was refused on the day of a clock change.
@@ -350,6 +354,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [old-pause-disables-failover](bug-old-pause-disables-failover.md): After one node's pause had ended, a client's write timed out in the next fault.
 - [old-release-destroys-upgraded-directory](bug-old-release-destroys-upgraded-directory.md): 0.5.0 started on a directory of 0.6.0 and deleted its segment files.
 - [old-write-blocks-group](bug-old-write-blocks-group.md): One old write blocked all of a client's later writes to its group.
+- [one-down-node-withholds-ranges](bug-one-down-node-withholds-ranges.md): One down node keeps every recovered range withheld (fixed).
 - [one-node-tls-fails-scans](bug-one-node-tls-fails-scans.md): With TLS, one node with the wrong authority or clock fails every large scan.
 - [one-process-counts-as-mass-failure](bug-one-process-counts-as-mass-failure.md): With several threads, one lost node of four counted as a mass failure.
 - [one-way-cut-fails-write](bug-one-way-cut-fails-write.md): A write without an image spent its timeout at one node that could not reach the leader.
@@ -357,6 +362,9 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [opening-leader-blocks-group](bug-opening-leader-blocks-group.md): A replica whose state never opened won an election and kept the leadership.
 - [oversized-body-reset](bug-oversized-body-reset.md): An HTTP body over 8 MiB gets a connection reset instead of status 400.
 - [owner-omits-siblings](bug-owner-omits-siblings.md): A client learned one half of a spread tail, and missed on the other seconds later.
+- [package-deletes-previous-library](bug-package-deletes-previous-library.md): Upgrading the package deleted the library of existing C++ programs (fixed).
+- [page-without-column-fails](bug-page-without-column-fails.md): Paging with `columns` stopped at a page that lacked one (fixed).
+- [parity-rewrite-fills-disk](bug-parity-rewrite-fills-disk.md): Adding parity to older files used up the disk reserve (fixed).
 - [passphrase-key-hangs-node](bug-passphrase-key-hangs-node.md): A renewed `tls.key` with a passphrase hangs a running node.
 - [paused-dead-removal](bug-paused-dead-removal.md): `node remove --dead` declared nodes dead after its caller had given up.
 - [paused-learner-deletes-intact-copy](bug-paused-learner-deletes-intact-copy.md): A learner that stalled during a forced recovery deleted the only intact copy.
@@ -366,6 +374,8 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [paused-stream-dead-values](bug-paused-stream-dead-values.md): A paused asyncio stream held 60 MiB in a range with overwritten values.
 - [paused-upload-lands-late](bug-paused-upload-lands-late.md): A node that was paused during an HTTP upload executed the expired write.
 - [pending-migration-blocks-reboot](bug-pending-migration-blocks-reboot.md): A node that was upgraded on a full disk refused to start after a reboot.
+- [piped-import-withholds-rows](bug-piped-import-withholds-rows.md): Rows of an open pipe waited for more input, and a signal discarded them (fixed).
+- [pipeline-signal-stores-cut-row](bug-pipeline-signal-stores-cut-row.md): Ctrl-C on a pipeline stored a cut row, or lost complete ones (fixed).
 - [plain-dead-removal-discards-intact-copy](bug-plain-dead-removal-discards-intact-copy.md): Plain `node remove --dead` discarded the last intact copy.
 - [previous-address-binds-foreign-cluster](bug-previous-address-binds-foreign-cluster.md): One foreign seed won if its cluster had once had another seed's address.
 - [python-huge-arguments](bug-python-huge-arguments.md): `timeout=inf` and `limit=2**64` raised errors that are no `rpstore.Error`.
@@ -379,7 +389,9 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [recovery-deadlock-newer-former-member](bug-recovery-deadlock-newer-former-member.md): A forced recovery never ended although two replicas ran.
 - [recovery-discards-newer-learner](bug-recovery-discards-newer-learner.md): A forced recovery preferred a stale voter to a learner that held every write.
 - [recovery-doubles-a-host](bug-recovery-doubles-a-host.md): A recovered group acknowledged writes with two replicas in one process.
+- [recovery-drops-last-copy](bug-recovery-drops-last-copy.md): A failed copy was never repeated, and a missed replica's retired copy was freed (fixed).
 - [recovery-list-is-cut](bug-recovery-list-is-cut.md): A forced recovery lost writes outside the ranges that it listed.
+- [recovery-messages-assume-finalized](bug-recovery-messages-assume-finalized.md): Two steps of a forced recovery misled the operator during an upgrade (fixed).
 - [recovery-reverts-retention](bug-recovery-reverts-retention.md): A forced recovery brought back an earlier retention, which erased the recovered records.
 - [recovery-skips-group-with-departed-voters](bug-recovery-skips-group-with-departed-voters.md): A forced recovery exited with 0 and skipped a group whose survivor knew only former members.
 - [remove-ignores-kept-replica](bug-remove-ignores-kept-replica.md): `node remove` succeeded for the node with the only other copy of a sole survivor.
@@ -411,9 +423,13 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [retention-guard-bypass](bug-retention-guard-bypass.md): A restarted node that knew no group accepted a destructive retention.
 - [retention-lags-after-leader-change](bug-retention-lags-after-leader-change.md): Each change of leader delayed expiry further.
 - [retention-setting-lost-on-full-disks](bug-retention-setting-lost-on-full-disks.md): A retention that was set on full disks reverted at the restart.
+- [retirement-deletes-last-copy](bug-retirement-deletes-last-copy.md): A returning node deleted the last copy of a range whose former group has retired (fixed).
+- [reverse-paging-repeats-records](bug-reverse-paging-repeats-records.md): Paging as the manual said omitted records in reverse (fixed).
 - [rotated-addresses-fail-requests](bug-rotated-addresses-fail-requests.md): Open clients timed out after all nodes had restarted at each other's addresses.
 - [route-check-skips-groups](bug-route-check-skips-groups.md): A writer of several groups checked the members of only some.
+- [route-order](bug-route-order.md): Key bounds over several routes omitted or included routes with `-`, `.` or a space (fixed).
 - [route-trim-selects-other-route](bug-route-trim-selects-other-route.md): A route that ends in a no-break space selected another route.
+- [safe-stop-ends-leases](bug-safe-stop-ends-leases.md): A stop that `safe-to-stop` approved ended the leases of the remaining nodes for good (fixed).
 - [safe-to-stop-ignores-cut-link](bug-safe-to-stop-ignores-cut-link.md): `safe-to-stop` approved a leader whose followers could not reach each other.
 - [scan-parts-exceed-frame](bug-scan-parts-exceed-frame.md): A scan's reply exceeded a frame if its parts had large versions or long bounds.
 - [scrubber-rate-divided](bug-scrubber-rate-divided.md): The scrubber ran at a sixth of its rate if one group had a node's data.
@@ -424,7 +440,9 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [seed-name-first-address](bug-seed-name-first-address.md): A name with several addresses never gets past a machine that is off.
 - [seed-spelling-blocks-failover](bug-seed-spelling-blocks-failover.md): A client with correct seeds failed while one was down, if it spelled them differently.
 - [separator-count-overflow](bug-separator-count-overflow.md): A value with thousands of separators overflowed a signed counter.
+- [shared-witness](bug-shared-witness.md): Two copies of a data directory on one machine share a witness (fixed).
 - [skip-invalid-hides-wrong-cluster](bug-skip-invalid-hides-wrong-cluster.md): `import --skip-invalid` exited 0 with nothing stored if the cluster id was wrong.
+- [slow-chunked-upload-closed](bug-slow-chunked-upload-closed.md): A chunked HTTP upload was cut off after 30 s despite progress (fixed).
 - [slow-client-clock-no-failover](bug-slow-client-clock-no-failover.md): A client's wrong clock disabled the failover of its first write.
 - [slow-clock-at-init-delays-expiry](bug-slow-clock-at-init-delays-expiry.md): One clock that is behind during `init --retention` delayed expiry.
 - [slow-group-takes-credits](bug-slow-group-takes-credits.md): Batches for a slow group starved another group of the same leader.
@@ -453,12 +471,14 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [three-nodes-scan-serially](bug-three-nodes-scan-serially.md): On three nodes, a new client's scan of thousands of buckets timed out.
 - [three-of-four-wait-after-restart](bug-three-of-four-wait-after-restart.md): With one machine of four off, a restart of the other three stopped all service.
 - [time-of-day-bound](bug-time-of-day-bound.md): `--since 06:00` with a future `--until` started today.
+- [time-range-read-as-offset](bug-time-range-read-as-offset.md): `--since 06:00-09:00` selected everything from 15:00 UTC on (fixed).
 - [time-zone-memory-leak](bug-time-zone-memory-leak.md): Each distinct `time_zone` of an HTTP scan stayed in memory.
 - [tls-abort-at-exit](bug-tls-abort-at-exit.md): A global C++ client with TLS aborts at exit.
 - [tls-foreign-node-no-failover](bug-tls-foreign-node-no-failover.md): With TLS, a foreign node at a dead leader's address fails an open writer for good.
 - [tls-fork-hang](bug-tls-fork-hang.md): With TLS, a new client in a forked child sometimes hangs.
 - [tls-handshake-never-times-out](bug-tls-handshake-never-times-out.md): With TLS, a node that hung and was then power-cycled stayed unreachable for two minutes.
 - [tls-zone-fails-scans](bug-tls-zone-fails-scans.md): Two nodes of one zone with a wrong authority failed large scans.
+- [truncated-pipe](bug-truncated-pipe.md): Input that is cut inside a CSV row's last cell silently stored a wrong record (fixed).
 - [unavailable-range-blocks-others](bug-unavailable-range-blocks-others.md): HTTP requests for an unavailable range stalled and failed those for healthy ranges.
 - [unbound-client-ignores-write-bound](bug-unbound-client-ignores-write-bound.md): A client that had not reached its cluster held any amount of pending writes.
 - [unconfirmed-mark-stays-with-address](bug-unconfirmed-mark-stays-with-address.md): A node that started without its volume counted as confirmed at another address.
@@ -472,6 +492,7 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [upgrade-full-disk](bug-upgrade-full-disk.md): The first start after an upgrade from 0.4.0 failed on a full disk.
 - [uppercase-month-is-minutes](bug-uppercase-month-is-minutes.md): `erase-range --until "6M ago"` meant six minutes.
 - [verify-missing-report](bug-verify-missing-report.md): `verify` crashed its node when a replica outside the route stood in for a silent member.
+- [waiting-node-stores-other-cluster](bug-waiting-node-stores-other-cluster.md): A node whose `--join` named one cluster held replicas of another (fixed).
 - [wal-damage-no-alert](bug-wal-damage-no-alert.md): Damage in the log was counted by no metric.
 - [wal-keeps-disk-full](bug-wal-keeps-disk-full.md): Free log files kept a small disk full.
 - [wide-scans-fail-healthy-reads](bug-wide-scans-fail-healthy-reads.md): Scans that span a lost and a healthy range made reads of the healthy one fail.
@@ -479,3 +500,4 @@ One file for each: how it was found and showed, its cause, its fix and its test.
 - [withheld-range-skips-retention-check](bug-withheld-range-skips-retention-check.md): A retention deleted the records of a withheld range without `--accept-data-loss`.
 - [write-during-retention-check](bug-write-during-retention-check.md): The check of a shorter retention missed concurrent writes.
 - [writer-misses-new-addresses](bug-writer-misses-new-addresses.md): A busy writer never learns its followers' new addresses.
+- [yearless-date-erases-history](bug-yearless-date-erases-history.md): The time of day of a date without a year was read as its year (fixed).
