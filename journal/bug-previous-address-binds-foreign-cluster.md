@@ -8,4 +8,4 @@
 
 **Fix.** It was undone.
 
-**Test.** `test_one_seed_suffices_after_the_other_has_moved` fails its mark if a previous address confirms a vote again.
+**Test.** `test_one_seed_with_the_id_suffices_after_the_other_has_moved` fails if a previous address confirms a vote again.
