@@ -1,4 +1,5 @@
 // `rpstore init` creates exactly one first bucket, however it is repeated or interrupted.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>
 
