@@ -87,6 +87,7 @@ class UnknownMembersTest : public testing::Test {
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(StoreKeyInPermanentGroup(cluster_, client_, "key"));
     group_ = cluster_.FindLeader("key")->replica().group();
+    world_.RunFor(1s);  // Node 2 may not have been among the two replicas that acknowledged.
     cluster_.machine(2).Crash();
     for (int count = 0; count < 3; ++count) cluster_.AddNode();
     world_.RunFor(60s);
@@ -136,7 +137,8 @@ TEST_F(UnknownMembersTest, CopyStaysIfTheRecoveredGroupHasRetired) {
   ASSERT_TRUE(cluster_.StartNode(3).ok());
   world_.RunFor(60s);
   SimClient& client = AddSurvivorClient();
-  ASSERT_EQ(client.Get("key"), "old");
+  const Result<std::string> value = client.Get("key");
+  ASSERT_EQ(value ? *value : value.error().ToString(), "old");
   const SalvagedDisk missed(cluster_.machine(3).disk());
   const SalvagedDisk base(cluster_.machine(2).disk());
   MergeRecords(client, missed.GetBackup(GetRetiredCopyPrefix(group_)), base.GetBackup("-base-"));
@@ -206,11 +208,13 @@ TEST_F(MissedRetirementTest, NodeWithTheTombstoneCanJoinTheRecoveredGroup) {
 }
 
 TEST_F(MissedRetirementTest, RecoveredGroupCanRetireAgain) {
+  // The missed node also gossips groups that have no quorum.
+  const GroupId target = GetMembership().groups().begin()->first;
   ASSERT_NO_FATAL_FAILURE(StartMissedNode());
   world_.RunFor(10s);
   BucketGroup& source = *cluster_.FindLeader("key");
   ASSERT_EQ(source.replica().group(), group_);
-  ASSERT_EQ(cluster_.MoveBucket("key", GetMembership().groups().begin()->second).ToString(), "ok");
+  ASSERT_EQ(cluster_.MoveBucket("key", GetMembership().groups().at(target)).ToString(), "ok");
   world_.RunFor(1s);
   source.Retire([](const Status& /*status*/) {});
   world_.RunFor(10s);

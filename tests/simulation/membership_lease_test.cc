@@ -125,6 +125,7 @@ TEST_F(MembershipLeaseTest, RecoveredRangeWaitsForThePairAndStatusSaysSo) {
 }
 
 TEST_F(MembershipLeaseTest, RecoveryDoesNotWaitForNodesThatWereLostLongAgo) {
+  world_.RunFor(1s);  // The survivor may not have been among the two replicas that acknowledged.
   for (const std::size_t node : pair_) cluster_.DestroyNode(node);
   world_.RunFor(35s);
   ASSERT_NO_FATAL_FAILURE(RemoveDead(pair_));
