@@ -29,6 +29,22 @@ The figures were taken piece by piece on a saturated machine. Those marked ~ are
 
 These add up to an estimated 550 CPU-minutes, with the 12 reserved CPUs counted in full. That is 17 minutes on 32 cores if none idles.
 
+## Result
+
+One run of 98a9e7cf, from a fresh clone with an empty compiler cache on 32 idle Xeon cores, took **21:06, which misses the target.** It used 574 CPU-minutes:
+
+| Work | CPU-minutes |
+|---|---|
+| ASan: build; tests | 115; 183 |
+| Release: build; C++ tests | 84; 28 |
+| Lint | 56 |
+| The previous release's build | 35 |
+| pytest | 25 |
+| Fuzzers, TSan, models and planted bugs | 48 |
+
+That work alone is 17:56 on 32 cores. Half of the remainder is pytest, which holds 12 CPUs for 6:17 and uses four on average.
+More workers on those CPUs are the next thing to try, once repeated runs show that its timing tests tolerate them. So is an earlier start of lint, which ran alone for the last two minutes.
+
 ## clang-tidy
 
 Version 14 runs every matcher over the whole translation unit, and then discards the findings in system headers. The plugin
