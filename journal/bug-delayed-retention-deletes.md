@@ -7,7 +7,7 @@
 
 **Cause.** The setting's version was the wall time at publication, so the command that published last won. Nothing checked the deadline.
 
-**Fix.** One protocol for every setting (`src/server/admin/setting_change.h`): read the version from a majority, reserve a higher
+**Fix.** One protocol for every setting (`src/settings/setting_change.h`): read the version from a majority, reserve a higher
 one on a majority, check the deadline, publish, and wait for confirmation. A command that starts after an earlier one's deadline
 sees that one's reservation, so a pause after the check is harmless too. The deadline counts from the kernel's receipt of the request.
 

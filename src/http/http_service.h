@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "http/http_server.h"
-#include "server/node_context.h"
+#include "node_context/node_context.h"
 
 namespace rpstore {
 

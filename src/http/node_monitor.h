@@ -7,7 +7,7 @@
 
 #include "http/http_message.h"
 #include "http/ownership_monitor.h"
-#include "server/node_context.h"
+#include "node_context/node_context.h"
 
 namespace rpstore {
 

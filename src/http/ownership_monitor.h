@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "server/node_context.h"
+#include "node_context/node_context.h"
 
 namespace rpstore {
 

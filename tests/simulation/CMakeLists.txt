@@ -1,6 +1,6 @@
 file(GLOB harness_sources CONFIGURE_DEPENDS harness/*.cc)
 add_library(rpstore_sim_cluster STATIC ${harness_sources})
-target_link_libraries(rpstore_sim_cluster PUBLIC rpstore_server rpstore_client rpstore_workload
+target_link_libraries(rpstore_sim_cluster PUBLIC rpstore_node rpstore_client rpstore_workload
                                                  rpstore_simulated_runtime)
 rpstore_use_precompiled_header(rpstore_sim_cluster library)
 

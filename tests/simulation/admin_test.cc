@@ -3,9 +3,9 @@
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>
 
+#include "cluster_report/cluster_report.h"
 #include "protocol/json_bytes.h"
 #include "routing/wire_conversion.h"
-#include "server/survey/cluster_survey.h"
 #include "simulation/harness/sim_cluster.h"
 
 namespace rpstore {

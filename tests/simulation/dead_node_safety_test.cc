@@ -1,9 +1,9 @@
 // What `node remove --dead` must not discard, and what the dead nodes must not do afterwards.
 #include <gmock/gmock.h>
 
+#include "controller/controller.pb.h"
 #include "protocol/frame.h"
 #include "raft/generation.h"
-#include "server/lifecycle.pb.h"
 #include "simulation/forced_recovery_fixture.h"
 #include "simulation/harness/segment_damage.h"
 #include "simulation/permanent_group_setup.h"

@@ -332,7 +332,7 @@ TEST(ElasticityTest, RollingRestartHandsLeadershipsOverAndBack) {
   for (std::size_t index = 0; index < 5; ++index) {
     cluster.world().RunFor(5s);
     bool released = false;
-    cluster.node(index)->lifecycle().PrepareShutdown([&released] { released = true; });
+    cluster.node(index)->controller().PrepareShutdown([&released] { released = true; });
     ASSERT_TRUE(cluster.world().RunUntil([&released] { return released; }, 200ms));
     for (const Replica* replica : cluster.node(index)->context().groups.ListReplicas()) {
       EXPECT_FALSE(replica->IsLeader());

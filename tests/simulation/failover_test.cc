@@ -53,7 +53,7 @@ TEST(FailoverTest, KilledLeaderCostsNoTimeout) {
 
 TEST(FailoverTest, StoppedLeaderCostsNoTimeout) {
   ExpectStallsBelow(milliseconds(100), [](SimCluster& cluster, std::size_t index) {
-    cluster.node(index)->lifecycle().PrepareShutdown(
+    cluster.node(index)->controller().PrepareShutdown(
         [&machine = cluster.machine(index)] { machine.Crash(); });
   });
 }

@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 Result<bool> RunInit(SimCluster& cluster, std::size_t node_index,
                      const std::map<std::string, std::string>& settings = {}) {
   return AwaitResult<Result<bool>>(cluster.world(), [&](auto done) {
-    cluster.node(node_index)->lifecycle().InitializeCluster(settings, 30s, done);
+    cluster.node(node_index)->controller().InitializeCluster(settings, 30s, done);
   });
 }
 
@@ -70,7 +70,8 @@ TEST(InitTest, ExactlyOneOfConcurrentInitsCreatesTheCluster) {
     cluster.world().RunFor(3s);
     std::vector<Result<bool>> results;
     for (Node* node : cluster.ListRunningNodes()) {
-      node->lifecycle().InitializeCluster({}, 30s, [&](auto result) { results.push_back(result); });
+      node->controller().InitializeCluster({}, 30s,
+                                           [&](auto result) { results.push_back(result); });
     }
     ASSERT_TRUE(cluster.world().RunUntil([&] { return results.size() == 7; }));
     EXPECT_EQ(std::count(results.begin(), results.end(), true), 1);
@@ -103,7 +104,7 @@ TEST(InitTest, PowerLossAtEachStepIsCompletedByAnotherInit) {
     cluster.world().SetProbeHook([step](SimulatedMachine& machine, std::string_view probe) {
       if (probe == step && machine.index() == 0) machine.CutPower();
     });
-    cluster.node(0)->lifecycle().InitializeCluster({}, 30s, [](auto /*result*/) {});
+    cluster.node(0)->controller().InitializeCluster({}, 30s, [](auto /*result*/) {});
     ASSERT_TRUE(cluster.world().RunUntil([&] { return cluster.node(0) == nullptr; }));
     cluster.world().ScheduleAction(15s, [&] { EXPECT_TRUE(cluster.StartNode(0).ok()); });
     EXPECT_TRUE(RunInit(cluster, 1).has_value());

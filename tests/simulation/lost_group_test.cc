@@ -1,13 +1,13 @@
 // Groups that retire or lose all three disks, and what the other groups may conclude from that.
 
 #include "bucket/bucket.pb.h"
+#include "cluster_report/cluster_report.h"
+#include "controller/controller.pb.h"
 #include "http/node_monitor.h"
 #include "placement/topology.h"
 #include "protocol/frame.h"
 #include "raft/generation.h"
 #include "routing/wire_conversion.h"
-#include "server/lifecycle.pb.h"
-#include "server/survey/cluster_survey.h"
 #include "simulation/forced_recovery_fixture.h"
 
 namespace rpstore {

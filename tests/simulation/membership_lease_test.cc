@@ -1,5 +1,5 @@
 // The membership lease: dead nodes stop before their ranges serve elsewhere, and others do not.
-#include "server/lease/membership_lease.h"
+#include "lease/membership_lease.h"
 
 #include <absl/algorithm/container.h>
 #include <gmock/gmock.h>

@@ -4,9 +4,9 @@
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>
 
+#include "cluster_report/cluster_report.h"
 #include "placement/topology.h"
 #include "protocol/frame.h"
-#include "server/survey/cluster_survey.h"
 #include "simulation/harness/sim_cluster.h"
 #include "support/known_bug.h"
 

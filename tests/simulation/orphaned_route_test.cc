@@ -4,9 +4,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cluster_report/recovery_node.h"
+#include "lease/lease_grantor.h"
 #include "raft/generation.h"
-#include "server/lease/lease_grantor.h"
-#include "server/survey/recovery_node.h"
 #include "simulation/harness/sim_cluster.h"
 #include "support/known_bug.h"
 
@@ -262,7 +262,7 @@ TEST_P(OrphanedRouteTest, RepairRestoresARangeThatWasCommittedToALostGroup) {
 }
 
 TEST(OwnerlessKeysTest, AreNotExplainedByAnAbortedHandoff) {
-  ClusterSurvey survey;
+  ClusterReport survey;
   wire::ReplicaReport& leader = survey.groups[GroupId{1}].replicas.emplace_back();
   leader.set_leader(true);
   wire::HandoffReport& handoff = *leader.add_open_handoffs();

@@ -1,8 +1,8 @@
 // A node that goes down between a forced recovery and the confirmation of ownership.
 #include <gmock/gmock.h>
 
+#include "lease/membership_lease.h"
 #include "raft/generation.h"
-#include "server/lease/membership_lease.h"
 #include "simulation/forced_recovery_fixture.h"
 
 namespace rpstore {

@@ -4,8 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cluster_report/cluster_report.h"
 #include "http/node_monitor.h"
-#include "server/survey/cluster_survey.h"
 #include "simulation/harness/scenario_steps.h"
 #include "support/known_bug.h"
 

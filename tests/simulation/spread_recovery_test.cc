@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "server/survey/cluster_survey.h"
+#include "cluster_report/cluster_report.h"
 #include "simulation/forced_recovery_fixture.h"
 
 namespace rpstore {

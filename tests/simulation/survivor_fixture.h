@@ -5,7 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "server/survey/cluster_survey.h"
+#include "cluster_report/cluster_report.h"
 #include "simulation/permanent_group_setup.h"
 
 namespace rpstore {

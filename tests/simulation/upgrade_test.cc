@@ -6,9 +6,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cluster_report/cluster_report.h"
+#include "node_context/data_directory.h"
 #include "placement/topology.h"
-#include "server/data_directory.h"
-#include "server/survey/cluster_survey.h"
 #include "simulation/harness/route_load.h"
 #include "simulation/harness/scenario_steps.h"
 

@@ -6,12 +6,12 @@
 
 #include "base/error.h"
 #include "cli/operator/admin_client.h"
+#include "cluster_report/cluster_report.h"
 #include "protocol/client.pb.h"
 #include "protocol/transport.h"
 #include "runtime/address.h"
 #include "runtime/event_loop.h"
 #include "runtime/seed_list.h"
-#include "server/survey/cluster_survey.h"
 
 namespace rpstore {
 namespace {

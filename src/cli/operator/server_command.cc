@@ -17,10 +17,10 @@
 #include "cli/allocator.h"
 #include "cli/operator/server_flags.h"
 #include "http/http_service.h"
+#include "node/node.h"
 #include "runtime/descriptor_budget.h"
 #include "runtime/event_loop.h"
 #include "runtime/posix_file_system.h"
-#include "server/node.h"
 
 namespace rpstore {
 namespace {
@@ -231,7 +231,7 @@ class ServerProcess {
     spdlog::info("shutting down: handing leaderships over; a second signal stops at once");
     for (std::size_t index = 0; index < loops_.size(); ++index) {
       loops_[index]->Post([this, index] {
-        nodes_[index]->lifecycle().PrepareShutdown([this] {
+        nodes_[index]->controller().PrepareShutdown([this] {
           if (++prepared_count_ == loops_.size()) StopLoops();
         });
       });

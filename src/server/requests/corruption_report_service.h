@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "server/node_context.h"
+#include "node_context/node_context.h"
 
 namespace rpstore {
 

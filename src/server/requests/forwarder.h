@@ -7,7 +7,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "index/locator.h"
-#include "server/node_context.h"
+#include "node_context/node_context.h"
 
 namespace rpstore {
 

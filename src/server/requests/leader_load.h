@@ -1,6 +1,6 @@
 #pragma once
 
-#include "server/node_context.h"
+#include "node_context/node_context.h"
 
 namespace rpstore {
 

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "index/locator.h"
-#include "server/node_context.h"
+#include "node_context/node_context.h"
 
 namespace rpstore {
 

@@ -4,8 +4,8 @@
 #include <map>
 #include <vector>
 
+#include "node_context/node_context.h"
 #include "protocol/client.pb.h"
-#include "server/node_context.h"
 
 namespace rpstore {
 

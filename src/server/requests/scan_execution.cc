@@ -2,9 +2,9 @@
 
 #include <absl/algorithm/container.h>
 
+#include "lease/membership_lease.h"
 #include "routing/coverage_set.h"
 #include "routing/wire_conversion.h"
-#include "server/lease/membership_lease.h"
 #include "server/requests/scattered_range.h"
 
 namespace rpstore {

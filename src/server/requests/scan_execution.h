@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "index/locator.h"
+#include "node_context/node_context.h"
 #include "server/admission/read_admission.h"
-#include "server/node_context.h"
 
 namespace rpstore {
 

@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "server/node_context.h"
+#include "node_context/node_context.h"
 #include "server/requests/relay.pb.h"
 #include "server/requests/shared_lookups.h"
 

@@ -3,8 +3,8 @@
 #include <absl/algorithm/container.h>
 
 #include "base/error.h"
+#include "lease/membership_lease.h"
 #include "routing/members_digest.h"
-#include "server/lease/membership_lease.h"
 #include "server/requests/write_authorization.h"
 
 namespace rpstore {

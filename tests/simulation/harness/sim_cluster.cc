@@ -31,7 +31,7 @@ SimCluster::SimCluster(SimClusterOptions options)
 
 Status SimCluster::Initialize() {
   const auto created = AwaitResult<Result<bool>>(world_, [&](auto done) {
-    node(0)->lifecycle().InitializeCluster(options_.settings, std::chrono::seconds(30), done);
+    node(0)->controller().InitializeCluster(options_.settings, std::chrono::seconds(30), done);
   });
   if (!created) return created.error();
   if (options_.starts_finalized) return Status::Ok();

@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "server/node.h"
+#include "node/node.h"
 #include "simulation/harness/sim_client.h"
 #include "simulation/harness/sim_logger.h"
 #include "workload/history/checker.h"

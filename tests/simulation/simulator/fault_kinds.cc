@@ -74,7 +74,7 @@ void FaultInjector::ShutDownProcess(std::size_t node_index) {
   if (Node* node = cluster_.node(node_index)) {
     node->context().runtime.Post([this, node, node_index] {
       // Not guarded: a node that has prepared its shutdown must not keep running.
-      node->lifecycle().PrepareShutdown([this, node_index] {
+      node->controller().PrepareShutdown([this, node_index] {
         CrashProcess(node_index);
         cluster_.world().ScheduleAction(
             100ms, [this, node_index] { std::ignore = cluster_.StartNode(node_index); });

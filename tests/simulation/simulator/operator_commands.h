@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "server/node.h"
+#include "node/node.h"
 
 // Operator commands that run during the faults. Their results are ignored: the liveness phase
 // repeats what is necessary.

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "server/data_directory.h"
+#include "node_context/data_directory.h"
 #include "simulation/simulator/operator_commands.h"
 
 namespace rpstore {

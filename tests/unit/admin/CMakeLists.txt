@@ -1,1 +1,1 @@
-rpstore_add_test(admin rpstore_server)
+rpstore_add_test(admin rpstore_admin)

@@ -2,10 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster_report/node_report.h"
+#include "cluster_report/range_search.h"
+#include "recovery/plan/repair_plan.h"
 #include "routing/wire_conversion.h"
-#include "server/admin/range_search.h"
-#include "server/admin/repair_plan.h"
-#include "server/survey/node_report.h"
 
 namespace rpstore::admin {
 namespace {
@@ -49,7 +49,7 @@ class SpreadListingTest : public testing::Test {
     return buckets;
   }
 
-  ClusterSurvey survey_;
+  ClusterReport survey_;
   // The siblings have different bounds.
   std::vector<BucketDescriptor> buckets_ = {
       MakeBucket({"", "c"}, SlotMask::All(), 1), MakeBucket({"c", GetEndKey()}, kUpper, 2),

@@ -1,4 +1,4 @@
-#include "server/admin/upgrade_plan.h"
+#include "settings/upgrade_plan.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -12,7 +12,7 @@ using testing::HasSubstr;
 
 constexpr std::uint64_t kDigest = 7;
 
-wire::NodeReport& AddNode(ClusterSurvey& survey, UpgradeStage stage) {
+wire::NodeReport& AddNode(ClusterReport& survey, UpgradeStage stage) {
   const std::uint64_t number = survey.nodes.size() + 1;
   survey.nodes[NodeId{number}] = {.peer = {NodeId{number}, fmt::format("node{}:1", number)},
                                   .host = HostId{number}};
@@ -28,7 +28,7 @@ class RandomUpgradePlanTest : public testing::TestWithParam<std::uint64_t> {};
 TEST_P(RandomUpgradePlanTest, PublishesOnlyIfEveryRemainingNodeIsPrepared) {
   std::mt19937_64 random(GetParam());
   for (int round = 0; round < 5000; ++round) {
-    ClusterSurvey survey;
+    ClusterReport survey;
     bool is_every_node_prepared = true;
     bool is_every_node_finalized = true;
     for (std::uint64_t count = 1 + random() % 4; count > 0; --count) {
@@ -55,7 +55,7 @@ TEST_P(RandomUpgradePlanTest, PublishesOnlyIfEveryRemainingNodeIsPrepared) {
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomUpgradePlanTest, testing::Values(1, 2));
 
 TEST(UpgradePlanTest, ListsEachProcessOnceAndBoundsTheMessage) {
-  ClusterSurvey survey;
+  ClusterReport survey;
   for (int index = 0; index < 20; ++index) AddNode(survey, UpgradeStage::kReversible);
   survey.nodes[NodeId{21}] = {.peer = {NodeId{21}, "node1:1/1"}, .host = HostId{1}};
   survey.reports.clear();
@@ -65,7 +65,7 @@ TEST(UpgradePlanTest, ListsEachProcessOnceAndBoundsTheMessage) {
 }
 
 TEST(UpgradePlanTest, DistinguishesAReplacedNodeFromItsSuccessor) {
-  ClusterSurvey survey;
+  ClusterReport survey;
   AddNode(survey, UpgradeStage::kReversible);
   survey.nodes[NodeId{2}] = {.peer = {NodeId{2}, "node1:1"}, .host = HostId{2}, .up = false};
   EXPECT_THAT(PlanUpgradeStep(survey, kDigest).error().message(),

@@ -1,1 +1,1 @@
-rpstore_add_test(lease rpstore_server)
+rpstore_add_test(lease rpstore_lease)

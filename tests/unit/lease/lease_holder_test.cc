@@ -1,10 +1,10 @@
-#include "server/lease/lease_holder.h"
+#include "lease/lease_holder.h"
 
 #include <gmock/gmock.h>
 
 #include <random>
 
-#include "server/lease/lease_grantor.h"
+#include "lease/lease_grantor.h"
 
 namespace rpstore {
 namespace {

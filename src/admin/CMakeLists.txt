@@ -1,0 +1,1 @@
+rpstore_add_module(admin rpstore_recovery)

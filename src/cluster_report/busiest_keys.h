@@ -1,0 +1,17 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "cluster_report/cluster_report.h"
+
+namespace rpstore {
+
+// Adds this node's ten busiest buckets and parcel routes to `report`.
+void ReportBusiest(const BucketHost& buckets, wire::NodeReport& report);
+
+// Both add up those reports, and return the cluster's ten busiest as fields of `status`. A rate
+// omits the nodes on which the entry is not among the busiest.
+nlohmann::json ListBusiestRanges(const ClusterReport& survey);
+nlohmann::json ListBusiestRoutes(const ClusterReport& survey);
+
+}  // namespace rpstore

@@ -1,0 +1,137 @@
+#include "cluster_report/range_search.h"
+
+#include <absl/algorithm/container.h>
+
+#include <memory>
+#include <utility>
+
+#include "cluster_report/bucket_listing.h"
+#include "protocol/json_bytes.h"
+#include "routing/wire_conversion.h"
+
+namespace rpstore::admin {
+namespace {
+
+constexpr std::size_t kMaxRanges = 5000;
+// A handoff that began after the survey leaves a gap for less than this.
+constexpr Duration kRecheckDelay = std::chrono::milliseconds(200);
+
+bool IsOpenAtSource(const ClusterReport& survey, const wire::HandoffReport& incoming) {
+  const auto source = survey.groups.find(GroupId{incoming.source()});
+  if (source == survey.groups.end()) return false;
+  return absl::c_any_of(source->second.GetBestReplica().open_handoffs(), [&](const auto& outgoing) {
+    return outgoing.source() == incoming.source() && outgoing.attempt() == incoming.attempt() &&
+           !outgoing.aborted();
+  });
+}
+
+class SearchRun : public std::enable_shared_from_this<SearchRun> {
+ public:
+  SearchRun(InvocationPointer invocation, RangeSearch search, Callback<UnavailableRanges> done)
+      : invocation_(std::move(invocation)), search_(std::move(search)), done_(std::move(done)) {}
+
+  void ListPage(const KeyRange& range, bool is_recheck) {
+    ListBucketPage(invocation_->context, search_.survey, range, kMaxBucketsPerPage,
+                   [self = shared_from_this(), is_recheck](const BucketPage& page) {
+                     self->HandlePage(page, is_recheck);
+                   });
+  }
+
+ private:
+  void HandlePage(const BucketPage& page, bool is_recheck) {
+    UnavailableRanges& found = search_.found;
+    if (search_.confirms_gaps && page.group_count != search_.survey.groups.size()) {
+      found.MarkIncomplete(page.range.low);
+      return done_(std::move(found));
+    }
+    for (const BucketStats& bucket : page.buckets) {
+      covered_.Add(bucket.descriptor.range, bucket.descriptor.slots);
+    }
+    const std::vector<KeyRegion> gaps = covered_.ListGapRegions({page.range});
+    if (search_.confirms_gaps && !gaps.empty() && !is_recheck) {
+      invocation_->context.runtime.HitProbe("admin.gap_rechecked");
+      return invocation_->ScheduleStep(kRecheckDelay,
+                                       [self = shared_from_this(), range = page.range] {
+                                         self->ListPage(range, /*is_recheck=*/true);
+                                       });
+    }
+    AppendRanges(page, gaps);
+    if (page.range.high == GetEndKey()) return done_(std::move(found));
+    if (!found.complete || invocation_->context.runtime.Now() >= deadline_ ||
+        (search_.stops_at_first_range && !found.ranges.empty())) {
+      found.MarkIncomplete(page.range.high);
+      return done_(std::move(found));
+    }
+    ListPage({page.range.high, GetEndKey()}, /*is_recheck=*/false);
+  }
+
+  void AppendRanges(const BucketPage& page, const std::vector<KeyRegion>& gaps) {
+    // Siblings, and the buckets of an outdated replica, share low bounds with other buckets.
+    std::multimap<std::string, UnavailableRange> parts;
+    const auto add_part = [&](const KeyRange& range, SlotMask slots, GroupId group) {
+      const auto wait = search_.waits.find(group);
+      if (wait == search_.waits.end()) return;
+      parts.emplace(range.low,
+                    UnavailableRange{{range.Intersect(page.range), slots}, group, wait->second});
+    };
+    for (const BucketStats& bucket : page.buckets) {
+      add_part(bucket.descriptor.range, bucket.descriptor.slots, bucket.descriptor.group);
+    }
+    for (const KeyRegion& gap : gaps) add_part(gap.range, gap.slots, GroupId{});
+    for (auto& [low, part] : parts) search_.found.Append(std::move(part));
+  }
+
+  const InvocationPointer invocation_;
+  RangeSearch search_;
+  Callback<UnavailableRanges> done_;
+  CoverageSet covered_ = search_.expected_gaps;  // And the buckets of every listing so far.
+  const TimePoint deadline_ = invocation_->context.runtime.Now() + search_.time_limit;
+};
+
+}  // namespace
+
+void to_json(nlohmann::json& object, const UnavailableRange& range) {
+  object = {{"group", nullptr}, {"waiting_for", range.waiting_for}};
+  if (range.group != GroupId{}) object["group"] = FormatHexId(range.group);
+  SetRegionFields(object, range.region);
+}
+
+void UnavailableRanges::Append(UnavailableRange entry) {
+  const auto last_index = last_indexes.find(entry.group);
+  KeyRegion* last = last_index == last_indexes.end() ? nullptr : &ranges[last_index->second].region;
+  if (last != nullptr && last->slots == entry.region.slots &&
+      last->range.high == entry.region.range.low) {
+    last->range.high = std::move(entry.region.range.high);
+  } else if (ranges.size() == kMaxRanges) {
+    MarkIncomplete(entry.region.range.low);
+  } else {
+    last_indexes[entry.group] = ranges.size();
+    ranges.push_back(std::move(entry));
+  }
+}
+
+void UnavailableRanges::MarkIncomplete(const std::string& key) {
+  if (std::exchange(complete, false) || key < first_omitted_key) first_omitted_key = key;
+}
+
+CoverageSet CollectMovingRanges(const ClusterReport& survey) {
+  CoverageSet ranges;
+  for (const auto& [id, group] : survey.groups) {
+    for (const wire::HandoffReport& handoff : group.GetBestReplica().open_handoffs()) {
+      if (handoff.prepared() && IsOpenAtSource(survey, handoff)) {
+        const KeyRegion region = ParseRegion(handoff.range());
+        ranges.Add(region.range, region.slots);
+      }
+    }
+  }
+  return ranges;
+}
+
+void RunRangeSearch(const InvocationPointer& invocation, RangeSearch search,
+                    Callback<UnavailableRanges> done) {
+  const KeyRange range{search.start_key, GetEndKey()};
+  std::make_shared<SearchRun>(invocation, std::move(search), std::move(done))
+      ->ListPage(range, /*is_recheck=*/false);
+}
+
+}  // namespace rpstore::admin

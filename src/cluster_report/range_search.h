@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster_report/cluster_report.h"
+#include "node_context/invocation.h"
+#include "routing/coverage_set.h"
+
+namespace rpstore::admin {
+
+struct UnavailableRange {
+  KeyRegion region;
+  GroupId group{};  // Zero if no reachable replica owns the region.
+  std::string waiting_for;
+};
+
+// The name is the one that nlohmann::json looks up.
+void to_json(nlohmann::json& object, const UnavailableRange& range);
+
+struct UnavailableRanges {
+  // Extends the group's last range instead, if `entry` continues it.
+  void Append(UnavailableRange entry);
+  // Records that `ranges` may lack keys from `key` on.
+  void MarkIncomplete(const std::string& key);
+
+  std::vector<UnavailableRange> ranges;  // The withheld ones, then the others in key order.
+  bool complete = true;                  // False if the search reached its size or time limit.
+  std::string first_omitted_key;         // Unless `complete`.
+  std::map<GroupId, std::size_t> last_indexes;  // Into `ranges`.
+};
+
+struct RangeSearch {
+  ClusterReport survey;  // The groups whose buckets are listed.
+  // The groups to report, and what each waits for. Group zero stands for the gaps of the listing.
+  std::map<GroupId, std::string> waits;
+  UnavailableRanges found;
+  CoverageSet expected_gaps;  // Not reported.
+  // Reports a gap only if every group answers, and a second listing has the gap too.
+  bool confirms_gaps = false;
+  bool stops_at_first_range = false;
+  std::string start_key;  // Buckets below it are not listed.
+  Duration time_limit = std::chrono::seconds(1);
+};
+
+// Returns the prepared ranges of the handoffs that two groups of `survey` have in progress. Such a
+// range has no owner between its source's Commit and its target's Activate.
+CoverageSet CollectMovingRanges(const ClusterReport& survey);
+
+// Lists the buckets in key order, and appends to `search.found`. `done` may run inline.
+void RunRangeSearch(const InvocationPointer& invocation, RangeSearch search,
+                    Callback<UnavailableRanges> done);
+
+}  // namespace rpstore::admin

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <map>
+
+#include "cluster_report/node_report.pb.h"
+#include "node_context/node_context.h"
+
+namespace rpstore {
+
+// Sends each node its request, and passes the replies that arrive within two seconds to `done`.
+// A node that is slow to reply is also asked through nodes that already have a connection to it, so
+// that a slow first packet or one broken link does not make it look down.
+void CollectReports(const NodeContext& context,
+                    const std::map<NodeId, wire::NodeReportRequest>& requests,
+                    Callback<std::map<NodeId, wire::NodeReport>> done);
+
+// Passes `request` to the node that its relay_to field names, and that node's reply to `token`.
+void RelayReportRequest(const NodeContext& context, wire::NodeReportRequest request,
+                        ReplyToken token);
+
+}  // namespace rpstore

@@ -1,0 +1,1 @@
+rpstore_add_module(controller rpstore_cluster_report)

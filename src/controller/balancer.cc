@@ -1,0 +1,122 @@
+#include "controller/balancer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <utility>
+
+namespace rpstore {
+namespace {
+
+constexpr Duration kBusyRoundInterval = std::chrono::milliseconds(250);
+constexpr double kBusyWritesPerSecond = 100;
+constexpr Duration kPingRetryDelay = 2 * ControllerContext::kCallTimeout;
+
+// Indexed by MoveReason.
+constexpr std::array<std::string_view, 7> kReasonNames = {
+    "relieve", "rotate", "rebalance", "evacuate", "scatter", "divide", "spread"};
+
+}  // namespace
+
+Balancer::Balancer(ControllerContext& context, RangeMover& mover)
+    : context_(context), mover_(mover) {
+  mover_.SetAcceptanceListener([this](const placement::RangeOffer& offer) {
+    history_.groups[offer.target].RecordOffer(offer, context_.runtime.Now());
+    if (!busy_timer_) ScheduleBusyRound();
+  });
+}
+
+void Balancer::RunRound() {
+  busy_timer_.reset();
+  std::erase_if(unanswered_ping_times_, [this](const auto& entry) {
+    return context_.runtime.Now() - entry.second >= kPingRetryDelay;
+  });
+  const Membership& membership = context_.membership;
+  placement::NodeSnapshot snapshot{context_.runtime.Now(),  context_.GetSelfId(),
+                                   mover_.BuildLoadModel(), context_.GetTopology(),
+                                   membership.groups(),     membership.settings()};
+  bool is_busy = mover_.HasRecentMoves();
+  for (BucketGroup* group : context_.buckets.groups()) {
+    snapshot.groups.push_back(MeasureGroup(*group));
+    is_busy |= group->replica().IsLeader() && group->GetWritesPerSecond() >= kBusyWritesPerSecond;
+  }
+  if (is_busy) ScheduleBusyRound();
+  ExecuteActions(
+      placement::DecideActions(std::move(snapshot), history_, context_.runtime.random()));
+}
+
+void Balancer::ScheduleBusyRound() {
+  busy_timer_ = context_.runtime.Schedule(kBusyRoundInterval, [this] { RunRound(); });
+}
+
+placement::GroupSnapshot Balancer::MeasureGroup(BucketGroup& group) const {
+  placement::GroupSnapshot snapshot{
+      .load = mover_.MeasureGroup(group),
+      .is_leader = group.replica().IsLeader(),
+      .moving_ranges = mover_.ListMovingRanges(group.replica().group()),
+      .spread_tails = mover_.MeasureBuckets(group, placement::IsSpreadTail),
+      .build_profile = [this, &group] { return mover_.BuildProfile(group); }};
+  if (!snapshot.is_leader) return snapshot;
+  snapshot.has_relays = context_.has_relays(group.replica().group());
+  const ReplicaStatus status = group.replica().GetStatus();
+  for (const MemberStatus& member : status.members) {
+    // A new leader would abandon a change of members.
+    if (!status.changing_members && member.caught_up && !member.learner &&
+        member.peer.id != context_.GetSelfId() && !context_.LacksLease(member.peer.id) &&
+        !unanswered_ping_times_.contains(member.peer.id)) {
+      snapshot.successors.push_back(member.peer.id);
+    }
+  }
+  return snapshot;
+}
+
+void Balancer::ExecuteActions(placement::Actions actions) {
+  for (const placement::LeaderTransfer& transfer : actions.transfers) {
+    StartTransfer(transfer.group, transfer.target);
+  }
+  for (placement::PlannedMove& planned : actions.moves) {
+    auto finish = [this, offer = planned.offers.front(),
+                   move = planned.move](const Status& status) { FinishMove(offer, move, status); };
+    mover_.OfferRange({planned.move.range, planned.move.slots}, std::move(planned.offers),
+                      std::move(finish));
+  }
+  for (const placement::Gather& gather : actions.gathers) {
+    context_.runtime.HitProbe("placement.gather");
+    mover_.MoveToOwner(gather.group, gather.range, gather.target_key);
+  }
+  for (const GroupId group : actions.retirements) {
+    context_.buckets.FindGroup(group)->Retire([](const Status& /*status*/) {});
+  }
+}
+
+void Balancer::StartTransfer(GroupId group, NodeId target) {
+  unanswered_ping_times_[target] = context_.runtime.Now();
+  context_.CallForStatus(
+      context_.membership.nodes().at(target).peer, MessageType::kPing, wire::EmptyBody(),
+      [this, group, target](const Status& status) {
+        if (!status.ok()) return context_.runtime.HitProbe("lifecycle.successor_uncallable");
+        unanswered_ping_times_.erase(target);
+        Replica* replica = context_.groups.FindReplica(group);
+        if (replica == nullptr || !replica->IsLeader() || replica->GetStatus().changing_members)
+          return;
+        context_.runtime.HitProbe("lifecycle.leader_transfer");
+        replica->TransferLeadership(target);
+      });
+}
+
+void Balancer::FinishMove(const placement::RangeOffer& offer, const placement::RangeMove& move,
+                          const Status& status) {
+  const std::string_view name = kReasonNames.at(ToInteger(offer.reason));
+  spdlog::debug("group {:016x}: {} of {} (load {:.0f}, {} bytes): {}",
+                ToInteger(offer.source.group), name, KeyRegion{move.range, move.slots}.ToString(),
+                move.rates.GetLeaderLoad(), move.size_bytes, status.ToString());
+  if (!status.ok()) return;
+  context_.metrics
+      .GetCounter(fmt::format("placement_{}_moves_total", name),
+                  fmt::format("Ranges handed off for the reason \"{}\".", name))
+      .Increment();
+  history_.groups[offer.source.group].RecordMove(move, context_.runtime.Now());
+  context_.runtime.HitProbe(fmt::format("placement.{}", name));
+}
+
+}  // namespace rpstore

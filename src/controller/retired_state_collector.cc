@@ -1,0 +1,58 @@
+#include "controller/retired_state_collector.h"
+
+#include <absl/algorithm/container.h>
+
+#include <functional>
+
+#include "cluster_report/cluster_report.h"
+#include "cluster_report/dead_leases.h"
+#include "cluster_report/recovery_node.h"
+
+namespace rpstore {
+namespace {
+
+constexpr Duration kSurveyInterval = std::chrono::seconds(5);
+
+bool HasDamagedReplica(const ClusterReport& survey) {
+  return absl::c_any_of(survey.groups, [](const auto& entry) {
+    return absl::c_any_of(ListAllReplicas(entry.second),
+                          std::mem_fn(&wire::ReplicaReport::damaged));
+  });
+}
+
+bool HasDeadNode(const Membership& membership, const ClusterReport& survey) {
+  return ComputeDeadNodesDigest(membership) != 0 ||
+         absl::c_any_of(survey.reports,
+                        [](const auto& entry) { return entry.second.dead_nodes_digest() != 0; });
+}
+
+}  // namespace
+
+bool MayStoreRecords(BucketHost& buckets, const Replica& replica) {
+  const BucketGroup* group = buckets.FindGroup(replica.group());
+  if (group == nullptr) return true;
+  if (group->IsRetired()) return false;
+  return group->GetBucketCount() > 0 || !group->ListWithheldBuckets().empty() ||
+         !group->ListOpenHandoffs().empty() ||
+         replica.GetAppliedIndex() < replica.GetStatus().last_entry.index;
+}
+
+void RetiredStateCollector::RunRound() {
+  const TimePoint now = context_.runtime.Now();
+  if (now < next_survey_time_ || !context_.groups.HasDiscardableState()) return;
+  next_survey_time_ = now + kSurveyInterval;
+  wire::NodeReportRequest request;
+  request.set_computes_bounds_digest(true);
+  request.set_computes_dead_nodes_digest(true);
+  CollectClusterReport(context_, context_.Guard([this](const ClusterReport& survey) {
+    // The group may have retired after a forced recovery that missed the replica's writes. That
+    // recovery need not have known any member of the replica.
+    if (HasDeadNode(context_.membership, survey)) return context_.groups.KeepRetiredState();
+    if (DoBoundsDigestsCoverKeySpace(survey) && !HasDamagedReplica(survey)) {
+      context_.groups.DiscardRetiredState();
+    }
+  }),
+                       request);
+}
+
+}  // namespace rpstore

@@ -1,0 +1,1 @@
+rpstore_add_module(lease rpstore_membership)

@@ -1,0 +1,108 @@
+#include "lease/lease_holder.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+namespace rpstore {
+namespace {
+
+// Another host is asked after this long without a reply. A later reply still counts.
+constexpr Duration kReplyTimeout = std::chrono::seconds(2);
+constexpr Duration kReplyTimeoutWithoutLease = std::chrono::seconds(1);
+
+}  // namespace
+
+LeaseHolder::LeaseHolder(const std::set<HostId>& hosts, bool is_enforced)
+    : is_enforced_(is_enforced) {
+  for (const HostId host : hosts) hosts_.try_emplace(host);
+}
+
+std::set<HostId> LeaseHolder::ListHosts() const {
+  std::set<HostId> hosts;
+  for (const auto& [host, state] : hosts_) hosts.insert(hosts.end(), host);
+  return hosts;
+}
+
+void LeaseHolder::StartEnforcing(TimePoint now) {
+  if (!std::exchange(is_enforced_, true) && IsRequired()) expiry_time_ = now + kLeaseDuration;
+}
+
+void LeaseHolder::RemoveHosts(absl::FunctionRef<bool(HostId)> is_selected) {
+  std::erase_if(hosts_, [&](const auto& entry) { return is_selected(entry.first); });
+  if (next_hosts_) std::erase_if(*next_hosts_, is_selected);
+}
+
+void LeaseHolder::StartRound(TimePoint now, std::set<HostId> next_hosts) {
+  round_start_time_ = now;
+  has_round_sent_requests_ = false;
+  next_hosts_ = std::move(next_hosts);
+  if (IsRequired()) return;
+  // If a fourth host is added, this is the time for the first renewal. No host reports it to a
+  // forced recovery, so it is short.
+  expiry_time_ = now + kRoundInterval;
+  CompleteRound();
+}
+
+bool LeaseHolder::IsGrantExpected(const HostState& state, TimePoint now) const {
+  if (state.granted_request_time >= round_start_time_) return true;
+  const Duration timeout = IsHeld(now) ? kReplyTimeout : kReplyTimeoutWithoutLease;
+  return state.IsUnanswered() && !state.has_failed && now < state.request_time + timeout;
+}
+
+std::size_t LeaseHolder::CountMissingRequests(TimePoint now) const {
+  const std::size_t expected_count = std::ranges::count_if(
+      hosts_, [&](const auto& entry) { return IsGrantExpected(entry.second, now); });
+  return GetRequiredGrantCount() - std::min(expected_count, GetRequiredGrantCount());
+}
+
+std::vector<HostId> LeaseHolder::StartRequests(TimePoint now, std::span<const HostId> candidates) {
+  // Some replacements are silent too, and a node without a lease must not wait for one of them.
+  const bool adds_spares = has_round_sent_requests_ || !IsHeld(now);
+  const std::size_t request_count = CountMissingRequests(now) * (adds_spares ? 2 : 1);
+  std::vector<HostId> selected;
+  for (const HostId host : candidates) {
+    const auto entry = hosts_.find(host);
+    if (entry != hosts_.end() && !IsGrantExpected(entry->second, now)) selected.push_back(host);
+  }
+  std::ranges::stable_sort(selected, {}, [this](HostId host) {
+    const HostState& state = hosts_.at(host);
+    return state.IsUnanswered() ? state.request_time : TimePoint::min();
+  });
+  selected.resize(std::min(selected.size(), request_count));
+  for (const HostId host : selected) {
+    HostState& state = hosts_.at(host);
+    state.request_time = now;
+    state.has_failed = false;
+  }
+  has_round_sent_requests_ |= !selected.empty();
+  return selected;
+}
+
+void LeaseHolder::RecordGrant(HostId host, TimePoint request_time) {
+  const auto entry = hosts_.find(host);
+  if (entry == hosts_.end() || !IsRequired()) return;
+  entry->second.granted_request_time = std::max(entry->second.granted_request_time, request_time);
+  std::vector<TimePoint> times;
+  times.reserve(hosts_.size());
+  for (const auto& [id, state] : hosts_) times.push_back(state.granted_request_time);
+  const auto oldest_needed = times.begin() + static_cast<int>(GetRequiredGrantCount()) - 1;
+  std::ranges::nth_element(times, oldest_needed, std::greater());
+  expiry_time_ = std::max(expiry_time_, *oldest_needed + kLeaseDuration);
+  if (next_hosts_ && *oldest_needed >= round_start_time_) CompleteRound();
+}
+
+void LeaseHolder::RecordFailure(HostId host, TimePoint request_time) {
+  const auto entry = hosts_.find(host);
+  if (entry != hosts_.end() && entry->second.request_time == request_time) {
+    entry->second.has_failed = true;
+  }
+}
+
+void LeaseHolder::CompleteRound() {
+  std::erase_if(hosts_, [this](const auto& entry) { return !next_hosts_->contains(entry.first); });
+  for (const HostId host : *next_hosts_) hosts_.try_emplace(host);
+  next_hosts_.reset();
+}
+
+}  // namespace rpstore

@@ -1,0 +1,173 @@
+#include "lease/membership_lease.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/container/flat_hash_map.h>
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "base/error.h"
+#include "lease/lease.pb.h"
+#include "lease/lease_hosts.h"
+
+namespace rpstore {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t kFileFormatVersion = 1;
+constexpr Duration kStepInterval = 1s;
+constexpr Duration kStepIntervalWithoutLease = 200ms;
+// An overloaded host's grant is useful for as long as it would extend the lease.
+constexpr Duration kCallTimeout = kLeaseDuration - LeaseHolder::kRoundInterval;
+// A start or the end of a pause leaves a node without a lease for less than this.
+constexpr Duration kWarningDelay = 2s;
+
+}  // namespace
+
+MembershipLease::MembershipLease(Runtime& runtime, Transport& transport, Metrics& metrics,
+                                 const Membership& membership,
+                                 const MembershipLeaseOptions& options)
+    : runtime_(runtime),
+      transport_(transport),
+      membership_(membership),
+      is_enabled_(options.is_enabled),
+      expired_gauge_(metrics.GetGauge(
+          "membership_lease_expired",
+          "1 while the node refuses reads and writes because it reaches too few hosts.")),
+      file_(runtime, metrics, options.directory + "/lease_hosts", kFileFormatVersion),
+      holder_(LoadHosts(), IsEnforced()),
+      grantor_(options.is_new_node ? TimePoint::min() : runtime.Now()),
+      step_timer_(runtime.Schedule(Duration::zero(), [this] { RunStep(); })) {
+  transport_.SetHandler(MessageType::kRenewLease,
+                        [this](const Incoming& incoming) { HandleRenewal(incoming); });
+}
+
+MembershipLease::~MembershipLease() { transport_.SetHandler(MessageType::kRenewLease, nullptr); }
+
+Status MembershipLease::MakeRefusal() const {
+  runtime_.HitProbe("lease.request_refused");
+  return MakeStatus(StatusCode::kUnavailable,
+                    "{} has no membership lease: it reaches fewer than {} other hosts",
+                    membership_.self().peer.address, holder_.GetRequiredGrantCount());
+}
+
+Status MembershipLease::CheckMoveTarget(NodeId node) const {
+  if (!IsRequired()) return Status::Ok();
+  if (!IsHeld()) return MakeRefusal();
+  const auto entry = membership_.nodes().find(node);
+  if (entry != membership_.nodes().end() && GetAdmittedHosts().contains(entry->second.host)) {
+    return Status::Ok();
+  }
+  runtime_.HitProbe("lease.move_target_refused");
+  return MakeStatus(StatusCode::kUnavailable,
+                    "node {:016x} joined after the last renewal of the membership lease",
+                    ToInteger(node));
+}
+
+Duration MembershipLease::GetDeadLeaseTime() const {
+  return grantor_.GetRemainingTime(runtime_.Now(), [this](NodeId node) {
+    return membership_.GetNodeMode(node) >= NodeMode::kDead;
+  });
+}
+
+// The view also has the hosts that joined since the last renewal, and those that were dropped.
+std::set<HostId> MembershipLease::LoadHosts() {
+  wire::LeaseHosts saved;
+  if (const Status status = file_.Read(saved); !status.ok()) {
+    spdlog::warn("the membership lease counts all known hosts: {}", status.message());
+  }
+  for (const std::uint64_t host : saved.hosts()) saved_hosts_.insert(HostId{host});
+  return saved_hosts_.empty() ? ListKnownHosts(membership_) : saved_hosts_;
+}
+
+// The node once counted the hosts of any older file too, so a failure is not retried.
+void MembershipLease::SaveHosts(const std::set<HostId>& hosts) {
+  if (hosts == saved_hosts_ || !membership_.version_gate().IsFinalized()) return;
+  saved_hosts_ = hosts;
+  wire::LeaseHosts message;
+  for (const HostId host : hosts) message.add_hosts(ToInteger(host));
+  file_.Write(message, [](const Status& status) {
+    if (!status.ok()) spdlog::warn("cannot save the hosts of the lease: {}", status.message());
+  });
+}
+
+// A node without a cluster id may have lost its view, and with it the removals.
+void MembershipLease::HandleRenewal(const Incoming& incoming) {
+  if (membership_.cluster_id() == ClusterId{} || !membership_.nodes().contains(incoming.sender) ||
+      membership_.GetNodeMode(incoming.sender) >= NodeMode::kDead) {
+    return transport_.ReplyError(incoming.reply_token,
+                                 {StatusCode::kUnavailable, "the caller is unknown or dead"});
+  }
+  grantor_.RecordGrant(incoming.sender, runtime_.Now());
+  transport_.Reply(incoming.reply_token, wire::LeaseGrant(), {});
+}
+
+const absl::flat_hash_set<HostId>& MembershipLease::GetAdmittedHosts() const {
+  return holder_.IsRoundComplete() ? current_round_hosts_ : completed_round_hosts_;
+}
+
+bool MembershipLease::KnowsUnadmittedHost() const {
+  return absl::c_any_of(membership_.nodes(), [this](const auto& entry) {
+    return !GetAdmittedHosts().contains(entry.second.host);
+  });
+}
+
+void MembershipLease::StartRound(TimePoint now, const std::set<HostId>& hosts) {
+  if (holder_.IsRoundComplete()) completed_round_hosts_.swap(current_round_hosts_);
+  current_round_hosts_.clear();
+  for (const auto& [id, node] : membership_.nodes()) current_round_hosts_.insert(node.host);
+  holder_.StartRound(now, SelectNextHosts(membership_, hosts));
+}
+
+void MembershipLease::RunStep() {
+  const TimePoint now = runtime_.Now();
+  grantor_.DropExpiredGrants(now);
+  if (IsEnforced()) holder_.StartEnforcing(now);
+  const std::set<HostId> hosts = holder_.ListHosts();
+  SaveHosts(hosts);
+  // An early round lets a new host receive replicas and ranges within a step.
+  if (holder_.IsRoundDue(now) || (holder_.IsRoundComplete() && KnowsUnadmittedHost())) {
+    StartRound(now, hosts);
+  }
+  const std::set<HostId> released = ListReleasedHosts(membership_, hosts);
+  holder_.RemoveHosts([&](HostId host) { return released.contains(host); });
+  if (holder_.NeedsRequests(now)) SendRequests(now);
+  ReportState();
+  step_timer_ = runtime_.Schedule(IsHeld() ? kStepInterval : kStepIntervalWithoutLease,
+                                  [this] { RunStep(); });
+}
+
+// A refused connection is no grant, since a firewall refuses too.
+void MembershipLease::SendRequests(TimePoint now) {
+  std::vector<HostId> candidates;
+  absl::flat_hash_map<HostId, const Peer*> peers;
+  for (const NodeInfo* node : ListGrantors(membership_)) {
+    candidates.push_back(node->host);
+    peers[node->host] = &node->peer;
+  }
+  for (const HostId host : holder_.StartRequests(now, candidates)) {
+    transport_.Call(*peers.at(host), MessageType::kRenewLease, wire::LeaseGrant(), {}, kCallTimeout,
+                    guard_.Wrap([this, host, now](const Result<Incoming>& reply) {
+                      reply ? holder_.RecordGrant(host, now) : holder_.RecordFailure(host, now);
+                    }));
+  }
+}
+
+void MembershipLease::ReportState() {
+  const bool is_held = IsHeld();
+  expired_gauge_.Set(is_held ? 0 : 1);
+  if (is_held) {
+    last_held_time_ = runtime_.Now();
+    if (std::exchange(has_logged_expiry_, false)) spdlog::info("the membership lease is renewed");
+  } else if (runtime_.Now() - last_held_time_ >= kWarningDelay &&
+             !std::exchange(has_logged_expiry_, true)) {
+    runtime_.HitProbe("lease.expired");
+    spdlog::warn(
+        "this node has no membership lease, and refuses reads and writes until {} of {} other "
+        "hosts answer, or the lost ones are removed with --dead",
+        holder_.GetRequiredGrantCount(), holder_.ListHosts().size());
+  }
+}
+
+}  // namespace rpstore

@@ -1,0 +1,1 @@
+rpstore_add_module(node rpstore_admin rpstore_server)

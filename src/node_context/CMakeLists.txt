@@ -1,0 +1,1 @@
+rpstore_add_module(node_context rpstore_lease rpstore_bucket rpstore_group nlohmann_json::nlohmann_json)

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "bucket/bucket_host.h"
+#include "group/group_host.h"
+#include "membership/membership.h"
+#include "node_context/disk_reservations.h"
+
+namespace rpstore {
+
+class DataDirectory;
+class MembershipLease;
+
+// The layers of one node. They outlive the services that receive this context.
+struct NodeContext {
+  Runtime& runtime;
+  Metrics& metrics;
+  Transport& transport;
+  Membership& membership;
+  const MembershipLease& lease;
+  GroupHost& groups;
+  BucketHost& buckets;
+  DataDirectory& directory;
+  std::string data_directory;               // The path of `directory`.
+  std::function<bool(GroupId)> has_relays;  // See RelaySelector::HasRelays.
+  std::shared_ptr<DiskReservations> disk_reservations;
+};
+
+}  // namespace rpstore

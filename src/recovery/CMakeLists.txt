@@ -1,0 +1,1 @@
+rpstore_add_module(recovery rpstore_settings rpstore_controller)

@@ -1,0 +1,1 @@
+rpstore_add_module(settings rpstore_cluster_report)

@@ -1,0 +1,245 @@
+#include "settings/retention_check.h"
+
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "cluster_report/completeness.h"
+
+namespace rpstore::admin {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(250);
+// Outlasts an election. An unavailable group may never return, and one whose leader's clock is
+// behind cannot reach the cutoff.
+constexpr Duration kMaxWaitAfterLogging = std::chrono::seconds(5);
+// A group whose leader changes during a survey looks unavailable in it.
+constexpr int kMaxEstimateSurveyCount = 3;
+constexpr std::size_t kMaxNamedGroups = 8;
+
+using ReplicaPredicate = std::function<bool(const wire::ReplicaReport&)>;
+using OwnerSurveyCallback = Callback<const ClusterReport&, const Status&>;
+
+std::string FormatTime(std::int64_t time_us) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMicros(time_us), absl::UTCTimeZone());
+}
+
+// Names the unit, since "18m" is easily meant as months.
+std::string DescribePeriod(Duration period) {
+  const double minute_count = std::chrono::duration<double>(period).count() / 60;
+  if (period < std::chrono::hours(2)) return fmt::format("{:.4g} minutes", minute_count);
+  if (period < std::chrono::days(2)) return fmt::format("{:.4g} hours", minute_count / 60);
+  return fmt::format("{:g} days", minute_count / (24 * 60));
+}
+
+// Passes ok to `done` if every key has an available owner whose report satisfies `predicate`.
+void SurveyOwners(const InvocationPointer& invocation, const wire::NodeReportRequest& request,
+                  const ReplicaPredicate& predicate, OwnerSurveyCallback done,
+                  bool is_repetition = false) {
+  auto check_survey = [=, done = std::move(done)](const ClusterReport& survey,
+                                                  const Status& completeness) mutable {
+    ClusterReport satisfying = survey;
+    std::vector<std::string> group_ids;
+    for (const auto& [id, group] : survey.groups) {
+      if (group.IsAvailable() && predicate(group.GetBestReplica())) continue;
+      satisfying.groups.erase(id);
+      group_ids.push_back(FormatHexId(id));
+    }
+    if (DoBoundsDigestsCoverKeySpace(satisfying)) return done(survey, Status::Ok());
+    if (const std::size_t count = group_ids.size(); count > 0) {
+      group_ids.resize(std::min(count, kMaxNamedGroups));
+      return done(
+          survey,
+          MakeStatus(StatusCode::kUnavailable, "{} groups did not answer or confirm ({}{})", count,
+                     fmt::join(group_ids, ", "), count > kMaxNamedGroups ? ", ..." : ""));
+    }
+    // A bucket that moved between two nodes' reports is in neither.
+    if (!completeness.ok() || is_repetition) return done(survey, completeness);
+    invocation->ScheduleStep(kPollInterval, [=, done = std::move(done)]() mutable {
+      SurveyOwners(invocation, request, predicate, std::move(done), /*is_repetition=*/true);
+    });
+  };
+  SurveyAndCheckCompleteness(invocation, std::move(check_survey), request);
+}
+
+// A change that has succeeded is in the log of every range, and a leader with an estimate has
+// applied its log. The saved settings prove nothing: a restart on full disks loses them.
+bool IsLatestLoggedVersion(const ClusterReport& survey, std::uint64_t version) {
+  bool is_logged = false;
+  for (const auto& [id, group] : survey.groups) {
+    const wire::ReplicaReport& replica = group.GetBestReplica();
+    if (replica.retention_setting_version() > version) return false;
+    is_logged |= group.IsAvailable() && replica.has_expiring_record_count() &&
+                 replica.bucket_count() > 0 && replica.retention_setting_version() == version;
+  }
+  return is_logged;
+}
+
+// `coverage` is the status of SurveyOwners.
+Result<RetentionCheck> CheckEstimates(const ClusterReport& survey, const Status& coverage,
+                                      Duration period, std::int64_t cutoff_us, bool may_shorten) {
+  std::uint64_t record_count = 0;
+  for (const auto& [id, group] : survey.groups) {
+    record_count += group.GetBestReplica().expiring_record_count();
+  }
+  if (record_count == 0 && coverage.ok()) return RetentionCheck::kAllRanges;
+  if (record_count == 0 && !may_shorten) return RetentionCheck::kAvailableRanges;
+  if (record_count == 0) {
+    return MakeError(
+        StatusCode::kInvalidArgument,
+        "cannot check whether a retention of {} would permanently delete records with times before "
+        "{}, because {}; nothing was changed. Repeat the command, or add --accept-data-loss. "
+        "A shorter period needs every range to be available and to finish its search in time. A "
+        "longer period needs only one available range, and none needs no "
+        "check",
+        DescribePeriod(period), FormatTime(cutoff_us), coverage.message());
+  }
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "a retention of {} would permanently delete about {} records with times before {}{}; nothing "
+      "was changed. To delete them, repeat the command with --accept-data-loss",
+      DescribePeriod(period), record_count, FormatTime(cutoff_us),
+      coverage.ok() ? "" : ", and an unknown number of others, because " + coverage.message());
+}
+
+// Repeats the survey while a missing estimate refuses the period, in at most half of the remaining
+// time.
+void SurveyEstimates(const InvocationPointer& invocation, Duration period, std::int64_t cutoff_us,
+                     std::optional<std::uint64_t> lengthened_version, int survey_count,
+                     Callback<Result<RetentionCheck>> done) {
+  wire::NodeReportRequest request;
+  request.set_proposed_cutoff_us(cutoff_us);
+  const TimePoint start_time = invocation->context.runtime.Now();
+  SurveyOwners(
+      invocation, request, &wire::ReplicaReport::has_expiring_record_count,
+      [=, done = std::move(done)](const ClusterReport& survey, const Status& coverage) mutable {
+        const bool may_shorten =
+            !lengthened_version || !IsLatestLoggedVersion(survey, *lengthened_version);
+        const TimePoint now = invocation->context.runtime.Now();
+        if (coverage.ok() || !may_shorten || survey_count == 1 ||
+            now + 2 * (kPollInterval + (now - start_time)) >= invocation->deadline) {
+          return done(CheckEstimates(survey, coverage, period, cutoff_us, may_shorten));
+        }
+        invocation->ScheduleStep(kPollInterval, [=, done = std::move(done)]() mutable {
+          SurveyEstimates(invocation, period, cutoff_us, lengthened_version, survey_count - 1,
+                          std::move(done));
+        });
+      });
+}
+
+// The target of a handoff may have adopted the version without the cutoff.
+bool HaveGroupsReachedCutoff(const ClusterReport& survey, const RetentionState& expected) {
+  return std::all_of(survey.groups.begin(), survey.groups.end(), [&](const auto& entry) {
+    const wire::ReplicaReport& replica = entry.second.GetBestReplica();
+    return !entry.second.IsAvailable() || replica.bucket_count() == 0 ||
+           !expected.Supersedes(
+               {replica.retention_setting_version(), replica.retention_cutoff_us()});
+  });
+}
+
+// After a restart on full disks, only the logs may have an earlier change with a higher version.
+// Once a leader has published it again, the caller can tell that its own change has lost.
+Status CheckLoggedVersionsAreKnown(const NodeContext& context, const ClusterReport& survey) {
+  const std::uint64_t known_version = context.membership.settings().GetEntry("retention").version;
+  for (const auto& [node, report] : survey.reports) {
+    for (const wire::ReplicaReport& replica : report.replicas()) {
+      if (replica.retention_setting_version() <= known_version) continue;
+      return MakeStatus(StatusCode::kUnavailable, "group {} has logged another change",
+                        FormatHexId(GroupId{replica.route().group()}));
+    }
+  }
+  return Status::Ok();
+}
+
+Status CheckNoExpiryIsSuspended(const ClusterReport& survey) {
+  for (const auto& [id, group] : survey.groups) {
+    if (!group.IsAvailable() || !group.GetBestReplica().is_expiry_suspended()) continue;
+    return MakeStatus(StatusCode::kUnavailable,
+                      "group {} may store older records that the check did not see. It keeps them, "
+                      "and expires nothing until they are erased or retention is set again",
+                      FormatHexId(id));
+  }
+  return Status::Ok();
+}
+
+// A group logs no setting while it owns no bucket.
+bool HasLoggedVersion(const wire::ReplicaReport& replica, std::uint64_t version) {
+  return replica.retention_setting_version() >= version ||
+         (replica.bucket_count() == 0 && replica.withheld().empty());
+}
+
+// Returns false if no range is available.
+bool HaveAvailableRangesLoggedVersion(const ClusterReport& survey, std::uint64_t version) {
+  bool has_available_range = false;
+  for (const auto& [id, group] : survey.groups) {
+    if (!group.IsAvailable() || group.GetBestReplica().bucket_count() == 0) continue;
+    if (!HasLoggedVersion(group.GetBestReplica(), version)) return false;
+    has_available_range = true;
+  }
+  return has_available_range;
+}
+
+// `logged_time` is when a survey first found the version in all available ranges.
+void PollRetention(const InvocationPointer& invocation, const RetentionState& expected,
+                   std::optional<TimePoint> logged_time, Callback<Result<std::string>> done) {
+  const std::uint64_t version = expected.setting_version;
+  const TimePoint start_time = invocation->context.runtime.Now();
+  SurveyOwners(
+      invocation, {}, [version](const auto& replica) { return HasLoggedVersion(replica, version); },
+      [=, done = std::move(done)](const ClusterReport& survey, const Status& coverage) mutable {
+        const TimePoint now = invocation->context.runtime.Now();
+        const Status versions = CheckLoggedVersionsAreKnown(invocation->context, survey);
+        const bool is_logged =
+            versions.ok() && (coverage.ok() || HaveAvailableRangesLoggedVersion(survey, version));
+        logged_time = is_logged ? std::optional(logged_time.value_or(now)) : std::nullopt;
+        const bool is_last = now + kPollInterval + (now - start_time) >= invocation->deadline ||
+                             (is_logged && now - *logged_time >= kMaxWaitAfterLogging);
+        const Status expiry = CheckNoExpiryIsSuspended(survey);
+        if (is_logged && coverage.ok() && expiry.ok() &&
+            (is_last || HaveGroupsReachedCutoff(survey, expected))) {
+          return done(FormatRetentionCutoff(survey));
+        }
+        if (is_last && is_logged && !expiry.ok()) return done(MakeError(expiry));
+        if (is_last) {
+          const Status& cause = coverage.ok() ? versions : coverage;
+          return done(MakeError(cause.AddContext(
+              is_logged ? "every available range has applied it, but the others keep their earlier "
+                          "period until they hear of it"
+                        : "some ranges may keep their earlier period")));
+        }
+        invocation->ScheduleStep(kPollInterval, [=, done = std::move(done)]() mutable {
+          PollRetention(invocation, expected, logged_time, std::move(done));
+        });
+      });
+}
+
+}  // namespace
+
+std::string FormatRetentionCutoff(const ClusterReport& survey) {
+  std::uint64_t cutoff_us = 0;
+  for (const auto& [id, group] : survey.groups) {
+    const wire::ReplicaReport& replica = group.GetBestReplica();
+    if (replica.bucket_count() > 0) cutoff_us = std::max(cutoff_us, replica.retention_cutoff_us());
+  }
+  return cutoff_us == 0 ? "none" : FormatTime(static_cast<std::int64_t>(cutoff_us));
+}
+
+void CheckRetentionIsLossless(const InvocationPointer& invocation, Duration period, WallTime time,
+                              std::optional<std::uint64_t> lengthened_version,
+                              Callback<Result<RetentionCheck>> done) {
+  const std::int64_t cutoff_us = (time - period).time_since_epoch() / std::chrono::microseconds(1);
+  SurveyEstimates(invocation, period, cutoff_us, lengthened_version, kMaxEstimateSurveyCount,
+                  std::move(done));
+}
+
+void WaitUntilRetentionIsLogged(const InvocationPointer& invocation, const RetentionState& expected,
+                                Callback<Result<std::string>> done) {
+  // A survey that starts before the groups can have logged it may wait seconds for a silent node.
+  invocation->ScheduleStep(kPollInterval, [=, done = std::move(done)]() mutable {
+    PollRetention(invocation, expected, std::nullopt, std::move(done));
+  });
+}
+
+}  // namespace rpstore::admin

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "node_context/invocation.h"
+
+namespace rpstore::admin {
+
+enum class SaveRequirement : std::uint8_t { kAlways, kUnlessDiskFull };
+
+// What a majority of the hosts has answered.
+struct ExchangeResult {
+  // The lower and the upper median of the hosts' clocks. One wrong clock cannot make the first too
+  // late or the second too early.
+  WallTime earlier_time;
+  WallTime later_time;
+  std::uint64_t logged_retention_version = 0;  // The highest in their replicas.
+};
+
+// Sends `entries`, which may be empty, to every node, and merges the nodes' entries into this
+// node's. Fails with kUnavailable unless every event loop of a majority of the hosts has adopted
+// and saved them. Uses `invocation->step_timer`.
+void ExchangeSettings(const InvocationPointer& invocation, const SettingEntries& entries,
+                      SaveRequirement requirement, Callback<Result<ExchangeResult>> done);
+
+void RegisterSettingExchangeHandler(const NodeContext& context);
+
+}  // namespace rpstore::admin
