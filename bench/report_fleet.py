@@ -9,27 +9,20 @@ import argparse
 import csv
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 from statistics import median_high
 
 from fleet.figures import list_rows
+from fleet.markdown import join_values, print_rows
 from fleet.plot import write_plot
 from fleet.results import Period, RunResult, read_runs
+from fleet.time_breakdown import print_phase_breakdown, print_step_durations
 from fleet.timetable import TrafficPhase
 from fleet.usage import COLUMNS
 
 
-def format_number(value: float) -> str:
-    if not math.isfinite(value):
-        return "failed" if math.isinf(value) else "-"
-    return f"{value:.2g}" if abs(value) < 10 else f"{value:,.0f}"
-
-
 def format_cell(runs: Sequence[Sequence[float]]) -> str:
-    def join_values(values: Iterable[float]) -> str:
-        return " / ".join(map(format_number, values))
-
     columns = [[value for value in column if not math.isnan(value)] or [math.nan]
                for column in zip(*runs)]
     medians = join_values(median_high(column) for column in columns)
@@ -43,9 +36,8 @@ def print_table(runs: Sequence[RunResult], external_faults: Sequence[Period]) ->
     for run in runs:
         for label, values in list_rows(run, external_faults):
             cells[label][run.build].append(values)
-    print(f"| Measure | {' | '.join(builds)} |\n|---|{'---|' * len(builds)}")
-    for label, row in cells.items():
-        print(f"| {label} | {' | '.join(format_cell(row[build]) for build in builds)} |")
+    print_rows(["Measure", *builds], ([label, *(format_cell(row[build]) for build in builds)]
+                                      for label, row in cells.items()))
 
 
 def write_usage_table(path: Path, run: RunResult, phase: TrafficPhase) -> None:
@@ -62,6 +54,7 @@ def report_run(run: RunResult, external_faults: Sequence[Period], directory: Pat
     """Prints each step's summary, with its slowest scans. Returns whether all steps succeeded."""
     failures = run.list_failures()
     print(f"\n## {run.name}, {run.build}")
+    print_step_durations(run)
     for phase in run.timetable.traffic_phases:
         name = phase.traffic.name
         print(f"\n### {name}\n")
@@ -72,6 +65,7 @@ def report_run(run: RunResult, external_faults: Sequence[Period], directory: Pat
             print(f"\n{command.name}:", *run.read_files(f"{name}.{command.name}.log"), sep="\n")
         write_usage_table(directory / f"{run.name}-{name}.csv", run, phase)
         if report := run.read_report(name):
+            print_phase_breakdown(run, phase, report["measurements"])
             write_plot(directory / f"{run.name}-{name}.svg", phase,
                        report["measurements"]["timeline"], run.machines,
                        run.list_periods(phase, external_faults))

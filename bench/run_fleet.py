@@ -36,7 +36,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--output-directory", type=Path, required=True,
                         help="receives the files for report_fleet.py")
     parser.add_argument("--port", type=int, default=7400, help="first of three consecutive ports")
-    parser.add_argument("--tls-dir", type=Path, help="has the TLS directories node and admin")
+    security = parser.add_mutually_exclusive_group(required=True)
+    security.add_argument("--tls-dir", type=Path, help="has the TLS directories node and admin")
+    security.add_argument("--insecure", action="store_true", help="measure without TLS")
     options = parser.parse_args()
     if [*options.servers, *options.writers, *options.dispatchers].count(options.host) != 1:
         parser.error(f"--host {options.host} must be in exactly one list of hosts")

@@ -3,6 +3,7 @@
 import json
 import random
 import shlex
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from fleet.machine import MachineRun, wait_for_exit
@@ -11,9 +12,7 @@ from fleet.scenario import SideCommand, format_options
 from fleet.timetable import TrafficPhase, sleep_until
 from harness.script import log_failure, log_progress
 
-# Name, servers per request, bytes per reply, and rate as a multiple of Scenario.floor_rate.
-_FLOOR_PROBES = (("small", 1, 5000, 5), ("large", 3, 2_600_000, 1))
-_FLOOR_CLIENT_COUNT = 10
+_MAX_PROBED_SERVERS = 30
 _HISTORY_RATE = 50
 _TAIL_SAMPLE_SECONDS = 10
 _MAX_BACKGROUND_TASKS = 32
@@ -52,7 +51,7 @@ class ClientRole:
         self._run_step("preload", timetable.preload_start, timetable.floor_start,
                        "--seed", round(timetable.start), "--route-prefix=R", "--duration=0s",
                        *format_options(scenario.dataset), *profiles[0])
-        self._start_floor_probes("idle", timetable.floor_start, scenario.floor_seconds)
+        self._start_probe("idle", timetable.floor_start, scenario.floor_seconds)
         for phase, next_profile in zip(timetable.traffic_phases, profiles[1:]):
             self._run_traffic(phase)
             self._run_step(f"{phase.traffic.name}.resend", phase.end, phase.end,
@@ -64,7 +63,7 @@ class ClientRole:
 
     def _run_traffic(self, phase: TrafficPhase) -> None:
         traffic = phase.traffic
-        self._start_floor_probes(traffic.name, phase.steady_start, traffic.steady_seconds)
+        self._start_probe(traffic.name, phase.steady_start, traffic.steady_seconds)
         if self._is_first_writer:
             self._background.submit(self._check_history, phase)
             if traffic.watched_route:
@@ -97,6 +96,9 @@ class ClientRole:
             publish_report(run, path)
             run.save_file(path)
         log_progress(f"{name} ended")
+        seconds_path = run.work_directory / f"{name}.seconds"
+        seconds_path.write_text(f"{time.time() - start:.1f}")
+        run.save_file(seconds_path)
         self._previous_step_name = name
         if self._is_first_writer:
             self._merge_thread.submit(self._merger.merge_step, name, deadline)
@@ -115,18 +117,15 @@ class ClientRole:
                                     phase.start + command.at_seconds,
                                     *shlex.split(command.arguments))
 
-    def _start_floor_probes(self, name: str, start: float, seconds: int) -> None:
+    def _start_probe(self, name: str, start: float, seconds: int) -> None:
         fleet = self._run.fleet
         if self._run.host not in fleet.dispatchers or seconds == 0:
             return
-        for size, stripe_count, reply_bytes, rate_factor in _FLOOR_PROBES:
-            self._background.submit(
-                self._run_command, f"{name}.floor-{size}", start, "probe", "--seconds", seconds,
-                "--hosts", ",".join(random.sample(fleet.servers, len(fleet.servers))),
-                "--port", fleet.floor_port, "--clients", _FLOOR_CLIENT_COUNT,
-                "--stripes", stripe_count, "--reply-bytes", reply_bytes,
-                "--rate", rate_factor * self._run.scenario.floor_rate / len(fleet.dispatchers),
-                program="tcp_floor")
+        hosts = random.sample(fleet.servers, min(len(fleet.servers), _MAX_PROBED_SERVERS))
+        self._background.submit(
+            self._run_command, f"{name}.probe", start, "compare", "--seconds", seconds,
+            "--hosts", ",".join(hosts), "--port", fleet.floor_port,
+            "--rate", self._run.scenario.probe_rate, program="tcp_floor")
 
     def _count_tail_groups(self, phase: TrafficPhase) -> None:
         """Saves the number of groups that own the watched route's tail, by second."""

@@ -2,10 +2,11 @@
 
 import json
 import math
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from statistics import median
 
-from fleet.results import Period, RunResult
+from fleet.results import MachineResult, Period, RunResult
 from fleet.timetable import TrafficPhase
 from harness import Json
 from harness.timeline import SCAN_CLASSES, Histogram
@@ -18,12 +19,33 @@ _SURGE_RECOVERY_SECONDS = 2
 _USAGE_COLUMNS = ("busy_percent", "rpstore_percent", "packets", "sent_kb", "sockets")
 
 
+def compute_quantile(values: Sequence[float], quantile: float) -> float:
+    return sorted(values)[math.ceil(quantile * len(values)) - 1] if values else math.nan
+
+
+def read_probe_samples(machines: Sequence[MachineResult], name: str) -> dict[str, list[float]]:
+    """Returns the latencies in ms by strategy. A probe that failed has printed no JSON."""
+    samples: dict[str, list[float]] = defaultdict(list)
+    for text in (text for machine in machines for text in machine.read_files(f"{name}.probe.log")):
+        for strategy, latencies_us in json.loads(text if text.startswith("{") else "{}").items():
+            samples[strategy] += [latency_us / 1000 for latency_us in latencies_us]
+    return dict(sorted(samples.items()))
+
+
+def sum_metric(machines: Sequence[MachineResult], phase: TrafficPhase, name: str) -> float:
+    """Returns the change of the metric during the steady load, over all of its series."""
+    return float(sum(value for machine in machines
+                     for text in machine.read_files(f"{phase.traffic.name}.metrics.json")
+                     for series, value in json.loads(text).items()
+                     if series.partition("{")[0] == f"rpstore_{name}"))
+
+
 def _count_failures(timeline: Sequence[Json]) -> list[float]:
     return [Histogram(timeline, "insert").error_count,
             Histogram(timeline, *SCAN_CLASSES).error_count]
 
 
-def _compute_class_quantiles(timeline: Sequence[Json], quantile: float = 0.99) -> list[float]:
+def compute_class_quantiles(timeline: Sequence[Json], quantile: float = 0.99) -> list[float]:
     return [Histogram(timeline, name).compute_quantile_ms(quantile) for name in SCAN_CLASSES]
 
 
@@ -33,13 +55,11 @@ def _compute_worst_window_p99(timeline: Sequence[Json]) -> float:
     return max(Histogram(window, *SCAN_CLASSES).compute_quantile_ms() for window in windows)
 
 
-def _list_floor_rows(run: RunResult, name: str) -> Iterator[Row]:
-    for size, label in (("small", "5 KB from one server"), ("large", "2.6 MB from three")):
-        samples = sorted(sample for text in run.read_files(f"{name}.floor-{size}.log")
-                         if text.startswith("{") for sample in json.loads(text)["samples_us"])
-        if samples:
-            yield (f"plain TCP, {label}: p50 / p99",
-                   [samples[len(samples) * percent // 100] / 1000 for percent in (50, 99)])
+def _list_probe_rows(run: RunResult, name: str) -> Iterator[Row]:
+    for strategy, samples in read_probe_samples(run.machines, name).items():
+        yield (f"probe {strategy}: p50 / p90 / p99 / samples",
+               [*(compute_quantile(samples, quantile) for quantile in (0.5, 0.9, 0.99)),
+                len(samples)])
 
 
 def _list_steady_rows(phase: TrafficPhase, measurements: Json) -> Iterator[Row]:
@@ -47,10 +67,16 @@ def _list_steady_rows(phase: TrafficPhase, measurements: Json) -> Iterator[Row]:
     timeline, latencies = measurements["timeline"], measurements["latencies"]
     steady = timeline[start:start + phase.traffic.steady_seconds]
     yield "cold start: failed inserts / scans", _count_failures(timeline[:start])
-    yield "next 10 s: scan p99", _compute_class_quantiles(steady[:_WINDOW_SECONDS])
+    yield ("second 10 to 20: scan p99",
+           compute_class_quantiles(timeline[_WINDOW_SECONDS:2 * _WINDOW_SECONDS]))
     yield "failed inserts / scans", _count_failures(steady)
-    yield "scan p50", _compute_class_quantiles(steady, 0.5)
-    yield "scan p99", _compute_class_quantiles(steady)
+    yield "scan p50", compute_class_quantiles(steady, 0.5)
+    yield "scan p90", compute_class_quantiles(steady, 0.9)
+    yield "scan p99", compute_class_quantiles(steady)
+    counts = {name: histogram["count"] for name, histogram in latencies.items()}
+    scan_count = max(1, sum(counts.get(name, 0) for name in SCAN_CLASSES))
+    yield ("% of scans with a forward / with an IAM",
+           [100 * counts.get(name, 0) / scan_count for name in ("scan_forwarded", "scan_adjusted")])
     for suffix, label in (("busiest", "the busiest route"), ("others", "the other routes")):
         yield (f"scan p99 of {label}",
                [latencies.get(f"{name}_{suffix}", {"p99_ms": math.nan})["p99_ms"] or math.inf
@@ -65,10 +91,10 @@ def _list_surge_rows(phase: TrafficPhase, report: Json) -> Iterator[Row]:
     timeline = report["measurements"]["timeline"][round(phase.steady_end - phase.start):]
     yield ("surge: offered / failed inserts per second",
            [report["run"]["surge_rate"], _count_failures(timeline[:seconds])[0] / seconds])
-    yield "surge: scan p99", _compute_class_quantiles(timeline[:seconds])
+    yield "surge: scan p99", compute_class_quantiles(timeline[:seconds])
     after = timeline[seconds + _SURGE_RECOVERY_SECONDS:][:_WINDOW_SECONDS]
     yield "2 s after the surge: failed inserts / scans", _count_failures(after)
-    yield "2 s after the surge: scan p99", _compute_class_quantiles(after)
+    yield "2 s after the surge: scan p99", compute_class_quantiles(after)
 
 
 def _list_period_rows(phase: TrafficPhase, timeline: Sequence[Json],
@@ -84,9 +110,9 @@ def _list_period_rows(phase: TrafficPhase, timeline: Sequence[Json],
 
 
 def _list_usage_rows(run: RunResult, phase: TrafficPhase) -> Iterator[Row]:
-    metrics = map(json.loads, run.read_files(f"{phase.traffic.name}.metrics.json"))
-    yield "elections", [sum(value for changes in metrics for series, value in changes.items()
-                            if series.startswith("rpstore_elections_total"))]
+    yield ("elections / leadership transfers / handoffs",
+           [sum_metric(run.machines, phase, name) for name in
+            ("elections_total", "leadership_transfers_total", "handoffs_committed_total")])
     for role, statistic in (("server", "median"), ("server", "maximum"), ("writer", "maximum"),
                             ("dispatcher", "maximum")):
         means = [usage for machine in run.machines if machine.role == role
@@ -103,12 +129,12 @@ def list_rows(run: RunResult, external_faults: Sequence[Period]) -> Iterator[Row
         yield ("preload: records / seconds / resent records",
                [counters["preloaded_records"], report["preload_seconds"],
                 counters.get("preload_errors", 0)])
-    yield from ((f"idle: {label}", values) for label, values in _list_floor_rows(run, "idle"))
+    yield from ((f"idle: {label}", values) for label, values in _list_probe_rows(run, "idle"))
     for phase in run.timetable.traffic_phases:
         if not (report := run.read_report(phase.traffic.name)):
             continue
         measurements = report["measurements"]
-        rows = [*_list_steady_rows(phase, measurements), *_list_floor_rows(run, phase.traffic.name),
+        rows = [*_list_steady_rows(phase, measurements), *_list_probe_rows(run, phase.traffic.name),
                 *_list_usage_rows(run, phase), *_list_surge_rows(phase, report)]
         for period in run.list_periods(phase, external_faults):
             rows += _list_period_rows(phase, measurements["timeline"], period)

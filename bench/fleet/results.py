@@ -36,6 +36,11 @@ class MachineResult:
             return None
         return {name: fmean(sample[name] for sample in samples) for name in COLUMNS}
 
+    def read_files(self, pattern: str) -> list[str]:
+        """Returns the content of each saved file whose name matches the glob `pattern`."""
+        return [gzip.decompress(path.read_bytes()).decode(errors="replace")
+                for path in sorted(self.directory.glob(f"{pattern}.gz"))]
+
 
 class RunResult:
     def __init__(self, directories: Sequence[Path]) -> None:
@@ -51,9 +56,10 @@ class RunResult:
 
     def read_files(self, name: str) -> list[str]:
         """Returns the content of the saved file `name` from each machine that has it."""
-        paths = (machine.directory / f"{name}.gz" for machine in self.machines)
-        return [gzip.decompress(path.read_bytes()).decode(errors="replace")
-                for path in paths if path.exists()]
+        return [text for machine in self.machines for text in machine.read_files(name)]
+
+    def list_machines(self, role: str) -> list[MachineResult]:
+        return [machine for machine in self.machines if machine.role == role]
 
     def read_report(self, step_name: str) -> Json | None:
         return next(map(json.loads, self.read_files(f"{step_name}.json")), None)

@@ -70,7 +70,7 @@ class Scenario:
     start_seconds: int = 15
     preload_seconds: int = 60
     floor_seconds: int = 10
-    floor_rate: int = 10  # Large transfers per second, over all dispatchers.
+    probe_rate: int = 6  # Samples of `tcp_floor compare` per second, on each dispatcher.
     read_back_seconds: int = 30
 
 

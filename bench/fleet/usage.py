@@ -1,7 +1,9 @@
 """Samples a machine's resource use into a CSV file, and reads it back as rates."""
 
 import csv
+import os
 import socket
+import threading
 import time
 from itertools import pairwise
 from pathlib import Path
@@ -9,8 +11,10 @@ from pathlib import Path
 import psutil  # type: ignore[import]
 
 _INTERVAL_SECONDS = 2
+_SAMPLER_NICENESS = 19  # A sample takes milliseconds, for which a one-core server must not wait.
 _COUNTERS = ("busy_percent", "rpstore_percent", "packets", "sent_kb", "received_kb",
-             "retransmissions")
+             "retransmissions", "user_percent", "kernel_percent", "steal_percent",
+             "disk_wait_percent", "written_kb")
 _GAUGES = ("sockets", "used_mib")
 COLUMNS = (*_COUNTERS, *_GAUGES)
 
@@ -37,6 +41,7 @@ def _measure_child_cpu_seconds() -> float:
 
 def record_usage(host: str, path: Path) -> None:
     """Appends a row to `path` every few seconds, and never returns."""
+    os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), _SAMPLER_NICENESS)
     interface = _find_interface(host)
     percent_per_second = 100 / psutil.cpu_count()
     with path.open("a", buffering=1) as file:
@@ -51,6 +56,10 @@ def record_usage(host: str, path: Path) -> None:
                       child_seconds * percent_per_second,
                       network.packets_sent + network.packets_recv,
                       network.bytes_sent / 1000, network.bytes_recv / 1000, tcp["RetransSegs"],
+                      (cpu.user + cpu.nice) * percent_per_second,
+                      (cpu.system + cpu.irq + cpu.softirq) * percent_per_second,
+                      cpu.steal * percent_per_second, cpu.iowait * percent_per_second,
+                      psutil.disk_io_counters().write_bytes / 1000,
                       tcp["CurrEstab"], psutil.virtual_memory().used >> 20)
             print(f"{time.time():.2f}", *map(round, values), sep=",", file=file)
             time.sleep(_INTERVAL_SECONDS)

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from fleet.scenario import read_scenario
-from harness import Process, get_binary_path, reserve_port, wait_until
+from harness import Process, get_binary_path, issue_certificates, reserve_port, wait_until
 
 BENCH_DIRECTORY = Path(__file__).parents[2] / "bench"
 HOSTS = [f"127.0.7.{index}" for index in range(1, 6)]
@@ -17,6 +17,7 @@ shards_per_writer = 1
 start_seconds = 6
 preload_seconds = 8
 floor_seconds = 0
+probe_rate = 50
 read_back_seconds = 10
 dataset = { routes = 4, preload = 2000, insert-rate = 100 }
 
@@ -36,10 +37,11 @@ faults = [{ name = "crash", kind = "crash", zone = 1, at_seconds = 6, duration_s
 def run_fleet(tmp_path, lost_writers=()):
     """Returns the result of report_fleet.py, and the rows of its table."""
     (tmp_path / "scenario.toml").write_text(SCENARIO)
+    issue_certificates(tmp_path / "tls", ["node", "admin"])
     with reserve_port() as reservation:
         command = [sys.executable, BENCH_DIRECTORY / "run_fleet.py", tmp_path / "scenario.toml",
                    "--servers", *HOSTS[:3], "--writers", HOSTS[3], *lost_writers,
-                   "--dispatchers", HOSTS[4],
+                   "--dispatchers", HOSTS[4], "--tls-dir", tmp_path / "tls",
                    "--start-time", time.time() + 2, "--builds", get_binary_path().parent,
                    "--directory", tmp_path, "--port", reservation.getsockname()[1]]
         machines = [Process([*command, "--host", host, "--output-directory", tmp_path / host],
@@ -51,7 +53,7 @@ def run_fleet(tmp_path, lost_writers=()):
             machine.wait_for_success(timeout_seconds=120)
     result = subprocess.run([sys.executable, BENCH_DIRECTORY / "report_fleet.py", tmp_path],
                             capture_output=True, text=True, check=False)
-    return result, dict(line.strip("| ").split(" | ") for line in result.stdout.splitlines()
+    return result, dict(line.strip("| ").split(" | ", 1) for line in result.stdout.splitlines()
                         if line.startswith("| "))
 
 
@@ -71,7 +73,8 @@ def test_machines_run_all_phases_and_the_report_has_their_figures(tmp_path):
     assert int(record_count.replace(",", "")) == pytest.approx(3000, abs=10)
     assert problems == ["0", "0"]
     assert "prompt: crash (1 hit): failed inserts / scans" in rows
-    assert "prompt: plain TCP, 2.6 MB from three: p50 / p99" in rows
+    assert any(label.startswith("prompt: probe large_") for label in rows)
+    assert {"preload", "scan_100, typical", "scan_100, slowest 1%", "server", HOSTS[4]} <= set(rows)
     assert 'tail of route 1, by second: {"0": 1}' in result.stdout
     assert "slowest 1% of scan 1-100" in result.stdout
     assert len(next(tmp_path.glob("*-prompt.csv")).read_text().splitlines()) == 1 + len(HOSTS)

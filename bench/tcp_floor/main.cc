@@ -15,6 +15,9 @@
 #include <string>
 #include <vector>
 
+#include "request_header.h"
+#include "strategy_probe.h"
+
 namespace rpstore {
 namespace {
 
@@ -26,11 +29,6 @@ using Clock = std::chrono::steady_clock;
 
 constexpr std::uint32_t kMaxRequestBytes = 4096;
 constexpr std::uint32_t kMaxReplyBytes = 16 << 20;
-
-struct RequestHeader {
-  std::uint32_t request_bytes;  // Includes this header.
-  std::uint32_t reply_bytes;
-};
 
 struct Options {
   std::uint16_t port = 7399;
@@ -55,19 +53,19 @@ void RethrowIfFailed(const std::exception_ptr& error) {
   if (error) std::rethrow_exception(error);
 }
 
-// A connection has one request in flight, so a read never returns a part of the next request.
 awaitable<void> AnswerRequests(tcp::socket socket, const std::string& reply) {
   socket.set_option(tcp::no_delay(true));
-  std::string request(kMaxRequestBytes, '\0');
+  std::string input;
   while (true) {
-    RequestHeader header{};
-    const std::size_t received_bytes = co_await asio::async_read(
-        socket, asio::buffer(request), asio::transfer_at_least(sizeof(header)), use_awaitable);
-    std::memcpy(&header, request.data(), sizeof(header));
-    if (received_bytes < header.request_bytes) {
-      co_await asio::async_read(
-          socket, asio::buffer(request, header.request_bytes - received_bytes), use_awaitable);
+    RequestHeader header{sizeof(RequestHeader), 0};
+    if (input.size() >= sizeof(header)) std::memcpy(&header, input.data(), sizeof(header));
+    if (header.request_bytes < sizeof(header) || header.request_bytes > kMaxRequestBytes) co_return;
+    if (input.size() < header.request_bytes) {
+      co_await asio::async_read(socket, asio::dynamic_buffer(input), asio::transfer_at_least(1),
+                                use_awaitable);
+      continue;
     }
+    input.erase(0, header.request_bytes);
     co_await asio::async_write(socket, asio::buffer(reply, header.reply_bytes), use_awaitable);
   }
 }
@@ -174,17 +172,21 @@ class Prober {
   std::vector<std::int64_t> latencies_us_;
 };
 
-void AddProbeOptions(CLI::App& probe, Options& options) {
-  probe.add_option("--hosts", options.hosts, "HOST,... that run `serve`")
+void AddClientOptions(CLI::App& command, Options& options) {
+  command.add_option("--hosts", options.hosts, "HOST,... that run `serve`")
       ->required()
       ->delimiter(',');
+  command.add_option("--rate", options.rate, "Requests per second, over all clients")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--seconds", options.seconds, "Duration");
+}
+
+void AddProbeOptions(CLI::App& probe, Options& options) {
+  AddClientOptions(probe, options);
   probe.add_option("--clients", options.client_count, "Clients, assigned to the hosts in turn")
       ->check(CLI::PositiveNumber);
   probe.add_option("--stripes", options.stripe_count, "Hosts that each send a part of a reply")
       ->check(CLI::PositiveNumber);
-  probe.add_option("--rate", options.rate, "Requests per second, over all clients")
-      ->check(CLI::PositiveNumber);
-  probe.add_option("--seconds", options.seconds, "Duration");
   probe.add_option("--request-bytes", options.request_bytes, "Size of a request")
       ->check(CLI::Range(std::uint32_t{sizeof(RequestHeader)}, kMaxRequestBytes));
   probe.add_option("--reply-bytes", options.reply_bytes, "Size of a reply, over all stripes")
@@ -203,8 +205,16 @@ int RunCommand(int argc, char** argv) {
   serve->add_option("--listen", options.listen_address, "IP address to listen on");
   serve->add_option("--congestion-control", options.congestion_control, "TCP_CONGESTION value");
   AddProbeOptions(*app.add_subcommand("probe", "Send requests and print JSON"), options);
+  CLI::App* compare =
+      app.add_subcommand("compare", "Time ways to fetch a result from three servers; print JSON");
+  AddClientOptions(*compare, options);
   CLI11_PARSE(app, argc, argv);
 
+  if (compare->parsed()) {
+    std::cout << CompareStrategies(options.hosts, options.port, options.rate, options.seconds)
+              << '\n';
+    return 0;
+  }
   asio::io_context context(1);
   if (serve->parsed()) {
     asio::co_spawn(context, AcceptConnections(options), RethrowIfFailed);
