@@ -67,3 +67,26 @@ per insert. It overstates what now dominates, which is paid once per client: con
 
 `light-load --routes 20 --loaders 4` hung. With so few routes, a loader's first batch includes 394,000 late records, which exceed the client's limit of pending bytes. The client
 refused the next batches in zero simulated time, and the loader resent them at once. It now waits 1 ms.
+
+## Contended hosts
+
+On 100 one-core machines with 50,000 inserts/s, 0.6.0 made 393 handoffs, 262 leadership transfers and 41 elections in 110 s without a fault. The model
+made almost none, because its suspensions ended below the election timeout, did not count as busy time, and no server ever changed its speed.
+
+| Measured | Parameter |
+|---|---|
+| A request to one server had a p99 of 35 to 38 ms | One suspension of 5 to 100 ms a second. It delays 1% of the requests by over 32 ms |
+| 41 elections, at two per stall of over 300 ms | 0.03 long suspensions a second. The exponent of 2.5 is a guess |
+| The median server was 57% busy, of which 12% in rpstore | A slowdown of 1.9. The model does not separate the process from the network stack, and neither does the busy fraction |
+| 71 servers crossed 70% busy, uncorrelated with their writes | 0.03 periods of half the speed a second, and suspensions count as busy, as steal time does |
+
+`contended-small`, seed 1, with the placement of 0.6.0. The counts of 24 servers in 45 s are scaled to 100 servers and 110 s.
+
+| | Median busy | Handoffs | Transfers | Elections | Scan p99 by class, ms |
+|---|---|---|---|---|---|
+| Real machines, two runs | 57% | 314; 393 | 287; 262 | 57; 41 | 58 / 68 / 126 / 219; 92 / 105 / 195 / 233 |
+| Slowdown 1 | 45% | 244 | 102 | 51 | 21 / 28 / 42 / 75 |
+| Slowdown 1.5 | 51% | 387 | 61 | 41 | 25 / 31 / 56 / 88 |
+| **Slowdown 1.9** | 55% | 418 | 92 | 51 | 35 / 42 / 94 / 119 |
+
+The model's clients never stall, which may explain its shorter tail.

@@ -12,23 +12,6 @@ constexpr std::size_t kZoneCount = 3;
 constexpr std::size_t kSeedsPerClient = 10;
 constexpr double kClientMegabitsPerSecond = 1400;
 constexpr Duration kGroupFoundingTime = std::chrono::seconds(20);
-constexpr std::chrono::duration<double> kMinSuspension = milliseconds(5);
-constexpr Duration kMaxSuspension = milliseconds(100);
-constexpr Duration kTlsHandshakeCost = microseconds(1500);  // Measured in journal/transport.md.
-
-// journal/fleet-model.md fits these costs to measurements.
-CpuCosts ScaleCpuCosts(double slowdown, bool uses_tls) {
-  const auto scale = [slowdown](Duration cost) {
-    return std::chrono::round<Duration>(cost * slowdown);
-  };
-  return {.per_packet = scale(microseconds(42)),
-          .per_frame = scale(microseconds(15)),
-          .per_byte = scale(Duration(10)),
-          .per_connection = scale(microseconds(200) + (uses_tls ? kTlsHandshakeCost : Duration{})),
-          .per_log_sync = microseconds(400),
-          .per_received_byte = scale(Duration(25)),
-          .per_wake_up = microseconds(420)};
-}
 
 }  // namespace
 
@@ -57,32 +40,10 @@ void Fleet::ApplyHardwareModel() {
   // Not the world's generator: two builds must get the same machines from one seed.
   workload::RandomStream random(options_.seed);
   for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
-    const double slowdown =
-        options_.slowdown * std::pow(options_.speed_ratio, random.DrawFraction());
-    cluster_.machine(index).cpu().SetCosts(ScaleCpuCosts(slowdown, options_.uses_tls));
+    hosts_.emplace_back(options_, cluster_.machine(index))
+        .Start(options_.slowdown * std::pow(options_.speed_ratio, random.DrawFraction()));
     cluster_.machine(index).network_interface().SetBandwidth(options_.server_megabits_per_second);
-    if (options_.suspensions_per_second > 0) {
-      ScheduleSuspension(index, workload::RandomStream((options_.seed << 32) + index));
-    }
   }
-}
-
-void Fleet::ScheduleSuspension(std::size_t index, workload::RandomStream random) {
-  const Duration delay(random.DrawIntervalNs(options_.suspensions_per_second));
-  const auto duration = std::chrono::round<Duration>(
-      kMinSuspension * std::pow(kMaxSuspension / kMinSuspension, random.DrawFraction()));
-  cluster_.world().ScheduleAction(delay, [this, index, random, duration] {
-    PauseServer(index, duration);
-    ScheduleSuspension(index, random);
-  });
-}
-
-void Fleet::PauseServer(std::size_t index, Duration duration) {
-  ++pause_counts_[index];
-  cluster_.machine(index).Pause();
-  cluster_.world().ScheduleAction(duration, [this, index] {
-    if (--pause_counts_[index] == 0) cluster_.machine(index).Resume();
-  });
 }
 
 std::vector<SimClient*> Fleet::AddClients(std::size_t count, const ClientOptions& options) {
@@ -116,7 +77,7 @@ void Fleet::InjectFault(std::string_view key) {
     SimulatedMachine& machine = cluster_.machine(index);
     if (options_.fault == FaultKind::kPowerLoss) machine.CutPower();
     if (options_.fault == FaultKind::kCrash) machine.Crash();
-    if (options_.fault == FaultKind::kPause) PauseServer(index, duration);
+    if (options_.fault == FaultKind::kPause) hosts_[index].PauseServer(duration);
     if (options_.fault == FaultKind::kCutOff) {
       world.network().IsolateMachine(machine, LinkCutMode::kHold);
     }

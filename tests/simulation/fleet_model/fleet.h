@@ -1,10 +1,11 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "simulation/fleet_model/fleet_options.h"
+#include "simulation/fleet_model/host_contention.h"
 #include "simulation/harness/sim_cluster.h"
-#include "workload/random_stream.h"
 
 namespace rpstore::fleet_model {
 
@@ -23,14 +24,9 @@ class Fleet {
   void InjectFault(std::string_view key);
 
  private:
-  // Suspends the server `index` at random times, as a host does when its CPU quota is exhausted.
-  void ScheduleSuspension(std::size_t index, workload::RandomStream random);
-  // Pauses of one server may overlap. It resumes at the end of the last.
-  void PauseServer(std::size_t index, Duration duration);
-
   const FleetOptions& options_;
   SimCluster cluster_;
-  std::vector<int> pause_counts_ = std::vector<int>(options_.server_count);
+  std::deque<HostContention> hosts_;  // By server index.
 };
 
 }  // namespace rpstore::fleet_model

@@ -4,7 +4,34 @@ namespace rpstore::fleet_model {
 
 // journal/fleet-model.md derives these sizes from the load of 600 servers.
 std::map<std::string, FleetOptions> ListScenarios() {
+  const FleetOptions contended{.server_count = 100,
+                               .slowdown = 1.9,
+                               .suspensions_per_second = 1,
+                               .long_suspensions_per_second = 0.03,
+                               .slow_periods_per_second = 0.03,
+                               .settings = {{"bucket-capacity", "4MiB"}},
+                               .route_count = 11'000,
+                               .preload_records = 2'500'000,
+                               .profile = workload::Profile::kAnyRoute,
+                               .writer_count = 1000,
+                               .insert_rate = 50'000,
+                               .scan_rate = 333,
+                               .ramp_up_seconds = 5,
+                               .warmup_seconds = 30,
+                               .duration_seconds = 140};
+  FleetOptions contended_small = contended;
+  contended_small.server_count = 24;
+  contended_small.route_count = 2600;
+  contended_small.preload_records = 600'000;
+  contended_small.writer_count = 240;
+  contended_small.insert_rate = 12'000;
+  contended_small.scan_rate = 80;
+  contended_small.dispatcher_count = 5;
+  contended_small.warmup_seconds = 15;
+  contended_small.duration_seconds = 60;
   return {
+      {"contended", contended},
+      {"contended-small", contended_small},
       {"light-load",
        {.preload_records = 20'000,
         .writer_count = 50,

@@ -27,6 +27,8 @@ struct FleetOptions {
   double slowdown = 1;
   double speed_ratio = 2;
   double suspensions_per_second = 0;
+  double long_suspensions_per_second = 0;
+  double slow_periods_per_second = 0;
   double server_megabits_per_second = 700;
   bool uses_tls = false;
   bool no_membership_lease = false;

@@ -21,7 +21,8 @@ FleetReport::FleetReport(SimCluster& cluster, std::vector<SimClient*> clients)
 FleetReport::Counters FleetReport::ReadCounters() const {
   const SimulatedWorld& world = cluster_.world();
   Counters counters{.time = world.Now(),
-                    .election_count = world.GetProbeCount("group.leader_elected"),
+                    .leader_change_count = world.GetProbeCount("group.leader_elected"),
+                    .transfer_count = world.GetProbeCount("lifecycle.leader_transfer"),
                     .handoff_count = world.GetProbeCount("handoff.commit_proposed"),
                     .relayed_request_count = world.GetProbeCount("client.write_relayed"),
                     .relayed_batch_count = world.GetProbeCount("relay.batch_sent")};
@@ -40,7 +41,8 @@ FleetReport::Counters FleetReport::ReadCounters() const {
 FleetReport::Counters FleetReport::ComputeIncrease(const Counters& earlier) const {
   Counters increase = latest_;
   for (const auto field : kClientCounters) increase.clients.*field -= earlier.clients.*field;
-  increase.election_count -= earlier.election_count;
+  increase.leader_change_count -= earlier.leader_change_count;
+  increase.transfer_count -= earlier.transfer_count;
   increase.handoff_count -= earlier.handoff_count;
   increase.relayed_request_count -= earlier.relayed_request_count;
   increase.relayed_batch_count -= earlier.relayed_batch_count;
@@ -104,7 +106,7 @@ void FleetReport::PrintSecond(int second_index, const RequestStatistics& second)
       second.inserts.GetQuantileMs(0.99), second.stored_bulk_records, second.failed_bulk_records,
       scans.count, scans.errors, scans.GetQuantileMs(0.5), scans.GetQuantileMs(0.99),
       increase.clients.messages, increase.clients.retries, increase.clients.forwards,
-      increase.relayed_request_count, increase.election_count, increase.handoff_count,
+      increase.relayed_request_count, increase.leader_change_count, increase.handoff_count,
       get_busy_percent(cluster_.node_count() / 2), get_busy_percent(0), get_backlog(most_delayed),
       most_delayed.index);
   if (!server_messages_.empty()) {
@@ -145,10 +147,11 @@ void FleetReport::PrintRequests() const {
                summary_.stored_bulk_records / seconds);
   }
   const Counters increase = ComputeIncrease(summary_start_);
-  fmt::print(
-      "{} client messages, {} retries, {} hedges, {} forwards, {} leader changes, {} handoffs\n",
-      increase.clients.messages, increase.clients.retries, increase.clients.hedges,
-      increase.clients.forwards, increase.election_count, increase.handoff_count);
+  fmt::print("{} client messages, {} retries, {} hedges, {} forwards, {} scans with a forward\n",
+             increase.clients.messages, increase.clients.retries, increase.clients.hedges,
+             increase.clients.forwards, summary_.forwarded_scan_count);
+  fmt::print("{} handoffs, {} leader changes, {} leadership transfers\n", increase.handoff_count,
+             increase.leader_change_count, increase.transfer_count);
   std::uint64_t connection_count = 0;
   for (const ServerCounters& server : increase.servers) {
     connection_count += server.traffic.accepted_connection_count;

@@ -38,7 +38,8 @@ class FleetReport {
     TimePoint time;
     std::vector<ServerCounters> servers;
     ClientStats clients;  // Only the messages, retries, hedges and forwards.
-    std::uint64_t election_count = 0;
+    std::uint64_t leader_change_count = 0;
+    std::uint64_t transfer_count = 0;  // The leader changes that the balancer requested.
     std::uint64_t handoff_count = 0;
     std::uint64_t relayed_request_count = 0;
     std::uint64_t relayed_batch_count = 0;

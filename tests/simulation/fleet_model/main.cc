@@ -32,6 +32,14 @@ void AddClusterOptions(CLI::App& command, FleetOptions& options) {
       .add_option("--suspension-rate", options.suspensions_per_second,
                   "Suspensions of 5 to 100 ms per server and second")
       ->check(CLI::Range(0.0, 10.0));
+  command
+      .add_option("--long-suspension-rate", options.long_suspensions_per_second,
+                  "Suspensions of 100 to 1,200 ms, mostly under 200 ms, per server and second")
+      ->check(CLI::Range(0.0, 1.0));
+  command
+      .add_option("--slow-period-rate", options.slow_periods_per_second,
+                  "Periods of half the speed, 2 s long on average, per server and second")
+      ->check(CLI::Range(0.0, 1.0));
   command.add_option("--link-mbit", options.server_megabits_per_second, "Bandwidth of a server")
       ->check(CLI::PositiveNumber);
   command.add_flag("--tls", options.uses_tls, "Add a TLS handshake's CPU time to each connection");

@@ -76,8 +76,7 @@ void ParcelLoad::StartScan() {
   dispatchers_[random_.DrawBelow(dispatchers_.size())]->core().Scan(
       formatter_.MakeScan(plan.interval),
       [this, plan, start_time = world_.Now()](const Result<ScanResult>& result) {
-        statistics_.RecordScan(plan.record_count, world_.Now() - start_time,
-                               result ? Status::Ok() : result.error());
+        statistics_.RecordScan(plan.record_count, world_.Now() - start_time, result);
       });
 }
 

@@ -10,7 +10,9 @@ void RequestStatistics::RecordInsert(Duration latency, const Status& status) {
 }
 
 void RequestStatistics::RecordScan(std::uint64_t planned_record_count, Duration latency,
-                                   const Status& status) {
+                                   const Result<ScanResult>& result) {
+  const Status status = result ? Status::Ok() : result.error();
+  if (result && result->stats.forwards > 0) ++forwarded_scan_count;
   const auto* size_class = absl::c_lower_bound(kMaxScanClassRecords, planned_record_count);
   scans.at(size_class - kMaxScanClassRecords.begin()).AddSample(latency.count(), status.ok());
   RecordStatus("scan", status);
@@ -30,6 +32,7 @@ void RequestStatistics::RecordStatus(std::string_view operation, const Status& s
 void RequestStatistics::Merge(const RequestStatistics& other) {
   inserts.Merge(other.inserts);
   for (std::size_t index = 0; index < scans.size(); ++index) scans[index].Merge(other.scans[index]);
+  forwarded_scan_count += other.forwarded_scan_count;
   stored_bulk_records += other.stored_bulk_records;
   failed_bulk_records += other.failed_bulk_records;
   for (const auto& [kind, sample] : other.errors) {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "rpstore/status.h"
+#include "rpstore/types.h"
 #include "runtime/runtime.h"
 #include "workload/bench/latency_histogram.h"
 
@@ -21,13 +22,15 @@ struct RequestStatistics {
   };
 
   void RecordInsert(Duration latency, const Status& status);
-  void RecordScan(std::uint64_t planned_record_count, Duration latency, const Status& status);
+  void RecordScan(std::uint64_t planned_record_count, Duration latency,
+                  const Result<ScanResult>& result);
   void RecordBulkMutation(const Status& status);
   void Merge(const RequestStatistics& other);
   workload::LatencyHistogram PoolScans() const;
 
   workload::LatencyHistogram inserts;
   std::array<workload::LatencyHistogram, kMaxScanClassRecords.size()> scans;
+  std::uint64_t forwarded_scan_count = 0;
   std::uint64_t stored_bulk_records = 0;
   std::uint64_t failed_bulk_records = 0;
   std::map<std::pair<std::string_view, StatusCode>, ErrorSample> errors;  // By operation and code.

@@ -1,0 +1,87 @@
+#include "simulation/fleet_model/host_contention.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace rpstore::fleet_model {
+namespace {
+
+using std::chrono::microseconds;
+using Seconds = std::chrono::duration<double>;
+
+constexpr Duration kTlsHandshakeCost = microseconds(1500);  // Measured in journal/transport.md.
+// Suspensions are log-uniform between the first two. Long ones have a Pareto distribution between
+// the last two.
+constexpr Seconds kMinSuspension{0.005};
+constexpr Seconds kMaxSuspension{0.1};
+constexpr Seconds kMaxLongSuspension{1.2};
+constexpr double kLongSuspensionExponent = 2.5;
+constexpr double kMeanSlowPeriodSeconds = 2;
+constexpr double kSlowPeriodFactor = 2;
+
+}  // namespace
+
+void HostContention::Start(double slowdown) {
+  slowdown_ = slowdown;
+  SetCpuCosts(slowdown_);
+  ScheduleEvents(options_.suspensions_per_second, &HostContention::StartSuspension);
+  ScheduleEvents(options_.long_suspensions_per_second, &HostContention::StartLongSuspension);
+  ScheduleEvents(options_.slow_periods_per_second, &HostContention::StartSlowPeriod);
+}
+
+void HostContention::PauseServer(Duration duration) {
+  ++pause_count_;
+  machine_.Pause();
+  machine_.world().ScheduleAction(duration, [this] {
+    if (--pause_count_ == 0) machine_.Resume();
+  });
+}
+
+void HostContention::SetCpuCosts(double slowdown) {
+  const auto scale = [slowdown](Duration cost) {
+    return std::chrono::round<Duration>(cost * slowdown);
+  };
+  const Duration handshake_cost = options_.uses_tls ? kTlsHandshakeCost : Duration{};
+  machine_.cpu().SetCosts({.per_packet = scale(microseconds(42)),
+                           .per_frame = scale(microseconds(15)),
+                           .per_byte = scale(Duration(10)),
+                           .per_connection = scale(microseconds(200) + handshake_cost),
+                           .per_log_sync = microseconds(400),
+                           .per_received_byte = scale(Duration(25)),
+                           .per_wake_up = microseconds(420)});
+}
+
+void HostContention::ScheduleEvents(double events_per_second, void (HostContention::*action)()) {
+  if (events_per_second == 0) return;
+  machine_.world().ScheduleAction(Duration(random_.DrawIntervalNs(events_per_second)),
+                                  [this, events_per_second, action] {
+                                    (this->*action)();
+                                    ScheduleEvents(events_per_second, action);
+                                  });
+}
+
+void HostContention::StartSuspension() {
+  SuspendCore(kMinSuspension * std::pow(kMaxSuspension / kMinSuspension, random_.DrawFraction()));
+}
+
+void HostContention::StartLongSuspension() {
+  const double factor = std::pow(1 - random_.DrawFraction(), -1 / kLongSuspensionExponent);
+  SuspendCore(std::min(kMaxSuspension * factor, kMaxLongSuspension));
+}
+
+void HostContention::StartSlowPeriod() {
+  ++slow_period_count_;
+  SetCpuCosts(kSlowPeriodFactor * slowdown_);
+  const Duration duration(random_.DrawIntervalNs(1 / kMeanSlowPeriodSeconds));
+  machine_.world().ScheduleAction(duration, [this] {
+    if (--slow_period_count_ == 0) SetCpuCosts(slowdown_);
+  });
+}
+
+// The network stack stops too, and the guest counts the stolen time as busy.
+void HostContention::SuspendCore(Seconds duration) {
+  machine_.cpu().ChargeTime(std::chrono::round<Duration>(duration));
+  PauseServer(std::chrono::round<Duration>(duration));
+}
+
+}  // namespace rpstore::fleet_model
