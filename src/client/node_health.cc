@@ -57,6 +57,14 @@ void NodeHealth::ClearSuspicion(const Peer& peer, Suspicion min_suspicion) {
   answer_times_[peer.address] = runtime_.Now();
 }
 
+void NodeHealth::RecordLateAnswer(const Peer& peer, Duration latency) {
+  constexpr int kAvoidanceTimePerLatency = 8;
+  const auto entry = suspects_.find(peer.address);
+  if (entry == suspects_.end() || entry->second.suspicion != Suspicion::kSlow) return;
+  entry->second.expiry_time =
+      runtime_.Now() + std::min<Duration>(kAvoidanceTimePerLatency * latency, kAvoidanceTime);
+}
+
 bool NodeHealth::HasJustAnswered(const Peer& peer) const {
   const auto entry = answer_times_.find(peer.address);
   return entry != answer_times_.end() && runtime_.Now() < entry->second + kMaxAnswerAge;

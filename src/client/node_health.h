@@ -30,6 +30,9 @@ class NodeHealth {
   bool IsWrongNode(const Peer& peer) const;
   // Call when `peer` has answered. Clears its suspicion if that is at least `min_suspicion`.
   void ClearSuspicion(const Peer& peer, Suspicion min_suspicion);
+  // Call when `peer` has answered after `latency`, which is too late. If it is suspected of being
+  // slow, it stays so for a multiple of that time, since stalls come in bursts.
+  void RecordLateAnswer(const Peer& peer, Duration latency);
   // Returns whether `peer` has answered within the last moments, while other nodes were suspected.
   bool HasJustAnswered(const Peer& peer) const;
   Suspicion GetSuspicion(const Peer& peer) const;

@@ -39,6 +39,11 @@ class RaftReplica final : public Replica {
     return raft_.log().GetVerificationRecord(member);
   }
   LogIndex GetAppliedIndex() const override { return applier_.applied().index; }
+  LogPosition GetAppliedPosition() const override { return applier_.applied(); }
+  LogPosition FindRequiredPosition(std::span<const KeyRange> ranges,
+                                   LogPosition last) const override {
+    return barriers_.FindRequiredPosition(ranges, last);
+  }
   void ReportCorruption(const Status& cause) override;
   void ReportDamagedFile(const Status& cause) override;
   void RetainAppliedState(CopyReason reason) override;

@@ -14,6 +14,8 @@ namespace {
 constexpr std::size_t kMaxRangesPerBarrier = 16;
 // An answer inspects this much of the log's end, and assumes that the entry before it is affecting.
 constexpr std::size_t kMaxInspectedBytes = std::size_t{1} << 20;
+// A read position need only go back as far as the followers lag.
+constexpr std::size_t kMaxSkippedBytes = std::size_t{64} << 10;
 constexpr std::int64_t kResendTicks = 3;
 // The leader counts as silent if its answer is this much later than that of the other follower.
 constexpr Duration kLeaderAnswerTimeout = std::chrono::milliseconds(5);
@@ -94,6 +96,20 @@ ReadBarriers::Answer ReadBarriers::ComputeAnswer(std::span<const KeyRange> range
     inspected_bytes += raft::GetEntryBytes(entry);
   }
   return answer;
+}
+
+LogPosition ReadBarriers::FindRequiredPosition(std::span<const KeyRange> ranges, LogPosition last,
+                                               LogIndex floor) const {
+  const raft::Log& log = raft_.log();
+  if (!log.Contains(last)) return last;
+  floor = std::max(floor, log.compaction_point().index);
+  LogIndex index = last.index;
+  for (std::size_t inspected_bytes = 0; index > floor; index = index - 1) {
+    const raft::Entry& entry = log.GetEntry(index);
+    inspected_bytes += raft::GetEntryBytes(entry);
+    if (inspected_bytes > kMaxSkippedBytes || applier_.IsAffecting(entry, ranges)) break;
+  }
+  return log.GetPosition(index);
 }
 
 void ReadBarriers::Register(Barrier barrier) {

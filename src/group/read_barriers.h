@@ -24,6 +24,9 @@ class ReadBarriers {
   void Start(std::vector<KeyRange> ranges, const BarrierOptions& options, Callback<Status> done);
   void HandleRequest(NodeId sender, const wire::BarrierRequest& request);
   void HandleReply(NodeId sender, const wire::BarrierReply& reply);
+  // See Replica::FindRequiredPosition. Inspects no entry up to `floor`.
+  LogPosition FindRequiredPosition(std::span<const KeyRange> ranges, LogPosition last,
+                                   LogIndex floor = {}) const;
 
   // Discards all answers, because a configuration entry was applied.
   void RestartAll();
@@ -47,6 +50,7 @@ class ReadBarriers {
     TimePoint start_time;
     Duration timeout{};
     std::optional<TermClaim> claim;
+    std::optional<LogPosition> read_position;
     std::int64_t request_tick = 0;
     absl::InlinedVector<Answer, 3> answers;
     bool asks_one_peer = false;  // Until the first request is sent.
@@ -63,6 +67,7 @@ class ReadBarriers {
   bool TryAcceptClaim(Barrier& barrier) const;
   void SendRequests(std::uint64_t id, Barrier& barrier);
   void UpdateLeaderTimer(Barrier& barrier);
+  bool HasReachedReadPosition(const Barrier& barrier) const;
   bool IsSatisfied(const Barrier& barrier) const;
   void FinishIf(absl::FunctionRef<bool(const Barrier&)> predicate, const Status& status);
 

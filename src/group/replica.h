@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -60,6 +61,10 @@ struct BarrierOptions {
   // Asks the other peers only from the next tick on. That halves the messages, and delays the read
   // if the one peer is slow.
   bool asks_one_peer_first = false;
+  // From FindRequiredPosition on any replica, for an earlier barrier of the same read.
+  std::optional<LogPosition> read_position;
+  // The reader has just waited in vain for this node.
+  NodeId silent_node{};
 };
 
 // This node's member of one group. Confined to the event loop. No method calls into the state
@@ -92,6 +97,11 @@ class Replica {
   virtual Verification GetVerification() const = 0;
   virtual Verification GetVerificationRecord(NodeId member) const = 0;
   virtual LogIndex GetAppliedIndex() const = 0;
+  virtual LogPosition GetAppliedPosition() const = 0;
+  // Returns a position up to the committed `last` after which no entry up to `last` affects
+  // `ranges`.
+  virtual LogPosition FindRequiredPosition(std::span<const KeyRange> ranges,
+                                           LogPosition last) const = 0;
   // The state machine cannot read its files. The replica stops serving until it is repaired from
   // peers (for kCorruption) or reopened. An entry whose Apply calls this counts as not applied.
   virtual void ReportCorruption(const Status& cause) = 0;

@@ -157,6 +157,12 @@ class PooledTransport final : public Transport {
     return channel != nullptr && channel->IsReceivingFrame();
   }
 
+  TimePoint GetLastTransferTime(const Peer& peer) const override {
+    const Channel* channel = channels_.FindOutbound(peer, Lane::kControl);
+    return channel != nullptr && channel->connection ? channel->connection->GetLastTransferTime()
+                                                     : TimePoint::min();
+  }
+
   bool IsUnacknowledgedSince(const Peer& peer, TimePoint time) const override {
     const Channel* channel = channels_.FindOutbound(peer, Lane::kControl);
     return channel != nullptr && channel->IsUnacknowledgedSince(time);

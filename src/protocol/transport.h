@@ -129,6 +129,7 @@ class Transport {
   // See the methods of Connection and Channel. These apply to the control connection to `peer`.
   virtual bool IsSendingBacklog(const Peer& peer) const = 0;
   virtual bool IsReceivingFrame(const Peer& peer) const = 0;
+  virtual TimePoint GetLastTransferTime(const Peer& peer) const = 0;
   virtual bool IsUnacknowledgedSince(const Peer& peer, TimePoint time) const = 0;
   // Like IsUnacknowledgedSince, for either lane's connection if it was opened by `time`. Also true
   // if the latest attempt to connect failed after `time`.

@@ -43,6 +43,8 @@ class Connection {
   virtual bool IsSendingBacklog() const = 0;
   // Returns whether a frame is incomplete, and its bytes keep arriving.
   virtual bool IsReceivingFrame() const = 0;
+  // Returns when bytes of a frame that needed several reads last arrived, or TimePoint::min().
+  virtual std::chrono::steady_clock::time_point GetLastTransferTime() const = 0;
   // Returns whether the peer's host has not accepted the connection yet, or has let a
   // retransmission timeout pass. That of a paused process does both in time.
   virtual bool IsUnacknowledged() const = 0;

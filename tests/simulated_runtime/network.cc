@@ -47,6 +47,7 @@ struct SimulatedNetwork::Socket {
   std::size_t unread_bytes = 0;
   TimePoint last_send_time;
   TimePoint last_arrival_time;
+  TimePoint last_segment_time = TimePoint::min();  // When a part of a large frame last left.
 };
 
 class SimulatedNetwork::SocketHandle final : public Connection {
@@ -78,6 +79,12 @@ class SimulatedNetwork::SocketHandle final : public Connection {
   bool IsReceivingFrame() const override {
     const SocketPointer& peer = socket_->peer;
     return peer && !peer->unsent_frames.empty() && !IsUnacknowledged();
+  }
+
+  TimePoint GetLastTransferTime() const override {
+    const SocketPointer& peer = socket_->peer;
+    if (IsUnacknowledged() || peer->last_segment_time == TimePoint::min()) return TimePoint::min();
+    return socket_->process->Now() - (network_.events_.Now() - peer->last_segment_time);
   }
 
   bool IsUnacknowledged() const override {
@@ -304,6 +311,7 @@ void SimulatedNetwork::SendNextSegment(const SocketPointer& socket) {
     unsent_bytes_[machine_index] -= socket->closed ? socket->unsent_bytes : remaining_bytes;
     if (socket->closed) return frames.clear();
     socket->unsent_bytes -= remaining_bytes;
+    socket->last_segment_time = events_.Now();
     for (; !frames.empty() && frames.front().unsent_bytes <= remaining_bytes; frames.pop_front()) {
       remaining_bytes -= frames.front().unsent_bytes;
       DeliverFrame(*socket, socket->peer, frames.front(), events_.Now());

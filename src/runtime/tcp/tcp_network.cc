@@ -40,6 +40,7 @@ class TcpConnection final : public Connection {
   std::size_t GetQueuedBytes() const override { return stream_->GetQueuedBytes(); }
   bool IsSendingBacklog() const override { return HasMovingBacklog(stream_->descriptor()); }
   bool IsReceivingFrame() const override { return stream_->IsReceivingFrame(); }
+  TimePoint GetLastTransferTime() const override { return stream_->last_transfer_time(); }
   bool IsUnacknowledged() const override {
     return stream_->descriptor() < 0 || IsRetransmitting(stream_->descriptor());
   }

@@ -221,7 +221,10 @@ SocketPoller::ReadResult TcpStream::ReceiveBytes() {
          count == 0 ? "Connection closed by peer" : std::generic_category().message(errno));
     return {};
   }
+  const bool continues_frame = !accepted_ && HasIncompleteFrame();
   Status status = ConsumeBytes(std::string_view(buffer.data(), count));
+  if (continues_frame || (!accepted_ && HasIncompleteFrame()))
+    last_transfer_time_ = std::chrono::steady_clock::now();
   if (status.ok() && accepted_ && state_ == State::kOpen) TrackIncompleteFrame();
   const bool may_have_more = std::cmp_equal(count, buffer.size());
   if (!context_.received_frames.empty() && !may_have_more && reader_.GetBufferBytes() == 0) {
@@ -355,11 +358,13 @@ void TcpStream::Send(std::string_view head, std::span<const Slice> tail) {
   ScheduleFlush();
 }
 
+bool TcpStream::HasIncompleteFrame() const {
+  return reader_.GetBufferBytes() > 0 || (tls_ && tls_->HasIncompleteRecord());
+}
+
 bool TcpStream::IsReceivingFrame() const {
   constexpr Duration kMaxPacketGap = std::chrono::milliseconds(600);  // Outlasts a retransmission.
-  const bool has_incomplete_frame =
-      reader_.GetBufferBytes() > 0 || (tls_ && tls_->HasIncompleteRecord());
-  return has_incomplete_frame && GetSocketActivity(descriptor_).receive_age < kMaxPacketGap;
+  return HasIncompleteFrame() && GetSocketActivity(descriptor_).receive_age < kMaxPacketGap;
 }
 
 void TcpStream::TrackUnsentBytes() {

@@ -81,6 +81,7 @@ class TcpStream final : public SocketPoller::Socket,
 
   std::size_t GetQueuedBytes() const { return plaintext_queue_.size() + socket_queue_.size(); }
   bool IsReceivingFrame() const;
+  TimePoint last_transfer_time() const { return last_transfer_time_; }
   Role GetPeerRole() const { return tls_ ? tls_->GetPeerRole() : Role::kNode; }
   std::optional<std::string> GetPeerName() const {
     return tls_ ? std::optional(tls_->GetPeerName()) : std::nullopt;
@@ -109,6 +110,7 @@ class TcpStream final : public SocketPoller::Socket,
   ssize_t ReadSocket(std::span<char> buffer);
   Status ConsumeBytes(std::string_view bytes);
   Status ConsumePreamble(std::string_view& bytes);
+  bool HasIncompleteFrame() const;
   void TrackIncompleteFrame();
   void ForgetIncompleteFrame();
   void CloseStalledSenders();
@@ -147,6 +149,7 @@ class TcpStream final : public SocketPoller::Socket,
   bool handshake_step_queued_ = false;
 
   TcpSocket socket_;
+  TimePoint last_transfer_time_ = TimePoint::min();  // Outbound only.
   std::list<TcpSocket> connecting_sockets_;
   int connect_attempt_count_ = 0;
   std::unique_ptr<Timer> address_timer_;
