@@ -12,6 +12,10 @@ namespace {
 // The interval of a fully busy node, in round latencies.
 constexpr double kLatenciesPerInterval = 12;
 constexpr int kAveragedSamples = 8;
+// Short rounds add about 12 points to the busy fraction, so the gap between these prevents
+// oscillation. Above the second, they delay scans.
+constexpr double kMaxBusyFractionToShorten = 0.45;
+constexpr double kMinBusyFractionToLengthen = 0.6;
 
 }  // namespace
 
@@ -42,9 +46,12 @@ Duration ProposalPacer::ComputeInterval() {
     const Duration slack = std::min(round_latency_ / 2 + load.queue_delay, kMaxInterval / 2);
     return std::bit_floor(static_cast<unsigned>(1 + slack / kMinInterval)) * kMinInterval;
   }
+  if (load.busy_fraction < kMaxBusyFractionToShorten) has_spare_cpu_ = true;
+  if (load.busy_fraction > kMinBusyFractionToLengthen) has_spare_cpu_ = false;
   const auto step_count = static_cast<unsigned>(kLatenciesPerInterval * load.busy_fraction *
                                                 round_latency_ / kMinInterval);
-  return std::min(kMaxInterval, std::bit_ceil(step_count) * kMinInterval);
+  return std::min(has_spare_cpu_ ? kMaxShortInterval : kMaxInterval,
+                  std::bit_ceil(step_count) * kMinInterval);
 }
 
 void ProposalPacer::CountRequest(std::size_t size_bytes, bool is_closed_loop) {

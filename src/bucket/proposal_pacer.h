@@ -11,11 +11,13 @@ namespace rpstore::bucket {
 // The batching rule: decides when the leaders of one node propose the writes that they have
 // collected. A round of replication costs as much CPU time as dozens of inserts, and its latency
 // indicates that cost. So the interval between rounds is proportional to that latency and to the
-// node's busy fraction. Intervals are powers of two and aligned to the wall clock, so that the
-// entries of different leaders share a follower's sync. See journal/replication-rounds.md.
+// node's busy fraction, and short while the node has CPU time to spare. Intervals are powers of two
+// and aligned to the wall clock, so that the entries of different leaders share a follower's sync.
+// See journal/replication-rounds.md.
 class ProposalPacer {
  public:
   static constexpr Duration kMinInterval = std::chrono::milliseconds(1);
+  static constexpr Duration kMaxShortInterval = 8 * kMinInterval;  // With CPU time to spare.
   static constexpr Duration kMaxInterval = 32 * kMinInterval;
 
   explicit ProposalPacer(Runtime& runtime) : runtime_(runtime) {}
@@ -42,6 +44,7 @@ class ProposalPacer {
   bool has_large_request_ = false;
   bool round_deferred_ = false;
 
+  bool has_spare_cpu_ = true;
   TimePoint last_round_time_;
   Duration last_round_wall_time_{};
   TimePoint pacing_end_time_;  // Extended whenever two writes overlap.

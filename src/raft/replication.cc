@@ -64,12 +64,15 @@ void Raft::ExpediteEntries(NodeId node, LogIndex index) {
 }
 
 // A commit needs only one follower, so the other one can receive and sync many entries at a time.
-// No entry waits beyond the next tick. See journal/replication-rounds.md.
+// After a tick, a batch of committed entries leaves with the next proposal, whose round wakes the
+// network and syncs every log anyway, or with the next heartbeat. No uncommitted entry waits beyond
+// the next tick. See journal/replication-rounds.md.
 bool Raft::CanDelayEntries(const Progress& follower) const {
   const LogIndex sent_index = follower.next_index - 1;
   const LogIndex last_index = log_.GetLastIndex();
   if (follower.node == fastest_follower_ || fastest_follower_ == NodeId{} ||
-      follower.ticks_since_append != 0 || follower.heartbeat_due || transfer_target_ != NodeId{} ||
+      (follower.ticks_since_append != 0 && last_index > commit_index_) || follower.heartbeat_due ||
+      transfer_target_ != NodeId{} ||
       sent_index < std::max(broadcast_index_, follower.expedited_index) ||
       last_index - sent_index > kMaxDelayedEntries ||
       last_index - std::max(sent_index, commit_index_) > kMaxDelayedUncommittedEntries) {

@@ -50,11 +50,18 @@ class ProposalPacerTest : public testing::Test {
 };
 
 TEST_F(ProposalPacerTest, IntervalFollowsTheBusyFractionAndTheRoundLatency) {
-  ExpectInterval({}, ProposalPacer::kMaxInterval);
+  ExpectInterval({.busy_percent = 65}, ProposalPacer::kMaxInterval);
   ExpectInterval({.round_latency = 1ms}, 8ms);
   ExpectInterval({.busy_percent = 10}, 8ms);
   ExpectInterval({.round_latency = 1s, .busy_percent = 90}, ProposalPacer::kMaxInterval);
   ExpectInterval({.busy_percent = 0}, ProposalPacer::kMinInterval);
+}
+
+TEST_F(ProposalPacerTest, RoundsAreShortUntilTheNodeIsBusyAndAgainOnceItHasRoomForThem) {
+  ExpectInterval({.busy_percent = 55}, ProposalPacer::kMaxShortInterval);
+  ExpectInterval({.busy_percent = 65}, ProposalPacer::kMaxInterval);
+  ExpectInterval({.busy_percent = 55}, ProposalPacer::kMaxInterval);
+  ExpectInterval({.busy_percent = 40}, ProposalPacer::kMaxShortInterval);
 }
 
 TEST_F(ProposalPacerTest, ClosedLoopWritersKeepTwoRoundsInFlight) {

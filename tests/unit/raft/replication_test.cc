@@ -35,14 +35,31 @@ TEST_F(ReplicationTest, CommitOfABatchCostsFourMessages) {
   EXPECT_EQ(sent_message_count() - initial_count, 4);
 }
 
-TEST_F(ReplicationTest, SlowerFollowerReceivesOneBatchPerTick) {
+TEST_F(ReplicationTest, SlowerFollowerReceivesOneBatchWithTheFirstProposalOfATick) {
   const std::size_t initial_count = sent_message_count();
   for (int count = 0; count < 10; ++count) {
     EXPECT_TRUE(IsCommitted(ReplicateCommand(Urgency::kNormal)));
   }
   RunTicks(1);
-  EXPECT_EQ(sent_message_count() - initial_count, 10 * 2 + 2);
-  EXPECT_EQ(GetRaft(kC).commit_index(), GetRaft(kA).commit_index());
+  EXPECT_EQ(sent_message_count() - initial_count, 10 * 2);
+  const LogPosition position = ReplicateCommand(Urgency::kNormal);
+  EXPECT_EQ(sent_message_count() - initial_count, 11 * 2 + 2);
+  EXPECT_TRUE(GetRaft(kC).log().Contains(position));
+  EXPECT_EQ(GetRaft(kC).commit_index(), position.index - 1);
+}
+
+TEST_F(ReplicationTest, LastBatchLeavesWithTheNextHeartbeat) {
+  const LogPosition position = ReplicateCommand(Urgency::kNormal);
+  RunTicks(Options().heartbeat_ticks);
+  EXPECT_EQ(GetRaft(kC).commit_index(), position.index);
+}
+
+TEST_F(ReplicationTest, UncommittedEntryReachesTheSlowerFollowerAtTheNextTick) {
+  SetDiskStalled(kB, true);
+  const LogPosition position = ReplicateCommand(Urgency::kNormal);
+  ASSERT_FALSE(IsCommitted(position));
+  RunTicks(1);
+  EXPECT_TRUE(IsCommitted(position));
 }
 
 TEST_F(ReplicationTest, ExpeditedEntriesNeedNoTick) {
