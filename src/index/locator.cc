@@ -33,7 +33,10 @@ Locator::Locator(Runtime& runtime, Transport& transport, Membership& membership,
                        [this](const Incoming& incoming) { OnPublication(incoming); });
   buckets.AddListener([this](const BucketEvent& event) { OnBucketEvent(event); });
   membership.AddListener([this](MembershipChange change) {
-    if (change == MembershipChange::kNodes) context_.pages.ClearCache();
+    if (change == MembershipChange::kNodes) {
+      context_.pages.ClearCache();
+      refill_limiter_.ClearFailures();
+    }
     if (change == MembershipChange::kPageBounds) context_.pages.TrimCache();
   });
 }
@@ -71,7 +74,9 @@ void Locator::FindNextHop(const RoutingTarget& target, bool was_forwarded,
   if (hop.owner != GroupId{}) return done(std::move(hop));
   if (use_index && !is_holder) return done({.page_holders = std::move(holders)});
   std::erase(holders, context_.membership.self().peer.id);
-  if (holders.empty()) return BroadcastQuery(target, page, std::move(done));
+  if (holders.empty() || !refill_limiter_.TryStartFetch(page, context_.runtime.Now())) {
+    return BroadcastQuery(target, page, std::move(done));
+  }
   RefillPage(target, page, holders.front(), std::move(done));
 }
 
@@ -84,8 +89,24 @@ void Locator::RefillPage(const RoutingTarget& target, const KeyRange& page, Node
   });
 }
 
+bool Locator::AdmitBroadcast(const RoutingTarget& target, const KeyRange& page) {
+  const auto find_entry = [this](const RoutingTarget& keys) -> std::optional<BucketDescriptor> {
+    const NextHop hop = SelectOwner(keys, ListKnownDescriptors(keys, /*from_page=*/true, 0));
+    if (hop.owner == GroupId{}) return std::nullopt;
+    return *keys.FindNewestOwner(hop.descriptors);
+  };
+  if (broadcast_.HasRecentQuery(page) ||
+      refill_limiter_.TryStartBroadcast(
+          page, target, find_entry, context_.membership.nodes().size(), context_.runtime.Now())) {
+    return true;
+  }
+  context_.runtime.HitProbe("index.broadcast_refused");
+  return false;
+}
+
 void Locator::BroadcastQuery(const RoutingTarget& target, const KeyRange& range,
                              Callback<NextHop> done) {
+  if (IsIndexEnabled() && !AdmitBroadcast(target, range)) return done({});
   broadcast_.FindOwners(
       range, {range.Intersect(target.range), target.GetNeededSlots()}, target.reverse,
       /*share=*/IsIndexEnabled(),
@@ -115,6 +136,7 @@ std::vector<BucketDescriptor> Locator::ListSiblingHints(const KeyRange& range) {
 void Locator::ReportWrongOwner(const RoutingTarget& target) {
   if (!IsIndexEnabled() || page_store_.entries().List(target.range, 1).empty()) return;
   const KeyRange page = context_.pages.FindPage(target.range, target.reverse);
+  if (!AdmitBroadcast(target, page)) return;
   broadcast_.FindOwners(page, {}, target.reverse, /*share=*/true, [](const auto&) {});
 }
 
@@ -180,6 +202,7 @@ void Locator::RunMaintenance() {
   section_cache_.EvictUnusedPages();
   if (!IsIndexEnabled()) return;
   page_store_.StartPeriod();
+  refill_limiter_.DropExpiredFailures(context_.runtime.Now());
   page_resizer_.ResizePages();
   publisher_.RefreshPages();
   entry_count_.Set(static_cast<double>(page_store_.entries().size()));

@@ -7,6 +7,7 @@
 #include "index/owner_broadcast.h"
 #include "index/page_resizer.h"
 #include "index/recent_handoffs.h"
+#include "index/refill_limiter.h"
 #include "index/route_table_service.h"
 #include "index/routing_target.h"
 #include "index/section_cache.h"
@@ -56,6 +57,8 @@ class Locator {
   NextHop SelectOwner(const RoutingTarget& target, std::vector<BucketDescriptor> descriptors) const;
   void RefillPage(const RoutingTarget& target, const KeyRange& page, NodeId other_holder,
                   Callback<NextHop> done);
+  // Returns whether a request for `target` may start or join a broadcast that refills `page`.
+  bool AdmitBroadcast(const RoutingTarget& target, const KeyRange& page);
   void BroadcastQuery(const RoutingTarget& target, const KeyRange& range, Callback<NextHop> done);
   void OnBucketEvent(const BucketEvent& event);
   void OnPublication(const Incoming& incoming);
@@ -66,6 +69,7 @@ class Locator {
   PageStore page_store_{context_};
   PageResizer page_resizer_{context_, page_store_};
   OwnerBroadcast broadcast_;
+  RefillLimiter refill_limiter_;
   SectionCache section_cache_;
   RouteTableService route_table_{context_.runtime, context_.transport, context_.membership};
   RecentHandoffs recent_handoffs_{context_};

@@ -25,12 +25,9 @@ OwnerBroadcast::OwnerBroadcast(IndexContext& context, Metrics& metrics)
 
 void OwnerBroadcast::FindOwners(const KeyRange& range, const KeyRegion& needed, bool reverse,
                                 bool share, Callback<std::vector<BucketDescriptor>> done) {
-  const auto recent = !share ? queries_.end() : absl::c_find_if(queries_, [&](const auto& query) {
-    return query.second.range == range;
-  });
-  if (recent == queries_.end() && queries_.size() >= kMaxQueries) return done({});
-  const std::uint64_t query_id =
-      recent == queries_.end() ? StartQuery(range, reverse) : recent->first;
+  const std::optional<std::uint64_t> recent_id = share ? FindRecentQuery(range) : std::nullopt;
+  if (!recent_id && queries_.size() >= kMaxQueries) return done({});
+  const std::uint64_t query_id = recent_id ? *recent_id : StartQuery(range, reverse);
   Query& query = queries_.at(query_id);
   CoverageSet uncovered;
   uncovered.Add(needed.range, needed.slots);
@@ -39,6 +36,13 @@ void OwnerBroadcast::FindOwners(const KeyRange& range, const KeyRegion& needed, 
   }
   query.waiters.push_back({needed.range, std::move(uncovered), reverse, std::move(done)});
   CompleteWaiters(query_id, /*timed_out=*/false);
+}
+
+std::optional<std::uint64_t> OwnerBroadcast::FindRecentQuery(const KeyRange& range) const {
+  for (const auto& [query_id, query] : queries_) {
+    if (query.range == range) return query_id;
+  }
+  return std::nullopt;
 }
 
 std::uint64_t OwnerBroadcast::StartQuery(const KeyRange& range, bool reverse) {

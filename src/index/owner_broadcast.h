@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -22,6 +23,8 @@ class OwnerBroadcast {
   // instead, which limits the rate of broadcasts per range. `done` may run inline.
   void FindOwners(const KeyRange& range, const KeyRegion& needed, bool reverse, bool share,
                   Callback<std::vector<BucketDescriptor>> done);
+  // Returns whether FindOwners with `share` would join a query of `range`.
+  bool HasRecentQuery(const KeyRange& range) const { return FindRecentQuery(range).has_value(); }
   void OnAnswer(std::uint64_t query_id, std::span<const BucketDescriptor> descriptors);
 
  private:
@@ -38,6 +41,7 @@ class OwnerBroadcast {
     std::unique_ptr<Timer> timer;
   };
 
+  std::optional<std::uint64_t> FindRecentQuery(const KeyRange& range) const;
   std::uint64_t StartQuery(const KeyRange& range, bool reverse);
   void HandleQuery(wire::OwnerQuery query);
   void CompleteWaiters(std::uint64_t query_id, bool timed_out);

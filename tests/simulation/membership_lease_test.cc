@@ -124,6 +124,20 @@ TEST_F(MembershipLeaseTest, RecoveredRangeWaitsForThePairAndStatusSaysSo) {
   EXPECT_TRUE(cluster_.CheckHistory().ok()) << cluster_.CheckHistory().ToString();
 }
 
+TEST_F(MembershipLeaseTest, RequestsForARangeThatWaitsNameTheLeases) {
+  CutOff(pair_);
+  ASSERT_NO_FATAL_FAILURE(RemoveDead(pair_));
+  world_.RunFor(5s);
+  ClientOptions options{.seeds = ListAddresses(ListOtherNodes(pair_)), .timeout = 1s};
+  for (int count = 0; count < 6; ++count) {
+    SimClient& client = cluster_.AddClient(options);
+    for (const Status& status : {client.Get(kKey).error(), client.Put(kKey, "new")}) {
+      EXPECT_EQ(status.code(), StatusCode::kUnavailable);
+      EXPECT_THAT(status.message(), HasSubstr("leases have expired"));
+    }
+  }
+}
+
 TEST_F(MembershipLeaseTest, RecoveryDoesNotWaitForNodesThatWereLostLongAgo) {
   world_.RunFor(1s);  // The survivor may not have been among the two replicas that acknowledged.
   for (const std::size_t node : pair_) cluster_.DestroyNode(node);

@@ -34,6 +34,17 @@ std::optional<Peer> FindActiveLeader(const Replica& replica) {
   return std::nullopt;
 }
 
+// Returns a local group that stores the start of `target`, but may not serve it yet, or null.
+BucketGroup* FindWithholdingGroup(const BucketHost& buckets, const RoutingTarget& target) {
+  for (BucketGroup* group : buckets.groups()) {
+    if (group->NeedsConfirmation() &&
+        target.FindNewestOwner(group->ListWithheldBuckets()) != nullptr) {
+      return group;
+    }
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 Duration GetRequestTimeout(const wire::RequestHeader& header) {
@@ -65,6 +76,19 @@ void Forwarder::ForwardToOwner(std::unique_ptr<ForwardedRequest> request) {
     return SendFailure(
         *request, {},
         MakeStatus(StatusCode::kOverloaded, "{} forwarded requests are pending", pending_count_));
+  }
+  // Another group may own a withheld range, so the index is asked first. If it only leads back
+  // here, the request arrives with one of the last two counts.
+  if (header.forwards() + 1 >= kMaxForwards) {
+    if (BucketGroup* group = FindWithholdingGroup(context_.buckets, target)) {
+      context_.runtime.HitProbe("forwarder.withheld_range_refused");
+      return SendFailure(
+          *request, {.descriptors = locator_.ListHints(target)},
+          MakeStatus(StatusCode::kUnavailable,
+                     "group {:016x} serves the range once its forced recovery has "
+                     "confirmed the ownership and the dead nodes' leases have expired",
+                     ToInteger(group->replica().group())));
+    }
   }
   if (header.forwards() >= kMaxForwards ||
       header.unresponsive_nodes_size() > kMaxUnresponsiveNodes) {
