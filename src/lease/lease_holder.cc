@@ -14,26 +14,20 @@ constexpr Duration kReplyTimeoutWithoutLease = std::chrono::seconds(1);
 }  // namespace
 
 LeaseHolder::LeaseHolder(const std::set<HostId>& hosts, bool is_enforced)
-    : is_enforced_(is_enforced) {
-  for (const HostId host : hosts) hosts_.try_emplace(host);
-}
-
-std::set<HostId> LeaseHolder::ListHosts() const {
-  std::set<HostId> hosts;
-  for (const auto& [host, state] : hosts_) hosts.insert(hosts.end(), host);
-  return hosts;
-}
+    : hosts_(hosts), is_enforced_(is_enforced) {}
 
 void LeaseHolder::StartEnforcing(TimePoint now) {
   if (!std::exchange(is_enforced_, true) && IsRequired()) expiry_time_ = now + kLeaseDuration;
 }
 
 void LeaseHolder::RemoveHosts(absl::FunctionRef<bool(HostId)> is_selected) {
-  std::erase_if(hosts_, [&](const auto& entry) { return is_selected(entry.first); });
+  std::erase_if(hosts_, is_selected);
+  std::erase_if(states_, [&](const auto& entry) { return is_selected(entry.first); });
   if (next_hosts_) std::erase_if(*next_hosts_, is_selected);
 }
 
-void LeaseHolder::StartRound(TimePoint now, std::set<HostId> next_hosts) {
+void LeaseHolder::StartRound(TimePoint now, std::optional<std::set<HostId>> next_hosts) {
+  is_round_complete_ = false;
   round_start_time_ = now;
   has_round_sent_requests_ = false;
   next_hosts_ = std::move(next_hosts);
@@ -52,7 +46,7 @@ bool LeaseHolder::IsGrantExpected(const HostState& state, TimePoint now) const {
 
 std::size_t LeaseHolder::CountMissingRequests(TimePoint now) const {
   const std::size_t expected_count = std::ranges::count_if(
-      hosts_, [&](const auto& entry) { return IsGrantExpected(entry.second, now); });
+      states_, [&](const auto& entry) { return IsGrantExpected(entry.second, now); });
   return GetRequiredGrantCount() - std::min(expected_count, GetRequiredGrantCount());
 }
 
@@ -61,17 +55,21 @@ std::vector<HostId> LeaseHolder::StartRequests(TimePoint now, std::span<const Ho
   const bool adds_spares = has_round_sent_requests_ || !IsHeld(now);
   const std::size_t request_count = CountMissingRequests(now) * (adds_spares ? 2 : 1);
   std::vector<HostId> selected;
+  std::vector<HostId> unanswered;
   for (const HostId host : candidates) {
-    const auto entry = hosts_.find(host);
-    if (entry != hosts_.end() && !IsGrantExpected(entry->second, now)) selected.push_back(host);
+    if (selected.size() == request_count) break;
+    if (!hosts_.contains(host)) continue;
+    const auto entry = states_.find(host);
+    const HostState state = entry == states_.end() ? HostState{} : entry->second;
+    if (!IsGrantExpected(state, now))
+      (state.IsUnanswered() ? unanswered : selected).push_back(host);
   }
-  std::ranges::stable_sort(selected, {}, [this](HostId host) {
-    const HostState& state = hosts_.at(host);
-    return state.IsUnanswered() ? state.request_time : TimePoint::min();
-  });
+  std::ranges::stable_sort(unanswered, {},
+                           [this](HostId host) { return states_.at(host).request_time; });
+  selected.insert(selected.end(), unanswered.begin(), unanswered.end());
   selected.resize(std::min(selected.size(), request_count));
   for (const HostId host : selected) {
-    HostState& state = hosts_.at(host);
+    HostState& state = states_[host];
     state.request_time = now;
     state.has_failed = false;
   }
@@ -80,29 +78,31 @@ std::vector<HostId> LeaseHolder::StartRequests(TimePoint now, std::span<const Ho
 }
 
 void LeaseHolder::RecordGrant(HostId host, TimePoint request_time) {
-  const auto entry = hosts_.find(host);
-  if (entry == hosts_.end() || !IsRequired()) return;
-  entry->second.granted_request_time = std::max(entry->second.granted_request_time, request_time);
+  if (!hosts_.contains(host) || !IsRequired()) return;
+  TimePoint& granted_time = states_[host].granted_request_time;
+  granted_time = std::max(granted_time, request_time);
+  if (states_.size() < GetRequiredGrantCount()) return;
   std::vector<TimePoint> times;
-  times.reserve(hosts_.size());
-  for (const auto& [id, state] : hosts_) times.push_back(state.granted_request_time);
+  times.reserve(states_.size());
+  for (const auto& [id, state] : states_) times.push_back(state.granted_request_time);
   const auto oldest_needed = times.begin() + static_cast<int>(GetRequiredGrantCount()) - 1;
   std::ranges::nth_element(times, oldest_needed, std::greater());
   expiry_time_ = std::max(expiry_time_, *oldest_needed + kLeaseDuration);
-  if (next_hosts_ && *oldest_needed >= round_start_time_) CompleteRound();
+  if (*oldest_needed >= round_start_time_) CompleteRound();
 }
 
 void LeaseHolder::RecordFailure(HostId host, TimePoint request_time) {
-  const auto entry = hosts_.find(host);
-  if (entry != hosts_.end() && entry->second.request_time == request_time) {
+  const auto entry = states_.find(host);
+  if (entry != states_.end() && entry->second.request_time == request_time) {
     entry->second.has_failed = true;
   }
 }
 
 void LeaseHolder::CompleteRound() {
-  std::erase_if(hosts_, [this](const auto& entry) { return !next_hosts_->contains(entry.first); });
-  for (const HostId host : *next_hosts_) hosts_.try_emplace(host);
-  next_hosts_.reset();
+  is_round_complete_ = true;
+  if (!next_hosts_) return;
+  hosts_ = *std::exchange(next_hosts_, std::nullopt);
+  std::erase_if(states_, [this](const auto& entry) { return !hosts_.contains(entry.first); });
 }
 
 }  // namespace rpstore

@@ -43,7 +43,7 @@ class LeaseHolder {
   }
   bool IsRequired() const { return GetRequiredGrantCount() > 0; }
   bool IsHeld(TimePoint now) const { return !IsRequired() || now < expiry_time_; }
-  std::set<HostId> ListHosts() const;
+  const std::set<HostId>& ListHosts() const { return hosts_; }
 
   // Gives a node that counts enough hosts kLeaseDuration for its first renewal, since the whole
   // cluster starts at once, under load. Does nothing if the lease is enforced.
@@ -54,10 +54,11 @@ class LeaseHolder {
   bool IsRoundDue(TimePoint now) const {
     return now >= round_start_time_ + kRoundInterval || (is_enforced_ && !IsRequired());
   }
-  bool IsRoundComplete() const { return !next_hosts_; }
+  bool IsRoundComplete() const { return is_round_complete_; }
   // The node counts `next_hosts` once the hosts that it counts now have completed this round. So a
   // minority cannot become a majority by adding hosts, or by dropping those that it cannot reach.
-  void StartRound(TimePoint now, std::set<HostId> next_hosts);
+  // Without `next_hosts`, it keeps counting the same ones.
+  void StartRound(TimePoint now, std::optional<std::set<HostId>> next_hosts);
   // Whether the round needs more grants than the recent requests can bring.
   bool NeedsRequests(TimePoint now) const { return CountMissingRequests(now) > 0; }
   // Returns the hosts that the caller must ask now. It prefers those that answered their last
@@ -81,8 +82,10 @@ class LeaseHolder {
   std::size_t CountMissingRequests(TimePoint now) const;
   void CompleteRound();
 
-  std::map<HostId, HostState> hosts_;
+  std::set<HostId> hosts_;
+  std::map<HostId, HostState> states_;          // Of those `hosts_` that were ever asked.
   std::optional<std::set<HostId>> next_hosts_;  // Until the round is complete.
+  bool is_round_complete_ = true;
   bool is_enforced_;
   TimePoint expiry_time_ = TimePoint::min();
   TimePoint round_start_time_ = TimePoint::min();

@@ -1,7 +1,6 @@
 #include "lease/membership_lease.h"
 
 #include <absl/algorithm/container.h>
-#include <absl/container/flat_hash_map.h>
 #include <spdlog/spdlog.h>
 
 #include <utility>
@@ -26,8 +25,7 @@ constexpr Duration kWarningDelay = 2s;
 }  // namespace
 
 MembershipLease::MembershipLease(Runtime& runtime, Transport& transport, Metrics& metrics,
-                                 const Membership& membership,
-                                 const MembershipLeaseOptions& options)
+                                 Membership& membership, const MembershipLeaseOptions& options)
     : runtime_(runtime),
       transport_(transport),
       membership_(membership),
@@ -41,6 +39,10 @@ MembershipLease::MembershipLease(Runtime& runtime, Transport& transport, Metrics
       step_timer_(runtime.Schedule(Duration::zero(), [this] { RunStep(); })) {
   transport_.SetHandler(MessageType::kRenewLease,
                         [this](const Incoming& incoming) { HandleRenewal(incoming); });
+  membership.AddListener(guard_.Wrap([this](MembershipChange change) {
+    if (change == MembershipChange::kNodes) grantors_.clear();
+    if (change != MembershipChange::kPageBounds) are_hosts_stable_ = false;
+  }));
 }
 
 MembershipLease::~MembershipLease() { transport_.SetHandler(MessageType::kRenewLease, nullptr); }
@@ -114,16 +116,17 @@ bool MembershipLease::KnowsUnadmittedHost() const {
 }
 
 void MembershipLease::StartRound(TimePoint now, const std::set<HostId>& hosts) {
-  if (holder_.IsRoundComplete()) completed_round_hosts_.swap(current_round_hosts_);
+  const bool was_complete = holder_.IsRoundComplete();
+  if (was_complete) completed_round_hosts_.swap(current_round_hosts_);
   current_round_hosts_.clear();
   for (const auto& [id, node] : membership_.nodes()) current_round_hosts_.insert(node.host);
-  holder_.StartRound(now, SelectNextHosts(membership_, hosts));
+  std::set<HostId> next_hosts = SelectNextHosts(membership_, hosts);
+  are_hosts_stable_ =
+      was_complete && next_hosts == hosts && current_round_hosts_ == completed_round_hosts_;
+  holder_.StartRound(now, std::move(next_hosts));
 }
 
-void MembershipLease::RunStep() {
-  const TimePoint now = runtime_.Now();
-  grantor_.DropExpiredGrants(now);
-  if (IsEnforced()) holder_.StartEnforcing(now);
+void MembershipLease::UpdateHosts(TimePoint now) {
   const std::set<HostId> hosts = holder_.ListHosts();
   SaveHosts(hosts);
   // An early round lets a new host receive replicas and ranges within a step.
@@ -132,6 +135,18 @@ void MembershipLease::RunStep() {
   }
   const std::set<HostId> released = ListReleasedHosts(membership_, hosts);
   holder_.RemoveHosts([&](HostId host) { return released.contains(host); });
+  are_hosts_stable_ &= released.empty();
+}
+
+void MembershipLease::RunStep() {
+  const TimePoint now = runtime_.Now();
+  grantor_.DropExpiredGrants(now);
+  if (IsEnforced()) holder_.StartEnforcing(now);
+  if (!are_hosts_stable_) {
+    UpdateHosts(now);
+  } else if (holder_.IsRoundDue(now)) {
+    holder_.StartRound(now, std::nullopt);
+  }
   if (holder_.NeedsRequests(now)) SendRequests(now);
   ReportState();
   step_timer_ = runtime_.Schedule(IsHeld() ? kStepInterval : kStepIntervalWithoutLease,
@@ -140,15 +155,16 @@ void MembershipLease::RunStep() {
 
 // A refused connection is no grant, since a firewall refuses too.
 void MembershipLease::SendRequests(TimePoint now) {
-  std::vector<HostId> candidates;
-  absl::flat_hash_map<HostId, const Peer*> peers;
-  for (const NodeInfo* node : ListGrantors(membership_)) {
-    candidates.push_back(node->host);
-    peers[node->host] = &node->peer;
+  if (grantors_.empty()) {
+    grantor_peers_.clear();
+    for (const NodeInfo* node : ListGrantors(membership_)) {
+      grantors_.push_back(node->host);
+      grantor_peers_[node->host] = node->peer;
+    }
   }
-  for (const HostId host : holder_.StartRequests(now, candidates)) {
-    transport_.Call(*peers.at(host), MessageType::kRenewLease, wire::LeaseGrant(), {}, kCallTimeout,
-                    guard_.Wrap([this, host, now](const Result<Incoming>& reply) {
+  for (const HostId host : holder_.StartRequests(now, grantors_)) {
+    transport_.Call(grantor_peers_.at(host), MessageType::kRenewLease, wire::LeaseGrant(), {},
+                    kCallTimeout, guard_.Wrap([this, host, now](const Result<Incoming>& reply) {
                       reply ? holder_.RecordGrant(host, now) : holder_.RecordFailure(host, now);
                     }));
   }

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <memory>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "lease/lease_grantor.h"
 #include "lease/lease_holder.h"
@@ -26,8 +28,8 @@ struct MembershipLeaseOptions {
 class MembershipLease {
  public:
   // Reads the saved hosts, blocking.
-  MembershipLease(Runtime& runtime, Transport& transport, Metrics& metrics,
-                  const Membership& membership, const MembershipLeaseOptions& options);
+  MembershipLease(Runtime& runtime, Transport& transport, Metrics& metrics, Membership& membership,
+                  const MembershipLeaseOptions& options);
   ~MembershipLease();
 
   bool is_enabled() const { return is_enabled_; }
@@ -54,6 +56,7 @@ class MembershipLease {
   const absl::flat_hash_set<HostId>& GetAdmittedHosts() const;
   bool KnowsUnadmittedHost() const;
   void StartRound(TimePoint now, const std::set<HostId>& hosts);
+  void UpdateHosts(TimePoint now);
   void RunStep();
   void SendRequests(TimePoint now);
   void ReportState();
@@ -71,6 +74,12 @@ class MembershipLease {
   // was completed.
   absl::flat_hash_set<HostId> current_round_hosts_;
   absl::flat_hash_set<HostId> completed_round_hosts_;
+  // The last two rounds had the same hosts, and the view has not changed since. A step then takes
+  // no time that grows with the cluster.
+  bool are_hosts_stable_ = false;
+  // The result of ListGrantors, or empty if the view has changed since.
+  std::vector<HostId> grantors_;
+  absl::flat_hash_map<HostId, Peer> grantor_peers_;
   TimePoint last_held_time_ = runtime_.Now();
   bool has_logged_expiry_ = false;
   std::unique_ptr<Timer> step_timer_;
