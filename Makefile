@@ -13,7 +13,10 @@ TESTS := test-unit test-cluster test-sanitizers test-fuzzers test-models test-pl
 STAGES_test := $(foreach goal,$(TESTS),$(STAGES_$(goal)))
 STAGES_lint := lint
 
-.PHONY: all demo test $(TESTS) lint run-stages format clean deb deb-contents wheel \
+# The build that `make deb` packages. The tests package build/release, which they have built anyway.
+DEB_BUILD := build/optimized
+
+.PHONY: all optimized demo test $(TESTS) lint run-stages format clean deb wheel \
         build-packages test-packages
 .NOTPARALLEL:
 
@@ -24,12 +27,12 @@ all: build-packages
 demo: all
 	scripts/demo.sh
 
-deb-contents: all
-	cmake --build build/release --target rpstore_shared
+optimized: build-packages
+	scripts/build_optimized.sh
 
-deb: deb-contents test-packages
+deb: optimized test-packages
 	rm -f dist/rpstore_*.deb
-	cpack --config build/release/CPackConfig.cmake
+	cpack --config $(DEB_BUILD)/CPackConfig.cmake
 
 wheel: test-packages
 	rm -f dist/rpstore-*.whl

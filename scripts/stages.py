@@ -23,7 +23,8 @@ STAGES = (
     Stage("programs",
           "scripts/build.sh release rpstore rpstore_shared _native client_benchmark"
           " faulty_scan_node tcp_floor", is_critical=True),
-    Stage("packages", "make --silent --assume-old=deb-contents deb wheel build/promtool",
+    Stage("packages",
+          "make --silent --assume-old=optimized DEB_BUILD=build/release deb wheel build/promtool",
           ("programs",), is_critical=True),
     Stage("previous-release", "scripts/build_previous_release.sh", is_critical=True),
     Stage("cluster",

@@ -22,6 +22,9 @@
 #include "runtime/event_loop.h"
 #include "runtime/posix_file_system.h"
 
+// Writes the counters of -fprofile-generate, which _Exit skips. Null in all other builds.
+[[gnu::weak]] void DumpProfile() asm("__gcov_dump");
+
 namespace rpstore {
 namespace {
 
@@ -264,6 +267,7 @@ Status RunServer(const ServerFlags& flags) {
   spdlog::info("stopped");
   // Destructors would release the directory lock while a worker may still write, and would wait
   // for a hung disk. Every acknowledged write is already durable.
+  if (DumpProfile != nullptr) DumpProfile();
   std::_Exit(EXIT_SUCCESS);
 }
 
