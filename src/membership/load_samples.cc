@@ -27,6 +27,8 @@ void AddLoadSample(const NodeInfo& node, Duration age, wire::GossipMessage& mess
   sample.set_has_disk_fault(node.load.has_disk_fault);
   sample.set_has_slow_syncs(node.load.has_slow_syncs);
   sample.set_lacks_lease(node.load.lacks_lease);
+  sample.set_congestion_seconds(node.load.congestion_seconds);
+  sample.set_longest_stall_ms(node.load.longest_stall_ms);
   sample.set_disk_headroom_bytes(node.load.disk_headroom_bytes);
   sample.set_data_bytes(node.load.data_bytes);
   sample.set_bucket_budget_bytes(node.load.bucket_budget_bytes);
@@ -63,7 +65,9 @@ void LoadSamples::MergeSample(const wire::LoadSample& sample, TimePoint now) {
                          .bucket_budget_bytes = sample.bucket_budget_bytes(),
                          .bucket_memory_bytes = sample.bucket_memory_bytes(),
                          .has_slow_syncs = sample.has_slow_syncs(),
-                         .lacks_lease = sample.lacks_lease()});
+                         .lacks_lease = sample.lacks_lease(),
+                         .congestion_seconds = sample.congestion_seconds(),
+                         .longest_stall_ms = sample.longest_stall_ms()});
 }
 
 void LoadSamples::SetLoad(NodeInfo& node, const NodeLoad& load) {

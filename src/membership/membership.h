@@ -52,6 +52,9 @@ struct NodeLoad {
   std::uint64_t bucket_memory_bytes = 0;
   bool has_slow_syncs = false;  // See Wal::HasSlowSyncs.
   bool lacks_lease = false;     // See MembershipLease.
+  // These two: see placement::DelayTracker. The first is rounded up, so 0 means no congestion.
+  std::uint32_t congestion_seconds = 0;
+  std::uint32_t longest_stall_ms = 0;
   bool operator==(const NodeLoad&) const = default;
 };
 

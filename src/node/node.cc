@@ -106,6 +106,7 @@ class AssembledNode : public Node {
         NodeContext{runtime_, metrics_, *transport_, *membership_, *lease_, *groups_, *buckets_,
                     data_directory_, directory,
                     [this](GroupId group) { return services_->writes.HasRelays(group); },
+                    [this] { return services_->write_admission.IsThrottling(); },
                     options_.disk_reservations},
         *storage_, options_);
     RP_RETURN_IF_ERROR(data_directory_.StartMonitoring());

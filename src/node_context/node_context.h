@@ -24,8 +24,9 @@ struct NodeContext {
   GroupHost& groups;
   BucketHost& buckets;
   DataDirectory& directory;
-  std::string data_directory;               // The path of `directory`.
-  std::function<bool(GroupId)> has_relays;  // See RelaySelector::HasRelays.
+  std::string data_directory;                  // The path of `directory`.
+  std::function<bool(GroupId)> has_relays;     // See RelaySelector::HasRelays.
+  std::function<bool()> is_throttling_writes;  // See WriteAdmission::IsThrottling.
   std::shared_ptr<DiskReservations> disk_reservations;
 };
 

@@ -53,6 +53,7 @@ class CreditPool {
   void YieldToForeground() { was_foreground_delayed_ = true; }
 
   std::uint64_t limit_bytes() const { return limit_bytes_; }
+  bool HasWaitingRequest() const { return !requests_.empty(); }
   bool IsIdle() const { return executing_bytes_ == 0 && credits_.empty() && requests_.empty(); }
 
  private:

@@ -24,6 +24,10 @@ void GroupCreditPools::YieldToForeground() {
   for (auto& [group, pool] : pools_) pool.YieldToForeground();
 }
 
+bool GroupCreditPools::HasWaitingRequest() const {
+  return absl::c_any_of(pools_, [](const auto& entry) { return entry.second.HasWaitingRequest(); });
+}
+
 std::uint64_t GroupCreditPools::CountBusyPools() const {
   return absl::c_count_if(pools_, [](const auto& entry) { return !entry.second.IsIdle(); });
 }

@@ -23,6 +23,7 @@ class GroupCreditPools {
   // These apply to every pool.
   void ReleaseCredits(std::uint64_t client_id, std::uint64_t size_bytes);
   void YieldToForeground();
+  bool HasWaitingRequest() const;
 
  private:
   std::uint64_t CountBusyPools() const;

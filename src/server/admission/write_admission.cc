@@ -101,6 +101,11 @@ void WriteAdmission::DeclineWrite(std::uint64_t client_id, std::uint64_t size_by
   credits_.ReleaseCredits(client_id, size_bytes);
 }
 
+bool WriteAdmission::IsThrottling() const {
+  return last_pacing_time_ > runtime_.Now() - StandingDelayMeter::kWindow ||
+         credits_.HasWaitingRequest();
+}
+
 // One commit answers hundreds of clients, which must not all return at once.
 void WriteAdmission::SetRetryAfter(Duration max_delay, wire::WriteReply& reply) {
   const std::int64_t max_ms =
@@ -108,6 +113,7 @@ void WriteAdmission::SetRetryAfter(Duration max_delay, wire::WriteReply& reply) 
   if (max_ms == 0) return;
   runtime_.HitProbe("admission.client_paced");
   paced_replies_.Increment();
+  last_pacing_time_ = runtime_.Now();
   reply.set_retry_after_ms(
       static_cast<std::uint32_t>(max_ms - runtime_.random()() % (max_ms / 2 + 1)));
 }

@@ -39,6 +39,8 @@ class WriteAdmission {
   void FinishWrite(const AdmittedWrite& write, wire::WriteReply& reply);
   // Releases the credit of a large write that this node cannot execute.
   void DeclineWrite(std::uint64_t client_id, std::uint64_t size_bytes);
+  // Returns whether clients wait for a credit, or for the `retry_after` of a recent reply.
+  bool IsThrottling() const;
 
  private:
   bool HasMemory(GroupId group) const;
@@ -49,6 +51,7 @@ class WriteAdmission {
   ClientPacer& pacer_;
   const std::uint64_t max_pending_bytes_;
   std::uint64_t pending_bytes_ = 0;
+  std::optional<TimePoint> last_pacing_time_;
   absl::flat_hash_map<GroupId, std::uint64_t> pending_bytes_by_group_;  // No entry is 0.
   prometheus::Counter& refused_requests_;
   prometheus::Counter& paced_replies_;
