@@ -152,6 +152,15 @@ class RaftGroupHost final : public GroupHost {
     ForEachReplica([](RaftReplica& replica) { replica.ConfirmRestart(); });
   }
 
+  std::uint64_t GetRecoveredWalSequence() const override { return context_.recovered_wal_sequence; }
+  std::uint64_t GetSyncedWalSequence() const override { return context_.wal->GetSyncedSequence(); }
+
+  bool RecordRollback() override {
+    bool is_recorded = true;
+    for (const auto& entry : active_slots_) is_recorded &= entry.second->RecordPossibleLoss();
+    return is_recorded;
+  }
+
   Status RemoveWitness(NodeId node) override {
     return Witness::Remove(context_.runtime.file_system(), context_.options.runtime_directory,
                            node);

@@ -125,6 +125,12 @@ class GroupHost {
   virtual bool HasUnconfirmedReplica() const = 0;
   // Reports that this node was not declared dead before its start.
   virtual void ConfirmRestart() = 0;
+  // Return the sequence of the newest WAL batch that the start has found, and that is synced now.
+  virtual std::uint64_t GetRecoveredWalSequence() const = 0;
+  virtual std::uint64_t GetSyncedWalSequence() const = 0;
+  // Reports that the disk had lost synced batches before this start. Every replica that has not
+  // been verified since records that. Call it until it returns true: all records are then durable.
+  virtual bool RecordRollback() = 0;
   // Makes `node` restart unverified if it shares this node's runtime directory.
   virtual Status RemoveWitness(NodeId node) = 0;
 

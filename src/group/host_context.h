@@ -50,6 +50,7 @@ struct HostContext {
   RetainedCopySet retained_copies{runtime, metrics.registry, options.data_directory};
   std::unique_ptr<Witness> witness;
   std::unique_ptr<Wal> wal;
+  WalSequence recovered_wal_sequence = 0;
   // The recovered groups in which this node may have been replaced by force while it was down.
   // Their replicas do not use their witness bits, and start no election.
   std::set<GroupId> unconfirmed_groups;

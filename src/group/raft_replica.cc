@@ -53,6 +53,8 @@ RaftReplica::RaftReplica(HostContext& context, GroupId group, GroupDirectory& di
       witness_verification_(context.witness->GetVerification(group)) {
   // All replicas together are a quorum even if unverified, and all may have been declared dead.
   raft_.SetCampaignSuspended(context.unconfirmed_groups.contains(group));
+  // Compatibility with 0.6.0: it has stored only this flag.
+  if (IsRecreated()) raft_.RecordPossibleLoss();
   context_.runtime.Post(guard_.Wrap([this] {
     RequestConfirmation();
     OpenStateMachine();
@@ -84,8 +86,11 @@ GroupRoute RaftReplica::GetRoute() const {
 }
 
 ReplicaStatus RaftReplica::GetStatus() const {
+  const raft::Configuration& configuration = raft_.log().configuration();
   return {.verified = raft_.verified() && applier_.is_open(),
           .awaits_confirmation = AwaitsConfirmation(),
+          .is_campaign_suspended = raft_.IsCampaignSuspended(),
+          .may_have_lost_entries = raft_.MayHaveLostEntries(),
           .damaged = IsDamaged(),
           .is_behind = (applier_.applied().index < members_.GetCatchUpIndex()),
           .changing_members = replacer_.IsChangingMembers(),
@@ -97,6 +102,7 @@ ReplicaStatus RaftReplica::GetStatus() const {
           .generation = raft::GetGeneration(GetNewestPosition().term),
           .compacted_index = raft_.log().compaction_point().index,
           .members = members_.ListMembers(),
+          .joint_configuration = configuration.IsJoint() ? configuration : raft::Configuration(),
           .waiting_for = members_.DescribeMissingQuorum()};
 }
 
@@ -196,6 +202,7 @@ void RaftReplica::HandleProbeReply(NodeId sender, const wire::MemberProbeReply& 
   members_.HandleProbeReply(sender, reply);
   if (const auto history = raft::DecodeTermHistory(reply.term_history())) {
     has_contradicted_commit_ |= IsContradictedBy(*history, DecodePosition(reply.commit()).index);
+    is_continued_by_group_ |= IsContinuedBy(*history, DecodePosition(reply.commit()));
   }
   if (reply.verified() && reply.is_member() && raft_.log().configuration().IsVoter(sender) &&
       Incarnation{reply.unfenced_incarnation()} == raft_.incarnation()) {
@@ -256,6 +263,21 @@ Status RaftReplica::Nominate(Incarnation incarnation, raft::Nomination nominatio
         ToInteger(voter));
   }
   return Status::Ok();
+}
+
+Status RaftReplica::Authorize(raft::Authorization authorization) {
+  RP_RETURN_IF_ERROR(raft_.Authorize(std::move(authorization)));
+  spdlog::warn("group {:016x} counts this replica as current, as an operator has confirmed",
+               ToInteger(group_));
+  context_.runtime.HitProbe("group.replica_authorized");
+  MarkChanged();
+  return Status::Ok();
+}
+
+bool RaftReplica::RecordPossibleLoss() {
+  raft_.RecordPossibleLoss();
+  MarkChanged();
+  return raft_.verified() || raft_.IsHardStateDurable();
 }
 
 bool RaftReplica::AdmitSender(NodeId sender, const Verification& verification, bool is_verified) {

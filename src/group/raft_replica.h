@@ -54,6 +54,7 @@ class RaftReplica final : public Replica {
   Status FenceMembers(const std::vector<NodeId>& dead_members) override;
   Status Nominate(Incarnation incarnation, raft::Nomination nomination) override;
   void CancelNomination() override { raft_.CancelNomination(); }
+  Status Authorize(raft::Authorization authorization) override;
 
   // Inputs from the host.
   void HandleRaftMessage(raft::Message message, SenderState sender_state);
@@ -61,6 +62,8 @@ class RaftReplica final : public Replica {
   void HandleRequest(const Incoming& call, const wire::OpenSnapshotRequest& request);
   void HandleRequest(const Incoming& call, const wire::ReadSnapshotRequest& request);
   void ConfirmRestart();
+  // See GroupHost::RecordRollback.
+  bool RecordPossibleLoss();
   void OnPeerDisconnected(NodeId node);
   void OnWalPressure() { checkpointer_.Request(); }
   // Campaigns until this replica leads a new group whose members are all verified.
@@ -103,6 +106,11 @@ class RaftReplica final : public Replica {
   LogPosition GetNewestPosition() const { return members_.GetNewestPosition(); }
   // Returns whether `term` belongs to a forced recovery of which the log has no entry.
   bool PredatesRecovery(Term term) const;
+  // Returns whether the committed log that `history` describes up to `last` has all entries of this
+  // one, and no forced recovery after them.
+  bool IsContinuedBy(const raft::TermHistory& history, LogPosition last) const;
+  // Whether a member's probe reply has shown that.
+  bool is_continued_by_group() const { return is_continued_by_group_; }
   // Returns whether the committed log that `history` describes up to `last` lacks an entry that
   // this replica knows to be committed.
   bool IsContradictedBy(const raft::TermHistory& history, LogIndex last) const;
@@ -181,6 +189,7 @@ class RaftReplica final : public Replica {
   bool has_wrong_contents_ = false;
   bool diverged_ = false;
   bool has_contradicted_commit_ = false;
+  bool is_continued_by_group_ = false;
   bool closing_ = false;
   std::set<NodeId> damaged_peers_;
   // When each member last asked this damaged replica for a snapshot in order to catch up.

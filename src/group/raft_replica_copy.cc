@@ -94,6 +94,14 @@ bool RaftReplica::PredatesRecovery(Term term) const {
   return raft::GetGeneration(raft_.log().GetLastPosition().term) < raft::GetGeneration(term);
 }
 
+bool RaftReplica::IsContinuedBy(const raft::TermHistory& history, LogPosition last) const {
+  const auto is_forced = [this](LogPosition position) {
+    return PredatesRecovery(position.term) && !raft::IsAuthorizedTerm(position.term);
+  };
+  return history.Includes(raft_.log().GetLastPosition(), last.index) && !is_forced(last) &&
+         absl::c_none_of(history.starts(), is_forced);
+}
+
 bool RaftReplica::IsContradictedBy(const raft::TermHistory& history, LogIndex last) const {
   return history.Contradicts(raft_.GetKnownCommitPosition(), last);
 }

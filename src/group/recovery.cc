@@ -7,6 +7,8 @@
 // | No checkpoint, and none is listed    | An interrupted first snapshot; the files are removed |
 // | A file that cannot be read           | The start fails, and nothing is discarded            |
 //
+// A replica that has lost entries in these ways records that, see HardState::may_have_lost_entries.
+//
 // FileInventory::Open has already failed the start if a listed file is missing. While the inventory
 // is being rebuilt, anything that a missing file could explain fails the start too.
 #include "group/recovery.h"
@@ -181,7 +183,8 @@ Status OpenWal(HostContext& context, const RecoveredGroups& groups, WalRecovery&
   WalOptions options{.directory = GetWalDirectory(context),
                      .initial_file_bytes = limits.initial_wal_file_bytes,
                      .pressure_bytes = limits.max_wal_bytes,
-                     .inventory = context.options.inventory};
+                     .inventory = context.options.inventory,
+                     .loss_record = raft::EncodeLogWrite({.marks_possible_loss = true}).front()};
   options.max_file_bytes = std::max(options.initial_file_bytes,
                                     std::min(options.max_file_bytes, limits.max_wal_bytes / 8));
   if (MayLackUnlistedFiles(context)) {
@@ -202,22 +205,27 @@ Status RecoverInto(HostContext& context, RecoveredGroups& groups) {
   RP_RETURN_IF_ERROR(ReadCheckpoints(context, groups));
   WalRecovery recovery;
   RP_RETURN_IF_ERROR(OpenWal(context, groups, recovery));
+  context.recovered_wal_sequence = recovery.newest_sequence;
   if (recovery.damaged) context.CountCorruption();
   for (auto& [group, stored] : groups) {
     if (!stored || stored->IsTombstone()) continue;
-    if (stored->wal_sequence < context.witness->GetCheckpointSequence(group)) {
+    const bool is_old_copy = stored->wal_sequence < context.witness->GetCheckpointSequence(group);
+    if (is_old_copy) {
       spdlog::error(
           "the checkpoint of group {:016x} is an old copy; its peers will repair the replica",
           ToInteger(group));
       context.runtime.HitProbe("group.old_checkpoint_detected");
-      context.witness->SetVerified(group, false);
     }
     const Status status = ReplayRecords(recovery.records[group], stored->raft_state);
-    if (status.ok()) continue;
-    spdlog::error("group {:016x} lost the end of its log: {}", ToInteger(group), status.ToString());
-    context.runtime.HitProbe("group.log_damaged");
-    context.CountCorruption();
+    if (!status.ok()) {
+      spdlog::error("group {:016x} lost the end of its log: {}", ToInteger(group),
+                    status.ToString());
+      context.runtime.HitProbe("group.log_damaged");
+      context.CountCorruption();
+    }
+    if (status.ok() && !is_old_copy) continue;
     context.witness->SetVerified(group, false);
+    stored->raft_state.hard_state.may_have_lost_entries = true;
     // The unusable records must not hide later ones from the next recovery.
     stored->wal_sequence = context.wal->GetLastSequence();
     Status written = MakeGroupDirectory(context, group).WriteCheckpointNow(*stored);

@@ -9,6 +9,7 @@
 #include "base/verification.h"
 #include "group/retained_copy.h"
 #include "group/state_machine.h"
+#include "raft/authorization.h"
 #include "raft/nomination.h"
 #include "raft/urgency.h"
 #include "routing/descriptor.h"
@@ -30,6 +31,9 @@ struct ReplicaStatus {
   bool verified = false;
   // The witness bit is set, but the node may have been declared dead while it was down.
   bool awaits_confirmation = false;
+  // It starts no election, because the node may have been declared dead while it was down.
+  bool is_campaign_suspended = false;
+  bool may_have_lost_entries = false;  // See raft::HardState.
   bool damaged = false;    // Its state files await a repair from a peer. The log is intact.
   bool is_behind = false;  // A follower that lacks entries which were committed seconds ago.
   bool changing_members = false;
@@ -42,6 +46,7 @@ struct ReplicaStatus {
   std::uint64_t generation = 0;
   LogIndex compacted_index{};  // The log has only the entries after it.
   std::vector<MemberStatus> members;
+  raft::Configuration joint_configuration;  // Empty unless the log ends with a joint one.
   // Empty if this replica has a leader with a quorum; otherwise names the nodes that it waits for.
   std::string waiting_for;
 };
@@ -131,6 +136,8 @@ class Replica {
   // the election needs an absent voter.
   virtual Status Nominate(Incarnation incarnation, raft::Nomination nomination) = 0;
   virtual void CancelNomination() = 0;
+  // See Raft::Authorize.
+  virtual Status Authorize(raft::Authorization authorization) = 0;
 };
 
 }  // namespace rpstore

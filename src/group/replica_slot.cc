@@ -157,6 +157,13 @@ void ReplicaSlot::Suspend() {
   has_suspended_replica_ = replica_ != nullptr;
   fetcher_.reset();
   StopReplica();
+  // The other process may have acknowledged entries under this node's id.
+  if (!has_suspended_replica_) return;
+  context_.wal->Append(group_, raft::EncodeLogWrite({.marks_possible_loss = true}), [] {});
+}
+
+bool ReplicaSlot::RecordPossibleLoss() {
+  return replica_ ? replica_->RecordPossibleLoss() : !pending_;
 }
 
 bool ReplicaSlot::IsDormant() const {
@@ -236,6 +243,7 @@ void ReplicaSlot::InstallSnapshot(StoredReplica snapshot) {
   } else {
     if (replica_)
       snapshot.raft_state.hard_state = replica_->raft().GetDurableState(base).hard_state;
+    snapshot.raft_state.hard_state.may_have_lost_entries = !snapshot.founding;
     context_.witness->SetVerified(group_, false);
   }
   raft::HardState& hard_state = snapshot.raft_state.hard_state;
@@ -273,8 +281,9 @@ std::optional<CopyReason> ReplicaSlot::FindReasonToRetain(const StoredReplica& s
   if (replica_->diverged()) return CopyReason::kDiverged;
   // A snapshot may predate the generation of its source.
   const LogPosition position = snapshot.raft_state.base.position;
-  if (replica_->PredatesRecovery(std::max(position.term, replica_->raft().term())) &&
-      !replica_->raft().log().Contains(position)) {
+  const Term term = std::max(position.term, replica_->raft().term());
+  if (replica_->PredatesRecovery(term) && !replica_->raft().log().Contains(position) &&
+      !replica_->IsContinuedBy(snapshot.raft_state.base.term_history, {term, position.index})) {
     return CopyReason::kSuperseded;
   }
   if (replica_->IsContradictedBy(snapshot.raft_state.base.term_history, position.index)) {
@@ -294,7 +303,9 @@ std::optional<CopyReason> ReplicaSlot::FindReasonToRetain(const Removal& removal
     return std::nullopt;
   }
   // The position of a later generation is higher than this log's end, whichever has more entries.
-  if (replica_->PredatesRecovery(removal.position.term)) return CopyReason::kSuperseded;
+  if (replica_->PredatesRecovery(removal.position.term) && !replica_->is_continued_by_group()) {
+    return CopyReason::kSuperseded;
+  }
   if (replica_->has_contradicted_commit()) return CopyReason::kDiverged;
   if (removal.retains_state) return CopyReason::kDamage;
   return std::nullopt;

@@ -39,6 +39,8 @@ class ReplicaSlot {
   Status CheckDisk() const;
   // Stops the replica for the rest of the process, and keeps its files.
   void Suspend();
+  // See GroupHost::RecordRollback.
+  bool RecordPossibleLoss();
 
   RaftReplica* replica() const { return replica_.get(); }
   // Returns whether the slot has no replica and no work in progress, and so needs no ticks.

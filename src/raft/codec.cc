@@ -76,6 +76,7 @@ wire::RaftHardState ToWire(const HardState& state) {
   for (const NodeId node : state.fenced) encoded.add_fenced(ToInteger(node));
   for (const NodeId node : state.provisionally_fenced)
     encoded.add_provisionally_fenced(ToInteger(node));
+  encoded.set_may_have_lost_entries(state.may_have_lost_entries);
   return encoded;
 }
 
@@ -83,7 +84,8 @@ HardState FromWire(const wire::RaftHardState& encoded) {
   return {Term{encoded.term()},
           {NodeId{encoded.vote().node()}, Incarnation{encoded.vote().incarnation()}},
           DecodeNodeIds(encoded.fenced()),
-          DecodeNodeIds(encoded.provisionally_fenced())};
+          DecodeNodeIds(encoded.provisionally_fenced()),
+          encoded.may_have_lost_entries()};
 }
 
 // `Parent` is RaftMessage or RaftRecord.
@@ -217,13 +219,16 @@ std::vector<Slice> EncodeLogWrite(const LogWrite& write) {
   wire::RaftRecord header;
   if (write.hard_state) *header.mutable_hard_state() = ToWire(*write.hard_state);
   header.set_commit_index(ToInteger(write.commit_index));
+  header.set_marks_possible_loss(write.marks_possible_loss);
   return EncodeRecord(header, write.entries);
 }
 
 Result<LogWrite> DecodeLogWrite(std::string_view record) {
   wire::RaftRecord header;
   return DecodeRecord(record, header).map([&](std::vector<Entry> entries) {
-    LogWrite write{.entries = std::move(entries), .commit_index = LogIndex{header.commit_index()}};
+    LogWrite write{.entries = std::move(entries),
+                   .commit_index = LogIndex{header.commit_index()},
+                   .marks_possible_loss = header.marks_possible_loss()};
     if (header.has_hard_state()) write.hard_state = FromWire(header.hard_state());
     return write;
   });

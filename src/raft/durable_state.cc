@@ -15,6 +15,7 @@ DurableState DurableState::ForNewGroup(Configuration configuration) {
 
 Status DurableState::Replay(LogWrite write) {
   if (write.hard_state) hard_state = std::move(*write.hard_state);
+  hard_state.may_have_lost_entries |= write.marks_possible_loss;
   if (write.entries.empty()) {
     commit_index = std::max(commit_index, write.commit_index);
     return Status::Ok();

@@ -61,6 +61,9 @@ struct HardState {
   std::vector<NodeId> fenced;
   // The nodes of `fenced` whose fence is FenceKind::kProvisional.
   std::vector<NodeId> provisionally_fenced;
+  // There is evidence that the replica lacks entries or votes that it has acknowledged, so it
+  // refuses an Authorization. Cleared when it is verified.
+  bool may_have_lost_entries = false;
   bool operator==(const HardState&) const = default;
 };
 
@@ -80,6 +83,8 @@ struct LogWrite {
   std::optional<HardState> hard_state;
   std::vector<Entry> entries;
   LogIndex commit_index{};  // See Raft::GetKnownCommitPosition.
+  // Sets HardState::may_have_lost_entries, for a writer that does not know the other fields.
+  bool marks_possible_loss = false;
 };
 
 // Everything that Raft keeps in a checkpoint. The default value is an empty replica (a new learner

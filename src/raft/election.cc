@@ -63,7 +63,7 @@ const Configuration& Raft::GetCampaignConfiguration() const {
 }
 
 bool Raft::CanCampaign() const {
-  if (is_campaign_suspended_ && !verified_) return false;
+  if (IsCampaignSuspended()) return false;
   // Such a quorum overlaps no earlier one, so nothing would detect an old disk or a second lineage.
   if (!is_nominated_ && !HasUnfencedMajority(log_.configuration(), hard_state_)) return false;
   // A replica whose removal is uncommitted may hold the only log that can win an election.
@@ -163,7 +163,7 @@ void Raft::HandleVoteReply(const Message& reply) {
   if (!is_awaited || reply.rejected || reply.candidate_incarnation != options_.self.incarnation) {
     return;
   }
-  votes_[reply.from.node] = ToSupport(reply.verified);
+  votes_[reply.from.node] = ApplyAuthorization(reply.from, ToSupport(reply.verified));
   CountVotes();
 }
 
@@ -172,7 +172,7 @@ bool Raft::IsElectionForced() {
 }
 
 void Raft::CountVotes() {
-  votes_[self()] = ToSupport(verified_);
+  votes_[self()] = GetOwnSupport();
   const auto get_vote = [&](NodeId node) { return votes_[node]; };
   if (!IsQuorum(GetCampaignConfiguration(), hard_state_, get_vote)) return;
   if (role_ == ReplicaRole::kPreCandidate) {

@@ -117,10 +117,11 @@ bool Raft::IsReachable(const Progress& follower) const {
 
 bool Raft::HasActiveQuorum(NodeId only_follower) const {
   return IsQuorum(log_.configuration(), hard_state_, [&](NodeId node) {
-    if (node == self()) return ToSupport(verified_);
+    if (node == self()) return GetOwnSupport();
     if (only_follower != NodeId{} && node != only_follower) return Support::kNone;
     const Progress& follower = *FindProgress(followers_, node);
-    return IsReachable(follower) ? follower.last_support : Support::kNone;
+    if (!IsReachable(follower)) return Support::kNone;
+    return ApplyAuthorization({node, follower.incarnation}, follower.last_support);
   });
 }
 
@@ -165,8 +166,9 @@ LogPosition Raft::AppendAsLeader(EntryType type, Slice payload, Urgency urgency)
 bool Raft::IsDurableOnQuorum(LogIndex index) const {
   return IsBugPlanted("commit_without_quorum") ||
          IsQuorum(log_.configuration(), hard_state_, [&](NodeId node) {
-           if (node != self()) return FindProgress(followers_, node)->GetSupportFor(index);
-           return persisted_index_ >= index ? ToSupport(verified_) : Support::kNone;
+           if (node == self()) return persisted_index_ >= index ? GetOwnSupport() : Support::kNone;
+           const Progress& follower = *FindProgress(followers_, node);
+           return ApplyAuthorization({node, follower.incarnation}, follower.GetSupportFor(index));
          });
 }
 

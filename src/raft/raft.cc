@@ -39,6 +39,7 @@ Raft::Raft(const Options& options, DurableState state)
       written_index_(persisted_index_) {
   if (verified_ && verification_.IsEmpty()) verification_ = {kFoundingPosition, incarnation()};
   RevokeVerificationIfSuperseded();
+  if (verified_) ClearPossibleLoss();
   ResetElectionDeadline();
 }
 

@@ -9,6 +9,7 @@
 #include <random>
 #include <vector>
 
+#include "raft/authorization.h"
 #include "raft/log.h"
 #include "raft/message.h"
 #include "raft/nomination.h"
@@ -124,6 +125,9 @@ class Raft {
   void StartCampaign();
   // While `is_suspended`, an unverified replica votes and follows but starts no election.
   void SetCampaignSuspended(bool is_suspended) { is_campaign_suspended_ = is_suspended; }
+  bool IsCampaignSuspended() const {
+    return is_campaign_suspended_ && GetOwnSupport() != Support::kVerified;
+  }
   // Refuses proposals until `target` has taken over or election_ticks have passed. A zero `target`
   // selects the reachable voter with the longest log.
   Status TransferLeadership(NodeId target);
@@ -154,6 +158,13 @@ class Raft {
   bool IsNominated() const { return is_nominated_; }
   // Returns the configuration whose quorum elects this replica, and which it then leads.
   const Configuration& GetCampaignConfiguration() const;
+  // Enters the generation of `authorization`, and counts its voters as verified in elections and
+  // commits, but not in reads. Refused unless they include this run, if it may have lost entries,
+  // and if it has a leader of an earlier generation.
+  Status Authorize(Authorization authorization);
+  // Sets HardState::may_have_lost_entries, unless the replica is verified.
+  void RecordPossibleLoss();
+  bool MayHaveLostEntries() const;
   // Makes the replica verified, like Options::verified, unless its own log supersedes it.
   void MarkVerified();
   void EnableVerificationRecords() { options_.records_verifications = true; }
@@ -177,6 +188,7 @@ class Raft {
   const Verification& verification() const { return verification_; }
   const std::vector<NodeId>& fenced() const { return hard_state_.fenced; }
   const HardState& hard_state() const { return hard_state_; }
+  bool IsHardStateDurable() const { return hard_state_write_id_ <= persisted_write_id_; }
   // Returns whether `node` has a fence of at least `kind`.
   bool IsFenced(NodeId node, FenceKind kind = FenceKind::kProvisional) const;
   const Log& log() const { return log_; }
@@ -216,7 +228,6 @@ class Raft {
   bool ObserveTerm(const Message& message);
   void BecomeFollower(Term new_term, NodeId leader);
   void MarkHardStateChanged();
-  bool IsHardStateDurable() const { return hard_state_write_id_ <= persisted_write_id_; }
   void AppendToLog(Entry entry);
   void TruncateLogFrom(LogIndex first);
   std::optional<LogWrite> TakeWrite();
@@ -230,6 +241,14 @@ class Raft {
   bool CanRecordVerifications() const;
   LogIndex AppendVerification(const ReplicaId& replica, const Verification& from_witness);
   void RecordVerificationIfMissing(NodeId node, const Verification& verification);
+
+  // authorization.cc
+  bool IsAuthorized(const ReplicaId& replica) const;
+  // Returns what `support` of `replica` counts as in an election or a commit.
+  Support ApplyAuthorization(const ReplicaId& replica, Support support) const;
+  Support GetOwnSupport() const;
+  void EndAuthorizationOfOtherRuns(const ReplicaId& replica);
+  void ClearPossibleLoss();
 
   // election.cc
   void ResetElectionDeadline();
@@ -297,6 +316,7 @@ class Raft {
   bool verified_ = false;
   Verification verification_;
   bool is_campaign_suspended_ = false;
+  std::vector<ReplicaId> authorized_voters_;
   bool is_nominated_ = false;
   // Set from the nomination until the election.
   std::optional<Configuration> recovery_configuration_;

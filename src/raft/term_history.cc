@@ -22,6 +22,11 @@ bool TermHistory::Contradicts(LogPosition position, LogIndex last) const {
   return position.index <= last ? term != position.term : term > position.term;
 }
 
+bool TermHistory::Includes(LogPosition position, LogIndex last) const {
+  return position.index <= last && CountTermsThrough(position.index) > 0 &&
+         !Contradicts(position, last);
+}
+
 void TermHistory::Append(LogPosition position) {
   if (starts_.empty() || starts_.back().term != position.term) starts_.push_back(position);
 }

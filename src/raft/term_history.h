@@ -25,6 +25,8 @@ class TermHistory {
   // Returns whether the log, which is committed up to its end at `last`, is known to exclude the
   // entry at `position`.
   bool Contradicts(LogPosition position, LogIndex last) const;
+  // Returns whether that log is known to include the entry, and hence every entry before it.
+  bool Includes(LogPosition position, LogIndex last) const;
 
   void Append(LogPosition position);
   void TruncateFrom(LogIndex first);

@@ -34,6 +34,7 @@ void Raft::RevokeVerification() {
   verification_ = {};
   verification_index_ = LogIndex{};
   effects_.superseded = true;
+  RecordPossibleLoss();
   // A leader appends its own verification entry only when it is elected.
   if (IsLeader()) BecomeFollower(term(), NodeId{});
 }
@@ -42,6 +43,7 @@ void Raft::ObserveVerificationEntry(const Entry& entry) {
   // This precedes any acknowledgment or relay of the entry, which could help to commit it.
   RevokeVerificationIfSuperseded();
   const VerificationEntry decoded = DecodeVerificationEntry(entry.payload.view()).value();
+  if (!decoded.earlier_position) EndAuthorizationOfOtherRuns(decoded.replica);
   if (verification_index_ == LogIndex{} && decoded.replica == options_.self &&
       !decoded.earlier_position) {
     verification_index_ = entry.position.index;
@@ -66,6 +68,7 @@ void Raft::MarkVerified() {
   if (verification_.IsEmpty()) verification_ = {kFoundingPosition, incarnation()};
   if (IsSuperseded(self(), verification_)) return RevokeVerification();
   verified_ = true;
+  ClearPossibleLoss();
   // A lost disk may have held exchanged entries. They precede the verification entry.
   exchanged_position_ = std::max(exchanged_position_, log_.GetLastPosition());
   append_reply_due_ = true;

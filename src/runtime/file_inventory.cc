@@ -116,6 +116,11 @@ Status FileInventory::Remove(const std::string& path) {
   return file_system_.Remove(path);
 }
 
+bool FileInventory::IsListed(const std::string& path) {
+  const std::lock_guard lock(mutex_);
+  return relative_paths_.contains(ToRelativePath(path));
+}
+
 Status FileInventory::CheckFile(const std::string& path) {
   const std::lock_guard lock(mutex_);
   if (!relative_paths_.contains(ToRelativePath(path))) return Status::Ok();

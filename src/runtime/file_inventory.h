@@ -54,6 +54,7 @@ class FileInventory {
   // Durably unlists `path`, and then deletes it.
   Status Remove(const std::string& path);
 
+  bool IsListed(const std::string& path);
   // Like CheckFileExists, for `path` if it is listed, and for all listed files.
   Status CheckFile(const std::string& path);
   Status CheckAllFiles();

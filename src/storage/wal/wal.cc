@@ -37,6 +37,38 @@ Status AppendBatch(FileSystem& file_system, const WalFile& file, const WalBatch&
   return status.code() == StatusCode::kNotFound ? status : Status::Ok();
 }
 
+// An operator declares a file lost by creating an empty one: the listed file, or that with id 0 if
+// there is no list. An interrupted creation leaves an empty file too, but an unlisted one.
+bool IsDeclaredLost(FileInventory& inventory, const WalFile& file) {
+  return file.size_bytes == 0 && (file.id == 0 || inventory.IsListed(file.path));
+}
+
+// Returns the groups for which there is evidence that `contents` lack synced records.
+std::vector<GroupId> ListGroupsWithLoss(const WalContents& contents, const Witness& witness,
+                                        FileInventory& inventory) {
+  const auto& newest = contents.newest_batch;
+  const bool affects_all_groups =
+      !newest || witness.IsDiskOutdated(newest->batch.incarnation, newest->batch.last_sequence) ||
+      absl::c_any_of(contents.files,
+                     [&](const WalFile& file) { return IsDeclaredLost(inventory, file); });
+  std::vector<GroupId> groups;
+  for (const auto& [group, chain] : contents.chains) {
+    if (affects_all_groups || chain.damaged) groups.push_back(group);
+  }
+  return groups;
+}
+
+// Keeps the next start from taking the same empty files for another loss. A failure only has that
+// effect.
+void FillEmptyFiles(const std::vector<WalFile>& files) {
+  for (const WalFile& file : files) {
+    if (file.size_bytes > 0 || file.handle->GetSize().value_or(1) > 0) continue;
+    if (file.handle->Write(0, std::string(kWalSectorBytes, '\0')).ok()) {
+      std::ignore = file.handle->Sync();
+    }
+  }
+}
+
 // Clears the verified bits that `contents` do not justify.
 void CheckWitness(Runtime& runtime, const WalContents& contents, Witness& witness) {
   const auto& newest = contents.newest_batch;
@@ -90,7 +122,8 @@ class GroupCommitWal final : public Wal {
                                                   "Time to write and sync one WAL batch.")),
         incarnation_(Incarnation{runtime.random()()}),
         files_(runtime, options, std::move(contents.files)),
-        last_sequence_(files_.current().last_sequence) {
+        last_sequence_(files_.current().last_sequence),
+        synced_sequence_(last_sequence_) {
     if (auto& newest = contents.newest_batch) {
       rewrite_ = std::make_shared<BatchRewrite>(
           BatchRewrite{files_.current(), newest->offset, std::move(newest->batch)});
@@ -104,9 +137,10 @@ class GroupCommitWal final : public Wal {
     ReleaseFiles();
   }
 
-  // Makes the recovered log durable, and writes an empty batch with the new incarnation. On a full
-  // disk the first real batch does what remains.
-  Status StartIncarnation() {
+  // Makes the recovered log durable, and writes a batch with the new incarnation and
+  // `loss_record` for each of `groups_with_loss`. On a full disk a later batch does what remains.
+  Status StartIncarnation(const std::vector<GroupId>& groups_with_loss, const Slice& loss_record) {
+    for (const GroupId group : groups_with_loss) QueueRecord(group, {loss_record}, [] {});
     witness_.PrepareIncarnation(rewrite_ ? rewrite_->batch.incarnation : Incarnation{},
                                 incarnation_);
     if (Status status = rewrite_ ? rewrite_->Execute() : Status::Ok(); !status.ok()) {
@@ -123,25 +157,22 @@ class GroupCommitWal final : public Wal {
     const Status status = WriteBatch(files_.current(), files_.current().write_offset, batch);
     if (status.ok()) {
       RecordDurableBatch(batch);
+      CompleteRecords(batch);
       mean_sync_time_ = runtime_.Now() - start_time;
       ScheduleSyncProbe();
+    } else {
+      queued_records_ = batch.records;
     }
     return status.code() == StatusCode::kDiskFull ? Status::Ok() : status;
   }
 
   void Append(GroupId group, std::vector<Slice> parts, Task on_durable) override {
-    ++last_sequence_;
-    Unreleased& unreleased =
-        groups_.try_emplace(group, Unreleased{last_sequence_, 0}).first->second;
-    queued_records_.push_back(
-        {{group, std::exchange(unreleased.last, last_sequence_)}, std::move(parts)});
-    callbacks_.push_back(std::move(on_durable));
-    const std::uint64_t payload_bytes = queued_records_.back().GetPayloadBytes();
-    pending_bytes_ += payload_bytes;
+    QueueRecord(group, std::move(parts), std::move(on_durable));
     if (!std::exchange(writing_, true)) runtime_.Defer(guard_.Wrap([this] { StartWrite(); }));
   }
 
   WalSequence GetLastSequence() const override { return last_sequence_; }
+  WalSequence GetSyncedSequence() const override { return synced_sequence_; }
 
   void Release(GroupId group, WalSequence sequence) override {
     const auto found = groups_.find(group);
@@ -180,6 +211,17 @@ class GroupCommitWal final : public Wal {
     WalSequence first;
     WalSequence last;
   };
+
+  void QueueRecord(GroupId group, std::vector<Slice> parts, Task on_durable) {
+    ++last_sequence_;
+    Unreleased& unreleased =
+        groups_.try_emplace(group, Unreleased{last_sequence_, 0}).first->second;
+    queued_records_.push_back(
+        {{group, std::exchange(unreleased.last, last_sequence_)}, std::move(parts)});
+    callbacks_.push_back(std::move(on_durable));
+    const std::uint64_t payload_bytes = queued_records_.back().GetPayloadBytes();
+    pending_bytes_ += payload_bytes;
+  }
 
   // Takes all queued records, and makes the file that they go to the current one.
   WalBatch TakeBatch() {
@@ -232,6 +274,10 @@ class GroupCommitWal final : public Wal {
     writing_ = !queued_records_.empty();
     if (writing_) StartWrite();
     files_.PrepareSpareFile();
+    CompleteRecords(batch);
+  }
+
+  void CompleteRecords(const WalBatch& batch) {
     for (const WalRecord& record : batch.records) {
       pending_bytes_ -= record.GetPayloadBytes();
       Task on_durable = std::move(callbacks_.front());
@@ -243,6 +289,7 @@ class GroupCommitWal final : public Wal {
   void RecordDurableBatch(const WalBatch& batch) {
     files_.current().RecordBatch(batch, files_.current().write_offset);
     written_bytes_.Increment(static_cast<double>(batch.GetStoredBytes()));
+    synced_sequence_ = batch.last_sequence;
     witness_.SetSequence(batch.last_sequence);
     witness_.SetIncarnation(incarnation_);
   }
@@ -261,6 +308,7 @@ class GroupCommitWal final : public Wal {
   const Incarnation incarnation_;
   WalFilePool files_;
   WalSequence last_sequence_;
+  WalSequence synced_sequence_;
   std::shared_ptr<const BatchRewrite> rewrite_;  // Null once it is done.
   std::map<GroupId, Unreleased> groups_;
   std::vector<WalRecord> queued_records_;
@@ -290,18 +338,28 @@ Result<std::unique_ptr<Wal>> Wal::Open(Runtime& runtime, Metrics& metrics, Witne
   if (!status.ok()) return MakeError(status);
   Result<WalContents> contents = ReadWal(file_system, options.directory, checkpoints);
   if (!contents) return MakeError(contents.error());
+  const std::vector<GroupId> groups_with_loss =
+      options.loss_record.empty() ? std::vector<GroupId>()
+                                  : ListGroupsWithLoss(*contents, witness, *options.inventory);
   CheckWitness(runtime, *contents, witness);
   if (status = PrepareForWriting(runtime, options, *contents); !status.ok())
     return MakeError(status);
 
-  recovery = {};
+  recovery = {.newest_sequence = contents->files.back().last_sequence};
   for (auto& [group, chain] : contents->chains) {
     recovery.damaged |= chain.damaged;
     recovery.records[group] = std::move(chain.records);
   }
+  for (const GroupId group : groups_with_loss) {
+    runtime.HitProbe("wal.loss_recorded");
+    recovery.records[group].push_back(options.loss_record);
+  }
+  const std::vector<WalFile> files = contents->files;
   auto wal =
       std::make_unique<GroupCommitWal>(runtime, metrics, witness, options, std::move(*contents));
-  if (status = wal->StartIncarnation(); !status.ok()) return MakeError(status);
+  status = wal->StartIncarnation(groups_with_loss, options.loss_record);
+  if (!status.ok()) return MakeError(status);
+  if (wal->GetPendingBytes() == 0 && !options.inventory->IsRebuilding()) FillEmptyFiles(files);
   return wal;
 }
 

@@ -23,6 +23,9 @@ struct WalOptions {
   std::uint64_t pressure_bytes = std::uint64_t{256} << 20;
   // Of a parent of `directory`. It lists every file that may hold a record.
   std::shared_ptr<FileInventory> inventory;
+  // Unless it is empty, Open appends this record for each group that may have lost records. It is
+  // part of the first batch, which erases the evidence of the loss.
+  Slice loss_record;
 };
 
 struct WalRecovery {
@@ -31,6 +34,7 @@ struct WalRecovery {
   // Damage other than a torn tail was found. The affected groups' records stop before it, as on an
   // old disk, and their verified bits are cleared, so the replicas need no reset.
   bool damaged = false;
+  WalSequence newest_sequence = 0;  // Of the newest batch on the disk.
 };
 
 // The write-ahead log that a node's groups share. Records are opaque. Confined to one event loop.
@@ -55,6 +59,7 @@ class Wal {
   // space.
   virtual void Append(GroupId group, std::vector<Slice> parts, Task on_durable) = 0;
   virtual WalSequence GetLastSequence() const = 0;
+  virtual WalSequence GetSyncedSequence() const = 0;
   // Declares the records of `group` up to `sequence` obsolete, once the checkpoint that covers
   // them, or the group's deletion, is durable.
   virtual void Release(GroupId group, WalSequence sequence) = 0;

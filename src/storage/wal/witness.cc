@@ -199,6 +199,12 @@ bool Witness::IsDiskCurrent(Incarnation incarnation, WalSequence sequence) const
          layout.sequence <= sequence;
 }
 
+bool Witness::IsDiskOutdated(Incarnation incarnation, WalSequence sequence) const {
+  const bool knows_incarnation =
+      GetSequence() != 0 && GetLayout(*file_).incarnation != Incarnation{};
+  return knows_incarnation ? !IsDiskCurrent(incarnation, sequence) : sequence < GetSequence();
+}
+
 WalSequence Witness::GetSequence() const { return GetLayout(*file_).sequence; }
 
 void Witness::ClearVerifiedBits() {

@@ -54,6 +54,9 @@ class Witness {
   // The remaining methods are for Wal.
   // Returns whether a disk with this last incarnation and sequence has every acknowledged record.
   bool IsDiskCurrent(Incarnation incarnation, WalSequence sequence) const;
+  // Returns whether such a disk is not the one that this boot has written last. Unlike the negation
+  // of IsDiskCurrent, it is false if the witness has no evidence.
+  bool IsDiskOutdated(Incarnation incarnation, WalSequence sequence) const;
   void ClearVerifiedBits();
   // Makes the disk current both before and after the first batch of `next`. Call it after clearing
   // the bits that the disk does not justify.
