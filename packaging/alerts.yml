@@ -8,6 +8,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A group has no quorum. `rpstore status` names its ranges and the nodes it waits for.
+      # The other rules need a node that answers.
+      - alert: RpstoreClusterDown
+        expr: max(up{job="rpstore"}) == 0 or absent(up{job="rpstore"})
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No node answers its scrapes, or the job has no targets. Start the nodes, or check the network of Prometheus.
       - alert: RpstoreLeaseExpired
         expr: max by (instance) (rpstore_membership_lease_expired) > 0
         for: 30s

@@ -12,13 +12,22 @@
 #include <utility>
 
 namespace rpstore {
+namespace {
+
+Duration ReadCpuTime(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+}  // namespace
 
 double CpuSampler::SampleBusyFraction(Duration elapsed) {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  const Duration thread_time = std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+  const Duration thread_time = ReadCpuTime(CLOCK_THREAD_CPUTIME_ID);
   const std::chrono::duration<double> used = thread_time - std::exchange(thread_time_, thread_time);
-  return std::max(used / elapsed, SampleUsableCpus());
+  return std::max(
+      {used / elapsed, SampleUsableCpus(),
+       quota_sampler_.SampleUsedFraction(elapsed, ReadCpuTime(CLOCK_PROCESS_CPUTIME_ID))});
 }
 
 double CpuSampler::SampleUsableCpus() {

@@ -3,15 +3,16 @@
 #include <cstdint>
 #include <map>
 
+#include "runtime/cgroup.h"
 #include "runtime/runtime.h"
 
 namespace rpstore {
 
-// Measures how busy the calling thread and its CPUs are. On a small virtual machine most of a
-// packet's cost arises outside the process, so a loop can look idle on a saturated core.
+// Measures how busy the calling thread, its CPUs and its CPU quota are. On a small virtual machine
+// most of a packet's cost arises outside the process, so a loop can look idle on a saturated core.
 class CpuSampler {
  public:
-  // Returns the higher of the two utilizations since the previous call, which was `elapsed` ago.
+  // Returns the highest of these utilizations since the previous call, which was `elapsed` ago.
   double SampleBusyFraction(Duration elapsed);
 
  private:
@@ -23,6 +24,7 @@ class CpuSampler {
   double SampleUsableCpus();
 
   Duration thread_time_{};
+  CpuQuotaSampler quota_sampler_;
   std::map<int, Ticks> ticks_by_cpu_;
 };
 

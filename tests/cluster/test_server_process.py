@@ -2,8 +2,11 @@
 
 import configparser
 import fcntl
+import os
+import signal
 import socket
 import struct
+import subprocess
 import threading
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
@@ -11,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, Node, run_rpstore, wait_until
+from harness import Cluster, NamespaceNetwork, Node, get_binary_path, run_rpstore, wait_until
 
 PLAIN_PREAMBLE = b"RPST1\x01\x00\x00"
 NO_FREE_DESCRIPTORS_PREAMBLE = b"RPST1\x07\x00\x00"
@@ -164,3 +167,44 @@ def test_systemd_unit_never_stops_restarting_after_a_temporary_fault() -> None:
     unit.read(Path(__file__).resolve().parents[2] / "packaging/rpstore.service")
     assert unit["Service"]["Restart"] == "on-failure"
     assert unit["Unit"]["StartLimitIntervalSec"] == "0"
+
+
+def test_sighup_does_not_end_a_node(cluster: Cluster) -> None:
+    for node in cluster.nodes:
+        node.get_process().send_signal(signal.SIGHUP)
+    cluster.run_command("put", "key", "value")
+    cluster.check_nodes()
+
+
+def test_nodes_serve_and_stop_while_their_log_pipe_is_full(start_cluster: Callable[..., Cluster],
+                                                           tmp_path: Path) -> None:
+    pipe_path = tmp_path / "log"
+    os.mkfifo(pipe_path)
+    with open(os.open(pipe_path, os.O_RDWR | os.O_NONBLOCK), "r+b", buffering=0) as pipe:
+        pipe.write(bytes(fcntl.fcntl(pipe, fcntl.F_GETPIPE_SZ)))
+        cluster = start_cluster(server_wrapper=["sh", "-c", 'exec "$@" 2>"$0"', str(pipe_path)])
+        cluster.run_command("erase", "key")
+        cluster.nodes[0].stop()
+        cluster.run_command("put", "key", "value")
+        wait_until(lambda: b"leading group" in (pipe.read(1 << 20) or b""), "the log continues")
+
+
+@pytest.mark.skipif(not NamespaceNetwork.is_permitted(), reason="needs user namespaces")
+@pytest.mark.parametrize("container_limit, expected_message", [
+    ("max", "--memory-limit 2GiB"),
+    (8 << 30, "--memory-limit 2GiB"),
+    (1 << 30, "--memory-limit 768MiB"),
+    (200 << 20, "--memory-limit is 256MiB, but the container's limit is 200MiB"),
+])
+def test_default_memory_limit_fits_the_container(tmp_path: Path, container_limit: object,
+                                                 expected_message: str) -> None:
+    for path in (tmp_path / "memory.max", tmp_path / "memory/memory.limit_in_bytes"):
+        path.parent.mkdir(exist_ok=True)
+        path.write_text(f"{container_limit}\n")
+    # The refusal of --buffer-memory names the limit.
+    result = subprocess.run(
+        ["unshare", "--user", "--map-root-user", "--mount", "sh", "-c",
+         'mount --bind "$0" /sys/fs/cgroup && exec "$@"', tmp_path, get_binary_path(), "server",
+         "--data-dir", tmp_path / "data", "--buffer-memory", "1MiB"],
+        capture_output=True, text=True, timeout=60)
+    assert expected_message in result.stderr

@@ -14,6 +14,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/logger.h"
 #include "cli/allocator.h"
 #include "cli/operator/server_flags.h"
 #include "http/http_service.h"
@@ -21,6 +22,7 @@
 #include "runtime/descriptor_budget.h"
 #include "runtime/event_loop.h"
 #include "runtime/posix_file_system.h"
+#include "runtime/queued_log_sink.h"
 
 // Writes the counters of -fprofile-generate, which _Exit skips. Null in all other builds.
 [[gnu::weak]] void DumpProfile() asm("__gcov_dump");
@@ -30,6 +32,7 @@ namespace {
 
 // The packaged unit does not restart a node that exits with it.
 constexpr int kInvalidArgumentExitStatus = 2;
+constexpr std::size_t kMaxQueuedLogBytes = std::size_t{4} << 20;
 
 std::string GetLoopDirectory(const ServerFlags& flags, std::size_t index) {
   return index == 0 ? flags.data_directory
@@ -101,6 +104,12 @@ Status CheckDirectories(const ServerFlags& flags) {
 
 void ConfigureProcess() {
   std::signal(SIGPIPE, SIG_IGN);  // A closed log pipe must not stop the node.
+  // Hooks for log rotation and certificate renewal send it. A node needs no signal for either.
+  std::signal(SIGHUP, SIG_IGN);
+  spdlog::logger& logger = GetLogger();
+  spdlog::sink_ptr& sink = logger.sinks().front();
+  sink = std::make_shared<QueuedLogSink>(sink, kMaxQueuedLogBytes);
+  logger.flush_on(spdlog::level::critical);  // The process exits after such a message.
 }
 
 Status WritePidFile(const std::string& path) {
@@ -265,6 +274,7 @@ Status RunServer(const ServerFlags& flags) {
   server.Run();
   if (!flags.pid_path.empty()) unlink(flags.pid_path.c_str());
   spdlog::info("stopped");
+  GetLogger().flush();
   // Destructors would release the directory lock while a worker may still write, and would wait
   // for a hung disk. Every acknowledged write is already durable.
   if (DumpProfile != nullptr) DumpProfile();
@@ -277,7 +287,9 @@ const CommandRegistration kRegistration([](Command& root) {
   flags->AddTo(command);
   command.SetAction([flags, command] {
     RP_RETURN_IF_ERROR(flags->Resolve(command));
-    return RunServer(*flags);
+    Status status = RunServer(*flags);
+    GetLogger().flush();
+    return status;
   });
 });
 

@@ -1,5 +1,6 @@
 #include "cli/operator/server_flags.h"
 
+#include <spdlog/spdlog.h>
 #include <toml++/toml.h>
 #include <unistd.h>
 
@@ -10,6 +11,7 @@
 #include "cli/connection_flags.h"
 #include "cli/local_path.h"
 #include "runtime/address.h"
+#include "runtime/cgroup.h"
 #include "runtime/seed_list.h"
 #include "runtime/tls/tls_context.h"
 
@@ -42,7 +44,8 @@ std::vector<OptionDefinition> ListOptions(ServerFlags& flags) {
       {"--runtime-dir", &flags.runtime_directory, "Directory on tmpfs for the restart witness"},
       {"--memory-limit", &flags.memory_limit,
        "Resident memory of the process: at least 256MiB, plus 128MiB for each further thread; 0 "
-       "means 2GiB, or that minimum if it is higher"},
+       "means 2GiB or, if less, three quarters of the container's limit, but at least that "
+       "minimum"},
       {"--buffer-memory", &flags.buffer_memory,
        "Part of --memory-limit for memtables, caches, logs and requests; 0 means as much as the "
        "limit allows"},
@@ -166,7 +169,18 @@ Status ResolveMemorySizes(ServerFlags& flags) {
   const std::uint64_t overhead_bytes = flags.thread_count * kOverheadPerThreadBytes;
   const std::uint64_t min_limit_bytes = overhead_bytes + kOverheadPerThreadBytes;
   std::uint64_t& limit_bytes = flags.memory_limit.bytes;
-  if (limit_bytes == 0) limit_bytes = std::max(kDefaultMemoryLimitBytes, min_limit_bytes);
+  const std::uint64_t container_bytes = ReadCgroupMemoryLimit().value_or(UINT64_MAX);
+  if (limit_bytes == 0) {
+    // The container is also charged for the page cache and socket buffers. A higher limit does not
+    // raise the default, since other processes may share it.
+    limit_bytes =
+        std::max(std::min(kDefaultMemoryLimitBytes, container_bytes / 4 * 3), min_limit_bytes);
+  }
+  if (limit_bytes > container_bytes) {
+    spdlog::warn(
+        "--memory-limit is {}, but the container's limit is {}; the kernel may kill the node",
+        FormatSize(limit_bytes), FormatSize(container_bytes));
+  }
   if (limit_bytes < min_limit_bytes) {
     return MakeStatus(
         StatusCode::kInvalidArgument,

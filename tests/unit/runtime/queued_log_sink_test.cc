@@ -1,0 +1,46 @@
+#include "runtime/queued_log_sink.h"
+
+#include <gtest/gtest.h>
+#include <spdlog/logger.h>
+#include <spdlog/sinks/base_sink.h>
+
+#include <latch>
+#include <vector>
+
+namespace rpstore {
+namespace {
+
+class BlockingSink final : public spdlog::sinks::base_sink<std::mutex> {
+ public:
+  std::latch unblocked{1};
+  std::vector<std::string> lines;
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    unblocked.wait();
+    lines.emplace_back(message.payload.begin(), message.payload.end());
+  }
+  void flush_() override {}
+};
+
+TEST(QueuedLogSinkTest, BlockedTargetBlocksNoCallerAndTheGapIsReported) {
+  constexpr std::size_t kLineCount = 1000;
+  const auto target = std::make_shared<BlockingSink>();
+  {
+    spdlog::logger logger("test", std::make_shared<QueuedLogSink>(target, 10'000));
+    for (std::size_t index = 0; index < kLineCount; ++index) logger.info("{}", index);
+    logger.flush();  // Times out.
+    target->unblocked.count_down();
+  }
+  ASSERT_GT(target->lines.size(), 10);
+  const std::size_t kept_count = target->lines.size() - 1;
+  for (std::size_t index = 0; index < kept_count; ++index) {
+    EXPECT_EQ(target->lines[index], std::to_string(index));
+  }
+  EXPECT_EQ(target->lines.back(),
+            fmt::format("dropped {} log lines, because standard error was blocked",
+                        kLineCount - kept_count));
+}
+
+}  // namespace
+}  // namespace rpstore
