@@ -52,6 +52,8 @@ double ReadPeakMemoryMib() {
 
 std::vector<std::string> ListFirstKeys(Client& client, std::uint64_t key_count) {
   std::vector<std::string> keys;
+  // Freeing a large array would raise glibc's trim threshold, and hide the scans' page faults.
+  keys.reserve(key_count);
   const ScanEnd end = client.ScanStream({.limit = key_count}, [&](const ScanResult& batch) {
     for (const Record& record : batch.records) keys.emplace_back(record.key);
     return true;

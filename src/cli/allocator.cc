@@ -4,6 +4,8 @@
 
 #include <fstream>
 
+#include "base/buffer_pool.h"
+
 #ifdef RPSTORE_MIMALLOC
 #include <mimalloc.h>
 #endif
@@ -12,6 +14,7 @@ namespace rpstore {
 namespace {
 
 void ReleaseFreeMemory() {
+  ReleaseIdleBuffers();
 #ifdef RPSTORE_MIMALLOC
   mi_collect(/*force=*/true);
 #endif

@@ -2,15 +2,16 @@
 
 #include <algorithm>
 
+#include "base/buffer_pool.h"
 #include "base/error.h"
-#include "format/buffer_pool.h"
 #include "format/column/column_layout.h"
+#include "format/column/decode_kernels.h"
 #include "format/row_layout.h"
 
 namespace rpstore {
 
 char* DecodedEntries::AllocateBuffer(std::size_t size_bytes) {
-  std::shared_ptr<char[]> buffer = format::AllocateDecodeBuffer(size_bytes);
+  std::shared_ptr<char[]> buffer = AllocatePooledBuffer(size_bytes);
   char* const start = buffer.get();
   allocated_bytes += size_bytes;
   buffers.emplace_back(std::move(buffer));
@@ -36,7 +37,8 @@ Result<std::span<const Entry>> DecodeVerifiedBlock(const BlockHeader& header, De
   }
   const std::size_t first_index = output.entries.size();
   const bool is_decoded = header.codec == BlockCodec::kColumns
-                              ? format::DecodeColumnPayload(header, options, output)
+                              ? format::DecodeColumnPayload(
+                                    header, options, *format::ListSupportedKernels().back(), output)
                               : format::DecodeRowPayload(header, output);
   const auto entries = std::span<const Entry>(output.entries).subspan(first_index);
   if (!is_decoded || entries.front().key != header.first_key ||

@@ -126,6 +126,7 @@ bool RunMerger::IsWholeBlock(const Cursor& cursor) const {
 }
 
 Result<DecodedEntries> DecodeRuns(const std::vector<BlockRun>& runs, const KeyRange& range) {
+  const auto is_tombstone = [](const Entry& entry) { return entry.tombstone; };
   DecodedEntries merged;
   merged.entries.reserve(EstimateEntryCount(runs));
   RunMerger merger(runs, range, /*yields_whole_blocks=*/false);
@@ -133,9 +134,10 @@ Result<DecodedEntries> DecodeRuns(const std::vector<BlockRun>& runs, const KeyRa
     const auto batch = merger.TakeBatch(merged);
     if (!batch) return MakeError(batch.error());
     if (batch->entries.empty()) return merged;
-    for (const Entry& entry : batch->entries) {
-      if (!entry.tombstone) merged.entries.push_back(entry);
-    }
+    const auto live_end = std::find_if(batch->entries.begin(), batch->entries.end(), is_tombstone);
+    merged.entries.insert(merged.entries.end(), batch->entries.begin(), live_end);
+    std::remove_copy_if(live_end, batch->entries.end(), std::back_inserter(merged.entries),
+                        is_tombstone);
   }
 }
 

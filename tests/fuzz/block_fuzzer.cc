@@ -1,7 +1,9 @@
-// Decodes arbitrary bytes as a block. Whatever is accepted must agree with its header.
+// Decodes arbitrary bytes as a block. Whatever is accepted must agree with its header, and all
+// instruction sets must give the same result.
 
 #include "base/error.h"
 #include "format/block_builder.h"
+#include "support/kernel_comparison.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const rpstore::Slice block(std::string(data, data + size));
@@ -18,6 +20,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                                   std::string(header->last_key)};
     const auto part = rpstore::DecodeBlock(block, {.range = &inner});
     RP_CHECK(!part || rpstore::CountRawBytes(part->entries) <= header->raw_bytes);
+    RP_CHECK(rpstore::DoKernelsAgree(*header, {}));
+    RP_CHECK(rpstore::DoKernelsAgree(*header, {.range = &inner}));
   }
   return 0;
 }

@@ -1,144 +1,139 @@
 #include <algorithm>
 #include <array>
 #include <memory>
+#include <memory_resource>
 #include <numeric>
-#include <vector>
 
 #include "format/column/column_layout.h"
 #include "format/column/field_reader.h"
-#include "format/column/integer_column.h"
 #include "format/compression.h"
 
 namespace rpstore::format {
 namespace {
 
-// Both keys have the same first `shared_bytes`. The next 16
-// bytes almost always decide.
-bool IsKeyBelow(std::string_view left, std::string_view right, std::size_t shared_bytes) {
-  const auto load_bytes = [shared_bytes](std::string_view key) {
-    const auto words = LoadInteger<std::array<std::uint64_t, 2>>(key.data() + shared_bytes);
-    return static_cast<__uint128_t>(__builtin_bswap64(words[0])) << 64 |
-           __builtin_bswap64(words[1]);
+// What one thread reuses for every block, so that it stays in the cache.
+struct Scratch {
+  // The arrays of a block of the usual size fit. Larger ones come from the heap.
+  std::array<std::byte, std::size_t{128} << 10> memory;
+  RowProgram program;
+};
+
+// All keys have the same first `shared_bytes`, and at least `min_bytes`. Up to 16 of the bytes in
+// between almost always decide.
+bool AreKeysAscending(std::span<const Entry> entries, std::size_t shared_bytes,
+                      std::size_t min_bytes) {
+  const std::size_t compared_bytes = std::min(min_bytes - shared_bytes, sizeof(__uint128_t));
+  const __uint128_t mask = compared_bytes == 0 ? 0 : ~__uint128_t{0} << (128 - 8 * compared_bytes);
+  const auto load_bytes = [shared_bytes, mask](const Entry& entry) {
+    const char* const bytes = entry.key.data() + shared_bytes;
+    return mask & (__uint128_t{__builtin_bswap64(LoadInteger<std::uint64_t>(bytes))} << 64 |
+                   __builtin_bswap64(LoadInteger<std::uint64_t>(bytes + 8)));
   };
-  const bool are_long = std::min(left.size(), right.size()) >= shared_bytes + sizeof(__uint128_t);
-  return (are_long && load_bytes(left) < load_bytes(right)) || left < right;
+  __uint128_t previous = load_bytes(entries.front());
+  for (std::size_t row = 1; row < entries.size(); ++row) {
+    const __uint128_t current = load_bytes(entries[row]);
+    if (previous >= current && entries[row - 1].key >= entries[row].key) [[unlikely]]
+      return false;
+    previous = current;
+  }
+  return true;
 }
 
 // Decodes the keys of one block, and then the values of some of its rows.
 class RowAssembler {
  public:
-  RowAssembler(FieldReader& reader, DecodedEntries& output) : reader_(reader), output_(output) {
-    fields_.reserve(kMaxFields / 4);
-  }
+  RowAssembler(FieldReader& reader, const DecodeKernels& kernels, RowProgram& program,
+               std::pmr::memory_resource& memory, DecodedEntries& output)
+      : reader_(reader), kernels_(kernels), program_(program), memory_(&memory), output_(output) {}
 
-  // Makes one buffer serve all keys and values of the block.
+  // Makes one buffer serve all keys and values of the block, unless their gaps are unusually wide.
   void ReserveWholeBlock(const BlockHeader& header) {
-    const std::size_t size_bytes = header.raw_bytes + 2 * kCopyChunkBytes * header.entry_count;
-    available_ = {output_.AllocateBuffer(size_bytes), size_bytes};
+    AllocateOutput(header.raw_bytes + 2 * kChunkBytes * header.entry_count);
   }
 
   bool DecodeKeys(std::span<Entry> entries) {
-    rows_.resize(entries.size());
+    const std::size_t count = entries.size();
+    rows_ = {memory_.allocate_object<Entry*>(count), count};
     std::iota(rows_.begin(), rows_.end(), entries.data());
-    shape_indexes_.resize(entries.size());
-    if (!DecodeRows({entries.size(), 0, entries.size()}, &Entry::key) ||
-        !reader_.ReadShapes(shape_indexes_)) {
+    if (!DecodeRows({count, 0, count}, rows_, &Entry::key) ||
+        !AreKeysAscending(entries, reader_.shared_prefix_bytes(), program_.min_row_bytes())) {
       return false;
     }
-    const std::size_t shared_bytes = fields_.front().prefix.size();
-    for (std::size_t row = 0; row < entries.size(); ++row) {
-      entries[row].tombstone = shape_indexes_[row] == kTombstoneShape;
-      if (row > 0 && !IsKeyBelow(entries[row - 1].key, entries[row].key, shared_bytes))
-        return false;
-    }
+    const auto shapes = reader_.ReadShapes(count);
+    if (!shapes) return false;
+    shapes_ = *shapes;
+    for (std::size_t row = 0; shapes_.min == kTombstoneShape && row < count; ++row)
+      entries[row].tombstone = shapes_.values[row] == kTombstoneShape;
     return true;
   }
 
   // `entries` are the rows of the block from `first_row` on.
   bool DecodeValues(std::span<Entry> entries, std::size_t first_row) {
-    const std::span<const std::uint8_t> shapes = shape_indexes_;
-    unsigned shape_mask = 0;
-    for (const std::uint8_t shape : shapes) shape_mask |= 1U << shape;
-    for (std::uint8_t shape = kTombstoneShape + 1; shape < kMaxShapes; ++shape) {
-      if ((shape_mask >> shape & 1) == 0) continue;
-      RowSelection selection;
-      selection.row_count = std::count(shapes.begin(), shapes.end(), shape);
-      selection.first = std::count(shapes.begin(), shapes.begin() + first_row, shape);
-      rows_.resize(entries.size());
+    if (shapes_.min == shapes_.max) {
+      return shapes_.min == kTombstoneShape ||
+             DecodeRows({rows_.size(), first_row, entries.size()},
+                        rows_.subspan(first_row, entries.size()), &Entry::value);
+    }
+    std::array<RowSelection, kMaxShapes> selections{};
+    for (std::size_t row = 0; row < rows_.size(); ++row) {
+      RowSelection& selection = selections[shapes_.values[row]];
+      ++selection.row_count;
+      selection.first += row < first_row ? 1 : 0;
+    }
+    for (std::size_t shape = kTombstoneShape + 1; shape < kMaxShapes; ++shape) {
+      RowSelection selection = selections[shape];
+      if (selection.row_count == 0) continue;
       for (std::size_t row = 0; row < entries.size(); ++row) {
         rows_[selection.count] = &entries[row];
-        selection.count += shapes[first_row + row] == shape ? 1 : 0;
+        selection.count += shapes_.values[first_row + row] == shape ? 1 : 0;
       }
-      rows_.resize(selection.count);
-      if (!DecodeRows(selection, &Entry::value)) return false;
+      if (!DecodeRows(selection, rows_.first(selection.count), &Entry::value)) return false;
     }
     return true;
   }
 
  private:
-  // Reads the next list of fields, and sets the `part` (key or value) of `rows_`.
-  bool DecodeRows(RowSelection selection, std::string_view Entry::*part) {
-    fields_.clear();
-    if (!reader_.ReadFields(selection, fields_) || !ListCopiedKeys(part)) return false;
-    PlaceRows(part);
-    AppendFields(fields_, keys_, cursors_);
-    return true;
+  void AllocateOutput(std::size_t size_bytes) {
+    available_ = {output_.AllocateBuffer(size_bytes + kKernelPaddingBytes), size_bytes};
   }
 
-  // Returns false if a field copies bytes from outside a key.
-  bool ListCopiedKeys(std::string_view Entry::*part) {
-    for (const DecodedField& field : fields_) {
-      if (field.kind != FieldKind::kKeyCopy) continue;
-      if (part == &Entry::key) return false;
-      keys_.resize(rows_.size());
-      for (std::size_t row = 0; row < keys_.size(); ++row) {
-        keys_[row] = rows_[row]->key;
-        if (field.values[row] + field.GetLength(row) > keys_[row].size()) return false;
-      }
-    }
-    return true;
-  }
-
-  // Points `rows_` and `cursors_` at the future bytes, with a gap of one chunk after each row.
-  void PlaceRows(std::string_view Entry::*part) {
-    const std::size_t row_count = rows_.size();
-    std::vector<std::uint32_t> lengths(row_count);
-    std::size_t fixed_length = 0;
-    for (const DecodedField& field : fields_) {
-      fixed_length += field.GetFixedBytes();
-      if (field.length_mask == 0) continue;
-      for (std::size_t row = 0; row < row_count; ++row) lengths[row] += field.lengths[row];
-    }
-    const std::size_t size_bytes = std::accumulate(lengths.begin(), lengths.end(),
-                                                   (fixed_length + kCopyChunkBytes) * row_count);
-    if (size_bytes > available_.size())
-      available_ = {output_.AllocateBuffer(size_bytes), size_bytes};
+  // Reads the next list of fields, and sets the `part` (key or value) of `rows`.
+  bool DecodeRows(RowSelection selection, std::span<Entry* const> rows,
+                  std::string_view Entry::*part) {
+    const auto row_bytes =
+        reader_.ReadFields(selection, part == &Entry::key ? rows.first(0) : rows, program_);
+    if (!row_bytes || rows.empty()) return row_bytes.has_value();
+    // Several rows are written at once, so the surplus of one must not reach the next.
+    const std::size_t gap_bytes = program_.GetSurplusBytes();
+    const std::size_t size_bytes = *row_bytes + gap_bytes * rows.size();
+    if (size_bytes > available_.size() || available_.empty()) AllocateOutput(size_bytes);
     char* position = available_.data();
     available_ = available_.subspan(size_bytes);
-    // A sequential fill brings the buffer into the cache far faster than strided stores do.
-    std::fill_n(position, size_bytes, '\0');
-    cursors_.resize(row_count);
-    for (std::size_t row = 0; row < row_count; ++row) {
-      cursors_[row] = position;
-      rows_[row]->*part = {position, fixed_length + lengths[row]};
-      position += fixed_length + lengths[row] + kCopyChunkBytes;
+    const std::span outputs(memory_.allocate_object<char*>(rows.size()), rows.size());
+    const std::size_t fixed_bytes = program_.fixed_bytes();
+    const std::span<const std::uint64_t> row_lengths = program_.row_lengths();
+    for (std::size_t row = 0; row < rows.size(); ++row) {
+      const std::size_t length = fixed_bytes + row_lengths[row];
+      outputs[row] = position;
+      rows[row]->*part = {position, length};
+      position += length + gap_bytes;
     }
+    program_.WriteRows(outputs, kernels_);
+    return true;
   }
 
   FieldReader& reader_;
+  const DecodeKernels& kernels_;
+  RowProgram& program_;
+  std::pmr::polymorphic_allocator<> memory_;
   DecodedEntries& output_;
   std::span<char> available_;
-  std::vector<std::uint8_t> shape_indexes_;
-  // These describe the selected rows that share one list of fields.
-  std::vector<DecodedField> fields_;
-  std::vector<Entry*> rows_;
-  std::vector<std::string_view> keys_;
-  std::vector<char*> cursors_;
+  IntegerColumn shapes_;
+  std::span<Entry*> rows_;  // At first all rows of the block, and then those of one shape.
 };
 
-bool AssembleEntries(FieldReader& reader, const BlockHeader& header, const DecodeOptions& options,
-                     DecodedEntries& output) {
-  RowAssembler assembler(reader, output);
+bool AssembleEntries(RowAssembler& assembler, const FieldReader& reader, const BlockHeader& header,
+                     const DecodeOptions& options, DecodedEntries& output) {
   const bool is_whole = options.range == nullptr && !options.skips_values;
   if (is_whole) assembler.ReserveWholeBlock(header);
   output.entries.resize(output.entries.size() + header.entry_count);
@@ -155,7 +150,7 @@ bool AssembleEntries(FieldReader& reader, const BlockHeader& header, const Decod
 }  // namespace
 
 bool DecodeColumnPayload(const BlockHeader& header, const DecodeOptions& options,
-                         DecodedEntries& output) {
+                         const DecodeKernels& kernels, DecodedEntries& output) {
   ByteReader payload(header.payload);
   const std::string_view column_bytes = payload.ReadSizedBytes();
   payload.ReadBytes(kIntegerPaddingBytes);
@@ -164,12 +159,24 @@ bool DecodeColumnPayload(const BlockHeader& header, const DecodeOptions& options
   if (payload.failed() || strings_size > header.raw_bytes || header.entry_count > kMaxColumnRows) {
     return false;
   }
-  const auto strings = std::make_unique_for_overwrite<char[]>(strings_size + kCopyChunkBytes);
-  if (!DecompressBytes(strings_codec, payload.remaining(), {strings.get(), strings_size})) {
-    return false;
+  thread_local const auto scratch = std::make_unique_for_overwrite<Scratch>();
+  std::pmr::monotonic_buffer_resource memory(scratch->memory.data(), scratch->memory.size());
+  const auto allocate_padded = [&memory](std::size_t size_bytes) {
+    return static_cast<char*>(memory.allocate(size_bytes + kKernelPaddingBytes));
+  };
+  char* const strings = allocate_padded(strings_size);
+  if (!DecompressBytes(strings_codec, payload.remaining(), {strings, strings_size})) return false;
+  // The strings usually follow the columns as their padding.
+  const char* columns = column_bytes.data();
+  if (kIntegerPaddingBytes + payload.remaining().size() < kKernelPaddingBytes) {
+    char* const copy = allocate_padded(column_bytes.size());
+    column_bytes.copy(copy, column_bytes.size());
+    columns = copy;
   }
-  FieldReader reader(column_bytes, {strings.get(), strings_size}, header);
-  return AssembleEntries(reader, header, options, output);
+  FieldReader reader({columns, column_bytes.size()}, {strings, strings_size}, header, kernels,
+                     memory);
+  RowAssembler assembler(reader, kernels, scratch->program, memory, output);
+  return AssembleEntries(assembler, reader, header, options, output);
 }
 
 }  // namespace rpstore::format

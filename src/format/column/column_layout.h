@@ -40,8 +40,10 @@ enum class FieldKind : std::uint8_t {
 // Requires at most kMaxColumnRows entries.
 std::string EncodeColumnPayload(std::span<const Entry> entries);
 
+struct DecodeKernels;
+
 // Has the contract of DecodeRowPayload, but leaves empty the values that `options` do not need.
 bool DecodeColumnPayload(const BlockHeader& header, const DecodeOptions& options,
-                         DecodedEntries& output);
+                         const DecodeKernels& kernels, DecodedEntries& output);
 
 }  // namespace rpstore::format

@@ -5,6 +5,8 @@
 #include <bit>
 #include <utility>
 
+#include "format/column/decode_kernels.h"
+
 namespace rpstore::format {
 namespace {
 
@@ -39,31 +41,10 @@ void PackBatches(const std::uint64_t* values, std::size_t batch_count, std::uint
   }
 }
 
-// Clamps each packed value to `range`, which is cheaper than rejecting a larger one.
-template <std::size_t kWidth>
-void UnpackBatches(const char* bytes, std::size_t batch_count, std::uint64_t base,
-                   std::uint64_t range, std::uint64_t* values) {
-  constexpr std::uint64_t kMask = (std::uint64_t{1} << kWidth) - 1;
-  for (; batch_count > 0; --batch_count, values += kPackedBatchSize, bytes += kWidth) {
-#pragma GCC unroll 8
-    for (std::size_t index = 0; index < kPackedBatchSize; ++index) {
-      const auto word = LoadInteger<std::uint64_t>(bytes + index * kWidth / 8);
-      values[index] = base + std::min(range, word >> (index * kWidth % 8) & kMask);
-    }
-  }
+constexpr auto kBatchPackers = []<std::size_t... kWidths>(std::index_sequence<kWidths...>) {
+  return std::array{PackBatches<kWidths>...};
 }
-
-struct BatchCodec {
-  decltype(&PackBatches<0>) pack;
-  decltype(&UnpackBatches<0>) unpack;
-};
-
-template <std::size_t... kWidths>
-constexpr auto MakeBatchCodecs(std::index_sequence<kWidths...> /*widths*/) {
-  return std::array{BatchCodec{PackBatches<kWidths>, UnpackBatches<kWidths>}...};
-}
-
-constexpr auto kBatchCodecs = MakeBatchCodecs(std::make_index_sequence<kMaxIntegerBits + 1>());
+(std::make_index_sequence<kMaxIntegerBits + 1>());
 
 void PackBits(std::span<const std::uint64_t> values, std::uint64_t base, unsigned width,
               std::string& output) {
@@ -71,29 +52,24 @@ void PackBits(std::span<const std::uint64_t> values, std::uint64_t base, unsigne
   const std::size_t start = output.size();
   const std::size_t batch_count = values.size() / kPackedBatchSize;
   output.resize(start + (batch_count + 1) * width + sizeof(std::uint64_t));
-  kBatchCodecs[width].pack(values.data(), batch_count, base, &output[start]);
+  kBatchPackers[width](values.data(), batch_count, base, &output[start]);
   if (const auto rest = values.subspan(batch_count * kPackedBatchSize); !rest.empty()) {
     std::array<std::uint64_t, kPackedBatchSize> padded;
     std::fill(std::copy(rest.begin(), rest.end(), padded.begin()), padded.end(), base);
-    kBatchCodecs[width].pack(padded.data(), 1, base, &output[start + batch_count * width]);
+    kBatchPackers[width](padded.data(), 1, base, &output[start + batch_count * width]);
   }
   output.resize(start + CountPackedBytes(values.size(), width));
 }
 
+// Clamps each packed value to `range`, which is cheaper than rejecting a larger one.
 bool UnpackBits(ByteReader& reader, std::uint64_t base, std::uint64_t range, unsigned width,
-                RowSelection rows, std::uint64_t* values) {
+                RowSelection rows, const DecodeKernels& kernels, std::uint64_t* values) {
   const std::string_view bytes = reader.ReadBytes(CountPackedBytes(rows.row_count, width));
   if (reader.failed() || width > kMaxIntegerBits) return false;
-  const auto unpack = kBatchCodecs[width].unpack;
-  const std::size_t begin = rows.first / kPackedBatchSize;
-  const std::size_t end = (rows.first + rows.count) / kPackedBatchSize;
-  unpack(bytes.data() + begin * width, end - begin, base, range, values + begin * kPackedBatchSize);
-  if (end * kPackedBatchSize < rows.first + rows.count) {
-    // The input may end inside this batch.
-    std::array<char, kMaxIntegerBits + kIntegerPaddingBytes> padded{};
-    bytes.copy(padded.data(), width, end * width);
-    unpack(padded.data(), 1, base, range, values + end * kPackedBatchSize);
-  }
+  const std::size_t first_batch = rows.first / kPackedBatchSize;
+  kernels.unpack_integers(
+      bytes.data() + first_batch * width, width, base, range,
+      {values + first_batch * kPackedBatchSize, values + GetPaddedCount(rows.first + rows.count)});
   return true;
 }
 
@@ -153,26 +129,31 @@ void AppendIntegers(std::span<std::uint64_t> values, std::string& output) {
   }
 }
 
-bool ReadIntegers(ByteReader& reader, std::uint64_t limit, RowSelection rows,
-                  std::uint64_t* values) {
+std::optional<IntegerColumn> ReadIntegers(ByteReader& reader, std::uint64_t limit,
+                                          RowSelection rows, const DecodeKernels& kernels,
+                                          std::uint64_t* values) {
   const std::uint64_t minimum = reader.ReadVarint();
   const std::uint64_t range = reader.ReadVarint();
   const auto mode = static_cast<Mode>(reader.ReadByte());
-  if (minimum >= limit || range >= limit - minimum) return false;
+  if (minimum >= limit || range >= limit - minimum || mode > Mode::kDeltas) return std::nullopt;
+  const IntegerColumn column{values + rows.first, minimum, minimum + range};
   if (mode == Mode::kOffsets) {
-    return UnpackBits(reader, minimum, range, std::bit_width(range), rows, values);
+    if (!UnpackBits(reader, minimum, range, std::bit_width(range), rows, kernels, values))
+      return std::nullopt;
+    return column;
   }
   std::uint64_t offset = std::min(reader.ReadVarint(), range);
   for (std::size_t start = 0; start < rows.row_count; start += kDeltaGroupSize) {
     const unsigned width = reader.ReadByte();
     const std::size_t count = std::min(kDeltaGroupSize, rows.row_count - start);
-    if (!UnpackBits(reader, 0, range, width, {count, 0, count}, values + start)) return false;
+    if (!UnpackBits(reader, 0, range, width, {count, 0, count}, kernels, values + start))
+      return std::nullopt;
   }
   for (std::uint64_t& value : std::span(values, rows.first + rows.count)) {
     offset = std::min(offset + value, offset + value - range - 1);
     value = minimum + offset;
   }
-  return mode == Mode::kDeltas;
+  return column;
 }
 
 }  // namespace rpstore::format

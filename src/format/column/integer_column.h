@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -10,8 +11,10 @@
 // those are smaller.
 namespace rpstore::format {
 
+struct DecodeKernels;
+
 inline constexpr int kMaxIntegerBits = 56;
-// Decoding loads whole words, so this many readable bytes must follow the reader's input.
+// This many unused bytes follow the columns of a block.
 inline constexpr std::size_t kIntegerPaddingBytes = 8;
 
 // Integers are packed and unpacked in batches of eight, which fill a whole number of bytes.
@@ -30,10 +33,18 @@ struct RowSelection {
   std::size_t count = 0;
 };
 
-// Reads a column from untrusted input, and sets at least the selected elements of `values`, which
-// must have room for GetPaddedCount(rows.row_count). Returns false if the column is malformed. On
-// success every selected value is below `limit`.
-bool ReadIntegers(ByteReader& reader, std::uint64_t limit, RowSelection rows,
-                  std::uint64_t* values);
+// The selected values of a column, and bounds that all of them obey.
+struct IntegerColumn {
+  std::uint64_t* values = nullptr;
+  std::uint64_t min = 0;
+  std::uint64_t max = 0;
+};
+
+// Reads a column from untrusted input, which kKernelPaddingBytes must follow, into `values`, which
+// must have room for GetPaddedCount(rows.row_count). Returns nothing if the column is malformed, or
+// if its bounds reach `limit`.
+std::optional<IntegerColumn> ReadIntegers(ByteReader& reader, std::uint64_t limit,
+                                          RowSelection rows, const DecodeKernels& kernels,
+                                          std::uint64_t* values);
 
 }  // namespace rpstore::format

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/buffer_pool.h"
 #include "base/error.h"
 #include "runtime/network.h"
 
@@ -62,7 +63,7 @@ Status FrameReader::Consume(std::string_view bytes, std::vector<Slice>& frames) 
         return MakeStatus(StatusCode::kOutcomeUnknown, "frame of {} bytes exceeds the limit of {}",
                           frame_bytes_, kMaxFrameBytes);
       }
-      frame_ = std::make_shared_for_overwrite<char[]>(frame_bytes_);
+      frame_ = AllocatePooledBuffer(frame_bytes_);
     }
     char* destination = frame_.get() + frame_filled_;
     const std::size_t count = bytes.data() == destination

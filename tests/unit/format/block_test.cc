@@ -7,11 +7,14 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include "base/buffer_pool.h"
 #include "base/error.h"
 #include "format/block_builder.h"
 #include "format/column/decimal.h"
+#include "format/column/integer_column.h"
 #include "format/merge.h"
 #include "rpstore/limits.h"
+#include "support/kernel_comparison.h"
 
 namespace rpstore {
 namespace {
@@ -185,6 +188,82 @@ TEST(ColumnCodecTest, StructuredValuesTakeLittleMoreThanTheirRandomBits) {
   EXPECT_LT(EncodeBlock(ToEntries(versions), BlockCodec::kColumns).size(), 1000 * 8.5);
 }
 
+TEST(ColumnCodecTest, AllInstructionSetsAgreeOnIntactAndDamagedBlocks) {
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 2000; ++round) {
+    const Versions versions = DrawVersions(random, 200);
+    const std::vector<Entry> entries = ToEntries(versions);
+    const Slice block = EncodeBlock(entries, BlockCodec::kColumns);
+    BlockHeader header = ParseBlockHeader(block.view()).value();
+    std::string payload(header.payload);
+    header.payload = payload;
+    const KeyRange range{std::string(entries[random() % entries.size()].key),
+                         std::string(header.last_key)};
+    for (int damage_count = 0; damage_count < 4; ++damage_count) {
+      ASSERT_TRUE(DoKernelsAgree(header, {})) << round;
+      ASSERT_TRUE(DoKernelsAgree(header, {.range = &range})) << round;
+      payload[random() % payload.size()] ^= static_cast<char>(1 << random() % 8);
+    }
+  }
+}
+
+TEST(ColumnCodecTest, KernelsUnpackEveryWidthAlike) {
+  std::mt19937_64 random(1);
+  std::string packed(512 + format::kKernelPaddingBytes, '\0');
+  format::Alphabet alphabet;
+  for (int round = 0; round < 100; ++round) {
+    std::generate(packed.begin(), packed.end(), std::ref(random));
+    std::generate(alphabet.begin(), alphabet.end(), std::ref(random));
+    const std::size_t count = format::GetPaddedCount(random() % 72);
+    for (unsigned width = 0; width <= format::kMaxIntegerBits; ++width) {
+      const std::uint64_t range = random() % (std::uint64_t{1} << width);
+      const auto unpack = [&](const format::DecodeKernels& kernels) {
+        std::vector<std::uint64_t> values(count);
+        kernels.unpack_integers(packed.data(), width, round, range, values);
+        std::string symbols(count + format::kKernelPaddingBytes, '\0');
+        kernels.unpack_symbols(packed.data(), width % 7, alphabet, {symbols.data(), count});
+        return std::pair(values, symbols.substr(0, count));
+      };
+      for (const format::DecodeKernels* kernels : format::ListSupportedKernels())
+        ASSERT_EQ(unpack(*kernels), unpack(format::kPortableKernels)) << width;
+    }
+  }
+}
+
+TEST(ColumnCodecTest, KernelsFormatDigitsExactly) {
+  for (const format::DecodeKernels* kernels : format::ListSupportedKernels()) {
+    for (std::size_t max_digits = 1; max_digits <= 8; ++max_digits) {
+      // The rounding error of a division is greatest just below a multiple of its divisor.
+      const std::uint64_t limit = format::kPowersOfTen[max_digits];
+      std::vector<std::uint64_t> numbers;
+      for (std::uint64_t quad = 0; quad < 10'000; ++quad) {
+        for (const std::uint64_t number : {quad, quad * 10'000, quad * 10'000 + 9'999})
+          numbers.push_back(number % limit);
+      }
+      std::vector<std::uint64_t> digits = numbers;
+      kernels->format_digits(digits, max_digits);
+      for (std::size_t index = 0; index < numbers.size(); ++index)
+        ASSERT_EQ(digits[index], format::FormatEightDigits(numbers[index])) << numbers[index];
+    }
+  }
+}
+
+TEST(ColumnCodecTest, KeysThatDoNotAscendAreRejected) {
+  for (const std::string& middle : {std::string(), std::string(20, 'm')}) {
+    std::vector<std::string> keys;
+    for (int number = 0; number < 40; ++number)
+      keys.push_back(fmt::format("key{}{}{:02}", number / 10, middle, number));
+    for (const int source_index : {14, 13}) {
+      keys[15] = keys[source_index];
+      std::vector<Entry> entries;
+      for (const std::string& key : keys) entries.push_back({key, "value"});
+      const Slice block = EncodeBlock(entries, BlockCodec::kColumns);
+      ASSERT_EQ(ParseBlockHeader(block.view())->codec, BlockCodec::kColumns);
+      EXPECT_FALSE(DecodeBlock(block).has_value());
+    }
+  }
+}
+
 TEST(ColumnCodecTest, DecimalConversionsAreExact) {
   // Each half of the digits is converted independently, and takes all of its values here.
   for (std::uint32_t value = 0; value < format::kEightDigitLimit; value += 10001) {
@@ -200,6 +279,24 @@ TEST(ColumnCodecTest, DecimalConversionsAreExact) {
   for (std::uint64_t byte = 0; byte < 256; ++byte) {
     EXPECT_EQ(format::CountLeadingDigits('9' | byte << 8), byte >= '0' && byte <= '9' ? 2 : 1);
   }
+}
+
+TEST(BufferPoolTest, RecyclesABoundedAmountAndEvictsUnusedSizes) {
+  ReleaseIdleBuffers();
+  const auto allocate_and_release = [](std::size_t count, std::size_t size_bytes) {
+    std::vector<std::shared_ptr<char[]>> buffers(count);
+    for (std::shared_ptr<char[]>& buffer : buffers) buffer = AllocatePooledBuffer(size_bytes);
+  };
+  for (std::size_t size_bytes = 36'000; size_bytes < 40'000; size_bytes += 100)
+    allocate_and_release(10, size_bytes);
+  EXPECT_EQ(ReleaseIdleBuffers(), 10 * (40 << 10));
+
+  allocate_and_release(100, 1 << 20);
+  EXPECT_EQ(ReleaseIdleBuffers(), 48 << 20);
+
+  allocate_and_release(100, 1 << 20);
+  allocate_and_release(1, 64 << 10);
+  EXPECT_EQ(ReleaseIdleBuffers(), (47 << 20) + (64 << 10));
 }
 
 TEST(MergeTest, ReturnsTheNewestLiveVersionInsideEachClip) {
