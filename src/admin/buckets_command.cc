@@ -4,6 +4,7 @@
 
 #include "admin/commands.h"
 #include "cluster_report/bucket_listing.h"
+#include "cluster_report/cluster_collector.h"
 #include "protocol/json_bytes.h"
 
 namespace rpstore::admin {
@@ -12,7 +13,7 @@ namespace {
 using nlohmann::json;
 
 std::string FormatPage(const BucketPage& page, const KeyRange& requested_range,
-                       const ClusterReport& survey) {
+                       const ClusterReport& cluster) {
   json result = {{"buckets", json::array()}};
   for (const BucketStats& bucket : page.buckets) {
     json entry = {{"epoch", ToInteger(bucket.descriptor.epoch)},
@@ -21,8 +22,8 @@ std::string FormatPage(const BucketPage& page, const KeyRange& requested_range,
                   {"writes_per_second", std::llround(bucket.writes_per_second)},
                   {"in_handoff", bucket.in_handoff}};
     SetRegionFields(entry, bucket.descriptor.GetRegion());
-    const auto group = survey.groups.find(bucket.descriptor.group);
-    if (group != survey.groups.end()) entry["replicas"] = group->second.ListAddresses();
+    const auto group = cluster.groups.find(bucket.descriptor.group);
+    if (group != cluster.groups.end()) entry["replicas"] = group->second.ListAddresses();
     result["buckets"].push_back(std::move(entry));
   }
   if (page.range.high < requested_range.high) {
@@ -40,19 +41,23 @@ void RunBuckets(const InvocationPointer& invocation) {
   const Result<KeyRange> range = GetRangeFields(invocation->arguments);
   if (!range) return invocation->reply(MakeError(range.error()));
   const bool is_continued = invocation->arguments.value("continued", false);
-  CollectClusterReport(invocation->context, [=](ClusterReport result) {
-    const auto survey = std::make_shared<const ClusterReport>(std::move(result));
-    ListBucketPage(invocation->context, *survey, *range, max_count, [=](BucketPage page) {
-      // Siblings have different bounds, so the previous page may have ended inside some of them.
-      std::erase_if(page.buckets, [&](const BucketStats& bucket) {
-        return is_continued && !bucket.descriptor.slots.IsAll() &&
-               bucket.descriptor.range.low < range->low;
-      });
-      RunOnWorker(
-          invocation->context.runtime, WorkClass::kForeground,
-          [page = std::move(page), range, survey] { return FormatPage(page, *range, *survey); },
-          std::move(invocation->reply));
-    });
+  CollectClusterReport(invocation->context, [=](const ClusterReportPointer& cluster) {
+    const ListingSources sources = SelectListingSources(cluster->SelectAllGroups());
+    ListBucketPage(invocation->context, sources, *range, max_count, kReportTimeout,
+                   [=](BucketPage page) {
+                     // Siblings have different bounds, so the previous page may have ended inside
+                     // some of them.
+                     std::erase_if(page.buckets, [&](const BucketStats& bucket) {
+                       return is_continued && !bucket.descriptor.slots.IsAll() &&
+                              bucket.descriptor.range.low < range->low;
+                     });
+                     RunOnWorker(
+                         invocation->context.runtime, WorkClass::kForeground,
+                         [page = std::move(page), range, cluster] {
+                           return FormatPage(page, *range, *cluster);
+                         },
+                         std::move(invocation->reply));
+                   });
   });
 }
 

@@ -7,6 +7,7 @@
 
 #include "admin/commands.h"
 #include "base/cluster_version.h"
+#include "cluster_report/cluster_collector.h"
 #include "group/retained_copy_files.h"
 #include "protocol/json_bytes.h"
 #include "runtime/address.h"
@@ -51,18 +52,18 @@ json DescribeCopy(const RetainedCopy& copy, const NodeInfo& node) {
           {"ranges", std::move(ranges)}};
 }
 
-wire::NodeReportRequest MakeListingRequest() {
-  wire::NodeReportRequest request;
-  request.set_lists_retained_copies(true);
-  return request;
+CollectionOptions MakeListingOptions() {
+  CollectionOptions options;
+  options.request.set_lists_retained_copies(true);
+  return options;
 }
 
 // Compatibility with 0.6.0: it retains copies too, but reports none.
-std::set<std::string> ListPreviousReleaseHosts(const ClusterReport& survey) {
+std::set<std::string> ListPreviousReleaseHosts(const ClusterReport& cluster) {
   std::set<std::string> hosts;
-  for (const auto& [node, report] : survey.reports) {
+  for (const auto& [node, report] : cluster.reports) {
     if (ClusterVersion{report.supported_cluster_version()} < kLatestClusterVersion) {
-      hosts.emplace(GetHostAddress(survey.nodes.at(node).peer.address));
+      hosts.emplace(GetHostAddress(cluster.nodes.at(node).peer.address));
     }
   }
   return hosts;
@@ -87,34 +88,34 @@ void SendDeletions(const InvocationPointer& invocation, const std::vector<NodeCo
 
 }  // namespace
 
-void AddRetainedCopies(const ClusterReport& survey, std::size_t max_count, json& result) {
+void AddRetainedCopies(const ClusterReport& cluster, std::size_t max_count, json& result) {
   json& entries = result["retained_copies"] = json::array();
   std::size_t key_bytes = 0;
-  for (const auto& [node, copy] : ListReportedCopies(survey.reports)) {
+  for (const auto& [node, copy] : ListReportedCopies(cluster.reports)) {
     if (entries.size() == max_count || key_bytes > kMaxListedKeyBytes) break;
     for (const KeyRange& range : copy.ranges) key_bytes += range.low.size() + range.high.size();
-    entries.push_back(DescribeCopy(copy, survey.nodes.at(node)));
+    entries.push_back(DescribeCopy(copy, cluster.nodes.at(node)));
   }
   std::uint64_t count = 0;
-  for (const auto& [node, report] : survey.reports) count += report.retained_copy_count();
+  for (const auto& [node, report] : cluster.reports) count += report.retained_copy_count();
   result["retained_copy_count"] = count;
 }
 
 void RunCopiesList(const InvocationPointer& invocation) {
-  const auto reply = [invocation](const ClusterReport& survey) {
-    json result = {{"silent_nodes", ListUnresponsiveHosts(invocation->context.membership, survey)},
-                   {"previous_release_nodes", ListPreviousReleaseHosts(survey)}};
-    AddRetainedCopies(survey, kMaxListedCopies, result);
+  const auto reply = [invocation](const ClusterReportPointer& cluster) {
+    json result = {{"silent_nodes", cluster->ListUnresponsiveHosts()},
+                   {"previous_release_nodes", ListPreviousReleaseHosts(*cluster)}};
+    AddRetainedCopies(*cluster, kMaxListedCopies, result);
     invocation->reply(FormatJson(result));
   };
-  CollectClusterReport(invocation->context, reply, MakeListingRequest());
+  CollectClusterReport(invocation->context, reply, MakeListingOptions());
 }
 
 void RunCopiesDelete(const InvocationPointer& invocation) {
   const auto names = invocation->arguments.value("names", std::set<std::string>());
   const std::string reason = invocation->arguments.value("reason", "");
-  const auto delete_copies = [invocation, names, reason](const ClusterReport& survey) {
-    std::vector<NodeCopy> copies = ListReportedCopies(survey.reports);
+  const auto delete_copies = [invocation, names, reason](const ClusterReportPointer& cluster) {
+    std::vector<NodeCopy> copies = ListReportedCopies(cluster->reports);
     std::erase_if(copies, [&](const NodeCopy& entry) {
       return !names.contains(entry.copy.name) && GetCopyReasonName(entry.copy.reason) != reason;
     });
@@ -131,7 +132,7 @@ void RunCopiesDelete(const InvocationPointer& invocation) {
     if (copies.empty()) return invocation->reply(FormatJson({{"deleted", json::array()}}));
     SendDeletions(invocation, copies);
   };
-  CollectClusterReport(invocation->context, delete_copies, MakeListingRequest());
+  CollectClusterReport(invocation->context, delete_copies, MakeListingOptions());
 }
 
 }  // namespace rpstore::admin

@@ -10,8 +10,8 @@ namespace rpstore::admin {
 inline constexpr std::size_t kMaxSummarizedCopies = 100;
 
 // Sets "retained_copies" in `result` to at most `max_count` copies, and "retained_copy_count" to
-// the number of all. Those that may hold lost writes come first. Needs a survey with
+// the number of all. Those that may hold lost writes come first. Needs a report with
 // `lists_retained_copies`.
-void AddRetainedCopies(const ClusterReport& survey, std::size_t max_count, nlohmann::json& result);
+void AddRetainedCopies(const ClusterReport& cluster, std::size_t max_count, nlohmann::json& result);
 
 }  // namespace rpstore::admin

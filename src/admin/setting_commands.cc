@@ -1,6 +1,6 @@
 #include "admin/commands.h"
 #include "admin/seed_suggestion.h"
-#include "cluster_report/cluster_report.h"
+#include "cluster_report/cluster_collector.h"
 #include "settings/retention_check.h"
 #include "settings/setting_change.h"
 
@@ -17,13 +17,14 @@ Result<SettingValues> ReadSettings(const Invocation& invocation) {
   return values;
 }
 
-// An empty `cutoff` is taken from a survey.
+// An empty `cutoff` is taken from a report.
 void ReplyWithSettings(const InvocationPointer& invocation, const std::string& cutoff = "") {
   const ClusterSettings& settings = invocation->context.membership.settings();
   if (settings.retention && cutoff.empty()) {
-    return CollectClusterReport(invocation->context, [invocation](const ClusterReport& survey) {
-      ReplyWithSettings(invocation, FormatRetentionCutoff(survey));
-    });
+    return CollectClusterReport(invocation->context,
+                                [invocation](const ClusterReportPointer& cluster) {
+                                  ReplyWithSettings(invocation, FormatRetentionCutoff(*cluster));
+                                });
   }
   SettingValues values = settings.ListValues();
   if (settings.retention) values["retention-cutoff"] = cutoff;

@@ -12,8 +12,8 @@
 #include "admin/status_problems.h"
 #include "base/upgrade.h"
 #include "cluster_report/busiest_keys.h"
+#include "cluster_report/cluster_collector.h"
 #include "cluster_report/lease_quorum.h"
-#include "cluster_report/recovery_node.h"
 #include "cluster_report/unavailable_ranges.h"
 #include "index/page_directory.h"
 #include "placement/unconfirmed_nodes.h"
@@ -39,10 +39,10 @@ void AddToField(json& object, const char* name, std::uint64_t amount) {
 
 // Returns the zone of most of the group's voters, or null. Names that differ only by case probably
 // denote one zone.
-json FindMajorityZone(const ClusterReport& survey, const GroupRoute& route) {
+json FindMajorityZone(const ClusterReport& cluster, const GroupRoute& route) {
   std::map<std::string, std::size_t> voter_counts;
   for (const Peer& member : route.members) {
-    const std::string& zone = survey.nodes.at(member.id).zone;
+    const std::string& zone = cluster.nodes.at(member.id).zone;
     if (!zone.empty() && 2 * ++voter_counts[absl::AsciiStrToLower(zone)] > route.members.size()) {
       return zone;
     }
@@ -50,7 +50,7 @@ json FindMajorityZone(const ClusterReport& survey, const GroupRoute& route) {
   return nullptr;
 }
 
-void AddGroups(const ClusterReport& survey, json& status) {
+void AddGroups(const ClusterReport& cluster, json& status) {
   const auto add_totals = [&status](const wire::ReplicaReport& replica) {
     AddToField(status, "buckets", replica.bucket_count());
     AddToField(status, "splits", replica.splits());
@@ -61,11 +61,11 @@ void AddGroups(const ClusterReport& survey, json& status) {
     AddToField(status, "writes_per_second", std::llround(replica.writes_per_second()));
   };
   add_totals({});
-  status["groups"] = survey.groups.size();
+  status["groups"] = cluster.groups.size();
   status["groups_unavailable"] = status["groups_under_replicated"] = 0;
   status["groups_with_zone_majority"] = 0;
   json& entries = status["group_details"] = json::array();
-  for (const auto& [id, group] : survey.groups) {
+  for (const auto& [id, group] : cluster.groups) {
     const wire::ReplicaReport& best = group.GetBestReplica();
     add_totals(best);
     AddToField(status, "groups_unavailable", group.IsAvailable() ? 0 : 1);
@@ -74,8 +74,9 @@ void AddGroups(const ClusterReport& survey, json& status) {
                        {"replicas", group.ListAddresses()},
                        {"term", ToInteger(group.route.term)},
                        {"available", group.IsAvailable()},
+                       {"state", GetQuorumStateName(group.state)},
                        {"under_replicated", group.IsUnderReplicated()},
-                       {"majority_zone", FindMajorityZone(survey, group.route)},
+                       {"majority_zone", FindMajorityZone(cluster, group.route)},
                        {"changing_members", best.changing_members()},
                        {"expiry_suspended", best.is_expiry_suspended()},
                        {"waiting_for", group.IsAvailable() ? "" : group.DescribeWait()},
@@ -131,11 +132,11 @@ void AddEventLoop(const wire::NodeReport& report, std::size_t membership_count, 
 }
 
 // To an operator a node is a process, so the event loops of one host share an entry.
-void AddNodes(const ClusterReport& survey, json& status) {
+void AddNodes(const ClusterReport& cluster, json& status) {
   std::map<NodeId, std::size_t> membership_counts;
   std::map<NodeId, std::size_t> stall_counts;
   std::map<NodeId, std::size_t> unhealthy_counts;
-  for (const auto& [id, group] : survey.groups) {
+  for (const auto& [id, group] : cluster.groups) {
     for (const std::uint64_t node : group.GetBestReplica().stalled_members())
       ++stall_counts[NodeId{node}];
     for (const Peer& member : group.route.members) {
@@ -144,13 +145,10 @@ void AddNodes(const ClusterReport& survey, json& status) {
     }
   }
   std::map<std::pair<std::string_view, HostId>, json> hosts;
-  for (const auto& [id, node] : survey.nodes) {
-    const auto report = survey.reports.find(id);
-    const bool up = report != survey.reports.end();
-    const bool has_departed =
-        !up && membership_counts[id] == 0 &&
-        (node.mode >= NodeMode::kRemoved || IsNodeSuperseded(survey.nodes, node));
-    if (has_departed) continue;
+  for (const auto& [id, node] : cluster.nodes) {
+    const auto report = cluster.reports.find(id);
+    const bool up = report != cluster.reports.end();
+    if (IsLost(cluster.GetNodeState(id)) && membership_counts[id] == 0) continue;
     const std::string_view address = GetHostAddress(node.peer.address);
     json& host = hosts[{address, node.host}];
     host.update({{"id", FormatHexId(node.host)},
@@ -194,7 +192,7 @@ void SummarizeNodes(json& status) {
 }
 
 // Only the largest zone can have half of the hosts.
-void MarkZoneNeededForLeases(const ClusterReport& survey, json& zones) {
+void MarkZoneNeededForLeases(const ClusterReport& cluster, json& zones) {
   const auto largest = std::ranges::max_element(zones, {}, [](const json& zone) {
     return zone.value("nodes_up", 0) + zone.value("nodes_down", 0);
   });
@@ -202,13 +200,13 @@ void MarkZoneNeededForLeases(const ClusterReport& survey, json& zones) {
     const auto is_in_zone = [name = zone.value("zone", "")](const NodeInfo& node) {
       return node.zone == name;
     };
-    zone["needed_for_leases"] = &zone == &*largest && WouldLeasesExpire(survey, is_in_zone);
+    zone["needed_for_leases"] = &zone == &*largest && WouldLeasesExpire(cluster, is_in_zone);
   }
 }
 
-json ListDuplicateNodes(const ClusterReport& survey) {
+json ListDuplicateNodes(const ClusterReport& cluster) {
   json entries = json::array();
-  for (const auto& [id, report] : survey.reports) {
+  for (const auto& [id, report] : cluster.reports) {
     if (report.duplicate_addresses().empty()) continue;
     entries.push_back({{"id", FormatHexId(id)}, {"addresses", report.duplicate_addresses()}});
   }
@@ -216,10 +214,10 @@ json ListDuplicateNodes(const ClusterReport& survey) {
 }
 
 // One entry per process. The id of a host names all its event loops.
-json ListUnconfirmedNodes(const Membership& membership, const ClusterReport& survey) {
+json ListUnconfirmedNodes(const Membership& membership, const ClusterReport& cluster) {
   std::set<std::pair<std::string, std::string>> addresses_by_previous_id;
   for (const auto& [node, predecessor] : placement::ListUnconfirmedNodes(membership)) {
-    if (!survey.reports.contains(node.peer.id) || survey.reports.contains(predecessor.peer.id)) {
+    if (!cluster.reports.contains(node.peer.id) || cluster.reports.contains(predecessor.peer.id)) {
       continue;
     }
     const std::string previous_id = predecessor.host == node.host ? FormatHexId(predecessor.peer.id)
@@ -233,9 +231,9 @@ json ListUnconfirmedNodes(const Membership& membership, const ClusterReport& sur
   return entries;
 }
 
-std::set<std::string> ListForeignAddresses(const ClusterReport& survey) {
+std::set<std::string> ListForeignAddresses(const ClusterReport& cluster) {
   std::set<std::string> addresses;
-  for (const auto& [id, report] : survey.reports) {
+  for (const auto& [id, report] : cluster.reports) {
     for (const std::string& address : report.foreign_addresses()) {
       addresses.emplace(GetHostAddress(address));
     }
@@ -243,7 +241,7 @@ std::set<std::string> ListForeignAddresses(const ClusterReport& survey) {
   return addresses;
 }
 
-json DescribeCluster(const Membership& membership, const ClusterReport& survey) {
+json DescribeCluster(const Membership& membership, const ClusterReport& cluster) {
   json status = {{"initialized", membership.cluster_id() != ClusterId{}},
                  {"cluster_id", FormatHexId(membership.cluster_id())},
                  {"cluster_version", GetClusterVersionName(membership.version_gate().version())},
@@ -251,31 +249,33 @@ json DescribeCluster(const Membership& membership, const ClusterReport& survey) 
                  {"index_pages", membership.page_bounds().size()},
                  {"index_page_holders", PageDirectory(membership).GetHolderCount()},
                  {"settings", membership.settings().ListValues()},
-                 {"retention_cutoff", FormatRetentionCutoff(survey)}};
+                 {"retention_cutoff", FormatRetentionCutoff(cluster)}};
   AddSuggestedSeeds(membership, status);
   AddSuspendedRetention(membership, status);
-  AddNodes(survey, status);
-  status["duplicate_nodes"] = ListDuplicateNodes(survey);
-  status["unconfirmed_nodes"] = ListUnconfirmedNodes(membership, survey);
-  status["foreign_addresses"] = ListForeignAddresses(survey);
+  AddNodes(cluster, status);
+  status["duplicate_nodes"] = ListDuplicateNodes(cluster);
+  status["unconfirmed_nodes"] = ListUnconfirmedNodes(membership, cluster);
+  status["foreign_addresses"] = ListForeignAddresses(cluster);
   SummarizeNodes(status);
-  MarkZoneNeededForLeases(survey, status["zones"]);
-  AddGroups(survey, status);
-  AddRetainedCopies(survey, kMaxSummarizedCopies, status);
-  status["busiest_routes"] = ListBusiestRoutes(survey);
-  status["busiest_ranges"] = ListBusiestRanges(survey);
+  MarkZoneNeededForLeases(cluster, status["zones"]);
+  AddGroups(cluster, status);
+  AddRetainedCopies(cluster, kMaxSummarizedCopies, status);
+  status["busiest_routes"] = ListBusiestRoutes(cluster);
+  status["busiest_ranges"] = ListBusiestRanges(cluster);
   return status;
 }
 
 // With the argument "search_start_key", OwnershipMonitor continues a search for ownerless keys that
 // stopped at a limit. Only then does the result have "next_search_start_key".
-void ReplyWithStatus(const InvocationPointer& invocation, ClusterReport survey) {
+void ReplyWithStatus(const InvocationPointer& invocation, ClusterReportPointer cluster) {
   const auto start_key = GetBytesField(invocation->arguments, "search_start_key");
   if (!start_key) return invocation->reply(MakeError(start_key.error()));
   // The confirmation of a withheld range and `repair` wait for these groups too.
-  if (HasWithheldRange(survey) || HasOwnerlessKeys(survey)) AddUnlistedGroups(survey);
+  if (cluster->HasWithheldRange() || cluster->completeness.keys == KeyCoverage::kOwnerlessKeys) {
+    cluster = IncludeUnlistedGroups(std::move(cluster));
+  }
   auto reply = [invocation, is_resumable = start_key->has_value(),
-                status = DescribeCluster(invocation->context.membership, survey)](
+                status = DescribeCluster(invocation->context.membership, *cluster)](
                    const UnavailableRanges& found) mutable {
     status["unavailable_ranges"] = found.ranges;
     status["unavailable_ranges_complete"] = found.complete;
@@ -284,8 +284,7 @@ void ReplyWithStatus(const InvocationPointer& invocation, ClusterReport survey) 
     status["problems"] = ListProblems(status);
     invocation->reply(FormatJson(status));
   };
-  FindUnavailableOrOwnerlessRanges(invocation, std::move(survey), start_key->value_or(""),
-                                   std::move(reply));
+  FindUnavailableOrOwnerlessRanges(invocation, *cluster, start_key->value_or(""), std::move(reply));
 }
 
 }  // namespace
@@ -296,10 +295,11 @@ void RunStatus(const InvocationPointer& invocation) {
   request.set_lists_busiest(true);
   request.set_lists_retained_copies(true);
   request.set_computes_bounds_digest(true);
-  CollectClusterReport(
-      invocation->context,
-      [invocation](ClusterReport survey) { ReplyWithStatus(invocation, std::move(survey)); },
-      request);
+  CollectClusterReport(invocation->context,
+                       [invocation](ClusterReportPointer cluster) {
+                         ReplyWithStatus(invocation, std::move(cluster));
+                       },
+                       {.request = request});
 }
 
 }  // namespace rpstore::admin

@@ -1,7 +1,9 @@
-// `rpstore upgrade finalize`. Each survey both asks the nodes to save a stage and reads their saved
-// stages, so the command keeps no state of its own, and a repetition continues where it stopped.
+// `rpstore upgrade finalize`. Each round of requests both asks the nodes to save a stage and reads
+// their saved stages, so the command keeps no state of its own, and a repetition continues where it
+// stopped.
 
 #include "admin/commands.h"
+#include "cluster_report/cluster_collector.h"
 #include "cluster_report/node_report.h"
 #include "settings/upgrade_plan.h"
 
@@ -11,7 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 200ms;
-// A survey that starts later could delay the reply past the caller's timeout.
+// A round that starts later could delay the reply past the caller's timeout.
 constexpr Duration kMinRemainingTime = 2s;
 
 void ReplyWithFailure(Invocation& invocation, const std::string& cause) {
@@ -23,28 +25,30 @@ void ReplyWithFailure(Invocation& invocation, const std::string& cause) {
   invocation.reply(MakeError(StatusCode::kUnavailable, "{}: {}", outcome, cause));
 }
 
-void RunSurvey(const InvocationPointer& invocation, UpgradeStage requested_stage);
+void RequestStage(const InvocationPointer& invocation, UpgradeStage requested_stage);
 
-void HandleSurvey(const InvocationPointer& invocation, UpgradeStage previous_stage,
-                  const ClusterReport& survey) {
+void HandleReport(const InvocationPointer& invocation, UpgradeStage previous_stage,
+                  const ClusterReport& cluster) {
   const NodeContext& context = invocation->context;
   const Result<UpgradeStep> step =
-      PlanUpgradeStep(survey, ComputeNodeListDigest(context.membership));
+      PlanUpgradeStep(cluster, ComputeNodeListDigest(context.membership));
   if (!step) return ReplyWithFailure(*invocation, step.error().message());
   if (step->pending_cause.empty()) {
     return invocation->reply(
         FormatJson({{"cluster_version", GetClusterVersionName(kLatestClusterVersion)},
                     {"changed", invocation->has_mutated}}));
   }
-  if (step->requested_stage > previous_stage) return RunSurvey(invocation, step->requested_stage);
+  if (step->requested_stage > previous_stage)
+    return RequestStage(invocation, step->requested_stage);
   if (context.runtime.Now() + kMinRemainingTime >= invocation->deadline) {
     return ReplyWithFailure(*invocation, step->pending_cause);
   }
-  invocation->ScheduleStep(
-      kPollInterval, [invocation, stage = step->requested_stage] { RunSurvey(invocation, stage); });
+  invocation->ScheduleStep(kPollInterval, [invocation, stage = step->requested_stage] {
+    RequestStage(invocation, stage);
+  });
 }
 
-void RunSurvey(const InvocationPointer& invocation, UpgradeStage requested_stage) {
+void RequestStage(const InvocationPointer& invocation, UpgradeStage requested_stage) {
   if (requested_stage != UpgradeStage::kReversible) {
     if (const Status status = invocation->BeginMutation(); !status.ok()) {
       return invocation->reply(MakeError(status));
@@ -55,18 +59,17 @@ void RunSurvey(const InvocationPointer& invocation, UpgradeStage requested_stage
   }
   wire::NodeReportRequest request;
   request.set_upgrade_stage(ToInteger(requested_stage));
-  CollectClusterReport(
-      invocation->context,
-      [invocation, requested_stage](const ClusterReport& survey) {
-        HandleSurvey(invocation, requested_stage, survey);
-      },
-      request);
+  CollectClusterReport(invocation->context,
+                       [invocation, requested_stage](const ClusterReportPointer& cluster) {
+                         HandleReport(invocation, requested_stage, *cluster);
+                       },
+                       {.request = request});
 }
 
 }  // namespace
 
 void RunUpgradeFinalize(const InvocationPointer& invocation) {
-  RunSurvey(invocation, UpgradeStage::kReversible);
+  RequestStage(invocation, UpgradeStage::kReversible);
 }
 
 }  // namespace rpstore::admin

@@ -10,6 +10,7 @@
 
 #include "admin/commands.h"
 #include "cluster_report/bucket_listing.h"
+#include "cluster_report/cluster_collector.h"
 #include "protocol/frame.h"
 #include "routing/coverage_set.h"
 
@@ -28,8 +29,8 @@ class Verification : public std::enable_shared_from_this<Verification> {
       : invocation_(std::move(invocation)), context_(invocation_->context) {}
 
   void Start() {
-    SurveyThen({}, [this] {
-      for (const auto& [id, group] : survey_.groups) next_round_groups_[id] = {};
+    ScheduleCollection({}, [this] {
+      for (const auto& [id, group] : cluster_->groups) next_round_groups_[id] = {};
       StartHashRound();
     });
   }
@@ -41,14 +42,15 @@ class Verification : public std::enable_shared_from_this<Verification> {
     int polls_without_hash = 0;
   };
 
-  void SurveyThen(Duration delay, Task next_step) {
-    auto on_survey = [self = shared_from_this(),
-                      next_step = std::move(next_step)](ClusterReport survey) mutable {
-      self->survey_ = std::move(survey);
+  void ScheduleCollection(Duration delay, Task next_step) {
+    auto on_report = [self = shared_from_this(),
+                      next_step = std::move(next_step)](ClusterReportPointer cluster) mutable {
+      self->cluster_ = std::move(cluster);
       next_step();
     };
-    invocation_->ScheduleStep(delay, [this, on_survey = std::move(on_survey)]() mutable {
-      if (!ReplyIfExpired()) CollectClusterReport(context_, std::move(on_survey), hash_request_);
+    invocation_->ScheduleStep(delay, [this, on_report = std::move(on_report)]() mutable {
+      if (!ReplyIfExpired())
+        CollectClusterReport(context_, std::move(on_report), {.request = hash_request_});
     });
   }
 
@@ -69,18 +71,19 @@ class Verification : public std::enable_shared_from_this<Verification> {
 
   void CheckHashes() {
     for (auto entry = unchecked_groups_.begin(); entry != unchecked_groups_.end();) {
-      const auto group = survey_.groups.find(entry->first);  // Absent if it retired meanwhile.
+      const auto group = cluster_->groups.find(entry->first);  // Absent if it retired meanwhile.
       const bool checked =
-          group == survey_.groups.end() || CheckGroup(group->second, entry->second);
+          group == cluster_->groups.end() || CheckGroup(group->second, entry->second);
       entry = checked ? unchecked_groups_.erase(entry) : std::next(entry);
     }
-    if (!unchecked_groups_.empty()) return SurveyThen(kPollInterval, [this] { CheckHashes(); });
+    if (!unchecked_groups_.empty())
+      return ScheduleCollection(kPollInterval, [this] { CheckHashes(); });
     if (next_round_groups_.empty()) return CheckTiling();
     // A replica keeps only its latest hashes, so concurrent runs must back off for any to finish.
     max_round_delay_ = std::min(2 * max_round_delay_, kMaxRoundDelay);
     const Duration delay(context_.runtime.random()() % max_round_delay_.count());
-    SurveyThen(std::min(delay, invocation_->deadline - context_.runtime.Now()),
-               [this] { StartHashRound(); });
+    ScheduleCollection(std::min(delay, invocation_->deadline - context_.runtime.Now()),
+                       [this] { StartHashRound(); });
   }
 
   // Returns whether this round is finished with `group`.
@@ -139,7 +142,8 @@ class Verification : public std::enable_shared_from_this<Verification> {
   void CheckTiling() {
     if (unchecked_ranges_.empty()) return FinishPass();
     if (ReplyIfExpired()) return;
-    ListBucketPage(context_, survey_, unchecked_ranges_.front(), kMaxBucketsPerPage,
+    ListBucketPage(context_, SelectListingSources(cluster_->SelectAllGroups()),
+                   unchecked_ranges_.front(), kMaxBucketsPerPage, kReportTimeout,
                    [self = shared_from_this()](const BucketPage& page) {
                      self->CheckPage(page);
                      self->invocation_->ScheduleStep({}, [self] { self->CheckTiling(); });
@@ -166,14 +170,14 @@ class Verification : public std::enable_shared_from_this<Verification> {
     }
     if (is_last_pass) return Reply();
     absl::c_move(suspected.ListCovered(KeyRange::All()), std::back_inserter(unchecked_ranges_));
-    SurveyThen(kPollInterval, [this] { CheckTiling(); });
+    ScheduleCollection(kPollInterval, [this] { CheckTiling(); });
   }
 
   void Reply() {
     constexpr std::size_t kMaxListedProblems = 1000;
     problems_.resize(std::min(problems_.size(), kMaxListedProblems));
     invocation_->reply(FormatJson({{"ok", problems_.empty()},
-                                   {"groups", survey_.groups.size()},
+                                   {"groups", cluster_->groups.size()},
                                    {"buckets", bucket_count_},
                                    {"problems", problems_}}));
   }
@@ -181,7 +185,7 @@ class Verification : public std::enable_shared_from_this<Verification> {
   const InvocationPointer invocation_;
   const NodeContext& context_;
   wire::NodeReportRequest hash_request_;
-  ClusterReport survey_;
+  ClusterReportPointer cluster_ = std::make_shared<ClusterReport>();
   std::map<GroupId, GroupProgress> unchecked_groups_;
   std::map<GroupId, GroupProgress> next_round_groups_;
   std::deque<KeyRange> unchecked_ranges_ = {KeyRange::All()};

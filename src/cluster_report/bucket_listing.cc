@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster_report/report_collection.h"
 #include "routing/coverage_set.h"
 #include "routing/wire_conversion.h"
 
@@ -15,13 +16,13 @@ std::size_t GetBucketQuota(std::size_t max_count, std::size_t group_count) {
   return std::min(max_count, 64 + 4 * max_count / group_count);
 }
 
-BucketPage AssemblePage(KeyRange range, std::size_t max_count,
+BucketPage AssemblePage(KeyRange range, std::size_t max_count, std::set<GroupId> missing_groups,
                         const std::map<NodeId, wire::NodeReport>& reports) {
   std::vector<BucketStats> buckets;
-  std::size_t group_count = 0;
+
   for (const auto& [node, report] : reports) {
-    group_count += report.replicas_size();
     for (const wire::ReplicaReport& replica : report.replicas()) {
+      missing_groups.erase(GroupId{replica.route().group()});
       for (const wire::BucketReport& bucket : replica.buckets()) {
         KeyRegion region = ParseRegion(bucket.range());
         buckets.push_back({.descriptor = {std::move(region.range), Epoch{bucket.epoch()},
@@ -46,7 +47,7 @@ BucketPage AssemblePage(KeyRange range, std::size_t max_count,
     range.high = std::min(range.high, buckets[max_count - 1].descriptor.range.high);
     std::erase_if(buckets, is_past_page);
   }
-  return {std::move(range), std::move(buckets), group_count};
+  return {std::move(range), std::move(buckets), std::move(missing_groups)};
 }
 
 }  // namespace
@@ -71,20 +72,34 @@ std::vector<KeyRegion> BucketPage::FindOverlaps() const {
   return overlaps.ListCoveredRegions({range});
 }
 
-void ListBucketPage(const NodeContext& context, const ClusterReport& survey, const KeyRange& range,
-                    std::size_t max_count, Callback<BucketPage> done) {
+ListingSources SelectListingSources(const GroupSelection& groups) {
+  ListingSources sources;
+  for (const auto& [id, group] : groups) {
+    std::vector<NodeId>& nodes = sources[id];
+    for (const wire::ReplicaReport& replica : group->replicas)
+      nodes.push_back(NodeId{replica.node()});
+  }
+  return sources;
+}
+
+void ListBucketPage(const NodeContext& context, const ListingSources& sources,
+                    const KeyRange& range, std::size_t max_count, Duration timeout,
+                    Callback<BucketPage> done) {
   std::map<NodeId, wire::NodeReportRequest> requests;
-  for (const auto& [id, group] : survey.groups) {
-    if (group.replicas.empty()) continue;
-    wire::NodeReportRequest& request = requests[NodeId{group.GetBestReplica().node()}];
+  std::set<GroupId> groups;
+  for (const auto& [id, nodes] : sources) {
+    groups.insert(id);
+    if (nodes.empty()) continue;
+    wire::NodeReportRequest& request = requests[nodes.front()];
     request.add_groups(ToInteger(id));
     ToWire(range, *request.mutable_bucket_range());
-    request.set_max_buckets(GetBucketQuota(max_count, survey.groups.size()));
+    request.set_max_buckets(GetBucketQuota(max_count, sources.size()));
   }
-  CollectReports(context, requests,
-                 [range, max_count, done = std::move(done)](const auto& reports) mutable {
-                   done(AssemblePage(range, max_count, reports));
-                 });
+  auto assemble = [range, max_count, groups = std::move(groups),
+                   done = std::move(done)](const auto& reports) mutable {
+    done(AssemblePage(range, max_count, std::move(groups), reports));
+  };
+  CollectReports(context, requests, std::move(assemble), timeout);
 }
 
 }  // namespace rpstore

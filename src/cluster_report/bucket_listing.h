@@ -1,10 +1,15 @@
 #pragma once
 
+#include <map>
+#include <set>
 #include <vector>
 
+#include "bucket/bucket_group.h"
 #include "cluster_report/cluster_report.h"
 
 namespace rpstore {
+
+struct NodeContext;
 
 inline constexpr std::size_t kMaxBucketsPerPage = 10000;
 
@@ -13,16 +18,22 @@ inline constexpr std::size_t kMaxBucketsPerPage = 10000;
 struct BucketPage {
   KeyRange range;
   std::vector<BucketStats> buckets;
-  std::size_t group_count = 0;  // The groups that answered.
+  std::set<GroupId> missing_groups;  // Those whose source did not list them.
 
   // These return the parts of `range` that no bucket covers, or that several do.
   std::vector<KeyRegion> FindGaps() const;
   std::vector<KeyRegion> FindOverlaps() const;
 };
 
-// Lists about `max_count` buckets from the best replica of each group. The page covers a prefix of
+// For each group, the nodes that can list its buckets, the most current first.
+using ListingSources = std::map<GroupId, std::vector<NodeId>>;
+
+ListingSources SelectListingSources(const GroupSelection& groups);
+
+// Lists about `max_count` buckets from the first source of each group. The page covers a prefix of
 // `range` that is not empty. `done` may run inline.
-void ListBucketPage(const NodeContext& context, const ClusterReport& survey, const KeyRange& range,
-                    std::size_t max_count, Callback<BucketPage> done);
+void ListBucketPage(const NodeContext& context, const ListingSources& sources,
+                    const KeyRange& range, std::size_t max_count, Duration timeout,
+                    Callback<BucketPage> done);
 
 }  // namespace rpstore

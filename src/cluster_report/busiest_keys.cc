@@ -6,6 +6,7 @@
 #include <cmath>
 #include <map>
 
+#include "bucket/bucket_host.h"
 #include "protocol/json_bytes.h"
 #include "routing/wire_conversion.h"
 #include "rpstore/key_codec.h"
@@ -43,9 +44,9 @@ std::map<std::string, double> MeasureRouteRates(const BucketGroup& group) {
   return rates;
 }
 
-void AddAddresses(const ClusterReport& survey, GroupId id, json& addresses) {
-  const auto group = survey.groups.find(id);
-  if (group == survey.groups.end()) return;
+void AddAddresses(const ClusterReport& cluster, GroupId id, json& addresses) {
+  const auto group = cluster.groups.find(id);
+  if (group == cluster.groups.end()) return;
   for (const std::string& address : group->second.ListAddresses()) {
     if (!absl::c_linear_search(addresses, json(address))) addresses.push_back(address);
   }
@@ -80,9 +81,9 @@ void ReportBusiest(const BucketHost& buckets, wire::NodeReport& report) {
   }
 }
 
-json ListBusiestRanges(const ClusterReport& survey) {
+json ListBusiestRanges(const ClusterReport& cluster) {
   std::map<std::pair<GroupId, std::string>, BucketStats> totals;
-  for (const auto& [node, report] : survey.reports) {
+  for (const auto& [node, report] : cluster.reports) {
     for (const wire::BucketRates& rates : report.busiest_buckets()) {
       const BucketDescriptor bucket = FromWire(rates.bucket());
       BucketStats& total = totals[{bucket.group, bucket.range.low}];
@@ -102,15 +103,15 @@ json ListBusiestRanges(const ClusterReport& survey) {
                        {"reads_per_second", std::llround(total.reads_per_second)},
                        {"nodes", json::array()}});
     SetRegionFields(entries.back(), total.descriptor.GetRegion());
-    AddAddresses(survey, total.descriptor.group, entries.back()["nodes"]);
+    AddAddresses(cluster, total.descriptor.group, entries.back()["nodes"]);
   }
   return entries;
 }
 
-json ListBusiestRoutes(const ClusterReport& survey) {
+json ListBusiestRoutes(const ClusterReport& cluster) {
   std::map<std::string, double> totals;
   std::map<std::string, std::multimap<double, GroupId, std::greater<>>> groups;
-  for (const auto& [node, report] : survey.reports) {
+  for (const auto& [node, report] : cluster.reports) {
     for (const wire::RouteRate& rate : report.busiest_routes()) {
       totals[rate.route()] += rate.writes_per_second();
       groups[rate.route()].emplace(rate.writes_per_second(), GroupId{rate.group()});
@@ -125,7 +126,7 @@ json ListBusiestRoutes(const ClusterReport& survey) {
                        {"nodes", json::array()}});
     SetBytesField(entries.back(), "route", route);
     for (const auto& group : groups[route]) {
-      AddAddresses(survey, group.second, entries.back()["nodes"]);
+      AddAddresses(cluster, group.second, entries.back()["nodes"]);
     }
   }
   return entries;

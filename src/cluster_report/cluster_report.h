@@ -1,13 +1,17 @@
+// The state of a cluster as operator commands see it. classification.h builds it, and
+// cluster_collector.h collects its input. Nothing here performs I/O.
 #pragma once
 
 #include <map>
 #include <memory>
 #include <set>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/error.h"
-#include "cluster_report/report_collection.h"
+#include "cluster_report/node_report.pb.h"
+#include "membership/membership.h"
 
 namespace rpstore {
 
@@ -22,97 +26,148 @@ std::string FormatHexId(Id id) {
 inline std::string DescribeNode(const Peer& node) {
   return fmt::format("node {} at {}", FormatHexId(node.id), node.address);
 }
+std::vector<std::string> DescribeNodes(const std::vector<NodeInfo>& nodes);
+
+enum class NodeState : std::uint8_t {
+  kResponsive,
+  kExiting,  // Answered, but was declared dead. Its replicas count in no group.
+  // The other states are those of a node that did not answer.
+  kUnresponsive,  // May be running.
+  kRestartable,   // Was removed or superseded, but would serve again with its disk.
+  kDead,
+};
+
+constexpr bool IsLost(NodeState state) {
+  return state == NodeState::kRestartable || state == NodeState::kDead;
+}
+constexpr bool MayReturn(NodeState state) {
+  return state == NodeState::kUnresponsive || state == NodeState::kRestartable;
+}
+
+// The first state that applies.
+enum class QuorumState : std::uint8_t {
+  kAvailable,  // A leader answered, and hears from a quorum.
+  // Every possible voter is lost, or has reported that it has no replica. If the route is outdated,
+  // unresponsive hosts may still hold replicas.
+  kOrphaned,
+  kAwaitsForcedRecovery,  // See GroupReport::blocking_dead_voter.
+  kAwaitsVoters,          // At most half of the voters answered.
+  kElecting,              // All voters answered, or a verified majority did.
+  // A majority answered, but a reboot has left too few of them verified.
+  kAwaitsRestartConfirmation,
+};
+
+// Returns the name of `state` in the result of `status`.
+std::string_view GetQuorumStateName(QuorumState state);
 
 // One group, as reported by those of its voters that answered.
 struct GroupReport {
-  GroupRoute route;
-  // The most current first: a leader with a quorum, then by applied index.
-  std::vector<wire::ReplicaReport> replicas;
-  // The learners, the former members, and the replicas whose state is closed.
-  std::vector<wire::ReplicaReport> other_replicas;
-  // The members of `route`, and the voters in the logs of replicas that have no leader.
-  std::set<NodeId> possible_voters;
-  std::map<NodeId, HostId> voter_hosts;  // Includes the members of `route`.
-  // The replica from which a forced recovery loses the least, or zero.
-  NodeId recovery_node{};
-  NodeId blocking_dead_voter{};  // See FindBlockingDeadVoter.
-  bool has_had_leader = false;   // According to a replica in any role.
-
   // Returns the first of `replicas`, or an empty report.
   const wire::ReplicaReport& GetBestReplica() const;
   const wire::ReplicaReport* FindReplica(NodeId node) const;
   // Returns the voters' addresses, leader first.
   std::vector<std::string> ListAddresses() const;
-  bool IsAvailable() const;
+  bool IsAvailable() const { return state == QuorumState::kAvailable; }
   // Whether `node` answered, is verified and intact, and is not lagging.
   bool IsHealthy(NodeId node) const;
   // Whether the healthy voters run on fewer than three hosts.
   bool IsUnderReplicated() const;
-  // Says what an unavailable group waits for.
-  std::string DescribeWait() const;
+  // Names the missing voters, or else returns `fallback`, or else what the best replica waits for.
+  // For display only.
+  std::string DescribeWait(std::string_view fallback = "") const;
+
+  GroupRoute route;
+  QuorumState state = QuorumState::kAwaitsVoters;
+  // The most current first: a leader with a quorum, then by applied index.
+  std::vector<wire::ReplicaReport> replicas;
+  // The learners, the former members, and the replicas whose state is closed.
+  std::vector<wire::ReplicaReport> other_replicas;
+  // The members of `route`, and the voters in the logs of replicas that have no leader.
+  NodeSet possible_voters;
+  std::map<NodeId, HostId> voter_hosts;  // Includes the members of `route`.
+  // The replica from which a forced recovery loses the least, or zero.
+  NodeId recovery_node{};
+  // A dead voter, if the group stays unavailable until a replica is nominated. Otherwise zero.
+  NodeId blocking_dead_voter{};
+  bool has_had_leader = false;  // According to a replica in any role.
+};
+
+// A subset of the groups of a ClusterReport, which must outlive it.
+using GroupSelection = std::map<GroupId, const GroupReport*>;
+
+// Whether every group has a replica on a node that answered.
+enum class HostCoverage : std::uint8_t {
+  kComplete,
+  kCompleteByRemovalRecord,  // See removal_record.h.
+  kHostsUnresponsive,
+  kNodeListsDiffer,
+};
+
+// Whether every key has an owner among the available groups.
+enum class KeyCoverage : std::uint8_t {
+  kComplete,
+  // An unavailable group or a handoff may explain a gap, or the request asked for no bounds.
+  kUndetermined,
+  kOwnerlessKeys,
+};
+
+// Group routes are not saved, so a node that has restarted knows only the groups of the nodes that
+// answer. Nothing may be concluded from the absence of a group unless one of two proofs holds.
+struct Completeness {
+  HostCoverage hosts = HostCoverage::kHostsUnresponsive;
+  KeyCoverage keys = KeyCoverage::kUndetermined;
+  // Ok if no group outside ClusterReport::groups can own a key: `keys` is kComplete, or `hosts` is
+  // and no group is unlisted. Otherwise kUnavailable, with the first defect of the second proof.
+  Status status{StatusCode::kUnavailable, "no node was asked"};
 };
 
 // The gossiped view joined with a fresh report from every node that answered. The reports are not
-// one atomic snapshot.
+// one atomic snapshot. Its users get it as a ClusterReportPointer, so none can alter it.
 struct ClusterReport {
+  // These two require that `node` is among `nodes` or `forgotten_nodes`.
+  const NodeInfo& GetNode(NodeId node) const;
+  NodeState GetNodeState(NodeId node) const { return node_states.at(node); }
+  // Returns the nodes for whose state IsLost is true.
+  std::vector<NodeInfo> ListLostNodes() const;
+  std::vector<NodeInfo> ListNodes(NodeState state) const;
+  // These two return one address per host. Hosts that last ran at one address may return at
+  // different ones, so each counts.
+  std::multiset<std::string> ListUnresponsiveHosts(const NodeSet& excluded_nodes = {}) const;
+  std::multiset<std::string> ListHostsThatMayReturn() const;
+
+  GroupSelection SelectAllGroups() const;
+  GroupSelection SelectAvailableGroups() const;
+  bool HasWithheldRange() const;
+
+  // Includes the possible voters that gossip does not list.
   std::map<NodeId, NodeInfo> nodes;
+  // The removed and superseded nodes that gossip has dropped. Some may also be in `nodes`.
+  std::map<NodeId, NodeInfo> forgotten_nodes;
+  std::map<NodeId, NodeState> node_states;
+  NodeSet unknown_voters;  // Those of `nodes` that gossip neither lists nor has forgotten.
   std::map<NodeId, wire::NodeReport> reports;
-  std::map<GroupId, GroupReport> groups;  // Excludes retired groups.
+
+  std::map<GroupId, GroupReport> groups;
   // The other groups that a node holds: gossip has no route, and no voter reports a leader or a
-  // bucket. Such a group is being founded, is a leftover, or has lost its voters. Its route is
+  // bucket. Such a group is being bootstrapped, is obsolete, or has lost its voters. Its route is
   // empty unless a replica has reported one.
   std::map<GroupId, GroupReport> unlisted_groups;
+  // Those that a report or the removal record names, and whose last generation gossip has retired.
+  std::set<GroupId> retired_groups;
+
+  // Of the collecting node. See ComputeNodeListDigest and ComputeDeadNodesDigest.
+  std::uint64_t node_list_digest = 0;
+  std::uint64_t dead_nodes_digest = 0;
+  Completeness completeness;
 };
 
-// Sends `request` to every node.
-void CollectClusterReport(const NodeContext& context, Callback<ClusterReport> done,
-                          const wire::NodeReportRequest& request = {});
+using ClusterReportPointer = std::shared_ptr<const ClusterReport>;
 
-// Returns whether gossip has a retirement of `group`, and no replica reports a later generation.
-bool IsGroupRetired(const Membership& membership, const ClusterReport& survey, GroupId group);
+// Returns `cluster` with those unlisted groups among its `groups` that have had a leader. Its
+// `completeness` does not change.
+ClusterReportPointer IncludeUnlistedGroups(ClusterReportPointer cluster);
+
 // Returns whether `replica` leads and hears from a quorum.
 bool HasQuorum(const wire::ReplicaReport& replica);
-bool MayBeVoter(const GroupRoute& route, const wire::ReplicaReport& replica);
-// Returns the groups that have a possible voter among `nodes`.
-std::vector<const GroupReport*> FindGroupsOn(const ClusterReport& survey, const NodeSet& nodes);
-
-// Moves the unlisted groups that have had a leader and have a reporting replica to `groups`.
-void AddUnlistedGroups(ClusterReport& survey);
-// Returns ok if every member that answered lists the same nodes as this one.
-Status CheckNodeListsAgree(const Membership& membership, const ClusterReport& survey);
-// Returns ok if the nodes that answered prove that the cluster has no group but `survey.groups`.
-// A quorum needs two hosts, so one may be silent, unless two hosts were declared dead and the
-// caller does not know that their groups are listed.
-Status CheckEveryGroupIsListed(const Membership& membership, const ClusterReport& survey,
-                               bool lists_groups_of_dead_nodes = false);
-// Returns whether the buckets of the available groups tile the key space. False during some steps
-// of a handoff. Needs a survey with `computes_bounds_digest`.
-bool DoBoundsDigestsCoverKeySpace(const ClusterReport& survey);
-
-// Returns whether `node` did not answer, and was removed or has lost its address to another node.
-bool IsNodeLost(const Membership& membership, const ClusterReport& survey, NodeId node);
-// Returns whether `node` did not answer and was not declared dead. Even if it was removed or
-// superseded, it would serve again with its disk.
-bool MayNodeReturn(const Membership& membership, const ClusterReport& survey, NodeId node);
-// Returns whether every possible voter of `group` is lost or has reported that it has no replica.
-// If the route is outdated, silent hosts may still hold replicas.
-bool IsRouteOrphaned(const Membership& membership, const ClusterReport& survey,
-                     const GroupReport& group);
-// Returns the lost nodes, and those that gossip has forgotten. After a restart of all nodes, their
-// disks may hold a group that no running node knows. So no range gets an owner without a handoff
-// while they could form a quorum.
-std::vector<NodeInfo> ListDepartedNodes(const Membership& membership, const ClusterReport& survey);
-// Returns those of them that may return.
-std::vector<NodeInfo> ListRestartableNodes(const Membership& membership,
-                                           const ClusterReport& survey);
-std::vector<std::string> DescribeNodes(const std::vector<NodeInfo>& nodes);
-// Returns the addresses of the hosts that did not answer but may be running. Hosts that last
-// ran at one address may return at different ones, so each counts.
-std::multiset<std::string> ListUnresponsiveHosts(const Membership& membership,
-                                                 const ClusterReport& survey,
-                                                 const std::set<NodeId>& excluded_nodes = {});
-// Returns the silent hosts, and those of the departed nodes that may return with a group.
-std::multiset<std::string> ListHostsThatMayReturn(const Membership& membership,
-                                                  const ClusterReport& survey);
 
 }  // namespace rpstore

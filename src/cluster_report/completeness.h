@@ -1,21 +1,28 @@
+// The rules by which a ClusterReport has every group. spec/survey.pml is their model.
 #pragma once
 
 #include "cluster_report/cluster_report.h"
-#include "node_context/invocation.h"
 
-namespace rpstore::admin {
+namespace rpstore {
 
-// Runs CollectClusterReport, and passes ok as the status if the survey is complete: no group that
-// is missing from its `groups` can own a key. Otherwise the status is kUnavailable and names the
-// cause, and `groups` also has the `unlisted_groups` of which a replica has reported.
-//
-// Group routes are not saved, so a node that has restarted knows only the groups of the nodes that
-// answer. A command must not conclude anything from the absence of a group in an incomplete survey.
-//
-// A survey is complete if the buckets of its available groups cover the key space, or if
-// CheckEveryGroupIsListed passes. In the second case it may have unavailable groups.
-void SurveyAndCheckCompleteness(const InvocationPointer& invocation,
-                                Callback<const ClusterReport&, const Status&> done,
-                                wire::NodeReportRequest request = {});
+// Requires the other fields of `cluster`, whose reports answer `request`. The keys are
+// kUndetermined unless that has `computes_bounds_digest` and `lists_handoffs`.
+Completeness AssessCompleteness(const ClusterReport& cluster,
+                                const wire::NodeReportRequest& request,
+                                const RemovalRecordEntry& removal_record);
 
-}  // namespace rpstore::admin
+// Returns ok if every member that answered has `node_list_digest`.
+Status CheckNodeListsAgree(const ClusterReport& cluster, std::uint64_t node_list_digest);
+
+// Returns ok if `cluster`, with its unlisted groups, has every group that may store a withheld
+// range, and no dead node can serve one.
+Status CheckAllowsConfirmation(const ClusterReport& cluster);
+
+// Returns whether the buckets of `available_groups` tile the key space. False during some steps of
+// a handoff. Needs reports with `computes_bounds_digest`.
+bool DoBoundsDigestsCoverKeySpace(const GroupSelection& available_groups);
+
+// Such a target may become the owner of a key at any moment.
+bool HasHandoffToUnknownGroup(const ClusterReport& cluster);
+
+}  // namespace rpstore

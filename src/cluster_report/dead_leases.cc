@@ -1,6 +1,7 @@
 #include "cluster_report/dead_leases.h"
 
 #include "lease/membership_lease.h"
+#include "node_context/node_context.h"
 
 namespace rpstore {
 namespace {
@@ -14,14 +15,24 @@ wire::NodeReport::LeaseState GetLeaseState(const MembershipLease& lease) {
 }  // namespace
 
 // Node ids are random.
-std::uint64_t ComputeDeadNodesDigest(const Membership& membership, const NodeSet& further_nodes) {
+std::uint64_t ComputeDeadNodesDigest(const Membership& membership) {
   std::uint64_t digest = 0;
   const auto add_if_dead = [&](NodeId node) {
-    if (membership.GetNodeMode(node) >= NodeMode::kDead || further_nodes.contains(node))
-      digest += ToInteger(node);
+    if (membership.GetNodeMode(node) >= NodeMode::kDead) digest += ToInteger(node);
   };
   for (const auto& [id, node] : membership.nodes()) add_if_dead(id);
   for (const NodeInfo& node : membership.ListForgottenNodes()) add_if_dead(node.peer.id);
+  return digest;
+}
+
+std::uint64_t ComputeDeadNodesDigest(const ClusterReport& cluster, const NodeSet& further_nodes) {
+  std::uint64_t digest = cluster.dead_nodes_digest;
+  for (const NodeId node : further_nodes) {
+    const NodeState state = cluster.GetNodeState(node);
+    if (state != NodeState::kDead && state != NodeState::kExiting &&
+        !cluster.unknown_voters.contains(node))
+      digest += ToInteger(node);
+  }
   return digest;
 }
 
@@ -44,19 +55,18 @@ void DescribeLease(const NodeContext& context, const wire::NodeReportRequest& re
   }
 }
 
-Status CheckDeadLeasesHaveExpired(const Membership& membership, const ClusterReport& survey) {
-  const std::uint64_t digest = ComputeDeadNodesDigest(membership);
+Status CheckDeadLeasesHaveExpired(const ClusterReport& cluster, std::uint64_t dead_nodes_digest) {
   std::uint32_t max_time_ms = 0;
-  for (const auto& [id, report] : survey.reports) {
-    if (membership.GetNodeMode(id) >= NodeMode::kDead) continue;  // It is about to exit.
-    if (report.has_dead_nodes_digest() && report.dead_nodes_digest() != digest) {
+  for (const auto& [id, report] : cluster.reports) {
+    if (cluster.GetNodeState(id) == NodeState::kExiting) continue;
+    if (report.has_dead_nodes_digest() && report.dead_nodes_digest() != dead_nodes_digest) {
       return MakeStatus(StatusCode::kUnavailable, "{} knows other dead nodes than this node does",
-                        DescribeNode(survey.nodes.at(id).peer));
+                        DescribeNode(cluster.nodes.at(id).peer));
     }
     max_time_ms = std::max(max_time_ms, report.dead_lease_time_ms());
   }
   // A node that has just restarted reports a time whether or not any node is dead.
-  if (digest == 0 || max_time_ms == 0) return Status::Ok();
+  if (dead_nodes_digest == 0 || max_time_ms == 0) return Status::Ok();
   return MakeStatus(
       StatusCode::kUnavailable, "the membership lease of a dead node may last another {} s",
       std::chrono::ceil<std::chrono::seconds>(std::chrono::milliseconds(max_time_ms)).count());

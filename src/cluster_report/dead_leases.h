@@ -4,19 +4,23 @@
 
 namespace rpstore {
 
-// Identifies the known nodes that are dead or among `further_nodes`. Zero if there are none.
-std::uint64_t ComputeDeadNodesDigest(const Membership& membership,
-                                     const NodeSet& further_nodes = {});
+struct NodeContext;
+
+// Identifies the known nodes that are dead. Zero if there are none.
+std::uint64_t ComputeDeadNodesDigest(const Membership& membership);
+// Returns the digest of the collecting node once `further_nodes` are dead too.
+std::uint64_t ComputeDeadNodesDigest(const ClusterReport& cluster, const NodeSet& further_nodes);
 
 // Sets the fields of `report` that describe the node's membership lease and its grants.
 void DescribeLease(const NodeContext& context, const wire::NodeReportRequest& request,
                    wire::NodeReport& report);
 
-// Returns ok if no dead node can rely on a grant of a node that answered. If `survey` has
-// `computes_dead_nodes_digest`, those nodes also know of every removal, so that this stays true.
+// Returns ok if no dead node can rely on a grant of a node that answered. If `cluster` has
+// `computes_dead_nodes_digest`, those nodes also know of every removal in `dead_nodes_digest`, so
+// that this stays true.
 //
-// A lease needs at least two grants, so one silent host cannot sustain that of one dead host. With
-// more dead hosts, all others must answer, or have saved the removal a kGrantLifetime ago.
-Status CheckDeadLeasesHaveExpired(const Membership& membership, const ClusterReport& survey);
+// A lease needs at least two grants, so one unresponsive host cannot sustain that of one dead host.
+// With more dead hosts, all others must answer, or have saved the removal a kGrantLifetime ago.
+Status CheckDeadLeasesHaveExpired(const ClusterReport& cluster, std::uint64_t dead_nodes_digest);
 
 }  // namespace rpstore

@@ -8,13 +8,13 @@ namespace rpstore {
 
 // Returns whether some node would lose its membership lease without the nodes for which
 // `is_stopped` is true. It counts the hosts that are in a group, as every node soon does.
-bool WouldLeasesExpire(const ClusterReport& survey,
+bool WouldLeasesExpire(const ClusterReport& cluster,
                        absl::FunctionRef<bool(const NodeInfo&)> is_stopped);
 
 // Returns whether a node that holds its lease could not renew it without the nodes for which
 // `is_stopped` is true, given the hosts that it counts now. Those include a lost host until the
 // renewal that follows its rebuild, and a stop that prevents this renewal would leave it counted.
-bool WouldNextRenewalFail(const ClusterReport& survey,
+bool WouldNextRenewalFail(const ClusterReport& cluster,
                           absl::FunctionRef<bool(const NodeInfo&)> is_stopped);
 
 }  // namespace rpstore

@@ -13,16 +13,17 @@ namespace rpstore::admin {
 namespace {
 
 constexpr std::size_t kMaxRanges = 5000;
-// A handoff that began after the survey leaves a gap for less than this.
+// A handoff that began after the report leaves a gap for less than this.
 constexpr Duration kRecheckDelay = std::chrono::milliseconds(200);
 
-bool IsOpenAtSource(const ClusterReport& survey, const wire::HandoffReport& incoming) {
-  const auto source = survey.groups.find(GroupId{incoming.source()});
-  if (source == survey.groups.end()) return false;
-  return absl::c_any_of(source->second.GetBestReplica().open_handoffs(), [&](const auto& outgoing) {
-    return outgoing.source() == incoming.source() && outgoing.attempt() == incoming.attempt() &&
-           !outgoing.aborted();
-  });
+bool IsOpenAtSource(const GroupSelection& groups, const wire::HandoffReport& incoming) {
+  const auto source = groups.find(GroupId{incoming.source()});
+  if (source == groups.end()) return false;
+  return absl::c_any_of(source->second->GetBestReplica().open_handoffs(),
+                        [&](const auto& outgoing) {
+                          return outgoing.source() == incoming.source() &&
+                                 outgoing.attempt() == incoming.attempt() && !outgoing.aborted();
+                        });
 }
 
 class SearchRun : public std::enable_shared_from_this<SearchRun> {
@@ -31,7 +32,8 @@ class SearchRun : public std::enable_shared_from_this<SearchRun> {
       : invocation_(std::move(invocation)), search_(std::move(search)), done_(std::move(done)) {}
 
   void ListPage(const KeyRange& range, bool is_recheck) {
-    ListBucketPage(invocation_->context, search_.survey, range, kMaxBucketsPerPage,
+    ListBucketPage(invocation_->context, search_.sources, range, kMaxBucketsPerPage,
+                   search_.page_timeout,
                    [self = shared_from_this(), is_recheck](const BucketPage& page) {
                      self->HandlePage(page, is_recheck);
                    });
@@ -39,8 +41,12 @@ class SearchRun : public std::enable_shared_from_this<SearchRun> {
 
  private:
   void HandlePage(const BucketPage& page, bool is_recheck) {
+    if (search_.replaces_sources && ReplaceSources(page.missing_groups)) {
+      invocation_->context.runtime.HitProbe("admin.listing_source_replaced");
+      return ListPage(page.range, is_recheck);
+    }
     UnavailableRanges& found = search_.found;
-    if (search_.confirms_gaps && page.group_count != search_.survey.groups.size()) {
+    if (search_.confirms_gaps && !page.missing_groups.empty()) {
       found.MarkIncomplete(page.range.low);
       return done_(std::move(found));
     }
@@ -63,6 +69,18 @@ class SearchRun : public std::enable_shared_from_this<SearchRun> {
       return done_(std::move(found));
     }
     ListPage({page.range.high, GetEndKey()}, /*is_recheck=*/false);
+  }
+
+  // Returns whether one of `groups` has a further source.
+  bool ReplaceSources(const std::set<GroupId>& groups) {
+    bool has_replaced = false;
+    for (const GroupId group : groups) {
+      std::vector<NodeId>& nodes = search_.sources.at(group);
+      if (nodes.size() < 2) continue;
+      nodes.erase(nodes.begin());
+      has_replaced = true;
+    }
+    return has_replaced;
   }
 
   void AppendRanges(const BucketPage& page, const std::vector<KeyRegion>& gaps) {
@@ -114,11 +132,11 @@ void UnavailableRanges::MarkIncomplete(const std::string& key) {
   if (std::exchange(complete, false) || key < first_omitted_key) first_omitted_key = key;
 }
 
-CoverageSet CollectMovingRanges(const ClusterReport& survey) {
+CoverageSet CollectMovingRanges(const GroupSelection& groups) {
   CoverageSet ranges;
-  for (const auto& [id, group] : survey.groups) {
-    for (const wire::HandoffReport& handoff : group.GetBestReplica().open_handoffs()) {
-      if (handoff.prepared() && IsOpenAtSource(survey, handoff)) {
+  for (const auto& [id, group] : groups) {
+    for (const wire::HandoffReport& handoff : group->GetBestReplica().open_handoffs()) {
+      if (handoff.prepared() && IsOpenAtSource(groups, handoff)) {
         const KeyRegion region = ParseRegion(handoff.range());
         ranges.Add(region.range, region.slots);
       }

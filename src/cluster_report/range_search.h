@@ -4,7 +4,9 @@
 #include <string>
 #include <vector>
 
+#include "cluster_report/bucket_listing.h"
 #include "cluster_report/cluster_report.h"
+#include "cluster_report/report_collection.h"
 #include "node_context/invocation.h"
 #include "routing/coverage_set.h"
 
@@ -32,7 +34,7 @@ struct UnavailableRanges {
 };
 
 struct RangeSearch {
-  ClusterReport survey;  // The groups whose buckets are listed.
+  ListingSources sources;
   // The groups to report, and what each waits for. Group zero stands for the gaps of the listing.
   std::map<GroupId, std::string> waits;
   UnavailableRanges found;
@@ -40,13 +42,16 @@ struct RangeSearch {
   // Reports a gap only if every group answers, and a second listing has the gap too.
   bool confirms_gaps = false;
   bool stops_at_first_range = false;
-  std::string start_key;  // Buckets below it are not listed.
-  Duration time_limit = std::chrono::seconds(1);
+  // Lists a page again if a source did not answer, from the next source of its group.
+  bool replaces_sources = false;
+  std::string start_key;                          // Buckets below it are not listed.
+  Duration time_limit = std::chrono::seconds(1);  // For the start of a page.
+  Duration page_timeout = kReportTimeout;
 };
 
-// Returns the prepared ranges of the handoffs that two groups of `survey` have in progress. Such a
+// Returns the prepared ranges of the handoffs that two of `groups` have in progress. Such a
 // range has no owner between its source's Commit and its target's Activate.
-CoverageSet CollectMovingRanges(const ClusterReport& survey);
+CoverageSet CollectMovingRanges(const GroupSelection& groups);
 
 // Lists the buckets in key order, and appends to `search.found`. `done` may run inline.
 void RunRangeSearch(const InvocationPointer& invocation, RangeSearch search,

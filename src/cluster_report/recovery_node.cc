@@ -76,31 +76,4 @@ bool IsAtRisk(const GroupReport& group) {
          (!group.IsAvailable() && group.possible_voters.size() > group.route.members.size());
 }
 
-NodeId FindBlockingDeadVoter(const Membership& membership, const GroupReport& group) {
-  const wire::ReplicaReport* replica = FindAnyReplica(group, group.recovery_node);
-  if (group.IsAvailable() || replica == nullptr || replica->starts_recovery() || !IsAtRisk(group)) {
-    return {};
-  }
-  for (const NodeId voter : group.possible_voters) {
-    if (membership.GetNodeMode(voter) >= NodeMode::kDead) return voter;
-  }
-  return {};
-}
-
-bool HasWithheldRange(const ClusterReport& survey) {
-  return absl::c_any_of(survey.groups, [](const auto& entry) {
-    return !entry.second.GetBestReplica().withheld().empty();
-  });
-}
-
-bool HasOwnerlessKeys(const ClusterReport& survey) {
-  const auto explains_gap = [](const auto& entry) {
-    // An aborted handoff moves nothing, and stays open for good if its target never started.
-    return !entry.second.IsAvailable() ||
-           !absl::c_all_of(entry.second.GetBestReplica().open_handoffs(),
-                           std::mem_fn(&wire::HandoffReport::aborted));
-  };
-  return !DoBoundsDigestsCoverKeySpace(survey) && absl::c_none_of(survey.groups, explains_gap);
-}
-
 }  // namespace rpstore

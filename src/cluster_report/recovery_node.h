@@ -19,11 +19,5 @@ NodeId SelectRecoveryNode(const GroupReport& group);
 bool HasConfirmedLeader(const GroupReport& group);
 // Returns whether the voters that answered may lack an acknowledged write.
 bool IsAtRisk(const GroupReport& group);
-// Returns a dead voter of `group` if it stays unavailable until a replica is nominated, or zero.
-NodeId FindBlockingDeadVoter(const Membership& membership, const GroupReport& group);
-bool HasWithheldRange(const ClusterReport& survey);
-// Returns whether the buckets leave a gap that no unavailable group or handoff explains. Needs a
-// survey with `computes_bounds_digest` and `lists_handoffs`.
-bool HasOwnerlessKeys(const ClusterReport& survey);
 
 }  // namespace rpstore

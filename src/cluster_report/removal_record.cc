@@ -9,60 +9,61 @@
 namespace rpstore {
 namespace {
 
-const GroupReport* FindAvailableGroup(const ClusterReport& survey, GroupId id) {
-  const auto group = survey.groups.find(id);
-  return group != survey.groups.end() && group->second.IsAvailable() ? &group->second : nullptr;
-}
-
-bool DoesRecordExcuseOneHost(const Membership& membership, const ClusterReport& survey) {
-  const RemovalRecordEntry entry = membership.GetRemovalRecord();
-  // A silent host cannot report its grants, but has made none to a dead node since the record.
-  wire::RemovalRecord record;
-  if (entry.age < kGrantLifetime || !record.ParseFromString(entry.bytes) ||
-      record.dead_nodes_digest() != ComputeDeadNodesDigest(membership)) {
-    return false;
-  }
-  return absl::c_all_of(record.groups(), [&](std::uint64_t id) {
-    return FindAvailableGroup(survey, GroupId{id}) != nullptr ||
-           IsGroupRetired(membership, survey, GroupId{id});
-  });
+const GroupReport* FindAvailableGroup(const ClusterReport& cluster, GroupId id) {
+  const auto group = cluster.groups.find(id);
+  return group != cluster.groups.end() && group->second.IsAvailable() ? &group->second : nullptr;
 }
 
 }  // namespace
 
-std::optional<std::string> MakeRemovalRecord(const Membership& membership,
-                                             const ClusterReport& survey, const NodeSet& nodes) {
+std::optional<std::string> MakeRemovalRecord(const ClusterReport& cluster, const NodeSet& nodes) {
   const auto is_dead = [&](NodeId node) {
-    return nodes.contains(node) || membership.GetNodeMode(node) >= NodeMode::kDead;
+    return nodes.contains(node) || cluster.nodes.at(node).mode >= NodeMode::kDead;
   };
   const auto is_named = [&](const NodeInfo& node) { return nodes.contains(node.peer.id); };
-  if (!ListUnresponsiveHosts(membership, survey, nodes).empty() ||
-      !absl::c_all_of(ListRestartableNodes(membership, survey), is_named)) {
+  if (!cluster.ListUnresponsiveHosts(nodes).empty() ||
+      !absl::c_all_of(cluster.ListNodes(NodeState::kRestartable), is_named)) {
     return std::nullopt;
   }
-  const std::uint64_t digest = ComputeDeadNodesDigest(membership);
+
   std::set<GroupId> groups;
-  for (const auto& [node, report] : survey.reports) {
+  for (const auto& [node, report] : cluster.reports) {
     if (is_dead(node)) continue;
     // A node that has not finalized the upgrade, or has not joined, reports no digest.
-    if (!report.has_dead_nodes_digest() || report.dead_nodes_digest() != digest)
+    if (!report.has_dead_nodes_digest() || report.dead_nodes_digest() != cluster.dead_nodes_digest)
       return std::nullopt;
     for (const std::uint64_t id : report.held_groups()) {
-      const GroupReport* group = FindAvailableGroup(survey, GroupId{id});
+      const GroupReport* group = FindAvailableGroup(cluster, GroupId{id});
       if (group == nullptr || absl::c_any_of(group->possible_voters, is_dead))
         groups.insert(GroupId{id});
     }
   }
   wire::RemovalRecord record;
-  record.set_dead_nodes_digest(ComputeDeadNodesDigest(membership, nodes));
+  record.set_dead_nodes_digest(ComputeDeadNodesDigest(cluster, nodes));
   for (const GroupId group : groups) record.add_groups(ToInteger(group));
   return record.SerializeAsString();
 }
 
-Status CheckSurveyAllowsConfirmation(const Membership& membership, const ClusterReport& survey) {
-  RP_RETURN_IF_ERROR(
-      CheckEveryGroupIsListed(membership, survey, DoesRecordExcuseOneHost(membership, survey)));
-  return CheckDeadLeasesHaveExpired(membership, survey);
+std::set<GroupId> ListRecordedGroups(const RemovalRecordEntry& entry) {
+  std::set<GroupId> groups;
+  if (wire::RemovalRecord record; record.ParseFromString(entry.bytes)) {
+    for (const std::uint64_t id : record.groups()) groups.insert(GroupId{id});
+  }
+  return groups;
+}
+
+bool DoesRecordExcuseOneHost(const ClusterReport& cluster, const RemovalRecordEntry& entry) {
+  // An unresponsive host cannot report its grants, but has made none to a dead node since the
+  // record.
+  wire::RemovalRecord record;
+  if (entry.age < kGrantLifetime || !record.ParseFromString(entry.bytes) ||
+      record.dead_nodes_digest() != cluster.dead_nodes_digest) {
+    return false;
+  }
+  return absl::c_all_of(record.groups(), [&](std::uint64_t id) {
+    return FindAvailableGroup(cluster, GroupId{id}) != nullptr ||
+           cluster.retired_groups.contains(GroupId{id});
+  });
 }
 
 }  // namespace rpstore

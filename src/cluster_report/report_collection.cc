@@ -1,5 +1,6 @@
 #include "cluster_report/report_collection.h"
 
+#include <algorithm>
 #include <iterator>
 #include <memory>
 #include <set>
@@ -11,8 +12,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kReportTimeout = 2s;
-// Gossip is only a hint, so a node that it calls down is asked too, but delays the survey less.
+// Gossip is only a hint, so a node that it calls down is asked too, but delays the report less.
 constexpr Duration kDownNodeReportTimeout = 250ms;
 constexpr Duration kRelayInterval = 400ms;
 
@@ -24,15 +24,17 @@ Lane SelectLane(const wire::NodeReportRequest& request) {
 // Owned by its pending calls.
 class ReportCollection : public std::enable_shared_from_this<ReportCollection> {
  public:
-  ReportCollection(const NodeContext& context, Callback<std::map<NodeId, wire::NodeReport>> done)
-      : context_(context), done_(std::move(done)) {}
+  ReportCollection(const NodeContext& context, Duration timeout,
+                   Callback<std::map<NodeId, wire::NodeReport>> done)
+      : context_(context), timeout_(timeout), done_(std::move(done)) {}
 
   void SendRequests(const std::map<NodeId, wire::NodeReportRequest>& requests) {
     for (const auto& [id, request] : requests) {
       const auto node = context_.membership.nodes().find(id);
       if (node == context_.membership.nodes().end()) continue;
       pending_[id].request = request;
-      CallNode(id, node->second.peer, node->second.up ? kReportTimeout : kDownNodeReportTimeout);
+      CallNode(id, node->second.peer,
+               node->second.up ? timeout_ : std::min(timeout_, kDownNodeReportTimeout));
     }
     FinishIfComplete();
   }
@@ -127,8 +129,9 @@ class ReportCollection : public std::enable_shared_from_this<ReportCollection> {
   }
 
   const NodeContext& context_;
+  const Duration timeout_;
   Callback<std::map<NodeId, wire::NodeReport>> done_;
-  const TimePoint deadline_ = context_.runtime.Now() + kReportTimeout;
+  const TimePoint deadline_ = context_.runtime.Now() + timeout_;
   std::map<NodeId, PendingReport> pending_;
   std::map<NodeId, wire::NodeReport> reports_;
   // The nodes that have replied directly. A node whose own report was relayed is no usable relay.
@@ -142,8 +145,8 @@ class ReportCollection : public std::enable_shared_from_this<ReportCollection> {
 
 void CollectReports(const NodeContext& context,
                     const std::map<NodeId, wire::NodeReportRequest>& requests,
-                    Callback<std::map<NodeId, wire::NodeReport>> done) {
-  std::make_shared<ReportCollection>(context, std::move(done))->SendRequests(requests);
+                    Callback<std::map<NodeId, wire::NodeReport>> done, Duration timeout) {
+  std::make_shared<ReportCollection>(context, timeout, std::move(done))->SendRequests(requests);
 }
 
 void RelayReportRequest(const NodeContext& context, wire::NodeReportRequest request,

@@ -7,12 +7,15 @@
 
 namespace rpstore {
 
-// Sends each node its request, and passes the replies that arrive within two seconds to `done`.
+inline constexpr Duration kReportTimeout = std::chrono::seconds(2);
+
+// Sends each node its request, and passes the replies that arrive within `timeout` to `done`.
 // A node that is slow to reply is also asked through nodes that already have a connection to it, so
 // that a slow first packet or one broken link does not make it look down.
 void CollectReports(const NodeContext& context,
                     const std::map<NodeId, wire::NodeReportRequest>& requests,
-                    Callback<std::map<NodeId, wire::NodeReport>> done);
+                    Callback<std::map<NodeId, wire::NodeReport>> done,
+                    Duration timeout = kReportTimeout);
 
 // Passes `request` to the node that its relay_to field names, and that node's reply to `token`.
 void RelayReportRequest(const NodeContext& context, wire::NodeReportRequest request,

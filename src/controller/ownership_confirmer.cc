@@ -7,8 +7,8 @@
 #include <utility>
 
 #include "base/planted_bug.h"
-#include "cluster_report/cluster_report.h"
-#include "cluster_report/removal_record.h"
+#include "cluster_report/cluster_collector.h"
+#include "cluster_report/completeness.h"
 #include "routing/coverage_set.h"
 #include "routing/wire_conversion.h"
 
@@ -18,22 +18,20 @@ namespace {
 // Bounds a request, and each list of a resolution.
 constexpr int kMaxRangesPerAttempt = 256;
 
-// Leaves in `survey` the groups that have a replica, in any role or state: it may hold a newer
-// copy, or serve one later. Fails unless they are all available, and no further group can exist.
-Status SelectLiveGroups(const Membership& membership, ClusterReport& survey) {
-  AddUnlistedGroups(survey);
-  survey.unlisted_groups.clear();  // They have never had a leader, or have no readable replica.
-  RP_RETURN_IF_ERROR(CheckSurveyAllowsConfirmation(membership, survey));
-  std::erase_if(survey.groups, [&](const auto& entry) {
-    return entry.second.recovery_node == NodeId{} &&
-           IsRouteOrphaned(membership, survey, entry.second);
-  });
-  for (const auto& [id, group] : survey.groups) {
-    if (group.IsAvailable()) continue;
-    return MakeStatus(StatusCode::kUnavailable, "group {} waits for {}", FormatHexId(id),
-                      group.DescribeWait());
+// Returns the groups that have a replica, in any role or state: it may hold a newer copy, or serve
+// one later. Fails unless they are all available, and no further group can exist.
+Result<GroupSelection> SelectLiveGroups(const ClusterReport& cluster) {
+  if (Status status = CheckAllowsConfirmation(cluster); !status.ok()) return MakeError(status);
+  GroupSelection groups;
+  for (const auto& [id, group] : cluster.groups) {
+    if (group.state == QuorumState::kOrphaned && group.recovery_node == NodeId{}) continue;
+    if (!group.IsAvailable()) {
+      return MakeError(StatusCode::kUnavailable, "group {} waits for {}", FormatHexId(id),
+                       group.DescribeWait());
+    }
+    groups[id] = &group;
   }
-  return Status::Ok();
+  return groups;
 }
 
 void AddRegions(const std::vector<KeyRegion>& regions,
@@ -61,34 +59,36 @@ class OwnershipConfirmer::Attempt {
   bool is_finished() const { return is_finished_; }
 
  private:
-  void SurveyGroups(void (Attempt::*next)(const ClusterReport&)) {
+  void SurveyGroups(void (Attempt::*next)(const ClusterReport&, const GroupSelection&)) {
     wire::NodeReportRequest request;
     request.set_computes_dead_nodes_digest(true);
-    auto check_survey = [this, next](ClusterReport survey) {
-      const Status status = SelectLiveGroups(context_.membership, survey);
-      survey.groups.erase(route_.group);
-      status.ok() ? (this->*next)(survey) : Finish(status);
+    auto check_survey = [this, next](ClusterReportPointer cluster) {
+      cluster = IncludeUnlistedGroups(std::move(cluster));
+      Result<GroupSelection> groups = SelectLiveGroups(*cluster);
+      if (!groups) return Finish(groups.error());
+      groups->erase(route_.group);
+      (this->*next)(*cluster, *groups);
     };
-    CollectClusterReport(context_, guard_.Wrap(check_survey), request);
+    CollectClusterReport(context_, guard_.Wrap(check_survey), {.request = request});
   }
 
-  void RecordCursors(const ClusterReport& survey) {
-    for (const auto& [id, group] : survey.groups) {
-      pending_cursors_[id] = group.GetBestReplica().handoff_cursor();
+  void RecordCursors(const ClusterReport&, const GroupSelection& groups) {
+    for (const auto& [id, group] : groups) {
+      pending_cursors_[id] = group->GetBestReplica().handoff_cursor();
     }
     SurveyGroups(&Attempt::RequestClaims);
   }
 
-  void RequestClaims(const ClusterReport& survey) {
+  void RequestClaims(const ClusterReport& survey, const GroupSelection& groups) {
     const auto has_same_id = [](const auto& left, const auto& right) {
       return left.first == right.first;
     };
-    if (!absl::c_equal(survey.groups, pending_cursors_, has_same_id)) {
+    if (!absl::c_equal(groups, pending_cursors_, has_same_id)) {
       return Finish({StatusCode::kUnavailable, "a group was founded or retired"});
     }
-    if (survey.groups.empty()) return ProposeResolution();
-    for (const auto& [id, group] : survey.groups) {
-      const Peer& leader = survey.nodes.at(NodeId{group.GetBestReplica().node()}).peer;
+    if (groups.empty()) return ProposeResolution();
+    for (const auto& [id, group] : groups) {
+      const Peer& leader = survey.nodes.at(NodeId{group->GetBestReplica().node()}).peer;
       request_.set_group(ToInteger(id));
       request_.set_handoff_cursor(pending_cursors_.at(id));
       context_.transport.Call(leader, MessageType::kListClaims, request_, {},

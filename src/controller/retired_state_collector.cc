@@ -4,26 +4,26 @@
 
 #include <functional>
 
-#include "cluster_report/cluster_report.h"
-#include "cluster_report/dead_leases.h"
+#include "cluster_report/cluster_collector.h"
+#include "cluster_report/completeness.h"
 #include "cluster_report/recovery_node.h"
 
 namespace rpstore {
 namespace {
 
-constexpr Duration kSurveyInterval = std::chrono::seconds(5);
+constexpr Duration kCollectionInterval = std::chrono::seconds(5);
 
-bool HasDamagedReplica(const ClusterReport& survey) {
-  return absl::c_any_of(survey.groups, [](const auto& entry) {
+bool HasDamagedReplica(const ClusterReport& cluster) {
+  return absl::c_any_of(cluster.groups, [](const auto& entry) {
     return absl::c_any_of(ListAllReplicas(entry.second),
                           std::mem_fn(&wire::ReplicaReport::damaged));
   });
 }
 
-bool HasDeadNode(const Membership& membership, const ClusterReport& survey) {
-  return ComputeDeadNodesDigest(membership) != 0 ||
-         absl::c_any_of(survey.reports,
-                        [](const auto& entry) { return entry.second.dead_nodes_digest() != 0; });
+bool HasDeadNode(const ClusterReport& cluster) {
+  return cluster.dead_nodes_digest != 0 || absl::c_any_of(cluster.reports, [](const auto& entry) {
+           return entry.second.dead_nodes_digest() != 0;
+         });
 }
 
 }  // namespace
@@ -39,20 +39,21 @@ bool MayStoreRecords(BucketHost& buckets, const Replica& replica) {
 
 void RetiredStateCollector::RunRound() {
   const TimePoint now = context_.runtime.Now();
-  if (now < next_survey_time_ || !context_.groups.HasDiscardableState()) return;
-  next_survey_time_ = now + kSurveyInterval;
+  if (now < next_collection_time_ || !context_.groups.HasDiscardableState()) return;
+  next_collection_time_ = now + kCollectionInterval;
   wire::NodeReportRequest request;
   request.set_computes_bounds_digest(true);
   request.set_computes_dead_nodes_digest(true);
-  CollectClusterReport(context_, context_.Guard([this](const ClusterReport& survey) {
+  const auto decide = [this](const ClusterReportPointer& cluster) {
     // The group may have retired after a forced recovery that missed the replica's writes. That
     // recovery need not have known any member of the replica.
-    if (HasDeadNode(context_.membership, survey)) return context_.groups.KeepRetiredState();
-    if (DoBoundsDigestsCoverKeySpace(survey) && !HasDamagedReplica(survey)) {
+    if (HasDeadNode(*cluster)) return context_.groups.KeepRetiredState();
+    if (DoBoundsDigestsCoverKeySpace(cluster->SelectAvailableGroups()) &&
+        !HasDamagedReplica(*cluster)) {
       context_.groups.DiscardRetiredState();
     }
-  }),
-                       request);
+  };
+  CollectClusterReport(context_, context_.Guard(decide), {.request = request});
 }
 
 }  // namespace rpstore

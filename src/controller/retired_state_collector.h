@@ -18,7 +18,7 @@ class RetiredStateCollector {
 
  private:
   ControllerContext& context_;
-  TimePoint next_survey_time_ = context_.runtime.Now();
+  TimePoint next_collection_time_ = context_.runtime.Now();
 };
 
 }  // namespace rpstore

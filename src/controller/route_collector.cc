@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "cluster_report/cluster_report.h"
+#include "cluster_report/cluster_collector.h"
 #include "cluster_report/node_report.h"
 
 namespace rpstore {
@@ -26,16 +26,17 @@ void RouteCollector::CollectRoutes() {
     if (previous.contains(group)) candidates.insert(group);
   }
   if (candidates.empty()) return;
-  CollectClusterReport(context_, context_.Guard([this, candidates](const ClusterReport& survey) {
-    for (const auto& [id, group] : survey.groups) {
-      if (!candidates.contains(id) || !IsRouteOrphaned(context_.membership, survey, group))
-        continue;
-      // A forced recovery finds a remaining learner only through the route.
-      if (group.recovery_node != NodeId{}) continue;
-      context_.membership.WithdrawGroup(group.route);
-      context_.runtime.HitProbe("lifecycle.route_withdrawn");
-    }
-  }));
+  CollectClusterReport(context_,
+                       context_.Guard([this, candidates](const ClusterReportPointer& cluster) {
+                         for (const auto& [id, group] : cluster->groups) {
+                           if (!candidates.contains(id) || group.state != QuorumState::kOrphaned)
+                             continue;
+                           // A forced recovery finds a remaining learner only through the route.
+                           if (group.recovery_node != NodeId{}) continue;
+                           context_.membership.WithdrawGroup(group.route);
+                           context_.runtime.HitProbe("lifecycle.route_withdrawn");
+                         }
+                       }));
 }
 
 }  // namespace rpstore

@@ -6,15 +6,19 @@
 namespace rpstore::admin {
 
 // Returns an array with the `id` and `address` of each of `nodes`.
-nlohmann::json ListNodeAddresses(const Membership& membership, const ClusterReport& survey,
-                                 const NodeSet& nodes);
+nlohmann::json ListNodeAddresses(const ClusterReport& cluster, const NodeSet& nodes);
 
-// Runs `node remove --dead` for `nodes`, and replies to `invocation`. See
-// SurveyAndCheckCompleteness for `completeness`. With `list_only` it changes nothing, and
-// replies with the affected ranges and their `list_id`. It does the same if `expected_list_id` is
-// not empty and was issued for other groups at risk.
-void DeclareNodesDead(const InvocationPointer& invocation, const ClusterReport& survey,
-                      const Status& completeness, const NodeSet& nodes, bool accept_data_loss,
-                      bool list_only, const std::string& expected_list_id);
+struct DeadRemovalOptions {
+  bool accepts_data_loss = false;
+  // Changes nothing, and replies with the affected ranges and their `list_id`.
+  bool lists_only = false;
+  // Unless empty, the command also only lists if this id was issued for other groups at risk.
+  std::string expected_list_id;
+};
+
+// Runs `node remove --dead` for `nodes`, and replies to `invocation`. `cluster` comes from
+// CollectReportAndSearchCoverage.
+void DeclareNodesDead(const InvocationPointer& invocation, const ClusterReport& cluster,
+                      const NodeSet& nodes, const DeadRemovalOptions& options);
 
 }  // namespace rpstore::admin

@@ -5,7 +5,7 @@
 #include <set>
 #include <utility>
 
-#include "placement/topology.h"
+#include "recovery/plan/drain_plan.h"
 
 namespace rpstore::admin {
 namespace {
@@ -18,36 +18,25 @@ Status MakeRemovedNodeError(NodeId node) {
                     FormatHexId(node));
 }
 
-// The state of one command between its survey and its reply.
+// The state of one command between its report and its reply.
 class ModeChange : public std::enable_shared_from_this<ModeChange> {
  public:
-  ModeChange(InvocationPointer invocation, const ClusterReport& survey, NodeSet nodes)
-      : invocation_(std::move(invocation)), nodes_(std::move(nodes)) {
-    for (const auto& [id, report] : survey.reports) up_nodes_.insert(id);
-    for (const NodeId node : nodes_) {
-      named_hosts_.insert(survey.nodes.at(node).host);
-      if (survey.nodes.at(node).mode == NodeMode::kActive) active_nodes_.insert(node);
-      const auto report = survey.reports.find(node);
-      may_accept_replicas_ |= report != survey.reports.end() && report->second.active();
-    }
-    may_accept_replicas_ |= !active_nodes_.empty();
-  }
+  ModeChange(InvocationPointer invocation, ClusterReportPointer cluster, NodeSet nodes)
+      : invocation_(std::move(invocation)),
+        cluster_(std::move(cluster)),
+        nodes_(std::move(nodes)) {}
 
-  void Drain(const NodeGroups& needed, NodeMode final_mode) {
-    const std::size_t group_count = needed.groups.size();
-    if (const Status spare = CheckRemainingHosts(); !spare.ok()) {
-      if (!needed.completeness.ok()) return Fail(needed.completeness);
-      if (group_count > 0) return Fail(spare);
+  void Drain(NodeMode final_mode) {
+    const Result<DrainPlan> plan = PlanDrain(*cluster_, nodes_);
+    if (!plan) return Fail(plan.error());
+    switch (plan->action) {
+      case DrainAction::kStart:
+        return PublishMode(nodes_, NodeMode::kDraining, [this, plan] { ConfirmDrain(*plan); });
+      case DrainAction::kWait:
+        return ReplyWithProgress(*plan);
+      case DrainAction::kFinish:
+        return Finish(final_mode);
     }
-    const auto reply = [self = shared_from_this(), group_count,
-                        completeness = needed.completeness] {
-      if (group_count == 0 && !completeness.ok()) return self->Fail(completeness);
-      self->Reply(/*is_done=*/false, group_count);
-    };
-    // A report proves that a node stays empty only if the node already refused new replicas.
-    if (may_accept_replicas_) return StartDrain(/*needs_spare_hosts=*/group_count > 0, reply);
-    if (group_count > 0 || !needed.completeness.ok()) return reply();
-    Finish(final_mode);
   }
 
   void Finish(NodeMode mode) {
@@ -55,66 +44,26 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
   }
 
  private:
-  // Of two concurrent drains, at least one knows of the other once a common host has saved both.
-  void StartDrain(bool needs_spare_hosts, Task done) {
-    PublishMode(nodes_, NodeMode::kDraining,
-                [this, needs_spare_hosts, done = std::move(done)]() mutable {
-                  Status spare = CheckRemainingHosts();
-                  if (spare.ok()) spare = CheckConcurrentDrainsAreKnown();
-                  if (!needs_spare_hosts || spare.ok()) return done();
-                  invocation_->context.runtime.HitProbe("admin.drain_reverted");
-                  PublishMode(active_nodes_, NodeMode::kActive, [this, spare] { Fail(spare); });
-                });
+  void ConfirmDrain(const DrainPlan& plan) {
+    const Status status = CheckStartedDrain(*cluster_, nodes_, membership_.nodes(), saving_hosts_);
+    if (status.ok()) return ReplyWithProgress(plan);
+    invocation_->context.runtime.HitProbe("admin.drain_reverted");
+    NodeSet active_nodes = nodes_;
+    std::erase_if(active_nodes, [this](NodeId node) {
+      return cluster_->nodes.at(node).mode != NodeMode::kActive;
+    });
+    PublishMode(active_nodes, NodeMode::kActive, [this, status] { Fail(status); });
   }
 
-  Status CheckRemainingHosts() const {
-    std::set<HostId> hosts;
-    for (const auto& [id, node] : membership_.nodes()) {
-      if (!nodes_.contains(id) && node.mode == NodeMode::kActive && up_nodes_.contains(id) &&
-          node.load.disk_pressure < DiskPressure::kFull) {
-        hosts.insert(node.host);
-      }
-    }
-    if (hosts.size() >= placement::kReplicasPerGroup) return Status::Ok();
-    return MakeStatus(
-        StatusCode::kInvalidArgument,
-        "only {} other nodes are up, active and not full, but three replicas need 3: add a node "
-        "first{}",
-        hosts.size(),
-        active_nodes_.size() == nodes_.size() ? "" : ". An earlier drain stays in effect");
-  }
-
-  // Three remaining hosts must have saved the mode. If a named host has not, a drain beyond a
-  // partition may count on it, so only the side with most hosts may proceed.
-  Status CheckConcurrentDrainsAreKnown() const {
-    std::set<HostId> remaining_hosts;
-    std::set<HostId> silent_hosts;
-    bool is_named_host_silent = false;
-    for (const auto& [id, node] : membership_.nodes()) {
-      if (node.load.disk_pressure >= DiskPressure::kFull) continue;
-      const bool has_saved = saving_hosts_.contains(node.host);
-      const bool remains = node.mode == NodeMode::kActive;
-      if (has_saved && remains) remaining_hosts.insert(node.host);
-      if (has_saved || IsNodeSuperseded(membership_.nodes(), node)) continue;
-      if (remains || nodes_.contains(id)) silent_hosts.insert(node.host);
-      is_named_host_silent |= nodes_.contains(id);
-    }
-    if (remaining_hosts.size() >= placement::kReplicasPerGroup &&
-        (!is_named_host_silent || saving_hosts_.size() > silent_hosts.size())) {
-      return Status::Ok();
-    }
-    return MakeStatus(StatusCode::kUnavailable,
-                      "{} nodes have not saved the new mode, and may know of another drain",
-                      silent_hosts.size());
-  }
-
-  // Runs `done`, while this object exists, once `mode` is durable and no node that answered the
-  // survey has a later change. Otherwise replies with an error.
+  // Runs `done`, while this object exists, once `mode` is durable and no node that answered in
+  // `cluster_` has a later change. Otherwise replies with an error.
   void PublishMode(const NodeSet& nodes, NodeMode mode, Task done) {
     if (const Status status = invocation_->BeginMutation(); !status.ok()) return Fail(status);
     for (const NodeId node : nodes) membership_.PublishNodeMode(node, mode);
+    NodeSet recipients;
+    for (const auto& [id, report] : cluster_->reports) recipients.insert(id);
     membership_.ReplicateNodeModes(
-        nodes, up_nodes_,
+        nodes, recipients,
         [this, self = shared_from_this(), nodes, mode,
          done = std::move(done)](const std::set<HostId>& saving_hosts) mutable {
           const auto is_superseded = [&](NodeId node) {
@@ -143,7 +92,7 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
     }
     // The operator discards the disk of a removed node.
     if (mode == NodeMode::kRemoved) {
-      std::erase_if(saving_hosts, [this](HostId host) { return named_hosts_.contains(host); });
+      for (const NodeId node : nodes_) saving_hosts.erase(cluster_->nodes.at(node).host);
     }
     if (saving_hosts.size() >= kMinSavingHosts) return Status::Ok();
     return MakeStatus(StatusCode::kUnavailable,
@@ -152,6 +101,10 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
                       saving_hosts.size(), kMinSavingHosts);
   }
 
+  void ReplyWithProgress(const DrainPlan& plan) const {
+    if (plan.group_count == 0 && !plan.completeness.ok()) return Fail(plan.completeness);
+    Reply(/*is_done=*/false, plan.group_count);
+  }
   void Reply(bool is_done, std::size_t group_count) const {
     invocation_->reply(FormatJson({{"done", is_done}, {"groups", group_count}}));
   }
@@ -159,29 +112,25 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
 
   const InvocationPointer invocation_;
   Membership& membership_ = invocation_->context.membership;
+  const ClusterReportPointer cluster_;
   const NodeSet nodes_;
-  NodeSet active_nodes_;  // Those of `nodes_` that were active at the survey.
-  NodeSet up_nodes_;      // All that answered the survey.
-  std::set<HostId> named_hosts_;
   std::set<HostId> saving_hosts_;  // Of the last mode that was published.
-  bool may_accept_replicas_ = false;
 };
 
 }  // namespace
 
-void DrainNodes(const InvocationPointer& invocation, const ClusterReport& survey,
-                const Status& completeness, const NodeSet& nodes, NodeMode final_mode) {
-  std::make_shared<ModeChange>(invocation, survey, nodes)
-      ->Drain(FindGroupsThatNeedNodes(survey, completeness, nodes), final_mode);
+void DrainNodes(const InvocationPointer& invocation, const ClusterReportPointer& cluster,
+                const NodeSet& nodes, NodeMode final_mode) {
+  std::make_shared<ModeChange>(invocation, cluster, nodes)->Drain(final_mode);
 }
 
-void CancelDrain(const InvocationPointer& invocation, const ClusterReport& survey,
+void CancelDrain(const InvocationPointer& invocation, const ClusterReportPointer& cluster,
                  const NodeSet& nodes) {
   for (const NodeId node : nodes) {
-    if (survey.nodes.at(node).mode < NodeMode::kRemoved) continue;
+    if (cluster->nodes.at(node).mode < NodeMode::kRemoved) continue;
     return invocation->reply(MakeError(MakeRemovedNodeError(node)));
   }
-  std::make_shared<ModeChange>(invocation, survey, nodes)->Finish(NodeMode::kActive);
+  std::make_shared<ModeChange>(invocation, cluster, nodes)->Finish(NodeMode::kActive);
 }
 
 }  // namespace rpstore::admin

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "controller/controller.pb.h"
 #include "runtime/address.h"
 
 namespace rpstore::admin {
@@ -21,7 +22,7 @@ std::string PreviewDepartedNodes(const std::vector<NodeInfo>& nodes) {
       fmt::join(DescribeNodes(nodes), ", "));
 }
 
-void SaveRemoval(const NodeContext& context, const wire::SaveRemovalRequest& request,
+void SaveRemoval(const NodeContext& context, const NodeSet& dead_nodes,
                  Callback<const std::set<std::string>&> done) {
   struct Calls {
     Callback<const std::set<std::string>&> done;
@@ -29,8 +30,8 @@ void SaveRemoval(const NodeContext& context, const wire::SaveRemovalRequest& req
     std::size_t pending_count = 0;
   };
   const auto calls = std::make_shared<Calls>(Calls{std::move(done)});
-  std::set<NodeId> dead_nodes;
-  for (const auto& dead : request.nodes()) dead_nodes.insert(NodeId{dead.node()});
+  wire::SaveRemovalRequest request;
+  for (const NodeId node : dead_nodes) request.add_nodes()->set_node(ToInteger(node));
   const auto& nodes = context.membership.nodes();
   for (const auto& [id, node] : nodes) {
     const bool has_departed = dead_nodes.contains(id) || IsNodeSuperseded(nodes, node) ||

@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "cluster_report/cluster_report.h"
-#include "controller/controller.pb.h"
+#include "node_context/node_context.h"
 
 namespace rpstore::admin {
 
@@ -19,9 +19,9 @@ inline constexpr std::string_view kForcedRecoveryPrecondition =
 // Returns the last line of a refusal, which names `nodes`, or an empty string if there are none.
 std::string PreviewDepartedNodes(const std::vector<NodeInfo>& nodes);
 
-// Sends `request` to the remaining nodes. Passes to `done` the addresses of the hosts that did not
-// save it.
-void SaveRemoval(const NodeContext& context, const wire::SaveRemovalRequest& request,
+// Tells the remaining nodes that `dead_nodes` are dead. Passes to `done` the addresses of the hosts
+// that did not save it.
+void SaveRemoval(const NodeContext& context, const NodeSet& dead_nodes,
                  Callback<const std::set<std::string>&> done);
 
 }  // namespace rpstore::admin

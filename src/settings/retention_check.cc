@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "cluster_report/completeness.h"
+#include "cluster_report/coverage_search.h"
 
 namespace rpstore::admin {
 namespace {
@@ -15,12 +16,12 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 // Outlasts an election. An unavailable group may never return, and one whose leader's clock is
 // behind cannot reach the cutoff.
 constexpr Duration kMaxWaitAfterLogging = std::chrono::seconds(5);
-// A group whose leader changes during a survey looks unavailable in it.
-constexpr int kMaxEstimateSurveyCount = 3;
+// A group whose leader changes during a report looks unavailable in it.
+constexpr int kMaxEstimateAttemptCount = 3;
 constexpr std::size_t kMaxNamedGroups = 8;
 
 using ReplicaPredicate = std::function<bool(const wire::ReplicaReport&)>;
-using OwnerSurveyCallback = Callback<const ClusterReport&, const Status&>;
+using OwnerCheckCallback = Callback<const ClusterReport&, const Status&>;
 
 std::string FormatTime(std::int64_t time_us) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMicros(time_us), absl::UTCTimeZone());
@@ -35,40 +36,43 @@ std::string DescribePeriod(Duration period) {
 }
 
 // Passes ok to `done` if every key has an available owner whose report satisfies `predicate`.
-void SurveyOwners(const InvocationPointer& invocation, const wire::NodeReportRequest& request,
-                  const ReplicaPredicate& predicate, OwnerSurveyCallback done,
-                  bool is_repetition = false) {
-  auto check_survey = [=, done = std::move(done)](const ClusterReport& survey,
-                                                  const Status& completeness) mutable {
-    ClusterReport satisfying = survey;
+void CheckOwners(const InvocationPointer& invocation, const wire::NodeReportRequest& request,
+                 const ReplicaPredicate& predicate, OwnerCheckCallback done,
+                 bool is_repetition = false) {
+  auto check_report = [=, done = std::move(done)](const ClusterReportPointer& report) mutable {
+    const ClusterReport& cluster = *report;
+    const Status& completeness = cluster.completeness.status;
+    GroupSelection satisfying;
     std::vector<std::string> group_ids;
-    for (const auto& [id, group] : survey.groups) {
-      if (group.IsAvailable() && predicate(group.GetBestReplica())) continue;
-      satisfying.groups.erase(id);
-      group_ids.push_back(FormatHexId(id));
+    for (const auto& [id, group] : cluster.groups) {
+      if (group.IsAvailable() && predicate(group.GetBestReplica())) {
+        satisfying[id] = &group;
+      } else {
+        group_ids.push_back(FormatHexId(id));
+      }
     }
-    if (DoBoundsDigestsCoverKeySpace(satisfying)) return done(survey, Status::Ok());
+    if (DoBoundsDigestsCoverKeySpace(satisfying)) return done(cluster, Status::Ok());
     if (const std::size_t count = group_ids.size(); count > 0) {
       group_ids.resize(std::min(count, kMaxNamedGroups));
       return done(
-          survey,
+          cluster,
           MakeStatus(StatusCode::kUnavailable, "{} groups did not answer or confirm ({}{})", count,
                      fmt::join(group_ids, ", "), count > kMaxNamedGroups ? ", ..." : ""));
     }
     // A bucket that moved between two nodes' reports is in neither.
-    if (!completeness.ok() || is_repetition) return done(survey, completeness);
+    if (!completeness.ok() || is_repetition) return done(cluster, completeness);
     invocation->ScheduleStep(kPollInterval, [=, done = std::move(done)]() mutable {
-      SurveyOwners(invocation, request, predicate, std::move(done), /*is_repetition=*/true);
+      CheckOwners(invocation, request, predicate, std::move(done), /*is_repetition=*/true);
     });
   };
-  SurveyAndCheckCompleteness(invocation, std::move(check_survey), request);
+  CollectReportAndSearchCoverage(invocation, {.request = request}, std::move(check_report));
 }
 
 // A change that has succeeded is in the log of every range, and a leader with an estimate has
 // applied its log. The saved settings prove nothing: a restart on full disks loses them.
-bool IsLatestLoggedVersion(const ClusterReport& survey, std::uint64_t version) {
+bool IsLatestLoggedVersion(const ClusterReport& cluster, std::uint64_t version) {
   bool is_logged = false;
-  for (const auto& [id, group] : survey.groups) {
+  for (const auto& [id, group] : cluster.groups) {
     const wire::ReplicaReport& replica = group.GetBestReplica();
     if (replica.retention_setting_version() > version) return false;
     is_logged |= group.IsAvailable() && replica.has_expiring_record_count() &&
@@ -77,11 +81,11 @@ bool IsLatestLoggedVersion(const ClusterReport& survey, std::uint64_t version) {
   return is_logged;
 }
 
-// `coverage` is the status of SurveyOwners.
-Result<RetentionCheck> CheckEstimates(const ClusterReport& survey, const Status& coverage,
+// `coverage` is the status of CheckOwners.
+Result<RetentionCheck> CheckEstimates(const ClusterReport& cluster, const Status& coverage,
                                       Duration period, std::int64_t cutoff_us, bool may_shorten) {
   std::uint64_t record_count = 0;
-  for (const auto& [id, group] : survey.groups) {
+  for (const auto& [id, group] : cluster.groups) {
     record_count += group.GetBestReplica().expiring_record_count();
   }
   if (record_count == 0 && coverage.ok()) return RetentionCheck::kAllRanges;
@@ -104,34 +108,34 @@ Result<RetentionCheck> CheckEstimates(const ClusterReport& survey, const Status&
       coverage.ok() ? "" : ", and an unknown number of others, because " + coverage.message());
 }
 
-// Repeats the survey while a missing estimate refuses the period, in at most half of the remaining
+// Repeats the report while a missing estimate refuses the period, in at most half of the remaining
 // time.
-void SurveyEstimates(const InvocationPointer& invocation, Duration period, std::int64_t cutoff_us,
-                     std::optional<std::uint64_t> lengthened_version, int survey_count,
-                     Callback<Result<RetentionCheck>> done) {
+void CollectEstimates(const InvocationPointer& invocation, Duration period, std::int64_t cutoff_us,
+                      std::optional<std::uint64_t> lengthened_version, int attempt_count,
+                      Callback<Result<RetentionCheck>> done) {
   wire::NodeReportRequest request;
   request.set_proposed_cutoff_us(cutoff_us);
   const TimePoint start_time = invocation->context.runtime.Now();
-  SurveyOwners(
+  CheckOwners(
       invocation, request, &wire::ReplicaReport::has_expiring_record_count,
-      [=, done = std::move(done)](const ClusterReport& survey, const Status& coverage) mutable {
+      [=, done = std::move(done)](const ClusterReport& cluster, const Status& coverage) mutable {
         const bool may_shorten =
-            !lengthened_version || !IsLatestLoggedVersion(survey, *lengthened_version);
+            !lengthened_version || !IsLatestLoggedVersion(cluster, *lengthened_version);
         const TimePoint now = invocation->context.runtime.Now();
-        if (coverage.ok() || !may_shorten || survey_count == 1 ||
+        if (coverage.ok() || !may_shorten || attempt_count == 1 ||
             now + 2 * (kPollInterval + (now - start_time)) >= invocation->deadline) {
-          return done(CheckEstimates(survey, coverage, period, cutoff_us, may_shorten));
+          return done(CheckEstimates(cluster, coverage, period, cutoff_us, may_shorten));
         }
         invocation->ScheduleStep(kPollInterval, [=, done = std::move(done)]() mutable {
-          SurveyEstimates(invocation, period, cutoff_us, lengthened_version, survey_count - 1,
-                          std::move(done));
+          CollectEstimates(invocation, period, cutoff_us, lengthened_version, attempt_count - 1,
+                           std::move(done));
         });
       });
 }
 
 // The target of a handoff may have adopted the version without the cutoff.
-bool HaveGroupsReachedCutoff(const ClusterReport& survey, const RetentionState& expected) {
-  return std::all_of(survey.groups.begin(), survey.groups.end(), [&](const auto& entry) {
+bool HaveGroupsReachedCutoff(const ClusterReport& cluster, const RetentionState& expected) {
+  return std::all_of(cluster.groups.begin(), cluster.groups.end(), [&](const auto& entry) {
     const wire::ReplicaReport& replica = entry.second.GetBestReplica();
     return !entry.second.IsAvailable() || replica.bucket_count() == 0 ||
            !expected.Supersedes(
@@ -141,9 +145,9 @@ bool HaveGroupsReachedCutoff(const ClusterReport& survey, const RetentionState& 
 
 // After a restart on full disks, only the logs may have an earlier change with a higher version.
 // Once a leader has published it again, the caller can tell that its own change has lost.
-Status CheckLoggedVersionsAreKnown(const NodeContext& context, const ClusterReport& survey) {
+Status CheckLoggedVersionsAreKnown(const NodeContext& context, const ClusterReport& cluster) {
   const std::uint64_t known_version = context.membership.settings().GetEntry("retention").version;
-  for (const auto& [node, report] : survey.reports) {
+  for (const auto& [node, report] : cluster.reports) {
     for (const wire::ReplicaReport& replica : report.replicas()) {
       if (replica.retention_setting_version() <= known_version) continue;
       return MakeStatus(StatusCode::kUnavailable, "group {} has logged another change",
@@ -153,8 +157,8 @@ Status CheckLoggedVersionsAreKnown(const NodeContext& context, const ClusterRepo
   return Status::Ok();
 }
 
-Status CheckNoExpiryIsSuspended(const ClusterReport& survey) {
-  for (const auto& [id, group] : survey.groups) {
+Status CheckNoExpiryIsSuspended(const ClusterReport& cluster) {
+  for (const auto& [id, group] : cluster.groups) {
     if (!group.IsAvailable() || !group.GetBestReplica().is_expiry_suspended()) continue;
     return MakeStatus(StatusCode::kUnavailable,
                       "group {} may store older records that the check did not see. It keeps them, "
@@ -171,9 +175,9 @@ bool HasLoggedVersion(const wire::ReplicaReport& replica, std::uint64_t version)
 }
 
 // Returns false if no range is available.
-bool HaveAvailableRangesLoggedVersion(const ClusterReport& survey, std::uint64_t version) {
+bool HaveAvailableRangesLoggedVersion(const ClusterReport& cluster, std::uint64_t version) {
   bool has_available_range = false;
-  for (const auto& [id, group] : survey.groups) {
+  for (const auto& [id, group] : cluster.groups) {
     if (!group.IsAvailable() || group.GetBestReplica().bucket_count() == 0) continue;
     if (!HasLoggedVersion(group.GetBestReplica(), version)) return false;
     has_available_range = true;
@@ -181,25 +185,25 @@ bool HaveAvailableRangesLoggedVersion(const ClusterReport& survey, std::uint64_t
   return has_available_range;
 }
 
-// `logged_time` is when a survey first found the version in all available ranges.
+// `logged_time` is when a report first found the version in all available ranges.
 void PollRetention(const InvocationPointer& invocation, const RetentionState& expected,
                    std::optional<TimePoint> logged_time, Callback<Result<std::string>> done) {
   const std::uint64_t version = expected.setting_version;
   const TimePoint start_time = invocation->context.runtime.Now();
-  SurveyOwners(
+  CheckOwners(
       invocation, {}, [version](const auto& replica) { return HasLoggedVersion(replica, version); },
-      [=, done = std::move(done)](const ClusterReport& survey, const Status& coverage) mutable {
+      [=, done = std::move(done)](const ClusterReport& cluster, const Status& coverage) mutable {
         const TimePoint now = invocation->context.runtime.Now();
-        const Status versions = CheckLoggedVersionsAreKnown(invocation->context, survey);
+        const Status versions = CheckLoggedVersionsAreKnown(invocation->context, cluster);
         const bool is_logged =
-            versions.ok() && (coverage.ok() || HaveAvailableRangesLoggedVersion(survey, version));
+            versions.ok() && (coverage.ok() || HaveAvailableRangesLoggedVersion(cluster, version));
         logged_time = is_logged ? std::optional(logged_time.value_or(now)) : std::nullopt;
         const bool is_last = now + kPollInterval + (now - start_time) >= invocation->deadline ||
                              (is_logged && now - *logged_time >= kMaxWaitAfterLogging);
-        const Status expiry = CheckNoExpiryIsSuspended(survey);
+        const Status expiry = CheckNoExpiryIsSuspended(cluster);
         if (is_logged && coverage.ok() && expiry.ok() &&
-            (is_last || HaveGroupsReachedCutoff(survey, expected))) {
-          return done(FormatRetentionCutoff(survey));
+            (is_last || HaveGroupsReachedCutoff(cluster, expected))) {
+          return done(FormatRetentionCutoff(cluster));
         }
         if (is_last && is_logged && !expiry.ok()) return done(MakeError(expiry));
         if (is_last) {
@@ -217,9 +221,9 @@ void PollRetention(const InvocationPointer& invocation, const RetentionState& ex
 
 }  // namespace
 
-std::string FormatRetentionCutoff(const ClusterReport& survey) {
+std::string FormatRetentionCutoff(const ClusterReport& cluster) {
   std::uint64_t cutoff_us = 0;
-  for (const auto& [id, group] : survey.groups) {
+  for (const auto& [id, group] : cluster.groups) {
     const wire::ReplicaReport& replica = group.GetBestReplica();
     if (replica.bucket_count() > 0) cutoff_us = std::max(cutoff_us, replica.retention_cutoff_us());
   }
@@ -230,13 +234,14 @@ void CheckRetentionIsLossless(const InvocationPointer& invocation, Duration peri
                               std::optional<std::uint64_t> lengthened_version,
                               Callback<Result<RetentionCheck>> done) {
   const std::int64_t cutoff_us = (time - period).time_since_epoch() / std::chrono::microseconds(1);
-  SurveyEstimates(invocation, period, cutoff_us, lengthened_version, kMaxEstimateSurveyCount,
-                  std::move(done));
+  CollectEstimates(invocation, period, cutoff_us, lengthened_version, kMaxEstimateAttemptCount,
+                   std::move(done));
 }
 
 void WaitUntilRetentionIsLogged(const InvocationPointer& invocation, const RetentionState& expected,
                                 Callback<Result<std::string>> done) {
-  // A survey that starts before the groups can have logged it may wait seconds for a silent node.
+  // A report that starts before the groups can have logged it may wait seconds for an unresponsive
+  // node.
   invocation->ScheduleStep(kPollInterval, [=, done = std::move(done)]() mutable {
     PollRetention(invocation, expected, std::nullopt, std::move(done));
   });

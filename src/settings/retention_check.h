@@ -10,7 +10,7 @@
 namespace rpstore::admin {
 
 // Returns the latest cutoff of the groups that own buckets, in RFC 3339 form, or "none".
-std::string FormatRetentionCutoff(const ClusterReport& survey);
+std::string FormatRetentionCutoff(const ClusterReport& cluster);
 
 // The ranges in which a period expires no record.
 enum class RetentionCheck : std::uint8_t { kAllRanges, kAvailableRanges };

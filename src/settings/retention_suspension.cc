@@ -5,9 +5,9 @@
 
 namespace rpstore::admin {
 
-bool MayRetentionBeOutdated(const ClusterReport& survey) {
-  return absl::c_none_of(survey.groups, [](const auto& entry) {
-    return entry.second.IsAvailable() && entry.second.GetBestReplica().bucket_count() > 0;
+bool MayRetentionBeOutdated(const GroupSelection& available_groups) {
+  return absl::c_none_of(available_groups, [](const auto& entry) {
+    return entry.second->GetBestReplica().bucket_count() > 0;
   });
 }
 

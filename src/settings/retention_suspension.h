@@ -10,7 +10,7 @@ namespace rpstore::admin {
 // Returns whether a forced recovery or a repair may bring an outdated retention period back into
 // force. A period that was set successfully is in the log of every range. If no range is available,
 // only the lost nodes may have had it.
-bool MayRetentionBeOutdated(const ClusterReport& survey);
+bool MayRetentionBeOutdated(const GroupSelection& available_groups);
 
 // Replaces the retention period with `none`, until the operator sets one again. That includes a
 // period that only a replica's log has. See ClusterSettings::suspended_retention.

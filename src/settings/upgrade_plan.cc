@@ -31,10 +31,10 @@ std::string FormatHosts(const HostList& hosts) {
 }
 
 // Returns why `node` cannot take part, or an empty string.
-std::string DescribeObstacle(const ClusterReport& survey, const NodeInfo& node) {
-  const auto entry = survey.reports.find(node.peer.id);
-  if (entry == survey.reports.end()) {
-    return IsNodeSuperseded(survey.nodes, node)
+std::string DescribeDefect(const ClusterReport& cluster, const NodeInfo& node) {
+  const auto entry = cluster.reports.find(node.peer.id);
+  if (entry == cluster.reports.end()) {
+    return IsNodeSuperseded(cluster.nodes, node)
                ? "replaced by another node at its address (remove its id with --dead)"
                : "no answer (start the node, or remove it with --dead)";
   }
@@ -47,27 +47,27 @@ std::string DescribeObstacle(const ClusterReport& survey, const NodeInfo& node) 
   return "";
 }
 
-Status CheckNodesAreUpgraded(const ClusterReport& survey) {
-  std::map<std::string, HostList> hosts_by_obstacle;
-  for (const auto& [id, node] : survey.nodes) {
+Status CheckNodesAreUpgraded(const ClusterReport& cluster) {
+  std::map<std::string, HostList> hosts_by_defect;
+  for (const auto& [id, node] : cluster.nodes) {
     if (node.mode >= NodeMode::kRemoved) continue;
-    const std::string obstacle = DescribeObstacle(survey, node);
-    if (!obstacle.empty()) hosts_by_obstacle[obstacle].insert(DescribeHost(node));
+    const std::string defect = DescribeDefect(cluster, node);
+    if (!defect.empty()) hosts_by_defect[defect].insert(DescribeHost(node));
   }
-  if (hosts_by_obstacle.empty()) return Status::Ok();
+  if (hosts_by_defect.empty()) return Status::Ok();
   std::vector<std::string> descriptions;
-  descriptions.reserve(hosts_by_obstacle.size());
-  for (const auto& [obstacle, hosts] : hosts_by_obstacle) {
-    descriptions.push_back(fmt::format("{}: {}", obstacle, FormatHosts(hosts)));
+  descriptions.reserve(hosts_by_defect.size());
+  for (const auto& [defect, hosts] : hosts_by_defect) {
+    descriptions.push_back(fmt::format("{}: {}", defect, FormatHosts(hosts)));
   }
   return MakeStatus(StatusCode::kUnavailable, "{}", fmt::join(descriptions, "; "));
 }
 
 // Returns what keeps the nodes from having saved `stage`, or an empty string.
-std::string DescribeUnsavedStage(const ClusterReport& survey, UpgradeStage stage) {
+std::string DescribeUnsavedStage(const ClusterReport& cluster, UpgradeStage stage) {
   HostList hosts;
-  for (const auto& [id, report] : survey.reports) {
-    const NodeInfo& node = survey.nodes.at(id);
+  for (const auto& [id, report] : cluster.reports) {
+    const NodeInfo& node = cluster.nodes.at(id);
     if (node.mode >= NodeMode::kRemoved || report.upgrade_stage() >= ToInteger(stage)) continue;
     hosts.insert(report.upgrade_error().empty()
                      ? DescribeHost(node)
@@ -77,9 +77,9 @@ std::string DescribeUnsavedStage(const ClusterReport& survey, UpgradeStage stage
 }
 
 // A node that only another one knows, because it has just joined, may be of the previous release.
-std::string DescribeUnknownNodes(const ClusterReport& survey, std::uint64_t node_list_digest) {
-  for (const auto& [id, report] : survey.reports) {
-    const NodeInfo& node = survey.nodes.at(id);
+std::string DescribeUnknownNodes(const ClusterReport& cluster, std::uint64_t node_list_digest) {
+  for (const auto& [id, report] : cluster.reports) {
+    const NodeInfo& node = cluster.nodes.at(id);
     if (node.mode >= NodeMode::kRemoved || report.node_list_digest() == node_list_digest) continue;
     return DescribeHost(node) + " knows other nodes than this node does";
   }
@@ -87,8 +87,8 @@ std::string DescribeUnknownNodes(const ClusterReport& survey, std::uint64_t node
 }
 
 // A group without a quorum logs the version once it has one.
-std::string DescribeUnloggedGroup(const ClusterReport& survey) {
-  for (const auto& [id, group] : survey.groups) {
+std::string DescribeUnloggedGroup(const ClusterReport& cluster) {
+  for (const auto& [id, group] : cluster.groups) {
     const wire::ReplicaReport& leader = group.GetBestReplica();
     if (group.IsAvailable() && ClusterVersion{leader.cluster_version()} < kLatestClusterVersion) {
       return fmt::format("group {} has not logged the cluster version", FormatHexId(id));
@@ -99,17 +99,17 @@ std::string DescribeUnloggedGroup(const ClusterReport& survey) {
 
 }  // namespace
 
-Result<UpgradeStep> PlanUpgradeStep(const ClusterReport& survey, std::uint64_t node_list_digest) {
-  if (Status status = CheckNodesAreUpgraded(survey); !status.ok()) return MakeError(status);
-  if (std::string cause = DescribeUnknownNodes(survey, node_list_digest); !cause.empty()) {
+Result<UpgradeStep> PlanUpgradeStep(const ClusterReport& cluster, std::uint64_t node_list_digest) {
+  if (Status status = CheckNodesAreUpgraded(cluster); !status.ok()) return MakeError(status);
+  if (std::string cause = DescribeUnknownNodes(cluster, node_list_digest); !cause.empty()) {
     return UpgradeStep{UpgradeStage::kReversible, std::move(cause)};
   }
   for (const UpgradeStage stage : {UpgradeStage::kPrepared, UpgradeStage::kFinalized}) {
-    if (std::string cause = DescribeUnsavedStage(survey, stage); !cause.empty()) {
+    if (std::string cause = DescribeUnsavedStage(cluster, stage); !cause.empty()) {
       return UpgradeStep{stage, std::move(cause)};
     }
   }
-  return UpgradeStep{UpgradeStage::kFinalized, DescribeUnloggedGroup(survey)};
+  return UpgradeStep{UpgradeStage::kFinalized, DescribeUnloggedGroup(cluster)};
 }
 
 }  // namespace rpstore::admin

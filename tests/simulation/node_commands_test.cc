@@ -342,7 +342,7 @@ TEST_F(NodeCommandsTest, DrainOfAnEmptyNodeDuringAnotherDrainLeavesThreeActiveNo
   RunCommand(0, "node-drain", NameNodes({2}));
   ASSERT_EQ(GetOwnMode(2), NodeMode::kDraining);
   RunCommand(0, "node-drain", NameNodes({3}));
-  EXPECT_KNOWN_BUG("concurrent-drains-leave-two-nodes", GetOwnMode(3) == NodeMode::kActive);
+  EXPECT_EQ(GetOwnMode(3), NodeMode::kActive);
 }
 
 // Only the surveys pass between the nodes {0, 2} and {1, 3}, as if the partition began after them.

@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cluster_report/recovery_node.h"
+#include "cluster_report/cluster_report.h"
 #include "lease/lease_grantor.h"
 #include "raft/generation.h"
 #include "simulation/harness/sim_cluster.h"
@@ -259,16 +259,6 @@ TEST_P(OrphanedRouteTest, RepairRestoresARangeThatWasCommittedToALostGroup) {
   EXPECT_EQ(client_.Get("key"), "value");
   world_.RunFor(1s);
   ExpectHealthyCluster();
-}
-
-TEST(OwnerlessKeysTest, AreNotExplainedByAnAbortedHandoff) {
-  ClusterReport survey;
-  wire::ReplicaReport& leader = survey.groups[GroupId{1}].replicas.emplace_back();
-  leader.set_leader(true);
-  wire::HandoffReport& handoff = *leader.add_open_handoffs();
-  EXPECT_FALSE(HasOwnerlessKeys(survey));
-  handoff.set_aborted(true);
-  EXPECT_TRUE(HasOwnerlessKeys(survey));
 }
 
 INSTANTIATE_TEST_SUITE_P(, OrphanedRouteTest, testing::Values(1, 2, 3));

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <map>
-#include <memory>
 #include <utility>
 
 #include "cluster_report/recovery_node.h"
@@ -15,31 +14,29 @@
 namespace rpstore::admin {
 namespace {
 
-constexpr Duration kNominationTimeout = std::chrono::seconds(2);
-
 using DeadNodes = std::map<NodeId, Peer>;
 
 // Returns the voters, besides the `named` ones, whose disks may return with the newest copy of an
 // unavailable `group`.
-std::vector<NodeId> ListAwaitedVoters(const Membership& membership, const ClusterReport& survey,
-                                      const GroupReport& group, const NodeSet& named) {
+std::vector<NodeId> ListAwaitedVoters(const ClusterReport& cluster, const GroupReport& group,
+                                      const NodeSet& named) {
   std::vector<NodeId> voters;
   if (HasConfirmedLeader(group)) return voters;
   for (const NodeId voter : group.possible_voters) {
-    if (named.contains(voter) || !MayNodeReturn(membership, survey, voter)) continue;
+    if (named.contains(voter) || !MayReturn(cluster.GetNodeState(voter))) continue;
     // A removed node has left every group, but a restarted replica has its checkpoint's route.
-    if (membership.GetNodeMode(voter) != NodeMode::kRemoved) voters.push_back(voter);
+    if (cluster.nodes.at(voter).mode != NodeMode::kRemoved) voters.push_back(voter);
   }
   return voters;
 }
 
 // Returns the voters in the newest log of an unavailable `group` that answered without a replica.
-std::vector<NodeId> ListAbsentVoters(const ClusterReport& survey, const GroupReport& group) {
+std::vector<NodeId> ListAbsentVoters(const ClusterReport& cluster, const GroupReport& group) {
   std::vector<NodeId> voters;
   const wire::ReplicaReport* newest = FindAnyReplica(group, group.recovery_node);
   if (newest == nullptr || HasConfirmedLeader(group)) return voters;
   for (const Peer& voter : ListLatestVoters(*newest)) {
-    if (survey.reports.contains(voter.id) && FindAnyReplica(group, voter.id) == nullptr) {
+    if (cluster.reports.contains(voter.id) && FindAnyReplica(group, voter.id) == nullptr) {
       voters.push_back(voter.id);
     }
   }
@@ -47,18 +44,17 @@ std::vector<NodeId> ListAbsentVoters(const ClusterReport& survey, const GroupRep
 }
 
 // Describes the nodes that may provide a better start for the recovery of `group` than they do now.
-std::set<std::string> DescribeAwaitedNodes(const Membership& membership,
-                                           const ClusterReport& survey, const GroupReport& group,
+std::set<std::string> DescribeAwaitedNodes(const ClusterReport& cluster, const GroupReport& group,
                                            const NodeSet& named) {
   std::set<std::string> descriptions;
   if (HasConfirmedLeader(group)) return descriptions;
   const auto add_node = [&](NodeId node, std::string_view remark) {
-    descriptions.insert(DescribeNode(survey.nodes.at(node).peer).append(remark));
+    descriptions.insert(DescribeNode(cluster.nodes.at(node).peer).append(remark));
   };
-  for (const NodeId voter : ListAwaitedVoters(membership, survey, group, named)) {
+  for (const NodeId voter : ListAwaitedVoters(cluster, group, named)) {
     add_node(voter, "");
   }
-  for (const auto& [node, report] : survey.reports) {
+  for (const auto& [node, report] : cluster.reports) {
     if (absl::c_linear_search(report.incoming_groups(), ToInteger(group.route.group))) {
       add_node(node, " (is installing a replica)");
     }
@@ -87,14 +83,14 @@ Term FindHighestTerm(const GroupReport& group) {
   return highest;
 }
 
-wire::NominationRequest BuildNomination(const ClusterReport& survey, const GroupReport& group,
-                                        const wire::ReplicaReport& nominee,
+wire::NominationRequest BuildNomination(const ClusterReport& cluster, const GroupReport& group,
+                                        const wire::ReplicaReport& candidate,
                                         const DeadNodes& dead_nodes) {
   wire::NominationRequest request;
   request.set_group(ToInteger(group.route.group));
-  request.set_incarnation(nominee.incarnation());
+  request.set_incarnation(candidate.incarnation());
   request.set_highest_term(ToInteger(FindHighestTerm(group)));
-  for (const NodeId voter : ListAbsentVoters(survey, group)) {
+  for (const NodeId voter : ListAbsentVoters(cluster, group)) {
     request.add_absent_voters(ToInteger(voter));
   }
   // The group's own dead voters are the preferred substitutes.
@@ -112,40 +108,31 @@ wire::NominationRequest BuildNomination(const ClusterReport& survey, const Group
 
 }  // namespace
 
-std::map<NodeId, Peer> ListKnownNodes(const Membership& membership, const ClusterReport& survey) {
-  std::map<NodeId, Peer> nodes;
-  for (const NodeInfo& node : membership.ListForgottenNodes()) nodes[node.peer.id] = node.peer;
-  for (const auto& [id, node] : survey.nodes) nodes[id] = node.peer;
-  return nodes;
-}
-
-std::vector<const GroupReport*> ListGroupsToRecover(const Membership& membership,
-                                                    const ClusterReport& survey,
+std::vector<const GroupReport*> ListGroupsToRecover(const ClusterReport& cluster,
                                                     const NodeSet& named) {
   std::vector<const GroupReport*> groups;
-  for (const auto& [id, group] : survey.groups) {
+  for (const auto& [id, group] : cluster.groups) {
     const auto is_lost = [&, &group = group](NodeId voter) {
       // Unless a replica remains, an earlier command has left nothing to recover.
       return named.contains(voter) ||
-             (group.recovery_node != NodeId{} && IsNodeLost(membership, survey, voter));
+             (group.recovery_node != NodeId{} && IsLost(cluster.GetNodeState(voter)));
     };
     if (IsAtRisk(group) && (absl::c_any_of(group.possible_voters, is_lost) ||
-                            !ListAbsentVoters(survey, group).empty())) {
+                            !ListAbsentVoters(cluster, group).empty())) {
       groups.push_back(&group);
     }
   }
   return groups;
 }
 
-std::vector<NodeInfo> SelectDepartedNodes(const Membership& membership, const ClusterReport& survey,
-                                          const NodeSet& named) {
+std::vector<NodeInfo> SelectDepartedNodes(const ClusterReport& cluster, const NodeSet& named) {
   std::set<std::string_view> awaited_hosts;
-  for (const auto& [id, group] : survey.groups) {
-    for (const NodeId voter : ListAwaitedVoters(membership, survey, group, named)) {
-      awaited_hosts.insert(GetHostAddress(survey.nodes.at(voter).peer.address));
+  for (const auto& [id, group] : cluster.groups) {
+    for (const NodeId voter : ListAwaitedVoters(cluster, group, named)) {
+      awaited_hosts.insert(GetHostAddress(cluster.nodes.at(voter).peer.address));
     }
   }
-  std::vector<NodeInfo> departed = ListRestartableNodes(membership, survey);
+  std::vector<NodeInfo> departed = cluster.ListNodes(NodeState::kRestartable);
   std::erase_if(departed, [&](const NodeInfo& node) {
     return named.contains(node.peer.id) ||
            awaited_hosts.contains(GetHostAddress(node.peer.address));
@@ -153,55 +140,35 @@ std::vector<NodeInfo> SelectDepartedNodes(const Membership& membership, const Cl
   return departed;
 }
 
-RecoveryPlan PlanRecovery(const Membership& membership, const ClusterReport& survey,
-                          const NodeSet& named, const std::vector<NodeInfo>& departed) {
-  DeadNodes dead_nodes = ListKnownNodes(membership, survey);
-  std::erase_if(dead_nodes, [&](const auto& entry) {
-    return !named.contains(entry.first) && membership.GetNodeMode(entry.first) < NodeMode::kDead;
-  });
+RecoveryPlan PlanRecovery(const ClusterReport& cluster,
+                          const std::vector<const GroupReport*>& groups, const NodeSet& named,
+                          const std::vector<NodeInfo>& departed) {
+  DeadNodes dead_nodes;
+  for (const auto& [id, state] : cluster.node_states) {
+    const NodeInfo& node = cluster.GetNode(id);
+    if (named.contains(id) || node.mode >= NodeMode::kDead) dead_nodes[id] = node.peer;
+  }
   for (const NodeInfo& node : departed) dead_nodes[node.peer.id] = node.peer;
   RecoveryPlan plan;
-  for (const GroupReport* group : ListGroupsToRecover(membership, survey, named)) {
-    std::set<std::string> awaited = DescribeAwaitedNodes(membership, survey, *group, named);
+  for (const GroupReport* group : groups) {
+    std::set<std::string> awaited = DescribeAwaitedNodes(cluster, *group, named);
     for (const wire::ReplicaReport* replica : ListAllReplicas(*group)) {
       if (!replica->starts_recovery() || NodeId{replica->node()} == group->recovery_node) continue;
-      // Only the next survey can show whether it was elected before the cancellation.
-      PlannedNomination& rival = plan.nominations.emplace_back();
-      rival.node = survey.nodes.at(NodeId{replica->node()}).peer;
-      rival.request.set_group(ToInteger(group->route.group));
-      rival.request.set_cancel(true);
-      awaited.insert(DescribeNode(rival.node) + " (was nominated by an earlier command)");
+      // Only the next report can show whether it was elected before the cancellation.
+      PlannedNomination& cancellation = plan.nominations.emplace_back();
+      cancellation.node = cluster.nodes.at(NodeId{replica->node()}).peer;
+      cancellation.request.set_group(ToInteger(group->route.group));
+      cancellation.request.set_cancel(true);
+      awaited.insert(DescribeNode(cancellation.node) + " (was nominated by an earlier command)");
     }
-    const wire::ReplicaReport* nominee = FindAnyReplica(*group, group->recovery_node);
-    if (nominee != nullptr && awaited.empty()) {
-      plan.nominations.push_back({survey.nodes.at(group->recovery_node).peer,
-                                  BuildNomination(survey, *group, *nominee, dead_nodes)});
+    const wire::ReplicaReport* candidate = FindAnyReplica(*group, group->recovery_node);
+    if (candidate != nullptr && awaited.empty()) {
+      plan.nominations.push_back({cluster.nodes.at(group->recovery_node).peer,
+                                  BuildNomination(cluster, *group, *candidate, dead_nodes)});
     }
     plan.awaited_nodes.merge(awaited);
   }
   return plan;
-}
-
-void ExecuteRecoveryPlan(const NodeContext& context, const RecoveryPlan& plan,
-                         Callback<const std::set<std::string>&> done) {
-  if (plan.nominations.empty()) return done(plan.awaited_nodes);
-  struct Calls {
-    Callback<const std::set<std::string>&> done;
-    std::set<std::string> awaited_nodes;
-    std::size_t pending_count = 0;
-  };
-  const auto calls =
-      std::make_shared<Calls>(Calls{std::move(done), plan.awaited_nodes, plan.nominations.size()});
-  for (const auto& [node, request] : plan.nominations) {
-    context.transport.Call(node, MessageType::kNominateReplica, request, {}, kNominationTimeout,
-                           [calls, name = DescribeNode(node)](const Result<Incoming>& reply) {
-                             if (!reply) {
-                               calls->awaited_nodes.insert(fmt::format(
-                                   "{} (did not accept: {})", name, reply.error().message()));
-                             }
-                             if (--calls->pending_count == 0) calls->done(calls->awaited_nodes);
-                           });
-  }
 }
 
 }  // namespace rpstore::admin

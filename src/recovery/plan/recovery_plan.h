@@ -1,7 +1,6 @@
 // The nominations of `node remove --dead --accept-data-loss`.
 #pragma once
 
-#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -22,26 +21,19 @@ struct RecoveryPlan {
   std::set<std::string> awaited_nodes;
 };
 
-// Returns the nodes of `survey`, and those that gossip has forgotten.
-std::map<NodeId, Peer> ListKnownNodes(const Membership& membership, const ClusterReport& survey);
-
 // Returns the groups at risk with a voter that is one of the `named` nodes, is lost, or runs
 // without a replica.
-std::vector<const GroupReport*> ListGroupsToRecover(const Membership& membership,
-                                                    const ClusterReport& survey,
+std::vector<const GroupReport*> ListGroupsToRecover(const ClusterReport& cluster,
                                                     const NodeSet& named);
 
 // Returns the departed nodes that a forced recovery declares dead, besides the `named` ones. A node
 // whose disk may return with the newest copy of a group is left to the operator.
-std::vector<NodeInfo> SelectDepartedNodes(const Membership& membership, const ClusterReport& survey,
-                                          const NodeSet& named);
+std::vector<NodeInfo> SelectDepartedNodes(const ClusterReport& cluster, const NodeSet& named);
 
-// Requires that every host has answered, except for the `named` and the `departed` nodes.
-RecoveryPlan PlanRecovery(const Membership& membership, const ClusterReport& survey,
-                          const NodeSet& named, const std::vector<NodeInfo>& departed);
-
-// Passes to `done` the awaited nodes of `plan`, and the nominees that did not accept.
-void ExecuteRecoveryPlan(const NodeContext& context, const RecoveryPlan& plan,
-                         Callback<const std::set<std::string>&> done);
+// Plans the recovery of `groups`. Requires that every host has answered, except for the `named`
+// and the `departed` nodes.
+RecoveryPlan PlanRecovery(const ClusterReport& cluster,
+                          const std::vector<const GroupReport*>& groups, const NodeSet& named,
+                          const std::vector<NodeInfo>& departed);
 
 }  // namespace rpstore::admin

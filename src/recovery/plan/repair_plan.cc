@@ -12,13 +12,13 @@ namespace {
 class RepairPlanner {
  public:
   // `listing` covers the whole key space.
-  RepairPlanner(const ClusterReport& survey, const BucketPage& listing)
-      : survey_(survey), listing_(listing), gaps_(listing.FindGaps()) {}
+  RepairPlanner(const GroupSelection& groups, const BucketPage& listing)
+      : groups_(groups), listing_(listing), gaps_(listing.FindGaps()) {}
 
   std::deque<OwnershipChange> PlanChanges() && {
     PlanReleases();
-    for (const auto& [id, group] : survey_.groups) {
-      for (const auto& handoff : group.GetBestReplica().open_handoffs()) {
+    for (const auto& [id, group] : groups_) {
+      for (const auto& handoff : group->GetBestReplica().open_handoffs()) {
         PlanDecision(id, handoff);
         PlanAbandonment(id, handoff);
       }
@@ -67,7 +67,7 @@ class RepairPlanner {
                                        [&](const KeyRegion& gap) { return gap.Overlaps(region); });
     const std::string action =
         fmt::format("{} the staged copy{} of", activates ? "activated" : "discarded",
-                    survey_.groups.contains(GroupId{handoff.source()}) ? "" : " from a lost group");
+                    groups_.contains(GroupId{handoff.source()}) ? "" : " from a lost group");
     wire::HandoffDecision& decision = *AddChange(target, action.c_str(), region).mutable_decision();
     decision.mutable_id()->set_source(handoff.source());
     decision.mutable_id()->set_attempt(handoff.attempt());
@@ -75,12 +75,12 @@ class RepairPlanner {
   }
 
   void PlanAbandonment(GroupId source, const wire::HandoffReport& handoff) {
-    if (handoff.target() == 0 || survey_.groups.contains(GroupId{handoff.target()})) return;
+    if (handoff.target() == 0 || groups_.contains(GroupId{handoff.target()})) return;
     const KeyRegion region = ParseRegion(handoff.range());
     // The source would withhold `region` until the lost group's own handoff of it is decided, and
     // no decision is planned while a range is withheld.
     if (HasOpenHandoff([&](GroupId /*group*/, const wire::HandoffReport& other) {
-          return !survey_.groups.contains(GroupId{other.source()}) &&
+          return !groups_.contains(GroupId{other.source()}) &&
                  ParseRegion(other.range()).Overlaps(region);
         })) {
       return;
@@ -108,8 +108,8 @@ class RepairPlanner {
     };
     // A group holds one mask per key, so a new bucket needs a group without a sibling. A group
     // without buckets has no current retention cutoff.
-    for (const auto& entry : survey_.groups) {
-      if (entry.second.GetBestReplica().bucket_count() == 0 && !listing_.buckets.empty()) continue;
+    for (const auto& entry : groups_) {
+      if (entry.second->GetBestReplica().bucket_count() == 0 && !listing_.buckets.empty()) continue;
       if (absl::c_none_of(siblings,
                           [&](const auto* other) { return other->group == entry.first; })) {
         return add_adoption(entry.first, gap.range);
@@ -127,15 +127,15 @@ class RepairPlanner {
 
   template <typename Predicate>
   bool HasOpenHandoff(Predicate predicate) const {
-    for (const auto& [id, group] : survey_.groups) {
-      for (const wire::HandoffReport& handoff : group.GetBestReplica().open_handoffs()) {
+    for (const auto& [id, group] : groups_) {
+      for (const wire::HandoffReport& handoff : group->GetBestReplica().open_handoffs()) {
         if (predicate(id, handoff)) return true;
       }
     }
     return false;
   }
 
-  const ClusterReport& survey_;
+  const GroupSelection& groups_;
   const BucketPage& listing_;
   const std::vector<KeyRegion> gaps_;
   std::deque<OwnershipChange> changes_;
@@ -143,8 +143,8 @@ class RepairPlanner {
 
 }  // namespace
 
-std::deque<OwnershipChange> PlanRepair(const ClusterReport& survey, const BucketPage& listing) {
-  return RepairPlanner(survey, listing).PlanChanges();
+std::deque<OwnershipChange> PlanRepair(const GroupSelection& groups, const BucketPage& listing) {
+  return RepairPlanner(groups, listing).PlanChanges();
 }
 
 }  // namespace rpstore::admin

@@ -14,8 +14,8 @@ struct OwnershipChange {
   wire::HandoffRequest request;
 };
 
-// Returns the next changes towards one owner for each key and slot. `survey` lists the open
+// Returns the next changes towards one owner for each key and slot. `groups` list their open
 // handoffs, and `listing` covers the whole key space.
-std::deque<OwnershipChange> PlanRepair(const ClusterReport& survey, const BucketPage& listing);
+std::deque<OwnershipChange> PlanRepair(const GroupSelection& groups, const BucketPage& listing);
 
 }  // namespace rpstore::admin

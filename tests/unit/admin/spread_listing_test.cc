@@ -24,7 +24,7 @@ BucketDescriptor MakeBucket(KeyRange range, SlotMask slots, std::uint64_t group,
 class SpreadListingTest : public testing::Test {
  protected:
   SpreadListingTest() {
-    for (const std::uint64_t group : {1, 2, 3}) survey_.groups[GroupId{group}].replicas.resize(1);
+    for (const std::uint64_t group : {1, 2, 3}) cluster_.groups[GroupId{group}].replicas.resize(1);
   }
 
   BucketPage MakeListing() const {
@@ -40,7 +40,7 @@ class SpreadListingTest : public testing::Test {
   // Returns the buckets of the planned releases or adoptions, and fails for any other change.
   std::vector<BucketDescriptor> ListPlannedBuckets(bool expects_releases) const {
     std::vector<BucketDescriptor> buckets;
-    for (const OwnershipChange& change : PlanRepair(survey_, MakeListing())) {
+    for (const OwnershipChange& change : PlanRepair(cluster_.SelectAllGroups(), MakeListing())) {
       const wire::BucketCommand& command = change.request.command();
       EXPECT_TRUE(expects_releases ? command.has_release() : command.has_adopt())
           << change.description;
@@ -49,7 +49,7 @@ class SpreadListingTest : public testing::Test {
     return buckets;
   }
 
-  ClusterReport survey_;
+  ClusterReport cluster_;
   // The siblings have different bounds.
   std::vector<BucketDescriptor> buckets_ = {
       MakeBucket({"", "c"}, SlotMask::All(), 1), MakeBucket({"c", GetEndKey()}, kUpper, 2),
@@ -60,7 +60,7 @@ TEST_F(SpreadListingTest, SiblingsAreNotDuplicateOwners) {
   EXPECT_TRUE(HasCompleteDigest());
   EXPECT_THAT(MakeListing().FindGaps(), IsEmpty());
   EXPECT_THAT(MakeListing().FindOverlaps(), IsEmpty());
-  EXPECT_TRUE(PlanRepair(survey_, MakeListing()).empty());
+  EXPECT_TRUE(PlanRepair(cluster_.SelectAllGroups(), MakeListing()).empty());
 }
 
 TEST_F(SpreadListingTest, EachMissingSlotIsAGap) {
@@ -85,26 +85,27 @@ TEST_F(SpreadListingTest, OnlyTheSharedSlotsOfTheOlderOwnerAreReleased) {
 TEST_F(SpreadListingTest, LostSlotsGoToAGroupWithoutASiblingIfOneHasBuckets) {
   constexpr std::uint64_t kEpoch = 1 + kRecoveryEpochStep;
   buckets_.erase(buckets_.begin() + 1);
-  survey_.groups.erase(GroupId{2});
-  survey_.groups[GroupId{1}].replicas[0].set_bucket_count(3);
+  cluster_.groups.erase(GroupId{2});
+  cluster_.groups[GroupId{1}].replicas[0].set_bucket_count(3);
   EXPECT_THAT(ListPlannedBuckets(/*expects_releases=*/false),
               ElementsAre(MakeBucket({"c", "m"}, kUpper, 1, kEpoch),
                           MakeBucket({"m", GetEndKey()}, kUpper, 1, kEpoch)));
   buckets_.front().group = GroupId{3};
-  survey_.groups[GroupId{1}].replicas[0].set_bucket_count(2);
-  survey_.groups[GroupId{3}].replicas[0].set_bucket_count(1);
+  cluster_.groups[GroupId{1}].replicas[0].set_bucket_count(2);
+  cluster_.groups[GroupId{3}].replicas[0].set_bucket_count(1);
   EXPECT_THAT(ListPlannedBuckets(/*expects_releases=*/false),
               ElementsAre(MakeBucket({"c", GetEndKey()}, kUpper, 3, kEpoch)));
 }
 
 TEST_F(SpreadListingTest, StagedCopyIsActivatedOnlyForAGapInItsOwnSlots) {
   buckets_.erase(buckets_.begin() + 1);
-  wire::HandoffReport& handoff = *survey_.groups[GroupId{3}].replicas[0].add_open_handoffs();
+  wire::HandoffReport& handoff = *cluster_.groups[GroupId{3}].replicas[0].add_open_handoffs();
   handoff.set_source(9);
   handoff.set_prepared(true);
   for (const SlotMask slots : {kLower, kUpper}) {
     ToWire(KeyRegion{{"c", GetEndKey()}, slots}, *handoff.mutable_range());
-    const wire::BucketCommand command = PlanRepair(survey_, MakeListing()).at(0).request.command();
+    const wire::BucketCommand command =
+        PlanRepair(cluster_.SelectAllGroups(), MakeListing()).at(0).request.command();
     ASSERT_TRUE(command.has_decision());
     EXPECT_EQ(command.decision().committed(), slots == kUpper);
   }

@@ -1,4 +1,4 @@
-#include "admin/stop_check.h"
+#include "recovery/stop_check.h"
 
 #include <memory>
 #include <set>
@@ -6,30 +6,13 @@
 #include <utility>
 #include <vector>
 
-#include "cluster_report/lease_quorum.h"
-#include "cluster_report/node_groups.h"
+#include "recovery/plan/stop_plan.h"
 
 namespace rpstore::admin {
 namespace {
 
 // Longer than the timeout of the relay's own call.
 constexpr Duration kLinkTimeout = std::chrono::seconds(3);
-
-using Links = std::set<std::pair<NodeId, NodeId>>;  // From the first node to the second.
-
-// Returns an empty string if `group` keeps a quorum without `nodes`.
-std::string DescribeQuorumRisk(const GroupReport& group, const NodeSet& nodes) {
-  if (!group.IsAvailable()) return "waits for " + group.DescribeWait();
-  if (group.GetBestReplica().changing_members()) return "is changing its members";
-  std::size_t remaining_count = 0;
-  for (const Peer& member : group.route.members) {
-    if (nodes.contains(member.id)) continue;
-    if (!group.IsHealthy(member.id))
-      return "has a replica that is down, behind or damaged on " + member.address;
-    ++remaining_count;
-  }
-  return remaining_count < 2 ? "would have fewer than two replicas" : "";
-}
 
 void ReplyWithReasons(Invocation& invocation, const std::vector<std::string>& reasons) {
   invocation.reply(FormatJson({{"safe", reasons.empty()}, {"reasons", reasons}}));
@@ -53,7 +36,7 @@ void CheckDisks(const InvocationPointer& invocation, std::map<NodeId, NodeInfo> 
 
 // No message passes between two followers until their leader stops. So the first node of each link
 // must relay a report of the second.
-void CheckLinks(const InvocationPointer& invocation, const Links& links,
+void CheckLinks(const InvocationPointer& invocation, const NodeLinks& links,
                 std::map<NodeId, NodeInfo> nodes) {
   if (links.empty()) return CheckDisks(invocation, std::move(nodes));
   struct Calls {
@@ -83,33 +66,11 @@ void CheckLinks(const InvocationPointer& invocation, const Links& links,
 
 }  // namespace
 
-void CheckNodesCanStop(const InvocationPointer& invocation, const ClusterReport& survey,
-                       const Status& completeness, const NodeSet& nodes) {
-  const NodeGroups needed = FindGroupsThatNeedNodes(survey, completeness, nodes);
-  std::vector<std::string> reasons;
-  if (!needed.completeness.ok()) reasons.push_back(needed.completeness.message());
-  std::map<NodeId, NodeInfo> remaining_members;
-  Links links;
-  for (const GroupReport* group : needed.groups) {
-    if (const std::string risk = DescribeQuorumRisk(*group, nodes); !risk.empty()) {
-      reasons.push_back(fmt::format("group {} {}", FormatHexId(group->route.group), risk));
-    }
-    std::vector<NodeId> quorum;
-    for (const Peer& member : group->route.members) {
-      if (nodes.contains(member.id)) continue;
-      remaining_members[member.id] = survey.nodes.at(member.id);
-      quorum.push_back(member.id);
-    }
-    if (quorum.size() == 2) links.insert({{quorum[0], quorum[1]}, {quorum[1], quorum[0]}});
-  }
-  const auto is_stopped = [&](const NodeInfo& node) {
-    return nodes.contains(node.peer.id) || !survey.reports.contains(node.peer.id);
-  };
-  if (WouldLeasesExpire(survey, is_stopped) || WouldNextRenewalFail(survey, is_stopped)) {
-    reasons.emplace_back("the remaining hosts would be too few to renew their membership leases");
-  }
-  if (!reasons.empty()) return ReplyWithReasons(*invocation, reasons);
-  CheckLinks(invocation, links, std::move(remaining_members));
+void CheckNodesCanStop(const InvocationPointer& invocation, const ClusterReport& cluster,
+                       const NodeSet& nodes) {
+  StopPlan plan = PlanStop(cluster, nodes);
+  if (!plan.risks.empty()) return ReplyWithReasons(*invocation, plan.risks);
+  CheckLinks(invocation, plan.links, std::move(plan.remaining_members));
 }
 
 }  // namespace rpstore::admin

@@ -15,9 +15,8 @@ struct NodeGroups {
   Status completeness;
 };
 
-// The report of a node lists all that it stores, so `survey_completeness` matters only if one of
-// `nodes` is silent or holds an unlisted group.
-NodeGroups FindGroupsThatNeedNodes(const ClusterReport& survey, const Status& survey_completeness,
-                                   const NodeSet& nodes);
+// The report of a node lists all that it stores, so the completeness of `cluster` matters only if
+// one of `nodes` is unresponsive or holds an unlisted group.
+NodeGroups FindGroupsThatNeedNodes(const ClusterReport& cluster, const NodeSet& nodes);
 
 }  // namespace rpstore

@@ -1,0 +1,157 @@
+#include "cluster_report/cluster_collector.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include "cluster_report/classification.h"
+#include "cluster_report/dead_leases.h"
+#include "cluster_report/node_report.h"
+#include "cluster_report/removal_record.h"
+
+namespace rpstore {
+namespace {
+
+// Doubles with each round.
+constexpr Duration kFirstRetryDelay = std::chrono::milliseconds(50);
+constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(400);
+
+using NodeReports = std::map<NodeId, wire::NodeReport>;
+using NodeRequests = std::map<NodeId, wire::NodeReportRequest>;
+
+MembershipSnapshot CaptureMembership(const Membership& membership, const NodeReports& reports) {
+  MembershipSnapshot snapshot{.nodes = membership.nodes(),
+                              .forgotten_nodes = membership.ListForgottenNodes(),
+                              .routes = membership.groups(),
+                              .removal_record = membership.GetRemovalRecord(),
+                              .node_list_digest = ComputeNodeListDigest(membership),
+                              .dead_nodes_digest = ComputeDeadNodesDigest(membership)};
+  std::set<GroupId> groups = ListRecordedGroups(snapshot.removal_record);
+  const auto add_node = [&](NodeId node) {
+    if (!snapshot.nodes.contains(node))
+      snapshot.other_node_modes[node] = membership.GetNodeMode(node);
+  };
+  const auto add_replica = [&](const wire::ReplicaReport& replica) {
+    groups.insert(GroupId{replica.route().group()});
+    for (const wire::Member& member : replica.route().members()) add_node(NodeId{member.node()});
+    for (const wire::Member& voter : replica.latest_voters()) add_node(NodeId{voter.node()});
+  };
+  for (const NodeInfo& node : snapshot.forgotten_nodes) add_node(node.peer.id);
+  for (const auto& [id, route] : snapshot.routes) {
+    groups.insert(id);
+    for (const Peer& member : route.members) add_node(member.id);
+  }
+  for (const auto& [node, report] : reports) {
+    absl::c_for_each(report.replicas(), add_replica);
+    absl::c_for_each(report.closed_replicas(), add_replica);
+    for (const std::uint64_t group : report.held_groups()) groups.insert(GroupId{group});
+  }
+  for (const GroupId group : groups) {
+    if (const auto generation = membership.FindRetiredGeneration(group)) {
+      snapshot.retired_generations[group] = *generation;
+    }
+  }
+  return snapshot;
+}
+
+// Replaces the replicas of the groups of `request` in `report` with those in `update`.
+void ReplaceReplicas(const wire::NodeReportRequest& request, const wire::NodeReport& update,
+                     wire::NodeReport& report) {
+  const auto is_requested = [&request](const wire::ReplicaReport& replica) {
+    return absl::c_linear_search(request.groups(), replica.route().group());
+  };
+  for (auto* replicas : {report.mutable_replicas(), report.mutable_closed_replicas()}) {
+    replicas->erase(std::remove_if(replicas->begin(), replicas->end(), is_requested),
+                    replicas->end());
+  }
+  report.mutable_replicas()->MergeFrom(update.replicas());
+  report.mutable_closed_replicas()->MergeFrom(update.closed_replicas());
+}
+
+// Owned by its pending round or timer.
+class ClusterCollector : public std::enable_shared_from_this<ClusterCollector> {
+ public:
+  ClusterCollector(const NodeContext& context, CollectionOptions options,
+                   Callback<ClusterReportPointer> done)
+      : context_(context), options_(std::move(options)), done_(std::move(done)) {}
+
+  void StartRound(NodeRequests requests, Duration timeout) {
+    requests_ = std::move(requests);
+    CollectReports(
+        context_, requests_,
+        [self = shared_from_this()](NodeReports replies) { self->FinishRound(std::move(replies)); },
+        timeout);
+  }
+
+ private:
+  void FinishRound(NodeReports replies) {
+    for (auto& [node, reply] : replies) {
+      const wire::NodeReportRequest& request = requests_.at(node);
+      if (request.groups().empty()) {
+        reports_[node] = std::move(reply);
+      } else if (const auto report = reports_.find(node); report != reports_.end()) {
+        ReplaceReplicas(request, reply, report->second);
+      }
+    }
+    const MembershipSnapshot snapshot = CaptureMembership(context_.membership, reports_);
+    ClusterReport cluster = ClassifyCluster(snapshot, options_.request, std::move(reports_));
+    const Duration timeout = retry_deadline_ - context_.runtime.Now() - retry_delay_;
+    NodeRequests retries = timeout >= kFirstRetryDelay ? ListRetries(cluster) : NodeRequests();
+    if (retries.empty()) return done_(std::make_shared<const ClusterReport>(std::move(cluster)));
+    reports_ = std::move(cluster.reports);
+    context_.runtime.HitProbe("admin.partial_report_requested");
+    *options_.retries.timer = context_.runtime.Schedule(
+        retry_delay_, [self = shared_from_this(), retries = std::move(retries), timeout]() mutable {
+          self->StartRound(std::move(retries), std::min(timeout, self->options_.timeout));
+        });
+    retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
+  }
+
+  NodeRequests ListRetries(const ClusterReport& cluster) const {
+    const RetrySelection selection = options_.retries.select(cluster);
+    NodeRequests requests;
+    for (const NodeId node : selection.nodes) requests[node] = options_.request;
+    for (const GroupId id : selection.groups) {
+      const GroupReport& group =
+          (cluster.groups.contains(id) ? cluster.groups : cluster.unlisted_groups).at(id);
+      for (const NodeId voter : group.possible_voters) {
+        if (selection.nodes.contains(voter) || IsLost(cluster.GetNodeState(voter))) continue;
+        wire::NodeReportRequest& request =
+            requests.try_emplace(voter, options_.request).first->second;
+        if (cluster.reports.contains(voter)) request.add_groups(ToInteger(id));
+      }
+    }
+    return requests;
+  }
+
+  const NodeContext& context_;
+  const CollectionOptions options_;
+  Callback<ClusterReportPointer> done_;
+  const TimePoint retry_deadline_ = context_.runtime.Now() + options_.retries.period;
+  Duration retry_delay_ = kFirstRetryDelay;
+  NodeRequests requests_;  // Of the current round.
+  NodeReports reports_;
+};
+
+}  // namespace
+
+void CollectClusterReport(const NodeContext& context, Callback<ClusterReportPointer> done,
+                          CollectionOptions options) {
+  NodeRequests requests;
+  for (const auto& [id, node] : context.membership.nodes()) requests[id] = options.request;
+  const Duration timeout = options.timeout;
+  std::make_shared<ClusterCollector>(context, std::move(options), std::move(done))
+      ->StartRound(std::move(requests), timeout);
+}
+
+RetrySelection SelectElectingGroups(const ClusterReport& cluster) {
+  RetrySelection selection;
+  for (const auto& [id, group] : cluster.groups) {
+    if (group.state == QuorumState::kElecting) selection.groups.insert(id);
+  }
+  return selection;
+}
+
+}  // namespace rpstore

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "cluster_report/cluster_report.h"
+#include "cluster_report/report_collection.h"
+
+namespace rpstore {
+
+// The parts of a ClusterReport to ask for again.
+struct RetrySelection {
+  NodeSet nodes;             // Their whole reports.
+  std::set<GroupId> groups;  // The reports of their voters' replicas.
+};
+
+// Among hundreds of nodes, some node stalls or some group elects a leader during most rounds of
+// requests. Further rounds then ask only for what `select` names. The request must be idempotent.
+struct RetryPolicy {
+  Duration period{};  // From the start of the first round. No retry lasts beyond it.
+  std::function<RetrySelection(const ClusterReport&)> select;
+  std::unique_ptr<Timer>* timer = nullptr;  // Must not outlive the node.
+};
+
+struct CollectionOptions {
+  wire::NodeReportRequest request;
+  Duration timeout = kReportTimeout;  // Of each round.
+  RetryPolicy retries;
+};
+
+// Sends `options.request` to every node, and classifies the replies.
+void CollectClusterReport(const NodeContext& context, Callback<ClusterReportPointer> done,
+                          CollectionOptions options = {});
+
+// For RetryPolicy::select.
+RetrySelection SelectElectingGroups(const ClusterReport& cluster);
+
+}  // namespace rpstore
