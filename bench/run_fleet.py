@@ -49,6 +49,7 @@ def parse_options() -> argparse.Namespace:
 
 
 def execute_run(run: MachineRun, scenario_path: Path) -> None:
+    os.environ.pop("RPSTORE_CLUSTER_ID", None)  # Of the previous run.
     role = run.fleet.get_role(run.host)
     for directory in (run.work_directory, run.output_directory):
         directory.mkdir(parents=True, exist_ok=True)

@@ -142,6 +142,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [fleet-early-results](fleet-early-results.md): Their tables, up to 0.4.0, with plots for [10](fleet-10.svg), [240](fleet-240.svg) and [600](fleet-600.svg) servers.
 - [fleet-benchmark](fleet-benchmark.md): The unattended fleet benchmark, and its reference run.
 - [fleet-measurements](fleet-measurements.md): What each change gained on the fleet.
+- [fleet-with-tls](fleet-with-tls.md): Where the time goes on separate machines with TLS, against a probe that hedges and takes over.
 - [fleet-model](fleet-model.md): Reproducing the fleet's overloads in the simulator.
 
 ## Bugs

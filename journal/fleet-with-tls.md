@@ -5,3 +5,47 @@
 1. On 100 one-core machines with all 5,000 writers and TLS, where does the time of a scan go before the work on stalls, congestion and placement? On loopback a packet is ten times cheaper, no host quota stalls a node, and 500,000 connections do not fit beside the servers.
 2. Does the membership lease hold on such machines, through the cold start and the loss of a zone?
 3. After that work, how far is each size class from the best probe strategy in the same seconds?
+
+## Method
+
+`bench/run_fleet.py` with the scenario `all-writers`: 100 one-core virtual servers, 50,000 inserts and 333 scans a second, 5,000 writers, TLS.
+Twenty writer and six dispatcher machines have four cores each. Of 32 candidates, `bench/measure_machine.py` chose the six fastest as dispatchers before the run, and the six slowest were left out.
+No server was left out. The round trip is 2 ms. All traffic passes through a tunnel process on the same core, and the hosts are shared, so speeds vary up to twofold.
+Times are in ms, and four figures are the four scan size classes. Each column is one run.
+
+**The limit** of a scan is the best strategy of `tcp_floor compare`, which runs on the dispatchers in the same seconds: 5 KB or 2.6 MB over warm, plain TCP connections, with no look-up, barrier or decoding.
+It takes one sample at a time, so it misses the stalls of its own machine between samples, which a scan's latency includes. The limit of an insert is two round trips and a sync: 5 ms.
+
+## Before: where the time went (feca2533)
+
+| `any-route`, 80 steady seconds | Typical | Limit | Slowest 1% from | Limit |
+|---|---|---|---|---|
+| Scan of up to 100 records | 3.9 | 2.2 | 69 | 21 |
+| Scan of 40,001 to 50,000 | 22 | 13 | 215 | 66 |
+| Insert | 25 | 5 | 206 | |
+
+| Mean per scan | Total | Transfer | Abandoned requests | Barrier | Server's queue | Look-up | Client's queue | Decode | Disk |
+|---|---|---|---|---|---|---|---|---|---|
+| Up to 100, typical | 3.8 | 2.7 | 0 | 0.3 | 0.3 | 0 | 0.1 | 0.1 | 0.1 |
+| Up to 100, slowest 1% | 106 | 25 | 38 | 15 | 7 | 10 | 4 | 1 | 0.1 |
+| Largest, typical | 22 | 18 | 0.9 | 0.7 | 0.4 | 0.3 | 0.2 | 1.4 | 0.3 |
+| Largest, slowest 1% | 242 | 121 | 47 | 50 | 4 | 1 | 12 | 6 | 0.6 |
+
+| % of the time: median / 90th percentile / busiest machine | Busy | Of that in rpstore | User | Kernel | Stolen by the host | Waiting for the disk |
+|---|---|---|---|---|---|---|
+| Servers | 51 / 61 / 78 | 17 / 20 / 24 | 16 / 20 / 25 | 30 / 37 / 40 | 3.5 / 12 / 45 | 1.3 / 2.3 / 3.6 |
+| Writers | 43 / 51 / 61 | 18 / 21 / 22 | 13 / 15 / 16 | 20 / 22 / 23 | 7.5 / 16 / 34 | 0 |
+| Dispatchers | 16 / 34 / 34 | 4 / 4.5 / 4.5 | 3.4 / 3.8 / 3.8 | 6.8 / 7.9 / 7.9 | 5.1 / 23 / 23 | 0 |
+
+Half, 90% and all of the client machines had loaded their part of 20 million records after 14, 15 and 15 s, and read back 34 million after 1.9, 2.1 and 2.6 s. Neither has a long tail.
+
+**Machines mostly waited, for the one that its host was slowing.** Contention comes in episodes: a machine loses 40 to 70% of its time for 10 to 60 s, and is then saturated at its ordinary load.
+A real-time process on 20 servers woke over 10 ms late 0.43 times a second, but over 30 ms late only 8 times in all, and at most 59 ms.
+A wrong guess was that queue delays of over 500 ms meant a blocked event loop. They were on three servers, and at least the worst was in such an episode.
+
+The rest of that run:
+
+- The cold start lasted 20 s, and failed 143,102 inserts and 262 scans. Its clients had seeds without the cluster id; later runs have the id.
+- A writer machine without CPU and one limited to 5 Mbit/s, for 10 s, failed 12,208 inserts.
+- Steady load made 233 handoffs and 37 leadership transfers, but only 2 elections. 6.2% of the scans and 3.4% of the inserts were forwarded.
+- A zone that crashed for 18 s failed no request, and one that paused for 16 s two inserts. No answer was wrong, and the read-back was complete.

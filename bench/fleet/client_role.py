@@ -1,13 +1,16 @@
 """What a writer or dispatcher machine does during a run."""
 
 import json
+import os
 import random
+import re
 import shlex
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from fleet.machine import MachineRun, wait_for_exit
-from fleet.report_exchange import ReportMerger, get_report_path, publish_report, serve_reports
+from fleet.report_exchange import (ReportMerger, fetch_report, get_report_path, publish_report,
+                                   serve_reports)
 from fleet.scenario import SideCommand, format_options
 from fleet.timetable import TrafficPhase, sleep_until
 from harness.script import log_failure, log_progress
@@ -44,9 +47,7 @@ class ClientRole:
         scenario, timetable = self._run.scenario, self._run.timetable
         # A step without traffic prepares the dataset for the profile that follows it.
         profiles = [[f"--profile={traffic.profile}"] for traffic in scenario.traffic] + [[]]
-        if self._is_first_writer:
-            self._run_command("init", timetable.init_time, "init",
-                              *format_options(scenario.init))
+        self._join_cluster()
         sleep_until(timetable.preload_start)
         self._run_step("preload", timetable.preload_start, timetable.floor_start,
                        "--seed", round(timetable.start), "--route-prefix=R", "--duration=0s",
@@ -60,6 +61,21 @@ class ClientRole:
                        "--duration=0s", "--read-back", "--timeout=30s")
         if self._is_first_writer:
             self._run_command("verify", timetable.read_back_start, "verify")
+
+    def _join_cluster(self) -> None:
+        """Gives all later commands the cluster id, as the manual recommends."""
+        run = self._run
+        if self._is_first_writer:
+            self._run_command("init", run.timetable.init_time, "init",
+                              *format_options(run.scenario.init))
+            publish_report(run, run.work_directory / "init.log")
+        sleep_until(run.timetable.init_time)
+        path = run.work_directory / "init.output"
+        if not fetch_report(run, run.fleet.writers[0], "init.log", path, run.timetable.floor_start):
+            raise TimeoutError(f"{run.fleet.writers[0]} has not published the output of init")
+        if not (match := re.search(r"^Seeds: (\w+)@", path.read_text(), re.MULTILINE)):
+            raise OSError(f"init printed no seeds: {path.read_text()}")
+        os.environ["RPSTORE_CLUSTER_ID"] = match[1]
 
     def _run_traffic(self, phase: TrafficPhase) -> None:
         traffic = phase.traffic

@@ -70,6 +70,15 @@ def _download_report(url: str, path: Path) -> bool:
     return False
 
 
+def fetch_report(run: MachineRun, host: str, name: str, path: Path, deadline: float) -> bool:
+    """Downloads to `path`. Returns False unless `host` publishes `name` by the Unix `deadline`."""
+    while not _download_report(f"http://{host}:{run.fleet.http_port}/{name}", path):
+        if time.time() > deadline:
+            return False
+        time.sleep(_POLL_SECONDS)
+    return True
+
+
 class ReportMerger:
     """Merges the steps in their order. A shard that misses a deadline is lost for the whole run."""
 
@@ -100,10 +109,7 @@ class ReportMerger:
     def _fetch_report(self, step_name: str, directory: Path, deadline: float,
                       shard_index: int) -> Path | None:
         path = directory / get_report_path(self._run, step_name, shard_index).name
-        url = f"http://{self._shard_hosts[shard_index]}:{self._run.fleet.http_port}/{path.name}"
-        while not _download_report(url, path):
-            if time.time() > deadline:
-                self._live_shards.remove(shard_index)
-                return None
-            time.sleep(_POLL_SECONDS)
-        return path
+        if fetch_report(self._run, self._shard_hosts[shard_index], path.name, path, deadline):
+            return path
+        self._live_shards.remove(shard_index)
+        return None
