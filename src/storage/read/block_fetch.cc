@@ -10,8 +10,6 @@ namespace {
 
 // Encoding this much occupies the event loop for about 0.3 ms.
 constexpr std::uint64_t kMaxInlineEncodeBytes = std::uint64_t{384} << 10;
-// Part of a leaf is sent only once, which repays compression only from this size.
-constexpr std::size_t kMinCompressedPartRecords = 48;
 constexpr std::uint64_t kMaxUsualBlockBytes = std::uint64_t{96} << 10;
 
 }  // namespace
@@ -78,7 +76,7 @@ void BlockFetch::EncodeLeaves(Part& part) const {
                        leaf.FindLowerBound(part.run.clip.high), entries);
     if (entries.empty()) continue;
     const bool is_whole = entries.size() == leaf.size();
-    const bool compresses = is_whole || entries.size() >= kMinCompressedPartRecords;
+    const bool compresses = is_whole || CountRawBytes(entries) >= kMinCompressedBytes;
     block = EncodeBlock(entries, compresses ? leaf_codec_ : BlockCodec::kNone);
     if (is_whole && leaf_codec_ == kStoredCodec) part.encoded_leaf_indexes.push_back(index);
   }

@@ -9,6 +9,9 @@
 
 namespace rpstore::storage {
 
+// Records that are encoded for one reply repay compression only from this raw size.
+inline constexpr std::size_t kMinCompressedBytes = std::size_t{4} << 10;
+
 // Collects the encoded blocks of several sources that overlap a range: it reads stored blocks and
 // encodes memtable leaves. If a source has leaves, only Fetch may be called off the event loop.
 class BlockFetch {

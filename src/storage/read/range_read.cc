@@ -15,12 +15,15 @@ namespace {
 constexpr std::uint64_t kLookaheadFactor = 16;
 constexpr std::uint64_t kMaxLookaheadBytes = std::uint64_t{1} << 40;
 // A result is cut on the server if it is smaller than about a block, and if the event loop can
-// decode the blocks that hold it in about 0.1 ms. The few blocks of a whole scan are cheaper to
-// send.
-constexpr std::uint64_t kMaxUncutInputBytes = std::uint64_t{224} << 10;
+// decode the blocks that hold it in about 0.1 ms.
 constexpr std::uint64_t kMaxCutRecords = 128;
 constexpr std::uint64_t kMaxCutInnerBytes = std::uint64_t{8} << 10;
 constexpr std::uint64_t kMaxCutInputBytes = std::uint64_t{512} << 10;
+// The event loop compresses a cut result of up to this raw size, also in about 0.1 ms.
+constexpr std::uint64_t kMaxCompressedCutBytes = std::uint64_t{64} << 10;
+// A whole scan has only two edges, so it is cut only to save bytes. Up to this size, which fits
+// TCP's initial congestion window, its blocks are cheaper to send. See journal/small-replies.md.
+constexpr std::uint64_t kMaxUncutBytes = std::uint64_t{10} << 10;
 // A read has a block of each run, and their number has no bound while compaction lags. A result
 // that exceeds its `max_bytes` by this much is therefore cut too, or it might not fit a frame.
 constexpr std::uint64_t kMaxExcessBytes = std::uint64_t{12} << 20;
@@ -54,16 +57,22 @@ std::size_t CountRequestedEntries(std::span<const Entry> entries, const ReadOpti
   return count;
 }
 
+bool IsPointRead(const KeyRange& range) {
+  return range.high.size() == range.low.size() + 1 && range == KeyRange::ForKey(range.low);
+}
+
 bool IsOversized(const std::vector<BlockRun>& runs, const ReadOptions& options) {
   const std::uint64_t size_bytes = CountBlockBytes(runs);
   return size_bytes > kMaxExcessBytes && size_bytes - kMaxExcessBytes > options.max_bytes;
 }
 
-// Replaces the runs of `result` with one run of exactly the requested records.
-Status CutResult(ReadResult& result, const ReadOptions& options) {
+// Replaces the runs of `result` with one run of exactly the requested records. If `is_optional`,
+// it does so only for records that it can compress.
+Status CutResult(ReadResult& result, const ReadOptions& options, bool is_optional) {
   const auto decoded = DecodeRuns(result.runs, result.covered);
   if (!decoded) return decoded.error();
   std::span<const Entry> entries = decoded->entries;
+  if (is_optional && CountRawBytes(entries) > kMaxCompressedCutBytes) return {};
   if (const std::size_t count = CountRequestedEntries(entries, options); count < entries.size()) {
     if (options.reverse) {
       entries = entries.last(count);
@@ -75,14 +84,14 @@ Status CutResult(ReadResult& result, const ReadOptions& options) {
   }
   result.runs.clear();
   if (!entries.empty()) {
-    const BlockCodec codec = options.is_for_storage ? kStoredCodec : BlockCodec::kNone;
+    const std::size_t raw_bytes = CountRawBytes(entries);
+    const bool compresses = options.is_for_storage ||
+                            (raw_bytes >= kMinCompressedBytes &&
+                             raw_bytes <= kMaxCompressedCutBytes && !IsPointRead(result.covered));
+    const BlockCodec codec = compresses ? kStoredCodec : BlockCodec::kNone;
     result.runs.push_back({result.covered, EncodeBlocks(entries, {.codec = codec})});
   }
   return {};
-}
-
-bool IsPointRead(const KeyRange& range) {
-  return range.high.size() == range.low.size() + 1 && range == KeyRange::ForKey(range.low);
 }
 
 // A Get is a read of one key, which the filters usually confine to one table.
@@ -103,22 +112,26 @@ void ReadSources(StoreContext& context, std::span<const ReadSource> sources, con
     return done(MakeError(StatusCode::kOverloaded, "no memory for {} bytes of large blocks",
                           fetch.large_block_bytes()));
   }
-  const bool is_small = fetch.raw_bytes() <= kMaxCutInputBytes &&
-                        (fetch.inner_raw_bytes() <= kMaxCutInnerBytes ||
-                         (options.limit != 0 && options.limit <= kMaxCutRecords));
-  if (is_small) fetch.DisableLeafCompression();
-  // A handoff, or a scan of many buckets, would carry the records outside the range many times.
+  const bool can_decode = fetch.raw_bytes() <= kMaxCutInputBytes;
   const bool is_whole_scan = options.stripe_bytes != 0;
-  const bool is_cut = is_small && (!is_whole_scan || fetch.raw_bytes() > kMaxUncutInputBytes);
+  // A handoff, or a scan of many buckets, would carry the records outside the range many times.
+  const bool is_cut = can_decode && !is_whole_scan &&
+                      (fetch.inner_raw_bytes() <= kMaxCutInnerBytes ||
+                       (options.limit != 0 && options.limit <= kMaxCutRecords));
+  if (is_cut) fetch.DisableLeafCompression();
+  const bool may_cut = can_decode && is_whole_scan && plan.covered == range &&
+                       fetch.inner_raw_bytes() <= kMaxCompressedCutBytes / 2;
   const bool is_stopped_by_limit = is_cut && options.limit != 0 && plan.covered != range;
   FetchRuns(
       context, std::move(fetch), filter,
-      [&context, plan = std::move(plan), options, is_cut, is_stopped_by_limit,
+      [&context, plan = std::move(plan), options, is_cut, may_cut, is_stopped_by_limit,
        done = std::move(done)](Result<std::vector<BlockRun>> runs) mutable {
         if (!runs) return done(MakeError(runs.error()));
         ReadResult result{std::move(plan.covered), std::move(*runs), std::move(plan.cut_keys)};
-        const Status status =
-            is_cut || IsOversized(result.runs, options) ? CutResult(result, options) : Status::Ok();
+        const bool must_cut = is_cut || IsOversized(result.runs, options);
+        const Status status = must_cut || (may_cut && CountBlockBytes(result.runs) > kMaxUncutBytes)
+                                  ? CutResult(result, options, /*is_optional=*/!must_cut)
+                                  : Status::Ok();
         if (!status.ok()) return done(MakeError(context.ReportIfCorrupt(status)));
         if (is_stopped_by_limit && result.runs.empty())
           context.ReportErasedSpan(result.covered.low);

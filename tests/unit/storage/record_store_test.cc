@@ -159,19 +159,48 @@ TEST(RecordStoreTest, ReadAboveStripeBytesReturnsOneBlockAndCutKeys) {
   }
 }
 
-TEST(RecordStoreTest, SmallResultIsCompressedOnlyForStorage) {
+TEST(RecordStoreTest, TinyResultIsCompressedOnlyForStorage) {
   StoreHarness harness;
   harness.PutRecords(0, 1000);
   harness.SettleCompaction();
-  const KeyRange range = MakeNumberedRange(100, 150);
+  const KeyRange range = MakeNumberedRange(100, 120);
   for (const bool is_for_storage : {false, true}) {
     const ReadResult result =
         harness
             .ReadOnce(*harness.store().PinRange(range), range, {.is_for_storage = is_for_storage})
             .value();
     const BlockHeader header = ParseBlockHeader(result.runs.at(0).blocks.at(0).view()).value();
-    EXPECT_EQ(header.entry_count, 50);
+    EXPECT_EQ(header.entry_count, 20);
     EXPECT_EQ(header.codec != BlockCodec::kNone, is_for_storage);
+  }
+}
+
+TEST(RecordStoreTest, SmallScanOfSeveralRunsAndAMemtableSendsFewBytes) {
+  StoreHarness harness;
+  RecordMap records;
+  // Two flushed runs and the memtable interleave. Each record has 50 bytes of entropy.
+  for (std::uint64_t first_number = 0; first_number < 3; ++first_number) {
+    if (first_number > 0) {
+      ASSERT_TRUE(harness.CreateAndCommitCheckpoint().ok());
+    }
+    for (std::uint64_t number = first_number; number < 3000; number += 3) {
+      std::string& value = records[MakeNumberedKey(number)] = std::string(130, 'v');
+      std::generate_n(std::back_inserter(value), 50, std::ref(harness.world().random()));
+      harness.store().Put(MakeNumberedKey(number), value);
+    }
+  }
+  for (std::uint64_t begin = 0; begin < 2900; begin += 170) {
+    const KeyRange range = MakeNumberedRange(begin, begin + 100);
+    for (const ReadOptions& options :
+         {ReadOptions{.stripe_bytes = 1 << 20}, ReadOptions{.reverse = true, .limit = 100}}) {
+      const ReadResult result =
+          harness.ReadOnce(*harness.store().PinRange(range), range, options).value();
+      EXPECT_LE(CountBlockBytes(result.runs), 10'000) << begin;
+      const DecodedEntries decoded = DecodeRuns(result.runs, result.covered).value();
+      ASSERT_EQ(decoded.entries.size(), 100);
+      for (const Entry& entry : decoded.entries)
+        EXPECT_EQ(entry.value, records.at(std::string(entry.key)));
+    }
   }
 }
 
