@@ -35,7 +35,7 @@ include(cmake/Modules.cmake)
 
 # Each module depends only on modules earlier in this list.
 foreach(module base runtime format protocol routing client raft storage membership group bucket
-               index placement lease node_context server cluster_report controller settings
+               index placement lease rollback node_context server cluster_report controller settings
                recovery admin node transfer salvage http workload cli)
   add_subdirectory(src/${module})
 endforeach()

@@ -11,6 +11,7 @@
 #include "node_context/data_directory.h"
 #include "placement/topology.h"
 #include "protocol/frame.h"
+#include "rollback/rollback_detector.h"
 #include "routing/coverage_set.h"
 #include "routing/wire_conversion.h"
 
@@ -42,6 +43,14 @@ void DescribeReplica(const Replica& replica, NodeId self, wire::ReplicaReport& r
   report.set_waiting_for(status.waiting_for);
   report.set_starts_recovery(status.is_recovery_node);
   report.set_incarnation(ToInteger(status.incarnation));
+  report.set_is_campaign_suspended(status.is_campaign_suspended);
+  report.set_may_have_lost_entries(status.may_have_lost_entries);
+  for (const Peer& voter : status.joint_configuration.voters) {
+    report.add_incoming_voters(ToInteger(voter.id));
+  }
+  for (const Peer& voter : status.joint_configuration.outgoing_voters) {
+    report.add_outgoing_voters(ToInteger(voter.id));
+  }
   for (const MemberStatus& member : status.members) {
     if (!status.waiting_for.empty() && !member.learner) {
       ToWire(member.peer, *report.add_latest_voters());
@@ -175,6 +184,9 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
       context.disk_reservations->HasRefusedReplica(context.runtime.Now()));
   report.set_disk_fault(context.groups.DescribeDiskFault());
   DescribeLease(context, request, report);
+  for (const NodeId observer : context.rollback_detector.ListUncheckedObservers()) {
+    report.add_unchecked_observers(ToInteger(observer));
+  }
   const auto& selection = request.groups();
   for (const Replica* replica : context.groups.ListReplicas()) {
     if (!selection.empty() &&

@@ -34,6 +34,10 @@ RestartConfirmer::RestartConfirmer(ControllerContext& context)
       MessageType::kSaveRemoval, [this](const auto& request, const Incoming& incoming) {
         SaveRemoval(request, incoming.reply_token);
       });
+  context_.SetHandler<wire::AuthorizationRequest>(
+      MessageType::kAuthorizeReplicas, [this](const auto& request, const Incoming& incoming) {
+        context_.ReplyWithStatus(incoming.reply_token, AuthorizeReplicas(request));
+      });
   context_.SetHandler<wire::EmptyBody>(
       MessageType::kCheckRemoval, [this](const auto& /*request*/, const Incoming& incoming) {
         wire::CheckRemovalReply reply;
@@ -59,6 +63,25 @@ void RestartConfirmer::SaveRemoval(const wire::SaveRemovalRequest& request, Repl
                                     context_.Guard([this, token](const Status& status) {
                                       context_.ReplyWithStatus(token, status);
                                     }));
+}
+
+Status RestartConfirmer::AuthorizeReplicas(const wire::AuthorizationRequest& request) {
+  if (context_.membership.self().mode >= NodeMode::kDead) {
+    return {StatusCode::kUnavailable, "the node was declared dead"};
+  }
+  Status result;
+  for (const wire::AuthorizationRequest::Group& group : request.groups()) {
+    raft::Authorization authorization{Term{group.highest_term()}};
+    for (const wire::RaftReplicaId& voter : group.voters()) {
+      authorization.voters.push_back({NodeId{voter.node()}, Incarnation{voter.incarnation()}});
+    }
+    Replica* replica = context_.groups.FindReplica(GroupId{group.group()});
+    const Status status = replica != nullptr
+                              ? replica->Authorize(std::move(authorization))
+                              : Status(StatusCode::kUnavailable, "the node has no replica");
+    if (!status.ok()) result = status.AddContext(fmt::format("group {:016x}", group.group()));
+  }
+  return result;
 }
 
 void RestartConfirmer::RunRound() {

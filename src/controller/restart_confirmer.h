@@ -15,7 +15,8 @@ namespace rpstore {
 // verified voter confirms stays unverified until most hosts, or most of a sample, and at least
 // three, know of no removal of this node. If they are only three and two others do not answer, one
 // of them must itself be confirmed. Any majority suffices if the other hosts are reachable and run
-// no server, since it is then not cut off from them. See docs/replication.md.
+// no server, since it is then not cut off from them. An operator's `node confirm-disks` overrides
+// all of this. See docs/replication.md.
 class RestartConfirmer {
  public:
   // Must run before the first gossip exchange: a node that joins later may have joined only nodes
@@ -36,6 +37,8 @@ class RestartConfirmer {
   };
 
   void SaveRemoval(const wire::SaveRemovalRequest& request, ReplyToken token);
+  // Returns the last refusal, after trying every group.
+  Status AuthorizeReplicas(const wire::AuthorizationRequest& request);
   void RunRound();
   // Returns the addresses of the other hosts of a sample of up to `max_count`.
   std::set<std::string> SelectHosts(std::size_t max_count) const;

@@ -7,6 +7,7 @@
 #include "controller/retired_state_collector.h"
 #include "lease/membership_lease.h"
 #include "node_context/data_directory.h"
+#include "rollback/rollback_detector.h"
 #include "server/admission/read_admission.h"
 #include "server/requests/corruption_report_service.h"
 #include "server/requests/locate_service.h"
@@ -97,14 +98,16 @@ class AssembledNode : public Node {
                                   directory, options_.max_bucket_bytes);
     RP_RETURN_IF_ERROR(AssignResult(
         GroupHost::Open(runtime_, *transport_, metrics_, MakeGroupHostOptions(self)), groups_));
+    rollback_detector_ = std::make_unique<RollbackDetector>(runtime_, *transport_, metrics_,
+                                                            *membership_, *groups_, directory);
     lease_ = std::make_unique<MembershipLease>(
         runtime_, *transport_, metrics_, *membership_,
         MembershipLeaseOptions{.directory = directory,
                                .is_enabled = options_.uses_membership_lease,
                                .is_new_node = data_directory_.is_new()});
     services_ = std::make_unique<NodeServices>(
-        NodeContext{runtime_, metrics_, *transport_, *membership_, *lease_, *groups_, *buckets_,
-                    data_directory_, directory,
+        NodeContext{runtime_, metrics_, *transport_, *membership_, *lease_, *groups_,
+                    *rollback_detector_, *buckets_, data_directory_, directory,
                     [this](GroupId group) { return services_->writes.HasRelays(group); },
                     [this] { return services_->write_admission.IsThrottling(); },
                     options_.disk_reservations},
@@ -201,6 +204,7 @@ class AssembledNode : public Node {
   std::unique_ptr<StorageEngine> storage_;
   std::unique_ptr<BucketHost> buckets_;
   std::unique_ptr<GroupHost> groups_;
+  std::unique_ptr<RollbackDetector> rollback_detector_;
   std::unique_ptr<MembershipLease> lease_;
   std::unique_ptr<NodeServices> services_;
 };

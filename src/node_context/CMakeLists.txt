@@ -1,1 +1,2 @@
-rpstore_add_module(node_context rpstore_lease rpstore_bucket rpstore_group nlohmann_json::nlohmann_json)
+rpstore_add_module(node_context rpstore_lease rpstore_rollback rpstore_bucket
+                   nlohmann_json::nlohmann_json)

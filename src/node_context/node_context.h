@@ -13,6 +13,7 @@ namespace rpstore {
 
 class DataDirectory;
 class MembershipLease;
+class RollbackDetector;
 
 // The layers of one node. They outlive the services that receive this context.
 struct NodeContext {
@@ -22,6 +23,7 @@ struct NodeContext {
   Membership& membership;
   const MembershipLease& lease;
   GroupHost& groups;
+  const RollbackDetector& rollback_detector;
   BucketHost& buckets;
   DataDirectory& directory;
   std::string data_directory;                  // The path of `directory`.

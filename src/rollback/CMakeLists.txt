@@ -1,0 +1,1 @@
+rpstore_add_module(rollback rpstore_membership rpstore_group)
