@@ -3,6 +3,8 @@
 #include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <limits>
 #include <map>
 #include <set>
 
@@ -17,9 +19,6 @@ namespace {
 
 // Applied entries may occupy up to this much memory beyond twice the size of the WAL.
 constexpr std::uint64_t kLogMemoryReserveBytes = std::uint64_t{32} << 20;
-constexpr Duration kLateTickInterval = raft::kTickPeriod * 3 / 2;
-// After this many late ticks in a row one counts, so that a saturated node still detects failures.
-constexpr int kMaxConsecutiveLateTicks = 3;
 constexpr std::int64_t kStalledLearnerTicks = ToTicks(std::chrono::minutes(2));
 
 class RaftGroupHost final : public GroupHost {
@@ -55,7 +54,7 @@ class RaftGroupHost final : public GroupHost {
     context_.transport.AddDisconnectListener(guard_.Wrap([this](NodeId node) {
       ForEachReplica([node](RaftReplica& replica) { replica.OnPeerDisconnected(node); });
     }));
-    tick_timer_ = context_.runtime.ScheduleRepeating(raft::kTickPeriod, [this] { Tick(); });
+    context_.ticks.Start([this] { Tick(); });
     return Status::Ok();
   }
 
@@ -195,6 +194,7 @@ class RaftGroupHost final : public GroupHost {
 
   ReplicaSlot& ActivateSlot(GroupId group) {
     ReplicaSlot*& slot = active_slots_[group];
+    if (slot == nullptr || slot->replica() == nullptr) context_.ticks.RecordActivity();
     if (slot != nullptr) return *slot;
     const auto [entry, is_new] = slots_.try_emplace(group, context_, group);
     slot = &entry->second;
@@ -207,6 +207,7 @@ class RaftGroupHost final : public GroupHost {
   template <typename Request>
   void RouteRequests(MessageType type) {
     context_.transport.SetHandler(type, guard_.Wrap([this](const Incoming& call) {
+      context_.ticks.RecordActivity();
       Request request;
       RaftReplica* replica =
           call.ParseBody(request) ? FindReplica(GroupId{request.group()}) : nullptr;
@@ -238,6 +239,7 @@ class RaftGroupHost final : public GroupHost {
                               encoded.fetched_bytes(), encoded.has_slow_syncs()});
     }
     for (const wire::GroupControlMessage& message : received_batch_.control_messages()) {
+      context_.ticks.RecordActivity();
       const GroupId group{message.group()};
       if (archive_.FindRemovalPosition(group)) ActivateSlot(group);
       const auto found = slots_.find(group);
@@ -251,18 +253,26 @@ class RaftGroupHost final : public GroupHost {
       flush_scheduled_ = false;
       ForEachReplica([](RaftReplica& replica) { replica.Process(); });
       context_.batcher.Flush();
+      SkipIdleTicks();
     }));
   }
 
+  void SkipIdleTicks() {
+    if (!context_.ticks.IsIdle()) return;
+    std::int64_t due_tick = std::numeric_limits<std::int64_t>::max();
+    ForEachReplica(
+        [&](RaftReplica& replica) { due_tick = std::min(due_tick, replica.due_tick()); });
+    context_.ticks.SkipTicksBefore(due_tick);
+  }
+
   void Tick() {
-    ++context_.tick_count;
     if (!context_.is_suspended && context_.options.has_duplicate &&
         context_.options.has_duplicate()) {
       Suspend();
     }
     if (context_.is_suspended) return;
-    DetectLateTick();
-    context_.batcher.Tick();
+    ScheduleFlush();
+    context_.batcher.Tick(context_.tick_count);
     if (context_.options.is_disk_full) context_.wal->SetShrinking(context_.options.is_disk_full());
     for (const GroupId group : context_.wal->GetGroupsUnderPressure()) {
       if (RaftReplica* replica = FindReplica(group)) replica->OnWalPressure();
@@ -295,19 +305,6 @@ class RaftGroupHost final : public GroupHost {
     context_.runtime.HitProbe("group.replicas_suspended");
     for (const auto& entry : active_slots_) entry.second->Suspend();
     context_.witness->ClearVerifiedBits();
-  }
-
-  void DetectLateTick() {
-    const TimePoint now = context_.runtime.Now();
-    const Duration interval = now - std::exchange(last_tick_time_, now);
-    // The timer keeps its phase, so the tick after a late one may follow at once.
-    if (interval < raft::kTickPeriod / 2) {
-      context_.is_tick_late = true;
-      return;
-    }
-    context_.is_tick_late =
-        interval > kLateTickInterval && late_tick_count_ < kMaxConsecutiveLateTicks;
-    late_tick_count_ = context_.is_tick_late ? late_tick_count_ + 1 : 0;
   }
 
   // The entries after the checkpoints are bounded by the WAL, as long as checkpoints keep up.
@@ -366,9 +363,6 @@ class RaftGroupHost final : public GroupHost {
   // Reused for every batch, to keep their allocations.
   wire::GroupBatch received_batch_;
   Peer sender_;
-  std::unique_ptr<Timer> tick_timer_;
-  TimePoint last_tick_time_ = context_.runtime.Now();
-  int late_tick_count_ = 0;
   std::int64_t suspension_tick_ = 0;
   CallbackGuard guard_;
 };

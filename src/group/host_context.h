@@ -9,6 +9,7 @@
 #include "group/group_host.h"
 #include "group/peer_batcher.h"
 #include "group/retained_copy_set.h"
+#include "group/tick_timer.h"
 #include "raft/raft.h"
 #include "storage/wal/wal.h"
 
@@ -55,8 +56,7 @@ struct HostContext {
   // Their replicas do not use their witness bits, and start no election.
   std::set<GroupId> unconfirmed_groups;
   std::int64_t tick_count = 0;
-  // The event loop delayed the current tick, so it does not count as silence of any peer.
-  bool is_tick_late = false;
+  TickTimer ticks{runtime, tick_count};
   // Checkpoints lag so far behind that the node accepts no entries, as a leader or as a follower.
   bool log_memory_exhausted = false;
   // Another process has run with this node's id. No replica runs until the next start.

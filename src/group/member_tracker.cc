@@ -179,14 +179,14 @@ void MemberTracker::Tick(bool is_sending_snapshot) {
   std::erase_if(former_members_, [this](const auto& entry) {
     return context_.tick_count - entry.second.probe_tick > kRecentContactTicks;
   });
-  if (context_.tick_count % kCommitSampleTicks == 0) {
+  if (context_.ticks.HasPeriodEnded(kCommitSampleTicks)) {
     older_commit_sample_ = std::exchange(newer_commit_sample_, raft_.commit_index());
     std::erase_if(contacts_, [this](const auto& entry) {
       return raft_.log().configuration().FindMember(entry.first) == nullptr;
     });
   }
   if (raft_.IsLeader() || raft_.leader() == NodeId{}) leader_commits_.reset();
-  if (leader_commits_ && context_.tick_count % kLeaderCommitSampleTicks == 0) {
+  if (leader_commits_ && context_.ticks.HasPeriodEnded(kLeaderCommitSampleTicks)) {
     leader_commits_->older = std::exchange(leader_commits_->newer, leader_commits_->latest);
   }
   const bool is_commit_pending = raft_.IsLeader() && raft_.commit_index() == older_commit_sample_ &&

@@ -1,5 +1,7 @@
 #include "group/peer_batcher.h"
 
+#include <utility>
+
 #include "base/checksum.h"
 #include "base/error.h"
 #include "group/host_context.h"
@@ -61,8 +63,9 @@ void PeerBatcher::Flush() {
   pending_queues_.clear();
 }
 
-void PeerBatcher::Tick() {
-  if (++tick_count_ % kIdlePeerTicks != 0) return;
+void PeerBatcher::Tick(std::int64_t tick_count) {
+  if (std::exchange(tick_count_, tick_count) / kIdlePeerTicks == tick_count / kIdlePeerTicks)
+    return;
   std::erase_if(queues_, [this](const auto& entry) {
     return tick_count_ - entry.second.last_used_tick >= kIdlePeerTicks;
   });

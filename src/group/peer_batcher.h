@@ -34,8 +34,8 @@ class PeerBatcher {
   // The result is valid until the next call.
   wire::GroupControlMessage& AddControlMessage(GroupId group, NodeId recipient);
   void Flush();
-  // Call every raft::kTickPeriod. Forgets idle peers.
-  void Tick();
+  // Forgets idle peers.
+  void Tick(std::int64_t tick_count);
 
  private:
   struct PeerQueue {

@@ -140,8 +140,8 @@ void RaftReplica::ResumeApply() {
 
 void RaftReplica::StartReadBarrier(std::vector<KeyRange> ranges, const BarrierOptions& options,
                                    Callback<Status> done) {
-  barriers_.Start(std::move(ranges), options, std::move(done));
   MarkChanged();
+  barriers_.Start(std::move(ranges), options, std::move(done));
 }
 
 bool RaftReplica::ConfirmTerm(NodeId leader, Term term) const {
@@ -173,6 +173,7 @@ Status RaftReplica::ReplaceHealthyMember(NodeId member, const Peer& replacement)
 }
 
 void RaftReplica::TransferLeadership(NodeId target) {
+  CountSkippedTicks();
   // A successor accepts no write until it has applied its whole log.
   if (target == NodeId{}) {
     target = members_.FindPreferredSuccessor();
@@ -289,6 +290,7 @@ bool RaftReplica::AdmitSender(NodeId sender, const Verification& verification, b
 
 void RaftReplica::HandleRaftMessage(raft::Message message, SenderState sender_state) {
   if (removal()) return;  // It must acknowledge nothing that its deletion would then lose.
+  CountSkippedTicks();
   if (message.kind == raft::MessageKind::kSuperseded) {
     raft_.Step(std::move(message));
     return MarkChanged();
@@ -311,9 +313,10 @@ void RaftReplica::HandleRaftMessage(raft::Message message, SenderState sender_st
   if (message.kind == raft::MessageKind::kTimeoutNow) transfer_term_ = message.term + 1;
   const NodeId appender = message.kind == raft::MessageKind::kAppend ? message.from.node : NodeId{};
   const LogIndex commit_index = message.commit.index;
+  const bool is_idle_heartbeat = message.idle && message.entries.empty();
   raft_.Step(std::move(message));
   if (appender != NodeId{} && appender == raft_.leader()) members_.RecordLeaderCommit(commit_index);
-  MarkChanged();
+  is_idle_heartbeat ? ScheduleProcessing() : MarkChanged();
 }
 
 void RaftReplica::HandleControlMessage(const Peer& sender,
@@ -336,6 +339,7 @@ void RaftReplica::HandleControlMessage(const Peer& sender,
 }
 
 void RaftReplica::OnPeerDisconnected(NodeId node) {
+  CountSkippedTicks();
   raft_.OnPeerDisconnected(node);
   MarkChanged();
 }
@@ -374,13 +378,18 @@ void RaftReplica::Tick() {
   // The first election is left to the founder.
   const bool awaits_founder = raft_.term() == Term{1} && !on_founded_ &&
                               context_.tick_count - start_tick_ < ToTicks(kFoundingTimeout);
-  if (context_.is_tick_late) {
-    raft_.OnLocalStall();
+  CountSkippedTicks();
+  if (context_.ticks.is_tick_late()) {
+    raft_.SendHeartbeats();
   } else if (!awaits_founder) {
     Runtime& runtime = context_.runtime;
     raft_.SetLeaderPortBlocked(!raft_.IsLeader() && IsPortBlocked(raft_.leader()));
     raft_.Tick({runtime.GetQueueDelay(), runtime.Now() - runtime.network().GetArrivalTime(),
                 runtime.network().HasUnreadInput()});
+  }
+  // The groups of an idle host share one wake-up for their heartbeats.
+  if (context_.ticks.IsIdle() && context_.tick_count % TickTimer::kIdlePeriodTicks == 0) {
+    raft_.SendHeartbeats();
   }
   if (context_.options.version_gate->IsFinalized()) raft_.EnableVerificationRecords();
   if (on_founded_) TickFounding();
@@ -396,15 +405,33 @@ void RaftReplica::Tick() {
   members_.Tick(snapshots_.IsSending());
   if (context_.tick_count % 2 == 0) RequestConfirmation();
   replacer_.Tick(members_);
-  MarkChanged();
+  if (IsImpaired() || !raft_.verified() || applier_.applied().index < raft_.commit_index()) {
+    context_.ticks.RecordActivity();
+  }
+  ScheduleProcessing();
+}
+
+void RaftReplica::CountSkippedTicks() {
+  context_.ticks.CountSkippedTicks();
+  const std::int64_t total_count = context_.ticks.skipped_tick_count();
+  if (total_count == skipped_tick_count_) return;
+  raft_.SkipTicks(total_count - std::exchange(skipped_tick_count_, total_count));
+  raft_.SetLeaderPortBlocked(!raft_.IsLeader() && IsPortBlocked(raft_.leader()));
 }
 
 void RaftReplica::MarkChanged() {
-  if (!std::exchange(changed_, true) && !destroying_) context_.schedule_flush();
+  if (destroying_) return;
+  context_.ticks.RecordActivity();
+  ScheduleProcessing();
+}
+
+void RaftReplica::ScheduleProcessing() {
+  if (!std::exchange(changed_, true)) context_.schedule_flush();
 }
 
 void RaftReplica::Process() {
   if (!std::exchange(changed_, false)) return;
+  CountSkippedTicks();
   // The founder has lost nothing either. It waits so that the first election needs all members.
   if (on_founded_ && !raft_.verified() && raft_.term() > Term{1}) raft_.MarkVerified();
   applier_.UpdateLeadership();
@@ -418,6 +445,7 @@ void RaftReplica::Process() {
   UpdateWitness();
   ExecuteEffects();
   PublishRouteChange();
+  due_tick_ = context_.tick_count + 1 + (context_.ticks.IsIdle() ? raft_.CountSkippableTicks() : 0);
 }
 
 void RaftReplica::UpdateWitness() {

@@ -69,6 +69,8 @@ class RaftReplica final : public Replica {
   // Campaigns until this replica leads a new group whose members are all verified.
   void StartFounding(Callback<Status> done);
   void Tick();
+  // While the host is idle, the first tick that it must not skip.
+  std::int64_t due_tick() const { return due_tick_; }
   // Returns an error while a disk operation of this replica fails or hangs.
   Status CheckDisk() const;
   // Sets the progress of the current fetch, which the leader learns with each message.
@@ -138,7 +140,11 @@ class RaftReplica final : public Replica {
   void UpdateWitness();
   void RequestConfirmation();
   void HandleProbeReply(NodeId sender, const wire::MemberProbeReply& reply);
+  // Call before an input that reads or resets a timeout.
+  void CountSkippedTicks();
+  // Both make Process run in this loop iteration. MarkChanged also ends the host's idle state.
   void MarkChanged();
+  void ScheduleProcessing();
   void OpenStateMachine();
   void CloseStateMachine();
   void ScheduleStateClose();
@@ -177,6 +183,8 @@ class RaftReplica final : public Replica {
 
   bool changed_ = false;
   bool destroying_ = false;
+  std::int64_t due_tick_ = 0;
+  std::int64_t skipped_tick_count_ = context_.ticks.skipped_tick_count();  // Known to `raft_`.
   Verification witness_verification_;
   // The leader, term and committed configuration index of the latest route change.
   std::tuple<NodeId, Term, LogIndex> published_route_;

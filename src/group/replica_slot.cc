@@ -97,6 +97,7 @@ void ReplicaSlot::HandleControlMessage(const Peer& sender,
 }
 
 void ReplicaSlot::Tick() {
+  if (!replica_ || fetcher_) context_.ticks.RecordActivity();
   if (pending_) return;
   if (const auto retirement = std::exchange(pending_retirement_, std::nullopt);
       retirement && *retirement > (replica_ ? replica_->GetNewestPosition() : removal_position_)) {

@@ -59,10 +59,8 @@ void Raft::BecomeLeader() {
 // Acknowledged entries replace heartbeats. Unacknowledged ones do not: they may be lost, or wait
 // for a slow disk.
 void Raft::TickFollower(Progress& follower) const {
-  const std::int64_t silent_ticks =
-      std::max(++follower.ticks_since_reply, ++follower.ticks_since_append);
-  follower.heartbeat_due |=
-      std::min(++follower.ticks_since_heartbeat, silent_ticks) >= options_.heartbeat_ticks;
+  follower.AddTicks(1);
+  follower.heartbeat_due |= follower.CountTicksSinceExchange() >= options_.heartbeat_ticks;
 }
 
 bool Raft::IsIdle(const Progress& follower) const {

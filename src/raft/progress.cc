@@ -4,6 +4,16 @@
 
 namespace rpstore::raft {
 
+void Progress::AddTicks(std::int64_t count) {
+  ticks_since_reply += count;
+  ticks_since_append += count;
+  ticks_since_heartbeat += count;
+}
+
+std::int64_t Progress::CountTicksSinceExchange() const {
+  return std::min(ticks_since_heartbeat, std::max(ticks_since_reply, ticks_since_append));
+}
+
 void Progress::RecordReply(const Message& reply) {
   if (incarnation != Incarnation{} && incarnation != reply.from.incarnation) {
     match_index = verified_match_index = verification_index = LogIndex{};

@@ -43,6 +43,9 @@ struct Progress {
   std::deque<InFlightAppend> in_flight;
   std::size_t in_flight_bytes = 0;
 
+  void AddTicks(std::int64_t count);
+  // Returns the ticks since the last heartbeat, or since the last append and reply if fewer.
+  std::int64_t CountTicksSinceExchange() const;
   // Records that the member is alive. A changed incarnation discards its acknowledgments.
   void RecordReply(const Message& reply);
   void RecordAppend(LogIndex last_index, std::size_t size_bytes);

@@ -61,7 +61,7 @@ void Raft::Tick(const InputDelay& delay) {
   if (tick_count_ >= election_deadline_tick_ + queue_delay_ticks_) StartCampaign();
 }
 
-void Raft::OnLocalStall() {
+void Raft::SendHeartbeats() {
   for (Progress& follower : followers_) follower.heartbeat_due = true;
 }
 

@@ -91,9 +91,14 @@ class Raft {
 
   // Call every kTickPeriod. `delay` postpones an election and a leader's resignation.
   void Tick(const InputDelay& delay = {});
-  // Call instead of Tick if the local event loop was stalled, so that messages may be unread. No
-  // timeout advances, and a leader sends its overdue heartbeats.
-  void OnLocalStall();
+  // Makes a leader send heartbeats now. Call it instead of Tick if the local event loop was
+  // stalled, so that messages may be unread: no timeout may then advance.
+  void SendHeartbeats();
+  // Returns how many of the next ticks would only count, if no input arrived. It is 0 unless the
+  // group is idle and no heartbeat or reply is overdue.
+  std::int64_t CountSkippableTicks() const;
+  // Replaces `count` of those ticks. Call it before the next input or Tick.
+  void SkipTicks(std::int64_t count);
   void Step(Message message);
   // Returns whether a message with these values may be used. If the record of `node` supersedes
   // them, the sender is told so. Step calls it; the driver calls it for every other message.
