@@ -29,7 +29,7 @@ struct CommandDefinition {
   bool allowed_before_init = false;
 };
 
-constexpr std::array<CommandDefinition, 13> kCommands = {{
+constexpr std::array<CommandDefinition, 14> kCommands = {{
     {.name = "status", .run = admin::RunStatus, .read_only = true, .allowed_before_init = true},
     {.name = "buckets", .run = admin::RunBuckets, .read_only = true},
     {.name = "config-get", .run = admin::RunConfigGet, .read_only = true},
@@ -39,6 +39,7 @@ constexpr std::array<CommandDefinition, 13> kCommands = {{
     {.name = "copies-delete", .run = admin::RunCopiesDelete},
     {.name = "verify", .run = admin::RunVerify},
     {.name = "repair", .run = admin::RunRepair},
+    {.name = "node-confirm-disks", .run = admin::RunNodeConfirmDisks},
     {.name = "node-drain", .run = admin::RunNodeDrain},
     {.name = "node-remove", .run = admin::RunNodeRemove},
     {.name = "node-safe-to-stop", .run = admin::RunNodeSafeToStop},

@@ -16,6 +16,7 @@ void RunCopiesList(const InvocationPointer& invocation);
 void RunCopiesDelete(const InvocationPointer& invocation);
 void RunVerify(const InvocationPointer& invocation);
 void RunRepair(const InvocationPointer& invocation);
+void RunNodeConfirmDisks(const InvocationPointer& invocation);
 void RunNodeDrain(const InvocationPointer& invocation);
 void RunNodeRemove(const InvocationPointer& invocation);
 void RunNodeSafeToStop(const InvocationPointer& invocation);

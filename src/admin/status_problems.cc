@@ -52,6 +52,17 @@ void AddOutages(const json& status, json& problems) {
     problems += MakeProblem("critical", "groups_unavailable",
                             FormatCount(count, "group has", "groups have") + " no quorum.");
   }
+  const std::size_t confirmable_count = absl::c_count_if(
+      status.at("group_details"),
+      [](const json& group) { return group.value("needs_disk_confirmation", false); });
+  if (confirmable_count > 0 && status.at("upgrade_finalized") == true) {
+    problems += MakeProblem(
+        "critical", "disks_unconfirmed",
+        fmt::format("After a reboot, {} for machines that do not answer. Start those if you can. "
+                    "Otherwise, if no disk was restored and no node declared dead meanwhile, run "
+                    "`rpstore node confirm-disks`.",
+                    FormatCount(confirmable_count, "group waits", "groups wait")));
+  }
   for (const json& group : status.at("group_details")) {
     if (group.at("dead_voter").is_null()) continue;
     problems += MakeProblem(

@@ -55,14 +55,22 @@ void DescribeLease(const NodeContext& context, const wire::NodeReportRequest& re
   }
 }
 
-Status CheckDeadLeasesHaveExpired(const ClusterReport& cluster, std::uint64_t dead_nodes_digest) {
-  std::uint32_t max_time_ms = 0;
+Status CheckDeadNodesAgree(const ClusterReport& cluster, std::uint64_t dead_nodes_digest) {
   for (const auto& [id, report] : cluster.reports) {
     if (cluster.GetNodeState(id) == NodeState::kExiting) continue;
     if (report.has_dead_nodes_digest() && report.dead_nodes_digest() != dead_nodes_digest) {
       return MakeStatus(StatusCode::kUnavailable, "{} knows other dead nodes than this node does",
                         DescribeNode(cluster.nodes.at(id).peer));
     }
+  }
+  return Status::Ok();
+}
+
+Status CheckDeadLeasesHaveExpired(const ClusterReport& cluster, std::uint64_t dead_nodes_digest) {
+  RP_RETURN_IF_ERROR(CheckDeadNodesAgree(cluster, dead_nodes_digest));
+  std::uint32_t max_time_ms = 0;
+  for (const auto& [id, report] : cluster.reports) {
+    if (cluster.GetNodeState(id) == NodeState::kExiting) continue;
     max_time_ms = std::max(max_time_ms, report.dead_lease_time_ms());
   }
   // A node that has just restarted reports a time whether or not any node is dead.

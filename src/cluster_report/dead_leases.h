@@ -15,6 +15,9 @@ std::uint64_t ComputeDeadNodesDigest(const ClusterReport& cluster, const NodeSet
 void DescribeLease(const NodeContext& context, const wire::NodeReportRequest& request,
                    wire::NodeReport& report);
 
+// Returns ok if every node that has reported its dead nodes knows those of `dead_nodes_digest`.
+Status CheckDeadNodesAgree(const ClusterReport& cluster, std::uint64_t dead_nodes_digest);
+
 // Returns ok if no dead node can rely on a grant of a node that answered. If `cluster` has
 // `computes_dead_nodes_digest`, those nodes also know of every removal in `dead_nodes_digest`, so
 // that this stays true.

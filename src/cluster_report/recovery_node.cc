@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "raft/generation.h"
 #include "routing/wire_conversion.h"
 
 namespace rpstore {
@@ -36,6 +37,15 @@ std::vector<Peer> ListLatestVoters(const wire::ReplicaReport& replica) {
   std::vector<Peer> voters;
   for (const wire::Member& voter : replica.latest_voters()) voters.push_back(FromWire(voter));
   return voters;
+}
+
+// Gossip may have the route of an earlier recovery that no remaining replica took part in.
+Term FindHighestTerm(const GroupReport& group) {
+  Term highest = std::max(group.route.term, raft::GetGenerationStartTerm(group.route.version));
+  for (const wire::ReplicaReport* replica : ListAllReplicas(group)) {
+    highest = std::max(highest, Term{replica->route().term()});
+  }
+  return highest;
 }
 
 // The highest log position contains every committed entry of the other replicas, whatever their

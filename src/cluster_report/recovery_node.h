@@ -11,6 +11,8 @@ const wire::ReplicaReport* FindAnyReplica(const GroupReport& group, NodeId node)
 // Returns the voters at the end of the log of `replica`, or those of its route while it has a
 // leader.
 std::vector<Peer> ListLatestVoters(const wire::ReplicaReport& replica);
+// Returns a term that no replica or route of `group` exceeds.
+Term FindHighestTerm(const GroupReport& group);
 
 // Returns the replica of `group` from which a forced recovery loses the least, or zero.
 NodeId SelectRecoveryNode(const GroupReport& group);

@@ -1,4 +1,4 @@
-// node drain, node remove and node safe-to-stop.
+// node drain, node remove and node safe-to-stop, and the registration of node confirm-disks.
 
 #include <fmt/format.h>
 
@@ -8,6 +8,7 @@
 #include "cli/connection_flags.h"
 #include "cli/console.h"
 #include "cli/operator/admin_client.h"
+#include "cli/operator/confirm_disks_command.h"
 #include "cli/operator/dead_node_probe.h"
 #include "cli/operator/report_format.h"
 
@@ -163,7 +164,7 @@ std::shared_ptr<NodeFlags> SetNodeAction(Command& command, std::chrono::nanoseco
 }
 
 const CommandRegistration kRegistration([](Command& root) {
-  Command node = root.AddSubcommand("node", "Take nodes out of service");
+  Command node = root.AddSubcommand("node", "Take nodes out of service, or resume without them");
 
   Command drain = node.AddSubcommand("drain", "Move all replicas off the nodes, and wait");
   auto flags = SetNodeAction(drain, std::chrono::hours(1), DrainNodes);
@@ -179,6 +180,8 @@ const CommandRegistration kRegistration([](Command& root) {
   Command safe =
       node.AddSubcommand("safe-to-stop", "Wait until every group keeps a quorum without the nodes");
   SetNodeAction(safe, std::chrono::seconds(5), WaitUntilSafeToStop);
+
+  AddConfirmDisksCommand(node);
 });
 
 }  // namespace

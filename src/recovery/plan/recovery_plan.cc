@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "cluster_report/recovery_node.h"
-#include "raft/generation.h"
 #include "routing/wire_conversion.h"
 #include "runtime/address.h"
 
@@ -72,15 +71,6 @@ std::set<std::string> DescribeAwaitedNodes(const ClusterReport& cluster, const G
              " (cannot read its replica: put its files back, or stop and name it)");
   }
   return descriptions;
-}
-
-// Gossip may have the route of an earlier recovery that no remaining replica took part in.
-Term FindHighestTerm(const GroupReport& group) {
-  Term highest = std::max(group.route.term, raft::GetGenerationStartTerm(group.route.version));
-  for (const wire::ReplicaReport* replica : ListAllReplicas(group)) {
-    highest = std::max(highest, Term{replica->route().term()});
-  }
-  return highest;
 }
 
 wire::NominationRequest BuildNomination(const ClusterReport& cluster, const GroupReport& group,

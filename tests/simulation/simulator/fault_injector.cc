@@ -20,17 +20,25 @@ FaultInjector::FaultInjector(SimCluster& cluster, RandomWorkload& workload, std:
       max_fault_duration_(random_.DrawOneOf({500ms, 2000ms, 8000ms})),
       probe_fault_probability_(random_.DrawOneOf({0.0, 0.03, 0.15})),
       loses_quorum_(random_.DrawBoolean(profile == SimulatorProfile::kDataLoss ? 0.3 : 0.1)) {
-  if (profile == SimulatorProfile::kOneFailure || profile == SimulatorProfile::kHotGroup)
+  // The statement of `node confirm-disks` is then true at any time.
+  const bool keeps_data = profile == SimulatorProfile::kSitePowerLoss;
+  if (profile == SimulatorProfile::kOneFailure || profile == SimulatorProfile::kHotGroup ||
+      keeps_data) {
     loses_quorum_ = false;
+  }
   loses_quorum_ |= profile == SimulatorProfile::kQuorumLoss;
   // A few kinds at a high rate reach deeper states than all kinds at a low rate (swarm testing).
   const double enabled_fraction = random_.DrawOneOf({0.1, 0.25, 0.5, 1.0}) *
                                   (profile == SimulatorProfile::kQuorumLoss ? 0.2 : 1);
   for (const FaultKind& kind : ListFaultKinds()) {
-    if (kind.loses_data && loses_quorum_) continue;
+    if (kind.loses_data && (loses_quorum_ || keeps_data)) continue;
     const bool is_preferred =
         profile == SimulatorProfile::kDataLoss && (kind.loses_data || kind.changes_members);
     if (random_.DrawBoolean(is_preferred ? 0.7 : enabled_fraction)) enabled_kinds_.push_back(kind);
+  }
+  if (keeps_data) {
+    enabled_kinds_.insert(enabled_kinds_.end(), 1 + enabled_kinds_.size() / 3,
+                          {"confirm_disks", &FaultInjector::ConfirmDisksAfterReboots});
   }
   // A variant of that kind, so it needs no draw of its own.
   if (std::ranges::count(enabled_kinds_, "old_disk", &FaultKind::name) > 0) {

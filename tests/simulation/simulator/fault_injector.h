@@ -91,6 +91,8 @@ class FaultInjector {
   void AddNode(std::size_t node_index);
   void DrainNode(std::size_t node_index);
   void RemoveDeadNodes(std::size_t node_index);
+  // Reboots most nodes while one is cut off, and runs the command.
+  void ConfirmDisksAfterReboots(std::size_t node_index);
   void RollBackDisk(std::size_t node_index);
   // Stops the damaged node and restores old_disk_image_. Returns false if there is none.
   bool RestoreOldDisk();

@@ -303,6 +303,17 @@ void FaultInjector::RemoveDeadNodes(std::size_t node_index) {
   }
 }
 
+void FaultInjector::ConfirmDisksAfterReboots(std::size_t node_index) {
+  if (random_.DrawBoolean()) IsolateNode(node_index);
+  for (std::size_t index = 0; index < cluster_.node_count(); ++index) {
+    if (index != node_index && random_.DrawBoolean(0.7)) CutPower(index);
+  }
+  ScheduleUndo([this] {
+    const Node* node = cluster_.node(random_.DrawIndex(cluster_.node_count()));
+    if (node != nullptr) StartDiskConfirmation(*node);
+  });
+}
+
 // Copies the disk now and restores the copy later.
 void FaultInjector::RollBackDisk(std::size_t node_index) {
   const std::size_t damaged_index = SelectDamagedNode(node_index);

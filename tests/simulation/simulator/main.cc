@@ -86,6 +86,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
       {"quorum-loss", SimulatorProfile::kQuorumLoss},
       {"hot-group", SimulatorProfile::kHotGroup},
       {"one-failure", SimulatorProfile::kOneFailure},
+      {"site-power-loss", SimulatorProfile::kSitePowerLoss},
       {"upgrade", SimulatorProfile::kUpgrade}};
   app.add_option_function<std::string>(
          "--profile", [&](const std::string& name) { flags.profile = profiles.at(name); },

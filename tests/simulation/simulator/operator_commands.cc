@@ -33,6 +33,10 @@ void StartRemoval(const Node& node, const std::set<NodeId>& lost_nodes, bool acc
 
 void StartRepair(const Node& node) { StartCommand(node, "repair", {{"accept_data_loss", true}}); }
 
+void StartDiskConfirmation(const Node& node) {
+  StartCommand(node, "node-confirm-disks", nlohmann::json::object());
+}
+
 void StartFinalization(const Node& node) {
   StartCommand(node, "upgrade-finalize", nlohmann::json::object());
 }

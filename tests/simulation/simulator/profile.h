@@ -12,6 +12,8 @@ enum class SimulatorProfile : std::uint8_t {
   kHotGroup,    // Adds enough writers to one route for its group to use relays.
   kOneFailure,  // One node of a healthy cluster fails once, and no request may fail.
   kUpgrade,  // Like kMixed, but the cluster starts unfinalized and is finalized during the faults.
+  // Either a SiteOutage, or faults that lose no data with `node confirm-disks` among them.
+  kSitePowerLoss,
 };
 
 }  // namespace rpstore

@@ -11,6 +11,7 @@
 #include "simulation/simulator/history_check.h"
 #include "simulation/simulator/random_workload.h"
 #include "simulation/simulator/recovery_check.h"
+#include "simulation/simulator/site_outage.h"
 #include "simulation/simulator/upgrade_operator.h"
 
 namespace rpstore {
@@ -34,6 +35,12 @@ SimClusterOptions DrawClusterOptions(RandomSource& random, SimulatorProfile prof
   if (profile == SimulatorProfile::kHotGroup) {
     options.node_count = random.DrawOneOf({3, 5, 9});
     options.settings["bucket-capacity"] = random.DrawOneOf({"64KiB", "32MiB"});
+  }
+  if (profile == SimulatorProfile::kSitePowerLoss) {
+    // Without a zone, a majority remains for the leases, and some node observes the old disk.
+    options.node_count = random.DrawBoolean(0.05) ? 30 : random.DrawOneOf({5, 6, 7, 9});
+    options.zone_count = 3;
+    options.settings["replace-after"] = random.DrawOneOf({"10s", "1h"});
   }
   options.starts_finalized = profile != SimulatorProfile::kUpgrade;
   const std::uint64_t memtable_bytes = random.DrawOneOf({16 << 10, 64 << 10, 4 << 20});
@@ -106,8 +113,11 @@ SeedResult RunSeed(std::uint64_t seed, SimulatorProfile profile) {
   RandomWorkload workload(cluster, random.engine()(), retention_cutoff, profile);
   FaultInjector faults(cluster, workload, random.engine()(), profile);
   const Duration calm_duration = random.DrawDuration(10ms, 5s);
+  const bool has_site_outage =
+      profile == SimulatorProfile::kSitePowerLoss && random.DrawBoolean(0.7);
   const Duration fault_duration =
-      random.DrawDuration(2s, profile == SimulatorProfile::kHotGroup ? 3s : 40s);
+      has_site_outage ? SiteOutage::kDuration
+                      : random.DrawDuration(2s, profile == SimulatorProfile::kHotGroup ? 3s : 40s);
   workload.Start(calm_duration + fault_duration + 1s, random.DrawOneOf({400, 400, 1000, 2500}));
   const double spread_probability = random.DrawOneOf({0.0, 0.1, 0.3, 0.5, 0.5, 0.9});
   BucketShuffler shuffler(cluster, random.engine()(), spread_probability);
@@ -121,9 +131,17 @@ SeedResult RunSeed(std::uint64_t seed, SimulatorProfile profile) {
   }
   UpgradeOperator upgrade(cluster, seed);
   if (!options.starts_finalized) upgrade.ScheduleCommands(fault_duration);
-  faults.Start();
-  cluster.world().RunFor(fault_duration);
-  Status recovery = faults.Stop().AddContext("restart");
+  Status recovery;
+  if (has_site_outage) {
+    const TimePoint end_time = cluster.world().Now() + fault_duration;
+    recovery = SiteOutage(cluster, random.engine()(), options.zone_count)
+                   .Run(workload.keys().DrawUsedKey());
+    cluster.world().RunFor(std::max(end_time - cluster.world().Now(), Duration::zero()));
+  } else {
+    faults.Start();
+    cluster.world().RunFor(fault_duration);
+  }
+  if (const Status status = faults.Stop(); recovery.ok()) recovery = status.AddContext("restart");
   // Lets the workload end and its last operations time out.
   cluster.world().RunFor(6s);
   if (recovery.ok()) recovery = CheckRecovery(cluster, faults, expiry);

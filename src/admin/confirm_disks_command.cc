@@ -1,0 +1,148 @@
+// `rpstore node confirm-disks`. It repeats its survey until no group can make further progress,
+// because a replica that installs a snapshot starts a new run, which needs a new authorization.
+
+#include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
+
+#include "admin/commands.h"
+#include "base/upgrade.h"
+#include "cluster_report/cluster_collector.h"
+#include "cluster_report/dead_leases.h"
+#include "controller/controller.pb.h"
+#include "recovery/plan/disk_confirmation_plan.h"
+
+namespace rpstore::admin {
+namespace {
+
+using namespace std::chrono_literals;
+using nlohmann::json;
+
+// A little more than an election takes.
+constexpr Duration kRoundInterval = 700ms;
+constexpr Duration kCallTimeout = 5s;
+// A round that starts later could delay the reply past the caller's timeout.
+constexpr Duration kMinRemainingTime = kRoundInterval + kReportTimeout;
+
+class DiskConfirmation : public std::enable_shared_from_this<DiskConfirmation> {
+ public:
+  explicit DiskConfirmation(InvocationPointer invocation) : invocation_(std::move(invocation)) {}
+
+  void StartRound() {
+    wire::NodeReportRequest request;
+    request.set_computes_dead_nodes_digest(true);
+    request.set_computes_bounds_digest(true);
+    request.set_lists_handoffs(true);
+    CollectClusterReport(invocation_->context,
+                         [self = shared_from_this()](ClusterReportPointer cluster) {
+                           self->HandleReport(*IncludeUnlistedGroups(std::move(cluster)));
+                         },
+                         {.request = request});
+  }
+
+ private:
+  void HandleReport(const ClusterReport& cluster) {
+    const std::map<GroupId, DiskDecision> decisions = PlanDiskConfirmation(cluster);
+    // This node may have been down during a `node remove --dead`, and must not authorize the dead.
+    const Status agreement = CheckDeadNodesAgree(cluster, cluster.dead_nodes_digest);
+    const bool has_time =
+        invocation_->context.runtime.Now() + kMinRemainingTime < invocation_->deadline &&
+        !invocation_->IsAbandoned();
+    if (!agreement.ok() && !has_time && !invocation_->has_mutated) {
+      return invocation_->reply(MakeError(agreement.AddContext("nothing was changed")));
+    }
+    // The reports are not simultaneous, so a handoff can show a gap once.
+    const bool has_gap = cluster.completeness.keys == KeyCoverage::kOwnerlessKeys;
+    const bool is_gap_new = !std::exchange(had_gap_, has_gap) && has_gap;
+    if (!has_time || !(is_gap_new || MayProgress(cluster, decisions))) {
+      return invocation_->reply(FormatJson(DescribeResult(cluster, decisions)));
+    }
+    if (agreement.ok()) SendAuthorizations(cluster, decisions);
+    invocation_->ScheduleStep(kRoundInterval, [self = shared_from_this()] { self->StartRound(); });
+  }
+
+  bool MayProgress(const ClusterReport& cluster,
+                   const std::map<GroupId, DiskDecision>& decisions) const {
+    return absl::c_any_of(cluster.groups, [&](const auto& entry) {
+      const auto& [id, group] = entry;
+      if (!group.IsAvailable()) return decisions.at(id).verdict <= DiskVerdict::kElecting;
+      return authorizations_.contains(id) && !DescribeServingObstacle(cluster, group).empty();
+    });
+  }
+
+  // A group gets another generation only if its eligible runs have changed.
+  void SendAuthorizations(const ClusterReport& cluster,
+                          const std::map<GroupId, DiskDecision>& decisions) {
+    std::map<NodeId, wire::AuthorizationRequest> requests;
+    for (const auto& [id, decision] : decisions) {
+      if (decision.verdict != DiskVerdict::kNeedsAuthorization) continue;
+      if (!invocation_->BeginMutation().ok()) break;
+      raft::Authorization& authorization = authorizations_[id];
+      if (authorization.voters != decision.authorization.voters) {
+        authorization = decision.authorization;
+      }
+      wire::AuthorizationRequest::Group message;
+      message.set_group(ToInteger(id));
+      message.set_highest_term(ToInteger(authorization.highest_term));
+      for (const raft::ReplicaId& voter : authorization.voters) {
+        wire::RaftReplicaId& encoded = *message.add_voters();
+        encoded.set_node(ToInteger(voter.node));
+        encoded.set_incarnation(ToInteger(voter.incarnation));
+      }
+      for (const raft::ReplicaId& voter : authorization.voters) {
+        *requests[voter.node].add_groups() = message;
+      }
+    }
+    for (const auto& [node, request] : requests) {
+      const Peer& peer = cluster.nodes.at(node).peer;
+      // The next survey shows the outcome.
+      invocation_->context.transport.Call(peer, MessageType::kAuthorizeReplicas, request, {},
+                                          kCallTimeout, [peer](const Result<Incoming>& reply) {
+                                            if (reply) return;
+                                            spdlog::info("{} took no authorization: {}",
+                                                         DescribeNode(peer),
+                                                         reply.error().message());
+                                          });
+    }
+  }
+
+  json DescribeResult(const ClusterReport& cluster,
+                      const std::map<GroupId, DiskDecision>& decisions) const {
+    json restored = json::array();
+    json waiting = json::array();
+    for (const auto& [id, group] : cluster.groups) {
+      json row = {{"id", FormatHexId(id)}, {"replicas", group.ListAddresses()}};
+      if (!group.IsAvailable()) {
+        row["state"] = GetDiskVerdictName(decisions.at(id).verdict);
+        row["reason"] = decisions.at(id).reason;
+      } else if (!authorizations_.contains(id)) {
+        continue;
+      } else if (const std::string reason = DescribeServingObstacle(cluster, group);
+                 !reason.empty()) {
+        row["state"] = "starting";
+        row["reason"] = reason;
+      }
+      if (group.IsAvailable()) row["leader"] = row["replicas"][0];
+      (row.contains("reason") ? waiting : restored).push_back(std::move(row));
+    }
+    return {{"groups", cluster.groups.size()},
+            {"restored_groups", std::move(restored)},
+            {"waiting_groups", std::move(waiting)},
+            {"has_ownerless_keys", had_gap_}};
+  }
+
+  const InvocationPointer invocation_;
+  std::map<GroupId, raft::Authorization> authorizations_;  // The latest that were sent.
+  bool had_gap_ = false;
+};
+
+}  // namespace
+
+// The verification records of a finalized cluster keep an older run of a voter from counting again.
+void RunNodeConfirmDisks(const InvocationPointer& invocation) {
+  const Status status = CheckUpgradeFinalized(
+      invocation->context.membership.version_gate().version(), "`node confirm-disks`");
+  if (!status.ok()) return invocation->reply(MakeError(status));
+  std::make_shared<DiskConfirmation>(invocation)->StartRound();
+}
+
+}  // namespace rpstore::admin

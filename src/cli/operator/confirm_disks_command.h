@@ -1,0 +1,10 @@
+#pragma once
+
+#include "cli/command.h"
+
+namespace rpstore {
+
+// Adds `confirm-disks` to the command `node`.
+void AddConfirmDisksCommand(Command& node);
+
+}  // namespace rpstore

@@ -1,0 +1,56 @@
+"""`node confirm-disks` after a power loss, from which one machine does not return."""
+
+import json
+import shutil
+import time
+from collections.abc import Callable
+
+from harness import Cluster, Node, wait_until
+
+
+def cut_power(cluster: Cluster) -> None:
+    for node in cluster.get_started_nodes():
+        node.kill()
+    for node in cluster.nodes:
+        node.delete_witness()
+
+
+def start_all_but(cluster: Cluster, absent: Node) -> None:
+    for node in cluster.nodes:
+        if node is not absent:
+            node.start()
+    wait_until(lambda: '"nodes_up":3' in cluster.run_command("status", "--json",
+                                                             check=False).stdout, "three nodes run")
+
+
+def test_groups_resume_unless_a_disk_is_an_old_copy(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(4)
+    cluster.run_command("put", "key", "old")
+    absent, restored, lagging = cluster.find_replicas("key")
+    cut_power(cluster)
+    old_directory = shutil.copytree(restored.data_directory, cluster.directory / "old")
+    start_all_but(cluster, absent)
+
+    wait_until(lambda: "rpstore node confirm-disks" in cluster.run_command("status").stdout,
+               "status names the command")
+    result = json.loads(cluster.run_command("node", "confirm-disks", "--json").stdout)
+    assert result["restored_groups"] and not result["waiting_groups"]
+    assert cluster.run_command("get", "key").stdout == "old\n"
+    assert "0 restored, 0 waiting" in cluster.run_command("node", "confirm-disks").stdout
+    absent.start()
+    cluster.wait_until_healthy()
+    assert not cluster.get_status()["retained_copies"]
+
+    lagging.kill()
+    cluster.run_command("put", "key", "new")
+    time.sleep(7)  # The fourth node saves the log position of `restored`.
+    cut_power(cluster)
+    restored.wipe_disk()
+    old_directory.rename(restored.data_directory)
+    start_all_but(cluster, absent)
+
+    refusal = cluster.run_command("node", "confirm-disks", check=False)
+    assert refusal.returncode == 3 and f"{restored.address} may have lost writes" in refusal.stdout
+    assert cluster.run_command("get", "key", "--timeout", "1s", check=False).returncode == 3
+    absent.start()
+    assert cluster.run_command("get", "key", "--timeout", "30s").stdout == "new\n"
