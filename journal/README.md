@@ -28,6 +28,7 @@ build of its time, and a later one may replace it. The [manual](../README.md#doc
 - [full-disks](full-disks.md): A full disk on a follower.
 - [dead-nodes](dead-nodes.md): Removed nodes that restart, and rollbacks during their removal.
 - [retained-copies](retained-copies.md): Copies that a recovery or a cutoff jump leaves, and reading them offline.
+- [disk-confirmation](disk-confirmation.md): Resuming after a power loss without the machines that stay off.
 - [membership-lease](membership-lease.md): Stopping dead nodes that keep running behind a partition.
 - [forced-recovery-ownership](forced-recovery-ownership.md): One owner per key after a forced recovery and `repair`.
 - [orphaned-routes](orphaned-routes.md): Gossiped groups that have no replica left.

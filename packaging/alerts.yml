@@ -7,7 +7,9 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: A group has no quorum. `rpstore status` names its ranges and the nodes it waits for.
+          summary: >-
+            A group has no quorum. `rpstore status` names its ranges and the nodes it waits for, and
+            after a reboot says whether `rpstore node confirm-disks` would restore it.
       # The other rules need a node that answers.
       - alert: RpstoreClusterDown
         expr: max(up{job="rpstore"}) == 0 or absent(up{job="rpstore"})

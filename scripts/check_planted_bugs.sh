@@ -4,6 +4,7 @@
 #
 # The seed in planted_bug_seeds.txt is tried first. If it passes, as it may after any change of
 # timing, SEED_COUNT seeds are searched, JOBS at a time. --update-seeds records the seeds found.
+# A third column names the simulator's profile, if that is not the default.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -26,8 +27,9 @@ parallel_bug_count=$((parallel_bug_count < ${#bugs[@]} ? parallel_bug_count : ${
 export jobs_per_bug=$((job_count / parallel_bug_count)) seed_count=${SEED_COUNT:-5000}
 
 check_bug() {
-  local bug=$1 simulator=build/release/rpstore_planted_simulator output failure seed
-  seed=$(sed -n "s/^$bug //p" "$seeds_path")
+  local bug=$1 simulator=build/release/rpstore_planted_simulator output failure seed profile
+  read -r seed profile <<<"$(sed -n "s/^$bug //p" "$seeds_path")"
+  simulator+=" --profile ${profile:-mixed}"
   if output=$(RPSTORE_PLANTED_BUG=$bug $simulator --first-seed "${seed:-1}" --seed-count 1 2>&1) &&
     output=$(RPSTORE_PLANTED_BUG=$bug $simulator --seed-count "$seed_count" \
       --jobs "$jobs_per_bug" --max-failures 1 2>&1); then
@@ -46,7 +48,7 @@ check_bug() {
   fi
   echo "caught $bug: ${failure:0:160}"
   if $should_update_seeds; then
-    flock scripts sh -c "sed -i '/^$bug /d' $seeds_path && echo $bug $seed >>$seeds_path &&
+    flock scripts sh -c "sed -i '/^$bug /d' $seeds_path && echo $bug $seed $profile >>$seeds_path &&
       LC_ALL=C sort -o $seeds_path $seeds_path"
   fi
 }

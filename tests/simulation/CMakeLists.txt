@@ -31,7 +31,7 @@ foreach(seed RANGE 101 110)
   add_test(NAME simulator_replay_${seed} COMMAND rpstore_simulator --first-seed ${seed}
                                                  --seed-count 1 --check-replay)
 endforeach()
-foreach(profile data-loss quorum-loss hot-group one-failure upgrade)
+foreach(profile data-loss quorum-loss hot-group one-failure site-power-loss upgrade)
   add_test(NAME simulator_profile_${profile} COMMAND rpstore_simulator --profile ${profile}
                                                      --seed-count 10)
 endforeach()

@@ -1,0 +1,53 @@
+# Resuming after a power loss without the machines that stay off
+
+## Problem
+
+A reboot erases the witness, and an unverified replica counts only in a quorum of all three. After a reboot of 600 processes of which 12 stayed off, 70 of 1,200 groups
+were unavailable, 68 of them with two intact replicas running. With a zone off, all were. The only remedy was `node remove --dead --accept-data-loss`, which gives up
+machines that will be back in an hour.
+
+The rule itself is right: two survivors have the same files whether or not one of them is an old copy that lacks a write which only the absent member shares
+([b11](bug-b11-reboot-needs-flag.md)). The missing fact is known only to the operator, so `node confirm-disks` takes it from there, and checks what it can.
+
+## How an authorized voter counts
+
+| Option | Result |
+|---|---|
+| Mark the replica verified | Rejected. It would answer reads before the group has a leader, and would have no verification record, so a copy of its directory could not supersede it |
+| A flag in each Raft message | Rejected. The flag of a cut-off original stays valid after a copy has been verified. The model loses a write that way (`AUTHORIZATION_OUTLASTS_A_COPY`). A timeout would hide that, and make a quorum rule depend on a clock |
+| Each voter gets the list of authorized runs | Chosen. No message changes, and a voter drops a run from its list when it appends the verification of another run of that node |
+
+The voter raises its term when it takes the authorization. Raising it only for elections that need the authorization looked less intrusive, but a leader of the old generation could then
+count an authorized acknowledgment.
+
+A new generation made a late replica retain a copy whenever it needed a snapshot or had been replaced, as after a forced recovery. With a zone off, that pins every replica of the zone.
+The term history shows whether its log is a prefix of the group's. That does not suffice after a forced recovery, which can drop buckets, so an authorized generation uses the upper half of its terms.
+
+A snapshot starts a new run. A voter that is far behind therefore loses its authorization halfway, and the command surveys and authorizes until nothing can progress.
+
+## Where the mark of a loss is stored
+
+The evidence of a damaged log is the group's tail in the newest batch, and the first batch of the next start replaces it. A flag in the checkpoint would have to be written before that,
+for each group and also on a full disk. The mark is instead a record *in* that first batch, and afterwards a field of Raft's hard state. It needs no extra sync.
+
+An empty log file means that an operator has declared it lost. It stayed empty until its reuse, and would have marked every later start, so the start now fills it.
+
+## Detecting an old disk
+
+| Option | Result |
+|---|---|
+| A gossip entry per node with its position | Rejected by arithmetic. 1,000 busy nodes that publish every 3 s make each node merge and relay 333 entries a second, and rewrite its whole view |
+| The leader sends the followers' match indexes with its appends | Rejected. It is exact to one round, but the dangerous case is a lagging survivor, which by definition has missed those appends |
+| The members of the node's groups save it | Rejected for the same reason in small clusters, and followers have no other traffic with each other |
+| Eight successors save it | Chosen. Eight calls and one small file write per node in 3 s under load, at any cluster size, and none when idle |
+
+Comparing only with the recovered sequence fails after repeated starts, which a returning power supply produces: each adds 2^32. The node therefore keeps the recovered
+sequence of its last 64 starts, and reports a run only after saving its start. The observers do not depend on who is up, since a temporary one would keep a value from an abandoned history, and
+refuse the right disk months later.
+
+The detection lags by up to 6 s and needs a running observer. In three nodes with one off, the only observer is the lagging member. That is why the command stays a statement.
+
+## Checks
+
+The first Spin model let every replica reboot at any time. It had 9.3 million states and took 240 CPU-seconds with its mutants; one reboot of one or all replicas leaves 0.7 million and 14 s.
+A mutant that cleared the mark at the first append passed in the larger model, whose appends carry the whole log. It was dropped: the code clears the mark only at verification.
