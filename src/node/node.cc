@@ -34,16 +34,12 @@ struct NodeServices {
       : context(std::move(layers)),
         credits(
             context.runtime, [&storage] { return storage.IsOverloaded(); },
-            [this](GroupId group) { return context.buckets.FindGroup(group) != nullptr; }),
+            [this](GroupId group) { return context.buckets.FindGroup(group) != nullptr; },
+            options.is_memory_short),
         read_admission(context.runtime, context.transport, credits, options.max_scan_reply_bytes),
         write_admission(context.runtime, context.metrics, credits, pacer,
                         options.max_pending_write_bytes) {
     RegisterCreditHandler(context.transport, credits, context.buckets);
-    if (!options.is_memory_short) return;
-    memory_timer =
-        context.runtime.ScheduleRepeating(2 * StandingDelayMeter::kWindow, [this, &options] {
-          if (options.is_memory_short()) credits.YieldToForeground();
-        });
   }
 
   NodeContext context;
@@ -51,7 +47,6 @@ struct NodeServices {
   ReadAdmission read_admission;
   ClientPacer pacer{[this] { return read_admission.GetContendedBusyFraction(); }};
   WriteAdmission write_admission;
-  std::unique_ptr<Timer> memory_timer;
   Locator locator{context.runtime, context.transport, context.membership, context.buckets,
                   context.metrics};
   Forwarder forwarder{context, locator};

@@ -9,13 +9,15 @@
 namespace rpstore {
 namespace {
 
-constexpr Duration kTimerGrid = std::chrono::milliseconds(50);
+// Repeating timers of whole seconds share their wake-ups, each of which costs an idle node more
+// than most tasks. So their second run is moved to the nearest point of this grid.
+using TimerGrid = std::chrono::seconds;
 
 class AsioTimer final : public Timer {
  public:
-  AsioTimer(Reactor& reactor, TimePoint expiry_time, Duration period, Task task)
+  AsioTimer(Reactor& reactor, TimePoint expiry_time, Duration period, TimePoint grid_origin, Task task)
       : state_(std::make_shared<State>(
-            State{Clock(reactor.get_executor(), expiry_time), period, std::move(task)})) {
+            State{Clock(reactor.get_executor(), expiry_time), period, grid_origin, std::move(task)})) {
     Wait(state_);
   }
 
@@ -24,6 +26,7 @@ class AsioTimer final : public Timer {
   struct State {
     Clock clock;
     Duration period;
+    TimePoint grid_origin;
     Task task;
   };
 
@@ -37,7 +40,12 @@ class AsioTimer final : public Timer {
   static void Fire(const std::shared_ptr<State>& state) {
     if (state->period == Duration::zero()) return std::exchange(state->task, nullptr)();
     const Duration lateness = std::chrono::steady_clock::now() - state->clock.expiry();
-    state->clock.expires_at(state->clock.expiry() + state->period * (lateness / state->period + 1));
+    TimePoint expiry_time = state->clock.expiry() + state->period * (lateness / state->period + 1);
+    if (state->period % TimerGrid(1) == Duration::zero()) {
+      expiry_time =
+          state->grid_origin + std::chrono::round<TimerGrid>(expiry_time - state->grid_origin);
+    }
+    state->clock.expires_at(expiry_time);
     Wait(state);
     state->task();
   }
@@ -84,12 +92,7 @@ void Reactor::FinishIteration() {
 }
 
 std::unique_ptr<Timer> Reactor::StartTimer(Duration delay, Duration period, Task task) {
-  TimePoint expiry_time = std::chrono::steady_clock::now() + delay;
-  // Repeating timers share their wake-ups, each of which costs an idle node more than most tasks.
-  if (period > Duration::zero() && period % kTimerGrid == Duration::zero()) {
-    expiry_time += kTimerGrid - (expiry_time - creation_time_) % kTimerGrid;
-  }
-  return std::make_unique<AsioTimer>(*this, expiry_time, period, std::move(task));
+  return std::make_unique<AsioTimer>(*this, std::chrono::steady_clock::now() + delay, period, creation_time_, std::move(task));
 }
 
 void Reactor::DiscardTasks() {

@@ -2,9 +2,12 @@
 
 #include <absl/algorithm/container.h>
 
+#include "server/admission/standing_delay.h"
+
 namespace rpstore {
 
 CreditPool& GroupCreditPools::GetPool(GroupId group) {
+  CheckMemoryIfDue();
   if (!pools_.contains(group) && !has_replica_(group)) group = GroupId{};
   if (const auto entry = pools_.find(group); entry != pools_.end()) return entry->second;
   std::erase_if(pools_, [this](const auto& entry) {
@@ -26,6 +29,13 @@ void GroupCreditPools::YieldToForeground() {
 
 bool GroupCreditPools::HasWaitingRequest() const {
   return absl::c_any_of(pools_, [](const auto& entry) { return entry.second.HasWaitingRequest(); });
+}
+
+// The check costs system calls, so a node without large writes makes none.
+void GroupCreditPools::CheckMemoryIfDue() {
+  if (!is_memory_short_ || runtime_.Now() < next_memory_check_time_) return;
+  next_memory_check_time_ = runtime_.Now() + 2 * StandingDelayMeter::kWindow;
+  if (is_memory_short_()) YieldToForeground();
 }
 
 std::uint64_t GroupCreditPools::CountBusyPools() const {

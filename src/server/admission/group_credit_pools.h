@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "base/ids.h"
@@ -11,12 +12,15 @@ namespace rpstore {
 // node's limit equally, so a group that commits slowly holds and shrinks only its own part.
 class GroupCreditPools {
  public:
-  // Nothing is granted while `is_blocked` returns true.
+  // Nothing is granted while `is_blocked` returns true. The limits shrink while
+  // `is_memory_short`, which may be null, returns true.
   GroupCreditPools(Runtime& runtime, absl::AnyInvocable<bool()> is_blocked,
-                   absl::AnyInvocable<bool(GroupId)> has_replica)
+                   absl::AnyInvocable<bool(GroupId)> has_replica,
+                   std::function<bool()> is_memory_short = nullptr)
       : runtime_(runtime),
         is_blocked_(std::move(is_blocked)),
-        has_replica_(std::move(has_replica)) {}
+        has_replica_(std::move(has_replica)),
+        is_memory_short_(std::move(is_memory_short)) {}
 
   // The groups without a local replica share one pool. The next call may destroy an idle pool.
   CreditPool& GetPool(GroupId group);
@@ -26,11 +30,14 @@ class GroupCreditPools {
   bool HasWaitingRequest() const;
 
  private:
+  void CheckMemoryIfDue();
   std::uint64_t CountBusyPools() const;
 
   Runtime& runtime_;
   absl::AnyInvocable<bool()> is_blocked_;
   absl::AnyInvocable<bool(GroupId)> has_replica_;
+  std::function<bool()> is_memory_short_;
+  TimePoint next_memory_check_time_ = TimePoint::min();
   std::map<GroupId, CreditPool> pools_;
 };
 
