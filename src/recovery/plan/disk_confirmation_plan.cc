@@ -178,6 +178,11 @@ DiskDecision DecideDiskConfirmation(const ClusterReport& cluster, const GroupRep
           reason};
 }
 
+bool NeedsDiskConfirmation(const ClusterReport& cluster, const GroupReport& group) {
+  return !group.IsAvailable() &&
+         DecideDiskConfirmation(cluster, group).verdict == DiskVerdict::kNeedsAuthorization;
+}
+
 std::map<GroupId, DiskDecision> PlanDiskConfirmation(const ClusterReport& cluster) {
   std::map<GroupId, DiskDecision> decisions;
   for (const auto& [id, group] : cluster.groups) {

@@ -30,6 +30,9 @@ struct DiskDecision {
 // Requires that `group` is unavailable.
 DiskDecision DecideDiskConfirmation(const ClusterReport& cluster, const GroupReport& group);
 
+// Returns whether `group` is unavailable, and the command would restore it.
+bool NeedsDiskConfirmation(const ClusterReport& cluster, const GroupReport& group);
+
 // Returns a decision for each of `cluster.groups` that is unavailable.
 std::map<GroupId, DiskDecision> PlanDiskConfirmation(const ClusterReport& cluster);
 
