@@ -136,6 +136,8 @@ class RaftGroupHost final : public GroupHost {
 
   std::string DescribeDiskFault() const override { return context_.disk_health.DescribeFault(); }
 
+  void SetStallAllowance(Duration allowance) override { context_.stall_allowance = allowance; }
+
   bool HasSlowSyncs() const override { return context_.wal->HasSlowSyncs(); }
 
   std::set<NodeId> ListStalledLearners() const override {

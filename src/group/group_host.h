@@ -114,6 +114,8 @@ class GroupHost {
   // Returns why this node's disk is failing, or has failed in the last minutes without evidence of
   // a recovery. Otherwise returns an empty string.
   virtual std::string DescribeDiskFault() const = 0;
+  // Extends the time for which a replica waits for a silent leader, and a leader for its quorum.
+  virtual void SetStallAllowance(Duration allowance) = 0;
   // See Wal::HasSlowSyncs.
   virtual bool HasSlowSyncs() const = 0;
   // Returns the nodes that recently made no progress as learners of groups that this node leads.

@@ -57,6 +57,7 @@ struct HostContext {
   std::set<GroupId> unconfirmed_groups;
   std::int64_t tick_count = 0;
   TickTimer ticks{runtime, tick_count};
+  Duration stall_allowance{};  // See raft::InputDelay.
   // Checkpoints lag so far behind that the node accepts no entries, as a leader or as a follower.
   bool log_memory_exhausted = false;
   // Another process has run with this node's id. No replica runs until the next start.

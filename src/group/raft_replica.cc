@@ -385,7 +385,7 @@ void RaftReplica::Tick() {
     Runtime& runtime = context_.runtime;
     raft_.SetLeaderPortBlocked(!raft_.IsLeader() && IsPortBlocked(raft_.leader()));
     raft_.Tick({runtime.GetQueueDelay(), runtime.Now() - runtime.network().GetArrivalTime(),
-                runtime.network().HasUnreadInput()});
+                runtime.network().HasUnreadInput(), context_.stall_allowance});
   }
   // The groups of an idle host share one wake-up for their heartbeats.
   if (context_.ticks.IsIdle() && context_.tick_count % TickTimer::kIdlePeriodTicks == 0) {

@@ -29,6 +29,7 @@ void AddLoadSample(const NodeInfo& node, Duration age, wire::GossipMessage& mess
   sample.set_lacks_lease(node.load.lacks_lease);
   sample.set_congestion_seconds(node.load.congestion_seconds);
   sample.set_longest_stall_ms(node.load.longest_stall_ms);
+  sample.set_has_shed_leadership(node.load.has_shed_leadership);
   sample.set_disk_headroom_bytes(node.load.disk_headroom_bytes);
   sample.set_data_bytes(node.load.data_bytes);
   sample.set_bucket_budget_bytes(node.load.bucket_budget_bytes);
@@ -67,7 +68,8 @@ void LoadSamples::MergeSample(const wire::LoadSample& sample, TimePoint now) {
                          .has_slow_syncs = sample.has_slow_syncs(),
                          .lacks_lease = sample.lacks_lease(),
                          .congestion_seconds = sample.congestion_seconds(),
-                         .longest_stall_ms = sample.longest_stall_ms()});
+                         .longest_stall_ms = sample.longest_stall_ms(),
+                         .has_shed_leadership = sample.has_shed_leadership()});
 }
 
 void LoadSamples::SetLoad(NodeInfo& node, const NodeLoad& load) {

@@ -55,6 +55,7 @@ struct NodeLoad {
   // These two: see placement::DelayTracker. The first is rounded up, so 0 means no congestion.
   std::uint32_t congestion_seconds = 0;
   std::uint32_t longest_stall_ms = 0;
+  bool has_shed_leadership = false;  // It recently gave one away because it was congested.
   bool operator==(const NodeLoad&) const = default;
 };
 

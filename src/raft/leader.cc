@@ -16,6 +16,9 @@ namespace {
 
 // A leader that has lost its quorum refuses proposals at once and steps down this much later.
 constexpr int kStepDownTicks = 4;
+// Stepping down lets the followers elect another leader, which takes both of them. If one had
+// failed before, the other is probably only slow, and an election would need it just as much.
+constexpr int kDegradedStepDownTicks = std::chrono::seconds(4) / kTickPeriod;
 // A write may wait for the previous sync as well as its own, so equal disks already differ by a
 // factor of two.
 constexpr int kMinSyncTimeRatio = 4;
@@ -71,12 +74,24 @@ bool Raft::IsIdle(const Progress& follower) const {
 void Raft::TickLeader(std::int64_t reply_delay_ticks) {
   for (Progress& follower : followers_) TickFollower(follower);
   if (HasActiveQuorum()) quorum_contact_tick_ = tick_count_;
-  if (tick_count_ - quorum_contact_tick_ >= kStepDownTicks + reply_delay_ticks) {
+  const std::int64_t ticks_without_quorum = tick_count_ - quorum_contact_tick_;
+  if (ticks_without_quorum >= kStepDownTicks + reply_delay_ticks &&
+      (ticks_without_quorum >= kDegradedStepDownTicks || !HasVoterThatFailedEarlier())) {
     return BecomeFollower(term(), NodeId{});
   }
   if (tick_count_ >= transfer_deadline_tick_) transfer_target_ = NodeId{};
   YieldToFasterDisk();
   YieldIfPortIsBlocked();
+}
+
+// Returns whether a voter was silent well before the quorum was lost.
+bool Raft::HasVoterThatFailedEarlier() const {
+  const std::int64_t min_silent_ticks =
+      tick_count_ - quorum_contact_tick_ + 3 * options_.election_ticks;
+  return absl::c_any_of(followers_, [&](const Progress& follower) {
+    return log_.configuration().IsVoter(follower.node) &&
+           follower.ticks_since_reply > min_silent_ticks;
+  });
 }
 
 bool Raft::HasLostQuorum() const {

@@ -47,9 +47,11 @@ void Raft::Tick(const InputDelay& delay) {
   ++tick_count_;
   if (tick_count_ % kQueueDelayDecayTicks == 0) --queue_delay_ticks_;
   queue_delay_ticks_ = std::max(queue_delay_ticks_, ToExtensionTicks(delay.queue_delay));
+  const std::int64_t stall_ticks =
+      leader_ == NodeId{} ? 0 : ToExtensionTicks(delay.stall_allowance);
   // A reply passes the follower's queue, which may be as long as this one, and then may be unread.
   if (IsLeader()) {
-    return TickLeader(queue_delay_ticks_ +
+    return TickLeader(queue_delay_ticks_ + stall_ticks +
                       (delay.has_unread_input ? ToExtensionTicks(delay.newest_input_age) : 0));
   }
   // An overdue heartbeat may be unread, and a leader on an idle node cannot allow for that.
@@ -58,7 +60,7 @@ void Raft::Tick(const InputDelay& delay) {
                        (queue_delay_ticks_ > 0 || delay.newest_input_age >= kTickPeriod);
   // A candidate cannot win before its own vote is durable, nor campaign again.
   if (role_ == ReplicaRole::kCandidate && !IsHardStateDurable()) return;
-  if (tick_count_ >= election_deadline_tick_ + queue_delay_ticks_) StartCampaign();
+  if (tick_count_ >= election_deadline_tick_ + queue_delay_ticks_ + stall_ticks) StartCampaign();
 }
 
 void Raft::SendHeartbeats() {

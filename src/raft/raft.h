@@ -62,6 +62,8 @@ struct InputDelay {
   // Since the arrival of the last one that was read. It is also long if none has arrived.
   std::chrono::nanoseconds newest_input_age{};
   bool has_unread_input = false;
+  // How much longer than the election timeout a working peer may be silent.
+  std::chrono::nanoseconds stall_allowance{};
 };
 
 // The work that the driver owes. The parts are independent and should run in parallel: Raft itself
@@ -292,6 +294,7 @@ class Raft {
   void TickFollower(Progress& follower) const;
   bool IsIdle(const Progress& follower) const;
   bool IsReachable(const Progress& follower) const;
+  bool HasVoterThatFailedEarlier() const;
   // Counts no other follower than `only_follower`, unless that is zero.
   bool HasActiveQuorum(NodeId only_follower = {}) const;
   bool IsDurableOnQuorum(LogIndex index) const;

@@ -153,6 +153,43 @@ TEST_F(ElectionTest, LeaderWithUnreadMessagesResignsLaterButWithinABound) {
   EXPECT_FALSE(leader.IsLeader());
 }
 
+TEST_F(ElectionTest, StallAllowancePostponesTheElectionByItsLength) {
+  const auto run_follower_ticks = [&](int tick_count) {
+    for (int count = 0; count < tick_count; ++count) {
+      for (const NodeId node : {kB, kC}) GetRaft(node).Tick({.stall_allowance = 8 * kTickPeriod});
+      RunUntilIdle();
+    }
+  };
+  EXPECT_TRUE(CommitCommand());
+  Isolate(kA);
+  run_follower_ticks(Options{}.election_ticks + 7);
+  EXPECT_EQ(GetRaft(kB).term(), GetRaft(kA).term());
+  run_follower_ticks(3);
+  EXPECT_TRUE(GetRaft(kB).IsLeader() || GetRaft(kC).IsLeader());
+}
+
+TEST_F(ElectionTest, StallsOfTheOnlyRemainingFollowerCauseNoElection) {
+  const Term term = GetRaft(kA).term();
+  Isolate(kC);
+  for (int stall = 0; stall < 3; ++stall) {
+    RunTicks(20);
+    for (int count = 0; count < 60; ++count) GetRaft(kA).Tick();
+    EXPECT_FALSE(GetRaft(kA).CheckCanPropose().ok());
+    RunUntilIdle();
+    EXPECT_TRUE(CommitCommand());
+  }
+  EXPECT_EQ(GetRaft(kA).term(), term);
+}
+
+TEST_F(ElectionTest, LeaderThatStopsHearingItsFollowersOneAfterTheOtherIsReplaced) {
+  CutOneWayLink(kC, kA);
+  RunTicks(20);
+  CutOneWayLink(kB, kA);
+  RunTicks(110);
+  EXPECT_FALSE(GetRaft(kA).IsLeader());
+  EXPECT_TRUE(CommitCommand());
+}
+
 TEST_F(ElectionTest, FollowersWithUnreadHeartbeatsKeepTheirLeaderInOffice) {
   for (const NodeId node : {kB, kC}) CutOneWayLink(kA, node);
   for (int count = 0; count < 20; ++count) {
