@@ -5,10 +5,10 @@ namespace rpstore::fleet_model {
 // journal/fleet-model.md derives these sizes from the load of 600 servers.
 std::map<std::string, FleetOptions> ListScenarios() {
   const FleetOptions contended{.server_count = 100,
-                               .slowdown = 1.9,
+                               .slowdown = 1.5,
                                .suspensions_per_second = 1,
                                .long_suspensions_per_second = 0.03,
-                               .slow_periods_per_second = 0.03,
+                               .slow_periods_per_second = 0.004,
                                .settings = {{"bucket-capacity", "4MiB"}},
                                .route_count = 11'000,
                                .preload_records = 2'500'000,

@@ -16,14 +16,16 @@ constexpr Seconds kMinSuspension{0.005};
 constexpr Seconds kMaxSuspension{0.1};
 constexpr Seconds kMaxLongSuspension{1.2};
 constexpr double kLongSuspensionExponent = 2.5;
-constexpr double kMeanSlowPeriodSeconds = 2;
-constexpr double kSlowPeriodFactor = 2;
+constexpr double kMeanSlowPeriodSeconds = 20;
+constexpr double kMinStolenFraction = 0.2;
+constexpr double kMaxStolenFraction = 0.6;
+constexpr Seconds kMinStolenSlice{0.001};
+constexpr Seconds kMaxStolenSlice{0.02};
 
 }  // namespace
 
 void HostContention::Start(double slowdown) {
-  slowdown_ = slowdown;
-  SetCpuCosts(slowdown_);
+  SetCpuCosts(slowdown);
   ScheduleEvents(options_.suspensions_per_second, &HostContention::StartSuspension);
   ScheduleEvents(options_.long_suspensions_per_second, &HostContention::StartLongSuspension);
   ScheduleEvents(options_.slow_periods_per_second, &HostContention::StartSlowPeriod);
@@ -61,7 +63,7 @@ void HostContention::ScheduleEvents(double events_per_second, void (HostContenti
 }
 
 void HostContention::StartSuspension() {
-  SuspendCore(kMinSuspension * std::pow(kMaxSuspension / kMinSuspension, random_.DrawFraction()));
+  SuspendCore(DrawDuration(kMinSuspension, kMaxSuspension));
 }
 
 void HostContention::StartLongSuspension() {
@@ -70,12 +72,21 @@ void HostContention::StartLongSuspension() {
 }
 
 void HostContention::StartSlowPeriod() {
-  ++slow_period_count_;
-  SetCpuCosts(kSlowPeriodFactor * slowdown_);
+  const double fraction = std::lerp(kMinStolenFraction, kMaxStolenFraction, random_.DrawFraction());
   const Duration duration(random_.DrawIntervalNs(1 / kMeanSlowPeriodSeconds));
-  machine_.world().ScheduleAction(duration, [this] {
-    if (--slow_period_count_ == 0) SetCpuCosts(slowdown_);
-  });
+  StealCpuTime(fraction, machine_.world().Now() + duration);
+}
+
+void HostContention::StealCpuTime(double fraction, TimePoint end_time) {
+  if (machine_.world().Now() >= end_time) return;
+  const Seconds slice = DrawDuration(kMinStolenSlice, kMaxStolenSlice);
+  SuspendCore(slice);
+  machine_.world().ScheduleAction(std::chrono::round<Duration>(slice / fraction),
+                                  [this, fraction, end_time] { StealCpuTime(fraction, end_time); });
+}
+
+Seconds HostContention::DrawDuration(Seconds min, Seconds max) {
+  return min * std::pow(max / min, random_.DrawFraction());
 }
 
 // The network stack stops too, and the guest counts the stolen time as busy.

@@ -20,21 +20,25 @@ class HostContention {
   void PauseServer(Duration duration);
 
  private:
+  using Seconds = std::chrono::duration<double>;
+
   void SetCpuCosts(double slowdown);
   // Calls `action` at the times of a Poisson process.
   void ScheduleEvents(double events_per_second, void (HostContention::*action)());
   void StartSuspension();
   void StartLongSuspension();
   void StartSlowPeriod();
-  void SuspendCore(std::chrono::duration<double> duration);
+  // Takes `fraction` of the core until `end_time`, in short suspensions.
+  void StealCpuTime(double fraction, TimePoint end_time);
+  // Log-uniform, from `min` to `max`.
+  Seconds DrawDuration(Seconds min, Seconds max);
+  void SuspendCore(Seconds duration);
 
   const FleetOptions& options_;
   SimulatedMachine& machine_;
   // Not the world's generator: two builds must get the same events from one seed.
   workload::RandomStream random_;
-  double slowdown_ = 1;
   int pause_count_ = 0;
-  int slow_period_count_ = 0;
 };
 
 }  // namespace rpstore::fleet_model

@@ -38,7 +38,7 @@ void AddClusterOptions(CLI::App& command, FleetOptions& options) {
       ->check(CLI::Range(0.0, 1.0));
   command
       .add_option("--slow-period-rate", options.slow_periods_per_second,
-                  "Periods of half the speed, 2 s long on average, per server and second")
+                  "Periods of about 20 s with 20 to 60% steal time, per server and second")
       ->check(CLI::Range(0.0, 1.0));
   command.add_option("--link-mbit", options.server_megabits_per_second, "Bandwidth of a server")
       ->check(CLI::PositiveNumber);
