@@ -147,7 +147,6 @@ void DescribeRetainedCopies(const GroupHost& groups, wire::NodeReport& report) {
   constexpr std::size_t kMaxReportedCopies = 128;
   std::vector<RetainedCopy> copies = groups.ListRetainedCopies();
   report.set_retained_copy_count(copies.size());
-  report.set_unwritten_copy_count(groups.GetUnwrittenCopyCount());
   std::ranges::sort(copies, IsCopyListedBefore);
   copies.resize(std::min(copies.size(), kMaxReportedCopies));
   for (const RetainedCopy& copy : copies) {
@@ -213,6 +212,7 @@ wire::NodeReport BuildReport(const NodeContext& context, const wire::NodeReportR
     if (request.hash_id() != 0) DescribeHash(*group, request.hash_id(), entry);
   }
   if (!selection.empty()) return report;
+  report.set_unwritten_copy_count(context.groups.GetUnwrittenCopyCount());
   if (request.lists_retained_copies()) DescribeRetainedCopies(context.groups, report);
   report.set_node_list_digest(ComputeNodeListDigest(context.membership));
   for (const GroupId group : ListAbsentGroups(context)) report.add_absent_groups(ToInteger(group));

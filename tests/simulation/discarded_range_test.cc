@@ -56,6 +56,26 @@ TEST_F(DiscardedRangeTest, StatusWarnsUntilTheBaseIsWritten) {
   EXPECT_THAT(list_problems(), testing::Not(testing::HasSubstr("unwritten_copy")));
 }
 
+TEST_F(DiscardedRangeTest, NodeIsNotSafeToStopUntilTheBaseIsWritten) {
+  const auto check_stop = [this] {
+    return client_.Administer("node-safe-to-stop", {{"nodes", {survivor_.address}}}).value();
+  };
+  ASSERT_NO_FATAL_FAILURE(ReleaseRangeWithoutBase());
+  EXPECT_THAT(check_stop()["reasons"].dump(), testing::HasSubstr("cannot write a retained copy"));
+  ExpectCopyOnceTheDiskRecovers(survivor_, "base");
+  EXPECT_EQ(check_stop()["safe"], true);
+}
+
+TEST_F(DiscardedRangeTest, UnwrittenBaseSurvivesARestart) {
+  ASSERT_NO_FATAL_FAILURE(ReleaseRangeWithoutBase());
+  GetMachine(survivor_).Crash();
+  GetMachine(survivor_).disk().ClearErrors();
+  ASSERT_TRUE(cluster_.HealAll().ok());
+  world_.RunFor(10s);
+  EXPECT_KNOWN_BUG("restart-drops-unwritten-copy",
+                   !GetMachine(survivor_).disk().ListFiles("/retained/").empty());
+}
+
 TEST_F(DiscardedRangeTest, DeletionOfTheNomineeWaitsForItsBase) {
   ASSERT_NO_FATAL_FAILURE(ReleaseRangeWithoutBase());
   GroupHost& groups = cluster_.node(*cluster_.FindNodeIndex(survivor_.id))->context().groups;

@@ -184,6 +184,26 @@ TEST_F(ScanFaultTest, StalledStreamResumesAfterItsBucketMovedAndTheOldCopyIsDele
   EXPECT_GT(reader.core().GetStats().wire_bytes, prefetched_bytes + 2'000'000);
 }
 
+TEST_F(ScanFaultTest, StreamInALongPartitionFailsOneTimeoutAfterItsLastProgress) {
+  InsertRecords(0, 47, 1'000'000);
+  SimulatedWorld& world = cluster.world();
+  TimePoint progress_time;
+  const auto consume = [&](const ScanResult& /*batch*/, Callback<bool> resume) {
+    world.network().IsolateMachine(reader.machine());
+    world.ScheduleAction(seconds(1), [&, resume = std::move(resume)]() mutable {
+      progress_time = world.Now();
+      resume(true);
+    });
+  };
+  const TimePoint start_time = world.Now();
+  const auto end = AwaitResult<ScanEnd>(world, [&](auto done) {
+    reader.core().ScanStream({.timeout = seconds(2)}, consume, std::move(done));
+  });
+  EXPECT_EQ(end.status.code(), StatusCode::kUnavailable);
+  EXPECT_GT(world.Now() - start_time, seconds(3));
+  EXPECT_LE(world.Now() - progress_time, milliseconds(2100));
+}
+
 TEST_F(ScanFaultTest, ReverseScanWithALimitOnAStaleImageWhileTheTailSplits) {
   InsertRecords(0, 19);
   for (int last = 29; last < 200; last += 10) {

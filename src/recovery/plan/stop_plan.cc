@@ -38,6 +38,13 @@ StopPlan PlanStop(const ClusterReport& cluster, const NodeSet& nodes) {
     }
     if (quorum.size() == 2) plan.links.insert({{quorum[0], quorum[1]}, {quorum[1], quorum[0]}});
   }
+  for (const NodeId node : nodes) {
+    const auto report = cluster.reports.find(node);
+    if (report == cluster.reports.end() || report->second.unwritten_copy_count() == 0) continue;
+    plan.risks.push_back(
+        fmt::format("{} cannot write a retained copy, and would lose it; free or repair its disk",
+                    DescribeNode(cluster.nodes.at(node).peer)));
+  }
   const auto is_stopped = [&](const NodeInfo& node) {
     return nodes.contains(node.peer.id) || !cluster.reports.contains(node.peer.id);
   };

@@ -71,7 +71,8 @@ Result<Credential> CreateCredential(const Attributes& subject, const Attributes&
     if (!extension) return MakeError(MakeAttributeError(nid, value));
     RP_CHECK(X509_add_ext(certificate, extension.get(), -1) == 1);
   }
-  if (X509_sign(certificate, issuer->key.get(), EVP_sha256()) <= 0) {
+  // Without a digest, OpenSSL takes the key's default: SHA-256, or none for Ed25519 and Ed448.
+  if (X509_sign(certificate, issuer->key.get(), nullptr) <= 0) {
     return MakeError(StatusCode::kInvalidArgument, "cannot sign: {}", TakeOpenSslError());
   }
   return credential;

@@ -61,6 +61,30 @@ TEST_F(WriteAdmissionTest, GroupThatCommitsNothingLeavesMemoryAndCreditsForAnoth
   EXPECT_EQ(FinishWrite(write, StatusCode::kOk).credit_bytes(), CreditPool::kMinLimitBytes / 4);
 }
 
+TEST_F(WriteAdmissionTest, ShortMemoryKeepsTheCreditLimitLowAndIsCheckedOnlyUnderLoad) {
+  int check_count = 0;
+  bool is_memory_short = true;
+  GroupCreditPools pools(
+      runtime_, [] { return false; }, [](GroupId) { return true; },
+      [&] {
+        ++check_count;
+        return is_memory_short;
+      });
+  const auto write_for = [&](Duration duration) {
+    for (; duration > 0s; duration -= 10ms) {
+      pools.GetPool(GroupId{1}).RecordWriteLatency({});
+      world_.RunFor(10ms);
+    }
+    return pools.GetPool(GroupId{1}).limit_bytes();
+  };
+  world_.RunFor(1s);
+  EXPECT_EQ(check_count, 0);
+  EXPECT_EQ(write_for(2s), CreditPool::kMinLimitBytes);
+  EXPECT_EQ(check_count, 21);
+  is_memory_short = false;
+  EXPECT_GT(write_for(30s), CreditPool::kMinLimitBytes);
+}
+
 TEST_F(WriteAdmissionTest, OnlyAStoredWriteEarnsACredit) {
   const WriteAdmission::AdmittedWrite write{.size_bytes = 200,
                                             .requested_credit_bytes = 20'000,
