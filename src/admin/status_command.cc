@@ -27,6 +27,12 @@ namespace {
 
 using nlohmann::json;
 
+// The reply takes under 2 s although nodes stall. A group is unavailable only if it has no leader
+// in any round, and the rounds span several election timeouts.
+constexpr Duration kRoundTimeout = std::chrono::milliseconds(1300);
+constexpr Duration kRetryPeriod = std::chrono::milliseconds(1600);
+constexpr Duration kReplyPeriod = std::chrono::milliseconds(1800);
+
 // Indexed by NodeMode.
 constexpr std::array kModeNames = {"active", "draining", "removed", "dead", "dead"};
 
@@ -284,7 +290,11 @@ void ReplyWithStatus(const InvocationPointer& invocation, ClusterReportPointer c
     status["problems"] = ListProblems(status);
     invocation->reply(FormatJson(status));
   };
-  FindUnavailableOrOwnerlessRanges(invocation, *cluster, start_key->value_or(""), std::move(reply));
+  // Nobody waits for the reply to OwnershipMonitor.
+  const TimePoint deadline =
+      start_key->has_value() ? invocation->deadline : invocation->arrival_time + kReplyPeriod;
+  FindUnavailableOrOwnerlessRanges(invocation, *cluster, start_key->value_or(""), deadline,
+                                   std::move(reply));
 }
 
 }  // namespace
@@ -295,11 +305,12 @@ void RunStatus(const InvocationPointer& invocation) {
   request.set_lists_busiest(true);
   request.set_lists_retained_copies(true);
   request.set_computes_bounds_digest(true);
-  CollectClusterReport(invocation->context,
-                       [invocation](ClusterReportPointer cluster) {
-                         ReplyWithStatus(invocation, std::move(cluster));
-                       },
-                       {.request = request});
+  CollectClusterReport(
+      invocation->context,
+      [invocation](ClusterReportPointer cluster) {
+        ReplyWithStatus(invocation, std::move(cluster));
+      },
+      {request, kRoundTimeout, {kRetryPeriod, SelectElectingGroups, &invocation->step_timer}});
 }
 
 }  // namespace rpstore::admin

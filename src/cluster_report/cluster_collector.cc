@@ -146,6 +146,14 @@ void CollectClusterReport(const NodeContext& context, Callback<ClusterReportPoin
       ->StartRound(std::move(requests), timeout);
 }
 
+RetrySelection SelectUnresponsiveNodes(const ClusterReport& cluster) {
+  RetrySelection selection;
+  for (const auto& [id, state] : cluster.node_states) {
+    if (state == NodeState::kUnresponsive) selection.nodes.insert(id);
+  }
+  return selection;
+}
+
 RetrySelection SelectElectingGroups(const ClusterReport& cluster) {
   RetrySelection selection;
   for (const auto& [id, group] : cluster.groups) {

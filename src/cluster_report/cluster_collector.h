@@ -32,7 +32,8 @@ struct CollectionOptions {
 void CollectClusterReport(const NodeContext& context, Callback<ClusterReportPointer> done,
                           CollectionOptions options = {});
 
-// For RetryPolicy::select.
+// These two are for RetryPolicy::select.
+RetrySelection SelectUnresponsiveNodes(const ClusterReport& cluster);
 RetrySelection SelectElectingGroups(const ClusterReport& cluster);
 
 }  // namespace rpstore

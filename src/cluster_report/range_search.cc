@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include <algorithm>
 #include <memory>
 #include <utility>
 
@@ -15,6 +16,7 @@ namespace {
 constexpr std::size_t kMaxRanges = 5000;
 // A handoff that began after the report leaves a gap for less than this.
 constexpr Duration kRecheckDelay = std::chrono::milliseconds(200);
+constexpr Duration kMinPageTimeout = std::chrono::milliseconds(250);
 
 bool IsOpenAtSource(const GroupSelection& groups, const wire::HandoffReport& incoming) {
   const auto source = groups.find(GroupId{incoming.source()});
@@ -32,8 +34,9 @@ class SearchRun : public std::enable_shared_from_this<SearchRun> {
       : invocation_(std::move(invocation)), search_(std::move(search)), done_(std::move(done)) {}
 
   void ListPage(const KeyRange& range, bool is_recheck) {
-    ListBucketPage(invocation_->context, search_.sources, range, kMaxBucketsPerPage,
-                   search_.page_timeout,
+    const Duration timeout = std::clamp(search_.deadline - invocation_->context.runtime.Now(),
+                                        kMinPageTimeout, page_timeout_);
+    ListBucketPage(invocation_->context, search_.sources, range, kMaxBucketsPerPage, timeout,
                    [self = shared_from_this(), is_recheck](const BucketPage& page) {
                      self->HandlePage(page, is_recheck);
                    });
@@ -43,6 +46,7 @@ class SearchRun : public std::enable_shared_from_this<SearchRun> {
   void HandlePage(const BucketPage& page, bool is_recheck) {
     if (search_.replaces_sources && ReplaceSources(page.missing_groups)) {
       invocation_->context.runtime.HitProbe("admin.listing_source_replaced");
+      page_timeout_ = std::min(2 * page_timeout_, kReportTimeout);
       return ListPage(page.range, is_recheck);
     }
     UnavailableRanges& found = search_.found;
@@ -63,7 +67,7 @@ class SearchRun : public std::enable_shared_from_this<SearchRun> {
     }
     AppendRanges(page, gaps);
     if (page.range.high == GetEndKey()) return done_(std::move(found));
-    if (!found.complete || invocation_->context.runtime.Now() >= deadline_ ||
+    if (!found.complete || invocation_->context.runtime.Now() >= last_page_time_ ||
         (search_.stops_at_first_range && !found.ranges.empty())) {
       found.MarkIncomplete(page.range.high);
       return done_(std::move(found));
@@ -103,7 +107,10 @@ class SearchRun : public std::enable_shared_from_this<SearchRun> {
   RangeSearch search_;
   Callback<UnavailableRanges> done_;
   CoverageSet covered_ = search_.expected_gaps;  // And the buckets of every listing so far.
-  const TimePoint deadline_ = invocation_->context.runtime.Now() + search_.time_limit;
+  const TimePoint last_page_time_ =
+      std::min(invocation_->context.runtime.Now() + search_.time_limit, search_.deadline);
+  // Doubles with each replacement, so that the last of three sources gets the whole timeout.
+  Duration page_timeout_ = search_.replaces_sources ? kReportTimeout / 4 : kReportTimeout;
 };
 
 }  // namespace

@@ -46,7 +46,7 @@ struct RangeSearch {
   bool replaces_sources = false;
   std::string start_key;                          // Buckets below it are not listed.
   Duration time_limit = std::chrono::seconds(1);  // For the start of a page.
-  Duration page_timeout = kReportTimeout;
+  TimePoint deadline = TimePoint::max();          // Shortens the timeouts of the pages.
 };
 
 // Returns the prepared ranges of the handoffs that two of `groups` have in progress. Such a

@@ -131,13 +131,14 @@ void FindRangesAtRisk(const InvocationPointer& invocation, const ClusterReport& 
 
 void FindUnavailableOrOwnerlessRanges(const InvocationPointer& invocation,
                                       const ClusterReport& cluster, std::string start_key,
-                                      Callback<UnavailableRanges> done) {
+                                      TimePoint deadline, Callback<UnavailableRanges> done) {
   RangeSearch search;
   if (invocation->context.membership.cluster_id() != ClusterId{} &&
       MayHaveOwnerlessRanges(cluster)) {
     invocation->context.runtime.HitProbe("admin.gap_search_started");
     search = PlanOwnerlessSearch(cluster);
     search.start_key = std::move(start_key);
+    search.deadline = deadline;
   } else {
     // Neither a handoff between available groups nor a stalled leader makes a range unavailable.
     search = PlanUnavailableSearch(cluster, {});

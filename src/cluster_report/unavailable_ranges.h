@@ -13,9 +13,9 @@ void FindRangesAtRisk(const InvocationPointer& invocation, const ClusterReport& 
 // Finds the withheld keys and those of the unavailable groups, and stops at a limit. Also finds the
 // keys of groups that no running node knows, which is possible after all nodes restarted and three
 // disks were replaced. `cluster` must have the groups' digests and handoffs. The search for those
-// keys begins at `start_key`.
+// keys begins at `start_key`, and ends at about `deadline`.
 void FindUnavailableOrOwnerlessRanges(const InvocationPointer& invocation,
                                       const ClusterReport& cluster, std::string start_key,
-                                      Callback<UnavailableRanges> done);
+                                      TimePoint deadline, Callback<UnavailableRanges> done);
 
 }  // namespace rpstore::admin

@@ -55,6 +55,7 @@ enum class MessageType : std::uint8_t {
   kRenewLease = 86,
   kExchangeWalPosition = 87,
   kReportReads = 90,
+  kTakeCensus = 91,
   kAuthorizeReplicas = 92,
   kNominateReplica = 93,
   kSaveRemoval = 94,
