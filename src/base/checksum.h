@@ -1,6 +1,9 @@
 #pragma once
 
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // Makes XXH3 choose the widest vector instructions at run time.
+#endif
 
 #include <cstdint>
 #include <string_view>

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/error.h"
+#include "base/prefetch.h"
 #include "client/rpc/hedged_call.h"
 #include "client/scan/operation.h"
 #include "client/write/erase_range.h"
@@ -19,6 +20,7 @@ class RoutingClientCore final : public ClientCore {
 
   void Write(std::vector<Mutation> mutations, Callback<std::vector<Status>> done,
              CallTime call_time, TimePoint caller_deadline) override {
+    PrefetchObject(this);  // A thread may serve thousands of clients, whose state is then uncached.
     ++context_.stats.operations;
     writer_.Write(std::move(mutations), ComputeDeadline(call_time), caller_deadline,
                   std::move(done));

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "format/byte_coding.h"
 #include "routing/coverage_set.h"
 #include "routing/wire_conversion.h"
 
@@ -107,15 +108,30 @@ bool IsValidPage(const wire::PackedPage& page) {
   return suffix_bytes == page.suffixes().size() && page.range().low() < page.range().high();
 }
 
+// Restores no step's key. A step that repeats the byte at which its predecessor fell below `key` is
+// below `key` too, and any other starts with a prefix of `key`.
 PackedOwner FindPackedOwner(const wire::PackedPage& page, std::string_view key) {
-  const SlotMask slot = page.excluded_slots().empty() ? SlotMask() : SlotMask::ForKey(key);
-  PackedOwner owner;
-  for (StepReader step(page); step.Advance() && step.key() <= key;) {
-    if (!step.GetSlots().Overlaps(slot)) continue;
-    owner = step.GetOwner();
-    owner.slots = step.GetSlots();
+  const bool has_siblings = !page.excluded_slots().empty();
+  const SlotMask slot = has_siblings ? SlotMask::ForKey(key) : SlotMask();
+  const auto get_slots = [&](int index) {
+    return has_siblings ? SlotMask(~page.excluded_slots(index)) : SlotMask();
+  };
+  std::string_view suffixes = page.suffixes();
+  std::size_t shared_size = 0;  // The common prefix of `key` and the previous step.
+  int owner_index = -1;
+  for (int index = 0; index < page.groups_size(); ++index) {
+    const std::string_view suffix = suffixes.substr(0, page.suffix_sizes(index));
+    suffixes.remove_prefix(suffix.size());
+    if (const std::size_t prefix_size = page.prefix_sizes(index); prefix_size <= shared_size) {
+      const std::string_view rest = key.substr(prefix_size);
+      if (suffix > rest) break;
+      shared_size = prefix_size + format::GetCommonPrefixLength(suffix, rest);
+    }
+    if (get_slots(index).Overlaps(slot)) owner_index = index;
   }
-  return owner;
+  if (owner_index < 0) return {};
+  return {GroupId{page.groups(owner_index)}, Epoch{page.epochs(owner_index)},
+          get_slots(owner_index)};
 }
 
 std::vector<BucketDescriptor> UnpackPage(const wire::PackedPage& page, const KeyRange& range) {

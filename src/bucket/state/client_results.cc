@@ -4,8 +4,6 @@
 
 #include <absl/algorithm/container.h>
 
-#include "base/prefetch.h"
-
 namespace rpstore::bucket {
 namespace {
 
@@ -16,7 +14,6 @@ constexpr std::uint8_t kPointResultsTag = 0x80;     // Precedes a PointResults::
 constexpr std::uint8_t kResultHasSlotsFlag = 0x40;  // Added to the code.
 // A client keeps buffers up to this size for its next requests.
 constexpr std::size_t kMaxRetainedKeyBytes = std::size_t{16} << 10;
-constexpr std::size_t kMaxPrefetchedBytes = 1024;
 
 }  // namespace
 
@@ -36,12 +33,6 @@ KeyRegion ClientResults::GetRegion(const MutationResult& result) const {
 std::size_t ClientResults::GetSizeBytes() const {
   return sizeof(ClientResults) + std::span(results_).size_bytes() + keys_.size() +
          point_results_.pages().size_bytes() + std::span(finished_.intervals()).size_bytes();
-}
-
-// The next request probably replaces the last one, and has the same size.
-void ClientResults::Prefetch() const {
-  const std::span<const PointResults::Page> pages = point_results_.pages();
-  PrefetchBytes(pages.data(), std::min(pages.size_bytes(), kMaxPrefetchedBytes));
 }
 
 void ClientResults::Export(const KeyRegion& region, std::string& output) const {

@@ -33,7 +33,6 @@ class ClientResults {
   std::span<const MutationResult> FindResults(std::uint64_t sequence) const;
   KeyRegion GetRegion(const MutationResult& result) const;
   std::size_t GetSizeBytes() const;
-  void Prefetch() const;
   // Appends the finished set, the newest first-send time, all point results, and the range erasures
   // that overlap `region`.
   void Export(const KeyRegion& region, std::string& output) const;

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/error.h"
+#include "base/prefetch.h"
 #include "format/byte_coding.h"
 
 namespace rpstore::bucket {
@@ -17,7 +18,7 @@ constexpr std::size_t kMaxFinishedIntervals = 1024;
 // The iterations are independent, so the processor overlaps their cache misses.
 void DeduplicationTable::PrefetchClients(std::span<const std::uint64_t> client_ids) const {
   for (const std::uint64_t client_id : client_ids) {
-    if (const ClientResults* client = FindClient(client_id)) client->Prefetch();
+    PrefetchObject(FindClient(client_id));
   }
 }
 

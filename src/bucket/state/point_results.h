@@ -3,7 +3,8 @@
 #include <cstdint>
 #include <optional>
 #include <span>
-#include <vector>
+
+#include <absl/container/inlined_vector.h>
 
 #include "rpstore/status.h"
 
@@ -33,7 +34,7 @@ class PointResults {
   std::span<const Page> pages() const { return pages_; }
 
  private:
-  std::vector<Page> pages_;
+  absl::InlinedVector<Page, 1> pages_;  // A client with one pending insert needs no allocation.
 };
 
 }  // namespace rpstore::bucket

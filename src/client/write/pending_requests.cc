@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "base/error.h"
+#include "base/prefetch.h"
 #include "client/write/write_deadline.h"
 #include "protocol/stack_message.h"
 #include "routing/members_digest.h"
@@ -191,9 +192,20 @@ void PendingRequests::ApplyLateReply(const Request& request, const wire::WriteRe
 }
 
 void PendingRequests::HandleAnswer(RequestList::iterator position, const Result<Incoming>& answer) {
-  Request request = std::move(*position);
+  // None of these has been used since the request was sent, so their cache misses should overlap.
+  Request& request = *position;
+  PrefetchObject(&request);
+  PrefetchObject(this);
+  PrefetchObject(&caller_);
+  PrefetchObject(&shared_);
+  PrefetchObject(&context_);
+  for (const WritePart& part : request.parts) {
+    PrefetchObject(part.batch.get());
+    PrefetchObject(part.history.lease.get());
+  }
   const bool is_abandoned = request.is_abandoned;
-  (is_abandoned ? abandoned_requests_ : requests_).erase(position);
+  RequestList answered;
+  answered.splice(answered.end(), is_abandoned ? abandoned_requests_ : requests_, position);
   if (is_abandoned && !answer) return;
 
   const TimePoint now = context_.runtime.Now();

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "base/error.h"
+#include "base/prefetch.h"
 #include "lease/membership_lease.h"
 #include "routing/members_digest.h"
 #include "server/requests/write_authorization.h"
@@ -15,16 +16,11 @@ constexpr std::size_t kMaxRequestBytes = std::size_t{8} << 20;
 constexpr std::size_t kMaxRetainedRequestBytes = std::size_t{256} << 10;
 constexpr std::uint32_t kNewLeaderRetryAfterMs = 10;
 constexpr std::size_t kMaxAdjustmentBuckets = 32;
+constexpr std::size_t kMaxIdleActiveWrites = 2048;
 
 bool IsRoutingFailure(std::uint32_t code) {
   return code == ToInteger(StatusCode::kMisdirected) || code == ToInteger(StatusCode::kNotLeader);
 }
-
-struct RelayedBatch {
-  ReplyToken reply_token;
-  int unanswered_count = 0;
-  wire::RelayedReplies message;
-};
 
 // A forced recovery may have replaced the group in which the mutations took effect.
 void HideResults(const Status& reason, wire::WriteReply& reply) {
@@ -60,6 +56,7 @@ WriteService::WriteService(const NodeContext& context, Locator& locator, Forward
     : context_(context),
       locator_(locator),
       admission_(admission),
+      active_writes_(kMaxIdleActiveWrites),
       redirector_(context, locator, forwarder, lookups),
       latency_(context.metrics.GetLatencyHistogram(
           "write_request_duration_seconds",
@@ -88,58 +85,73 @@ Status WriteService::ParseRequest(std::string_view body) {
   return ValidateWrite(request_);
 }
 
-template <typename ReplySender>
 void WriteService::ExecuteWrite(BucketGroup& group, std::size_t size_bytes, TimePoint arrival_time,
-                                TimePoint start_time, RequestOrigin origin,
-                                ReplySender send_reply) {
+                                TimePoint start_time, RequestOrigin origin, ReplyTarget target) {
   if (!context_.lease.IsHeld()) {
     if (size_bytes > kMaxUncreditedWriteBytes)
       admission_.DeclineWrite(request_.client_id(), size_bytes);
     wire::WriteReply refusal;
     SetRefusal(request_, context_.lease.MakeRefusal(), refusal);
-    return send_reply(refusal);
+    return SendReply(std::move(target), refusal);
   }
-  const WriteAdmission::AdmittedWrite write{group.replica().group(),
-                                            request_.client_id(),
-                                            size_bytes,
-                                            request_.requested_credit_bytes(),
-                                            arrival_time,
-                                            context_.runtime.Now(),
-                                            origin.relay != NodeId{},
-                                            arrival_time - start_time};
-  auto finish_request = [this, write, origin,
-                         send_reply = std::move(send_reply)](wire::WriteReply& reply) {
-    const TimePoint now = context_.runtime.Now();
-    const Duration latency = now - write.arrival_time;
-    if (write.size_bytes <= kMaxRelayedWriteBytes) {
-      relay_selector_.RecordRequest(write.group, write.client_id, origin, now, latency, reply);
-    }
-    send_reply(reply);
-    latency_.Observe(std::chrono::duration<double>(latency).count());
-  };
+  ActiveWrite& write = active_writes_.AcquireObject();
+  write.admitted = {group.replica().group(),
+                    request_.client_id(),
+                    size_bytes,
+                    request_.requested_credit_bytes(),
+                    arrival_time,
+                    context_.runtime.Now(),
+                    origin.relay != NodeId{},
+                    arrival_time - start_time};
+  write.origin = origin;
+  write.target = std::move(target);
   if (wire::WriteReply refusal;
-      !admission_.AdmitWrite(write, GetRequestTimeout(request_.header()), refusal)) {
+      !admission_.AdmitWrite(write.admitted, GetRequestTimeout(request_.header()), refusal)) {
     refusal.mutable_codes()->Resize(request_.mutations_size(), ToInteger(StatusCode::kOverloaded));
-    return finish_request(refusal);
+    return FinishWrite(write, refusal);
   }
   const std::string& first_key = request_.mutations(0).key();
-  const std::uint32_t forwards = request_.header().forwards();
   const BucketDescriptor* bucket = group.FindBucket(first_key);
-  const bool stale_image = forwards > 0 || bucket == nullptr ||
-                           ToInteger(bucket->epoch) != request_.header().epoch() ||
-                           HasStaleMembers(write.group);
-  std::string last_key = request_.mutations_size() > 1 ? request_.mutations().rbegin()->key() : "";
-  group.Write(
-      request_, [this, finish_request = std::move(finish_request), write, forwards, stale_image,
-                 first_key = first_key, last_key = std::move(last_key)](wire::WriteReply& reply) {
-        if (stale_image || absl::c_any_of(reply.codes(), IsRoutingFailure)) {
-          reply.mutable_header()->set_forwards(forwards);
-          AddAdjustment({first_key, std::max(first_key, last_key) + '\0'}, *reply.mutable_header());
-        }
-        admission_.FinishWrite(write, reply);
-        if (!context_.lease.IsHeld()) HideResults(context_.lease.MakeRefusal(), reply);
-        finish_request(reply);
-      });
+  write.forwards = request_.header().forwards();
+  write.has_stale_image = write.forwards > 0 || bucket == nullptr ||
+                          ToInteger(bucket->epoch) != request_.header().epoch() ||
+                          HasStaleMembers(write.admitted.group);
+  write.first_key.assign(first_key.begin(), first_key.end());
+  write.last_key.clear();
+  if (request_.mutations_size() > 1) write.last_key = request_.mutations().rbegin()->key();
+  group.Write(request_, [this, &write](wire::WriteReply& reply) { CompleteReply(write, reply); });
+}
+
+void WriteService::CompleteReply(ActiveWrite& write, wire::WriteReply& reply) {
+  PrefetchObject(&write);
+  if (write.has_stale_image || absl::c_any_of(reply.codes(), IsRoutingFailure)) {
+    reply.mutable_header()->set_forwards(write.forwards);
+    const std::string first_key(write.first_key.begin(), write.first_key.end());
+    AddAdjustment({first_key, std::max(first_key, write.last_key) + '\0'}, *reply.mutable_header());
+  }
+  admission_.FinishWrite(write.admitted, reply);
+  if (!context_.lease.IsHeld()) HideResults(context_.lease.MakeRefusal(), reply);
+  FinishWrite(write, reply);
+}
+
+void WriteService::FinishWrite(ActiveWrite& write, wire::WriteReply& reply) {
+  const WriteAdmission::AdmittedWrite& admitted = write.admitted;
+  const TimePoint now = context_.runtime.Now();
+  const Duration latency = now - admitted.arrival_time;
+  if (admitted.size_bytes <= kMaxRelayedWriteBytes) {
+    relay_selector_.RecordRequest(admitted.group, admitted.client_id, write.origin, now, latency,
+                                  reply);
+  }
+  SendReply(std::move(write.target), reply);
+  latency_.Observe(std::chrono::duration<double>(latency).count());
+  active_writes_.ReleaseObject(write);
+}
+
+void WriteService::SendReply(ReplyTarget target, const wire::WriteReply& reply) {
+  if (!target.batch) return context_.transport.DeferReply(target.token, reply);
+  *target.batch->message.mutable_replies(target.index) = reply;
+  if (--target.batch->unanswered_count > 0) return;
+  context_.transport.Reply(target.token, target.batch->message, {});
 }
 
 bool WriteService::HasStaleMembers(GroupId group) const {
@@ -177,9 +189,7 @@ void WriteService::DispatchWrite(const Incoming& incoming, bool may_relay) {
       origin.relay_busy_percent = context_.runtime.GetLoad().GetBusyPercent();
     }
     return ExecuteWrite(*group, incoming.body.size(), incoming.arrival_time, start_time, origin,
-                        [this, token = incoming.reply_token](const wire::WriteReply& reply) {
-                          context_.transport.DeferReply(token, reply);
-                        });
+                        {incoming.reply_token});
   }
   // An unspent credit would count against other writes until it expires.
   if (incoming.body.size() > kMaxUncreditedWriteBytes)
@@ -225,28 +235,23 @@ void WriteService::HandleRelayedWrites(const Incoming& incoming) {
   }
   relay_selector_.RecordBatch(incoming.sender, relayed_writes_.busy_percent());
   const auto batch = std::make_shared<RelayedBatch>();
-  batch->reply_token = incoming.reply_token;
   batch->message.set_batch_interval_us(relay_selector_.GetBatchInterval() /
                                        std::chrono::microseconds(1));
   batch->message.set_max_batch_bytes(relay_selector_.GetMaxBatchBytes());
   batch->unanswered_count = relayed_writes_.requests_size();
   for (int index = 0; index < relayed_writes_.requests_size(); ++index) {
     const std::string& body = relayed_writes_.requests(index);
-    auto send_reply = [this, batch,
-                       slot = batch->message.add_replies()](const wire::WriteReply& reply) {
-      *slot = reply;
-      if (--batch->unanswered_count > 0) return;
-      context_.transport.Reply(batch->reply_token, batch->message, {});
-    };
+    batch->message.add_replies();
+    ReplyTarget target{incoming.reply_token, batch, index};
     BucketGroup* group =
         ParseRequest(body).ok() ? FindWriteOwner(context_.buckets, request_) : nullptr;
     if (group != nullptr && group->replica().IsLeader()) {
       ExecuteWrite(*group, body.size(), incoming.arrival_time,
                    GetStartTime(incoming, relayed_writes_.waited_ms(index)),
                    {incoming.sender, request_.is_closed_loop(), relayed_writes_.busy_percent()},
-                   std::move(send_reply));
+                   std::move(target));
     } else {
-      send_reply(DeclineRelayedWrite(group));
+      SendReply(std::move(target), DeclineRelayedWrite(group));
     }
   }
 }

@@ -1,13 +1,13 @@
 #pragma once
 
 #include <absl/functional/function_ref.h>
-#include <xxhash.h>
 
 #include <cstdint>
 #include <memory>
 #include <string>
 #include <string_view>
 
+#include "base/checksum.h"
 #include "runtime/file_system.h"
 
 namespace rpstore::storage {
