@@ -5,12 +5,11 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 (($# > 0)) || set -- rpstore rpstore_shared
 
-scripts/build.sh instrumented rpstore
-find build/instrumented -name '*.gcda' -delete
-scripts/run_training.sh build/instrumented/rpstore
-
-# GCC reads an object's profile from beside it, and Ninja does not know of that dependency.
 rm -rf build/optimized
-mkdir build/optimized
-(cd build/instrumented && find . -name '*.gcda' -exec cp --parents -t ../optimized {} +)
+cmake --preset instrumented --log-level=WARNING >/dev/null
+cmake --build build/optimized --parallel "${JOBS:-$(nproc)}" --target rpstore -- --quiet
+# If a later step fails, no benchmark may take this program for the optimized one.
+mv build/optimized/rpstore build/optimized/rpstore-instrumented
+# The profile of each object file is written beside it, where the second build reads it.
+scripts/run_training.sh build/optimized/rpstore-instrumented
 scripts/build.sh optimized "$@"
