@@ -1,7 +1,8 @@
 #!/usr/bin/python3
-"""Measures insert throughput, latency and server CPU per record on three nodes."""
+"""Measures insert throughput, latency, and server and client CPU time per record on three nodes."""
 
 import argparse
+import os
 import time
 from pathlib import Path
 
@@ -33,22 +34,30 @@ def parse_options() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def measure_exited_children_cpu_seconds() -> float:
+    times = os.times()
+    return times.children_user + times.children_system
+
+
 def run_scenario(name: str, options: argparse.Namespace, directory: Path) -> None:
     cores = options.cores_per_node
     with Cluster(directory, server_options=["--threads", options.threads],
                  node_cpus=[select_cpus(index * cores, (index + 1) * cores) for index in range(3)],
                  client_cpus=select_cpus(3 * cores, 3 * cores + options.client_cores)) as cluster:
         start_cpu_seconds = cluster.measure_cpu_seconds()
+        start_client_seconds = measure_exited_children_cpu_seconds()
         report = cluster.start_bench(
             *SCENARIOS[name].split(), "--preload", 0, "--scan-rate", 0, "--warmup", "5s",
             "--duration", f"{options.seconds}s",
             "--insert-threads", max(options.client_cores * 2 // 3, 1)).wait_for_report()
+        client_seconds = measure_exited_children_cpu_seconds() - start_client_seconds
         time.sleep(1)  # Counts the compaction that the run left behind.
         cpu_seconds = cluster.measure_cpu_seconds() - start_cpu_seconds
     counters = report["measurements"]["counters"]
     latency = report["measurements"]["latencies"]["insert"]
     print(f"{name:18}{report['inserts_per_second']:9.0f} inserts/s"
           f"{cpu_seconds / counters['acknowledged_inserts'] * 1e6:8.1f} us of CPU each"
+          f" (client {client_seconds / counters['acknowledged_inserts'] * 1e6:.1f})"
           f"  p50 {latency['p50_ms']:.2f} ms  p99 {latency['p99_ms']:.2f} ms"
           f"  {counters.get('insert_errors', 0)} errors", flush=True)
 
