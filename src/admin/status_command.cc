@@ -18,6 +18,7 @@
 #include "index/page_directory.h"
 #include "placement/unconfirmed_nodes.h"
 #include "protocol/json_bytes.h"
+#include "recovery/plan/disk_confirmation_plan.h"
 #include "runtime/address.h"
 #include "settings/retention_check.h"
 #include "settings/retention_suspension.h"
@@ -86,6 +87,7 @@ void AddGroups(const ClusterReport& cluster, json& status) {
                        {"changing_members", best.changing_members()},
                        {"expiry_suspended", best.is_expiry_suspended()},
                        {"waiting_for", group.IsAvailable() ? "" : group.DescribeWait()},
+                       {"needs_disk_confirmation", NeedsDiskConfirmation(cluster, group)},
                        {"dead_voter", group.blocking_dead_voter == NodeId{}
                                           ? json()
                                           : json(FormatHexId(group.blocking_dead_voter))},
