@@ -16,7 +16,7 @@ constexpr std::size_t kInitialTailBytes = 447;
 
 void SendQueue::AppendCopy(std::string_view bytes) {
   if (tail_.size() + bytes.size() > kMaxTailBytes) SealTail();
-  if (tail_.empty()) tail_.reserve(kInitialTailBytes);
+  if (tail_.empty()) tail_.reserve(std::max(kInitialTailBytes, bytes.size()));
   tail_.append(bytes);
   size_bytes_ += bytes.size();
 }
@@ -33,14 +33,22 @@ void SendQueue::SealTail() {
 }
 
 std::span<iovec> SendQueue::Peek(std::span<iovec> vectors) const {
-  const std::size_t slice_count = slices_.size() - first_slice_;
-  vectors = vectors.first(std::min(vectors.size(), slice_count + (tail_.empty() ? 0 : 1)));
-  for (std::size_t index = 0; index < vectors.size(); ++index) {
+  std::size_t count = 0;
+  const char* previous_end = nullptr;
+  for (std::size_t index = first_slice_; index <= slices_.size(); ++index) {
     const std::string_view bytes =
-        index < slice_count ? slices_[first_slice_ + index].view() : std::string_view(tail_);
-    vectors[index] = {const_cast<char*>(bytes.data()), bytes.size()};
+        index < slices_.size() ? slices_[index].view() : std::string_view(tail_);
+    if (bytes.empty()) continue;
+    if (bytes.data() == previous_end) {
+      vectors[count - 1].iov_len += bytes.size();
+    } else if (count < vectors.size()) {
+      vectors[count++] = {const_cast<char*>(bytes.data()), bytes.size()};
+    } else {
+      break;
+    }
+    previous_end = bytes.data() + bytes.size();
   }
-  return vectors;
+  return vectors.first(count);
 }
 
 void SendQueue::Consume(std::size_t byte_count) {

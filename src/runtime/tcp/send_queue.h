@@ -18,7 +18,8 @@ class SendQueue {
   void AppendCopy(std::string_view bytes);
   void AppendSlice(const Slice& slice);
   // Points `vectors` at the first queued bytes, and returns those that it filled. They are valid
-  // until the queue is modified.
+  // until the queue is modified. Slices that are adjacent in memory, as the blocks of one read are,
+  // share a vector, so that they fill whole TLS records.
   std::span<iovec> Peek(std::span<iovec> vectors) const;
   void Consume(std::size_t byte_count);
 

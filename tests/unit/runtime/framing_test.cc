@@ -61,5 +61,19 @@ TEST(FramingTest, OversizedLengthIsRejectedBeforeAllocation) {
   EXPECT_EQ(reader.GetBufferBytes(), 0);
 }
 
+TEST(SendQueueTest, AdjacentSlicesShareOneVector) {
+  const Slice bytes(std::string(10'000, 'x'));
+  SendQueue queue;
+  for (const std::size_t offset : {0, 2000, 4000, 8000})
+    queue.AppendSlice(bytes.GetSubslice(offset, 2000));
+  queue.Consume(2500);
+  std::array<iovec, 4> storage;
+  const std::span<iovec> vectors = queue.Peek(storage);
+  ASSERT_EQ(vectors.size(), 2);
+  EXPECT_EQ(vectors[0].iov_base, bytes.data() + 2500);
+  EXPECT_EQ(vectors[0].iov_len, 3500);
+  EXPECT_EQ(vectors[1].iov_base, bytes.data() + 8000);
+}
+
 }  // namespace
 }  // namespace rpstore
