@@ -10,6 +10,21 @@
 #include "rpstore/key_codec.h"
 
 namespace rpstore::client {
+namespace {
+
+// `records` must have the capacity. Neither array is in the cache.
+void AppendRecords(std::span<const Entry> entries, std::vector<Record>& records) {
+  constexpr std::size_t kPrefetchDistance = 64;
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    if (index + kPrefetchDistance < entries.size()) {
+      __builtin_prefetch(&entries[index + kPrefetchDistance]);
+      __builtin_prefetch(records.data() + records.size() + kPrefetchDistance);
+    }
+    records.push_back({entries[index].key, entries[index].value});
+  }
+}
+
+}  // namespace
 
 void ScanMerger::AddSegment(DecodedEntries entries, std::size_t raw_bytes,
                             const std::string* frontier) {
@@ -68,7 +83,7 @@ void ScanMerger::AssembleRecords(std::size_t extra_count) {
   for (const DecodedEntries& decoded : released_) extra_count += decoded.entries.size();
   result_.records.reserve(result_.records.size() + extra_count);
   for (DecodedEntries& decoded : std::exchange(released_, {})) {
-    for (const Entry& entry : decoded.entries) result_.records.push_back({entry.key, entry.value});
+    AppendRecords(decoded.entries, result_.records);
     absl::c_move(decoded.buffers, std::back_inserter(result_.buffers));
   }
 }
