@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/planted_bug.h"
+#include "storage/maintenance/garbage_measurement.h"
 
 namespace rpstore::storage {
 namespace {
@@ -42,16 +43,6 @@ void JobBuilder::AddTask(const Partition& partition, const KeyRange& range,
   tasks.push_back(std::move(task));
 }
 
-// Returns the runs older than every run that still awaits its flush.
-std::span<const Run> GetStoredRuns(const Partition& partition) {
-  const std::vector<Run>& runs = partition.runs();
-  const auto oldest_unflushed = std::find_if(runs.rbegin(), runs.rend(), [](const Run& run) {
-    return std::any_of(run.tables.begin(), run.tables.end(),
-                       [](const TableRef& table) { return !table.table->is_on_disk(); });
-  });
-  return {oldest_unflushed.base(), runs.end()};
-}
-
 bool HasTooManyTombstones(std::span<const Run> runs) {
   std::uint64_t entry_count = 0;
   std::uint64_t tombstone_count = 0;
@@ -66,8 +57,11 @@ bool HasTooManyTombstones(std::span<const Run> runs) {
 
 // Size-tiered selection: returns the newest runs that are to be merged, if any.
 std::span<const Run> SelectRunsToMerge(const Partition& partition, const CompactionLimits& limits) {
-  const std::span<const Run> runs = GetStoredRuns(partition);
-  if (partition.needs_full_merge || HasTooManyTombstones(runs)) return runs;
+  const std::span<const Run> runs = partition.run_list().GetStoredRuns();
+  if (partition.needs_full_merge || HasTooManyTombstones(runs) ||
+      HasHiddenBytesAbove(runs, limits.max_dead_percent)) {
+    return runs;
+  }
   if (runs.size() <= limits.ignored_runs) return {};
   std::size_t count = runs.size() > limits.max_runs ? runs.size() - limits.max_runs + 1 : 0;
   std::uint64_t newer_bytes = runs.front().CountRawBytes();
@@ -149,6 +143,16 @@ void PlanRewrites(std::span<Partition* const> partitions,
 
 }  // namespace
 
+bool HasDeadRecordsAbove(const Partition& partition, std::uint64_t percent) {
+  const std::span<const Run> runs = partition.run_list().GetStoredRuns();
+  for (const Run& run : runs) {
+    for (const TableRef& table : run.tables) {
+      if (HasFilteredBytesAbove(table, percent)) return true;
+    }
+  }
+  return HasHiddenBytesAbove(runs, percent);
+}
+
 std::vector<CompactionTask> PlanCompaction(std::span<Partition* const> partitions,
                                            const CompactionLimits& limits,
                                            const FileRewrites& rewrites, Timestamp expiry_cutoff,
@@ -158,6 +162,7 @@ std::vector<CompactionTask> PlanCompaction(std::span<Partition* const> partition
     const Timestamp min_time = std::max(expiry_cutoff, reference.filter.min_time);
     return table.is_on_disk() &&
            (table.stats.median_key_time < min_time || !reference.filter.slots.IsAll() ||
+            HasFilteredBytesAbove(reference, limits.max_dead_percent) ||
             rewrites.files.contains(table.location.file->id()));
   };
   // A job has only one kind of task, so that no two of its tasks share an input.

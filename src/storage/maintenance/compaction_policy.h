@@ -16,18 +16,23 @@ struct CompactionLimits {
   std::size_t ignored_runs;  // A partition with at most this many runs is not merged.
   std::uint64_t size_ratio;  // A merge includes a run up to this many times all newer runs.
   std::uint64_t max_garbage_percent;  // Of the bytes in the files that are still in use.
+  // Overwritten and erased records, of the disk bytes of their partition or table.
+  std::uint64_t max_dead_percent;
 };
 
 // While a store flushes frequently, runs are likely to be merged again soon.
-inline constexpr CompactionLimits kBusyLimits{5, 5, 1, 6};
-inline constexpr CompactionLimits kSettledLimits{3, 1, 4, 4};
+inline constexpr CompactionLimits kBusyLimits{5, 5, 1, 6, 50};
+inline constexpr CompactionLimits kSettledLimits{3, 1, 4, 4, 20};
 // Selects only the jobs that free space.
-inline constexpr CompactionLimits kDiskFullLimits{SIZE_MAX, SIZE_MAX, 0, 4};
+inline constexpr CompactionLimits kDiskFullLimits{SIZE_MAX, SIZE_MAX, 0, 4, 4};
+
+// Returns whether a max_dead_percent of `percent` would cause a job for `partition`.
+bool HasDeadRecordsAbove(const Partition& partition, std::uint64_t percent);
 
 // Chooses the next job for `partitions`: merges of runs, or else rewrites of the tables that are
-// half expired, have erased slots or are in one of the files of `rewrites`. A table that a merge
-// would not change joins the output run here, without I/O. Returns no task if nothing is due. If
-// `step_bytes` is set, the job writes about that much.
+// half expired, have erased slots or many erased records, or are in one of the files of `rewrites`.
+// A table that a merge would not change joins the output run here, without I/O. Returns no task if
+// nothing is due. If `step_bytes` is set, the job writes about that much.
 std::vector<CompactionTask> PlanCompaction(std::span<Partition* const> partitions,
                                            const CompactionLimits& limits,
                                            const FileRewrites& rewrites, Timestamp expiry_cutoff,

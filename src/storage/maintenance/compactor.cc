@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "runtime/disk_reserve.h"
 
 namespace rpstore::storage {
 namespace {
@@ -44,6 +45,8 @@ Compactor::Compactor(StoreContext& context, PartitionMap& partitions, SegmentSet
 
 bool Compactor::RunStep() {
   if (context_.runtime().Now() < retry_time_) return false;
+  if (context_.runtime().Now() >= pressure_check_time_.value_or(TimePoint::max()))
+    CheckDiskPressure();
   if (!sweep_) {
     if (satisfied_limits_ == ChooseLimits()) return false;
     satisfied_limits_ = ChooseLimits();
@@ -55,10 +58,16 @@ bool Compactor::RunStep() {
   if (is_lagging) sweep_->job_bytes.reset();
   std::vector<CompactionTask> tasks = PlanCompaction(partitions, *sweep_->limits, rewrites_,
                                                      context_.filter().min_time, sweep_->job_bytes);
-  if (tasks.empty()) {
-    FinishStep();
-  } else {
+  if (!tasks.empty()) {
     StartJob(std::move(tasks), !is_lagging);
+  } else if (GarbageMeasurement measurement(partitions); !measurement.empty()) {
+    StartMeasurement(std::move(measurement));
+  } else {
+    sweep_->has_dead_records |=
+        std::any_of(partitions.begin(), partitions.end(), [](const Partition* partition) {
+          return HasDeadRecordsAbove(*partition, kDiskFullLimits.max_dead_percent);
+        });
+    FinishStep();
   }
   return true;
 }
@@ -94,6 +103,11 @@ void Compactor::FinishStep() {
   request_step_();
   if (sweep_->step_range.high != GetEndKey()) return;
   const Sweep sweep = *std::exchange(sweep_, std::nullopt);
+  if (!sweep.has_dead_records) {
+    pressure_check_time_.reset();
+  } else if (!pressure_check_time_) {
+    pressure_check_time_ = context_.runtime().Now();
+  }
   segments_.SetObsoleteFiles(sweep.usage.ListUnusedFiles());
   if (sweep.started_job && sweep.job_bytes && segments_.obsolete_bytes() >= *sweep.job_bytes) {
     retry_time_ = std::max(retry_time_, context_.runtime().Now() + kDeletionDelay);
@@ -110,6 +124,38 @@ void Compactor::FinishStep() {
     reclaiming_space_ = false;
     retry_time_ = context_.runtime().Now() + kRetryDelay;
   }
+}
+
+void Compactor::CheckDiskPressure() {
+  pressure_check_time_ = context_.runtime().Now() + kRetryDelay;
+  context_.RunJob(
+      WorkClass::kBackground,
+      [&file_system = context_.runtime().file_system(), directory = context_.directory()] {
+        return file_system.GetDiskSpace(directory);
+      },
+      [this](const Result<DiskSpace>& space) {
+        if (!space || space->available_bytes >= ComputeDiskPressureBytes(*space)) return;
+        reclaiming_space_ = true;
+        request_step_();
+      });
+}
+
+void Compactor::StartMeasurement(GarbageMeasurement measurement) {
+  is_measuring_ = true;
+  context_.RunJob(
+      WorkClass::kBackground,
+      [measurement = std::move(measurement)]() mutable {
+        Status status = measurement.Execute();
+        return std::pair(std::move(measurement), std::move(status));
+      },
+      [this](std::pair<GarbageMeasurement, Status> result) {
+        is_measuring_ = false;
+        result.first.InstallResults();
+        if (!result.second.ok()) retry_time_ = context_.runtime().Now() + kRetryDelay;
+        context_.runtime().HitProbe("storage.garbage_measured");
+        sweep_->started_job = true;
+        FinishStep();
+      });
 }
 
 void Compactor::StartJob(std::vector<CompactionTask> tasks, bool may_yield) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "storage/maintenance/compaction_policy.h"
+#include "storage/maintenance/garbage_measurement.h"
 #include "storage/partition/partition_map.h"
 #include "storage/segment/segment_set.h"
 
@@ -12,7 +13,8 @@ namespace rpstore::storage {
 
 // Runs the compaction jobs of one store, one at a time, and installs their output. After a change
 // it sweeps over the partitions in steps of bounded size, so that a store with tens of thousands of
-// them does not stall the event loop. Each sweep also measures the garbage in the segment files.
+// them does not stall the event loop. Each sweep also measures the garbage in the segment files,
+// and that in new tables.
 class Compactor {
  public:
   // `request_step` is called whenever the next step may be due.
@@ -33,7 +35,7 @@ class Compactor {
   // Relocates the tables of a file after the merges that are due. A failed job drops the request.
   void RequestRewrite(std::uint64_t file_id);
 
-  bool is_running() const { return !running_tasks_.empty(); }
+  bool is_running() const { return !running_tasks_.empty() || is_measuring_; }
 
  private:
   struct Sweep {
@@ -43,6 +45,7 @@ class Compactor {
     KeyRange step_range;                     // Of the latest step.
     std::size_t step_count = 0;
     bool started_job = false;
+    bool has_dead_records = false;  // More than kDiskFullLimits allows.
   };
   struct RunningTask {
     KeyRange range;
@@ -52,6 +55,9 @@ class Compactor {
 
   const CompactionLimits* ChooseLimits() const;
   void FinishStep();
+  // Starts reclaiming space if the disk is under pressure.
+  void CheckDiskPressure();
+  void StartMeasurement(GarbageMeasurement measurement);
   void StartJob(std::vector<CompactionTask> tasks, bool may_yield);
   void FinishJob(Result<SegmentSet::JobOutput> output);
   void InstallOutput(const RunningTask& task, std::vector<WrittenTable> tables);
@@ -66,7 +72,10 @@ class Compactor {
   FileIdSet requested_rewrites_;
   // The limits that the store is within once the current sweep ends, if any.
   const CompactionLimits* satisfied_limits_ = nullptr;
-  bool reclaiming_space_ = false;  // From a job that found the disk full until none frees space.
+  bool reclaiming_space_ = false;  // From finding the disk full until no job frees space.
+  bool is_measuring_ = false;
+  // Set while only disk pressure would cause the last sweep's dead records to be removed.
+  std::optional<TimePoint> pressure_check_time_;
   TimePoint last_busy_time_;
   TimePoint retry_time_ = TimePoint::min();
 };

@@ -105,6 +105,14 @@ void RunList::DropExpiredTables(Timestamp cutoff) {
   RemoveEmptyRuns();
 }
 
+std::span<const Run> RunList::GetStoredRuns() const {
+  const auto oldest_unflushed = std::find_if(runs_.rbegin(), runs_.rend(), [](const Run& run) {
+    return std::any_of(run.tables.begin(), run.tables.end(),
+                       [](const TableRef& table) { return !table.table->is_on_disk(); });
+  });
+  return {oldest_unflushed.base(), runs_.end()};
+}
+
 void RunList::RemoveEmptyRuns() {
   raw_bytes_ = 0;
   for (const Run& run : runs_) raw_bytes_ += run.CountRawBytes();

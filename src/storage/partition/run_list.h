@@ -54,6 +54,8 @@ class RunList {
   bool HasExpiredTables(Timestamp cutoff) const;
   void DropExpiredTables(Timestamp cutoff);
   RunList ClipTo(const KeyRange& range) const;
+  // Returns the runs older than every run that still awaits its flush.
+  std::span<const Run> GetStoredRuns() const;
 
   const std::vector<Run>& runs() const { return runs_; }
   std::uint64_t raw_bytes() const { return raw_bytes_; }

@@ -27,6 +27,14 @@ struct TableStats {
   }
 };
 
+// The disk bytes that are no longer needed, as measured for one reference to a table.
+struct TableGarbage {
+  KeyRange clip;
+  KeyFilter filter;
+  std::uint64_t hidden_bytes = 0;    // Of the versions in older runs that its entries hide.
+  std::uint64_t filtered_bytes = 0;  // Of its own entries that do not match `filter`.
+};
+
 // A fixed set of sorted entries. A table starts in memory or on disk. A flush moves it to disk in
 // place, so the runs, snapshots and checkpoints that refer to it need no update. It is confined to
 // the event loop, except that `stats` and `location` are immutable once it is on disk.
@@ -37,6 +45,7 @@ struct Table {
   std::shared_ptr<const TableContents> contents;
   bool recently_used = false;
   std::optional<MemoryCharge> cache_charge;
+  std::vector<TableGarbage> garbage;  // With disjoint clips. Not saved.
 
   TableStats stats;
   TableLocation location;

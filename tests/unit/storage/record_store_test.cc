@@ -361,6 +361,64 @@ TEST(RecordStoreTest, CompactionDoesNotDoubleASmallStore) {
   EXPECT_EQ(harness.ScanRange().value(), records);
 }
 
+TEST(RecordStoreTest, ErasingOrShrinkingAFewLargeValuesFreesTheirDiskSpace) {
+  for (const bool overwrites : {false, true}) {
+    StoreHarness harness;
+    RecordMap records = harness.PutRecords(0, 6000);
+    const RecordMap large_records = harness.PutRecords(0, 6000, /*step=*/200, 100'000);
+    harness.SettleCompaction();
+    ASSERT_GT(harness.store().GetDiskBytes(), 3'500'000);
+    for (const auto& [key, value] : large_records) {
+      overwrites ? harness.store().Put(key, records[key] = "archived") : harness.store().Erase(key);
+      if (!overwrites) records.erase(key);
+    }
+    // Nothing about the garbage is saved, so a new process must find it.
+    ASSERT_TRUE(harness.CreateAndCommitCheckpoint().ok());
+    ASSERT_TRUE(harness.Restart().ok());
+    harness.SettleCompaction();
+    EXPECT_LT(harness.store().GetDiskBytes(), 800'000);
+    EXPECT_EQ(harness.ScanRange().value(), records);
+  }
+}
+
+TEST(RecordStoreTest, LittleGarbageIsMeasuredOnceAndRemovedOnlyUnderDiskPressure) {
+  StoreHarness harness;
+  harness.store().AddBoundary(MakeNumberedKey(3000));
+  RecordMap records = harness.PutRecords(0, 15000, /*step=*/1, 1000);
+  harness.SettleCompaction();
+  for (std::uint64_t number = 0; number < 3000; number += 10) {
+    harness.store().Erase(MakeNumberedKey(number));
+    records.erase(MakeNumberedKey(number));
+  }
+  harness.SettleCompaction();
+  const std::uint64_t initial_bytes = harness.store().GetDiskBytes();
+  const std::uint64_t job_count = harness.world().GetProbeCount("storage.garbage_measured");
+  harness.SettleCompaction();
+  EXPECT_EQ(harness.store().GetDiskBytes(), initial_bytes);
+  EXPECT_EQ(harness.world().GetProbeCount("storage.garbage_measured"), job_count);
+
+  SimulatedDisk& disk = harness.machine().disk();
+  disk.SetCapacity(disk.GetUsedBytes() * 13 / 10);
+  harness.SettleCompaction();
+  EXPECT_LT(harness.store().GetDiskBytes(), initial_bytes - 280'000);
+  EXPECT_EQ(harness.ScanRange().value(), records);
+}
+
+TEST(RecordStoreTest, ErasingAFewLargeValuesByTimeFreesTheirDiskSpace) {
+  StoreHarness harness;
+  const auto get_time = [](int index) { return Timestamp(std::chrono::seconds(index)); };
+  for (int index = 0; index < 2000; ++index) {
+    std::string value(index < 20 ? 100'000 : 100, '\0');
+    std::generate(value.begin(), value.end(), std::ref(harness.world().random()));
+    harness.store().Put(EncodeKey("R1", get_time(index), "P").value(), value);
+  }
+  harness.SettleCompaction();
+  harness.store().EraseOlderRecords({KeyRange::All()}, get_time(20));
+  harness.SettleCompaction();
+  EXPECT_LT(harness.store().GetDiskBytes(), 400'000);
+  EXPECT_EQ(harness.ScanRange().value().size(), 1980);
+}
+
 TEST(RecordStoreTest, RangeErasureFreesDiskOnceNoSnapshotNeedsIt) {
   StoreHarness harness;
   const RecordMap records = harness.PutRecords(0, 10000);
