@@ -508,8 +508,8 @@ void RaftReplica::ExecuteEffects() {
     context_.witness->SetVerified(group_, false);
     witness_verification_ = {};
   }
-  if (effects.diverged && !std::exchange(diverged_, true)) {
-    needs_repair_ = has_wrong_contents_ = true;  // Also if the state is already closed.
+  if (effects.diverged && !repair_.HasDiverged()) {
+    repair_.Handle(RepairEvent::kDiverged);  // Also if the state is already closed.
     ReportCorruption(
         {StatusCode::kCorruption, "the leader lacks entries that this replica has committed"});
   }

@@ -6,6 +6,7 @@
 
 #include "group/member_replacer.h"
 #include "group/read_barriers.h"
+#include "group/replica_repair.h"
 #include "group/snapshot_source.h"
 #include "group/state_rebuilder.h"
 #include "group/state_verifier.h"
@@ -83,11 +84,8 @@ class RaftReplica final : public Replica {
   void Shutdown();
 
   // Repair. The log and the vote are intact, so the replica keeps voting meanwhile.
-  bool needs_repair() const { return needs_repair_; }
-  bool has_wrong_contents() const { return has_wrong_contents_; }
+  const ReplicaRepair& repair() const { return repair_; }
   bool IsRecreated() const { return checkpointer_.recreated(); }
-  // Whether the group discarded entries that this replica had committed.
-  bool diverged() const { return diverged_; }
   // Returns each of the other members, and of the former ones that still have a replica, in turn.
   std::optional<Peer> SelectRepairSource();
   // Returns the oldest position of a snapshot with which `source` may repair this replica.
@@ -132,7 +130,7 @@ class RaftReplica final : public Replica {
   };
 
   bool AwaitsConfirmation() const { return !raft_.verification().IsEmpty() && !raft_.verified(); }
-  bool IsDamaged() const { return needs_repair_ || checkpointer_.damaged(); }
+  bool IsDamaged() const { return repair_.IsDamaged(); }
   bool IsImpaired() const;
   bool IsPortBlocked(NodeId node) const;
   SenderState GetSenderState() const;
@@ -148,6 +146,8 @@ class RaftReplica final : public Replica {
   void OpenStateMachine();
   void CloseStateMachine();
   void ScheduleStateClose();
+  // Handles `event`, and makes the next checkpoint store whether the replica is damaged.
+  void RecordDamage(RepairEvent event);
   void StartLogExchange();
   void ApplyCommittedEntries();
   void ServeEntryBoundary();
@@ -192,18 +192,14 @@ class RaftReplica final : public Replica {
   Callback<Status> on_founded_;
   std::set<NodeId> founding_snapshot_recipients_;
 
-  bool needs_repair_ = false;
-  // Reopening the state does not end the need for a repair.
-  bool has_wrong_contents_ = false;
-  bool diverged_ = false;
+  ReplicaRepair repair_{checkpointer_.damaged()};
   bool has_contradicted_commit_ = false;
   bool is_continued_by_group_ = false;
-  bool closing_ = false;
   std::set<NodeId> damaged_peers_;
   // When each member last asked this damaged replica for a snapshot in order to catch up.
   std::map<NodeId, std::int64_t> catch_up_request_ticks_;
   std::size_t repair_attempt_count_ = 0;
-  std::optional<std::int64_t> read_failure_tick_;
+  std::int64_t close_tick_ = 0;  // Of the latest RepairEvent::kCloseStarted.
   std::int64_t apply_wait_ticks_ = 0;
   std::int64_t open_wait_ticks_ = 0;
   std::uint64_t fetched_bytes_ = 0;

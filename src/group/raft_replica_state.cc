@@ -27,18 +27,30 @@ constexpr std::int64_t kSyncTimeoutTicks = ToTicks(std::chrono::seconds(5));
 constexpr std::int64_t kApplyReadTimeoutTicks = ToTicks(std::chrono::seconds(2));
 constexpr std::int64_t kOpenTimeoutTicks = ToTicks(std::chrono::seconds(20));
 
+RepairEvent ClassifyCorruption(const Status& cause) {
+  return HasWrongContents(cause) ? RepairEvent::kWrongContentsFound : RepairEvent::kReadFailed;
+}
+
+RepairEvent ClassifyVerification(const Status& result) {
+  if (result.ok()) return RepairEvent::kVerificationPassed;
+  return HasWrongContents(result) ? RepairEvent::kWrongContentsFound
+                                  : RepairEvent::kVerificationUnreadable;
+}
+
 }  // namespace
 
 void RaftReplica::OpenStateMachine() {
   const std::string manifest = checkpointer_.checkpoint().manifest;
-  applier_.Open(context_.options.create_state_machine(*this), checkpointer_.GetStatePath(),
-                manifest, checkpointer_.base().position, [this](Result<Checkpoint> opened) {
+  std::unique_ptr<StateMachine> state_machine = context_.options.create_state_machine(*this);
+  repair_.Handle(RepairEvent::kOpenStarted);
+  applier_.Open(std::move(state_machine), checkpointer_.GetStatePath(), manifest,
+                checkpointer_.base().position, [this](Result<Checkpoint> opened) {
                   if (!opened) return ReportCorruption(opened.error());
                   checkpointer_.OnStateOpened(std::move(*opened));
-                  if (closing_) {
+                  if (repair_.phase() == StatePhase::kClosing) {
                     applier_.Disable();
                   } else {
-                    needs_repair_ = has_wrong_contents_;
+                    repair_.Handle(RepairEvent::kOpened);
                   }
                   MarkChanged();
                 });
@@ -52,7 +64,7 @@ void RaftReplica::CloseStateMachine() {
   applier_.DestroyStateMachine();
   snapshots_.Reset();
   verifier_.Reset();
-  closing_ = false;
+  repair_.Handle(RepairEvent::kClosed);
 }
 
 void RaftReplica::Shutdown() {
@@ -70,7 +82,8 @@ void RaftReplica::CompactLog(bool force) {
   if (!force) {
     if (checkpointer_.GetAgeTicks() < kCompactionDelayTicks) return;
     // A repair from a former member needs the entries since its state.
-    if (raft_.IsNominated() || (needs_repair_ && !members_.ListFormerMembers().empty())) return;
+    if (raft_.IsNominated() || (repair_.NeedsSnapshot() && !members_.ListFormerMembers().empty()))
+      return;
     limit = snapshots_.GetOldestSessionIndex(limit);
     for (const raft::Progress& follower : raft_.followers()) {
       // A zero match index is unknown. Any other one before the log already requires a snapshot.
@@ -117,11 +130,11 @@ Status RaftReplica::CheckCanServeSnapshot(NodeId requester,
   if (raft_.log().configuration().FindMember(requester) == nullptr || raft_.IsFenced(requester)) {
     return {StatusCode::kNotFound, "the requester is not a member of the group"};
   }
-  if (needs_repair_ && (request.for_repair() || !applier_.is_open())) {
-    return {has_wrong_contents_ ? StatusCode::kCorruption : StatusCode::kUnavailable,
+  if (repair_.NeedsSnapshot() && (request.for_repair() || !applier_.is_open())) {
+    return {repair_.HasWrongContents() ? StatusCode::kCorruption : StatusCode::kUnavailable,
             "the source replica is damaged"};
   }
-  if (needs_repair_)
+  if (repair_.NeedsSnapshot())
     RP_RETURN_IF_ERROR(CheckCanServeDamagedSnapshot(requester, request.has_replica()));
   if (!applier_.is_open()) return {StatusCode::kOverloaded, "the source replica is opening"};
   const LogPosition min_position = DecodePosition(request.min_position());
@@ -144,7 +157,7 @@ void RaftReplica::HandleRequest(const Incoming& call, const wire::OpenSnapshotRe
   wire::OpenSnapshotReply reply = snapshots_.OpenSession(call.sender);
   EncodePosition(raft_.log().GetLastPosition(), *reply.mutable_join_position());
   for (const NodeId node : raft_.fenced()) reply.add_fenced(ToInteger(node));
-  reply.set_damaged(needs_repair_);
+  reply.set_damaged(repair_.NeedsSnapshot());
   reply.set_founding(ClaimFoundingSnapshot(call.sender));
   reply.set_requester_had_replica(raft_.log().configuration().IsVoter(call.sender) &&
                                   raft_.log().GetLastPosition().term > Term{1});
@@ -159,15 +172,13 @@ void RaftReplica::HandleRequest(const Incoming& call, const wire::ReadSnapshotRe
 }
 
 void RaftReplica::ReportCorruption(const Status& cause) {
-  if (applier_.state_machine() == nullptr || closing_) return;
+  if (!repair_.CanHandle(RepairEvent::kCloseStarted)) return;
   if (cause.code() == StatusCode::kCorruption) {
     spdlog::error("group {:016x} is damaged and will be repaired from a peer: {}",
                   ToInteger(group_), cause.ToString());
     context_.runtime.HitProbe("group.corruption_reported");
     context_.CountCorruption();
-    needs_repair_ = true;
-    checkpointer_.SetDamaged(true);
-    has_wrong_contents_ |= HasWrongContents(cause);
+    RecordDamage(ClassifyCorruption(cause));
   } else {
     spdlog::error("group {:016x} cannot read its files and will retry: {}", ToInteger(group_),
                   cause.ToString());
@@ -177,9 +188,16 @@ void RaftReplica::ReportCorruption(const Status& cause) {
   ScheduleStateClose();
 }
 
+void RaftReplica::RecordDamage(RepairEvent event) {
+  repair_.Handle(event);
+  checkpointer_.SetDamaged(repair_.IsDamaged());
+}
+
 void RaftReplica::ScheduleStateClose() {
-  if (std::exchange(closing_, true)) return;
-  read_failure_tick_ = context_.tick_count;
+  if (!repair_.CanHandle(RepairEvent::kCloseStarted)) return;
+  repair_.Handle(RepairEvent::kCloseStarted);
+  MarkChanged();
+  close_tick_ = context_.tick_count;
   applier_.Disable();
   context_.runtime.Post(guard_.Wrap([this] {
     CloseStateMachine();
@@ -189,17 +207,16 @@ void RaftReplica::ScheduleStateClose() {
 
 // A replica that was reopened because no peer could repair it gains nothing by closing again.
 void RaftReplica::ReportDamagedFile(const Status& cause) {
-  if (!read_failure_tick_ || !checkpointer_.damaged() || !applier_.is_open()) {
+  if (repair_.phase() != StatePhase::kReopened || !repair_.IsDamaged()) {
     return ReportCorruption(cause);
   }
-  needs_repair_ = true;
-  has_wrong_contents_ |= HasWrongContents(cause);
+  RecordDamage(ClassifyCorruption(cause));
 }
 
 void RaftReplica::TickClosedState() {
-  if (applier_.is_open() || !read_failure_tick_) return;
+  if (!repair_.IsInterrupted()) return;
   if (raft_.IsLeader()) TransferLeadership(NodeId{});
-  if (!needs_repair_ && CanReopenState(kRetryDelayTicks)) OpenStateMachine();
+  if (!repair_.NeedsSnapshot() && CanReopenState(kRetryDelayTicks)) OpenStateMachine();
 }
 
 Status RaftReplica::CheckDisk() const {
@@ -241,21 +258,16 @@ void RaftReplica::TickImpairedState() {
 // Opening a state reads few of its bytes, so it does not disprove earlier damage: a failed read,
 // damage that was found before a restart, or that of a received snapshot.
 void RaftReplica::VerifyDamagedState() {
-  if (!checkpointer_.damaged() || has_wrong_contents_ || !applier_.is_open() ||
-      !verifier_.CanStart()) {
-    return;
-  }
+  if (!repair_.NeedsVerification() || !verifier_.CanStart()) return;
   verifier_.Start([this](const Status& status) {
-    if (closing_) return;
+    if (repair_.phase() == StatePhase::kClosing) return;
     context_.runtime.HitProbe(status.ok() ? "group.damage_disproved" : "group.damage_confirmed");
-    if (!status.ok() && !needs_repair_) {
+    if (!status.ok() && !repair_.NeedsSnapshot()) {
       spdlog::error("group {:016x} is still damaged and will be repaired from a peer: {}",
                     ToInteger(group_), status.ToString());
       context_.CountCorruption();
     }
-    needs_repair_ = !status.ok();
-    has_wrong_contents_ = HasWrongContents(status);
-    checkpointer_.SetDamaged(needs_repair_);
+    RecordDamage(ClassifyVerification(status));
   });
 }
 
@@ -268,15 +280,14 @@ void RaftReplica::RecordPeerDamage(NodeId peer, bool is_damaged) {
 }
 
 bool RaftReplica::CanReopenState(std::int64_t delay_ticks) const {
-  return read_failure_tick_ && context_.tick_count - *read_failure_tick_ >= delay_ticks &&
-         applier_.state_machine() == nullptr && checkpointer_.IsIdle() && !diverged_ &&
-         !rebuilder_.is_verifying_newer_files();
+  return repair_.CanReopen() && context_.tick_count - close_tick_ >= delay_ticks &&
+         checkpointer_.IsIdle() && !rebuilder_.is_verifying_newer_files();
 }
 
 std::optional<Peer> RaftReplica::SelectRepairSource() {
   std::vector<Peer> sources = raft_.log().configuration().GetMembers();
   // Installing a snapshot would end a nomination that the group still needs.
-  if (!diverged_ && !raft_.IsNominated()) {
+  if (!repair_.HasDiverged() && !raft_.IsNominated()) {
     std::ranges::copy(members_.ListFormerMembers(), std::back_inserter(sources));
   }
   std::erase_if(sources, [this](const Peer& peer) {
@@ -287,7 +298,7 @@ std::optional<Peer> RaftReplica::SelectRepairSource() {
 }
 
 LogPosition RaftReplica::GetMinRepairPosition(NodeId source) const {
-  if (diverged_) return {};
+  if (repair_.HasDiverged()) return {};
   const bool is_member = raft_.log().configuration().FindMember(source) != nullptr;
   return is_member ? GetCheckpointPosition() : raft_.log().compaction_point();
 }
@@ -297,11 +308,11 @@ LogPosition RaftReplica::GetMinRepairPosition(NodeId source) const {
 // attempts to repair it continue.
 void RaftReplica::OnRepairFailed() {
   if (++repair_attempt_count_ < raft_.log().configuration().GetMembers().size()) return;
-  if (!diverged_ && rebuilder_.CanStart()) {
+  if (!repair_.HasDiverged() && rebuilder_.CanStart()) {
     rebuilder_.Start(/*is_state_closed=*/applier_.state_machine() == nullptr,
                      [this](const auto& outcome) { HandleRebuildOutcome(outcome); });
   }
-  if (!needs_repair_ || !CanReopenState(kReopenDelayTicks)) return;
+  if (!repair_.NeedsSnapshot() || !CanReopenState(kReopenDelayTicks)) return;
   spdlog::warn("group {:016x} has no intact peer and reopens its damaged copy", ToInteger(group_));
   context_.runtime.HitProbe("group.damaged_state_reopened");
   OpenStateMachine();
@@ -310,11 +321,11 @@ void RaftReplica::OnRepairFailed() {
 // Reopening discards the descriptors of the replaced files, and the files that are newer than the
 // checkpoint. The replica then counts as damaged until VerifyDamagedState passes.
 void RaftReplica::HandleRebuildOutcome(const StateRebuilder::Outcome& outcome) {
-  if (diverged_) return;
-  if (outcome.is_repaired) needs_repair_ = has_wrong_contents_ = false;
+  if (repair_.HasDiverged()) return;
+  if (outcome.is_repaired) repair_.Handle(RepairEvent::kRebuilt);
   if (!outcome.is_repaired && !outcome.has_replaced_files) return;
   context_.runtime.HitProbe("group.rebuilt_state_closed");
-  if (applier_.state_machine() != nullptr) ScheduleStateClose();
+  ScheduleStateClose();
 }
 
 }  // namespace rpstore::replication

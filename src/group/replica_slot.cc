@@ -54,7 +54,7 @@ void ReplicaSlot::HandleRaftMessage(const Peer& sender, raft::Message message,
                                     SenderState sender_state) {
   if (replica_) {
     // The members in a discarded history may all be gone, and need not include this leader.
-    if (replica_->diverged() && message.kind == raft::MessageKind::kAppend &&
+    if (replica_->repair().HasDiverged() && message.kind == raft::MessageKind::kAppend &&
         message.term == replica_->raft().term() && !replica_->raft().IsFenced(sender.id)) {
       FetchSnapshot(sender, LogPosition{});
     }
@@ -111,7 +111,7 @@ void ReplicaSlot::Tick() {
   if (fetcher_) return;
   replica_->CompactLog(/*force=*/false);
   // Catching up comes first: it succeeds even if every member is damaged, and repairs otherwise.
-  if (!replica_->needs_repair() || context_.tick_count < offer_expiry_tick_) return;
+  if (!replica_->repair().NeedsSnapshot() || context_.tick_count < offer_expiry_tick_) return;
   const std::optional<Peer> source = replica_->SelectRepairSource();
   if (!source) return replica_->OnRepairFailed();
   const Peer* current =
@@ -225,7 +225,7 @@ void ReplicaSlot::HandleFetchResult(Result<StoredReplica> fetched) {
   context_.runtime.HitProbe("group.snapshot_failed");
   next_fetch_tick_ =
       context_.tick_count + std::min<std::int64_t>(failed_fetch_count_, kMaxFetchBackoffTicks);
-  if (replica_ && replica_->needs_repair()) replica_->OnRepairFailed();
+  if (replica_ && replica_->repair().NeedsSnapshot()) replica_->OnRepairFailed();
 }
 
 // A snapshot is committed state, so it is valid whichever member supplied it. A replica keeps its
@@ -236,7 +236,7 @@ void ReplicaSlot::InstallSnapshot(StoredReplica snapshot) {
   if (removal_position_ == raft::kFoundingPosition) snapshot.recreated = false;
   if (replica_) snapshot.recreated = replica_->IsRecreated();
   snapshot.founding &= !replica_;
-  if (replica_ && !replica_->diverged()) {
+  if (replica_ && !replica_->repair().HasDiverged()) {
     if (base.position.index < replica_->raft().log().compaction_point().index) {
       return directory_.RemoveState(snapshot.state_directory);
     }
@@ -279,7 +279,7 @@ void ReplicaSlot::Delete(Removal removal) {
 
 std::optional<CopyReason> ReplicaSlot::FindReasonToRetain(const StoredReplica& snapshot) const {
   if (!replica_) return std::nullopt;
-  if (replica_->diverged()) return CopyReason::kDiverged;
+  if (replica_->repair().HasDiverged()) return CopyReason::kDiverged;
   // A snapshot may predate the generation of its source.
   const LogPosition position = snapshot.raft_state.base.position;
   const Term term = std::max(position.term, replica_->raft().term());
@@ -291,13 +291,13 @@ std::optional<CopyReason> ReplicaSlot::FindReasonToRetain(const StoredReplica& s
     return CopyReason::kDiverged;
   }
   // The replica's own files may be the last readable copy of some records.
-  if (snapshot.damaged && !replica_->has_wrong_contents()) return CopyReason::kDamage;
+  if (snapshot.damaged && !replica_->repair().HasWrongContents()) return CopyReason::kDamage;
   return std::nullopt;
 }
 
 std::optional<CopyReason> ReplicaSlot::FindReasonToRetain(const Removal& removal) const {
   if (!replica_) return std::nullopt;
-  if (replica_->diverged()) return CopyReason::kDiverged;
+  if (replica_->repair().HasDiverged()) return CopyReason::kDiverged;
   if (IsRetiredPosition(removal.position)) {
     auto& may_store_records = context_.options.may_store_records;
     if (may_store_records && may_store_records(*replica_)) return CopyReason::kRetired;
