@@ -44,6 +44,7 @@ void TickTimer::StopSkipping() {
 void TickTimer::ScheduleTick(std::int64_t tick) {
   next_tick_ = tick;
   const Duration delay = due_time_ + (tick - tick_count_) * raft::kTickPeriod - runtime_.Now();
+  timer_.reset();  // Otherwise Asio keeps the earlier expiry, and wakes the loop for nothing.
   timer_ = runtime_.Schedule(std::max(delay, Duration::zero()), [this] { RunTick(); });
 }
 

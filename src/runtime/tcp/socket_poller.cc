@@ -4,11 +4,14 @@
 #include <fcntl.h>
 #include <sys/epoll.h>
 #include <sys/resource.h>
+#include <sys/timerfd.h>
 #include <unistd.h>
 #include <boost/asio/post.hpp>
 
 #include <algorithm>
+#include <cerrno>
 #include <span>
+#include <system_error>
 
 #include "base/error.h"
 #include "base/prefetch.h"
@@ -38,6 +41,10 @@ constexpr Duration kMaxBusyReadInterval = std::chrono::microseconds(150);
 // After reading this much, the loop is in a bulk transfer, which a sleep would stall.
 constexpr std::size_t kMinBulkBytes = std::size_t{64} << 10;
 
+// Events usually postpone the progress timer, so that it does not wake an idle node.
+constexpr Duration kProgressTimeout = StallDetector::kMinStall - std::chrono::milliseconds(60);
+constexpr Duration kMinProgressRestartInterval = std::chrono::milliseconds(20);
+
 int CreateEpollSet() {
   const int descriptor = epoll_create1(EPOLL_CLOEXEC);
   if (descriptor >= 0) return descriptor;
@@ -64,6 +71,24 @@ SocketPoller::SocketPoller(Reactor& reactor) : reactor_(reactor), epoll_(reactor
   WaitForEvents();
 }
 
+SocketPoller::~SocketPoller() {
+  if (progress_timer_ >= 0) close(progress_timer_);
+}
+
+Status SocketPoller::StartStallDetection() {
+  if (progress_timer_ >= 0) return Status::Ok();
+  progress_timer_ = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC);
+  epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = nullptr}};
+  if (progress_timer_ < 0 ||
+      epoll_ctl(epoll_.native_handle(), EPOLL_CTL_ADD, progress_timer_, &event) != 0) {
+    return MakeStatus(StatusCode::kUnavailable, "cannot create a timer: {}",
+                      std::generic_category().message(errno));
+  }
+  progress_restart_time_ = TimePoint::min();
+  ScheduleDispatch();
+  return Status::Ok();
+}
+
 bool SocketPoller::AddSocket(int descriptor, Socket& socket) {
   // TCP reports EPOLLOUT once at the start, and then only after a write has failed.
   epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, .data = {.ptr = &socket}};
@@ -82,6 +107,12 @@ void SocketPoller::RemoveSocket(int descriptor, Socket& socket) {
 void SocketPoller::RequestRead(Socket& socket) {
   EnqueueSocket(socket, socket.drained_time_);
   ScheduleDispatch();
+}
+
+void SocketPoller::RestartProgressTimer(TimePoint now) {
+  progress_restart_time_ = now + kMinProgressRestartInterval;
+  const itimerspec timeout{.it_value = {.tv_nsec = kProgressTimeout.count()}};
+  RP_CHECK(timerfd_settime(progress_timer_, 0, &timeout, nullptr) == 0);
 }
 
 void SocketPoller::WaitForEvents() {
@@ -104,6 +135,7 @@ void SocketPoller::ScheduleDispatch() {
 void SocketPoller::DispatchEvents() {
   const TimePoint now = std::chrono::steady_clock::now();
   stalls_.RecordProgress(now);
+  if (now >= progress_restart_time_) RestartProgressTimer(now);
   CollectEvents();
   dispatch_time_ = now;
   dispatch_bytes_ = 0;
@@ -130,6 +162,7 @@ void SocketPoller::CollectEvents() {
       PrefetchBytes(event.data.ptr, kPrefetchedSocketBytes);
     }
     for (const epoll_event& event : std::span(events).first(event_count)) {
+      if (event.data.ptr == nullptr) continue;  // The progress timer.
       Socket& socket = *static_cast<Socket*>(event.data.ptr);
       socket.has_ended_ |= (event.events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
       if (socket.has_ended_ || (event.events & EPOLLIN) != 0) EnqueueSocket(socket, dispatch_time_);

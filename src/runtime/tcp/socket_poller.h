@@ -6,6 +6,7 @@
 #include <array>
 #include <cstddef>
 
+#include "rpstore/status.h"
 #include "runtime/reactor.h"
 #include "runtime/tcp/stall_detector.h"
 
@@ -50,6 +51,7 @@ class SocketPoller {
 
   // Throws boost::system::system_error if the kernel refuses the epoll set.
   explicit SocketPoller(Reactor& reactor);
+  ~SocketPoller();
 
   // Returns false, with errno set, if the kernel refuses.
   [[nodiscard]] bool AddSocket(int descriptor, Socket& socket);
@@ -63,12 +65,15 @@ class SocketPoller {
   // Polls soon, even without an event.
   void ScheduleDispatch();
 
-  // Meaningful only if ScheduleDispatch is called at every StallDetector::kProgressInterval.
+  // From now on, polls often enough for stalls() also without events.
+  Status StartStallDetection();
+  // Meaningful only after StartStallDetection.
   StallDetector& stalls() { return stalls_; }
 
  private:
   using SocketQueue = boost::intrusive::list<Socket, boost::intrusive::constant_time_size<false>>;
 
+  void RestartProgressTimer(TimePoint now);
   void WaitForEvents();
   void DispatchEvents();
   void CollectEvents();
@@ -84,6 +89,9 @@ class SocketPoller {
   bool dispatch_scheduled_ = false;
 
   StallDetector stalls_;
+  // A timerfd in the epoll set. A timer of Asio would wake the loop also after it was postponed.
+  int progress_timer_ = -1;
+  TimePoint progress_restart_time_ = TimePoint::max();  // The next event from then on restarts it.
   TimePoint dispatch_time_;
   std::size_t dispatch_bytes_ = 0;
   TimePoint rate_window_start_;

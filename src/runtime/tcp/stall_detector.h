@@ -13,7 +13,7 @@ namespace rpstore {
 class StallDetector {
  public:
   static constexpr Duration kMinStall = std::chrono::milliseconds(250);
-  // A running loop calls RecordProgress at least this often.
+  // A running loop calls RecordProgress more often than kMinStall, for example at this interval.
   static constexpr Duration kProgressInterval = std::chrono::milliseconds(100);
 
   void RecordProgress(TimePoint now) {
