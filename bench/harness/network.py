@@ -34,12 +34,12 @@ class LoopbackNetwork:
             reservation.close()
 
 
-def _get_ip_address(host: int) -> ipaddress.IPv4Address:
+def get_ip_address(host: int) -> ipaddress.IPv4Address:
     return ipaddress.IPv4Address("10.200.1.0") + host
 
 
 def _get_mac_address(host: int) -> str:
-    return "02:00:" + _get_ip_address(host).packed.hex(":")
+    return "02:00:" + get_ip_address(host).packed.hex(":")
 
 
 class NamespaceNetwork:
@@ -48,7 +48,7 @@ class NamespaceNetwork:
     The namespaces belong to a user namespace, so root is not required.
     """
 
-    server_options = ("--insecure",)
+    server_options: tuple[str, ...] = ("--insecure",)
     _CREATE_COMMAND = ["unshare", "--user", "--map-root-user", "--net"]
 
     def __init__(self) -> None:
@@ -66,11 +66,8 @@ class NamespaceNetwork:
     def allocate_address(self, host: int) -> str:
         if host not in self._holders:
             self._create_namespace(host, [*self.get_wrapper(CLIENTS), "unshare", "--net"])
-            pid = self._holders[host].pid
-            self._run_ip(CLIENTS, [f"link add name node{host} type veth peer name eth0 netns {pid}",
-                                   f"link set dev node{host} master eth0 up"])
-            self._configure_interface(host)
-        return f"{_get_ip_address(host)}:{next(self._ports)}"
+            self._attach_host(host)
+        return f"{get_ip_address(host)}:{next(self._ports)}"
 
     def get_wrapper(self, host: int) -> list[str]:
         """Returns the command prefix that runs a program on `host`."""
@@ -119,10 +116,16 @@ class NamespaceNetwork:
         wait_until(lambda: Path(f"/proc/{holder.pid}/comm").read_text() == "sleep\n",
                    f"{' '.join(wrapper)} has created a namespace", timeout_seconds=20)
 
+    def _attach_host(self, host: int) -> None:
+        pid = self._holders[host].pid
+        self._run_ip(CLIENTS, [f"link add name node{host} type veth peer name eth0 netns {pid}",
+                               f"link set dev node{host} master eth0 up"])
+        self._configure_interface(host)
+
     def _configure_interface(self, host: int) -> None:
         self._run_ip(host, ["link set dev lo up",
                             f"link set dev eth0 address {_get_mac_address(host)} up",
-                            f"address add {_get_ip_address(host)}/16 dev eth0"])
+                            f"address add {get_ip_address(host)}/16 dev eth0"])
         self._update_neighbors({link for other in self._holders
                                 for link in [(host, other), (other, host)]})
 
@@ -130,7 +133,7 @@ class NamespaceNetwork:
         # A cut link resolves to the sender's own MAC address, and the bridge drops such frames.
         for source, outgoing_links in itertools.groupby(sorted(links), key=lambda link: link[0]):
             self._run_ip(source, [
-                f"neighbor replace {_get_ip_address(link[1])} dev eth0 nud permanent lladdr "
+                f"neighbor replace {get_ip_address(link[1])} dev eth0 nud permanent lladdr "
                 + _get_mac_address(source if link in self._cut_links else link[1])
                 for link in outgoing_links])
 
