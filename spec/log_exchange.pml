@@ -10,6 +10,9 @@
  * time. The reader is any replica that has not applied `write`, so one rule covers the barriers of
  * leaders and followers. The client's term check is evaluated on the same answers.
  *
+ * A later stripe of the read names a position that a completed barrier has reached, and any replica
+ * may serve it from whatever prefix of the committed entries it has applied.
+ *
  * Checked: committed entries never conflict, every later leader has them, and no read completes
  * without `write`. Not modelled: membership changes, fences, snapshots and pre-votes.
  *
@@ -25,6 +28,9 @@
  * mutant: UNVERIFIED_NODE_EXCHANGES
  * mutant: EXCHANGE_AFTER_NEWER_VOTE
  * mutant: COMMIT_OLDER_TERM
+ * mutant: POSITION_OMITS_TERM
+ * mutant: POSITION_IGNORES_UNAPPLIED
+ * mutant: POSITION_BEFORE_CONFIRMATION
  */
 
 #define NODE_COUNT 3
@@ -182,6 +188,26 @@ inline check_read() {
   assert(!IS_QUORUM((UNVERIFIED_ANSWERS_COUNT -> members : 0), verified_members))
 }
 
+/* ReadBarriers::HasReachedReadPosition, for a replica that has not applied `write`. If its log has
+ * that entry up to the position, it finds an unapplied affecting entry. */
+#define SERVES_STRIPE(named)                                                                   \
+  ((POSITION_OMITS_TERM -> LENGTH(me.log) >= LENGTH(named) : CONTAINS(me.log, named)) &&       \
+   (POSITION_IGNORES_UNAPPLIED || !CONTAINS(MY_PREFIX(LENGTH(named)), write)))
+
+/* By check_read, the replica that passed the barrier has applied `write`. */
+inline check_stripe() {
+  for (i : LENGTH(write) .. LENGTH(committed)) {
+    position = PREFIX(committed, i);
+    assert(!SERVES_STRIPE(position))
+  }
+  for (j : 0 .. NODE_COUNT - 1) {
+    position = answers[j].commit;
+    assert(!POSITION_BEFORE_CONFIRMATION || !answers[j].established_leader ||
+           !SERVES_STRIPE(position))
+  }
+  skip
+}
+
 #define HAS_ACKNOWLEDGED(field, node, length) (LENGTH(now.field[node]) >= (length) -> BIT(node) : 0)
 #define ACKNOWLEDGERS(field, length)                                                           \
   (HAS_ACKNOWLEDGED(field, 0, length) | HAS_ACKNOWLEDGED(field, 1, length) |                   \
@@ -306,6 +332,7 @@ active [NODE_COUNT] proctype run_replica() {
        append_entry()
      }
   :: d_step { self == 0 && read_count > 0 && committed != 0 -> read_count = 0; write = committed }
+  :: d_step { write != 0 -> check_stripe() }
   :: d_step { /* ReadBarriers::ComputeAnswer, and the reply to a term check. */
        write != 0 && answers[self].term == 0 &&
        (me.verified || IS_ESTABLISHED || UNVERIFIED_ANSWERS_COUNT) ->

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kProbeInterval = std::chrono::seconds(1);
 constexpr Duration kMaxAnswerAge = std::chrono::milliseconds(750);  // One attempt of a write.
 constexpr std::size_t kMaxSuspects = 256;
+constexpr int kMaxLateAnswerCount = 6;
 constexpr int kMaxListedNodes = 8;
 
 }  // namespace
@@ -57,12 +58,24 @@ void NodeHealth::ClearSuspicion(const Peer& peer, Suspicion min_suspicion) {
   answer_times_[peer.address] = runtime_.Now();
 }
 
-void NodeHealth::RecordLateAnswer(const Peer& peer, Duration latency) {
-  constexpr int kAvoidanceTimePerLatency = 8;
-  const auto entry = suspects_.find(peer.address);
-  if (entry == suspects_.end() || entry->second.suspicion != Suspicion::kSlow) return;
-  entry->second.expiry_time =
-      runtime_.Now() + std::min<Duration>(kAvoidanceTimePerLatency * latency, kAvoidanceTime);
+void NodeHealth::RecordLateAnswer(const Peer& peer, TimePoint send_time) {
+  const TimePoint now = runtime_.Now();
+  if (late_answers_.size() == kMaxSuspects) late_answers_.clear();
+  LateAnswers& late = late_answers_[peer.address];
+  if (late.count == 0 || send_time >= late.last_answer_time) {
+    late.count = std::min(late.count + 1, kMaxLateAnswerCount);
+    late.last_answer_time = now;
+    const int factor = late.count == 1 ? 0 : 1 << 2 * (late.count - 1);
+    late.avoidance_end_time = now + std::min<Duration>(factor * (now - send_time), kAvoidanceTime);
+  }
+  ClearSuspicion(peer, Suspicion::kSlow);
+  if (late.avoidance_end_time > now && suspects_.size() < kMaxSuspects)
+    suspects_[peer.address] = {peer.id, Suspicion::kSlow, late.avoidance_end_time};
+}
+
+void NodeHealth::RecordPromptAnswer(const Peer& peer) {
+  late_answers_.erase(peer.address);
+  ClearSuspicion(peer, Suspicion::kSlow);
 }
 
 bool NodeHealth::HasJustAnswered(const Peer& peer) const {

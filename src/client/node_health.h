@@ -30,9 +30,10 @@ class NodeHealth {
   bool IsWrongNode(const Peer& peer) const;
   // Call when `peer` has answered. Clears its suspicion if that is at least `min_suspicion`.
   void ClearSuspicion(const Peer& peer, Suspicion min_suspicion);
-  // Call when `peer` has answered after `latency`, which is too late. If it is suspected of being
-  // slow, it stays so for a multiple of that time, since stalls come in bursts.
-  void RecordLateAnswer(const Peer& peer, Duration latency);
+  // Call when `peer` has answered a read too late. One stall predicts no other, so that ends a
+  // suspicion of being slow. Each further late answer in a row extends it for longer.
+  void RecordLateAnswer(const Peer& peer, TimePoint send_time);
+  void RecordPromptAnswer(const Peer& peer);
   // Returns whether `peer` has answered within the last moments, while other nodes were suspected.
   bool HasJustAnswered(const Peer& peer) const;
   Suspicion GetSuspicion(const Peer& peer) const;
@@ -53,10 +54,17 @@ class NodeHealth {
     TimePoint expiry_time;
   };
 
+  struct LateAnswers {
+    int count = 0;  // In a row. The requests that one stall delays count once.
+    TimePoint last_answer_time;
+    TimePoint avoidance_end_time;
+  };
+
   void RemoveExpiredSuspects();
 
   const Runtime& runtime_;
   std::map<std::string, Suspect> suspects_;  // By address, since a seed has no known id.
+  std::map<std::string, LateAnswers> late_answers_;
   std::map<std::string, TimePoint> next_probe_times_;
   std::map<std::string, TimePoint> answer_times_;
   std::map<std::pair<NodeId, std::string>, TimePoint> wrong_node_expiry_times_;

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/planted_bug.h"
 #include "group/wire_position.h"
+#include "raft/generation.h"
 
 namespace rpstore::replication {
 namespace {
@@ -17,8 +18,10 @@ constexpr std::size_t kMaxInspectedBytes = std::size_t{1} << 20;
 // A read position need only go back as far as the followers lag.
 constexpr std::size_t kMaxSkippedBytes = std::size_t{64} << 10;
 constexpr std::int64_t kResendTicks = 3;
-// The leader counts as silent if its answer is this much later than that of the other follower.
-constexpr Duration kLeaderAnswerTimeout = std::chrono::milliseconds(5);
+// The leader counts as silent if its answer takes half as long again as that of the other follower,
+// within these bounds on the difference.
+constexpr Duration kMinLeaderAnswerTimeout = std::chrono::milliseconds(2);
+constexpr Duration kMaxLeaderAnswerTimeout = std::chrono::milliseconds(5);
 
 // `follower` is null unless this replica leads.
 bool IsSuspected(const raft::Progress* follower) {
@@ -61,7 +64,10 @@ void ReadBarriers::Start(std::vector<KeyRange> ranges, const BarrierOptions& opt
             .start_time = context_.runtime.Now(),
             .timeout = options.timeout,
             .claim = options.claim,
+            .read_position = options.read_position,
             .asks_one_peer = options.asks_one_peer_first,
+            .is_leader_silent = options.silent_node != NodeId{} &&
+                                options.silent_node == raft_.leader() && !raft_.IsLeader(),
             .done = std::move(done)});
 }
 
@@ -115,7 +121,15 @@ LogPosition ReadBarriers::FindRequiredPosition(std::span<const KeyRange> ranges,
 void ReadBarriers::Register(Barrier barrier) {
   barrier.answers = {ComputeAnswer(barrier.ranges)};
   ++last_id_;
-  if (!TryAcceptClaim(barrier)) SendRequests(last_id_, barrier);
+  if (HasReachedReadPosition(barrier)) {
+    context_.runtime.HitProbe("group.read_position_reached");
+    barrier.request_tick = context_.tick_count;
+  } else if (!TryAcceptClaim(barrier)) {
+    if (barrier.read_position) context_.runtime.HitProbe("group.read_position_missed");
+    SendRequests(last_id_, barrier);
+    if (barrier.is_leader_silent && barrier.answers.front().required > applier_.applied())
+      on_leader_silent_();
+  }
   pending_.emplace_hint(pending_.end(), last_id_, std::move(barrier));
   checked_position_ = {};
 }
@@ -214,10 +228,13 @@ void ReadBarriers::HandleReply(NodeId sender, const wire::BarrierReply& reply) {
 void ReadBarriers::UpdateLeaderTimer(Barrier& barrier) {
   const bool has_leader_answer =
       raft_.IsLeader() || std::ranges::any_of(barrier.answers, &Answer::established_leader);
-  barrier.leader_timer =
-      has_leader_answer
-          ? nullptr
-          : context_.runtime.Schedule(kLeaderAnswerTimeout, [this] { on_leader_silent_(); });
+  const Duration timeout = barrier.is_leader_silent
+                               ? Duration{}
+                               : std::clamp((context_.runtime.Now() - barrier.start_time) / 2,
+                                            kMinLeaderAnswerTimeout, kMaxLeaderAnswerTimeout);
+  barrier.leader_timer = has_leader_answer
+                             ? nullptr
+                             : context_.runtime.Schedule(timeout, [this] { on_leader_silent_(); });
 }
 
 void ReadBarriers::RestartAll() {
@@ -227,8 +244,21 @@ void ReadBarriers::RestartAll() {
   }
 }
 
+// The position comes from a client, so it commits nothing. A wrong one harms only that read.
+bool ReadBarriers::HasReachedReadPosition(const Barrier& barrier) const {
+  if (!barrier.read_position) return false;
+  const LogPosition position = *barrier.read_position;
+  const LogPosition applied = applier_.applied();
+  const raft::Log& log = raft_.log();
+  // A forced recovery may have abandoned the history that has the position.
+  if (raft::GetGeneration(position.term) != raft::GetGeneration(raft_.term())) return false;
+  if (position.index < log.compaction_point().index) return position <= applied;
+  return log.Contains(position) &&
+         FindRequiredPosition(barrier.ranges, position, applied.index).index <= applied.index;
+}
+
 bool ReadBarriers::IsSatisfied(const Barrier& barrier) const {
-  if (IsBugPlanted("skip_read_barrier")) return true;
+  if (IsBugPlanted("skip_read_barrier") || HasReachedReadPosition(barrier)) return true;
   const LogPosition applied = applier_.applied();
   // An established leader's answer covers its own commits and those of earlier terms. A member that
   // has seen no later term, and has exchanged no later entry, has taken part in no other commit.

@@ -53,7 +53,8 @@ class ReadBarriers {
     std::optional<LogPosition> read_position;
     std::int64_t request_tick = 0;
     absl::InlinedVector<Answer, 3> answers;
-    bool asks_one_peer = false;  // Until the first request is sent.
+    bool asks_one_peer = false;     // Until the first request is sent.
+    bool is_leader_silent = false;  // According to the reader.
     Callback<Status> done;
     std::unique_ptr<Timer> leader_timer;
 

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <random>
+
 #include "routing/wire_conversion.h"
 #include "simulation/harness/sim_cluster.h"
 
@@ -37,6 +40,24 @@ TEST_F(LeaderReadTest, NeedsNoMessageBetweenTheReplicas) {
   const ClientStats start_stats = reader.core().GetStats();
   EXPECT_EQ(reader.Get("key"), "old");
   EXPECT_EQ(reader.core().GetStats().messages - start_stats.messages, 2);
+}
+
+TEST_F(LeaderReadTest, StripesNeedNoMessageBetweenTheReplicas) {
+  constexpr int kRecordCount = 30;
+  for (int index = 0; index < kRecordCount; ++index) {
+    std::string value(100'000, '\0');
+    std::ranges::generate(value, std::minstd_rand(index + 1));
+    ASSERT_TRUE(writer.Put(fmt::format("key{:02}", index), value).ok());
+  }
+  world.RunFor(seconds(1));
+  ASSERT_TRUE(reader.Scan());
+  for (const std::size_t index : {0, 1, 2})
+    world.network().CutLink(cluster.machine(index), cluster.machine((index + 1) % 3));
+  const std::uint64_t reached_count = world.GetProbeCount("group.read_position_reached");
+  const ScanStats stats = reader.Scan().value().stats;
+  EXPECT_EQ(stats.records, 1 + kRecordCount);
+  EXPECT_EQ(stats.hedges + stats.retries, 0);
+  EXPECT_GE(world.GetProbeCount("group.read_position_reached") - reached_count, 6);
 }
 
 TEST_F(LeaderReadTest, ReplyOfADeposedLeaderIsDiscarded) {

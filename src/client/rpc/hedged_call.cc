@@ -38,8 +38,8 @@ class HedgedCall final : public Operation {
     const Peer peer = context_.view.ChooseNode(group_, retry_, context_.runtime.random()());
     retry_.AddFailedPeer(peer);
     send_(peer, guard_.Wrap([this](Result<T> result) { HandleResult(std::move(result)); }));
-    const Duration delay = context_.reads.hedge_policy.GetDelay(RequestClass::kFirst,
-                                                                doubling_count_, context_.timeout);
+    const Duration delay = context_.reads.hedge_policy.GetLateDelay(
+        RequestClass::kFirst, doubling_count_, context_.timeout);
     attempt_timer_ = context_.runtime.Schedule(delay, [this, peer] {
       context_.health.SuspectNode(peer, Suspicion::kSlow);
       retry_.CountFailure(context_.runtime.Now());

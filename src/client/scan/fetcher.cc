@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/error.h"
 #include "routing/wire_conversion.h"
 
 namespace rpstore::client {
@@ -122,6 +121,8 @@ wire::ScanRequest ScanFetcher::BuildMessage(const PlannedRequest& plan, std::uin
   message.set_accepts_pushed_adjustments(is_client_established_ && !options_.is_point_read &&
                                          !context_.view.is_transient());
   message.set_max_bytes(max_bytes);
+  if (plan.read_position) *message.mutable_read_position() = *plan.read_position;
+  message.set_silent_node(ToInteger(plan.silent_node));
   if (asks_for_stripes && !options_.has_limit && region_count <= kMaxRegionsForStriping) {
     message.set_stripe_bytes(kStripeBytes);
   }
@@ -169,15 +170,11 @@ void ScanFetcher::SendRequest(PlannedRequest plan, wire::ScanRequest message,
   if (!plan.is_repeated) request.reservation = budget_->Reserve(message.max_bytes());
   if (options_.is_stream)
     request.transfer = context_.reads.stream_transfers.Reserve(message.max_bytes());
-  // A miss takes two more hops, so it starts with a doubled delay. Other delays double only once
-  // all three replicas have been asked.
-  const std::uint32_t doubling_count =
-      plan.is_miss ? 1 + plan.hedge_count : std::max(plan.hedge_count, 1U) - 1;
   request.call = std::make_shared<ScanCall>(context_, std::move(plan), std::move(term_check));
   request.call->Send(message, options_.timeout, reply_guard_.Wrap([this](const auto&... outcome) {
     HandleOutcome(outcome...);
   }));
-  request.hedge_time = request.call->times().send_time + GetHedgeDelay(request, doubling_count);
+  hedger_.ScheduleHedges(request);
 }
 
 void ScanFetcher::HandleOutcome(const ScanCall& call, const Status& status,
@@ -185,16 +182,15 @@ void ScanFetcher::HandleOutcome(const ScanCall& call, const Status& status,
   const PlannedRequest& plan = call.plan();
   // Its reservation outlasts `on_change_`, so that this scan continues before a waiting one does.
   const auto entry = requests_.extract(plan.id);
-  if (entry) planner_.FinishRequest(plan, reply.has_redirect());
   const TimePoint now = context_.runtime.Now();
+  if (entry) planner_.FinishRequest(plan, reply.has_redirect());
   const ScanTimeline::RequestTimes& times = call.times();
   RecordNodeTime(plan.target.address, times.reply_time - times.send_time, stats_.counters());
-  TransferWindow::Reservation transfer = entry ? std::move(entry.mapped().transfer) : nullptr;
-  for (HedgedCall& hedged : hedged_calls_) {
-    if (hedged.call.get() == &call) transfer = std::move(hedged.transfer);
-  }
+  const TransferWindow::Reservation transfer =
+      entry ? std::move(entry.mapped().transfer) : hedger_.TakeTransfer(call);
   if (status.ok()) {
     stats_.timeline().AttributeReply(times, reply, now);
+    if (plan.is_stripe) planner_.RecordStripeReply(plan.target.id, times.send_time, now);
     if (transfer) {
       context_.reads.stream_transfers.RecordReply(
           transfer, attachment.size(), times.reply_time - times.send_time, options_.timeout);
@@ -211,90 +207,23 @@ void ScanFetcher::HandleOutcome(const ScanCall& call, const Status& status,
   on_change_();
 }
 
-Duration ScanFetcher::GetHedgeDelay(const PendingRequest& request,
-                                    std::uint32_t doubling_count) const {
-  return context_.reads.hedge_policy.GetDelay(request.call->GetRequestClass(), doubling_count,
-                                              options_.timeout);
-}
-
-TimePoint ScanFetcher::GetHedgeTime(const PendingRequest& request) const {
-  return std::max(request.hedge_time,
-                  request.call->GetWaitStartTime() + GetHedgeDelay(request, 0) / 4);
-}
-
-TimePoint ScanFetcher::GetFailureTime(const PendingRequest& request) const {
-  return request.call->GetWaitStartTime() + GetHedgeDelay(request, HedgePolicy::kMaxDoublings);
-}
-
 TimePoint ScanFetcher::GetNextHedgeTime() const {
   TimePoint next_time = TimePoint::max();
   for (const auto& [id, request] : requests_)
-    next_time = std::min(next_time, GetHedgeTime(request));
+    next_time = std::min(next_time, hedger_.GetCheckTime(request));
   return next_time;
 }
 
 void ScanFetcher::HedgeSlowRequests(TimePoint now, TimePoint deadline) {
+  bool has_requeued_stripe = false;
   for (auto next = requests_.begin(); next != requests_.end();) {
     const auto entry = next++;
-    PendingRequest& request = entry->second;
-    if (now < request.hedge_time || now < GetHedgeTime(request) ||
-        !TryAbandonRequest(request, now, deadline))
-      continue;
-    planner_.FinishRequest(request.call->plan());
+    if (!hedger_.TryAbandonRequest(entry->second, now, deadline, !has_requeued_stripe)) continue;
+    const PlannedRequest& plan = entry->second.call->plan();
+    has_requeued_stripe |= plan.is_stripe;
+    planner_.FinishRequest(plan);
     requests_.erase(entry);
   }
-}
-
-TimePoint ScanFetcher::FindTransferWaitEnd(const PendingRequest& request, TimePoint now,
-                                           TimePoint deadline) {
-  HedgePolicy& policy = context_.reads.hedge_policy;
-  // If only the node's link is slow, another replica needs no more than this.
-  const Duration reserve = options_.timeout / 4;
-  const TimePoint send_time = request.call->times().send_time;
-  if (context_.transport->IsReceivingFrame(request.call->GetAwaitedPeer())) {
-    if (request.call->plan().hedge_count > 0) policy.RecordSlowLink();
-    return policy.is_link_fast() ? now : std::min(send_time + options_.timeout, deadline) - reserve;
-  }
-  // The first bytes of the reply may be queued on the client's link, behind those of other nodes.
-  const TimePoint end_time = std::min(send_time + reserve, deadline - reserve);
-  return !policy.is_link_fast() && now < end_time && context_.transport->IsReceivingAnyFrame()
-             ? end_time
-             : now;
-}
-
-bool ScanFetcher::TryAbandonRequest(PendingRequest& request, TimePoint now, TimePoint deadline) {
-  if (replies_.ListUnanswered(request.call->plan()).empty()) return true;
-  const Peer& slow_peer = request.call->GetAwaitedPeer();
-  const Duration age = now - request.call->times().send_time;
-  if (const TimePoint end_time = FindTransferWaitEnd(request, now, deadline); now < end_time) {
-    context_.runtime.HitProbe("client.hedge_awaits_transfer");
-    request.hedge_time = std::min(now + std::max(age / 4, GetHedgeDelay(request, 0)), end_time);
-    return false;
-  }
-  context_.health.SuspectNode(slow_peer, Suspicion::kSlow);
-  // A hedge could only go to the same seed. That names other nodes even if its disk hangs.
-  if (context_.view.contacts().size() == 1)
-    context_.resolver.LocateKey(request.call->plan().regions.front().range.low, [] {});
-  // If two replicas were slow, the whole group probably is.
-  if (context_.reads.hedge_policy.TryHedge(
-          /*is_unlikely_to_help=*/request.call->plan().hedge_count > 0)) {
-    context_.runtime.HitProbe("client.scan_hedged");
-    ++context_.stats.hedges;
-    ++stats_.counters().hedges;
-    std::erase_if(hedged_calls_,
-                  [](const HedgedCall& hedged) { return hedged.call->is_answered(); });
-    hedged_calls_.push_back({request.call, slow_peer.address, std::move(request.transfer)});
-    replies_.RequeueOverdue(request.call->plan(), slow_peer);
-  } else if (const TimePoint failure_time = GetFailureTime(request); now < failure_time) {
-    request.hedge_time = std::min(now + age, failure_time);
-    return false;
-  } else {
-    replies_.HandleError(request.call->plan(), MakeStatus(StatusCode::kUnavailable,
-                                                          "no reply from {}", slow_peer.address));
-  }
-  stats_.timeline().AttributeUntil(now, &ScanPhases::retry);
-  RecordNodeTime(slow_peer.address, age, stats_.counters());
-  return true;
 }
 
 void ScanFetcher::CancelRequests() {
@@ -304,16 +233,12 @@ void ScanFetcher::CancelRequests() {
 
 void ScanFetcher::RecordSuccess() {
   if (!options_.is_point_read) context_.reads.warmer.PingDueNodes();
-  for (const HedgedCall& hedged : hedged_calls_) {
-    if (!hedged.call->is_answered()) context_.reads.hedge_policy.RefundHedge();
-  }
+  hedger_.RefundUsefulHedges();
 }
 
 void ScanFetcher::RecordSilentNodes(ScanStats& stats) const {
   const TimePoint now = context_.runtime.Now();
-  for (const auto& [call, awaited_address, transfer] : hedged_calls_) {
-    if (!call->is_answered()) RecordNodeTime(awaited_address, now - call->times().send_time, stats);
-  }
+  hedger_.RecordSilentNodes(stats);
   for (const auto& [id, request] : requests_)
     RecordNodeTime(request.call->GetAwaitedPeer().address, now - request.call->times().send_time,
                    stats);

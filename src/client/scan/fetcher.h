@@ -2,10 +2,8 @@
 
 #include <map>
 #include <memory>
-#include <vector>
 
-#include "client/scan/reply_handler.h"
-#include "client/scan/scan_call.h"
+#include "client/scan/hedger.h"
 
 namespace rpstore::client {
 
@@ -45,18 +43,6 @@ class ScanFetcher {
   void RecordSilentNodes(ScanStats& stats) const;
 
  private:
-  struct PendingRequest {
-    std::shared_ptr<ScanCall> call;
-    ReadBudget::Reservation reservation;
-    TransferWindow::Reservation transfer;  // Only for a stream.
-    TimePoint hedge_time;
-  };
-  struct HedgedCall {
-    std::shared_ptr<ScanCall> call;
-    std::string awaited_address;
-    TransferWindow::Reservation transfer;  // Its reply may still be on the link.
-  };
-
   bool IsLarge() const { return budget_ == &context_.reads.large_scan_budget; }
   void SwitchToLargeBudget();
   // Returns whether the current round may get a further request.
@@ -72,15 +58,6 @@ class ScanFetcher {
                    absl::flat_hash_set<NodeId>& recipients);
   void HandleOutcome(const ScanCall& call, const Status& status, const wire::ScanReply& reply,
                      const Slice& attachment);
-  Duration GetHedgeDelay(const PendingRequest& request, std::uint32_t doubling_count) const;
-  TimePoint GetHedgeTime(const PendingRequest& request) const;
-  // Returns when `request` is retried if it cannot be hedged.
-  TimePoint GetFailureTime(const PendingRequest& request) const;
-  // Returns false if `request` stays pending.
-  bool TryAbandonRequest(PendingRequest& request, TimePoint now, TimePoint deadline);
-  // Returns until when the overdue `request` should wait for a transfer that a duplicate would only
-  // slow down, or `now`.
-  TimePoint FindTransferWaitEnd(const PendingRequest& request, TimePoint now, TimePoint deadline);
 
   Context& context_;
   ScanCoverage& coverage_;
@@ -90,13 +67,13 @@ class ScanFetcher {
   const bool is_client_established_;
   Task on_change_;
   RequestPlanner planner_;
+  ScanHedger hedger_{context_, planner_, replies_, stats_, options_.timeout};
   ReadBudget* budget_;
   bool has_used_budget_ = false;
   bool is_round_over_budget_ = false;
   std::size_t forwarded_miss_count_ = 0;
   // Invariant: between rounds, every requested segment has its request here.
   std::map<std::uint64_t, PendingRequest> requests_;
-  std::vector<HedgedCall> hedged_calls_;
   CallbackGuard reply_guard_;
   CallbackGuard guard_;
 };

@@ -2,24 +2,47 @@
 
 #include <algorithm>
 
-#include "base/ids.h"
-
 namespace rpstore::client {
+namespace {
 
-void HedgePolicy::RecordReply(RequestClass request_class, TimePoint send_time,
-                              TimePoint reply_time) {
-  budget_.RecordSuccess();
-  estimators_[ToInteger(request_class)].RecordLatency(reply_time - send_time);
-  last_send_time_ = send_time;
-  last_reply_time_ = reply_time;
-}
+using namespace std::chrono_literals;
 
-void HedgePolicy::RecordTransfer(std::size_t size_bytes, Duration latency) {
-  // A rate limiter lets a smaller reply pass as one burst.
-  constexpr std::size_t kMinSampleBytes = std::size_t{64} << 10;
-  constexpr Duration kMaxTimePerByte = std::chrono::nanoseconds(80);  // 100 Mbit/s.
-  is_link_fast_ |= size_bytes >= kMinSampleBytes &&
-                   latency <= kMaxTimePerByte * static_cast<std::int64_t>(size_bytes);
+constexpr Duration kMinEarlyDelay = 2ms;
+constexpr std::uint64_t kMinEarlySampleCount = 8;
+constexpr std::uint64_t kMinSmallRepliesOnUnknownLink = 32;
+constexpr Duration kMinLateDelay = 10ms;
+constexpr int kMediansPerLateDelay = 3;
+// When thousands of clients start together, their separate budgets limit nothing.
+constexpr Duration kInitialDelay = 75ms;
+constexpr int kMinAttemptsPerTimeout = 8;
+// A smaller reply arrives in one burst, even through a rate limiter.
+constexpr std::size_t kMinTransferBytes = std::size_t{64} << 10;
+// On a slow link, a request may wait behind this much of the client's other messages.
+constexpr int kQueuedRequestBytes = 4096;
+constexpr Duration kMaxTimePerByteOfFastLink = 80ns;  // 100 Mbit/s.
+
+}  // namespace
+
+void HedgePolicy::RecordReply(const Reply& reply) {
+  last_send_time_ = reply.send_time;
+  last_reply_time_ = reply.reply_time;
+  const Duration latency = reply.reply_time - reply.send_time;
+  ++small_reply_count_;
+  if (reply.size_bytes >= kMinTransferBytes) {
+    small_reply_count_ = 0;
+    time_per_byte_ = latency / static_cast<std::int64_t>(reply.size_bytes);
+    is_link_fast_ |= time_per_byte_ < kMaxTimePerByteOfFastLink;
+  }
+  late_budget_.RecordSuccess();
+  if (reply.was_hedged_early) {
+    early_budget_.ChargeDuplicate(reply.size_bytes);
+  } else {
+    early_budget_.RecordReply(reply.send_time, reply.reply_time, reply.size_bytes,
+                              reply.busy_percent);
+  }
+  if (reply.request_class == RequestClass::kStripe) return stripe_latencies_.RecordLatency(latency);
+  first_latencies_.RecordLatency(latency);
+  round_trip_times_.RecordLatency(latency / reply.round_trip_count);
 }
 
 TimePoint HedgePolicy::GetWaitStartTime(TimePoint send_time) const {
@@ -27,17 +50,36 @@ TimePoint HedgePolicy::GetWaitStartTime(TimePoint send_time) const {
   return is_queued ? std::max(send_time, last_reply_time_) : send_time;
 }
 
-Duration HedgePolicy::GetDelay(RequestClass request_class, std::uint32_t doubling_count,
-                               Duration timeout) const {
-  const Duration threshold = estimators_[ToInteger(request_class)].GetThreshold();
-  return std::min(threshold * (1 << std::min(doubling_count, kMaxDoublings)),
+bool HedgePolicy::MayOverloadLink() const {
+  return !is_link_fast_ && small_reply_count_ < kMinSmallRepliesOnUnknownLink;
+}
+
+std::optional<Duration> HedgePolicy::GetEarlyDelay() const {
+  if (MayOverloadLink()) return std::nullopt;
+  if (round_trip_times_.sample_count() < kMinEarlySampleCount) return std::nullopt;
+  return std::max(kMinEarlyDelay, round_trip_times_.median() * 3 / 2);
+}
+
+Duration HedgePolicy::GetTakeoverDelay() const {
+  return stripe_latencies_.sample_count() == 0 ? kMinLateDelay : stripe_latencies_.median() * 3 / 2;
+}
+
+Duration HedgePolicy::GetLateDelay(RequestClass request_class, std::uint32_t doubling_count,
+                                   Duration timeout) const {
+  const MedianLatency& latencies =
+      request_class == RequestClass::kStripe ? stripe_latencies_ : first_latencies_;
+  const Duration min_delay = std::max(
+      kMinLateDelay, MayOverloadLink() ? kQueuedRequestBytes * time_per_byte_ : Duration{});
+  // The first sample includes connecting.
+  const Duration delay =
+      std::max(min_delay, latencies.sample_count() < 2 ? kInitialDelay
+                                                       : kMediansPerLateDelay * latencies.median());
+  return std::min(delay * (1 << std::min(doubling_count, kMaxDoublings)),
                   timeout / kMinAttemptsPerTimeout);
 }
 
-bool HedgePolicy::TryHedge(bool is_unlikely_to_help) {
-  return budget_.TryWithdraw(is_unlikely_to_help ? TokenBudget::kMaxTokens / 2 : 0);
+bool HedgePolicy::TryLateHedge(bool is_unlikely_to_help) {
+  return late_budget_.TryWithdraw(is_unlikely_to_help ? TokenBudget::kMaxTokens / 2 : 0);
 }
-
-void HedgePolicy::RefundHedge() { budget_.Refund(); }
 
 }  // namespace rpstore::client

@@ -1,24 +1,36 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
+#include <optional>
 
-#include "client/rpc/latency_estimator.h"
 #include "client/rpc/token_budget.h"
+#include "client/scan/early_hedge_budget.h"
+#include "client/scan/median_latency.h"
 
 namespace rpstore::client {
 
 // A stripe's reply takes far longer to transfer than a typical first reply.
 enum class RequestClass : std::uint8_t { kFirst, kStripe };
 
-// Decides when a client repeats a slow scan request on another replica. Successful replies add
-// tokens for the hedges, so the useless ones stay at 5%. See journal/slow-machines.md.
+// Decides when a client repeats a slow read on another replica. An early hedge hides a stall of a
+// few milliseconds, and uses only spare capacity. A late one finds failed nodes under any load, and
+// the useless ones stay at 5% of the replies. See journal/early-hedges.md.
 class HedgePolicy {
  public:
   static constexpr std::uint32_t kMaxDoublings = 5;
 
-  void RecordReply(RequestClass request_class, TimePoint send_time, TimePoint reply_time);
-  void RecordTransfer(std::size_t size_bytes, Duration latency);
+  struct Reply {
+    RequestClass request_class{};
+    TimePoint send_time;
+    TimePoint reply_time;
+    int round_trip_count = 1;  // In sequence, including those between nodes.
+    std::size_t size_bytes = 0;
+    std::uint32_t busy_percent = 0;  // The higher of the node's and the client's.
+    bool was_hedged_early = false;
+  };
+
+  // For a reply that covers some keys.
+  void RecordReply(const Reply& reply);
   // Call when a hedge is itself overdue while its reply arrives.
   void RecordSlowLink() { is_link_fast_ = false; }
   // Returns whether a large reply has shown that the client's link has room for duplicates, so that
@@ -28,29 +40,38 @@ class HedgePolicy {
   // at least half as long, its own is probably queued behind them on the client's link, and
   // repeating it would only add to that queue.
   TimePoint GetWaitStartTime(TimePoint send_time) const;
-  // Returns how long a request may take before it counts as slow. `timeout` is that of its call.
-  Duration GetDelay(RequestClass request_class, std::uint32_t doubling_count,
-                    Duration timeout) const;
 
-  // Takes a token. A hedge that `is_unlikely_to_help` may use only half of the budget.
-  [[nodiscard]] bool TryHedge(bool is_unlikely_to_help);
-  // For a hedge that has completed its scan before the slow request was answered. That is the rule
-  // if one node is slow, and the exception if all are.
-  void RefundHedge();
+  // Returns how long a node may be silent per round trip before an early hedge, or nullopt if the
+  // client has too few samples, or a duplicate might overload its link.
+  std::optional<Duration> GetEarlyDelay() const;
+  // Returns how long a stripe may take before an idle replica takes it over.
+  Duration GetTakeoverDelay() const;
+  // Returns how long a request may take before a late hedge. `timeout` is that of its call.
+  Duration GetLateDelay(RequestClass request_class, std::uint32_t doubling_count,
+                        Duration timeout) const;
+
+  [[nodiscard]] bool TryEarlyHedge() { return early_budget_.TryWithdraw(); }
+  // Takes a token. A hedge that `is_unlikely_to_help` may use only half of them.
+  [[nodiscard]] bool TryLateHedge(bool is_unlikely_to_help);
+  // For a late hedge that has completed its scan before the slow request was answered. That is the
+  // rule if one node is slow, and the exception if all are.
+  void RefundLateHedge() { late_budget_.Refund(); }
 
  private:
-  static constexpr Duration kMinDelay = std::chrono::milliseconds(10);
-  // When thousands of clients start together, their separate budgets limit nothing.
-  static constexpr Duration kInitialDelay = std::chrono::milliseconds(75);
-  static constexpr int kMinAttemptsPerTimeout = 8;
+  // Whether the client may have large replies on a slow link.
+  bool MayOverloadLink() const;
 
-  std::array<LatencyEstimator, 2> estimators_ = {  // By RequestClass.
-      LatencyEstimator(kInitialDelay, kMinDelay), LatencyEstimator(kInitialDelay, kMinDelay)};
+  MedianLatency round_trip_times_;  // Of first requests, with the node's work.
+  MedianLatency first_latencies_;
+  MedianLatency stripe_latencies_;
   // Of the latest reply.
   TimePoint last_send_time_;
   TimePoint last_reply_time_;
   bool is_link_fast_ = false;
-  TokenBudget budget_;
+  Duration time_per_byte_{};             // Of the last large reply.
+  std::uint64_t small_reply_count_ = 0;  // Since the last large one.
+  EarlyHedgeBudget early_budget_;
+  TokenBudget late_budget_;
 };
 
 }  // namespace rpstore::client

@@ -47,6 +47,14 @@ OwnerHint FindFirstOwner(const Image& image, ScanOrder order, KeyRegion& region)
   return owner;
 }
 
+std::optional<wire::ReadPosition> FindReadPosition(const FetchHistory& history, GroupId group) {
+  if (!history.read_positions) return std::nullopt;
+  for (const wire::ReadPosition& position : *history.read_positions) {
+    if (GroupId{position.group()} == group) return position;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void RequestPlanner::PlanSegment(const ScanSegment& segment) {
@@ -70,8 +78,10 @@ void RequestPlanner::PlanSegment(const ScanSegment& segment) {
 
   const bool is_leader_read = target == leader && AllowsLeaderRead();
   PlannedRequest& request = AddToRequest(segment, owner, *target);
-  if (is_leader_read && !absl::c_linear_search(request.leader_read_groups, owner.group))
+  if (is_leader_read && !request.read_position &&
+      !absl::c_linear_search(request.leader_read_groups, owner.group)) {
     request.leader_read_groups.push_back(owner.group);
+  }
   coverage_.MarkRequested(segment, request.id, owner);
 }
 
@@ -115,9 +125,10 @@ const Peer* RequestPlanner::ChooseStripeReplica(const ScanSegment& segment, Grou
   bool has_pending_stripe = false;
   const auto replicas = replicas_.ListReplicas(group, retry, rotation_ ^ ToInteger(group));
   for (const Peer* replica : replicas) {
-    int count = pending_stripe_counts_[replica->id];
-    has_pending_stripe |= count > 0;
-    count += kMaxPendingStripesPerReplica * suspension_counts_[replica->id];
+    const ReplicaState& state = replica_states_[replica->id];
+    has_pending_stripe |= state.pending_stripe_count > 0;
+    const int count =
+        state.pending_stripe_count + kMaxPendingStripesPerReplica * state.suspension_count;
     if (count < best_count) {
       best = replica;
       best_count = count;
@@ -136,9 +147,13 @@ PlannedRequest& RequestPlanner::AddToRequest(const ScanSegment& segment, const O
   PlannedRequest* request = is_joinable ? FindJoinableRequest(target.id, segment.region) : nullptr;
   if (request == nullptr) {
     if (is_joinable) joinable_indexes_[target.id] = requests_.size();
-    if (history.is_stripe) ++pending_stripe_counts_[target.id];
+    if (history.is_stripe) ++replica_states_[target.id].pending_stripe_count;
     requests_.push_back({next_request_id_++, target, owner.epoch, is_miss, history.is_stripe});
     request = &requests_.back();
+    request->group = owner.group;
+    if (history.is_stripe) request->read_position = FindReadPosition(history, owner.group);
+    if (history.hedge_count > 0 && !history.retry.failed_peers.empty())
+      request->silent_node = history.retry.failed_peers.back().id;
   }
   request->regions.push_back(segment.region);
   request->is_repeated &= history.retry.failure_count > 0;
@@ -159,13 +174,40 @@ std::vector<PlannedRequest> RequestPlanner::TakeRequests() {
   return std::exchange(requests_, {});
 }
 
-void RequestPlanner::SuspendStripes(NodeId node) { ++suspension_counts_[node]; }
+void RequestPlanner::SuspendStripes(NodeId node) { ++replica_states_[node].suspension_count; }
 
-void RequestPlanner::ResumeStripes(NodeId node) { --suspension_counts_[node]; }
+void RequestPlanner::ResumeStripes(NodeId node) { --replica_states_[node].suspension_count; }
 
 void RequestPlanner::FinishRequest(const PlannedRequest& request, bool is_redirected) {
-  if (request.is_stripe) --pending_stripe_counts_[request.target.id];
+  if (request.is_stripe) --replica_states_[request.target.id].pending_stripe_count;
   if (is_redirected) ++redirect_count_;
+}
+
+void RequestPlanner::RecordStripeReply(NodeId node, TimePoint send_time, TimePoint reply_time) {
+  ReplicaState& state = replica_states_[node];
+  const TimePoint start_time = std::max(send_time, state.stripe_reply_time);
+  state.stripe_reply_time = reply_time;
+  state.max_stripe_duration = std::max(state.max_stripe_duration, reply_time - start_time);
+}
+
+SpareCapacity RequestPlanner::FindSpareCapacity(const PlannedRequest& request,
+                                                NodeId slow_node) const {
+  // Any contact can take a miss, but thousands of new clients must not hedge theirs early.
+  if (request.is_miss) return {is_client_established_};
+  const auto replicas = replicas_.ListSpareReplicas(request.group, slow_node);
+  if (!request.is_stripe) return {!replicas.empty()};
+  SpareCapacity spare;
+  for (const Peer* replica : replicas) {
+    const auto entry = replica_states_.find(replica->id);
+    const ReplicaState state = entry == replica_states_.end() ? ReplicaState() : entry->second;
+    if (state.suspension_count > 0) continue;
+    spare.can_repeat_request |= state.pending_stripe_count < kMaxPendingStripesPerReplica;
+    if (state.pending_stripe_count == 0) {
+      spare.takeover_time =
+          std::min(spare.takeover_time, state.stripe_reply_time + state.max_stripe_duration);
+    }
+  }
+  return spare;
 }
 
 }  // namespace rpstore::client

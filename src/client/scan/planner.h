@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
 #include <vector>
 
 #include "client/scan/coverage.h"
@@ -23,6 +24,22 @@ struct PlannedRequest {
   std::uint64_t min_limit = 0;
   std::vector<KeyRegion> regions;                      // In scan order, with disjoint ranges.
   absl::InlinedVector<GroupId, 2> leader_read_groups;  // `target` was chosen as their leader.
+  GroupId group{};                                     // The owner of the first region.
+  std::optional<wire::ReadPosition> read_position;     // Only for a stripe.
+  NodeId silent_node{};                                // Whose request this one hedges.
+
+  // Returns how many round trips in sequence the reply needs at least.
+  int CountRoundTrips() const {
+    if (is_miss) return accepts_redirect ? 2 : 3;
+    return read_position || !leader_read_groups.empty() ? 1 : 2;
+  }
+};
+
+struct SpareCapacity {
+  bool can_repeat_request = false;  // A healthy replica could get it at once.
+  // For a stripe: when such a replica will have been idle for as long as its slowest stripe took.
+  // If the client's link is the limit, the other replicas finish before that.
+  TimePoint takeover_time = TimePoint::max();
 };
 
 // Turns the queued segments of one scan into requests: cuts them by the image, chooses a replica
@@ -46,12 +63,22 @@ class RequestPlanner {
   std::vector<PlannedRequest> TakeRequests();
   // Call it when `request` is answered, has failed or is abandoned.
   void FinishRequest(const PlannedRequest& request, bool is_redirected = false);
+  void RecordStripeReply(NodeId node, TimePoint send_time, TimePoint reply_time);
+  // Returns what the replicas other than `slow_node` could do for `request`.
+  SpareCapacity FindSpareCapacity(const PlannedRequest& request, NodeId slow_node) const;
   // Between these two calls, which nest, `node` gets a stripe only if the scan would stall.
   void SuspendStripes(NodeId node);
   void ResumeStripes(NodeId node);
   std::size_t planned_count() const { return requests_.size(); }
 
  private:
+  struct ReplicaState {
+    int pending_stripe_count = 0;
+    int suspension_count = 0;
+    TimePoint stripe_reply_time;  // The latest.
+    Duration max_stripe_duration{};
+  };
+
   bool AllowsLeaderRead() const;
   // Returns the request of this round to `node` that `region` can join, or nullptr.
   PlannedRequest* FindJoinableRequest(NodeId node, const KeyRegion& region);
@@ -70,8 +97,7 @@ class RequestPlanner {
   const std::uint64_t rotation_;
   std::uint64_t next_request_id_ = 1;
   std::uint64_t redirect_count_ = 0;
-  absl::flat_hash_map<NodeId, int> pending_stripe_counts_;
-  absl::flat_hash_map<NodeId, int> suspension_counts_;
+  absl::flat_hash_map<NodeId, ReplicaState> replica_states_;
 
   // Of the current round.
   std::vector<PlannedRequest> requests_;

@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include "client/scan/early_hedge_budget.h"
+
 namespace rpstore::client {
 namespace {
 
@@ -43,6 +45,21 @@ ReplicaSelector::PeerList ReplicaSelector::ListReplicas(GroupId group, const Ret
       return IsMuchSlower(replica->id, other->id);
     };
     if (absl::c_none_of(healthy, is_much_faster)) replicas.push_back(replica);
+  }
+  return replicas;
+}
+
+ReplicaSelector::PeerList ReplicaSelector::ListSpareReplicas(GroupId group,
+                                                             NodeId slow_node) const {
+  const GroupRoute* route = view_.FindRoute(group);
+  if (route == nullptr) return {};
+  PeerList replicas;
+  for (const Peer& member : route->members) {
+    const std::uint32_t busy_percent = 100 - FindIdlePercent(member.id).value_or(100);
+    if (member.id != slow_node && health_.GetSuspicion(member) == Suspicion::kNone &&
+        busy_percent < EarlyHedgeBudget::kSaturatedPercent) {
+      replicas.push_back(&member);
+    }
   }
   return replicas;
 }

@@ -23,6 +23,8 @@ class ReplicaSelector {
   // Returns the equally good recipients of a request for `group`, at least one. `rotation` selects
   // the first.
   PeerList ListReplicas(GroupId group, const RetryState& retry, std::uint64_t rotation) const;
+  // Returns the members of `group`, other than `slow_node`, that may get an early hedge.
+  PeerList ListSpareReplicas(GroupId group, NodeId slow_node) const;
   // Returns the leader of `group` if the hints allow a leader read, and otherwise nullptr.
   const Peer* FindReadableLeader(GroupId group) const;
   // Returns the follower that the client usually asks for a term check if `rank` is 0, and the

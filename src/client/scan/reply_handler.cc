@@ -120,11 +120,14 @@ void ScanReplyHandler::RequeueRefused(const PlannedRequest& request, const wire:
 
 ScanCoverage::SegmentList ScanReplyHandler::ListOmitted(const PlannedRequest& request,
                                                         const wire::ScanReply& reply) {
-  if (reply.cut_keys().empty() || request.is_stripe) return ListUnanswered(request);
+  if (request.is_stripe || (has_limit_ && reply.cut_keys().empty())) return ListUnanswered(request);
   ScanCoverage::SegmentList omitted;
   for (const KeyRegion& region : request.regions) {
     for (const ScanSegment* segment : coverage_.IsolateMissing(region)) {
-      if (segment->state == ScanSegment::State::kRequested && !segment->history.is_stripe)
+      const bool awaits_same_reply =
+          segment->request_id == request.id ||
+          (segment->history.hedge_count > 0 && !segment->history.is_stripe);
+      if (segment->state == ScanSegment::State::kRequested && awaits_same_reply)
         omitted.push_back(segment);
     }
   }
@@ -141,13 +144,16 @@ void ScanReplyHandler::SplitAtCutKeys(const ScanSegment* segment, const wire::Sc
 }
 
 void ScanReplyHandler::RequeueOmitted(const PlannedRequest& request, const wire::ScanReply& reply) {
+  const auto read_positions = reply.read_positions().empty()
+                                  ? nullptr
+                                  : std::make_shared<const ReadPositions>(reply.read_positions());
   for (const ScanSegment* segment : ListOmitted(request, reply)) {
     context_.runtime.HitProbe("client.gap_requested");
     if (IsBugPlanted("ignore_coverage_gap")) {
       coverage_.MarkDecoded(*segment, {});
       continue;
     }
-    FetchHistory history;
+    FetchHistory history{.read_positions = read_positions};
     history.is_stripe = request.is_stripe || (!has_limit_ && request.regions.size() == 1) ||
                         absl::c_any_of(reply.cut_keys(), [&](const std::string& key) {
                           return segment->region.range.Contains(key);

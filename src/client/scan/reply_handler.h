@@ -37,8 +37,8 @@ class ScanReplyHandler {
                             const Slice& attachment);
   void RequeueRefused(const PlannedRequest& request, const wire::ScanReply& reply,
                       bool made_progress);
-  // Returns what `reply` has left out. If it has cut keys, that includes what a hedge of `request`
-  // awaits, since the hedge would only bring cut keys too.
+  // Returns what `reply` has left out. That includes what a hedge of `request` awaits, since the
+  // hedge's reply would leave it out too.
   ScanCoverage::SegmentList ListOmitted(const PlannedRequest& request,
                                         const wire::ScanReply& reply);
   void SplitAtCutKeys(const ScanSegment* segment, const wire::ScanReply& reply);

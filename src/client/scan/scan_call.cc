@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include <algorithm>
+
 namespace rpstore::client {
 namespace {
 
@@ -29,9 +31,7 @@ void ScanCall::HandleAnswer(const Result<Incoming>& answer, Completion done) {
   wire::ScanReply reply;
   const Status status = context_.ReceiveReply(plan_.target, answer, reply);
   if (!status.ok()) return done(*this, status, reply, {});
-  RecordReply(answer->sender, reply);
-  context_.reads.hedge_policy.RecordTransfer(answer->attachment.size(),
-                                             times_.reply_time - times_.send_time);
+  RecordReply(*answer, reply);
   if (!term_check_ || !HasCoveringPiece(reply)) {
     is_answered_ = true;
     return done(*this, status, reply, answer->attachment);
@@ -48,14 +48,40 @@ void ScanCall::HandleAnswer(const Result<Incoming>& answer, Completion done) {
       });
 }
 
-void ScanCall::RecordReply(NodeId sender, const wire::ScanReply& reply) {
+void ScanCall::RecordReply(const Incoming& answer, const wire::ScanReply& reply) {
   ReadState& reads = context_.reads;
   reads.reporter.SetRecipient(plan_.target);
   if (!HasCoveringPiece(reply)) return;
-  if (reply.header().forwards() == 0) reads.replicas.RecordLoad(sender, reply.header());
-  reads.hedge_policy.RecordReply(GetRequestClass(), times_.send_time, times_.reply_time);
-  context_.health.ClearSuspicion(plan_.target, Suspicion::kSlow);
+  if (reply.header().forwards() == 0) reads.replicas.RecordLoad(answer.sender, reply.header());
+  using std::chrono::microseconds;
+  // The wait in a barrier is for other nodes.
+  const Duration latency =
+      times_.reply_time - times_.send_time - microseconds(reply.barrier_time_us());
+  if (latency > reads.hedge_policy.GetLateDelay(GetRequestClass(), 0, context_.timeout)) {
+    context_.health.RecordLateAnswer(plan_.target, times_.send_time);
+  } else {
+    context_.health.RecordPromptAnswer(plan_.target);
+  }
+  reads.hedge_policy.RecordReply(
+      {.request_class = GetRequestClass(),
+       .send_time = times_.send_time,
+       .reply_time = times_.reply_time,
+       .round_trip_count = plan_.CountRoundTrips(),
+       .size_bytes = answer.attachment.size(),
+       .busy_percent =
+           std::max(reply.header().busy_percent(), context_.runtime.GetLoad().GetBusyPercent()),
+       .was_hedged_early = is_hedged_early_});
   context_.retry_budget.RecordSuccess();
+}
+
+void ScanCall::SuspectAwaitedPeer() {
+  context_.health.SuspectNode(GetAwaitedPeer(), Suspicion::kSlow);
+  if (const std::shared_ptr<TermCheck> check = awaited_check_.lock()) check->MarkOverdue();
+}
+
+bool ScanCall::AwaitsBothFollowers() const {
+  const std::shared_ptr<TermCheck> check = awaited_check_.lock();
+  return check && check->AwaitsBothFollowers();
 }
 
 const Peer& ScanCall::GetAwaitedPeer() const {

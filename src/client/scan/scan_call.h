@@ -30,13 +30,20 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
   TimePoint GetWaitStartTime() const {
     return context_.reads.hedge_policy.GetWaitStartTime(times_.send_time);
   }
+  // Returns whether the target has replied, and both followers of a group are silent. No replica
+  // can then pass a barrier.
+  bool AwaitsBothFollowers() const;
+  // The suspicion lasts until that peer answers.
+  void SuspectAwaitedPeer();
+  // Its reply then counts as a duplicate.
+  void MarkHedgedEarly() { is_hedged_early_ = true; }
   const PlannedRequest& plan() const { return plan_; }
   const ScanTimeline::RequestTimes& times() const { return times_; }
   bool is_answered() const { return is_answered_; }
 
  private:
   void HandleAnswer(const Result<Incoming>& answer, Completion done);
-  void RecordReply(NodeId sender, const wire::ScanReply& reply);
+  void RecordReply(const Incoming& answer, const wire::ScanReply& reply);
 
   Context& context_;
   const PlannedRequest plan_;
@@ -44,6 +51,7 @@ class ScanCall : public std::enable_shared_from_this<ScanCall> {
   std::weak_ptr<TermCheck> awaited_check_;  // After the reply. The check then owns this call.
   ScanTimeline::RequestTimes times_;
   bool is_answered_ = false;
+  bool is_hedged_early_ = false;
 };
 
 }  // namespace rpstore::client

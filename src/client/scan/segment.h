@@ -14,6 +14,8 @@
 
 namespace rpstore::client {
 
+using ReadPositions = google::protobuf::RepeatedPtrField<wire::ReadPosition>;
+
 // What the earlier requests for a segment mean for its next one.
 struct FetchHistory {
   bool is_stripe = false;           // A part of a large result, which any replica may send.
@@ -21,6 +23,8 @@ struct FetchHistory {
   std::optional<Peer> redirect;     // Gets the next request, unless the image names an owner.
   std::uint32_t forward_count = 0;  // Includes redirects.
   std::uint32_t hedge_count = 0;
+  // Of the reply that left the stripe out. They hold for the segment's keys in all slots.
+  std::shared_ptr<const ReadPositions> read_positions;
   RetryState retry;
   TimePoint retry_time;  // The segment is not requested earlier.
 };

@@ -28,9 +28,14 @@ void TermCheck::AddClaims(const Context& context, GroupId group, bool asks_both_
     claim.request.set_route_version(route.version);
     *request.add_term_claims() = message;
   };
-  if (asks_both_followers && other.id != usual.id) {
+  // A follower that was slow a moment ago may be the faster one now.
+  const auto second = absl::c_find_if(route.members, [&](const Peer& member) {
+    return member.id != usual.id && member.id != route.leader &&
+           context.health.GetSuspicion(member) <= Suspicion::kSlow;
+  });
+  if (asks_both_followers && second != route.members.end()) {
     add_claim(usual);
-    add_claim(other);
+    add_claim(other.id != usual.id ? other : *second);
   } else {
     add_claim(!recipients.contains(usual.id) && recipients.contains(other.id) ? other : usual);
   }
@@ -96,6 +101,14 @@ const Peer* TermCheck::FindAwaitedFollower() const {
   return on_result_ ? FindFirstAwaited() : nullptr;
 }
 
+bool TermCheck::AwaitsBothFollowers() const {
+  const auto are_both_awaited = [](const Claim& left, const Claim& right) {
+    return left.is_awaited && right.is_awaited &&
+           left.request.claim().group() == right.request.claim().group();
+  };
+  return absl::c_adjacent_find(claims_, are_both_awaited) != claims_.end();
+}
+
 const Peer* TermCheck::FindFirstAwaited() const {
   for (const Claim& claim : claims_) {
     if (claim.is_awaited) return &claim.follower;
@@ -118,8 +131,7 @@ Status TermCheck::ParseResult(Context& context, Claim& claim,
     claim.min_applied_index = reply.min_applied_index();
     claim.verification = DecodeVerification(reply);
     context.reads.replicas.RecordLoad(follower.id, reply.header());
-    // A read that waited for this result may have been hedged, but the follower's stall has ended.
-    if (on_result_) context.health.ClearSuspicion(follower, Suspicion::kSlow);
+    if (is_overdue_) context.health.ClearSuspicion(follower, Suspicion::kSlow);
     return Status::Ok();
   }
   context.runtime.HitProbe("client.term_check_failed");

@@ -40,6 +40,9 @@ class TermCheck : public std::enable_shared_from_this<TermCheck> {
   Status CheckLeaderReply(Context& context, const wire::ScanReply& reply) const;
   // Returns a follower that AwaitResult is waiting for, or nullptr.
   const Peer* FindAwaitedFollower() const;
+  bool AwaitsBothFollowers() const;
+  // An awaited follower is now suspected. Its confirmation ends that.
+  void MarkOverdue() { is_overdue_ = true; }
 
  private:
   struct Claim {
@@ -57,6 +60,7 @@ class TermCheck : public std::enable_shared_from_this<TermCheck> {
 
   absl::InlinedVector<Claim, 2> claims_;
   Status first_error_;
+  bool is_overdue_ = false;
   Callback<NodeId> on_answer_;
   Callback<Status> on_result_;
 };

@@ -86,6 +86,8 @@ ScanExecution::ScanExecution(const NodeContext& context, Locator& locator, ReadA
           request.max_bytes() == 0 ? kMaxReplyBytes : std::min(request.max_bytes(), kMaxReplyBytes),
           std::min(request.stripe_bytes(), kMaxReplyBytes)},
       term_claims_(request.term_claims()),
+      read_position_(request.read_position()),
+      silent_node_(NodeId{request.silent_node()}),
       is_from_new_client_(request.header().forwards() > 0 && request.header().epoch() == 0 &&
                           request.header().unresponsive_nodes().empty()),
       stale_image_(request.header().forwards() > 0),
@@ -113,13 +115,10 @@ void ScanExecution::Start(std::vector<BucketGroup*> groups, ExecutionTokens toke
     if (token.group == GroupId{} || absl::c_any_of(groups, has_token))
       tokens_.push_back(std::move(token));
   }
-  std::vector<KeyRange> intervals;
-  intervals.reserve(regions_.size());
-  for (const KeyRegion& region : regions_) intervals.push_back(region.range);
+  const std::vector<KeyRange> intervals = ListIntervals();
   pending_barrier_count_ = groups.size();
   for (BucketGroup* group : groups) {
-    const BarrierOptions options{timeout, FindTermClaim(term_claims_, group->replica()),
-                                 is_from_new_client_};
+    const BarrierOptions options = MakeBarrierOptions(group->replica(), timeout);
     if (options.claim) AddFollowerRecords(group->replica(), *options.claim, reply_);
     if (!term_claims_.empty())
       applied_indexes_[group->replica().group()] = group->replica().GetAppliedIndex();
@@ -130,6 +129,23 @@ void ScanExecution::Start(std::vector<BucketGroup*> groups, ExecutionTokens toke
   }
 }
 
+std::vector<KeyRange> ScanExecution::ListIntervals() const {
+  std::vector<KeyRange> intervals;
+  intervals.reserve(regions_.size());
+  for (const KeyRegion& region : regions_) intervals.push_back(region.range);
+  return intervals;
+}
+
+BarrierOptions ScanExecution::MakeBarrierOptions(const Replica& replica, Duration timeout) const {
+  BarrierOptions options{.timeout = timeout,
+                         .claim = FindTermClaim(term_claims_, replica),
+                         .asks_one_peer_first = is_from_new_client_,
+                         .silent_node = silent_node_};
+  if (GroupId{read_position_.group()} == replica.group())
+    options.read_position = {Term{read_position_.term()}, LogIndex{read_position_.index()}};
+  return options;
+}
+
 std::uint32_t ScanExecution::EndPhase() {
   const TimePoint start_time = std::exchange(phase_start_time_, context_.runtime.Now());
   return (phase_start_time_ - start_time) / std::chrono::microseconds(1);
@@ -138,9 +154,13 @@ std::uint32_t ScanExecution::EndPhase() {
 void ScanExecution::OnPinned(GroupId group, Result<std::vector<PinnedInterval>> pinned) {
   // The barrier proves nothing if its quorum was declared dead.
   if (pinned && !context_.lease.IsHeld()) pinned = MakeError(context_.lease.MakeRefusal());
+  BucketGroup* owner = context_.buckets.FindGroup(group);
   if (pinned) {
+    const std::size_t first_index = parts_.size();
     for (PinnedInterval& interval : *pinned) AddPart(std::move(interval), group, Status::Ok());
-  } else if (const BucketGroup* owner = context_.buckets.FindGroup(group)) {
+    for (std::size_t index = first_index; owner != nullptr && index < parts_.size(); ++index)
+      parts_[index].applied_position = owner->replica().GetAppliedPosition();
+  } else if (owner != nullptr) {
     for (const KeyRegion& region : regions_) {
       for (const auto& bucket :
            owner->ListBuckets(region.range, kMaxDescriptorsPerMessage, budget_.reverse)) {
@@ -302,12 +322,25 @@ void ScanExecution::OnRead(const Part& part, Result<ReadResult> result) {
   }
   for (std::string& key : result->cut_keys) reply_.add_cut_keys(std::move(key));
   DescribeBuckets(part, result->covered, &piece);
-  if (BucketGroup* group = context_.buckets.FindGroup(part.group))
+  if (BucketGroup* group = context_.buckets.FindGroup(part.group)) {
     group->RecordSentBytes(result->covered.low, size_bytes);
+    if (result->covered != part.interval.range) AddReadPosition(part, group->replica());
+  }
 
   budget_.max_bytes -= std::min(size_bytes, budget_.max_bytes);
   if (result->covered != part.interval.range) finished_slots_ |= part.interval.slots;
   if (budget_.max_bytes == 0) finished_slots_ = SlotMask::All();
+}
+
+// Only for a group that has a piece, since the client checks its term claims against the pieces.
+void ScanExecution::AddReadPosition(const Part& part, const Replica& replica) {
+  if (budget_.limit != 0 || !part.applied_position) return;
+  const LogPosition required =
+      replica.FindRequiredPosition(ListIntervals(), *part.applied_position);
+  wire::ReadPosition& position = *reply_.add_read_positions();
+  position.set_group(ToInteger(part.group));
+  position.set_term(ToInteger(required.term));
+  position.set_index(ToInteger(required.index));
 }
 
 void ScanExecution::DescribeBuckets(const Part& part, const KeyRange& covered,

@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "index/locator.h"
@@ -42,11 +43,14 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
     SlotMask requested_slots;  // Those of interval.slots that the request names.
     GroupId group{};
     Status status;
+    std::optional<LogPosition> applied_position;  // Of the snapshot.
     std::uint64_t refused_bytes = 0;  // Of its large blocks, if there was no memory for them.
   };
 
   // Starts the next phase, and returns the microseconds of the one that ends.
   std::uint32_t EndPhase();
+  std::vector<KeyRange> ListIntervals() const;
+  BarrierOptions MakeBarrierOptions(const Replica& replica, Duration timeout) const;
   void OnPinned(GroupId group, Result<std::vector<PinnedInterval>> pinned);
   // Ignores `interval` if it has none of the requested slots.
   void AddPart(PinnedInterval interval, GroupId group, const Status& status);
@@ -60,6 +64,7 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   void ReadRefusedPart(const Part& part);
   void SendReply();
   void OnRead(const Part& part, Result<ReadResult> result);
+  void AddReadPosition(const Part& part, const Replica& replica);
   void DescribeBuckets(const Part& part, const KeyRange& covered, wire::ScanPiece* piece);
   void AddAdjustment(std::span<const BucketDescriptor> descriptors);
 
@@ -75,6 +80,8 @@ class ScanExecution : public std::enable_shared_from_this<ScanExecution> {
   const Epoch client_epoch_;
   ReadOptions budget_;
   const google::protobuf::RepeatedPtrField<wire::TermClaim> term_claims_;
+  const wire::ReadPosition read_position_;
+  const NodeId silent_node_;
   absl::flat_hash_map<GroupId, LogIndex> applied_indexes_;  // Before the barriers.
   // The limit or the byte budget has ended the reply in these slots.
   SlotMask finished_slots_ = SlotMask::None();

@@ -61,7 +61,7 @@ void Measurements::AddClientCounters(const std::string& role, const std::vector<
       {"_messages", &ClientStats::messages},     {"_retries", &ClientStats::retries},
       {"_hedges", &ClientStats::hedges},         {"_forwards", &ClientStats::forwards},
       {"_broadcasts", &ClientStats::broadcasts}, {"_iams", &ClientStats::iams},
-      {"_wire_bytes", &ClientStats::wire_bytes}};
+      {"_wire_bytes", &ClientStats::wire_bytes}, {"_refused_hedges", &ClientStats::refused_hedges}};
   for (const auto& [suffix, field] : kFields) {
     for (const ClientStats& stats : after) counters[role + suffix] += stats.*field;
     for (const ClientStats& stats : before) counters[role + suffix] -= stats.*field;

@@ -63,17 +63,8 @@ std::string FormatSlowestScans(const Measurements& measurements) {
     if (found == measurements.scan_breakdowns.end()) continue;
     ScanTotals totals = found->second.SumSlowest(0.01);
     if (totals["requests"] == 0) continue;  // The store reports no ScanStats.
-    const auto get_mean = [&](const std::string& key) {
-      return static_cast<double>(totals[key]) / static_cast<double>(totals["scans"]);
-    };
-    text += fmt::format(
-        "slowest 1% of {}: mean {:.1f} ms, {:.1f} requests, {:.1f} retries, {:.1f} hedges\n ",
-        label, get_mean("latency_us") / 1e3, get_mean("requests"), get_mean("retries"),
-        get_mean("hedges"));
-    for (const auto& [phase, time] : ScanPhases().ListByName()) {
-      text += fmt::format(" {} {:.1f},", phase, get_mean(std::string(phase) + "_us") / 1e3);
-    }
-    text.back() = '\n';
+    text += fmt::format("all of {}: {}", label, FormatScanMeans(found->second.SumSlowest(1)));
+    text += fmt::format("slowest 1% of {}: {}", label, FormatScanMeans(totals));
     text += FormatSlowestNodes(found->second, totals["scans"]);
   }
   return text;
@@ -91,7 +82,8 @@ std::string FormatTraffic(const Report& report) {
   for (const std::string role : {"writer", "scanner"}) {
     if (report.GetCounter(role + "_messages") == 0) continue;
     text += fmt::format("{}s:", role);
-    for (const char* name : {"messages", "forwards", "broadcasts", "retries", "hedges"}) {
+    for (const char* name :
+         {"messages", "forwards", "broadcasts", "retries", "hedges", "refused_hedges"}) {
       text += fmt::format(" {} {},", report.GetCounter(role + "_" + name), name);
     }
     text.back() = '\n';

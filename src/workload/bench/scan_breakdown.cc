@@ -1,5 +1,7 @@
 #include "workload/bench/scan_breakdown.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -23,6 +25,22 @@ void InsertSlowScan(const SlowScan& scan, std::vector<SlowScan>& slowest) {
 
 }  // namespace
 
+std::string FormatScanMeans(ScanTotals totals) {
+  const auto get_mean = [&](const std::string& key) {
+    return static_cast<double>(totals[key]) / static_cast<double>(totals["scans"]);
+  };
+  std::string text = fmt::format(
+      "mean {:.1f} ms, {:.1f} requests, {:.1f} retries, {:.1f} hedges, {:.1f} refused hedges, "
+      "{:.1f} forwards, {:.1f} groups, {:.0f} kB\n ",
+      get_mean("latency_us") / 1e3, get_mean("requests"), get_mean("retries"), get_mean("hedges"),
+      get_mean("refused_hedges"), get_mean("forwards"), get_mean("groups"),
+      get_mean("wire_bytes") / 1e3);
+  for (const auto& [phase, time] : ScanPhases().ListByName())
+    text += fmt::format(" {} {:.1f},", phase, get_mean(std::string(phase) + "_us") / 1e3);
+  text.back() = '\n';
+  return text;
+}
+
 void ScanBreakdown::AddScan(std::int64_t scheduled_ns, std::int64_t latency_ns, std::uint32_t route,
                             const ScanStats& stats) {
   const std::uint64_t latency_us = std::max<std::int64_t>(1, latency_ns / 1000);
@@ -33,6 +51,9 @@ void ScanBreakdown::AddScan(std::int64_t scheduled_ns, std::int64_t latency_ns, 
   totals["requests"] += stats.requests;
   totals["retries"] += stats.retries;
   totals["hedges"] += stats.hedges;
+  totals["refused_hedges"] += stats.refused_hedges;
+  totals["forwards"] += stats.forwards;
+  totals["wire_bytes"] += stats.wire_bytes;
   totals["groups"] += stats.groups;
   const auto phases = stats.phases.ListByName();
   for (const auto& [name, time] : phases) totals[std::string(name) + "_us"] += time.count();

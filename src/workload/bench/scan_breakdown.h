@@ -11,8 +11,12 @@
 namespace rpstore::workload {
 
 // Sums over a set of scans: their count ("scans"), "latency_us", each phase of ScanPhases with the
-// suffix "_us", "requests", "retries", "hedges" and "groups".
+// suffix "_us", "requests", "retries", "hedges", "refused_hedges", "forwards", "wire_bytes" and
+// "groups".
 using ScanTotals = std::map<std::string, std::uint64_t>;
+
+// Returns two lines with the means of `totals`, which has at least one scan.
+std::string FormatScanMeans(ScanTotals totals);
 
 struct SlowScan {
   std::int64_t scheduled_ms = 0;

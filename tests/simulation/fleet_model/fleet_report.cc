@@ -141,6 +141,14 @@ void FleetReport::PrintRequests() const {
     print_class(fmt::format("scans up to {}", RequestStatistics::kMaxScanClassRecords[index]),
                 summary_.scans[index]);
   }
+  for (std::size_t index = 0; index < summary_.scans.size(); ++index) {
+    const workload::ScanBreakdown& breakdown = summary_.scan_breakdowns[index];
+    if (breakdown.bands.empty()) continue;
+    fmt::print("scans up to {}: {}their slowest 2%: {}",
+               RequestStatistics::kMaxScanClassRecords[index],
+               workload::FormatScanMeans(breakdown.SumSlowest(1)),
+               workload::FormatScanMeans(breakdown.SumSlowest(0.02)));
+  }
   if (summary_.stored_bulk_records + summary_.failed_bulk_records > 0) {
     fmt::print("{:18} {:9} {:8}, {} stored per second\n", "bulk records",
                summary_.stored_bulk_records, summary_.failed_bulk_records,

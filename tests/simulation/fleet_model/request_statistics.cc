@@ -14,7 +14,9 @@ void RequestStatistics::RecordScan(std::uint64_t planned_record_count, Duration 
   const Status status = result ? Status::Ok() : result.error();
   if (result && result->stats.forwards > 0) ++forwarded_scan_count;
   const auto* size_class = absl::c_lower_bound(kMaxScanClassRecords, planned_record_count);
-  scans.at(size_class - kMaxScanClassRecords.begin()).AddSample(latency.count(), status.ok());
+  const std::size_t class_index = size_class - kMaxScanClassRecords.begin();
+  scans.at(class_index).AddSample(latency.count(), status.ok());
+  if (result) scan_breakdowns.at(class_index).AddScan(0, latency.count(), 0, result->stats);
   RecordStatus("scan", status);
 }
 
@@ -31,7 +33,10 @@ void RequestStatistics::RecordStatus(std::string_view operation, const Status& s
 
 void RequestStatistics::Merge(const RequestStatistics& other) {
   inserts.Merge(other.inserts);
-  for (std::size_t index = 0; index < scans.size(); ++index) scans[index].Merge(other.scans[index]);
+  for (std::size_t index = 0; index < scans.size(); ++index) {
+    scans[index].Merge(other.scans[index]);
+    scan_breakdowns[index].Merge(other.scan_breakdowns[index]);
+  }
   forwarded_scan_count += other.forwarded_scan_count;
   stored_bulk_records += other.stored_bulk_records;
   failed_bulk_records += other.failed_bulk_records;

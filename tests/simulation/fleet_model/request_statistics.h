@@ -8,6 +8,7 @@
 #include "rpstore/types.h"
 #include "runtime/runtime.h"
 #include "workload/bench/latency_histogram.h"
+#include "workload/bench/scan_breakdown.h"
 
 namespace rpstore::fleet_model {
 
@@ -30,6 +31,7 @@ struct RequestStatistics {
 
   workload::LatencyHistogram inserts;
   std::array<workload::LatencyHistogram, kMaxScanClassRecords.size()> scans;
+  std::array<workload::ScanBreakdown, kMaxScanClassRecords.size()> scan_breakdowns;
   std::uint64_t forwarded_scan_count = 0;
   std::uint64_t stored_bulk_records = 0;
   std::uint64_t failed_bulk_records = 0;

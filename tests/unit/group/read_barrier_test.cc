@@ -21,6 +21,63 @@ TEST_F(ReadBarrierTest, FollowersWaitForAWriteWhoseCommitOnlyTheDeadLeaderKnew) 
   EXPECT_EQ(Read(b, "key"), "new");
 }
 
+class ReadPositionTest : public GroupFixture {
+ protected:
+  LogPosition FindRequiredPosition(const std::string& key) {
+    const Replica& leader = *a.FindReplica();
+    return leader.FindRequiredPosition(std::array{KeyRange::ForKey(key)},
+                                       leader.GetAppliedPosition());
+  }
+
+  // Returns the value of `key` on `node`, or nullopt if the barrier does not end within 50 ms.
+  std::optional<std::string> ReadAt(ToyNode& node, const std::string& key, LogPosition position) {
+    const auto value = std::make_shared<std::optional<std::string>>();
+    node.FindReplica()->StartReadBarrier({KeyRange::ForKey(key)},
+                                         {.timeout = 50ms, .read_position = position},
+                                         [&node, key, value](const Status& status) {
+                                           if (status.ok()) *value = node.GetLocalValue(key);
+                                         });
+    world.RunFor(50ms);
+    return *value;
+  }
+};
+
+TEST_F(ReadPositionTest, IsolatedFollowerServesOnlyRangesThatItsUnappliedEntriesDoNotAffect) {
+  ASSERT_TRUE(Write("other", "new"));
+  ASSERT_TRUE(world.RunUntil([&] {
+    return b.FindReplica()->FindRequiredPosition({}, a.FindReplica()->GetAppliedPosition()) <
+           a.FindReplica()->GetAppliedPosition();
+  }));
+  IsolateNode(b);
+  const LogPosition position = a.FindReplica()->GetAppliedPosition();
+  ASSERT_LT(b.FindReplica()->GetAppliedPosition(), position);
+  EXPECT_EQ(ReadAt(b, "key", position), "old");
+  EXPECT_EQ(ReadAt(b, "other", position), std::nullopt);
+  EXPECT_LT(b.FindReplica()->GetAppliedPosition(), position);
+}
+
+TEST_F(ReadPositionTest, PositionOmitsLaterWritesOfOtherKeys) {
+  IsolateNode(c);
+  ASSERT_TRUE(Write("other", "new"));
+  EXPECT_EQ(ReadAt(c, "key", FindRequiredPosition("key")), "old");
+  EXPECT_EQ(ReadAt(c, "other", FindRequiredPosition("other")), std::nullopt);
+}
+
+TEST_F(ReadPositionTest, FollowerThatLacksThePositionRunsABarrier) {
+  ASSERT_TRUE(Write("key", "new"));
+  ASSERT_EQ(b.GetLocalValue("key"), "old");
+  EXPECT_EQ(ReadAt(b, "key", FindRequiredPosition("key")), "new");
+  EXPECT_EQ(world.GetProbeCount("group.read_position_missed"), 1);
+}
+
+TEST_F(ReadPositionTest, DeposedLeaderWithAnotherEntryAtTheIndexDoesNotServe) {
+  IsolateNode(a);
+  for (int count = 0; count < 10; ++count) StartWrite(a, "other", "lost");
+  const Replica& leader = *WaitForLeader(&a).FindReplica();
+  ASSERT_TRUE(Write("key", "new"));
+  EXPECT_EQ(ReadAt(a, "key", leader.GetAppliedPosition()), std::nullopt);
+}
+
 // The followers store a write, but the leader gets none of their acknowledgments.
 class BypassedLeaderTest : public GroupFixture {
  protected:
