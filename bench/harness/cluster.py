@@ -47,6 +47,7 @@ class Cluster:
     """As a context manager, starts and initializes the cluster, and kills its processes at exit.
 
     Node `i` is pinned to `node_cpus[i % len(node_cpus)]`, and background clients to `client_cpus`.
+    With a `zone_count`, it is in zone `i % zone_count`.
     The cluster closes `network`. Data and logs stay in `directory`.
     """
 
@@ -55,7 +56,7 @@ class Cluster:
                  client_options: Sequence[object] = (), node_cpus: Sequence[Sequence[int]] = ((),),
                  client_cpus: Sequence[int] = (), http: bool = False, initialize: bool = True,
                  network: Network | None = None, binary_path: Path | None = None,
-                 server_wrapper: Sequence[str] = ()) -> None:
+                 server_wrapper: Sequence[str] = (), zone_count: int = 0) -> None:
         _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
         directory.mkdir(parents=True, exist_ok=True)
@@ -64,12 +65,14 @@ class Cluster:
         self.nodes: list[Node] = []
         self._network = network or LoopbackNetwork()
         self._init_options = init_options if initialize else None
-        self._server_options = [*self._network.server_options, *server_options]
+        plain_options = () if "--tls-dir" in server_options else self._network.server_options
+        self._server_options = [*plain_options, *server_options]
         self._server_wrapper = server_wrapper
         self._client_options = client_options
         self._node_cpus = node_cpus
         self._client_cpus = client_cpus
         self._http = http
+        self._zone_count = zone_count
         self._clients: list[Process] = []
         self._file_numbers = itertools.count()
         self._runtime_directory = Path(tempfile.mkdtemp(prefix="rpstore-", dir="/dev/shm"))
@@ -107,6 +110,8 @@ class Cluster:
         index = len(self.nodes)
         if index == len(self._addresses):
             self._addresses.append(self._network.allocate_address(index))
+        if self._zone_count:
+            server_options = ("--zone", f"zone{index % self._zone_count}", *server_options)
         node = Node(
             index=index,
             address=self._addresses[index],

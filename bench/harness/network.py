@@ -97,18 +97,29 @@ class NamespaceNetwork:
     def limit_link(self, host: int, megabits_per_second: int, queue_ms: int,
                    limit_egress: bool = False) -> None:
         """Limits the rate at which a node receives, and with `limit_egress` also sends."""
-        queue_bytes = megabits_per_second * 125 * queue_ms
-        devices = [(CLIENTS, f"node{host}"), *([(host, "eth0")] if limit_egress else [])]
-        for owner, device in devices:
-            self._run_batch("tc", owner, [
-                f"qdisc add dev {device} root handle 1: htb default 1",
-                f"class add dev {device} parent 1: classid 1:1 htb"
-                f" rate {megabits_per_second}mbit quantum 1514",
-                f"qdisc add dev {device} parent 1:1 bfifo limit {queue_bytes}"])
+        self._limit_device(CLIENTS, f"node{host}", megabits_per_second, queue_ms)
+        if limit_egress:
+            self.limit_egress(host, megabits_per_second, queue_ms)
+
+    def limit_egress(self, host: int, megabits_per_second: int, queue_ms: int) -> None:
+        """Limits the rate at which `host`, which may be CLIENTS, sends."""
+        self._limit_device(host, "eth0", megabits_per_second, queue_ms)
+
+    def remove_egress_limit(self, host: int) -> None:
+        self._run_batch("tc", host, ["qdisc del dev eth0 root"])
 
     def close(self) -> None:
         for holder in self._holders.values():
             holder.kill()
+
+    def _limit_device(self, host: int, device: str, megabits_per_second: int,
+                      queue_ms: int) -> None:
+        self._run_batch("tc", host, [
+            f"qdisc add dev {device} root handle 1: htb default 1",
+            f"class add dev {device} parent 1: classid 1:1 htb"
+            f" rate {megabits_per_second}mbit quantum 1514",
+            f"qdisc add dev {device} parent 1:1 bfifo"
+            f" limit {megabits_per_second * 125 * queue_ms}"])
 
     def _create_namespace(self, host: int, wrapper: list[str]) -> None:
         holder = Process(["sleep", "infinity"], Path(os.devnull), wrapper=wrapper)
