@@ -38,7 +38,7 @@ class AsioEventLoop final : public EventLoop {
                 std::shared_ptr<TcpNetwork::Group> group)
       : reactor_(options.busy_poll_interval),
         reply_writer_(*this, reactor_, options.offload_replies),
-        network_(reactor_, std::move(tls), reply_writer_, load_meter_,
+        network_(reactor_, std::move(tls), reply_writer_, handshakes_, load_meter_,
                  options.max_incomplete_frame_bytes, std::move(group)),
         pools_{
             CreatePool("rpstore-log", 1, 0),
@@ -48,6 +48,7 @@ class AsioEventLoop final : public EventLoop {
   ~AsioEventLoop() override {
     for (auto& pool : pools_) pool = nullptr;
     reply_writer_.StopThread();
+    handshakes_.StopThread();
     network_.StopResolver();
     reactor_.DiscardTasks();
   }
@@ -127,6 +128,7 @@ class AsioEventLoop final : public EventLoop {
                           return sampler.SampleBusyFraction(elapsed);
                         }};
   ReplyWriter reply_writer_;
+  HandshakeWorker handshakes_{*this};
   TcpNetwork network_;
   std::optional<boost::asio::signal_set> signals_;
   Task termination_handler_;

@@ -11,6 +11,9 @@ namespace rpstore {
 namespace {
 
 constexpr std::size_t kMaxPendingNames = 1024;
+constexpr std::size_t kMaxCachedNames = 4096;
+// getaddrinfo reports no TTL. This bounds the rate of look-ups, and hardly delays a new address.
+constexpr Duration kCacheLifetime = std::chrono::seconds(1);
 
 Result<NameResolver::Addresses> LookUpAddresses(const std::string& host) {
   using boost::asio::ip::tcp;
@@ -33,6 +36,11 @@ void NameResolver::Resolve(const std::string& host, Callback<const Result<Addres
   auto& callbacks = callbacks_by_host_[host];
   callbacks.push_back(std::move(done));
   if (callbacks.size() > 1) return;
+  if (const auto cached = cache_.find(host);
+      cached != cache_.end() && std::chrono::steady_clock::now() < cached->second.expiry_time) {
+    return PostResult(host, cached->second.addresses);
+  }
+  cache_.erase(host);
   if (callbacks_by_host_.size() > kMaxPendingNames) {
     return PostResult(host, MakeError(StatusCode::kUnavailable,
                                       "{} other host names are being resolved", kMaxPendingNames));
@@ -52,8 +60,16 @@ void NameResolver::Resolve(const std::string& host, Callback<const Result<Addres
   }
 }
 
+// Keeps the expiry time of an entry that has answered the call itself.
+void NameResolver::CacheAddresses(const std::string& host, const Addresses& addresses) {
+  if (cache_.size() == kMaxCachedNames) cache_.clear();
+  cache_.try_emplace(host,
+                     CachedAddresses{addresses, std::chrono::steady_clock::now() + kCacheLifetime});
+}
+
 void NameResolver::PostResult(const std::string& host, Result<Addresses> result) {
   boost::asio::post(reactor_.get_executor(), [this, host, result = std::move(result)] {
+    if (result) CacheAddresses(host, *result);
     const auto entry = callbacks_by_host_.extract(host);
     for (auto& done : entry.mapped()) done(result);
   });

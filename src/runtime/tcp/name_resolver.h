@@ -22,7 +22,7 @@ class NameResolver {
   ~NameResolver() { Stop(); }
 
   // Runs `done` on the loop, with at least one address or with kUnavailable. Concurrent calls for
-  // one `host` share a look-up.
+  // one `host` share a look-up, and its addresses are reused for a second.
   void Resolve(const std::string& host, Callback<const Result<Addresses>&> done);
   // Drops the pending callbacks. Call once the event loop will not run again.
   void Stop();
@@ -34,11 +34,18 @@ class NameResolver {
     NameResolver* resolver = nullptr;  // Null after Stop.
   };
 
+  struct CachedAddresses {
+    Addresses addresses;
+    TimePoint expiry_time;
+  };
+
+  void CacheAddresses(const std::string& host, const Addresses& addresses);
   void PostResult(const std::string& host, Result<Addresses> result);
 
   Reactor& reactor_;
   const std::shared_ptr<SharedState> state_ = std::make_shared<SharedState>();
   std::map<std::string, std::vector<Callback<const Result<Addresses>&>>> callbacks_by_host_;
+  std::map<std::string, CachedAddresses> cache_;
 };
 
 }  // namespace rpstore

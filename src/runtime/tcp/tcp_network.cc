@@ -69,9 +69,11 @@ void RefuseSocket(TcpSocket socket, Preamble::Kind reason) {
 }  // namespace
 
 TcpNetwork::TcpNetwork(Reactor& reactor, std::shared_ptr<const TlsContext> tls,
-                       ReplyWriter& reply_writer, LoadMeter& load_meter,
-                       std::size_t max_incomplete_frame_bytes, std::shared_ptr<Group> group)
-    : context_{reactor, std::move(tls), reply_writer, load_meter, max_incomplete_frame_bytes},
+                       ReplyWriter& reply_writer, HandshakeWorker& handshakes,
+                       LoadMeter& load_meter, std::size_t max_incomplete_frame_bytes,
+                       std::shared_ptr<Group> group)
+    : context_{reactor,    std::move(tls), reply_writer,
+               handshakes, load_meter,     max_incomplete_frame_bytes},
       group_(std::move(group)),
       acceptor_(reactor.get_executor()) {
   group_->push_back(this);

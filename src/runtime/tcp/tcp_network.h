@@ -20,8 +20,8 @@ class TcpNetwork final : public Network {
 
   // Appends this network to `group`. `tls` may be null.
   TcpNetwork(Reactor& reactor, std::shared_ptr<const TlsContext> tls, ReplyWriter& reply_writer,
-             LoadMeter& load_meter, std::size_t max_incomplete_frame_bytes,
-             std::shared_ptr<Group> group);
+             HandshakeWorker& handshakes, LoadMeter& load_meter,
+             std::size_t max_incomplete_frame_bytes, std::shared_ptr<Group> group);
 
   Status Listen(const std::string& address,
                 Callback<std::unique_ptr<Connection>> on_accept) override;
@@ -33,6 +33,7 @@ class TcpNetwork final : public Network {
   bool HasUnreadInput() const override { return context_.poller.HasUnreadSockets(); }
   std::size_t GetUnsentBytes() const override { return context_.unsent_bytes; }
   std::optional<std::chrono::sys_seconds> GetCertificateExpiry() const override;
+  bool UsesTls() const override { return context_.tls != nullptr; }
 
   // Call once the event loop will not run again.
   void StopResolver() { context_.resolver.Stop(); }

@@ -29,6 +29,8 @@ constexpr std::chrono::seconds kIncompleteFrameTimeout{60};
 // Encrypting in steps lets the peer decrypt one step while this side encrypts the next.
 constexpr std::size_t kEncryptionStepBytes = std::size_t{128} << 10;
 constexpr std::size_t kMaxOffloadedBytes = 2048;
+// Bounds the memory of a peer that is not authenticated yet.
+constexpr std::size_t kMaxHandshakeStepBytes = 4096;
 
 constexpr int kKeepAliveIdleSeconds = 120;
 // Frames wait for the TLS handshake, so only a keepalive shows that the peer's machine has lost the
@@ -69,11 +71,7 @@ Duration GetTimestampAge(const msghdr& message) {
 }  // namespace
 
 TcpStream::TcpStream(TcpContext& context, bool accepted)
-    : context_(context), accepted_(accepted), socket_(context.reactor.get_executor()) {
-  if (!context.tls) return;
-  tls_.emplace(*context.tls, accepted,
-               [this](std::string_view ciphertext) { socket_queue_.AppendCopy(ciphertext); });
-}
+    : context_(context), accepted_(accepted), socket_(context.reactor.get_executor()) {}
 
 void TcpStream::Connect(const std::string& address) {
   peer_address_ = address;
@@ -84,7 +82,7 @@ void TcpStream::Connect(const std::string& address) {
         Fail(StatusCode::kUnavailable, reason);
       });
   if (!parsed) return;
-  const auto kind = tls_ ? Preamble::Kind::kTlsRequest : Preamble::Kind::kPlainRequest;
+  const auto kind = context_.tls ? Preamble::Kind::kTlsRequest : Preamble::Kind::kPlainRequest;
   socket_queue_.AppendCopy(Preamble{.kind = kind, .loop_index = parsed->loop_index}.GetBytes());
 
   error_code not_numeric;
@@ -160,12 +158,7 @@ void TcpStream::StartTransfer() {
   }
   state_ = State::kOpen;
   deadline_timer_ = nullptr;
-  if (tls_ && !accepted_) {
-    SetKeepAliveIdleTime(descriptor_, kHandshakeKeepAliveIdleSeconds);
-    const Result<std::size_t> started = tls_->Decrypt({});  // Queues the ClientHello.
-    if (!started) return Fail(started.error().code(), started.error().message());
-  }
-  ScheduleFlush();
+  context_.tls ? StartHandshake() : ScheduleFlush();
 }
 
 void TcpStream::SetCallbacks(Callback<Slice> on_frame, Callback<Status> on_close) {
@@ -182,6 +175,7 @@ SocketPoller::ReadResult TcpStream::HandleReadable() {
   // These cache misses overlap with the system call.
   Prefetch();
   for (const MemoryRange range : receiver_state_) PrefetchRange(range);
+  if (tls_) PrefetchBytes(tls_.get(), sizeof(TlsSession));
   const auto self = shared_from_this();  // A callback may release the last other reference.
   if (unsent_bytes_ > kMaxUnsentBytes && traffic_class() != TrafficClass::kControl &&
       !has_ended()) {
@@ -189,23 +183,82 @@ SocketPoller::ReadResult TcpStream::HandleReadable() {
     return {};
   }
   // With its open connections, the node would keep leaderships that no new client can reach.
-  if (context_.has_node_certificate_expired && tls_->IsEstablished()) {
+  if (context_.has_node_certificate_expired && tls_) {
     Fail(StatusCode::kOutcomeUnknown, "this node's certificate has expired");
     return {};
   }
-  if (!tls_ || tls_->IsEstablished()) return ReceiveBytes();
-  if (!std::exchange(handshake_step_queued_, true)) {
-    context_.handshakes.AddStep([self] { self->RunHandshakeStep(); },
-                                std::exchange(handshake_begun_, true));
-  }
+  if (!handshake_) return ReceiveBytes();
+  ReadHandshakeBytes();
   return {};
 }
 
-void TcpStream::RunHandshakeStep() {
-  handshake_step_queued_ = false;
-  if (state_ == State::kOpen && ReceiveBytes().byte_count > 0) context_.poller.RequestRead(*this);
-  if (!accepted_ && state_ == State::kOpen && tls_->IsEstablished())
-    SetKeepAliveIdleTime(descriptor_, kKeepAliveIdleSeconds);
+// Each side's preamble leaves with its first flight.
+void TcpStream::StartHandshake() {
+  handshake_ = std::make_shared<Handshake>();
+  handshake_->session = std::make_unique<TlsSession>(context_.tls, accepted_);
+  if (accepted_) return;
+  SetKeepAliveIdleTime(descriptor_, kHandshakeKeepAliveIdleSeconds);
+  StartHandshakeStep({}, 0);
+}
+
+// Only peeks, so that the frames behind the handshake keep their arrival time.
+void TcpStream::ReadHandshakeBytes() {
+  constexpr char kClosedByPeer[] = "Connection closed by peer";
+  if (accepted_ && !has_finished_handshake_step_ && has_ended())
+    return Fail(StatusCode::kUnavailable, kClosedByPeer);
+  if (is_handshake_step_pending_) return;
+  char* const buffer = context_.ciphertext_scratch.get();
+  const ssize_t count = TEMP_FAILURE_RETRY(
+      recv(descriptor_, buffer, kMaxHandshakeStepBytes, MSG_DONTWAIT | MSG_PEEK));
+  if (count < 0 && errno == EAGAIN) return;
+  if (count <= 0) {
+    return Fail(StatusCode::kUnavailable,
+                count == 0 ? kClosedByPeer : std::generic_category().message(errno));
+  }
+  std::string_view bytes(buffer, count);
+  if (const Status status = ConsumePreamble(bytes); !status.ok()) return FailReception(status);
+  StartHandshakeStep(bytes, count);
+}
+
+void TcpStream::StartHandshakeStep(std::string_view input, std::size_t unread_bytes) {
+  is_handshake_step_pending_ = true;
+  handshake_->input = input;
+  context_.handshakes.AddStep(
+      handshake_, has_finished_handshake_step_,
+      [reference = weak_from_this(), unread_bytes, start_time = std::chrono::steady_clock::now()] {
+        const auto self = reference.lock();
+        if (self && self->state_ == State::kOpen)
+          self->FinishHandshakeStep(unread_bytes, start_time);
+      });
+}
+
+void TcpStream::FinishHandshakeStep(std::size_t unread_bytes, TimePoint start_time) {
+  is_handshake_step_pending_ = false;
+  has_finished_handshake_step_ = true;
+  socket_queue_.AppendCopy(std::exchange(handshake_->output, {}));
+  if (const Status status = handshake_->status; !status.ok()) {
+    DiscardReceivedBytes(TcpContext::kScratchBytes);  // Otherwise closing would reset the alert.
+    return FailReception(status);
+  }
+  DiscardReceivedBytes(unread_bytes - handshake_->input.size());
+  if (handshake_->session->IsEstablished()) {
+    tls_ = std::move(std::exchange(handshake_, nullptr)->session);
+    tls_->SetCiphertextWriter([this](std::string_view bytes) { socket_queue_.AppendCopy(bytes); });
+    has_waited_for_handshake_ = accepted_;
+    if (!accepted_) {
+      SetKeepAliveIdleTime(descriptor_, kKeepAliveIdleSeconds);
+    } else if (std::chrono::steady_clock::now() - start_time >= StallDetector::kMinStall) {
+      wait_start_time_ = wait_start_time_.value_or(start_time);
+    }
+  }
+  ScheduleFlush();
+  context_.poller.RequestRead(*this);
+}
+
+void TcpStream::DiscardReceivedBytes(std::size_t max_bytes) const {
+  if (max_bytes == 0) return;
+  TEMP_FAILURE_RETRY(
+      recv(descriptor_, context_.ciphertext_scratch.get(), max_bytes, MSG_DONTWAIT | MSG_TRUNC));
 }
 
 // Waiting for readiness, rather than for data, leaves an idle connection without a buffer.
@@ -216,8 +269,7 @@ SocketPoller::ReadResult TcpStream::ReceiveBytes() {
   const ssize_t count = ReadSocket(buffer);
   if (count < 0 && errno == EAGAIN) return {};
   if (count <= 0) {
-    const bool never_established = tls_ && !tls_->IsEstablished();
-    Fail(never_established ? StatusCode::kUnavailable : StatusCode::kOutcomeUnknown,
+    Fail(StatusCode::kOutcomeUnknown,
          count == 0 ? "Connection closed by peer" : std::generic_category().message(errno));
     return {};
   }
@@ -234,13 +286,15 @@ SocketPoller::ReadResult TcpStream::ReceiveBytes() {
     if (state_ == State::kOpen) on_frame_(std::move(frame));
   }
   context_.received_frames.clear();
-  if (!status.ok()) {
-    if (accepted_)
-      GetLogger().error("closed the connection with {}: {}", peer_address_, status.message());
-    const bool is_rejected = status.code() == StatusCode::kPermissionDenied;
-    Fail(status.code(), status.message(), is_rejected ? std::errc::permission_denied : std::errc{});
-  }
+  if (!status.ok()) FailReception(status);
   return {static_cast<std::size_t>(count), may_have_more};
+}
+
+void TcpStream::FailReception(const Status& status) {
+  if (accepted_)
+    GetLogger().error("closed the connection with {}: {}", peer_address_, status.message());
+  const bool is_rejected = status.code() == StatusCode::kPermissionDenied;
+  Fail(status.code(), status.message(), is_rejected ? std::errc::permission_denied : std::errc{});
 }
 
 ssize_t TcpStream::ReadSocket(std::span<char> buffer) {
@@ -261,16 +315,14 @@ ssize_t TcpStream::ReadSocket(std::span<char> buffer) {
   if (accepted_ && !wait_start_time_) wait_start_time_ = stalls.FindWaitStart(drained_time());
   context_.arrival_uncertainty =
       std::max(context_.arrival_time - wait_start_time_.value_or(now), Duration{});
-  context_.load_meter.RecordQueueDelay(now, delay);
+  if (!std::exchange(has_waited_for_handshake_, false))
+    context_.load_meter.RecordQueueDelay(now, delay);
   return count;
 }
 
 Status TcpStream::ConsumeBytes(std::string_view bytes) {
-  if (!accepted_ && received_preamble_.size() < sizeof(Preamble)) {
-    RP_RETURN_IF_ERROR(ConsumePreamble(bytes));
-  }
+  RP_RETURN_IF_ERROR(ConsumePreamble(bytes));
   if (!tls_) return reader_.Consume(bytes, context_.received_frames);
-  if (!tls_->IsEstablished()) ScheduleFlush();
   tls_->SetReceivedCiphertext(bytes);
   while (true) {
     const std::span<char> buffer =
@@ -283,6 +335,7 @@ Status TcpStream::ConsumeBytes(std::string_view bytes) {
 }
 
 Status TcpStream::ConsumePreamble(std::string_view& bytes) {
+  if (accepted_ || received_preamble_.size() == sizeof(Preamble)) return Status::Ok();
   const std::string_view part = bytes.substr(0, sizeof(Preamble) - received_preamble_.size());
   received_preamble_.append(part);
   bytes.remove_prefix(part.size());
@@ -350,7 +403,7 @@ void TcpStream::Send(std::string_view head, std::span<const Slice> tail) {
   for (const Slice& slice : tail) frame_bytes += slice.size();
   RP_CHECK(frame_bytes <= kMaxFrameBytes);
   const boost::endian::little_uint32_t prefix = frame_bytes;
-  SendQueue& queue = tls_ ? plaintext_queue_ : socket_queue_;
+  SendQueue& queue = context_.tls ? plaintext_queue_ : socket_queue_;
   queue.AppendCopy({reinterpret_cast<const char*>(prefix.data()), sizeof(prefix)});
   queue.AppendCopy(head);
   for (const Slice& slice : tail) queue.AppendSlice(slice);
@@ -412,8 +465,7 @@ ssize_t TcpStream::SendQueuedBytes() {
 }
 
 Status TcpStream::EncryptQueuedBytes() {
-  while (tls_->IsEstablished() && !plaintext_queue_.empty() &&
-         socket_queue_.size() < kEncryptionStepBytes) {
+  while (!plaintext_queue_.empty() && socket_queue_.size() < kEncryptionStepBytes) {
     iovec first;
     plaintext_queue_.Peek({&first, 1});
     const std::size_t count = std::min(first.iov_len, kEncryptionStepBytes);
@@ -445,6 +497,7 @@ void TcpStream::EndOffloadedSend(std::size_t sent_bytes) {
 void TcpStream::Close() {
   if (state_ == State::kOpen && !send_offloaded_) Flush();
   state_ = State::kClosed;
+  if (handshake_) handshake_->is_cancelled = true;
   deadline_timer_ = nullptr;
   address_timer_ = nullptr;
   ForgetIncompleteFrame();

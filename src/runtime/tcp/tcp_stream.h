@@ -14,7 +14,7 @@
 #include "runtime/load_meter.h"
 #include "runtime/reactor.h"
 #include "runtime/tcp/frame_reader.h"
-#include "runtime/tcp/handshake_queue.h"
+#include "runtime/tcp/handshake_worker.h"
 #include "runtime/tcp/name_resolver.h"
 #include "runtime/tcp/preamble.h"
 #include "runtime/tcp/reply_writer.h"
@@ -35,6 +35,7 @@ struct TcpContext {
   Reactor& reactor;
   std::shared_ptr<const TlsContext> tls;  // Null without TLS.
   ReplyWriter& reply_writer;
+  HandshakeWorker& handshakes;
   LoadMeter& load_meter;
   std::size_t max_incomplete_frame_bytes = 0;
   std::unique_ptr<char[]> plaintext_scratch = std::make_unique_for_overwrite<char[]>(kScratchBytes);
@@ -50,7 +51,6 @@ struct TcpContext {
   bool has_node_certificate_expired = false;
   NameResolver resolver{reactor};
   SocketPoller poller{reactor};
-  HandshakeQueue handshakes{reactor};
 };
 
 // The state of one Connection over TCP, with or without TLS. Pending socket operations share its
@@ -82,7 +82,10 @@ class TcpStream final : public SocketPoller::Socket,
   std::size_t GetQueuedBytes() const { return plaintext_queue_.size() + socket_queue_.size(); }
   bool IsReceivingFrame() const;
   TimePoint last_transfer_time() const { return last_transfer_time_; }
-  Role GetPeerRole() const { return tls_ ? tls_->GetPeerRole() : Role::kNode; }
+  Role GetPeerRole() const {
+    if (!context_.tls) return Role::kNode;
+    return tls_ ? tls_->GetPeerRole() : Role::kReader;
+  }
   std::optional<std::string> GetPeerName() const {
     return tls_ ? std::optional(tls_->GetPeerName()) : std::nullopt;
   }
@@ -105,7 +108,13 @@ class TcpStream final : public SocketPoller::Socket,
   void StartTransfer();
   SocketPoller::ReadResult HandleReadable() override;
   void HandleWritable() override { Flush(); }
-  void RunHandshakeStep();
+  void StartHandshake();
+  void ReadHandshakeBytes();
+  // The first `unread_bytes` of the socket are to be discarded, less those that the step leaves.
+  void StartHandshakeStep(std::string_view input, std::size_t unread_bytes);
+  void FinishHandshakeStep(std::size_t unread_bytes, TimePoint start_time);
+  void DiscardReceivedBytes(std::size_t max_bytes) const;
+  void FailReception(const Status& status);
   SocketPoller::ReadResult ReceiveBytes();
   ssize_t ReadSocket(std::span<char> buffer);
   Status ConsumeBytes(std::string_view bytes);
@@ -130,6 +139,8 @@ class TcpStream final : public SocketPoller::Socket,
   bool flush_pending_ = false;  // A flush is deferred, or waits for the socket.
   bool send_offloaded_ = false;
   bool is_reading_paused_ = false;
+  bool has_waited_for_handshake_ = false;  // The next read is no sample of the loop's delay.
+  std::unique_ptr<TlsSession> tls_;        // Null without TLS, and during the handshake.
   // Set from a stall until its backlog, or the frames that it kept the peer from sending, are read.
   std::optional<TimePoint> wait_start_time_;
   ReceiverState receiver_state_;
@@ -143,10 +154,10 @@ class TcpStream final : public SocketPoller::Socket,
 
   // In `incomplete_frame_streams`, while `incomplete_frame_bytes_` is not 0.
   std::list<TcpStream*>::iterator incomplete_frame_position_;
-  SendQueue plaintext_queue_;  // Awaits encryption. Unused without TLS.
-  std::optional<TlsSession> tls_;
-  bool handshake_begun_ = !accepted_;
-  bool handshake_step_queued_ = false;
+  SendQueue plaintext_queue_;             // Awaits encryption. Unused without TLS.
+  std::shared_ptr<Handshake> handshake_;  // Null unless one is in progress.
+  bool is_handshake_step_pending_ = false;
+  bool has_finished_handshake_step_ = false;
 
   TcpSocket socket_;
   TimePoint last_transfer_time_ = TimePoint::min();  // Outbound only.

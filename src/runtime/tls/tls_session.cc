@@ -50,23 +50,31 @@ const BIO_METHOD* TlsSession::GetBioMethod() {
   return method;
 }
 
-TlsSession::TlsSession(const TlsContext& context, bool is_server,
-                       Callback<std::string_view> write_ciphertext)
-    : write_ciphertext_(std::move(write_ciphertext)) {
-  const OpenSslGuard guard;
-  ssl_.reset(SSL_new(context.AcquireNativeHandle().get()), FreeWithGuard<SSL_free, SSL>);
+void TlsSession::CreateNativeSession() {
+  ssl_.reset(SSL_new(context_->AcquireNativeHandle().get()), FreeWithGuard<SSL_free, SSL>);
   // An application that has used OpenSSL before loading this library shuts it down at exit.
   if (!ssl_) return;
   BIO* bio = BIO_new(GetBioMethod());
   RP_CHECK(bio != nullptr);
   BIO_set_data(bio, this);
   SSL_set_bio(ssl_.get(), bio, bio);
-  (is_server ? SSL_set_accept_state : SSL_set_connect_state)(ssl_.get());
+  (is_server_ ? SSL_set_accept_state : SSL_set_connect_state)(ssl_.get());
   // The call fails, and the system's list stays, if a group is missing, as in FIPS mode.
-  if (!is_server) SSL_set1_groups_list(ssl_.get(), kOfferedGroups);
+  if (!is_server_) SSL_set1_groups_list(ssl_.get(), kOfferedGroups);
 }
 
-Status TlsSession::AdvanceHandshake() {
+Status TlsSession::AdvanceHandshake(std::string& input, std::string& output) {
+  const OpenSslGuard guard;
+  if (!ssl_) CreateNativeSession();
+  received_ = input;
+  write_ciphertext_ = [&output](std::string_view bytes) { output.append(bytes); };
+  Status status = RunHandshake();
+  write_ciphertext_ = nullptr;
+  input.erase(0, input.size() - std::exchange(received_, {}).size());
+  return status;
+}
+
+Status TlsSession::RunHandshake() {
   if (!ssl_) return {StatusCode::kUnavailable, "OpenSSL cannot create a session"};
   ERR_clear_error();
   if (const int result = SSL_do_handshake(ssl_.get()); result != 1) {
@@ -85,7 +93,7 @@ Status TlsSession::AdvanceHandshake() {
   }
   const std::optional<Role> role = GetCertificateRole(SSL_get0_peer_certificate(ssl_.get()));
   if (!role) return {StatusCode::kPermissionDenied, "the peer's certificate names no role"};
-  if (SSL_is_server(ssl_.get()) == 0 && role != Role::kNode) {
+  if (!is_server_ && role != Role::kNode) {
     return {StatusCode::kPermissionDenied, "the server's certificate does not have the role node"};
   }
   peer_role_ = role;
@@ -99,11 +107,8 @@ std::string TlsSession::GetPeerName() const {
 }
 
 Result<std::size_t> TlsSession::Decrypt(std::span<char> buffer) {
+  if (received_.empty() && SSL_pending(ssl_.get()) == 0) return 0;
   const OpenSslGuard guard;
-  if (!IsEstablished()) {
-    if (Status status = AdvanceHandshake(); !status.ok()) return MakeError(std::move(status));
-  }
-  if (!IsEstablished() || (received_.empty() && SSL_pending(ssl_.get()) == 0)) return 0;
   ERR_clear_error();
   if (std::size_t count = 0; SSL_read_ex(ssl_.get(), buffer.data(), buffer.size(), &count) == 1) {
     received_plaintext_ = true;

@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/callback.h"
 #include "runtime/tls/tls_context.h"
@@ -14,25 +15,32 @@
 namespace rpstore {
 
 // One end of a TLS connection. Performs no I/O, so the caller batches system calls as it does
-// without TLS.
+// without TLS. One thread at a time may use it.
 class TlsSession {
  public:
-  // `write_ciphertext` receives the bytes to send to the peer.
-  TlsSession(const TlsContext& context, bool is_server,
-             Callback<std::string_view> write_ciphertext);
+  TlsSession(std::shared_ptr<const TlsContext> context, bool is_server)
+      : context_(std::move(context)), is_server_(is_server) {}
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
+  // Removes the handshake's records from `input`, and appends the bytes for the peer to `output`,
+  // also on failure. A client starts with an empty `input`. Fails with kPermissionDenied if either
+  // side rejected the handshake, or kUnavailable if the peer's certificate is outside its validity
+  // period.
+  Status AdvanceHandshake(std::string& input, std::string& output);
+
+  // The next five methods require IsEstablished(), and this one must precede the others.
+  void SetCiphertextWriter(Callback<std::string_view> write) {
+    write_ciphertext_ = std::move(write);
+  }
   // `bytes` must stay valid until Decrypt returns 0 or fails.
   void SetReceivedCiphertext(std::string_view bytes) { received_ = bytes; }
-  // Advances the handshake, then decrypts into `buffer`. Returns the number of bytes, which is 0
-  // once the ciphertext is used up. Fails with kPermissionDenied if either side rejected the
-  // handshake, or kUnavailable if the peer's certificate is outside its validity period, so that no
+  // Decrypts into `buffer`. Returns the number of bytes, which is 0 once the ciphertext is used up.
+  // Fails with kPermissionDenied if the server has rejected this side's certificate, so that no
   // plaintext was delivered, and with kOutcomeUnknown otherwise.
   Result<std::size_t> Decrypt(std::span<char> buffer);
   // Whether the last Decrypt has left a part of a record, which can have 16 KiB.
   bool HasIncompleteRecord() const;
-  // Requires IsEstablished().
   Status Encrypt(std::string_view plaintext);
 
   // Whether the peer has proved a certificate with a role. A server's role must be kNode.
@@ -45,7 +53,8 @@ class TlsSession {
 
  private:
   static const BIO_METHOD* GetBioMethod();
-  Status AdvanceHandshake();
+  void CreateNativeSession();
+  Status RunHandshake();
 
   std::shared_ptr<SSL> ssl_;
   Callback<std::string_view> write_ciphertext_;
@@ -53,6 +62,8 @@ class TlsSession {
   std::optional<Role> peer_role_;
   std::optional<std::chrono::sys_seconds> client_expiry_time_;
   bool received_plaintext_ = false;
+  const std::shared_ptr<const TlsContext> context_;
+  const bool is_server_;
 };
 
 }  // namespace rpstore
