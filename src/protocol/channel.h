@@ -66,6 +66,8 @@ struct Channel {
   // Outbound: why the last attempt to connect failed; `connection` is then null.
   // Inbound: why every frame is refused.
   Status failure;
+  int failed_attempt_count = 0;  // Outbound only.
+  TimePoint reconnect_time;      // Until then, calls get `failure`.
 
   std::uint64_t last_call_id = 0;                           // Outbound only.
   std::size_t pending_call_count = 0;                       // Outbound only.

@@ -12,7 +12,7 @@ Channel& ChannelPool::Add(Channel channel) {
   Channel& added = *(channels_[last_id_] = std::make_unique<Channel>(std::move(channel)));
   if (added.outbound) {
     ++outbound_count_;
-    outbound_[{added.destination.id, added.lane, added.destination.address}] = &added;
+    outbound_.try_emplace({added.destination.id, added.lane, added.destination.address}, &added);
   }
   return added;
 }

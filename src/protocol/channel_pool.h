@@ -20,7 +20,8 @@ class ChannelPool {
   static constexpr std::size_t kPrefetchCount = 32;
   using PrefetchedIds = absl::InlinedVector<std::uint64_t, kPrefetchCount>;
 
-  // Assigns an id that is never reused.
+  // Assigns an id that is never reused. An outbound channel serves its destination, unless another
+  // already does.
   Channel& Add(Channel channel);
   // Lets an outbound channel that has completed its handshake serve its address both as a seed and
   // as the node that answered, unless another channel already does.

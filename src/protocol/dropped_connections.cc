@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include <utility>
+
 #include "runtime/address.h"
 
 namespace rpstore {
@@ -9,9 +11,13 @@ namespace {
 
 // TCP has retransmitted once by then, and a write's first attempt has not timed out yet.
 constexpr Duration kMinSilence = std::chrono::milliseconds(500);
+// By then TCP has ended a dropped connection.
+constexpr Duration kMaxSilence = std::chrono::seconds(6);
+// The jitter adds up to as much again. A call that starts meanwhile still has time for a trial.
+constexpr Duration kMinSuspension = std::chrono::seconds(1);
 
 // A connection that is still being established has its own timeout.
-bool IsDropped(const Channel* channel, TimePoint now) {
+bool IsSilent(const Channel* channel, TimePoint now) {
   return channel != nullptr && channel->received_hello &&
          channel->IsUnacknowledgedSince(now - kMinSilence);
 }
@@ -20,6 +26,7 @@ bool IsDropped(const Channel* channel, TimePoint now) {
 
 void DroppedConnectionDetector::RecordCall(Channel& channel, TimePoint now) {
   channel.first_unanswered_call_time = std::min(channel.first_unanswered_call_time, now);
+  if (silent_channel_ids_.empty()) silence_start_time_ = now;
   if (silent_channel_ids_.size() < kMaxSilentChannels &&
       !absl::c_linear_search(silent_channel_ids_, channel.id)) {
     silent_channel_ids_.push_back(channel.id);
@@ -27,25 +34,65 @@ void DroppedConnectionDetector::RecordCall(Channel& channel, TimePoint now) {
 }
 
 void DroppedConnectionDetector::RecordFrame(Channel& channel) {
-  channel.first_unanswered_call_time = TimePoint::max();
-  silent_channel_ids_.clear();
+  const TimePoint call_time = std::exchange(channel.first_unanswered_call_time, TimePoint::max());
+  const TimePoint arrival_time = runtime_.network().GetArrivalTime();
+  // A new connection says nothing of the older ones.
+  const bool is_new = channel.connect_time > silence_start_time_ &&
+                      arrival_time < silence_start_time_ + kMaxSilence;
+  if (!is_new) silent_channel_ids_.clear();
+  // A retransmission that succeeds shows a network that loses packets, but not connections.
+  if (call_time != TimePoint::max() && channel.received_hello &&
+      call_time + kMinSilence <= arrival_time) {
+    SuspendTrials();
+  }
 }
 
-std::vector<Channel*> DroppedConnectionDetector::FindDroppedChannels(Channel* next_channel,
-                                                                     TimePoint now) {
-  // If two hosts are silent and none has answered, the fault is probably on the client's side. Its
-  // retries would then spend their timeout on one dropped connection after another.
+const Channel* DroppedConnectionDetector::FindSuspect(const Channel* next_channel,
+                                                      TimePoint now) const {
+  if (trial_id_ != 0 || now < suspended_until_) return nullptr;
+  return IsSilent(next_channel, now) ? next_channel : FindCommonSilence(now);
+}
+
+const Channel* DroppedConnectionDetector::FindCommonSilence(TimePoint now) const {
   const Channel* first = nullptr;
   for (const std::uint64_t id : silent_channel_ids_) {
     const Channel* channel = channels_.Find(id);
-    if (!IsDropped(channel, now)) continue;
+    if (!IsSilent(channel, now)) continue;
     if (first == nullptr) first = channel;
-    if (GetHostAddress(first->destination.address) == GetHostAddress(channel->destination.address))
-      continue;
-    silent_channel_ids_.clear();
-    return channels_.SelectChannels([](const Channel& other) { return other.received_hello; });
+    if (GetHostAddress(first->destination.address) != GetHostAddress(channel->destination.address))
+      return channel;
   }
-  return IsDropped(next_channel, now) ? std::vector{next_channel} : std::vector<Channel*>();
+  return nullptr;
+}
+
+void DroppedConnectionDetector::StartTrial(const Channel& suspect, const Channel& trial) {
+  suspect_id_ = suspect.id;
+  trial_id_ = trial.id;
+}
+
+std::vector<Channel*> DroppedConnectionDetector::FinishTrial(bool is_answered) {
+  const std::uint64_t trial_id = std::exchange(trial_id_, 0);
+  const TimePoint now = runtime_.Now();
+  Channel* suspect = channels_.Find(suspect_id_);
+  if (!is_answered || !IsSilent(suspect, now)) {
+    SuspendTrials();
+    return {};
+  }
+  // A trial that was slow itself may only have had more luck on a congested path.
+  const Channel* trial = channels_.Find(trial_id);
+  const bool is_prompt = trial != nullptr && now < trial->connect_time + kMinSilence;
+  if (!is_prompt) SuspendTrials();
+  if (!is_prompt || FindCommonSilence(now) == nullptr) return {suspect};
+  // The fault is on the client's side. Its retries would spend their timeout on one dropped
+  // connection after another.
+  silent_channel_ids_.clear();
+  return channels_.SelectChannels(
+      [trial](const Channel& other) { return other.received_hello && &other != trial; });
+}
+
+void DroppedConnectionDetector::SuspendTrials() {
+  const Duration jitter(runtime_.random()() % kMinSuspension.count());
+  suspended_until_ = runtime_.Now() + kMinSuspension + jitter;
 }
 
 }  // namespace rpstore

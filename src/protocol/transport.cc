@@ -19,8 +19,10 @@
 namespace rpstore {
 namespace {
 
-// After a failed attempt to connect, calls to that peer fail at once for this long.
+// After a failed attempt to connect, calls to that peer fail at once for this long. A node may have
+// thousands of clients, so their delay doubles with each further failure.
 constexpr Duration kReconnectDelay = std::chrono::milliseconds(20);
+constexpr int kMaxReconnectDelayDoublings = 5;
 // Also the time within which an inbound connection must send a valid frame.
 constexpr Duration kSweepInterval = std::chrono::seconds(10);
 // Two nodes send their group batches over the connection that the one with the lower id opened, so
@@ -90,15 +92,12 @@ class PooledTransport final : public Transport {
   void Call(const Peer& peer, MessageType type, const MessageBody& body, const SendOptions& options,
             Duration timeout, Callback<Result<Incoming>> done) override {
     const TimePoint now = runtime_.Now();
-    if (self_.node == NodeId{}) ReplaceDroppedChannels(peer, options.lane, now);
-    Channel& channel = OpenChannel(peer, options.lane, now);
+    Channel* trial =
+        self_.node == NodeId{} ? VerifySilentChannel(peer, options.lane, now) : nullptr;
+    Channel& channel = trial != nullptr ? *trial : OpenChannel(peer, options.lane, now);
     if (!channel.connection) return PostFailure(std::move(done), channel.failure);
-    Status status = SendFrame(channel, {FrameKind::kRequest, type, ++channel.last_call_id},
-                              {&body, options.attachment});
-    if (!status.ok()) return PostFailure(std::move(done), std::move(status));
-    ++channel.pending_call_count;
     dropped_connections_.RecordCall(channel, now);
-    pending_calls_.Add({channel.id, channel.last_call_id}, now + timeout, std::move(done));
+    StartCall(channel, type, {&body, options.attachment}, now + timeout, std::move(done));
   }
 
   void Reply(ReplyToken token, const MessageBody& body,
@@ -147,6 +146,10 @@ class PooledTransport final : public Transport {
     return channel->handshake_time;
   }
 
+  bool NeedsTlsHandshake(const Peer& peer) const override {
+    return runtime_.network().UsesTls() && !GetHandshakeTime(peer);
+  }
+
   bool IsSendingBacklog(const Peer& peer) const override {
     const Channel* channel = channels_.FindOutbound(peer, Lane::kControl);
     return channel != nullptr && channel->connection && channel->connection->IsSendingBacklog();
@@ -182,17 +185,51 @@ class PooledTransport final : public Transport {
   }
 
  private:
-  // The pending calls keep their connection, in case its packets were only delayed.
-  void ReplaceDroppedChannels(const Peer& peer, Lane lane, TimePoint now) {
-    for (const Channel* channel :
-         dropped_connections_.FindDroppedChannels(channels_.FindOutbound(peer, lane), now)) {
+  void StartCall(Channel& channel, MessageType type, const OutgoingBody& body, TimePoint deadline,
+                 PendingCalls::Completion done) {
+    Status status = SendFrame(channel, {FrameKind::kRequest, type, ++channel.last_call_id}, body);
+    if (!status.ok()) return PostFailure(std::move(done), std::move(status));
+    ++channel.pending_call_count;
+    pending_calls_.Add({channel.id, channel.last_call_id}, deadline, std::move(done));
+  }
+
+  // Starts a trial if one is due. Returns it if the call to `peer` should use it.
+  Channel* VerifySilentChannel(const Peer& peer, Lane lane, TimePoint now) {
+    const Channel* next_channel = channels_.FindOutbound(peer, lane);
+    const Channel* suspect = dropped_connections_.FindSuspect(next_channel, now);
+    if (suspect == nullptr) return nullptr;
+    runtime_.HitProbe("transport.trial_connection_opened");
+    Channel& trial =
+        channels_.Add({.outbound = true,
+                       .destination = suspect == next_channel ? peer : suspect->destination,
+                       .lane = suspect->lane,
+                       .last_used_time = now});
+    StartConnection(trial, runtime_.network().Connect(trial.destination.address));
+    dropped_connections_.StartTrial(*suspect, trial);
+    StartCall(trial, MessageType::kPing, {}, now + DroppedConnectionDetector::kTrialTimeout,
+              [this, id = trial.id](const Result<Incoming>& reply) {
+                FinishTrial(id, reply.has_value());
+              });
+    return suspect == next_channel ? &trial : nullptr;
+  }
+
+  void FinishTrial(std::uint64_t trial_id, bool is_answered) {
+    // The pending calls keep their connection, in case its packets were only delayed.
+    for (const Channel* channel : dropped_connections_.FinishTrial(is_answered)) {
       runtime_.HitProbe("transport.dropped_connection_replaced");
-      if (channel->pending_call_count == 0) {
-        RemoveChannel(*channel);
-      } else {
-        channels_.RemoveDestinations(*channel);
-      }
+      channels_.RemoveDestinations(*channel);
+      if (IsAbandoned(*channel)) RemoveChannel(*channel);
     }
+    Channel* trial = channels_.Find(trial_id);
+    if (trial == nullptr) return;
+    if (is_answered) channels_.AddAliases(*trial);
+    if (IsAbandoned(*trial)) RemoveChannel(*trial);
+  }
+
+  // Returns whether an outbound `channel` has no pending call, and will get no further one.
+  bool IsAbandoned(const Channel& channel) const {
+    return channel.pending_call_count == 0 &&
+           channels_.FindOutbound(channel.destination, channel.lane) != &channel;
   }
 
   // Returns the channel to `peer`. Its connection is null during the reconnect delay.
@@ -207,7 +244,7 @@ class PooledTransport final : public Transport {
       channel = &channels_.Add({.outbound = true, .destination = peer, .lane = lane});
     }
     if (!channel->connection) {
-      if (now < channel->last_used_time + kReconnectDelay) return *channel;
+      if (now < channel->reconnect_time) return *channel;
       StartConnection(*channel, runtime_.network().Connect(peer.address));
     }
     channel->last_used_time = now;
@@ -262,7 +299,16 @@ class PooledTransport final : public Transport {
     --stats_.open_connections;
     channel.failure = status;
     channel.last_used_time = runtime_.Now();
+    channel.reconnect_time =
+        channel.last_used_time + DrawReconnectDelay(channel.failed_attempt_count++);
     channel.connection = nullptr;
+  }
+
+  Duration DrawReconnectDelay(int earlier_failure_count) {
+    if (self_.node != NodeId{} || earlier_failure_count == 0) return kReconnectDelay;
+    const Duration ceiling =
+        kReconnectDelay * (1 << std::min(earlier_failure_count, kMaxReconnectDelayDoublings));
+    return ceiling - Duration(runtime_.random()() % (ceiling.count() / 2));
   }
 
   void AbortChannel(Channel& channel, const std::string& reason) {
@@ -285,7 +331,8 @@ class PooledTransport final : public Transport {
     const auto is_idle = [&](const Channel& channel) {
       const Duration idle_time = now - channel.last_used_time;
       if (channel.outbound) {
-        return channel.pending_call_count == 0 && idle_time >= options_.idle_timeout;
+        return IsAbandoned(channel) ||
+               (channel.pending_call_count == 0 && idle_time >= options_.idle_timeout);
       }
       return (!channel.received_hello || !channel.failure.ok()) && idle_time >= kSweepInterval;
     };
@@ -509,7 +556,7 @@ class PooledTransport final : public Transport {
   Callback<const Peer&, NodeId> wrong_node_listener_;
   PeerClocks clocks_{runtime_};
   ChannelPool channels_;
-  DroppedConnectionDetector dropped_connections_{channels_};
+  DroppedConnectionDetector dropped_connections_{runtime_, channels_};
   PendingCalls pending_calls_;  // Invariant: the channel of every call is in `channels_`.
   std::vector<std::pair<ReplyToken, std::string>> deferred_replies_;
   TransportStats stats_;

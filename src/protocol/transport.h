@@ -126,6 +126,8 @@ class Transport {
   virtual std::uint64_t GetCorrectedTimeUs() const = 0;
   // Returns when the first frame arrived on the open control connection to `peer`, if one has.
   virtual std::optional<TimePoint> GetHandshakeTime(const Peer& peer) const = 0;
+  // Returns whether a call to `peer` would wait for a TLS handshake, which a busy node postpones.
+  virtual bool NeedsTlsHandshake(const Peer& peer) const = 0;
   // See the methods of Connection and Channel. These apply to the control connection to `peer`.
   virtual bool IsSendingBacklog(const Peer& peer) const = 0;
   virtual bool IsReceivingFrame(const Peer& peer) const = 0;
